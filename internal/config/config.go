@@ -1,0 +1,289 @@
+// Package config reads a Nebula-compatible YAML configuration into one validated struct.
+//
+// Nothing outside this package looks a setting up by name. A Config is not changed after
+// Load returns it: a reload makes a new one.
+package config
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+)
+
+// Config is the whole configuration, with defaults filled in and legacy keys folded into their successors.
+type Config struct {
+	PKI             PKI
+	StaticHosts     []StaticHost // static_host_map, sorted by Addr
+	StaticMap       StaticMap
+	Lighthouse      Lighthouse
+	Listen          Listen
+	Routines        int // 0 when unset: the daemon then sizes itself to the machine
+	Punchy          Punchy
+	Cipher          Cipher
+	PreferredRanges []netip.Prefix
+	Relay           Relay
+	Tun             Tun
+	Handshakes      Handshakes
+	Timers          Timers
+	Counters        Counters
+	Tunnels         Tunnels
+	Firewall        Firewall
+	Logging         Logging
+	Stats           Stats
+	Lanes           Lanes
+	Control         Control
+}
+
+// PKI names this host's credentials. CA, Cert and Key each hold a path or inline PEM.
+type PKI struct {
+	CA, Cert, Key     string
+	Blocklist         []string // lower-case hex fingerprints
+	DisconnectInvalid bool
+	InitiatingVersion int // 1 or 2; 0 means the lowest version held
+}
+
+// HostPort is an underlay address as written. Host is an IP address, without brackets, or a name.
+type HostPort struct {
+	Host string
+	Port uint16
+}
+
+// AddrPort returns the address, or false if Host is a name that needs resolving.
+func (h HostPort) AddrPort() (netip.AddrPort, bool) {
+	addr, err := netip.ParseAddr(h.Host)
+	return netip.AddrPortFrom(addr.Unmap(), h.Port), err == nil
+}
+
+func (h HostPort) String() string { return net.JoinHostPort(h.Host, strconv.Itoa(int(h.Port))) }
+
+// StaticHost gives the fixed underlay addresses of one overlay address.
+type StaticHost struct {
+	Addr    netip.Addr
+	Remotes []HostPort
+}
+
+// StaticMap governs how the names in StaticHosts are resolved.
+type StaticMap struct {
+	Cadence       time.Duration
+	LookupTimeout time.Duration
+	Network       string // "ip4", "ip6" or "ip", as net.Resolver takes it
+}
+
+// Lighthouse configures discovery, as a client and as a server.
+type Lighthouse struct {
+	AmLighthouse      bool
+	Hosts             []netip.Addr
+	Interval          time.Duration // 0 stops updates
+	ServeDNS          bool
+	DNS               HostPort // an empty Host means every address
+	RemoteAllow       RemoteAllowList
+	LocalAllow        LocalAllowList
+	AdvertiseAddrs    []HostPort // port 0 means the listen port
+	CalculatedRemotes []CalculatedRemote
+}
+
+// CalculatedRemote guesses an underlay address for the overlay addresses in Overlay: the prefix bits
+// of Mask, then the remaining bits of the overlay address. Overlay and Mask are of one family.
+type CalculatedRemote struct {
+	Overlay netip.Prefix
+	Mask    netip.Prefix
+	Port    uint16
+}
+
+// Listen configures the underlay socket.
+type Listen struct {
+	Host            string // an IP address without brackets, or a name; "::" is dual stack
+	Port            uint16 // 0 lets the kernel choose
+	Batch           int
+	ReadBuffer      int // bytes; 0 when unset
+	WriteBuffer     int // bytes; 0 when unset
+	SendRecvError   RecvErrorPolicy
+	AcceptRecvError RecvErrorPolicy
+	SoMark          uint32
+	GSO, GRO        bool // listen.udp_offloads is folded in
+}
+
+// RecvErrorPolicy says with whom recv_error messages are exchanged.
+type RecvErrorPolicy uint8
+
+// The values of listen.send_recv_error and listen.accept_recv_error.
+const (
+	RecvErrorAlways RecvErrorPolicy = iota
+	RecvErrorNever
+	RecvErrorPrivate
+)
+
+// Allow reports whether the policy covers an underlay address.
+func (p RecvErrorPolicy) Allow(remote netip.Addr) bool {
+	return p == RecvErrorAlways || p == RecvErrorPrivate && remote.Unmap().IsPrivate()
+}
+
+// Punchy configures NAT hole punching.
+type Punchy struct {
+	Punch            bool
+	Respond          bool
+	Delay            time.Duration
+	RespondDelay     time.Duration
+	TargetAllRemotes bool
+}
+
+// Cipher names the AEAD, which every host of a network must share.
+type Cipher string
+
+// The values of cipher.
+const (
+	CipherAES        Cipher = "aes"
+	CipherChaChaPoly Cipher = "chachapoly"
+)
+
+// Relay configures relaying. On a relay, Relays is empty and UseRelays is false.
+type Relay struct {
+	Relays    []netip.Addr
+	AmRelay   bool
+	UseRelays bool
+}
+
+// Tun configures the overlay device.
+type Tun struct {
+	Disabled                   bool
+	Dev                        string // empty lets the kernel choose
+	MTU                        int
+	TxQueue                    int // 0 when unset
+	DropLocalBroadcast         bool
+	DropMulticast              bool
+	Routes                     []Route
+	UnsafeRoutes               []UnsafeRoute // in file order: of equal prefixes, the last wins
+	UseSystemRouteTable        bool
+	SystemRouteTableBufferSize int
+	TSO, USO                   bool // tun.use_offloads is folded in
+	Steering                   bool // choose each packet's queue with an eBPF program
+}
+
+// Route gives part of the overlay its own MTU.
+type Route struct {
+	Prefix netip.Prefix
+	MTU    int
+}
+
+// UnsafeRoute sends a network outside the overlay through gateways inside it.
+type UnsafeRoute struct {
+	Prefix  netip.Prefix // masked
+	Via     []Gateway    // never empty
+	MTU     int          // 0 means Tun.MTU
+	Metric  int
+	Install bool
+}
+
+// Gateway is one next hop of an UnsafeRoute.
+type Gateway struct {
+	Addr   netip.Addr
+	Weight int // at least 1
+}
+
+// Handshakes paces the base handshake.
+type Handshakes struct {
+	TryInterval time.Duration
+	Retries     int
+}
+
+// Timers paces the liveness checks.
+type Timers struct {
+	ConnectionAlive time.Duration
+	PendingDeletion time.Duration
+	RequeryWait     time.Duration
+}
+
+// Counters sets how many packets pass between looks for a better address.
+type Counters struct {
+	TryPromote          int
+	RequeryEveryPackets int
+}
+
+// Tunnels governs idle tunnels.
+type Tunnels struct {
+	DropInactive      bool
+	InactivityTimeout time.Duration
+}
+
+// LevelTrace is the level below slog.LevelDebug.
+const LevelTrace = slog.LevelDebug - 4
+
+// Logging configures the log.
+type Logging struct {
+	Level            slog.Level
+	JSON             bool
+	DisableTimestamp bool
+	TimestampFormat  string // a Go layout; empty means RFC 3339
+}
+
+// StatsType names a metrics exporter.
+type StatsType string
+
+// The values of stats.type.
+const (
+	StatsNone       StatsType = "none"
+	StatsGraphite   StatsType = "graphite"
+	StatsPrometheus StatsType = "prometheus"
+)
+
+// Stats configures the metrics exporter.
+type Stats struct {
+	Type     StatsType
+	Interval time.Duration
+
+	Host, Protocol, Prefix             string // Graphite
+	Listen, Path, Namespace, Subsystem string // Prometheus
+
+	MessageMetrics    bool
+	LighthouseMetrics bool
+}
+
+// MaxLanes is the largest lanes.count.
+const MaxLanes = 64
+
+// Lanes configures the extra sessions beside each base tunnel.
+type Lanes struct {
+	Count int // 0 turns lanes off
+	Open  LaneOpen
+	Ports PortRange // local ports; the zero value lets the kernel choose
+}
+
+// LaneOpen says when a pair opens its lanes.
+type LaneOpen string
+
+// The values of lanes.open.
+const (
+	OpenOnDemand LaneOpen = "on-demand"
+	OpenAlways   LaneOpen = "always"
+)
+
+// Control configures the local API.
+type Control struct {
+	Socket string // empty when unset: the daemon then picks a path
+}
+
+// Default returns the configuration of an empty file.
+func Default() *Config {
+	return &Config{
+		PKI:        PKI{DisconnectInvalid: true},
+		StaticMap:  StaticMap{Cadence: 30 * time.Second, LookupTimeout: 250 * time.Millisecond, Network: "ip4"},
+		Lighthouse: Lighthouse{Interval: 10 * time.Second, DNS: HostPort{Port: 53}},
+		Listen:     Listen{Host: "0.0.0.0", Batch: 64, GSO: true, GRO: true},
+		Punchy:     Punchy{Delay: time.Second, RespondDelay: 5 * time.Second},
+		Cipher:     CipherAES,
+		Relay:      Relay{UseRelays: true},
+		Tun:        Tun{MTU: 1300, TSO: true, USO: true, Steering: true},
+		Handshakes: Handshakes{TryInterval: 100 * time.Millisecond, Retries: 10},
+		Timers:     Timers{ConnectionAlive: 5 * time.Second, PendingDeletion: 10 * time.Second, RequeryWait: time.Minute},
+		Counters:   Counters{TryPromote: 1000, RequeryEveryPackets: 5000},
+		Tunnels:    Tunnels{InactivityTimeout: 10 * time.Minute},
+		Firewall: Firewall{Conntrack: Conntrack{
+			TCPTimeout: 12 * time.Minute, UDPTimeout: 3 * time.Minute, DefaultTimeout: 10 * time.Minute,
+		}},
+		Logging: Logging{Level: slog.LevelInfo},
+		Stats:   Stats{Type: StatsNone, Protocol: "tcp", Prefix: "nebula"},
+		Lanes:   Lanes{Count: 8, Open: OpenOnDemand},
+	}
+}

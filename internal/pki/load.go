@@ -1,0 +1,87 @@
+package pki
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+)
+
+// Load reads the certificates and key that c names. Its errors begin with the key at fault.
+func Load(c config.PKI, now time.Time) (*Identity, error) {
+	m := Material{Blocklist: c.Blocklist, InitiatingVersion: cert.Version(c.InitiatingVersion)}
+	var err error
+	if m.CAs, err = loadCerts(c.CA); err != nil {
+		return nil, fmt.Errorf("pki.ca: %w", err)
+	}
+	if m.Certs, err = loadCerts(c.Cert); err != nil {
+		return nil, fmt.Errorf("pki.cert: %w", err)
+	}
+	if m.Key, m.Curve, err = loadKey(c.Key); err != nil {
+		return nil, fmt.Errorf("pki.key: %w", err)
+	}
+	return New(m, now)
+}
+
+func loadCerts(value string) ([]cert.Certificate, error) {
+	data, origin, err := readPEM(value)
+	if err != nil {
+		return nil, err
+	}
+	certs, err := ParseCerts(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", origin, err)
+	}
+	return certs, nil
+}
+
+func loadKey(value string) ([]byte, cert.Curve, error) {
+	data, origin, err := readPEM(value)
+	if err != nil {
+		return nil, 0, err
+	}
+	key, _, curve, err := cert.UnmarshalPrivateKeyFromPEM(TrimBOM(data))
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: not a host's private key: %w", origin, err)
+	}
+	return key, curve, nil
+}
+
+// bareKey matches the base64 of a 32-byte key. As a "path" it would be quoted in the error.
+var bareKey = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
+
+// readPEM returns the text that a config value stands for, and what errors should call it.
+func readPEM(value string) (data []byte, origin string, err error) {
+	if config.IsInlinePEM(value) {
+		return []byte(value), "inline PEM", nil
+	}
+	data, err = config.ReadFile(value)
+	if err != nil && bareKey.MatchString(value) {
+		err = errors.New("neither a file nor PEM: inline text needs its -----BEGIN and -----END lines")
+	}
+	return data, value, err
+}
+
+// TrimBOM drops the byte-order mark that some editors put before the first PEM block.
+func TrimBOM(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
+
+// ParseCerts reads one or more PEM certificates. Text between and after the blocks is ignored.
+func ParseCerts(data []byte) ([]cert.Certificate, error) {
+	var certs []cert.Certificate
+	for rest := TrimBOM(data); bytes.Contains(rest, []byte("-----BEGIN")); {
+		c, after, err := cert.UnmarshalCertificateFromPEM(rest)
+		if err != nil {
+			return nil, fmt.Errorf("PEM block %d: %w", len(certs)+1, err)
+		}
+		certs, rest = append(certs, c), after
+	}
+	if len(certs) == 0 {
+		return nil, errors.New("holds no PEM certificate")
+	}
+	return certs, nil
+}

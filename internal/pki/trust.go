@@ -1,0 +1,109 @@
+package pki
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+// The reasons for refusing a certificate that callers tell apart, with errors.Is.
+var (
+	ErrBlocklisted = cert.ErrBlockListed
+	ErrExpired     = cert.ErrExpired
+	ErrCAExpired   = cert.ErrRootExpired
+	ErrUnknownCA   = cert.ErrCaNotFound
+)
+
+// Peer is a certificate that passed Verify. It is immutable.
+type Peer struct {
+	Cert           cert.Certificate
+	Name           string // chosen by whoever holds a CA key: escape it before showing it
+	Fingerprint    string
+	Addrs          []netip.Addr // never empty
+	Networks       []netip.Prefix
+	UnsafeNetworks []netip.Prefix
+	Groups         []string
+	CAName, CASha  string // the issuer's name and fingerprint
+
+	cached *cert.CachedCertificate
+}
+
+func newPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.CAPool, error) {
+	if len(cas) == 0 {
+		return nil, errors.New("holds no certificate")
+	}
+	pool := cert.NewCAPool()
+	for _, ca := range cas {
+		// AddCA keeps a CA that it finds expired by the real clock. Expiry is judged by now instead.
+		if err := pool.AddCA(ca); err != nil && !errors.Is(err, cert.ErrExpired) {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(cas, func(ca cert.Certificate) bool { return !ca.Expired(now) }) {
+		return nil, fmt.Errorf("no CA is valid: %w", validityError(cas[0], now))
+	}
+	for _, fingerprint := range blocklist {
+		pool.BlocklistFingerprint(fingerprint)
+	}
+	return pool, nil
+}
+
+// CAs returns the trusted authorities, expired ones included, in the order of their fingerprints.
+func (id *Identity) CAs() []cert.Certificate {
+	var cas []cert.Certificate
+	for _, fingerprint := range slices.Sorted(maps.Keys(id.pool.CAs)) {
+		cas = append(cas, id.pool.CAs[fingerprint].Certificate)
+	}
+	return cas
+}
+
+// Verify checks the certificate in a peer's handshake at wall time now. version is the payload's
+// certificate version, 0 if absent, and staticKey is the peer's Noise static key, which the
+// certificate must have been issued for. The result does not alias raw or staticKey.
+func (id *Identity) Verify(version cert.Version, raw, staticKey []byte, now time.Time) (*Peer, error) {
+	c, err := cert.Recombine(version, bytes.Clone(raw), bytes.Clone(staticKey), id.Curve())
+	if err != nil {
+		return nil, fmt.Errorf("reading certificate: %w", err)
+	}
+	if !bytes.Equal(c.PublicKey(), staticKey) {
+		return nil, fmt.Errorf("certificate %q is for another key than the handshake's", c.Name())
+	}
+	return id.VerifyCert(c, now)
+}
+
+// VerifyCert is Verify for a whole certificate.
+func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error) {
+	if c.IsCA() || len(c.Networks()) == 0 {
+		return nil, fmt.Errorf("certificate %q is not a host's", c.Name())
+	}
+	cached, err := id.pool.VerifyCertificate(now, c)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %q: %w", c.Name(), err)
+	}
+	return &Peer{
+		Cert:           c,
+		Name:           c.Name(),
+		Fingerprint:    cached.Fingerprint,
+		Addrs:          addrsOf(c.Networks()),
+		Networks:       c.Networks(),
+		UnsafeNetworks: c.UnsafeNetworks(),
+		Groups:         c.Groups(),
+		CAName:         id.pool.CAs[c.Issuer()].Certificate.Name(),
+		CASha:          c.Issuer(),
+		cached:         cached,
+	}, nil
+}
+
+// Recheck reports whether a peer that this or an earlier Identity verified is still acceptable. It
+// checks no signature, so it is cheap. ErrBlocklisted takes precedence, also when the list names the
+// twin of a P-256 signature, and must always end the tunnel. Other errors end it only under
+// pki.disconnect_invalid.
+func (id *Identity) Recheck(p *Peer, now time.Time) error {
+	return id.pool.VerifyCachedCertificate(now, p.cached)
+}
