@@ -1,0 +1,174 @@
+package firewall
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"laneway/internal/mono"
+)
+
+// MaxFlows bounds the flows that a firewall tracks, at 64 bytes each. Near the
+// bound, a new flow replaces one of the peer that holds the most: unanswered
+// flows first, then the nearest to expiry.
+const MaxFlows = shardCount * maxBuckets * ways
+
+const (
+	shardBits  = 6
+	shardCount = 1 << shardBits
+	maxBuckets = 1024
+)
+
+// conntrack is the set of known flows. Each shard's table grows and shrinks by
+// itself, and an empty shard has none.
+type conntrack struct {
+	// The seed is secret, so a peer cannot aim its flows at one bucket. Only the
+	// choice of what to evict depends on it.
+	seed  maphash.Seed
+	limit int // buckets in a shard
+
+	// Every packet reads tables, so the padding keeps the written shards off its
+	// cache lines.
+	tables [shardCount]atomic.Pointer[table]
+	_      [64]byte
+	shards [shardCount]shard
+}
+
+// shard admits one writer at a time to the table with the same index.
+type shard struct {
+	sync.Mutex
+	count    int
+	evicted  uint64
+	earliest mono.Time // no entry expires before this
+}
+
+func newConntrack() conntrack { return conntrack{seed: maphash.MakeSeed(), limit: maxBuckets} }
+
+func (c *conntrack) hash(k *key) uint64 { return maphash.Comparable(c.seed, *k) }
+
+func shardIndex(hash uint64) int { return int(hash >> (64 - shardBits)) }
+
+func (c *conntrack) shard(hash uint64) *shard { return &c.shards[shardIndex(hash)] }
+
+// peek returns a flow's state, expired or not. Without the shard's lock it may
+// miss a flow that is there.
+func (c *conntrack) peek(hash uint64, k *key) (state, bool) {
+	t := c.tables[shardIndex(hash)].Load()
+	if t == nil {
+		return state{}, false
+	}
+	_, s, ok := t.find(hash, k)
+	return s, ok
+}
+
+// put adds or updates a flow. The caller holds the shard's lock.
+func (c *conntrack) put(hash uint64, k *key, s state, now mono.Time) {
+	shard, table := c.shard(hash), &c.tables[shardIndex(hash)]
+	if table.Load() == nil {
+		table.Store(newTable(1))
+		shard.earliest = mono.Never
+	}
+	shard.earliest = min(shard.earliest, s.expires)
+	slot, _, ok := table.Load().find(hash, k)
+	if !ok {
+		slot = c.makeRoom(hash, k, now)
+	}
+	table.Load().write(slot, hash, k, s)
+}
+
+// makeRoom returns a slot for a new flow, in a table that it may have replaced.
+func (c *conntrack) makeRoom(hash uint64, k *key, now mono.Time) int {
+	i := shardIndex(hash)
+	shard, t := &c.shards[i], c.tables[i].Load()
+	slot, ok := t.vacancy(hash)
+	for size := 2 * len(t.buckets); !ok && size <= c.limit; size *= 2 {
+		t = c.resize(i, size)
+		slot, ok = t.vacancy(hash)
+	}
+	if ok {
+		shard.count++
+		return slot
+	}
+	slot = t.victim(hash, k[keyHost], now)
+	if t.entries[slot].state().expires > now {
+		shard.evicted++
+	}
+	return slot
+}
+
+// resize moves a shard to a table of the given size, unless some flow finds no
+// room there, and returns the table in force. Readers of the old one get
+// answers that were true a moment ago.
+func (c *conntrack) resize(i, buckets int) *table {
+	old, t := c.tables[i].Load(), newTable(buckets)
+	for from := range old.entries {
+		if !old.used(from) {
+			continue
+		}
+		k := old.entries[from].loadKey()
+		hash := c.hash(&k)
+		to, ok := t.vacancy(hash)
+		if !ok {
+			return old
+		}
+		t.write(to, hash, &k, old.entries[from].state())
+	}
+	c.tables[i].Store(t)
+	return t
+}
+
+// remove forgets a flow that peek has found under the shard's lock.
+func (c *conntrack) remove(hash uint64, k *key) {
+	t := c.tables[shardIndex(hash)].Load()
+	slot, _, _ := t.find(hash, k)
+	t.free(slot)
+	c.shard(hash).count--
+}
+
+func (c *conntrack) sweep(now mono.Time) {
+	for i := range c.shards {
+		c.sweepShard(i, now)
+	}
+}
+
+func (c *conntrack) sweepShard(i int, now mono.Time) {
+	shard := &c.shards[i]
+	shard.Lock()
+	defer shard.Unlock()
+	t := c.tables[i].Load()
+	if t == nil || now < shard.earliest {
+		return
+	}
+	shard.earliest = mono.Never
+	for slot := range t.entries {
+		if !t.used(slot) {
+			continue
+		}
+		if expires := t.entries[slot].state().expires; expires > now {
+			shard.earliest = min(shard.earliest, expires)
+		} else {
+			t.free(slot)
+			shard.count--
+		}
+	}
+	// A shrunk table is at most a quarter full, so it will not grow back soon.
+	size := len(t.buckets)
+	for size > 1 && shard.count <= size*ways/8 {
+		size /= 2
+	}
+	if shard.count == 0 {
+		c.tables[i].Store(nil)
+	} else if size < len(t.buckets) {
+		c.resize(i, size)
+	}
+}
+
+func (c *conntrack) counts() (held int, evicted uint64) {
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.Lock()
+		held, evicted = held+shard.count, evicted+shard.evicted
+		shard.Unlock()
+	}
+	return held, evicted
+}

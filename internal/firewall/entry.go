@@ -1,0 +1,95 @@
+package firewall
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+)
+
+// key names a flow with one host, and is the same for both directions. Its
+// words are the local address (two), the remote address (two), the ports and
+// protocol, and the host.
+type key [6]uint64
+
+const keyHost = 5
+
+func (k *key) set(dir Direction, info *packet.Info, peer *Peer) {
+	local, remote := &info.Dst, &info.Src
+	localPort, remotePort := info.FilterDstPort, info.FilterSrcPort
+	if dir == Outbound {
+		local, remote = remote, local
+		localPort, remotePort = remotePort, localPort
+	}
+	le := binary.LittleEndian
+	k[0], k[1] = le.Uint64(local[:]), le.Uint64(local[8:])
+	k[2], k[3] = le.Uint64(remote[:]), le.Uint64(remote[8:])
+	k[4] = uint64(localPort) | uint64(remotePort)<<16 | uint64(info.EchoID)<<32 |
+		uint64(info.Proto)<<48 | bit(info.V6)<<56 | bit(info.LaterFragment)<<57
+	k[keyHost] = peer.host
+}
+
+// grant stands for the rules and certificates that a flow was judged under. Its
+// two low bits are zero.
+type grant uint64
+
+func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << 2 }
+
+// state is what is remembered about a flow.
+type state struct {
+	grant    grant
+	expires  mono.Time
+	opener   Direction // whose rules allowed it
+	answered bool      // a packet has gone the other way
+}
+
+// covers reports whether a packet passes with nothing to check or record, when
+// it would keep its flow alive until the given time.
+func (s state) covers(g grant, dir Direction, until mono.Time) bool {
+	return s.grant == g && s.expires > until && (s.answered || s.opener == dir)
+}
+
+// slack is how long an entry may outlive its timeout. A busy flow's entry is
+// written once in that time rather than for each packet.
+func slack(timeout time.Duration) time.Duration { return min(timeout/16, time.Second) }
+
+// entry holds a key and its state in one cache line.
+type entry struct {
+	key     [len(key{})]atomic.Uint64
+	flags   atomic.Uint64 // grant, answered, opener
+	expires atomic.Int64
+}
+
+func (e *entry) holds(k *key) bool {
+	return (e.key[0].Load()^k[0])|(e.key[1].Load()^k[1])|(e.key[2].Load()^k[2])|
+		(e.key[3].Load()^k[3])|(e.key[4].Load()^k[4])|(e.key[5].Load()^k[5]) == 0
+}
+
+func (e *entry) loadKey() (k key) {
+	for i := range k {
+		k[i] = e.key[i].Load()
+	}
+	return k
+}
+
+func (e *entry) state() state {
+	flags := e.flags.Load()
+	return state{grant(flags &^ 3), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0}
+}
+
+func (e *entry) store(k *key, s state) {
+	for i := range k {
+		e.key[i].Store(k[i])
+	}
+	e.flags.Store(uint64(s.grant) | bit(s.answered)<<1 | uint64(s.opener))
+	e.expires.Store(int64(s.expires))
+}
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}

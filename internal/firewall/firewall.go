@@ -1,0 +1,145 @@
+// Package firewall decides which inner packets may cross a tunnel, with the
+// meaning that Nebula 1.11 gives to certificates and rules.
+//
+// A packet passes if both certificates vouch for its addresses, and either a
+// rule allows it or it belongs to a flow that a rule allowed. For a known flow
+// that costs one hash lookup, which takes no lock and writes no memory.
+package firewall
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+)
+
+// Direction is the way a packet crosses the tunnel.
+type Direction uint8
+
+// Inbound packets come from a peer, and outbound ones go to it.
+const (
+	Inbound Direction = iota
+	Outbound
+)
+
+func (d Direction) String() string { return [...]string{"inbound", "outbound"}[d] }
+
+// Verdict is Allow, or the reason why a packet is refused.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Allow         Verdict = iota
+	BadLocalAddr          // our certificate does not cover the local address
+	BadRemoteAddr         // the peer's certificate does not cover the remote address
+	NoRule                // no rule allows the packet, and its flow is not known
+)
+
+func (v Verdict) String() string {
+	return [...]string{"allow", "bad_local_addr", "bad_remote_addr", "no_rule"}[v]
+}
+
+// Firewall filters the packets of all tunnels. It is safe for concurrent use.
+type Firewall struct {
+	policy   atomic.Pointer[policy]
+	flows    conntrack
+	reloadMu sync.Mutex
+}
+
+// New returns the firewall of the host that holds the certificate own.
+func New(cfg config.Firewall, own cert.Certificate) (*Firewall, error) {
+	p, err := newPolicy(cfg, own)
+	if err != nil {
+		return nil, err
+	}
+	f := &Firewall{flows: newConntrack()}
+	f.policy.Store(p)
+	return f, nil
+}
+
+// Reload puts new rules and a new certificate in force, or on error changes
+// nothing. A known flow lasts if the new rules would let it be opened again.
+func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate) error {
+	p, err := newPolicy(cfg, own)
+	if err != nil {
+		return err
+	}
+	f.reloadMu.Lock()
+	defer f.reloadMu.Unlock()
+	if old := f.policy.Load(); p.digest != old.digest {
+		p.version = old.version + 1
+		f.policy.Store(p)
+	}
+	return nil
+}
+
+// Check judges a packet that comes from peer or goes to it, and tracks its flow
+// if it passes. It allocates only when the flow table grows.
+func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.Time) Verdict {
+	p := f.policy.Load()
+	var k key
+	k.set(dir, info, peer)
+	hash := f.flows.hash(&k)
+	timeout := p.timeout(info.Proto)
+	grant := newGrant(p, peer)
+
+	// An entry with this grant proves that these very addresses and ports have
+	// passed every check below, under these rules and both certificates.
+	if s, ok := f.flows.peek(hash, &k); ok && s.covers(grant, dir, now.Add(timeout)) {
+		return Allow
+	}
+
+	c := newConn(dir, info)
+	if !peer.owns(c.remote, p.networks) {
+		return BadRemoteAddr
+	}
+	if !p.local.Contains(c.local) {
+		return BadLocalAddr
+	}
+
+	shard := f.flows.shard(hash)
+	shard.Lock()
+	defer shard.Unlock()
+	s, known := f.flows.peek(hash, &k)
+	switch {
+	case known && s.expires > now && (s.grant == grant || p.allows(s.opener, &c, peer)):
+		s.answered = s.answered || dir != s.opener
+	case p.allows(dir, &c, peer):
+		s = state{opener: dir}
+	default:
+		if known {
+			f.flows.remove(hash, &k)
+		}
+		return NoRule
+	}
+	s.grant, s.expires = grant, now.Add(timeout+slack(timeout))
+	f.flows.put(hash, &k, s, now)
+	return Allow
+}
+
+// Rejects reports whether a packet refused in this direction is to be answered
+// with packet.AppendReject.
+func (f *Firewall) Rejects(dir Direction) bool { return f.policy.Load().reject[dir] }
+
+// Sweep frees the memory of expired flows. Verdicts do not depend on it. It is
+// cheap enough to call every second.
+func (f *Firewall) Sweep(now mono.Time) { f.flows.sweep(now) }
+
+// Stats describes a firewall for monitoring.
+type Stats struct {
+	Conntrack    int    // flows held, counting expired ones that await Sweep
+	Evicted      uint64 // live flows that were forgotten to make room
+	RulesVersion uint64 // reloads that changed something
+	RulesHash    uint32 // equal on hosts whose rules are equal
+}
+
+// Stats returns the current figures.
+func (f *Firewall) Stats() Stats {
+	p := f.policy.Load()
+	held, evicted := f.flows.counts()
+	return Stats{Conntrack: held, Evicted: evicted, RulesVersion: p.version, RulesHash: p.rulesHash}
+}

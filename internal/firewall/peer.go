@@ -1,0 +1,73 @@
+package firewall
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+// Peer is what the firewall knows of the certificate at the far end of one
+// tunnel. It never changes.
+type Peer struct {
+	// host stands for the name and first address. Flows belong to it, so they
+	// outlast a new tunnel or a renewed certificate, and no other host sees them.
+	host uint64
+	// version stands for everything below. When it changes, the host's flows
+	// are judged again.
+	version uint64
+
+	name          string
+	groups        map[string]struct{}
+	addrs         []netip.Addr
+	unsafe        []netip.Prefix
+	caName, caSha string
+}
+
+// NewPeer returns the view of a certificate that pool has verified.
+func NewPeer(c *cert.CachedCertificate, pool *cert.CAPool) *Peer {
+	p := &Peer{
+		name:   c.Certificate.Name(),
+		groups: c.InvertedGroups,
+		unsafe: c.Certificate.UnsafeNetworks(),
+		caSha:  c.Certificate.Issuer(),
+	}
+	for _, n := range c.Certificate.Networks() {
+		p.addrs = append(p.addrs, n.Addr())
+	}
+	if ca, err := pool.GetCAForCert(c.Certificate); err == nil {
+		p.caName = ca.Certificate.Name()
+	}
+	p.host = digest(fmt.Sprintf("%q %v", p.name, p.addrs[:min(1, len(p.addrs))]))
+	p.version = digest(fmt.Sprintf("%q %q", c.Fingerprint, p.caName))
+	return p
+}
+
+// owns reports whether the peer may use addr, seen from a host with the given
+// overlay networks.
+func (p *Peer) owns(addr netip.Addr, overlay []netip.Prefix) bool {
+	if slices.Contains(p.addrs, addr) {
+		// An address in an overlay that we are not part of is refused even if a
+		// wider unsafe network holds it, as in Nebula.
+		return contains(overlay, addr) || slices.Contains(p.unsafe, netip.PrefixFrom(addr, addr.BitLen()))
+	}
+	return contains(p.unsafe, addr)
+}
+
+func contains(networks []netip.Prefix, addr netip.Addr) bool {
+	for _, n := range networks {
+		if n.Contains(addr) {
+			return true
+		}
+	}
+	return false
+}
+
+// digest shortens text to a word that nobody can choose.
+func digest(text string) uint64 {
+	sum := sha256.Sum256([]byte(text))
+	return binary.BigEndian.Uint64(sum[:])
+}

@@ -1,0 +1,94 @@
+package firewall
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/gaissmai/bart"
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/packet"
+)
+
+// policy is the configuration and our own certificate, ready for use. It does
+// not change once it is published.
+type policy struct {
+	version  uint64
+	timeouts config.Conntrack
+	reject   [2]bool // by Direction
+	rules    [2]ruleSet
+
+	networks []netip.Prefix // our overlay networks
+	local    bart.Lite      // our addresses and unsafe networks
+
+	digest    uint64 // of everything that the policy was made from
+	rulesHash uint32
+}
+
+func newPolicy(cfg config.Firewall, own cert.Certificate) (*policy, error) {
+	if t := cfg.Conntrack; min(t.TCPTimeout, t.UDPTimeout, t.DefaultTimeout) < 0 {
+		return nil, errors.New("firewall.conntrack: a timeout is negative")
+	}
+	p := &policy{
+		timeouts: cfg.Conntrack,
+		reject:   [2]bool{cfg.InboundAction == config.ActionReject, cfg.OutboundAction == config.ActionReject},
+		networks: own.Networks(),
+		digest:   digest(fmt.Sprintf("%#v %v %v", cfg.Conntrack, own.Networks(), own.UnsafeNetworks()) + describe(cfg)),
+	}
+	p.rulesHash = uint32(digest(describe(cfg)))
+	for _, n := range own.Networks() {
+		p.local.Insert(netip.PrefixFrom(n.Addr(), n.Addr().BitLen()))
+	}
+	for _, n := range own.UnsafeNetworks() {
+		p.local.Insert(n)
+	}
+
+	// A gateway's rules reach the networks behind it only if they say so.
+	var defaultLocal []netip.Prefix
+	if len(own.UnsafeNetworks()) > 0 && !cfg.DefaultLocalCIDRAny {
+		defaultLocal = own.Networks()
+	}
+	for dir, rules := range [][]config.Rule{Inbound: cfg.Inbound, Outbound: cfg.Outbound} {
+		for i, r := range rules {
+			if err := p.rules[dir].add(r, defaultLocal); err != nil {
+				return nil, fmt.Errorf("firewall.%v[%d]: %w", Direction(dir), i, err)
+			}
+		}
+	}
+	return p, nil
+}
+
+// describe returns a text that differs for any two different sets of rules.
+func describe(cfg config.Firewall) string {
+	text := fmt.Appendln(nil, uint8(cfg.InboundAction), uint8(cfg.OutboundAction), cfg.DefaultLocalCIDRAny)
+	for dir, rules := range [][]config.Rule{cfg.Inbound, cfg.Outbound} {
+		for _, r := range rules {
+			text = fmt.Appendf(text, "%d %d %d-%d %t %q %q %v %v %t %q %q\n", dir, r.Proto, r.Ports.First, r.Ports.Last,
+				r.Fragment, r.Host, r.Groups, r.CIDR, r.LocalCIDR, r.AnyLocal, r.CAName, r.CASha)
+		}
+	}
+	return string(text)
+}
+
+func (p *policy) timeout(proto uint8) time.Duration {
+	// The cap keeps a timeout meant as "forever" from overflowing the clock.
+	const century = 100 * 365 * 24 * time.Hour
+	switch proto {
+	case packet.TCP:
+		return min(p.timeouts.TCPTimeout, century)
+	case packet.UDP:
+		return min(p.timeouts.UDPTimeout, century)
+	}
+	return min(p.timeouts.DefaultTimeout, century)
+}
+
+// allows reports whether a rule lets c be opened in the given direction.
+func (p *policy) allows(dir Direction, c *conn, peer *Peer) bool {
+	if dir == Inbound {
+		return p.rules[dir].match(c, c.localPort, peer)
+	}
+	return p.rules[dir].match(c, c.remotePort, peer)
+}
