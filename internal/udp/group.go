@@ -1,0 +1,75 @@
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+// What the sorting program knows of the datagram header.
+const (
+	headerLen     = 16
+	indexOffset   = 4
+	typeMask      = 0x0f
+	typeHandshake = 0
+	typeMessage   = 1
+	typeLaneData  = 7
+)
+
+// bindGroup opens the sockets of the listen port. The kernel numbers a group's
+// members in the order they were bound, which is their order in p.sockets.
+func (p *Ports) bindGroup(host netip.Addr, port uint16) error {
+	// The first socket allows sharing only once it is bound. Its bind therefore
+	// fails if anyone holds the port, another daemon's group included, and
+	// port 0 never lands in somebody else's group.
+	err := p.bind(netip.AddrPortFrom(host, port), Data, 0, false)
+	if errors.Is(err, unix.EACCES) {
+		return fmt.Errorf("%w (a low port needs CAP_NET_BIND_SERVICE)", err)
+	} else if err != nil {
+		return err
+	}
+	first := p.sockets[0]
+	if port, err = first.localPort(); err != nil {
+		return err
+	}
+	p.numbers = append(p.numbers, port)
+	if err := first.allowSharing(); err != nil {
+		return err
+	}
+	for _, kind := range append(make([]Kind, p.receivers-1), Control, Handshake) {
+		if err := p.bind(netip.AddrPortFrom(host, port), kind, 0, true); err != nil {
+			return err
+		}
+	}
+	code := sortingProgram(uint32(p.receivers))
+	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
+	if err := unix.SetsockoptSockFprog(first.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program); err != nil {
+		return fmt.Errorf("attach the sorting program: %w", err)
+	}
+	return nil
+}
+
+// sortingProgram is classic BPF, which needs no privilege. It sees the UDP
+// payload and returns the number of the group member that gets it. Data goes by
+// session index, so one session is read by one thread whatever port it comes from.
+func sortingProgram(receivers uint32) []unix.SockFilter {
+	const jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
+	control, handshake := receivers, receivers+1
+	return []unix.SockFilter{
+		0: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		1: {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: headerLen, Jf: 8}, // short: to 10
+		2: {Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
+		3: {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: typeMask},
+		4: {Code: jumpIfEqual, K: typeLaneData, Jt: 2},         // to 7
+		5: {Code: jumpIfEqual, K: typeMessage, Jt: 1},          // to 7
+		6: {Code: jumpIfEqual, K: typeHandshake, Jt: 4, Jf: 3}, // to 11, else 10
+		7: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: indexOffset},
+		8: {Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: receivers},
+		9: {Code: unix.BPF_RET | unix.BPF_A},
+
+		10: {Code: unix.BPF_RET | unix.BPF_K, K: control},
+		11: {Code: unix.BPF_RET | unix.BPF_K, K: handshake},
+	}
+}

@@ -1,0 +1,215 @@
+// Package udp owns the host's underlay sockets: a group that shares the listen
+// port and sorts arrivals by their header, and a pool of further ports that
+// lanes send from.
+//
+// Every descriptor is raw and non-blocking, and is unknown to Go's poller. The
+// caller waits on Socket.FD itself, then moves datagrams with a Reader or a
+// Writer of its own. Neither allocates.
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// DefaultPoolSize ports reach all of 16 hashed paths 99.6% of the time.
+	DefaultPoolSize = 128
+	// NoPool, as Options.PoolSize, binds the listen port alone.
+	NoPool = -1
+	// MaxReceivers bounds Options.Receivers.
+	MaxReceivers = 256
+	// MinBuffer is the least that each socket asks for in each direction. It
+	// is a limit, not an allocation: an idle socket holds no memory.
+	MinBuffer = 32 << 20
+)
+
+// Options says which sockets to open.
+type Options struct {
+	// Host is the address to bind. 0.0.0.0 is IPv4 only and :: is dual stack.
+	Host netip.Addr
+	// Port is the listen port; 0 lets the kernel choose.
+	Port uint16
+	// Receivers is the number of Data sockets on the listen port.
+	Receivers int
+	// PoolSize is the number of further ports; 0 means DefaultPoolSize.
+	PoolSize int
+	// PoolRange confines the pool, which shrinks if the range is too small.
+	// The zero value leaves the choice to this package.
+	PoolRange Range
+	// PoolSeed identifies the host. The same seed gives the same ports, so
+	// a peer that roamed to one of them finds us again after a restart.
+	PoolSeed []byte
+	// ReadBuffer and WriteBuffer count only when above MinBuffer.
+	ReadBuffer, WriteBuffer int
+	// Mark is the SO_MARK of every datagram sent; 0 is none.
+	Mark uint32
+	// GSO and GRO allow the offloads, where the kernel has them.
+	GSO, GRO bool
+}
+
+// Features reports what the sockets can do now.
+type Features struct {
+	GSO, GRO bool
+	// WhyNoGSO and WhyNoGRO are empty while the offload is on.
+	WhyNoGSO, WhyNoGRO string
+	// ReadBuffer and WriteBuffer are the sizes that the kernel granted, in
+	// the units they were asked for. Without CAP_NET_ADMIN they stop at
+	// net.core.rmem_max and net.core.wmem_max.
+	ReadBuffer, WriteBuffer int
+}
+
+// Ports is every socket of one daemon. The set is fixed from Listen to Close,
+// and all methods but Close are safe from any thread.
+type Ports struct {
+	sockets   []*Socket // Data sockets, Control, Handshake, then the pool
+	receivers int
+	numbers   []uint16
+	gso, gro  offload
+}
+
+// offload is a switch that starts on and can only go off.
+type offload struct{ whyOff atomic.Pointer[string] }
+
+func (o *offload) on() bool { return o.whyOff.Load() == nil }
+
+func (o *offload) turnOff(why string) { o.whyOff.CompareAndSwap(nil, &why) }
+
+func (o *offload) state() (on bool, whyOff string) {
+	if why := o.whyOff.Load(); why != nil {
+		return false, *why
+	}
+	return true, ""
+}
+
+// Listen binds the listen port and the pool. If any other socket holds the
+// listen port, the error wraps unix.EADDRINUSE.
+func Listen(opts Options) (*Ports, error) {
+	if !opts.Host.IsValid() {
+		return nil, errors.New("no address to listen on")
+	}
+	if opts.Receivers < 1 || opts.Receivers > MaxReceivers {
+		return nil, fmt.Errorf("%d receivers: want 1 to %d", opts.Receivers, MaxReceivers)
+	}
+	opts.Host = opts.Host.Unmap()
+	p := &Ports{receivers: opts.Receivers}
+	if err := p.open(opts); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func (p *Ports) open(opts Options) error {
+	if err := p.bindGroup(opts.Host, opts.Port); err != nil {
+		return fmt.Errorf("listen on %s: %w", netip.AddrPortFrom(opts.Host, opts.Port), err)
+	}
+	if err := p.bindPool(opts); err != nil {
+		return fmt.Errorf("bind lane ports on %s: %w", opts.Host, err)
+	}
+	p.startOffloads(opts)
+	if err := p.SetBuffers(opts.ReadBuffer, opts.WriteBuffer); err != nil {
+		return err
+	}
+	return p.SetMark(opts.Mark)
+}
+
+func (p *Ports) startOffloads(opts Options) {
+	const switchedOff = "switched off in the config"
+	if !opts.GSO {
+		p.gso.turnOff(switchedOff)
+	} else if _, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_UDP, unix.UDP_SEGMENT); err != nil {
+		// Such a kernel would ignore the segment size and send one huge datagram.
+		p.gso.turnOff("the kernel refused UDP_SEGMENT: " + err.Error())
+	}
+	if !opts.GRO {
+		p.gro.turnOff(switchedOff)
+	} else if err := p.setAll(unix.SOL_UDP, unix.UDP_GRO, 1); err != nil {
+		p.gro.turnOff("the kernel refused UDP_GRO: " + err.Error())
+	}
+}
+
+// Sockets lists every socket: the Data sockets in receiver order, Control,
+// Handshake, then the pool in slot order. The caller must not change the slice.
+func (p *Ports) Sockets() []*Socket { return p.sockets }
+
+// Numbers gives the port of each slot. Slot 0 is the listen port and the rest
+// are the pool. The caller must not change the slice.
+func (p *Ports) Numbers() []uint16 { return p.numbers }
+
+// Sender returns a socket that sends from the slot's port. Slot 0 has several,
+// and spread picks one, so that threads need not share a send buffer.
+func (p *Ports) Sender(slot int, spread uint32) *Socket {
+	if slot == 0 {
+		return p.sockets[spread%uint32(p.receivers)]
+	}
+	return p.sockets[p.receivers+1+slot]
+}
+
+// Features reports the offloads and buffer sizes in force.
+func (p *Ports) Features() Features {
+	var f Features
+	f.GSO, f.WhyNoGSO = p.gso.state()
+	f.GRO, f.WhyNoGRO = p.gro.state()
+	// The kernel doubles a request to cover its own bookkeeping.
+	mem := p.sockets[0].memInfo()
+	f.ReadBuffer = int(mem[unix.SK_MEMINFO_RCVBUF] / 2)
+	f.WriteBuffer = int(mem[unix.SK_MEMINFO_SNDBUF] / 2)
+	return f
+}
+
+// SetBuffers sizes every socket's buffers, to no less than MinBuffer.
+func (p *Ports) SetBuffers(read, write int) error {
+	if err := p.setBuffer(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, read); err != nil {
+		return fmt.Errorf("set read buffer: %w", err)
+	}
+	if err := p.setBuffer(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, write); err != nil {
+		return fmt.Errorf("set write buffer: %w", err)
+	}
+	return nil
+}
+
+func (p *Ports) setBuffer(forced, plain, size int) error {
+	const kernelMax = 1<<30 - 1
+	size = min(max(size, MinBuffer), kernelMax)
+	err := p.setAll(unix.SOL_SOCKET, forced, size)
+	if errors.Is(err, unix.EPERM) {
+		return p.setAll(unix.SOL_SOCKET, plain, size)
+	}
+	return err
+}
+
+// SetMark sets the firewall mark of every datagram sent; 0 clears it.
+func (p *Ports) SetMark(mark uint32) error {
+	// Even setting 0 needs a privilege, which a host with no mark may lack.
+	old, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_SOCKET, unix.SO_MARK)
+	if err == nil && uint32(old) == mark {
+		return nil
+	}
+	if err := p.setAll(unix.SOL_SOCKET, unix.SO_MARK, int(mark)); err != nil {
+		return fmt.Errorf("set socket mark %d (needs CAP_NET_ADMIN): %w", mark, err)
+	}
+	return nil
+}
+
+func (p *Ports) setAll(level, option, value int) error {
+	for _, s := range p.sockets {
+		if err := unix.SetsockoptInt(s.fd, level, option, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close closes every socket. The threads that use them must have stopped,
+// since the kernel hands the descriptor numbers out again.
+func (p *Ports) Close() error {
+	var errs []error
+	for _, s := range p.sockets {
+		errs = append(errs, s.close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,112 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// SlotSize holds the largest datagram, or the most that GRO joins.
+	SlotSize = 64 << 10
+	// slotStride staggers the slots. Exactly 64 KiB apart, the first bytes of
+	// every slot would compete for one set of the CPU's cache.
+	slotStride = SlotSize + 3*64
+)
+
+// Message is one datagram, or several from one sender that GRO joined.
+type Message struct {
+	// Data may be changed in place, and is valid until the Reader's next Read.
+	Data []byte
+	// Segment is the length of each datagram in Data but the last, which may
+	// be shorter. It is 0 only for an empty datagram.
+	Segment int
+	// From is never an IPv4-mapped address.
+	From netip.AddrPort
+	// Stamp is the arrival time in Unix nanoseconds on Control and Pool
+	// sockets, and 0 on the others.
+	Stamp int64
+}
+
+// Reader holds the buffers for batched reads. It belongs to one thread and
+// serves any number of sockets.
+type Reader struct {
+	data     []byte
+	headers  []mmsghdr
+	slots    []readSlot
+	messages []Message
+}
+
+type readSlot struct {
+	iov     unix.Iovec
+	control [64]byte // room for a GRO size and a timestamp; aligned by iov
+	from    sockaddr
+}
+
+// NewReader returns a Reader that takes up to slots messages in one call.
+func NewReader(slots int) *Reader {
+	r := &Reader{
+		data:     make([]byte, slots*slotStride),
+		headers:  make([]mmsghdr, slots),
+		slots:    make([]readSlot, slots),
+		messages: make([]Message, slots),
+	}
+	for i := range r.slots {
+		slot, hdr := &r.slots[i], &r.headers[i].hdr
+		slot.iov.Base = &r.data[i*slotStride]
+		slot.iov.SetLen(SlotSize)
+		*hdr = unix.Msghdr{Name: &slot.from[0], Iov: &slot.iov, Iovlen: 1, Control: &slot.control[0]}
+		r.rearm(i)
+	}
+	return r
+}
+
+// rearm restores the lengths that the kernel overwrites.
+func (r *Reader) rearm(i int) {
+	hdr := &r.headers[i].hdr
+	hdr.Namelen = uint32(len(r.slots[i].from))
+	hdr.SetControllen(len(r.slots[i].control))
+}
+
+// Read takes up to limit waiting messages in one system call. It never blocks:
+// the result is empty when nothing waits.
+func (r *Reader) Read(s *Socket, limit int) ([]Message, error) {
+	limit = min(limit, len(r.headers))
+	if limit <= 0 {
+		return nil, nil
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
+		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(limit), 0, 0, 0)
+	if errno == unix.EAGAIN {
+		return nil, nil
+	} else if errno != 0 {
+		return nil, os.NewSyscallError("recvmmsg", errno)
+	}
+	for i := range int(n) {
+		header, slot, m := &r.headers[i], &r.slots[i], &r.messages[i]
+		start, size := i*slotStride, int(header.len)
+		*m = Message{Data: r.data[start : start+size : start+SlotSize], Segment: size, From: slot.from.get()}
+		m.readControl(slot.control[:header.hdr.Controllen])
+		r.rearm(i)
+	}
+	return r.messages[:n], nil
+}
+
+// readControl takes the GRO size and the timestamp from control messages that
+// the kernel wrote.
+func (m *Message) readControl(control []byte) {
+	for len(control) > unix.SizeofCmsghdr {
+		hdr := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+		body := control[unix.CmsgLen(0):hdr.Len]
+		switch {
+		case hdr.Level == unix.SOL_UDP && hdr.Type == unix.UDP_GRO:
+			m.Segment = int(binary.NativeEndian.Uint32(body))
+		case hdr.Level == unix.SOL_SOCKET && hdr.Type == unix.SCM_TIMESTAMPNS:
+			m.Stamp = (*unix.Timespec)(unsafe.Pointer(&body[0])).Nano()
+		}
+		control = control[min(unix.CmsgSpace(len(body)), len(control)):]
+	}
+}
