@@ -159,6 +159,14 @@ func (b *batch) send(s socket, count int) (int, error) {
 	return b.call(unix.SYS_SENDMMSG, s, count, 0)
 }
 
+// sendJoined sends as many of the buffers as fit in one super-packet.
+func (b *batch) sendJoined(s socket, count int) (int, error) {
+	count = min(count, MaxDatagram/len(b.buffers[0]))
+	b.headers[0].SetIovlen(count)
+	n, err := b.send(s, 1)
+	return n * count, err
+}
+
 func (b *batch) receive(s socket) (int, error) {
 	for i := range b.headers {
 		b.headers[i].Name = (*byte)(unsafe.Pointer(&b.names[i]))

@@ -29,6 +29,9 @@ type UDPOptions struct {
 	Linger time.Duration // how long to wait for datagrams in flight; default 300 ms
 	Port   uint16        // the first flow's destination port, and upwards; default any
 	Seed   uint64
+	// Segment hands the kernel up to 64 datagrams as one super-packet, which a
+	// TUN with UDP offload passes on whole. It needs one size, within the MTU.
+	Segment bool
 }
 
 func (o UDPOptions) flows() ([]flow, error) {
@@ -45,6 +48,9 @@ func (o UDPOptions) flows() ([]flow, error) {
 		if size < MinDatagram || size > MaxDatagram {
 			return nil, fmt.Errorf("datagram size %d is outside %d to %d", size, MinDatagram, MaxDatagram)
 		}
+	}
+	if o.Segment && len(o.Sizes) > 1 {
+		return nil, errors.New("segmented sending needs a single datagram size")
 	}
 	flows := make([]flow, max(o.Flows, 1))
 	for i := range flows {
@@ -204,6 +210,11 @@ func SendUDP(ctx context.Context, from Endpoint, to []netip.AddrPort, o UDPOptio
 			return Offered{}, fmt.Errorf("send UDP: %w", err)
 		}
 		defer sockets[i].close()
+		if o.Segment {
+			if err := unix.SetsockoptInt(int(sockets[i]), unix.IPPROTO_UDP, unix.UDP_SEGMENT, flows[i].largest()); err != nil {
+				return Offered{}, fmt.Errorf("send UDP in segments: %w", err)
+			}
+		}
 	}
 	start := time.Now()
 	ctx, stop := context.WithTimeout(ctx, cmp.Or(o.Duration, math.MaxInt64))
@@ -212,7 +223,7 @@ func SendUDP(ctx context.Context, from Endpoint, to []netip.AddrPort, o UDPOptio
 	var wg sync.WaitGroup
 	for i, f := range flows {
 		wg.Go(func() {
-			sent.Flows[i] = f.send(ctx, sockets[i], cmp.Or(o.Count, math.MaxUint64), o.Rate/float64(len(flows)))
+			sent.Flows[i] = f.send(ctx, sockets[i], cmp.Or(o.Count, math.MaxUint64), o.Rate/float64(len(flows)), o.Segment)
 		})
 	}
 	wg.Wait()
@@ -220,11 +231,15 @@ func SendUDP(ctx context.Context, from Endpoint, to []netip.AddrPort, o UDPOptio
 	return sent, nil
 }
 
-func (f flow) send(ctx context.Context, s socket, limit uint64, rate float64) (c FlowCounts) {
+func (f flow) send(ctx context.Context, s socket, limit uint64, rate float64, segment bool) (c FlowCounts) {
 	// A sender that was kept from running catches up by this much at most, so
 	// that a busy machine does not turn a steady flow into bursts.
 	backlog := max(rate*0.02, 2)
 	b := newBatch(udpBatch, f.largest())
+	send := b.send
+	if segment {
+		send = b.sendJoined
+	}
 	for credit, last := 1.0, time.Now(); c.Sent < limit && ctx.Err() == nil; {
 		n := int(min(udpBatch, limit-c.Sent))
 		if rate > 0 {
@@ -238,7 +253,7 @@ func (f flow) send(ctx context.Context, s socket, limit uint64, rate float64) (c
 		for i := range n {
 			b.vectors[i].SetLen(f.fill(b.buffers[i], c.Sent+uint64(i)))
 		}
-		done, err := b.send(s, n)
+		done, err := send(s, n)
 		c.Sent += uint64(done)
 		credit -= float64(done)
 		if err != nil && !errors.Is(err, unix.EINTR) {

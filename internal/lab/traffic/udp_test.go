@@ -69,8 +69,19 @@ func TestBadUDPOptions(t *testing.T) {
 	}
 }
 
+func TestSegmentedUDP(t *testing.T) {
+	r := must(UDP(t.Context(), loop4, loop4, UDPOptions{Count: 150, Sizes: []int{1200}, Segment: true, Linger: 50 * time.Millisecond}))
+	if want := (FlowCounts{Sent: 150, Received: 150}); r.FlowCounts != want {
+		t.Errorf("got %+v", r.FlowCounts)
+	}
+}
+
 func BenchmarkUDP(b *testing.B) {
-	r := must(UDP(b.Context(), loop4, loop4, UDPOptions{Flows: 16, Duration: 2 * time.Second}))
-	b.ReportMetric(r.OfferedPPS/1e6, "offered-Mpps")
-	b.ReportMetric(r.DeliveredPPS/1e6, "delivered-Mpps")
+	for name, segment := range map[string]bool{"plain": false, "segmented": true} {
+		b.Run(name, func(b *testing.B) {
+			r := must(UDP(b.Context(), loop4, loop4, UDPOptions{Flows: 16, Duration: 2 * time.Second, Segment: segment}))
+			b.ReportMetric(r.OfferedPPS/1e6, "offered-Mpps")
+			b.ReportMetric(r.DeliveredPPS/1e6, "delivered-Mpps")
+		})
+	}
 }
