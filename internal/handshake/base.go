@@ -12,6 +12,7 @@ import (
 	"github.com/flynn/noise"
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/pki"
 	"laneway/internal/wire"
 )
 
@@ -28,9 +29,9 @@ func mark(ephemeralPublic []byte) wire.Index {
 // the peer holds its key: only the first sealed packet does.
 type Result struct {
 	// Peer is verified, has an address, and has none of this host's.
-	Peer *cert.CachedCertificate
+	Peer *pki.Peer
 	// Local is the certificate that this host sent.
-	Local cert.Certificate
+	Local *pki.Credential
 	// LocalIndex is the one that this host receives on, and PeerIndex the one it sends to.
 	LocalIndex, PeerIndex wire.Index
 	// PeerTime is the peer's Time field.
@@ -62,14 +63,14 @@ type Attempt struct {
 	Message []byte
 
 	opening opening
-	local   cert.Certificate
+	local   *pki.Credential
 	marked  bool
 }
 
 // Start begins a base handshake.
 func (h *Host) Start(p StartParams, rand io.Reader) (*Attempt, error) {
 	own := h.credential(p.Version)
-	a := &Attempt{local: own.cert, marked: !p.Unmarked, opening: opening{
+	a := &Attempt{local: own, marked: !p.Unmarked, opening: opening{
 		keys:   keyring{curve: h.curve, static: h.static},
 		cipher: h.cipher,
 		config: noise.Config{Pattern: noise.HandshakeIX, Initiator: true},
@@ -89,7 +90,7 @@ func (h *Host) Start(p StartParams, rand io.Reader) (*Attempt, error) {
 		}
 		a.Index = max(1, wire.Index(binary.BigEndian.Uint32(raw[:])))
 	}
-	payload := own.payload(p.Time, false)
+	payload := newPayload(own, p.Time, false)
 	payload.InitiatorIndex = a.Index
 	a.opening.payload = payload.Append(nil)
 
@@ -185,7 +186,7 @@ func (h *Host) Answer(hello *Hello, p AnswerParams, rand io.Reader) (Result, []b
 		return Result{}, nil, err
 	}
 	own := h.credential(hello.Claimed.Version())
-	payload := own.payload(p.Time, hello.namesVersion)
+	payload := newPayload(own, p.Time, hello.namesVersion)
 	payload.InitiatorIndex, payload.ResponderIndex = hello.Index, p.Index
 	if hello.Marked {
 		payload.Offer = p.Offer
@@ -204,7 +205,7 @@ func (h *Host) Answer(hello *Hello, p AnswerParams, rand io.Reader) (Result, []b
 		return Result{}, nil, fmt.Errorf("writing message 2: %w", err)
 	}
 	return Result{
-		Peer: peer, Local: own.cert, LocalIndex: p.Index, PeerIndex: hello.Index,
+		Peer: peer, Local: own, LocalIndex: p.Index, PeerIndex: hello.Index,
 		PeerTime: hello.Time, Marked: hello.Marked, Offer: payload.Offer, Keys: splitKeys(first, second, false),
 	}, msg2, nil
 }

@@ -1,0 +1,164 @@
+package lighthouse
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/wire"
+)
+
+// Query asks every lighthouse where host is. The caller paces its queries.
+func (d *Discovery) Query(host netip.Addr) Output {
+	var out Output
+	if d.cfg.Lighthouse.AmLighthouse || d.IsLighthouse(host) {
+		return out
+	}
+	for _, lighthouse := range d.cfg.Lighthouse.Hosts {
+		if form := d.formFor(lighthouse); form == wire.NewForm || host.Is4() {
+			d.send(&out, lighthouse, &wire.Meta{Type: wire.MetaQuery, Form: form, Host: host})
+		}
+	}
+	return out
+}
+
+// formFor follows this host's own certificate on the tunnel to lighthouse, or the
+// one that a handshake would use.
+func (d *Discovery) formFor(lighthouse netip.Addr) wire.AddrForm {
+	if t := d.tunnels[lighthouse]; t != nil {
+		return formOf(t.ownVersion)
+	}
+	if lighthouse.Is6() {
+		return wire.NewForm
+	}
+	return formOf(d.id.InitiatingVersion())
+}
+
+// reports says whether this host sends updates at all.
+func (d *Discovery) reports() bool {
+	c := &d.cfg.Lighthouse
+	return !c.AmLighthouse && c.Interval > 0 && len(c.Hosts) > 0
+}
+
+func (d *Discovery) update(out *Output, lighthouse netip.Addr) {
+	m := wire.Meta{Type: wire.MetaUpdate, Form: d.formFor(lighthouse), Addrs: d.Advertised(), Relays: d.cfg.Relay.Relays}
+	if m.Form == wire.OldForm {
+		m.Host = d.id.Initiating().Cert.Networks()[0].Addr()
+	}
+	d.send(out, lighthouse, &m)
+}
+
+// Advertised returns the addresses that updates list: advertise_addrs, then the
+// interfaces'. The slice is the caller's.
+func (d *Discovery) Advertised() []netip.AddrPort {
+	all := d.appendResolved(nil, d.cfg.Lighthouse.AdvertiseAddrs)
+	for _, a := range d.local {
+		all = append(all, netip.AddrPortFrom(a, 0))
+	}
+	var addrs []netip.AddrPort
+	for _, a := range all {
+		if a.Port() == 0 {
+			a = netip.AddrPortFrom(a.Addr(), d.port)
+		}
+		if !d.id.InOverlay(a.Addr()) && !slices.Contains(addrs, a) {
+			addrs = append(addrs, a)
+		}
+	}
+	return addrs
+}
+
+// Observe takes what Watch has found. A change in what this host advertises
+// makes an update due at once.
+func (d *Discovery) Observe(now mono.Time, s Surroundings) Output {
+	before := d.Advertised()
+	d.local = s.Local
+	changed := map[string]bool{}
+	for name, addrs := range s.Names {
+		if old, wanted := d.names[name]; wanted && !slices.Equal(old, addrs) {
+			d.names[name], changed[name] = addrs, true
+		}
+	}
+	if !slices.Equal(before, d.Advertised()) {
+		d.nextUpdate = now
+	}
+
+	var out Output
+	for _, host := range d.cfg.StaticHosts {
+		for _, remote := range host.Remotes {
+			if changed[remote.Host] {
+				out.Learned = append(out.Learned, host.Addr)
+				// A lighthouse whose name resolves late should not wait out the interval.
+				if d.IsLighthouse(host.Addr) {
+					d.nextUpdate = now
+				}
+				break
+			}
+		}
+	}
+	return out
+}
+
+// learn takes a reply or a punch notification. Both say where m.Host is.
+func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Meta) error {
+	if !slices.ContainsFunc(from.Addrs, d.IsLighthouse) {
+		return fmt.Errorf("%s gave directions, but is not in lighthouse.hosts", from.Addrs[0])
+	}
+	if !m.Host.IsValid() {
+		return errors.New("directions name no host")
+	}
+	addrs := d.appendUsable(nil, m.Host, m)
+	d.touch(now, m.Host).set(from.Addrs[0], addrs, slices.Clone(m.Relays))
+	if m.Type == wire.MetaReply {
+		out.Learned = append(out.Learned, m.Host)
+		return nil
+	}
+
+	punchy := &d.cfg.Punchy
+	queued := d.punches.push(delayed{due: now.Add(punchy.Delay), addrs: addrs})
+	if punchy.Respond {
+		queued = d.responds.push(delayed{due: now.Add(punchy.RespondDelay), host: m.Host}) && queued
+	}
+	if !queued {
+		d.stats.PunchesDropped++
+	}
+	return nil
+}
+
+// maxDelayed bounds each queue of work that punch notifications have asked for.
+const maxDelayed = 8192
+
+type delayed struct {
+	due   mono.Time
+	host  netip.Addr
+	addrs []netip.AddrPort
+}
+
+// delayQueue is first in, first out. Its entries share one delay, so that is also
+// the order in which they fall due, but for a moment after a reload shortens it.
+type delayQueue []delayed
+
+func (q *delayQueue) push(e delayed) bool {
+	if len(*q) == maxDelayed {
+		return false
+	}
+	*q = append(*q, e)
+	return true
+}
+
+func (q *delayQueue) pop() delayed {
+	e := (*q)[0]
+	if *q = (*q)[1:]; len(*q) == 0 {
+		*q = nil
+	}
+	return e
+}
+
+func (q *delayQueue) deadline() mono.Time {
+	if len(*q) == 0 {
+		return mono.Never
+	}
+	return (*q)[0].due
+}

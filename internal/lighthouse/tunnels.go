@@ -1,0 +1,125 @@
+package lighthouse
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+)
+
+// tunnel is what is known at first hand of a host that has a tunnel to this one.
+// It is all that a lighthouse serves.
+type tunnel struct {
+	peer       *pki.Peer
+	ownVersion cert.Version
+	// The last source address of each family that the peer was seen at.
+	seen4, seen6 netip.AddrPort
+	// From the peer's last update. Only a lighthouse has these.
+	reported []netip.AddrPort
+	relays   []netip.Addr
+}
+
+// tunnelTable lists a tunnel under each of its peer's addresses. The caller's own
+// limit on tunnels bounds it.
+type tunnelTable map[netip.Addr]*tunnel
+
+// of returns nil unless peer's first address, which is its identity, is also the
+// first address of the tunnel listed there.
+func (tt tunnelTable) of(peer *pki.Peer) *tunnel {
+	if t := tt[peer.Addrs[0]]; t != nil && t.peer.Addrs[0] == peer.Addrs[0] {
+		return t
+	}
+	return nil
+}
+
+func (t *tunnel) see(remote netip.AddrPort) {
+	if remote.Addr().Is4() {
+		t.seen4 = remote
+	} else if remote.IsValid() {
+		t.seen6 = remote
+	}
+}
+
+// appendAddrs puts the seen addresses first, since receivers keep only ten of a family.
+func (t *tunnel) appendAddrs(addrs []netip.AddrPort) []netip.AddrPort {
+	for _, seen := range [...]netip.AddrPort{t.seen4, t.seen6} {
+		if seen.IsValid() {
+			addrs = append(addrs, seen)
+		}
+	}
+	for _, a := range t.reported {
+		if a != t.seen4 && a != t.seen6 {
+			addrs = append(addrs, a)
+		}
+	}
+	return addrs
+}
+
+// TunnelUp records peer's primary tunnel, new or replaced. ownVersion is that of
+// the certificate that this host sent on it, and remote is zero if it is relayed.
+func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Version, remote netip.AddrPort) Output {
+	t := d.tunnels.of(peer)
+	if t == nil {
+		t = &tunnel{}
+	} else {
+		d.unlist(now, t)
+	}
+	t.peer, t.ownVersion = peer, ownVersion
+	t.see(remote)
+	for _, addr := range peer.Addrs {
+		d.tunnels[addr] = t
+		d.hints.pin(addr)
+	}
+
+	// A new tunnel may mean that the lighthouse has restarted and knows nothing.
+	var out Output
+	if i := slices.IndexFunc(peer.Addrs, d.IsLighthouse); i >= 0 && d.reports() {
+		d.update(&out, peer.Addrs[i])
+	}
+	return out
+}
+
+// Roamed records that peer's base tunnel has moved to remote. Lane ports must
+// never come here: other hosts could not use them.
+func (d *Discovery) Roamed(peer *pki.Peer, remote netip.AddrPort) {
+	if t := d.tunnels.of(peer); t != nil {
+		t.see(remote)
+	}
+}
+
+// TunnelDown records that the last tunnel to peer has gone. A lighthouse stops
+// serving it at once. Its addresses stay candidates for a while, so that a peer
+// that restarts is found again even with every lighthouse down.
+func (d *Discovery) TunnelDown(now mono.Time, peer *pki.Peer) {
+	t := d.tunnels.of(peer)
+	if t == nil {
+		return
+	}
+	d.unlist(now, t)
+	for _, addr := range t.peer.Addrs {
+		d.touch(now, addr).set(addr, t.appendAddrs(nil), t.relays)
+	}
+}
+
+func (d *Discovery) unlist(now mono.Time, t *tunnel) {
+	for _, addr := range t.peer.Addrs {
+		if d.tunnels[addr] == t {
+			delete(d.tunnels, addr)
+			if d.hints.byHost[addr] != nil {
+				d.touch(now, addr)
+			}
+		}
+	}
+}
+
+// touch returns host's hint, made if need be, and restarts its lifetime.
+func (d *Discovery) touch(now mono.Time, host netip.Addr) *hint {
+	h := d.hints.touch(now, host)
+	if d.tunnels[host] != nil {
+		d.hints.pin(host)
+	}
+	return h
+}

@@ -1,0 +1,166 @@
+package lighthouse
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/config"
+)
+
+const (
+	// watchPeriod is how soon a new local address is noticed, and a failed lookup retried.
+	watchPeriod = 5 * time.Second
+	// maxNameAddrs bounds the addresses kept for one name.
+	maxNameAddrs = 32
+	// parallelLookups bounds the lookups in flight.
+	parallelLookups = 16
+)
+
+// Surroundings is what Discovery needs from the operating system. Nobody changes
+// one once it is published.
+type Surroundings struct {
+	// Local holds the interface addresses that may be advertised.
+	Local []netip.Addr
+	// Names holds the names that have resolved. For one that is absent, Discovery
+	// keeps the addresses that it has.
+	Names map[string][]netip.Addr
+}
+
+// Resolver looks up names. net.DefaultResolver is one.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// Watch publishes the surroundings at once, then whenever they change, until ctx
+// ends. Hand each to Discovery.Observe. After a reload, stop it and start another.
+func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, log *slog.Logger, publish func(Surroundings)) {
+	var s Surroundings
+	names := lookups(cfg)
+	ticker := time.NewTicker(min(watchPeriod, cmp.Or(cfg.StaticMap.Cadence, watchPeriod)))
+	defer ticker.Stop()
+	// Each round is timed by its tick, so that a cadence of whole periods is exact.
+	for now, first := time.Now(), true; ; first = false {
+		local, err := LocalAddrs(cfg.Lighthouse.LocalAllow)
+		if err != nil {
+			log.Warn("Cannot list the addresses to advertise", "error", err)
+		} else if first || !slices.Equal(local, s.Local) {
+			s.Local = local
+			publish(s)
+		}
+		if found := resolve(ctx, now, names, cfg.StaticMap, resolver, log); !maps.EqualFunc(found, s.Names, slices.Equal) {
+			s.Names = found
+			publish(s)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case now = <-ticker.C:
+		}
+	}
+}
+
+// lookup is one name and its last good answer.
+type lookup struct {
+	name, network string
+	addrs         []netip.Addr
+	due           time.Time
+	failing       bool
+}
+
+// lookups lists each name in cfg once.
+func lookups(cfg *config.Config) []*lookup {
+	var all []*lookup
+	listed := map[string]bool{}
+	add := func(remotes []config.HostPort, network string) {
+		for _, remote := range remotes {
+			if _, isAddr := remote.AddrPort(); !isAddr && !listed[remote.Host] {
+				listed[remote.Host] = true
+				all = append(all, &lookup{name: remote.Host, network: network})
+			}
+		}
+	}
+	for _, host := range cfg.StaticHosts {
+		add(host.Remotes, cfg.StaticMap.Network)
+	}
+	add(cfg.Lighthouse.AdvertiseAddrs, "ip")
+	return all
+}
+
+// resolve refreshes the lookups that are due, and returns every known answer.
+func resolve(ctx context.Context, now time.Time, all []*lookup, c config.StaticMap, resolver Resolver, log *slog.Logger) map[string][]netip.Addr {
+	var group errgroup.Group
+	group.SetLimit(parallelLookups)
+	for _, l := range all {
+		if now.Before(l.due) {
+			continue
+		}
+		group.Go(func() error {
+			err := l.refresh(ctx, now, c, resolver)
+			if err != nil && !l.failing && ctx.Err() == nil {
+				log.Warn("Cannot resolve a name, and will keep trying", "name", l.name, "error", err)
+			}
+			l.failing = err != nil
+			return nil
+		})
+	}
+	_ = group.Wait() // Each failure has been logged.
+
+	found := map[string][]netip.Addr{}
+	for _, l := range all {
+		if len(l.addrs) > 0 {
+			found[l.name] = l.addrs
+		}
+	}
+	return found
+}
+
+func (l *lookup) refresh(ctx context.Context, now time.Time, c config.StaticMap, resolver Resolver) error {
+	ctx, cancel := context.WithTimeout(ctx, c.LookupTimeout)
+	defer cancel()
+	answer, err := resolver.LookupNetIP(ctx, l.network, l.name)
+	if err != nil {
+		return err
+	}
+	addrs := make([]netip.Addr, len(answer))
+	for i, a := range answer {
+		addrs[i] = a.Unmap()
+	}
+	// Sorted, so that round-robin DNS does not look like a change.
+	slices.SortFunc(addrs, netip.Addr.Compare)
+	l.addrs, l.due = addrs[:min(len(addrs), maxNameAddrs)], now.Add(c.Cadence)
+	return nil
+}
+
+// LocalAddrs lists the interface addresses that allow admits, leaving out loopback
+// and link-local ones.
+func LocalAddrs(allow config.LocalAllowList) ([]netip.Addr, error) {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	var local []netip.Addr
+	for _, ifc := range interfaces {
+		if !allow.AllowInterface(ifc.Name) {
+			continue
+		}
+		addrs, err := ifc.Addrs()
+		if err != nil {
+			return nil, fmt.Errorf("interface %s: %w", ifc.Name, err)
+		}
+		for _, a := range addrs {
+			if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() && allow.Allow(p.Addr()) {
+				local = append(local, p.Addr())
+			}
+		}
+	}
+	return local, nil
+}
