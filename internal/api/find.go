@@ -1,0 +1,59 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// maxListed bounds the sockets named in an error.
+const maxListed = 10
+
+// Find returns the socket of the one daemon running from dirs or, of several,
+// the one in the caller's network namespace.
+func Find(dirs []string) (string, error) {
+	var live, near, closed []string
+	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
+		entries, err := os.ReadDir(dir)
+		if errors.Is(err, fs.ErrPermission) {
+			closed = append(closed, dir)
+		}
+		for _, entry := range entries {
+			if entry.Type() != fs.ModeSocket {
+				continue
+			}
+			path := filepath.Join(dir, entry.Name())
+			pid, ok := probe(path)
+			if !ok {
+				continue
+			}
+			live = append(live, path)
+			if sameNetwork(pid) {
+				near = append(near, path)
+			}
+		}
+	}
+	switch {
+	case len(live) == 1:
+		return live[0], nil
+	case len(near) == 1:
+		return near[0], nil
+	case len(live) > 1:
+		return "", fmt.Errorf("%d daemons are running, so choose one with --socket, such as %s",
+			len(live), strings.Join(live[:min(len(live), maxListed)], ", "))
+	case len(closed) > 0:
+		return "", fmt.Errorf("%w as this user, and %s is closed to it: try sudo", ErrNotRunning, closed[0])
+	}
+	return "", fmt.Errorf("%w with a socket in %s; if control.socket is set, pass it as --socket",
+		ErrNotRunning, strings.Join(dirs, " or "))
+}
+
+func sameNetwork(pid int) bool {
+	ours, _ := os.Readlink("/proc/self/ns/net")
+	theirs, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid))
+	return err == nil && ours == theirs
+}

@@ -1,0 +1,165 @@
+// Package api is the daemon's local interface: JSON over HTTP on a Unix socket
+// that only its owner can open. The types here are what --json prints, so
+// fields are added but never renamed.
+//
+// Names and reasons can come from peers' certificates. They are passed on as
+// they are, and whoever shows them escapes them.
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Status is one consistent view of a daemon. Its lists are never null.
+type Status struct {
+	Host   Host      `json:"host"`
+	Health []Finding `json:"health"` // current problems only
+	Peers  []Peer    `json:"peers"`  // by name, then address
+	Totals Totals    `json:"totals"`
+	// Drops counts discarded packets since the start, with every reason present.
+	Drops map[string]uint64 `json:"drops"`
+	// Counters holds the other running totals, such as handshakes and failovers.
+	Counters map[string]uint64 `json:"counters"`
+	// Tables holds the number of entries in every table.
+	Tables  map[string]int `json:"tables"`
+	Process Process        `json:"process"`
+}
+
+// Host describes the daemon's own end.
+type Host struct {
+	Name          string         `json:"name"`
+	Version       string         `json:"version"`
+	Networks      []netip.Prefix `json:"networks"`
+	Device        string         `json:"device"` // empty under tun.disabled
+	MTU           int            `json:"mtu"`
+	Listen        netip.AddrPort `json:"listen"`
+	LanePorts     int            `json:"lane_ports"`
+	LaneCount     int            `json:"lane_count"`
+	LaneOpen      string         `json:"lane_open"`
+	Cipher        string         `json:"cipher"`
+	AmLighthouse  bool           `json:"am_lighthouse"`
+	AmRelay       bool           `json:"am_relay"`
+	Lighthouses   []Lighthouse   `json:"lighthouses"`
+	Certificate   Certificate    `json:"certificate"`
+	Time          time.Time      `json:"time"`
+	UptimeSeconds float64        `json:"uptime_seconds"`
+	// ReloadError says why the last reload was refused, until one succeeds.
+	ReloadError string `json:"reload_error,omitempty"`
+	// NeedRestart lists the changed keys that only a restart will apply.
+	NeedRestart []string `json:"need_restart,omitempty"`
+}
+
+// Lighthouse is one entry of lighthouse.hosts.
+type Lighthouse struct {
+	Addr      netip.Addr `json:"addr"`
+	Connected bool       `json:"connected"`
+}
+
+// Certificate summarises a host certificate.
+type Certificate struct {
+	Version     int       `json:"version"`
+	Fingerprint string    `json:"fingerprint"`
+	Groups      []string  `json:"groups,omitempty"`
+	NotBefore   time.Time `json:"not_before"`
+	NotAfter    time.Time `json:"not_after"`
+}
+
+// Software says what a peer runs.
+type Software string
+
+// A peer is Stock unless it took up lanes in the handshake.
+const (
+	Laneway Software = "laneway"
+	Stock   Software = "stock"
+)
+
+// Peer is a host with which there is a tunnel.
+type Peer struct {
+	Name        string       `json:"name"`
+	Addrs       []netip.Addr `json:"addrs"`
+	Software    Software     `json:"software"`
+	Lighthouse  bool         `json:"lighthouse"`
+	Relay       netip.Addr   `json:"relay,omitzero"` // the relay's overlay address; absent when direct
+	Certificate Certificate  `json:"certificate"`
+	Tunnels     int          `json:"tunnels"` // above 1 only while one replaces another
+	LocalIndex  uint32       `json:"local_index"`
+	RemoteIndex uint32       `json:"remote_index"`
+	AgeSeconds  float64      `json:"age_seconds"`   // since the base handshake
+	HeardAgo    float64      `json:"heard_seconds"` // since the last authentic packet
+	Traffic
+	RTTMillis   float64 `json:"rtt_ms"`             // 0 until measured
+	PathMTU     int     `json:"path_mtu,omitempty"` // only if narrower than the device's
+	LanesWanted int     `json:"lanes_wanted"`
+	WhyNoLanes  string  `json:"why_no_lanes,omitempty"`
+	Base        Lane    `json:"base"`
+	Lanes       []Lane  `json:"lanes"` // beside the base
+	Moves       []Move  `json:"moves"` // oldest first
+}
+
+// LanesUp counts the lanes beside the base that can carry flows.
+func (p Peer) LanesUp() int {
+	up := 0
+	for _, lane := range p.Lanes {
+		if lane.State == LaneUp {
+			up++
+		}
+	}
+	return up
+}
+
+// Traffic is what was sent to a peer (Tx) and received from it (Rx).
+type Traffic struct {
+	TxBytes uint64  `json:"tx_bytes"`
+	RxBytes uint64  `json:"rx_bytes"`
+	TxRate  float64 `json:"tx_bits_per_second"`
+	RxRate  float64 `json:"rx_bits_per_second"`
+}
+
+// LaneState says whether a lane can carry flows.
+type LaneState string
+
+// The states of a lane.
+const (
+	LaneUp      LaneState = "up"
+	LaneOpening LaneState = "opening"
+	LaneDown    LaneState = "down"
+)
+
+// Lane is one session with a peer. The base is number 0.
+type Lane struct {
+	Number    int            `json:"number"`
+	State     LaneState      `json:"state"`
+	LocalPort uint16         `json:"local_port"`
+	Remote    netip.AddrPort `json:"remote"`
+	Traffic
+	RTTMillis   float64 `json:"rtt_ms"`
+	QueueMillis float64 `json:"queue_ms"` // delay above the path's least
+	Loss        float64 `json:"loss"`     // of what we sent, from 0 to 1
+	Flows       int     `json:"flows"`
+}
+
+// Move records a lane's change of port pair, or flows' change of lane.
+type Move struct {
+	Time   time.Time `json:"time"`
+	Lane   int       `json:"lane"`
+	From   string    `json:"from"`
+	To     string    `json:"to"`
+	Reason string    `json:"reason"`
+}
+
+// Totals is the data carried for all peers since the start.
+type Totals struct {
+	TxPackets uint64 `json:"tx_packets"`
+	RxPackets uint64 `json:"rx_packets"`
+	TxBytes   uint64 `json:"tx_bytes"`
+	RxBytes   uint64 `json:"rx_bytes"`
+}
+
+// Process is what the daemon holds of the machine.
+type Process struct {
+	PID         int    `json:"pid"`
+	Goroutines  int    `json:"goroutines"`
+	Descriptors int    `json:"descriptors"`
+	HeapBytes   uint64 `json:"heap_bytes"` // includes garbage unless Query.Collect was set
+}
