@@ -1,0 +1,78 @@
+package tun
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// HeaderLen is the size of the virtio-net header before every packet.
+	HeaderLen = 10
+	// MaxRead is the most that one Read returns, header included.
+	MaxRead = HeaderLen + 64<<10
+
+	clonePath = "/dev/net/tun"
+)
+
+// Queue is one of the device's descriptors.
+type Queue struct{ fd int }
+
+// openQueue returns a queue of the named device, and the name the kernel chose.
+func openQueue(name string, flags uint16) (*Queue, string, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, "", fmt.Errorf("the name is longer than %d bytes", unix.IFNAMSIZ-1)
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | flags)
+	fd, err := unix.Open(clonePath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, "", fmt.Errorf("open %s, which must exist and be readable and writable by this user: %w", clonePath, err)
+	}
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		_ = unix.Close(fd)
+		return nil, "", err
+	}
+	return &Queue{fd}, request.Name(), nil
+}
+
+// FD returns the descriptor, for polling.
+func (q *Queue) FD() int { return q.fd }
+
+// Read takes one packet, behind its header, into buf, which should hold MaxRead
+// bytes. It never blocks: n is 0 when nothing waits. Errors are bare unix.Errno
+// values; unix.EBADFD means that the device was deleted.
+func (q *Queue) Read(buf []byte) (n int, err error) {
+	size, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(q.fd),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(len(buf)))
+	if errno == unix.EAGAIN {
+		return 0, nil
+	} else if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
+
+// Write gives the kernel one packet, behind its header. Any thread may call it
+// on any queue. The kernel runs its receive path inside the call, so of two
+// writes, the one that returned before the other began is delivered first.
+// Errors are bare unix.Errno values; unix.EINVAL means a malformed packet or
+// header, and unix.EIO that the device is down.
+func (q *Queue) Write(buf []byte) error {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(len(buf)))
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func (q *Queue) close() error {
+	fd := q.fd
+	if fd < 0 {
+		return nil
+	}
+	q.fd = -1
+	return unix.Close(fd)
+}
