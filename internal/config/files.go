@@ -1,15 +1,24 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 )
 
-// MaxSize bounds each file that is read, and all the YAML files together.
-// It leaves room for a blocklist of 100,000 fingerprints.
-const MaxSize = 8 << 20
+const (
+	// MaxSize bounds each file that is read, and all the YAML files together.
+	// It leaves room for a blocklist of 50,000 fingerprints.
+	MaxSize = 4 << 20
+
+	// maxEntries bounds the walk of a directory, in case -config names the wrong one.
+	maxEntries = 10_000
+)
 
 // ReadFile reads a configuration or PEM file of at most MaxSize bytes.
 func ReadFile(path string) ([]byte, error) {
@@ -27,3 +36,58 @@ func ReadFile(path string) ([]byte, error) {
 
 // IsInlinePEM reports whether a value holds PEM text rather than a path.
 func IsInlinePEM(value string) bool { return strings.Contains(value, "-----BEGIN") }
+
+// findFiles returns path itself, or the YAML files below it in the order in which they merge.
+func findFiles(path string) ([]string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return []string{path}, nil
+	}
+	var w walker
+	if err := w.walk(path, []fs.FileInfo{info}); err != nil {
+		return nil, err
+	}
+	if len(w.files) == 0 {
+		return nil, fmt.Errorf("%s: the directory holds no .yml or .yaml file", path)
+	}
+	slices.Sort(w.files)
+	return w.files, nil
+}
+
+// walker follows symbolic links, which filepath.WalkDir does not.
+type walker struct {
+	files   []string
+	entries int
+}
+
+func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	if w.entries += len(entries); w.entries > maxEntries {
+		return fmt.Errorf("%s: the configuration directory holds more than %d entries", dir, maxEntries)
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		info, err := os.Stat(path)
+		switch ext := filepath.Ext(path); {
+		case errors.Is(err, fs.ErrNotExist): // a dangling link, such as an editor's lock
+		case err != nil:
+			return err
+		case info.IsDir():
+			if slices.ContainsFunc(ancestors, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
+				continue
+			}
+			if err := w.walk(path, append(ancestors, info)); err != nil {
+				return err
+			}
+		case info.Mode().IsRegular() && (ext == ".yml" || ext == ".yaml"):
+			w.files = append(w.files, path)
+		}
+	}
+	return nil
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
@@ -52,16 +51,13 @@ func loadKey(value string) ([]byte, cert.Curve, error) {
 	return key, curve, nil
 }
 
-// bareKey matches the base64 of a 32-byte key. As a "path" it would be quoted in the error.
-var bareKey = regexp.MustCompile(`[A-Za-z0-9+/]{43}=`)
-
 // readPEM returns the text that a config value stands for, and what errors should call it.
 func readPEM(value string) (data []byte, origin string, err error) {
 	if config.IsInlinePEM(value) {
 		return []byte(value), "inline PEM", nil
 	}
 	data, err = config.ReadFile(value)
-	if err != nil && bareKey.MatchString(value) {
+	if err != nil && config.LooksSecret(value) { // the error would quote it as a path
 		err = errors.New("neither a file nor PEM: inline text needs its -----BEGIN and -----END lines")
 	}
 	return data, value, err

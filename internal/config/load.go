@@ -1,0 +1,144 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// File is a configuration as it was loaded.
+type File struct {
+	Config   *Config
+	Warnings []Problem // in file order
+
+	path  string
+	found map[string]value
+}
+
+// Load reads a file, or merges the .yml and .yaml files below a directory. It reports every mistake
+// that it finds, one to a line, each as a Problem. It does not open the files that pki names.
+func Load(path string) (*File, error) {
+	paths, err := findFiles(path)
+	if err != nil {
+		return nil, err
+	}
+	var sources []source
+	size := 0
+	for _, p := range paths {
+		data, err := ReadFile(p)
+		if err != nil {
+			return nil, err
+		}
+		if size += len(data); size > MaxSize {
+			return nil, fmt.Errorf("%s: the files are larger than %d MiB together", path, MaxSize>>20)
+		}
+		sources = append(sources, source{p, data})
+	}
+	return load(path, sources)
+}
+
+// Parse is Load for the text of one file. Problems call it name.
+func Parse(name string, data []byte) (*File, error) {
+	return load(name, []source{{name, data}})
+}
+
+type source struct {
+	name string
+	data []byte
+}
+
+func load(path string, sources []source) (*File, error) {
+	r := &report{}
+	builder := treeBuilder{report: r}
+	var root *node
+	for _, s := range sources {
+		tree, err := builder.parse(s.name, s.data)
+		if err != nil {
+			return nil, err
+		}
+		if root != nil {
+			tree = merge(r, "", root, tree)
+		}
+		root = tree
+	}
+
+	f := &File{Config: Default(), path: path, found: map[string]value{}}
+	known().collect(value{node: root, report: r}, f.found)
+	old := legacy{udpOffloads: true, tunOffloads: true}
+	for _, s := range append(settings(f.Config), old.settings()...) {
+		if v, ok := f.found[s.key]; ok {
+			s.read(v)
+		}
+	}
+	f.fold(old)
+	f.validate(r)
+
+	sortProblems(r.warnings)
+	sortProblems(r.errors)
+	if err := r.err(); err != nil {
+		return nil, withHints(err, r.warnings)
+	}
+	f.Warnings = r.warnings
+	return f, nil
+}
+
+func sortProblems(list []Problem) {
+	slices.SortStableFunc(list[:min(len(list), maxProblems)], func(a, b Problem) int {
+		return cmp.Or(strings.Compare(a.File, b.File), cmp.Compare(a.Line, b.Line))
+	})
+}
+
+// withHints adds the warnings to a failure, because a misspelt key is often why another is missing.
+func withHints(err error, warnings []Problem) error {
+	var hints strings.Builder
+	for _, w := range warnings {
+		hints.WriteString("\nwarning: " + w.String())
+	}
+	return fmt.Errorf("%w%s", err, hints.String())
+}
+
+// fold applies legacy keys, and the settings that override others.
+func (f *File) fold(old legacy) {
+	c := f.Config
+	c.PKI.Blocklist = append(c.PKI.Blocklist, old.blacklist...)
+	if len(old.blacklist) > 0 {
+		f.found["pki.blacklist"].warnf("obeyed here, but Nebula 1.8 and later ignore it: rename it to blocklist")
+	}
+	if old.localRange.IsValid() && !slices.Contains(c.PreferredRanges, old.localRange) {
+		c.PreferredRanges = append(c.PreferredRanges, old.localRange)
+	}
+	if !f.isSet("punchy.punch") {
+		c.Punchy.Punch = old.punch
+	}
+	if !f.isSet("punchy.respond") {
+		c.Punchy.Respond = old.punchBack
+	}
+	c.Routines = cmp.Or(c.Routines, max(old.tunRoutines, old.listenRoutines))
+	if !old.udpOffloads {
+		c.Listen.GSO, c.Listen.GRO = false, false
+	}
+	if !old.tunOffloads {
+		c.Tun.TSO, c.Tun.USO = false, false
+	}
+	if c.Relay.AmRelay {
+		c.Relay.Relays, c.Relay.UseRelays = nil, false
+	}
+	if old.sshd {
+		f.found["sshd.enabled"].warnf("Laneway has no SSH console: use laneway status, ping, close and reload on the host")
+	}
+}
+
+func (f *File) isSet(key string) bool {
+	_, ok := f.found[key]
+	return ok
+}
+
+// Problem places a cause at the line that sets key, or at the whole configuration if none does.
+func (f *File) Problem(key, format string, args ...any) Problem {
+	cause := fmt.Sprintf(format, args...)
+	if v, ok := f.found[key]; ok {
+		return v.problem(key, cause)
+	}
+	return Problem{File: f.path, Key: key, Cause: cause}
+}

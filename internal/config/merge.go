@@ -1,0 +1,65 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// merge lays a later file over an earlier one, by Nebula's rules: maps merge, lists join with the
+// later file first, and a later scalar wins unless it is a zero value. It may change earlier.
+func merge(r *report, key string, earlier, later *node) *node {
+	switch {
+	case later.isNull():
+		return earlier
+	case earlier.isNull():
+		return later
+	case earlier.kind == yaml.MappingNode && later.kind == yaml.MappingNode:
+		for _, name := range later.names {
+			child := later.fields[name]
+			if old := earlier.fields[name]; old != nil {
+				child = merge(r, joinKey(key, name), old, child)
+			}
+			earlier.set(name, child)
+		}
+		return earlier
+	case earlier.kind == yaml.SequenceNode && later.kind == yaml.SequenceNode,
+		key == "pki.blocklist": // written as single strings, one revocation must not replace another
+		return &node{kind: yaml.SequenceNode, file: later.file, line: later.line, items: slices.Concat(asItems(later), asItems(earlier))}
+	case later.isZero() && !isOwnKey(key):
+		// Working fleets lean on this: conf.d/role.yml sorts before a config.yml full of "false".
+		if !earlier.isZero() {
+			r.warn(later.problem(key, fmt.Sprintf(
+				"as in Nebula, a later file's false, 0 or empty value does not override: the value at %s:%d stays", earlier.file, earlier.line)))
+		}
+		return earlier
+	}
+	return later
+}
+
+func asItems(n *node) []*node {
+	if n.kind == yaml.SequenceNode {
+		return n.items
+	}
+	return []*node{n}
+}
+
+func (n *node) isZero() bool {
+	switch n.tag {
+	case "!!bool":
+		return strings.EqualFold(n.text, "false")
+	case "!!int":
+		return n.text == "0"
+	case "!!str":
+		return n.text == ""
+	}
+	return false
+}
+
+// isOwnKey reports whether only Laneway reads a key, so that Nebula's habits need not bind it.
+func isOwnKey(key string) bool {
+	return strings.HasPrefix(key, "lanes.") || strings.HasPrefix(key, "control.") ||
+		slices.Contains([]string{"listen.gso", "listen.gro", "tun.tso", "tun.uso", "tun.steering"}, key)
+}

@@ -1,0 +1,38 @@
+package config
+
+import "reflect"
+
+// Changes lists the keys that differ between two configurations.
+type Changes struct {
+	Applied     []string // a reload puts these into effect
+	NeedRestart []string // a reload keeps their old values
+}
+
+// Diff compares the running configuration with a newly loaded one. It sees only the configuration:
+// a new certificate at an unchanged path is no change here.
+func Diff(running, loaded *Config) Changes {
+	var changes Changes
+	before := settings(running)
+	for i, s := range settings(loaded) {
+		switch {
+		case reflect.DeepEqual(before[i].field.Interface(), s.field.Interface()):
+		case s.restart:
+			changes.NeedRestart = append(changes.NeedRestart, s.key)
+		default:
+			changes.Applied = append(changes.Applied, s.key)
+		}
+	}
+	return changes
+}
+
+// Reloaded returns what is in force after a reload: loaded, but with the running values of the keys that need a restart.
+func Reloaded(running, loaded *Config) *Config {
+	next := *loaded
+	before := settings(running)
+	for i, s := range settings(&next) {
+		if s.restart {
+			s.field.Set(before[i].field)
+		}
+	}
+	return &next
+}

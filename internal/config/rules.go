@@ -1,0 +1,140 @@
+package config
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var ruleFields = []string{"proto", "port", "code", "host", "group", "groups", "cidr", "local_cidr", "ca_name", "ca_sha"}
+
+func rule(v value) (Rule, error) {
+	o, err := v.object(ruleFields...)
+	if err != nil {
+		return Rule{}, err
+	}
+	var r Rule
+	required(o, "proto", &r.Proto, choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP}))
+	readPorts(o, &r)
+
+	peerGiven := readPeer(o, &r)
+	optional(o, "ca_name", &r.CAName, text)
+	optional(o, "ca_sha", &r.CASha, text)
+	r.CASha = strings.ToLower(r.CASha)
+	caGiven := r.CAName != "" || r.CASha != ""
+	local, localGiven := o.field("local_cidr")
+	if r.AnyLocal = localGiven && local.word() == "any"; !r.AnyLocal {
+		optional(o, "local_cidr", &r.LocalCIDR, prefix)
+	}
+
+	// A template that left "host:" blank matches nobody under Nebula. Reading it as absent would match everybody.
+	blank := func(names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return o.fields[name] != nil && o.fields[name].isNull() })
+	}
+	switch {
+	case !peerGiven && blank("host", "group", "groups", "cidr"), !caGiven && blank("ca_name", "ca_sha"), blank("local_cidr"):
+		o.warnf("a key has no value, so the rule matches nothing; ignored")
+		return r, errReported
+	case !peerGiven && !caGiven && !localGiven:
+		o.check(o.errorf(`say whom the rule admits, with host, group, groups, cidr, local_cidr, ca_name or ca_sha ("host: any" for everyone)`))
+	}
+	return r, o.err()
+}
+
+// readPeer fills in Host, Groups and CIDR, and reports whether any was given.
+func readPeer(o *object, r *Rule) bool {
+	optional(o, "host", &r.Host, text)
+	optional(o, "group", &r.Groups, oneOrMore(text))
+	if len(r.Groups) > 1 {
+		o.check(o.errorf("group takes one name: use groups for several"))
+	}
+	var groups []string
+	if optional(o, "groups", &groups, oneOrMore(text)); len(groups) > 0 {
+		if len(r.Groups) > 0 {
+			o.check(o.errorf("give group or groups, not both"))
+		}
+		r.Groups = groups
+	}
+	cidr, cidrGiven := o.field("cidr")
+	anyCIDR := cidrGiven && cidr.word() == "any"
+	if !anyCIDR {
+		optional(o, "cidr", &r.CIDR, prefix)
+	}
+
+	names := append([]string{r.Host}, r.Groups...)
+	if !anyCIDR && !slices.Contains(names, "any") {
+		return cidrGiven || r.Host != "" || len(r.Groups) > 0
+	}
+	if r.CIDR.IsValid() || slices.ContainsFunc(names, func(s string) bool { return s != "" && s != "any" }) {
+		o.warnf(`"any" admits every peer, so the rule's other host, groups and cidr have no effect`)
+	}
+	r.Host, r.Groups, r.CIDR = "", nil, Rule{}.CIDR
+	return true
+}
+
+func readPorts(o *object, r *Rule) {
+	v, given := o.field("port")
+	if code, ok := o.field("code"); ok {
+		if given {
+			o.check(o.errorf("give port or code, not both"))
+		}
+		v, given = code, true
+	}
+	switch {
+	case r.Proto == ProtoICMP:
+		if given && v.word() != "any" && v.word() != "0" {
+			v.warnf("has no effect: an icmp rule admits all ICMP")
+		}
+	case !given:
+		o.check(o.errorf(`port is missing ("port: any" for all ports)`))
+	case v.word() == "fragment":
+		r.Fragment = true
+	case v.word() != "any":
+		var err error
+		r.Ports, err = rulePorts(v)
+		o.check(err)
+	}
+}
+
+// rulePorts allows what older Nebula versions do: ports above 65535, which match nothing.
+func rulePorts(v value) (PortRange, error) {
+	first, last, ok := span(v)
+	switch {
+	case v.kind == yaml.SequenceNode || strings.Contains(v.text, ","):
+		return PortRange{}, v.errorf("takes one port or one range: write a rule for each")
+	case ok && first == 0:
+		if last != 0 {
+			v.warnf("a range that starts at 0 means every port, as in Nebula: start it at 1")
+		}
+		return PortRange{}, nil
+	case !ok || first > last:
+		return PortRange{}, v.expected("a port, a rising range such as 200-901, any or fragment")
+	case first > math.MaxUint16:
+		v.warnf("there is no such port, so the rule matches nothing; ignored")
+		return PortRange{}, errReported
+	}
+	return PortRange{uint16(first), uint16(min(last, math.MaxUint16))}, nil
+}
+
+func lanePorts(v value) (PortRange, error) {
+	first, last, ok := span(v)
+	if !ok || first < 1 || first > last || last > math.MaxUint16 {
+		return PortRange{}, v.expected("a rising range of ports, such as 50000-50127")
+	}
+	return PortRange{uint16(first), uint16(last)}, nil
+}
+
+// span reads "a" or "a-b".
+func span(v value) (first, last int64, ok bool) {
+	a, b, isRange := strings.Cut(v.text, "-")
+	if !isRange {
+		first, ok = v.whole()
+		return first, first, ok
+	}
+	first, errA := strconv.ParseInt(strings.TrimSpace(a), 10, 32)
+	last, errB := strconv.ParseInt(strings.TrimSpace(b), 10, 32)
+	return first, last, errA == nil && errB == nil
+}

@@ -1,0 +1,108 @@
+package config
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// validate checks what no single key can show.
+func (f *File) validate(r *report) {
+	for _, key := range []string{"pki.ca", "pki.cert", "pki.key"} {
+		if !f.isSet(key) {
+			r.fail(f.Problem(key, "is missing: give a path or inline PEM"))
+		}
+	}
+	f.validateLighthouse(r)
+	f.validateStats(r)
+	if c := f.Config; len(c.Firewall.Inbound)+len(c.Firewall.Outbound) == 0 && !c.Tun.Disabled && len(r.errors) == 0 {
+		r.warn(f.Problem("firewall", "has no rules, so no packet will pass"))
+	}
+}
+
+func (f *File) validateLighthouse(r *report) {
+	c := f.Config
+	if c.Lighthouse.AmLighthouse && c.Listen.Port == 0 {
+		r.fail(f.Problem("lighthouse.am_lighthouse", "a lighthouse needs a fixed listen.port"))
+	}
+	if c.Lighthouse.AmLighthouse && len(c.Lighthouse.Hosts) > 0 {
+		r.warn(f.Problem("lighthouse.hosts", "should be empty on a lighthouse"))
+	}
+	if c.Lighthouse.ServeDNS && !c.Lighthouse.AmLighthouse {
+		r.warn(f.Problem("lighthouse.serve_dns", "has no effect: only a lighthouse serves DNS"))
+	}
+	hosts := f.found["lighthouse.hosts"]
+	c.Lighthouse.Hosts = slices.DeleteFunc(c.Lighthouse.Hosts, func(a netip.Addr) bool {
+		_, ok := slices.BinarySearchFunc(c.StaticHosts, a, func(h StaticHost, a netip.Addr) int { return h.Addr.Compare(a) })
+		if !ok {
+			hosts.overlooked = hosts.overlooked || hosts.kind != yaml.SequenceNode
+			hosts.record(hosts.errorf("%s has no entry in static_host_map, so it cannot be reached", a))
+		}
+		return !ok
+	})
+}
+
+func (f *File) validateStats(r *report) {
+	s := &f.Config.Stats
+	need := func(key string, ok bool) {
+		if !ok {
+			r.fail(f.Problem("stats.type", "%s needs %s", s.Type, key))
+		}
+	}
+	switch s.Type {
+	case StatsNone:
+	case StatsGraphite:
+		need("stats.host", s.Host != "")
+		need("stats.interval, such as 10s", s.Interval > 0)
+	case StatsPrometheus:
+		need("stats.listen", s.Listen != "")
+		need("stats.path, such as /metrics", strings.HasPrefix(s.Path, "/"))
+	}
+}
+
+// CheckOverlay checks the addresses and routes against the networks of this host's certificate.
+// It returns warnings, and an error if the routes cannot be installed.
+func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
+	var r report
+	inside := func(a netip.Addr, bits int) bool {
+		return slices.ContainsFunc(networks, func(n netip.Prefix) bool { return n.Contains(a) && bits >= n.Bits() })
+	}
+	for _, h := range f.Config.StaticHosts {
+		if !inside(h.Addr, h.Addr.BitLen()) {
+			r.warn(f.Problem("static_host_map", "%s is outside this host's overlay %v", h.Addr, networks))
+		}
+	}
+	if f.Config.Tun.Disabled {
+		return r.warnings, nil
+	}
+	for _, route := range f.Config.Tun.Routes {
+		if !inside(route.Prefix.Addr(), route.Prefix.Bits()) {
+			r.fail(f.Problem("tun.routes", "%s is outside the overlay %v: use tun.unsafe_routes", route.Prefix, networks))
+		}
+	}
+	for _, route := range f.Config.Tun.UnsafeRoutes {
+		if inside(route.Prefix.Addr(), route.Prefix.Bits()) {
+			r.fail(f.Problem("tun.unsafe_routes", "%s is inside the overlay %v, which needs no gateway", route.Prefix, networks))
+		}
+		for _, g := range route.Via {
+			if !inside(g.Addr, g.Addr.BitLen()) {
+				r.warn(f.Problem("tun.unsafe_routes", "gateway %s is outside this host's overlay %v", g.Addr, networks))
+			}
+		}
+	}
+	return r.warnings, r.err()
+}
+
+// CheckGateway warns if the certificate has unsafe networks that no rule opens. That is how a
+// gateway's file written for Nebula 1.9 or earlier stops forwarding.
+func (f *File) CheckGateway(unsafeNetworks []netip.Prefix) []Problem {
+	fw := f.Config.Firewall
+	opens := func(r Rule) bool { return r.AnyLocal || slices.ContainsFunc(unsafeNetworks, r.LocalCIDR.Overlaps) }
+	if len(unsafeNetworks) == 0 || fw.DefaultLocalCIDRAny || slices.ContainsFunc(fw.Inbound, opens) {
+		return nil
+	}
+	return []Problem{f.Problem("firewall.inbound",
+		"no rule lets peers reach %v through this gateway: add local_cidr to a rule", unsafeNetworks)}
+}
