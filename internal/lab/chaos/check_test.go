@@ -1,0 +1,149 @@
+package chaos
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/lab/traffic"
+)
+
+const sec = time.Second
+
+// clean has flows 0: between Laneway hosts, 1: to stock, 2: from stock, and
+// 3: between stock hosts.
+func clean() *Record {
+	r := &Record{
+		Hosts:      []Host{{Name: "l1", Laneway: true}, {Name: "l2", Laneway: true}, {Name: "s1"}, {Name: "s2"}},
+		Wire:       []Wire{{Datagrams: 9, Tunnels: []Tunnel{{1, 0, 10 * sec}, {2, 9500 * time.Millisecond, 20 * sec}}}},
+		Remainders: []Remainder{{Host: "l1", Tables: map[string]int{"lanes": 0}}},
+	}
+	for _, p := range []Pair{{"l1", "l2"}, {"l1", "s1"}, {"s1", "l1"}, {"s1", "s2"}} {
+		d := Datagrams{Pair: p}
+		d.Sent, d.Received, d.Lost = 100, 90, 10
+		r.Datagrams = append(r.Datagrams, d)
+		r.Transfers = append(r.Transfers, Transfer{Pair: p, StreamResult: traffic.StreamResult{Sent: 5, Received: 5}})
+	}
+	return r
+}
+
+func stall(flow int, at, length time.Duration, faults ...Fault) func(*Record) {
+	return func(r *Record) {
+		r.Datagrams[flow].Long, r.Faults = []traffic.Gap{{At: at, Length: length}}, faults
+	}
+}
+
+func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
+	const none, once, order, stock, failover, orphans = -1, 0, 1, 2, 3, 4
+	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
+	lossy := Fault{Kind: Lossy, At: 10 * sec, For: 6 * sec}
+	for name, c := range map[string]struct {
+		plant  func(*Record)
+		broken int
+	}{
+		"nothing":                    {func(*Record) {}, none},
+		"duplicate":                  {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
+		"wrong sender":               {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
+		"reordered from stock":       {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
+		"reordered at stock":         {func(r *Record) { r.Datagrams[1].Reordered++ }, none},
+		"foreign type":               {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
+		"two tunnels":                {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
+		"nothing captured":           {func(r *Record) { r.Wire = nil }, stock},
+		"short stall":                {stall(0, 10*sec, 3*sec), none},
+		"long stall":                 {stall(0, 10*sec, 3*sec+1), failover},
+		"long stall with stock":      {stall(1, 10*sec, 4*sec), failover},
+		"long stall between stock":   {stall(3, 10*sec, 20*sec), none},
+		"stall while killed":         {stall(0, 10*sec, 9*sec, kill), none},
+		"stall before the kill":      {stall(0, 5*sec, 9*sec, kill), failover},
+		"stall after the kill":       {stall(0, 20*sec, 4*sec, kill), failover},
+		"no recovery from the kill":  {stall(0, 10*sec, 90*sec, kill), failover},
+		"another host killed":        {stall(1, 10*sec, 4*sec, kill), failover},
+		"lossy path":                 {stall(0, 10*sec, 4*sec, lossy), failover},
+		"lossy path with stock":      {stall(1, 10*sec, 4*sec, lossy), none},
+		"wrong byte":                 {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
+		"short transfer":             {func(r *Record) { r.Transfers[0].Received-- }, failover},
+		"connection lost in a kill":  {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
+		"no connection while killed": {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
+		"never reachable again":      {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
+		"orphan":                     {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
+	} {
+		r := clean()
+		c.plant(r)
+		for i, v := range Check(r) {
+			if v.Held() == (i == c.broken) {
+				t.Errorf("%s: %+v", name, v)
+			}
+		}
+	}
+}
+
+func datagram(kind, subtype byte, counter uint64, body ...byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{0x10 | kind, subtype, 0, 0, 0, 0, 0, 9}, counter), body...)
+}
+
+func hello(details ...byte) []byte {
+	return datagram(0, 0, 1, slices.Concat(make([]byte, 64), []byte{0x0a, byte(len(details))}, details)...)
+}
+
+func TestWatcherKnowsStocksBytes(t *testing.T) {
+	for name, c := range map[string]struct {
+		datagram []byte
+		stock    bool
+	}{
+		"data":              {datagram(1, 0, 3), true},
+		"punch":             {[]byte{1}, true},
+		"message 1":         {hello(0x0a, 1, 7, 0x10, 5, 0x28, 1), true},
+		"message 1 of 1.10": {hello(0x0a, 1, 7, 0x10, 5, 0x28, 1, 0x40, 2), true},
+		"extra field":       {hello(0x0a, 1, 7, 0x10, 5, 0x28, 1, 0x78, 1), false},
+		"fields swapped":    {hello(0x10, 5, 0x0a, 1, 7, 0x28, 1), false},
+		"new type":          {datagram(7, 0, 3), false},
+		"new subtype":       {datagram(1, 2, 3), false},
+		"order stamp":       {datagram(1, 0, 1<<44|3), false},
+	} {
+		var w Watcher
+		if w.See(0, 4242, c.datagram); (w.Violations() == nil) != c.stock {
+			t.Errorf("%s: %v", name, w.Violations())
+		}
+	}
+	var w Watcher
+	for i := range 100 {
+		w.See(0, uint16(i%2), datagram(1, 0, 3))
+	}
+	if !w.Sprayed {
+		t.Error("missed data alternating between two ports")
+	}
+}
+
+func FuzzWatcher(f *testing.F) {
+	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var w Watcher
+		if w.See(0, 1, b); w.Handshakes+len(w.Tunnels)+len(w.Foreign) > 1 {
+			t.Fatalf("one datagram counted twice: %+v", w)
+		}
+	})
+}
+
+func TestScheduleIsSeededAndLeavesAPath(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seed, paths := rapid.Uint64().Draw(t, "seed"), rapid.IntRange(3, 16).Draw(t, "paths")
+		faults := Schedule(seed, time.Minute, clean().Hosts, paths)
+		if !slices.Equal(faults, Schedule(seed, time.Minute, clean().Hosts, paths)) {
+			t.Fatal("one seed gave two schedules")
+		}
+		kinds := map[Kind]bool{}
+		for i, f := range faults {
+			kinds[f.Kind] = true
+			active := slices.DeleteFunc(slices.Clone(faults[:i]), func(g Fault) bool { return g.Host != f.Host || g.end() < f.At })
+			if f.end() > time.Minute || len(active) > 1 || len(active) == 1 && active[0].Path == f.Path {
+				t.Fatalf("%v during %v", f, active)
+			}
+		}
+		if len(kinds) != len(pathKinds)+len(hostKinds) {
+			t.Fatalf("a minute has only %v", kinds)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+// Package chaos runs real daemons under uneven load and seeded random faults,
+// records what clients sent and received, and checks the record against each
+// of Laneway's promises.
+//
+// The checker sees only the record, and the wire is read by code that shares
+// nothing with the daemon, so a mistake in the daemon cannot hide itself.
+package chaos
+
+import (
+	"time"
+
+	"laneway/internal/lab/traffic"
+)
+
+// Record is everything that a run observed. Times count from its start.
+type Record struct {
+	Seed      uint64        `json:"seed"`
+	Duration  time.Duration `json:"duration_ns"`
+	Hosts     []Host        `json:"hosts"`
+	Faults    []Fault       `json:"faults"`
+	Datagrams []Datagrams   `json:"datagrams"`
+	Transfers []Transfer    `json:"transfers"`
+	Wire      []Wire        `json:"wire"`
+	// Unreachable lists the pairs that could not ping once the faults were over.
+	Unreachable []Pair      `json:"unreachable"`
+	Remainders  []Remainder `json:"remainders"`
+}
+
+// Host is one daemon of the fleet.
+type Host struct {
+	Name    string `json:"name"`
+	Laneway bool   `json:"laneway"`
+	Version string `json:"version,omitempty"` // of a stock host
+}
+
+// Pair names a sender and a receiver.
+type Pair struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+func (p Pair) String() string { return p.From + " to " + p.To }
+
+// Datagrams is the record of one numbered UDP flow.
+type Datagrams struct {
+	Pair
+	At time.Duration `json:"at_ns"`
+	traffic.FlowResult
+}
+
+// Transfer is the record of one TCP connection, or one run of a real client.
+type Transfer struct {
+	Pair
+	Client string        `json:"client"`
+	At     time.Duration `json:"at_ns"`
+	traffic.StreamResult
+}
+
+// Wire is what a stock host was sent by one Laneway host.
+type Wire struct {
+	Pair
+	Datagrams  int `json:"datagrams"`
+	Handshakes int `json:"handshakes"`
+	// Foreign counts the datagrams that stock would not have sent, by reason.
+	Foreign map[string]int `json:"foreign,omitempty"`
+	// Tunnels lists the stock host's indexes that data was sent to, in order.
+	Tunnels []Tunnel `json:"tunnels"`
+	// Sprayed is set if the source port changed more often than moving off
+	// dead paths can explain.
+	Sprayed bool `json:"sprayed,omitempty"`
+}
+
+// Tunnel is the time over which one index carried data.
+type Tunnel struct {
+	Index uint32        `json:"index"`
+	First time.Duration `json:"first_ns"`
+	Last  time.Duration `json:"last_ns"`
+}
+
+// Remainder is the size of each of a Laneway host's tables after its last
+// tunnel was closed.
+type Remainder struct {
+	Host   string         `json:"host"`
+	Tables map[string]int `json:"tables"`
+	// Error says why the tables could not be read.
+	Error string `json:"error,omitempty"`
+}

@@ -1,0 +1,126 @@
+package chaos
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Nebula's datagram, as far as an onlooker can read it.
+const (
+	headerLen  = 16
+	x25519Len  = 32
+	maxTunnels = 4096
+
+	typeHandshake = 0
+	typeData      = 1
+
+	// Moving off dead paths changes the source port a few times in a second.
+	maxPortChanges = 50
+)
+
+// stockSubtypes holds the highest subtype of each of stock's types.
+var stockSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
+
+// Watcher builds a Wire from the datagrams that one host sends to a stock one.
+type Watcher struct {
+	Wire
+
+	port        uint16
+	second      time.Duration
+	portChanges int
+}
+
+// See takes one UDP payload, or its first 2 KiB, and its source port.
+func (w *Watcher) See(at time.Duration, port uint16, b []byte) {
+	w.Datagrams++
+	if reason := foreign(b); reason != "" {
+		if w.Foreign == nil {
+			w.Foreign = map[string]int{}
+		}
+		w.Foreign[reason]++
+		return
+	}
+	if len(b) < headerLen {
+		return
+	}
+	switch b[0] & 0x0f {
+	case typeHandshake:
+		w.Handshakes++
+	case typeData:
+		w.seeData(at, port, binary.BigEndian.Uint32(b[4:]))
+	}
+}
+
+func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
+	if i := slices.IndexFunc(w.Tunnels, func(t Tunnel) bool { return t.Index == index }); i >= 0 {
+		w.Tunnels[i].Last = at
+	} else if len(w.Tunnels) < maxTunnels {
+		w.Tunnels = append(w.Tunnels, Tunnel{Index: index, First: at, Last: at})
+	}
+	if second := at.Truncate(time.Second); second != w.second {
+		w.second, w.portChanges = second, 0
+	}
+	if port != w.port {
+		w.port = port
+		w.portChanges++
+		w.Sprayed = w.Sprayed || w.portChanges > maxPortChanges
+	}
+}
+
+// foreign names what stock would not have sent in b, or returns "".
+func foreign(b []byte) string {
+	if len(b) < headerLen {
+		if len(b) == 1 {
+			return "" // a hole punch
+		}
+		return "no whole header"
+	}
+	kind, subtype := int(b[0]&0x0f), b[1]
+	switch {
+	case b[0]>>4 != 1:
+		return "another version"
+	case kind >= len(stockSubtypes) || subtype > stockSubtypes[kind]:
+		return fmt.Sprintf("type %d, subtype %d", kind, subtype)
+	case b[2] != 0 || b[3] != 0:
+		return "reserved bits set"
+	}
+	counter := binary.BigEndian.Uint64(b[8:])
+	switch {
+	case kind == typeHandshake && counter == 1:
+		return foreignHello(b[min(len(b), headerLen+2*x25519Len):])
+	case kind == typeHandshake && counter != 2:
+		return "a handshake counter other than 1 or 2"
+	case counter >= 1<<40:
+		return "a counter that is no plain count"
+	}
+	return ""
+}
+
+// foreignHello checks the payload of an X25519 message 1, which is in clear.
+func foreignHello(payload []byte) string {
+	outer, kind, n := protowire.ConsumeTag(payload)
+	if n < 0 || outer != 1 || kind != protowire.BytesType {
+		return "a handshake that does not parse"
+	}
+	details, m := protowire.ConsumeBytes(payload[n:])
+	if m < 0 || n+m != len(payload) {
+		return "bytes after the handshake's details"
+	}
+	var fields []protowire.Number
+	for len(details) > 0 {
+		field, _, n := protowire.ConsumeField(details)
+		if n < 0 {
+			return "a handshake that does not parse"
+		}
+		fields, details = append(fields, field), details[n:]
+	}
+	// Cert, InitiatorIndex, Time, and since 1.10 CertVersion.
+	if stock := []protowire.Number{1, 2, 5, 8}; !slices.Equal(fields, stock) && !slices.Equal(fields, stock[:3]) {
+		return "handshake fields other than stock's"
+	}
+	return ""
+}
