@@ -1,0 +1,128 @@
+// Package dns answers a lighthouse's DNS queries: the overlay addresses of the
+// hosts that have connected to it, by the names in their certificates.
+package dns
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/miekg/dns"
+
+	"laneway/internal/config"
+	"laneway/internal/pki"
+)
+
+// Server is a zone and, while lighthouse.serve_dns is set, the UDP listener that
+// serves it. It is safe for concurrent use.
+type Server struct {
+	log  *slog.Logger
+	zone zone
+
+	mu       sync.Mutex
+	listener *listener // nil while not serving
+}
+
+type listener struct {
+	configured config.HostPort
+	server     *dns.Server
+	done       chan struct{}
+}
+
+// NewServer returns a Server that does nothing until Reload.
+func NewServer(log *slog.Logger) *Server {
+	return &Server{log: log}
+}
+
+// Reload starts, moves or stops the listener to match cfg. If it cannot listen,
+// the Server stays silent until a later Reload succeeds.
+func (s *Server) Reload(cfg *config.Config, id *pki.Identity) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &cfg.Lighthouse
+	if c.AmLighthouse {
+		// Names are kept even while DNS is off, so that turning it on finds them.
+		s.zone.setSelf(id)
+	}
+	wanted := c.AmLighthouse && c.ServeDNS
+	if wanted && s.listener != nil && s.listener.configured == c.DNS {
+		return nil
+	}
+	s.stop()
+	if !wanted {
+		return nil
+	}
+	if err := s.start(c.DNS); err != nil {
+		return fmt.Errorf("lighthouse.dns: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) start(addr config.HostPort) error {
+	conn, err := net.ListenPacket("udp", addr.String())
+	if err != nil {
+		return err
+	}
+	// Shutdown fails on a server that has not started, so wait until it has.
+	started := make(chan error, 2)
+	l := &listener{configured: addr, done: make(chan struct{}), server: &dns.Server{
+		PacketConn:        conn,
+		Handler:           dns.HandlerFunc(s.serve),
+		NotifyStartedFunc: func() { started <- nil },
+	}}
+	go func() {
+		defer close(l.done)
+		err := l.server.ActivateAndServe()
+		if err != nil {
+			s.log.Error("DNS has stopped", "error", err)
+		}
+		started <- err
+	}()
+	if err := <-started; err != nil {
+		conn.Close()
+		return err
+	}
+	s.listener = l
+	s.log.Info("Serving DNS", "address", conn.LocalAddr().String())
+	return nil
+}
+
+func (s *Server) stop() {
+	if l := s.listener; l != nil {
+		_ = l.server.Shutdown() // It fails only if the server has already stopped.
+		<-l.done
+		s.listener = nil
+	}
+}
+
+// Close stops the listener and waits for it.
+func (s *Server) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stop()
+}
+
+// Addr returns the listener's address, or the zero value if there is none.
+func (s *Server) Addr() netip.AddrPort {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listener == nil {
+		return netip.AddrPort{}
+	}
+	return s.listener.server.PacketConn.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+// PeerUp records a connected peer. Of two with one name, the later wins.
+func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer) }
+
+// PeerDown withdraws a peer's certificate. Its name goes on resolving.
+func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer) }
+
+func (s *Server) serve(w dns.ResponseWriter, query *dns.Msg) {
+	client := w.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	if err := w.WriteMsg(s.zone.answer(query, client)); err != nil {
+		s.log.Debug("Cannot answer a DNS query", "client", client, "error", err)
+	}
+}
