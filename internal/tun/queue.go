@@ -12,6 +12,8 @@ const (
 	HeaderLen = 10
 	// MaxRead is the most that one Read returns, header included.
 	MaxRead = HeaderLen + 64<<10
+	// MaxParts is the most pieces that one Write gathers.
+	MaxParts = 130
 
 	clonePath = "/dev/net/tun"
 )
@@ -54,18 +56,38 @@ func (q *Queue) Read(buf []byte) (n int, err error) {
 	return int(size), nil
 }
 
-// Write gives the kernel one packet, behind its header. Any thread may call it
-// on any queue. The kernel runs its receive path inside the call, so of two
-// writes, the one that returned before the other began is delivered first.
-// Errors are bare unix.Errno values; unix.EINVAL means a malformed packet or
+// Write gives the kernel one packet, gathered from 1 to MaxParts parts, of which
+// the first starts with the header. Any thread may call it on any queue. The
+// kernel runs its receive path inside the call, so of two writes, the one that
+// returned before the other began is delivered first.
+//
+// Errors are bare unix.Errno values. unix.EINVAL means a malformed packet or
 // header, and unix.EIO that the device is down.
-func (q *Queue) Write(buf []byte) error {
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd),
-		uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(len(buf)))
+func (q *Queue) Write(parts [][]byte) error {
+	var errno unix.Errno
+	if len(parts) == 1 {
+		_, _, errno = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.fd),
+			uintptr(unsafe.Pointer(unsafe.SliceData(parts[0]))), uintptr(len(parts[0])))
+	} else {
+		errno = q.gather(parts)
+	}
 	if errno != 0 {
 		return errno
 	}
 	return nil
+}
+
+func (q *Queue) gather(parts [][]byte) unix.Errno {
+	if len(parts) == 0 || len(parts) > MaxParts {
+		return unix.EINVAL
+	}
+	var iovecs [MaxParts]unix.Iovec
+	for i, part := range parts {
+		iovecs[i].Base = unsafe.SliceData(part)
+		iovecs[i].SetLen(len(part))
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(q.fd), uintptr(unsafe.Pointer(&iovecs)), uintptr(len(parts)))
+	return errno
 }
 
 func (q *Queue) close() error {

@@ -6,16 +6,14 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/wire"
 )
 
-// What the sorting program knows of the datagram header.
+// Where the sorting program finds the fields of a wire.Header.
 const (
-	headerLen     = 16
-	indexOffset   = 4
-	typeMask      = 0x0f
-	typeHandshake = 0
-	typeMessage   = 1
-	typeLaneData  = 7
+	typeMask    = 0x0f // of the first byte
+	indexOffset = 4
 )
 
 // bindGroup opens the sockets of the listen port. The kernel numbers a group's
@@ -59,12 +57,12 @@ func sortingProgram(receivers uint32) []unix.SockFilter {
 	control, handshake := receivers, receivers+1
 	return []unix.SockFilter{
 		0: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-		1: {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: headerLen, Jf: 8}, // short: to 10
+		1: {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: wire.HeaderLen, Jf: 8}, // short: to 10
 		2: {Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
 		3: {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: typeMask},
-		4: {Code: jumpIfEqual, K: typeLaneData, Jt: 2},         // to 7
-		5: {Code: jumpIfEqual, K: typeMessage, Jt: 1},          // to 7
-		6: {Code: jumpIfEqual, K: typeHandshake, Jt: 4, Jf: 3}, // to 11, else 10
+		4: {Code: jumpIfEqual, K: uint32(wire.TypeLaneData), Jt: 2},         // to 7
+		5: {Code: jumpIfEqual, K: uint32(wire.TypeData), Jt: 1},             // to 7
+		6: {Code: jumpIfEqual, K: uint32(wire.TypeHandshake), Jt: 4, Jf: 3}, // to 11, else 10
 		7: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: indexOffset},
 		8: {Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: receivers},
 		9: {Code: unix.BPF_RET | unix.BPF_A},
