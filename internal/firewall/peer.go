@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/pki"
 )
 
 // Peer is what the firewall knows of the certificate at the far end of one
@@ -21,7 +23,7 @@ type Peer struct {
 	version uint64
 
 	name          string
-	groups        map[string]struct{}
+	groups        []string
 	addrs         []netip.Addr
 	unsafe        []netip.Prefix
 	caName, caSha string
@@ -29,20 +31,23 @@ type Peer struct {
 
 // NewPeer returns the view of a certificate that pool has verified.
 func NewPeer(c *cert.CachedCertificate, pool *cert.CAPool) *Peer {
-	p := &Peer{
-		name:   c.Certificate.Name(),
-		groups: c.InvertedGroups,
-		unsafe: c.Certificate.UnsafeNetworks(),
-		caSha:  c.Certificate.Issuer(),
+	var caName string
+	if ca, err := pool.GetCAForCert(c.Certificate); err == nil {
+		caName = ca.Certificate.Name()
 	}
-	for _, n := range c.Certificate.Networks() {
+	return newPeer(c.Certificate, c.Fingerprint, caName)
+}
+
+// PeerOf returns the view of a certificate that package pki has verified.
+func PeerOf(p *pki.Peer) *Peer { return newPeer(p.Cert, p.Fingerprint, p.CAName) }
+
+func newPeer(c cert.Certificate, fingerprint, caName string) *Peer {
+	p := &Peer{name: c.Name(), groups: c.Groups(), unsafe: c.UnsafeNetworks(), caName: caName, caSha: c.Issuer()}
+	for _, n := range c.Networks() {
 		p.addrs = append(p.addrs, n.Addr())
 	}
-	if ca, err := pool.GetCAForCert(c.Certificate); err == nil {
-		p.caName = ca.Certificate.Name()
-	}
 	p.host = digest(fmt.Sprintf("%q %v", p.name, p.addrs[:min(1, len(p.addrs))]))
-	p.version = digest(fmt.Sprintf("%q %q", c.Fingerprint, p.caName))
+	p.version = digest(fmt.Sprintf("%q %q", fingerprint, caName))
 	return p
 }
 

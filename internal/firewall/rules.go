@@ -3,6 +3,7 @@ package firewall
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"laneway/internal/config"
 	"laneway/internal/packet"
@@ -101,7 +102,7 @@ func (r *rule) coversRemote(c *conn, peer *Peer) bool {
 		return true
 	}
 	for _, g := range r.Groups {
-		if _, ok := peer.groups[g]; !ok {
+		if !slices.Contains(peer.groups, g) {
 			return false
 		}
 	}
