@@ -142,3 +142,12 @@ func (f *File) Problem(key, format string, args ...any) Problem {
 	}
 	return Problem{File: f.path, Key: key, Cause: cause}
 }
+
+// Locate adds the file and line to an error whose text begins with a key, as those of pki.Load do.
+func (f *File) Locate(err error) error {
+	key, _, _ := strings.Cut(err.Error(), ":")
+	if v, ok := f.found[key]; ok {
+		return fmt.Errorf("%s:%d: %w", v.file, v.line, err)
+	}
+	return fmt.Errorf("%s: %w", f.path, err)
+}

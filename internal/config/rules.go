@@ -47,12 +47,12 @@ func rule(v value) (Rule, error) {
 // readPeer fills in Host, Groups and CIDR, and reports whether any was given.
 func readPeer(o *object, r *Rule) bool {
 	optional(o, "host", &r.Host, text)
-	optional(o, "group", &r.Groups, oneOrMore(text))
+	optional(o, "group", &r.Groups, groupNames)
 	if len(r.Groups) > 1 {
 		o.check(o.errorf("group takes one name: use groups for several"))
 	}
 	var groups []string
-	if optional(o, "groups", &groups, oneOrMore(text)); len(groups) > 0 {
+	if optional(o, "groups", &groups, groupNames); len(groups) > 0 {
 		if len(r.Groups) > 0 {
 			o.check(o.errorf("give group or groups, not both"))
 		}
@@ -73,6 +73,15 @@ func readPeer(o *object, r *Rule) bool {
 	}
 	r.Host, r.Groups, r.CIDR = "", nil, Rule{}.CIDR
 	return true
+}
+
+// groupNames fails as a whole if one name does, since a rule with fewer groups admits more peers.
+func groupNames(v value) ([]string, error) {
+	names, err := oneOrMore(text)(v)
+	if len(names) < len(v.items) {
+		return nil, errReported
+	}
+	return names, err
 }
 
 func readPorts(o *object, r *Rule) {

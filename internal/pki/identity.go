@@ -39,7 +39,7 @@ type Material struct {
 
 // New checks that the parts belong together and are usable at now.
 func New(m Material, now time.Time) (*Identity, error) {
-	pool, err := newPool(m.CAs, m.Blocklist, now)
+	pool, err := NewPool(m.CAs, m.Blocklist, now)
 	if err != nil {
 		return nil, fmt.Errorf("pki.ca: %w", err)
 	}
@@ -77,8 +77,9 @@ func (id *Identity) add(c cert.Certificate, now time.Time) error {
 		return fmt.Errorf("%q has no overlay address", c.Name())
 	case id.Credential(c.Version()) != nil:
 		return fmt.Errorf("holds more than one v%d certificate", c.Version())
-	case c.Expired(now):
-		return validityError(c, now)
+	}
+	if err := CheckValidity(c, now); err != nil {
+		return err
 	}
 	fingerprint, err := c.Fingerprint()
 	if err != nil {
@@ -92,7 +93,11 @@ func (id *Identity) add(c cert.Certificate, now time.Time) error {
 	return nil
 }
 
-func validityError(c cert.Certificate, now time.Time) error {
+// CheckValidity says whether c has expired or is not yet valid, which package cert does not tell apart.
+func CheckValidity(c cert.Certificate, now time.Time) error {
+	if !c.Expired(now) {
+		return nil
+	}
 	if now.Before(c.NotBefore()) {
 		return fmt.Errorf("%q is not valid until %s: check the clock", c.Name(), c.NotBefore().UTC().Format(time.RFC3339))
 	}

@@ -34,7 +34,8 @@ type Peer struct {
 	cached *cert.CachedCertificate
 }
 
-func newPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.CAPool, error) {
+// NewPool gathers authorities, of which at least one must be valid at now.
+func NewPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.CAPool, error) {
 	if len(cas) == 0 {
 		return nil, errors.New("holds no certificate")
 	}
@@ -46,7 +47,7 @@ func newPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.C
 		}
 	}
 	if !slices.ContainsFunc(cas, func(ca cert.Certificate) bool { return !ca.Expired(now) }) {
-		return nil, fmt.Errorf("no CA is valid: %w", validityError(cas[0], now))
+		return nil, fmt.Errorf("no CA is valid: %w", CheckValidity(cas[0], now))
 	}
 	for _, fingerprint := range blocklist {
 		pool.BlocklistFingerprint(fingerprint)

@@ -1,0 +1,97 @@
+// Package certcmd holds the commands that work on files and need no daemon: cert and init.
+// Their flags and files are those of nebula-cert.
+package certcmd
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"github.com/slackhq/nebula/cert"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Cert returns the cert command with its subcommands.
+func Cert() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cert",
+		Short: "Create, sign and inspect certificates",
+		Long: `Create, sign and inspect certificates. The files are Nebula's, and the flags are nebula-cert's.
+
+A path of "-" means standard input or output. No command overwrites a file.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(caCommand(), signCommand(), keygenCommand(), printCommand(), verifyCommand())
+	return cmd
+}
+
+// subject holds the flags that say what a certificate is for.
+type subject struct {
+	name                             string
+	networks, unsafeNetworks, groups string
+}
+
+// oldFlagNames maps the spellings of nebula-cert 1.9 and earlier.
+func oldFlagNames(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+	switch name {
+	case "ip", "ips":
+		return "networks"
+	case "subnets":
+		return "unsafe-networks"
+	}
+	return pflag.NormalizedName(name)
+}
+
+func (s subject) template() (cert.TBSCertificate, error) {
+	t := cert.TBSCertificate{Name: s.name, Groups: splitList(s.groups)}
+	if s.name == "" || len(s.name) > cert.MaxNameLength {
+		return t, fmt.Errorf("--name is required, with at most %d bytes", cert.MaxNameLength)
+	}
+	var err error
+	if t.Networks, err = parseNetworks("--networks", s.networks); err != nil {
+		return t, err
+	}
+	t.UnsafeNetworks, err = parseNetworks("--unsafe-networks", s.unsafeNetworks)
+	return t, err
+}
+
+func splitList(list string) []string {
+	var items []string
+	for item := range strings.SplitSeq(list, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+func parseNetworks(flag, list string) ([]netip.Prefix, error) {
+	var networks []netip.Prefix
+	for _, item := range splitList(list) {
+		p, err := netip.ParsePrefix(item)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %q is not an address with a prefix length, such as 10.42.0.1/16", flag, item)
+		}
+		networks = append(networks, p)
+	}
+	return networks, nil
+}
+
+func parseCurve(name string) (cert.Curve, error) {
+	switch strings.ToUpper(name) {
+	case "25519", "X25519", "CURVE25519":
+		return cert.Curve_CURVE25519, nil
+	case "P256":
+		return cert.Curve_P256, nil
+	}
+	return 0, fmt.Errorf("--curve: %q is neither 25519 nor P256", name)
+}
+
+func parseVersion(v uint) (cert.Version, error) {
+	if v != 1 && v != 2 {
+		return 0, fmt.Errorf("there is no certificate version %d: use 2, or 1 for a network with Nebula 1.9 or earlier", v)
+	}
+	return cert.Version(v), nil
+}

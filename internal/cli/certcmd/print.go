@@ -1,0 +1,95 @@
+package certcmd
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+	"github.com/spf13/cobra"
+
+	"laneway/internal/logging"
+)
+
+func printCommand() *cobra.Command {
+	var path, outQR string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "print --path PATH",
+		Short:   "Show what a certificate says",
+		Long:    `Show what each certificate in a file says. The fingerprint is what pki.blocklist takes.`,
+		Example: "  laneway cert print --path host.crt",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if path == "" {
+				return errors.New("--path is required")
+			}
+			certs, err := readCerts(cmd, path)
+			if err != nil {
+				return err
+			}
+			describe := describeText
+			if asJSON {
+				describe = describeJSON
+			}
+			text, err := describe(certs)
+			if err != nil {
+				return err
+			}
+			var out outputs
+			if outQR != stdio {
+				out.add(stdio, text)
+			}
+			out.addCerts("", outQR, certs...)
+			return out.write(cmd)
+		},
+	}
+	cmd.Flags().StringVar(&path, "path", "", "the certificate file (required)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON array, as nebula-cert does")
+	cmd.Flags().StringVar(&outQR, "out-qr", "", "also write the certificates as a QR code, in PNG")
+	return cmd
+}
+
+func describeJSON(certs []cert.Certificate) ([]byte, error) {
+	text, err := json.Marshal(certs)
+	return []byte(logging.Escape(string(text)) + "\n"), err
+}
+
+func describeText(certs []cert.Certificate) ([]byte, error) {
+	var text bytes.Buffer
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	row := func(label, value string) {
+		if value != "" {
+			fmt.Fprintf(w, "%s\t%s\n", label, logging.Escape(value))
+		}
+	}
+	for i, c := range certs {
+		fingerprint, err := c.Fingerprint()
+		if err != nil {
+			return nil, err
+		}
+		kind := "host"
+		if c.IsCA() {
+			kind = "authority"
+		}
+		if i > 0 {
+			fmt.Fprintln(w)
+		}
+		row("Name", c.Name())
+		row("Kind", fmt.Sprintf("%s, version %d, %s", kind, c.Version(), c.Curve()))
+		row("Networks", strings.Trim(fmt.Sprint(c.Networks()), "[]"))
+		row("Unsafe networks", strings.Trim(fmt.Sprint(c.UnsafeNetworks()), "[]"))
+		row("Groups", strings.Join(c.Groups(), ", "))
+		row("Valid from", c.NotBefore().UTC().Format(time.RFC3339))
+		row("Valid until", c.NotAfter().UTC().Format(time.RFC3339))
+		row("Issuer", c.Issuer())
+		row("Public key", fmt.Sprintf("%x", c.PublicKey()))
+		row("Fingerprint", fingerprint)
+	}
+	err := w.Flush()
+	return text.Bytes(), err
+}

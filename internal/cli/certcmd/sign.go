@@ -1,0 +1,122 @@
+package certcmd
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+	"github.com/spf13/cobra"
+
+	"laneway/internal/pki"
+)
+
+type signOptions struct {
+	subject
+	caCert, caKey, inPub   string
+	duration               time.Duration
+	versions               []uint
+	outCert, outKey, outQR string
+}
+
+func signCommand() *cobra.Command {
+	var o signOptions
+	cmd := &cobra.Command{
+		Use:   "sign --name NAME --networks ADDRESS/BITS",
+		Short: "Issue a host's certificate",
+		Long: `Issue a host's certificate, and make its key. To keep the key on the host, run "cert keygen"
+there and pass the public half as --in-pub.`,
+		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	f := cmd.Flags()
+	f.SetNormalizeFunc(oldFlagNames)
+	f.StringVar(&o.name, "name", "", "name of the host (required)")
+	f.StringVar(&o.networks, "networks", "", "comma-separated overlay addresses, each with its network's length (required)")
+	f.StringVar(&o.unsafeNetworks, "unsafe-networks", "", "comma-separated networks that the host may route for")
+	f.StringVar(&o.groups, "groups", "", "comma-separated groups, for firewall rules")
+	f.StringVar(&o.caCert, "ca-crt", "ca.crt", "the authority's certificate")
+	f.StringVar(&o.caKey, "ca-key", "ca.key", "the authority's key")
+	f.StringVar(&o.inPub, "in-pub", "", "sign this public key instead of making a key")
+	f.DurationVar(&o.duration, "duration", 0, "how long the certificate is valid (default: as long as the authority)")
+	f.UintSliceVar(&o.versions, "version", nil, "certificate `format`: 1, 2, or 1,2 for both in one file; the authority's if not given")
+	f.StringVar(&o.outCert, "out-crt", "", "where to write the certificate (default NAME.crt)")
+	f.StringVar(&o.outKey, "out-key", "", "where to write the private key (default NAME.key)")
+	f.StringVar(&o.outQR, "out-qr", "", "also write the certificate as a QR code, in PNG")
+	cmd.MarkFlagsMutuallyExclusive("in-pub", "out-key")
+	return cmd
+}
+
+func (o *signOptions) run(cmd *cobra.Command) error {
+	t, err := o.template()
+	if err != nil {
+		return err
+	}
+	if len(t.Networks) == 0 {
+		return errors.New("--networks is required, such as 10.42.0.7/16")
+	}
+	ca, err := openAuthority(cmd, o.caCert, o.caKey)
+	if err != nil {
+		return err
+	}
+	var out outputs
+	if t.PublicKey, err = o.publicKey(cmd, ca.cert.Curve(), &out); err != nil {
+		return err
+	}
+	certs, err := o.signEach(ca, t)
+	if err != nil {
+		return err
+	}
+	out.addCerts(cmp.Or(o.outCert, o.name+".crt"), o.outQR, certs...)
+	return out.write(cmd)
+}
+
+// publicKey reads --in-pub, or makes a key and adds its private half to out.
+func (o *signOptions) publicKey(cmd *cobra.Command, curve cert.Curve, out *outputs) ([]byte, error) {
+	if o.inPub == "" {
+		key, err := pki.NewHostKey(curve, rand.Reader)
+		out.add(cmp.Or(o.outKey, o.name+".key"), cert.MarshalPrivateKeyToPEM(curve, key.Private))
+		return key.Public, err
+	}
+	data, err := readInput(cmd, o.inPub)
+	if err != nil {
+		return nil, err
+	}
+	key, _, keyCurve, err := cert.UnmarshalPublicKeyFromPEM(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", o.inPub, err)
+	}
+	if keyCurve != curve {
+		return nil, fmt.Errorf("%s: the key is %s but the CA is %s", o.inPub, keyCurve, curve)
+	}
+	return key, nil
+}
+
+func (o *signOptions) signEach(ca *authority, subject cert.TBSCertificate) ([]cert.Certificate, error) {
+	versions := slices.Compact(slices.Sorted(slices.Values(o.versions)))
+	if len(versions) == 0 {
+		versions = []uint{0}
+	}
+	var certs []cert.Certificate
+	for _, v := range versions {
+		t := subject
+		var err error
+		if t.Version, err = parseVersion(cmp.Or(v, uint(ca.cert.Version()))); err != nil {
+			return nil, err
+		}
+		if t.Version == cert.Version1 && len(versions) > 1 { // the v2 certificate carries the IPv6
+			t.Networks = slices.DeleteFunc(slices.Clone(t.Networks), isIPv6)
+			t.UnsafeNetworks = slices.DeleteFunc(slices.Clone(t.UnsafeNetworks), isIPv6)
+		}
+		c, err := ca.sign(t, time.Now(), o.duration)
+		if err != nil {
+			return nil, err
+		}
+		certs = append(certs, c)
+	}
+	return certs, nil
+}
