@@ -18,7 +18,7 @@ type protoReader struct {
 	err  error
 
 	// The current field.
-	num    protowire.Number
+	num    int
 	typ    protowire.Type
 	number uint64
 	data   []byte
@@ -28,19 +28,19 @@ func (r *protoReader) next() bool {
 	if r.err != nil || len(r.rest) == 0 {
 		return false
 	}
-	var n int
-	if r.num, r.typ, n = protowire.ConsumeTag(r.rest); n < 0 {
+	num, typ, n := protowire.ConsumeTag(r.rest)
+	if n < 0 {
 		r.err = fmt.Errorf("field tag: %w", protowire.ParseError(n))
 		return false
 	}
-	r.rest = r.rest[n:]
-	switch r.typ { //nolint:exhaustive // No field that we know has another type.
+	r.num, r.typ, r.rest = int(num), typ, r.rest[n:]
+	switch r.typ {
 	case protowire.VarintType:
 		r.number, n = protowire.ConsumeVarint(r.rest)
 	case protowire.BytesType:
 		r.data, n = protowire.ConsumeBytes(r.rest)
 	default:
-		n = protowire.ConsumeFieldValue(r.num, r.typ, r.rest)
+		n = protowire.ConsumeFieldValue(num, typ, r.rest)
 	}
 	if n < 0 {
 		r.fail(protowire.ParseError(n))

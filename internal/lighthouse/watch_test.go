@@ -1,0 +1,51 @@
+package lighthouse
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// scriptedResolver gives each answer once, then repeats the last. Nil is a failure.
+type scriptedResolver struct {
+	answers [][]netip.Addr
+	calls   int
+}
+
+func (r *scriptedResolver) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	answer := r.answers[min(r.calls, len(r.answers)-1)]
+	if r.calls++; answer == nil {
+		return nil, errors.New("no such host")
+	}
+	return answer, nil
+}
+
+func TestWatchRetriesSoonAndPublishesOnlyChanges(t *testing.T) {
+	cfg := parseConfig(t, "static_host_map: {10.0.0.1: ['beacon.example:1', 'beacon.example:2', '192.0.2.9:1']}\n"+
+		"lighthouse: {local_allow_list: {interfaces: {'.*': false}}}")
+	synctest.Test(t, func(t *testing.T) {
+		a, b := ip("192.0.2.1"), ip("::ffff:192.0.2.2")
+		resolver := &scriptedResolver{answers: [][]netip.Addr{nil, nil, {b, a}, {a, b}, nil, {a}}}
+		var (
+			log       bytes.Buffer
+			published []string
+		)
+		ctx, cancel := context.WithTimeout(t.Context(), 89*time.Second)
+		defer cancel()
+		start := time.Now()
+		Watch(ctx, cfg, resolver, slog.New(slog.NewTextHandler(&log, nil)), func(s Surroundings) {
+			published = append(published, fmt.Sprint(time.Since(start), s))
+		})
+		expect(t, "published", strings.Join(published, "; "),
+			"0s {[] map[]}; 10s {[] map[beacon.example:[192.0.2.1 192.0.2.2]]}; 1m15s {[] map[beacon.example:[192.0.2.1]]}")
+		expect(t, "lookups", resolver.calls, "6")
+		expect(t, "warnings, one for each outage", strings.Count(log.String(), "no such host"), "2")
+	})
+}
