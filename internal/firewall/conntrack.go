@@ -1,7 +1,8 @@
 package firewall
 
 import (
-	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -24,7 +25,7 @@ const (
 type conntrack struct {
 	// The seed is secret, so a peer cannot aim its flows at one bucket. Only the
 	// choice of what to evict depends on it.
-	seed  maphash.Seed
+	seed  key
 	limit int // buckets in a shard
 
 	// Every packet reads tables, so the padding keeps the written shards off its
@@ -42,9 +43,25 @@ type shard struct {
 	earliest mono.Time // no entry expires before this
 }
 
-func newConntrack() conntrack { return conntrack{seed: maphash.MakeSeed(), limit: maxBuckets} }
+func (c *conntrack) init() {
+	c.limit = maxBuckets
+	for i := range c.seed {
+		c.seed[i] = rand.Uint64()
+	}
+}
 
-func (c *conntrack) hash(k *key) uint64 { return maphash.Comparable(c.seed, *k) }
+// hash multiplies seeded words in pairs, as wyhash does. Package maphash would
+// cost as much as all the rest of a known flow's check.
+func (c *conntrack) hash(k *key) uint64 {
+	s := &c.seed
+	local, remote := mix(k[0]^s[0], k[1]^s[1]), mix(k[2]^s[2], k[3]^s[3])
+	return mix(local^remote^mix(k[4]^s[4], k[5]^s[5]), 0x9e3779b97f4a7c15)
+}
+
+func mix(a, b uint64) uint64 {
+	hi, lo := bits.Mul64(a, b)
+	return hi ^ lo
+}
 
 func shardIndex(hash uint64) int { return int(hash >> (64 - shardBits)) }
 

@@ -56,7 +56,8 @@ func New(cfg config.Firewall, own cert.Certificate) (*Firewall, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Firewall{flows: newConntrack()}
+	f := new(Firewall)
+	f.flows.init()
 	f.policy.Store(p)
 	return f, nil
 }
