@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
@@ -193,21 +194,25 @@ func TestFallbacks(t *testing.T) {
 	}{
 		"all switched off": {
 			func(_ *testing.T, o *Options) { o.TSO, o.USO, o.Steering = false, false, false },
-			Features{WhyNoTSO: switchedOff, WhyNoUSO: switchedOff, WhyNoSteering: switchedOff}, 1,
+			Features{WhyNoTSO: switchedOff, WhyNoUSO: switchedOff, WhyNoSteering: switchedOff},
+			1,
 		},
 		"no USO in the kernel": {
 			func(t *testing.T, _ *Options) {
 				nstest.Refuse(t, unix.SYS_IOCTL, 2, tso|unix.TUN_F_TSO_ECN|unix.TUN_F_USO4|unix.TUN_F_USO6, unix.EINVAL)
 			},
-			Features{TSO: true, Steering: true, WhyNoUSO: refused}, 7,
+			Features{TSO: true, Steering: true, WhyNoUSO: refused},
+			7,
 		},
 		"no TSO in the kernel": {
 			func(t *testing.T, _ *Options) { nstest.Refuse(t, unix.SYS_IOCTL, 2, tso, unix.EINVAL) },
-			Features{USO: true, Steering: true, WhyNoTSO: refused}, 7,
+			Features{USO: true, Steering: true, WhyNoTSO: refused},
+			7,
 		},
 		"no eBPF": {
 			func(t *testing.T, _ *Options) { withoutBPF(t) },
-			Features{TSO: true, USO: true, WhyNoSteering: "loading the eBPF program needs CAP_BPF"}, 1,
+			Features{TSO: true, USO: true, WhyNoSteering: "loading the eBPF program needs CAP_BPF"},
+			1,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -299,5 +304,30 @@ func TestWatchRoutes(t *testing.T) {
 	})
 	if err != nil || len(steps) != 0 {
 		t.Errorf("%d changes were not reported: %v", len(steps), err)
+	}
+}
+
+func TestWatchRoutesSurvivesOverflow(t *testing.T) {
+	nstest.Enter(t)
+	d := open(t, options())
+	const count = 4 * eventBacklog
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	// While the callback runs nothing takes events, so the tiny socket overflows.
+	seen := 0
+	err := d.WatchRoutes(ctx, 1, func(got []config.UnsafeRoute) {
+		if seen = len(got); seen == count+1 {
+			cancel()
+		} else if seen == count {
+			nstest.Run(t, "ip route add 172.17.0.0/24 via 10.9.0.2")
+		}
+		for i, host := 0, addr("172.16.0.0"); seen == 0 && i < count; i, host = i+1, host.Next() {
+			if err := d.netlink.RouteAdd(&netlink.Route{Dst: toIPNet(netip.PrefixFrom(host, 32)), Gw: peer4.AsSlice()}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	if err != nil || seen != count+1 {
+		t.Errorf("saw %d routes: %v", seen, err)
 	}
 }

@@ -64,7 +64,7 @@ func (w *routeWatch) follow(ctx context.Context, bufferSize int) error {
 		}
 	}
 	cancel()
-	for range events { //nolint:revive // The subscriber ends only once its sends are taken.
+	for range events { // The subscriber ends only once its sends are taken.
 	}
 	return err
 }
