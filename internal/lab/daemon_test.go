@@ -1,0 +1,143 @@
+package lab_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/netns"
+	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
+)
+
+func reach(t *testing.T, from, to traffic.Endpoint) {
+	t.Helper()
+	if r := must(traffic.Ping(t.Context(), from, to.Addr, traffic.PingOptions{Count: 3000, UntilReply: true})); r.Received == 0 {
+		t.Fatalf("%v cannot reach %v", from.Addr, to.Addr)
+	}
+}
+
+func TestEveryReleaseRunsOnTheLabsFiles(t *testing.T) {
+	bothFamilies(t, func(t *testing.T, ipv6 bool) {
+		l := lab.ForTest(t, lab.Options{Hosts: len(stock.Versions()), IPv6: ipv6})
+		for i, version := range stock.Versions() {
+			must(l.Hosts[i].Start(lab.DaemonOptions{Binary: must(stock.Binary(version))}))
+		}
+		for _, h := range l.Hosts[1:] {
+			reach(t, l.Hosts[0].Tunnelled(), h.Tunnelled())
+		}
+	})
+}
+
+func TestLighthouseRelayAndGateway(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 1, Curve: cert.Curve_P256})
+	hub := l.Hosts[:1]
+	a, b := must(l.AddHost(lab.HostOptions{NAT: lab.RandomPorts})), must(l.AddHost(lab.HostOptions{NAT: lab.RandomPorts}))
+	lan := must(b.AddLANHost())
+	o := lab.DaemonOptions{Binary: must(stock.Binary(stock.Latest)), Lighthouses: hub, Relays: hub, Cert: lab.CertOptions{IPv6: true}}
+	must(hub[0].Start(o))
+
+	gateway, client := o, o
+	gateway.Cert.UnsafeNetworks = append(gateway.Cert.UnsafeNetworks, b.LAN())
+	gateway.Settings = lab.Settings{"firewall.default_local_cidr_any": true}
+	must(b.Start(gateway))
+	client.Settings = lab.Settings{"tun.unsafe_routes": []map[string]string{{"route": b.LAN().String(), "via": b.Overlay.String()}}}
+	must(a.Start(client))
+	reach(t, a.Tunnelled(), lan.At(lan.Addr))
+	reach(t, a.At(a.Overlay6), b.At(b.Overlay6))
+}
+
+func TestDaemonLifeCycle(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 2})
+	a, b, cpu := l.Hosts[0], l.Hosts[1], netns.CPUs()[0]
+	o := lab.DaemonOptions{Binary: must(stock.Binary(stock.Latest)), Limits: lab.Limits{CPUs: []int{cpu}, DropCaps: lab.CapsExcept(unix.CAP_NET_ADMIN)}}
+	d := must(a.Start(o))
+	must(b.Start(o))
+	reach(t, a.Tunnelled(), b.Tunnelled())
+
+	status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", d.Process().Pid()))))
+	for _, want := range []string{"CapEff:\t0000000000001000\n", fmt.Sprintf("Cpus_allowed_list:\t%d\n", cpu)} {
+		if !strings.Contains(status, want) {
+			t.Errorf("no %q in:\n%s", want, status)
+		}
+	}
+	if must(d.Process().CPUTime()) <= 0 || must(d.Process().RSS()) < 1<<20 {
+		t.Error("the daemon seems to use no CPU or memory")
+	}
+	check(d.Pause())
+	check(d.Resume())
+	check(d.Stop())
+	check(d.Swap(must(stock.Binary("1.9.5"))))
+	reach(t, a.Tunnelled(), b.Tunnelled())
+
+	check(d.Configure(lab.Settings{"cipher": "rot13"}))
+	if err := d.Restart(); err == nil || !strings.Contains(err.Error(), "rot13") {
+		t.Fatalf("a bad config gave %v, want the daemon's own complaint", err)
+	}
+}
+
+const victimVariable = "LANELAB_TEST_VICTIM"
+
+// TestMain lets the test binary play a program that is killed with its lab running.
+func TestMain(m *testing.M) {
+	if os.Getenv(victimVariable) == "" {
+		os.Exit(m.Run())
+	}
+	l, err := lab.New(lab.Options{Hosts: 1})
+	if err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+	child := exec.Command("sleep", "600")
+	child.Stdout = os.Stdout
+	must(l.Hosts[0].Spawn(child, lab.Limits{}))
+	fmt.Println(l.Dir)
+	time.Sleep(time.Minute)
+}
+
+func victim() *exec.Cmd {
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = append(os.Environ(), victimVariable+"=1")
+	return cmd
+}
+
+func TestSIGKILLLeavesNothing(t *testing.T) {
+	t.Parallel()
+	cmd := victim()
+	out := bufio.NewReader(must(cmd.StdoutPipe()))
+	check(cmd.Start())
+	dir := strings.TrimSpace(must(out.ReadString('\n')))
+	must(os.Stat(dir))
+	check(cmd.Process.Kill())
+	must(io.ReadAll(out)) // ends only when the child, which shares the pipe, has died
+	_ = cmd.Wait()
+	for deadline := time.Now().Add(long); ; time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(dir); os.IsNotExist(err) {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%s was left behind", dir)
+		}
+	}
+}
+
+func TestMissingPrivilegeIsNamed(t *testing.T) {
+	t.Parallel()
+	var out strings.Builder
+	cmd := victim()
+	cmd.Stdout = &out
+	p := must(lab.ForTest(t, lab.Options{Hosts: 1}).Hosts[0].Spawn(cmd, lab.Limits{DropCaps: lab.CapsExcept()}))
+	if p.Wait() == nil || !strings.Contains(out.String(), "sudo") {
+		t.Fatalf("with no capabilities, the lab said %q", out.String())
+	}
+}

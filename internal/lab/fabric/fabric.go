@@ -1,0 +1,232 @@
+// Package fabric is the lab's multipath network: a router that hashes each
+// 5-tuple onto one of several paths, each with its own conditions.
+//
+// A packet passes up to three stages. An eBPF program picks the path and applies
+// blackholes, partitions and policers. A token bucket on the path's own device
+// applies the rate. A delay line in this process applies everything else. A path
+// gets a stage when it first needs it, and keeps it from then on: otherwise new
+// packets would overtake those still inside.
+package fabric
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"sync"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+
+	"laneway/internal/lab/netns"
+)
+
+// Limits on a fabric's size.
+const (
+	MaxPaths = 256
+	MaxPorts = 1024
+)
+
+// Options is what cannot change during a run.
+type Options struct {
+	Paths   int
+	Seed    uint64
+	MTU     int
+	FlowCap Rate // polices each 5-tuple; 0 is no cap
+	Split   bool // super-packets reach hosts as segments, for GRO to rejoin
+}
+
+// Fabric is a running router. It is safe for concurrent use.
+type Fabric struct {
+	options      Options
+	router       *netns.NS
+	tables       tables
+	stamp, steer *ebpf.Program
+
+	mu      sync.Mutex
+	slots   []slot
+	closers []io.Closer
+}
+
+type slot struct {
+	path   Path
+	shaper *shaper
+	line   *line
+}
+
+// New starts a fabric of perfect paths.
+func New(o Options) (*Fabric, error) {
+	if o.Paths < 1 || o.Paths > MaxPaths {
+		return nil, fmt.Errorf("a fabric has 1 to %d paths, not %d", MaxPaths, o.Paths)
+	}
+	router, err := netns.New()
+	if err != nil {
+		return nil, err
+	}
+	f := &Fabric{options: o, router: router, slots: make([]slot, 2*o.Paths), closers: []io.Closer{router}}
+	if err := cmp.Or(router.Forward(), f.load()); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *Fabric) load() (err error) {
+	slots := uint32(len(f.slots))
+	for m, spec := range map[**ebpf.Map]ebpf.MapSpec{
+		&f.tables.rules:     {Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(rule{})), MaxEntries: slots},
+		&f.tables.counters:  {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(Counters{})), MaxEntries: slots},
+		&f.tables.pathDue:   {Type: ebpf.Array, KeySize: 4, ValueSize: 64, MaxEntries: slots}, // a cache line each
+		&f.tables.flowDue:   {Type: ebpf.LRUHash, KeySize: 4, ValueSize: 8, MaxEntries: 1 << 14},
+		&f.tables.cuts:      {Type: ebpf.Array, KeySize: 4, ValueSize: MaxPorts, MaxEntries: MaxPorts},
+		&f.tables.fragments: {Type: ebpf.LRUHash, KeySize: keySize, ValueSize: 4, MaxEntries: 1 << 14},
+	} {
+		if *m, err = ebpf.NewMap(&spec); err != nil {
+			return fmt.Errorf("make an eBPF map (the lab needs CAP_BPF): %w", err)
+		}
+		f.closers = append(f.closers, *m)
+	}
+	if f.stamp, err = loadProgram("stamp", stampProgram(f.options.Seed, f.tables.fragments)); err != nil {
+		return err
+	}
+	f.closers = append(f.closers, f.stamp)
+	if f.steer, err = loadProgram("steer", steerProgram(&f.tables, f.options.Paths, f.options.FlowCap)); err != nil {
+		return err
+	}
+	f.closers = append(f.closers, f.steer)
+	return nil
+}
+
+// Attach makes the device edge, wired to a port of the router. It returns the
+// router's end, on which the caller routes the addresses behind edge.
+func (f *Fabric) Attach(port int, edge netns.Device) (netns.Device, error) {
+	d := netns.Device{NS: f.router, Name: fmt.Sprint("port", port)}
+	if port >= MaxPorts {
+		return d, fmt.Errorf("a fabric has room for %d hosts", MaxPorts)
+	}
+	if err := (netns.Wire{A: d, B: edge, IndexA: portBase + port, MTU: f.options.MTU, Split: f.options.Split}).Connect(); err != nil {
+		return d, err
+	}
+	return d, cmp.Or(attach(edge, netlink.HANDLE_MIN_EGRESS, f.stamp), attach(d, netlink.HANDLE_MIN_EGRESS, f.steer), edge.RouteDefault())
+}
+
+// PathOf returns the path that a 5-tuple takes. The way back is hashed separately.
+func (f *Fabric) PathOf(protocol uint8, src, dst netip.AddrPort) int {
+	return int(flowHash(f.options.Seed, protocol, src, dst) % uint32(f.options.Paths))
+}
+
+// Change edits the conditions on a path. Packets already on it carry on.
+func (f *Fabric) Change(path int, d Direction, edit func(*Path)) error {
+	if path < 0 || path >= f.options.Paths {
+		return fmt.Errorf("no path %d in a fabric of %d", path, f.options.Paths)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, i := range slotsOf(path, d) {
+		p := f.slots[i].path
+		edit(&p)
+		if err := f.apply(i, p); err != nil {
+			return fmt.Errorf("set path %d: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (f *Fabric) apply(i int, p Path) (err error) {
+	if err := p.validate(); err != nil {
+		return err
+	}
+	s, r := &f.slots[i], rule{}
+	if p.Blackhole {
+		r.Blackhole = 1
+	}
+	queued := p.Rate
+	if p.Policer && p.Rate > 0 {
+		r.Cost, queued = cost(p.Rate), 0
+	}
+	if s.shaper == nil && queued > 0 {
+		if s.shaper, err = newShaper(f.router, i, f.options.MTU); err != nil {
+			return err
+		}
+	}
+	if s.shaper != nil {
+		if err := s.shaper.set(queued, p.Queue); err != nil {
+			return err
+		}
+		r.Shaper = s.shaper.index
+	}
+	if s.line == nil && p.needsLine() {
+		if s.line, err = newLine(f.router, i, f.options, f.stamp); err != nil {
+			return err
+		}
+		f.closers = append(f.closers, s.line)
+	}
+	if s.line != nil {
+		if err := s.line.set(p); err != nil {
+			return err
+		}
+		r.Line = uint32(lineBase + i)
+	}
+	s.path = p
+	return f.tables.rules.Put(uint32(i), r)
+}
+
+// Counters returns a path's totals in the given directions.
+func (f *Fabric) Counters(path int, d Direction) (Counters, error) {
+	var sum Counters
+	for _, i := range slotsOf(path, d) {
+		var perCPU []Counters
+		if err := f.tables.counters.Lookup(uint32(i), &perCPU); err != nil {
+			return sum, fmt.Errorf("read the counters of path %d: %w", path, err)
+		}
+		for _, c := range perCPU {
+			sum = Counters{sum.Packets + c.Packets, sum.Bytes + c.Bytes, sum.Delivered + c.Delivered}
+		}
+	}
+	return sum, nil
+}
+
+// SetCut drops, or passes again, all that the ports in from send to those in to.
+func (f *Fabric) SetCut(from, to []int, cut bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, src := range from {
+		var row [MaxPorts]bool
+		if err := f.tables.cuts.Lookup(uint32(src), &row); err != nil {
+			return fmt.Errorf("read the cuts of port %d: %w", src, err)
+		}
+		for _, dst := range to {
+			row[dst] = cut
+		}
+		if err := f.tables.cuts.Put(uint32(src), &row); err != nil {
+			return fmt.Errorf("write the cuts of port %d: %w", src, err)
+		}
+	}
+	return nil
+}
+
+// Close stops the delay lines and lets the router go.
+func (f *Fabric) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	errs := make([]error, len(f.closers))
+	var wg sync.WaitGroup // closing a TAP device waits on the kernel
+	for i, c := range f.closers {
+		wg.Go(func() { errs[i] = c.Close() })
+	}
+	wg.Wait()
+	f.closers = nil
+	return errors.Join(errs...)
+}
+
+func slotsOf(path int, d Direction) []int {
+	var slots []int
+	if d&Forward != 0 {
+		slots = append(slots, 2*path)
+	}
+	if d&Reverse != 0 {
+		slots = append(slots, 2*path+1)
+	}
+	return slots
+}

@@ -1,0 +1,67 @@
+package fabric
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"laneway/internal/lab/netns"
+)
+
+const (
+	defaultQueue = 5 * time.Millisecond
+	// The bucket must cover a late timer, or the path falls short of its rate.
+	bucketTime = time.Millisecond
+	// superPacket is the most that one skb can count for, with its segments' headers.
+	superPacket = 80 << 10
+	unlimited   = 1000 * Gbit
+)
+
+// shaper is a veth pair inside the router with a token bucket on one end. Each
+// slot has its own, so no two share a lock.
+type shaper struct {
+	in    netns.Device
+	index uint32
+	mtu   int
+	rate  Rate
+	queue time.Duration
+}
+
+func newShaper(router *netns.NS, slot, mtu int) (*shaper, error) {
+	s := &shaper{in: netns.Device{NS: router, Name: fmt.Sprint("shape", slot)}, mtu: mtu}
+	out := netns.Device{NS: router, Name: fmt.Sprint("shaped", slot)}
+	if err := (netns.Wire{A: out, B: s.in, IndexA: shaperBase + slot, MTU: mtu}).Connect(); err != nil {
+		return nil, err
+	}
+	return s, s.in.Do(func(link netlink.Link) error {
+		s.index = uint32(link.Attrs().Index)
+		return nil
+	})
+}
+
+func (s *shaper) set(rate Rate, queue time.Duration) error {
+	rate, queue = cmp.Or(rate, unlimited), cmp.Or(queue, defaultQueue)
+	if rate == s.rate && queue == s.queue {
+		return nil
+	}
+	s.rate, s.queue = rate, queue
+	// The kernel cuts up a super-packet that the bucket cannot hold. That costs
+	// CPU, but on a slow path a whole one would be a burst of many milliseconds.
+	bucket := max(rate.bytesIn(bucketTime), 2*s.mtu)
+	if rate >= 100*Mbit {
+		bucket = max(bucket, superPacket)
+	}
+	limit := max(rate.bytesIn(queue), superPacket)
+	perSecond := uint64(rate / 8)
+	return s.in.Do(func(link netlink.Link) error {
+		return netlink.QdiscReplace(&netlink.Tbf{
+			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)},
+			Rate:       perSecond,
+			Limit:      uint32(min(limit, math.MaxInt32)),
+			Buffer:     netlink.Xmittime(perSecond, uint32(bucket)),
+		})
+	})
+}

@@ -1,0 +1,126 @@
+package fabric
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+)
+
+// A slot is one direction of one path: 2×path, plus 1 in reverse. The router's
+// interface indexes say what a device is, so a packet's ingress index tells
+// steerProgram which stages it has passed.
+const (
+	lineBase   = 1000 // + slot
+	shaperBase = 2000 // + slot
+	portBase   = 3000 // + port
+)
+
+// rule is what the kernel knows of a slot.
+type rule struct {
+	Blackhole uint32
+	Shaper    uint32 // interface indexes to redirect to, or 0
+	Line      uint32
+	_         uint32
+	Cost      uint64 // the policer's, or 0
+}
+
+const (
+	// A cost is nanoseconds a byte, in fixed point with this many bits of fraction.
+	costShift = 16
+	// policerBurst is how far ahead of its rate a policer lets a sender run.
+	policerBurst = 5 * time.Millisecond
+)
+
+func cost(r Rate) uint64 { return uint64(8e9 * (1 << costShift) / r) }
+
+// tables are the maps that the programs share with Go.
+type tables struct {
+	rules     *ebpf.Map // slot: rule
+	counters  *ebpf.Map // slot: Counters, per CPU
+	pathDue   *ebpf.Map // slot: when its policer's bucket will be full again
+	flowDue   *ebpf.Map // flow hash: the same, for the cap on each 5-tuple
+	cuts      *ebpf.Map // source port: a byte for each destination, set if cut
+	fragments *ebpf.Map // datagram: its ports
+}
+
+// steerProgram runs as a packet leaves by a port. The router has forwarded it by
+// then, which releases the sender's socket buffer as a real wire would. A packet
+// redirected to a shaper or a line is forwarded again, and comes back here.
+func steerProgram(t *tables, paths int, flowCap Rate) asm.Instructions {
+	const (
+		slot, key, zero = -4, -8, -16
+
+		skb, from, rules, counters = asm.R6, asm.R7, asm.R8, asm.R9
+	)
+	var (
+		r rule
+		c Counters
+	)
+	count := func(field uintptr) asm.Instructions { // adds R1
+		return ins(
+			asm.LoadMem(asm.R2, counters, int16(field), asm.DWord), asm.Add.Reg(asm.R2, asm.R1),
+			asm.StoreMem(counters, int16(field), asm.R2, asm.DWord),
+		)
+	}
+	// police charges the packet to the due time that R0 points at. Only catching
+	// up with the clock can race, and then the bucket is full anyway.
+	police := func(name string, loadCost asm.Instruction) asm.Instructions {
+		return ins(
+			asm.Mov.Reg(from, asm.R0), asm.FnKtimeGetNs.Call(), asm.LoadMem(asm.R1, from, 0, asm.DWord),
+			asm.JGE.Reg(asm.R1, asm.R0, name), asm.StoreMem(from, 0, asm.R0, asm.DWord), asm.Mov.Reg(asm.R1, asm.R0),
+			asm.Sub.Reg(asm.R1, asm.R0).WithSymbol(name), asm.JGT.Imm(asm.R1, int32(policerBurst), "drop"),
+			asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word), loadCost, asm.Mul.Reg(asm.R1, asm.R2),
+			asm.RSh.Imm(asm.R1, costShift), asm.StoreXAdd(from, asm.R1, asm.DWord),
+		)
+	}
+	var capFlow asm.Instructions
+	if flowCap > 0 {
+		capFlow = join(
+			ins(asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.StoreMem(asm.RFP, key, asm.R0, asm.Word)),
+			lookup(t.flowDue, key, "new flow"),
+			police("flow due", asm.LoadImm(asm.R2, int64(cost(flowCap)), asm.DWord)),
+			ins(asm.Ja.Label("policer")),
+			label("new flow", ins(asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.RFP, zero, asm.R0, asm.DWord))),
+			update(t.flowDue, key, zero),
+		)
+	}
+	return join(
+		ins(
+			asm.Mov.Reg(skb, asm.R1), asm.LoadMem(from, skb, skbIngressIndex, asm.Word),
+			asm.JLT.Imm(from, lineBase, "pass"), // the router's own ICMP
+			asm.Mov.Reg(asm.R0, from), asm.Mod.Imm(asm.R0, lineBase), asm.JLT.Imm(from, portBase, "slot"),
+			asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.Mod.Imm(asm.R0, int32(paths)), asm.LSh.Imm(asm.R0, 1),
+			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.JLE.Reg(from, asm.R1, "slot"), asm.Add.Imm(asm.R0, 1),
+			asm.StoreMem(asm.RFP, slot, asm.R0, asm.Word).WithSymbol("slot"),
+		),
+		lookup(t.rules, slot, "drop"), ins(asm.Mov.Reg(rules, asm.R0)),
+		lookup(t.counters, slot, "drop"), ins(asm.Mov.Reg(counters, asm.R0)),
+		ins(asm.JLT.Imm(from, shaperBase, "deliver"), asm.JLT.Imm(from, portBase, "line")),
+
+		ins(asm.LoadMem(asm.R1, skb, skbSegments, asm.Word), asm.JNE.Imm(asm.R1, 0, "count"), asm.Mov.Imm(asm.R1, 1)),
+		label("count", count(unsafe.Offsetof(c.Packets))),
+		ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word)), count(unsafe.Offsetof(c.Bytes)),
+		ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Blackhole)), asm.Word), asm.JNE.Imm(asm.R0, 0, "drop")),
+
+		ins(asm.Sub.Imm(from, portBase), asm.StoreMem(asm.RFP, key, from, asm.Word)),
+		lookup(t.cuts, key, "drop"),
+		ins(
+			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.Sub.Imm(asm.R1, portBase), asm.And.Imm(asm.R1, MaxPorts-1),
+			asm.Add.Reg(asm.R0, asm.R1), asm.LoadMem(asm.R0, asm.R0, 0, asm.Byte), asm.JNE.Imm(asm.R0, 0, "drop"),
+		),
+
+		capFlow,
+		label("policer", ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord), asm.JEq.Imm(asm.R0, 0, "shaper"))),
+		lookup(t.pathDue, slot, "drop"),
+		police("path due", asm.LoadMem(asm.R2, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord)),
+
+		label("shaper", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Shaper)), asm.Word), asm.JNE.Imm(asm.R1, 0, "redirect"))),
+		label("line", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Line)), asm.Word), asm.JEq.Imm(asm.R1, 0, "deliver"))),
+		label("redirect", ins(asm.Mov.Imm(asm.R2, 0), asm.FnRedirect.Call(), asm.Return())),
+		label("deliver", ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word))), count(unsafe.Offsetof(c.Delivered)),
+		verdict("pass", actionPass),
+		verdict("drop", actionDrop),
+	)
+}

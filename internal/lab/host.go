@@ -1,0 +1,178 @@
+package lab
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"laneway/internal/lab/netns"
+	"laneway/internal/lab/traffic"
+)
+
+// Port is every daemon's listen.port, unless its settings say otherwise.
+const Port = 4242
+
+// The overlay's networks.
+var (
+	OverlayNet  = netip.MustParsePrefix("100.64.0.0/16")
+	OverlayNet6 = netip.MustParsePrefix("fd42::/64")
+)
+
+// HostOptions describes a host.
+type HostOptions struct {
+	Name string // "host" and its index, if empty
+	NAT  NAT
+}
+
+// Host is a machine on the fabric. Its link is called eth0.
+type Host struct {
+	Machine
+	Name  string
+	Index int // in Lab.Hosts
+	// Overlay and Overlay6 are the addresses for its certificate.
+	Overlay, Overlay6 netip.Addr
+
+	nat  NAT
+	edge netns.Device // has the public addresses: eth0, or the NAT's outside
+	port netns.Device // the router's end of edge
+
+	mu    sync.Mutex
+	moves byte // how often the public addresses have changed
+	lans  int
+}
+
+// AddHost attaches another host to the fabric.
+func (l *Lab) AddHost(o HostOptions) (*Host, error) {
+	m, err := l.newMachine()
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	h := &Host{Machine: m, Index: len(l.Hosts), nat: o.NAT, edge: netns.Device{NS: m.ns, Name: "eth0"}}
+	h.Name = cmp.Or(o.Name, fmt.Sprint("host", h.Index))
+	h.Overlay, h.Overlay6 = h.numbered(OverlayNet.Addr()), h.numbered(OverlayNet6.Addr())
+	l.Hosts = append(l.Hosts, h)
+	l.mu.Unlock()
+
+	if o.NAT != NoNAT {
+		if err := h.hideBehindNAT(); err != nil {
+			return nil, fmt.Errorf("build the NAT of %s: %w", h.Name, err)
+		}
+	}
+	if h.port, err = l.fabric.Attach(h.Index, h.edge); err == nil {
+		err = h.publish()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("attach %s: %w", h.Name, err)
+	}
+	return h, nil
+}
+
+// numbered returns the host's address in a network of at least 16 bits.
+func (h *Host) numbered(network netip.Addr) netip.Addr {
+	b := network.AsSlice()
+	b[len(b)-2], b[len(b)-1] = byte((h.Index+1)>>8), byte(h.Index+1)
+	addr, _ := netip.AddrFromSlice(b)
+	return addr
+}
+
+// Underlay4 returns the host's public IPv4 address: its own, or its NAT's.
+func (h *Host) Underlay4() netip.Addr {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.numbered(netip.AddrFrom4([4]byte{10, h.moves}))
+}
+
+// Underlay6 returns the host's public IPv6 address: its own, or its NAT's.
+func (h *Host) Underlay6() netip.Addr {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.numbered(netip.AddrFrom16([16]byte{0xfd, 0x10, 13: h.moves}))
+}
+
+// Underlay returns the public address of the family that the lab's daemons use.
+func (h *Host) Underlay() netip.Addr {
+	if h.lab.Options.IPv6 {
+		return h.Underlay6()
+	}
+	return h.Underlay4()
+}
+
+// Endpoint returns Underlay with Port.
+func (h *Host) Endpoint() netip.AddrPort { return netip.AddrPortFrom(h.Underlay(), Port) }
+
+// Bare is the host as an end of traffic that uses no tunnel.
+func (h *Host) Bare() traffic.Endpoint { return h.At(h.Underlay()) }
+
+// Tunnelled is the host as an end of traffic over the IPv4 overlay.
+func (h *Host) Tunnelled() traffic.Endpoint { return h.At(h.Overlay) }
+
+func (h *Host) publish() error {
+	v4, v6 := h.Underlay4(), h.Underlay6()
+	return cmp.Or(h.edge.AddAddrs(v4, v6), h.port.Route(netns.Single(v4), netns.Single(v6)))
+}
+
+// ChangeAddress gives the host, or its NAT, new public addresses. Packets to the
+// old ones vanish.
+func (h *Host) ChangeAddress() error {
+	v4, v6 := h.Underlay4(), h.Underlay6()
+	h.mu.Lock()
+	h.moves++
+	h.mu.Unlock()
+	// A device that loses its last IPv4 address loses its routes, so add first.
+	return cmp.Or(h.publish(), h.edge.RemoveAddrs(v4, v6), h.port.NS.Discard(v4), h.port.NS.Discard(v6))
+}
+
+// LANHost is a machine that reaches the world only through its gateway.
+type LANHost struct {
+	Machine
+	Addr, Addr6 netip.Addr
+}
+
+// LAN returns the network of the machines behind h, for its certificate and for
+// its peers' unsafe_routes.
+func (h *Host) LAN() netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{172, 16 + byte(h.Index>>8), byte(h.Index)}), 24)
+}
+
+// LAN6 is LAN's IPv6 twin.
+func (h *Host) LAN6() netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom16([16]byte{0xfd, 0x72, 6: byte(h.Index >> 8), 7: byte(h.Index)}), 64)
+}
+
+// AddLANHost puts a machine behind h, which becomes its gateway.
+func (h *Host) AddLANHost() (*LANHost, error) { return h.AddLANHostIn(h.LAN(), h.LAN6()) }
+
+// AddLANHostIn is AddLANHost in networks of the caller's choice. The gateway
+// takes the first address of each.
+func (h *Host) AddLANHostIn(v4, v6 netip.Prefix) (*LANHost, error) {
+	m, err := h.lab.newMachine()
+	if err != nil {
+		return nil, err
+	}
+	h.mu.Lock()
+	h.lans++
+	n := h.lans
+	h.mu.Unlock()
+	gateway4, gateway6 := v4.Addr().Next(), v6.Addr().Next()
+	lan := &LANHost{Machine: m, Addr: gateway4, Addr6: gateway6}
+	for range n {
+		lan.Addr, lan.Addr6 = lan.Addr.Next(), lan.Addr6.Next()
+	}
+	if !v4.Contains(lan.Addr) || !v6.Contains(lan.Addr6) {
+		return nil, errors.New("the LAN is full")
+	}
+	up, down := netns.Device{NS: h.ns, Name: fmt.Sprint("lan", n)}, netns.Device{NS: m.ns, Name: "eth0"}
+	return lan, cmp.Or(h.hang(up, down, lan.Addr, lan.Addr6), up.AddAddrs(gateway4, gateway6))
+}
+
+// hang wires a machine's only link, down, to its gateway's device, up.
+func (h *Host) hang(up, down netns.Device, v4, v6 netip.Addr) error {
+	return cmp.Or(
+		netns.Wire{A: up, B: down, MTU: h.lab.Options.MTU}.Connect(),
+		down.AddAddrs(v4, v6), down.RouteDefault(),
+		up.Route(netns.Single(v4), netns.Single(v6)), up.NS.Forward(),
+	)
+}

@@ -1,0 +1,147 @@
+package netns
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Every device has one MAC address, and knows whatever is across the wire by
+// one pair of next hops. So no ARP is needed, and a thousand hosts stay clear
+// of the neighbour table's limit, which all namespaces share.
+var (
+	mac      = net.HardwareAddr{2, 0, 0, 0, 0, 1}
+	nextHop4 = net.IPv4(169, 254, 0, 1)
+	nextHop6 = net.ParseIP("fe80::1")
+)
+
+// Device names a network device in a namespace.
+type Device struct {
+	NS   *NS
+	Name string
+}
+
+// Wire describes a veth pair.
+type Wire struct {
+	A, B   Device
+	IndexA int // A's interface index; 0 lets the kernel choose
+	MTU    int
+	// Split cuts super-packets into segments as they leave A. B rejoins them by
+	// GRO, on one of several receive queues, as a network card does.
+	Split bool
+}
+
+const splitQueues = 64
+
+// Connect makes the pair and brings it up. Neither end reorders a flow.
+func (w Wire) Connect() error {
+	attrs := netlink.NewLinkAttrs()
+	attrs.Name, attrs.Index, attrs.MTU, attrs.HardwareAddr = w.A.Name, w.IndexA, w.MTU, mac
+	attrs.NumTxQueues, attrs.NumRxQueues = 1, 1
+	if w.Split {
+		attrs.NumTxQueues, attrs.NumRxQueues = splitQueues, splitQueues
+	}
+	veth := netlink.NewVeth(attrs)
+	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = w.B.Name, mac, netlink.NsFd(w.B.NS.Fd())
+	if err := w.A.NS.Do(func() error { return netlink.LinkAdd(veth) }); err != nil {
+		return fmt.Errorf("make veth %s: %w", w.A.Name, err)
+	}
+	if err := cmp.Or(w.A.Up(), w.B.Up(), w.A.steerByHash()); err != nil {
+		return err
+	}
+	if w.Split {
+		return cmp.Or(w.A.Do(segment), w.B.Do(rejoin))
+	}
+	return w.B.steerByHash()
+}
+
+// Do runs f inside the device's namespace, with the device's link.
+func (d Device) Do(f func(netlink.Link) error) error {
+	return d.NS.Do(func() error {
+		link, err := netlink.LinkByName(d.Name)
+		if err == nil {
+			err = f(link)
+		}
+		if err != nil {
+			return fmt.Errorf("configure %s: %w", d.Name, err)
+		}
+		return nil
+	})
+}
+
+// Up brings an Ethernet device up, ready for Route.
+func (d Device) Up() error {
+	return d.Do(func(link netlink.Link) error {
+		const noLinkLocalAddress = 1
+		return cmp.Or(
+			netlink.LinkSetHardwareAddr(link, mac),
+			netlink.LinkSetIP6AddrGenMode(link, noLinkLocalAddress),
+			netlink.LinkSetUp(link),
+		)
+	})
+}
+
+// AddAddrs gives the device single addresses, with no subnet.
+func (d Device) AddAddrs(addrs ...netip.Addr) error { return d.eachAddr(netlink.AddrAdd, addrs) }
+
+// RemoveAddrs undoes AddAddrs.
+func (d Device) RemoveAddrs(addrs ...netip.Addr) error { return d.eachAddr(netlink.AddrDel, addrs) }
+
+func (d Device) eachAddr(op func(netlink.Link, *netlink.Addr) error, addrs []netip.Addr) error {
+	return d.Do(func(link netlink.Link) error {
+		for _, a := range addrs {
+			if err := op(link, &netlink.Addr{IPNet: ipNet(Single(a)), Flags: unix.IFA_F_NODAD}); err != nil {
+				return fmt.Errorf("address %s: %w", a, err)
+			}
+		}
+		return nil
+	})
+}
+
+// Route sends the prefixes to whatever is across the device's wire.
+func (d Device) Route(prefixes ...netip.Prefix) error {
+	return d.Do(func(link netlink.Link) error {
+		index := link.Attrs().Index
+		for _, p := range prefixes {
+			hop := nextHop6
+			if p.Addr().Is4() {
+				hop = nextHop4
+			}
+			err := cmp.Or(
+				netlink.NeighSet(&netlink.Neigh{LinkIndex: index, IP: hop, HardwareAddr: mac, State: netlink.NUD_PERMANENT}),
+				netlink.RouteReplace(&netlink.Route{LinkIndex: index, Dst: ipNet(p), Gw: hop, Flags: int(netlink.FLAG_ONLINK)}),
+			)
+			if err != nil {
+				return fmt.Errorf("route %s: %w", p, err)
+			}
+		}
+		return nil
+	})
+}
+
+// RouteDefault sends everything else across the device's wire.
+func (d Device) RouteDefault() error {
+	return d.Route(netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0))
+}
+
+// Discard makes the namespace silently drop what is sent to addr.
+func (ns *NS) Discard(addr netip.Addr) error {
+	return ns.Do(func() error {
+		return netlink.RouteReplace(&netlink.Route{Dst: ipNet(Single(addr)), Type: unix.RTN_BLACKHOLE})
+	})
+}
+
+// Single returns the prefix that holds only a.
+func Single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
+
+func ipNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
+}
+
+func setUp(name string) error {
+	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: name}})
+}

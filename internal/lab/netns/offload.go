@@ -1,0 +1,99 @@
+package netns
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// steerByHash turns on RPS. Without it a veth hands each packet to the CPU that
+// happened to send or dequeue it, and two CPUs can pass each other.
+func (d Device) steerByHash() error {
+	return d.Do(func(netlink.Link) error {
+		// sysfs shows the devices of whoever mounted it. This mount is attached
+		// nowhere, and ends with its descriptor.
+		fs, err := unix.Fsopen("sysfs", unix.FSOPEN_CLOEXEC)
+		if err != nil {
+			return fmt.Errorf("open sysfs: %w", err)
+		}
+		defer unix.Close(fs)
+		if err := unix.FsconfigCreate(fs); err != nil {
+			return fmt.Errorf("create sysfs: %w", err)
+		}
+		root, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("mount sysfs: %w", err)
+		}
+		defer unix.Close(root)
+		path := fmt.Sprintf("/proc/self/fd/%d/class/net/%s/queues/rx-0/rps_cpus", root, d.Name)
+		return os.WriteFile(path, []byte(cpuMask(CPUs())), 0)
+	})
+}
+
+// CPUs lists the processors that this process may use.
+func CPUs() []int {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(unix.Getpid(), &set) // cannot fail for our own process
+	cpus := make([]int, 0, set.Count())
+	for cpu := 0; len(cpus) < cap(cpus); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// cpuMask formats ascending CPU numbers as sysfs wants: 32-bit words, highest first.
+func cpuMask(cpus []int) string {
+	words := make([]uint32, cpus[len(cpus)-1]/32+1)
+	for _, cpu := range cpus {
+		words[len(words)-1-cpu/32] |= 1 << (cpu % 32)
+	}
+	parts := make([]string, len(words))
+	for i, w := range words {
+		parts[i] = fmt.Sprintf("%x", w)
+	}
+	return strings.Join(parts, ",")
+}
+
+// segment makes the kernel cut every super-packet that leaves link. A veth
+// offers its peer's GRO only what comes from a device without TSO. The peer's
+// ring holds six super-packets' worth, so each queue gets a FIFO to wait in.
+func segment(link netlink.Link) error {
+	index := link.Attrs().Index
+	err := cmp.Or(
+		netlink.LinkSetGSOMaxSegs(link, 1),
+		ethtoolSet(link, unix.ETHTOOL_STSO, 0),
+		netlink.LinkSetTxQLen(link, 8192),
+	)
+	if err != nil {
+		return err
+	}
+	attrs := netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)}
+	return netlink.QdiscAdd(&netlink.GenericQdisc{QdiscAttrs: attrs, QdiscType: "mq"})
+}
+
+func rejoin(link netlink.Link) error { return ethtoolSet(link, unix.ETHTOOL_SGRO, 1) }
+
+func ethtoolSet(link netlink.Link, command, value uint32) error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	request := struct {
+		name [unix.IFNAMSIZ]byte
+		data *[2]uint32
+		_    [16]byte
+	}{data: &[2]uint32{command, value}}
+	copy(request.name[:], link.Attrs().Name)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return fmt.Errorf("ethtool command %#x: %w", command, errno)
+	}
+	return nil
+}
