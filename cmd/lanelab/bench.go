@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/bench"
+)
+
+type benchFlags struct {
+	binaries, sets []string
+	seeds          int
+	seed           uint64
+	seconds        float64
+	json           bool
+	options        bench.Options
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	var cases strings.Builder
+	for _, c := range bench.Cases() {
+		fmt.Fprintf(&cases, "\n  %-14s %s", c.Name, c.About)
+	}
+	cmd := &cobra.Command{
+		Use:   "bench [CASE...]",
+		Short: "Measure binaries side by side",
+		Long: `Measure binaries in turn on the same seeds, checking every byte, and print medians
+with ranges. Laneway runs untuned. Any other binary gets 8 routines, 16 MiB socket
+buffers and a long TUN queue. The case is "main" unless you name others, or "all":
+` + cases.String(),
+		Example: `  lanelab bench
+  lanelab bench main single --binary laneway --binary other=/path/to/nebula --seeds 10
+  lanelab bench --binary on=./laneway --binary off=./laneway --set off:lanes.count=0`,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVarP(&f.binaries, "binary", "b", []string{"laneway", "stock", "bare"},
+		"what to measure: NAME=PATH, laneway (built from this tree), stock, a Nebula version, or bare (no tunnel); repeatable")
+	flags.StringArrayVar(&f.sets, "set", nil, "a config override, as [NAME:]KEY=VALUE; repeatable")
+	flags.IntVar(&f.seeds, "seeds", 5, "how many seeds to try")
+	flags.Uint64Var(&f.seed, "seed", 0, "the first seed, which the others follow (default fresh)")
+	flags.Float64Var(&f.seconds, "seconds", 0, "length of each trial (default the case's own)")
+	flags.BoolVar(&f.json, "json", false, "print JSON, with every trial's figures")
+	flags.BoolVarP(&f.options.Verbose, "verbose", "v", false, "show each trial's rates by 100 ms, stream and path, and its drops")
+	flags.StringVar(&f.options.KeepLogs, "keep-logs", "", "save each trial's configs, logs and status under this `directory`")
+	flags.BoolVar(&f.options.Profile, "profile", false, "with --keep-logs, also save Laneway's CPU profiles")
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, names []string) error {
+	o, err := f.resolve(names)
+	if err != nil {
+		return err
+	}
+	o.Progress = cmd.ErrOrStderr()
+	report, err := bench.Run(cmd.Context(), o)
+	if f.json {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = cmp.Or(err, encoder.Encode(report))
+	} else {
+		err = cmp.Or(err, report.WriteTable(cmd.OutOrStdout()))
+	}
+	if n := report.Failures(); err == nil && n > 0 {
+		return fmt.Errorf("the traffic's checks failed in %d trials", n)
+	}
+	return err
+}
+
+func (f *benchFlags) resolve(names []string) (o bench.Options, err error) {
+	o = f.options
+	switch {
+	case f.seeds < 1 || f.seeds > 10_000:
+		return o, errors.New("--seeds must be from 1 to 10000")
+	case f.seconds != 0 && !(f.seconds >= 0.5 && f.seconds <= 3600):
+		return o, errors.New("--seconds must be from 0.5 to 3600")
+	case o.Profile && o.KeepLogs == "":
+		return o, errors.New("--profile needs --keep-logs, to say where the profiles go")
+	case len(names) == 0:
+		names = []string{"main"}
+	}
+	if o.Cases, err = bench.Select(names); err != nil {
+		return o, err
+	}
+	o.Duration = time.Duration(f.seconds * float64(time.Second))
+	first := cmp.Or(f.seed, lab.FreshSeed())
+	for i := range uint64(f.seeds) {
+		o.Seeds = append(o.Seeds, first+i)
+	}
+	for _, text := range f.binaries {
+		s, err := bench.ParseSubject(text)
+		if err != nil {
+			return o, err
+		}
+		if slices.ContainsFunc(o.Subjects, func(other bench.Subject) bool { return other.Name == s.Name }) {
+			return o, fmt.Errorf("two binaries are named %q", s.Name)
+		}
+		o.Subjects = append(o.Subjects, s)
+	}
+	for _, text := range f.sets {
+		if err := override(o.Subjects, text); err != nil {
+			return o, fmt.Errorf("--set %s: %w", text, err)
+		}
+	}
+	return o, nil
+}
+
+// override applies [NAME:]KEY=VALUE to the named subject, or to all.
+func override(subjects []bench.Subject, text string) error {
+	key, valueText, ok := strings.Cut(text, "=")
+	if !ok {
+		return errors.New("want [NAME:]KEY=VALUE")
+	}
+	var value any
+	if err := yaml.Unmarshal([]byte(valueText), &value); err != nil {
+		return err
+	}
+	if name, rest, named := strings.Cut(key, ":"); named {
+		i := slices.IndexFunc(subjects, func(s bench.Subject) bool { return s.Name == name })
+		if i < 0 {
+			return fmt.Errorf("no binary is named %q", name)
+		}
+		subjects, key = subjects[i:i+1], rest
+	}
+	for i, s := range subjects {
+		subjects[i].Settings = s.Settings.With(lab.Settings{key: value})
+	}
+	return nil
+}

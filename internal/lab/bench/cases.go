@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"laneway/internal/lab"
+)
+
+// Case is one row of the benchmark: a network, a config and a workload.
+type Case struct {
+	Name, About string
+
+	duration time.Duration
+	lab      lab.Options
+	path     func(i int) lab.Path // in place of lab.Path
+	settings lab.Settings
+	lanes    int  // if not the default of 8
+	cores    int  // for each daemon; 0 is all
+	oldPeer  bool // the receiver runs the latest stock Nebula
+	workload workload
+}
+
+const (
+	pathRate = 2.5 * lab.Gbit
+	ms       = time.Millisecond
+)
+
+// Cases returns every case, in the order of the table.
+func Cases() []Case {
+	const long, short = 10 * time.Second, 5 * time.Second
+	shaped := lab.Options{Path: lab.Path{Rate: pathRate}}
+	shapedWith := func(p lab.Path) lab.Options {
+		p.Rate = pathRate
+		return lab.Options{Path: p}
+	}
+	// skew spreads 8 paths' delays evenly up to most.
+	skew := func(i int, most time.Duration) time.Duration { return most * time.Duration(i) / 7 }
+	eight := bulk(8)
+
+	return []Case{
+		{Name: "main", About: "8 CUBIC transfers, 8 paths of 2.5 Gbit/s, from a cold start", duration: long, lab: shaped, workload: eight},
+		{Name: "main-bbr", About: "main, with BBR", duration: long, lab: lab.Options{Path: shaped.Path, Congestion: "bbr"}, workload: eight},
+		{Name: "main-deep", About: "main, with queues of 50 ms", duration: long, lab: shapedWith(lab.Path{Queue: 50 * ms}), workload: eight},
+		{Name: "main-policer", About: "main, with policers and no queue", duration: long, lab: shapedWith(lab.Path{Policer: true}), workload: eight},
+		{Name: "both-ways", About: "main, in both directions at once", duration: long, lab: shaped, workload: bothWays},
+		{Name: "paths4", About: "8 transfers, 4 paths of 2.5 Gbit/s", duration: long, lab: lab.Options{Paths: 4, Path: shaped.Path}, workload: eight},
+		{
+			Name: "paths16", About: "16 transfers, 16 lanes, 16 paths of 2.5 Gbit/s", duration: long,
+			lab: lab.Options{Paths: 16, Path: shaped.Path}, lanes: 16, workload: bulk(16),
+		},
+		{
+			Name: "unequal", About: "8 transfers, two paths each of 1, 2, 3 and 4 Gbit/s", duration: long, workload: eight,
+			path: func(i int) lab.Path { return lab.Path{Rate: lab.Rate(1+i/2) * lab.Gbit} },
+		},
+		{
+			Name: "skew", About: "main, with round trips of 0 to 40 ms, and queues to match", duration: long, workload: eight,
+			path: func(i int) lab.Path {
+				return lab.Path{Rate: pathRate, Delay: skew(i, 20*ms), Queue: max(5*ms, skew(i, 40*ms))}
+			},
+		},
+		{
+			Name: "cold", About: "from no tunnel to 80% of the paths' rate, round trip 5 ms", duration: 2 * time.Second,
+			lab: shapedWith(lab.Path{Delay: 2500 * time.Microsecond}), workload: coldStart,
+		},
+		{Name: "flow-cap", About: "8 transfers, each 5-tuple policed to 2.5 Gbit/s", duration: long, lab: lab.Options{FlowCap: pathRate}, workload: eight},
+		{Name: "zipf", About: "16 hosts pull heavy-tailed files from one, over main's paths", duration: long, lab: lab.Options{Hosts: 17, Path: shaped.Path}, workload: zipf},
+		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, workload: pathDeath},
+
+		{Name: "unshaped8", About: "8 transfers, unshaped", duration: short, workload: eight},
+		{Name: "split8", About: "unshaped8, with super-packets split on the wire and rejoined by GRO", duration: short, lab: lab.Options{Split: true}, workload: eight},
+		{Name: "single", About: "1 transfer, unshaped", duration: short, workload: bulk(1)},
+		{Name: "udp64", About: "64-byte UDP, 16 flows, one datagram at a time, as fast as they can be sent", duration: short, workload: smallUDP(0, false)},
+		{Name: "udp64-gso", About: "udp64, sent as super-packets", duration: short, workload: smallUDP(0, true)},
+		{Name: "rpc-idle", About: "64-byte requests and replies on main's paths, idle", duration: short, lab: shaped, workload: requests(0)},
+		{Name: "rpc-bulk", About: "the same beside 4 transfers, which leave some paths free", duration: short, lab: shaped, workload: requests(4)},
+		{Name: "rpc-full", About: "the same beside 8 transfers", duration: short, lab: shaped, workload: requests(8)},
+
+		{Name: "flows1000", About: "1,000 transfers, unshaped", duration: short, workload: bulk(1000)},
+		{Name: "mtu1300", About: "unshaped8, TUN MTU 1300", duration: short, settings: lab.Settings{"tun.mtu": 1300}, workload: eight},
+		{Name: "mtu8800", About: "unshaped8, TUN MTU 8800 on a 9000-byte network", duration: short, lab: lab.Options{MTU: 9000}, settings: lab.Settings{"tun.mtu": 8800}, workload: eight},
+		{Name: "chacha", About: "unshaped8, ChaChaPoly", duration: short, settings: lab.Settings{"cipher": "chachapoly"}, workload: eight},
+		{Name: "ipv6", About: "unshaped8, IPv6 inside and outside", duration: short, lab: lab.Options{IPv6: true}, workload: eight},
+		{Name: "cores2", About: "unshaped8, each daemon held to 2 cores", duration: short, cores: 2, workload: eight},
+		{Name: "stock-peer", About: "unshaped8, to a tuned stock Nebula", duration: short, oldPeer: true, workload: eight},
+		{Name: "rules200", About: "unshaped8, behind 200 firewall rules", duration: short, settings: manyRules(200), workload: eight},
+
+		{
+			Name: "skew-2mpps", About: "64-byte UDP, 16 flows, 2 Mpps, one-way delays of 0 to 40 ms", duration: short, workload: smallUDP(2e6, true),
+			path: func(i int) lab.Path { return lab.Path{Delay: skew(i, 40*ms)} },
+		},
+		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Both)},
+		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Forward)},
+	}
+}
+
+// Select returns the named cases. The name "all" stands for every one.
+func Select(names []string) ([]Case, error) {
+	all := Cases()
+	var chosen []Case
+	for _, name := range names {
+		if i := slices.IndexFunc(all, func(c Case) bool { return c.Name == name }); i >= 0 {
+			chosen = append(chosen, all[i])
+		} else if name == "all" {
+			chosen = append(chosen, all...)
+		} else {
+			var known []string
+			for _, c := range all {
+				known = append(known, c.Name)
+			}
+			return nil, fmt.Errorf("no case named %q; there are: all, %s", name, strings.Join(known, ", "))
+		}
+	}
+	return chosen, nil
+}
+
+// manyRules admits everything by the last of n rules.
+func manyRules(n int) lab.Settings {
+	var rules []map[string]string
+	for i := range n - 1 {
+		rules = append(rules, map[string]string{"port": "any", "proto": "tcp", "group": fmt.Sprint("group", i)})
+	}
+	rules = append(rules, map[string]string{"port": "any", "proto": "any", "cidr": lab.OverlayNet.String()})
+	return lab.Settings{"firewall.inbound": rules, "firewall.outbound": rules}
+}

@@ -1,0 +1,58 @@
+package bench
+
+import (
+	"debug/buildinfo"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/stock"
+)
+
+// Subject is something to measure: a daemon, or the bare network.
+type Subject struct {
+	Name     string       `json:"name"`
+	Binary   string       `json:"binary,omitempty"` // empty for no tunnel
+	Laneway  bool         `json:"laneway"`          // runs untuned; anything else is tuned
+	Settings lab.Settings `json:"settings,omitempty"`
+}
+
+// ParseSubject reads NAME=PATH, or one of the names that need no path: "laneway"
+// (built from this source tree), "stock" (the latest Nebula), a Nebula version,
+// or "bare" (no tunnel).
+func ParseSubject(text string) (s Subject, err error) {
+	name, path, hasPath := strings.Cut(text, "=")
+	switch {
+	case hasPath && name != "":
+		if path, err = exec.LookPath(path); err == nil {
+			path, err = filepath.Abs(path)
+		}
+	case name == "bare":
+		return Subject{Name: name}, nil
+	case name == "laneway":
+		path, err = stock.Laneway()
+	case name == "stock":
+		path, err = stock.Binary(stock.Latest)
+	case slices.Contains(stock.Versions(), name):
+		path, err = stock.Binary(name)
+	default:
+		err = fmt.Errorf("want NAME=PATH, laneway, stock, bare, or one of %s", strings.Join(stock.Versions(), ", "))
+	}
+	if err != nil {
+		return s, fmt.Errorf("binary %q: %w", text, err)
+	}
+	info, err := buildinfo.ReadFile(path) // fails for a wrapper script, which then counts as Nebula
+	return Subject{Name: name, Binary: path, Laneway: err == nil && info.Main.Path == "laneway"}, nil
+}
+
+// tuning is what an expert would give a Nebula that has the given CPUs to itself.
+// Builds that pin their threads would otherwise put both ends on the same cores.
+func tuning(routines int, cpus []int) lab.Settings {
+	return lab.Settings{
+		"routines": routines, "tun.tx_queue": 5000, "tun.cpu_affinity": cpus,
+		"listen.read_buffer": 16 << 20, "listen.write_buffer": 16 << 20,
+	}
+}

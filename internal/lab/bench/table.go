@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteTable prints each case's medians, with the range over the seeds.
+func (r *Report) WriteTable(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	for _, c := range r.Cases {
+		var columns []string
+		for _, row := range c.Rows {
+			for _, m := range row.Metrics {
+				if !slices.Contains(columns, m.Name) {
+					columns = append(columns, m.Name)
+				}
+			}
+		}
+		fmt.Fprintf(table, "\n%s: %s\n\t%s\n", c.Name, c.About, strings.Join(columns, "\t"))
+		for _, row := range c.Rows {
+			cells := []string{"  " + row.Subject}
+			for _, name := range columns {
+				cells = append(cells, row.cell(name))
+			}
+			fmt.Fprintln(table, strings.Join(cells, "\t"))
+		}
+		for _, row := range c.Rows {
+			for _, failure := range row.Failures {
+				fmt.Fprintf(table, "  FAILED %s, %s\n", row.Subject, failure)
+			}
+		}
+	}
+	return table.Flush()
+}
+
+func (r *Row) cell(metric string) string {
+	i := r.find(metric)
+	if i < 0 {
+		return "-"
+	}
+	m := r.Metrics[i]
+	if m.Min == m.Max {
+		return number(m.Median)
+	}
+	return fmt.Sprintf("%s (%s–%s)", number(m.Median), number(m.Min), number(m.Max))
+}
+
+// number keeps three digits or so, and never uses an exponent.
+func number(v float64) string {
+	decimals := 2
+	if v >= 100 || v == math.Trunc(v) {
+		decimals = 0
+	} else if v >= 10 {
+		decimals = 1
+	}
+	return strconv.FormatFloat(v, 'f', decimals, 64)
+}
