@@ -16,7 +16,9 @@ type Status struct {
 	Host   Host      `json:"host"`
 	Health []Finding `json:"health"` // current problems only
 	Peers  []Peer    `json:"peers"`  // by name, then address
-	Totals Totals    `json:"totals"`
+	// Pending lists the handshakes that this host began and nobody has answered.
+	Pending []Pending `json:"pending"`
+	Totals  Totals    `json:"totals"`
 	// Drops counts discarded packets since the start, with every reason present.
 	Drops map[string]uint64 `json:"drops"`
 	// Counters holds the other running totals, such as handshakes and failovers.
@@ -28,26 +30,50 @@ type Status struct {
 
 // Host describes the daemon's own end.
 type Host struct {
-	Name          string         `json:"name"`
-	Version       string         `json:"version"`
-	Networks      []netip.Prefix `json:"networks"`
-	Device        string         `json:"device"` // empty under tun.disabled
-	MTU           int            `json:"mtu"`
-	Listen        netip.AddrPort `json:"listen"`
-	LanePorts     int            `json:"lane_ports"`
-	LaneCount     int            `json:"lane_count"`
-	LaneOpen      string         `json:"lane_open"`
-	Cipher        string         `json:"cipher"`
-	AmLighthouse  bool           `json:"am_lighthouse"`
-	AmRelay       bool           `json:"am_relay"`
-	Lighthouses   []Lighthouse   `json:"lighthouses"`
-	Certificate   Certificate    `json:"certificate"`
-	Time          time.Time      `json:"time"`
-	UptimeSeconds float64        `json:"uptime_seconds"`
+	Name         string         `json:"name"`
+	Version      string         `json:"version"`
+	Networks     []netip.Prefix `json:"networks"`
+	Device       string         `json:"device"` // empty under tun.disabled
+	MTU          int            `json:"mtu"`
+	Listen       netip.AddrPort `json:"listen"`
+	LanePorts    int            `json:"lane_ports"`
+	LaneCount    int            `json:"lane_count"`
+	LaneOpen     string         `json:"lane_open"`
+	Cipher       string         `json:"cipher"`
+	Offloads     []Offload      `json:"offloads"`
+	ReadBuffer   int            `json:"read_buffer"` // bytes that the kernel granted each socket
+	WriteBuffer  int            `json:"write_buffer"`
+	AmLighthouse bool           `json:"am_lighthouse"`
+	AmRelay      bool           `json:"am_relay"`
+	Lighthouses  []Lighthouse   `json:"lighthouses"`
+	// Certificate is the one that starts handshakes. Of two, NotAfter is the earlier.
+	Certificate   Certificate `json:"certificate"`
+	NewestVersion int         `json:"newest_certificate_version"`
+	RulesHash     uint32      `json:"firewall_rules_hash"` // equal on hosts with equal rules
+	Time          time.Time   `json:"time"`
+	UptimeSeconds float64     `json:"uptime_seconds"`
 	// ReloadError says why the last reload was refused, until one succeeds.
 	ReloadError string `json:"reload_error,omitempty"`
 	// NeedRestart lists the changed keys that only a restart will apply.
 	NeedRestart []string `json:"need_restart,omitempty"`
+}
+
+// Offload is one of the data path's uses of the kernel.
+type Offload struct {
+	Key     string `json:"key"`     // its switch in the configuration
+	Allowed bool   `json:"allowed"` // the switch is on
+	On      bool   `json:"on"`
+	Why     string `json:"why,omitempty"` // why it is allowed but not on
+}
+
+// Pending is an unanswered handshake.
+type Pending struct {
+	Addr       netip.Addr       `json:"addr"`
+	AgeSeconds float64          `json:"age_seconds"`
+	Attempts   int              `json:"attempts"`
+	Remotes    []netip.AddrPort `json:"remotes,omitempty"`
+	Relays     []netip.Addr     `json:"relays,omitempty"`
+	LastError  string           `json:"last_error,omitempty"` // why the latest reply was refused
 }
 
 // Lighthouse is one entry of lighthouse.hosts.
@@ -87,6 +113,7 @@ type Peer struct {
 	RemoteIndex uint32       `json:"remote_index"`
 	AgeSeconds  float64      `json:"age_seconds"`   // since the base handshake
 	HeardAgo    float64      `json:"heard_seconds"` // since the last authentic packet
+	Silent      bool         `json:"silent"`        // a liveness test is overdue
 	Traffic
 	RTTMillis   float64 `json:"rtt_ms"`             // 0 until measured
 	PathMTU     int     `json:"path_mtu,omitempty"` // only if narrower than the device's

@@ -1,0 +1,180 @@
+// Package doctor turns facts about a daemon and its machine into findings in
+// plain words, each with its remedy.
+package doctor
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/units"
+)
+
+const (
+	// expiryNotice is how long before a certificate's end the warning starts.
+	// A short-lived one gets the last quarter of its life instead.
+	expiryNotice = 14 * 24 * time.Hour
+	// patience is how long a handshake may take before it is a problem, in seconds.
+	patience = 2
+	// heavyLoss is the share of a lane's packets from which loss is a problem.
+	heavyLoss = 0.05
+	// maxNamed bounds the peers that one finding names.
+	maxNamed = 3
+)
+
+// Problems returns what is wrong now, worst first. It needs only the status,
+// and its length does not grow with the number of peers.
+func Problems(s *api.Status) []api.Finding {
+	problems := slices.DeleteFunc(health(s), func(f api.Finding) bool { return f.Severity == api.OK })
+	slices.SortStableFunc(problems, func(a, b api.Finding) int { return rank(b) - rank(a) })
+	return problems
+}
+
+func rank(f api.Finding) int {
+	return slices.Index([]api.Severity{api.OK, api.Warning, api.Failure}, f.Severity)
+}
+
+func health(s *api.Status) []api.Finding {
+	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s)}, peers(s))
+}
+
+// check names a Finding, and makes one of each severity.
+type check string
+
+func (c check) ok(format string, args ...any) api.Finding { return c.is(api.OK, "", format, args...) }
+
+func (c check) is(severity api.Severity, fix, format string, args ...any) api.Finding {
+	return api.Finding{Check: string(c), Severity: severity, Message: fmt.Sprintf(format, args...), Fix: fix}
+}
+
+func certificate(h api.Host) api.Finding {
+	const c check = "certificate"
+	const renew = "sign a new one with 'laneway cert sign', install it as pki.cert and pki.key, then run: laneway reload"
+	from, until := h.Certificate.NotBefore, h.Certificate.NotAfter
+	switch left := until.Sub(h.Time); {
+	case left < 0:
+		return c.is(api.Failure, renew, "This host's certificate expired %s ago, so peers refuse it.", units.Span(-left))
+	case h.Time.Before(from):
+		return c.is(api.Failure, fixClock, "This host's certificate starts in %s, so the clock here or on the CA's machine is wrong.",
+			units.Span(from.Sub(h.Time)))
+	case left < min(expiryNotice, until.Sub(from)/4):
+		return c.is(api.Warning, renew, "This host's certificate expires in %s.", units.Span(left))
+	default:
+		return c.ok("The certificate is valid for another %s.", units.Span(left))
+	}
+}
+
+func configuration(h api.Host) api.Finding {
+	const c check = "config"
+	switch {
+	case h.ReloadError != "":
+		return c.is(api.Warning, "correct it, then run: laneway reload",
+			"The last reload was refused, and a restart may fail too: %s", strings.Join(strings.Fields(h.ReloadError), " "))
+	case len(h.NeedRestart) > 0:
+		return c.is(api.Warning, "systemctl restart laneway", "Changes to %s wait for a restart.", strings.Join(h.NeedRestart, ", "))
+	}
+	return c.ok("The configuration that was last read is in force.")
+}
+
+func lighthouses(s *api.Status) api.Finding {
+	const c check = "lighthouse"
+	all := s.Host.Lighthouses
+	var missing []netip.Addr
+	for _, l := range all {
+		if !l.Connected {
+			missing = append(missing, l.Addr)
+		}
+	}
+	switch {
+	case len(all) == 0 && s.Host.AmLighthouse:
+		return c.ok("This host is a lighthouse.")
+	case len(all) == 0:
+		return c.ok("No lighthouse is configured, so this host can only call those in static_host_map.")
+	case len(missing) == 0:
+		return c.ok("Connected to %d of %s.", len(all), units.Count(len(all), "lighthouse"))
+	case s.Host.UptimeSeconds < patience:
+		return c.ok("Still connecting to the lighthouses.")
+	}
+	fix := fmt.Sprintf("check its static_host_map entry, its UDP port and its log, then run: laneway ping %s", missing[0])
+	cause := ""
+	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == missing[0] }); i >= 0 {
+		cause = " " + sentence(Unanswered(s.Pending[i]))
+	}
+	who := some(missing, netip.Addr.String)
+	if len(missing) == len(all) {
+		return c.is(api.Failure, fix, "No lighthouse answers (%s). Existing tunnels go on, but new peers cannot be found.%s", who, cause)
+	}
+	return c.is(api.Warning, fix, "Only %d of %d lighthouses answer. Missing: %s.%s", len(all)-len(missing), len(all), who, cause)
+}
+
+// Unanswered says what has come of a handshake so far.
+func Unanswered(p api.Pending) string {
+	switch {
+	case p.LastError != "":
+		return fmt.Sprintf("the reply from %s was refused: %s", p.Addr, p.LastError)
+	case len(p.Remotes) > 0:
+		return fmt.Sprintf("%s does not answer at %s: it is down, UDP is blocked, or it refuses this host's certificate",
+			p.Addr, some(p.Remotes, netip.AddrPort.String))
+	case len(p.Relays) > 0:
+		return fmt.Sprintf("%s does not answer through the relay %s", p.Addr, some(p.Relays, netip.Addr.String))
+	}
+	return fmt.Sprintf("neither static_host_map nor a lighthouse has an address for %s", p.Addr)
+}
+
+func sentence(clause string) string { return strings.ToUpper(clause[:1]) + clause[1:] + "." }
+
+func peers(s *api.Status) []api.Finding {
+	var found []api.Finding
+	// A lighthouse has a finding of its own.
+	stuck := slices.DeleteFunc(slices.Clone(s.Pending), func(p api.Pending) bool {
+		return p.AgeSeconds < patience || slices.ContainsFunc(s.Host.Lighthouses, func(l api.Lighthouse) bool { return l.Addr == p.Addr })
+	})
+	if len(stuck) > 0 {
+		found = append(found, check("handshake").is(api.Warning, "laneway ping "+stuck[0].Addr.String(), "Cannot make a tunnel to %s. %s",
+			some(stuck, func(p api.Pending) string { return p.Addr.String() }), sentence(Unanswered(stuck[0]))))
+	}
+
+	// Each peer is listed under the first of these that applies, since it explains the rest.
+	rest := slices.Clone(s.Peers)
+	for _, trouble := range []struct {
+		check  check
+		format string
+		has    func(api.Peer) bool
+	}{
+		{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(p api.Peer) bool { return p.Silent }},
+		{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(p api.Peer) bool {
+			return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
+		}},
+		{"lane_loss", "A path is losing 5%% or more of the packets to %s.", func(p api.Peer) bool {
+			return p.Base.Loss >= heavyLoss || slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.Loss >= heavyLoss })
+		}},
+		{"path_mtu", "The path to %s is narrower than tun.mtu.", func(p api.Peer) bool { return p.PathMTU > 0 }},
+	} {
+		hit := slices.DeleteFunc(slices.Clone(rest), func(p api.Peer) bool { return !trouble.has(p) })
+		if len(hit) > 0 {
+			// The address, because a name is not safe to paste into a shell.
+			found = append(found, trouble.check.is(api.Warning, "look closer with: laneway status "+hit[0].Addrs[0].String(),
+				trouble.format, some(hit, func(p api.Peer) string { return p.Name })))
+			rest = slices.DeleteFunc(rest, trouble.has)
+		}
+	}
+	if len(found) == 0 {
+		return []api.Finding{check("peers").ok("No trouble with %s.", units.Count(len(s.Peers), "peer"))}
+	}
+	return found
+}
+
+// some names the first few items and counts the rest.
+func some[T any](items []T, name func(T) string) string {
+	var names []string
+	for _, item := range items[:min(len(items), maxNamed)] {
+		names = append(names, name(item))
+	}
+	if more := len(items) - len(names); more > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), more)
+	}
+	return strings.Join(names, ", ")
+}

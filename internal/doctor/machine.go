@@ -1,0 +1,114 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"laneway/internal/api"
+	"laneway/internal/udp"
+)
+
+const (
+	fixClock = "timedatectl set-ntp true"
+	// sealing is what a tunnel adds inside the outer IP header: UDP, its own header and a tag.
+	sealing = 8 + 16 + 16
+)
+
+// NIC is an interface that carries tunnels.
+type NIC struct {
+	Name string
+	MTU  int
+	IPv6 bool // some tunnel crosses it over IPv6
+	// Queues counts its receive rings, or is 0 if the driver does not say.
+	Queues int
+	// Portless lists the flow types, "udp4" or "udp6", that it hashes by address alone.
+	Portless []string
+	// HashKnown says that the driver reports how it hashes.
+	HashKnown bool
+}
+
+// Examine makes every check but Clock, and returns the passed ones too.
+func Examine(s *api.Status, nics []NIC) []api.Finding {
+	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host)})
+	for _, nic := range nics {
+		if s.Host.Device != "" {
+			found = append(found, mtu(s.Host, nic))
+		}
+		found = append(found, hashing(nic))
+	}
+	return found
+}
+
+func offloads(h api.Host) []api.Finding {
+	const c check = "offloads"
+	var found []api.Finding
+	var on []string
+	for _, o := range h.Offloads {
+		switch {
+		case o.On:
+			on = append(on, o.Key)
+		case !o.Allowed:
+			found = append(found, c.is(api.Warning, fmt.Sprintf("set %s: true, then run: systemctl restart laneway", o.Key),
+				"%s is turned off, which costs speed.", o.Key))
+		default:
+			found = append(found, c.is(api.Warning, offloadFix(o.Key), "%s is not available, which costs speed: %s.", o.Key, o.Why))
+		}
+	}
+	if len(on) > 0 {
+		found = append(found, c.ok("In use: %s.", strings.Join(on, ", ")))
+	}
+	return found
+}
+
+func offloadFix(key string) string {
+	switch key {
+	case "tun.steering":
+		return "give the daemon CAP_BPF: add AmbientCapabilities=CAP_BPF with 'systemctl edit laneway'"
+	case "listen.gso":
+		return "ethtool -K INTERFACE tx-checksum-ip-generic on, then run: systemctl restart laneway"
+	}
+	return "run Linux 6.2 or later"
+}
+
+func buffers(h api.Host) api.Finding {
+	const c check = "socket_buffers"
+	if least := min(h.ReadBuffer, h.WriteBuffer); least < udp.MinBuffer {
+		return c.is(api.Warning,
+			fmt.Sprintf("sysctl -w net.core.rmem_max=%d net.core.wmem_max=%[1]d && laneway reload", udp.MinBuffer),
+			"The kernel limits socket buffers to %d KiB, so bursts will be dropped.", least>>10)
+	}
+	return c.ok("Socket buffers are %d MiB to receive and %d MiB to send.", h.ReadBuffer>>20, h.WriteBuffer>>20)
+}
+
+func mtu(h api.Host, nic NIC) api.Finding {
+	const c check = "mtu"
+	fits := nic.MTU - sealing - 20
+	if nic.IPv6 {
+		fits -= 20
+	}
+	if h.MTU > fits {
+		return c.is(api.Failure, fmt.Sprintf("set tun.mtu: %d, then run: laneway reload", fits),
+			"The tunnel's MTU of %d does not fit %s, whose MTU of %d leaves room for %d. Full packets are fragmented or lost.",
+			h.MTU, nic.Name, nic.MTU, fits)
+	}
+	return c.ok("The tunnel's MTU of %d fits %s, which has room for %d.", h.MTU, nic.Name, fits)
+}
+
+func hashing(nic NIC) api.Finding {
+	const c check = "nic_hash"
+	switch {
+	case nic.Queues == 1:
+		return c.ok("%s has one receive queue, so it has nothing to spread.", nic.Name)
+	case !nic.HashKnown:
+		return c.ok("%s does not report a receive hash.", nic.Name)
+	case len(nic.Portless) == 0:
+		return c.ok("%s hashes UDP by port, so lanes spread over its receive queues.", nic.Name)
+	}
+	var fixes []string
+	for _, flow := range nic.Portless {
+		fixes = append(fixes, fmt.Sprintf("ethtool -N %s rx-flow-hash %s sdfn", nic.Name, flow))
+	}
+	return c.is(api.Warning, strings.Join(fixes, " && "),
+		"%s hashes UDP without its ports, so all the lanes from one peer share one receive queue and one core.", nic.Name)
+}

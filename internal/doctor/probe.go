@@ -1,0 +1,115 @@
+package doctor
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/api"
+)
+
+// Clock checks that something keeps the clock right. The client calls it and not
+// the daemon, because a service's system call filter can kill it for adjtimex.
+func Clock() api.Finding {
+	const c check = "clock"
+	state, err := unix.Adjtimex(new(unix.Timex))
+	switch {
+	case err != nil:
+		return c.is(api.Warning, "check it with: timedatectl", "Cannot tell whether the clock is synchronised: %v.", err)
+	case state == unix.TIME_ERROR:
+		return c.is(api.Warning, fixClock,
+			"The clock is not synchronised. Certificates depend on it, and Nebula peers ignore a handshake from a clock that stepped back.")
+	}
+	return c.ok("The clock is synchronised.")
+}
+
+// FindNICs describes the interfaces that lead to the peers, or to the default route while there are none.
+func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
+	var remotes []netip.Addr
+	for _, p := range s.Peers {
+		remotes = append(remotes, p.Base.Remote.Addr())
+	}
+	for _, p := range s.Pending {
+		for _, remote := range p.Remotes {
+			remotes = append(remotes, remote.Addr())
+		}
+	}
+	if len(remotes) == 0 {
+		remotes = append(remotes, netip.AddrFrom4([4]byte{192, 0, 2, 1})) // only looked up, never sent to
+	}
+	ipv6 := map[int]bool{}
+	for _, remote := range remotes {
+		if !remote.IsValid() {
+			continue // relayed
+		}
+		// A peer with no route shows up in other checks.
+		if routes, err := netlink.RouteGetWithOptions(remote.AsSlice(), &netlink.RouteGetOptions{Mark: mark}); err == nil && len(routes) > 0 {
+			ipv6[routes[0].LinkIndex] = ipv6[routes[0].LinkIndex] || remote.Is6()
+		}
+	}
+
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("opening a socket to ask drivers: %w", err)
+	}
+	defer unix.Close(fd)
+	var nics []NIC
+	for index := range maps.Keys(ipv6) {
+		if link, err := net.InterfaceByIndex(index); err == nil && link.Name != s.Host.Device {
+			nics = append(nics, describe(fd, link, ipv6[index]))
+		}
+	}
+	slices.SortFunc(nics, func(a, b NIC) int { return cmp.Compare(a.Name, b.Name) })
+	return nics, nil
+}
+
+// From linux/ethtool.h.
+const (
+	udpV4Flow = 0x02
+	udpV6Flow = 0x06
+	hashPorts = 1<<6 | 1<<7 // RXH_L4_B_0_1 and RXH_L4_B_2_3
+)
+
+func describe(fd int, link *net.Interface, ipv6 bool) NIC {
+	nic := NIC{Name: link.Name, MTU: link.MTU, IPv6: ipv6}
+	if rings, ok := askDriver(fd, link.Name, unix.ETHTOOL_GRXRINGS, 0); ok {
+		nic.Queues = int(rings)
+	}
+	flows := []string{"udp4"}
+	if ipv6 {
+		flows = append(flows, "udp6")
+	}
+	for i, flow := range flows {
+		if fields, ok := askDriver(fd, link.Name, unix.ETHTOOL_GRXFH, [...]uint32{udpV4Flow, udpV6Flow}[i]); ok {
+			nic.HashKnown = true
+			if fields&hashPorts != hashPorts {
+				nic.Portless = append(nic.Portless, flow)
+			}
+		}
+	}
+	return nic
+}
+
+// askDriver makes an ethtool request that takes a struct ethtool_rxnfc, which x/sys does not wrap.
+func askDriver(fd int, name string, command, flow uint32) (data uint64, ok bool) {
+	type rxnfc struct {
+		command, flow uint32
+		data          uint64
+		_             [176]byte
+	}
+	request := struct {
+		name [unix.IFNAMSIZ]byte
+		args *rxnfc
+		_    [16]byte
+	}{args: &rxnfc{command: command, flow: flow}}
+	copy(request.name[:unix.IFNAMSIZ-1], name)
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request)))
+	return request.args.data, errno == 0
+}

@@ -1,0 +1,129 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"regexp"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+)
+
+const (
+	// maxStaleness is how long one status serves scrapes. Anyone who can reach
+	// the port can scrape, and each new status takes a turn on the control goroutine.
+	maxStaleness = time.Second
+	// exchangeTimeout bounds one scrape or one Graphite push.
+	exchangeTimeout = 10 * time.Second
+	maxScrapers     = 32
+)
+
+var notInName = regexp.MustCompile(`[^a-zA-Z0-9_:]`)
+
+func servePrometheus(ctx context.Context, l net.Listener, c config.Stats, source Source, log *slog.Logger) {
+	errorLog := slog.NewLogLogger(log.Handler(), slog.LevelDebug)
+	server := &http.Server{
+		Handler: scrapeHandler(ctx, c, source), ErrorLog: errorLog,
+		ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(netutil.LimitListener(l, maxScrapers)); !errors.Is(err, http.ErrServerClosed) {
+		log.Error("Stopped serving Prometheus metrics", "error", err)
+	}
+}
+
+func scrapeHandler(ctx context.Context, c config.Stats, source Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		&collector{config: c, fetch: func() (*api.Status, error) { return source(ctx) }},
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	scrape := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	// Not a ServeMux, which panics on a path that is not one of its patterns.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.Path != "/" && r.URL.Path != c.Path {
+			http.NotFound(w, r)
+			return
+		}
+		scrape.ServeHTTP(w, r)
+	})
+}
+
+// collector reads the status when it is scraped, so an unwatched daemon does no work for it.
+type collector struct {
+	config config.Stats
+	fetch  func() (*api.Status, error)
+
+	mu      sync.Mutex
+	cached  []prometheus.Metric
+	expires time.Time
+}
+
+// Describe sends nothing, which is how a collector says that its series vary.
+func (c *collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *collector) Collect(out chan<- prometheus.Metric) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !time.Now().Before(c.expires) {
+		status, err := c.fetch()
+		if err != nil {
+			out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+			return
+		}
+		c.cached, c.expires = convert(status, c.config), time.Now().Add(min(c.config.Interval, maxStaleness))
+	}
+	for _, m := range c.cached {
+		out <- m
+	}
+}
+
+func convert(status *api.Status, c config.Stats) []prometheus.Metric {
+	var all []prometheus.Metric
+	taken := map[string]bool{}
+	for _, s := range own(status) {
+		s.name = "laneway_" + s.name
+		taken[s.name] = true
+		all = append(all, metric(s))
+	}
+	info := sample{name: "info", help: "The daemon's version.", value: 1, labels: []label{
+		{"version", status.Host.Version}, {"goversion", runtime.Version()},
+	}}
+	for _, s := range append(nebula(status, c), info) {
+		s.name = notInName.ReplaceAllString(prometheus.BuildFQName(c.Namespace, c.Subsystem, s.name), "_")
+		s.counter = false   // Nebula exposes its counters as gauges
+		if !taken[s.name] { // stats.namespace may be laneway
+			all = append(all, metric(s))
+		}
+	}
+	return all
+}
+
+func metric(s sample) prometheus.Metric {
+	labels := prometheus.Labels{}
+	for _, l := range s.labels {
+		labels[l.name] = l.value
+	}
+	kind := prometheus.GaugeValue
+	if s.counter {
+		kind = prometheus.CounterValue
+	}
+	desc := prometheus.NewDesc(s.name, s.help, nil, labels)
+	m, err := prometheus.NewConstMetric(desc, kind, s.value)
+	if err != nil {
+		return prometheus.NewInvalidMetric(desc, err)
+	}
+	return m
+}

@@ -1,0 +1,119 @@
+// Package metrics publishes a daemon's status to Prometheus or Graphite.
+//
+// No series names a peer, so their number does not grow with the fleet. Our own
+// always begin with laneway_, which lets one set of alert rules fit every host.
+// Nebula's names appear beside them, under its configurable prefix.
+package metrics
+
+import (
+	"maps"
+	"slices"
+
+	"laneway/internal/api"
+)
+
+// sample is one series at one moment.
+type sample struct {
+	name    string
+	help    string
+	labels  []label
+	counter bool
+	value   float64
+}
+
+type label struct{ name, value string }
+
+// own lists Laneway's series, without their prefix.
+func own(s *api.Status) []sample {
+	var all []sample
+	gauge := func(name, help string, value float64, labels ...label) {
+		all = append(all, sample{name: name, help: help, labels: labels, value: value})
+	}
+	counter := func(name, help string, value uint64, labels ...label) {
+		all = append(all, sample{name: name + "_total", help: help, labels: labels, counter: true, value: float64(value)})
+	}
+	tx, rx := label{"direction", "tx"}, label{"direction", "rx"}
+
+	counter("packets", "Data packets carried.", s.Totals.TxPackets, tx)
+	counter("packets", "Data packets carried.", s.Totals.RxPackets, rx)
+	counter("bytes", "Data bytes carried.", s.Totals.TxBytes, tx)
+	counter("bytes", "Data bytes carried.", s.Totals.RxBytes, rx)
+	for _, reason := range slices.Sorted(maps.Keys(s.Drops)) {
+		counter("drops", "Packets discarded, by reason.", s.Drops[reason], label{"reason", reason})
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
+		counter(name, "The counter "+name+" of laneway status --json.", s.Counters[name])
+	}
+	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
+		gauge("table_entries", "Entries held, by table.", float64(s.Tables[table]), label{"table", table})
+	}
+
+	sum := summarise(s.Peers)
+	for _, software := range []api.Software{api.Laneway, api.Stock} {
+		for _, path := range []string{"direct", "relayed"} {
+			gauge("peers", "Peers with a tunnel.", sum.peers[peerKind{software, path}], label{"software", string(software)}, label{"path", path})
+		}
+	}
+	for _, state := range []api.LaneState{api.LaneUp, api.LaneOpening, api.LaneDown} {
+		gauge("lanes", "Lanes beside the base tunnels.", sum.lanes[state], label{"state", string(state)})
+	}
+	gauge("lanes_wanted", "Lanes that should be up.", sum.wanted)
+	gauge("lane_loss_max_ratio", "The loss on the worst lane or base tunnel.", sum.worstLoss)
+
+	connected := 0.0
+	for _, l := range s.Host.Lighthouses {
+		connected += one(l.Connected)
+	}
+	gauge("lighthouses", "Lighthouses configured.", float64(len(s.Host.Lighthouses)))
+	gauge("lighthouses_connected", "Lighthouses with a tunnel that answers.", connected)
+	gauge("certificate_ttl_seconds", "Time until this host's certificate expires.", certificateTTL(s))
+	gauge("uptime_seconds", "Time since the daemon started.", s.Host.UptimeSeconds)
+	gauge("reload_refused", "1 if the last reload was refused.", one(s.Host.ReloadError != ""))
+	for _, o := range s.Host.Offloads {
+		gauge("offload", "1 if the offload is in use.", one(o.On), label{"key", o.Key})
+	}
+	for _, f := range s.Health {
+		gauge("problem", "1 for each problem that laneway status shows.", 1, label{"check", f.Check}, label{"severity", string(f.Severity)})
+	}
+	return all
+}
+
+type peerKind struct {
+	software api.Software
+	path     string
+}
+
+type summary struct {
+	peers             map[peerKind]float64
+	lanes             map[api.LaneState]float64
+	wanted, worstLoss float64
+}
+
+func summarise(peers []api.Peer) summary {
+	sum := summary{peers: map[peerKind]float64{}, lanes: map[api.LaneState]float64{}}
+	for _, p := range peers {
+		kind := peerKind{p.Software, "direct"}
+		if p.Relay.IsValid() {
+			kind.path = "relayed"
+		}
+		sum.peers[kind]++
+		sum.wanted += float64(p.LanesWanted)
+		sum.worstLoss = max(sum.worstLoss, p.Base.Loss)
+		for _, lane := range p.Lanes {
+			sum.lanes[lane.State]++
+			sum.worstLoss = max(sum.worstLoss, lane.Loss)
+		}
+	}
+	return sum
+}
+
+func certificateTTL(s *api.Status) float64 {
+	return float64(s.Host.Certificate.NotAfter.Unix() - s.Host.Time.Unix())
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
