@@ -1,0 +1,73 @@
+# The firewall's flow table
+
+Figures are from a shared 32-vCPU AMD EPYC VM with Go 1.26, and vary by tens of percent between runs.
+
+## The problem
+
+Every packet passes the firewall, on every worker. Nebula's conntrack is one map under one mutex, written for each
+packet to restart its timeout, with no size limit. With several routines it puts a per-thread cache in front, which can
+admit a flow for a second after a reload has banned it. We wanted exact verdicts, a bound, and nothing written by all threads.
+
+## What was tried
+
+Time per packet of a known flow, over all threads together (`BenchmarkThreads`). The two maps were throwaway
+benchmarks that did the lookup and the timeout's write and no address checks, so they are flattered.
+
+| Table | 1 thread | 16 threads, a flow each | 16 threads, one flow |
+|---|---|---|---|
+| Go map, one mutex | 34 ns | 87 ns | not run |
+| Go map, 64 mutexes | 60 ns | 5 ns | 133 ns |
+| Read-only buckets, `maphash.Comparable` | 47 ns | 11 ns | 3.0 ns |
+| **Read-only buckets, multiply-and-fold hash** | **16 ns** | **4 ns** | **1.2 to 4.6 ns** |
+
+Sharded maps do well until threads meet on a flow, and that is the ordinary case: a transfer's data and its
+acknowledgements share one entry and run on different workers. The 16-thread columns are noisy; only the gaps of
+ten times and more mean much.
+
+A wrong guess: that `maphash` with AES instructions would cost under 10 ns. Replacing it took off 30. Four seeded
+multiplications spread keys as well: the first eviction came at 365,000 to 377,000 flows with `maphash` (3 seeds), and
+at 347,000 to 386,000 without (20 seeds).
+
+## The design
+
+- **A known flow writes nothing.** Buckets have a sequence number, so readers take no lock. An entry lives up to a
+  second past its timeout, so a busy flow's is refreshed once a second.
+- **An entry remembers what it was judged under:** the rules, our certificate and the peer's. While those are
+  unchanged a hit skips even the address checks, since it proves that the same addresses passed them. Otherwise the flow
+  is judged again in the direction that opened it. One mechanism serves a reload and a peer's new certificate.
+- **The bound is 524,288 flows, 32 MiB.** Each of 64 shards grows and shrinks alone, and an idle firewall is under
+  4 KiB. A key has two buckets of eight to choose from, so evictions begin at about 70% of the bound.
+- **A flood evicts its own flows.** The peer that holds most of the two buckets loses an entry, unanswered ones first.
+  Nearest-to-expiry alone would let a TCP flood push out every UDP flow, whose timeout is shorter.
+
+| Case | Time |
+|---|---|
+| Known flow, 1 rule and 200 rules | 16 and 18 ns |
+| Known flows in rotation, 1,024 and 262,144 | 21 and 183 ns |
+| Refused packet, 1 rule and 200 single-port rules | 60 and 87 ns |
+| New flow that evicts another from a full table | 1.2 µs |
+
+## Where it differs from Nebula 1.11, on purpose
+
+- An entry belongs to one peer, known by its name and first address. With two gateways to one network, a reply that
+  returns through the other gateway needs a rule of its own. Nebula admits it, and so lets either gateway inject into the other's flows.
+- A peer whose new certificate no longer matches the rule loses its flows. Nebula keeps them until a reload.
+- A flow ends within a second of its timeout. Nebula's expiry is lazy.
+- A gateway is chosen by addresses as well as ports, so traffic with no ports spreads too.
+- `drop_local_broadcast` leaves the second address of a /31 alone.
+
+## Checking it against the real thing
+
+`TestFirewallDifferential` sends about 11,000 packets through 60 generated rule sets, and compares every byte that
+leaves every TUN device. Nebula 1.11.1 agreed with this package on 6 seeds of 6. Twelve faults were planted, such as a
+range that excludes its end, an entry that is not judged again, and SCTP taken for an extension header. The
+differential test caught all twelve, by the tenth rule set at the latest, and so did the unit tests.
+
+We had believed that Nebula skips at most 8 IPv6 extension headers. It has no limit, so neither do we, and the test sends
+chains of 10. Two oddities are copied: `port: fragment` never covers ICMP, and the first four bytes of any other IPv4
+protocol count as ports.
+
+## The checksum
+
+Three loops in pure Go, on 1,408 bytes, best of three: one carry chain 48 ns; high and low halves summed apart with no
+carries, 54 ns; two independent carry chains of 64 bytes each, 35 ns. The last is in use.
