@@ -20,6 +20,8 @@ func rule(v value) (Rule, error) {
 	required(o, "proto", &r.Proto, choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP}))
 	readPorts(o, &r)
 
+	peerVoid := dropVoid(o, "host", "group", "groups", "cidr")
+	caVoid, localVoid := dropVoid(o, "ca_name", "ca_sha"), dropVoid(o, "local_cidr")
 	peerGiven := readPeer(o, &r)
 	optional(o, "ca_name", &r.CAName, text)
 	optional(o, "ca_sha", &r.CASha, text)
@@ -30,18 +32,35 @@ func rule(v value) (Rule, error) {
 		optional(o, "local_cidr", &r.LocalCIDR, prefix)
 	}
 
-	// A template that left "host:" blank matches nobody under Nebula. Reading it as absent would match everybody.
-	blank := func(names ...string) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return o.fields[name] != nil && o.fields[name].isNull() })
-	}
 	switch {
-	case !peerGiven && blank("host", "group", "groups", "cidr"), !caGiven && blank("ca_name", "ca_sha"), blank("local_cidr"):
-		o.warnf("a key has no value, so the rule matches nothing; ignored")
+	case peerVoid && !peerGiven, caVoid && !caGiven, localVoid:
 		return r, errReported
-	case !peerGiven && !caGiven && !localGiven:
+	case !peerGiven && !caGiven && !localGiven && !o.bad:
 		o.check(o.errorf(`say whom the rule admits, with host, group, groups, cidr, local_cidr, ca_name or ca_sha ("host: any" for everyone)`))
 	}
 	return r, o.err()
+}
+
+// dropVoid takes out the fields that match nothing under Nebula, such as a "host:" that a template left
+// blank, and reports whether there were any. Merely reading them as absent would admit everybody.
+func dropVoid(o *object, names ...string) bool {
+	found := false
+	for _, name := range names {
+		v, _ := o.field(name)
+		switch {
+		case v.node == nil:
+			continue
+		case v.isNull():
+			v.warnf("has no value, so it matches nothing")
+		case v.kind != yaml.ScalarNode && !strings.HasPrefix(name, "group"):
+			v.warnf("takes one value, so this matches nothing: write a rule for each")
+		default:
+			continue
+		}
+		delete(o.fields, name)
+		found = true
+	}
+	return found
 }
 
 // readPeer fills in Host, Groups and CIDR, and reports whether any was given.
@@ -145,5 +164,5 @@ func span(v value) (first, last int64, ok bool) {
 	}
 	first, errA := strconv.ParseInt(strings.TrimSpace(a), 10, 32)
 	last, errB := strconv.ParseInt(strings.TrimSpace(b), 10, 32)
-	return first, last, errA == nil && errB == nil
+	return first, last, errA == nil && errB == nil && last >= 0
 }

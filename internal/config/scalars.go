@@ -159,11 +159,7 @@ func hostPort(v value) (HostPort, error) {
 	return HostPort{Host: host, Port: uint16(p)}, nil
 }
 
-// bindHost reads an address to listen on. Without quotes, YAML takes [::] for a list.
 func bindHost(v value) (string, error) {
-	if v.kind == yaml.SequenceNode && len(v.items) == 1 {
-		v.node = v.items[0]
-	}
 	host := strings.TrimSuffix(strings.TrimPrefix(v.word(), "["), "]")
 	if _, err := netip.ParseAddr(host); err != nil && !hostName.MatchString(host) {
 		return "", v.expected(`an IP address or a name, with no port, such as 0.0.0.0 or "::"`)

@@ -91,6 +91,9 @@ func syntaxProblem(file string, err error) Problem {
 	if strings.Contains(cause, "cannot start any token") {
 		cause += " (indent with spaces, not tabs, and quote a value that starts with @, % or `)"
 	}
+	if strings.Contains(cause, "expected node content") {
+		cause += ` (an address such as "[::]" needs its quotes)`
+	}
 	p.Cause = "invalid YAML: " + cause
 	return p
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -154,7 +155,8 @@ func wordsOf[T any](parse parser[T]) parser[[]T] {
 // object reads a mapping with fixed field names, such as a firewall rule.
 type object struct {
 	value
-	bad bool // a field has failed, and has been recorded
+	fields map[string]*node // a copy, from which a parser may remove fields
+	bad    bool             // a field has failed, and has been recorded
 }
 
 // object checks that v is a mapping, and warns of the fields that are not among names.
@@ -167,7 +169,7 @@ func (v value) object(names ...string) (*object, error) {
 			child.warnUnknown(nearest(name.text, names))
 		}
 	}
-	return &object{value: v}, nil
+	return &object{value: v, fields: maps.Clone(v.fields)}, nil
 }
 
 // field returns a field, and whether it is there and not empty.

@@ -74,6 +74,9 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
+	if underlay, ok := host.Lighthouse.AddrPort(); ok && addresses.network.Contains(underlay.Addr()) {
+		return fmt.Errorf("--lighthouse %s lies in the overlay %s: give its real address, or choose another --network", underlay.Addr(), addresses.network)
+	}
 	host.LighthouseAddr, host.CA = addresses.network.Addr().Next(), string(out.pem(ca.cert))
 
 	var summary strings.Builder

@@ -1,0 +1,74 @@
+package certcmd
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/lab/stock"
+	"laneway/internal/pki"
+)
+
+func TestInitWritesAWorkingNetwork(t *testing.T) {
+	oldest := theirs(t, stock.Binary, "1.6.1")
+	t.Chdir(t.TempDir())
+	run := ours(Init)
+	run.must(t, "--lighthouse 192.0.2.1 --dir net --cert-version 1 --network 10.7.0.0/24 alpha beta")
+	run.must(t, "--lighthouse 192.0.2.1 --dir net --allow tcp/22,udp/5000-5010 gamma")
+
+	var lighthouse *pki.Identity
+	for i, tc := range []struct {
+		name, network string
+		inbound       int
+	}{{"alpha", "10.7.0.1/24", 1}, {"beta", "10.7.0.2/24", 1}, {"gamma", "10.7.0.3/24", 3}} {
+		path := "net/" + tc.name + ".yml"
+		oldest.must(t, "-test -config "+path)
+		f, err := config.Load(path)
+		if err != nil || len(f.Warnings) > 0 {
+			t.Fatal(err, f)
+		}
+		c := f.Config
+		id, err := pki.Load(c.PKI, time.Now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if id.Networks()[0].String() != tc.network || c.Lighthouse.AmLighthouse != (i == 0) || len(c.Firewall.Inbound) != tc.inbound {
+			t.Errorf("%v: %+v", id, c)
+		}
+		if i == 0 {
+			lighthouse = id
+		} else if h := c.StaticHosts[0]; !lighthouse.IsOwn(h.Addr) || h.Remotes[0].String() != "192.0.2.1:4242" || c.Lighthouse.Hosts[0] != h.Addr {
+			t.Errorf("%s looks for its lighthouse at %v", tc.name, h)
+		}
+		if _, err := lighthouse.VerifyCert(id.Initiating().Cert, time.Now()); err != nil {
+			t.Error(err)
+		}
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s: %v, %v", path, info, err)
+		}
+	}
+}
+
+func TestInitRefusalsLeaveNoFiles(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for line, want := range map[string]string{
+		"a":                                           "--lighthouse is required",
+		"--lighthouse 192.0.2.1:0 a":                  "not an address",
+		"--lighthouse 10.42.3.4 a":                    "choose another --network",
+		"--lighthouse 2001:db8::1 ../a":               "cannot be a host's name",
+		"--lighthouse lh.example.com a a":             "a.yml already exists",
+		"--lighthouse lh --allow ssh a":               "not like tcp/22",
+		"--lighthouse lh --allow tcp/70000 a":         "not like tcp/22",
+		"--lighthouse lh --allow tcp/9-1 a":           "a rising range",
+		"--lighthouse lh --network 10.0.0.0/30 a b c": "no address left",
+	} {
+		if _, err := ours(Init)(line); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: error = %v, want %q", line, err, want)
+		}
+		if files, _ := os.ReadDir("."); len(files) > 0 {
+			t.Fatalf("%s left %v", line, files)
+		}
+	}
+}
