@@ -1,0 +1,41 @@
+# Read by scripts/release, which sets the variables and fills dist/stage.
+name: laneway
+version: ${VERSION}
+arch: ${ARCH}
+section: net
+priority: optional
+maintainer: The Laneway authors
+license: MIT
+description: |-
+  Encrypted overlay network whose tunnels use many paths at once
+  Laneway runs from Nebula's configuration and certificates, beside Nebula
+  hosts, and carries each tunnel over several parallel lanes.
+umask: 0o022
+
+contents:
+  - {src: dist/stage/laneway, dst: /usr/bin/laneway, file_info: {mode: 0755}}
+  - {src: packaging/laneway.service, dst: /usr/lib/systemd/system/laneway.service}
+  - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}
+  - {dst: /etc/laneway, type: dir, file_info: {mode: 0755}}
+  - {src: dist/stage/laneway.8.gz, dst: /usr/share/man/man8/laneway.8.gz}
+  - {src: dist/stage/completion.bash, dst: /usr/share/bash-completion/completions/laneway}
+  - {src: dist/stage/completion.fish, dst: /usr/share/fish/vendor_completions.d/laneway.fish}
+  - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/vendor-completions/_laneway, packager: deb}
+  - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/site-functions/_laneway, packager: rpm}
+  - {src: LICENSE, dst: /usr/share/doc/laneway/copyright}
+  - {src: docs/*.md, dst: /usr/share/doc/laneway/docs/}
+  - {src: examples/config.yml, dst: /usr/share/doc/laneway/examples/config.yml}
+  - {src: packaging/alerts.yml, dst: /usr/share/doc/laneway/examples/alerts.yml}
+
+scripts:
+  postinstall: packaging/postinstall.sh
+  preremove: packaging/preremove.sh
+
+overrides:
+  deb:
+    depends: [passwd]
+  rpm:
+    depends: [shadow-utils]
+
+rpm:
+  buildhost: localhost

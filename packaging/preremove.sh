@@ -1,0 +1,7 @@
+#!/bin/sh
+set -e
+
+# For a removal, as opposed to an upgrade, dpkg passes "remove" and rpm passes 0.
+if { [ "$1" = remove ] || [ "$1" = 0 ]; } && [ -d /run/systemd/system ]; then
+	systemctl disable --now laneway.service || true
+fi
