@@ -1,0 +1,85 @@
+# Prometheus alert rules for Laneway. They use only the laneway_ series, whose
+# names do not depend on stats.namespace. LanewayDown expects the job "laneway".
+# Test them with: promtool test rules alerts_test.yml
+groups:
+  - name: laneway
+    rules:
+      - alert: LanewayDown
+        expr: up{job="laneway"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Laneway on {{ $labels.instance }} is stopped, frozen or unreachable.
+
+      - alert: LanewayCertificateExpiring
+        expr: laneway_problem{check="certificate", severity="warning"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires soon. Sign a new one and reload.
+
+      - alert: LanewayCertificateExpired
+        expr: laneway_certificate_ttl_seconds <= 0
+        labels: {severity: critical}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} has expired, so peers refuse it.
+
+      - alert: LanewayNoLighthouse
+        expr: laneway_lighthouses_connected == 0 and laneway_lighthouses > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no lighthouse, so it cannot find new peers."
+
+      - alert: LanewayLighthouseMissing
+        expr: 0 < laneway_lighthouses_connected < laneway_lighthouses
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches only some of its lighthouses."
+
+      - alert: LanewayReloadRefused
+        expr: laneway_reload_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused its new configuration, and may not survive a restart."
+
+      - alert: LanewayLanesDown
+        expr: laneway_lanes{state="down"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lanes that find no working path."
+
+      - alert: LanewayPathsFlapping
+        expr: increase(laneway_failovers_total[10m]) > 50
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Paths from {{ $labels.instance }} keep failing.
+
+      - alert: LanewayHandshakesFailing
+        expr: >
+          increase(laneway_handshakes_timed_out_total[10m]) > 10
+          and increase(laneway_handshakes_timed_out_total[10m]) > increase(laneway_handshakes_completed_total[10m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Most handshakes from {{ $labels.instance }} get no answer.
+
+      - alert: LanewayOverloaded
+        expr: >
+          sum without (reason) (rate(laneway_drops_total{reason=~"socket_full|tun_full|send_failed"}[5m]))
+          > 10 + 0.01 * sum without (direction) (rate(laneway_packets_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops over 1% of its packets for want of CPU or buffers. Run laneway doctor."
+
+      - alert: LanewayForgedPackets
+        expr: rate(laneway_drops_total{reason=~"bad_tag|in_remote_addr"}[5m]) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives corrupt or forged packets ({{ $labels.reason }})."
