@@ -174,17 +174,24 @@ func (r *Record) excused(p Pair, from, to time.Duration) bool {
 func (r *Record) noOrphans() Verdict {
 	v := Verdict{Promise: "A tunnel that ends leaves nothing behind", Unit: "tables"}
 	for _, left := range r.Remainders {
-		if left.Error != "" {
-			v.violate("%s: %s", left.Host, left.Error)
-		}
-		for _, table := range slices.Sorted(maps.Keys(left.Tables)) {
-			v.Checked++
-			if n := left.Tables[table]; n != 0 {
-				v.violate("%s: %d left in %s", left.Host, n, table)
-			}
-		}
+		v.Checked += uint64(len(left.Tables))
+		v.Violations = append(v.Violations, left.Violations()...)
 	}
 	return v
+}
+
+// Violations lists the tables that are not empty.
+func (left Remainder) Violations() []string {
+	var v Verdict
+	if left.Error != "" {
+		v.violate("%s: %s", left.Host, left.Error)
+	}
+	for _, table := range slices.Sorted(maps.Keys(left.Tables)) {
+		if n := left.Tables[table]; n != 0 {
+			v.violate("%s: %d left in %s", left.Host, n, table)
+		}
+	}
+	return v.Violations
 }
 
 func round(d time.Duration) time.Duration { return d.Round(10 * time.Millisecond) }

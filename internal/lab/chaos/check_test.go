@@ -104,13 +104,13 @@ func TestWatcherKnowsStocksBytes(t *testing.T) {
 		"order stamp":       {datagram(1, 0, 1<<44|3), false},
 	} {
 		var w Watcher
-		if w.See(0, 4242, c.datagram); (w.Violations() == nil) != c.stock {
+		if w.see(0, 4242, c.datagram); (w.Violations() == nil) != c.stock {
 			t.Errorf("%s: %v", name, w.Violations())
 		}
 	}
 	var w Watcher
 	for i := range 100 {
-		w.See(0, uint16(i%2), datagram(1, 0, 3))
+		w.see(0, uint16(i%2), datagram(1, 0, 3))
 	}
 	if !w.Sprayed {
 		t.Error("missed data alternating between two ports")
@@ -121,7 +121,7 @@ func FuzzWatcher(f *testing.F) {
 	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var w Watcher
-		if w.See(0, 1, b); w.Handshakes+len(w.Tunnels)+len(w.Foreign) > 1 {
+		if w.see(0, 1, b); w.Handshakes+len(w.Tunnels)+len(w.Foreign) > 1 {
 			t.Fatalf("one datagram counted twice: %+v", w)
 		}
 	})

@@ -14,7 +14,8 @@ type Kind string
 // Faults of one path, then faults of one host.
 const (
 	Blackhole Kind = "blackhole"
-	OneWay    Kind = "one-way blackhole"
+	OneWay    Kind = "blackhole forward"
+	OtherWay  Kind = "blackhole in reverse"
 	Lossy     Kind = "30% loss"
 	SmallOnly Kind = "large packets dropped"
 	Flap      Kind = "flapping"
@@ -27,7 +28,7 @@ const (
 )
 
 var (
-	pathKinds = []Kind{Blackhole, OneWay, Lossy, SmallOnly, Flap, Scramble, Slow}
+	pathKinds = []Kind{Blackhole, OneWay, OtherWay, Lossy, SmallOnly, Flap, Scramble, Slow}
 	hostKinds = []Kind{Kill, Pause, Partition}
 )
 

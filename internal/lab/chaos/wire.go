@@ -3,10 +3,13 @@ package chaos
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"laneway/internal/lab"
 )
 
 // Nebula's datagram, as far as an onlooker can read it.
@@ -34,8 +37,16 @@ type Watcher struct {
 	portChanges int
 }
 
-// See takes one UDP payload, or its first 2 KiB, and its source port.
-func (w *Watcher) See(at time.Duration, port uint16, b []byte) {
+// Read takes the sender's datagrams from a capture at the stock host.
+func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagram) {
+	for _, d := range captured {
+		if !d.Outgoing && d.Src.Addr() == sender {
+			w.see(d.Time.Sub(start), d.Src.Port(), d.Payload)
+		}
+	}
+}
+
+func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 	w.Datagrams++
 	if reason := foreign(b); reason != "" {
 		if w.Foreign == nil {

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/chaos"
+	"laneway/internal/lab/stock"
+)
+
+type chaosFlags struct {
+	options       chaos.Options
+	mbit          float64
+	clients, json bool
+	record, check string
+}
+
+func newChaosCommand() *cobra.Command {
+	var f chaosFlags
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Break paths and hosts under load, and check every promise",
+		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths and hosts fail
+at random. Record what clients sent and received, and check the record against each
+of Laneway's five promises. The exit status is 0 only if all were tested and held.
+
+A seed repeats the faults, the load and the hashing of paths, but not the timing.`,
+		Example: `  lanelab chaos
+  lanelab chaos --duration 30m --real-clients --record run.json
+  lanelab chaos --check run.json`,
+		Args: cobra.NoArgs,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the faults, load and paths (default fresh)")
+	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long load and faults go on")
+	flags.IntVar(&f.options.Hosts, "hosts", 6, "size of the fleet")
+	flags.Float64Var(&f.mbit, "path-mbit", 200, "rate of each of the 8 paths, which also scales the load")
+	flags.StringVar(&f.options.Binary, "binary", "", "`path` of the daemon to test (default built from this tree)")
+	flags.BoolVar(&f.clients, "real-clients", false, "also run those of curl, rsync and iperf3 that are installed")
+	flags.StringVar(&f.record, "record", "", "save the record in this JSON `file`")
+	flags.StringVar(&f.check, "check", "", "run nothing, and check the record in this `file`")
+	flags.BoolVar(&f.json, "json", false, "print the verdicts as JSON")
+	cmd.MarkFlagsMutuallyExclusive("record", "check")
+	return cmd
+}
+
+func (f *chaosFlags) run(cmd *cobra.Command, _ []string) error {
+	obtain := f.makeRecord
+	if f.check != "" {
+		obtain = f.readRecord
+	}
+	record, err := obtain(cmd)
+	if err != nil {
+		return err
+	}
+	verdicts := chaos.Check(record)
+	if f.json {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(verdicts)
+	} else {
+		printVerdicts(cmd.OutOrStdout(), verdicts)
+	}
+	for _, v := range verdicts {
+		if !v.Held() {
+			return fmt.Errorf("not every promise held with --seed %d", record.Seed)
+		}
+	}
+	return err
+}
+
+func (f *chaosFlags) readRecord(*cobra.Command) (*chaos.Record, error) {
+	text, err := os.ReadFile(f.check)
+	if err != nil {
+		return nil, err
+	}
+	var record chaos.Record
+	if err := json.Unmarshal(text, &record); err != nil {
+		return nil, fmt.Errorf("%s is not a record: %w", f.check, err)
+	}
+	return &record, nil
+}
+
+func (f *chaosFlags) makeRecord(cmd *cobra.Command) (record *chaos.Record, err error) {
+	o, progress := f.options, cmd.ErrOrStderr()
+	o.PathRate = lab.Rate(f.mbit) * lab.Mbit
+	o.Progress = func(at time.Duration, what string) { fmt.Fprintf(progress, "%7.1fs  %s\n", at.Seconds(), what) }
+	if o.Binary == "" {
+		if o.Binary, err = stock.Laneway(); err != nil {
+			return nil, err
+		}
+	}
+	if f.clients {
+		var missing []chaos.Client
+		if o.Clients, missing = chaos.InstalledClients(); len(missing) > 0 {
+			fmt.Fprintf(progress, "not installed, so left out: %v\n", missing)
+		}
+	}
+	if f.record == "" {
+		return chaos.Run(cmd.Context(), o)
+	}
+	file, err := os.Create(f.record) // before the run, which may be long
+	if err != nil {
+		return nil, err
+	}
+	if record, err = chaos.Run(cmd.Context(), o); err == nil {
+		err = json.NewEncoder(file).Encode(record)
+	}
+	return record, errors.Join(err, file.Close())
+}
+
+func printVerdicts(w io.Writer, verdicts []chaos.Verdict) {
+	const shown = 8
+	for _, v := range verdicts {
+		word := "held"
+		if len(v.Violations) > 0 {
+			word = "BROKEN"
+		} else if !v.Held() {
+			word = "UNTESTED"
+		}
+		fmt.Fprintf(w, "%-9s %s (%d %s)\n", word, v.Promise, v.Checked, v.Unit)
+		for _, text := range v.Violations[:min(shown, len(v.Violations))] {
+			fmt.Fprintf(w, "            %s\n", text)
+		}
+		if more := len(v.Violations) - shown; more > 0 {
+			fmt.Fprintf(w, "            and %d more, which --json lists\n", more)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// Client is a real program that moves data over the overlay.
+type Client string
+
+// The files of curl and rsync are compared byte by byte. iperf3 has only to finish.
+const (
+	Curl   Client = "curl"
+	Rsync  Client = "rsync"
+	Iperf3 Client = "iperf3"
+)
+
+const clientFileSize = 4 << 20
+
+var clientPorts = map[Client]uint16{Curl: 8000, Rsync: 8100, Iperf3: 8200}
+
+// InstalledClients sorts the real clients by whether this machine has them.
+func InstalledClients() (found, missing []Client) {
+	for _, c := range []Client{Curl, Rsync, Iperf3} {
+		if _, err := exec.LookPath(string(c)); err == nil {
+			found = append(found, c)
+		} else {
+			missing = append(missing, c)
+		}
+	}
+	return found, missing
+}
+
+// realClients runs c again and again from Laneway to stock, from stock to
+// Laneway, and between Laneway hosts.
+func (r *run) realClients(ctx context.Context, c Client) error {
+	var group errgroup.Group
+	for i, ends := range [][2]int{{0, 1}, {1, 2}, {2, 0}} {
+		group.Go(func() error {
+			f := fetcher{client: c, server: r.lab.Hosts[ends[0]], port: clientPorts[c] + uint16(i), want: traffic.Expected(r.record.Seed, clientFileSize)}
+			stop, err := f.serve(r.lab.Dir)
+			if err != nil {
+				return fmt.Errorf("start a server for %s: %w", c, err)
+			}
+			defer stop()
+			to := r.lab.Hosts[ends[1]]
+			for sleep(ctx, time.Second) {
+				at := r.now()
+				result := f.fetch(context.WithoutCancel(ctx), to)
+				result.Elapsed = r.now() - at
+				r.addTransfer(Transfer{Pair: Pair{f.server.Name, to.Name}, Client: string(c), At: at, StreamResult: result})
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// fetcher is one server and the file that it offers.
+type fetcher struct {
+	client Client
+	server *lab.Host
+	port   uint16
+	dir    string
+	want   []byte
+}
+
+func (f *fetcher) serve(parent string) (stop func(), err error) {
+	if f.dir, err = os.MkdirTemp(parent, string(f.client)); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(f.dir, "file"), f.want, 0o600); err != nil {
+		return nil, err
+	}
+	var cmd *exec.Cmd
+	switch f.client {
+	case Curl:
+		ln, err := f.server.Listen(f.port)
+		if err != nil {
+			return nil, err
+		}
+		web := &http.Server{Handler: http.FileServer(http.Dir(f.dir)), ReadHeaderTimeout: 2 * recoveryLimit}
+		go func() { _ = web.Serve(ln) }() // ends with Close
+		return func() { _ = web.Close() }, nil
+	case Rsync:
+		config := filepath.Join(f.dir, "rsyncd.conf")
+		text := "use chroot = no\nreverse lookup = no\nuid = 0\ngid = 0\nlog file = /dev/null\n[files]\npath = " + f.dir + "\n"
+		if err := os.WriteFile(config, []byte(text), 0o600); err != nil {
+			return nil, err
+		}
+		cmd = exec.Command("rsync", "--daemon", "--no-detach", "--config", config, "--port", fmt.Sprint(f.port))
+	case Iperf3:
+		cmd = exec.Command("iperf3", "--server", "--port", fmt.Sprint(f.port))
+	default:
+		return nil, fmt.Errorf("unknown client %q", f.client)
+	}
+	p, err := f.server.Spawn(cmd, lab.Limits{})
+	if err != nil {
+		return nil, err
+	}
+	return p.Kill, nil
+}
+
+func (f *fetcher) fetch(ctx context.Context, on *lab.Host) traffic.StreamResult {
+	ctx, cancel := context.WithTimeout(ctx, 2*recoveryLimit)
+	defer cancel()
+	server, out := netip.AddrPortFrom(f.server.Overlay, f.port), filepath.Join(f.dir, "copy")
+	_ = os.Remove(out) // absent at first
+	args := map[Client][]string{
+		Curl:   {"--silent", "--show-error", "--fail", "--noproxy", "*", "--output", out, "http://" + server.String() + "/file"},
+		Rsync:  {"--inplace", "rsync://" + server.String() + "/files/file", out},
+		Iperf3: {"--client", server.Addr().String(), "--port", fmt.Sprint(f.port), "--reverse", "--bytes", strconv.Itoa(len(f.want))},
+	}
+	r := traffic.StreamResult{Sent: int64(len(f.want))}
+	if _, err := on.Run(ctx, string(f.client), args[f.client]...); err != nil {
+		r.Error = err.Error()
+	} else if f.client == Iperf3 {
+		r.Received = r.Sent
+		return r
+	}
+	got, _ := os.ReadFile(out) // a missing file is a short one
+	r.Received = int64(len(got))
+	if r.Corrupt = !bytes.HasPrefix(f.want, got); r.Corrupt {
+		for r.CorruptAt < r.Sent && got[r.CorruptAt] == f.want[r.CorruptAt] {
+			r.CorruptAt++
+		}
+	}
+	return r
+}
