@@ -1,0 +1,171 @@
+// Package e2e tests Laneway from outside: real daemons, on the lab's network,
+// beside real Nebula releases. It needs the lab's privileges.
+//
+// A test calls t.Parallel, builds a fleet, starts a load and breaks something.
+// LANELAB_SEED repeats a run's paths, and LANEWAY_BINARY names a daemon to test
+// in place of the one built from this tree.
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/lab"
+	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
+)
+
+// patience bounds a wait for something that should take moments.
+const patience = 15 * time.Second
+
+// TestMain allows each running test two cores, unless -parallel says otherwise.
+// Tests mostly wait, so a small machine still runs three.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.NumCPU()/2))); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+// check ends the test on an error.
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// eventually polls until f returns nil, and ends the test with f's last error
+// if that takes longer than limit.
+func eventually(t testing.TB, limit time.Duration, f func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(limit); ; time.Sleep(20 * time.Millisecond) {
+		err := f()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", limit, err)
+		}
+	}
+}
+
+// ours is the version that names Laneway wherever a stock version could stand.
+const ours = "laneway"
+
+// software returns the options of an untuned daemon: ours, or a stock version.
+func software(t testing.TB, version string) lab.DaemonOptions {
+	t.Helper()
+	binary, err := os.Getenv("LANEWAY_BINARY"), error(nil)
+	if version != ours {
+		binary, err = stock.Binary(version)
+	} else if binary == "" {
+		binary, err = stock.Laneway()
+	}
+	check(t, err)
+	return lab.DaemonOptions{Binary: binary}
+}
+
+// node is a daemon, with checks that end its test when they fail. Like t.Fatal,
+// they belong on the test's own goroutine.
+type node struct {
+	*lab.Daemon
+	t testing.TB
+}
+
+// startNode starts a daemon on a host.
+func startNode(t testing.TB, h *lab.Host, o lab.DaemonOptions) node {
+	t.Helper()
+	d, err := h.Start(o)
+	check(t, err)
+	return node{d, t}
+}
+
+// newFleet builds a lab with a host for each daemon, all known to each other.
+func newFleet(t testing.TB, o lab.Options, daemons ...lab.DaemonOptions) (*lab.Lab, []node) {
+	t.Helper()
+	o.Hosts = max(o.Hosts, len(daemons))
+	l := lab.ForTest(t, o)
+	nodes := make([]node, len(daemons))
+	for i, d := range daemons {
+		nodes[i] = startNode(t, l.Hosts[i], d)
+	}
+	return l, nodes
+}
+
+// newPair is newFleet for two untuned daemons. From a to b is lab.Forward.
+func newPair(t testing.TB, o lab.Options, versionA, versionB string) (l *lab.Lab, a, b node) {
+	t.Helper()
+	l, nodes := newFleet(t, o, software(t, versionA), software(t, versionB))
+	return l, nodes[0], nodes[1]
+}
+
+func (n node) v4() traffic.Endpoint { return n.Host.Tunnelled() }
+func (n node) v6() traffic.Endpoint { return n.Host.At(n.Host.Overlay6) }
+
+func (n node) status() *api.Status {
+	n.t.Helper()
+	s, err := n.API().Status(n.t.Context())
+	check(n.t, err)
+	return s
+}
+
+// peer returns n's view of its tunnel to other, or the zero Peer.
+func (n node) peer(other node) api.Peer {
+	n.t.Helper()
+	for _, p := range n.status().Peers {
+		if len(p.Addrs) > 0 && p.Addrs[0] == other.Host.Overlay {
+			return p
+		}
+	}
+	return api.Peer{}
+}
+
+// drops sums the drop counters whose reason contains word. There must be one,
+// so that renaming a reason cannot make a test pass.
+func (n node) drops(word string) (sum uint64) {
+	n.t.Helper()
+	all, found := n.status().Drops, false
+	for reason, count := range all {
+		if strings.Contains(reason, word) {
+			sum, found = sum+count, true
+		}
+	}
+	if !found {
+		n.t.Fatalf("no reason for a drop contains %q: %v", word, all)
+	}
+	return sum
+}
+
+// reach pings other until it answers, and returns how long that took.
+func (n node) reach(other node, limit time.Duration) time.Duration {
+	n.t.Helper()
+	const interval = 20 * time.Millisecond
+	p, err := traffic.Ping(n.t.Context(), n.v4(), other.Host.Overlay,
+		traffic.PingOptions{UntilReply: true, Interval: interval, Count: int(limit / interval)})
+	check(n.t, err)
+	if p.Received == 0 {
+		n.t.Fatalf("%s got no answer from %s in %v", n.Host.Name, other.Host.Name, limit)
+	}
+	return p.FirstReply
+}
+
+// awaitLanes waits until both ends have all their lanes up. By default that
+// takes a load.
+func (n node) awaitLanes(other node) {
+	n.t.Helper()
+	eventually(n.t, patience, func() error {
+		want := min(n.status().Host.LaneCount, other.status().Host.LaneCount)
+		if here, there := n.peer(other), other.peer(n); here.LanesUp() != want || there.LanesUp() != want {
+			return fmt.Errorf("%d and %d of %d lanes are up (%q)", here.LanesUp(), there.LanesUp(), want, here.WhyNoLanes)
+		}
+		return nil
+	})
+}
