@@ -104,12 +104,26 @@ func (c *Capture) drain(fd int) {
 
 // Datagrams returns what has crossed the device so far, up to the first 256 MiB.
 func (c *Capture) Datagrams() []Datagram {
-	if raw, err := c.socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { c.drain(int(fd)) }) // after Stop there is nothing to drain
-	}
+	c.catchUp()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.datagrams)
+}
+
+// Take is Datagrams, and also empties the record, to make room for more.
+func (c *Capture) Take() []Datagram {
+	c.catchUp()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	taken := c.datagrams
+	c.datagrams, c.size = nil, 0
+	return taken
+}
+
+func (c *Capture) catchUp() {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { c.drain(int(fd)) }) // after Stop there is nothing to drain
+	}
 }
 
 // Stop ends the capture and returns its datagrams.

@@ -39,7 +39,7 @@ type Options struct {
 
 	MTU     int  // of the underlay; 1500 if 0
 	IPv6    bool // daemons find each other over IPv6; hosts always have both families
-	FlowCap Rate // polices each 5-tuple; 0 is no cap
+	FlowCap Rate // shapes each 5-tuple, after its path; 0 is no cap
 	Split   bool // super-packets are cut up on the wire and rejoined by GRO
 
 	// Congestion is TCP's algorithm for Host.Dial and Host.Listen; cubic if empty.

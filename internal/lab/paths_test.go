@@ -99,8 +99,12 @@ func TestFlowsKeepTheirOrderWhileConditionsChange(t *testing.T) {
 		go func() {
 			defer close(done)
 			for _, p := range []lab.Path{
-				{Rate: 20 * lab.Mbit}, {Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond}, {},
-				{Rate: lab.Gbit, Loss: 0.01}, {Rate: 20 * lab.Mbit, Policer: true}, {},
+				{Rate: 20 * lab.Mbit},
+				{Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond},
+				{},
+				{Rate: lab.Gbit, Loss: 0.01},
+				{Rate: 20 * lab.Mbit, Policer: true},
+				{},
 			} {
 				time.Sleep(100 * time.Millisecond)
 				check(l.SetPaths(p))

@@ -13,14 +13,15 @@ import (
 type Case struct {
 	Name, About string
 
-	duration time.Duration
-	lab      lab.Options
-	path     func(i int) lab.Path // in place of lab.Path
-	settings lab.Settings
-	lanes    int  // if not the default of 8
-	cores    int  // for each daemon; 0 is all
-	oldPeer  bool // the receiver runs the latest stock Nebula
-	workload workload
+	duration  time.Duration
+	lab       lab.Options
+	path      func(i int) lab.Path // in place of lab.Path
+	settings  lab.Settings
+	lanes     int  // if not the default of 8
+	cores     int  // for each daemon; 0 is all
+	oldPeer   bool // the receiver runs the latest stock Nebula
+	strangers bool // the workload starts with no tunnel, not an idle one
+	workload  workload
 }
 
 const (
@@ -41,7 +42,7 @@ func Cases() []Case {
 	eight := bulk(8)
 
 	return []Case{
-		{Name: "main", About: "8 CUBIC transfers, 8 paths of 2.5 Gbit/s, from a cold start", duration: long, lab: shaped, workload: eight},
+		{Name: "main", About: "8 CUBIC transfers, 8 paths of 2.5 Gbit/s, starting from idle", duration: long, lab: shaped, workload: eight},
 		{Name: "main-bbr", About: "main, with BBR", duration: long, lab: lab.Options{Path: shaped.Path, Congestion: "bbr"}, workload: eight},
 		{Name: "main-deep", About: "main, with queues of 50 ms", duration: long, lab: shapedWith(lab.Path{Queue: 50 * ms}), workload: eight},
 		{Name: "main-policer", About: "main, with policers and no queue", duration: long, lab: shapedWith(lab.Path{Policer: true}), workload: eight},
@@ -63,9 +64,9 @@ func Cases() []Case {
 		},
 		{
 			Name: "cold", About: "from no tunnel to 80% of the paths' rate, round trip 5 ms", duration: 2 * time.Second,
-			lab: shapedWith(lab.Path{Delay: 2500 * time.Microsecond}), workload: coldStart,
+			lab: shapedWith(lab.Path{Delay: 2500 * time.Microsecond}), strangers: true, workload: coldStart,
 		},
-		{Name: "flow-cap", About: "8 transfers, each 5-tuple policed to 2.5 Gbit/s", duration: long, lab: lab.Options{FlowCap: pathRate}, workload: eight},
+		{Name: "flow-cap", About: "8 transfers, each 5-tuple capped at 2.5 Gbit/s", duration: long, lab: lab.Options{FlowCap: pathRate}, workload: eight},
 		{Name: "zipf", About: "16 hosts pull heavy-tailed files from one, over main's paths", duration: long, lab: lab.Options{Hosts: 17, Path: shaped.Path}, workload: zipf},
 		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, workload: pathDeath},
 

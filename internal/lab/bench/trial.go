@@ -27,9 +27,10 @@ type trial struct {
 	daemons  []*lab.Daemon
 	laneways []*lab.Daemon // those with an API
 
-	figures []figure
-	failure error           // what the traffic's checks found
-	details strings.Builder // for Verbose
+	startCPU time.Duration
+	figures  []figure
+	failure  error           // what the traffic's checks found
+	details  strings.Builder // for Verbose
 }
 
 type figure struct {
@@ -61,6 +62,10 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if err := t.startDaemons(); err != nil {
 		return err
 	}
+	if err := t.meet(ctx); err != nil {
+		return err
+	}
+	t.startCPU = t.cpuTime()
 	var work errgroup.Group
 	t.profile(ctx, &work)
 	work.Go(func() error { return t.workload(ctx, t) })
@@ -134,14 +139,29 @@ func (t *trial) end(host int) traffic.Endpoint {
 	return h.Tunnelled()
 }
 
-// warm makes the tunnel, for workloads that should not measure the handshake.
-func (t *trial) warm(ctx context.Context) error {
-	r, err := traffic.Ping(ctx, t.end(0), t.end(1).Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
-	if err == nil && r.Received == 0 {
-		return errors.New("no tunnel formed in 10 s")
+// meet leaves the first host with an idle tunnel to every other. A daemon that
+// opens its lanes with the tunnel gets time to do so, because flows that start
+// before then can stay on its base for good.
+func (t *trial) meet(ctx context.Context) error {
+	if t.strangers || len(t.daemons) == 0 {
+		return nil
 	}
-	return err
+	for i := 1; i < len(t.daemons); i++ {
+		r, err := traffic.Ping(ctx, t.end(i), t.end(0).Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
+		if err != nil {
+			return err
+		}
+		if r.Received == 0 {
+			return cmp.Or(ctx.Err(), errors.New("no tunnel formed in 10 s"))
+		}
+	}
+	if !t.subject.Laneway {
+		time.Sleep(settleTime)
+	}
+	return nil
 }
+
+const settleTime = 500 * ms
 
 // wireRate is the most that can cross the fabric one way, or 0 if it is unshaped.
 func (t *trial) wireRate() (sum lab.Rate) {
@@ -182,7 +202,7 @@ func (t *trial) recordGoodput(gbit, capacity float64, bytes int64) {
 	if capacity > 0 {
 		t.record("% of capacity", 100*gbit/capacity)
 	}
-	if used := t.cpuTime(); used > 0 {
+	if used := t.cpuTime() - t.startCPU; used > 0 {
 		t.record("Gbit/CPU-s", float64(bytes)*8/1e9/used.Seconds())
 	}
 }

@@ -134,9 +134,6 @@ func pathDeath(ctx context.Context, t *trial) error {
 // stall has enough light UDP flows beside the transfers for some to be on any path in use.
 func stall(d lab.Direction) workload {
 	return func(ctx context.Context, t *trial) error {
-		if err := t.warm(ctx); err != nil {
-			return err
-		}
 		var g errgroup.Group
 		var tcp *traffic.BulkResult
 		var udp *traffic.UDPResult
@@ -170,9 +167,6 @@ func (t *trial) reviewUDP(r *traffic.UDPResult) {
 
 func smallUDP(rate float64, segment bool) workload {
 	return func(ctx context.Context, t *trial) error {
-		if err := t.warm(ctx); err != nil {
-			return err
-		}
 		r, err := traffic.UDP(ctx, t.end(0), t.end(1), traffic.UDPOptions{Flows: 16, Rate: rate, Duration: t.duration, Segment: segment, Seed: t.seed})
 		if err != nil {
 			return err
@@ -186,7 +180,7 @@ func smallUDP(rate float64, segment bool) workload {
 		}
 		status, err := t.laneways[1].API().Status(ctx)
 		if err == nil {
-			t.record("replay drops", float64(status.Drops["replay"]))
+			t.record("replay drops", float64(status.Drops["replay"]+status.Drops["too_old"]))
 		}
 		return err
 	}
@@ -201,9 +195,6 @@ func requests(streams int) workload {
 			return err
 		}
 		defer server.Close()
-		if err := t.warm(ctx); err != nil {
-			return err
-		}
 		var g errgroup.Group
 		var load *traffic.BulkResult
 		var lead time.Duration // for the transfers to fill their queues

@@ -34,7 +34,7 @@ type Options struct {
 	Paths   int
 	Seed    uint64
 	MTU     int
-	FlowCap Rate // polices each 5-tuple; 0 is no cap
+	FlowCap Rate // shapes each 5-tuple; 0 is no cap
 	Split   bool // super-packets reach hosts as segments, for GRO to rejoin
 }
 
@@ -78,7 +78,6 @@ func (f *Fabric) load() (err error) {
 		&f.tables.rules:     {Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(rule{})), MaxEntries: slots},
 		&f.tables.counters:  {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(Counters{})), MaxEntries: slots},
 		&f.tables.pathDue:   {Type: ebpf.Array, KeySize: 4, ValueSize: 64, MaxEntries: slots}, // a cache line each
-		&f.tables.flowDue:   {Type: ebpf.LRUHash, KeySize: 4, ValueSize: 8, MaxEntries: 1 << 14},
 		&f.tables.cuts:      {Type: ebpf.Array, KeySize: 4, ValueSize: MaxPorts, MaxEntries: MaxPorts},
 		&f.tables.fragments: {Type: ebpf.LRUHash, KeySize: keySize, ValueSize: 4, MaxEntries: 1 << 14},
 	} {
@@ -91,7 +90,7 @@ func (f *Fabric) load() (err error) {
 		return err
 	}
 	f.closers = append(f.closers, f.stamp)
-	if f.steer, err = loadProgram("steer", steerProgram(&f.tables, f.options.Paths, f.options.FlowCap)); err != nil {
+	if f.steer, err = loadProgram("steer", steerProgram(&f.tables, f.options.Paths)); err != nil {
 		return err
 	}
 	f.closers = append(f.closers, f.steer)
@@ -105,7 +104,13 @@ func (f *Fabric) Attach(port int, edge netns.Device) (netns.Device, error) {
 	if port >= MaxPorts {
 		return d, fmt.Errorf("a fabric has room for %d hosts", MaxPorts)
 	}
-	if err := (netns.Wire{A: d, B: edge, IndexA: portBase + port, MTU: f.options.MTU, Split: f.options.Split}).Connect(); err != nil {
+	wire := netns.Wire{A: d, B: edge, IndexA: portBase + port, MTU: f.options.MTU, Split: f.options.Split}
+	if f.options.FlowCap > 0 {
+		wire.Queues, wire.Qdisc = capBuckets, func(attrs netlink.QdiscAttrs) netlink.Qdisc {
+			return tokenBucket(attrs, f.options.FlowCap, defaultQueue, f.options.MTU)
+		}
+	}
+	if err := wire.Connect(); err != nil {
 		return d, err
 	}
 	return d, cmp.Or(attach(edge, netlink.HANDLE_MIN_EGRESS, f.stamp), attach(d, netlink.HANDLE_MIN_EGRESS, f.steer), edge.RouteDefault())
@@ -143,7 +148,8 @@ func (f *Fabric) apply(i int, p Path) (err error) {
 	}
 	queued := p.Rate
 	if p.Policer && p.Rate > 0 {
-		r.Cost, queued = cost(p.Rate), 0
+		r.police(p.Rate)
+		queued = 0
 	}
 	if s.shaper == nil && queued > 0 {
 		if s.shaper, err = newShaper(f.router, i, f.options.MTU); err != nil {

@@ -17,7 +17,9 @@ const (
 	bucketTime = time.Millisecond
 	// superPacket is the most that one skb can count for, with its segments' headers.
 	superPacket = 80 << 10
-	unlimited   = 1000 * Gbit
+	// The cap on each 5-tuple is this many shapers at each host, picked by hash.
+	capBuckets = 1024
+	unlimited  = 1000 * Gbit
 )
 
 // shaper is a veth pair inside the router with a token bucket on one end. Each
@@ -48,20 +50,22 @@ func (s *shaper) set(rate Rate, queue time.Duration) error {
 		return nil
 	}
 	s.rate, s.queue = rate, queue
+	return s.in.Do(func(link netlink.Link) error {
+		root := netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)}
+		return netlink.QdiscReplace(tokenBucket(root, rate, queue, s.mtu))
+	})
+}
+
+func tokenBucket(attrs netlink.QdiscAttrs, rate Rate, queue time.Duration, mtu int) netlink.Qdisc {
 	// The kernel cuts up a super-packet that the bucket cannot hold. That costs
 	// CPU, but on a slow path a whole one would be a burst of many milliseconds.
-	bucket := max(rate.bytesIn(bucketTime), 2*s.mtu)
+	bucket := max(rate.bytesIn(bucketTime), 2*mtu)
 	if rate >= 100*Mbit {
 		bucket = max(bucket, superPacket)
 	}
-	limit := max(rate.bytesIn(queue), superPacket)
-	perSecond := uint64(rate / 8)
-	return s.in.Do(func(link netlink.Link) error {
-		return netlink.QdiscReplace(&netlink.Tbf{
-			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)},
-			Rate:       perSecond,
-			Limit:      uint32(min(limit, math.MaxInt32)),
-			Buffer:     netlink.Xmittime(perSecond, uint32(bucket)),
-		})
-	})
+	limit, perSecond := max(rate.bytesIn(queue), superPacket), uint64(rate/8)
+	return &netlink.Tbf{
+		QdiscAttrs: attrs, Rate: perSecond,
+		Limit: uint32(min(limit, math.MaxInt32)), Buffer: netlink.Xmittime(perSecond, uint32(bucket)),
+	}
 }

@@ -24,23 +24,26 @@ type rule struct {
 	Line      uint32
 	_         uint32
 	Cost      uint64 // the policer's, or 0
+	Burst     uint64 // how many nanoseconds ahead of its rate it lets traffic run
 }
 
 const (
 	// A cost is nanoseconds a byte, in fixed point with this many bits of fraction.
-	costShift = 16
-	// policerBurst is how far ahead of its rate a policer lets a sender run.
+	costShift    = 16
 	policerBurst = 5 * time.Millisecond
 )
 
-func cost(r Rate) uint64 { return uint64(8e9 * (1 << costShift) / r) }
+// police sets the policer, with a bucket that holds at least one super-packet.
+func (r *rule) police(rate Rate) {
+	r.Cost = uint64(8e9 * (1 << costShift) / rate)
+	r.Burst = max(uint64(policerBurst), superPacket*r.Cost>>costShift)
+}
 
 // tables are the maps that the programs share with Go.
 type tables struct {
 	rules     *ebpf.Map // slot: rule
 	counters  *ebpf.Map // slot: Counters, per CPU
 	pathDue   *ebpf.Map // slot: when its policer's bucket will be full again
-	flowDue   *ebpf.Map // flow hash: the same, for the cap on each 5-tuple
 	cuts      *ebpf.Map // source port: a byte for each destination, set if cut
 	fragments *ebpf.Map // datagram: its ports
 }
@@ -48,11 +51,12 @@ type tables struct {
 // steerProgram runs as a packet leaves by a port. The router has forwarded it by
 // then, which releases the sender's socket buffer as a real wire would. A packet
 // redirected to a shaper or a line is forwarded again, and comes back here.
-func steerProgram(t *tables, paths int, flowCap Rate) asm.Instructions {
+func steerProgram(t *tables, paths int) asm.Instructions {
 	const (
-		slot, key, zero = -4, -8, -16
+		slot, key = -4, -8
 
 		skb, from, rules, counters = asm.R6, asm.R7, asm.R8, asm.R9
+		due                        = from // once the source has been checked
 	)
 	var (
 		r rule
@@ -62,28 +66,6 @@ func steerProgram(t *tables, paths int, flowCap Rate) asm.Instructions {
 		return ins(
 			asm.LoadMem(asm.R2, counters, int16(field), asm.DWord), asm.Add.Reg(asm.R2, asm.R1),
 			asm.StoreMem(counters, int16(field), asm.R2, asm.DWord),
-		)
-	}
-	// police charges the packet to the due time that R0 points at. Only catching
-	// up with the clock can race, and then the bucket is full anyway.
-	police := func(name string, loadCost asm.Instruction) asm.Instructions {
-		return ins(
-			asm.Mov.Reg(from, asm.R0), asm.FnKtimeGetNs.Call(), asm.LoadMem(asm.R1, from, 0, asm.DWord),
-			asm.JGE.Reg(asm.R1, asm.R0, name), asm.StoreMem(from, 0, asm.R0, asm.DWord), asm.Mov.Reg(asm.R1, asm.R0),
-			asm.Sub.Reg(asm.R1, asm.R0).WithSymbol(name), asm.JGT.Imm(asm.R1, int32(policerBurst), "drop"),
-			asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word), loadCost, asm.Mul.Reg(asm.R1, asm.R2),
-			asm.RSh.Imm(asm.R1, costShift), asm.StoreXAdd(from, asm.R1, asm.DWord),
-		)
-	}
-	var capFlow asm.Instructions
-	if flowCap > 0 {
-		capFlow = join(
-			ins(asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.StoreMem(asm.RFP, key, asm.R0, asm.Word)),
-			lookup(t.flowDue, key, "new flow"),
-			police("flow due", asm.LoadImm(asm.R2, int64(cost(flowCap)), asm.DWord)),
-			ins(asm.Ja.Label("policer")),
-			label("new flow", ins(asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.RFP, zero, asm.R0, asm.DWord))),
-			update(t.flowDue, key, zero),
 		)
 	}
 	return join(
@@ -111,10 +93,19 @@ func steerProgram(t *tables, paths int, flowCap Rate) asm.Instructions {
 			asm.Add.Reg(asm.R0, asm.R1), asm.LoadMem(asm.R0, asm.R0, 0, asm.Byte), asm.JNE.Imm(asm.R0, 0, "drop"),
 		),
 
-		capFlow,
-		label("policer", ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord), asm.JEq.Imm(asm.R0, 0, "shaper"))),
+		// The policer charges the packet to its due time. Only catching up with the
+		// clock can race, and then the bucket is full anyway.
+		ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord), asm.JEq.Imm(asm.R0, 0, "shaper")),
 		lookup(t.pathDue, slot, "drop"),
-		police("path due", asm.LoadMem(asm.R2, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord)),
+		ins(
+			asm.Mov.Reg(due, asm.R0), asm.FnKtimeGetNs.Call(), asm.LoadMem(asm.R1, due, 0, asm.DWord),
+			asm.JGE.Reg(asm.R1, asm.R0, "charge"), asm.StoreMem(due, 0, asm.R0, asm.DWord), asm.Mov.Reg(asm.R1, asm.R0),
+			asm.Sub.Reg(asm.R1, asm.R0).WithSymbol("charge"),
+			asm.LoadMem(asm.R2, skb, skbWireLen, asm.Word), asm.LoadMem(asm.R3, rules, int16(unsafe.Offsetof(r.Cost)), asm.DWord),
+			asm.Mul.Reg(asm.R2, asm.R3), asm.RSh.Imm(asm.R2, costShift), asm.Add.Reg(asm.R1, asm.R2),
+			asm.LoadMem(asm.R3, rules, int16(unsafe.Offsetof(r.Burst)), asm.DWord), asm.JGT.Reg(asm.R1, asm.R3, "drop"),
+			asm.StoreXAdd(due, asm.R2, asm.DWord),
+		),
 
 		label("shaper", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Shaper)), asm.Word), asm.JNE.Imm(asm.R1, 0, "redirect"))),
 		label("line", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Line)), asm.Word), asm.JEq.Imm(asm.R1, 0, "deliver"))),

@@ -33,6 +33,9 @@ type Wire struct {
 	// Split cuts super-packets into segments as they leave A. B rejoins them by
 	// GRO, on one of several receive queues, as a network card does.
 	Split bool
+	// Queues, if set, spreads the flows that leave A by hash, each queue with its own Qdisc.
+	Queues int
+	Qdisc  func(netlink.QdiscAttrs) netlink.Qdisc
 }
 
 const splitQueues = 64
@@ -41,22 +44,43 @@ const splitQueues = 64
 func (w Wire) Connect() error {
 	attrs := netlink.NewLinkAttrs()
 	attrs.Name, attrs.Index, attrs.MTU, attrs.HardwareAddr = w.A.Name, w.IndexA, w.MTU, mac
-	attrs.NumTxQueues, attrs.NumRxQueues = 1, 1
-	if w.Split {
-		attrs.NumTxQueues, attrs.NumRxQueues = splitQueues, splitQueues
+	if w.Split && w.Queues == 0 {
+		// GRO's ring holds only a few super-packets' worth, so the rest need somewhere to wait.
+		w.Queues, w.Qdisc = splitQueues, func(attrs netlink.QdiscAttrs) netlink.Qdisc {
+			return &netlink.GenericQdisc{QdiscAttrs: attrs, QdiscType: "pfifo"}
+		}
+		attrs.TxQLen = 8192
 	}
+	attrs.NumTxQueues, attrs.NumRxQueues = max(w.Queues, 1), 1
 	veth := netlink.NewVeth(attrs)
+	veth.PeerNumTxQueues, veth.PeerNumRxQueues = 1, 1
+	if w.Split {
+		veth.PeerNumRxQueues = uint32(w.Queues)
+	}
 	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = w.B.Name, mac, netlink.NsFd(w.B.NS.Fd())
 	if err := w.A.NS.Do(func() error { return netlink.LinkAdd(veth) }); err != nil {
 		return fmt.Errorf("make veth %s: %w", w.A.Name, err)
 	}
-	if err := cmp.Or(w.A.Up(), w.B.Up(), w.A.steerByHash()); err != nil {
+	if err := cmp.Or(w.A.Do(w.addQueues), w.A.Up(), w.B.Up(), w.A.steerByHash()); err != nil {
 		return err
 	}
 	if w.Split {
 		return cmp.Or(w.A.Do(segment), w.B.Do(rejoin))
 	}
 	return w.B.steerByHash()
+}
+
+func (w Wire) addQueues(link netlink.Link) error {
+	if w.Queues == 0 {
+		return nil
+	}
+	index := link.Attrs().Index
+	root := netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)}
+	err := netlink.QdiscAdd(&netlink.GenericQdisc{QdiscAttrs: root, QdiscType: "mq"})
+	for queue := 1; queue <= w.Queues && err == nil; queue++ {
+		err = netlink.QdiscAdd(w.Qdisc(netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.MakeHandle(1, uint16(queue))}))
+	}
+	return err
 }
 
 // Do runs f inside the device's namespace, with the device's link.

@@ -62,20 +62,9 @@ func cpuMask(cpus []int) string {
 }
 
 // segment makes the kernel cut every super-packet that leaves link. A veth
-// offers its peer's GRO only what comes from a device without TSO. The peer's
-// ring holds six super-packets' worth, so each queue gets a FIFO to wait in.
+// offers its peer's GRO only what comes from a device without TSO.
 func segment(link netlink.Link) error {
-	index := link.Attrs().Index
-	err := cmp.Or(
-		netlink.LinkSetGSOMaxSegs(link, 1),
-		ethtoolSet(link, unix.ETHTOOL_STSO, 0),
-		netlink.LinkSetTxQLen(link, 8192),
-	)
-	if err != nil {
-		return err
-	}
-	attrs := netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)}
-	return netlink.QdiscAdd(&netlink.GenericQdisc{QdiscAttrs: attrs, QdiscType: "mq"})
+	return cmp.Or(netlink.LinkSetGSOMaxSegs(link, 1), ethtoolSet(link, unix.ETHTOOL_STSO, 0))
 }
 
 func rejoin(link netlink.Link) error { return ethtoolSet(link, unix.ETHTOOL_SGRO, 1) }
