@@ -81,7 +81,13 @@ func localAllowList(v value) (LocalAllowList, error) {
 	return l, err
 }
 
+// maxPatterns bounds the time spent compiling regular expressions.
+const maxPatterns = 256
+
 func (l *LocalAllowList) readInterfaces(v value) error {
+	if len(v.names) > maxPatterns {
+		return v.errorf("has more than %d patterns", maxPatterns)
+	}
 	m, err := mapOf(v, interfacePattern, boolean)
 	if err != nil {
 		return err

@@ -140,8 +140,8 @@ func settings(c *Config) []setting {
 		fixed("stats.message_metrics", &c.Stats.MessageMetrics, flag),
 		fixed("stats.lighthouse_metrics", &c.Stats.LighthouseMetrics, flag),
 
-		fixed("lanes.count", &c.Lanes.Count, integer(0, MaxLanes)),
-		fixed("lanes.open", &c.Lanes.Open, oneOf(OpenOnDemand, OpenAlways)),
+		live("lanes.count", &c.Lanes.Count, integer(0, MaxLanes)),
+		live("lanes.open", &c.Lanes.Open, oneOf(OpenOnDemand, OpenAlways)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 	}
