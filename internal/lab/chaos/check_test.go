@@ -117,6 +117,18 @@ func TestWatcherKnowsStocksBytes(t *testing.T) {
 	}
 }
 
+func TestWatcherTellsTurnsFromTwoTunnels(t *testing.T) {
+	var turns, both Watcher
+	for i := range 90 {
+		at := time.Duration(i) * sec / 10
+		turns.seeData(at, 4242, uint32(i/30%2))
+		both.seeData(at, 4242, uint32(i%2))
+	}
+	if turns.Violations() != nil || both.Violations() == nil {
+		t.Errorf("taking turns: %v; both at once: %v", turns.Violations(), both.Violations())
+	}
+}
+
 func FuzzWatcher(f *testing.F) {
 	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
 	f.Fuzz(func(t *testing.T, b []byte) {

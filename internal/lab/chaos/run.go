@@ -222,8 +222,8 @@ func (r *run) watchWire() (stop func(), err error) {
 		wg.Go(func() {
 			watchers := make([]Watcher, len(senders))
 			for more := true; more; {
-				more = sleep(ctx, r.Duration+3*recoveryLimit)
-				datagrams := c.Stop()
+				more = sleep(ctx, 250*time.Millisecond)
+				datagrams := c.Take()
 				for i, sender := range senders {
 					watchers[i].Pair = Pair{sender.Name, h.Name}
 					watchers[i].Read(r.start, sender.Underlay(), datagrams)

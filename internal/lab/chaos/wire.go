@@ -32,6 +32,7 @@ var stockSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
 type Watcher struct {
 	Wire
 
+	index       uint32
 	port        uint16
 	second      time.Duration
 	portChanges int
@@ -66,12 +67,17 @@ func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 	}
 }
 
+// seeData starts a new entry for an index that returns after another has had
+// the traffic to itself: after crossed handshakes, stock too may switch back.
 func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
-	if i := slices.IndexFunc(w.Tunnels, func(t Tunnel) bool { return t.Index == index }); i >= 0 {
+	if n := len(w.Tunnels); n > 0 && w.index == index && w.Tunnels[n-1].Index == index {
+		w.Tunnels[n-1].Last = at
+	} else if i := slices.IndexFunc(w.Tunnels, func(t Tunnel) bool { return t.Index == index && at-t.Last < handover }); i >= 0 {
 		w.Tunnels[i].Last = at
 	} else if len(w.Tunnels) < maxTunnels {
 		w.Tunnels = append(w.Tunnels, Tunnel{Index: index, First: at, Last: at})
 	}
+	w.index = index
 	if second := at.Truncate(time.Second); second != w.second {
 		w.second, w.portChanges = second, 0
 	}
