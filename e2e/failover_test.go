@@ -262,11 +262,15 @@ func watchLanes(a, b node, period time.Duration) {
 	a.t.Helper()
 	ends := [][2]node{{a, b}, {b, a}}
 	indexes := []uint32{a.peer(b).LocalIndex, b.peer(a).LocalIndex}
+	failovers := []uint64{a.counter("failovers"), b.counter("failovers")}
 	for start := time.Now(); time.Since(start) < period; time.Sleep(50 * time.Millisecond) {
 		for i, end := range ends {
 			name, p := end[0].Host.Name, end[0].peer(end[1])
 			if p.LocalIndex != indexes[i] {
 				a.t.Fatalf("%s changed its tunnel from %d to %d", name, indexes[i], p.LocalIndex)
+			}
+			if n := end[0].counter("failovers") - failovers[i]; n > 0 {
+				a.t.Fatalf("%s failed over %d times: %+v", name, n, end[0].peer(end[1]).Moves)
 			}
 			for _, lane := range append(p.Lanes, p.Base) {
 				if lane.State != api.LaneUp || lane.Remote.Addr() != end[1].Host.Underlay() {

@@ -128,6 +128,16 @@ func (n node) peer(other node) api.Peer {
 	return api.Peer{}
 }
 
+// counter returns one of the running totals in n's status.
+func (n node) counter(name string) uint64 {
+	n.t.Helper()
+	count, ok := n.status().Counters[name]
+	if !ok {
+		n.t.Fatalf("status has no counter %q", name)
+	}
+	return count
+}
+
 // drops sums the drop counters whose reason contains word. There must be one,
 // so that renaming a reason cannot make a test pass.
 func (n node) drops(word string) (sum uint64) {

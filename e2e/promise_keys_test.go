@@ -183,7 +183,7 @@ func TestNothingUnauthenticatedDisturbsATunnel(t *testing.T) {
 			// The capture also gets the handshake of a tunnel that has ended.
 			b.reach(a, patience)
 			b.closeTunnel(a)
-			awaitEmpty(a, b)
+			awaitParted(a, b)
 			a.reach(b, patience)
 			running := loadBothWays(a, b)
 			a.awaitLanes(b)

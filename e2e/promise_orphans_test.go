@@ -18,6 +18,17 @@ func (n node) closeTunnel(other node) {
 	check(n.t, err)
 }
 
+// awaitParted waits until neither end lists the other.
+func awaitParted(a, b node) {
+	a.t.Helper()
+	eventually(a.t, patience, func() error {
+		if here, there := a.peer(b).Tunnels, b.peer(a).Tunnels; here+there > 0 {
+			return fmt.Errorf("the ends still hold %d and %d tunnels", here, there)
+		}
+		return nil
+	})
+}
+
 // awaitEmpty requires that the daemons come to hold nothing for any tunnel. The
 // limit allows for a liveness check and then a handshake that times out.
 func awaitEmpty(nodes ...node) {
@@ -125,8 +136,9 @@ func TestNoOrphansWithLaneHandshakesInFlight(t *testing.T) {
 		} else {
 			b.closeTunnel(a)
 		}
-		awaitEmpty(a, b)
+		awaitParted(a, b)
 	}
+	awaitEmpty(a, b)
 }
 
 func TestNoGrowthOver10000Tunnels(t *testing.T) {
