@@ -9,6 +9,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // Why a call about one peer fails.
@@ -24,8 +25,9 @@ type PeerStatus struct {
 	Lighthouse bool
 	Initiator  bool
 	// Confirmed is false until the peer's first sealed packet.
-	Confirmed bool
-	Since     mono.Time
+	Confirmed               bool
+	Since                   mono.Time
+	LocalIndex, RemoteIndex wire.Index
 	// Tunnels counts base tunnels, and is above 1 while one replaces another.
 	Tunnels   int
 	LocalPort uint16
@@ -52,6 +54,8 @@ type PendingStatus struct {
 	Relays   []netip.Addr
 	// LastError says why the latest reply was refused, if one was.
 	LastError string
+	// Failed says that a handshake with Addr has timed out in the last minute.
+	Failed bool
 }
 
 // Stats holds table sizes and running totals.
@@ -71,6 +75,8 @@ type Tables struct {
 	Relays       int // hostmap.main.relayIndexes
 	Queued       int // jobs waiting or running
 	Timers       int
+	Lookups      int // entries in the indexes over the tables above
+	Hints        int // hosts with remembered underlay addresses
 }
 
 // Counters only rise.

@@ -1,0 +1,309 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/handshake"
+	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	maxDials = 4096
+	// maxWaiters bounds the messages held for one dial, such as the queries for
+	// a lighthouse that is not yet reached.
+	maxWaiters = 1024
+	// hushTime is how long a dial that is no longer needed still takes its reply.
+	// The peer may have answered, and then stock sends on that tunnel.
+	hushTime = 3 * time.Second
+	// kickGap spaces the copies of message 1 that hints can cause.
+	kickGap = 50 * time.Millisecond
+	// detourRemotes is how many of a host's addresses are tried from pool ports.
+	detourRemotes = 4
+)
+
+// How many pool ports each attempt also leaves from, in case the listen port's
+// path is dead. The last figure repeats. With data waiting, the default pool is
+// covered by 2.1 s; a host that answers within 300 ms never sees any of it.
+var (
+	urgentDetours  = []int{0, 0, 1, 3, 8, 32, 84, 4}
+	patientDetours = []int{0, 0, 0, 0, 1, 2, 4}
+)
+
+// purpose is why a handshake is wanted, in rising order of need.
+type purpose uint8
+
+const (
+	// forDoubt: the primary has stopped answering.
+	forDoubt purpose = iota
+	// forRenewal: the primary works, but its keys or certificate are old.
+	forRenewal
+	forControl
+	forData
+)
+
+// waiter is given the new primary, or nil if none came.
+type waiter func(t *tunnel, now mono.Time)
+
+// dialer runs the handshakes that this host begins.
+type dialer struct {
+	*local
+	roster    *roster
+	gate      *admit.Gate
+	relays    *relays
+	discovery *lighthouse.Discovery
+	// query asks the lighthouses where a host is.
+	query func(netip.Addr, mono.Time)
+
+	byAddr   map[netip.Addr]*dial
+	byIndex  map[wire.Index]*dial
+	failures failures
+}
+
+// dial is one handshake, from the wish for it to its reply or time-out.
+type dial struct {
+	addr    netip.Addr
+	purpose purpose
+	version cert.Version
+	began   mono.Time
+	waiters []waiter
+	timer   *timer.Timer
+	hushed  bool
+
+	// attempt is nil while its job is queued.
+	attempt  *handshake.Attempt
+	attempts int
+	detours  int
+	sent     mono.Time
+	tried    []netip.AddrPort
+
+	// replies holds messages 2. A job is reading the first.
+	replies []reply
+	lastErr error
+}
+
+// reach calls then with the primary tunnel to addr, making one if need be.
+func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time) {
+	if t := d.roster.table.primaries[addr]; t != nil {
+		then(t, now)
+	} else if dl := d.start(addr, why, 0, now); dl != nil && len(dl.waiters) < maxWaiters {
+		dl.waiters = append(dl.waiters, then)
+	} else {
+		then(nil, now)
+	}
+}
+
+// start returns the dial to addr, new or under way, or nil if there can be none.
+func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
+	if dl := d.byAddr[addr]; dl != nil && !dl.hushed {
+		dl.purpose = max(dl.purpose, why)
+		return dl
+	} else if dl != nil {
+		d.end(dl)
+	}
+	if d.id.IsOwn(addr) || len(d.byAddr) >= maxDials {
+		return nil
+	}
+	if addr.Is6() {
+		version = cert.Version2
+	}
+	dl := &dial{addr: addr, purpose: why, version: version, began: now}
+	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
+	d.byAddr[addr] = dl
+	d.count.Initiated++
+	d.write(dl)
+	d.query(addr, now)
+	// The peer may have just reached us, and had nothing to send since.
+	for _, t := range d.roster.table.tunnelsTo(addr) {
+		if t.stage == unconfirmed && !t.answer.offered {
+			d.test(t, now)
+		}
+	}
+	return dl
+}
+
+// write makes a new message 1, and sends it as soon as it is ready.
+func (d *dialer) write(dl *dial) {
+	d.dropAttempt(dl)
+	host, entropy := d.host, d.entropy
+	params := handshake.StartParams{Time: d.nextTime(), Version: dl.version, Unmarked: d.stock}
+	d.gate.Own(func() func(mono.Time) {
+		attempt, err := host.Start(params, entropy)
+		return func(now mono.Time) {
+			switch {
+			case d.byAddr[dl.addr] != dl:
+			case err != nil:
+				dl.lastErr = err
+				d.fail(dl, now)
+			case d.byIndex[attempt.Index] != nil || !d.plane.IndexFree(attempt.Index):
+				d.write(dl)
+			default:
+				dl.attempt, d.byIndex[attempt.Index] = attempt, dl
+				d.try(dl, now)
+			}
+		}
+	})
+}
+
+// try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
+func (d *dialer) try(dl *dial, now mono.Time) {
+	if dl.hushed {
+		d.end(dl)
+		return
+	}
+	if dl.attempts >= max(1, d.cfg.Handshakes.Retries) {
+		d.fail(dl, now)
+		return
+	}
+	dl.attempts++
+	dl.timer.Set(now.Add(d.jitter(time.Duration(dl.attempts) * d.cfg.Handshakes.TryInterval)))
+
+	dl.tried = nil
+	d.spread(dl, now)
+	schedule := patientDetours
+	if dl.purpose == forData {
+		schedule = urgentDetours
+	}
+	for range min(schedule[min(dl.attempts, len(schedule))-1], len(d.ports)-1) {
+		for _, remote := range dl.tried[:min(len(dl.tried), detourRemotes)] {
+			d.send(dl, plane.Path{Port: 1 + dl.detours%(len(d.ports)-1), Addr: remote}, now)
+		}
+		dl.detours++
+	}
+	if dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts > 1 && dl.attempts%2 == 1 {
+		d.query(dl.addr, now)
+	}
+}
+
+// spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
+func (d *dialer) spread(dl *dial, now mono.Time) {
+	remotes := d.discovery.Candidates(dl.addr)
+	current := d.roster.table.primaries[dl.addr]
+	direct := current != nil && !current.relayed()
+	if direct {
+		// A renewal must work wherever the old tunnel does.
+		if home := current.Path(); home.Port != 0 || !slices.Contains(remotes, home.Addr) {
+			d.send(dl, home, now)
+		}
+	}
+	for _, remote := range remotes {
+		if !slices.Contains(dl.tried, remote) {
+			dl.tried = append(dl.tried, remote)
+			d.send(dl, plane.Path{Addr: remote}, now)
+		}
+	}
+	if !d.cfg.Relay.UseRelays || direct && dl.purpose == forRenewal {
+		return
+	}
+	for _, relay := range d.discovery.Relays(dl.addr) {
+		if relay != dl.addr {
+			d.relays.request(relay, dl.addr, now)
+		}
+	}
+}
+
+func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
+	dl.sent = now
+	d.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
+}
+
+// sending returns the dial to addr if it has a message 1 and still wants a reply.
+func (d *dialer) sending(addr netip.Addr) *dial {
+	if dl := d.byAddr[addr]; dl != nil && dl.attempt != nil && !dl.hushed {
+		return dl
+	}
+	return nil
+}
+
+// learned tries a host's fresh addresses without waiting for the next attempt.
+func (d *dialer) learned(addr netip.Addr, now mono.Time) {
+	if dl := d.sending(addr); dl != nil {
+		d.spread(dl, now)
+	}
+}
+
+// relayReady sends message 1 through a relay that has just said yes.
+func (d *dialer) relayReady(addr netip.Addr, path plane.Path, now mono.Time) {
+	if dl := d.sending(addr); dl != nil {
+		d.send(dl, path, now)
+	}
+}
+
+// kick repeats message 1 toward a sign of life.
+func (d *dialer) kick(dl *dial, to plane.Path, now mono.Time) {
+	if dl != nil && now.Sub(dl.sent) >= kickGap {
+		d.send(dl, to, now)
+	}
+}
+
+// satisfy hands a new primary to whatever waited for it.
+func (d *dialer) satisfy(t *tunnel, now mono.Time) {
+	for _, addr := range t.cert.Addrs {
+		d.failures.forget(addr)
+		if dl := d.byAddr[addr]; dl != nil {
+			d.hush(dl, now)
+			dl.release(t, now)
+		}
+	}
+}
+
+// reassure calls off a dial that only doubt began.
+func (d *dialer) reassure(addr netip.Addr, now mono.Time) {
+	if dl := d.byAddr[addr]; dl != nil && dl.purpose == forDoubt {
+		d.hush(dl, now)
+	}
+}
+
+func (d *dialer) hush(dl *dial, now mono.Time) {
+	if dl.attempt == nil {
+		d.end(dl)
+	} else if !dl.hushed {
+		dl.hushed = true
+		dl.timer.Set(now.Add(hushTime))
+	}
+}
+
+func (d *dialer) fail(dl *dial, now mono.Time) {
+	d.count.TimedOut++
+	if allow(d.complaints, now) {
+		d.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", dl.lastErr)
+	}
+	d.failures.add(d.status(dl), now)
+	d.abort(dl, now)
+}
+
+func (d *dialer) abort(dl *dial, now mono.Time) {
+	d.end(dl)
+	d.plane.Abandon(dl.addr)
+	dl.release(nil, now)
+}
+
+func (d *dialer) end(dl *dial) {
+	d.dropAttempt(dl)
+	delete(d.byAddr, dl.addr)
+	d.discovery.Unbar(dl.addr)
+}
+
+func (d *dialer) dropAttempt(dl *dial) {
+	if dl.attempt != nil {
+		delete(d.byIndex, dl.attempt.Index)
+	}
+	dl.timer.Stop()
+	dl.attempt, dl.replies = nil, nil
+}
+
+func (dl *dial) release(t *tunnel, now mono.Time) {
+	waiters := dl.waiters
+	dl.waiters = nil
+	for _, then := range waiters {
+		then(t, now)
+	}
+}

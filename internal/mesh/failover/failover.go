@@ -1,0 +1,191 @@
+// Package failover steps a tunnel to stock Nebula around a dead path.
+//
+// A stock peer sends no reports and knows one address for us, but it answers
+// test requests, and it roams to the source of any packet that it accepts. So
+// while data flows a Watch asks a few times a second, and when the answers stop
+// it asks from other local ports, which routers hash onto other paths. A reply
+// comes to the port that asked, and so proves both directions.
+//
+// The peer ignores a roam back to its previous address for 2 s. Each round
+// therefore ends on the port that data takes, after others have pushed that
+// port out of the peer's memory.
+package failover
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// Interval is the pause between test requests while they are answered.
+	Interval = 250 * time.Millisecond
+	// retry is the pause between them once one is overdue.
+	retry = 40 * time.Millisecond
+
+	// leastPatience is a dozen lost requests in a row. With Interval and a round
+	// or two, it ends before TCP's retry at 1.4 s.
+	leastPatience = 500 * time.Millisecond
+	// hearingPatience is added while the peer's packets still arrive, since a
+	// full queue looks just like that.
+	hearingPatience = 300 * time.Millisecond
+	// mostPatience leaves a search time to end before TCP's retry at 3 s.
+	mostPatience = 1800 * time.Millisecond
+	// lighthousePatience is long, since a lighthouse hands out the port it last saw.
+	lighthousePatience = 1400 * time.Millisecond
+
+	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
+	widestRound = 64
+	mostRounds  = 12
+	// lostRound is when a search has failed for long enough to doubt the peer itself.
+	lostRound = 3
+	// rest follows a search that found nothing.
+	rest = 2 * time.Second
+)
+
+// View is what the caller knows of the tunnel.
+type View struct {
+	// Port is the local port slot that the tunnel sends from, of Ports in all.
+	// With one port, or through a relay, there is nowhere to move.
+	Port, Ports int
+	// Flowing says that data has passed lately, and Hearing that any packet
+	// from the peer has just arrived.
+	Flowing, Hearing bool
+	Lighthouse       bool
+	RTT              time.Duration
+}
+
+// Plan is what the caller must do, in the order of the fields.
+type Plan struct {
+	// Tests are the port slots to send one test request from, in order.
+	Tests []int
+	// Port is the slot that the tunnel sends from now.
+	Port int
+	// Lost says that moving has not helped: the peer may be gone or elsewhere.
+	Lost bool
+	// Next is when to call Step. mono.Never means when data flows again.
+	Next mono.Time
+}
+
+// Watch follows one tunnel. The zero Watch is ready.
+type Watch struct {
+	// asked is when the oldest unanswered request left, or 0.
+	asked   mono.Time
+	stepped mono.Time
+	// waited counts only time in which this process ran. It is negative during a rest.
+	waited time.Duration
+	// slowest is a fading maximum of the wait for an answer. Queues and loss both raise it.
+	slowest time.Duration
+	// cursor is the last pool slot tried.
+	cursor int
+	search *search
+}
+
+type search struct {
+	origin, round, width int
+	// found is a slot that was answered while data took another, or -1.
+	found int
+}
+
+// Searching reports whether the tunnel's port is only being tried, and if so
+// the port that the search began from.
+func (w *Watch) Searching() (origin int, ok bool) {
+	if w.search == nil {
+		return 0, false
+	}
+	return w.search.origin, true
+}
+
+// Step is called when data starts to flow, and then at each Plan's Next.
+func (w *Watch) Step(now mono.Time, v View) Plan {
+	elapsed := now.Sub(w.stepped)
+	w.stepped = now
+	overdue := max(retry, min(2*v.RTT, leastPatience))
+	switch {
+	case w.search != nil:
+		return w.round(now, v)
+	case !v.Flowing && (w.asked == 0 || w.waited < 0):
+		w.asked = 0
+		return Plan{Port: v.Port, Next: mono.Never}
+	case w.asked == 0:
+		w.asked, w.waited = now, 0
+		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(overdue)}
+	case w.waited < 0:
+		w.waited += Interval
+		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(Interval)}
+	}
+	// After a pause of our own, the answer may be waiting in the socket.
+	if w.waited += min(elapsed, overdue+retry); w.waited < w.patience(v) {
+		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(retry)}
+	}
+	if v.Ports < 2 {
+		w.waited = -rest
+		return Plan{Port: v.Port, Lost: true, Next: now.Add(Interval)}
+	}
+	w.search = &search{origin: v.Port, width: 1, found: -1}
+	return w.round(now, v)
+}
+
+func (w *Watch) patience(v View) time.Duration {
+	patience := leastPatience + 3*max(w.slowest, v.RTT)
+	if v.Hearing {
+		patience += hearingPatience
+	}
+	if v.Lighthouse {
+		patience = max(patience, lighthousePatience)
+	}
+	return min(patience, mostPatience)
+}
+
+// round asks from twice as many ports as the last one did, or returns to a port
+// that answered. It always asks from the origin first, so a false alarm ends there.
+func (w *Watch) round(now mono.Time, v View) Plan {
+	s := w.search
+	if s.round++; s.round > mostRounds || s.found < 0 && s.width > widestRound || v.Ports < 2 {
+		w.search, w.waited = nil, -rest
+		return Plan{Tests: []int{s.origin}, Port: s.origin, Lost: true, Next: now.Add(Interval)}
+	}
+	tests := []int{s.origin}
+	if s.found >= 0 {
+		tests = append(tests, w.fresh(v), w.fresh(v), s.found)
+		s.found = -1
+	} else {
+		for range min(s.width, v.Ports-1) {
+			tests = append(tests, w.fresh(v))
+		}
+		s.width *= 2
+	}
+	wait := 60*time.Millisecond + min(v.RTT*3/2, leastPatience)
+	return Plan{Tests: tests, Port: tests[len(tests)-1], Lost: s.round == lostRound, Next: now.Add(wait)}
+}
+
+// fresh returns the next pool slot in rotation.
+func (w *Watch) fresh(v View) int {
+	w.cursor = w.cursor%(v.Ports-1) + 1
+	return w.cursor
+}
+
+// Reply takes a test reply that came to a port slot, while the tunnel sends
+// from current. It returns false if that changes nothing.
+func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
+	asked := w.asked
+	switch s := w.search; {
+	case asked == 0:
+		return Plan{}, false
+	case s == nil:
+		if w.waited >= 0 {
+			w.slowest = max(min(now.Sub(asked), w.waited+Interval), w.slowest-w.slowest/16)
+		}
+		w.asked = 0
+		return Plan{Port: current, Next: max(now.Add(retry), asked.Add(Interval))}, true
+	case slot == current || slot == s.origin:
+		w.search, w.asked = nil, 0
+		return Plan{Port: slot, Next: now.Add(retry)}, true
+	default:
+		s.found = slot
+		return Plan{}, false
+	}
+}
+
+// Reset forgets the unanswered requests, because the tunnel has a new address.
+func (w *Watch) Reset() { w.search, w.asked = nil, 0 }

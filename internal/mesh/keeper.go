@@ -1,0 +1,245 @@
+package mesh
+
+import (
+	"errors"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+)
+
+const (
+	// checkGrid gathers the checks of many tunnels into few wake-ups.
+	checkGrid = 500 * time.Millisecond
+	// renewGap spaces the attempts to replace a tunnel that still works.
+	renewGap = 30 * time.Second
+
+	// A doubt that has a cause asks quickTests times, about quickGap apart, before
+	// it begins a handshake. Loss on a healthy path seldom takes them all.
+	quickTests = 4
+	quickGap   = 40 * time.Millisecond
+	slowGap    = time.Second
+	// hintGap spaces the doubts that recv_error can raise.
+	hintGap = 250 * time.Millisecond
+)
+
+// cause is why a tunnel is in doubt, in rising order of weight.
+type cause uint8
+
+const (
+	noDoubt cause = iota
+	// unheard: the tunnel is new, or what we sent brought nothing back.
+	unheard
+	// hinted: an unauthenticated recv_error says that the peer has lost it.
+	hinted
+	// unreachable: our packets do not get there, so only a test reply will do as proof.
+	unreachable
+)
+
+// pulse is the keeper's part of a tunnel.
+type pulse struct {
+	check   *timer.Timer
+	seen    plane.Activity
+	renewed mono.Time
+	hinted  mono.Time
+
+	doubt cause
+	ask   *timer.Timer
+	// heard is Activity.Heard as it was when we last looked, during a doubt.
+	heard mono.Time
+	tests int
+	// waited adds up the pauses between tests, not the clock, so that a pause of
+	// this process does not count against the peer.
+	waited, silent time.Duration
+}
+
+// keeper watches primary tunnels: it tests the doubtful, ends the dead and the
+// untrusted, and renews the old.
+type keeper struct {
+	*local
+	roster *roster
+	dialer *dialer
+}
+
+func (k *keeper) adopt(t *tunnel, now mono.Time) {
+	t.pulse.seen = t.Activity()
+	t.pulse.check = k.timers.New(func(now mono.Time) { k.check(t, now) })
+	t.pulse.ask = k.timers.New(func(now mono.Time) { k.ask(t, now) })
+	k.schedule(t, now)
+	// This first test is also what confirms a tunnel that we began.
+	if t.confirmed != now {
+		k.doubt(t, unheard, now)
+	}
+}
+
+func (k *keeper) release(t *tunnel) {
+	t.pulse.check.Stop()
+	t.pulse.ask.Stop()
+	t.pulse.doubt = noDoubt
+}
+
+func (k *keeper) schedule(t *tunnel, now mono.Time) {
+	at := now.Add(k.cfg.Timers.ConnectionAlive)
+	t.pulse.check.Set(at - at%mono.Time(checkGrid) + mono.Time(checkGrid))
+}
+
+// check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.
+func (k *keeper) check(t *tunnel, now mono.Time) {
+	if !k.trusted(t, now) {
+		return
+	}
+	act := t.Activity()
+	heard, spoke := act.Heard != t.pulse.seen.Heard, act.Spoke != t.pulse.seen.Spoke
+	t.pulse.seen = act
+	idle := now.Sub(max(act.Heard, act.Spoke, t.created))
+	if k.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= k.cfg.Tunnels.InactivityTimeout {
+		k.roster.closePeer(t.peer, "inactive", now)
+		return
+	}
+	k.schedule(t, now)
+	switch {
+	case spoke && !heard:
+		k.doubt(t, unheard, now)
+	case !spoke:
+		k.punch(t, now)
+	}
+	if heard {
+		k.renew(t, now)
+	}
+}
+
+// trusted closes a tunnel whose peer's certificate no longer passes.
+func (k *keeper) trusted(t *tunnel, now mono.Time) bool {
+	err := k.id.Recheck(t.cert, k.wall())
+	if err == nil || t.stage != unconfirmed && !k.cfg.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
+		return true
+	}
+	for _, other := range k.roster.table.tunnelsTo(t.peer.addr) {
+		if other != t && other.cert.Fingerprint == t.cert.Fingerprint && !other.primary() {
+			k.roster.close(other, err.Error(), now)
+		}
+	}
+	k.roster.close(t, err.Error(), now)
+	return false
+}
+
+// punch keeps a NAT's mapping alive.
+func (k *keeper) punch(t *tunnel, now mono.Time) {
+	discovery := k.dialer.discovery
+	if !k.cfg.Punchy.Punch || discovery.IsLighthouse(t.peer.addr) {
+		return
+	}
+	var paths []plane.Path
+	if !t.relayed() {
+		paths = append(paths, t.Path())
+	}
+	if k.cfg.Punchy.TargetAllRemotes {
+		for _, remote := range discovery.Candidates(t.peer.addr) {
+			if path := (plane.Path{Addr: remote}); path != t.Path() {
+				paths = append(paths, path)
+			}
+		}
+	}
+	for _, path := range paths {
+		k.count.Punches++
+		k.plane.SendRaw(path, []byte{1}, now)
+	}
+}
+
+// renew starts a handshake beside a tunnel whose keys or certificate are old.
+func (k *keeper) renew(t *tunnel, now mono.Time) {
+	version := t.own.Cert.Version()
+	current := k.id.Credential(version)
+	stale := current == nil || current.Fingerprint != t.own.Fingerprint || t.Worn()
+	// A peer that fails to take the higher version is asked only once.
+	higher := k.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
+	if higher && version == cert.Version1 && k.id.Credential(cert.Version2) != nil && t.pulse.renewed == 0 {
+		version, stale = cert.Version2, true
+	}
+	if stale && now.Sub(t.pulse.renewed) >= renewGap {
+		t.pulse.renewed = now
+		k.dialer.start(t.peer.addr, forRenewal, version, now)
+	}
+}
+
+// hint takes a recv_error. Anyone can send one, and Nebula 1.9.6 and older do for
+// every duplicate, so all it earns is a test.
+func (k *keeper) hint(t *tunnel, from plane.Path, now mono.Time) {
+	if !t.primary() {
+		return
+	}
+	if !t.relayed() {
+		k.dialer.kick(k.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Addr: t.Path().Addr}, now)
+	}
+	if now.Sub(t.pulse.hinted) < hintGap {
+		return
+	}
+	t.pulse.hinted = now
+	if t.pulse.doubt >= hinted && t.pulse.tests > quickTests && t.Activity().Heard == t.pulse.heard {
+		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
+	}
+	k.doubt(t, hinted, now)
+}
+
+// doubt starts testing a primary tunnel, unless that is under way for as good a cause.
+func (k *keeper) doubt(t *tunnel, why cause, now mono.Time) {
+	p := &t.pulse
+	if !t.primary() || why <= p.doubt {
+		return
+	}
+	heard := t.Activity().Heard
+	if p.doubt == noDoubt || heard != p.heard {
+		p.silent = 0
+	}
+	p.doubt, p.heard, p.tests, p.waited = why, heard, 0, 0
+	k.ask(t, now)
+}
+
+// ask is one step of a doubt: test, then also handshake, and in the end give up.
+func (k *keeper) ask(t *tunnel, now mono.Time) {
+	p := &t.pulse
+	if heard := t.Activity().Heard; heard != p.heard {
+		if p.doubt != unreachable || p.waited >= k.cfg.Timers.PendingDeletion {
+			k.answered(t, now)
+			return
+		}
+		p.heard, p.silent = heard, 0
+	}
+	if p.silent >= k.cfg.Timers.PendingDeletion {
+		k.roster.remove(t, "no answer", now)
+		return
+	}
+	gap, dial := slowGap, p.tests >= quickTests
+	switch {
+	case p.doubt == unheard:
+		// A busy peer is slow to answer, and a second handshake would only add to its load.
+		gap = min(slowGap, (quickGap*4+t.rtt.last)<<min(p.tests, quickTests))
+	case !dial:
+		gap = min(slowGap, quickGap+t.rtt.last/2)
+	}
+	if dial {
+		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
+	}
+	k.test(t, now)
+	if t.Laneway() && p.doubt == unreachable {
+		// Only a packet on the home pair tells the peer that our address has changed.
+		k.testOn(t, t.Path(), now)
+	}
+	p.tests++
+	p.waited += gap
+	p.silent += gap
+	p.ask.Set(now.Add(gap))
+}
+
+// answered ends a doubt.
+func (k *keeper) answered(t *tunnel, now mono.Time) {
+	if t.pulse.doubt != noDoubt {
+		t.pulse.doubt = noDoubt
+		t.pulse.ask.Stop()
+		k.dialer.reassure(t.peer.addr, now)
+	}
+}

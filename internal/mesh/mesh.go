@@ -1,0 +1,285 @@
+// Package mesh is the control plane of base tunnels: it makes them, keeps them
+// alive, moves them and ends them, speaking Nebula's protocol to every peer.
+//
+// A Mesh belongs to one goroutine, and owns no socket, goroutine or clock. Its
+// driver passes it the plane's events, calls Tick at Deadline, and runs its Jobs.
+// Given the same calls and randomness, it does the same things. Apart from
+// Reload, Close and the listings, no call's cost grows with the number of peers.
+//
+// The work is shared by small machines, and New is where they are joined:
+//
+//	dialer      handshakes that this host begins
+//	responder   handshakes that others begin
+//	roster      which of a peer's tunnels is primary, and how each ends
+//	keeper      liveness, trust and renewal
+//	pilot       roaming, and failover toward stock peers
+//	relays      relay set-up, in all three roles
+//	finder      the driver of lighthouse.Discovery
+//	recvErrors  the unauthenticated hint, in both directions
+package mesh
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"laneway/internal/config"
+	"laneway/internal/handshake"
+	"laneway/internal/lanes"
+	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/admit"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Mesh routes events to the machines. It decides nothing itself.
+type Mesh struct {
+	local     *local
+	table     *table
+	gate      *admit.Gate
+	lanes     *lanes.Manager
+	discovery *lighthouse.Discovery
+
+	roster     roster
+	dialer     dialer
+	responder  responder
+	keeper     keeper
+	pilot      pilot
+	relays     relays
+	finder     finder
+	recvErrors recvErrors
+
+	peerChanged func(*pki.Peer, bool)
+	localAddrs  []netip.Addr
+}
+
+// New returns a Mesh with no tunnels. Its first Tick is due at once.
+func New(o Options, now mono.Time) (*Mesh, error) {
+	if len(o.Ports) == 0 {
+		return nil, errors.New("the mesh needs a listen port")
+	}
+	host, err := handshake.NewHost(o.Identity, o.Config.Cipher)
+	if err != nil {
+		return nil, fmt.Errorf("preparing handshakes: %w", err)
+	}
+	l := &local{
+		cfg: o.Config, id: o.Identity, host: host, plane: o.Plane, ports: o.Ports, stock: o.Stock,
+		wall: o.Wall, rand: o.Rand, entropy: o.Entropy, log: o.Log, complaints: rate.NewLimiter(1, 10),
+	}
+	m := &Mesh{
+		local: l, table: newTable(), gate: admit.New(o.Jobs, o.Start), peerChanged: o.PeerChanged,
+		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0]),
+	}
+	m.lanes = lanes.New(o.Plane, lanes.Options{
+		Count: o.Config.Lanes.Count, Always: o.Config.Lanes.Open == config.OpenAlways, Cipher: o.Config.Cipher,
+		Ports: o.Ports, MTU: o.Config.Tun.MTU, Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane,
+		Suspect: func(pt *plane.Tunnel, now mono.Time) {
+			if t := m.table.find(pt); t != nil {
+				m.keeper.doubt(t, unreachable, now)
+			}
+		},
+		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
+			t := m.table.find(pt)
+			return t != nil && l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote)
+		},
+	})
+	m.roster = roster{local: l, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed}
+	m.finder = finder{local: l, discovery: m.discovery, dialer: &m.dialer}
+	m.keeper = keeper{local: l, roster: &m.roster, dialer: &m.dialer}
+	m.dialer = dialer{
+		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
+		byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
+	}
+	m.dialer.failures.expiry = l.timers.New(m.dialer.failures.expire)
+	m.responder = responder{
+		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
+		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
+	}
+	m.pilot = pilot{
+		local: l, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, knocks: map[wire.Index]*tunnel{},
+		lost: func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
+	}
+	m.relays = relays{
+		local: l, roster: &m.roster, ready: m.dialer.relayReady,
+		dial:   func(addr netip.Addr, now mono.Time) { m.dialer.start(addr, forControl, 0, now) },
+		byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
+	}
+	m.recvErrors = recvErrors{
+		local: l, table: m.table, dialer: &m.dialer, keeper: &m.keeper, pilot: &m.pilot,
+		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
+	}
+	return m, nil
+}
+
+func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
+	if old != nil {
+		m.keeper.release(old)
+		m.pilot.release(old)
+		m.relays.migrate(old, now)
+	}
+	m.pilot.adopt(t, now)
+	m.keeper.adopt(t, now)
+	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
+	m.dialer.satisfy(t, now)
+	m.finder.apply(out, now)
+	if m.peerChanged != nil && (old == nil || old.cert.Fingerprint != t.cert.Fingerprint) {
+		m.peerChanged(t.cert, true)
+	}
+}
+
+func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
+	m.keeper.release(t)
+	m.pilot.release(t)
+	m.responder.forget(t)
+	m.relays.forget(t, now)
+	t.endPings(0)
+	if last {
+		m.discovery.TunnelDown(now, t.cert)
+		if m.peerChanged != nil {
+			m.peerChanged(t.cert, false)
+		}
+	}
+}
+
+// Handle takes one event from the plane.
+func (m *Mesh) Handle(e plane.Event, now mono.Time) {
+	switch e.Kind {
+	case plane.EventHandshake:
+		m.local.count.Rx.Handshake++
+		if e.Header.Counter == 1 {
+			m.responder.handle(e.From, e.Body, now)
+		} else {
+			m.dialer.handleReply(e, now)
+		}
+	case plane.EventRecvError:
+		m.recvErrors.handle(e.Header.Index, e.From, now)
+	case plane.EventUnknownIndex:
+		m.recvErrors.unknown(e.Header, e.From, now)
+	case plane.EventWanted:
+		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
+			m.local.plane.Abandon(e.Addr)
+		}
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive:
+		if t := m.table.find(e.Tunnel); t != nil {
+			m.handleSealed(t, e, now)
+		}
+	}
+}
+
+func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
+	switch {
+	case e.Kind == plane.EventConfirmed:
+		if t.confirmed = now; t.stage == unconfirmed {
+			m.responder.confirm(t, e, now)
+		}
+	case t.stage == unconfirmed:
+	case e.Kind == plane.EventMessage:
+		m.handleMessage(t, e, now)
+	case e.Kind == plane.EventRoamed:
+		m.pilot.roam(t, e.From, now)
+	case t.Laneway():
+		m.lanes.Handle(e, now)
+	case e.Kind == plane.EventActive:
+		m.pilot.active(t, now)
+	}
+}
+
+func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
+	count := &m.local.count
+	switch h := e.Header; {
+	case h.Type == wire.TypeLighthouse:
+		count.Rx.Lighthouse++
+		m.finder.handle(t, e.Body, now)
+	case h.Type == wire.TypeRelayControl:
+		count.Rx.Relay++
+		m.relays.handle(t, e.Body, now)
+	case h.Type == wire.TypeClose:
+		count.Rx.Close++
+		m.roster.remove(t, "closed by the peer", now)
+	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
+		count.Rx.TestRequest++
+		count.Tx.TestResponse++
+		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
+	case h.Type == wire.TypeTest:
+		count.Rx.TestResponse++
+		t.rtt.answered(now)
+		t.endPings(now)
+		m.keeper.answered(t, now)
+		m.pilot.answered(t, e.From, now)
+	}
+}
+
+// Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
+func (m *Mesh) Deadline() mono.Time {
+	return min(m.local.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline())
+}
+
+// Tick does whatever is due.
+func (m *Mesh) Tick(now mono.Time) {
+	if m.lanes.Deadline() <= now {
+		m.lanes.Tick(now)
+	}
+	m.local.timers.Run(now)
+	if m.discovery.Deadline() <= now {
+		m.finder.apply(m.discovery.Tick(now), now)
+	}
+}
+
+// Observe takes what lighthouse.Watch has found. If this host has lost an
+// address, it tests every tunnel, which shows each peer the new one.
+func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
+	lost := slices.ContainsFunc(m.localAddrs, func(a netip.Addr) bool { return !slices.Contains(s.Local, a) })
+	m.localAddrs = s.Local
+	m.finder.apply(m.discovery.Observe(now, s), now)
+	if lost {
+		for _, t := range m.table.all() {
+			if t.primary() {
+				m.local.testOn(t, t.Path(), now)
+			}
+		}
+	}
+}
+
+// Reload applies a new configuration and identity. Peers that are no longer
+// trusted go at once. Tunnels take up a new certificate at their next check.
+func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error {
+	host, err := handshake.NewHost(id, cfg.Cipher)
+	if err != nil {
+		return fmt.Errorf("preparing handshakes: %w", err)
+	}
+	m.local.cfg, m.local.id, m.local.host = cfg, id, host
+	m.discovery.Reload(now, cfg, id)
+	m.lanes.Configure(cfg.Lanes.Count, cfg.Lanes.Open == config.OpenAlways, cfg.Tun.MTU, now)
+	if !cfg.Relay.AmRelay {
+		m.relays.stopForwarding()
+	}
+	for _, t := range m.table.all() {
+		if t.stage != gone && m.keeper.trusted(t, now) && t.primary() {
+			m.pilot.arm(t, now)
+		}
+	}
+	return nil
+}
+
+// Close tells every peer that its tunnels are ending, and gives up every handshake.
+func (m *Mesh) Close(now mono.Time) {
+	// Relayed tunnels go first, while their hops can still carry the message.
+	for _, relayed := range []bool{true, false} {
+		for _, t := range m.table.all() {
+			if t.stage != gone && t.relayed() == relayed {
+				m.roster.closePeer(t.peer, "shutting down", now)
+			}
+		}
+	}
+	for _, addr := range sortedAddrs(m.dialer.byAddr) {
+		if dl := m.dialer.byAddr[addr]; dl != nil {
+			m.dialer.abort(dl, now)
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package mesh
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/lanes"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+)
+
+const (
+	pingTimeout = time.Second
+	// A handshake that timed out stays listed for failureTime, among the last maxFailures.
+	failureTime = time.Minute
+	maxFailures = 64
+)
+
+// Peers describes every peer that has a confirmed tunnel, in the order of their addresses.
+func (m *Mesh) Peers(now mono.Time) []PeerStatus {
+	var peers []PeerStatus
+	for _, t := range m.table.all() {
+		if t.primary() {
+			peers = append(peers, m.status(t, now))
+		}
+	}
+	return peers
+}
+
+// Peer describes the peer that has an overlay address.
+func (m *Mesh) Peer(addr netip.Addr, now mono.Time) (PeerStatus, bool) {
+	if t := m.table.primaries[addr]; t != nil {
+		return m.status(t, now), true
+	}
+	return PeerStatus{}, false
+}
+
+func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
+	path := t.Path()
+	s := PeerStatus{
+		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
+		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
+		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
+		LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.rtt.last,
+		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
+		Activity: t.Activity(), Moves: slices.Clone(t.course.moves),
+	}
+	if e := m.relays.byLink[path.Relay]; e != nil {
+		s.Relay = e.hop.peer.addr
+	}
+	if status, ok := m.lanes.Status(t.Tunnel, now); ok {
+		s.Lanes = &status
+	}
+	return s
+}
+
+// Pending lists the handshakes under way, then those that timed out in the last minute.
+func (m *Mesh) Pending() []PendingStatus {
+	var pending []PendingStatus
+	for _, addr := range sortedAddrs(m.dialer.byAddr) {
+		if dl := m.dialer.byAddr[addr]; !dl.hushed {
+			status := m.dialer.status(dl)
+			status.Failed = slices.ContainsFunc(m.dialer.failures.list, func(f failure) bool { return f.Addr == addr })
+			pending = append(pending, status)
+		}
+	}
+	for _, f := range m.dialer.failures.list {
+		if m.dialer.byAddr[f.Addr] == nil {
+			pending = append(pending, f.PendingStatus)
+		}
+	}
+	return pending
+}
+
+func (d *dialer) status(dl *dial) PendingStatus {
+	s := PendingStatus{
+		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts,
+		Remotes: slices.Clone(dl.tried), Relays: d.discovery.Relays(dl.addr),
+	}
+	if dl.lastErr != nil {
+		s.LastError = dl.lastErr.Error()
+	}
+	return s
+}
+
+// failures remembers the latest handshakes that timed out, oldest first.
+type failures struct {
+	list   []failure
+	expiry *timer.Timer
+}
+
+type failure struct {
+	PendingStatus
+	until mono.Time
+}
+
+func (f *failures) add(s PendingStatus, now mono.Time) {
+	f.forget(s.Addr)
+	s.Failed = true
+	f.list = append(f.list[max(0, len(f.list)-maxFailures+1):], failure{s, now.Add(failureTime)})
+	f.expire(now)
+}
+
+func (f *failures) forget(addr netip.Addr) {
+	f.list = slices.DeleteFunc(f.list, func(old failure) bool { return old.Addr == addr })
+}
+
+func (f *failures) expire(now mono.Time) {
+	if f.list = slices.DeleteFunc(f.list, func(old failure) bool { return old.until <= now }); len(f.list) > 0 {
+		f.expiry.Set(f.list[0].until)
+	}
+}
+
+// Connect starts a handshake with addr, unless there is a tunnel already.
+func (m *Mesh) Connect(addr netip.Addr, now mono.Time) error {
+	if m.local.id.IsOwn(addr) {
+		return ErrOwnAddress
+	}
+	if m.table.primaries[addr] == nil && m.dialer.start(addr, forData, 0, now) == nil {
+		return fmt.Errorf("%d handshakes are already under way", maxDials)
+	}
+	return nil
+}
+
+// ClosePeer closes every tunnel to the peer that has an overlay address.
+func (m *Mesh) ClosePeer(addr netip.Addr, now mono.Time) error {
+	t := m.table.primaries[addr]
+	if t == nil {
+		return ErrNoTunnel
+	}
+	m.roster.closePeer(t.peer, "closed by the operator", now)
+	return nil
+}
+
+// ping is an operator's test request to a stock peer.
+type ping struct {
+	sent    mono.Time
+	timeout *timer.Timer
+	done    func([]lanes.PingResult, error)
+}
+
+// Ping measures the round trip on each lane to addr, or on a stock peer's one
+// tunnel, after a handshake if need be. It calls done exactly once.
+func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult, error)) {
+	if m.local.id.IsOwn(addr) {
+		done(nil, ErrOwnAddress)
+		return
+	}
+	m.dialer.reach(addr, forData, func(t *tunnel, now mono.Time) {
+		switch {
+		case t == nil:
+			done(nil, fmt.Errorf("%w: the handshake was not answered", ErrNoTunnel))
+		case t.Laneway():
+			m.lanes.Ping(t.Tunnel, now, func(results []lanes.PingResult) { done(results, nil) })
+		default:
+			p := &ping{sent: now, done: done, timeout: m.local.timers.New(func(mono.Time) { t.endPings(0) })}
+			p.timeout.Set(now.Add(pingTimeout))
+			t.pings = append(t.pings, p)
+			m.local.test(t, now)
+		}
+	}, now)
+}
+
+// endPings reports the time of a test reply, or 0 for none, to whoever waits for one.
+func (t *tunnel) endPings(answered mono.Time) {
+	pings := t.pings
+	t.pings = nil
+	for _, p := range pings {
+		p.timeout.Stop()
+		p.done([]lanes.PingResult{{RTT: max(0, answered.Sub(p.sent)), Lost: answered == 0}}, nil)
+	}
+}
+
+// Stats returns the tables' sizes and the counters.
+func (m *Mesh) Stats() Stats {
+	found := m.discovery.Stats()
+	s := Stats{Counters: m.local.count, Lanes: m.lanes.Stats(), Tables: Tables{
+		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
+		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.local.timers.Len(),
+		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
+			len(m.pilot.knocks) + len(m.relays.byIndex) + found.Tunnels,
+		Hints: found.Hints,
+	}}
+	s.Tables.LanewayPeers = m.table.laneway
+	s.Counters.LighthouseRx, s.Counters.LighthouseTx = found.Received, found.Sent
+	return s
+}

@@ -1,0 +1,262 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"laneway/internal/lanes"
+	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/failover"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// roamBack is how long a return to the previous address is ignored, as in Nebula.
+	roamBack = 2 * time.Second
+	// flowTime is how long after its last data packet a tunnel counts as in use.
+	flowTime = time.Second
+	// hearTime is how recent a packet must be to show that the peer still reaches us.
+	hearTime = 100 * time.Millisecond
+	// knockGap outlasts roamBack. It doubles each time the listen port fails again.
+	knockGap = 2500 * time.Millisecond
+	// The search for a direct or preferred address slows from firstScout to lastScout.
+	firstScout = 100 * time.Millisecond
+	lastScout  = 3200 * time.Millisecond
+	maxMoves   = 8
+)
+
+// course is the pilot's part of a tunnel.
+type course struct {
+	left   netip.AddrPort
+	leftAt mono.Time
+	moves  []lanes.Move
+
+	watch failover.Watch
+	step  *timer.Timer
+
+	knock       *timer.Timer
+	knockIndex  wire.Index
+	homecomings int
+
+	scout    *timer.Timer
+	scoutGap time.Duration
+	queried  mono.Time
+}
+
+// pilot chooses each tunnel's home path: it follows a peer that roams, looks for
+// a direct or preferred address, and steps around a dead path to a stock peer.
+type pilot struct {
+	*local
+	lanes     *lanes.Manager
+	discovery *lighthouse.Discovery
+	query     func(netip.Addr, mono.Time)
+	// lost is told when no port reaches the peer.
+	lost func(*tunnel, mono.Time)
+
+	knocks map[wire.Index]*tunnel
+}
+
+func (p *pilot) adopt(t *tunnel, now mono.Time) {
+	c := &t.course
+	c.step = p.timers.New(func(now mono.Time) { p.step(t, now) })
+	c.knock = p.timers.New(func(now mono.Time) { p.knock(t, now) })
+	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
+	c.queried, c.scoutGap = now, firstScout
+	p.arm(t, now)
+	if !t.Laneway() {
+		c.step.Set(now.Add(failover.Interval))
+	}
+}
+
+func (p *pilot) release(t *tunnel) {
+	c := &t.course
+	c.step.Stop()
+	c.knock.Stop()
+	c.scout.Stop()
+	c.watch.Reset()
+	delete(p.knocks, c.knockIndex)
+}
+
+// arm starts the timers that a primary's present path calls for.
+func (p *pilot) arm(t *tunnel, now mono.Time) {
+	c := &t.course
+	if t.Path().Port != 0 && !c.knock.Armed() {
+		c.knock.Set(now.Add(knockGap << min(c.homecomings, 4)))
+	}
+	if p.couldBeBetter(t) && !c.scout.Armed() {
+		c.scout.Set(now.Add(c.scoutGap))
+	}
+}
+
+// move sets a tunnel's path for good, and records why.
+func (p *pilot) move(t *tunnel, from, to plane.Path, why string, now mono.Time) {
+	t.SetPath(to)
+	c := &t.course
+	m := lanes.Move{At: now, From: p.name(from), To: p.name(to), Reason: why}
+	c.moves = append(c.moves[max(0, len(c.moves)-maxMoves+1):], m)
+	p.log.Info("Tunnel moved", "peer", t.cert.Name, "addr", t.peer.addr, "from", m.From, "to", m.To, "reason", why)
+	if t.Laneway() {
+		p.lanes.Wake(t.Tunnel, now)
+	}
+	if t.primary() {
+		p.arm(t, now)
+	}
+}
+
+func (p *pilot) name(path plane.Path) string {
+	if path.Relay != nil {
+		return "relay"
+	}
+	return fmt.Sprintf(":%d to %s", p.ports[path.Port], path.Addr)
+}
+
+// roam follows an authentic packet that came straight from a new address.
+func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
+	c, old := &t.course, t.Path()
+	if old.Relay == nil && old.Addr == from.Addr || from.Addr == c.left && now.Sub(c.leftAt) < roamBack ||
+		!p.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, from.Addr.Addr()) {
+		return
+	}
+	why := "a direct path works"
+	if old.Relay == nil {
+		from.Port, why = old.Port, "the peer roamed"
+	}
+	if origin, searching := c.watch.Searching(); searching {
+		from.Port = origin
+	}
+	p.count.Roams++
+	c.left, c.leftAt = old.Addr, now
+	c.watch.Reset()
+	p.move(t, old, from, why, now)
+	if t.primary() {
+		p.discovery.Roamed(t.cert, from.Addr)
+	}
+}
+
+func flowing(act plane.Activity, within time.Duration, now mono.Time) bool {
+	return now.Sub(max(act.DataHeard, act.DataSpoke)) < within
+}
+
+// active starts the watch on a stock peer's tunnel when data flows again.
+func (p *pilot) active(t *tunnel, now mono.Time) {
+	if t.primary() && !t.course.step.Armed() {
+		p.step(t, now)
+	}
+}
+
+func (p *pilot) step(t *tunnel, now mono.Time) {
+	if p.stock {
+		return
+	}
+	if !flowing(t.Activity(), flowTime, now) {
+		// Asking before the look that decides means that no packet falls between.
+		t.Sleep()
+	}
+	act := t.Activity()
+	view := failover.View{
+		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.last, Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
+		Flowing: flowing(act, flowTime, now), Hearing: now.Sub(act.Heard) < hearTime,
+	}
+	if t.relayed() {
+		view.Ports = 1
+	}
+	p.follow(t, t.course.watch.Step(now, view), now)
+}
+
+func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
+	path := t.Path()
+	for _, path.Port = range plan.Tests {
+		p.testOn(t, path, now)
+	}
+	if path.Port = plan.Port; path != t.Path() {
+		t.SetPath(path)
+	}
+	t.course.step.Set(plan.Next)
+	if plan.Lost {
+		p.lost(t, now)
+	}
+}
+
+// answered takes a test reply.
+func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
+	before := t.Path()
+	origin, searching := t.course.watch.Searching()
+	plan, changed := t.course.watch.Reply(now, from.Port, before.Port)
+	if !changed {
+		return
+	}
+	p.follow(t, plan, now)
+	if searching && plan.Port != origin {
+		p.count.PortMoves++
+		before.Port = origin
+		p.move(t, before, t.Path(), "the path stopped answering", now)
+	}
+}
+
+// knock asks whether the listen port works again. A real test request would move
+// the peer there even if nothing could come back, so this one bears an index
+// that the peer does not know, and its answer is a recv_error.
+func (p *pilot) knock(t *tunnel, now mono.Time) {
+	c := &t.course
+	delete(p.knocks, c.knockIndex)
+	if t.Path().Port == 0 {
+		return
+	}
+	c.knockIndex = p.freeIndex(func(i wire.Index) bool { return p.knocks[i] == nil })
+	p.knocks[c.knockIndex] = t
+	datagram := wire.Header{Type: wire.TypeTest, Index: c.knockIndex, Counter: wire.FirstCounter}.Append(nil)
+	for range wire.TagLen / 8 {
+		datagram = binary.BigEndian.AppendUint64(datagram, p.rand.Uint64())
+	}
+	p.plane.SendRaw(plane.Path{Addr: t.Path().Addr}, datagram, now)
+	p.arm(t, now)
+}
+
+// knocked takes a recv_error, and reports whether it was the answer to a knock.
+func (p *pilot) knocked(index wire.Index, from plane.Path, now mono.Time) bool {
+	t := p.knocks[index]
+	if t == nil {
+		return false
+	}
+	delete(p.knocks, index)
+	old := t.Path()
+	if _, searching := t.course.watch.Searching(); !searching && old.Port != 0 && from == (plane.Path{Addr: old.Addr}) {
+		t.course.homecomings++
+		p.count.PortMoves++
+		p.move(t, old, from, "the listen port works again", now)
+		p.testOn(t, from, now)
+	}
+	return true
+}
+
+func (p *pilot) couldBeBetter(t *tunnel) bool {
+	return t.relayed() || len(p.cfg.PreferredRanges) > 0 && !p.cfg.Lighthouse.AmLighthouse &&
+		!p.discovery.Preferred(t.Path().Addr.Addr())
+}
+
+// scout tests the better addresses of a tunnel that is new or in use. A reply
+// from one of them is a roam like any other.
+func (p *pilot) scout(t *tunnel, now mono.Time) {
+	c := &t.course
+	if !p.couldBeBetter(t) {
+		return
+	}
+	if c.scoutGap < lastScout || flowing(t.Activity(), lastScout, now) {
+		for _, remote := range p.discovery.Candidates(t.peer.addr) {
+			if t.relayed() || p.discovery.Preferred(remote.Addr()) {
+				p.testOn(t, plane.Path{Addr: remote}, now)
+			}
+		}
+		if now.Sub(c.queried) >= p.cfg.Timers.RequeryWait {
+			c.queried = now
+			p.query(t.peer.addr, now)
+		}
+	}
+	c.scoutGap = min(2*c.scoutGap, lastScout)
+	p.arm(t, now)
+}

@@ -1,0 +1,242 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	maxRelays       = 1 << 18
+	maxRelaysPerHop = 4096
+	// relayIdle is how long a replaced tunnel outlives the last frame that it carried.
+	relayIdle = 5 * time.Second
+)
+
+// relays sets up relaying in all three roles: asking, being asked, and in between.
+type relays struct {
+	*local
+	roster *roster
+	// dial starts a handshake with a relay or a target that we have no tunnel to.
+	dial func(netip.Addr, mono.Time)
+	// ready is told each time a relay says that it leads to a host.
+	ready func(netip.Addr, plane.Path, mono.Time)
+
+	byLink  map[*plane.Relay]*relayEntry
+	byIndex map[wire.Index]*relayEntry
+}
+
+// relayEntry is one hop's half of a relayed pair. It lasts as long as the hop,
+// because stock ignores a request that changes an index.
+type relayEntry struct {
+	link *plane.Relay
+	hop  *tunnel
+	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
+	far           netip.Addr
+	local, remote wire.Index
+	// middle says that this host is the relay, and other is then the opposite hop's entry.
+	middle bool
+	other  *relayEntry
+	form   wire.AddrForm
+}
+
+func (t *tunnel) relaysBusy(now mono.Time) bool {
+	for _, e := range t.relays {
+		if now.Sub(e.link.LastUsed()) < relayIdle {
+			return true
+		}
+	}
+	return false
+}
+
+// entry returns hop's entry for far, or nil if there is no room or it has the other role.
+func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool) *relayEntry {
+	if e := hop.relays[far]; e != nil {
+		if e.middle != middle {
+			return nil
+		}
+		return e
+	}
+	if len(r.byLink) >= maxRelays || len(hop.relays) >= maxRelaysPerHop {
+		return nil
+	}
+	index := r.freeIndex(r.plane.RelayIndexFree)
+	link, err := r.plane.AddRelay(hop.Tunnel, index)
+	if err != nil {
+		return nil
+	}
+	if middle {
+		link.ForwardTo(nil)
+	}
+	if hop.relays == nil {
+		hop.relays = map[netip.Addr]*relayEntry{}
+	}
+	e := &relayEntry{link: link, hop: hop, far: far, local: index, middle: middle}
+	hop.relays[far], r.byLink[link], r.byIndex[index] = e, e, e
+	return e
+}
+
+func (e *relayEntry) setRemote(index wire.Index) {
+	e.remote = index
+	e.link.SetRemote(index)
+}
+
+// hopTo returns the direct tunnel to addr, and starts one if there is no tunnel at all.
+func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
+	hop := r.roster.table.primaries[addr]
+	if hop == nil {
+		r.dial(addr, now)
+	} else if hop.relayed() {
+		return nil
+	}
+	return hop
+}
+
+// request asks relay for a way to far. It asks even when it has one, since the
+// relay's other hop may be new.
+func (r *relays) request(relay, far netip.Addr, now mono.Time) {
+	hop := r.hopTo(relay, now)
+	if hop == nil {
+		return
+	}
+	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.id.Addrs()[0], To: far}
+	if hop.cert.Cert.Version() == cert.Version1 {
+		msg.Form = wire.OldForm
+	}
+	if e := r.entry(hop, far, false); e != nil {
+		msg.InitiatorIndex = e.local
+		r.send(hop, msg, now)
+	}
+}
+
+func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
+	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
+		r.count.Tx.Relay++
+		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
+	}
+}
+
+func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
+	msg, err := wire.ParseRelayControl(body)
+	switch {
+	case err != nil:
+		r.log.Debug("Ignored a relay message", "peer", hop.cert.Name, "error", err)
+	case hop.relayed() || msg.InitiatorIndex == 0:
+	case msg.Type == wire.RelayResponse && msg.ResponderIndex != 0:
+		r.granted(hop, msg, now)
+	case msg.Type != wire.RelayRequest || r.id.IsOwn(msg.From):
+	case r.id.IsOwn(msg.To):
+		r.accept(hop, msg, now)
+	case r.cfg.Relay.AmRelay:
+		r.passOn(hop, msg, now)
+	}
+}
+
+// accept is the target's part.
+func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
+	if e := r.entry(hop, msg.From, false); e != nil {
+		e.setRemote(msg.InitiatorIndex)
+		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
+		r.send(hop, msg, now)
+		r.board(e, now)
+	}
+}
+
+// passOn is the relay's part on the way out.
+func (r *relays) passOn(hop *tunnel, msg wire.RelayControl, now mono.Time) {
+	if !slices.Contains(hop.cert.Addrs, msg.From) {
+		msg.From = hop.peer.addr
+	}
+	target := r.hopTo(msg.To, now)
+	if target == nil || target.peer == hop.peer {
+		return
+	}
+	in, out := r.entry(hop, msg.To, true), r.entry(target, msg.From, true)
+	if in == nil || out == nil {
+		return
+	}
+	in.setRemote(msg.InitiatorIndex)
+	in.other, out.other, in.form = out, in, msg.Form
+	if target.cert.Cert.Version() == cert.Version1 {
+		msg.Form = wire.OldForm
+	}
+	msg.InitiatorIndex, msg.ResponderIndex = out.local, 0
+	r.send(target, msg, now)
+}
+
+// granted takes a response, as the host that asked or as the relay.
+func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
+	e := r.byIndex[msg.InitiatorIndex]
+	if e == nil || e.hop != hop {
+		return
+	}
+	e.setRemote(msg.ResponderIndex)
+	if !e.middle {
+		r.board(e, now)
+		r.ready(e.far, plane.Path{Relay: e.link}, now)
+	} else if in := e.other; in != nil && in.remote != 0 && r.cfg.Relay.AmRelay {
+		in.link.ForwardTo(e.link)
+		e.link.ForwardTo(in.link)
+		r.send(in.hop, wire.RelayControl{
+			Type: wire.RelayResponse, Form: in.form, From: e.far, To: in.far,
+			InitiatorIndex: in.remote, ResponderIndex: in.local,
+		}, now)
+	}
+}
+
+// board moves the tunnels to e's far host off an older tunnel to the same relay.
+func (r *relays) board(e *relayEntry, now mono.Time) {
+	for _, t := range r.roster.table.tunnelsTo(e.far) {
+		if old := r.byLink[t.Path().Relay]; old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
+			if t.SetPath(plane.Path{Relay: e.link}); t.Laneway() {
+				r.roster.lanes.Wake(t.Tunnel, now)
+			}
+		}
+	}
+}
+
+// migrate asks again, on a relay's new tunnel, for the ways that are in use on the old.
+func (r *relays) migrate(old *tunnel, now mono.Time) {
+	for _, far := range sortedAddrs(old.relays) {
+		if len(r.riders(old.relays[far])) > 0 {
+			r.request(old.peer.addr, far, now)
+		}
+	}
+}
+
+func (r *relays) riders(e *relayEntry) []*tunnel {
+	return slices.DeleteFunc(r.roster.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.link })
+}
+
+// forget drops a removed hop's entries, and the tunnels that had no other way.
+func (r *relays) forget(hop *tunnel, now mono.Time) {
+	for _, far := range sortedAddrs(hop.relays) {
+		e := hop.relays[far]
+		delete(r.byLink, e.link)
+		delete(r.byIndex, e.local)
+		if e.other != nil && e.other.other == e {
+			e.other.other = nil
+			e.other.link.ForwardTo(nil)
+		}
+		e.other = nil
+		for _, t := range r.riders(e) {
+			r.roster.remove(t, "its relay is gone", now)
+		}
+	}
+	hop.relays = nil
+}
+
+// stopForwarding takes effect when relay.am_relay is turned off.
+func (r *relays) stopForwarding() {
+	for link, e := range r.byLink {
+		if e.middle {
+			link.ForwardTo(nil)
+		}
+	}
+}

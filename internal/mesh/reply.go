@@ -1,0 +1,115 @@
+package mesh
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"laneway/internal/handshake"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// maxReplies bounds the different messages 2 that wait for one dial.
+const maxReplies = 8
+
+// reply is a message 2 that has not been read yet.
+type reply struct {
+	from plane.Path
+	// detour says that a Laneway responder sent it from a pool port.
+	detour bool
+	body   []byte
+}
+
+// handleReply queues a message 2. One dial's replies are read one at a time, so
+// copies and forgeries hold up nobody else.
+func (d *dialer) handleReply(e plane.Event, now mono.Time) {
+	dl := d.byIndex[e.Header.Index]
+	switch {
+	case dl == nil:
+	case e.From.Relay == nil && !d.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
+		d.refuse(e.From, errBarred, now)
+	case slices.ContainsFunc(dl.replies, func(r reply) bool { return bytes.Equal(r.body, e.Body) }):
+	case len(dl.replies) >= maxReplies:
+		d.count.Shed++
+	default:
+		dl.replies = append(dl.replies, reply{e.From, e.Header.Reserved&wire.FlagAway != 0, e.Body})
+		if len(dl.replies) == 1 {
+			d.read(dl)
+		}
+	}
+}
+
+func (d *dialer) read(dl *dial) {
+	host, attempt, r, wall := d.host, dl.attempt, dl.replies[0], d.wall()
+	d.gate.Own(func() func(mono.Time) {
+		res, err := host.Finish(attempt, r.body, wall)
+		return func(now mono.Time) {
+			if dl.attempt != attempt {
+				return
+			}
+			if err == nil {
+				err = d.complete(dl, res, r, now)
+			}
+			if err != nil {
+				dl.lastErr = err
+				d.refuse(r.from, err, now)
+			}
+			if dl.attempt == attempt {
+				if dl.replies = dl.replies[1:]; len(dl.replies) > 0 {
+					d.read(dl)
+				}
+			}
+		}
+	})
+}
+
+func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time) error {
+	if err := d.id.Recheck(res.Peer, d.wall()); err != nil {
+		return err
+	}
+	path := r.from
+	if path.Relay != nil && d.relays.byLink[path.Relay] == nil {
+		return errWrongRelay
+	}
+	if r.detour && res.Offer != nil {
+		sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == path.Addr.Addr() }
+		if i := slices.IndexFunc(dl.tried, sameHost); i >= 0 {
+			path.Addr = dl.tried[i]
+		}
+	}
+	t, err := d.roster.install(res, path, now)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(res.Peer.Addrs, dl.addr) {
+		d.roster.close(t, "wrong host", now)
+		d.restartWithout(dl, path, now)
+		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
+	}
+	d.count.Completed++
+	d.count.HandshakeTime += now.Sub(dl.began)
+	// After a retry we cannot tell which copy was answered, so this may be too short.
+	t.rtt.last, t.created = now.Sub(dl.sent), dl.began
+	d.end(dl)
+	d.roster.accept(t, now)
+	if !t.primary() {
+		d.test(t, now)
+	}
+	dl.release(t.peer.primary, now)
+	return nil
+}
+
+// restartWithout begins again with a new key, since another host has used this one.
+func (d *dialer) restartWithout(dl *dial, wrong plane.Path, now mono.Time) {
+	if dl.hushed {
+		d.end(dl)
+		return
+	}
+	if wrong.Relay == nil {
+		d.discovery.Bar(now, dl.addr, wrong.Addr)
+	}
+	d.write(dl)
+}

@@ -1,0 +1,237 @@
+package mesh
+
+import (
+	"container/list"
+	"crypto/sha256"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/handshake"
+	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// confirmTime outlasts stock's first check, at which it tests an unused tunnel.
+	confirmTime = 15 * time.Second
+	// The oldest unconfirmed tunnel makes room for a new one.
+	maxUnconfirmed        = 8192
+	maxUnconfirmedPerPeer = 8
+	// maxAskers bounds the sources remembered for copies that come while we work.
+	maxAskers = 16
+
+	// When copies still come after detourAfter, our reply's path may be dead, so
+	// it also leaves from pool ports: maxDetours times in all.
+	detourAfter = 250 * time.Millisecond
+	maxDetours  = 96
+)
+
+var (
+	errBarred     = errors.New("lighthouse.remote_allow_list bars that address")
+	errWrongRelay = errors.New("the relay was set up for another host")
+)
+
+// responder answers message 1. Its tunnels disturb nothing until they are confirmed.
+type responder struct {
+	*local
+	roster *roster
+	gate   *admit.Gate
+	relays *relays
+	// wanted reports whether this host has anything to send to a peer.
+	wanted func(*tunnel) bool
+
+	// answers holds the messages 1 that are queued, or whose tunnel still exists.
+	answers map[[sha256.Size]byte]*answer
+	// waiting lists the unconfirmed tunnels, oldest first.
+	waiting list.List
+}
+
+// answer is one message 1 and what became of it.
+type answer struct {
+	digest [sha256.Size]byte
+	askers []plane.Path
+	tunnel *tunnel
+	// reply is nil while the job is queued, and once the tunnel is confirmed.
+	reply   []byte
+	offered bool
+	copies  int
+	detours int
+	place   *list.Element
+	expiry  *timer.Timer
+}
+
+func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
+	source := from.Addr.Addr()
+	if from.Relay != nil {
+		entry := r.relays.byLink[from.Relay]
+		if entry == nil {
+			return
+		}
+		source = entry.hop.peer.addr
+	} else if !r.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
+		r.refuse(from, errBarred, now)
+		return
+	}
+	digest := sha256.Sum256(body)
+	if a := r.answers[digest]; a != nil {
+		r.repeat(a, from, now)
+		return
+	}
+	if !r.gate.HasRoom(source) {
+		r.count.Shed++
+		return
+	}
+	hello, err := r.host.Peek(body)
+	if err != nil {
+		r.refuse(from, err, now)
+		return
+	}
+	a := &answer{digest: digest, askers: []plane.Path{from}}
+	r.answers[digest] = a
+	params := handshake.AnswerParams{Index: r.freeIndex(r.plane.IndexFree), Time: r.nextTime(), Wall: r.wall()}
+	if hello.Marked && !r.stock {
+		if offer := r.roster.lanes.Offer(); offer != nil {
+			params.Offer = offer.Append(nil)
+		}
+	}
+	host, entropy := r.host, r.entropy
+	r.gate.Stranger(source, func() func(mono.Time) {
+		res, reply, err := host.Answer(hello, params, entropy)
+		return func(now mono.Time) {
+			if err == nil {
+				err = r.open(a, res, reply, now)
+			}
+			if err != nil {
+				delete(r.answers, digest)
+				r.refuse(from, err, now)
+			}
+		}
+	})
+}
+
+func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono.Time) error {
+	// The trust may have been reloaded while the job waited.
+	if err := r.id.Recheck(res.Peer, r.wall()); err != nil {
+		return err
+	}
+	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
+		return err
+	}
+	t, err := r.roster.install(res, a.askers[0], now)
+	if err != nil {
+		return err
+	}
+	r.count.Answered++
+	t.answer, a.tunnel, a.reply, a.offered = a, t, reply, res.Offer != nil
+	a.place = r.waiting.PushBack(t)
+	a.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
+	a.expiry.Set(now.Add(confirmTime))
+	for _, asker := range a.askers {
+		r.send(a, asker, 0, now)
+	}
+	a.askers = nil
+	// A Laneway initiator confirms at once. Stock does only when it has something to send.
+	if !res.Marked && r.wanted(t) {
+		r.test(t, now)
+	}
+	r.evict(t, now)
+	return nil
+}
+
+func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
+	if from.Relay != nil {
+		if entry := r.relays.byLink[from.Relay]; entry == nil || !slices.Contains(addrs, entry.far) {
+			return errWrongRelay
+		}
+	} else if !r.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
+		return errBarred
+	}
+	return nil
+}
+
+// evict keeps the unconfirmed tunnels within bounds. Within one peer it spends
+// first those of the newcomer's own source, then replays, then the oldest.
+func (r *responder) evict(newest *tunnel, now mono.Time) {
+	others := slices.DeleteFunc(slices.Clone(newest.peer.tunnels), func(t *tunnel) bool {
+		return t.stage != unconfirmed || t == newest
+	})
+	if len(others) >= maxUnconfirmedPerPeer {
+		i := slices.IndexFunc(others, func(t *tunnel) bool { return t.Path().Addr.Addr() == newest.Path().Addr.Addr() })
+		if i < 0 {
+			i = max(0, slices.IndexFunc(others, func(t *tunnel) bool { return t.peerTime <= t.peer.time }))
+		}
+		r.roster.remove(others[i], "never confirmed", now)
+	}
+	if r.waiting.Len() > maxUnconfirmed {
+		r.roster.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
+	}
+}
+
+// repeat answers a copy of a message 1, with no public-key work.
+func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
+	r.count.Duplicates++
+	if a.tunnel == nil && len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
+		a.askers = append(a.askers, from)
+	}
+	if a.reply == nil {
+		return
+	}
+	r.send(a, from, 0, now)
+	if a.copies++; from.Relay != nil || len(r.ports) < 2 || now.Sub(a.tunnel.created) < detourAfter {
+		return
+	}
+	// Stock takes the reply's source for our address, and a firewall may keep it
+	// out there, so it gets a detour later and more rarely.
+	detours, flags := min(a.copies, 4), uint16(wire.FlagAway)
+	if !a.offered {
+		detours, flags = min(a.copies/3, 1), 0
+	}
+	for range min(detours, maxDetours-a.detours) {
+		from.Port = 1 + a.detours%(len(r.ports)-1)
+		a.detours++
+		r.send(a, from, flags, now)
+	}
+}
+
+func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) {
+	if r.permits(a.tunnel.cert.Addrs, to) == nil {
+		r.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
+	}
+}
+
+// confirm takes the first sealed packet on a tunnel that we answered.
+func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
+	r.settle(t.answer)
+	if e.From != (plane.Path{}) && !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
+		t.SetPath(e.From)
+	}
+	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
+		if older.stage == unconfirmed {
+			r.roster.remove(older, "superseded", now)
+		}
+	}
+	r.roster.accept(t, now)
+}
+
+// away reports whether a packet took a lane's port pair.
+func away(h wire.Header) bool {
+	return h.Type == wire.TypeLaneData || h.Reserved&wire.FlagAway != 0
+}
+
+func (r *responder) settle(a *answer) {
+	r.waiting.Remove(a.place)
+	a.expiry.Stop()
+	a.reply = nil
+}
+
+func (r *responder) forget(t *tunnel) {
+	if t.answer != nil {
+		r.settle(t.answer)
+		delete(r.answers, t.answer.digest)
+	}
+}

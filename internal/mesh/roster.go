@@ -1,0 +1,193 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"laneway/internal/firewall"
+	"laneway/internal/handshake"
+	"laneway/internal/lanes"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// drainTime is how long a replaced tunnel stays open, and then again how long
+	// it still receives after our close.
+	drainTime = 2 * time.Second
+	// followTime is how long we wait for a peer whose turn it is to close. Stock never does.
+	followTime = 3 * drainTime
+	// maxLivePerPeer is Nebula's own bound.
+	maxLivePerPeer = 5
+)
+
+// roster makes and ends tunnels, and chooses each peer's primary.
+type roster struct {
+	*local
+	table *table
+	lanes *lanes.Manager
+
+	// promoted is told of each new primary, and of the one before it, if any.
+	promoted func(t, old *tunnel, now mono.Time)
+	// removed is told of each tunnel that ends, while it is still in the plane.
+	// last says that it leaves the peer without a primary.
+	removed func(t *tunnel, last bool, now mono.Time)
+}
+
+// install adds a tunnel that receives, but that nothing is sent on yet.
+func (r *roster) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
+	spec := plane.TunnelSpec{
+		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
+		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: path,
+	}
+	// An offer that we cannot read leaves a tunnel like stock's.
+	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
+		spec.Offer = offer
+	}
+	pt, err := r.plane.AddTunnel(spec, now)
+	if err != nil {
+		return nil, fmt.Errorf("adding the tunnel: %w", err)
+	}
+	t := &tunnel{Tunnel: pt, cert: res.Peer, own: res.Local, peerTime: res.PeerTime, created: now}
+	r.table.insert(t)
+	return t, nil
+}
+
+// accept takes a tunnel on which the peer has just proved its key.
+func (r *roster) accept(t *tunnel, now mono.Time) {
+	t.stage, t.peer.time = live, t.peerTime
+	if t.Laneway() {
+		r.lanes.Add(t.Tunnel, t.cert.Name, now)
+	}
+	if old := t.peer.primary; old != nil && r.outranks(old, t) {
+		r.retire(t, now)
+	} else {
+		r.promote(t, now)
+	}
+	spare := slices.DeleteFunc(slices.Clone(t.peer.tunnels), func(o *tunnel) bool {
+		return o.stage == unconfirmed || o.primary()
+	})
+	if len(spare) >= maxLivePerPeer {
+		r.close(spare[0], "too many tunnels", now)
+	}
+}
+
+// outranks settles two handshakes that crossed between Laneway hosts: both ends
+// keep the one that the lower address began. Otherwise the newer tunnel wins.
+func (r *roster) outranks(old, t *tunnel) bool {
+	if !old.Laneway() || !t.Laneway() || old.Initiator() == t.Initiator() || restarted(old, t) {
+		return false
+	}
+	crossed := old.confirmed == 0 || t.created <= old.confirmed
+	return crossed && old.Initiator() == r.leads(t)
+}
+
+// leads reports whether it falls to this host to close a spare tunnel first. If
+// both did at once, each might close the one that the other sends on.
+func (r *roster) leads(t *tunnel) bool { return r.id.Addrs()[0].Less(t.peer.addr) }
+
+func restarted(old, t *tunnel) bool {
+	return old.PeerEpoch() != 0 && t.PeerEpoch() != 0 && old.PeerEpoch() != t.PeerEpoch()
+}
+
+func (r *roster) promote(t *tunnel, now mono.Time) {
+	old := t.peer.primary
+	t.retirement.Stop()
+	r.table.setPrimary(t.peer, t)
+	r.plane.SetPrimary(t.Tunnel, now)
+	if t.Laneway() {
+		r.lanes.Wake(t.Tunnel, now)
+	}
+	if old != nil && old.stage == live {
+		r.retire(old, now)
+	}
+	r.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
+		"laneway", t.Laneway(), "initiator", t.Initiator(), "replaces", old != nil)
+	r.promoted(t, old, now)
+}
+
+// retire lets a spare tunnel drain. It is closed only once the primary is known
+// to work, since until then it may be the only one that the peer has.
+func (r *roster) retire(t *tunnel, now mono.Time) {
+	since := now
+	t.retirement = r.timers.New(func(now mono.Time) {
+		primary := t.peer.primary
+		switch {
+		case t.stage == closing || restarted(t, primary):
+			r.remove(t, "replaced", now)
+			return
+		case t.relaysBusy(now):
+		case primary.Activity().Heard < since:
+			r.test(primary, now)
+		case r.leads(t) || now.Sub(since) >= followTime:
+			r.sendClose(t, now)
+			t.stage = closing
+		}
+		t.retirement.Set(now.Add(drainTime))
+	})
+	t.retirement.Set(now.Add(drainTime))
+}
+
+func (r *roster) sendClose(t *tunnel, now mono.Time) {
+	r.count.Tx.Close++
+	t.Send(wire.TypeClose, 0, nil, now)
+}
+
+// close tells the peer, and removes the tunnel.
+func (r *roster) close(t *tunnel, why string, now mono.Time) {
+	if t.stage == live || t.stage == unconfirmed {
+		r.sendClose(t, now)
+	}
+	r.remove(t, why, now)
+}
+
+// closePeer closes the primary last, so that no spare takes its place meanwhile.
+func (r *roster) closePeer(p *peer, why string, now mono.Time) {
+	for _, t := range slices.Clone(p.tunnels) {
+		if !t.primary() {
+			r.close(t, why, now)
+		}
+	}
+	if p.primary != nil {
+		r.close(p.primary, why, now)
+	}
+}
+
+// remove is the one way in which a tunnel ends.
+func (r *roster) remove(t *tunnel, why string, now mono.Time) {
+	if t.stage == gone {
+		return
+	}
+	hadLanes := t.stage != unconfirmed && t.Laneway()
+	t.stage = gone
+	t.retirement.Stop()
+	r.table.delete(t)
+	last := t.primary() && !r.succeed(t, now)
+	if last {
+		r.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
+	}
+	r.removed(t, last, now)
+	if hadLanes {
+		r.lanes.Remove(t.Tunnel)
+	}
+	r.plane.RemoveTunnel(t.Tunnel)
+}
+
+// succeed hands a removed primary's place to the newest spare, if there is one.
+func (r *roster) succeed(t *tunnel, now mono.Time) bool {
+	for _, spare := range slices.Backward(t.peer.tunnels) {
+		if spare.stage == live && !restarted(spare, t) {
+			r.promote(spare, now)
+			return true
+		}
+	}
+	r.table.setPrimary(t.peer, nil)
+	for _, spare := range slices.Clone(t.peer.tunnels) {
+		if spare.stage != unconfirmed {
+			r.remove(spare, "replaced", now)
+		}
+	}
+	return false
+}

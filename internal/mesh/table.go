@@ -1,0 +1,197 @@
+package mesh
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// stage is where a base tunnel is in its life.
+type stage uint8
+
+const (
+	// unconfirmed: we answered a message 1, which anyone can replay or forge.
+	unconfirmed stage = iota
+	// live: the peer has proved its key. One live tunnel per peer is primary.
+	live
+	// closing: we have sent a close, and only receive what was in flight.
+	closing
+	gone
+)
+
+// tunnel is one base tunnel. Each machine keeps its own part of it.
+type tunnel struct {
+	*plane.Tunnel
+	peer    *peer
+	cert    *pki.Peer
+	own     *pki.Credential
+	stage   stage
+	created mono.Time
+	// confirmed is when the peer's first sealed packet came, or 0.
+	confirmed mono.Time
+	// peerTime is the Time field of the peer's handshake message.
+	peerTime uint64
+	rtt      roundTrip
+
+	// retirement runs while the tunnel is neither primary nor unconfirmed.
+	retirement *timer.Timer
+	answer     *answer
+	pulse      pulse
+	course     course
+	relays     map[netip.Addr]*relayEntry
+	pings      []*ping
+}
+
+func (t *tunnel) primary() bool { return t.peer.primary == t }
+func (t *tunnel) relayed() bool { return t.Path().Relay != nil }
+
+// peer is one overlay identity: the first address of a certificate.
+type peer struct {
+	addr netip.Addr
+	// tunnels is in the order in which they were made or became primary.
+	tunnels []*tunnel
+	primary *tunnel
+	// time is the Time field of the last handshake that the peer proved to be its own.
+	time uint64
+}
+
+// roundTrip times test requests. They carry nothing to match a reply by, so, as
+// in Karn's algorithm, only one that was alone in flight gives a sample, and
+// otherwise the estimate backs off until one is.
+type roundTrip struct {
+	last time.Duration
+	// since is when the first of the unanswered requests left.
+	since      mono.Time
+	unanswered int
+	// stragglers says that replies to earlier requests may still come.
+	stragglers bool
+}
+
+func (r *roundTrip) asked(now mono.Time) {
+	if r.unanswered++; r.unanswered == 1 {
+		r.since = now
+	}
+}
+
+func (r *roundTrip) answered(now mono.Time) {
+	switch {
+	case r.unanswered == 0:
+		return
+	case r.unanswered > 1:
+		r.last = min(now.Sub(r.since), 2*r.last+quickGap)
+	case !r.stragglers:
+		r.last = now.Sub(r.since)
+	}
+	r.stragglers, r.unanswered = r.unanswered > 1, 0
+}
+
+// table finds tunnels. Only the roster changes it.
+type table struct {
+	peers map[netip.Addr]*peer
+	// primaries holds each primary tunnel under every address of its certificate.
+	primaries map[netip.Addr]*tunnel
+	byLocal   map[wire.Index]*tunnel
+	// byRemote needs the peer's underlay address to tell tunnels apart, since
+	// peers choose their indexes independently.
+	byRemote map[wire.Index][]*tunnel
+	// laneway counts the primaries whose peer runs Laneway.
+	laneway int
+}
+
+func newTable() *table {
+	return &table{
+		peers:     map[netip.Addr]*peer{},
+		primaries: map[netip.Addr]*tunnel{},
+		byLocal:   map[wire.Index]*tunnel{},
+		byRemote:  map[wire.Index][]*tunnel{},
+	}
+}
+
+// find returns nil for a tunnel that has been removed.
+func (tb *table) find(pt *plane.Tunnel) *tunnel {
+	if t := tb.byLocal[pt.LocalIndex()]; t != nil && t.Tunnel == pt {
+		return t
+	}
+	return nil
+}
+
+// tunnelsTo lists the tunnels of the peer that has an address. The slice is the caller's.
+func (tb *table) tunnelsTo(addr netip.Addr) []*tunnel {
+	if t := tb.primaries[addr]; t != nil {
+		addr = t.peer.addr
+	}
+	if p := tb.peers[addr]; p != nil {
+		return slices.Clone(p.tunnels)
+	}
+	return nil
+}
+
+// all lists every tunnel, in the order of the peers' addresses.
+func (tb *table) all() []*tunnel {
+	var all []*tunnel
+	for _, addr := range sortedAddrs(tb.peers) {
+		all = append(all, tb.peers[addr].tunnels...)
+	}
+	return all
+}
+
+func (tb *table) insert(t *tunnel) {
+	addr := t.cert.Addrs[0]
+	if tb.peers[addr] == nil {
+		tb.peers[addr] = &peer{addr: addr}
+	}
+	t.peer = tb.peers[addr]
+	t.peer.tunnels = append(t.peer.tunnels, t)
+	tb.byLocal[t.LocalIndex()] = t
+	tb.byRemote[t.RemoteIndex()] = append(tb.byRemote[t.RemoteIndex()], t)
+}
+
+// setPrimary makes t, which may be nil, the tunnel that p is sent to on.
+func (tb *table) setPrimary(p *peer, t *tunnel) {
+	if old := p.primary; old != nil {
+		if old.Laneway() {
+			tb.laneway--
+		}
+		for _, addr := range old.cert.Addrs {
+			if tb.primaries[addr] == old {
+				delete(tb.primaries, addr)
+			}
+		}
+	}
+	if p.primary = t; t != nil {
+		if t.Laneway() {
+			tb.laneway++
+		}
+		p.tunnels = append(without(p.tunnels, t), t)
+		for _, addr := range t.cert.Addrs {
+			tb.primaries[addr] = t
+		}
+	}
+}
+
+func (tb *table) delete(t *tunnel) {
+	delete(tb.byLocal, t.LocalIndex())
+	remote := t.RemoteIndex()
+	if tb.byRemote[remote] = without(tb.byRemote[remote], t); len(tb.byRemote[remote]) == 0 {
+		delete(tb.byRemote, remote)
+	}
+	if t.peer.tunnels = without(t.peer.tunnels, t); len(t.peer.tunnels) == 0 {
+		delete(tb.peers, t.peer.addr)
+	}
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(v T) bool { return v == item })
+}
+
+// sortedAddrs keeps Go's map order out of everything that a Mesh does.
+func sortedAddrs[V any](m map[netip.Addr]V) []netip.Addr {
+	return slices.SortedFunc(maps.Keys(m), netip.Addr.Compare)
+}
