@@ -16,7 +16,7 @@ type Status struct {
 	Host   Host      `json:"host"`
 	Health []Finding `json:"health"` // current problems only
 	Peers  []Peer    `json:"peers"`  // by name, then address
-	// Pending lists the handshakes that this host began and nobody has answered.
+	// Pending lists the handshakes that this host began and nobody has answered, until a minute after they time out.
 	Pending []Pending `json:"pending"`
 	Totals  Totals    `json:"totals"`
 	// Drops counts discarded packets since the start, with every reason present.
@@ -73,6 +73,7 @@ type Pending struct {
 	Attempts   int              `json:"attempts"`
 	Remotes    []netip.AddrPort `json:"remotes,omitempty"`
 	Relays     []netip.Addr     `json:"relays,omitempty"`
+	Failed     bool             `json:"failed"`               // one has timed out in the last minute
 	LastError  string           `json:"last_error,omitempty"` // why the latest reply was refused
 }
 

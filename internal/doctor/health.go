@@ -95,14 +95,16 @@ func lighthouses(s *api.Status) api.Finding {
 		return c.ok("No lighthouse is configured, so this host can only call those in static_host_map.")
 	case len(missing) == 0:
 		return c.ok("Connected to %d of %s.", len(all), units.Count(len(all), "lighthouse"))
-	case s.Host.UptimeSeconds < patience:
+	}
+	var attempt api.Pending
+	cause := ""
+	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == missing[0] }); i >= 0 {
+		attempt, cause = s.Pending[i], " "+sentence(Unanswered(s.Pending[i]))
+	}
+	if s.Host.UptimeSeconds < patience && !attempt.Failed {
 		return c.ok("Still connecting to the lighthouses.")
 	}
 	fix := fmt.Sprintf("check its static_host_map entry, its UDP port and its log, then run: laneway ping %s", missing[0])
-	cause := ""
-	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == missing[0] }); i >= 0 {
-		cause = " " + sentence(Unanswered(s.Pending[i]))
-	}
 	who := some(missing, netip.Addr.String)
 	if len(missing) == len(all) {
 		return c.is(api.Failure, fix, "No lighthouse answers (%s). Existing tunnels go on, but new peers cannot be found.%s", who, cause)
@@ -130,10 +132,11 @@ func peers(s *api.Status) []api.Finding {
 	var found []api.Finding
 	// A lighthouse has a finding of its own.
 	stuck := slices.DeleteFunc(slices.Clone(s.Pending), func(p api.Pending) bool {
-		return p.AgeSeconds < patience || slices.ContainsFunc(s.Host.Lighthouses, func(l api.Lighthouse) bool { return l.Addr == p.Addr })
+		return !p.Failed && p.AgeSeconds < patience || slices.ContainsFunc(s.Host.Lighthouses, func(l api.Lighthouse) bool { return l.Addr == p.Addr })
 	})
 	if len(stuck) > 0 {
-		found = append(found, check("handshake").is(api.Warning, "laneway ping "+stuck[0].Addr.String(), "Cannot make a tunnel to %s. %s",
+		fix := "run 'laneway doctor' on that host and read its log, then try: laneway ping " + stuck[0].Addr.String()
+		found = append(found, check("handshake").is(api.Warning, fix, "Cannot make a tunnel to %s. %s",
 			some(stuck, func(p api.Pending) string { return p.Addr.String() }), sentence(Unanswered(stuck[0]))))
 	}
 
