@@ -1,0 +1,104 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// maxUnanswered bounds the probes that wait for one step.
+	maxUnanswered = 1024
+	// An urgent probe is answered back along urgentReturns of the pairs that
+	// probes came on, and along as many others: with seven paths of eight dead,
+	// one then gets through 19 times in 20.
+	urgentReturns = 12
+	urgentGap     = 500 * time.Millisecond
+)
+
+// answers is what a link owes its peer as a receiver.
+type answers struct {
+	echoes []wire.Echo
+	back   []plane.Path // the last few pairs that probes came on
+	urgent bool
+	urged  mono.Time // when an urgent probe last made us check our own pairs
+	turn   int       // the lane that the last report took
+}
+
+func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
+	k.learn(e.From)
+	a := &k.answers
+	if msg.ID == 0 || len(a.echoes) == maxUnanswered {
+		return
+	}
+	arrived := e.Stamp
+	if arrived == 0 {
+		arrived = int64(now)
+	}
+	a.echoes = append(a.echoes, wire.Echo{ID: msg.ID, Arrived: arrived})
+	a.urgent = a.urgent || msg.Urgent
+	if len(a.back) < urgentReturns && !slices.Contains(a.back, e.From) {
+		a.back = append(a.back, e.From)
+	}
+}
+
+// answer echoes the probes that have come since the last step.
+func (k *link) answer(now mono.Time) {
+	a := &k.answers
+	if len(a.echoes) == 0 {
+		return
+	}
+	paths := a.back[:1]
+	if a.urgent {
+		paths = a.back
+		for range urgentReturns {
+			if k.home.Relay == nil {
+				paths = append(paths, k.poolPath())
+			}
+		}
+		// The peer may be deaf to our reports rather than unheard.
+		if now.Sub(a.urged) > urgentGap {
+			a.urged = now
+			k.lanes[0].doubt(dropping, now)
+		}
+	}
+	if own := k.reportPath(); !slices.Contains(paths, own) {
+		paths = append(paths, own)
+	}
+	for echoes := range slices.Chunk(a.echoes, wire.MaxEchoes) {
+		for _, path := range paths {
+			k.send(path, &wire.Report{Echoes: echoes}, 0, now)
+		}
+	}
+	a.echoes, a.back, a.urgent = nil, nil, false
+}
+
+// reportPath takes the lanes in turn, so that no one dead path silences us.
+func (k *link) reportPath() plane.Path {
+	for {
+		k.answers.turn++
+		if l := k.lanes[k.answers.turn%len(k.lanes)]; l.pair != nil {
+			return l.pair.path
+		}
+	}
+}
+
+// report tells the peer how far its lanes have got, if any has moved, and returns whether one had.
+func (k *link) report(now mono.Time) bool {
+	var report wire.Report
+	moved := false
+	for _, l := range k.lanes {
+		if progress, ok := l.Received(); ok {
+			report.Progress = append(report.Progress, progress)
+			moved = moved || l.traffic.RxPackets != l.reported
+			l.reported = l.traffic.RxPackets
+		}
+	}
+	if moved {
+		k.send(k.reportPath(), &report, 0, now)
+	}
+	return moved
+}

@@ -1,0 +1,152 @@
+package lanes
+
+import (
+	"math"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// stallSlack is how long, beyond the round trip, sent data may go with no progress reported.
+	stallSlack = 3 * beat
+	// heavyLoss is the recent loss at which a pair is tested for being lossy.
+	heavyLoss = 0.08
+	// lossHistory bounds the datagrams behind the recent loss, so that a
+	// collapse is not diluted by the fast traffic before it.
+	lossHistory = 200
+	// lossCheckGap spaces out the tests that loss alone sets off.
+	lossCheckGap = 250 * time.Millisecond
+	// rateMemory and lossMemory are the time constants of a lane's figures.
+	rateMemory = 100 * time.Millisecond
+	lossMemory = 200 * time.Millisecond
+)
+
+// suspicion is a reason to test a lane's pair, from the weakest to the strongest.
+type suspicion uint8
+
+const (
+	trusted suspicion = iota
+	// dropping is any loss, which may be that of every large packet.
+	dropping
+	lossy
+	stalled
+)
+
+// health is what the peer has reported of a lane's current leg. A lane is
+// judged only by what was sent and not acknowledged: silence on an idle one means nothing.
+type health struct {
+	reached, count uint32 // as last reported
+	reportedAt     mono.Time
+	// settled is how many datagrams are acknowledged or written off, and
+	// waiting since when more than those have been out.
+	settled uint64
+	waiting mono.Time
+
+	recentSent, recentLost float64
+	loss                   float64
+
+	suspicion  suspicion
+	doubted    mono.Time
+	lossChecks backoff
+}
+
+func (l *lane) doubt(s suspicion, now mono.Time) {
+	if s > l.suspicion && (s == stalled || now >= l.lossChecks.at) {
+		l.suspicion, l.doubted = s, now
+	}
+}
+
+// acquit writes off what was outstanding when a pair has since been shown to work.
+func (l *lane) acquit(now mono.Time) {
+	if l.suspicion == stalled {
+		_, l.settled, _ = l.Sent()
+		l.waiting = 0
+	} else {
+		l.lossChecks.at = max(l.lossChecks.at, now.Add(lossCheckGap))
+	}
+	l.suspicion = trusted
+}
+
+// watch samples each lane once a beat, and reports whether any has data outstanding.
+func (k *link) watch(now mono.Time) (busy bool) {
+	for _, l := range k.lanes {
+		l.sample(now)
+		if l.pair == nil {
+			continue
+		}
+		_, sent, bytes := l.Sent()
+		if sent >= k.m.opts.RekeyPackets || bytes >= plane.RekeyBytes {
+			k.steer(l, l.pair, ReasonRekey, now)
+			busy = true
+			continue
+		}
+		if sent <= l.settled {
+			continue
+		}
+		busy = true
+		if l.waiting == 0 {
+			l.waiting = now
+		} else if now.Sub(l.waiting) >= k.rtt*3/2+stallSlack {
+			l.doubt(stalled, now)
+		}
+	}
+	return busy
+}
+
+func (l *lane) sample(now mono.Time) {
+	span, t := now.Sub(l.sampled), l.Traffic()
+	if span <= 0 {
+		return
+	}
+	l.txRate, l.rxRate = l.rates(t, span)
+	l.sampled, l.traffic = now, t
+}
+
+// rates returns the smoothed rates, given the totals a span after the last sample.
+func (l *lane) rates(t plane.Traffic, span time.Duration) (tx, rx float64) {
+	gain := gainOf(span, rateMemory)
+	blend := func(rate float64, bytes uint64) float64 { return rate + gain*(8*float64(bytes)/span.Seconds()-rate) }
+	return blend(l.txRate, t.TxBytes-l.traffic.TxBytes), blend(l.rxRate, t.RxBytes-l.traffic.RxBytes)
+}
+
+// gainOf returns the weight of a sample that covers span, in an average with the given memory.
+func gainOf(span, memory time.Duration) float64 { return 1 - math.Exp(-float64(span)/float64(memory)) }
+
+func (k *link) heardProgress(all []wire.Progress, now mono.Time) {
+	for _, p := range all {
+		if int(p.Lane) >= len(k.lanes) || k.lanes[p.Lane].pair == nil {
+			continue
+		}
+		l := k.lanes[p.Lane]
+		if leg, sent, _ := l.Sent(); leg == p.Leg && p.Reached > l.reached && uint64(p.Reached) <= sent {
+			l.progress(p, now)
+		}
+	}
+}
+
+func (l *lane) progress(p wire.Progress, now mono.Time) {
+	covered := float64(p.Reached - l.reached)
+	lost := max(0, covered-float64(p.Count-min(p.Count, l.count)))
+	if l.reportedAt == 0 {
+		l.reportedAt = now.Add(-beat)
+	}
+	l.loss += gainOf(now.Sub(l.reportedAt), lossMemory) * (lost/covered - l.loss)
+	l.reached, l.count, l.reportedAt = p.Reached, p.Count, now
+	l.settled, l.waiting = max(l.settled, uint64(p.Reached)), 0
+	if l.suspicion == stalled {
+		l.suspicion = trusted
+	}
+
+	keep := min(1, lossHistory/max(1, l.recentSent))
+	l.recentSent, l.recentLost = l.recentSent*keep+covered, l.recentLost*keep+lost
+	switch {
+	case lost == 0:
+	case l.recentLost >= heavyLoss*l.recentSent:
+		l.doubt(lossy, now)
+	default:
+		l.doubt(dropping, now)
+	}
+}

@@ -1,0 +1,194 @@
+// Package lanes is the control plane of tunnels between Laneway hosts. It opens
+// and closes their lanes, keeps each one on a port pair that works, and searches
+// for pairs that do not share a bottleneck.
+//
+// Each host steers only what it sends, and learns everything from two sources:
+// the peer's reports of how far each lane has got, and surveys, in which probes
+// on many port pairs are echoed with their arrival times.
+//
+// It is a state machine for one goroutine, with no clock or socket of its own.
+package lanes
+
+import (
+	"container/heap"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Options configures a Manager.
+type Options struct {
+	// Count is lanes.count, and Always opens lanes without waiting for a heavy flow.
+	Count  int
+	Always bool
+	Cipher config.Cipher
+	// Ports are the local port numbers, by slot.
+	Ports []uint16
+	// MTU is the longest inner packet.
+	MTU int
+	// RekeyPackets, if not zero, replaces plane.RekeyPackets.
+	RekeyPackets uint64
+
+	Rand *rand.Rand
+	// Entropy is read for keys, on the Manager's goroutine.
+	Entropy io.Reader
+	Log     *slog.Logger
+	// Submit runs work elsewhere, after all base handshakes, and then its
+	// result here. It returns false if too much is waiting.
+	Submit func(work func() (done func(mono.Time))) bool
+	// Suspect is called, again and again, while no port pair answers.
+	Suspect func(*plane.Tunnel, mono.Time)
+	// AllowRemote says whether a peer may be sent to at an underlay address.
+	AllowRemote func(*plane.Tunnel, netip.Addr) bool
+}
+
+// Manager runs the lanes of all of a host's Laneway tunnels.
+type Manager struct {
+	plane *plane.Plane
+	opts  Options
+	links map[*plane.Tunnel]*link
+	queue linkQueue
+	added uint64 // counts links, to break ties in queue
+	best  peakRate
+	stats Stats
+	buf   []byte
+}
+
+// New returns a Manager with no tunnels.
+func New(p *plane.Plane, opts Options) *Manager {
+	if opts.RekeyPackets == 0 {
+		opts.RekeyPackets = plane.RekeyPackets
+	}
+	return &Manager{plane: p, opts: opts, links: map[*plane.Tunnel]*link{}}
+}
+
+// Offer returns what to add to the reply to a marked handshake.
+func (m *Manager) Offer() *wire.Offer {
+	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.opts.Count), Port: m.opts.Ports[0]}
+}
+
+// Add takes charge of a tunnel whose peer is known to run Laneway.
+func (m *Manager) Add(t *plane.Tunnel, name string, now mono.Time) {
+	if m.links[t] != nil {
+		return
+	}
+	m.added++
+	k := newLink(m, t, name, now)
+	m.links[t] = k
+	heap.Push(&m.queue, k)
+	k.greet(now)
+	m.run(k, now)
+}
+
+// Remove forgets a tunnel, and any lane handshake in flight.
+func (m *Manager) Remove(t *plane.Tunnel) {
+	k := m.links[t]
+	if k == nil {
+		return
+	}
+	delete(m.links, t)
+	heap.Remove(&m.queue, k.position)
+	k.removed = true
+	for _, s := range k.surveys {
+		if s.purpose == pinging && !s.over {
+			s.then(s, s.deadline)
+		}
+	}
+}
+
+// Handle takes an EventLaneControl or an EventActive.
+func (m *Manager) Handle(e plane.Event, now mono.Time) {
+	k := m.links[e.Tunnel]
+	if k == nil {
+		return
+	}
+	if e.Kind == plane.EventLaneControl {
+		k.receive(e, now)
+	}
+	// Waiting for Tick lets one Report answer a whole wave of probes.
+	m.schedule(k, min(k.due, now))
+}
+
+// Wake tells the Manager that a tunnel has a new home, or has become primary.
+func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil {
+		m.run(k, now)
+	}
+}
+
+// Check tests the base's port pair, for a caller whose messages go unanswered.
+func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil {
+		k.lanes[0].doubt(stalled, now)
+		m.run(k, now)
+	}
+}
+
+// Configure changes the settings of all tunnels.
+func (m *Manager) Configure(count int, always bool, mtu int, now mono.Time) {
+	m.opts.Count, m.opts.Always, m.opts.MTU = count, always, mtu
+	for _, k := range m.queue {
+		k.due = now
+	}
+	heap.Init(&m.queue)
+}
+
+// Tick does whatever is due.
+func (m *Manager) Tick(now mono.Time) {
+	for len(m.queue) > 0 && m.queue[0].due <= now {
+		m.run(m.queue[0], now)
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (m *Manager) Deadline() mono.Time {
+	if len(m.queue) == 0 {
+		return mono.Never
+	}
+	return m.queue[0].due
+}
+
+func (m *Manager) run(k *link, now mono.Time) {
+	if !k.removed {
+		m.schedule(k, max(k.step(now), now+1))
+	}
+}
+
+func (m *Manager) schedule(k *link, due mono.Time) {
+	k.due = due
+	heap.Fix(&m.queue, k.position)
+}
+
+// linkQueue is a heap of links by due time.
+type linkQueue []*link
+
+func (q linkQueue) Len() int { return len(q) }
+
+func (q linkQueue) Less(i, j int) bool {
+	return q[i].due < q[j].due || q[i].due == q[j].due && q[i].serial < q[j].serial
+}
+
+func (q linkQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].position, q[j].position = i, j
+}
+
+func (q *linkQueue) Push(x any) {
+	k, _ := x.(*link)
+	k.position = len(*q)
+	*q = append(*q, k)
+}
+
+func (q *linkQueue) Pop() any {
+	last := len(*q) - 1
+	k := (*q)[last]
+	(*q)[last] = nil
+	*q = (*q)[:last]
+	return k
+}

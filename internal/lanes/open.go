@@ -1,0 +1,248 @@
+package lanes
+
+import (
+	"io"
+	"math/rand/v2"
+
+	"laneway/internal/handshake"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// batchLanes is how many lanes one attempt opens, so that it fits a narrow path.
+const batchLanes = 8
+
+// opening is the state of a tunnel's lane handshakes. Only the base tunnel's
+// initiator starts them, one attempt at a time, in order of lane number.
+type opening struct {
+	attempt        uint32
+	opened, closed uint32 // as in wire.Hello; the initiator's alone
+	working        bool   // a job is out
+	retry          backoff
+	// sent is the initiator's request while it is unanswered, or the responder's last reply.
+	sent    *wire.LaneHandshake
+	started []started
+
+	furnishing backoff
+	learnt     bool // a pair has been learnt since furnishing last failed
+}
+
+type started struct {
+	*handshake.LaneAttempt
+	index wire.Index
+}
+
+// ready reports whether both ends have installed l.
+func (k *link) ready(l *lane) bool {
+	return k.tunnel.Initiator() || l.attempt <= k.greeting.peer.Opened
+}
+
+func (k *link) params(attempt uint32) handshake.LaneParams {
+	t := k.tunnel
+	p := handshake.LaneParams{
+		Cipher: k.m.opts.Cipher, Secret: t.LanePSK(), Attempt: attempt,
+		InitiatorIndex: t.LocalIndex(), ResponderIndex: t.RemoteIndex(),
+	}
+	if !t.Initiator() {
+		p.InitiatorIndex, p.ResponderIndex = p.ResponderIndex, p.InitiatorIndex
+	}
+	return p
+}
+
+// draw returns n lane indexes, and randomness that a job may use on another goroutine.
+func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
+	indexes := make([]wire.Index, n)
+	for i := range indexes {
+		indexes[i] = k.m.plane.LaneIndex(k.m.opts.Rand.Uint32)
+	}
+	var seed [32]byte
+	_, err := io.ReadFull(k.m.opts.Entropy, seed[:])
+	return indexes, rand.NewChaCha8(seed), err
+}
+
+// submit runs work off this goroutine, and then done, unless the tunnel or the attempt has ended.
+func (k *link) submit(work func() error, done func(error, mono.Time)) bool {
+	o, attempt := &k.opening, k.opening.attempt
+	o.working = k.m.opts.Submit(func() func(mono.Time) {
+		err := work()
+		return func(now mono.Time) {
+			o.working = false
+			if err != nil {
+				k.m.opts.Log.Warn("lane handshake failed", "peer", k.name, "error", err)
+			}
+			if !k.removed && o.attempt == attempt {
+				done(err, now)
+			}
+			k.m.run(k, now)
+		}
+	})
+	return o.working
+}
+
+// lead is the initiator's part, and returns when it is next due.
+func (k *link) lead(wanted bool, now mono.Time) mono.Time {
+	o, have := &k.opening, len(k.lanes)-1
+	if (!wanted || have > k.agreed()) && o.closed < o.attempt {
+		k.closeLanes()
+		o.attempt++ // disowns a job that is out
+		o.closed, have = o.attempt, 0
+	}
+	switch {
+	case !wanted || have >= k.agreed() || o.working:
+		return mono.Never
+	case now < o.retry.at:
+	case o.sent != nil:
+		k.tell(o.sent, now)
+		if k.fail(&o.retry, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
+			k.lanes[0].doubt(dropping, now)
+		}
+	case k.request(have+1, min(batchLanes, k.agreed()-have)):
+		return mono.Never
+	default:
+		k.fail(&o.retry, retrySlack, maxRetry, now)
+	}
+	return o.retry.at
+}
+
+func (k *link) request(first, n int) bool {
+	o := &k.opening
+	indexes, random, err := k.draw(n)
+	if err != nil {
+		return false
+	}
+	o.attempt++
+	params, msg := k.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
+	var all []started
+	return k.submit(func() error {
+		for i, index := range indexes {
+			attempt, b, err := handshake.StartLane(params, uint8(first+i), index, random)
+			if err != nil {
+				return err
+			}
+			all, msg.Messages = append(all, started{attempt, index}), append(msg.Messages, b)
+		}
+		return nil
+	}, func(err error, now mono.Time) {
+		if err != nil {
+			k.fail(&o.retry, retrySlack, maxRetry, now)
+			return
+		}
+		o.sent, o.started, o.retry.at = msg, all, now
+	})
+}
+
+func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+	o := &k.opening
+	switch {
+	case !k.tunnel.Initiator():
+		if msg.Step == wire.LaneRequest {
+			k.respond(msg, from, now)
+		}
+	case o.sent == nil || msg.Attempt != o.attempt || o.working:
+	case msg.Step == wire.LaneLater:
+		o.retry.tries = min(o.retry.tries, 1) // the peer is there, so waits need not grow
+	case msg.Step == wire.LaneReply && len(msg.Messages) == len(o.started):
+		k.complete(msg)
+	}
+}
+
+func (k *link) complete(msg *wire.LaneHandshake) {
+	o, all := &k.opening, k.opening.started
+	var specs []plane.LaneSpec
+	k.submit(func() error {
+		for i, s := range all {
+			result, err := s.Finish(msg.Messages[i])
+			if err != nil {
+				return err
+			}
+			specs = append(specs, specOf(result, s.index))
+		}
+		return nil
+	}, func(err error, now mono.Time) {
+		if o.sent, o.started = nil, nil; err != nil || !k.install(specs, now) {
+			k.fail(&o.retry, retrySlack, maxRetry, now)
+			return
+		}
+		o.opened, o.retry = o.attempt, backoff{}
+	})
+}
+
+func (k *link) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+	o := &k.opening
+	if msg.Attempt < o.attempt || msg.Attempt <= k.greeting.peer.Closed || len(msg.Messages) > batchLanes {
+		return
+	}
+	if msg.Attempt == o.attempt && o.sent != nil {
+		k.reply(from, o.sent, now)
+		return
+	}
+	if o.working || !k.accept(msg, from) {
+		k.reply(from, &wire.LaneHandshake{Step: wire.LaneLater, Attempt: msg.Attempt}, now)
+	}
+}
+
+func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
+	o := &k.opening
+	indexes, random, err := k.draw(len(msg.Messages))
+	if err != nil {
+		return false
+	}
+	o.attempt, o.sent = msg.Attempt, nil
+	params, reply := k.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
+	var specs []plane.LaneSpec
+	return k.submit(func() error {
+		for i, index := range indexes {
+			result, b, err := handshake.AnswerLane(params, msg.Messages[i], index, random)
+			if err != nil {
+				return err
+			}
+			specs, reply.Messages = append(specs, specOf(result, index)), append(reply.Messages, b)
+		}
+		return nil
+	}, func(err error, now mono.Time) {
+		if err == nil && msg.Attempt > k.greeting.peer.Closed && k.install(specs, now) {
+			o.sent = reply
+			k.reply(from, reply, now)
+		}
+	})
+}
+
+func specOf(r handshake.LaneResult, index wire.Index) plane.LaneSpec {
+	return plane.LaneSpec{Number: int(r.Lane), LocalIndex: index, RemoteIndex: r.PeerIndex, Send: r.Keys.Send, Recv: r.Keys.Recv}
+}
+
+// install opens lanes, each of which must follow or replace one that is there.
+func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
+	for _, spec := range specs {
+		if spec.Number < 1 || spec.Number > min(len(k.lanes), k.m.opts.Count) {
+			return false
+		}
+		opened, err := k.tunnel.OpenLane(spec)
+		if err != nil {
+			return false
+		}
+		l := &lane{Lane: opened, number: spec.Number, attempt: k.opening.attempt, sampled: now}
+		if spec.Number == len(k.lanes) {
+			k.lanes = append(k.lanes, l)
+		} else {
+			k.lanes[spec.Number].pair = nil // for surveys that still name it
+			k.lanes[spec.Number] = l
+		}
+		k.m.stats.Handshakes++
+	}
+	k.opening.furnishing = backoff{}
+	return true
+}
+
+func (k *link) closeLanes() {
+	k.tunnel.CloseLanes()
+	for _, l := range k.lanes[1:] {
+		l.pair = nil
+	}
+	k.lanes = []*lane{k.lanes[0]}
+	k.pairs.reset(k.lanes)
+	k.search = search{}
+	o := &k.opening
+	o.sent, o.started, o.retry = nil, nil, backoff{}
+}

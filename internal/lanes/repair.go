@@ -1,0 +1,205 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	checkGap = 5 * time.Millisecond
+	// checkPatience and repairPatience come on top of the wait that raised the
+	// suspicion. Together they outlast a thread that is briefly off its core.
+	checkPatience  = 20 * time.Millisecond
+	repairPatience = 50 * time.Millisecond
+
+	// A pair is lossy if it loses lossyLosses of lossyProbes. At 30% loss that
+	// happens nine times in ten, and at 1% once in two thousand.
+	lossyProbes = 16
+	lossyLosses = 3
+	// maxLossyRetry bounds how long a lane that keeps finding loss, as one that
+	// overruns a policer does, stays put.
+	maxLossyRetry = 1500 * time.Millisecond
+
+	firstRepairRetry = 20 * time.Millisecond
+	maxRepairRetry   = 600 * time.Millisecond
+	// giveUp is how long after the last data a search that finds nothing goes on.
+	giveUp = 5 * time.Second
+)
+
+// repair is a link's progress in replacing pairs that failed their check.
+type repair struct {
+	retry backoff
+}
+
+func (k *link) suspects() []*lane {
+	var found []*lane
+	for _, l := range k.lanes {
+		if l.pair != nil && l.suspicion != trusted {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// mend tests suspect lanes, and returns when it is next due. A cheap check of
+// their own pairs comes first; only if that fails are other pairs probed.
+func (k *link) mend(now mono.Time) mono.Time {
+	if k.running(checking) || k.running(repairing) || k.running(sizing) {
+		return mono.Never
+	}
+	suspects := k.suspects()
+	switch {
+	case len(suspects) == 0:
+		k.repair.retry = backoff{}
+		k.widen(now)
+	case k.repair.retry.tries == 0:
+		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience, then: k.checked}
+		for _, l := range suspects {
+			copies := 1
+			if l.suspicion == lossy {
+				copies = lossyProbes / s.waves
+			}
+			s.add(l.pair, l, k.probeSize(), copies)
+		}
+		k.start(s, now)
+	case now >= k.repair.retry.at:
+		k.startRepair(suspects, now)
+	default:
+		return k.repair.retry.at
+	}
+	return mono.Never
+}
+
+// sound reports whether a lane's pair answered well enough.
+func (t *target) sound() bool {
+	if t.sent >= lossyProbes {
+		return t.sent-t.got < lossyLosses
+	}
+	return t.got > 0
+}
+
+// failed acquits the lanes that a survey has cleared, and returns the targets of the rest.
+func (k *link) failed(s *survey, now mono.Time) []*target {
+	var bad []*target
+	for _, t := range s.targets {
+		switch {
+		case !t.current() || t.lane.suspicion == trusted || t.size == 0:
+		case t.sound():
+			t.lane.acquit(now)
+		default:
+			bad = append(bad, t)
+		}
+	}
+	return bad
+}
+
+func (k *link) checked(s *survey, now mono.Time) {
+	var suspects []*lane
+	for _, t := range k.failed(s, now) {
+		suspects = append(suspects, t.lane)
+	}
+	if len(suspects) > 0 {
+		k.startRepair(suspects, now)
+	}
+}
+
+func (k *link) startRepair(suspects []*lane, now mono.Time) {
+	s := &survey{purpose: repairing, waves: 2, gap: checkGap, patience: repairPatience, urgent: true, then: k.repaired}
+	if slices.ContainsFunc(suspects, func(l *lane) bool { return l.suspicion == lossy }) {
+		s.waves = 4 // so that a lossy candidate shows
+	}
+	size := k.probeSize()
+	for _, l := range suspects {
+		copies := 2
+		if l.suspicion == lossy {
+			copies = lossyProbes / s.waves
+		}
+		s.add(l.pair, l, size, copies)
+	}
+	s.add(suspects[0].pair, suspects[0], 0, 1) // tells a narrow path from a dead one
+	if !inUse(k.lanes, k.home) {
+		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
+	}
+	s.addCandidates(k.candidates(min(6+2*len(suspects)+16*k.repair.retry.tries, 40)), size)
+	k.start(s, now)
+}
+
+func (k *link) repaired(s *survey, now mono.Time) {
+	bad, found := k.failed(s, now), k.clean(s)
+	if len(bad) == 0 {
+		k.repair.retry = backoff{}
+		return
+	}
+	k.judgePool(s, now)
+	// The base is served first, then the lanes with flows.
+	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
+	works := len(found) > 0 || slices.ContainsFunc(k.lanes, func(l *lane) bool {
+		return l.pair != nil && l.suspicion == trusted && now.Sub(l.reportedAt) < 2*beat+k.rtt
+	})
+	stuck := false
+	for _, t := range bad {
+		l := t.lane
+		spare := slices.IndexFunc(found, func(c *target) bool { return c.pair.path != k.home || l.number == 0 })
+		switch {
+		case spare >= 0:
+			k.replace(t, found[spare].pair, now)
+			found = slices.Delete(found, spare, spare+1)
+		case t.got > 0: // lossy, but so is everything else
+			k.fail(&l.lossChecks, lossCheckGap, maxLossyRetry, now)
+			l.suspicion = trusted
+		case works && l.number != 0:
+			k.unsteer(l, ReasonDead, now)
+		default:
+			stuck = true
+		}
+	}
+	if k.search.hurry(now); stuck {
+		k.stuck(s, works, now)
+	} else {
+		k.repair.retry = backoff{}
+	}
+}
+
+func (k *link) claim(l *lane) int {
+	if l.number == 0 {
+		return 2
+	}
+	load := k.load(l)
+	return min(1, load.Bulk+load.Chatty)
+}
+
+func (k *link) replace(t *target, to *pair, now mono.Time) {
+	l := t.lane
+	if t.got == 0 {
+		k.steer(l, to, ReasonDead, now)
+		return
+	}
+	if now.Sub(l.movedAt) > 4*maxLossyRetry {
+		l.lossChecks.tries = 0
+	}
+	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
+	k.steer(l, to, ReasonLossy, now)
+}
+
+// stuck follows a repair that left some lane on a pair that does not work.
+func (k *link) stuck(s *survey, othersWork bool, now mono.Time) {
+	k.fail(&k.repair.retry, firstRepairRetry, maxRepairRetry, now)
+	small := slices.IndexFunc(s.targets, func(t *target) bool { return t.size == 0 && t.got > 0 })
+	switch {
+	case small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
+		k.narrow(s.targets[small].pair, now)
+	case s.answered == 0 && !othersWork:
+		k.m.opts.Suspect(k.tunnel, now)
+	}
+	if k.removed {
+		return
+	}
+	spoke := k.tunnel.Activity().DataSpoke
+	for _, l := range k.suspects() {
+		if now.Sub(max(spoke, l.doubted)) > giveUp {
+			l.acquit(now) // the next packet will raise it again
+		}
+	}
+}

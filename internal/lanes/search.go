@@ -1,0 +1,187 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	searchWaves      = 5
+	searchGap        = time.Millisecond
+	searchPatience   = 10 * time.Millisecond
+	searchCandidates = 24
+	// Searches follow each other closely while they find something, and then thin out.
+	firstSearchRetry = 10 * time.Millisecond
+	maxSearchRetry   = 2 * time.Second
+
+	// Searching may cost one part in searchShare of what the link sends, and searchSavings at the start.
+	searchShare   = 200
+	searchSavings = 128 << 10
+
+	// sameDelay is how closely two pairs' delays agree, wave for wave, when they wait in one queue.
+	sameDelay = 80 * time.Microsecond
+	// restGap spaces out the moves that only shorten a lane's delay.
+	restGap = time.Second
+)
+
+// search is a link's progress in spreading its lanes over the paths.
+type search struct {
+	retry backoff
+	// spent is what searching has cost beyond its share, and counted the bytes sent that this allows for.
+	spent   int64
+	counted uint64
+	// loaded has a bit for each lane that carried a transfer at the last look.
+	loaded uint64
+}
+
+// hurry starts again after something has changed.
+func (s *search) hurry(now mono.Time) {
+	s.retry = backoff{at: min(s.retry.at, now.Add(firstSearchRetry))}
+}
+
+// explore looks for better pairs while heavy flows are being sent, and returns when it is next due.
+func (k *link) explore(now mono.Time) mono.Time {
+	sr := &k.search
+	if len(k.lanes) == 1 || !k.heavy() || k.home.Relay != nil {
+		return mono.Never
+	}
+	next := k.judgeTrials(now)
+	var loaded uint64
+	for _, l := range k.lanes[1:] {
+		if k.load(l).Bulk > 0 {
+			loaded |= 1 << (l.number - 1)
+		}
+	}
+	if loaded&^sr.loaded != 0 {
+		sr.hurry(now)
+	}
+	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {
+		return next
+	}
+	if now < sr.retry.at {
+		return min(next, sr.retry.at)
+	}
+	sent := k.tunnel.Activity().TxBytes
+	sr.spent, sr.counted = max(0, sr.spent-int64(sent-sr.counted)/searchShare), sent
+	if sr.spent > searchSavings {
+		sr.retry.at = now.Add(beat)
+		return min(next, sr.retry.at)
+	}
+
+	// The lanes go first and close together, since it is they that are compared.
+	s := &survey{purpose: searching, waves: searchWaves, gap: searchGap, patience: searchPatience, then: k.searched}
+	for _, l := range k.lanes {
+		if l.pair != nil {
+			s.add(l.pair, l, 0, 1)
+		}
+	}
+	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0)
+	sr.spent += int64(len(s.targets) * searchWaves * probeOverhead)
+	k.start(s, now)
+	return next
+}
+
+// shares reports whether two pairs showed the same delay, to within margin, in most waves.
+func shares(a, b *target, margin time.Duration) bool {
+	margin += min(a.pair.queue, b.pair.queue) / 50
+	both, alike := 0, 0
+	for w := range a.timed {
+		if a.timed[w] && b.timed[w] {
+			both++
+			if (a.delays[w] - b.delays[w]).Abs() <= margin {
+				alike++
+			}
+		}
+	}
+	return both >= 2 && 2*alike > both
+}
+
+func (k *link) searched(s *survey, now mono.Time) {
+	var loaded, light []*target
+	for _, t := range s.targets {
+		switch {
+		case !t.current():
+		case t.lane.number != 0 && k.load(t.lane).Bulk > 0:
+			loaded = append(loaded, t)
+		default:
+			light = append(light, t)
+		}
+	}
+	k.judgePool(s, now)
+	free := k.free(s, loaded)
+
+	moved := k.part(loaded, &free, now)
+	if !moved {
+		moved = k.startTrial(loaded, &free, now)
+	}
+	k.quicken(light, free, now)
+	if moved {
+		// A flow needs a few round trips to show on its new path.
+		k.search.retry = backoff{at: now.Add(firstSearchRetry + 2*k.rtt)}
+		return
+	}
+	k.fail(&k.search.retry, firstSearchRetry, maxSearchRetry, now)
+}
+
+// free returns the candidates on paths with no queue, quickest first.
+func (k *link) free(s *survey, loaded []*target) []*target {
+	clean := k.clean(s)
+	return slices.DeleteFunc(slices.Clone(clean), func(c *target) bool {
+		// A queue that stands still looks like distance, unless a lane of ours is in it too.
+		return c.pair.queued() || c.pair.delay > clean[0].pair.delay+delayMargin &&
+			slices.ContainsFunc(loaded, func(t *target) bool { return shares(t, c, delayMargin) })
+	})
+}
+
+// take removes a candidate from free, with those known to be on its path: they
+// share a delay that the quickest does not have.
+func take(free *[]*target) *pair {
+	chosen := (*free)[0]
+	*free = (*free)[1:]
+	if n := len(*free); n > 0 && (*free)[n-1].pair.delay > chosen.pair.delay+4*delayMargin {
+		// They go to the back rather than away, as several paths may have one length.
+		alike := func(c *target) bool { return shares(chosen, c, delayMargin) }
+		rest := slices.DeleteFunc(slices.Clone(*free), alike)
+		*free = append(rest, slices.DeleteFunc(*free, func(c *target) bool { return !alike(c) })...)
+	}
+	return chosen.pair
+}
+
+// part moves lanes that wait in one queue with a faster lane. That cannot lower
+// the total, as the lane that stays will fill the path.
+func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved bool) {
+	slices.SortStableFunc(loaded, func(a, b *target) int { return int(b.lane.txRate - a.lane.txRate) })
+	var staying []*target
+	for _, t := range loaded {
+		if len(*free) == 0 || t.lane.trial.from != nil ||
+			!slices.ContainsFunc(staying, func(o *target) bool { return (t.pair.queued() || o.pair.queued()) && shares(t, o, sameDelay) }) {
+			staying = append(staying, t)
+			continue
+		}
+		k.steer(t.lane, take(free), ReasonShared, now)
+		moved = true
+	}
+	return moved
+}
+
+// quicken moves the base, and lanes without transfers, out of queues and off long paths.
+func (k *link) quicken(light, free []*target, now mono.Time) {
+	slices.SortStableFunc(free, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
+	for _, t := range light {
+		if len(free) > 0 && t.pair.timed && t.pair.delay > free[0].pair.delay+2*delayMargin && t.lane.rested(now) {
+			k.steer(t.lane, free[0].pair, ReasonQuicker, now)
+			t.lane.trial.quickened = now
+			free = free[1:]
+		}
+	}
+}
+
+func (l *lane) rested(now mono.Time) bool {
+	gap := restGap
+	if l.number == 0 {
+		gap /= 10 // every light flow waits on this one
+	}
+	return now.Sub(l.trial.quickened) >= gap
+}

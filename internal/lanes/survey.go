@@ -1,0 +1,225 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+const (
+	maxWaves = 5
+	// probeOverhead is roughly what a probe and its echo cost beyond the probe's size.
+	probeOverhead = 110
+	// lateEchoes is how long after a survey its echoes still teach the round trip.
+	lateEchoes = time.Second
+)
+
+// purpose says what a survey is for. A link runs at most one of each but pinging.
+type purpose uint8
+
+const (
+	timing purpose = iota
+	checking
+	repairing
+	furnishing
+	searching
+	sizing
+	pinging
+)
+
+// survey probes some pairs, all together, in a few waves.
+type survey struct {
+	purpose purpose
+	targets []*target
+	waves   int
+	gap     time.Duration
+	urgent  bool
+	// patience is how long to wait after the last wave, beside twice the round trip.
+	patience time.Duration
+	// enough, if set, ends the survey early.
+	enough func(*survey) bool
+	then   func(*survey, mono.Time)
+
+	firstID  uint32
+	probes   []probe // those sent so far
+	wave     int
+	nextWave mono.Time
+	deadline mono.Time
+	answered int
+	longest  time.Duration
+	over     bool
+}
+
+// target is one pair of a survey.
+type target struct {
+	pair *pair
+	lane *lane // the lane that was on it, if any
+	// size is that of the inner packet to imitate, and copies how many go in each wave.
+	size, copies int
+
+	sent, got int
+	delays    [maxWaves]time.Duration
+	timed     [maxWaves]bool
+}
+
+type probe struct {
+	target   *target
+	wave     int
+	left     mono.Time
+	answered bool
+}
+
+func (s *survey) add(p *pair, l *lane, size, copies int) {
+	s.targets = append(s.targets, &target{pair: p, lane: l, size: size, copies: copies})
+}
+
+func (s *survey) addCandidates(pairs []*pair, size int) {
+	for _, p := range pairs {
+		s.add(p, nil, size, 1)
+	}
+}
+
+// current reports whether t's lane is still on the pair that was probed.
+func (t *target) current() bool { return t.lane != nil && t.lane.pair == t.pair }
+
+// clean returns the candidates that answered every probe and are still free, quickest first.
+func (k *link) clean(s *survey) []*target {
+	var found []*target
+	for _, t := range s.targets {
+		if t.lane == nil && t.got == t.sent && !inUse(k.lanes, t.pair.path) {
+			found = append(found, t)
+		}
+	}
+	// Delays within the noise count as equal, so that all hosts do not choose alike.
+	slices.SortStableFunc(found, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
+	return found
+}
+
+func (k *link) start(s *survey, now mono.Time) {
+	total := 0
+	for _, t := range s.targets {
+		total += t.copies * s.waves
+	}
+	if k.probeID+uint32(total)+1 < k.probeID {
+		k.probeID = 0
+	}
+	s.firstID = k.probeID + 1
+	k.probeID += uint32(total)
+	k.surveys = append(k.surveys, s)
+	k.sendWave(s, now)
+}
+
+func (k *link) running(p purpose) bool {
+	return slices.ContainsFunc(k.surveys, func(s *survey) bool { return s.purpose == p && !s.over })
+}
+
+func (k *link) sendWave(s *survey, now mono.Time) {
+	left := now
+	for _, t := range s.targets {
+		for range t.copies {
+			left = k.send(t.pair.path, &wire.Probe{ID: s.firstID + uint32(len(s.probes)), Urgent: s.urgent}, t.size, now)
+			s.probes = append(s.probes, probe{target: t, wave: s.wave, left: left})
+			t.sent++
+			k.m.stats.ProbeBytes += uint64(t.size + probeOverhead)
+		}
+	}
+	s.wave++
+	s.nextWave, s.deadline = left.Add(s.gap), left.Add(2*k.rtt+s.patience)
+}
+
+func (k *link) runSurveys(now mono.Time) {
+	for _, s := range k.surveys { // then may append; those wait for the next step
+		switch {
+		case s.over:
+		case s.wave < s.waves:
+			if now >= s.nextWave {
+				k.sendWave(s, now)
+			}
+		case now >= s.deadline || s.answered == len(s.probes) || s.enough != nil && s.enough(s):
+			k.finish(s, now)
+		}
+	}
+	k.surveys = slices.DeleteFunc(k.surveys, func(s *survey) bool {
+		return s.over && (s.answered == len(s.probes) || now.Sub(s.deadline) >= lateEchoes)
+	})
+}
+
+func (k *link) surveysDue() mono.Time {
+	next := mono.Never
+	for _, s := range k.surveys {
+		switch {
+		case s.over:
+			next = min(next, s.deadline.Add(lateEchoes))
+		case s.wave < s.waves:
+			next = min(next, s.nextWave)
+		default:
+			next = min(next, s.deadline)
+		}
+	}
+	return next
+}
+
+func (k *link) finish(s *survey, now mono.Time) {
+	s.over = true
+	if s.answered > 0 {
+		k.rtt = max(s.longest, k.rtt*3/4)
+	}
+	for _, t := range s.targets {
+		t.measure(now)
+	}
+	s.then(s, now)
+}
+
+// measure updates the pair's delay and queue.
+func (t *target) measure(now mono.Time) {
+	var buf [maxWaves]time.Duration
+	delays := buf[:0]
+	for w, ok := range t.timed {
+		if ok {
+			delays = append(delays, t.delays[w])
+		}
+	}
+	if len(delays) == 0 {
+		return
+	}
+	slices.Sort(delays)
+	p := t.pair
+	if p.floor += now.Sub(p.floorAt) / clockDrift; !p.timed || delays[0] < p.floor {
+		p.floor = delays[0]
+	}
+	p.timed, p.floorAt, p.delay = true, now, delays[len(delays)/2]
+	// The longest is left out, as one late thread can make it. No queue is
+	// longer than the round trip, whatever a stepped clock says.
+	p.floor = max(p.floor, delays[0]-p.rtt)
+	p.queue = delays[max(0, len(delays)-2)] - p.floor
+}
+
+func (k *link) heardEchoes(echoes []wire.Echo, now mono.Time) {
+	for _, e := range echoes {
+		for _, s := range k.surveys {
+			if i := e.ID - s.firstID; i < uint32(len(s.probes)) && !s.probes[i].answered {
+				k.heardEcho(s, &s.probes[i], e.Arrived, now)
+			}
+		}
+	}
+}
+
+func (k *link) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
+	t, rtt := p.target, min(max(now.Sub(p.left), 0), maxRTT)
+	p.answered = true
+	s.answered++
+	s.longest = max(s.longest, rtt)
+	t.got++
+	t.pair.rtt = rtt
+	if !t.timed[p.wave] {
+		t.delays[p.wave], t.timed[p.wave] = time.Duration(arrived-int64(p.left)), true
+	}
+	if rtt > k.rtt || !k.measured {
+		k.rtt, k.measured = rtt, true
+	}
+	if !s.over && s.wave == s.waves {
+		s.deadline = s.probes[len(s.probes)-1].left.Add(2*k.rtt + s.patience)
+	}
+}

@@ -1,0 +1,120 @@
+package offload
+
+import (
+	"errors"
+
+	"laneway/internal/packet"
+)
+
+// ErrOffload reports a virtio header that does not fit its packet.
+var ErrOffload = errors.New("offload header does not match its packet")
+
+// Super is one read from the TUN device: a packet, or a super-packet that
+// stands for several.
+type Super struct {
+	Info packet.Info
+	Data []byte
+
+	// headers and segment are zero unless this is a super-packet.
+	headers, segment int
+	// unsummed says that the checksum at start+offset covers only the pseudo-header.
+	unsummed      bool
+	start, offset int
+}
+
+// Parse reads b, which starts with the virtio header, and keeps it.
+func (s *Super) Parse(b []byte) error {
+	if len(b) < HeaderLen {
+		return ErrOffload
+	}
+	v := parseVirtio(b)
+	s.Data = b[HeaderLen:]
+	if err := packet.Parse(s.Data, &s.Info); err != nil {
+		return err
+	}
+	s.headers, s.segment = 0, 0
+	s.unsummed, s.start, s.offset = v.flags&needsChecksum != 0, int(v.checksumStart), int(v.checksumOff)
+	if s.unsummed && s.start+s.offset+2 > len(s.Data) {
+		return ErrOffload
+	}
+	if v.gso == 0 {
+		return nil
+	}
+	s.headers, s.segment = headersLen(s.Data, &s.Info), int(v.segment)
+	if s.headers == 0 || s.segment == 0 || s.headers == len(s.Data) {
+		return ErrOffload
+	}
+	s.unsummed, s.start, s.offset = true, s.Info.L4, checksumOffset(s.Info.Proto)
+	return nil
+}
+
+// Segments returns how many packets s stands for.
+func (s *Super) Segments() int {
+	if s.segment == 0 {
+		return 1
+	}
+	return (len(s.Data) - s.headers + s.segment - 1) / s.segment
+}
+
+// SegmentLen returns the length of the longest of those packets.
+func (s *Super) SegmentLen() int {
+	if s.segment == 0 {
+		return len(s.Data)
+	}
+	return min(len(s.Data), s.headers+s.segment)
+}
+
+// LastSegmentLen returns the length of the last of them.
+func (s *Super) LastSegmentLen() int { return len(s.Data) - (s.Segments()-1)*s.segment }
+
+// TCPSegment returns the segment size of a TCP super-packet, and otherwise 0.
+func (s *Super) TCPSegment() int {
+	if s.Info.Proto != packet.TCP {
+		return 0
+	}
+	return s.segment
+}
+
+// CanGoBare reports whether a receiver can restore the checksum from the packet
+// alone, so that it need not be computed.
+func (s *Super) CanGoBare() bool {
+	if s.segment != 0 {
+		return true
+	}
+	plain := !s.Info.V6 || s.Info.L4 == packet.IPv6HeaderLen // a routing header changes the pseudo-header
+	return s.unsummed && plain && headersLen(s.Data, &s.Info) != 0 &&
+		s.start == s.Info.L4 && s.offset == checksumOffset(s.Info.Proto)
+}
+
+// Cutter yields the packets of a Super in turn. It writes each one's headers
+// over the end of the one before, so a packet is valid only until the next.
+type Cutter struct {
+	super    *Super
+	template [maxHeaders]byte
+	done     int
+	bare     bool
+}
+
+// Reset starts on s. If bare, checksums are left unfinished.
+func (c *Cutter) Reset(s *Super, bare bool) {
+	c.super, c.done, c.bare = s, 0, bare
+	copy(c.template[:], s.Data[:s.headers])
+}
+
+// Next returns the next packet. It may be called Segments times.
+func (c *Cutter) Next() []byte {
+	s, b := c.super, c.super.Data
+	if s.segment != 0 {
+		offset := c.done * s.segment
+		end := min(offset+s.headers+s.segment, len(b))
+		b = b[offset:end]
+		copy(b, c.template[:s.headers])
+		advance(b, &s.Info, offset, c.done, end == len(s.Data))
+		resize(b, &s.Info, len(b))
+		c.done++
+	}
+	if s.unsummed && !c.bare {
+		complete(b[s.start:], s.offset)
+	}
+	return b
+}

@@ -1,0 +1,93 @@
+package order
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"laneway/internal/mono"
+)
+
+// MaxHeldBytes bounds what the Guard holds for flows that are changing leg.
+// Beyond it a flow stops waiting, and loses its stragglers.
+const MaxHeldBytes = 128 << 20
+
+// heldOverhead is charged for each held run, so that tiny ones are bounded too.
+const heldOverhead = 128
+
+var latest = Stamp{math.MaxUint64, math.MaxUint64}
+
+type heldRun struct {
+	Run
+	until mono.Time
+}
+
+// hold keeps a copy of a run that has overtaken the marker on its flow's old leg.
+func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
+	h := heldRun{*r, now.Add(r.Wait)}
+	h.Parts = [][]byte{bytes.Join(r.Parts, nil)}
+	i := len(f.held)
+	for i > 0 && r.First.before(f.held[i-1].First) {
+		i--
+	}
+	f.held = slices.Insert(f.held, i, h)
+	if g.heldBytes.Add(h.cost()) > MaxHeldBytes {
+		f.open = f.held[0].First.generation()
+		g.release(f, to, latest)
+	}
+	if !f.listed {
+		f.listed = true
+		g.mu.Lock()
+		g.holding = append(g.holding, f)
+		g.mu.Unlock()
+	}
+	if i == 0 {
+		g.alarm(h.until)
+	}
+}
+
+func (h *heldRun) cost() int64 { return int64(len(h.Parts[0]) + heldOverhead) }
+
+// release passes on the held runs below limit whose generation is open.
+func (g *Guard) release(f *flow, to Sink, limit Stamp) {
+	for len(f.held) > 0 {
+		h := &f.held[0]
+		if f.open.before(h.First.generation()) || !h.First.before(limit) {
+			return
+		}
+		if !f.pass(&h.Run, to) {
+			to.Straggler()
+		}
+		g.heldBytes.Add(-h.cost())
+		*h = heldRun{}
+		f.held = f.held[1:]
+	}
+	f.held = nil
+}
+
+// Expire stops waiting for overdue markers, and returns when it is next due.
+func (g *Guard) Expire(to Sink, now mono.Time) mono.Time {
+	g.mu.Lock()
+	flows := g.holding
+	g.holding = nil
+	g.mu.Unlock()
+
+	next := mono.Never
+	flows = slices.DeleteFunc(flows, func(f *flow) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for len(f.held) > 0 && f.held[0].until <= now {
+			f.open = f.held[0].First.generation()
+			g.release(f, to, latest)
+		}
+		if f.listed = len(f.held) > 0; f.listed {
+			next = min(next, f.held[0].until)
+		}
+		return !f.listed
+	})
+
+	g.mu.Lock()
+	g.holding = append(g.holding, flows...)
+	g.mu.Unlock()
+	return next
+}

@@ -1,0 +1,143 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// A path that has reordered at all is given minHold, which also covers a
+	// receiving thread that is briefly off its core.
+	minHold = 8 * time.Millisecond
+	maxHold = 100 * time.Millisecond
+	// holdMemory is how long a hold lasts unused before it is halved.
+	holdMemory = 30 * time.Second
+	// maxWaiting keeps what is waited for inside the replay window.
+	maxWaiting = WindowSize - 256
+)
+
+// Arrival says where a datagram stands in its sequence.
+type Arrival uint8
+
+const (
+	// InTurn is to be used now, followed by whatever Pop returns.
+	InTurn Arrival = iota
+	// Early is to be given to Keep.
+	Early
+	// Late came after its place was given up.
+	Late
+)
+
+// Sequencer puts one leg's datagrams back in order. It waits at a gap only once
+// the path has shown that it reorders, so on other paths loss costs no delay.
+// The caller serialises its use, and passes each sequence number at most once.
+type Sequencer[T any] struct {
+	next    uint64
+	waiting []waiter[T] // ascending by seq
+
+	hold    time.Duration
+	needed  mono.Time // when hold last saved a datagram
+	skipped mono.Time // when a gap was last given up
+	lost    uint64
+}
+
+type waiter[T any] struct {
+	seq   uint64
+	since mono.Time
+	item  T
+}
+
+// Start sets the first sequence number, and the hold to begin with.
+func (s *Sequencer[T]) Start(first uint64, hold time.Duration, now mono.Time) {
+	s.next, s.hold, s.needed = first, hold, now
+}
+
+// Arrive places seq.
+func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
+	switch {
+	case seq < s.next:
+		s.lost -= min(s.lost, 1)
+		return Late
+	case seq == s.next:
+		if len(s.waiting) > 0 {
+			s.needed = now
+		}
+	case s.hold > 0 || len(s.waiting) > 0:
+		return Early
+	default:
+		s.skip(seq, now)
+	}
+	s.next = seq + 1
+	return InTurn
+}
+
+// Keep holds an Early datagram.
+func (s *Sequencer[T]) Keep(seq uint64, item T, now mono.Time) {
+	i := len(s.waiting)
+	for i > 0 && s.waiting[i-1].seq > seq {
+		i--
+	}
+	if i < len(s.waiting) {
+		// The gap before this one has been known for as long as the next has waited.
+		now = s.waiting[i].since
+	}
+	s.waiting = slices.Insert(s.waiting, i, waiter[T]{seq, now, item})
+}
+
+// Pop returns the next held datagram whose turn has come, or that has waited
+// long enough.
+func (s *Sequencer[T]) Pop(now mono.Time) (item T, ok bool) {
+	if len(s.waiting) == 0 {
+		return item, false
+	}
+	head := s.waiting[0]
+	if head.seq != s.next {
+		if now < s.Deadline() && s.waiting[len(s.waiting)-1].seq-s.next < maxWaiting {
+			return item, false
+		}
+		s.skip(head.seq, now)
+	}
+	s.next = head.seq + 1
+	s.waiting[0] = waiter[T]{}
+	s.waiting = s.waiting[1:]
+	return head.item, true
+}
+
+func (s *Sequencer[T]) skip(to uint64, now mono.Time) {
+	s.lost += to - s.next
+	s.skipped = now
+	if s.hold > 0 && now.Sub(s.needed) > holdMemory {
+		s.needed = now
+		if s.hold /= 2; s.hold < minHold {
+			s.hold = 0
+		}
+	}
+}
+
+// Regret lengthens the hold after a Late datagram had to be dropped.
+func (s *Sequencer[T]) Regret(now mono.Time) {
+	if s.needed > s.skipped && s.hold >= 2*now.Sub(s.skipped) {
+		return // another of the same burst
+	}
+	s.hold = min(max(s.hold+2*now.Sub(s.skipped), minHold), maxHold)
+	s.needed = max(now, s.skipped+1)
+}
+
+// Deadline returns when Pop will give up the first gap.
+func (s *Sequencer[T]) Deadline() mono.Time {
+	if len(s.waiting) == 0 {
+		return mono.Never
+	}
+	return s.waiting[0].since.Add(s.hold)
+}
+
+// Hold returns how long a gap is waited at.
+func (s *Sequencer[T]) Hold() time.Duration { return s.hold }
+
+// Waiting returns how many datagrams are held.
+func (s *Sequencer[T]) Waiting() int { return len(s.waiting) }
+
+// Lost returns how many datagrams were given up and have not come since.
+func (s *Sequencer[T]) Lost() uint64 { return s.lost }

@@ -1,0 +1,87 @@
+// Package place decides which lane each flow of a tunnel takes. Light flows keep
+// to the base, which is held on a quick path; heavy ones are spread by load.
+// The sending threads ask it themselves, a few times a second for each flow, so
+// a flow is placed within its first round trips.
+package place
+
+import (
+	"math"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// A light flow turns heavy when it passes either mark within lightReview.
+	lightReview  = 100 * time.Millisecond
+	heavyBytes   = 48 << 10
+	heavyPackets = 200
+
+	heavyReview = 10 * time.Millisecond
+	// rateMemory is the time constant of a heavy flow's rates.
+	rateMemory = 50 * time.Millisecond
+	// A heavy flow turns light again below both rates, a quarter of the marks,
+	// but not in its first heavyGrace: a long path takes that to get going.
+	lightByteRate   = heavyBytes / 4 * float64(time.Second/lightReview)
+	lightPacketRate = heavyPackets / 4 * float64(time.Second/lightReview)
+	heavyGrace      = 500 * time.Millisecond
+
+	// Small packets below this many bytes a second load a core, not a path.
+	smallPacket  = 300
+	chattyBudget = 5e6
+)
+
+// Flow is one flow's placement. Its zero value is a new, light flow. It belongs
+// to whichever thread is reading that flow's queue.
+type Flow struct {
+	bytes, packets int
+	since, due     mono.Time
+	version        uint32
+	heavy          *member // nil while light
+}
+
+// Count adds what the flow has just sent.
+func (f *Flow) Count(bytes, packets int) {
+	f.bytes += bytes
+	f.packets += packets
+}
+
+// Forget prepares the flow for another tunnel's Placer, where it is still heavy if it was.
+func (f *Flow) Forget() {
+	if f.heavy != nil {
+		f.heavy, f.bytes = nil, max(f.bytes, heavyBytes)
+	}
+}
+
+func (f *Flow) passedMark() bool { return f.bytes >= heavyBytes || f.packets >= heavyPackets }
+
+// member is a heavy flow, as the Placer sees it under its lock.
+type member struct {
+	lane                 int
+	byteRate, packetRate float64
+	born, seen           mono.Time
+	weight               float64 // its share of Load.Weight
+	chatty               bool
+	listed               bool // in Placer.members
+}
+
+// measure folds what f has sent since its last review into the rates.
+func (m *member) measure(f *Flow, now mono.Time) {
+	span := max(now.Sub(f.since), 100*time.Microsecond)
+	gain := 1 - math.Exp(-float64(span)/float64(rateMemory))
+	if m.seen == 0 {
+		gain = 1
+	}
+	m.byteRate += gain * (float64(f.bytes)/span.Seconds() - m.byteRate)
+	m.packetRate += gain * (float64(f.packets)/span.Seconds() - m.packetRate)
+	m.seen = now
+}
+
+func (m *member) faded(now mono.Time) bool {
+	return m.byteRate < lightByteRate && m.packetRate < lightPacketRate && now.Sub(m.born) > heavyGrace
+}
+
+// isChatty tells a stream of acknowledgements or calls from a transfer.
+func (m *member) isChatty() bool {
+	return m.byteRate < smallPacket*m.packetRate && m.byteRate < chattyBudget
+}

@@ -1,0 +1,195 @@
+package place
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// Base is the number of the base tunnel's own lane.
+	Base = 0
+	// absent is how long a silent heavy flow keeps its place.
+	absent = 120 * time.Millisecond
+	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
+	fullWeightShare = 0.25
+)
+
+// Lane is what the control plane knows of a lane.
+type Lane struct {
+	Usable bool
+	// Full says that the lane's path is queueing or dropping, so its flows'
+	// rates understate what they want.
+	Full bool
+	// Slow says that the lane has more delay than the base.
+	Slow bool
+}
+
+// Load is what has been placed on a lane.
+type Load struct {
+	// Bulk counts transfers, and Chatty streams of small packets.
+	Bulk, Chatty int
+	// Weight counts transfers too, but the slow ones as fractions.
+	Weight float64
+}
+
+// Placer places one tunnel's flows. Its zero value has only the base.
+type Placer struct {
+	version atomic.Uint32 // rises when lanes come or go
+
+	mu      sync.Mutex
+	lanes   []Lane // by number
+	loads   []Load // by number; never shorter than before
+	members []*member
+	tallied mono.Time
+}
+
+// SetLanes describes the lanes, by number, starting with the base.
+func (p *Placer) SetLanes(lanes []Lane) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.EqualFunc(p.lanes, lanes, func(a, b Lane) bool { return a.Usable == b.Usable }) {
+		p.version.Add(1)
+	}
+	p.lanes = append(p.lanes[:0], lanes...)
+}
+
+// Loads appends each lane's load to dst.
+func (p *Placer) Loads(dst []Load, now mono.Time) []Load {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.tally(now)
+	return append(dst, p.loads...)
+}
+
+// Due reports whether f should be given to Place before its next packet.
+func (p *Placer) Due(f *Flow, now mono.Time) bool {
+	if f.heavy == nil {
+		return now >= f.due || f.passedMark()
+	}
+	return now >= f.due || f.version != p.version.Load()
+}
+
+// Place returns f's lane, and whether f has just turned heavy.
+func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
+	if turned = f.heavy == nil && f.passedMark(); turned {
+		f.heavy = &member{born: now}
+	}
+	period := lightReview
+	if f.heavy != nil {
+		lane, period = p.placeHeavy(f, now), heavyReview
+	}
+	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)
+	return lane, turned
+}
+
+func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f.version = p.version.Load()
+	p.tally(now)
+	m := f.heavy
+	if f.since == 0 {
+		f.since = now.Add(-heavyReview)
+	}
+	m.measure(f, now)
+	if m.listed {
+		p.charge(m, -1)
+	} else {
+		m.listed, m.weight = true, 1
+		p.members = append(p.members, m)
+	}
+	m.chatty = m.isChatty()
+	switch {
+	case m.faded(now):
+		m.lane, m.seen, f.heavy = Base, 0, nil // the next tally drops it
+	case m.chatty:
+		m.lane = p.quietest(m)
+	default:
+		m.lane = p.roomiest(m)
+	}
+	p.charge(m, 1)
+	return m.lane
+}
+
+func (p *Placer) usable(lane int) bool {
+	return lane != Base && lane < len(p.lanes) && p.lanes[lane].Usable
+}
+
+// roomiest returns the lane for a transfer, whose own weight is not in the loads.
+func (p *Placer) roomiest(m *member) int {
+	cost := func(lane int) float64 {
+		c := p.loads[lane].Weight + 0.01*float64(min(p.loads[lane].Chatty, 10))
+		if p.lanes[lane].Slow {
+			c += 0.2
+		}
+		return c
+	}
+	best := Base
+	for lane := range p.lanes {
+		if p.usable(lane) && (best == Base || cost(lane) < cost(best)) {
+			best = lane
+		}
+	}
+	// A move must gain most of a flow's room, or flows would chase each other's noise.
+	if p.usable(m.lane) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 {
+		return m.lane
+	}
+	return best
+}
+
+// quietest returns the lane for a stream of small packets: one as quick as the
+// base, so that such streams are spread over the peer's cores at no cost in delay.
+func (p *Placer) quietest(m *member) int {
+	quick := func(lane int) bool { return p.usable(lane) && !p.lanes[lane].Slow && !p.lanes[lane].Full }
+	flows := func(lane int) int { return p.loads[lane].Chatty + 2*p.loads[lane].Bulk }
+	best := Base
+	for lane := range p.lanes {
+		if quick(lane) && flows(lane) < flows(best) {
+			best = lane
+		}
+	}
+	if (m.lane == Base || quick(m.lane)) && flows(m.lane) <= flows(best) {
+		return m.lane
+	}
+	return best
+}
+
+func (p *Placer) charge(m *member, sign int) {
+	load := &p.loads[m.lane]
+	if m.chatty {
+		load.Chatty += sign
+		return
+	}
+	load.Bulk += sign
+	load.Weight += float64(sign) * m.weight
+}
+
+// tally drops absent flows and weighs the rest, at most once a review period.
+func (p *Placer) tally(now mono.Time) {
+	for len(p.loads) < max(1, len(p.lanes)) {
+		p.loads = append(p.loads, Load{})
+	}
+	if now.Sub(p.tallied) < heavyReview {
+		return
+	}
+	p.tallied = now
+	fastest := 1.0
+	p.members = slices.DeleteFunc(p.members, func(m *member) bool {
+		if m.listed = now.Sub(m.seen) < absent; m.listed {
+			fastest = max(fastest, m.byteRate)
+		}
+		return !m.listed
+	})
+	clear(p.loads)
+	for _, m := range p.members {
+		m.weight = min(1, m.byteRate/(fastest*fullWeightShare))
+		if now.Sub(m.born) < heavyGrace || p.usable(m.lane) && p.lanes[m.lane].Full {
+			m.weight = 1
+		}
+		p.charge(m, 1)
+	}
+}

@@ -1,0 +1,132 @@
+package plane
+
+import (
+	"encoding/binary"
+
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+// spanning is the packet that a leg's slices belong to: the one of its last head.
+type spanning struct {
+	state spanState
+	head  uint64 // the head's counter
+	last  uint64 // the counter of the last datagram used
+	// stride is the length of every body but the last, and opening the payload in the head.
+	stride, opening int
+
+	whole  offload.Whole
+	pieces []byte
+}
+
+type spanState uint8
+
+const (
+	spanNone spanState = iota
+	spanRefused
+	spanSlices // of a TCP super-packet, each deliverable alone
+	spanPieces // of a packet that needs them all
+)
+
+// laneData acts on a leg's datagram whose turn has come.
+func (in *Inbound) laneData(d *datagram, now mono.Time) {
+	switch cargo := d.Subtype.Cargo(); cargo {
+	case wire.CargoPacket, wire.CargoBare:
+		in.packet(d, d.body, cargo == wire.CargoBare, now)
+	case wire.CargoHead, wire.CargoSlice:
+		switch {
+		case in.late:
+			in.dropLate(1)
+		case cargo == wire.CargoHead:
+			in.head(d, now)
+		default:
+			in.slice(d, now)
+		}
+	case wire.CargoMarker:
+		in.marker(d, now)
+	case wire.CargoEpoch:
+		if len(d.body) >= 8 {
+			d.rx.lane.tunnel.learnEpoch(binary.BigEndian.Uint64(d.body), now)
+		}
+	}
+}
+
+func (in *Inbound) marker(d *datagram, now mono.Time) {
+	m, err := wire.ParseMarker(d.body)
+	if err != nil || m.Next == 0 || m.Next > wire.MaxGeneration {
+		in.plane.drop(DropInMalformed, 1)
+		return
+	}
+	if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
+		r.Opens = m.Next
+		in.write(r, now)
+	}
+}
+
+func (in *Inbound) head(d *datagram, now mono.Time) {
+	s := &d.rx.spanning
+	s.state, s.head, s.last, s.stride = spanNone, d.Counter, d.Counter, len(d.body)
+	if len(d.body) < wire.HeadLen+packet.IPv4HeaderLen {
+		in.plane.drop(DropInMalformed, 1)
+		return
+	}
+	segment, first := int(binary.BigEndian.Uint16(d.body)), d.body[wire.HeadLen:]
+	if segment == 0 {
+		s.state, s.pieces = spanPieces, s.pieces[:0]
+		in.piece(d, first, now)
+		return
+	}
+	payload, err := s.whole.Reset(first, segment)
+	if err != nil {
+		in.plane.drop(DropInMalformed, 1)
+		return
+	}
+	s.state, s.opening = spanRefused, len(payload)
+	if in.allow(d, first, &s.whole.Info, now) {
+		s.state = spanSlices
+		in.startSlice(d, 0, payload, now)
+	}
+}
+
+func (in *Inbound) slice(d *datagram, now mono.Time) {
+	s := &d.rx.spanning
+	follows := d.Counter == s.last+1
+	s.last = d.Counter
+	// Another generation's counter is far away, and another head's slice beyond the end.
+	offset := s.opening + int(min(d.Counter-s.head-1, offload.MaxPacket))*s.stride
+	switch {
+	case s.state == spanRefused:
+	case s.state == spanPieces && follows:
+		in.piece(d, d.body, now)
+	case s.state == spanSlices && len(d.body) <= s.stride && s.whole.Holds(offset, len(d.body)):
+		if r := in.latest; follows && r != nil && r.continues(d) && r.Last.Counter+1 == d.Counter &&
+			r.ExtendSlice(&s.whole, offset, d.body) {
+			r.added(d)
+			return
+		}
+		in.startSlice(d, offset, d.body, now)
+	default:
+		s.state = spanNone
+		in.plane.drop(DropLostHead, 1)
+	}
+}
+
+func (in *Inbound) startSlice(d *datagram, offset int, payload []byte, now mono.Time) {
+	w := &d.rx.spanning.whole
+	if r := in.startRun(in.runOf(&w.Info.Flow), d, &w.Info.Flow, now); r != nil {
+		r.StartSlice(w, offset, payload)
+	}
+}
+
+func (in *Inbound) piece(d *datagram, b []byte, now mono.Time) {
+	s := &d.rx.spanning
+	s.pieces = append(s.pieces, b...)
+	if len(s.pieces) < offload.Length(s.pieces, s.pieces[0]>>4 == 6) {
+		return
+	}
+	s.state = spanNone
+	in.packet(d, s.pieces, false, now)
+	in.flush(now) // before the buffer is used again
+}

@@ -1,0 +1,199 @@
+package plane
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// roamGap spaces out one tunnel's EventRoamed.
+const roamGap = 20 * time.Millisecond
+
+// receiver is one key's receiving half: a leg, Nebula's session or lane control.
+type receiver struct {
+	lane *Lane
+	key  key
+	leg  uint16
+
+	// mu is held from the replay check until the device has the packets.
+	mu        sync.Mutex
+	window    order.Window
+	sequence  order.Sequencer[*held]
+	accepted  uint32
+	spanning  spanning
+	fragments fragments
+	listed    bool // in holdTimers
+
+	// These are copies for other threads.
+	progress atomic.Uint64 // the sequence number reached, above the count accepted
+	hold     atomic.Int64
+	used     instant
+}
+
+func newReceiver(l *Lane, s secret) *receiver {
+	return &receiver{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s)}
+}
+
+// seq returns a datagram's place in its receiver's sequence.
+func (d *datagram) seq() uint64 {
+	if d.Type == wire.TypeLaneData {
+		return d.Counter & wire.MaxSequence
+	}
+	return d.Counter
+}
+
+// Commit acts on what Open has unsealed. For the datagrams of one socket it
+// must be called in the order they were read, or some will be dropped as late.
+func (in *Inbound) Commit(now mono.Time) {
+	for rest := in.opened; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].rx == rest[0].rx {
+			n++
+		}
+		in.commit(rest[0].rx, rest[:n], now)
+		rest = rest[n:]
+	}
+	clear(in.opened)
+	in.opened = in.opened[:0]
+}
+
+func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
+	p, t := in.plane, r.lane.tunnel
+	if t.removed.Load() || !t.confirm(batch[0].Header) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var heard bool
+	var packets, size uint64
+	for i := range batch {
+		d := &batch[i]
+		seq := d.seq()
+		switch r.window.Accept(seq) {
+		case order.Duplicate:
+			p.drop(DropReplay, 1)
+			continue
+		case order.TooOld:
+			p.drop(DropTooOld, 1)
+			continue
+		case order.Fresh:
+		}
+		heard = true
+		r.accepted++
+		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
+			packets++
+			size += uint64(len(d.body) + wire.Overhead)
+		}
+		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
+			t.noteSource(d, now)
+		}
+		in.sequence(r, d, now)
+	}
+	in.settle(r, now)
+	if heard {
+		t.heard.touch(now)
+		r.used.touch(now)
+		r.progress.Store((r.window.Highest()+1)<<32 | uint64(r.accepted))
+	}
+	if packets > 0 {
+		r.lane.traffic.rxPackets.Add(packets)
+		r.lane.traffic.rxBytes.Add(size)
+		t.dataHeard.touch(now)
+		t.stir()
+	}
+}
+
+// noteSource reports a peer that seems to have moved.
+func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
+	if d.from.Relay != nil || t.Laneway() && d.Reserved&wire.FlagAway != 0 {
+		return
+	}
+	if home := t.home.Load(); (home.Relay != nil || home.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
+		t.roamed.touch(now)
+		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
+	}
+}
+
+func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
+	if d.Type == wire.TypeLaneControl { // takes any path, so has no order
+		in.laneControl(d, now)
+		return
+	}
+	switch r.sequence.Arrive(d.seq(), now) {
+	case order.InTurn:
+		in.dispatch(d, now)
+	case order.Early:
+		r.sequence.Keep(d.seq(), holdCopy(d), now)
+	case order.Late:
+		in.flush(now)
+		in.late = true
+		in.dispatch(d, now)
+		in.flush(now)
+		in.late = false
+	}
+	if r.sequence.Waiting() > 0 {
+		in.release(r, now)
+	}
+}
+
+func (in *Inbound) dispatch(d *datagram, now mono.Time) {
+	t := d.rx.lane.tunnel
+	switch {
+	case d.Type == wire.TypeLaneData:
+		in.laneData(d, now)
+	case d.relay != nil:
+		in.relayFrame(d, now)
+	case d.Type != wire.TypeData:
+		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from})
+	case t.Laneway(): // which stamps all its data
+		in.plane.drop(DropBadHeader, 1)
+	default:
+		in.packet(d, d.body, false, now)
+	}
+}
+
+func (in *Inbound) laneControl(d *datagram, now mono.Time) {
+	t := d.rx.lane.tunnel
+	if len(d.body) < ControlOverhead {
+		in.plane.drop(DropInMalformed, 1)
+		return
+	}
+	t.learnEpoch(binary.BigEndian.Uint64(d.body), now)
+	in.plane.notify(Event{
+		Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body[ControlOverhead:]), From: d.from, Stamp: d.stamp,
+	})
+}
+
+func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
+	d.relay.used.touch(now)
+	if !d.relay.forwards.Load() {
+		if in.relayed == nil {
+			in.relayed = in.plane.NewInbound(in.io)
+		}
+		in.relayed.Open(Train{Data: d.body}, Path{Relay: d.relay}, d.stamp, now)
+		return
+	}
+	onward := d.relay.onward.Load()
+	if onward == nil {
+		in.plane.drop(DropNoRelay, 1)
+		return
+	}
+	if onward != in.onward {
+		in.forward(now)
+	}
+	in.onward, in.frames = onward, append(in.frames, d.body)
+}
+
+// forward passes on the frames gathered for one relay entry.
+func (in *Inbound) forward(now mono.Time) {
+	if len(in.frames) > 0 {
+		in.frame(in.onward, in.frames, now)
+	}
+	in.onward, in.frames = nil, in.frames[:0]
+}

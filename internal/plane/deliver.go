@@ -1,0 +1,169 @@
+package plane
+
+import (
+	"laneway/internal/firewall"
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/order"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+// maxRuns is how many flows of one leg can be joined side by side.
+const maxRuns = 8
+
+// delivery is what a thread has gathered from the receiver that it has locked.
+type delivery struct {
+	runs   []*run // those from open on are spare
+	open   int
+	latest *run
+	// late says that the datagram in hand is, and regret that one was dropped for it.
+	late, regret bool
+
+	onward   *Relay
+	frames   [][]byte // to be forwarded through onward
+	borrowed []*held
+}
+
+// run is packets of one flow on their way to one TUN write.
+type run struct {
+	offload.Joiner
+	order.Run
+	tunnel  *Tunnel
+	flow    packet.Flow
+	subtype wire.Subtype
+	packets int
+}
+
+// continues reports whether d is stamped like the run's packets.
+func (r *run) continues(d *datagram) bool {
+	return r.packets > 0 && d.Subtype.Wait() == r.subtype.Wait() && (d.Counter^r.First.Counter)>>wire.SequenceBits == 0
+}
+
+func (r *run) added(d *datagram) {
+	r.Last.Counter = d.Counter
+	r.packets++
+}
+
+// packet takes one inner packet, which came in d.
+func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
+	// A packet that extends a run has its headers, and so its verdict.
+	if r := in.latest; r != nil && r.continues(d) && r.Extend(b, bare) {
+		r.added(d)
+		return
+	}
+	var info packet.Info
+	if packet.Parse(b, &info) != nil {
+		in.plane.drop(DropInMalformed, 1)
+		return
+	}
+	flow := d.rx.fragments.flowOf(&info)
+	r := in.runOf(&flow)
+	if r != nil && r != in.latest && r.continues(d) && r.Extend(b, bare) {
+		r.added(d)
+		in.latest = r
+		return
+	}
+	if !in.allow(d, b, &info, now) {
+		return
+	}
+	if r = in.startRun(r, d, &flow, now); r != nil {
+		r.Start(b, &info, bare, in.plane.cfg.USO)
+	}
+}
+
+// allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
+func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
+	p, t := in.plane, d.rx.lane.tunnel
+	answer := packet.AppendEchoReply
+	switch verdict := p.cfg.Firewall.Check(firewall.Inbound, info, t.filter, now); {
+	case verdict != firewall.Allow:
+		p.drop(refusals[firewall.Inbound][verdict], 1)
+		if !p.cfg.Firewall.Rejects(firewall.Inbound) {
+			return false
+		}
+		answer = packet.AppendReject
+	case p.cfg.Device:
+		return true
+	}
+	if reply := answer(make([]byte, offload.HeaderLen), b, info); len(reply) > offload.HeaderLen {
+		p.inject(t, [][]byte{reply}, false, now)
+	}
+	return false
+}
+
+func (in *Inbound) runOf(flow *packet.Flow) *run {
+	for _, r := range in.runs[:in.open] {
+		if r.flow == *flow {
+			return r
+		}
+	}
+	return nil
+}
+
+// startRun begins a run with d, after writing r, the flow's last. The caller
+// gives it its first packet. It is nil if d has no place in the sender's order.
+func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Time) *run {
+	t := d.rx.lane.tunnel
+	rank := t.rank.Load()
+	if d.Type == wire.TypeData {
+		rank = t.stockRank(now)
+	} else if rank == 0 {
+		in.plane.drop(DropNoEpoch, 1)
+		return nil
+	}
+	if r != nil {
+		in.write(r, now)
+	} else {
+		if in.open == maxRuns {
+			in.flush(now)
+		}
+		if in.open == len(in.runs) {
+			in.runs = append(in.runs, new(run))
+		}
+		r = in.runs[in.open]
+		in.open++
+	}
+	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
+	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
+	r.tunnel, r.flow, r.subtype, r.packets = t, *flow, d.Subtype, 1
+	in.latest = r
+	return r
+}
+
+// write offers a run to the guard.
+func (in *Inbound) write(r *run, now mono.Time) {
+	if r.packets == 0 {
+		return
+	}
+	if r.Opens == 0 {
+		r.Parts = r.Finish()
+	}
+	if !in.plane.guard.Offer(&r.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
+		in.dropLate(r.packets)
+	}
+	r.tunnel, r.packets = nil, 0
+}
+
+func (in *Inbound) dropLate(n int) {
+	in.plane.drop(DropLate, n)
+	in.regret = in.regret || in.late
+}
+
+func (in *Inbound) flush(now mono.Time) {
+	for _, r := range in.runs[:in.open] {
+		in.write(r, now)
+	}
+	in.open, in.latest = 0, nil
+}
+
+// device is an Inbound as the guard's sink.
+type device Inbound
+
+func (d *device) Deliver(parts [][]byte) {
+	if d.io.Deliver(parts) != nil {
+		d.plane.drop(DropDevice, 1)
+	}
+}
+
+func (d *device) Straggler() { d.plane.drop(DropLate, 1) }

@@ -1,0 +1,88 @@
+package plane
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// epoch is one run of generations. All tunnels made during it share it, so a
+// flow's stamps keep rising when it changes base tunnel.
+type epoch struct {
+	id         uint64
+	generation atomic.Uint64
+}
+
+// spent leaves half the field for the time it takes to replace the tunnels.
+func (e *epoch) spent() bool { return e.generation.Load() > wire.MaxGeneration/2 }
+
+// epochs belongs to the control goroutine.
+type epochs struct {
+	current, previous *epoch
+}
+
+// Epoch returns the epoch to declare for a new tunnel.
+func (p *Plane) Epoch() uint64 { return p.epochs.get(0).id }
+
+// get returns the epoch that an offer declared, or else the current one.
+func (e *epochs) get(id uint64) *epoch {
+	if e.current.spent() {
+		e.previous, e.current = e.current, &epoch{id: max(1, e.current.id+1)}
+	}
+	if e.previous != nil && e.previous.id == id {
+		return e.previous
+	}
+	return e.current
+}
+
+// stockOverlap is how long after a stock peer changes tunnel its packets on the
+// old one count as stragglers. It declares no order, and may go back.
+const stockOverlap = time.Second
+
+// ranking orders a peer's runs of counters for the guard: its epochs or, from a
+// stock peer, its tunnels.
+type ranking struct {
+	order.Sender
+
+	top    atomic.Uint64
+	mu     sync.Mutex
+	epoch  uint64 // the one that top belongs to, if any
+	raised mono.Time
+}
+
+// learnEpoch ranks a tunnel whose peer has declared its epoch. Only the first declaration counts.
+func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
+	if t.peerEpoch.Load() != 0 || id == 0 {
+		return
+	}
+	r := &t.peer.ranking
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !t.peerEpoch.CompareAndSwap(0, id) {
+		return
+	}
+	if r.epoch != id {
+		r.epoch, r.raised = id, now
+		r.top.Add(1)
+	}
+	t.rank.Store(r.top.Load())
+}
+
+// stockRank returns the rank of data arriving on a stock peer's tunnel.
+func (t *Tunnel) stockRank(now mono.Time) uint64 {
+	r := &t.peer.ranking
+	if rank := t.rank.Load(); rank != 0 && rank == r.top.Load() {
+		return rank
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if rank := t.rank.Load(); rank == 0 || rank != r.top.Load() && now.Sub(r.raised) > stockOverlap {
+		r.epoch, r.raised = 0, now
+		t.rank.Store(r.top.Add(1))
+	}
+	return t.rank.Load()
+}

@@ -1,0 +1,56 @@
+package plane
+
+import (
+	"net/netip"
+
+	"laneway/internal/wire"
+)
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+const (
+	// EventHandshake is a handshake datagram: Header, Body and From.
+	EventHandshake EventKind = iota
+	// EventRecvError is a direct, unauthenticated recv_error: Header and From.
+	EventRecvError
+	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
+	EventUnknownIndex
+	// EventConfirmed is Tunnel's first sealed packet. It comes before any other
+	// event that the tunnel's packets raise, and settles Tunnel.Laneway.
+	EventConfirmed
+	// EventMessage is a lighthouse, test, close or relay control message:
+	// Tunnel, Header, Body and From.
+	EventMessage
+	// EventLaneControl is a lane control message: Tunnel, Body, From and Stamp.
+	EventLaneControl
+	// EventRoamed says that Tunnel's newest packet came directly From an address
+	// that is not its home. The plane does not move it by itself.
+	EventRoamed
+	// EventWanted says that packets are waiting for a tunnel to Addr.
+	EventWanted
+	// EventActive says that Tunnel has carried data since Sleep, or has gained a heavy flow.
+	EventActive
+)
+
+// Event is something for the control plane. Its Tunnel may since have been removed.
+type Event struct {
+	Kind   EventKind
+	Tunnel *Tunnel
+	From   Path
+	Header wire.Header
+	// Body follows the header, is unsealed if it was sealed, and is the receiver's to keep.
+	Body []byte
+	Addr netip.Addr
+	// Stamp is when the kernel received the datagram, in nanoseconds on a clock
+	// good only for comparing stamps, or 0 if unknown.
+	Stamp int64
+}
+
+func (p *Plane) notify(e Event) bool {
+	ok := p.cfg.Notify(e)
+	if !ok {
+		p.drop(DropControlBusy, 1)
+	}
+	return ok
+}

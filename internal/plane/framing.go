@@ -1,0 +1,116 @@
+package plane
+
+import (
+	"encoding/binary"
+
+	"laneway/internal/wire"
+)
+
+// framing is how an item is laid out in datagrams.
+type framing uint8
+
+const (
+	// asStock is whole packets with their checksums, in Nebula's datagrams.
+	asStock framing = iota
+	// asPackets and asBare are whole packets on a lane, with and without checksums.
+	asPackets
+	asBare
+	// asSlices is a TCP super-packet cut anywhere, with its headers sent once.
+	asSlices
+	// asPieces is packets too long for the path, each to be put together again.
+	asPieces
+	asMarker
+)
+
+// minSlice keeps the longest headers, and some payload, in the first slice.
+const minSlice = 512
+
+// plan chooses the item's framing on a leg, and returns how many datagrams it takes.
+func (it *item) plan(leg *sender) int {
+	t := leg.lane.tunnel
+	if leg == t.stockTx {
+		it.framing = asStock
+		return it.Segments()
+	}
+	if it.marker != 0 {
+		it.framing = asMarker
+		return markerCopies
+	}
+	it.slice = it.SegmentLen()
+	if mtu := int(t.mtu.Load()); mtu != 0 {
+		it.slice = min(it.slice, mtu)
+	}
+	switch {
+	case it.TCPSegment() != 0 && it.slice >= minSlice:
+		it.framing = asSlices
+		return it.slices(len(it.Data))
+	case it.slice < it.SegmentLen():
+		it.framing = asPieces
+		return (it.Segments()-1)*it.slices(it.SegmentLen()) + it.slices(it.LastSegmentLen())
+	case it.CanGoBare():
+		it.framing = asBare
+	default:
+		it.framing = asPackets
+	}
+	return it.Segments()
+}
+
+func (it *item) slices(size int) int { return (wire.HeadLen + size + it.slice - 1) / it.slice }
+
+// sealItem adds the item's datagrams to c from seq on, and returns the next sequence number.
+func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
+	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
+	start := h.Counter
+	switch it.framing {
+	case asStock:
+		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
+		return seq + o.sealPackets(it, s, c, h)
+	case asPackets:
+		h.Subtype = wire.LaneSubtype(wire.CargoPacket, it.wait)
+		h.Counter += o.sealPackets(it, s, c, h)
+	case asBare:
+		h.Subtype = wire.LaneSubtype(wire.CargoBare, it.wait)
+		h.Counter += o.sealPackets(it, s, c, h)
+	case asSlices:
+		h.Counter += o.sealSlices(it, s, c, h, it.Data, it.TCPSegment())
+	case asPieces:
+		o.cutter.Reset(&it.Super, false)
+		for range it.Segments() {
+			h.Counter += o.sealSlices(it, s, c, h, o.cutter.Next(), 0)
+		}
+	case asMarker:
+		h.Subtype = wire.LaneSubtype(wire.CargoMarker, it.wait)
+		m := wire.Marker{Flow: it.Info.Flow, Next: it.marker}
+		o.body = m.Append(o.body[:0])
+		for range markerCopies {
+			o.seal(s, c, h, o.body)
+			h.Counter++
+		}
+	}
+	return seq + h.Counter - start
+}
+
+func (o *Outbound) sealPackets(it *item, s *sender, c *parcel, h wire.Header) uint64 {
+	o.cutter.Reset(&it.Super, it.framing == asBare)
+	n := it.Segments()
+	for range n {
+		o.seal(s, c, h, o.cutter.Next())
+		h.Counter++
+	}
+	return uint64(n)
+}
+
+func (o *Outbound) sealSlices(it *item, s *sender, c *parcel, h wire.Header, b []byte, segment int) uint64 {
+	start := h.Counter
+	n := min(len(b), it.slice-wire.HeadLen)
+	o.body = append(binary.BigEndian.AppendUint16(o.body[:0], uint16(segment)), b[:n]...)
+	h.Subtype = wire.LaneSubtype(wire.CargoHead, it.wait)
+	o.seal(s, c, h, o.body)
+	h.Subtype = wire.LaneSubtype(wire.CargoSlice, it.wait)
+	for b = b[n:]; len(b) > 0; b = b[n:] {
+		n = min(len(b), it.slice)
+		h.Counter++
+		o.seal(s, c, h, b[:n])
+	}
+	return h.Counter + 1 - start
+}

@@ -1,0 +1,113 @@
+package plane
+
+import (
+	"slices"
+	"sync"
+
+	"laneway/internal/mono"
+)
+
+// held is a datagram that waits for a gap before it to be filled.
+type held struct {
+	datagram
+	buf []byte
+}
+
+var helds = sync.Pool{New: func() any { return new(held) }}
+
+func holdCopy(d *datagram) *held {
+	h, _ := helds.Get().(*held)
+	h.datagram, h.buf = *d, append(h.buf[:0], d.body...)
+	h.body = h.buf
+	return h
+}
+
+// holdTimers is the receivers that are waiting at a gap.
+type holdTimers struct {
+	expiring sync.Mutex // guards in
+	in       *Inbound
+
+	mu      sync.Mutex
+	waiting []*receiver
+}
+
+// release dispatches the held datagrams whose turn has come.
+func (in *Inbound) release(r *receiver, now mono.Time) {
+	for {
+		h, ok := r.sequence.Pop(now)
+		if !ok {
+			return
+		}
+		in.borrowed = append(in.borrowed, h)
+		in.dispatch(&h.datagram, now)
+	}
+}
+
+// settle finishes a thread's turn with r, which it has locked.
+func (in *Inbound) settle(r *receiver, now mono.Time) {
+	in.flush(now)
+	in.forward(now)
+	if in.relayed != nil {
+		in.relayed.Commit(now)
+	}
+	for _, h := range in.borrowed {
+		h.datagram = datagram{}
+		helds.Put(h)
+	}
+	in.borrowed = in.borrowed[:0]
+
+	if in.regret {
+		in.regret = false
+		r.sequence.Regret(now)
+	}
+	r.hold.Store(int64(r.sequence.Hold()))
+	if r.sequence.Waiting() > 0 && !r.listed {
+		r.listed = true
+		timers := &in.plane.timers
+		timers.mu.Lock()
+		timers.waiting = append(timers.waiting, r)
+		timers.mu.Unlock()
+		in.plane.cfg.Alarm(r.sequence.Deadline())
+	}
+}
+
+// Expire passes on whatever has been held long enough, and returns when it is
+// next due. It may be called from any goroutine.
+func (p *Plane) Expire(now mono.Time) mono.Time {
+	t := &p.timers
+	t.expiring.Lock()
+	defer t.expiring.Unlock()
+	t.mu.Lock()
+	waiting := t.waiting
+	t.waiting = nil
+	t.mu.Unlock()
+
+	next := mono.Never
+	waiting = slices.DeleteFunc(waiting, func(r *receiver) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		t.in.release(r, now)
+		t.in.settle(r, now)
+		next = min(next, r.sequence.Deadline())
+		r.listed = r.sequence.Waiting() > 0
+		return !r.listed
+	})
+
+	t.mu.Lock()
+	t.waiting = append(t.waiting, waiting...)
+	t.mu.Unlock()
+	return min(next, p.guard.Expire((*device)(t.in), now))
+}
+
+func (t *holdTimers) held() int {
+	t.mu.Lock()
+	waiting := slices.Clone(t.waiting)
+	t.mu.Unlock()
+	n := 0
+	for _, r := range waiting {
+		r.mu.Lock()
+		n += r.sequence.Waiting()
+		r.mu.Unlock()
+	}
+	return n
+}

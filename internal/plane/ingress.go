@@ -1,0 +1,133 @@
+package plane
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+	"laneway/internal/place"
+	"laneway/internal/wire"
+)
+
+const (
+	// maxIngressFlows bounds one queue's flows. A flow that is forgotten while
+	// busy may lose stragglers, but comes back with a higher generation.
+	maxIngressFlows = 1 << 16
+	ingressFlowIdle = 5 * time.Second
+	// drained is how long a flow must have been silent to change leg without a
+	// marker, and how long after a move its packets ask the receiver to wait for one.
+	drained = 1500 * time.Millisecond
+)
+
+// Ingress is the flows of one TUN queue. All packets of a flow must come through one Ingress.
+type Ingress struct {
+	// mu is held from reading a batch until it has its sequence numbers.
+	mu        sync.Mutex
+	flows     map[packet.Flow]*flow
+	lastKey   packet.Flow
+	last      *flow
+	fragments fragments
+}
+
+// flow is where one flow's packets go, and what they are stamped with.
+type flow struct {
+	tunnel  *Tunnel
+	version uint32 // of the directory, when tunnel was looked up
+	leg     *sender
+	place   place.Flow
+
+	generation uint64
+	wait       wire.Wait // not zero while the last move may be draining
+	moved      mono.Time
+	seen       mono.Time
+}
+
+// NewIngress returns the state for one queue.
+func (p *Plane) NewIngress() *Ingress {
+	q := &Ingress{}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ingresses = append(p.ingresses, q)
+	return q
+}
+
+func (q *Ingress) flowOf(key *packet.Flow) *flow {
+	if q.last != nil && *key == q.lastKey {
+		return q.last
+	}
+	f := q.flows[*key]
+	if f == nil {
+		if q.flows == nil {
+			q.flows = map[packet.Flow]*flow{}
+		}
+		if len(q.flows) >= maxIngressFlows {
+			for victim := range q.flows {
+				delete(q.flows, victim)
+				break
+			}
+		}
+		f = &flow{}
+		q.flows[*key] = f
+	}
+	q.last, q.lastKey = f, *key
+	return f
+}
+
+func (q *Ingress) sweep(now mono.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.last = nil
+	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
+		return now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load()
+	})
+	if len(q.flows) == 0 {
+		q.flows, q.fragments = nil, fragments{}
+	}
+}
+
+func (q *Ingress) size() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.flows)
+}
+
+// legOf returns the sender for a lane's data, or the base's if the lane has none.
+func (t *Tunnel) legOf(lane int) *sender {
+	if !t.Laneway() {
+		return t.stockTx
+	}
+	if l := t.lanes[lane].Load(); l != nil {
+		if s := l.tx.Load(); s != nil && !s.retired.Load() {
+			return s
+		}
+	}
+	return t.base.tx.Load()
+}
+
+// moveTo puts f on a leg, with a generation above any that it has had.
+func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
+	f.tunnel, f.leg, f.wait, f.moved = t, leg, wait, now
+	if leg != t.stockTx {
+		f.generation = t.epoch.generation.Add(1)
+	}
+}
+
+// handover returns how long the receiver should wait for f's old leg when f moves to t.
+func (f *flow) handover(t *Tunnel, now mono.Time) wire.Wait {
+	old := f.tunnel
+	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.stockTx || !t.Laneway() ||
+		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {
+		return 0
+	}
+	return wire.Wait(f.leg.drain.Load())
+}
+
+// stay keeps an unmoved flow's generation current, and so above the floor that
+// a receiver sets when it forgets other flows.
+func (f *flow) stay(now mono.Time) {
+	if f.leg != f.tunnel.stockTx && (f.wait == 0 || now.Sub(f.moved) > drained) {
+		f.wait, f.generation = 0, f.tunnel.epoch.generation.Load()
+	}
+}

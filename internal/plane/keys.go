@@ -1,0 +1,66 @@
+package plane
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"laneway/internal/config"
+)
+
+// secret is a key, or what keys are derived from.
+type secret = [32]byte
+
+// The labels under which keys are derived, each with a use of its own.
+const (
+	labelBaseLane = "laneway v1 base lane"
+	labelControl  = "laneway v1 control"
+	labelLeg      = "laneway v1 leg "
+	labelLanePSK  = "laneway v1 lane psk"
+)
+
+func derive(from []byte, label string) secret {
+	return secret(must(hkdf.Expand(sha256.New, from, label, len(secret{}))))
+}
+
+func legSecret(lane *secret, leg uint16) secret {
+	return derive(lane[:], string(binary.BigEndian.AppendUint16([]byte(labelLeg), leg)))
+}
+
+// must is for calls that fail only on a wrong key length, which secret rules out.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// key is one direction's AEAD.
+type key struct {
+	cipher.AEAD
+	littleEndian bool
+}
+
+func newKey(c config.Cipher, s secret) key {
+	if c == config.CipherChaChaPoly {
+		return key{must(chacha20poly1305.New(s[:])), true}
+	}
+	return key{must(cipher.NewGCM(must(aes.NewCipher(s[:])))), false}
+}
+
+// nonce is scratch space, kept by each thread so that it is not allocated per packet.
+type nonce [12]byte
+
+// of returns Noise's nonce for a counter.
+func (n *nonce) of(k *key, counter uint64) []byte {
+	if k.littleEndian {
+		binary.LittleEndian.PutUint64(n[4:], counter)
+	} else {
+		binary.BigEndian.PutUint64(n[4:], counter)
+	}
+	return n[:]
+}

@@ -1,0 +1,221 @@
+package plane
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/place"
+	"laneway/internal/wire"
+)
+
+const (
+	// maxLegs is how many of a lane's legs can be draining at a receiver.
+	maxLegs = 8
+	// legIdle is how long a replaced leg is kept after its last packet.
+	legIdle = 5 * time.Second
+	// wornLeg leaves enough leg numbers for the time that a new base tunnel takes.
+	wornLeg = math.MaxUint16 - 4096
+	// usualDrain is how long a receiver may wait for a leg that nothing is known to be wrong with.
+	usualDrain = 250 * time.Millisecond
+)
+
+// Lane is one session of a tunnel. Each direction runs as a series of legs, and
+// each leg has its own key, sequence, replay window and port pair. A sender
+// starts a new leg by itself, to change port pair or to rekey.
+type Lane struct {
+	tunnel        *Tunnel
+	number        int
+	local, remote wire.Index
+	send, recv    secret
+
+	tx      atomic.Pointer[sender] // nil until the first Steer
+	traffic traffic
+
+	rx      atomic.Pointer[[]*receiver] // ascending by leg; copied on change
+	mu      sync.Mutex                  // orders changes of rx
+	rxFloor int                         // legs below this are over, unless still in rx
+}
+
+// LaneSpec is the outcome of a lane handshake.
+type LaneSpec struct {
+	// Number is from 1 to wire.MaxLanes.
+	Number                  int
+	LocalIndex, RemoteIndex wire.Index
+	Send, Recv              [32]byte
+}
+
+// OpenLane installs a lane. It receives at once, and sends once it is steered.
+func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
+	l := &Lane{
+		tunnel: t, number: spec.Number, local: spec.LocalIndex, remote: spec.RemoteIndex,
+		send: spec.Send, recv: spec.Recv,
+	}
+	if err := t.plane.sessions.put(l.local, l); err != nil {
+		return nil, err
+	}
+	if old := t.lanes[l.number].Swap(l); old != nil {
+		old.close()
+	}
+	return l, nil
+}
+
+// CloseLanes removes every lane but the base.
+func (t *Tunnel) CloseLanes() {
+	t.placer.SetLanes(nil)
+	t.eachLane(func(l *Lane) {
+		t.lanes[l.number].Store(nil)
+		l.close()
+	})
+}
+
+func (l *Lane) close() {
+	l.tunnel.plane.sessions.remove(l.local, l)
+	l.Retire(0)
+	l.tunnel.retired.add(l.Traffic())
+}
+
+// eachLane visits the lanes beside the base.
+func (t *Tunnel) eachLane(visit func(*Lane)) {
+	for i := 1; i < len(t.lanes); i++ {
+		if l := t.lanes[i].Load(); l != nil {
+			visit(l)
+		}
+	}
+}
+
+// Base returns the base tunnel's own lane, which starts out steered home.
+func (t *Tunnel) Base() *Lane { return t.base }
+
+// Placer returns what spreads t's flows over its lanes.
+func (t *Tunnel) Placer() *place.Placer { return &t.placer }
+
+// LanePSK returns the secret that binds a lane handshake to this tunnel.
+func (t *Tunnel) LanePSK() [32]byte { return t.lanePSK }
+
+// SetMTU makes packets longer than mtu cross in slices. Zero lifts the limit.
+func (t *Tunnel) SetMTU(mtu int) { t.mtu.Store(int32(mtu)) }
+
+// Steer starts a new leg on path, and retires the old one as Retire does. It
+// fails only when the leg numbers have run out, long after Tunnel.Worn.
+func (l *Lane) Steer(path Path, drain time.Duration) bool {
+	old, leg := l.tx.Load(), uint16(0)
+	if old != nil {
+		if leg = old.leg + 1; leg == 0 {
+			return false
+		}
+	}
+	s := newSender(l, legSecret(&l.send, leg), 0, wire.MaxSequence)
+	s.leg, s.path = leg, path
+	l.tx.Store(s)
+	old.retire(drain)
+	return true
+}
+
+// Retire makes flows leave the current leg. The receiver waits up to drain for
+// each one's last packet on it; for a dead path, give 0.
+func (l *Lane) Retire(drain time.Duration) { l.tx.Load().retire(drain) }
+
+func (l *Lane) worn() bool {
+	s := l.tx.Load()
+	return s != nil && s.leg >= wornLeg
+}
+
+// Path returns the current leg's path.
+func (l *Lane) Path() Path { return l.tx.Load().path }
+
+// Sent returns the current leg, and the datagrams and bytes sent on it.
+func (l *Lane) Sent() (leg uint16, datagrams, bytes uint64) {
+	s := l.tx.Load()
+	return s.leg, s.next.Load(), s.bytes.Load()
+}
+
+// Received reports on the peer's newest leg, if it has used one.
+func (l *Lane) Received() (wire.Progress, bool) {
+	legs := l.legs()
+	if len(legs) == 0 {
+		return wire.Progress{}, false
+	}
+	r := legs[len(legs)-1]
+	both := r.progress.Load()
+	return wire.Progress{Lane: uint8(l.number), Leg: r.leg, Reached: uint32(both >> 32), Count: uint32(both)}, true
+}
+
+// Traffic returns the totals over all legs.
+func (l *Lane) Traffic() Traffic {
+	var t Traffic
+	l.traffic.addTo(&t)
+	return t
+}
+
+func (l *Lane) legs() []*receiver {
+	if legs := l.rx.Load(); legs != nil {
+		return *legs
+	}
+	return nil
+}
+
+func (l *Lane) receiverOf(leg uint16) *receiver {
+	for _, r := range slices.Backward(l.legs()) {
+		if r.leg == leg {
+			return r
+		}
+	}
+	return nil
+}
+
+// candidate returns a receiver for a leg not yet seen, to be given to adopt
+// once it has opened a datagram.
+func (l *Lane) candidate(leg uint16) *receiver {
+	r := newReceiver(l, legSecret(&l.recv, leg))
+	r.leg = leg
+	return r
+}
+
+// adopt returns the one receiver of r's leg, or nil if that leg is over.
+func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if known := l.receiverOf(r.leg); known != nil {
+		return known
+	}
+	legs := l.legs()
+	if int(r.leg) < l.rxFloor || len(legs) == maxLegs && r.leg < legs[0].leg {
+		return nil
+	}
+	var hold time.Duration
+	if len(legs) > 0 {
+		hold = time.Duration(legs[len(legs)-1].hold.Load())
+	}
+	r.sequence.Start(0, hold, now)
+	r.used.touch(now)
+	legs = append(slices.Clone(legs), r)
+	slices.SortFunc(legs, func(a, b *receiver) int { return int(a.leg) - int(b.leg) })
+	l.keep(legs, max(0, len(legs)-maxLegs))
+	return r
+}
+
+// keep ends the first n of legs for good, as their replay windows go with them.
+func (l *Lane) keep(legs []*receiver, n int) {
+	if n > 0 {
+		l.rxFloor = int(legs[n-1].leg) + 1
+	}
+	legs = slices.Clone(legs[n:])
+	l.rx.Store(&legs)
+}
+
+func (l *Lane) sweep(now mono.Time) {
+	if len(l.legs()) < 2 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	legs, n := l.legs(), 0
+	for n < len(legs)-1 && now.Sub(legs[n].used.get()) > legIdle {
+		n++
+	}
+	l.keep(legs, n)
+}

@@ -1,0 +1,149 @@
+package plane
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// strayGap spaces out EventUnknownIndex, which anyone can cause.
+const strayGap = 200 * time.Microsecond
+
+// Inbound is one thread's state for carrying datagrams from the network to the device.
+type Inbound struct {
+	writer
+	opened []datagram
+	delivery
+	// relayed takes the datagrams that arrive inside relay frames.
+	relayed *Inbound
+}
+
+// datagram is an authentic datagram.
+type datagram struct {
+	wire.Header
+	body  []byte
+	rx    *receiver
+	relay *Relay // the entry that a frame named
+	from  Path
+	stamp int64
+}
+
+// NewInbound returns the state for one thread.
+func (p *Plane) NewInbound(io IO) *Inbound { return &Inbound{writer: writer{plane: p, io: io}} }
+
+// Open unseals, in place, a train that one read returned. It must stay
+// untouched until Commit. The stamp is as in Event.
+func (in *Inbound) Open(train Train, from Path, stamp int64, now mono.Time) {
+	p := in.plane
+	if from.Relay == nil && slices.ContainsFunc(p.cfg.Networks, func(n netip.Prefix) bool { return n.Contains(from.Addr.Addr()) }) {
+		p.drop(DropOverlaySource, 1)
+		return
+	}
+	// GRO joins by size and port pair alone, so each datagram goes by its own header.
+	for b := train.Data; len(b) > 0; {
+		n := min(len(b), train.Segment)
+		if n <= 0 {
+			n = len(b)
+		}
+		in.unseal(b[:n], &from, stamp, now)
+		b = b[n:]
+	}
+}
+
+func (in *Inbound) unseal(b []byte, from *Path, stamp int64, now mono.Time) {
+	p := in.plane
+	h, err := wire.ParseHeader(b)
+	switch {
+	case len(b) == 1: // a punch
+		return
+	case err != nil || !known(h):
+		p.drop(DropBadHeader, 1)
+		return
+	case h.Type == wire.TypeHandshake:
+		p.notify(Event{Kind: EventHandshake, Header: h, Body: bytes.Clone(b[wire.HeaderLen:]), From: *from})
+		return
+	case h.Type == wire.TypeRecvError:
+		if from.Relay == nil {
+			p.notify(Event{Kind: EventRecvError, Header: h, From: *from})
+		}
+		return
+	case len(b) < wire.Overhead:
+		p.drop(DropBadHeader, 1)
+		return
+	}
+
+	d := datagram{Header: h, from: *from, stamp: stamp}
+	fresh := in.find(&d)
+	if d.rx == nil {
+		p.stray(h, from, now)
+		return
+	}
+	k, nonce := &d.rx.key, in.nonce.of(&d.rx.key, h.Counter)
+	if d.relay != nil {
+		end := len(b) - wire.TagLen
+		_, err = k.Open(nil, nonce, b[end:], b[:end])
+		d.body = b[wire.HeaderLen:end]
+	} else {
+		d.body, err = k.Open(b[wire.HeaderLen:wire.HeaderLen], nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
+	}
+	if err != nil {
+		p.drop(DropBadTag, 1)
+		return
+	}
+	if fresh {
+		if d.rx = d.rx.lane.adopt(d.rx, now); d.rx == nil {
+			p.drop(DropTooOld, 1)
+			return
+		}
+	}
+	in.opened = append(in.opened, d)
+}
+
+// known reports whether h has a type and subtype that mean something.
+func known(h wire.Header) bool {
+	switch h.Type {
+	case wire.TypeData, wire.TypeTest:
+		return h.Subtype <= 1
+	case wire.TypeLaneData:
+		return true
+	default:
+		return h.Type <= wire.TypeLaneControl && h.Subtype == 0
+	}
+}
+
+// find sets the receiver that d claims, if there is one, and reports whether it is a new leg's.
+func (in *Inbound) find(d *datagram) (fresh bool) {
+	if d.Type == wire.TypeData && d.Subtype == wire.SubtypeRelayFrame {
+		if d.relay = in.plane.relays.get(d.Index); d.relay != nil && d.from.Relay == nil {
+			d.rx = d.relay.hop.stockRx
+		}
+		return false
+	}
+	l := in.plane.sessions.get(d.Index)
+	switch {
+	case l == nil:
+	case d.Type == wire.TypeLaneData:
+		if d.rx = l.receiverOf(d.Reserved); d.rx == nil && l.tunnel.offer != nil {
+			d.rx = l.candidate(d.Reserved)
+			return true
+		}
+	case l.number != 0:
+	case d.Type == wire.TypeLaneControl:
+		d.rx = l.tunnel.controlRx
+	default:
+		d.rx = l.tunnel.stockRx
+	}
+	return false
+}
+
+func (p *Plane) stray(h wire.Header, from *Path, now mono.Time) {
+	p.drop(DropUnknownIndex, 1)
+	last := p.strays.Load()
+	if from.Relay == nil && now.Sub(mono.Time(last)) >= strayGap && p.strays.CompareAndSwap(last, int64(now)) {
+		p.notify(Event{Kind: EventUnknownIndex, Header: h, From: *from})
+	}
+}

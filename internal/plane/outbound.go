@@ -1,0 +1,241 @@
+package plane
+
+import (
+	"laneway/internal/firewall"
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+const (
+	// A batch ends at either size: about one super-packet, so that it stays in cache.
+	batchPackets = 64
+	batchBytes   = 40 << 10
+	maxRead      = offload.HeaderLen + offload.MaxPacket
+	// markerCopies guards against the very congestion that a flow is leaving.
+	markerCopies = 2
+)
+
+// Queue is a source of packets, each with a virtio header. Read returns 0 when it has none.
+type Queue interface {
+	Read(buf []byte) (int, error)
+}
+
+// Outbound is one thread's state for carrying packets from the device to the network.
+type Outbound struct {
+	writer
+	buf    []byte
+	items  []item
+	groups []group
+	cutter offload.Cutter
+	body   []byte // scratch, for a marker or a head
+}
+
+// item is a packet of the batch, or a marker.
+type item struct {
+	offload.Super
+	marker     uint64 // if not zero, the generation that Info.Flow moves to
+	generation uint64
+	wait       wire.Wait
+	framing    framing
+	slice      int // the longest body, for the framings that slice
+	group      int // in Outbound.groups; -1 if the item is dropped
+}
+
+// group is the batch's share for one sender.
+type group struct {
+	sender    *sender
+	datagrams int
+	parcel    *parcel
+}
+
+// NewOutbound returns the state for one thread.
+func (p *Plane) NewOutbound(io IO) *Outbound { return &Outbound{writer: writer{plane: p, io: io}} }
+
+// Take reads a batch and gives it its place in the order. Flush must follow if
+// n is not 0. It reports more if it stopped with the queue not yet empty.
+func (o *Outbound) Take(q *Ingress, from Queue, now mono.Time) (n int, more bool, err error) {
+	if o.buf == nil {
+		o.buf = make([]byte, batchBytes+maxRead)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	used := 0
+	for more = true; more && n < batchPackets && used <= batchBytes; {
+		var size int
+		size, err = from.Read(o.buf[used : used+maxRead])
+		if more = size > 0 && err == nil; more {
+			o.admit(q, o.buf[used:used+size], now)
+			used += size
+			n++
+		}
+	}
+	o.reserve()
+	return n, more, err
+}
+
+// Flush seals and sends what Take read.
+func (o *Outbound) Flush(now mono.Time) {
+	groups := o.groups
+	o.send(now)
+	for i := range groups {
+		o.awaitRoom(groups[i].sender, now)
+	}
+	clear(groups)
+}
+
+func (o *Outbound) newItem() *item {
+	o.items = append(o.items, item{group: -1})
+	return &o.items[len(o.items)-1]
+}
+
+func (o *Outbound) parse(b []byte) *item {
+	it := o.newItem()
+	if it.Parse(b) != nil {
+		o.plane.drop(DropOutMalformed, 1)
+		return nil
+	}
+	return it
+}
+
+func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
+	it := o.parse(b)
+	if it == nil {
+		return
+	}
+	key := q.fragments.flowOf(&it.Info)
+	f := q.flowOf(&key)
+	t, version := f.tunnel, o.plane.peers.version.Load()
+	// A datagram's fragments keep to one leg, where the receiver can relate them.
+	pinned := it.Info.LaterFragment && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
+	if !pinned && (t == nil || f.version != version) {
+		if t = o.route(it, &key, b, now); t == nil {
+			return
+		}
+	}
+	if !o.allow(it, t, now) {
+		return
+	}
+	if !pinned {
+		f.version = version
+		if t != f.tunnel || f.leg.retired.Load() || t.placer.Due(&f.place, now) {
+			it = o.review(it, f, &key, t, now)
+		}
+	}
+	f.seen = now
+	f.place.Count(len(it.Data), it.Segments())
+	o.assign(it, f)
+}
+
+// route returns the tunnel for a packet, or keeps or drops the packet.
+func (o *Outbound) route(it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
+	p := o.plane
+	routes := p.routes.Load()
+	via, others, ok := routes.Lookup(key)
+	if !ok {
+		p.drop(DropNoRoute, 1)
+		if !routes.Ignores(key) {
+			o.reject(it)
+		}
+		return nil
+	}
+	if t := p.peers.primary(via); t != nil {
+		return t
+	}
+	standIn := p.peers.anyPrimary(others)
+	if standIn == nil {
+		return p.await(via, raw, now)
+	}
+	p.await(via, nil, now)
+	return standIn
+}
+
+func (o *Outbound) allow(it *item, t *Tunnel, now mono.Time) bool {
+	verdict := o.plane.cfg.Firewall.Check(firewall.Outbound, &it.Info, t.filter, now)
+	if verdict != firewall.Allow {
+		o.plane.drop(refusals[firewall.Outbound][verdict], it.Segments())
+		o.reject(it)
+	}
+	return verdict == firewall.Allow
+}
+
+func (o *Outbound) reject(it *item) {
+	if !o.plane.cfg.Firewall.Rejects(firewall.Outbound) {
+		return
+	}
+	if reply := packet.AppendReject(nil, it.Data, &it.Info); len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
+		o.plane.drop(DropDevice, 1)
+	}
+}
+
+// review lets f change leg before its packet it, which it returns at its new address.
+func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
+	if t != f.tunnel {
+		f.place.Forget()
+	}
+	lane, turned := t.placer.Place(&f.place, now)
+	if turned && t.Laneway() && t.lanes[1].Load() == nil {
+		t.Sleep()
+	}
+	leg := t.legOf(lane)
+	if leg == f.leg {
+		f.stay(now)
+		return it
+	}
+	old, wait := *f, f.handover(t, now)
+	f.moveTo(t, leg, wait, now)
+	if wait == 0 {
+		return it
+	}
+	at := len(o.items) - 1
+	m := o.newItem()
+	m.Info.Flow, m.marker = *key, f.generation
+	o.assign(m, &old)
+	return &o.items[at]
+}
+
+// assign stamps an item for f's leg, and counts the datagrams that it will take.
+func (o *Outbound) assign(it *item, f *flow) {
+	if f.generation > wire.MaxGeneration {
+		o.plane.drop(DropKeyExhausted, 1)
+		return
+	}
+	it.generation, it.wait = f.generation, f.wait
+	it.group = len(o.groups) - 1
+	for it.group >= 0 && o.groups[it.group].sender != f.leg {
+		it.group--
+	}
+	if it.group < 0 {
+		it.group, o.groups = len(o.groups), append(o.groups, group{sender: f.leg})
+	}
+	o.groups[it.group].datagrams += it.plan(f.leg)
+}
+
+func (o *Outbound) reserve() {
+	for i := range o.groups {
+		g := &o.groups[i]
+		path := &g.sender.path
+		if t := g.sender.lane.tunnel; g.sender == t.stockTx {
+			path = t.home.Load()
+		}
+		g.parcel = o.begin(g.sender, g.datagrams, path)
+	}
+}
+
+func (o *Outbound) send(now mono.Time) {
+	for i, g := range o.groups {
+		if g.parcel == nil {
+			continue
+		}
+		seq := g.parcel.first
+		for j := range o.items {
+			if it := &o.items[j]; it.group == i {
+				seq = o.sealItem(it, g.sender, g.parcel, seq)
+			}
+		}
+		g.sender.lane.noteSent(g.parcel, now)
+		o.submit(g.sender, g.parcel, now)
+	}
+	o.items, o.groups = o.items[:0], o.groups[:0]
+}

@@ -1,0 +1,111 @@
+package plane
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// ownSender sends what this host says for itself, rather than reads from the device.
+type ownSender struct {
+	mu   sync.Mutex
+	out  *Outbound
+	body []byte
+}
+
+// flags returns the reserved field for anything but lane data sent on path.
+func (t *Tunnel) flags(path *Path) uint16 {
+	switch {
+	case !t.Laneway():
+		return 0
+	case *path == t.Path():
+		return wire.FlagLaneway
+	}
+	return wire.FlagLaneway | wire.FlagAway
+}
+
+// Send seals one of Nebula's messages, and sends it on the path that works now.
+func (t *Tunnel) Send(typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
+	path := t.route()
+	t.message(t.stockTx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
+}
+
+// SendOn is Send on the given path, to which the peer may roam.
+func (t *Tunnel) SendOn(path Path, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
+	t.message(t.stockTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
+}
+
+// ControlOverhead is what SendControl adds to a body, beside wire.Overhead.
+const ControlOverhead = 8
+
+// SendControl sends a lane control message, and returns when it left.
+func (t *Tunnel) SendControl(path Path, body []byte, now mono.Time) mono.Time {
+	own := &t.plane.own
+	// Only the control goroutine uses own.body.
+	own.body = append(binary.BigEndian.AppendUint64(own.body[:0], t.epoch.id), body...)
+	return t.message(t.controlTx, &path, wire.Header{Type: wire.TypeLaneControl, Reserved: t.flags(&path)}, own.body, now)
+}
+
+func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now mono.Time) mono.Time {
+	own := &t.plane.own
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	w := &own.out.writer
+	c := w.begin(s, 1, path)
+	if c == nil {
+		return now
+	}
+	h.Index, h.Counter = t.base.remote, c.first
+	w.seal(s, c, h, body)
+	left := w.io.Now()
+	w.submit(s, c, now)
+	return left
+}
+
+// declareEpoch puts an initiator's epoch ahead of its first data, on the same
+// leg. Any control message declares it too, but reaches another thread.
+func (p *Plane) declareEpoch(t *Tunnel, now mono.Time) {
+	s, body := t.base.tx.Load(), binary.BigEndian.AppendUint64(nil, t.epoch.id)
+	for range 2 {
+		t.message(s, &s.path, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.CargoEpoch, 0)}, body, now)
+	}
+}
+
+// SendRaw sends a datagram as it is, in a frame if the path is relayed.
+func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
+	p.own.mu.Lock()
+	defer p.own.mu.Unlock()
+	w := &p.own.out.writer
+	if path.Relay != nil {
+		w.frame(path.Relay, [][]byte{datagram}, now)
+		return
+	}
+	p.drop(DropSendFailed, w.io.Send(path.Port, 0, path.Addr, []Train{{datagram, len(datagram)}}))
+}
+
+// sendWaiting sends the packets that waited for t, each with its virtio header.
+func (p *Plane) sendWaiting(t *Tunnel, packets [][]byte, now mono.Time) {
+	p.inject(t, packets, true, now)
+}
+
+// inject sends packets on t's base, outside any queue's flows.
+func (p *Plane) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Time) {
+	if len(packets) == 0 {
+		return
+	}
+	p.own.mu.Lock()
+	defer p.own.mu.Unlock()
+	o := p.own.out
+	var f flow
+	f.moveTo(t, t.legOf(0), 0, now)
+	for _, b := range packets {
+		it := o.parse(b)
+		if it != nil && (!filter || o.allow(it, t, now)) {
+			o.assign(it, &f)
+		}
+	}
+	o.reserve()
+	o.send(now)
+}

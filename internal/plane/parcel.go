@@ -1,0 +1,65 @@
+package plane
+
+import (
+	"slices"
+	"sync"
+)
+
+// What one segmented send may hold.
+const (
+	maxTrainDatagrams = 64
+	// MaxTrainBytes is also worth keeping a super-packet under, with its overhead.
+	MaxTrainBytes = 65000
+)
+
+// parcel is sealed datagrams with consecutive sequence numbers, for one path.
+type parcel struct {
+	first uint64
+	count int
+	path  Path
+
+	data   []byte
+	cuts   []cut
+	trains []Train // scratch, for finish
+}
+
+// cut is a train, as offsets that survive data growing.
+type cut struct{ start, end, segment int }
+
+var parcels = sync.Pool{New: func() any { return new(parcel) }}
+
+// extend adds a datagram of n bytes, and returns its space with length 0.
+func (c *parcel) extend(n int) []byte {
+	start := len(c.data)
+	c.data = slices.Grow(c.data, n)[:start+n]
+	if last := len(c.cuts) - 1; last >= 0 && c.cuts[last].takes(n) {
+		c.cuts[last].end += n
+	} else {
+		c.cuts = append(c.cuts, cut{start, start + n, n})
+	}
+	return c.data[start : start : start+n]
+}
+
+func (t *cut) takes(n int) bool {
+	size := t.end - t.start
+	return n <= t.segment && size+n <= MaxTrainBytes && size < maxTrainDatagrams*t.segment && size%t.segment == 0
+}
+
+func (c *parcel) finish() []Train {
+	c.trains = c.trains[:0]
+	for _, t := range c.cuts {
+		c.trains = append(c.trains, Train{c.data[t.start:t.end], t.segment})
+	}
+	return c.trains
+}
+
+func (c *parcel) datagrams(dst [][]byte) [][]byte {
+	for _, t := range c.cuts {
+		for i := t.start; i < t.end; i += t.segment {
+			dst = append(dst, c.data[i:min(i+t.segment, t.end)])
+		}
+	}
+	return dst
+}
+
+func (c *parcel) reset() { c.data, c.cuts, c.path = c.data[:0], c.cuts[:0], Path{} }

@@ -1,0 +1,127 @@
+// Package plane is the data path: it seals what the TUN device yields, opens
+// what the sockets yield, and holds the sessions that both need. It has no
+// socket, goroutine or clock of its own, so a simulation can run it too.
+//
+// A packet leaves through Outbound.Take (route, firewall, lane, stamp) and
+// Outbound.Flush (seal, send). It arrives through Inbound.Open (unseal) and
+// Inbound.Commit (replay, sequence, firewall, order guard, TUN). In both pairs
+// the cipher's step may run on several threads at once.
+//
+// Methods that add, remove or steer sessions belong to one control goroutine.
+// The data path tells it what it needs to know through Events.
+package plane
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"laneway/internal/config"
+	"laneway/internal/firewall"
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/route"
+)
+
+// Path is a way to reach a peer.
+type Path struct {
+	// Port is the local port's slot: 0 for listen.port, and from 1 the pool.
+	Port int
+	Addr netip.AddrPort
+	// Relay, if set, carries the datagrams, and the other fields mean nothing.
+	Relay *Relay
+}
+
+// Train is datagrams laid end to end, all Segment long but for a shorter last.
+type Train struct {
+	Data    []byte
+	Segment int
+}
+
+// IO is one thread's way out. It is never used by two threads at once.
+type IO interface {
+	// Send sends from a port slot. Calls with one spread leave in order.
+	Send(port int, spread uint32, to netip.AddrPort, trains []Train) (dropped int)
+	// Deliver writes one packet, which starts with a virtio header, to the device.
+	Deliver(parts [][]byte) error
+	// Now reads the clock, for the few things that the time of a batch is too coarse for.
+	Now() mono.Time
+}
+
+// Config is what a Plane is built from.
+type Config struct {
+	Cipher   config.Cipher
+	Firewall *firewall.Firewall
+	Routes   *route.Table
+	// Networks are the overlay's own, from which no datagram is accepted.
+	Networks []netip.Prefix
+	// Receivers is how many sockets share listen.port by index.
+	Receivers int
+	// Device is false for tun.disabled, when the plane answers pings itself.
+	Device bool
+	// USO says that the device takes joined UDP datagrams.
+	USO bool
+	// Epoch is random, and tells this run of the daemon from the last.
+	Epoch uint64
+	NewIO func() IO
+	// Notify queues an event, and returns false if there is no room. It is
+	// called from any thread, with locks held.
+	Notify func(Event) bool
+	// Alarm asks for a call of Expire no later than the given time.
+	Alarm func(mono.Time)
+}
+
+// Plane is one host's data path.
+type Plane struct {
+	cfg    Config
+	routes atomic.Pointer[route.Table]
+	guard  *order.Guard
+
+	sessions indexTable[Lane]
+	relays   indexTable[Relay]
+	peers    directory
+	epochs   epochs
+	spread   uint32 // counts lane indexes, to share them over the receivers
+
+	own     ownSender
+	timers  holdTimers
+	strays  atomic.Int64 // when the last EventUnknownIndex was raised
+	drops   [NumDrops]atomic.Uint64
+	retired traffic // of tunnels since removed
+
+	mu        sync.Mutex
+	ingresses []*Ingress
+}
+
+// New returns a Plane with no tunnels.
+func New(cfg Config) *Plane {
+	cfg.Receivers = max(1, cfg.Receivers)
+	p := &Plane{cfg: cfg, guard: order.NewGuard(cfg.Alarm)}
+	p.routes.Store(cfg.Routes)
+	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
+	p.peers.init()
+	p.own.out = p.NewOutbound(cfg.NewIO())
+	p.timers.in = p.NewInbound(cfg.NewIO())
+	return p
+}
+
+// SetRoutes puts a new routing table in force.
+func (p *Plane) SetRoutes(t *route.Table) {
+	p.routes.Store(t)
+	p.peers.version.Add(1)
+}
+
+// Sweep forgets idle flows and drained legs. It may be called from any goroutine.
+func (p *Plane) Sweep(now mono.Time) {
+	p.guard.Sweep(now)
+	for _, q := range p.allIngresses() {
+		q.sweep(now)
+	}
+	p.sessions.each(func(l *Lane) { l.sweep(now) })
+}
+
+func (p *Plane) allIngresses() []*Ingress {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ingresses
+}

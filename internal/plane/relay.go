@@ -1,0 +1,82 @@
+package plane
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// Relay is one end of one hop of a relayed pair.
+type Relay struct {
+	hop    *Tunnel
+	local  wire.Index
+	remote atomic.Uint32
+
+	// forwards says that we are the relay, and onward is then the other hop.
+	forwards atomic.Bool
+	onward   atomic.Pointer[Relay]
+	used     instant
+}
+
+// AddRelay makes an entry for frames that arrive on hop under the local index.
+func (p *Plane) AddRelay(hop *Tunnel, local wire.Index) (*Relay, error) {
+	r := &Relay{hop: hop, local: local}
+	if err := p.relays.put(local, r); err != nil {
+		return nil, err
+	}
+	hop.relays = append(hop.relays, r)
+	return r, nil
+}
+
+// RemoveRelay ends an entry. Paths that name it carry nothing more.
+func (p *Plane) RemoveRelay(r *Relay) {
+	p.relays.remove(r.local, r)
+	r.SetRemote(0)
+	r.ForwardTo(nil)
+	r.hop.relays = slices.DeleteFunc(r.hop.relays, func(o *Relay) bool { return o == r })
+}
+
+// RelayIndexFree reports whether a relay entry may take i.
+func (p *Plane) RelayIndexFree(i wire.Index) bool { return p.relays.free(i) }
+
+// SetRemote sets the index that our frames carry. Nothing is sent until it is set.
+func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }
+
+// ForwardTo passes arriving frames on through another entry, or with nil drops
+// them. Until it is called, what they hold is for this host.
+func (r *Relay) ForwardTo(onward *Relay) {
+	r.onward.Store(onward)
+	r.forwards.Store(true)
+}
+
+// Hop returns the tunnel that the entry's frames travel on.
+func (r *Relay) Hop() *Tunnel { return r.hop }
+
+// LastUsed returns when a frame was last sent or received.
+func (r *Relay) LastUsed() mono.Time { return r.used.get() }
+
+// frame sends datagrams through r. A frame is authenticated, but not encrypted again.
+func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
+	hop, remote := r.hop, wire.Index(r.remote.Load())
+	path := hop.route()
+	if remote == 0 || path.Relay != nil {
+		w.plane.drop(DropNoRelay, len(datagrams))
+		return
+	}
+	s := hop.stockTx
+	c := w.begin(s, len(datagrams), path)
+	if c == nil {
+		return
+	}
+	h := wire.Header{Type: wire.TypeData, Subtype: wire.SubtypeRelayFrame, Reserved: hop.flags(path), Index: remote}
+	for i, d := range datagrams {
+		h.Counter = c.first + uint64(i)
+		b := append(h.Append(c.extend(len(d)+wire.Overhead)), d...)
+		s.key.Seal(b[len(b):], w.nonce.of(&s.key, h.Counter), nil, b)
+	}
+	r.used.touch(now)
+	hop.base.noteSent(c, now)
+	w.submit(s, c, now)
+}

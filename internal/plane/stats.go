@@ -1,0 +1,133 @@
+package plane
+
+import (
+	"sync/atomic"
+
+	"laneway/internal/firewall"
+)
+
+// Drop is a reason for discarding a packet.
+type Drop uint8
+
+// The reasons, in the order that a packet meets them: outbound, then inbound.
+const (
+	DropOutMalformed Drop = iota
+	DropNoRoute
+	DropNoTunnel
+	DropOutLocalAddr
+	DropOutRemoteAddr
+	DropOutNoRule
+	DropKeyExhausted
+	DropPacing
+	DropSendFailed
+
+	DropBadHeader
+	DropOverlaySource
+	DropUnknownIndex
+	DropBadTag
+	DropReplay
+	DropTooOld
+	DropNoEpoch
+	DropNoRelay
+	DropInMalformed
+	DropInLocalAddr
+	DropInRemoteAddr
+	DropInNoRule
+	DropLostHead
+	DropLate
+	DropDevice
+	DropControlBusy
+
+	NumDrops
+)
+
+var dropNames = [NumDrops]string{
+	DropOutMalformed: "out_malformed", DropNoRoute: "no_route", DropNoTunnel: "no_tunnel",
+	DropOutLocalAddr: "out_local_addr", DropOutRemoteAddr: "out_remote_addr", DropOutNoRule: "out_no_rule",
+	DropKeyExhausted: "key_exhausted", DropPacing: "pacing", DropSendFailed: "send_failed",
+	DropBadHeader: "bad_header", DropOverlaySource: "overlay_source", DropUnknownIndex: "unknown_index",
+	DropBadTag: "bad_tag", DropReplay: "replay", DropTooOld: "too_old", DropNoEpoch: "no_epoch",
+	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
+	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
+	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
+}
+
+// String returns the reason's name in status and metrics.
+func (d Drop) String() string { return dropNames[d] }
+
+var refusals = [...][4]Drop{
+	firewall.Inbound: {
+		firewall.BadLocalAddr: DropInLocalAddr, firewall.BadRemoteAddr: DropInRemoteAddr, firewall.NoRule: DropInNoRule,
+	},
+	firewall.Outbound: {
+		firewall.BadLocalAddr: DropOutLocalAddr, firewall.BadRemoteAddr: DropOutRemoteAddr, firewall.NoRule: DropOutNoRule,
+	},
+}
+
+func (p *Plane) drop(why Drop, n int) { p.drops[why].Add(uint64(n)) }
+
+// Traffic counts data datagrams, and their bytes with Nebula's header and tag.
+type Traffic struct {
+	TxPackets, RxPackets, TxBytes, RxBytes uint64
+}
+
+// traffic keeps the two directions, which different threads write, a cache line apart.
+type traffic struct {
+	txPackets, txBytes atomic.Uint64
+	_                  [48]byte
+	rxPackets, rxBytes atomic.Uint64
+}
+
+func (c *traffic) addTo(t *Traffic) {
+	t.TxPackets += c.txPackets.Load()
+	t.TxBytes += c.txBytes.Load()
+	t.RxPackets += c.rxPackets.Load()
+	t.RxBytes += c.rxBytes.Load()
+}
+
+func (c *traffic) add(t Traffic) {
+	c.txPackets.Add(t.TxPackets)
+	c.txBytes.Add(t.TxBytes)
+	c.rxPackets.Add(t.RxPackets)
+	c.rxBytes.Add(t.RxBytes)
+}
+
+// Stats is the plane's counters and the size of each of its tables.
+type Stats struct {
+	Traffic
+	Drops [NumDrops]uint64
+
+	Peers int
+	// Indexes counts tunnels and their lanes, and RelayIndexes relay entries.
+	Indexes, RelayIndexes int
+	// WaitingPackets wait for a handshake.
+	WaitingPackets int
+	// OutboundFlows and InboundFlows are remembered for some seconds after their last packet.
+	OutboundFlows, InboundFlows int
+	// HeldPackets wait for a gap in a leg, and HeldBytes for a flow's old leg to drain.
+	HeldPackets, HeldBytes int
+}
+
+// Stats may be called from any goroutine.
+func (p *Plane) Stats() Stats {
+	var s Stats
+	for i := range s.Drops {
+		s.Drops[i] = p.drops[i].Load()
+	}
+	p.retired.addTo(&s.Traffic)
+	p.sessions.each(func(l *Lane) {
+		s.Indexes++
+		l.traffic.addTo(&s.Traffic)
+		if l.number == 0 {
+			l.tunnel.retired.addTo(&s.Traffic)
+		}
+	})
+	p.relays.each(func(*Relay) { s.RelayIndexes++ })
+	s.Peers, s.WaitingPackets = p.peers.size()
+	for _, q := range p.allIngresses() {
+		s.OutboundFlows += q.size()
+	}
+	s.InboundFlows, s.HeldBytes = p.guard.Size()
+	s.HeldPackets = p.timers.held()
+	return s
+}

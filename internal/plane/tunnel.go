@@ -1,0 +1,238 @@
+package plane
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/firewall"
+	"laneway/internal/mono"
+	"laneway/internal/place"
+	"laneway/internal/wire"
+)
+
+// Limits on the use of one key.
+const (
+	// stockRekey and stockLimit are where Nebula 1.11.1 makes a new tunnel and stops sending.
+	stockRekey = 1 << 34
+	stockLimit = math.MaxUint64 - 1<<40
+
+	// RekeyPackets and RekeyBytes are half of what RFC 9001 allows AES-GCM.
+	RekeyPackets = 1 << 27
+	RekeyBytes   = 1 << 38
+)
+
+// TunnelSpec is the outcome of a base handshake.
+type TunnelSpec struct {
+	LocalIndex, RemoteIndex wire.Index
+	Send, Recv              [32]byte
+	Initiator               bool
+	// Addrs are those of the peer's certificate, its identity first.
+	Addrs []netip.Addr
+	Peer  *firewall.Peer
+	Path  Path
+	// Offer is the one that the initiator received or the responder sent, if any.
+	Offer *wire.Offer
+}
+
+// Tunnel is a base tunnel with its lanes.
+type Tunnel struct {
+	plane     *Plane
+	peer      *peer
+	addrs     []netip.Addr
+	filter    *firewall.Peer
+	initiator bool
+	offer     *wire.Offer
+	home      atomic.Pointer[Path]
+
+	// stockTx and stockRx are Nebula's session. They carry a stock peer's data, and any peer's messages.
+	stockTx *sender
+	stockRx *receiver
+	// base names the tunnel in the index table, and carries a Laneway peer's light flows.
+	base *Lane
+
+	// These are set only if there was an offer.
+	controlTx *sender
+	controlRx *receiver
+	lanePSK   secret
+	epoch     *epoch
+	lanes     [1 + wire.MaxLanes]atomic.Pointer[Lane]
+	placer    place.Placer
+	mtu       atomic.Int32 // the longest body that the paths carry, or 0 for any
+
+	confirming                  sync.Mutex
+	confirmed, laneway, removed atomic.Bool
+	asleep                      atomic.Bool
+	peerEpoch, rank             atomic.Uint64
+
+	heard, spoke, dataHeard, dataSpoke, roamed instant
+	retired                                    traffic  // of lanes since closed
+	relays                                     []*Relay // belongs to the control goroutine
+}
+
+// instant is a time that many threads keep fresh without all writing it.
+type instant struct{ atomic.Int64 }
+
+func (i *instant) get() mono.Time { return mono.Time(i.Load()) }
+
+func (i *instant) touch(now mono.Time) {
+	if now.Sub(i.get()) >= time.Millisecond {
+		i.Store(int64(now))
+	}
+}
+
+// AddTunnel installs a tunnel. It receives at once, and sends data once it is primary.
+func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
+	if len(spec.Addrs) == 0 {
+		return nil, errors.New("tunnel has no overlay address")
+	}
+	if !p.IndexFree(spec.LocalIndex) {
+		return nil, ErrIndexInUse
+	}
+	t := &Tunnel{
+		plane: p, peer: p.peers.join(spec.Addrs[0]), addrs: slices.Clone(spec.Addrs),
+		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer,
+	}
+	t.home.Store(&spec.Path)
+	t.asleep.Store(true)
+	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
+	t.stockTx = newSender(t.base, spec.Send, wire.FirstCounter, stockLimit)
+	t.stockRx = newReceiver(t.base, spec.Recv)
+	t.stockRx.sequence.Start(wire.FirstCounter, 0, now)
+	for used := range uint64(wire.FirstCounter) {
+		t.stockRx.window.Accept(used)
+	}
+	if spec.Offer != nil {
+		t.prepareLanes(&spec, now)
+	}
+	if err := p.sessions.put(spec.LocalIndex, t.base); err != nil {
+		return nil, err
+	}
+	if t.Laneway() {
+		p.declareEpoch(t, now)
+	}
+	return t, nil
+}
+
+func (t *Tunnel) prepareLanes(spec *TunnelSpec, now mono.Time) {
+	t.controlTx = newSender(t.base, derive(spec.Send[:], labelControl), 0, stockLimit)
+	t.controlRx = newReceiver(t.base, derive(spec.Recv[:], labelControl))
+	t.base.send, t.base.recv = derive(spec.Send[:], labelBaseLane), derive(spec.Recv[:], labelBaseLane)
+	t.base.Steer(spec.Path, 0)
+	t.lanes[0].Store(t.base)
+	if !spec.Initiator {
+		t.lanePSK = derive(slices.Concat(spec.Recv[:], spec.Send[:]), labelLanePSK)
+		t.epoch = t.plane.epochs.get(spec.Offer.Epoch)
+		return
+	}
+	t.lanePSK = derive(slices.Concat(spec.Send[:], spec.Recv[:]), labelLanePSK)
+	t.epoch = t.plane.epochs.get(0)
+	t.laneway.Store(true)
+	t.learnEpoch(spec.Offer.Epoch, now)
+}
+
+// RemoveTunnel removes t with its lanes and relay entries.
+func (p *Plane) RemoveTunnel(t *Tunnel) {
+	if t.removed.Swap(true) {
+		return
+	}
+	t.CloseLanes()
+	for len(t.relays) > 0 {
+		p.RemoveRelay(t.relays[0])
+	}
+	p.sessions.remove(t.base.local, t.base)
+	p.peers.leave(t)
+	p.retired.add(t.Activity().Traffic)
+}
+
+// confirm is called for an authentic packet, and reports whether it may be used.
+func (t *Tunnel) confirm(h wire.Header) bool {
+	if t.confirmed.Load() {
+		return true
+	}
+	t.confirming.Lock()
+	defer t.confirming.Unlock()
+	if t.confirmed.Load() {
+		return true
+	}
+	if t.offer != nil && (h.Type == wire.TypeLaneData || h.Reserved&wire.FlagLaneway != 0) {
+		t.laneway.Store(true)
+	}
+	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t}))
+	return t.confirmed.Load()
+}
+
+// Sleep asks for an EventActive when t next carries data.
+func (t *Tunnel) Sleep() { t.asleep.Store(true) }
+
+func (t *Tunnel) stir() {
+	if t.asleep.Load() && t.asleep.Swap(false) && !t.plane.notify(Event{Kind: EventActive, Tunnel: t}) {
+		t.Sleep()
+	}
+}
+
+// Path returns the tunnel's home: the one address that Nebula knows a peer by, or a relay.
+func (t *Tunnel) Path() Path { return *t.home.Load() }
+
+// SetPath changes the tunnel's home. Everything for a stock peer goes there.
+func (t *Tunnel) SetPath(p Path) { t.home.Store(&p) }
+
+// route returns the path that works now.
+func (t *Tunnel) route() *Path {
+	if t.Laneway() {
+		return &t.base.tx.Load().path
+	}
+	return t.home.Load()
+}
+
+// Laneway reports whether the peer is known to run Laneway.
+func (t *Tunnel) Laneway() bool { return t.laneway.Load() }
+
+// Confirmed reports whether a sealed packet has arrived.
+func (t *Tunnel) Confirmed() bool { return t.confirmed.Load() }
+
+// Initiator reports whether we sent handshake message 1.
+func (t *Tunnel) Initiator() bool { return t.initiator }
+
+// LocalIndex returns the index that we chose.
+func (t *Tunnel) LocalIndex() wire.Index { return t.base.local }
+
+// RemoteIndex returns the index that the peer chose.
+func (t *Tunnel) RemoteIndex() wire.Index { return t.base.remote }
+
+// Offer returns the offer that the tunnel was made with, or nil.
+func (t *Tunnel) Offer() *wire.Offer { return t.offer }
+
+// PeerEpoch changes when a Laneway peer restarts. It is 0 until known, and for a stock peer.
+func (t *Tunnel) PeerEpoch() uint64 { return t.peerEpoch.Load() }
+
+// Activity is what a tunnel and its lanes have done.
+type Activity struct {
+	// Heard and Spoke are the times of the last sealed packet, and the Data
+	// times those of the last inner packet or relay frame, to within a millisecond.
+	Heard, Spoke, DataHeard, DataSpoke mono.Time
+	Traffic
+}
+
+// Activity may be called from any goroutine.
+func (t *Tunnel) Activity() Activity {
+	a := Activity{Heard: t.heard.get(), Spoke: t.spoke.get(), DataHeard: t.dataHeard.get(), DataSpoke: t.dataSpoke.get()}
+	t.retired.addTo(&a.Traffic)
+	t.base.traffic.addTo(&a.Traffic)
+	t.eachLane(func(l *Lane) { l.traffic.addTo(&a.Traffic) })
+	return a
+}
+
+// Worn reports whether some counter is near its limit, so that a new base tunnel is due.
+func (t *Tunnel) Worn() bool {
+	if !t.Laneway() {
+		return t.stockTx.next.Load() >= stockRekey
+	}
+	worn := t.stockTx.worn() || t.controlTx.worn() || t.epoch.spent() || t.base.worn()
+	t.eachLane(func(l *Lane) { worn = worn || l.worn() })
+	return worn
+}
