@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+
+	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
+
+	"laneway/internal/api"
+	"laneway/internal/api/apitest"
+)
+
+// fakeDaemon answers from a fixed status.
+type fakeDaemon struct{ status *api.Status }
+
+func (d fakeDaemon) Status(_ context.Context, q api.Query) (*api.Status, error) { return d.status, nil }
+func (d fakeDaemon) Doctor(context.Context) ([]api.Finding, error)              { return d.status.Health, nil }
+
+func (d fakeDaemon) Ping(_ context.Context, peer string) (*api.Ping, error) {
+	p := d.status.Peers[0]
+	lanes := []api.LanePing{{RTTMillis: 0.5, Lost: peer == "dead"}, {Number: 1, Lost: true}}
+	return &api.Ping{Name: p.Name, Addr: p.Addrs[0], Software: p.Software, Lanes: lanes}, nil
+}
+
+func (d fakeDaemon) ClosePeer(context.Context, string) (*api.Closed, error) {
+	return &api.Closed{Name: d.status.Peers[0].Name}, nil
+}
+
+func (d fakeDaemon) Reload(context.Context) (*api.Reload, error) {
+	return nil, errors.New("config.yml:3: " + d.status.Peers[0].Name)
+}
+
+func serve(t *testing.T, status *api.Status) (socket string) {
+	l, err := api.Listen(filepath.Join(t.TempDir(), "s"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: api.Handler(fakeDaemon{status})}
+	go func() { _ = server.Serve(l) }()
+	t.Cleanup(func() { server.Close() })
+	return l.Addr().String()
+}
+
+func run(args ...string) (output string, status int) {
+	var out strings.Builder
+	status = Main("1.2.3", args, &out, &out)
+	return out.String(), status
+}
+
+func TestScreens(t *testing.T) {
+	s := apitest.Healthy(2)
+	s.Peers[1] = api.Peer{Name: "laptop", Addrs: s.Peers[1].Addrs, Software: api.Stock, Relay: netip.MustParseAddr("10.42.0.1"), Silent: true, HeardAgo: 9}
+	s.Health = []api.Finding{{Severity: api.Warning, Message: "No answer lately.", Fix: "laneway ping laptop"}}
+	one := apitest.Healthy(1)
+	one.Peers[0].Moves = []api.Move{{Time: one.Host.Time.Add(-4 * time.Second), Lane: 2, From: "50009 > 4242", To: "50002 > 4242", Reason: "no answer"}}
+	for _, c := range []struct {
+		status *api.Status
+		args   string
+		want   string
+	}{
+		{s, "status", `
+files  10.42.200.1/16 (nebula1, MTU 1300)  UDP 0.0.0.0:4242  up 10 min
+2 peers, 2 lanes up, sending 3.00 Gbit/s, receiving 0 bit/s
+
+PEER      ADDRESS    RUNS     PATH             LANES      SENDING  RECEIVING      RTT
+render-1  10.42.0.1  laneway  198.18.0.1:4242    2/2  3.00 Gbit/s          -  0.25 ms  lighthouse
+laptop    10.42.0.2  nebula   relay 10.42.0.1      -            -          -        -  silent for 9 s
+
+Dropped since the start: in_no_rule=40 replay=3
+warn  No answer lately.
+      fix: laneway ping laptop
+`},
+		{one, "status render-1", `
+render-1  10.42.0.1  runs laneway
+  tunnel       direct to 198.18.0.1:4242, made 30 s ago, last heard 0 s ago
+  certificate  v2, expires in 90 days
+  fingerprint  0f1e2d
+  sent         5.00 GB, now 3.00 Gbit/s
+  received     0 B, now 0 bit/s
+
+LANE  STATE  PORTS             SENDING  RECEIVING      RTT  QUEUE  LOSS  FLOWS
+base  up     4242 > 4242             -          -        -      -  0.0%      0
+1     up     50001 > 4242  1.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■
+2     up     50002 > 4242  2.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■■■■■■
+
+  MOVED  LANE  FROM          TO            WHY
+4 s ago  2     50009 > 4242  50002 > 4242  no answer
+`},
+		{one, "ping render-1 -c 2 --interval 1ms", `
+render-1  10.42.0.1  runs laneway, direct
+base: 0.50 ms  1: lost
+base: 0.50 ms  1: lost
+
+LANE  ANSWERED      MIN     MEAN      MAX
+base       2/2  0.50 ms  0.50 ms  0.50 ms
+1          0/2        -        -        -
+`},
+	} {
+		got, status := run(append(strings.Fields(c.args), "--socket", serve(t, c.status))...)
+		if diff := cmp.Diff(c.want[1:], got); diff != "" || status != 0 {
+			t.Errorf("%s: exit status %d, and (-want +got):\n%s", c.args, status, diff)
+		}
+	}
+}
+
+func TestExitStatuses(t *testing.T) {
+	sick := apitest.Healthy(1)
+	sick.Health = []api.Finding{{Severity: api.Failure, Message: "Expired."}}
+	live, absent := " --socket "+serve(t, sick), " --socket "+filepath.Join(t.TempDir(), "none")
+	for _, c := range []struct {
+		args   string
+		status int
+		says   string
+	}{
+		{"-version", 0, "Version: 1.2.3\n"},
+		{"-help", 0, "Exit status"},
+		{"status -help", 0, "laneway status [PEER]"},
+		{"status -json" + live, 0, `"peers"`},
+		{"man", 0, ".SS laneway cert sign"},
+		{"completion bash", 0, "__start_laneway"},
+		{"__complete status" + live + " r", 0, "render-1\t10.42.0.1"},
+		{"", exitFailed, "pass -config PATH"},
+		{"-config -test", exitFailed, "-test"},
+		{"-test -config=/nonexistent/laneway.yml", exitFailed, "/nonexistent/laneway.yml"},
+		{"reload" + live, exitFailed, "config.yml:3"},
+		{"doctor" + live, exitFailed, "FAIL  Expired."},
+		{"ping dead -c 1" + live, exitFailed, "answered no probe"},
+		{"profile cpu --duration 1h" + live, exitFailed, "up to 10m"},
+		{"stauts", exitUsage, "status"},
+		{"-confg x", exitUsage, "-confg"},
+		{"ping", exitUsage, "name or overlay address"},
+		{"top --interval 0s", exitUsage, "above zero"},
+		{"profile disk", exitUsage, "disk"},
+		{"status" + absent, exitUnreachable, "no daemon is running"},
+	} {
+		if got, status := run(strings.Fields(c.args)...); status != c.status || !strings.Contains(got, c.says) {
+			t.Errorf("laneway %s: got status %d and %q, want %d and %q", c.args, status, got, c.status, c.says)
+		}
+	}
+}
+
+func TestPeersTextStaysText(t *testing.T) {
+	const hostile = "evil\x1b[2J\r\u009b\u202e"
+	s := apitest.Healthy(1)
+	p := &s.Peers[0]
+	p.Name, p.Certificate.Groups, p.WhyNoLanes, p.Moves = hostile, []string{hostile}, hostile, []api.Move{{Reason: hostile}}
+	s.Health = []api.Finding{{Severity: api.Warning, Message: hostile, Fix: hostile}}
+	socket := serve(t, s)
+	for _, args := range []string{"status", "status x", "top -c 1", "ping x -c 1", "close x", "reload", "doctor", "status --json", "top -c 1 --json", "ping x -c 1 --json"} {
+		got, _ := run(append(strings.Fields(args), "--socket", socket)...)
+		if !strings.Contains(got, "evil") || strings.ContainsFunc(got, func(r rune) bool { return r != '\n' && !unicode.IsPrint(r) }) {
+			t.Errorf("%s printed %q", args, got)
+		}
+	}
+	var back api.Status
+	got, _ := run("status", "--json", "--socket", socket)
+	if err := json.Unmarshal([]byte(got), &back); err != nil || back.Peers[0].Name != hostile {
+		t.Errorf("JSON did not keep the name: %v", err)
+	}
+}
+
+func TestTopKeepsTheChosenPeerAndItsLanesOnScreen(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		view := topView{status: apitest.Healthy(rapid.IntRange(1, 60).Draw(t, "peers"))}
+		for _, by := range rapid.SliceOf(rapid.IntRange(-20, 20)).Draw(t, "moves") {
+			view.move(by)
+		}
+		p := &page{height: rapid.IntRange(16, 80).Draw(t, "height")}
+		view.draw(p)
+		peers, at := view.ranked()
+		if len(p.lines) > p.height || !strings.Contains(p.String(), "> "+peers[at].Name+" ") {
+			t.Fatalf("%d lines:\n%s", len(p.lines), p)
+		}
+	})
+}

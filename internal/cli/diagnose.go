@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"laneway/internal/api"
+	"laneway/internal/doctor"
+)
+
+func newDoctor() *cobra.Command {
+	var r remote
+	return r.attach(&cobra.Command{
+		Use:   "doctor",
+		Short: "Check this host for what breaks or slows tunnels, and say how to fix it",
+		Long: `Check the certificate's lifetime, the clock, the lighthouses, the peers, the
+MTU, offloads, socket buffers and how each network card hashes UDP. The daemon
+makes most of the checks, so they see its namespace and its privileges.
+
+The exit status is 1 if a check fails. Warnings alone leave it 0.`,
+		Args: cobra.NoArgs,
+	}, func(cmd *cobra.Command, c *api.Client, _ []string) error {
+		findings, err := c.Doctor(cmd.Context())
+		if err != nil {
+			return err
+		}
+		findings = append(findings, doctor.Clock())
+		err = show(&r, cmd.OutOrStdout(), findings, drawHealth)
+		if err == nil && slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Severity == api.Failure }) {
+			return errShown
+		}
+		return err
+	})
+}
+
+// savedProfile is what profile --json prints.
+type savedProfile struct {
+	Path  string `json:"path"`
+	Bytes int    `json:"bytes"`
+}
+
+func newProfile() *cobra.Command {
+	var (
+		r        remote
+		duration time.Duration
+		output   string
+	)
+	cmd := r.attach(&cobra.Command{
+		Use:       "profile " + strings.Join(api.ProfileKinds(), "|"),
+		Short:     "Save a CPU or memory profile of the daemon",
+		Long:      "Save a profile of the daemon for 'go tool pprof'. It holds function names and\ncounts, and no keys or packets.",
+		Example:   "  laneway profile cpu --duration 10s -o cpu.pprof\n  go tool pprof -top cpu.pprof",
+		ValidArgs: api.ProfileKinds(),
+		Args:      cobra.MatchAll(oneArgument(strings.Join(api.ProfileKinds(), ", ")), cobra.OnlyValidArgs),
+	}, func(cmd *cobra.Command, c *api.Client, args []string) error {
+		data, err := c.Profile(cmd.Context(), args[0], duration)
+		if err != nil {
+			return err
+		}
+		if output == "-" {
+			_, err := cmd.OutOrStdout().Write(data)
+			return err
+		}
+		saved := savedProfile{Path: cmp.Or(output, "laneway-"+args[0]+".pprof"), Bytes: len(data)}
+		if err := os.WriteFile(saved.Path, data, 0o644); err != nil {
+			return err
+		}
+		return show(&r, cmd.OutOrStdout(), saved, func(p *page, saved savedProfile) {
+			p.line(textf(plain, "Saved. Read it with: go tool pprof -top %s", saved.Path))
+		})
+	})
+	durationFlag(cmd, &duration, "duration", 5*time.Second, "how long to sample the CPU")
+	cmd.Flags().StringVarP(&output, "output", "o", "", "the `FILE` to write, or - for standard output (default laneway-KIND.pprof)")
+	return cmd
+}

@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
+)
+
+// alarm is a timer that keeps time below a millisecond. Go's own do not in a
+// process with nothing else to do, because the runtime then sleeps in
+// epoll_wait, which counts in milliseconds. A timerfd ends that sleep on time.
+type alarm struct {
+	file *os.File
+	fd   int
+
+	mu  sync.Mutex   // orders changes of due with those of the timerfd
+	due atomic.Int64 // a mono.Time; Never when unset
+}
+
+func newAlarm() (*alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("making a timer: %w", err)
+	}
+	a := &alarm{file: os.NewFile(uintptr(fd), "timerfd"), fd: fd}
+	a.due.Store(int64(mono.Never))
+	return a, nil
+}
+
+// ringBy makes the alarm ring no later than at. Any goroutine may call it, and
+// it costs one load unless at is the earliest time yet.
+func (a *alarm) ringBy(at mono.Time) {
+	if int64(at) >= a.due.Load() {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if int64(at) >= a.due.Load() {
+		return
+	}
+	a.due.Store(int64(at))
+	wait := max(at.Sub(mono.Now()), 1) // zero would disarm it
+	// This fails only for a bad descriptor or a negative time.
+	_ = unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil)
+}
+
+// run calls ring each time the alarm goes off, until ctx ends. Ringing forgets
+// every time that was asked for, so ring must ask again for the next.
+func (a *alarm) run(ctx context.Context, ring func()) error {
+	defer context.AfterFunc(ctx, func() { _ = a.file.SetReadDeadline(time.Now()) })()
+	for expirations := make([]byte, 8); ; {
+		if _, err := a.file.Read(expirations); err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return fmt.Errorf("waiting for a timer: %w", err)
+		}
+		a.mu.Lock()
+		a.due.Store(int64(mono.Never))
+		a.mu.Unlock()
+		ring()
+	}
+}
+
+// Close must follow the last call of ringBy.
+func (a *alarm) Close() error { return a.file.Close() }

@@ -1,0 +1,182 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/doctor"
+	"laneway/internal/lanes"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+)
+
+// backend answers the local API. It copies what it needs on the control
+// goroutine, and does the rest on the request's own.
+type backend struct {
+	parts    *parts
+	settings *settings
+	version  string
+	started  mono.Time
+	meter    meter
+}
+
+func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) {
+	if q.Collect {
+		runtime.GC()
+		runtime.GC() // a sync.Pool lets go only at the second
+	}
+	status, err := b.snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if q.NoPeers {
+		status.Peers = []api.Peer{}
+		return status, nil
+	}
+	if !b.meter.rate(status.Peers, mono.Now()) {
+		time.Sleep(shortestRate)
+		if status, err = b.snapshot(ctx); err != nil {
+			return nil, err
+		}
+		b.meter.rate(status.Peers, mono.Now())
+	}
+	if q.Peer != "" {
+		if status.Peers, err = match(status, q.Peer); err != nil {
+			return nil, err
+		}
+	}
+	return status, nil
+}
+
+// match returns the peers with an address or a name, and at least one.
+func match(s *api.Status, peer string) ([]api.Peer, error) {
+	addr, notAddr := netip.ParseAddr(peer)
+	for _, is := range []func(api.Peer) bool{
+		func(p api.Peer) bool { return slices.Contains(p.Addrs, addr) },
+		func(p api.Peer) bool { return notAddr != nil && p.Name == peer },
+		func(p api.Peer) bool { return notAddr != nil && strings.EqualFold(p.Name, peer) },
+	} {
+		if found := slices.DeleteFunc(slices.Clone(s.Peers), func(p api.Peer) bool { return !is(p) }); len(found) > 0 {
+			return found, nil
+		}
+	}
+	if notAddr != nil {
+		return nil, fmt.Errorf("no tunnel to a peer named %q: a name is known only while there is one, so try its overlay address", peer)
+	}
+	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == addr }); i >= 0 {
+		return nil, fmt.Errorf("no tunnel yet: %s", doctor.Unanswered(s.Pending[i]))
+	}
+	return nil, fmt.Errorf("no tunnel to %s", addr)
+}
+
+// resolve finds the one peer that an address or a name stands for.
+func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
+	status, err := b.snapshot(ctx)
+	if err != nil {
+		return api.Peer{}, err
+	}
+	found, err := match(status, peer)
+	if err != nil {
+		return api.Peer{}, err
+	}
+	if len(found) > 1 {
+		return api.Peer{}, fmt.Errorf("%d peers are named %q, so use an address, such as %s or %s", len(found), peer, found[0].Addrs[0], found[1].Addrs[0])
+	}
+	return found[0], nil
+}
+
+func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
+	addr, err := netip.ParseAddr(peer)
+	if err != nil {
+		known, err := b.resolve(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		addr = known.Addrs[0]
+	}
+
+	type outcome struct {
+		reply *api.Ping
+		err   error
+	}
+	done, m := make(chan outcome, 1), b.parts.mesh
+	if err := b.parts.control.call(ctx, func(now mono.Time) {
+		m.Ping(addr.Unmap(), now, func(results []lanes.PingResult, err error) {
+			done <- outcome{pingReply(addr, results), err}
+		})
+	}); err != nil {
+		return nil, err
+	}
+	var result outcome
+	select {
+	case result = <-done:
+	case <-time.After(api.PingWait):
+		result.err = errors.New("no answer")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+
+	var state mesh.PeerStatus
+	var pending []mesh.PendingStatus
+	if err := b.parts.control.call(ctx, func(now mono.Time) {
+		state, _ = m.Peer(addr.Unmap(), now)
+		if result.err != nil {
+			pending = m.Pending()
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(pending, func(p mesh.PendingStatus) bool { return p.Addr == addr }); i >= 0 {
+		return nil, errors.New(doctor.Unanswered(describePending(pending[i], mono.Now())))
+	}
+	if result.err != nil {
+		return nil, fmt.Errorf("%s: %w", addr, result.err)
+	}
+	if state.Peer != nil {
+		result.reply.Name, result.reply.Software, result.reply.Relay = state.Peer.Name, software(state), state.Relay
+	}
+	return result.reply, nil
+}
+
+func pingReply(addr netip.Addr, results []lanes.PingResult) *api.Ping {
+	reply := &api.Ping{Addr: addr, Lanes: []api.LanePing{}}
+	for _, r := range results {
+		reply.Lanes = append(reply.Lanes, api.LanePing{Number: r.Lane, RTTMillis: api.Millis(r.RTT), Lost: r.Lost})
+	}
+	slices.SortFunc(reply.Lanes, func(a, b api.LanePing) int { return a.Number - b.Number })
+	return reply
+}
+
+func (b *backend) ClosePeer(ctx context.Context, peer string) (*api.Closed, error) {
+	known, err := b.resolve(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	var failure error
+	err = b.parts.control.call(ctx, func(now mono.Time) { failure = b.parts.mesh.ClosePeer(known.Addrs[0], now) })
+	if err = errors.Join(err, failure); err != nil {
+		return nil, err
+	}
+	return &api.Closed{Name: known.Name, Addr: known.Addrs[0]}, nil
+}
+
+func (b *backend) Reload(ctx context.Context) (*api.Reload, error) { return b.settings.request(ctx) }
+
+func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
+	status, err := b.snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nics, err := doctor.FindNICs(status, b.settings.current.Load().cfg.Listen.SoMark)
+	if err != nil {
+		return nil, err
+	}
+	return doctor.Examine(status, nics), nil
+}

@@ -1,0 +1,157 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+)
+
+// recorder is a machine that notes what it is given.
+type recorder struct {
+	events   []plane.Event
+	deadline mono.Time
+	ticked   chan int // gets the number of events handled before each Tick
+	closed   bool
+}
+
+func (r *recorder) Handle(e plane.Event, _ mono.Time) { r.events = append(r.events, e) }
+func (r *recorder) Deadline() mono.Time               { return r.deadline }
+func (r *recorder) Close(mono.Time)                   { r.closed = true }
+
+func (r *recorder) Tick(mono.Time) {
+	r.deadline = mono.Never
+	r.ticked <- len(r.events)
+}
+
+// drive fills a control's inbox, and then runs it until stop is called.
+func drive(t *testing.T, deadline mono.Time, fill func(*inbox)) (c *control, r *recorder, stop func()) {
+	timer, err := newAlarm()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, r = newControl(timer), &recorder{deadline: deadline, ticked: make(chan int, 1)}
+	fill(c.inbox)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { c.run(ctx, r) })
+	running.Go(func() {
+		if err := timer.run(ctx, c.ring); err != nil {
+			t.Error(err)
+		}
+	})
+	stop = sync.OnceFunc(func() { cancel(); running.Wait(); timer.Close() })
+	t.Cleanup(stop)
+	return c, r, stop
+}
+
+func from(kind plane.EventKind, source int) plane.Event {
+	return plane.Event{Kind: kind, From: plane.Path{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(source >> 8), byte(source)}), 1)}}
+}
+
+func TestFloodNeitherCrowdsOutNorDelaysLiveEvents(t *testing.T) {
+	const live = 1000
+	_, r, stop := drive(t, mono.Now(), func(in *inbox) {
+		for i := range 20000 {
+			for _, kind := range []plane.EventKind{plane.EventHandshake, plane.EventRecvError, plane.EventUnknownIndex, plane.EventWanted} {
+				in.post(from(kind, i))
+			}
+		}
+		for i := range live {
+			if !in.post(plane.Event{Kind: plane.EventMessage, Stamp: int64(i + 1)}) {
+				t.Fatal("a live event found no room")
+			}
+		}
+	})
+	if before := <-r.ticked; before != live {
+		t.Errorf("Tick came after %d events, want the %d live ones", before, live)
+	}
+	stop()
+	for i, e := range r.events[:live] {
+		if e.Stamp != int64(i+1) {
+			t.Fatalf("event %d is %+v", i, e)
+		}
+	}
+}
+
+func TestBusyTunnelsLeaveTurnsForHandshakes(t *testing.T) {
+	c, r, stop := drive(t, mono.Never, func(in *inbox) {
+		for in.post(plane.Event{Kind: plane.EventMessage}) {
+		}
+		in.post(from(plane.EventHandshake, 1))
+	})
+	for handled := 0; handled <= classes[classLive].limit; {
+		if err := c.call(t.Context(), func(mono.Time) { handled = len(r.events) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stop()
+	if at := slices.IndexFunc(r.events, func(e plane.Event) bool { return e.Kind == plane.EventHandshake }); at == len(r.events)-1 {
+		t.Error("the handshake waited for every live event")
+	}
+}
+
+func TestOneSourceGetsOnlyItsShare(t *testing.T) {
+	in := newInbox()
+	flood := from(plane.EventHandshake, 0)
+	for range 3 * classes[classHandshake].limit {
+		in.post(flood)
+	}
+	if queued := len(in.queues[classHandshake]); queued != sourceShare {
+		t.Errorf("one source queued %d handshakes", queued)
+	}
+	for source := 1; source <= 900; source++ {
+		if e := from(plane.EventHandshake, source); in.source(e) != in.source(flood) && !in.post(e) {
+			t.Fatalf("source %d found no room", source)
+		}
+	}
+	in.release(<-in.queues[classHandshake])
+	if !in.post(flood) {
+		t.Error("the flooding source did not get its place back")
+	}
+}
+
+func TestEarlierDeadlineWakesASleepingLoop(t *testing.T) {
+	c, r, stop := drive(t, mono.Now().Add(time.Hour), func(*inbox) {})
+	for range 3 {
+		var due mono.Time
+		if err := c.call(t.Context(), func(now mono.Time) { due = now.Add(300 * time.Microsecond); r.deadline = due }); err != nil {
+			t.Fatal(err)
+		}
+		if <-r.ticked; mono.Now() < due {
+			t.Error("Tick came early")
+		}
+	}
+	stop()
+	if err := c.call(t.Context(), func(mono.Time) { t.Error("a call ran after the end") }); !errors.Is(err, errStopping) || !r.closed {
+		t.Errorf("after the end: %v, closed: %v", err, r.closed)
+	}
+}
+
+func TestMeterRatesStockPeers(t *testing.T) {
+	var m meter
+	for _, step := range []struct {
+		after time.Duration
+		bytes uint64
+		ok    bool
+		rate  float64
+	}{
+		{0, 1000, false, 0},
+		{100 * time.Millisecond, 2000, true, 80e3},
+		{125 * time.Millisecond, 3000, true, 128e3}, // too soon after the last, so against the first
+		{1100 * time.Millisecond, 3000, true, 8e3},
+		{time.Minute, 9000, false, 0}, // an average over a minute is not the rate now
+	} {
+		peers := []api.Peer{{Software: api.Stock, Traffic: api.Traffic{TxBytes: step.bytes}}}
+		if ok := m.rate(peers, mono.Start.Add(step.after)); ok != step.ok || peers[0].TxRate != step.rate {
+			t.Errorf("%+v: got %v, %v", step, ok, peers[0].TxRate)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/prometheus/procfs"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+	"laneway/internal/pki"
+	"laneway/internal/pump"
+	"laneway/internal/tun"
+	"laneway/internal/udp"
+)
+
+// edge is what a host holds open in the kernel.
+type edge struct {
+	ports     *udp.Ports
+	listen    netip.AddrPort
+	receivers int
+	device    *tun.Device // nil under tun.disabled
+
+	controlAlarm, planeAlarm *alarm
+	opened                   []io.Closer
+}
+
+// openEdge's errors begin with the key to look at.
+func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edge, err error) {
+	e := new(edge)
+	defer func() {
+		if err != nil {
+			_ = e.Close() // the first error is the one to report
+		}
+	}()
+	host, err := listenHost(ctx, cfg.Listen.Host)
+	if err != nil {
+		return nil, fmt.Errorf("listen.host: %w", err)
+	}
+	var queues int
+	queues, e.receivers = pump.Sizes(cfg.Routines)
+	e.ports, err = udp.Listen(udp.Options{
+		Host:        host,
+		Port:        cfg.Listen.Port,
+		Receivers:   e.receivers,
+		PoolRange:   udp.Range(cfg.Lanes.Ports),
+		PoolSeed:    id.Addrs()[0].AsSlice(), // outlasts a change of key
+		ReadBuffer:  cfg.Listen.ReadBuffer,
+		WriteBuffer: cfg.Listen.WriteBuffer,
+		Mark:        cfg.Listen.SoMark,
+		GSO:         cfg.Listen.GSO,
+		GRO:         cfg.Listen.GRO,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listen.port: %w", err)
+	}
+	e.opened, e.listen = append(e.opened, e.ports), netip.AddrPortFrom(host, e.ports.Numbers()[0])
+
+	if !cfg.Tun.Disabled {
+		if e.device, err = tun.Open(tun.OptionsFrom(cfg.Tun, id.Networks(), queues)); err != nil {
+			return nil, fmt.Errorf("tun.dev: %w", err)
+		}
+		e.opened = append(e.opened, e.device)
+	}
+	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm} {
+		if *timer, err = newAlarm(); err != nil {
+			return nil, err
+		}
+		e.opened = append(e.opened, *timer)
+	}
+	return e, nil
+}
+
+func listenHost(ctx context.Context, host string) (netip.Addr, error) {
+	if addr, err := netip.ParseAddr(host); err == nil {
+		return addr.Unmap(), nil
+	}
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return addrs[0].Unmap(), nil
+}
+
+// Close must follow the end of every goroutine that uses the edge.
+func (e *edge) Close() error {
+	var errs []error
+	for _, c := range slices.Backward(e.opened) {
+		errs = append(errs, c.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// reconfigure applies what the kernel can change in place. One failure does not hold back the rest.
+func (e *edge) reconfigure(cfg *config.Config, id *pki.Identity) []error {
+	errs := []error{e.ports.SetBuffers(cfg.Listen.ReadBuffer, cfg.Listen.WriteBuffer), e.ports.SetMark(cfg.Listen.SoMark)}
+	if e.device != nil {
+		errs = append(errs, e.device.Reconfigure(tun.OptionsFrom(cfg.Tun, id.Networks(), len(e.device.Queues()))))
+	}
+	return errs
+}
+
+func (e *edge) deviceName() string {
+	if e.device == nil {
+		return ""
+	}
+	return e.device.Name()
+}
+
+// describe fills in what the kernel granted.
+func (e *edge) describe(h *api.Host, cfg *config.Config) {
+	sockets := e.ports.Features()
+	h.Listen, h.LanePorts = e.listen, len(e.ports.Numbers())-1
+	h.ReadBuffer, h.WriteBuffer = sockets.ReadBuffer, sockets.WriteBuffer
+	h.Offloads = []api.Offload{
+		{Key: "listen.gso", Allowed: cfg.Listen.GSO, On: sockets.GSO, Why: sockets.WhyNoGSO},
+		{Key: "listen.gro", Allowed: cfg.Listen.GRO, On: sockets.GRO, Why: sockets.WhyNoGRO},
+	}
+	if e.device == nil {
+		return
+	}
+	device := e.device.Features()
+	h.Device, h.MTU = e.device.Name(), cfg.Tun.MTU
+	h.Offloads = append(h.Offloads,
+		api.Offload{Key: "tun.tso", Allowed: cfg.Tun.TSO, On: device.TSO, Why: device.WhyNoTSO},
+		api.Offload{Key: "tun.uso", Allowed: cfg.Tun.USO, On: device.USO, Why: device.WhyNoUSO},
+		api.Offload{Key: "tun.steering", Allowed: cfg.Tun.Steering, On: device.Steering, Why: device.WhyNoSteering},
+	)
+}
+
+// addDrops counts what the kernel discarded because the data path did not read it in time.
+func (e *edge) addDrops(drops map[string]uint64, self procfs.Proc) {
+	var sockets, device uint64
+	for _, s := range e.ports.Sockets() {
+		sockets += s.Drops().Receive
+	}
+	// Unlike netlink, this file takes no lock that the rest of the machine contends for.
+	if links, err := self.NetDev(); err == nil {
+		device = links[e.deviceName()].TxDropped
+	}
+	drops["socket_full"], drops["tun_full"] = sockets, device
+}

@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/firewall"
+	"laneway/internal/logging"
+	"laneway/internal/pki"
+)
+
+// loaded is a configuration and its certificates, checked against each other.
+type loaded struct {
+	file     *config.File
+	id       *pki.Identity
+	warnings []string
+}
+
+// load makes every check that needs no device or socket, so that a start, a
+// reload and -test refuse the same files.
+func load(path string) (*loaded, error) {
+	file, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	id, err := pki.Load(file.Config.PKI, time.Now())
+	if err != nil {
+		return nil, file.Locate(err)
+	}
+	overlay, err := file.CheckOverlay(id.Networks())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := firewall.New(file.Config.Firewall, newest(id)); err != nil {
+		return nil, file.Locate(err)
+	}
+	l := &loaded{file: file, id: id, warnings: []string{}}
+	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
+		l.warnings = append(l.warnings, w.String())
+	}
+	return l, nil
+}
+
+func (l *loaded) logWarnings(log *slog.Logger) {
+	for _, w := range l.warnings {
+		log.Warn("Check the configuration", "problem", w)
+	}
+}
+
+// newest returns the certificate that lists the most networks: v2, if there is one.
+func newest(id *pki.Identity) cert.Certificate {
+	all := id.Credentials()
+	return all[len(all)-1].Cert
+}
+
+// Test checks a configuration and its certificates, and prints it without secrets.
+// The verdict and the warnings are comments, so the output is YAML.
+func Test(path string, out io.Writer) error {
+	l, err := load(path)
+	if err != nil {
+		return err
+	}
+	report := l.file.Redacted()
+	for _, w := range l.warnings {
+		report += "# Warning: " + logging.Escape(w) + "\n"
+	}
+	_, err = fmt.Fprintf(out, "%s# The configuration is valid, for %s at %s.\n", report, logging.Escape(l.id.Name()), l.id.Networks()[0])
+	return err
+}

@@ -1,0 +1,100 @@
+package daemon
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/api"
+	"laneway/internal/lanes"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+)
+
+func describePeers(peers []mesh.PeerStatus, now mono.Time, wall time.Time) []api.Peer {
+	all := make([]api.Peer, len(peers))
+	for i, p := range peers {
+		all[i] = describePeer(p, now, wall)
+	}
+	slices.SortFunc(all, func(a, b api.Peer) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0])) })
+	return all
+}
+
+func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
+	traffic := api.Traffic{TxBytes: p.Activity.TxBytes, RxBytes: p.Activity.RxBytes}
+	peer := api.Peer{
+		Name:        p.Peer.Name,
+		Addrs:       p.Peer.Addrs,
+		Software:    software(p),
+		Lighthouse:  p.Lighthouse,
+		Relay:       p.Relay,
+		Certificate: describeCertificate(p.Peer.Cert, p.Peer.Fingerprint),
+		Tunnels:     p.Tunnels,
+		LocalIndex:  uint32(p.LocalIndex),
+		RemoteIndex: uint32(p.RemoteIndex),
+		AgeSeconds:  now.Sub(p.Since).Seconds(),
+		HeardAgo:    max(now.Sub(max(p.Activity.Heard, p.Since)), 0).Seconds(),
+		Silent:      p.Suspect,
+		Traffic:     traffic,
+		RTTMillis:   api.Millis(p.RTT),
+		WhyNoLanes:  "the peer runs Nebula, which has one tunnel to each host",
+		Base:        api.Lane{State: api.LaneUp, LocalPort: p.LocalPort, Remote: p.Remote, Traffic: traffic, RTTMillis: api.Millis(p.RTT)},
+		Lanes:       []api.Lane{},
+		Moves:       []api.Move{},
+	}
+	moves := p.Moves
+	if l := p.Lanes; l != nil {
+		peer.LanesWanted, peer.WhyNoLanes, peer.PathMTU = l.Wanted, l.WhyNoLanes, l.PathMTU
+		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))
+		peer.Base = describeLane(l.Base)
+		peer.Base.RTTMillis = cmp.Or(peer.Base.RTTMillis, peer.RTTMillis)
+		peer.TxRate, peer.RxRate = l.Base.TxRate, l.Base.RxRate
+		for _, lane := range l.Lanes {
+			peer.Lanes = append(peer.Lanes, describeLane(lane))
+			peer.TxRate, peer.RxRate = peer.TxRate+lane.TxRate, peer.RxRate+lane.RxRate
+		}
+		moves = slices.Concat(moves, l.Moves)
+		slices.SortStableFunc(moves, func(a, b lanes.Move) int { return cmp.Compare(a.At, b.At) })
+	}
+	for _, m := range moves {
+		peer.Moves = append(peer.Moves, api.Move{Time: wall.Add(m.At.Sub(now)), Lane: m.Lane, From: m.From, To: m.To, Reason: m.Reason})
+	}
+	return peer
+}
+
+func software(p mesh.PeerStatus) api.Software {
+	if p.Laneway {
+		return api.Laneway
+	}
+	return api.Stock
+}
+
+func describeLane(l lanes.LaneStatus) api.Lane {
+	return api.Lane{
+		Number:      l.Number,
+		State:       api.LaneState(l.State),
+		LocalPort:   l.LocalPort,
+		Remote:      l.Remote,
+		Traffic:     api.Traffic{TxBytes: l.TxBytes, RxBytes: l.RxBytes, TxRate: l.TxRate, RxRate: l.RxRate},
+		RTTMillis:   api.Millis(l.RTT),
+		QueueMillis: api.Millis(l.Queue),
+		Loss:        l.Loss,
+		Flows:       l.Flows,
+	}
+}
+
+func describePending(p mesh.PendingStatus, now mono.Time) api.Pending {
+	return api.Pending{
+		Addr: p.Addr, AgeSeconds: now.Sub(p.Since).Seconds(), Attempts: p.Attempts,
+		Remotes: p.Remotes, Relays: p.Relays, LastError: p.LastError, Failed: p.Failed,
+	}
+}
+
+func describeCertificate(c cert.Certificate, fingerprint string) api.Certificate {
+	return api.Certificate{
+		Version: int(c.Version()), Fingerprint: fingerprint, Groups: c.Groups(),
+		NotBefore: c.NotBefore(), NotAfter: c.NotAfter(),
+	}
+}

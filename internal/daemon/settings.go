@@ -1,0 +1,195 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+	"laneway/internal/lighthouse"
+	"laneway/internal/metrics"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/route"
+)
+
+// inForce is the configuration that the host runs with. A reload makes a new one.
+type inForce struct {
+	cfg         *config.Config
+	id          *pki.Identity
+	needRestart []string
+	refusal     string // why the latest reload failed, if it did
+}
+
+// settings keeps the parts in step with the configuration and with the machine's
+// addresses and routes. Reloads run one at a time, on the goroutine of follow.
+type settings struct {
+	path     string
+	parts    *parts
+	exporter *metrics.Exporter
+	current  atomic.Pointer[inForce]
+	requests chan chan reloaded
+
+	stopWatching func()
+	systemRoutes []config.UnsafeRoute // for the control goroutine only
+}
+
+type reloaded struct {
+	report *api.Reload
+	err    error
+}
+
+func newSettings(path string, p *parts, cfg *config.Config, id *pki.Identity) *settings {
+	s := &settings{path: path, parts: p, requests: make(chan chan reloaded), stopWatching: func() {}}
+	s.current.Store(&inForce{cfg: cfg, id: id})
+	return s
+}
+
+// follow serves reloads until ctx ends.
+func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal) error {
+	s.warn(s.restartServices(ctx))
+	defer func() { s.stopWatching() }()
+	for {
+		select {
+		case <-hangups:
+			s.reload(ctx)
+		case answer := <-s.requests:
+			answer <- s.reload(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// request asks for a reload and waits for its outcome.
+func (s *settings) request(ctx context.Context) (*api.Reload, error) {
+	answer := make(chan reloaded, 1)
+	select {
+	case s.requests <- answer:
+		r := <-answer
+		return r.report, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *settings) reload(ctx context.Context) reloaded {
+	report, err := s.apply(ctx)
+	if err != nil {
+		unchanged := *s.current.Load()
+		unchanged.refusal = err.Error()
+		s.current.Store(&unchanged)
+		s.parts.log.Error("Reload refused, and nothing has changed", "error", err)
+		return reloaded{err: fmt.Errorf("reload refused, and nothing has changed: %w", err)}
+	}
+	s.parts.log.Info("Reloaded", "applied", report.Applied, "need_restart", report.NeedRestart)
+	return reloaded{report: report}
+}
+
+// apply makes every check before any change. What the kernel or a listener
+// refuses after that is a warning, and the next reload tries it again.
+func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
+	p, old := s.parts, s.current.Load()
+	l, err := load(s.path)
+	if err != nil {
+		return nil, err
+	}
+	if err := old.id.CheckReload(l.id); err != nil {
+		return nil, l.file.Locate(err)
+	}
+	changes := config.Diff(old.cfg, l.file.Config)
+	next := &inForce{cfg: config.Reloaded(old.cfg, l.file.Config), id: l.id, needRestart: changes.NeedRestart}
+
+	var refusal error
+	if err := p.control.call(ctx, func(now mono.Time) {
+		if refusal = p.mesh.Reload(next.cfg, next.id, now); refusal == nil {
+			s.current.Store(next)
+			s.publishRoutes()
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if refusal != nil {
+		return nil, l.file.Locate(refusal)
+	}
+	p.log.Reload(next.cfg.Logging)
+	l.logWarnings(p.log.Logger)
+	trouble := s.warn(slices.Concat(
+		[]error{p.firewall.Reload(next.cfg.Firewall, newest(next.id))},
+		p.edge.reconfigure(next.cfg, next.id),
+		s.restartServices(ctx),
+	))
+
+	applied := append(changedFiles(old.id, next.id), changes.Applied...)
+	slices.Sort(applied)
+	return &api.Reload{
+		Applied:     slices.Compact(applied),
+		NeedRestart: append([]string{}, changes.NeedRestart...),
+		Warnings:    append(l.warnings, trouble...),
+	}, nil
+}
+
+// changedFiles names the credentials whose contents changed, which the configuration alone does not show.
+func changedFiles(old, next *pki.Identity) []string {
+	keys := []string{}
+	if !slices.EqualFunc(old.CAs(), next.CAs(), func(a, b cert.Certificate) bool { return slices.Equal(a.Signature(), b.Signature()) }) {
+		keys = append(keys, "pki.ca")
+	}
+	if !slices.EqualFunc(old.Credentials(), next.Credentials(), func(a, b *pki.Credential) bool { return a.Fingerprint == b.Fingerprint }) {
+		keys = append(keys, "pki.cert")
+	}
+	if !slices.Equal(old.PublicKey(), next.PublicKey()) {
+		keys = append(keys, "pki.key")
+	}
+	return keys
+}
+
+func (s *settings) warn(errs []error) (warnings []string) {
+	for _, err := range errs {
+		if err != nil {
+			s.parts.log.Warn("Part of the configuration is not in force", "error", err)
+			warnings = append(warnings, err.Error())
+		}
+	}
+	return warnings
+}
+
+// restartServices brings the watchers and listeners into line with the current configuration.
+func (s *settings) restartServices(ctx context.Context) []error {
+	p, c := s.parts, s.current.Load()
+	s.stopWatching()
+	ctx, cancel := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	s.stopWatching = func() { cancel(); watchers.Wait() }
+
+	// A call fails only when its watcher is being stopped.
+	watchers.Go(func() {
+		lighthouse.Watch(ctx, c.cfg, net.DefaultResolver, p.log.Logger, func(seen lighthouse.Surroundings) {
+			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
+		})
+	})
+	if c.cfg.Tun.UseSystemRouteTable && p.edge.device != nil {
+		watchers.Go(func() {
+			err := p.edge.device.WatchRoutes(ctx, c.cfg.Tun.SystemRouteTableBufferSize, func(routes []config.UnsafeRoute) {
+				_ = p.control.call(ctx, func(mono.Time) { s.systemRoutes = routes; s.publishRoutes() })
+			})
+			if ctx.Err() == nil {
+				p.log.Error("Stopped following the system's routes until the next reload", "error", err)
+			}
+		})
+	}
+	return []error{p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
+}
+
+// publishRoutes runs on the control goroutine.
+func (s *settings) publishRoutes() {
+	c := s.current.Load()
+	s.parts.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, s.systemRoutes))
+}

@@ -1,0 +1,176 @@
+package daemon
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"runtime"
+	runtimemetrics "runtime/metrics"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"laneway/internal/api"
+	"laneway/internal/doctor"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// snapshot is the whole status, but for the rates of stock peers.
+func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
+	var (
+		peers   []mesh.PeerStatus
+		pending []mesh.PendingStatus
+		stats   mesh.Stats
+		now     mono.Time
+	)
+	p := b.parts
+	if err := p.control.call(ctx, func(at mono.Time) {
+		now, peers, pending, stats = at, p.mesh.Peers(at), p.mesh.Pending(), p.mesh.Stats()
+	}); err != nil {
+		return nil, err
+	}
+
+	s := &api.Status{Pending: []api.Pending{}, Drops: map[string]uint64{}, Counters: map[string]uint64{}, Tables: map[string]int{}}
+	wall := time.Now()
+	s.Peers = describePeers(peers, now, wall)
+	for _, h := range pending {
+		s.Pending = append(s.Pending, describePending(h, now))
+	}
+	s.Host = b.describeHost(s.Peers, now, wall)
+	addMesh(s, stats)
+	addPlane(s, p.plane.Stats())
+
+	rules := p.firewall.Stats()
+	s.Host.RulesHash = rules.RulesHash
+	s.Tables["conntrack"] = rules.Conntrack
+	s.Counters["conntrack_evictions"], s.Counters["firewall_reloads"] = rules.Evicted, rules.RulesVersion
+	for c, queue := range p.control.inbox.queues {
+		s.Tables[classes[c].name+"_events"] = len(queue)
+		s.Counters[classes[c].name+"_events_refused"] = p.control.inbox.refused[c].Load()
+	}
+
+	heap := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	runtimemetrics.Read(heap) // unlike ReadMemStats, this does not stop the data path
+	s.Process = api.Process{PID: os.Getpid(), Goroutines: runtime.NumGoroutine(), HeapBytes: heap[0].Value.Uint64()}
+	// Without /proc these figures stay 0, which is no reason to withhold the rest.
+	if self, err := procfs.Self(); err == nil {
+		s.Process.Descriptors, _ = self.FileDescriptorsLen()
+		p.edge.addDrops(s.Drops, self)
+	}
+	s.Health = doctor.Problems(s)
+	return s, nil
+}
+
+func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) api.Host {
+	c := b.settings.current.Load()
+	own := c.id.Initiating()
+	h := api.Host{
+		Name:          c.id.Name(),
+		Version:       b.version,
+		Networks:      c.id.Networks(),
+		LaneCount:     c.cfg.Lanes.Count,
+		LaneOpen:      string(c.cfg.Lanes.Open),
+		Cipher:        string(c.cfg.Cipher),
+		AmLighthouse:  c.cfg.Lighthouse.AmLighthouse,
+		AmRelay:       c.cfg.Relay.AmRelay,
+		Lighthouses:   describeLighthouses(c.cfg.Lighthouse.Hosts, peers),
+		Certificate:   describeCertificate(own.Cert, own.Fingerprint),
+		NewestVersion: int(newest(c.id).Version()),
+		Time:          wall,
+		UptimeSeconds: now.Sub(b.started).Seconds(),
+		ReloadError:   c.refusal,
+		NeedRestart:   c.needRestart,
+	}
+	for _, held := range c.id.Credentials() {
+		if end := held.Cert.NotAfter(); end.Before(h.Certificate.NotAfter) {
+			h.Certificate.NotAfter = end
+		}
+	}
+	b.parts.edge.describe(&h, c.cfg)
+	return h
+}
+
+func describeLighthouses(addrs []netip.Addr, peers []api.Peer) []api.Lighthouse {
+	all := make([]api.Lighthouse, len(addrs))
+	for i, addr := range addrs {
+		answers := func(p api.Peer) bool { return !p.Silent && slices.Contains(p.Addrs, addr) }
+		all[i] = api.Lighthouse{Addr: addr, Connected: slices.ContainsFunc(peers, answers)}
+	}
+	return all
+}
+
+func addPlane(s *api.Status, stats plane.Stats) {
+	s.Totals = api.Totals(stats.Traffic)
+	for reason, n := range stats.Drops {
+		s.Drops[plane.Drop(reason).String()] = n
+	}
+	s.Tables["plane_peers"] = stats.Peers
+	s.Tables["indexes"] = stats.Indexes
+	s.Tables["relay_indexes"] = stats.RelayIndexes
+	s.Tables["waiting_packets"] = stats.WaitingPackets
+	s.Tables["outbound_flows"] = stats.OutboundFlows
+	s.Tables["inbound_flows"] = stats.InboundFlows
+	s.Tables["held_packets"] = stats.HeldPackets
+	s.Tables["held_bytes"] = stats.HeldBytes
+}
+
+func addMesh(s *api.Status, stats mesh.Stats) {
+	t, c, l := stats.Tables, stats.Counters, stats.Lanes
+	s.Tables["peers"] = t.Peers
+	s.Tables["tunnels"] = t.Tunnels
+	s.Tables["unconfirmed_tunnels"] = t.Unconfirmed
+	s.Tables["pending_handshakes"] = t.Pending
+	s.Tables["relays"] = t.Relays
+	s.Tables["jobs"] = t.Queued
+	s.Tables["lookups"] = t.Lookups
+	s.Tables["address_hints"] = t.Hints
+	s.Tables["timers"] = t.Timers
+	s.Tables["lane_links"] = l.Links
+	s.Tables["lanes_up"] = l.LanesUp
+	s.Tables["pending_lane_handshakes"] = l.PendingHandshakes
+
+	s.Drops["handshake_refused"] = c.Refused
+	s.Drops["handshake_shed"] = c.Shed
+
+	s.Counters["handshakes_initiated"] = c.Initiated
+	s.Counters["handshakes_timed_out"] = c.TimedOut
+	s.Counters["handshakes_completed"] = c.Completed
+	s.Counters["handshake_nanoseconds"] = uint64(c.HandshakeTime)
+	s.Counters["handshakes_answered"] = c.Answered
+	s.Counters["handshakes_repeated"] = c.Duplicates
+	s.Counters["roams"] = c.Roams
+	s.Counters["port_moves"] = c.PortMoves
+	s.Counters["punches"] = c.Punches
+	s.Counters["hole_punches"] = c.HolePunches
+	s.Counters["lane_handshakes"] = l.Handshakes
+	s.Counters["failovers"] = l.Failovers
+	s.Counters["path_searches"] = l.Searches
+	s.Counters["rekeys"] = l.Rekeys
+	s.Counters["probe_bytes"] = l.ProbeBytes
+	addMessages(s.Counters, "rx", c.Rx, c.LighthouseRx[:])
+	addMessages(s.Counters, "tx", c.Tx, c.LighthouseTx[:])
+}
+
+func addMessages(counters map[string]uint64, direction string, m mesh.Messages, lighthouse []uint64) {
+	for name, n := range map[string]uint64{
+		"handshake":             m.Handshake,
+		"recv_error":            m.RecvError,
+		"test_request":          m.TestRequest,
+		"test_response":         m.TestResponse,
+		"close":                 m.Close,
+		"relay_control":         m.Relay,
+		"lighthouse":            m.Lighthouse,
+		"lighthouse_query":      lighthouse[wire.MetaQuery],
+		"lighthouse_reply":      lighthouse[wire.MetaReply],
+		"lighthouse_update":     lighthouse[wire.MetaUpdate],
+		"lighthouse_punch":      lighthouse[wire.MetaPunch],
+		"lighthouse_update_ack": lighthouse[wire.MetaUpdateAck],
+		"lighthouse_other":      lighthouse[0],
+	} {
+		counters[direction+"_"+name] = n
+	}
+}
