@@ -65,7 +65,7 @@ func (in *Inbound) Commit(now mono.Time) {
 
 func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 	p, t := in.plane, r.lane.tunnel
-	if t.removed.Load() || !t.confirm(batch[0].Header) {
+	if t.removed.Load() || !t.confirm(&batch[0]) {
 		return
 	}
 	r.mu.Lock()

@@ -16,8 +16,8 @@ const (
 	EventRecvError
 	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
 	EventUnknownIndex
-	// EventConfirmed is Tunnel's first sealed packet. It comes before any other
-	// event that the tunnel's packets raise, and settles Tunnel.Laneway.
+	// EventConfirmed is Tunnel's first sealed packet: Header and From. It comes
+	// before any other event that the tunnel's packets raise, and settles Tunnel.Laneway.
 	EventConfirmed
 	// EventMessage is a lighthouse, test, close or relay control message:
 	// Tunnel, Header, Body and From.

@@ -150,7 +150,7 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 }
 
 // confirm is called for an authentic packet, and reports whether it may be used.
-func (t *Tunnel) confirm(h wire.Header) bool {
+func (t *Tunnel) confirm(d *datagram) bool {
 	if t.confirmed.Load() {
 		return true
 	}
@@ -159,10 +159,10 @@ func (t *Tunnel) confirm(h wire.Header) bool {
 	if t.confirmed.Load() {
 		return true
 	}
-	if t.offer != nil && (h.Type == wire.TypeLaneData || h.Reserved&wire.FlagLaneway != 0) {
+	if t.offer != nil && (d.Type == wire.TypeLaneData || d.Reserved&wire.FlagLaneway != 0) {
 		t.laneway.Store(true)
 	}
-	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t}))
+	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t, Header: d.Header, From: d.from}))
 	return t.confirmed.Load()
 }
 
