@@ -199,8 +199,8 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 
 			var w chaos.Watcher
 			w.Read(start, a.Host.Underlay(), capture.Stop())
-			if v := w.Violations(); len(v) > 0 || len(w.Tunnels) > 1 || w.Handshakes == 0 {
-				t.Errorf("the stock peer saw %d handshakes and the tunnels %v: %v", w.Handshakes, w.Tunnels, v)
+			if v := w.Violations(); len(v) > 0 || len(w.Tunnels) > 1 || len(w.Handshakes) == 0 {
+				t.Errorf("the stock peer saw %d handshakes and the tunnels %v: %v", len(w.Handshakes), w.Tunnels, v)
 			}
 		})
 	}

@@ -7,8 +7,10 @@
 package e2e
 
 import (
+	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
 	"strconv"
@@ -85,6 +87,15 @@ func startNode(t testing.TB, h *lab.Host, o lab.DaemonOptions) node {
 	t.Helper()
 	d, err := h.Start(o)
 	check(t, err)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		if s, err := d.API().Status(context.Background()); err == nil {
+			maps.DeleteFunc(s.Drops, func(_ string, n uint64) bool { return n == 0 })
+			t.Logf("drops at %s: %v", h.Name, s.Drops)
+		}
+	})
 	return node{d, t}
 }
 

@@ -140,9 +140,16 @@ func TestOrderWhenBothEndsStartAtOnce(t *testing.T) {
 			}
 			running := loadBothWays(a, b)
 			time.Sleep(7 * time.Second) // past stock's check at 5 s, where it may swap tunnels
-			for i, load := range running.finish() {
-				if load.stallsAtMost(failoverLimit); peer == ours || i == 1 {
+			for _, load := range running.finish() {
+				if load.stallsAtMost(failoverLimit); peer == ours {
 					load.onceInOrder()
+				}
+			}
+			// Stock itself sends what it queued during its handshake after newer
+			// packets. From then on, its flows must arrive in order.
+			for i, f := range running[1].udp.Flows {
+				if n := len(f.ReorderedAt); f.Duplicates > 0 || n > 0 && f.ReorderedAt[n-1] >= time.Second {
+					t.Errorf("flow %d from the peer: %d duplicates, and reordered at %v", i, f.Duplicates, f.ReorderedAt)
 				}
 			}
 		})

@@ -72,11 +72,27 @@ func (r *Record) inOrder() Verdict {
 			continue
 		}
 		v.Checked += d.Received
-		if d.Reordered > 0 {
+		if d.Reordered > 0 && !r.stockBacklog(d) {
 			v.violate("%v: %d of %d out of order", d.Pair, d.Reordered, d.Received)
 		}
 	}
 	return v
+}
+
+// stockBacklog reports whether a flow was reordered only as its stock sender
+// finished a handshake. Stock sends the packets that it queued meanwhile after
+// newer ones, and numbers them as it sends them, so no receiver can tell.
+func (r *Record) stockBacklog(d Datagrams) bool {
+	i := slices.IndexFunc(r.Wire, func(w Wire) bool { return w.Pair == Pair{d.To, d.From} })
+	if i < 0 || len(d.ReorderedAt) == 0 {
+		return false
+	}
+	for _, at := range d.ReorderedAt {
+		if !slices.ContainsFunc(r.Wire[i].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < slack }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Record) stockPeers() Verdict {

@@ -36,6 +36,15 @@ func stall(flow int, at, length time.Duration, faults ...Fault) func(*Record) {
 	}
 }
 
+// reordered plants reordering in a flow whose ends shook hands at 10 s.
+func reordered(flow int, at ...time.Duration) func(*Record) {
+	return func(r *Record) {
+		d := &r.Datagrams[flow]
+		d.Reordered, d.ReorderedAt = uint64(len(at)), at
+		r.Wire[0].Pair, r.Wire[0].Handshakes = Pair{"l1", "s1"}, []time.Duration{10 * sec}
+	}
+}
+
 func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 	const none, once, order, stock, failover, orphans = -1, 0, 1, 2, 3, 4
 	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
@@ -44,31 +53,34 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		plant  func(*Record)
 		broken int
 	}{
-		"nothing":                    {func(*Record) {}, none},
-		"duplicate":                  {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
-		"wrong sender":               {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
-		"reordered from stock":       {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
-		"reordered at stock":         {func(r *Record) { r.Datagrams[1].Reordered++ }, none},
-		"foreign type":               {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
-		"two tunnels":                {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
-		"nothing captured":           {func(r *Record) { r.Wire = nil }, stock},
-		"short stall":                {stall(0, 10*sec, 3*sec), none},
-		"long stall":                 {stall(0, 10*sec, 3*sec+1), failover},
-		"long stall with stock":      {stall(1, 10*sec, 4*sec), failover},
-		"long stall between stock":   {stall(3, 10*sec, 20*sec), none},
-		"stall while killed":         {stall(0, 10*sec, 9*sec, kill), none},
-		"stall before the kill":      {stall(0, 5*sec, 9*sec, kill), failover},
-		"stall after the kill":       {stall(0, 20*sec, 4*sec, kill), failover},
-		"no recovery from the kill":  {stall(0, 10*sec, 90*sec, kill), failover},
-		"another host killed":        {stall(1, 10*sec, 4*sec, kill), failover},
-		"lossy path":                 {stall(0, 10*sec, 4*sec, lossy), failover},
-		"lossy path with stock":      {stall(1, 10*sec, 4*sec, lossy), none},
-		"wrong byte":                 {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
-		"short transfer":             {func(r *Record) { r.Transfers[0].Received-- }, failover},
-		"connection lost in a kill":  {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
-		"no connection while killed": {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
-		"never reachable again":      {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
-		"orphan":                     {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
+		"nothing":                         {func(*Record) {}, none},
+		"duplicate":                       {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
+		"wrong sender":                    {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
+		"reordered from stock":            {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
+		"stock's backlog":                 {reordered(2, 10*sec), none},
+		"reordered after stock's backlog": {reordered(2, 10*sec, 12*sec), order},
+		"reordered at our handshake":      {reordered(0, 10*sec), order},
+		"reordered at stock":              {func(r *Record) { r.Datagrams[1].Reordered++ }, none},
+		"foreign type":                    {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
+		"two tunnels":                     {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
+		"nothing captured":                {func(r *Record) { r.Wire = nil }, stock},
+		"short stall":                     {stall(0, 10*sec, 3*sec), none},
+		"long stall":                      {stall(0, 10*sec, 3*sec+1), failover},
+		"long stall with stock":           {stall(1, 10*sec, 4*sec), failover},
+		"long stall between stock":        {stall(3, 10*sec, 20*sec), none},
+		"stall while killed":              {stall(0, 10*sec, 9*sec, kill), none},
+		"stall before the kill":           {stall(0, 5*sec, 9*sec, kill), failover},
+		"stall after the kill":            {stall(0, 20*sec, 4*sec, kill), failover},
+		"no recovery from the kill":       {stall(0, 10*sec, 90*sec, kill), failover},
+		"another host killed":             {stall(1, 10*sec, 4*sec, kill), failover},
+		"lossy path":                      {stall(0, 10*sec, 4*sec, lossy), failover},
+		"lossy path with stock":           {stall(1, 10*sec, 4*sec, lossy), none},
+		"wrong byte":                      {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
+		"short transfer":                  {func(r *Record) { r.Transfers[0].Received-- }, failover},
+		"connection lost in a kill":       {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
+		"no connection while killed":      {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
+		"never reachable again":           {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
+		"orphan":                          {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
 	} {
 		r := clean()
 		c.plant(r)
@@ -133,7 +145,7 @@ func FuzzWatcher(f *testing.F) {
 	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var w Watcher
-		if w.see(0, 1, b); w.Handshakes+len(w.Tunnels)+len(w.Foreign) > 1 {
+		if w.see(0, 1, b); len(w.Handshakes)+len(w.Tunnels)+len(w.Foreign) > 1 {
 			t.Fatalf("one datagram counted twice: %+v", w)
 		}
 	})

@@ -59,8 +59,9 @@ type Transfer struct {
 // Wire is what a stock host was sent by one Laneway host.
 type Wire struct {
 	Pair
-	Datagrams  int `json:"datagrams"`
-	Handshakes int `json:"handshakes"`
+	Datagrams int `json:"datagrams"`
+	// Handshakes holds the times of the first 4,096 handshake messages.
+	Handshakes []time.Duration `json:"handshakes_ns"`
 	// Foreign counts the datagrams that stock would not have sent, by reason.
 	Foreign map[string]int `json:"foreign,omitempty"`
 	// Tunnels lists the stock host's indexes that data was sent to, in order.

@@ -61,7 +61,9 @@ func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 	}
 	switch b[0] & 0x0f {
 	case typeHandshake:
-		w.Handshakes++
+		if len(w.Handshakes) < maxTunnels {
+			w.Handshakes = append(w.Handshakes, at)
+		}
 	case typeData:
 		w.seeData(at, port, binary.BigEndian.Uint32(b[4:]))
 	}

@@ -66,6 +66,8 @@ func (c FlowCounts) Err() error {
 type FlowResult struct {
 	FlowCounts
 	Gaps
+	// ReorderedAt lists the first 4,096 ticks in which a datagram came out of order.
+	ReorderedAt []time.Duration `json:"reordered_at_ns,omitempty"`
 }
 
 // flow names the content of one numbered flow.
@@ -125,6 +127,9 @@ func (c *flowChecker) check(b []byte, from netip.Addr, at time.Duration) {
 	r.mark(at)
 	if number < c.next {
 		r.Reordered++
+		if n, tick := len(r.ReorderedAt), at.Truncate(Tick); n == 0 || n < maxGaps && r.ReorderedAt[n-1] != tick {
+			r.ReorderedAt = append(r.ReorderedAt, tick)
+		}
 	}
 	c.next = max(c.next, number+1)
 }

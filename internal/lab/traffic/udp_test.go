@@ -41,7 +41,7 @@ func TestSinkCatchesPlantedFaults(t *testing.T) {
 
 	r := sink.Finish(Offered{Elapsed: time.Hour, Flows: []FlowCounts{{Sent: 8}, {}}})
 	want := FlowCounts{Sent: 8, Received: 4, Lost: 4, Duplicates: 2, Reordered: 1, Corrupt: 4, WrongSender: 2}
-	if r.FlowCounts != want || r.Err() == nil {
+	if r.FlowCounts != want || r.Err() == nil || len(r.Flows[0].ReorderedAt) != 1 {
 		t.Errorf("got %+v, want %+v", r.FlowCounts, want)
 	}
 	if r.Flows[0].Longest.Length < 59*time.Minute {
