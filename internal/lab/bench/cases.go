@@ -46,6 +46,7 @@ func Cases() []Case {
 		{Name: "main-bbr", About: "main, with BBR", duration: long, lab: lab.Options{Path: shaped.Path, Congestion: "bbr"}, workload: eight},
 		{Name: "main-deep", About: "main, with queues of 50 ms", duration: long, lab: shapedWith(lab.Path{Queue: 50 * ms}), workload: eight},
 		{Name: "main-policer", About: "main, with policers and no queue", duration: long, lab: shapedWith(lab.Path{Policer: true}), workload: eight},
+		{Name: "main-loss", About: "main, with 0.1% loss", duration: long, lab: shapedWith(lab.Path{Loss: 0.001}), workload: eight},
 		{Name: "both-ways", About: "main, in both directions at once", duration: long, lab: shaped, workload: bothWays},
 		{Name: "paths4", About: "8 transfers, 4 paths of 2.5 Gbit/s", duration: long, lab: lab.Options{Paths: 4, Path: shaped.Path}, workload: eight},
 		{
@@ -74,7 +75,7 @@ func Cases() []Case {
 		{Name: "split8", About: "unshaped8, with super-packets split on the wire and rejoined by GRO", duration: short, lab: lab.Options{Split: true}, workload: eight},
 		{Name: "single", About: "1 transfer, unshaped", duration: short, workload: bulk(1)},
 		{Name: "udp64", About: "64-byte UDP, 16 flows, one datagram at a time, as fast as they can be sent", duration: short, workload: smallUDP(0, false)},
-		{Name: "udp64-gso", About: "udp64, sent as super-packets", duration: short, workload: smallUDP(0, true)},
+		{Name: "udp64-gso", About: "udp64, offered as super-packets at 16 Mpps", duration: short, workload: smallUDP(16e6, true)},
 		{Name: "rpc-idle", About: "64-byte requests and replies on main's paths, idle", duration: short, lab: shaped, workload: requests(0)},
 		{Name: "rpc-bulk", About: "the same beside 4 transfers, which leave some paths free", duration: short, lab: shaped, workload: requests(4)},
 		{Name: "rpc-full", About: "the same beside 8 transfers", duration: short, lab: shaped, workload: requests(8)},

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	frameOverhead = 10 + 14 // the virtio-net and Ethernet headers
+	frameOverhead = vnetLen + 14 // the virtio-net and Ethernet headers
 	maxFrame      = frameOverhead + 1<<16 + 40
 	chunkSize     = 1 << 20
 	// A line holds this many bytes, and a read waits for room: 10 Gbit/s for 400 ms.
@@ -32,8 +32,8 @@ const (
 
 // line is a delay line on a TAP device. One goroutine reads frames and decides
 // their fate, and another writes each back when it is due, first in first out.
-// Super-packets pass whole unless the conditions apply to segments; then the
-// device's offloads are off, and the kernel cuts them up on the way in.
+// Super-packets pass whole. When the conditions apply to each segment, the reader
+// cuts UDP's where a fault falls, and has the kernel cut up TCP's on the way in.
 type line struct {
 	tap    *os.File
 	fd     int
@@ -42,6 +42,11 @@ type line struct {
 	spare  chan []byte // chunks that the writer has finished with
 	stop   chan struct{}
 	done   sync.WaitGroup
+
+	// The reader's own.
+	random *rand.Rand
+	chunk  []byte // frames are appended to it
+	chunks int    // made so far
 }
 
 // frame is a packet in the line, or with retire set, the end of a chunk's use.
@@ -76,7 +81,8 @@ func newLine(router *netns.NS, slot int, o Options, stamp *ebpf.Program) (*line,
 	if err = cmp.Or(err, device.Up(), attach(device, netlink.HANDLE_MIN_INGRESS, stamp)); err != nil {
 		return nil, errors.Join(err, l.tap.Close())
 	}
-	l.done.Go(func() { l.read(rand.New(rand.NewPCG(o.Seed, uint64(slot)))) })
+	l.random = rand.New(rand.NewPCG(o.Seed, uint64(slot)))
+	l.done.Go(l.read)
 	l.done.Go(l.write)
 	return l, nil
 }
@@ -99,44 +105,70 @@ func openTAP(name string, index int) (int, error) {
 
 func (l *line) set(p Path) error {
 	defer l.path.Store(&p)
-	if p.perSegment() {
-		return unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM)
+	offloads := unix.TUN_F_CSUM
+	if !p.perSegment() {
+		offloads |= unix.TUN_F_TSO4 | unix.TUN_F_TSO6
 	}
-	const tcp = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6
-	if unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, tcp|unix.TUN_F_USO4|unix.TUN_F_USO6) == nil {
+	if unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, offloads|unix.TUN_F_USO4|unix.TUN_F_USO6) == nil {
 		return nil
 	}
-	return unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, tcp) // before Linux 6.2
+	return unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, offloads) // before Linux 6.2
 }
 
-func (l *line) read(random *rand.Rand) {
+func (l *line) read() {
 	defer close(l.frames)
-	chunk, used, made := make([]byte, chunkSize), 0, 1
+	buf := make([]byte, maxFrame)
 	for {
-		if chunkSize-used < maxFrame {
-			l.frames <- frame{data: chunk, retire: true}
-			if used = 0; len(l.spare) == 0 && made < maxChunks {
-				chunk, made = make([]byte, chunkSize), made+1
-			} else {
-				chunk = <-l.spare
-			}
-		}
-		n, err := l.tap.Read(chunk[used:])
+		n, err := l.tap.Read(buf)
 		if err != nil {
 			return
 		}
-		p := l.path.Load()
-		if p.MaxSize > 0 && n-frameOverhead > p.MaxSize || random.Float64() < p.Loss {
+		l.admit(segmentsOf(buf[:n]), l.path.Load())
+	}
+}
+
+// admit draws each segment's fate, and queues the untouched ones in runs.
+func (l *line) admit(s segments, p *Path) {
+	due := mono.Now().Add(p.Delay + time.Duration(l.random.Float64()*float64(p.Jitter)))
+	from, overtakes := 0, false
+	for i := 0; i < s.count() && p.perSegment(); i++ {
+		lost := p.MaxSize > 0 && s.packetSize(i) > p.MaxSize || l.random.Float64() < p.Loss
+		doubled, swap := l.random.Float64() < p.Duplicate, l.random.Float64() < p.Reorder
+		if !lost && !doubled && !swap && !overtakes {
 			continue
 		}
-		f := frame{data: chunk[used : used+n], due: mono.Now().Add(p.Delay + time.Duration(random.Float64()*float64(p.Jitter)))}
-		used += n
-		if random.Float64() < p.Duplicate {
-			l.frames <- f
+		l.queue(s, from, i, frame{due: due})
+		if !lost && doubled {
+			l.queue(s, i, i+1, frame{due: due})
 		}
-		f.swap = random.Float64() < p.Reorder
-		l.frames <- f
+		if !lost {
+			l.queue(s, i, i+1, frame{due: due, swap: swap})
+			overtakes = swap
+		}
+		from = i + 1
 	}
+	l.queue(s, from, s.count(), frame{due: due})
+}
+
+// queue copies a run of segments into the line as f.
+func (l *line) queue(s segments, from, to int, f frame) {
+	if from == to {
+		return
+	}
+	if cap(l.chunk)-len(l.chunk) < maxFrame {
+		if l.chunk != nil {
+			l.frames <- frame{data: l.chunk[:0], retire: true}
+		}
+		if len(l.spare) == 0 && l.chunks < maxChunks {
+			l.chunk, l.chunks = make([]byte, 0, chunkSize), l.chunks+1
+		} else {
+			l.chunk = <-l.spare
+		}
+	}
+	start := len(l.chunk)
+	l.chunk = s.appendRun(l.chunk, from, to)
+	f.data = l.chunk[start:]
+	l.frames <- f
 }
 
 func (l *line) write() {
