@@ -23,7 +23,8 @@ import (
 type fakeDaemon struct{ status *api.Status }
 
 func (d fakeDaemon) Status(_ context.Context, q api.Query) (*api.Status, error) { return d.status, nil }
-func (d fakeDaemon) Doctor(context.Context) ([]api.Finding, error)              { return d.status.Health, nil }
+
+func (d fakeDaemon) Doctor(context.Context) ([]api.Finding, error) { return d.status.Health, nil }
 
 func (d fakeDaemon) Ping(_ context.Context, peer string) (*api.Ping, error) {
 	p := d.status.Peers[0]

@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/lab"
+)
+
+// command runs the CLI against n, requires an exit status, and returns both output streams.
+func (n node) command(status int, args ...string) string {
+	n.t.Helper()
+	cmd := exec.CommandContext(n.t.Context(), n.Binary(), append(args, "--socket", n.Socket())...)
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != status {
+		n.t.Fatalf("laneway %s: %v, want exit status %d:\n%s", strings.Join(args, " "), err, status, out)
+	}
+	return string(out)
+}
+
+func commandJSON[Reply any](n node, args ...string) (reply Reply) {
+	n.t.Helper()
+	check(n.t, json.Unmarshal([]byte(n.command(0, append(args, "--json")...)), &reply))
+	return reply
+}
+
+// wantOutput requires that each pattern matches within a line of text.
+func wantOutput(t testing.TB, text string, patterns ...string) {
+	t.Helper()
+	for _, pattern := range patterns {
+		if !regexp.MustCompile("(?m)" + pattern).MatchString(text) {
+			t.Errorf("nothing matches %q in:\n%s", pattern, text)
+		}
+	}
+}
+
+func (n node) hasProblem(code string) bool {
+	n.t.Helper()
+	return slices.ContainsFunc(n.status().Health, func(f api.Finding) bool { return f.Check == code })
+}
+
+func TestCLIShowsAMixedFleet(t *testing.T) {
+	t.Parallel()
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours), software(t, ours), software(t, "1.11.1"))
+	a, b, old := nodes[0], nodes[1], nodes[2]
+	wantOutput(t, a.command(0, "status"), "No tunnels yet", "^No problems")
+	wantOutput(t, a.command(0, "status", "--json"), `"peers": \[\]`)
+
+	busy := loads{startLoad(t, a.v4(), b.v4(), modestTCP, modestUDP), startLoad(t, a.v4(), old.v4(), modestTCP, modestUDP)}
+	defer busy.finish()
+	a.awaitLanes(b)
+	eventually(t, patience, func() error {
+		if a.peer(b).TxRate < 1e6 || a.peer(old).TxRate < 1e6 {
+			return errors.New("status shows no rate")
+		}
+		return nil
+	})
+
+	peers := []string{`host1 .* laneway .*:4242 +8/8 +[0-9.]+ Mbit/s .* ms`, `host2 .* nebula .*:4242 +- +[0-9.]+ Mbit/s .* ms`}
+	wantOutput(t, a.command(0, "status"), peers...)
+	wantOutput(t, a.command(0, "top", "-c", "2", "--interval", "10ms"), peers...)
+	wantOutput(t, a.command(0, "status", "host1"), `^base +up +\d+ > \d+`, `^8 +up +\d+ > \d+ .*%`)
+	wantOutput(t, a.command(0, "status", old.Host.Overlay.String()), "no lanes +the peer runs Nebula")
+	wantOutput(t, a.command(1, "status", "host9"), `no tunnel to a peer named "host9"`)
+
+	// The shape that scripts rely on, read without our own types.
+	promised := commandJSON[struct {
+		Peers []struct {
+			Name  string
+			Lanes []struct{ State string }
+		}
+	}](a, "status")
+	if got := fmt.Sprint(promised); got != "{[{host1 [{up} {up} {up} {up} {up} {up} {up} {up}]} {host2 []}]}" {
+		t.Errorf("status --json: %s", got)
+	}
+
+	for peer, sessions := range map[string]int{"host1": 9, "host2": 1} {
+		round := commandJSON[api.Ping](a, "ping", peer, "-c", "1")
+		if len(round.Lanes) != sessions || slices.ContainsFunc(round.Lanes, func(l api.LanePing) bool { return l.Lost || l.RTTMillis <= 0 }) {
+			t.Errorf("ping %s: %+v", peer, round)
+		}
+	}
+}
+
+func TestCLIPingMakesATunnelAndCloseEndsIt(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{}, ours, ours)
+	wantOutput(t, a.command(0, "ping", b.Host.Overlay.String(), "--interval", "1ms"), "^host1 .* runs laneway, direct", "^base +3/3")
+	wantOutput(t, a.command(0, "close", "host1"), "Closed the tunnel to host1")
+	eventually(t, patience, func() error {
+		if here, there := a.status().Tables["indexes"], b.status().Tables["indexes"]; here+there > 0 {
+			return fmt.Errorf("%d and %d indexes remain", here, there)
+		}
+		return nil
+	})
+	wantOutput(t, a.command(1, "close", b.Host.Overlay.String()), "no tunnel to")
+	wantOutput(t, a.command(1, "ping", a.Host.Overlay.String()), "this host's own")
+	a.reach(b, patience)
+}
+
+func TestCLIExplainsAnUnreachableHost(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 2})
+	o := software(t, ours)
+	o.Lighthouses, o.Settings = l.Hosts[1:], lab.Settings{"handshakes.try_interval": "20ms", "lighthouse.interval": 1}
+	a := startNode(t, l.Hosts[0], o)
+	wantOutput(t, a.command(1, "ping", l.Hosts[1].Overlay.String()), "does not answer at "+l.Hosts[1].Endpoint().String())
+	wantOutput(t, a.command(1, "ping", netip.MustParseAddr("100.64.9.9").String()), "nor a lighthouse has an address")
+	wantOutput(t, a.command(0, "status"), "^FAIL +No lighthouse answers", "^warn +Cannot make a tunnel to 100.64.9.9")
+	wantOutput(t, a.command(1, "doctor"), "^FAIL +No lighthouse answers", "fix: .*laneway ping")
+
+	startNode(t, l.Hosts[1], o)
+	eventually(t, patience, func() error {
+		if a.hasProblem("lighthouse") {
+			return errors.New("the lighthouse still counts as missing")
+		}
+		return nil
+	})
+}
+
+func TestCLIDoctorsFixWorks(t *testing.T) {
+	t.Parallel()
+	o := software(t, ours)
+	o.Settings, o.Cert.NotAfter = lab.Settings{"tun.mtu": 1500, "listen.gro": false}, time.Now().Add(time.Minute)
+	_, nodes := newFleet(t, lab.Options{}, o, software(t, ours))
+	a := nodes[0]
+	a.reach(nodes[1], patience)
+	wantOutput(t, a.command(1, "doctor"), "^FAIL .* does not fit eth0", "fix: set tun.mtu: 1440",
+		"^warn +listen.gro is turned off", "^warn .* certificate expires in", "clock", "Socket buffers", "eth0 .* receive")
+
+	check(t, a.Configure(lab.Settings{"tun.mtu": 1440}))
+	a.command(0, "reload")
+	wantOutput(t, a.command(0, "doctor"), "^ok .* fits eth0")
+}
+
+func TestCLIProfiles(t *testing.T) {
+	t.Parallel()
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours))
+	a := nodes[0]
+	for _, kind := range api.ProfileKinds() {
+		a.command(0, "profile", kind, "--duration", "50ms", "-o", a.File(kind))
+		if data, err := os.ReadFile(a.File(kind)); err != nil || !strings.HasPrefix(string(data), "\x1f\x8b") {
+			t.Errorf("the %s profile is not pprof's gzip: %v", kind, err)
+		}
+	}
+}
+
+func TestCLIOnAFrozenOrDeadDaemon(t *testing.T) {
+	t.Parallel()
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours))
+	a := nodes[0]
+	a.status()
+	check(t, a.Pause())
+	wantOutput(t, a.command(3, "status", "--timeout", "200ms"), "did not answer .* within 200ms")
+	a.Kill()
+	wantOutput(t, a.command(3, "status"), "no daemon is running")
+	check(t, a.Start()) // over the stale socket
+	a.command(0, "status")
+}
