@@ -21,22 +21,23 @@ import (
 // both handshake messages of each. Only the ephemeral key, the sender's index and
 // its clock may differ. None of Laneway's codecs takes part in the comparison.
 func TestHandshakeBytesAreStocks(t *testing.T) {
+	t.Parallel()
 	for certVersion, since := range map[cert.Version]string{cert.Version1: "1.6.1", cert.Version2: "1.10.3"} {
 		for _, version := range releasesSince(since) {
 			t.Run(fmt.Sprintf("%s/v%d", version, certVersion), func(t *testing.T) {
 				t.Parallel()
 				l := lab.ForTest(t, lab.Options{Hosts: 2})
-				options := lab.DaemonOptions{Binary: interopStock(t, version), Settings: eagerLanes}
+				options := lab.DaemonOptions{Binary: software(t, version).Binary, Settings: eagerLanes}
 				options.Cert.Versions = []cert.Version{certVersion}
 				subject, err := l.Hosts[0].Start(options)
-				interopCheck(t, err)
+				check(t, err)
 				other, err := l.Hosts[1].Prepare(options)
-				interopCheck(t, err)
+				check(t, err)
 				recorder := handshakeRecorder{subject: subject.Host, self: other}
 				recorder.namesVersion = slices.Contains(releasesSince("1.10.3"), version)
 
 				want1, want2 := recorder.record(t)
-				interopCheck(t, subject.Swap(interopLaneway(t)))
+				check(t, subject.Swap(software(t, ours).Binary))
 				got1, got2 := recorder.record(t)
 
 				// An initiator cannot know which release will answer. With a version 1
@@ -72,31 +73,31 @@ const (
 // payloads in clear.
 func (r handshakeRecorder) record(t *testing.T) (msg1, msg2 string) {
 	conn, err := r.self.Host.ListenUDP(lab.Port)
-	interopCheck(t, err)
+	check(t, err)
 	defer conn.Close()
-	interopCheck(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+	check(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
 
 	_, err = traffic.Ping(t.Context(), r.subject.Tunnelled(), r.self.Host.Overlay, traffic.PingOptions{Count: 1, Wait: time.Millisecond})
-	interopCheck(t, err)
+	check(t, err)
 	first := readHandshake(t, conn, 1)
 	msg1 = fmt.Sprintf("%x <e> %x %s", first[:16], first[48:80], maskPayload(t, first[80:], initiatorIndexField))
 
 	state, hello := r.hello(t)
 	_, err = conn.WriteToUDPAddrPort(hello, r.subject.Endpoint())
-	interopCheck(t, err)
+	check(t, err)
 	second := readHandshake(t, conn, 2)
 	payload, _, _, err := state.ReadMessage(nil, second[16:])
-	interopCheck(t, err)
+	check(t, err)
 	return msg1, fmt.Sprintf("%x <e> %x %s", second[:16], state.PeerStatic(), maskPayload(t, payload, responderIndexField))
 }
 
 func (r handshakeRecorder) hello(t *testing.T) (*noise.HandshakeState, []byte) {
 	own, _, err := cert.UnmarshalCertificateFromPEM(r.self.Identity.CertPEM)
-	interopCheck(t, err)
+	check(t, err)
 	key, _, _, err := cert.UnmarshalPrivateKeyFromPEM(r.self.Identity.KeyPEM)
-	interopCheck(t, err)
+	check(t, err)
 	short, err := own.MarshalForHandshakes()
-	interopCheck(t, err)
+	check(t, err)
 	details := protowire.AppendBytes([]byte{0x0a}, short)
 	details = protowire.AppendVarint(append(details, 0x10), 0xc0ffee)
 	details = protowire.AppendVarint(append(details, 0x28), uint64(time.Now().UnixNano()))
@@ -109,9 +110,9 @@ func (r handshakeRecorder) hello(t *testing.T) (*noise.HandshakeState, []byte) {
 		Initiator:     true,
 		StaticKeypair: noise.DHKey{Private: key, Public: own.PublicKey()},
 	})
-	interopCheck(t, err)
+	check(t, err)
 	hello, _, _, err := state.WriteMessage([]byte{0: 0x10, 15: 1}, protowire.AppendBytes([]byte{0x0a}, details))
-	interopCheck(t, err)
+	check(t, err)
 	return state, hello
 }
 
@@ -138,7 +139,7 @@ func maskPayload(t *testing.T, payload []byte, indexField protowire.Number) stri
 	var fields []string
 	for len(details) > 0 {
 		num, _, n := protowire.ConsumeField(details)
-		interopCheck(t, protowire.ParseError(n))
+		check(t, protowire.ParseError(n))
 		field := details[:n]
 		details = details[n:]
 		v, _ := protowire.ConsumeVarint(field[1:])

@@ -11,32 +11,20 @@ import (
 )
 
 // startFirewalledPair starts Laneway on two hosts, each behind its firewall if it has one.
-func startFirewalledPair(t *testing.T, firewalls [2]*lab.Firewall) (*lab.Lab, [2]*lab.Daemon) {
-	l := lab.ForTest(t, lab.Options{Hosts: 2})
-	var daemons [2]*lab.Daemon
-	for i, h := range l.Hosts {
-		if firewalls[i] != nil {
-			interopCheck(t, h.SetFirewall(*firewalls[i]))
+func startFirewalledPair(t *testing.T, firewalls [2]*lab.Firewall) (a, b node) {
+	o := software(t, ours)
+	o.Settings = eagerLanes
+	l, nodes := newFleet(t, lab.Options{}, o, o)
+	for i, f := range firewalls {
+		if f != nil {
+			check(t, l.Hosts[i].SetFirewall(*f))
 		}
-		var err error
-		daemons[i], err = h.Start(lab.DaemonOptions{Binary: interopLaneway(t), Settings: eagerLanes})
-		interopCheck(t, err)
 	}
-	return l, daemons
-}
-
-func onlyPeerOf(t *testing.T, d *lab.Daemon) api.Peer {
-	t.Helper()
-	status, err := d.API().Status(t.Context())
-	interopCheck(t, err)
-	if len(status.Peers) != 1 {
-		t.Fatalf("%s has %d peers", d.Host.Name, len(status.Peers))
-	}
-	return status.Peers[0]
+	return nodes[0], nodes[1]
 }
 
 func TestLanesNeedOnlyOneListenPort(t *testing.T) {
-	const lanes = 8
+	t.Parallel()
 	listenOnly, closed := &lab.Firewall{Open: []uint16{lab.Port}}, &lab.Firewall{Stateful: true}
 	for name, firewalls := range map[string][2]*lab.Firewall{
 		"at the responder":              {nil, listenOnly},
@@ -45,20 +33,13 @@ func TestLanesNeedOnlyOneListenPort(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l, daemons := startFirewalledPair(t, firewalls)
-			a, b := l.Hosts[0].Tunnelled(), l.Hosts[1].Tunnelled()
-			pingAndTransfer(t, a, b)
-			for _, d := range daemons {
-				for deadline := time.Now().Add(15 * time.Second); onlyPeerOf(t, d).LanesUp() < lanes; time.Sleep(20 * time.Millisecond) {
-					if time.Now().After(deadline) {
-						t.Fatalf("%s lacks lanes: %+v", d.Host.Name, onlyPeerOf(t, d))
-					}
-				}
-			}
+			a, b := startFirewalledPair(t, firewalls)
+			a.reach(b, patience)
+			a.awaitLanes(b)
 
-			capture, err := l.Hosts[0].Capture()
-			interopCheck(t, err)
-			pingAndTransfer(t, a, b)
+			capture, err := a.Host.Capture()
+			check(t, err)
+			pingAndTransfer(t, a.v4(), b.v4())
 			// Far more than a search sends to try a port pair.
 			const carrying = 256 << 10
 			bytes, pairs := map[[2]netip.AddrPort]int{}, map[bool]int{}
@@ -79,17 +60,16 @@ func TestLanesNeedOnlyOneListenPort(t *testing.T) {
 func TestBaseCarriesEverythingWhenOtherPortsAreBlocked(t *testing.T) {
 	t.Parallel()
 	listenOnly := &lab.Firewall{Open: []uint16{lab.Port}}
-	l, daemons := startFirewalledPair(t, [2]*lab.Firewall{listenOnly, listenOnly})
-	for _, h := range l.Hosts {
-		blockOtherSourcePorts(t, h)
-	}
+	a, b := startFirewalledPair(t, [2]*lab.Firewall{listenOnly, listenOnly})
+	blockOtherSourcePorts(t, a.Host)
+	blockOtherSourcePorts(t, b.Host)
 	// Long enough to be sending while lanes are tried and given up.
 	for start := time.Now(); time.Since(start) < 3*time.Second; {
-		pingAndTransfer(t, l.Hosts[0].Tunnelled(), l.Hosts[1].Tunnelled())
+		pingAndTransfer(t, a.v4(), b.v4())
 	}
-	for _, d := range daemons {
-		if peer := onlyPeerOf(t, d); peer.LanesUp() != 0 || peer.Tunnels != 1 || peer.WhyNoLanes == "" {
-			t.Errorf("%s should have a base alone, and say why: %+v", d.Host.Name, peer)
+	for _, peer := range []api.Peer{a.peer(b), b.peer(a)} {
+		if peer.LanesUp() != 0 || peer.Tunnels != 1 || peer.WhyNoLanes == "" {
+			t.Errorf("want a base alone, and a reason: %+v", peer)
 		}
 	}
 }
@@ -99,5 +79,5 @@ func TestBaseCarriesEverythingWhenOtherPortsAreBlocked(t *testing.T) {
 func blockOtherSourcePorts(t *testing.T, h *lab.Host) {
 	_, err := h.Run(t.Context(), "nft", fmt.Sprintf(`table inet onepair { chain in {
 		type filter hook input priority 0; iifname eth0 udp sport != %d drop; }; }`, lab.Port))
-	interopCheck(t, err)
+	check(t, err)
 }

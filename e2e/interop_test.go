@@ -46,14 +46,15 @@ func releasesSince(oldest string) []string {
 }
 
 func TestStockPeerGetsOneStockTunnel(t *testing.T) {
+	t.Parallel()
 	for _, c := range interopCases() {
 		for _, version := range releasesSince(c.since) {
-			for ours, role := range []string{"responder", "initiator"} {
-				t.Run(fmt.Sprintf("%s/%s-as-%s", c.name, version, role), func(t *testing.T) {
+			for us, role := range []string{"initiator", "responder"} {
+				t.Run(fmt.Sprintf("%s/%s-with-%s", c.name, role, version), func(t *testing.T) {
 					t.Parallel()
-					binaries := [2]string{interopStock(t, version), interopStock(t, version)}
-					binaries[ours] = interopLaneway(t)
-					c.run(t, binaries, ours)
+					versions := [2]string{version, version}
+					versions[us] = ours
+					c.run(t, versions, us)
 				})
 			}
 		}
@@ -61,21 +62,22 @@ func TestStockPeerGetsOneStockTunnel(t *testing.T) {
 }
 
 // run lets host 0 begin, and watches the link of the host that runs Laneway.
-func (c interopCase) run(t *testing.T, binaries [2]string, ours int) {
+func (c interopCase) run(t *testing.T, versions [2]string, us int) {
 	c.lab.Hosts = 2
 	l := lab.ForTest(t, c.lab)
-	capture, err := l.Hosts[ours].Capture()
-	interopCheck(t, err)
+	capture, err := l.Hosts[us].Capture()
+	check(t, err)
 	var ends [2]traffic.Endpoint
 	for i, h := range l.Hosts {
-		_, err := h.Start(lab.DaemonOptions{Binary: binaries[i], Cert: c.cert, Settings: eagerLanes.With(lab.Settings{"cipher": c.cipher})})
-		interopCheck(t, err)
+		o := software(t, versions[i])
+		o.Cert, o.Settings = c.cert, eagerLanes.With(lab.Settings{"cipher": c.cipher})
+		startNode(t, h, o)
 		if ends[i] = h.Tunnelled(); c.cert.IPv6 {
 			ends[i] = h.At(h.Overlay6)
 		}
 	}
 	pingAndTransfer(t, ends[0], ends[1])
-	checkOneStockTunnel(t, capture.Stop(), l.Hosts[ours].Endpoint(), l.Hosts[1-ours].Endpoint())
+	checkOneStockTunnel(t, capture.Stop(), l.Hosts[us].Endpoint(), l.Hosts[1-us].Endpoint())
 }
 
 // pingAndTransfer starts from a, then moves checked TCP each way.
@@ -84,14 +86,14 @@ func pingAndTransfer(t *testing.T, a, b traffic.Endpoint) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	ping, err := traffic.Ping(ctx, a, b.Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
-	interopCheck(t, err)
+	check(t, err)
 	if ping.Received == 0 || ping.Corrupt > 0 || ping.Duplicates > 0 {
 		t.Fatalf("ping: %+v", ping)
 	}
 	const streams, size = 4, 1 << 20
 	for _, reverse := range []bool{false, true} {
 		bulk, err := traffic.Bulk(ctx, a, b, traffic.BulkOptions{Streams: streams, Bytes: size, Reverse: reverse})
-		interopCheck(t, err)
+		check(t, err)
 		if err := bulk.Err(); err != nil || bulk.Bytes != streams*size {
 			t.Fatalf("moved %d bytes (reverse: %v): %v", bulk.Bytes, reverse, err)
 		}
@@ -100,14 +102,14 @@ func pingAndTransfer(t *testing.T, a, b traffic.Endpoint) {
 
 // checkOneStockTunnel reads headers by their offsets, so that a mistake in package
 // wire cannot hide itself.
-func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, ours, theirs netip.AddrPort) {
+func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrPort) {
 	t.Helper()
 	const handshake, data, emptySealed = 0x1000, 0x1100, 32
 	handshakes, indexes := map[string]bool{}, map[string]bool{}
 	for _, d := range seen {
-		from, to := theirs, ours
+		from, to := them, us
 		if d.Outgoing {
-			from, to = ours, theirs
+			from, to = us, them
 		}
 		if d.Src != from || d.Dst != to || len(d.Payload) < 16 {
 			t.Fatalf("%d bytes went from %s to %s", len(d.Payload), d.Src, d.Dst)
@@ -120,7 +122,7 @@ func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, ours, theirs netip.A
 		case kind == handshake:
 			handshakes[string(d.Payload)] = true
 		case kind == data, isTest && len(d.Payload) == emptySealed:
-			indexes[fmt.Sprint(d.Src, d.Payload[4:8])] = true
+			indexes[fmt.Sprintf("%s %x", d.Src, d.Payload[4:8])] = true
 		default:
 			t.Fatalf("%s sent %d bytes that no healthy stock pair would: %x", d.Src, len(d.Payload), d.Payload[:16])
 		}
@@ -128,23 +130,4 @@ func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, ours, theirs netip.A
 	if len(handshakes) != 2 || len(indexes) != 2 {
 		t.Errorf("saw %d different handshake messages and the indexes %v, want one of each in each direction", len(handshakes), indexes)
 	}
-}
-
-func interopCheck(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func interopStock(t *testing.T, version string) string {
-	path, err := stock.Binary(version)
-	interopCheck(t, err)
-	return path
-}
-
-func interopLaneway(t *testing.T) string {
-	path, err := stock.Laneway()
-	interopCheck(t, err)
-	return path
 }
