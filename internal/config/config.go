@@ -27,7 +27,6 @@ type Config struct {
 	Tun             Tun
 	Handshakes      Handshakes
 	Timers          Timers
-	Counters        Counters
 	Tunnels         Tunnels
 	Firewall        Firewall
 	Logging         Logging
@@ -96,9 +95,8 @@ type CalculatedRemote struct {
 type Listen struct {
 	Host            string // an IP address without brackets, or a name; "::" is dual stack
 	Port            uint16 // 0 lets the kernel choose
-	Batch           int
-	ReadBuffer      int // bytes; 0 when unset
-	WriteBuffer     int // bytes; 0 when unset
+	ReadBuffer      int    // bytes; 0 when unset
+	WriteBuffer     int    // bytes; 0 when unset
 	SendRecvError   RecvErrorPolicy
 	AcceptRecvError RecvErrorPolicy
 	SoMark          uint32
@@ -195,12 +193,6 @@ type Timers struct {
 	RequeryWait     time.Duration
 }
 
-// Counters sets how many packets pass between looks for a better address.
-type Counters struct {
-	TryPromote          int
-	RequeryEveryPackets int
-}
-
 // Tunnels governs idle tunnels.
 type Tunnels struct {
 	DropInactive      bool
@@ -270,14 +262,13 @@ func Default() *Config {
 		PKI:        PKI{DisconnectInvalid: true},
 		StaticMap:  StaticMap{Cadence: 30 * time.Second, LookupTimeout: 250 * time.Millisecond, Network: "ip4"},
 		Lighthouse: Lighthouse{Interval: 10 * time.Second, DNS: HostPort{Port: 53}},
-		Listen:     Listen{Host: "0.0.0.0", Batch: 64, GSO: true, GRO: true},
+		Listen:     Listen{Host: "0.0.0.0", GSO: true, GRO: true},
 		Punchy:     Punchy{Delay: time.Second, RespondDelay: 5 * time.Second},
 		Cipher:     CipherAES,
 		Relay:      Relay{UseRelays: true},
 		Tun:        Tun{MTU: 1300, TSO: true, USO: true, Steering: true},
 		Handshakes: Handshakes{TryInterval: 100 * time.Millisecond, Retries: 10},
 		Timers:     Timers{ConnectionAlive: 5 * time.Second, PendingDeletion: 10 * time.Second, RequeryWait: time.Minute},
-		Counters:   Counters{TryPromote: 1000, RequeryEveryPackets: 5000},
 		Tunnels:    Tunnels{InactivityTimeout: 10 * time.Minute},
 		Firewall: Firewall{Conntrack: Conntrack{
 			TCPTimeout: 12 * time.Minute, UDPTimeout: 3 * time.Minute, DefaultTimeout: 10 * time.Minute,

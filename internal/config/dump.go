@@ -43,10 +43,12 @@ func graft(n *node, key string, leaf *node) {
 func redact(n *node) *yaml.Node {
 	y := &yaml.Node{Kind: n.kind}
 	if n.kind == yaml.ScalarNode {
-		y.SetString(n.text)
 		if IsInlinePEM(n.text) || LooksSecret(n.text) {
 			y.SetString(hidden)
-		} else if slices.Contains([]string{"!!int", "!!float", "!!bool", "!!null"}, n.tag) {
+			return y
+		}
+		y.SetString(n.text)
+		if slices.Contains([]string{"!!int", "!!float", "!!bool", "!!null"}, n.tag) {
 			y.Tag = n.tag
 		}
 	}

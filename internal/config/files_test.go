@@ -24,9 +24,9 @@ func writeTree(t *testing.T, files map[string]string) string {
 func TestDirectoryMergesAsNebulaDoes(t *testing.T) {
 	other := strings.Repeat("cd", 32)
 	dir := writeTree(t, map[string]string{
-		"a/1.yaml": "pki: {blocklist: " + sha + "}\nlisten: {port: 1, batch: 5}\npunchy: {punch: true}\nlanes: {count: 4}\n" +
+		"a/1.yaml": "pki: {blocklist: " + sha + "}\nlisten: {port: 1, read_buffer: 5}\npunchy: {punch: true}\nlanes: {count: 4}\n" +
 			"firewall: {inbound: [{proto: icmp, host: first}]}",
-		"b.yml": "pki: {ca: a, cert: b, key: c, blocklist: " + other + "}\nlisten: {port: 2, batch: }\npunchy: {punch: false}\nlanes: {count: 0}\n" +
+		"b.yml": "pki: {ca: a, cert: b, key: c, blocklist: " + other + "}\nlisten: {port: 2, read_buffer: }\npunchy: {punch: false}\nlanes: {count: 0}\n" +
 			"firewall: {inbound: [{proto: icmp, host: second}]}",
 		"c.yml":     "firewall: {inbound: []}\n---\n",
 		"empty.yml": "# nothing\n",
@@ -43,7 +43,7 @@ func TestDirectoryMergesAsNebulaDoes(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := f.Config
-	if c.Listen.Port != 2 || c.Listen.Batch != 5 || c.Tun.MTU != 1400 || !c.Punchy.Punch || c.Lanes.Count != 0 {
+	if c.Listen.Port != 2 || c.Listen.ReadBuffer != 5 || c.Tun.MTU != 1400 || !c.Punchy.Punch || c.Lanes.Count != 0 {
 		t.Errorf("scalars merged wrongly: %+v", c)
 	}
 	if in := c.Firewall.Inbound; len(in) != 2 || in[0].Host != "second" || !slices.Equal(c.PKI.Blocklist, []string{other, sha}) {

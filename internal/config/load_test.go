@@ -79,7 +79,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 			AdvertiseAddrs:    []HostPort{{"198.51.100.1", 0}},
 			CalculatedRemotes: []CalculatedRemote{{cidr("10.0.0.0/24"), cidr("192.0.2.0/24"), 4242}},
 		},
-		Listen:   Listen{"::", 4242, 32, 1000, 2000, RecvErrorPrivate, RecvErrorNever, 0x10, false, false},
+		Listen:   Listen{"::", 4242, 1000, 2000, RecvErrorPrivate, RecvErrorNever, 0x10, false, false},
 		Routines: 4, Cipher: CipherChaChaPoly, PreferredRanges: []netip.Prefix{cidr("192.0.2.0/24")},
 		Punchy: Punchy{true, true, 2 * time.Second, 3 * time.Second, true},
 		Relay:  Relay{Relays: []netip.Addr{ip("10.0.0.2")}},
@@ -94,7 +94,6 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		},
 		Handshakes: Handshakes{50 * time.Millisecond, 20},
 		Timers:     Timers{2 * time.Second, 3 * time.Second, 4 * time.Second},
-		Counters:   Counters{11, 12},
 		Tunnels:    Tunnels{true, time.Hour},
 		Firewall: Firewall{
 			Inbound:       []Rule{{Proto: ProtoTCP, Ports: PortRange{200, 901}, Groups: []string{"a", "b"}, LocalCIDR: cidr("172.16.0.0/24"), CAName: "ca"}},
@@ -137,7 +136,7 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 		{"listen: {send_recv_error: false}", func(c *Config) { c.Listen.SendRecvError = RecvErrorNever }, ""},
 		{"tun:\n  routes:\n  dev: ''\nstatic_host_map:\nlighthouse:\n  hosts:", same, ""},
 		{"relay: {am_relay: true, relays: [10.0.0.2]}", func(c *Config) { c.Relay = Relay{AmRelay: true} }, ""},
-		{"x-base: &b {port: 1, batch: 2}\nlisten: {port: 7, <<: *b}", func(c *Config) { c.Listen.Port, c.Listen.Batch = 7, 2 }, ""},
+		{"x-base: &b {port: 1, read_buffer: 2}\nlisten: {port: 7, <<: *b}", func(c *Config) { c.Listen.Port, c.Listen.ReadBuffer = 7, 2 }, ""},
 		{"tun: {windows_bypass_wdf: true, pin_threads: false}\nsshd: {enabled: false, listen: x}", same, ""},
 
 		{pki + "  blocklist: " + sha + ", " + sha, func(c *Config) { c.PKI.Blocklist = []string{sha, sha} }, "c.yml:5: pki.blocklist: read as a list"},

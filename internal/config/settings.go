@@ -67,7 +67,6 @@ func settings(c *Config) []setting {
 
 		fixed("listen.host", &c.Listen.Host, soft(bindHost)),
 		fixed("listen.port", &c.Listen.Port, soft(port)),
-		fixed("listen.batch", &c.Listen.Batch, soft(integer(1, 1024))),
 		live("listen.read_buffer", &c.Listen.ReadBuffer, soft(natural)),
 		live("listen.write_buffer", &c.Listen.WriteBuffer, soft(natural)),
 		live("listen.send_recv_error", &c.Listen.SendRecvError, soft(recvErrorPolicy)),
@@ -109,8 +108,6 @@ func settings(c *Config) []setting {
 		fixed("timers.connection_alive_interval", &c.Timers.ConnectionAlive, soft(seconds(time.Second))),
 		fixed("timers.pending_deletion_interval", &c.Timers.PendingDeletion, soft(seconds(time.Second))),
 		live("timers.requery_wait_duration", &c.Timers.RequeryWait, wait),
-		live("counters.try_promote", &c.Counters.TryPromote, soft(positive)),
-		live("counters.requery_every_packets", &c.Counters.RequeryEveryPackets, soft(positive)),
 		live("tunnels.drop_inactive", &c.Tunnels.DropInactive, flag),
 		live("tunnels.inactivity_timeout", &c.Tunnels.InactivityTimeout, period),
 
@@ -186,6 +183,7 @@ func (l *legacy) settings() []setting {
 var inertKeys = []string{
 	"handshakes.trigger_buffer", "handshakes.query_buffer", "firewall.conntrack.routine_cache_timeout",
 	"firewall.conntrack.max_connections", // in older sample files, though no Nebula reads it
+	"listen.batch", "counters.try_promote", "counters.requery_every_packets",
 	"tun.pin_threads", "tun.pin_threads_key", "tun.cpu_affinity",
 	"sshd.listen", "sshd.host_key", "sshd.authorized_users", "sshd.trusted_cas", "sshd.sandbox_dir",
 	"listen.windows_bypass_wdf", "tun.windows_bypass_wdf", "tun.network_category", "listen.rebind_on_network_change",
