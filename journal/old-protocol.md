@@ -64,6 +64,18 @@ first design reused the output buffers, and was dropped before it was written: s
 handshake, which makes a query, which would overwrite the list being sent. Nebula 1.11.1 spends about 13 µs
 of CPU on each query, so system calls decide the rate, and three allocations do not.
 
+That fast state machine did not make a fast lighthouse. With 16 clients on loopback, each keeping 16 queries
+outstanding for 3 s, on a 32-core machine that was busy with other tests (three runs each, interleaved):
+
+| Server | Thousand queries a second | CPU for each |
+|---|---|---|
+| Nebula 1.11.1, default settings | 82, 86, 84 | 13 µs |
+| Laneway, sending from the control goroutine | 71, 73, 75 | 20 µs |
+| A prototype that seals there, and leaves the system calls to four goroutines | 274, 252, 281 | 19 µs |
+
+The profile showed the control goroutine saturated: 78% of its time in the two sends of each query, and 8% in
+`Discovery`. So the rate is set by how many threads send. The prototype buys its rate with cores, not efficiency.
+
 ## How the proof works
 
 `TestHandshakeBytesAreStocks` runs a release and then Laneway on the same certificate and config, and a bare
