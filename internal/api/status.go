@@ -118,7 +118,7 @@ type Peer struct {
 	Traffic
 	RTTMillis   float64 `json:"rtt_ms"`             // 0 until measured
 	PathMTU     int     `json:"path_mtu,omitempty"` // only if narrower than the device's
-	LanesWanted int     `json:"lanes_wanted"`
+	LanesWanted int     `json:"lanes_wanted"`       // the number that both hosts agree on, open or not
 	WhyNoLanes  string  `json:"why_no_lanes,omitempty"`
 	Base        Lane    `json:"base"`
 	Lanes       []Lane  `json:"lanes"` // beside the base
@@ -164,7 +164,7 @@ type Lane struct {
 	RTTMillis   float64 `json:"rtt_ms"`
 	QueueMillis float64 `json:"queue_ms"` // delay above the path's least
 	Loss        float64 `json:"loss"`     // of what we sent, from 0 to 1
-	Flows       int     `json:"flows"`
+	Flows       int     `json:"flows"`    // heavy ones that we send
 }
 
 // Move records a lane's change of port pair, or flows' change of lane.

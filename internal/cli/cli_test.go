@@ -93,8 +93,8 @@ base  up     4242 > 4242             -          -        -      -  0.0%      0
 1     up     50001 > 4242  1.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■
 2     up     50002 > 4242  2.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■■■■■■
 
-  MOVED  LANE  FROM          TO            WHY
-4 s ago  2     50009 > 4242  50002 > 4242  no answer
+    MOVED  LANE  FROM          TO            WHY
+4.0 s ago  2     50009 > 4242  50002 > 4242  no answer
 `},
 		{one, "ping render-1 -c 2 --interval 1ms", `
 render-1  10.42.0.1  runs laneway, direct

@@ -44,6 +44,7 @@ type page struct {
 	colour bool
 	width  int // for wrapping prose; 0 when the output is not a terminal
 	height int
+	clip   bool // cut lines off at the width
 	lines  []string
 }
 
@@ -58,7 +59,12 @@ func newPage(w io.Writer) *page {
 
 func (p *page) line(spans ...span) {
 	var b strings.Builder
+	room := p.width
 	for _, s := range spans {
+		if p.clip {
+			s.text = string([]rune(s.text)[:min(s.width(), room)])
+			room -= s.width()
+		}
 		if p.colour && s.style != plain && s.text != "" {
 			fmt.Fprintf(&b, "\x1b[%sm%s\x1b[m", s.style, s.text)
 		} else {

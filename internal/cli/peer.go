@@ -99,8 +99,12 @@ func drawMoves(p *page, moves []api.Move, now time.Time) {
 	var rows [][]span
 	for i := len(moves) - 1; i >= 0; i-- { // newest first, since top cuts off the bottom
 		m := moves[i]
+		age := units.Span(now.Sub(m.Time))
+		if now.Sub(m.Time) < 10*time.Second { // failover takes fractions of a second
+			age = fmt.Sprintf("%.1f s", now.Sub(m.Time).Seconds())
+		}
 		rows = append(rows, []span{
-			textf(plain, "%s ago", units.Span(now.Sub(m.Time))), text(bold, laneName(m.Lane)),
+			textf(plain, "%s ago", age), text(bold, laneName(m.Lane)),
 			text(plain, m.From), text(plain, m.To), text(plain, m.Reason),
 		})
 	}

@@ -21,7 +21,7 @@ func newStatus() *cobra.Command {
 		Long: `Show this host, a line for each peer, and any health problems.
 
 RUNS is laneway or nebula. PATH is the peer's underlay address, or its relay.
-LANES counts the lanes that are up beside the base tunnel, of those wanted;
+LANES counts the lanes that are up beside the base tunnel, of those agreed;
 "idle" means that they will open when the pair gets busy.
 
 With PEER, a name or an overlay address, show each lane, the latest moves with
@@ -116,6 +116,8 @@ func laneCount(peer api.Peer) span {
 	case peer.Software == api.Stock || peer.Relay.IsValid() && up == 0:
 		return text(dim, "-")
 	case wanted == 0:
+		return text(dim, "off")
+	case len(peer.Lanes) == 0:
 		return text(dim, "idle")
 	case up < wanted:
 		return textf(iffy, "%d/%d", up, wanted)

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -21,8 +20,10 @@ import (
 )
 
 const (
-	// The alternate screen, with no cursor, and long lines cut off rather than wrapped.
+	// The alternate screen, with no cursor, and no wrapping when a name has wide characters.
 	enterScreen = "\x1b[?1049h\x1b[?25l\x1b[?7l"
+	home        = "\x1b[H"
+	eraseLine   = "\x1b[K"
 	leaveScreen = "\x1b[?7h\x1b[?25h\x1b[?1049l"
 )
 
@@ -126,8 +127,11 @@ func watch(ctx context.Context, out io.Writer, interval time.Duration, fetch fun
 
 	for {
 		p := newPage(out)
+		p.clip = true
 		view.draw(p)
-		fmt.Fprint(out, "\x1b[H\x1b[K"+strings.Join(p.lines[:min(len(p.lines), p.height)], "\r\n\x1b[K")+"\x1b[J")
+		screen := make([]string, p.height)
+		copy(screen, p.lines)
+		fmt.Fprint(out, home+eraseLine+strings.Join(screen, "\r\n"+eraseLine))
 		select {
 		case <-ctx.Done():
 			return nil
@@ -170,9 +174,6 @@ func (v *topView) move(by int) {
 
 func (v *topView) draw(p *page) {
 	drawHost(p, v.status)
-	if errors.Is(v.err, context.Canceled) {
-		v.err = nil
-	}
 	if v.err != nil {
 		p.prose(text(bad, "STALE "), text(bad, v.err.Error()))
 	} else {

@@ -57,7 +57,6 @@ func own(s *api.Status) []sample {
 	for _, state := range []api.LaneState{api.LaneUp, api.LaneOpening, api.LaneDown} {
 		gauge("lanes", "Lanes beside the base tunnels.", sum.lanes[state], label{"state", string(state)})
 	}
-	gauge("lanes_wanted", "Lanes that should be up.", sum.wanted)
 	gauge("lane_loss_max_ratio", "The loss on the worst lane or base tunnel.", sum.worstLoss)
 
 	connected := 0.0
@@ -84,9 +83,9 @@ type peerKind struct {
 }
 
 type summary struct {
-	peers             map[peerKind]float64
-	lanes             map[api.LaneState]float64
-	wanted, worstLoss float64
+	peers     map[peerKind]float64
+	lanes     map[api.LaneState]float64
+	worstLoss float64
 }
 
 func summarise(peers []api.Peer) summary {
@@ -97,7 +96,6 @@ func summarise(peers []api.Peer) summary {
 			kind.path = "relayed"
 		}
 		sum.peers[kind]++
-		sum.wanted += float64(p.LanesWanted)
 		sum.worstLoss = max(sum.worstLoss, p.Base.Loss)
 		for _, lane := range p.Lanes {
 			sum.lanes[lane.State]++
