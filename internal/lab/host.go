@@ -45,29 +45,38 @@ type Host struct {
 
 // AddHost attaches another host to the fabric.
 func (l *Lab) AddHost(o HostOptions) (*Host, error) {
-	m, err := l.newMachine()
-	if err != nil {
-		return nil, err
-	}
+	h := l.numberHost(o)
+	return h, h.build()
+}
+
+func (l *Lab) numberHost(o HostOptions) *Host {
 	l.mu.Lock()
-	h := &Host{Machine: m, Index: len(l.Hosts), nat: o.NAT, edge: netns.Device{NS: m.ns, Name: "eth0"}}
+	defer l.mu.Unlock()
+	h := &Host{Machine: Machine{lab: l}, Index: len(l.Hosts), nat: o.NAT}
 	h.Name = cmp.Or(o.Name, fmt.Sprint("host", h.Index))
 	h.Overlay, h.Overlay6 = h.numbered(OverlayNet.Addr()), h.numbered(OverlayNet6.Addr())
 	l.Hosts = append(l.Hosts, h)
-	l.mu.Unlock()
+	return h
+}
 
-	if o.NAT != NoNAT {
+func (h *Host) build() error {
+	m, err := h.lab.newMachine()
+	if err != nil {
+		return err
+	}
+	h.ns, h.edge = m.ns, netns.Device{NS: m.ns, Name: "eth0"}
+	if h.nat != NoNAT {
 		if err := h.hideBehindNAT(); err != nil {
-			return nil, fmt.Errorf("build the NAT of %s: %w", h.Name, err)
+			return fmt.Errorf("build the NAT of %s: %w", h.Name, err)
 		}
 	}
-	if h.port, err = l.fabric.Attach(h.Index, h.edge); err == nil {
+	if h.port, err = h.lab.fabric.Attach(h.Index, h.edge); err == nil {
 		err = h.publish()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("attach %s: %w", h.Name, err)
+		return fmt.Errorf("attach %s: %w", h.Name, err)
 	}
-	return h, nil
+	return nil
 }
 
 // numbered returns the host's address in a network of at least 16 bits.

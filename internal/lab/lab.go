@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"github.com/slackhq/nebula/cert"
+	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab/fabric"
 )
@@ -99,10 +100,16 @@ func (l *Lab) build() (err error) {
 	if l.CA, err = NewCA("lab", o.Curve); err != nil {
 		return err
 	}
+	if o.Hosts > fabric.MaxPorts {
+		return fmt.Errorf("a lab has at most %d hosts, not %d", fabric.MaxPorts, o.Hosts)
+	}
+	var hosts errgroup.Group // most of a host's making is waiting for the kernel
+	hosts.SetLimit(16)
 	for range o.Hosts {
-		if _, err := l.AddHost(HostOptions{}); err != nil {
-			return err
-		}
+		hosts.Go(l.numberHost(HostOptions{}).build)
+	}
+	if err := hosts.Wait(); err != nil {
+		return err
 	}
 	return l.SetPaths(o.Path)
 }

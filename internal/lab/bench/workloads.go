@@ -174,6 +174,7 @@ func smallUDP(rate float64, segment bool) workload {
 		t.record("Mpps", r.DeliveredPPS/1e6)
 		t.record("offered Mpps", r.OfferedPPS/1e6)
 		t.record("% lost", 100*r.Loss())
+		t.record("lost", float64(r.Lost))
 		t.reviewUDP(r)
 		if len(t.laneways) == 0 {
 			return nil
