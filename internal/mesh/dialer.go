@@ -62,6 +62,8 @@ type dialer struct {
 	discovery *lighthouse.Discovery
 	// query asks the lighthouses where a host is.
 	query func(netip.Addr, mono.Time)
+	// unanswered is told when a query that data waits for has had to be repeated.
+	unanswered func(asked, now mono.Time)
 
 	byAddr   map[netip.Addr]*dial
 	byIndex  map[wire.Index]*dial
@@ -180,6 +182,9 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	}
 	if dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts > 1 && dl.attempts%2 == 1 {
 		d.query(dl.addr, now)
+		if dl.purpose == forData {
+			d.unanswered(dl.began, now)
+		}
 	}
 }
 

@@ -196,10 +196,10 @@ func (k *keeper) doubt(t *tunnel, why cause, now mono.Time) {
 		p.silent = 0
 	}
 	p.doubt, p.heard, p.tests, p.waited = why, heard, 0, 0
-	k.ask(t, now)
+	k.probe(t, now)
 }
 
-// ask is one step of a doubt: test, then also handshake, and in the end give up.
+// ask ends a doubt, one way or the other, or goes on with it.
 func (k *keeper) ask(t *tunnel, now mono.Time) {
 	p := &t.pulse
 	if heard := t.Activity().Heard; heard != p.heard {
@@ -213,6 +213,15 @@ func (k *keeper) ask(t *tunnel, now mono.Time) {
 		k.roster.remove(t, "no answer", now)
 		return
 	}
+	if p.doubt == unheard && t.Laneway() {
+		k.roster.lanes.Check(t.Tunnel, now)
+	}
+	k.probe(t, now)
+}
+
+// probe sends a test, and once several have failed also begins a handshake.
+func (k *keeper) probe(t *tunnel, now mono.Time) {
+	p := &t.pulse
 	gap, dial := slowGap, p.tests >= quickTests
 	switch {
 	case p.doubt == unheard:

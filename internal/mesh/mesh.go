@@ -94,7 +94,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.keeper = keeper{local: l, roster: &m.roster, dialer: &m.dialer}
 	m.dialer = dialer{
 		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
-		byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
+		unanswered: m.checkLighthouses, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
 	}
 	m.dialer.failures.expiry = l.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
@@ -143,6 +143,16 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {
 			m.peerChanged(t.cert, false)
+		}
+	}
+}
+
+// checkLighthouses tests the paths to those that have been silent since a query.
+// They carry no data, so nothing else would notice a dead one in time.
+func (m *Mesh) checkLighthouses(asked, now mono.Time) {
+	for _, addr := range m.local.cfg.Lighthouse.Hosts {
+		if t := m.table.primaries[addr]; t != nil && t.Activity().Heard < asked {
+			m.pilot.insist(t, now)
 		}
 	}
 }

@@ -36,8 +36,9 @@ type course struct {
 	leftAt mono.Time
 	moves  []lanes.Move
 
-	watch failover.Watch
-	step  *timer.Timer
+	watch  failover.Watch
+	step   *timer.Timer
+	needed mono.Time
 
 	knock       *timer.Timer
 	knockIndex  wire.Index
@@ -149,6 +150,18 @@ func (p *pilot) active(t *tunnel, now mono.Time) {
 	}
 }
 
+// insist checks the path of a tunnel that is needed, though it carries no data.
+func (p *pilot) insist(t *tunnel, now mono.Time) {
+	if now.Sub(t.course.needed) < flowTime {
+		return
+	}
+	if t.course.needed = now; t.Laneway() {
+		p.lanes.Check(t.Tunnel, now)
+	} else {
+		p.active(t, now)
+	}
+}
+
 func (p *pilot) step(t *tunnel, now mono.Time) {
 	if p.stock {
 		return
@@ -160,7 +173,7 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 	act := t.Activity()
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.last, Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
-		Flowing: flowing(act, flowTime, now), Hearing: now.Sub(act.Heard) < hearTime,
+		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
 	}
 	if t.relayed() {
 		view.Ports = 1
@@ -175,6 +188,10 @@ func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
 	}
 	if path.Port = plan.Port; path != t.Path() {
 		t.SetPath(path)
+	}
+	if plan.Next != mono.Never {
+		// In step with a periodic sender, every test would meet the queue at its fullest.
+		plan.Next = now.Add(p.jitter(plan.Next.Sub(now)))
 	}
 	t.course.step.Set(plan.Next)
 	if plan.Lost {

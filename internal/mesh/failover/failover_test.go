@@ -1,0 +1,158 @@
+package failover_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/mesh/failover"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+)
+
+const ports = 129
+
+// rig joins a Watch to a model of Nebula's roaming, with data flowing both ways.
+type rig struct {
+	watch  failover.Watch
+	timers timer.Queue
+	step   *timer.Timer
+	now    mono.Time
+	rtt    time.Duration
+	// out and back say whether a packet from or to a port slot gets through.
+	out, back func(slot int) bool
+
+	port, moves, lost int
+	// The peer's idea of our port, the one before it, and when that changed.
+	remote, previous int
+	roamed, heard    mono.Time
+}
+
+func newRig(rtt time.Duration) *rig {
+	open := func(int) bool { return true }
+	r := &rig{now: mono.Start, rtt: rtt, out: open, back: open}
+	r.step = r.timers.New(func(now mono.Time) {
+		hearing := now.Sub(r.heard) < 100*time.Millisecond
+		r.follow(r.watch.Step(now, failover.View{Port: r.port, Ports: ports, Flowing: true, Hearing: hearing, RTT: rtt}))
+	})
+	r.step.Set(r.now)
+	return r
+}
+
+func (r *rig) follow(plan failover.Plan) {
+	for _, slot := range plan.Tests {
+		r.send(slot, true)
+	}
+	if plan.Port != r.port {
+		r.moves++
+	}
+	if plan.Lost {
+		r.lost++
+	}
+	r.port = plan.Port
+	r.step.Set(plan.Next)
+}
+
+func (r *rig) travel(then func(mono.Time)) { r.timers.New(then).Set(r.now.Add(r.rtt / 2)) }
+
+func (r *rig) send(slot int, test bool) {
+	if !r.out(slot) {
+		return
+	}
+	r.travel(func(now mono.Time) {
+		if slot != r.remote && (slot != r.previous || now.Sub(r.roamed) >= 2*time.Second) {
+			r.remote, r.previous, r.roamed = slot, r.remote, now
+		}
+		if to := r.remote; test && r.back(to) {
+			r.travel(func(now mono.Time) {
+				if plan, ok := r.watch.Reply(now, to, r.port); ok {
+					r.follow(plan)
+				}
+			})
+		}
+	})
+}
+
+// run returns how long it took until both directions worked for good.
+func (r *rig) run(d time.Duration) (outage time.Duration) {
+	for start := r.now; r.now.Sub(start) < d; r.now = r.now.Add(time.Millisecond) {
+		r.send(r.port, false)
+		r.timers.Run(r.now)
+		back := r.back(r.remote)
+		if back {
+			r.heard = r.now
+		}
+		if !back || !r.out(r.port) {
+			outage = r.now.Sub(start)
+		}
+	}
+	return outage
+}
+
+// fabric kills the listen port's path and some others, out of 8.
+func fabric(rng *rand.Rand, dead int) func(int) bool {
+	var path [ports]int
+	for slot := 1; slot < ports; slot++ {
+		path[slot] = rng.IntN(8)
+	}
+	return func(slot int) bool { return path[slot] >= dead }
+}
+
+func TestOutage(t *testing.T) {
+	for _, c := range []struct {
+		out, back  int
+		rtt, limit time.Duration
+	}{
+		{1, 1, 2 * time.Millisecond, 1200 * time.Millisecond},
+		{1, 0, 2 * time.Millisecond, 1400 * time.Millisecond},
+		{0, 1, 2 * time.Millisecond, 1200 * time.Millisecond},
+		{4, 4, 2 * time.Millisecond, 3 * time.Second},
+		{7, 0, 2 * time.Millisecond, 3 * time.Second},
+		{0, 7, 2 * time.Millisecond, 3 * time.Second},
+		{1, 1, 150 * time.Millisecond, 3 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%d out and %d back are dead, %v", c.out, c.back, c.rtt), func(t *testing.T) {
+			t.Parallel()
+			var outages []time.Duration
+			for seed := range uint64(100) {
+				rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(c.rtt)
+				r.run(time.Duration(500+rng.IntN(250)) * time.Millisecond)
+				r.out, r.back = fabric(rng, c.out), fabric(rng, c.back)
+				outages = append(outages, r.run(4*time.Second))
+			}
+			slices.Sort(outages)
+			t.Logf("median %v, worst %v", outages[50], outages[99])
+			if outages[99] > c.limit {
+				t.Errorf("the worst outage was %v, want at most %v", outages[99], c.limit)
+			}
+		})
+	}
+}
+
+func TestLossIsNoReasonToMove(t *testing.T) {
+	rng, r := rand.New(rand.NewPCG(1, 0)), newRig(2*time.Millisecond)
+	r.out = func(int) bool { return rng.Float64() > 0.3 }
+	r.back = r.out
+	if r.run(5 * time.Minute); r.moves != 0 {
+		t.Errorf("%d moves", r.moves)
+	}
+}
+
+func TestSilentPeerIsReportedAndThePortKept(t *testing.T) {
+	r := newRig(2 * time.Millisecond)
+	r.out = func(int) bool { return false }
+	if r.run(2 * time.Second); r.lost == 0 || r.port != 0 {
+		t.Errorf("reported %d times, and on port slot %d", r.lost, r.port)
+	}
+}
+
+func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
+	var w failover.Watch
+	view := failover.View{Ports: ports, Flowing: true}
+	w.Step(mono.Start, view)
+	if plan := w.Step(mono.Start.Add(time.Minute), view); plan.Port != 0 || plan.Lost {
+		t.Errorf("got %+v", plan)
+	}
+}

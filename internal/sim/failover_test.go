@@ -1,0 +1,110 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// tcpRetry is when TCP retries for the third time. Its next try is at the promise.
+const tcpRetry = 1400 * ms
+
+func TestDeadPathIsLeftAndTheListenPortRegained(t *testing.T) {
+	for name, kill := range map[string]func(out, back *sim.Link){
+		"both ways": func(out, back *sim.Link) { out.Dead, back.Dead = true, true },
+		"outward":   func(out, _ *sim.Link) { out.Dead = true },
+		"back":      func(_, back *sim.Link) { back.Dead = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachPair(t, func(s scene, a, b *sim.Host) {
+				s.WatchStock()
+				flows := s.talk(a, b)
+				kill(s.links(a, b))
+				s.run(4 * second)
+				s.stallsAtMost(tcpRetry, flows)
+				s.run(20 * second)
+				s.stallsAtMost(100*ms, flows)
+				s.Net.SetAll(sim.Link{Delay: ms / 2})
+				s.run(5 * second)
+				s.stallsAtMost(100*ms, flows)
+				s.want(a.Peer(b).LocalPort == sim.ListenPort && b.Peer(a).Remote == a.Listen(), "the tunnel has not come home")
+				s.check(sim.Agree(a, b))
+				s.want(handshakes(a, b) == 1, "%d handshakes", handshakes(a, b))
+			})
+		})
+	}
+}
+
+func TestPathThatDiedWhileIdle(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		for _, f := range s.talk(a, b) {
+			f.Stop()
+		}
+		s.run(time.Minute)
+		out, back := s.links(a, b)
+		out.Dead, back.Dead = true, true
+		s.resume(tcpRetry, []*sim.Flow{s.AddFlow(a, b, 200*ms, 100)})
+	})
+}
+
+func TestLanesSurviveBadPaths(t *testing.T) {
+	for name, spoil := range map[string]func(links []sim.Link){
+		"seven of eight die": func(links []sim.Link) {
+			for i := range 7 {
+				links[i].Dead = true
+			}
+		},
+		"half drop large packets": func(links []sim.Link) {
+			for i := range 4 {
+				links[i].MaxSize = 600
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				flows := s.talk(a, b)
+				spoil(s.Net.Links)
+				s.run(10 * second)
+				s.stallsAtMost(promise, flows)
+			})
+		})
+	}
+}
+
+func TestHealthyPathsCauseNoMoves(t *testing.T) {
+	for name, link := range map[string]sim.Link{
+		"1% loss":        {Delay: ms, Loss: 0.01},
+		"150 ms":         {Delay: 75 * ms},
+		"150 ms, lossy":  {Delay: 75 * ms, Loss: 0.01},
+		"saturated":      {Delay: ms, Rate: 2e6, Queue: 50 * ms},
+		"deep queue":     {Delay: ms, Rate: 2e6, Queue: 400 * ms},
+		"swapped, twice": {Delay: ms, Reorder: 0.01, Duplicate: 0.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, true, func(s scene, a, b *sim.Host) {
+				s.Net.SetAll(link)
+				s.talk(a, b)
+				s.run(time.Minute)
+				moves := a.Stats().Counters.PortMoves + b.Stats().Counters.Roams
+				s.want(moves == 0 && handshakes(a, b) == 1, "%d moves and %d handshakes", moves, handshakes(a, b))
+			})
+		})
+	}
+}
+
+// Nebula 1.9.6 and older answer each duplicate with a recv_error.
+func TestRecvErrorsForDuplicatesCauseNoHandshakes(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.01})
+		s.talk(a, b)
+		recvError := wire.Header{Type: wire.TypeRecvError, Index: a.Peer(b).RemoteIndex}.Append(nil)
+		for range 2000 {
+			s.Net.Send(sim.Datagram{From: b.Listen(), To: a.Listen(), Data: recvError})
+			s.run(5 * ms)
+		}
+		s.want(handshakes(a, b) == 1, "%d handshakes", handshakes(a, b))
+		s.want(a.Stats().Counters.Tx.TestRequest < 150, "%d tests in 13 s", a.Stats().Counters.Tx.TestRequest)
+	})
+}

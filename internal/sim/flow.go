@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"time"
+
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/packet/packettest"
+)
+
+const (
+	// payloadAt is past the IPv4 and UDP headers. The payload starts with the
+	// flow's number and the packet's.
+	payloadAt  = 28
+	minPayload = 8
+)
+
+// Flow is a steady stream of numbered UDP packets, checked as they are delivered.
+type Flow struct {
+	From, To       *Host
+	Sent, Received int
+
+	id     int
+	size   int
+	source netip.Addr
+	ticker *timer.Timer
+	// last is the number of the latest packet delivered.
+	last   int
+	lastAt mono.Time
+	stall  time.Duration
+}
+
+// AddFlow starts sending size bytes of payload at once, and then every gap.
+func (w *World) AddFlow(from, to *Host, gap time.Duration, size int) *Flow {
+	f := &Flow{From: from, To: to, id: len(w.flows), size: max(size, minPayload), source: from.Addr, lastAt: w.now}
+	f.ticker = w.timers.New(func(now mono.Time) {
+		f.Send()
+		f.ticker.Set(now.Add(gap))
+	})
+	f.ticker.Set(w.now)
+	w.flows = append(w.flows, f)
+	return f
+}
+
+// Spoof makes the flow claim another host's overlay address. Delivering it is then a fault.
+func (f *Flow) Spoof(victim *Host) { f.source = victim.Addr }
+
+// Send sends one packet now.
+func (f *Flow) Send() {
+	f.Sent++
+	if p := f.From.proc; p != nil {
+		p.write(f.packet(f.Sent))
+	}
+}
+
+// Stop ends the steady stream.
+func (f *Flow) Stop() { f.ticker.Stop() }
+
+// Lost counts the packets that have not arrived, or not yet.
+func (f *Flow) Lost() int { return f.Sent - f.Received }
+
+// Stall returns the longest time without a delivery since the last call, the present one included.
+func (f *Flow) Stall() time.Duration {
+	now := f.From.world.now
+	stall := max(f.stall, now.Sub(f.lastAt))
+	f.stall, f.lastAt = 0, now
+	return stall
+}
+
+func (f *Flow) packet(number int) []byte {
+	payload := make([]byte, f.size)
+	binary.BigEndian.PutUint32(payload, uint32(f.id))
+	binary.BigEndian.PutUint32(payload[4:], uint32(number))
+	return packettest.UDP(netip.AddrPortFrom(f.source, uint16(1024+f.id%60000)), netip.AddrPortFrom(f.To.Addr, 9), payload)
+}
+
+// delivered holds a packet that reached a host's device against the first two promises.
+func (w *World) delivered(to *Host, packet []byte) {
+	if len(packet) < payloadAt+minPayload || int(binary.BigEndian.Uint32(packet[payloadAt:])) >= len(w.flows) {
+		w.fault("%s was given a packet that nobody sent: %x", to.Name, packet)
+		return
+	}
+	f := w.flows[binary.BigEndian.Uint32(packet[payloadAt:])]
+	number := int(binary.BigEndian.Uint32(packet[payloadAt+4:]))
+	switch {
+	case to != f.To || f.source != f.From.Addr:
+		w.fault("%s accepted a packet of flow %d under the wrong peer's keys", to.Name, f.id)
+	case number > f.Sent || !bytes.Equal(packet, f.packet(number)):
+		w.fault("packet %d of flow %d was changed on the way", number, f.id)
+	case number == f.last:
+		w.fault("packet %d of flow %d (%s to %s) was delivered twice", number, f.id, f.From.Name, to.Name)
+	case number < f.last:
+		w.fault("packet %d of flow %d (%s to %s) was delivered after packet %d", number, f.id, f.From.Name, to.Name, f.last)
+	default:
+		f.Received++
+		f.stall = max(f.stall, w.now.Sub(f.lastAt))
+		f.last, f.lastAt = number, w.now
+	}
+}
+
+// Faults reports the packets that were delivered twice, out of order, changed
+// or from the wrong peer, and any daemon that spun.
+func (w *World) Faults() error { return errors.Join(w.faults...) }

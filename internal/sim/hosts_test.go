@@ -1,0 +1,121 @@
+package sim_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/sim"
+)
+
+func TestRestartedPeerCarriesTrafficWithinASecond(t *testing.T) {
+	for name, change := range map[string]func(b *sim.Host){
+		"unchanged":      func(*sim.Host) {},
+		"clock set back": func(b *sim.Host) { b.Skew = -time.Hour },
+		"other program":  func(b *sim.Host) { b.Stock = !b.Stock },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachPair(t, func(s scene, a, b *sim.Host) {
+				flows := s.talk(a, b)
+				// Only a sends, so b has no reason of its own to handshake.
+				for _, f := range flows[3:] {
+					f.Stop()
+				}
+				b.Kill()
+				s.run(time.Duration(s.Rand.IntN(8000)) * ms)
+				change(b)
+				b.Start()
+				s.resume(second, flows[:3])
+				s.run(15 * second)
+				s.check(sim.Agree(a, b))
+			})
+		})
+	}
+}
+
+func TestRestartedSenderWithItsClockSetBack(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		flows := s.talk(a, b)
+		a.Skew = -time.Hour
+		a.Start()
+		s.run(10 * ms)
+		s.resume(100*ms, flows)
+		s.run(15 * second)
+		s.check(sim.Agree(a, b))
+	})
+}
+
+func TestPauseAndPartitionHeal(t *testing.T) {
+	for _, d := range []time.Duration{2 * second, time.Minute} {
+		for name, fault := range map[string]func(s scene, a, b *sim.Host){
+			"pause of a": func(_ scene, a, _ *sim.Host) { a.Pause(d) },
+			"pause of b": func(_ scene, _, b *sim.Host) { b.Pause(d) },
+			"partition": func(s scene, _, _ *sim.Host) {
+				s.Net.Tap = func(sim.Datagram) bool { return false }
+				s.After(d, func() { s.Net.Tap = nil })
+			},
+		} {
+			t.Run(name+" for "+d.String(), func(t *testing.T) {
+				eachPair(t, func(s scene, a, b *sim.Host) {
+					flows := s.talk(a, b)
+					fault(s, a, b)
+					s.run(d + 10*ms)
+					s.resume(promise, flows)
+					s.run(20 * second)
+					s.check(sim.Agree(a, b))
+				})
+			})
+		}
+	}
+}
+
+func TestOwnPauseEndsNoIdleTunnel(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		flows := s.talk(a, b)
+		before := a.Peer(b).LocalIndex
+		s.nothingLost(flows)
+		s.run(20 * second)
+		flows[0].Send()
+		a.Pause(time.Minute)
+		s.run(90 * second)
+		s.want(a.Peer(b).LocalIndex == before || b.Stats().Counters.Initiated > 0, "the paused host ended the tunnel")
+	})
+}
+
+func TestPeerRoams(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		flows := s.talk(a, b)
+		b.Move(netip.MustParseAddr("203.0.113.7"))
+		s.run(5 * second)
+		s.stallsAtMost(promise, flows)
+		s.want(a.Peer(b).Remote == b.Listen(), "the peer is at %v", a.Peer(b).Remote)
+		s.check(sim.Agree(a, b))
+	})
+}
+
+func TestNATForgetsItsMappings(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		b.SetNAT(sim.SymmetricNAT)
+		flows := s.talk(b, a)
+		b.SetNAT(sim.SymmetricNAT)
+		s.run(10 * second)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
+func TestIdleTunnelSendsOnlyPunches(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Open, a.Config.Punchy.Punch = config.OpenOnDemand, true
+		s.nothingLost(s.talk(a, b))
+		s.run(time.Minute)
+		sent := s.Net.Sent
+		s.Net.Tap = func(d sim.Datagram) bool {
+			s.want(len(d.Data) == 1, "an idle host sent %x", d.Data)
+			return true
+		}
+		s.run(100 * second)
+		s.want(s.Net.Sent-sent >= 18 && s.Net.Sent-sent <= 20, "%d punches in 100 s", s.Net.Sent-sent)
+		s.check(sim.Agree(a, b))
+	})
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/firewall"
+	"laneway/internal/mesh"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/pki/pkitest"
+	"laneway/internal/plane"
+	"laneway/internal/route"
+)
+
+const (
+	sweepInterval = 2 * time.Second
+	// maxBacklog stands for the socket and device queues of a paused daemon.
+	maxBacklog = 2000
+	// maxSpins is how often a daemon may ask to be woken at the present instant.
+	maxSpins = 1000
+)
+
+// process is one run of a daemon. It does for the plane and the mesh what the
+// daemon's goroutines do, one step at a time.
+type process struct {
+	host  *Host
+	world *World
+	ports []uint16
+
+	plane    *plane.Plane
+	mesh     *mesh.Mesh
+	ingress  *plane.Ingress
+	outbound *plane.Outbound
+	inbound  *plane.Inbound
+	events   []plane.Event
+	// device is the packet that waits in the TUN queue.
+	device []byte
+
+	tick, expire, sweep *timer.Timer
+	tickAt, expireAt    mono.Time
+	ticked              mono.Time
+	spins               int
+
+	dead, paused bool
+	backlog      []func(mono.Time)
+}
+
+func startProcess(h *Host) (*process, error) {
+	w, id, cfg := h.world, pkitest.Identity(h.Material), *h.Config
+	p := &process{host: h, world: w, ports: []uint16{ListenPort}, tickAt: mono.Never, expireAt: mono.Never}
+	if h.Stock {
+		cfg.Lanes.Count = 0
+	} else {
+		for i := range uint16(poolSize) {
+			p.ports = append(p.ports, firstPoolPort+i)
+		}
+	}
+	filter, err := firewall.New(cfg.Firewall, id.Initiating().Cert)
+	if err != nil {
+		return nil, err
+	}
+	p.tick = w.timers.New(func(mono.Time) {
+		p.tickAt = mono.Never
+		p.run(p.onTick)
+	})
+	p.expire = w.timers.New(func(mono.Time) {
+		p.expireAt = mono.Never
+		p.run(func(now mono.Time) { p.alarm(p.plane.Expire(now)) })
+	})
+	p.sweep = w.timers.New(func(mono.Time) {
+		p.run(func(now mono.Time) {
+			p.plane.Sweep(now)
+			filter.Sweep(now)
+			p.sweep.Set(now.Add(sweepInterval))
+		})
+	})
+	p.sweep.Set(w.now.Add(sweepInterval))
+	p.plane = plane.New(plane.Config{
+		Cipher: cfg.Cipher, Firewall: filter, Routes: route.New(id.Networks(), cfg.Tun, nil), Networks: id.Networks(),
+		Receivers: 1, Device: true, Epoch: w.Rand.Uint64(), Alarm: p.alarm,
+		NewIO:  func() plane.IO { return p },
+		Notify: func(e plane.Event) bool { p.events = append(p.events, e); return true },
+	})
+	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
+	p.mesh, err = mesh.New(mesh.Options{
+		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, Stock: h.Stock,
+		Wall: func() time.Time { return w.Wall().Add(h.Skew) },
+		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Log).With("host", h.Name),
+		Jobs: h.Workers,
+		Start: func(job mesh.Job) {
+			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
+		},
+	}, w.now)
+	return p, err
+}
+
+// run does one step, then whatever the step has left for the control plane.
+func (p *process) run(step func(mono.Time)) {
+	if p.dead {
+		return
+	}
+	if p.paused {
+		p.backlog = append(p.backlog, step)
+		return
+	}
+	now := p.world.now
+	step(now)
+	for i := 0; i < len(p.events); i++ {
+		p.mesh.Handle(p.events[i], now)
+	}
+	clear(p.events)
+	p.events = p.events[:0]
+	if at := p.mesh.Deadline(); at != p.tickAt {
+		p.tickAt = at
+		p.tick.Set(max(at, now))
+	}
+}
+
+func (p *process) onTick(now mono.Time) {
+	if p.spins++; now != p.ticked {
+		p.ticked, p.spins = now, 0
+	}
+	if p.spins > maxSpins {
+		p.world.fault("%s spins: its deadline stays at or before the present", p.host.Name)
+		p.kill()
+		return
+	}
+	p.mesh.Tick(now)
+}
+
+func (p *process) alarm(at mono.Time) {
+	if at < p.expireAt {
+		p.expireAt = at
+		p.expire.Set(max(at, p.world.now+1))
+	}
+}
+
+func (p *process) kill() {
+	p.dead, p.backlog = true, nil
+	p.tick.Stop()
+	p.expire.Stop()
+	p.sweep.Stop()
+}
+
+// pause ends with the timers firing before the socket is read, which is the harder order.
+func (p *process) pause(d time.Duration) {
+	if p.paused {
+		return
+	}
+	p.paused = true
+	p.world.After(d, func() {
+		backlog := p.backlog
+		p.paused, p.backlog = false, nil
+		p.run(p.onTick)
+		for _, step := range backlog {
+			p.run(step)
+		}
+	})
+}
+
+func (p *process) receive(port uint16, d Datagram) {
+	slot := slices.Index(p.ports, port)
+	if slot < 0 || len(p.backlog) >= maxBacklog {
+		return
+	}
+	stamp := int64(p.world.now)
+	p.run(func(now mono.Time) {
+		p.inbound.Open(plane.Train{Data: bytes.Clone(d.Data), Segment: len(d.Data)}, plane.Path{Port: slot, Addr: d.From}, stamp, now)
+		p.inbound.Commit(now)
+	})
+}
+
+// write takes an IP packet from an application.
+func (p *process) write(packet []byte) {
+	if len(p.backlog) >= maxBacklog {
+		return
+	}
+	p.run(func(now mono.Time) {
+		p.device = packet
+		if n, _, _ := p.outbound.Take(p.ingress, p, now); n > 0 {
+			p.outbound.Flush(now)
+		}
+	})
+}
+
+// Read implements plane.Queue.
+func (p *process) Read(buf []byte) (int, error) {
+	if p.device == nil {
+		return 0, nil
+	}
+	clear(buf[:offload.HeaderLen])
+	n := offload.HeaderLen + copy(buf[offload.HeaderLen:], p.device)
+	p.device = nil
+	return n, nil
+}
+
+// Send implements plane.IO.
+func (p *process) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Train) (dropped int) {
+	for _, train := range trains {
+		for datagram := range slices.Chunk(train.Data, train.Segment) {
+			p.host.send(p.ports[port], to, datagram)
+		}
+	}
+	return 0
+}
+
+// Deliver implements plane.IO.
+func (p *process) Deliver(parts [][]byte) error {
+	p.world.delivered(p.host, slices.Concat(parts...)[offload.HeaderLen:])
+	return nil
+}
+
+// Now implements plane.IO.
+func (p *process) Now() mono.Time { return p.world.now }
