@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/packet"
+	"laneway/internal/udp"
+	"laneway/internal/wire"
 )
 
 const (
@@ -103,6 +105,11 @@ func (d *Device) setMTU(opts Options) error {
 	}
 	if err := d.netlink.LinkSetMTU(d.link, mtu); err != nil {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
+	}
+	// A super-packet that seals into one segmented send crosses the network as one buffer.
+	segments := min(udp.MaxTrainDatagrams, udp.MaxTrainBytes/(opts.MTU+wire.Overhead))
+	if err := d.netlink.LinkSetGSOMaxSegs(d.link, max(1, segments)); err != nil {
+		return fmt.Errorf("set the super-packet size: %w", err)
 	}
 	d.mtu.Store(int64(mtu))
 	return nil
