@@ -2,11 +2,13 @@ package bench
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/stock"
 )
 
 // Case is one row of the benchmark: a network, a config and a workload.
@@ -17,10 +19,11 @@ type Case struct {
 	lab       lab.Options
 	path      func(i int) lab.Path // in place of lab.Path
 	settings  lab.Settings
-	lanes     int  // if not the default of 8
-	cores     int  // for each daemon; 0 is all
-	oldPeer   bool // the receiver runs the latest stock Nebula
-	strangers bool // the workload starts with no tunnel, not an idle one
+	lanes     int    // if not the default of 8
+	cores     int    // for each daemon; 0 is all
+	oldPeer   string // the Nebula release that the receiver runs, if any
+	untuned   bool   // no Nebula is tuned
+	strangers bool   // the workload starts with no tunnel, not an idle one
 	workload  workload
 }
 
@@ -86,7 +89,8 @@ func Cases() []Case {
 		{Name: "chacha", About: "unshaped8, ChaChaPoly", duration: short, settings: lab.Settings{"cipher": "chachapoly"}, workload: eight},
 		{Name: "ipv6", About: "unshaped8, IPv6 inside and outside", duration: short, lab: lab.Options{IPv6: true}, workload: eight},
 		{Name: "cores2", About: "unshaped8, each daemon held to 2 cores", duration: short, cores: 2, workload: eight},
-		{Name: "stock-peer", About: "unshaped8, to a tuned stock Nebula", duration: short, oldPeer: true, workload: eight},
+		{Name: "stock-peer", About: "unshaped8, to a tuned stock Nebula", duration: short, oldPeer: stock.Latest, workload: eight},
+		floodCase("untuned-peer", stock.Latest, 8, "cubic", 0),
 		{Name: "rules200", About: "unshaped8, behind 200 firewall rules", duration: short, settings: manyRules(200), workload: eight},
 
 		{
@@ -98,7 +102,8 @@ func Cases() []Case {
 	}
 }
 
-// Select returns the named cases. The name "all" stands for every one.
+// Select returns the named cases. The name "all" stands for every one,
+// and a pattern such as flood/*/8/bbr/* picks from the flood grid.
 func Select(names []string) ([]Case, error) {
 	all := Cases()
 	var chosen []Case
@@ -107,6 +112,8 @@ func Select(names []string) ([]Case, error) {
 			chosen = append(chosen, all[i])
 		} else if name == "all" {
 			chosen = append(chosen, all...)
+		} else if cells := matching(floodCases(), name); len(cells) > 0 {
+			chosen = append(chosen, cells...)
 		} else {
 			var known []string
 			for _, c := range all {
@@ -116,6 +123,13 @@ func Select(names []string) ([]Case, error) {
 		}
 	}
 	return chosen, nil
+}
+
+func matching(cases []Case, pattern string) []Case {
+	return slices.DeleteFunc(cases, func(c Case) bool {
+		matched, _ := path.Match(pattern, c.Name) // a malformed pattern matches nothing
+		return !matched
+	})
 }
 
 // manyRules admits everything by the last of n rules.

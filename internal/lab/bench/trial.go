@@ -89,8 +89,8 @@ func (t *trial) startDaemons() error {
 	cpus := netns.CPUs()
 	for i, h := range t.net.Hosts {
 		subject := t.subject
-		if t.oldPeer && i > 0 {
-			binary, err := stock.Binary(stock.Latest)
+		if t.oldPeer != "" && i > 0 {
+			binary, err := stock.Binary(t.oldPeer)
 			if err != nil {
 				return err
 			}
@@ -106,9 +106,9 @@ func (t *trial) startDaemons() error {
 		if t.cores > 0 {
 			o.Limits.CPUs = share
 		}
-		if !subject.Laneway {
+		if !subject.Laneway && !t.untuned {
 			o.Settings = tuning(routines, share)
-		} else if t.lanes > 0 {
+		} else if subject.Laneway && t.lanes > 0 {
 			o.Settings = lab.Settings{"lanes.count": t.lanes}
 		}
 		o.Settings = o.Settings.With(t.settings).With(subject.Settings)
