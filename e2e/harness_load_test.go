@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -74,6 +75,18 @@ func (l *load) onceInOrder() *load {
 	l.t.Helper()
 	if err := l.udp.Err(); err != nil {
 		l.t.Errorf("%s: %v", l.name, err)
+	}
+	return l
+}
+
+// forgiveBacklog forgets reordering within a second of a stock sender's
+// handshake. Stock sends the packets that it queued meanwhile after newer ones,
+// and numbers them as it sends them, so no receiver can tell.
+func (l *load) forgiveBacklog(handshake time.Time) *load {
+	for _, f := range l.udp.Flows {
+		if !slices.ContainsFunc(f.ReorderedAt, func(at time.Duration) bool { return l.udp.Start.Add(at).Sub(handshake).Abs() > time.Second }) {
+			l.udp.Reordered -= f.Reordered
+		}
 	}
 	return l
 }

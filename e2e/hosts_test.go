@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
 	"laneway/internal/packet/packettest"
 )
 
@@ -69,6 +70,7 @@ func TestTrafficResumesAfterAHostFault(t *testing.T) {
 			t.Parallel()
 			l, a, b := newPair(t, lab.Options{}, c.from, c.to)
 			isOurs := func(n node) bool { return n.Binary() == software(t, ours).Binary }
+			a.reach(b, patience)
 			tcp := modestTCP
 			tcp.Grace = 2 * time.Minute // after a minute's silence, TCP's next try is up to a minute away
 			load := startLoad(t, a.v4(), b.v4(), tcp, modestUDP)
@@ -78,11 +80,18 @@ func TestTrafficResumesAfterAHostFault(t *testing.T) {
 			time.Sleep(time.Second)
 			c.fault(t, l, []node{a, b}[c.victim])
 			t.Logf("answered again after %v", a.reach(b, recovery))
+			mended := time.Now()
 			if isOurs(a) && isOurs(b) {
+				// The open connections may be backing off, and lanes need a load.
+				fresh := startLoad(t, a.v4(), b.v4(), modestTCP, traffic.UDPOptions{})
 				a.awaitLanes(b)
+				fresh.finish()
 			}
 			time.Sleep(2 * time.Second)
 			if load.finish(); c.to == ours && isOurs(b) {
+				if c.from != ours || !isOurs(a) {
+					load.forgiveBacklog(mended)
+				}
 				load.onceInOrder()
 			}
 			for i, f := range load.udp.Flows {

@@ -46,13 +46,14 @@ func sessions(datagrams []lab.Datagram, n int) (all [][]lab.Datagram) {
 	return all
 }
 
-// dropsCounted requires that send raises n's drop counters by what it returns.
-func (n node) dropsCounted(what string, send func() int) {
+// dropsCounted requires that send raises n's drop counter for a reason, or all
+// of them for "", by what it returns.
+func (n node) dropsCounted(what, reason string, send func() int) {
 	n.t.Helper()
-	before := n.drops("")
+	before := n.drops(reason)
 	sent := uint64(send())
 	eventually(n.t, patience, func() error {
-		if counted := n.drops("") - before; counted < sent {
+		if counted := n.drops(reason) - before; counted < sent {
 			return fmt.Errorf("%s: %d of %d were counted as drops: %v", what, counted, sent, n.status().Drops)
 		}
 		return nil
@@ -82,15 +83,15 @@ func TestReplayedAndMovedPacketsAreDropped(t *testing.T) {
 	nextLane := func(i int) lab.Datagram { return own[(i+1)%len(own)][0] }
 	otherPeer := func(i int) lab.Datagram { return others[i%len(others)][0] }
 	for _, change := range []struct {
-		what         string
+		what, reason string
 		from         node
 		ports, index func(int) lab.Datagram // nil leaves them alone
 	}{
-		{"replayed", a, nil, nil},
-		{"replayed on another lane's ports", a, nextLane, nil},
-		{"replayed by another host", c, nil, nil},
-		{"moved to another lane", a, nextLane, nextLane},
-		{"moved to another peer", c, otherPeer, otherPeer},
+		{"replayed", "replay", a, nil, nil},
+		{"replayed on another lane's ports", "replay", a, nextLane, nil},
+		{"replayed by another host", "replay", c, nil, nil},
+		{"moved to another lane", "", a, nextLane, nextLane},
+		{"moved to another peer", "", c, otherPeer, otherPeer},
 	} {
 		var copies []lab.Datagram
 		for i, session := range own {
@@ -104,7 +105,7 @@ func TestReplayedAndMovedPacketsAreDropped(t *testing.T) {
 				copies = append(copies, d)
 			}
 		}
-		b.dropsCounted(change.what, func() int { resend(t, change.from.Host, copies); return len(copies) })
+		b.dropsCounted(change.what, change.reason, func() int { resend(t, change.from.Host, copies); return len(copies) })
 		watchLanes(a, b, 200*time.Millisecond)
 	}
 	for _, load := range running.finish() {
@@ -135,7 +136,7 @@ func TestAnotherPeersInnerAddressIsDropped(t *testing.T) {
 		}
 	}
 	onlyItsOwnArrives()
-	b.dropsCounted("wrong inner address", func() int {
+	b.dropsCounted("wrong inner address", "in_remote_addr", func() int {
 		sendAs(victim.Host)
 		sendAs(b.Host)
 		return 2

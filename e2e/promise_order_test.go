@@ -138,20 +138,15 @@ func TestOrderWhenBothEndsStartAtOnce(t *testing.T) {
 			for p := range l.Options.Paths {
 				check(t, l.SetPath(p, lab.Both, lab.Path{Delay: time.Duration(30+3*p) * time.Millisecond}))
 			}
-			running := loadBothWays(a, b)
+			start, running := time.Now(), loadBothWays(a, b)
 			time.Sleep(7 * time.Second) // past stock's check at 5 s, where it may swap tunnels
-			for _, load := range running.finish() {
-				if load.stallsAtMost(failoverLimit); peer == ours {
-					load.onceInOrder()
-				}
+			running.finish()
+			if running[0].stallsAtMost(failoverLimit); peer == ours {
+				running[0].onceInOrder()
+			} else {
+				running[1].forgiveBacklog(start)
 			}
-			// Stock itself sends what it queued during its handshake after newer
-			// packets. From then on, its flows must arrive in order.
-			for i, f := range running[1].udp.Flows {
-				if n := len(f.ReorderedAt); f.Duplicates > 0 || n > 0 && f.ReorderedAt[n-1] >= time.Second {
-					t.Errorf("flow %d from the peer: %d duplicates, and reordered at %v", i, f.Duplicates, f.ReorderedAt)
-				}
-			}
+			running[1].stallsAtMost(failoverLimit).onceInOrder()
 		})
 	}
 }

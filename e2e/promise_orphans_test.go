@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -29,14 +28,11 @@ func awaitParted(a, b node) {
 	})
 }
 
-// awaitEmpty requires that the daemons come to hold nothing for any tunnel. The
-// limit allows for a liveness check and then a handshake that times out.
+// awaitEmpty requires that the daemons come to hold nothing for any tunnel.
 func awaitEmpty(nodes ...node) {
 	for _, n := range nodes {
 		n.t.Helper()
-		ctx, cancel := context.WithTimeout(n.t.Context(), 45*time.Second)
-		left := chaos.AwaitEmpty(ctx, n.Daemon).Violations()
-		if cancel(); len(left) > 0 {
+		if left := chaos.AwaitEmpty(n.t.Context(), n.Daemon).Violations(); len(left) > 0 {
 			n.t.Fatalf("orphans: %q", left)
 		}
 	}
@@ -100,7 +96,10 @@ func TestNoOrphansHoweverATunnelEnds(t *testing.T) {
 			// Swapped packets are held for a while, and those must go too.
 			l, a, b := newPair(t, lab.Options{Path: lab.Path{Reorder: 0.05}}, ours, ours)
 			a.reach(b, patience)
-			running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, modestUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP)}
+			// TCP's retries would open new tunnels, so UDP alone has to open the lanes.
+			udp := modestUDP
+			udp.Flows = 4
+			running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp)}
 			a.awaitLanes(b)
 			end(t, l, a, b, func() { running.finish() })
 			awaitEmpty(a, b)

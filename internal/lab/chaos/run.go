@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
@@ -19,8 +22,6 @@ const (
 	paths = 8
 	// MinDuration leaves room for a fault of a path and the time to judge it.
 	MinDuration = 6 * time.Second
-	// cleanupLimit is how long a closed tunnel's state may take to go.
-	cleanupLimit = 30 * time.Second
 )
 
 // Options describes a run.
@@ -87,6 +88,9 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	}
 	stopWatching()
 	r.say("closing every tunnel")
+	if err := r.silence(ctx); err != nil {
+		return nil, err
+	}
 	r.tearDown(ctx)
 	return &r.record, ctx.Err()
 }
@@ -235,6 +239,21 @@ func (r *run) watchWire() (stop func(), err error) {
 		})
 	}
 	return stop, nil
+}
+
+// silence keeps the hosts' kernels from sending on the overlay. A closed TCP
+// connection's last retry would otherwise open a new tunnel.
+func (r *run) silence(ctx context.Context) error {
+	for _, h := range r.lab.Hosts {
+		rule := netlink.NewRule()
+		rule.Type, rule.Priority = unix.FR_ACT_BLACKHOLE, 1
+		rule.Dst = &net.IPNet{IP: lab.OverlayNet.Addr().AsSlice(), Mask: net.CIDRMask(lab.OverlayNet.Bits(), 32)}
+		if err := h.Do(func() error { return netlink.RuleAdd(rule) }); err != nil {
+			return fmt.Errorf("silence %s: %w", h.Name, err)
+		}
+	}
+	sleep(ctx, slack)
+	return nil
 }
 
 // tearDown ends each tunnel from one end only, so that the other has to follow,

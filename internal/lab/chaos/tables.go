@@ -10,12 +10,19 @@ import (
 )
 
 // outlivesTunnels names the tables in a daemon's status that do not belong to
-// a tunnel. Every other table, including any added later, must empty.
-var outlivesTunnels = []string{"conntrack"}
+// a tunnel: the firewall's connections, and discovery's cache of where hosts
+// were. Every other table, including any added later, must empty.
+var outlivesTunnels = []string{"conntrack", "address_hints"}
 
-// AwaitEmpty waits until a daemon holds nothing for any tunnel, or ctx ends,
+// cleanupLimit covers a liveness check, a handshake that times out, and the
+// minute for which status reports that handshake.
+const cleanupLimit = 90 * time.Second
+
+// AwaitEmpty waits until a daemon holds nothing for any tunnel, or for 90 s,
 // and returns the sizes of its tables then.
 func AwaitEmpty(ctx context.Context, d *lab.Daemon) Remainder {
+	ctx, cancel := context.WithTimeout(ctx, cleanupLimit)
+	defer cancel()
 	for {
 		status, err := d.API().Status(context.WithoutCancel(ctx))
 		if err != nil {
