@@ -49,8 +49,8 @@ at 347,000 to 386,000 without (20 seeds).
 
 ## Where it differs from Nebula 1.11, on purpose
 
-- An entry belongs to one peer, known by its name and first address. With two gateways to one network, a reply that
-  returns through the other gateway needs a rule of its own. Nebula admits it, and so lets either gateway inject into the other's flows.
+- An entry belongs to one peer, known by its name and first address. A reply may return through another gateway to the same
+  network, but only one through which the rules would have let the flow be opened (see [roles.md](roles.md)). Nebula admits any.
 - A peer whose new certificate no longer matches the rule loses its flows. Nebula keeps them until a reload.
 - A flow ends within a second of its timeout. Nebula's expiry is lazy.
 - A gateway is chosen by addresses as well as ports, so traffic with no ports spreads too.

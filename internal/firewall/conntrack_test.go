@@ -11,6 +11,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/packet"
+	"laneway/internal/pki/pkitest"
 )
 
 const outboundOnly = "outbound: [" + anyRule + "]"
@@ -51,13 +52,32 @@ func TestEntryBelongsToOnePeer(t *testing.T) {
 
 	r.expect(BadRemoteAddr, Inbound, twin, "udp 10.0.0.2:2 10.0.0.1:1")
 	r.expect(BadRemoteAddr, Inbound, web, "udp [::ffff:10.0.0.2]:2 [::ffff:10.0.0.1]:1")
-	r.expect(NoRule, Inbound, twin, "udp 192.168.0.1:2 10.0.0.1:1")
 	successor := webHost
 	successor.Name = "next-holder-of-the-address"
 	r.expect(NoRule, Inbound, PeerOf(ca.Peer(successor)), "udp 10.0.0.2:2 10.0.0.1:1")
 
 	r.expect(Allow, Inbound, web, "udp 10.0.0.2:2 10.0.0.1:1")
 	r.expect(Allow, Inbound, web, "udp 192.168.0.1:2 10.0.0.1:1")
+}
+
+func TestReplyMayReturnThroughAnotherGatewayThatTheRulesAllow(t *testing.T) {
+	const request, reply = "udp 10.0.0.1:1 192.168.0.1:2", "udp 192.168.0.1:2 10.0.0.1:1"
+	r := newRig(t, plainHost, outboundOnly)
+	r.expect(NoRule, Inbound, twin, reply)
+	r.expect(Allow, Outbound, web, request)
+	r.expect(Allow, Inbound, twin, reply)
+	r.expect(NoRule, Inbound, twin, "udp 192.168.0.1:3 10.0.0.1:1")
+	r.expect(BadRemoteAddr, Inbound, PeerOf(ca.Peer(pkitest.Host{Name: "no-gateway", Networks: []string{"10.0.0.4/24"}})), reply)
+
+	// Nor can a gateway to everything join a flow with a host of the overlay.
+	exit := PeerOf(ca.Peer(pkitest.Host{Name: "exit", Networks: []string{"10.0.0.5/24"}, UnsafeNetworks: []string{"0.0.0.0/0"}}))
+	r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
+	r.expect(NoRule, Inbound, exit, "udp 10.0.0.2:2 10.0.0.1:1")
+
+	r = newRig(t, plainHost, "outbound: [{proto: udp, port: 2, host: web}]")
+	r.expect(Allow, Outbound, web, request)
+	r.expect(NoRule, Inbound, twin, reply)
+	r.expect(Allow, Inbound, web, reply)
 }
 
 func TestRenewedCertificateKeepsTheFlowsItCouldOpen(t *testing.T) {

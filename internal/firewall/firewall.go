@@ -7,6 +7,7 @@
 package firewall
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,8 @@ const (
 )
 
 func (d Direction) String() string { return [...]string{"inbound", "outbound"}[d] }
+
+func (d Direction) opposite() Direction { return Outbound - d }
 
 // Verdict is Allow, or the reason why a packet is refused.
 type Verdict uint8
@@ -102,23 +105,33 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		return BadLocalAddr
 	}
 
+	// The shared entry is in another shard, so it is used outside this one's lock.
+	forwarded := !slices.Contains(peer.addrs, c.remote)
+	reply := forwarded && f.flows.openedAtAnyGateway(k, dir.opposite(), p, now)
+
 	shard := f.flows.shard(hash)
 	shard.Lock()
-	defer shard.Unlock()
 	s, known := f.flows.peek(hash, &k)
 	switch {
 	case known && s.expires > now && (s.grant == grant || p.allows(s.opener, &c, peer)):
 		s.answered = s.answered || dir != s.opener
 	case p.allows(dir, &c, peer):
 		s = state{opener: dir}
+	case reply && p.allows(dir.opposite(), &c, peer):
+		s = state{opener: dir.opposite(), answered: true}
 	default:
 		if known {
 			f.flows.remove(hash, &k)
 		}
+		shard.Unlock()
 		return NoRule
 	}
 	s.grant, s.expires = grant, now.Add(timeout+slack(timeout))
 	f.flows.put(hash, &k, s, now)
+	shard.Unlock()
+	if forwarded {
+		f.flows.shareWithGateways(k, s, p, now)
+	}
 	return Allow
 }
 

@@ -23,6 +23,8 @@ type model struct {
 	cfg   config.Firewall
 	own   cert.Certificate
 	flows map[string]modelFlow
+	// forwarded holds when each flow through a gateway expires, whichever gateway it used.
+	forwarded map[string]mono.Time
 }
 
 type modelFlow struct {
@@ -54,14 +56,18 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 		return BadLocalAddr
 	}
 
-	name := fmt.Sprint(peer.Name, local, remote, info.Proto, info.EchoID, info.LaterFragment)
+	tuple := fmt.Sprint(local, remote, info.Proto, info.EchoID, info.LaterFragment)
+	name := peer.Name + tuple
 	flow, known := m.flows[name]
 	if !known || now > flow.expires || !m.allows(flow.dir, &flow.first, peer) {
 		delete(m.flows, name)
-		if !m.allows(dir, info, peer) {
-			return NoRule
-		}
 		flow = modelFlow{dir: dir, first: *info}
+		if !m.allows(dir, info, peer) {
+			flow = modelFlow{dir: dir.opposite(), first: *reversed(info)}
+			if direct || now > m.forwarded[flow.dir.String()+tuple] || !m.allows(flow.dir, &flow.first, peer) {
+				return NoRule
+			}
+		}
 	}
 	timeout, ok := map[uint8]time.Duration{packet.TCP: m.cfg.Conntrack.TCPTimeout, packet.UDP: m.cfg.Conntrack.UDPTimeout}[info.Proto]
 	if !ok {
@@ -69,6 +75,9 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 	}
 	flow.expires = now.Add(timeout)
 	m.flows[name] = flow
+	if !direct {
+		m.forwarded[flow.dir.String()+tuple] = flow.expires
+	}
 	return Allow
 }
 
@@ -149,7 +158,7 @@ func againstModel(tb testing.TB) func(*rapid.T) {
 		ca.Peer(pkitest.Host{Name: "twin", Networks: []string{"10.0.0.3/24"}, UnsafeNetworks: []string{"192.168.0.0/16"}}),
 	}
 	return func(t *rapid.T) {
-		m := &model{cfg: drawSettings(t), own: gatewayHost, flows: map[string]modelFlow{}}
+		m := &model{cfg: drawSettings(t), own: gatewayHost, flows: map[string]modelFlow{}, forwarded: map[string]mono.Time{}}
 		f, err := New(m.cfg, m.own)
 		if err != nil {
 			t.Fatal(err)
@@ -175,8 +184,12 @@ func againstModel(tb testing.TB) func(*rapid.T) {
 			"sweep": func(*rapid.T) { f.Sweep(now) },
 			"reload": func(t *rapid.T) {
 				m.cfg, m.own = drawSettings(t), []cert.Certificate{gatewayHost, plainHost}[rapid.IntRange(0, 1).Draw(t, "own")]
+				before := f.Stats().RulesVersion
 				if err := f.Reload(m.cfg, m.own); err != nil {
 					t.Fatal(err)
+				}
+				if f.Stats().RulesVersion != before {
+					clear(m.forwarded)
 				}
 			},
 		})

@@ -1,0 +1,32 @@
+package firewall
+
+import "laneway/internal/mono"
+
+// A flow with a machine behind several gateways may leave by one and return by
+// another. So besides its entry with each gateway, it has a shared one, whose key
+// holds the direction that opened it in place of a host. That entry admits
+// nothing by itself: the other gateway's certificate must cover the address, and
+// the rules must be such that the flow could have been opened through it.
+
+// shareWithGateways records that a forwarded flow is open, as its own entry s says.
+func (c *conntrack) shareWithGateways(k key, s state, p *policy, now mono.Time) {
+	k[keyHost], s.grant = uint64(s.opener), sharedGrant(p)
+	hash := c.hash(&k)
+	shard := c.shard(hash)
+	shard.Lock()
+	defer shard.Unlock()
+	c.put(hash, &k, s, now)
+}
+
+// openedAtAnyGateway reports whether a flow that opener began is live under the rules in force.
+func (c *conntrack) openedAtAnyGateway(k key, opener Direction, p *policy, now mono.Time) bool {
+	k[keyHost] = uint64(opener)
+	hash := c.hash(&k)
+	shard := c.shard(hash)
+	shard.Lock()
+	defer shard.Unlock()
+	s, ok := c.peek(hash, &k)
+	return ok && s.expires > now && s.grant == sharedGrant(p)
+}
+
+func sharedGrant(p *policy) grant { return grant(p.version) << 2 }
