@@ -88,6 +88,9 @@ func (in *inbox) post(e plane.Event) bool {
 	return false
 }
 
+// backedUp reports whether live tunnels have events waiting.
+func (in *inbox) backedUp() bool { return len(in.queues[classLive]) > 0 }
+
 // release gives a handshake's place back to its source. It must follow each receive from that queue.
 func (in *inbox) release(e plane.Event) { in.source(e).Add(-1) }
 

@@ -43,6 +43,7 @@ func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
 	s.Host = b.describeHost(s.Peers, now, wall)
 	addMesh(s, stats)
 	addPlane(s, p.plane.Stats())
+	s.Drops[plane.DropSendFailed.String()] += p.couriers.failed.Load()
 
 	rules := p.firewall.Stats()
 	s.Host.RulesHash = rules.RulesHash
