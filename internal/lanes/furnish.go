@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	firstFurnishRetry = 20 * time.Millisecond
-	maxFurnishRetry   = 20 * time.Second
+	firstFurnishRetry   = 20 * time.Millisecond
+	maxFurnishRetry     = 20 * time.Second
+	maxBusyFurnishRetry = 2 * time.Second
 	// eagerTries is how many tries a newly learnt pair can bring forward.
 	eagerTries = 8
 )
@@ -35,7 +36,7 @@ func (k *link) furnish(now mono.Time) mono.Time {
 	need := len(k.bare())
 	n := need + 1
 	if k.heavy() || o.furnishing.tries > 0 {
-		n = 2*need + 8
+		n = 2*need + 8 + 8*min(o.furnishing.tries, 3)
 	}
 	s := &survey{purpose: furnishing, waves: 1, patience: retrySlack, then: k.furnished}
 	s.enough = func(s *survey) bool { return s.answered >= min(n, need+need/2) }
@@ -56,5 +57,12 @@ func (k *link) furnished(s *survey, now mono.Time) {
 		return
 	}
 	k.judgePool(s, now)
-	k.fail(&k.opening.furnishing, firstFurnishRetry, maxFurnishRetry, now)
+	limit := maxFurnishRetry
+	if k.heavy() {
+		limit = maxBusyFurnishRetry
+	}
+	if len(found) > 0 {
+		k.opening.furnishing.tries = min(k.opening.furnishing.tries, deafTries)
+	}
+	k.fail(&k.opening.furnishing, firstFurnishRetry, limit, now)
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// stallSlack is how long, beyond the round trip, sent data may go with no progress reported.
-	stallSlack = 3 * beat
+	stallSlack = 50 * time.Millisecond
 	// heavyLoss is the recent loss at which a pair is tested for being lossy.
 	heavyLoss = 0.08
 	// lossHistory bounds the datagrams behind the recent loss, so that a
@@ -44,6 +44,9 @@ type health struct {
 	// waiting since when more than those have been out.
 	settled uint64
 	waiting mono.Time
+	// The round trip is timed from markedAt until the first mark datagrams are reported.
+	mark     uint64
+	markedAt mono.Time
 
 	recentSent, recentLost float64
 	loss                   float64
@@ -63,7 +66,7 @@ func (l *lane) doubt(s suspicion, now mono.Time) {
 func (l *lane) acquit(now mono.Time) {
 	if l.suspicion == stalled {
 		_, l.settled, _ = l.Sent()
-		l.waiting = 0
+		l.waiting, l.markedAt = 0, 0
 	} else {
 		l.lossChecks.at = max(l.lossChecks.at, now.Add(lossCheckGap))
 	}
@@ -87,9 +90,12 @@ func (k *link) watch(now mono.Time) (busy bool) {
 			continue
 		}
 		busy = true
+		if l.markedAt == 0 {
+			l.mark, l.markedAt = sent, now
+		}
 		if l.waiting == 0 {
 			l.waiting = now
-		} else if now.Sub(l.waiting) >= k.rtt*3/2+stallSlack {
+		} else if now.Sub(l.waiting) >= k.timeout(stallSlack) {
 			l.doubt(stalled, now)
 		}
 	}
@@ -122,9 +128,24 @@ func (k *link) heardProgress(all []wire.Progress, now mono.Time) {
 		}
 		l := k.lanes[p.Lane]
 		if leg, sent, _ := l.Sent(); leg == p.Leg && p.Reached > l.reached && uint64(p.Reached) <= sent {
-			l.progress(p, now)
+			k.timeLane(l, p, now)
+			if l.progress(p, now); sent > l.settled {
+				l.waiting = now
+			}
 		}
 	}
+}
+
+// timeLane learns the round trip from the data itself, which meets queues that
+// have grown since the last probe. A report may have waited a beat to be sent.
+func (k *link) timeLane(l *lane, p wire.Progress, now mono.Time) {
+	if l.markedAt == 0 || uint64(p.Reached) < l.mark {
+		return
+	}
+	if rtt := now.Sub(l.markedAt) - beat; rtt > k.rtt && p.Count-l.count == p.Reached-l.reached {
+		k.noteRTT(rtt, now)
+	}
+	l.markedAt = 0
 }
 
 func (l *lane) progress(p wire.Progress, now mono.Time) {

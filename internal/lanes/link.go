@@ -15,6 +15,8 @@ const (
 	// unknownRTT stands in until the first echo.
 	unknownRTT = 100 * time.Millisecond
 	maxRTT     = time.Second
+	// rttMemory is the time constant with which a long round trip is forgotten.
+	rttMemory = 2 * time.Second
 )
 
 // link is the Manager's state for one tunnel.
@@ -34,9 +36,10 @@ type link struct {
 	lanes []*lane // by number, from the base
 	loads []place.Load
 	// rtt is near the longest round trip lately seen, and sets every timeout.
-	rtt      time.Duration
-	measured bool
-	moves    []Move
+	rtt   time.Duration
+	rttAt mono.Time
+	crowd crowd
+	moves []Move
 
 	pairs    pairs
 	surveys  []*survey
@@ -71,6 +74,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.tunnel.Sleep()
 		k.busy = k.watch(now)
 		k.busy = k.report(now) || k.busy
+		k.watchCrowd(now)
 	}
 	next := min(k.negotiate(now), k.mend(now), k.furnish(now), k.explore(now), k.surveysDue())
 	k.publish()
@@ -78,6 +82,15 @@ func (k *link) step(now mono.Time) mono.Time {
 		next = min(next, k.nextBeat)
 	}
 	return next
+}
+
+func (k *link) noteRTT(sample time.Duration, now mono.Time) {
+	sample = min(max(sample, 0), maxRTT)
+	gain := gainOf(min(now.Sub(k.rttAt), rttMemory/4), rttMemory)
+	if k.rttAt == 0 || sample > k.rtt {
+		gain = 1
+	}
+	k.rtt, k.rttAt = k.rtt+time.Duration(gain*float64(sample-k.rtt)), now
 }
 
 // stirred reports whether data has moved since the last beat.
@@ -155,13 +168,14 @@ func (k *link) publish() {
 		return
 	}
 	var view [1 + wire.MaxLanes]place.Lane
-	base, mayUse := k.lanes[0].pair, k.mayUseLanes()
+	base, mayUse, crowded := k.lanes[0].pair, k.mayUseLanes(), k.crowd.until != 0
 	for i, l := range k.lanes {
 		if l.pair != nil {
 			view[i] = place.Lane{
 				Usable: mayUse && k.ready(l),
 				Full:   l.full(),
 				Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
+				Light:  crowded && k.load(l).Bulk == 0 && (!base.timed || l.pair.floor < base.floor+farMargin),
 			}
 		}
 	}
@@ -175,8 +189,11 @@ func (k *link) load(l *lane) place.Load {
 	return place.Load{}
 }
 
-// heavy reports whether any heavy flow is being sent.
+// heavy reports whether any heavy flow is being sent, or a crowd of light ones.
 func (k *link) heavy() bool {
+	if k.crowd.until != 0 && k.busy {
+		return true
+	}
 	for _, load := range k.loads {
 		if load.Bulk+load.Chatty > 0 {
 			return true

@@ -11,8 +11,8 @@ const (
 	checkGap = 5 * time.Millisecond
 	// checkPatience and repairPatience come on top of the wait that raised the
 	// suspicion. Together they outlast a thread that is briefly off its core.
-	checkPatience  = 20 * time.Millisecond
-	repairPatience = 50 * time.Millisecond
+	checkPatience  = 15 * time.Millisecond
+	repairPatience = 40 * time.Millisecond
 
 	// A pair is lossy if it loses lossyLosses of lossyProbes. At 30% loss that
 	// happens nine times in ten, and at 1% once in two thousand.
@@ -116,9 +116,9 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 		if l.suspicion == lossy {
 			copies = lossyProbes / s.waves
 		}
+		s.add(l.pair, l, 0, 1) // tells a narrow or crowded path from a dead one
 		s.add(l.pair, l, size, copies)
 	}
-	s.add(suspects[0].pair, suspects[0], 0, 1) // tells a narrow path from a dead one
 	if !inUse(k.lanes, k.home) {
 		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
 	}
@@ -144,13 +144,13 @@ func (k *link) repaired(s *survey, now mono.Time) {
 		spare := slices.IndexFunc(found, func(c *target) bool { return c.pair.path != k.home || l.number == 0 })
 		switch {
 		case spare >= 0:
-			k.replace(t, found[spare].pair, now)
+			k.replace(l, s.heard(l), found[spare].pair, now)
 			found = slices.Delete(found, spare, spare+1)
-		case t.got > 0: // lossy, but so is everything else
+		case t.got > 0 || s.heard(l) && l.pair.queued(): // lossy, but so is everything else
 			k.fail(&l.lossChecks, lossCheckGap, maxLossyRetry, now)
 			l.suspicion = trusted
 		case works && l.number != 0:
-			k.unsteer(l, ReasonDead, now)
+			k.unsteer(l, reasonFor(s.heard(l)), now)
 		default:
 			stuck = true
 		}
@@ -170,17 +170,24 @@ func (k *link) claim(l *lane) int {
 	return min(1, load.Bulk+load.Chatty)
 }
 
-func (k *link) replace(t *target, to *pair, now mono.Time) {
-	l := t.lane
-	if t.got == 0 {
-		k.steer(l, to, ReasonDead, now)
-		return
+// heard reports whether any probe on l's pair was answered.
+func (s *survey) heard(l *lane) bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
+}
+
+func reasonFor(heard bool) string {
+	if heard {
+		return ReasonLossy
 	}
+	return ReasonDead
+}
+
+func (k *link) replace(l *lane, heard bool, to *pair, now mono.Time) {
 	if now.Sub(l.movedAt) > 4*maxLossyRetry {
 		l.lossChecks.tries = 0
 	}
 	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
-	k.steer(l, to, ReasonLossy, now)
+	k.steer(l, to, reasonFor(heard), now)
 }
 
 // stuck follows a repair that left some lane on a pair that does not work.

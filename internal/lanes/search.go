@@ -1,15 +1,18 @@
 package lanes
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 )
 
 const (
 	searchWaves      = 5
-	searchGap        = time.Millisecond
+	minSearchGap     = time.Millisecond
+	maxSearchGap     = 8 * time.Millisecond
 	searchPatience   = 10 * time.Millisecond
 	searchCandidates = 24
 	// Searches follow each other closely while they find something, and then thin out.
@@ -22,8 +25,13 @@ const (
 
 	// sameDelay is how closely two pairs' delays agree, wave for wave, when they wait in one queue.
 	sameDelay = 80 * time.Microsecond
-	// restGap spaces out the moves that only shorten a lane's delay.
-	restGap = time.Second
+	// A link may part lanes partBurst times for each that it has, and then once
+	// every partGap. So it comes to rest even where delays mislead it.
+	partBurst = 3
+	partGap   = 2 * time.Second
+	// Moves that only shorten a lane's delay thin out from firstRest to maxRest.
+	firstRest = 50 * time.Millisecond
+	maxRest   = 8 * time.Second
 )
 
 // search is a link's progress in spreading its lanes over the paths.
@@ -34,6 +42,8 @@ type search struct {
 	counted uint64
 	// loaded has a bit for each lane that carried a transfer at the last look.
 	loaded uint64
+	// parted is the time up to which partGap has been spent.
+	parted mono.Time
 }
 
 // hurry starts again after something has changed.
@@ -50,12 +60,13 @@ func (k *link) explore(now mono.Time) mono.Time {
 	next := k.judgeTrials(now)
 	var loaded uint64
 	for _, l := range k.lanes[1:] {
-		if k.load(l).Bulk > 0 {
+		if k.loaded(l) {
 			loaded |= 1 << (l.number - 1)
 		}
 	}
-	if loaded&^sr.loaded != 0 {
+	if fresh := loaded &^ sr.loaded; fresh != 0 {
 		sr.hurry(now)
+		sr.parted = sr.parted.Add(-partGap * time.Duration(bits.OnesCount64(fresh)))
 	}
 	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {
 		return next
@@ -71,7 +82,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	}
 
 	// The lanes go first and close together, since it is they that are compared.
-	s := &survey{purpose: searching, waves: searchWaves, gap: searchGap, patience: searchPatience, then: k.searched}
+	s := &survey{purpose: searching, waves: searchWaves, gap: k.searchGap(), patience: searchPatience, then: k.searched}
 	for _, l := range k.lanes {
 		if l.pair != nil {
 			s.add(l.pair, l, 0, 1)
@@ -81,6 +92,20 @@ func (k *link) explore(now mono.Time) mono.Time {
 	sr.spent += int64(len(s.targets) * searchWaves * probeOverhead)
 	k.start(s, now)
 	return next
+}
+
+// searchGap spreads a search's waves over several bursts of the fastest lane.
+func (k *link) searchGap() time.Duration {
+	fastest := 1.0
+	for _, l := range k.lanes {
+		fastest = max(fastest, l.txRate)
+	}
+	return max(minSearchGap, time.Duration(min(float64(maxSearchGap), 8*plane.MaxTrainBytes/fastest*float64(time.Second))))
+}
+
+// loaded reports whether l carries enough to fill a path.
+func (k *link) loaded(l *lane) bool {
+	return l.number != 0 && (k.load(l).Bulk > 0 || k.crowd.until != 0 && l.txRate > crowdRate)
 }
 
 // shares reports whether two pairs showed the same delay, to within margin, in most waves.
@@ -103,7 +128,7 @@ func (k *link) searched(s *survey, now mono.Time) {
 	for _, t := range s.targets {
 		switch {
 		case !t.current():
-		case t.lane.number != 0 && k.load(t.lane).Bulk > 0:
+		case k.loaded(t.lane):
 			loaded = append(loaded, t)
 		default:
 			light = append(light, t)
@@ -154,14 +179,16 @@ func take(free *[]*target) *pair {
 func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved bool) {
 	slices.SortStableFunc(loaded, func(a, b *target) int { return int(b.lane.txRate - a.lane.txRate) })
 	var staying []*target
+	sr := &k.search
+	sr.parted = max(sr.parted, now.Add(-partGap*partBurst*time.Duration(len(k.lanes))))
 	for _, t := range loaded {
-		if len(*free) == 0 || t.lane.trial.from != nil ||
+		if len(*free) == 0 || t.lane.trial.from != nil || sr.parted > now ||
 			!slices.ContainsFunc(staying, func(o *target) bool { return (t.pair.queued() || o.pair.queued()) && shares(t, o, sameDelay) }) {
 			staying = append(staying, t)
 			continue
 		}
 		k.steer(t.lane, take(free), ReasonShared, now)
-		moved = true
+		sr.parted, moved = sr.parted.Add(partGap), true
 	}
 	return moved
 }
@@ -170,18 +197,15 @@ func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved boo
 func (k *link) quicken(light, free []*target, now mono.Time) {
 	slices.SortStableFunc(free, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
 	for _, t := range light {
-		if len(free) > 0 && t.pair.timed && t.pair.delay > free[0].pair.delay+2*delayMargin && t.lane.rested(now) {
-			k.steer(t.lane, free[0].pair, ReasonQuicker, now)
-			t.lane.trial.quickened = now
-			free = free[1:]
+		rest := &t.lane.trial.rest
+		if len(free) == 0 || !t.pair.timed || t.pair.delay <= free[0].pair.delay+2*delayMargin || now < rest.at {
+			continue
 		}
+		if now.Sub(rest.at) > maxRest {
+			rest.tries = 0
+		}
+		k.fail(rest, firstRest, maxRest, now)
+		k.steer(t.lane, free[0].pair, ReasonQuicker, now)
+		free = free[1:]
 	}
-}
-
-func (l *lane) rested(now mono.Time) bool {
-	gap := restGap
-	if l.number == 0 {
-		gap /= 10 // every light flow waits on this one
-	}
-	return now.Sub(l.trial.quickened) >= gap
 }

@@ -18,7 +18,7 @@ const (
 	StateDown = "down"
 )
 
-// pingPatience is how long Ping waits, beside twice the round trip.
+// pingPatience is how long Ping waits, beside the round trip.
 const pingPatience = 500 * time.Millisecond
 
 // Status describes a tunnel's lanes.

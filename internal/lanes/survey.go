@@ -36,7 +36,7 @@ type survey struct {
 	waves   int
 	gap     time.Duration
 	urgent  bool
-	// patience is how long to wait after the last wave, beside twice the round trip.
+	// patience is how long to wait after the last wave, beside the round trip.
 	patience time.Duration
 	// enough, if set, ends the survey early.
 	enough func(*survey) bool
@@ -48,7 +48,6 @@ type survey struct {
 	nextWave mono.Time
 	deadline mono.Time
 	answered int
-	longest  time.Duration
 	over     bool
 }
 
@@ -111,6 +110,9 @@ func (k *link) start(s *survey, now mono.Time) {
 	k.sendWave(s, now)
 }
 
+// timeout returns how long to wait for an answer.
+func (k *link) timeout(slack time.Duration) time.Duration { return k.rtt*3/2 + slack }
+
 func (k *link) running(p purpose) bool {
 	return slices.ContainsFunc(k.surveys, func(s *survey) bool { return s.purpose == p && !s.over })
 }
@@ -126,7 +128,7 @@ func (k *link) sendWave(s *survey, now mono.Time) {
 		}
 	}
 	s.wave++
-	s.nextWave, s.deadline = left.Add(s.gap), left.Add(2*k.rtt+s.patience)
+	s.nextWave, s.deadline = left.Add(s.gap), left.Add(k.timeout(s.patience))
 }
 
 func (k *link) runSurveys(now mono.Time) {
@@ -163,9 +165,6 @@ func (k *link) surveysDue() mono.Time {
 
 func (k *link) finish(s *survey, now mono.Time) {
 	s.over = true
-	if s.answered > 0 {
-		k.rtt = max(s.longest, k.rtt*3/4)
-	}
 	for _, t := range s.targets {
 		t.measure(now)
 	}
@@ -210,16 +209,13 @@ func (k *link) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
 	t, rtt := p.target, min(max(now.Sub(p.left), 0), maxRTT)
 	p.answered = true
 	s.answered++
-	s.longest = max(s.longest, rtt)
 	t.got++
 	t.pair.rtt = rtt
 	if !t.timed[p.wave] {
 		t.delays[p.wave], t.timed[p.wave] = time.Duration(arrived-int64(p.left)), true
 	}
-	if rtt > k.rtt || !k.measured {
-		k.rtt, k.measured = rtt, true
-	}
+	k.noteRTT(rtt, now)
 	if !s.over && s.wave == s.waves {
-		s.deadline = s.probes[len(s.probes)-1].left.Add(2*k.rtt + s.patience)
+		s.deadline = s.probes[len(s.probes)-1].left.Add(k.timeout(s.patience))
 	}
 }

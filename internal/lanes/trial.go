@@ -34,9 +34,9 @@ type trial struct {
 	marked mono.Time // when measuring began, or 0 while settling
 	bytes  uint64    // sent by then
 
-	retry     backoff
-	keen      int // quick tries used since the last success
-	quickened mono.Time
+	retry backoff
+	keen  int     // quick tries used since the last success
+	rest  backoff // spaces out the moves that need no trial
 }
 
 // peakRate is the fastest that any lane of the host has lately gone.
@@ -114,7 +114,7 @@ func (k *link) judgeTrial(l *lane, now mono.Time) {
 	if tr.keen++; tr.keen >= keenTries || tr.before >= laggard*k.m.best.rate {
 		k.fail(&tr.retry, 2*firstTrialRetry, maxTrialRetry, now)
 	}
-	if rate < trialLoss*tr.before && k.load(l).Bulk > 0 && !inUse(k.lanes, from.path) {
+	if rate < trialLoss*tr.before && k.loaded(l) && !inUse(k.lanes, from.path) {
 		k.steer(l, from, ReasonBack, now)
 	}
 }

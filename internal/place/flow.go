@@ -37,6 +37,7 @@ type Flow struct {
 	bytes, packets int
 	since, due     mono.Time
 	version        uint32
+	lane           int
 	heavy          *member // nil while light
 }
 

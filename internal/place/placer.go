@@ -26,6 +26,8 @@ type Lane struct {
 	Full bool
 	// Slow says that the lane has more delay than the base.
 	Slow bool
+	// Light says that the lane should take a share of the light flows, which are too many for the base.
+	Light bool
 }
 
 // Load is what has been placed on a lane.
@@ -38,7 +40,9 @@ type Load struct {
 
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
-	version atomic.Uint32 // rises when lanes come or go
+	version atomic.Uint32         // rises when lanes come or go
+	light   atomic.Pointer[[]int] // the lanes that share the light flows, if any do
+	births  atomic.Uint32
 
 	mu      sync.Mutex
 	lanes   []Lane // by number
@@ -55,6 +59,30 @@ func (p *Placer) SetLanes(lanes []Lane) {
 		p.version.Add(1)
 	}
 	p.lanes = append(p.lanes[:0], lanes...)
+
+	var light []int
+	for lane := range lanes {
+		if p.usable(lane) && lanes[lane].Light {
+			light = append(light, lane)
+		}
+	}
+	if len(light) == 0 {
+		p.light.Store(nil)
+	} else if old := p.light.Load(); old == nil || !slices.Equal(*old, light) {
+		p.light.Store(new(slices.Clone(light)))
+	}
+}
+
+// placeLight keeps a light flow where it is if it can, and otherwise deals such flows out in turn.
+func (p *Placer) placeLight(f *Flow) int {
+	light := p.light.Load()
+	if light == nil {
+		return Base
+	}
+	if !slices.Contains(*light, f.lane) {
+		return (*light)[p.births.Add(1)%uint32(len(*light))]
+	}
+	return f.lane
 }
 
 // Loads appends each lane's load to dst.
@@ -80,10 +108,12 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	}
 	period := lightReview
 	if f.heavy != nil {
-		lane, period = p.placeHeavy(f, now), heavyReview
+		f.lane, period = p.placeHeavy(f, now), heavyReview
+	} else {
+		f.lane = p.placeLight(f)
 	}
 	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)
-	return lane, turned
+	return f.lane, turned
 }
 
 func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {

@@ -10,8 +10,9 @@ import (
 	"laneway/internal/wire"
 )
 
-// strayGap spaces out EventUnknownIndex, which anyone can cause.
-const strayGap = 200 * time.Microsecond
+// strayGap spaces out EventUnknownIndex, which anyone can cause. It applies to
+// each index, so that after a restart a heavy sender does not hide the others.
+const strayGap = 20 * time.Millisecond
 
 // Inbound is one thread's state for carrying datagrams from the network to the device.
 type Inbound struct {
@@ -142,8 +143,8 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 
 func (p *Plane) stray(h wire.Header, from *Path, now mono.Time) {
 	p.drop(DropUnknownIndex, 1)
-	last := p.strays.Load()
-	if from.Relay == nil && now.Sub(mono.Time(last)) >= strayGap && p.strays.CompareAndSwap(last, int64(now)) {
+	if last := &p.strays[h.Index%indexBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
+		last.touch(now)
 		p.notify(Event{Kind: EventUnknownIndex, Header: h, From: *from})
 	}
 }

@@ -85,7 +85,7 @@ type Plane struct {
 
 	own     ownSender
 	timers  holdTimers
-	strays  atomic.Int64 // when the last EventUnknownIndex was raised
+	strays  [indexBuckets]instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed
 
