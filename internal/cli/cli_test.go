@@ -183,3 +183,17 @@ func TestTopKeepsTheChosenPeerAndItsLanesOnScreen(t *testing.T) {
 		}
 	})
 }
+
+func FuzzLongFlagsChangesOnlyDashes(f *testing.F) {
+	for _, seed := range []string{"-config x -test", "cert sign -name=-a -out-crt -", "ping -c5 -- -é", "- --- -="} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		args := strings.Split(line, " ")
+		for i, arg := range longFlags(newRoot(""), args) {
+			if strings.TrimLeft(arg, "-") != strings.TrimLeft(args[i], "-") {
+				t.Errorf("%q became %q", args[i], arg)
+			}
+		}
+	})
+}
