@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -108,6 +109,11 @@ func (d *Device) setMTU(opts Options) error {
 	}
 	// A super-packet that seals into one segmented send crosses the network as one buffer.
 	segments := min(udp.MaxTrainDatagrams, udp.MaxTrainBytes/(opts.MTU+wire.Overhead))
+	if opts.Forwards {
+		// Only local sockets size their super-packets to the limit. The kernel
+		// would cut a longer forwarded one into single segments.
+		segments = math.MaxUint16
+	}
 	if err := d.netlink.LinkSetGSOMaxSegs(d.link, max(1, segments)); err != nil {
 		return fmt.Errorf("set the super-packet size: %w", err)
 	}
