@@ -32,6 +32,8 @@ type Options struct {
 	Ports []uint16
 	// MTU is the longest inner packet.
 	MTU int
+	// RouteMTU, if set, returns the longest that some route sends to a peer, which may be more.
+	RouteMTU func(*plane.Tunnel) int
 	// RekeyPackets, if not zero, replaces plane.RekeyPackets.
 	RekeyPackets uint64
 
@@ -134,7 +136,7 @@ func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 func (m *Manager) Configure(count int, always bool, mtu int, now mono.Time) {
 	m.opts.Count, m.opts.Always, m.opts.MTU = count, always, mtu
 	for _, k := range m.queue {
-		k.due = now
+		k.due, k.width.full = now, 0
 	}
 	heap.Init(&m.queue)
 }

@@ -18,15 +18,26 @@ const (
 // device's MTU. It is found by probing, as ICMP and fragments may both be dropped.
 type width struct {
 	limit   int // 0 for none
+	full    int // 0 until fullSize is asked
 	checked mono.Time
+}
+
+// fullSize returns the longest packet that the device may yield for the peer.
+func (k *link) fullSize() int {
+	if w, opts := &k.width, &k.m.opts; w.full == 0 {
+		if w.full = opts.MTU; opts.RouteMTU != nil {
+			w.full = max(w.full, opts.RouteMTU(k.tunnel))
+		}
+	}
+	return k.width.full
 }
 
 // probeSize returns the size with which a pair must be proved.
 func (k *link) probeSize() int {
 	if k.width.limit != 0 {
-		return min(k.width.limit, k.m.opts.MTU)
+		return min(k.width.limit, k.fullSize())
 	}
-	return k.m.opts.MTU
+	return k.fullSize()
 }
 
 // narrow measures a pair that passes small probes, when none passes full ones.
@@ -35,7 +46,7 @@ func (k *link) narrow(p *pair, now mono.Time) { k.measureWidth(p, minWidth, k.pr
 // widen looks now and then for a narrow path having gone away.
 func (k *link) widen(now mono.Time) {
 	if w := &k.width; w.limit != 0 && k.busy && now.Sub(w.checked) > widenGap {
-		k.measureWidth(k.lanes[0].pair, w.limit, k.m.opts.MTU, now)
+		k.measureWidth(k.lanes[0].pair, w.limit, k.fullSize(), now)
 	}
 }
 
@@ -65,7 +76,7 @@ func (k *link) measureWidth(p *pair, low, high int, now mono.Time) {
 }
 
 func (k *link) setWidth(limit int, now mono.Time) {
-	if limit >= k.m.opts.MTU {
+	if limit >= k.fullSize() {
 		limit = 0
 	}
 	if limit == k.width.limit {

@@ -35,6 +35,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/route"
 	"laneway/internal/wire"
 )
 
@@ -83,6 +84,12 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			if t := m.table.find(pt); t != nil {
 				m.keeper.doubt(t, unreachable, now)
 			}
+		},
+		RouteMTU: func(pt *plane.Tunnel) int {
+			if t := m.table.find(pt); t != nil {
+				return route.LargestMTU(l.cfg.Tun, t.cert.Addrs)
+			}
+			return 0
 		},
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
@@ -215,6 +222,10 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
+		// The plane spaces out its roam events, and stock's answer goes where the request came from.
+		if !t.Laneway() && e.From.Relay == nil {
+			m.pilot.roam(t, e.From, now)
+		}
 		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
