@@ -68,10 +68,16 @@ func (k *link) answer(now mono.Time) {
 	if own := k.reportPath(); !slices.Contains(paths, own) {
 		paths = append(paths, own)
 	}
-	for echoes := range slices.Chunk(a.echoes, wire.MaxEchoes) {
+	// Progress clears a lane whose own probes, or our usual reports, are stuck in a queue.
+	var report wire.Report
+	if k.width.limit == 0 {
+		report.Progress = k.progress()
+	}
+	for report.Echoes = range slices.Chunk(a.echoes, wire.MaxEchoes) {
 		for _, path := range paths {
-			k.send(path, &wire.Report{Echoes: echoes}, 0, now)
+			k.send(path, &report, 0, now)
 		}
+		report.Progress = nil
 	}
 	a.echoes, a.back, a.urgent = nil, nil, false
 }
@@ -88,17 +94,23 @@ func (k *link) reportPath() plane.Path {
 
 // report tells the peer how far its lanes have got, if any has moved, and returns whether one had.
 func (k *link) report(now mono.Time) bool {
-	var report wire.Report
 	moved := false
 	for _, l := range k.lanes {
-		if progress, ok := l.Received(); ok {
-			report.Progress = append(report.Progress, progress)
-			moved = moved || l.traffic.RxPackets != l.reported
-			l.reported = l.traffic.RxPackets
-		}
+		moved = moved || l.traffic.RxPackets != l.reported
+		l.reported = l.traffic.RxPackets
 	}
 	if moved {
-		k.send(k.reportPath(), &report, 0, now)
+		k.send(k.reportPath(), &wire.Report{Progress: k.progress()}, 0, now)
 	}
 	return moved
+}
+
+func (k *link) progress() []wire.Progress {
+	var all []wire.Progress
+	for _, l := range k.lanes {
+		if progress, ok := l.Received(); ok {
+			all = append(all, progress)
+		}
+	}
+	return all
 }

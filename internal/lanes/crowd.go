@@ -7,42 +7,38 @@ import (
 )
 
 const (
-	// Light flows are a crowd once together they keep the base above crowdRate, in bit/s, for crowdBeats.
-	crowdRate  = 10e6
-	crowdBeats = 10
-	// crowdMemory is how long they then stay spread after the link falls below that rate.
-	crowdMemory = 5 * time.Second
+	// Light flows are a crowd once together they pass crowdRate, in bit/s, and until they fall to half of it.
+	crowdRate = 10e6
+	// crowdMemory is the time constant of their rate.
+	crowdMemory = 300 * time.Millisecond
 	// farMargin is how much longer than the base's a path may be and still take light flows.
 	farMargin = 2 * time.Millisecond
 )
 
 // crowd notices many light flows that add up to a heavy load, which one path may not carry.
 type crowd struct {
-	beats int
-	bytes uint64    // sent on the base, at the last beat
-	at    mono.Time // of that beat
-	until mono.Time // 0 while there is no crowd
+	rate  float64
+	bytes uint64 // sent by light flows, as of at
+	at    mono.Time
+
+	present bool
+	// everywhere says that the lanes without a transfer have not been enough.
+	everywhere bool
 }
 
 func (k *link) watchCrowd(now mono.Time) {
-	c, base := &k.crowd, k.lanes[0]
-	rate := 8 * float64(base.traffic.TxBytes-c.bytes) / now.Sub(c.at).Seconds()
-	c.bytes, c.at = base.traffic.TxBytes, now
-	if c.until != 0 {
-		for _, l := range k.lanes[1:] {
-			if load := k.load(l); load.Bulk+load.Chatty == 0 {
-				rate += l.txRate
-			}
+	c, bytes := &k.crowd, k.tunnel.Placer().LightBytes()
+	span := max(now.Sub(c.at), 1)
+	c.rate += gainOf(span, crowdMemory) * (8*float64(bytes-c.bytes)/span.Seconds() - c.rate)
+	c.bytes, c.at = bytes, now
+	c.present = c.rate >= crowdRate || c.present && c.rate >= crowdRate/2
+
+	spare, full := 0, false
+	for _, l := range k.lanes[1:] {
+		if l.pair != nil && k.load(l).Bulk == 0 {
+			spare++
+			full = full || l.txRate > crowdRate && l.full()
 		}
 	}
-	if load := k.load(base); rate < crowdRate/2 || load.Bulk+load.Chatty > 0 {
-		c.beats = 0
-	} else if rate >= crowdRate || c.until != 0 {
-		c.beats++
-	}
-	if c.beats >= crowdBeats {
-		c.until = now.Add(crowdMemory)
-	} else if now >= c.until {
-		c.until = 0
-	}
+	c.everywhere = c.present && (c.everywhere || full || spare == 0 && k.lanes[0].full())
 }

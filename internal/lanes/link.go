@@ -168,14 +168,14 @@ func (k *link) publish() {
 		return
 	}
 	var view [1 + wire.MaxLanes]place.Lane
-	base, mayUse, crowded := k.lanes[0].pair, k.mayUseLanes(), k.crowd.until != 0
+	base, mayUse, crowded := k.lanes[0].pair, k.mayUseLanes(), k.crowd.present
 	for i, l := range k.lanes {
 		if l.pair != nil {
 			view[i] = place.Lane{
 				Usable: mayUse && k.ready(l),
 				Full:   l.full(),
 				Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
-				Light:  crowded && k.load(l).Bulk == 0 && (!base.timed || l.pair.floor < base.floor+farMargin),
+				Light:  crowded && (k.crowd.everywhere || k.load(l).Bulk == 0) && (!base.timed || l.pair.floor < base.floor+farMargin),
 			}
 		}
 	}
@@ -191,7 +191,7 @@ func (k *link) load(l *lane) place.Load {
 
 // heavy reports whether any heavy flow is being sent, or a crowd of light ones.
 func (k *link) heavy() bool {
-	if k.crowd.until != 0 && k.busy {
+	if k.crowd.present && k.busy {
 		return true
 	}
 	for _, load := range k.loads {

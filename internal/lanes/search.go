@@ -105,7 +105,7 @@ func (k *link) searchGap() time.Duration {
 
 // loaded reports whether l carries enough to fill a path.
 func (k *link) loaded(l *lane) bool {
-	return l.number != 0 && (k.load(l).Bulk > 0 || k.crowd.until != 0 && l.txRate > crowdRate)
+	return l.number != 0 && (k.load(l).Bulk > 0 || k.crowd.present && l.txRate > crowdRate)
 }
 
 // shares reports whether two pairs showed the same delay, to within margin, in most waves.

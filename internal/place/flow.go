@@ -37,7 +37,7 @@ type Flow struct {
 	bytes, packets int
 	since, due     mono.Time
 	version        uint32
-	lane           int
+	share          uint32  // its number among the light flows that have been dealt out
 	heavy          *member // nil while light
 }
 

@@ -13,7 +13,8 @@ const (
 	// Base is the number of the base tunnel's own lane.
 	Base = 0
 	// absent is how long a silent heavy flow keeps its place.
-	absent = 120 * time.Millisecond
+	absent       = 120 * time.Millisecond
+	newFlowBytes = 4 << 10
 	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
 	fullWeightShare = 0.25
 )
@@ -41,8 +42,10 @@ type Load struct {
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
 	version atomic.Uint32         // rises when lanes come or go
-	light   atomic.Pointer[[]int] // the lanes that share the light flows, if any do
+	light   atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
 	births  atomic.Uint32
+	// lightBytes is added to as each light flow is reviewed.
+	lightBytes atomic.Uint64
 
 	mu      sync.Mutex
 	lanes   []Lane // by number
@@ -60,29 +63,35 @@ func (p *Placer) SetLanes(lanes []Lane) {
 	}
 	p.lanes = append(p.lanes[:0], lanes...)
 
-	var light []int
+	var takers []int
 	for lane := range lanes {
 		if p.usable(lane) && lanes[lane].Light {
-			light = append(light, lane)
+			takers = append(takers, lane)
 		}
 	}
-	if len(light) == 0 {
+	if len(takers) == 0 {
 		p.light.Store(nil)
-	} else if old := p.light.Load(); old == nil || !slices.Equal(*old, light) {
-		p.light.Store(new(slices.Clone(light)))
+		return
 	}
+	shares := make([]int, len(lanes)-1)
+	for i := range shares {
+		if shares[i] = i + 1; !slices.Contains(takers, i+1) {
+			shares[i] = takers[i%len(takers)]
+		}
+	}
+	p.light.Store(&shares)
 }
 
-// placeLight keeps a light flow where it is if it can, and otherwise deals such flows out in turn.
+// placeLight deals light flows out in turn, if they are too many for the base.
 func (p *Placer) placeLight(f *Flow) int {
 	light := p.light.Load()
 	if light == nil {
 		return Base
 	}
-	if !slices.Contains(*light, f.lane) {
-		return (*light)[p.births.Add(1)%uint32(len(*light))]
+	if f.share == 0 {
+		f.share = p.births.Add(1)
 	}
-	return f.lane
+	return (*light)[f.share%uint32(len(*light))]
 }
 
 // Loads appends each lane's load to dst.
@@ -92,6 +101,9 @@ func (p *Placer) Loads(dst []Load, now mono.Time) []Load {
 	p.tally(now)
 	return append(dst, p.loads...)
 }
+
+// LightBytes returns about how much the light flows have sent.
+func (p *Placer) LightBytes() uint64 { return p.lightBytes.Load() }
 
 // Due reports whether f should be given to Place before its next packet.
 func (p *Placer) Due(f *Flow, now mono.Time) bool {
@@ -108,12 +120,18 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	}
 	period := lightReview
 	if f.heavy != nil {
-		f.lane, period = p.placeHeavy(f, now), heavyReview
+		lane, period = p.placeHeavy(f, now), heavyReview
 	} else {
-		f.lane = p.placeLight(f)
+		lane = p.placeLight(f)
+		// A flow's first bytes are never counted if it ends before its next review,
+		// so each new one is taken to bring what a small exchange would.
+		p.lightBytes.Add(uint64(f.bytes))
+		if f.since == 0 {
+			p.lightBytes.Add(newFlowBytes)
+		}
 	}
 	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)
-	return f.lane, turned
+	return lane, turned
 }
 
 func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {

@@ -21,6 +21,8 @@ type Inbound struct {
 	delivery
 	// relayed takes the datagrams that arrive inside relay frames.
 	relayed *Inbound
+	// unlisted, if set, is the session of every datagram, and not yet in the index table.
+	unlisted *Lane
 }
 
 // datagram is an authentic datagram.
@@ -79,6 +81,9 @@ func (in *Inbound) unseal(b []byte, from *Path, stamp int64, now mono.Time) {
 
 	d := datagram{Header: h, from: *from, stamp: stamp}
 	fresh := in.find(&d)
+	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxStockDatagram && !p.keepEarly(h.Index, b, from) {
+		in.find(&d)
+	}
 	if d.rx == nil {
 		p.stray(h, from, now)
 		return
@@ -124,7 +129,10 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 		}
 		return false
 	}
-	l := in.plane.sessions.get(d.Index)
+	l := in.unlisted
+	if l == nil {
+		l = in.plane.sessions.get(d.Index)
+	}
 	switch {
 	case l == nil:
 	case d.Type == wire.TypeLaneData:

@@ -85,6 +85,7 @@ type Plane struct {
 
 	own     ownSender
 	timers  holdTimers
+	early   early
 	strays  [indexBuckets]instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed
@@ -102,6 +103,7 @@ func New(cfg Config) *Plane {
 	p.peers.init()
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
+	p.early.in = p.NewInbound(cfg.NewIO())
 	return p
 }
 
@@ -114,6 +116,7 @@ func (p *Plane) SetRoutes(t *route.Table) {
 // Sweep forgets idle flows and drained legs. It may be called from any goroutine.
 func (p *Plane) Sweep(now mono.Time) {
 	p.guard.Sweep(now)
+	p.early.sweep()
 	for _, q := range p.allIngresses() {
 		q.sweep(now)
 	}

@@ -109,7 +109,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	if spec.Offer != nil {
 		t.prepareLanes(&spec, now)
 	}
-	if err := p.sessions.put(spec.LocalIndex, t.base); err != nil {
+	if err := p.install(t, now); err != nil {
 		return nil, err
 	}
 	if t.Laneway() {

@@ -1,0 +1,70 @@
+package plane
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+const (
+	// maxEarly covers the moment that reading a handshake reply takes, at a stock sender's speed.
+	maxEarly         = 512
+	maxStockDatagram = 9001
+)
+
+// early keeps the latest data for unknown indexes. A stock responder sends on a
+// new tunnel straight after its reply, and that data is here before the reply
+// has been read.
+type early struct {
+	mu   sync.Mutex
+	kept []earlyDatagram
+	in   *Inbound
+}
+
+type earlyDatagram struct {
+	index wire.Index
+	data  []byte
+	from  Path
+}
+
+// keepEarly returns false if the index has just become known.
+func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
+	e := &p.early
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if p.sessions.get(index) != nil {
+		return false
+	}
+	if len(e.kept) == maxEarly {
+		e.kept[0] = earlyDatagram{}
+		e.kept = e.kept[1:]
+	}
+	e.kept = append(e.kept, earlyDatagram{index, bytes.Clone(b), *from})
+	return true
+}
+
+// install makes t known, after delivering what came for it early.
+func (p *Plane) install(t *Tunnel, now mono.Time) error {
+	e := &p.early
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.in.unlisted = t.base
+	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
+		if d.index == t.base.local {
+			e.in.Open(Train{Data: d.data}, d.from, 0, now)
+		}
+		return d.index == t.base.local
+	})
+	e.in.unlisted = nil
+	e.in.Commit(now)
+	return p.sessions.put(t.base.local, t.base)
+}
+
+func (e *early) sweep() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.kept = nil
+}
