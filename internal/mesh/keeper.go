@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// checkGrid gathers the checks of many tunnels into few wake-ups.
-	checkGrid = 500 * time.Millisecond
 	// renewGap spaces the attempts to replace a tunnel that still works.
 	renewGap = 30 * time.Second
 
@@ -83,8 +81,7 @@ func (k *keeper) release(t *tunnel) {
 }
 
 func (k *keeper) schedule(t *tunnel, now mono.Time) {
-	at := now.Add(k.cfg.Timers.ConnectionAlive)
-	t.pulse.check.Set(at - at%mono.Time(checkGrid) + mono.Time(checkGrid))
+	t.pulse.check.Set(onGrid(now.Add(k.cfg.Timers.ConnectionAlive)))
 }
 
 // check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.

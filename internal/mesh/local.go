@@ -86,6 +86,12 @@ func (l *local) testOn(t *tunnel, path plane.Path, now mono.Time) {
 	t.SendOn(path, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 }
 
+// onGrid puts a routine timer off a little, so that many tunnels share one wake-up.
+func onGrid(at mono.Time) mono.Time {
+	const grid = mono.Time(500 * time.Millisecond)
+	return at - at%grid + grid
+}
+
 func allow(limiter *rate.Limiter, now mono.Time) bool {
 	return limiter.AllowN(time.Unix(0, int64(now)), 1)
 }

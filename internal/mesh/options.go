@@ -42,6 +42,8 @@ type Options struct {
 	// a new certificate (up), and when it loses its last tunnel.
 	PeerChanged func(peer *pki.Peer, up bool)
 
+	// RekeyPackets is as in lanes.Options. The simulation lowers it.
+	RekeyPackets uint64
 	// Stock makes this host neither mark its handshakes nor offer lanes, so that
 	// every peer treats it as Nebula. The simulation uses it.
 	Stock bool

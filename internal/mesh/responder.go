@@ -207,7 +207,7 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 // confirm takes the first sealed packet on a tunnel that we answered.
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
-	if e.From != (plane.Path{}) && !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
+	if !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
 		t.SetPath(e.From)
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {

@@ -20,7 +20,7 @@ func chaos(s scene, rounds int) {
 		h := s.AddHost(fmt.Sprint("h", i))
 		h.UseLighthouse(hub)
 		h.UseRelay(hub)
-		h.Stock = i%3 == 2
+		h.Stock, h.RekeyPackets = i%3 == 2, 500
 		if s.Rand.IntN(2) == 0 {
 			h.Config.Lanes.Open = config.OpenAlways
 		}
@@ -110,7 +110,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	trace := func(seed uint64) uint64 {
+	trace := func(seed uint64) uint32 {
 		s := newScene(t, seed)
 		chaos(s, 4)
 		return s.Net.Trace()

@@ -24,10 +24,11 @@ type Flow struct {
 	From, To       *Host
 	Sent, Received int
 
-	id     int
-	size   int
-	source netip.Addr
-	ticker *timer.Timer
+	id       int
+	size     int
+	source   netip.Addr
+	template []byte
+	ticker   *timer.Timer
 	// last is the number of the latest packet delivered.
 	last   int
 	lastAt mono.Time
@@ -47,13 +48,13 @@ func (w *World) AddFlow(from, to *Host, gap time.Duration, size int) *Flow {
 }
 
 // Spoof makes the flow claim another host's overlay address. Delivering it is then a fault.
-func (f *Flow) Spoof(victim *Host) { f.source = victim.Addr }
+func (f *Flow) Spoof(victim *Host) { f.source, f.template = victim.Addr, nil }
 
 // Send sends one packet now.
 func (f *Flow) Send() {
 	f.Sent++
 	if p := f.From.proc; p != nil {
-		p.write(f.packet(f.Sent))
+		p.write(f, f.Sent)
 	}
 }
 
@@ -71,11 +72,17 @@ func (f *Flow) Stall() time.Duration {
 	return stall
 }
 
+// packet returns bytes that are good until the next call.
 func (f *Flow) packet(number int) []byte {
-	payload := make([]byte, f.size)
-	binary.BigEndian.PutUint32(payload, uint32(f.id))
-	binary.BigEndian.PutUint32(payload[4:], uint32(number))
-	return packettest.UDP(netip.AddrPortFrom(f.source, uint16(1024+f.id%60000)), netip.AddrPortFrom(f.To.Addr, 9), payload)
+	if f.template == nil {
+		from, to := netip.AddrPortFrom(f.source, uint16(1024+f.id%60000)), netip.AddrPortFrom(f.To.Addr, 9)
+		f.template = packettest.UDP(from, to, make([]byte, f.size))
+		// A checksum of zero means none, so the number can change without one.
+		clear(f.template[payloadAt-2 : payloadAt])
+		binary.BigEndian.PutUint32(f.template[payloadAt:], uint32(f.id))
+	}
+	binary.BigEndian.PutUint32(f.template[payloadAt+4:], uint32(number))
+	return f.template
 }
 
 // delivered holds a packet that reached a host's device against the first two promises.
@@ -93,6 +100,9 @@ func (w *World) delivered(to *Host, packet []byte) {
 		w.fault("packet %d of flow %d was changed on the way", number, f.id)
 	case number == f.last:
 		w.fault("packet %d of flow %d (%s to %s) was delivered twice", number, f.id, f.From.Name, to.Name)
+	case number < f.last && to.Stock:
+		// Order is promised only where Laneway receives.
+		f.Received++
 	case number < f.last:
 		w.fault("packet %d of flow %d (%s to %s) was delivered after packet %d", number, f.id, f.From.Name, to.Name, f.last)
 	default:

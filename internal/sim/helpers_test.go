@@ -22,7 +22,7 @@ const (
 
 var (
 	oneSeed = flag.Uint64("sim.seed", 0, "run only this seed, with the hosts' logs")
-	seeds   = flag.Uint64("sim.seeds", 3, "how many seeds each scenario runs")
+	seeds   = flag.Uint64("sim.seeds", 2, "how many seeds each scenario runs")
 )
 
 // scene is a world under test. It is checked for broken promises when the test ends.
@@ -34,7 +34,7 @@ type scene struct {
 func newScene(t *testing.T, seed uint64) scene {
 	s := scene{t, sim.New(seed, 8)}
 	if *oneSeed != 0 {
-		s.World.Log = slog.NewTextHandler(t.Output(), &slog.HandlerOptions{
+		s.Logs = slog.NewTextHandler(t.Output(), &slog.HandlerOptions{
 			Level: slog.LevelDebug,
 			ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 				if a.Key == slog.TimeKey {

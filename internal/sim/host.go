@@ -32,6 +32,8 @@ type Host struct {
 	Material     pki.Material
 	// Stock makes the host play Nebula: one port, no mark and no lanes.
 	Stock bool
+	// RekeyPackets, if set, is how many packets a lane sends under one key.
+	RekeyPackets uint64
 	// Skew is how far the host's wall clock is from the truth. It acts at once.
 	Skew time.Duration
 	// Workers handshake jobs run side by side, and each takes JobTime.

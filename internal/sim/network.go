@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash"
-	"hash/fnv"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -48,13 +48,13 @@ type Network struct {
 	salt   uint64
 	rand   *rand.Rand
 	byAddr map[netip.Addr]*Host
-	trace  hash.Hash64
+	trace  hash.Hash32
 }
 
 func newNetwork(w *World, paths int) *Network {
 	n := &Network{
 		Links: make([]Link, paths), world: w, salt: w.Rand.Uint64(), rand: rand.New(w.entropy()),
-		byAddr: map[netip.Addr]*Host{}, trace: fnv.New64a(),
+		byAddr: map[netip.Addr]*Host{}, trace: crc32.NewIEEE(),
 	}
 	n.SetAll(Link{Delay: 500 * time.Microsecond})
 	return n
@@ -68,7 +68,7 @@ func (n *Network) SetAll(l Link) {
 }
 
 // Trace is a digest of the time, addresses and bytes of every datagram so far.
-func (n *Network) Trace() uint64 { return n.trace.Sum64() }
+func (n *Network) Trace() uint32 { return n.trace.Sum32() }
 
 func number(a netip.AddrPort) uint64 {
 	ip := a.Addr().As4()

@@ -99,6 +99,8 @@ func TestNoOrphans(t *testing.T) {
 
 // This test is not parallel, since it weighs the whole process's heap.
 func TestTenThousandCyclesLeaveNothing(t *testing.T) {
+	// Each thread that the runtime starts would weigh in too.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	s := newScene(t, 1)
 	a, b := s.AddHost("a"), s.AddHost("b")
 	a.Knows(b)

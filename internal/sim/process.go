@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -41,6 +40,8 @@ type process struct {
 	events   []plane.Event
 	// device is the packet that waits in the TUN queue.
 	device []byte
+	// read and written are scratch, for the socket and the device.
+	read, written []byte
 
 	tick, expire, sweep *timer.Timer
 	tickAt, expireAt    mono.Time
@@ -89,9 +90,9 @@ func startProcess(h *Host) (*process, error) {
 	})
 	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
 	p.mesh, err = mesh.New(mesh.Options{
-		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, Stock: h.Stock,
+		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, Stock: h.Stock, RekeyPackets: h.RekeyPackets,
 		Wall: func() time.Time { return w.Wall().Add(h.Skew) },
-		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Log).With("host", h.Name),
+		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Logs).With("host", h.Name),
 		Jobs: h.Workers,
 		Start: func(job mesh.Job) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
@@ -171,18 +172,19 @@ func (p *process) receive(port uint16, d Datagram) {
 	}
 	stamp := int64(p.world.now)
 	p.run(func(now mono.Time) {
-		p.inbound.Open(plane.Train{Data: bytes.Clone(d.Data), Segment: len(d.Data)}, plane.Path{Port: slot, Addr: d.From}, stamp, now)
+		p.read = append(p.read[:0], d.Data...)
+		p.inbound.Open(plane.Train{Data: p.read, Segment: len(d.Data)}, plane.Path{Port: slot, Addr: d.From}, stamp, now)
 		p.inbound.Commit(now)
 	})
 }
 
-// write takes an IP packet from an application.
-func (p *process) write(packet []byte) {
+// write takes one of a flow's packets from its application.
+func (p *process) write(f *Flow, number int) {
 	if len(p.backlog) >= maxBacklog {
 		return
 	}
 	p.run(func(now mono.Time) {
-		p.device = packet
+		p.device = f.packet(number)
 		if n, _, _ := p.outbound.Take(p.ingress, p, now); n > 0 {
 			p.outbound.Flush(now)
 		}
@@ -212,7 +214,11 @@ func (p *process) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Tra
 
 // Deliver implements plane.IO.
 func (p *process) Deliver(parts [][]byte) error {
-	p.world.delivered(p.host, slices.Concat(parts...)[offload.HeaderLen:])
+	p.written = p.written[:0]
+	for _, part := range parts {
+		p.written = append(p.written, part...)
+	}
+	p.world.delivered(p.host, p.written[offload.HeaderLen:])
 	return nil
 }
 

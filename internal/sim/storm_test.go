@@ -101,7 +101,7 @@ func TestFloodStarvesNobody(t *testing.T) {
 			flows := s.talk(live, hub)
 			s.Net.Tap = nil
 			var log strings.Builder
-			s.World.Log = slog.NewTextHandler(&log, nil)
+			s.Logs = slog.NewTextHandler(&log, nil)
 			hub.Workers, hub.JobTime = 1, ms
 			hub.Start()
 			s.run(second)

@@ -29,8 +29,8 @@ type World struct {
 	CA  *pkitest.CA
 	// Rand is for the scenario's own choices.
 	Rand *rand.Rand
-	// Log takes the logs of the hosts that start after it is set.
-	Log slog.Handler
+	// Logs takes the logs of the hosts that start after it is set.
+	Logs slog.Handler
 
 	now    mono.Time
 	timers timer.Queue
@@ -45,7 +45,7 @@ const maxFaults = 10
 // New returns a world with no hosts, whose network has that many paths.
 func New(seed uint64, paths int) *World {
 	w := &World{
-		CA: pkitest.NewCA("sim"), Rand: rand.New(rand.NewPCG(seed, 0)), Log: slog.DiscardHandler, now: mono.Start,
+		CA: pkitest.NewCA("sim"), Rand: rand.New(rand.NewPCG(seed, 0)), Logs: slog.DiscardHandler, now: mono.Start,
 	}
 	w.Net = newNetwork(w, paths)
 	return w

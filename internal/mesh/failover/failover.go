@@ -6,9 +6,9 @@
 // it asks from other local ports, which routers hash onto other paths. A reply
 // comes to the port that asked, and so proves both directions.
 //
-// The peer ignores a roam back to its previous address for 2 s. Each round
-// therefore ends on the port that data takes, after others have pushed that
-// port out of the peer's memory.
+// The peer ignores a roam back to its previous address for 2 s. So each round
+// ends on the port that data takes, and a port that the peer will not return to
+// is first pushed out of its memory by requests from others.
 package failover
 
 import (
@@ -36,9 +36,9 @@ const (
 
 	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
 	widestRound = 64
-	mostRounds  = 12
+	mostRounds  = 16
 	// lostRound is when a search has failed for long enough to doubt the peer itself.
-	lostRound = 3
+	lostRound = 5
 	// rest follows a search that found nothing.
 	rest = 2 * time.Second
 )
@@ -85,6 +85,9 @@ type search struct {
 	origin, round, width int
 	// found is a slot that was answered while data took another, or -1.
 	found int
+	// returned says that the last round went back to such a slot. If that fails,
+	// the peer is taken to be refusing the roam.
+	returned bool
 }
 
 // Searching reports whether the tunnel's port is only being tried, and if so
@@ -138,18 +141,20 @@ func (w *Watch) patience(v View) time.Duration {
 }
 
 // round asks from twice as many ports as the last one did, or returns to a port
-// that answered. It always asks from the origin first, so a false alarm ends there.
+// that answered. It asks from the origin first, so a false alarm ends there.
 func (w *Watch) round(now mono.Time, v View) Plan {
 	s := w.search
-	if s.round++; s.round > mostRounds || s.found < 0 && s.width > widestRound || v.Ports < 2 {
+	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widestRound || v.Ports < 2 {
 		w.search, w.waited = nil, -rest
 		return Plan{Tests: []int{s.origin}, Port: s.origin, Lost: true, Next: now.Add(Interval)}
 	}
 	tests := []int{s.origin}
-	if s.found >= 0 {
-		tests = append(tests, w.fresh(v), w.fresh(v), s.found)
-		s.found = -1
-	} else {
+	switch {
+	case s.found >= 0:
+		tests, s.found, s.returned = []int{s.found}, -1, true
+	case s.returned:
+		tests, s.returned = append(tests, w.fresh(v), w.fresh(v), v.Port), false
+	default:
 		for range min(s.width, v.Ports-1) {
 			tests = append(tests, w.fresh(v))
 		}

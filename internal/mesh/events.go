@@ -1,0 +1,79 @@
+package mesh
+
+import (
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Handle takes one event from the plane.
+func (m *Mesh) Handle(e plane.Event, now mono.Time) {
+	switch e.Kind {
+	case plane.EventHandshake:
+		m.local.count.Rx.Handshake++
+		if e.Header.Counter == 1 {
+			m.responder.handle(e.From, e.Body, now)
+		} else {
+			m.dialer.handleReply(e, now)
+		}
+	case plane.EventRecvError:
+		m.recvErrors.handle(e.Header.Index, e.From, now)
+	case plane.EventUnknownIndex:
+		m.recvErrors.unknown(e.Header, e.From, now)
+	case plane.EventWanted:
+		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
+			m.local.plane.Abandon(e.Addr)
+		}
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive:
+		if t := m.table.find(e.Tunnel); t != nil {
+			m.handleSealed(t, e, now)
+		}
+	}
+}
+
+func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
+	switch {
+	case e.Kind == plane.EventConfirmed:
+		if t.confirmed = now; t.stage == unconfirmed {
+			m.responder.confirm(t, e, now)
+		}
+	case t.stage == unconfirmed:
+	case e.Kind == plane.EventMessage:
+		m.handleMessage(t, e, now)
+	case e.Kind == plane.EventRoamed:
+		m.pilot.roam(t, e.From, now)
+	case t.Laneway():
+		m.lanes.Handle(e, now)
+	case e.Kind == plane.EventActive:
+		m.pilot.active(t, now)
+	}
+}
+
+func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
+	count := &m.local.count
+	switch h := e.Header; {
+	case h.Type == wire.TypeLighthouse:
+		count.Rx.Lighthouse++
+		m.finder.handle(t, e.Body, now)
+	case h.Type == wire.TypeRelayControl:
+		count.Rx.Relay++
+		m.relays.handle(t, e.Body, now)
+	case h.Type == wire.TypeClose:
+		count.Rx.Close++
+		m.roster.remove(t, "closed by the peer", now)
+	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
+		count.Rx.TestRequest++
+		count.Tx.TestResponse++
+		// The plane spaces out its roam events, and stock's answer goes where the request came from.
+		if !t.Laneway() && e.From.Relay == nil {
+			m.pilot.roam(t, e.From, now)
+		}
+		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
+	case h.Type == wire.TypeTest:
+		count.Rx.TestResponse++
+		t.rtt.answered(now)
+		t.endPings(now)
+		m.keeper.answered(t, now)
+		m.pilot.answered(t, e.From, now)
+	}
+}
