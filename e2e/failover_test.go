@@ -224,7 +224,7 @@ func TestHealthyLanesStayUp(t *testing.T) {
 			t.Parallel()
 			o := software(t, ours)
 			if c.busy {
-				o.Limits.CPUs = []int{lastCPU(t)}
+				o.Limits.CPUs = someCPU(t, 1)
 			}
 			l, n := newFleet(t, lab.Options{Path: c.path}, o, o)
 			a, b := n[0], n[1]
@@ -244,16 +244,18 @@ func TestHealthyLanesStayUp(t *testing.T) {
 	}
 }
 
-// lastCPU returns a processor that this process may use.
-func lastCPU(t *testing.T) (last int) {
-	var allowed unix.CPUSet
-	check(t, unix.SchedGetaffinity(0, &allowed))
-	for cpu := range 1024 {
-		if allowed.IsSet(cpu) {
-			last = cpu
+// someCPU returns one processor that this process may use. Different values of
+// n give different ones, while there are enough.
+func someCPU(t *testing.T, n int) []int {
+	var set unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &set))
+	var allowed []int
+	for cpu := 0; len(allowed) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			allowed = append(allowed, cpu)
 		}
 	}
-	return last
+	return []int{allowed[n%len(allowed)]}
 }
 
 // watchLanes requires that for a while neither end declares a lane dead,

@@ -115,9 +115,9 @@ func (n node) connect(other node) {
 	check(n.t, err)
 }
 
-func eagerPair(t *testing.T, path lab.Path) (a, b node) {
+func eagerPair(t *testing.T, path lab.Path, limits lab.Limits) (a, b node) {
 	o := software(t, ours)
-	o.Settings = lab.Settings{"lanes.open": "always"}
+	o.Settings, o.Limits = lab.Settings{"lanes.open": "always"}, limits
 	_, n := newFleet(t, lab.Options{Path: path}, o, o)
 	return n[0], n[1]
 }
@@ -125,7 +125,7 @@ func eagerPair(t *testing.T, path lab.Path) (a, b node) {
 func TestNoOrphansWithLaneHandshakesInFlight(t *testing.T) {
 	t.Parallel()
 	const delay = 20 * time.Millisecond
-	a, b := eagerPair(t, lab.Path{Delay: delay})
+	a, b := eagerPair(t, lab.Path{Delay: delay}, lab.Limits{})
 	for i := range 16 {
 		// A ping on the overlay ends two round trips in, and lanes open around then.
 		a.reach(b, patience)
@@ -142,7 +142,8 @@ func TestNoOrphansWithLaneHandshakesInFlight(t *testing.T) {
 
 func TestNoGrowthOver10000Tunnels(t *testing.T) {
 	t.Parallel()
-	a, b := eagerPair(t, lab.Path{})
+	// On more processors the pool of workers may grow at any time, by 2 MiB each.
+	a, b := eagerPair(t, lab.Path{}, lab.Limits{CPUs: someCPU(t, 0)})
 	cycle := func(count int) (settled [2]api.Process) {
 		for range count {
 			a.connect(b)
