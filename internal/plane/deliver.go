@@ -107,8 +107,9 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	t := d.rx.lane.tunnel
 	rank := t.rank.Load()
 	if d.Type == wire.TypeData {
-		rank = t.stockRank(now)
-	} else if rank == 0 {
+		rank = t.stockRank(&d.from, now)
+	}
+	if rank == 0 {
 		in.plane.drop(DropNoEpoch, 1)
 		return nil
 	}

@@ -39,9 +39,14 @@ func (e *epochs) get(id uint64) *epoch {
 	return e.current
 }
 
-// stockOverlap is how long after a stock peer changes tunnel its packets on the
-// old one count as stragglers. It declares no order, and may go back.
-const stockOverlap = time.Second
+// A stock peer declares no order among its tunnels, so we go by when their data comes.
+const (
+	// stockOverlap is how long after it changes tunnel its packets on the old
+	// one count as stragglers. After that it has gone back.
+	stockOverlap = time.Second
+	// stockSkew is how long first data on one path may be overtaken by that on another.
+	stockSkew = 100 * time.Millisecond
+)
 
 // ranking orders a peer's runs of counters for the guard: its epochs or, from a
 // stock peer, its tunnels.
@@ -52,6 +57,7 @@ type ranking struct {
 	mu     sync.Mutex
 	epoch  uint64 // the one that top belongs to, if any
 	raised mono.Time
+	via    Path // of the stock data that raised top
 }
 
 // learnEpoch ranks a tunnel whose peer has declared its epoch. Only the first declaration counts.
@@ -72,16 +78,18 @@ func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	t.rank.Store(r.top.Load())
 }
 
-// stockRank returns the rank of data arriving on a stock peer's tunnel.
-func (t *Tunnel) stockRank(now mono.Time) uint64 {
+// stockRank returns the rank of data arriving on a stock peer's tunnel, or 0 while that cannot be told.
+func (t *Tunnel) stockRank(from *Path, now mono.Time) uint64 {
 	r := &t.peer.ranking
 	if rank := t.rank.Load(); rank != 0 && rank == r.top.Load() {
 		return rank
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if rank := t.rank.Load(); rank == 0 || rank != r.top.Load() && now.Sub(r.raised) > stockOverlap {
-		r.epoch, r.raised = 0, now
+	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
+	case rank == 0 && since < stockSkew && *from != r.via:
+	case rank == 0 || rank != r.top.Load() && since > stockOverlap:
+		r.epoch, r.raised, r.via = 0, now, *from
 		t.rank.Store(r.top.Add(1))
 	}
 	return t.rank.Load()
