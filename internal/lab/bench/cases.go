@@ -24,6 +24,7 @@ type Case struct {
 	oldPeer   string // the Nebula release that the receiver runs, if any
 	untuned   bool   // no Nebula is tuned
 	strangers bool   // the workload starts with no tunnel, not an idle one
+	role      role   // that the first host plays, if any
 	workload  workload
 }
 
@@ -44,7 +45,7 @@ func Cases() []Case {
 	skew := func(i int, most time.Duration) time.Duration { return most * time.Duration(i) / 7 }
 	eight := bulk(8)
 
-	return []Case{
+	return append([]Case{
 		{Name: "main", About: "8 CUBIC transfers, 8 paths of 2.5 Gbit/s, starting from idle", duration: long, lab: shaped, workload: eight},
 		{Name: "main-bbr", About: "main, with BBR", duration: long, lab: lab.Options{Path: shaped.Path, Congestion: "bbr"}, workload: eight},
 		{Name: "main-deep", About: "main, with queues of 50 ms", duration: long, lab: shapedWith(lab.Path{Queue: 50 * ms}), workload: eight},
@@ -94,12 +95,12 @@ func Cases() []Case {
 		{Name: "rules200", About: "unshaped8, behind 200 firewall rules", duration: short, settings: manyRules(200), workload: eight},
 
 		{
-			Name: "skew-2mpps", About: "64-byte UDP, 16 flows, 2 Mpps, one-way delays of 0 to 40 ms", duration: short, workload: smallUDP(2e6, true),
-			path: func(i int) lab.Path { return lab.Path{Delay: skew(i, 40*ms)} },
+			Name: "skew-2mpps", About: "64-byte UDP, 16 flows, 2 Mpps, one-way delays of 0 to 40 ms, with every path needed",
+			duration: long, path: skewPath, workload: skewed,
 		},
 		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Both)},
 		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Forward)},
-	}
+	}, roleCases()...)
 }
 
 // Select returns the named cases. The name "all" stands for every one,

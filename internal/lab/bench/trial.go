@@ -112,6 +112,9 @@ func (t *trial) startDaemons() error {
 			o.Settings = lab.Settings{"lanes.count": t.lanes}
 		}
 		o.Settings = o.Settings.With(t.settings).With(subject.Settings)
+		if t.role != nil {
+			t.role(t.net.Hosts[0], h, &o)
+		}
 		d, err := h.Prepare(o)
 		if err != nil {
 			return err
