@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/netns"
+	"laneway/internal/lab/stock"
+	"laneway/internal/lab/storm"
+)
+
+// A storm takes every core, so these tests do not run beside the others.
+
+func runStorm(t *testing.T, o storm.Options) *storm.Report {
+	t.Helper()
+	o.Laneway, o.Nebula = software(t, ours).Binary, software(t, stock.Latest).Binary
+	o.Lanes, o.TransferRate, o.Cores = 8, 20*lab.Mbit, storm.Divide(netns.CPUs(), 4)
+	o.Progress = func(what string) { t.Log(what) }
+	report, err := storm.Run(t.Context(), o)
+	check(t, err)
+	var table strings.Builder
+	check(t, report.Print(&table))
+	t.Log("\n" + table.String())
+	for _, text := range report.Violations() {
+		t.Error(text)
+	}
+	return report
+}
+
+func TestStormOfAHundredDaemons(t *testing.T) {
+	report := runStorm(t, storm.Options{
+		Peers: 100, StockShare: 0.25, Always: true,
+		Events: []storm.Event{storm.PeersRestart, storm.HubRestart, storm.LighthouseRestart},
+	})
+	for _, s := range report.Storms {
+		if s.LanesWanted != 75*8 || s.Lanes.Count != 75 {
+			t.Errorf("%s: %d peers opened lanes, and %d lanes were wanted", s.Event, s.Lanes.Count, s.LanesWanted)
+		}
+	}
+}
+
+func TestStormDuringAFlood(t *testing.T) {
+	for name, sources := range map[string]int{"one source": 1, "many sources": 30} {
+		t.Run(name, func(t *testing.T) {
+			s := runStorm(t, storm.Options{Peers: 20, StockShare: 0.5, FloodSources: sources, FloodRate: 20000}).Storms[0]
+			if s.Refused == 0 {
+				t.Errorf("the hub refused none of %d junk handshakes", s.Junk)
+			}
+		})
+	}
+}

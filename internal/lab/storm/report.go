@@ -1,0 +1,138 @@
+package storm
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"laneway/internal/lab/traffic"
+)
+
+// Report is what a run measured.
+type Report struct {
+	Seed        uint64    `json:"seed"`
+	Peers       int       `json:"peers"`
+	EmptyHubRSS int       `json:"empty_hub_rss_bytes"` // before any peer came
+	Storms      []Storm   `json:"storms"`
+	Idle        *IdleCost `json:"idle,omitempty"`
+	// Orphans lists what the hub kept after the peers had left.
+	Orphans []string `json:"orphans"`
+}
+
+// Storm is what one event did to its target: the hub, or the lighthouse that restarted.
+type Storm struct {
+	Event Event `json:"event"`
+	// Bases is the time until each peer's first ping was answered, and Lanes
+	// until it had all its lanes. AllLanes is until the target agreed.
+	Bases       traffic.Percentiles `json:"bases"`
+	Lanes       traffic.Percentiles `json:"lanes"`
+	AllLanes    time.Duration       `json:"all_lanes_ns"`
+	LanesWanted int                 `json:"lanes_wanted"`
+
+	// TimedOut counts failed handshakes on every Laneway host. Refused and Shed
+	// count those that the target found bad, or had no room for.
+	TimedOut uint64 `json:"handshakes_timed_out"`
+	Refused  uint64 `json:"handshakes_refused"`
+	Shed     uint64 `json:"handshakes_shed"`
+	Junk     int    `json:"junk_sent"`
+
+	CPU      time.Duration `json:"cpu_ns"` // includes carrying the witness's transfer
+	RSS      int           `json:"rss_bytes"`
+	LogLines int           `json:"log_lines"`
+
+	Witness    *Witness `json:"witness,omitempty"` // absent when the hub itself restarts
+	Violations []string `json:"violations"`
+}
+
+func (s *Storm) violate(format string, args ...any) {
+	s.Violations = append(s.Violations, fmt.Sprintf(format, args...))
+}
+
+// Witness is what a transfer and a ping that were already running saw.
+type Witness struct {
+	GbitBefore float64 `json:"gbit_before"`
+	WorstGbit  float64 `json:"gbit_in_worst_second"`
+	Error      string  `json:"error,omitempty"`
+
+	PingsSent int                 `json:"pings_sent"`
+	PingsLost int                 `json:"pings_lost"`
+	RTTBefore traffic.Percentiles `json:"rtt_before"`
+	RTT       traffic.Percentiles `json:"rtt"`
+	// BareRTT is a ping beside the tunnel. Its delay is the lab's own.
+	BareRTT traffic.Percentiles `json:"bare_rtt"`
+}
+
+// IdleCost is what the hub spends on peers that have nothing to say.
+type IdleCost struct {
+	Sent     float64 `json:"packets_sent_per_s"`
+	Received float64 `json:"packets_received_per_s"`
+	Cores    float64 `json:"cores"`
+	RSS      int     `json:"rss_bytes"`
+}
+
+// Violations lists every broken invariant of the run.
+func (r *Report) Violations() []string {
+	all := slices.Clone(r.Orphans)
+	for _, s := range r.Storms {
+		for _, v := range s.Violations {
+			all = append(all, fmt.Sprintf("%s: %s", s.Event, v))
+		}
+	}
+	return all
+}
+
+// Print writes the report as a table, with a column for each storm.
+func (r *Report) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	row := func(title string, cell func(Storm) string) {
+		cells := []string{title}
+		for _, s := range r.Storms {
+			cells = append(cells, cell(s))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	witnessRow := func(title string, cell func(*Witness) string) {
+		row(title, func(s Storm) string {
+			if s.Witness == nil {
+				return "-"
+			}
+			return cell(s.Witness)
+		})
+	}
+	row(fmt.Sprint(r.Peers, " peers"), func(s Storm) string { return string(s.Event) })
+	row("bases: median, p99, worst (s)", func(s Storm) string { return spread(s.Bases) })
+	row("lanes: median, p99, worst (s)", func(s Storm) string { return spread(s.Lanes) })
+	row("lanes up at both ends", func(s Storm) string {
+		if s.AllLanes == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%d in %.2f s", s.LanesWanted, s.AllLanes.Seconds())
+	})
+	row("handshakes timed out, refused, shed", func(s Storm) string { return fmt.Sprintf("%d, %d, %d", s.TimedOut, s.Refused, s.Shed) })
+	row("junk sent, lines logged", func(s Storm) string { return fmt.Sprintf("%d, %d", s.Junk, s.LogLines) })
+	row("target's CPU and memory", func(s Storm) string { return fmt.Sprintf("%.2f s, %s", s.CPU.Seconds(), megabytes(s.RSS)) })
+	witnessRow("transfer before, and its worst second", func(w *Witness) string {
+		return fmt.Sprintf("%.2f Gbit/s, %.0f%%", w.GbitBefore, 100*w.WorstGbit/w.GbitBefore)
+	})
+	witnessRow("pings lost", func(w *Witness) string { return fmt.Sprintf("%d of %d", w.PingsLost, w.PingsSent) })
+	witnessRow("worst ping: before, during, bare (ms)", func(w *Witness) string {
+		return fmt.Sprintf("%.1f, %.1f, %.1f", w.RTTBefore.Max.Seconds()*1e3, w.RTT.Max.Seconds()*1e3, w.BareRTT.Max.Seconds()*1e3)
+	})
+	fmt.Fprintf(table, "\nhub before any peer: %s\n", megabytes(r.EmptyHubRSS))
+	if i := r.Idle; i != nil {
+		fmt.Fprintf(table, "idle hub: %.1f packets/s sent, %.1f received, %.2f%% of a core, %s\n", i.Sent, i.Received, 100*i.Cores, megabytes(i.RSS))
+	}
+	return table.Flush()
+}
+
+func spread(p traffic.Percentiles) string {
+	if p.Count == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f, %.2f, %.2f", p.P50.Seconds(), p.P99.Seconds(), p.Max.Seconds())
+}
+
+func megabytes(n int) string { return fmt.Sprintf("%.0f MB", float64(n)/1e6) }
