@@ -156,8 +156,17 @@ func leftovers(hub *api.Status) (found []string) {
 		name string
 		most int
 	}{
-		{"peers", n}, {"plane_peers", n}, {"tunnels", n}, {"lane_links", n}, {"lanes_up", lanes}, {"indexes", n + lanes},
-		{"unconfirmed_tunnels", 0}, {"pending_handshakes", 0}, {"pending_lane_handshakes", 0}, {"jobs", 0}, {"held_packets", 0},
+		{"peers", n},
+		{"plane_peers", n},
+		{"tunnels", n},
+		{"lane_links", n},
+		{"lanes_up", lanes},
+		{"indexes", n + lanes},
+		{"unconfirmed_tunnels", 0},
+		{"pending_handshakes", 0},
+		{"pending_lane_handshakes", 0},
+		{"jobs", 0},
+		{"held_packets", 0},
 	} {
 		if size, ok := hub.Tables[table.name]; !ok || size > table.most {
 			found = append(found, fmt.Sprintf("the hub has %d in %s, and should have %d", size, table.name, table.most))

@@ -1,0 +1,138 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"laneway/internal/api"
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+const startLimit = 30 * time.Second
+
+// host is a Host that runs on this machine.
+type host struct {
+	*Host
+	machine     lab.Machine
+	serves      bool // files
+	binary      string
+	config, log string
+	api         *api.Client
+	process     *lab.Process
+}
+
+func (r *run) newHost(planned *Host) (*host, error) {
+	ns, err := r.gateway.add(planned.Public.Port())
+	if err != nil {
+		return nil, err
+	}
+	dir := r.gateway.lab.Dir
+	socket := filepath.Join(dir, fmt.Sprint(planned.Public.Port(), ".sock"))
+	h := &host{Host: planned, machine: ns.Machine, binary: r.Laneway, api: api.NewClient(socket), config: socket + ".yml", log: socket + ".log"}
+	h.api.Timeout = startLimit
+	h.serves = slices.ContainsFunc(r.plan.Popular, func(i int) bool { return &r.plan.Hosts[i] == planned })
+	if !h.Laneway {
+		h.binary = r.Nebula[len(r.hosts)%len(r.Nebula)]
+	}
+	if r.Logs != "" {
+		h.log = filepath.Join(r.Logs, h.Overlay.String()+".log")
+	}
+	text, err := yaml.Marshal(r.plan.config(planned, socket))
+	if err != nil {
+		return nil, err
+	}
+	return h, os.WriteFile(h.config, text, 0o600)
+}
+
+// config is untuned, and the same for both kinds of daemon.
+func (p *Plan) config(h *Host, socket string) map[string]any {
+	type section = map[string]any
+	static, lighthouses := section{}, []string{}
+	for _, l := range p.Hosts {
+		if l.Lighthouse && !h.Lighthouse {
+			static[l.Overlay.String()], lighthouses = []string{l.Public.String()}, append(lighthouses, l.Overlay.String())
+		}
+	}
+	open, port := "on-demand", h.Public.Port()
+	if p.Always {
+		open = "always"
+	}
+	allowAll := []section{{"port": "any", "proto": "any", "host": "any"}}
+	return section{
+		"pki":             section{"ca": p.CA, "cert": h.Cert, "key": h.Key},
+		"static_host_map": static,
+		"lighthouse": section{
+			"am_lighthouse": h.Lighthouse, "hosts": lighthouses,
+			// The private address means something else on every other machine.
+			"local_allow_list": section{"0.0.0.0/0": false, "::/0": false},
+		},
+		"listen":   section{"host": "0.0.0.0", "port": port},
+		"tun":      section{"dev": lab.TUN},
+		"firewall": section{"inbound": allowAll, "outbound": allowAll},
+		"lanes":    section{"open": open, "ports": fmt.Sprintf("%d-%d", port+1, port+poolPorts)},
+		"control":  section{"socket": socket},
+	}
+}
+
+func (h *host) endpoint() traffic.Endpoint { return h.machine.At(h.Overlay) }
+
+// start returns when the daemon's device is up and has its address.
+func (h *host) start(ctx context.Context) error {
+	log, err := os.OpenFile(h.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(h.binary, "-config", h.config)
+	cmd.Stdout, cmd.Stderr = log, log
+	if h.process, err = h.machine.Spawn(cmd, lab.Limits{}); err != nil {
+		return fmt.Errorf("start %s: %w", h.Name, err)
+	}
+	for began := time.Now(); h.machine.Do(h.deviceUp) != nil && sleep(ctx, 20*time.Millisecond); {
+		if !h.process.Running() || time.Since(began) > startLimit {
+			text, _ := os.ReadFile(h.log) // only to explain the failure
+			return fmt.Errorf("%s did not start:\n%s", h.Name, text[max(0, len(text)-1000):])
+		}
+	}
+	return nil
+}
+
+func (h *host) deviceUp() error {
+	device, err := net.InterfaceByName(lab.TUN)
+	if err != nil {
+		return err
+	}
+	addrs, err := device.Addrs()
+	own := func(a net.Addr) bool { n, ok := a.(*net.IPNet); return ok && n.IP.Equal(h.Overlay.AsSlice()) }
+	if err == nil && (device.Flags&net.FlagUp == 0 || !slices.ContainsFunc(addrs, own)) {
+		return syscall.ENETDOWN
+	}
+	return err
+}
+
+// stop lets the daemon close its tunnels. How it exits is not under test.
+func (h *host) stop() {
+	defer time.AfterFunc(startLimit, h.process.Kill).Stop()
+	_ = h.process.Signal(syscall.SIGTERM)
+	_ = h.process.Wait()
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,177 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/api"
+	"laneway/internal/lab/chaos"
+)
+
+// cleanupLimit is how long a closed tunnel's state may take to go.
+const cleanupLimit = 30 * time.Second
+
+// outlivesTunnels names the tables that need not empty. The last four serve a
+// host's calls to its lighthouses, which it goes on making.
+var outlivesTunnels = []string{"conntrack", "address_hints", "pending_handshakes", "lookups", "timers"}
+
+// Part is what one machine needs beside the plan.
+type Part struct {
+	Addr    netip.Addr // which of the plan's machines this is
+	Start   time.Time  // the same on all
+	Laneway string
+	Nebula  []string // binaries, which the stock hosts take in turn
+	Logs    string   // a directory in which to keep the daemons' logs, if any
+	// Progress is told of each stage and fault, one call at a time.
+	Progress func(at time.Duration, what string)
+}
+
+type run struct {
+	Part
+	plan    *Plan
+	gateway *gateway
+	hosts   []*host
+
+	mu     sync.Mutex // guards record, and calls of Progress
+	record Record
+}
+
+// Run does one machine's part. An error means that the drill itself failed or
+// was interrupted, not that a promise broke.
+func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
+	machine := slices.IndexFunc(plan.Machines, func(m Machine) bool { return m.Addr == part.Addr })
+	switch {
+	case machine < 0:
+		return nil, fmt.Errorf("the plan has no machine at %v", part.Addr)
+	case plan.StockShare > 0 && len(part.Nebula) == 0:
+		return nil, errors.New("the plan has stock hosts, so it needs a Nebula binary")
+	case time.Now().After(part.Start):
+		return nil, fmt.Errorf("the start, %v, has passed", part.Start.Format(time.RFC3339))
+	}
+	r := &run{Part: part, plan: plan, record: Record{Machine: part.Addr, Start: part.Start}}
+	r.record.Seed = plan.Seed
+	if r.gateway, err = newGateway(part.Addr); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.gateway.close()) }()
+	for slot := range plan.HostsPerMachine {
+		h, err := r.newHost(&plan.Hosts[machine*plan.HostsPerMachine+slot])
+		if err != nil {
+			return nil, err
+		}
+		r.hosts = append(r.hosts, h)
+	}
+	stopWatching, err := r.watchWire()
+	if err != nil {
+		return nil, err
+	}
+	defer stopWatching()
+	if err := r.eachHost(func(h *host) error { return h.start(ctx) }); err != nil {
+		return nil, err
+	}
+	if late := r.now(); late > 0 {
+		return nil, fmt.Errorf("the daemons were ready %v after the start: choose a later one", late.Round(time.Millisecond))
+	}
+	r.say(fmt.Sprintf("%d hosts are ready", len(r.hosts)))
+	if err := r.loadAndBreak(ctx); err != nil {
+		return nil, err
+	}
+	stopWatching()
+	r.say("closing every tunnel")
+	err = r.eachHost(func(h *host) error { r.tearDown(ctx, h); return ctx.Err() })
+	return &r.record, err
+}
+
+func (r *run) now() time.Duration { return time.Since(r.Start) }
+
+// until waits for a time of the drill, and reports whether ctx lasted.
+func (r *run) until(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
+
+func (r *run) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *run) say(what string) {
+	if r.Progress != nil {
+		r.locked(func() { r.Progress(r.now(), what) })
+	}
+}
+
+func (r *run) eachHost(f func(*host) error) error {
+	var group errgroup.Group
+	for _, h := range r.hosts {
+		group.Go(func() error { return f(h) })
+	}
+	return group.Wait()
+}
+
+// loadAndBreak returns at the end of Settle.
+func (r *run) loadAndBreak(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, f := range r.plan.Faults {
+		group.Go(func() error { return r.inflict(ctx, f) })
+	}
+	for _, h := range r.hosts {
+		if !h.Lighthouse {
+			group.Go(func() error { return r.work(ctx, h) })
+		}
+	}
+	group.Go(func() error {
+		r.until(ctx, r.plan.WarmUp+r.plan.Load+r.plan.Settle)
+		return ctx.Err()
+	})
+	return group.Wait()
+}
+
+// tearDown records what a host costs, ends its tunnels, and records what it still holds.
+func (r *run) tearDown(ctx context.Context, h *host) {
+	cost := Cost{Host: h.Name}
+	cost.RSS, _ = h.process.RSS() // a daemon that has died shows in the flows
+	if h.Laneway {
+		if s, err := h.api.Query(ctx, api.Query{NoPeers: true}); err == nil {
+			cost.Peers, cost.Lanes, cost.Failovers = s.Tables["peers"], s.Tables["lanes_up"], s.Counters["failovers"]
+		}
+	}
+	r.locked(func() { r.record.Costs = append(r.record.Costs, cost) })
+	sleep(ctx, time.Second) // for the other machines to read theirs
+	if !h.Laneway || h.Lighthouse {
+		h.stop()
+		return
+	}
+	left := h.closeAll(ctx)
+	r.locked(func() { r.record.Remainders = append(r.record.Remainders, left) })
+}
+
+// closeAll has file servers wait a moment, so that most tunnels are closed from
+// one end and the other has to follow. A close message can be lost, so it then
+// closes whatever is still listed.
+func (h *host) closeAll(ctx context.Context) (left chaos.Remainder) {
+	if h.serves {
+		sleep(ctx, 3*time.Second)
+	}
+	for began := time.Now(); ; {
+		status, err := h.api.Status(ctx)
+		if err != nil {
+			return chaos.Remainder{Host: h.Name, Error: err.Error()}
+		}
+		left = chaos.Remainder{Host: h.Name, Tables: status.Tables}
+		maps.DeleteFunc(left.Tables, func(name string, _ int) bool { return slices.Contains(outlivesTunnels, name) })
+		if len(left.Violations()) == 0 || time.Since(began) > cleanupLimit {
+			return left
+		}
+		for _, p := range status.Peers {
+			_, _ = h.api.ClosePeer(ctx, p.Addrs[0].String()) // a failure leaves the tunnel in the tables
+		}
+		sleep(ctx, time.Second)
+	}
+}
