@@ -39,7 +39,12 @@ type Sender struct {
 	mu sync.Mutex
 	// floor is the highest stamp delivered to any flow since forgotten.
 	floor Stamp
+	ended atomic.Bool
 }
+
+// End stops all delivery from s, held runs included. They could otherwise follow
+// newer packets from the Sender that the same peer is given next.
+func (s *Sender) End() { s.ended.Store(true) }
 
 // Run is one TUN write: packets of one flow and generation, in order, from one leg.
 type Run struct {
@@ -85,6 +90,7 @@ type flowKey struct {
 }
 
 type flow struct {
+	sender    *Sender
 	mu        sync.Mutex
 	last      Stamp // of the last packet delivered, or just below the floor
 	fresh     bool  // nothing is delivered yet, and last is the sender's floor
@@ -125,6 +131,9 @@ func (f *flow) pass(r *Run, to Sink) bool {
 			f.open = next
 		}
 		return true
+	}
+	if f.sender.ended.Load() {
+		return false
 	}
 	if !f.last.before(r.First) {
 		// The floor's sequence number may be another leg's. Within one
@@ -168,7 +177,7 @@ func (sh *shard) add(key flowKey) *flow {
 		}
 	}
 	key.sender.mu.Lock()
-	f := &flow{last: key.sender.floor, fresh: true}
+	f := &flow{sender: key.sender, last: key.sender.floor, fresh: true}
 	key.sender.mu.Unlock()
 	sh.flows[key] = f
 	return f

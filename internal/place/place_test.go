@@ -1,0 +1,140 @@
+package place_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/mono"
+	"laneway/internal/place"
+)
+
+// flow sends so many packets of one size each millisecond.
+type flow struct {
+	place.Flow
+	packets, size int
+	lane          int
+}
+
+func bulk() *flow   { return &flow{packets: 100, size: 1400} }
+func chatty() *flow { return &flow{packets: 20, size: 60} }
+func light() *flow  { return &flow{packets: 1, size: 100} }
+
+type tunnel struct {
+	place.Placer
+	now   mono.Time
+	flows []*flow
+}
+
+func usable(n int) []place.Lane { return slices.Repeat([]place.Lane{{Usable: true}}, 1+n) }
+
+func newTunnel(lanes []place.Lane, flows ...*flow) *tunnel {
+	t := &tunnel{now: mono.Start, flows: flows}
+	t.SetLanes(lanes)
+	return t
+}
+
+// run returns how often flows moved.
+func (t *tunnel) run(d time.Duration) (moves int) {
+	for end := t.now.Add(d); t.now < end; t.now = t.now.Add(time.Millisecond) {
+		for _, f := range t.flows {
+			if f.packets > 0 && t.Due(&f.Flow, t.now) {
+				if lane, _ := t.Place(&f.Flow, t.now); lane != f.lane {
+					f.lane = lane
+					moves++
+				}
+			}
+			f.Count(f.packets*f.size, f.packets)
+		}
+	}
+	return moves
+}
+
+// spread returns how many sending flows each lane has, the base first.
+func (t *tunnel) spread(lanes int) []int {
+	counts := make([]int, 1+lanes)
+	for _, f := range t.flows {
+		counts[f.lane] += min(1, f.packets)
+	}
+	return counts
+}
+
+func (t *tunnel) even(lanes int) bool {
+	counts := t.spread(lanes)
+	return counts[place.Base] == 0 && slices.Max(counts[1:])-slices.Min(counts[1:]) <= 1
+}
+
+func TestTransfersSpreadEvenlyAndSettle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		lanes := rapid.IntRange(1, 16).Draw(t, "lanes")
+		tn := newTunnel(usable(lanes))
+		for range rapid.IntRange(1, 4).Draw(t, "rounds") {
+			for _, f := range tn.flows {
+				if rapid.Bool().Draw(t, "ends") {
+					f.packets = 0
+				}
+			}
+			for range rapid.IntRange(0, 20).Draw(t, "new") {
+				tn.flows = append(tn.flows, bulk())
+			}
+			if tn.run(300 * time.Millisecond); !tn.even(lanes) {
+				t.Fatalf("spread is %v", tn.spread(lanes))
+			}
+			if moves := tn.run(time.Second); moves != 0 {
+				t.Fatalf("%d moves after settling", moves)
+			}
+		}
+	})
+}
+
+func TestTransfersFollowLanesAsTheyComeAndGo(t *testing.T) {
+	tn := newTunnel(nil, bulk(), bulk(), bulk(), bulk())
+	fewer := usable(4)
+	fewer[2].Usable, fewer[3].Usable = false, false
+	for _, step := range []struct {
+		lanes []place.Lane
+		want  []int
+	}{
+		{nil, []int{4, 0, 0, 0, 0}},
+		{usable(4), []int{0, 1, 1, 1, 1}},
+		{fewer, []int{0, 2, 0, 0, 2}},
+		{usable(4), []int{0, 1, 1, 1, 1}},
+		{nil, []int{4, 0, 0, 0, 0}},
+	} {
+		tn.SetLanes(step.lanes)
+		if tn.run(2 * time.Millisecond); !slices.Equal(tn.spread(4), step.want) {
+			t.Fatalf("spread is %v, want %v", tn.spread(4), step.want)
+		}
+	}
+}
+
+func TestLightFlowsKeepToTheBase(t *testing.T) {
+	always, fading := light(), bulk()
+	tn := newTunnel(usable(4), always, fading)
+	if tn.run(time.Second); always.lane != place.Base || fading.lane == place.Base {
+		t.Fatalf("the light flow is on lane %d, and the transfer on %d", always.lane, fading.lane)
+	}
+	for range 20 {
+		fading.packets, fading.size = 1, 100
+		tn.run(time.Millisecond)
+		fading.packets = 0
+		tn.run(99 * time.Millisecond)
+	}
+	if fading.lane != place.Base {
+		t.Errorf("a transfer that became a trickle is on lane %d", fading.lane)
+	}
+	if loads := tn.Loads(nil, tn.now); slices.ContainsFunc(loads, func(l place.Load) bool { return l != place.Load{} }) {
+		t.Errorf("loads are %v", loads)
+	}
+}
+
+func TestSmallPacketsAvoidSlowAndFullLanes(t *testing.T) {
+	lanes := usable(3)
+	lanes[1].Slow, lanes[2].Full = true, true
+	tn := newTunnel(lanes, chatty(), chatty(), chatty(), chatty())
+	if tn.run(time.Second); !slices.Equal(tn.spread(3), []int{2, 0, 0, 2}) {
+		t.Errorf("spread is %v", tn.spread(3))
+	}
+}

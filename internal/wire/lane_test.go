@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+
+	"laneway/internal/packet"
+)
+
+// These bytes are in docs/protocol.md, and released hosts depend on them.
+var laneMessages = map[string]LaneMessage{
+	"010000000200000001030810920000000500000004": &Hello{Serial: 2, Heard: 1, Ask: true, Want: true, Lanes: 8, Port: 4242, Opened: 5, Closed: 4},
+	"020000000701":                               &Probe{ID: 7, Urgent: true},
+	"03010200030000006400000063010000000700000000000003e8": &Report{
+		Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
+	},
+	"0401000000050201aa02bbcc": &LaneHandshake{Step: LaneReply, Attempt: 5, Messages: [][]byte{{0xaa}, {0xbb, 0xcc}}},
+	"0502ee48ee49":             &Punch{Ports: []uint16{61000, 61001}},
+}
+
+const (
+	headerVector = "17810003010203040000000140000009"
+	offerVector  = "01011122334455667788081092"
+	markerVector = "0000000000000006" + "00000000000000000000ffff0a000001" + "00000000000000000000ffff0a000002" + "03e807d01100"
+)
+
+// pin checks a value against its bytes both ways, with a later version's tail and cut short.
+func pin[T interface{ Append([]byte) []byte }](t *testing.T, text string, want T, parse func([]byte) (T, error)) {
+	t.Helper()
+	b := fromHex(text)
+	if got := want.Append(nil); !bytes.Equal(got, b) {
+		t.Errorf("%+v is %x, want %s", want, got, text)
+	}
+	if got, err := parse(append(b, 0xff, 0xff)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("%s is %+v (%v), want %+v", text, got, err, want)
+	}
+	for n := range len(b) {
+		if _, err := parse(b[:n]); err == nil {
+			t.Errorf("accepted the first %d bytes of %s", n, text)
+		}
+	}
+}
+
+func parseMarker(b []byte) (*Marker, error) {
+	m, err := ParseMarker(b)
+	return &m, err
+}
+
+func TestLaneVectors(t *testing.T) {
+	pin(t, headerVector, Header{
+		Type: TypeLaneData, Subtype: LaneSubtype(CargoBare, 8), Reserved: 3, Index: 0x01020304, Counter: 5<<SequenceBits | 9,
+	}, ParseHeader)
+	pin(t, offerVector, &Offer{Epoch: 0x1122334455667788, Lanes: 8, Port: 4242}, ParseOffer)
+	pin(t, markerVector, &Marker{Next: 6, Flow: packet.Flow{
+		Src: [16]byte{10: 0xff, 0xff, 10, 0, 0, 1}, Dst: [16]byte{10: 0xff, 0xff, 10, 0, 0, 2},
+		SrcPort: 1000, DstPort: 2000, Proto: packet.UDP,
+	}}, parseMarker)
+	for text, msg := range laneMessages {
+		pin(t, text, msg, ParseLaneMessage)
+	}
+}
+
+func TestOfferVersions(t *testing.T) {
+	for text, want := range map[string]error{
+		"0109" + offerVector[4:]:     nil,
+		"0209" + offerVector[4:]:     ErrOffer,
+		"0000" + offerVector[4:]:     ErrOffer,
+		"01010000000000000000081092": ErrOffer,
+	} {
+		if _, err := ParseOffer(fromHex(text)); !errors.Is(err, want) {
+			t.Errorf("%s: %v, want %v", text, err, want)
+		}
+	}
+}
+
+func TestWaitRoundsUpToAboutASecond(t *testing.T) {
+	const longest = 1024 * time.Millisecond
+	for d := time.Duration(0); d < 2*longest; d += 100 * time.Microsecond {
+		got := LaneSubtype(CargoSlice, WaitFor(d)).Wait().Duration()
+		if got < min(d, longest) || got > min(max(2*d, 2*time.Millisecond), longest) {
+			t.Fatalf("a wait of %v is sent as %v", d, got)
+		}
+	}
+	if none, most := Wait(0).Duration(), Wait(15).Duration(); none != 0 || most != longest {
+		t.Errorf("waits run from %v to %v", none, most)
+	}
+}
+
+func seed(text string) map[string]string { return map[string]string{text: ""} }
+
+func FuzzHeader(f *testing.F) { fuzzRoundTrip(f, seed(headerVector), ParseHeader) }
+
+func FuzzOffer(f *testing.F) { fuzzRoundTrip(f, seed(offerVector), ParseOffer) }
+
+func FuzzMarker(f *testing.F) { fuzzRoundTrip(f, seed(markerVector), parseMarker) }
+
+func FuzzLaneMessage(f *testing.F) {
+	seeds := map[string]string{}
+	for text := range laneMessages {
+		seeds[text] = ""
+	}
+	fuzzRoundTrip(f, seeds, ParseLaneMessage)
+}
