@@ -69,7 +69,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		return
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer in.unlock(r, now)
 	var heard bool
 	var packets, size uint64
 	for i := range batch {
@@ -194,6 +194,7 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 func (in *Inbound) forward(now mono.Time) {
 	if len(in.frames) > 0 {
 		in.frame(in.onward, in.frames, now)
+		in.awaitRoom(in.onward.hop.stockTx, now)
 	}
 	in.onward, in.frames = nil, in.frames[:0]
 }

@@ -75,18 +75,19 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel
-	answer := packet.AppendEchoReply
+	var reply []byte
 	switch verdict := p.cfg.Firewall.Check(firewall.Inbound, info, t.filter, now); {
 	case verdict != firewall.Allow:
 		p.drop(refusals[firewall.Inbound][verdict], 1)
-		if !p.cfg.Firewall.Rejects(firewall.Inbound) {
-			return false
+		if p.cfg.Firewall.Rejects(firewall.Inbound) {
+			reply = packet.AppendReject(make([]byte, offload.HeaderLen), b, info)
 		}
-		answer = packet.AppendReject
 	case p.cfg.Device:
 		return true
+	default:
+		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
-	if reply := answer(make([]byte, offload.HeaderLen), b, info); len(reply) > offload.HeaderLen {
+	if len(reply) > offload.HeaderLen {
 		p.inject(t, [][]byte{reply}, false, now)
 	}
 	return false

@@ -76,6 +76,7 @@ func (d *directory) leave(t *Tunnel) {
 	}
 	if t.peer.tunnels--; t.peer.tunnels == 0 {
 		delete(d.peers, t.addrs[0])
+		t.peer.ranking.End()
 	}
 }
 

@@ -57,10 +57,17 @@ type ranking struct {
 	mu     sync.Mutex
 	epoch  uint64 // the one that top belongs to, if any
 	raised mono.Time
-	via    Path // of the stock data that raised top
+	serial uint64 // of the tunnel that raised top
+	via    Path   // of the stock data that raised top
 }
 
-// learnEpoch ranks a tunnel whose peer has declared its epoch. Only the first declaration counts.
+func (r *ranking) raise(t *Tunnel, epoch uint64, now mono.Time) {
+	r.epoch, r.serial, r.raised = epoch, t.serial, now
+	t.rank.Store(r.top.Add(1))
+}
+
+// learnEpoch ranks a tunnel whose peer has declared its epoch. Only the first
+// declaration counts. A tunnel that a later run has overtaken gets no rank, and so delivers nothing.
 func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	if t.peerEpoch.Load() != 0 || id == 0 {
 		return
@@ -71,11 +78,11 @@ func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	if !t.peerEpoch.CompareAndSwap(0, id) {
 		return
 	}
-	if r.epoch != id {
-		r.epoch, r.raised = id, now
-		r.top.Add(1)
+	if r.epoch == id {
+		t.rank.Store(r.top.Load())
+	} else if t.serial > r.serial {
+		r.raise(t, id, now)
 	}
-	t.rank.Store(r.top.Load())
 }
 
 // stockRank returns the rank of data arriving on a stock peer's tunnel, or 0 while that cannot be told.
@@ -87,10 +94,11 @@ func (t *Tunnel) stockRank(from *Path, now mono.Time) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
-	case rank == 0 && since < stockSkew && *from != r.via:
+	case r.epoch != 0 && t.serial < r.serial: // an epoch's rank could never climb back over this one
+	case rank == 0 && r.epoch == 0 && since < stockSkew && *from != r.via:
 	case rank == 0 || rank != r.top.Load() && since > stockOverlap:
-		r.epoch, r.raised, r.via = 0, now, *from
-		t.rank.Store(r.top.Add(1))
+		r.via = *from
+		r.raise(t, 0, now)
 	}
 	return t.rank.Load()
 }

@@ -47,15 +47,6 @@ func (in *Inbound) release(r *receiver, now mono.Time) {
 func (in *Inbound) settle(r *receiver, now mono.Time) {
 	in.flush(now)
 	in.forward(now)
-	if in.relayed != nil {
-		in.relayed.Commit(now)
-	}
-	for _, h := range in.borrowed {
-		h.datagram = datagram{}
-		helds.Put(h)
-	}
-	in.borrowed = in.borrowed[:0]
-
 	if in.regret {
 		in.regret = false
 		r.sequence.Regret(now)
@@ -69,6 +60,20 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 		timers.mu.Unlock()
 		in.plane.cfg.Alarm(r.sequence.Deadline())
 	}
+}
+
+// unlock ends a turn with r. What came in its relay frames is committed only
+// now, as that may need any receiver's lock, r's included.
+func (in *Inbound) unlock(r *receiver, now mono.Time) {
+	r.mu.Unlock()
+	if in.relayed != nil {
+		in.relayed.Commit(now)
+	}
+	for _, h := range in.borrowed {
+		h.datagram = datagram{}
+		helds.Put(h)
+	}
+	in.borrowed = in.borrowed[:0]
 }
 
 // Expire passes on whatever has been held long enough, and returns when it is
@@ -85,7 +90,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	next := mono.Never
 	waiting = slices.DeleteFunc(waiting, func(r *receiver) bool {
 		r.mu.Lock()
-		defer r.mu.Unlock()
+		defer t.in.unlock(r, now)
 		t.in.release(r, now)
 		t.in.settle(r, now)
 		next = min(next, r.sequence.Deadline())

@@ -81,6 +81,9 @@ func (o *Outbound) Flush(now mono.Time) {
 	o.send(now)
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
+		if relay := groups[i].sender.dataPath().Relay; relay != nil {
+			o.awaitRoom(relay.hop.stockTx, now)
+		}
 	}
 	clear(groups)
 }
@@ -108,7 +111,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	f := q.flowOf(&key)
 	t, version := f.tunnel, o.plane.peers.version.Load()
 	// A datagram's fragments keep to one leg, where the receiver can relate them.
-	pinned := it.Info.LaterFragment && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
+	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
 	if !pinned && (t == nil || f.version != version) {
 		if t = o.route(it, &key, b, now); t == nil {
 			return
@@ -215,11 +218,7 @@ func (o *Outbound) assign(it *item, f *flow) {
 func (o *Outbound) reserve() {
 	for i := range o.groups {
 		g := &o.groups[i]
-		path := &g.sender.path
-		if t := g.sender.lane.tunnel; g.sender == t.stockTx {
-			path = t.home.Load()
-		}
-		g.parcel = o.begin(g.sender, g.datagrams, path)
+		g.parcel = o.begin(g.sender, g.datagrams, g.sender.dataPath())
 	}
 }
 

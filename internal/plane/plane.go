@@ -81,6 +81,7 @@ type Plane struct {
 	relays   indexTable[Relay]
 	peers    directory
 	epochs   epochs
+	added    uint64 // counts tunnels
 	spread   uint32 // counts lane indexes, to share them over the receivers
 
 	own     ownSender

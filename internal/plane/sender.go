@@ -58,6 +58,14 @@ func (s *sender) retire(drain time.Duration) {
 	s.retired.Store(true)
 }
 
+// dataPath returns where inner packets sealed with s go.
+func (s *sender) dataPath() *Path {
+	if t := s.lane.tunnel; s == t.stockTx {
+		return t.home.Load()
+	}
+	return &s.path
+}
+
 func (s *sender) worn() bool { return s.next.Load() >= RekeyPackets || s.bytes.Load() >= RekeyBytes }
 
 // writer is one thread's means of sending.

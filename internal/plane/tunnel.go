@@ -43,6 +43,7 @@ type TunnelSpec struct {
 type Tunnel struct {
 	plane     *Plane
 	peer      *peer
+	serial    uint64 // rises with each tunnel added
 	addrs     []netip.Addr
 	filter    *firewall.Peer
 	initiator bool
@@ -93,8 +94,9 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	if !p.IndexFree(spec.LocalIndex) {
 		return nil, ErrIndexInUse
 	}
+	p.added++
 	t := &Tunnel{
-		plane: p, peer: p.peers.join(spec.Addrs[0]), addrs: slices.Clone(spec.Addrs),
+		plane: p, peer: p.peers.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer,
 	}
 	t.home.Store(&spec.Path)

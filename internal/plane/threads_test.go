@@ -1,0 +1,154 @@
+package plane_test
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
+)
+
+// funcIO is a way out for tests that the world's wire would not serve.
+type funcIO struct {
+	send    func(port int, trains []plane.Train)
+	deliver func(parts [][]byte)
+}
+
+func (io funcIO) Send(port int, _ uint32, _ netip.AddrPort, trains []plane.Train) int {
+	io.send(port, trains)
+	return 0
+}
+
+func (io funcIO) Deliver(parts [][]byte) error { io.deliver(parts); return nil }
+
+func (funcIO) Now() mono.Time { return mono.Start }
+
+func TestPacketsCostNoAllocation(t *testing.T) {
+	for _, laneway := range []bool{false, true} {
+		w, p := newPair(t, laneway)
+		if laneway {
+			p.openLane()
+			p.use(1)
+		}
+		written := 0
+		in := p.b.NewInbound(funcIO{deliver: func([][]byte) { written++ }})
+		out := p.a.NewOutbound(funcIO{send: func(_ int, trains []plane.Train) {
+			for _, train := range trains {
+				in.Open(train, p.a.via(0), 0, w.now)
+			}
+			in.Commit(w.now)
+		}})
+		src, dst := portOf(p.a.v6, 1), portOf(p.b.v6, openPort)
+		reads, q := queue{
+			offloadtest.Plain(packettest.UDP(src, dst, noise(64))),
+			offloadtest.Super(packettest.UDP(src, dst, noise(9000)), 1300),
+			offloadtest.Super(tcp(src, dst, 1, noise(60000)), 1300),
+		}, new(queue)
+		round := func() {
+			*q, w.now = reads, w.now.Add(ms)
+			_, _, _ = out.Take(p.a.ingress, q, w.now)
+			out.Flush(w.now)
+		}
+		for range 20 {
+			round()
+		}
+		if allocs := testing.AllocsPerRun(100, round); allocs != 0 || written < 300 {
+			t.Errorf("laneway=%v: %v allocations a batch, and %d writes", laneway, allocs, written)
+		}
+	}
+}
+
+func quiet(_ *config.Firewall, c *plane.Config) {
+	c.Notify, c.Alarm = func(plane.Event) bool { return true }, func(mono.Time) {}
+}
+
+// Several threads read one queue, and each path has a thread that receives,
+// while the flow is moved about.
+func TestThreadsShareOneFlowAcrossMoves(t *testing.T) {
+	const packets, threads = 20000, 4
+	w, p := newPair(t, true, quiet)
+	p.openLane()
+	p.openLane()
+	s := newStream(p.a, p.b)
+	var q queue
+	for range packets {
+		q = append(q, offloadtest.Super(s.packet(400), 0))
+	}
+
+	var senders, receivers sync.WaitGroup
+	var paths [3]chan plane.Train
+	for i := range paths {
+		paths[i] = make(chan plane.Train, 16)
+		receivers.Go(func() {
+			in := p.b.NewInbound(p.b) // whose writes have no lock but the guard's
+			for train := range paths[i] {
+				in.Open(train, p.a.via(0), 0, w.now)
+				in.Commit(w.now)
+			}
+		})
+	}
+	var batches atomic.Int32
+	for range threads {
+		senders.Go(func() {
+			out := p.a.NewOutbound(funcIO{send: func(port int, trains []plane.Train) {
+				for _, train := range trains {
+					paths[port] <- plane.Train{Data: slices.Clone(train.Data), Segment: train.Segment}
+				}
+			}})
+			for n, _, _ := out.Take(p.a.ingress, &q, w.now); n > 0; n, _, _ = out.Take(p.a.ingress, &q, w.now) {
+				out.Flush(w.now)
+				if n := batches.Add(1); n%5 == 0 {
+					p.use(int(n) % 3)
+					p.a.Sweep(w.now)
+					p.b.Sweep(w.now)
+					p.b.Expire(w.now)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	for _, path := range paths {
+		close(path)
+	}
+	receivers.Wait()
+	s.expectLost(0)
+}
+
+// Many senders can share one relay hop, and only one thread at a time writes to it.
+func TestFramesQueueLittleBehindASlowSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(3), w.start(2)
+		toB, toA := w.relay(a, r, b)
+		w.handshake(a, b, false, toB, toA).promote()
+		slow := make(chan struct{})
+		io := funcIO{send: func(int, []plane.Train) { <-slow }}
+		go func() {
+			raw := queue{offloadtest.Plain(newStream(a, r).packet(100))}
+			out := a.NewOutbound(io)
+			_, _, _ = out.Take(a.ingress, &raw, w.now)
+			out.Flush(w.now)
+		}()
+		synctest.Wait()
+		s := newStream(a, b)
+		go func() {
+			for range 100 {
+				s.send(1)
+			}
+		}()
+		if synctest.Wait(); s.sent > 10 {
+			t.Errorf("%d batches wait for the hop", s.sent)
+		}
+		close(slow)
+		if synctest.Wait(); s.sent != 100 {
+			t.Errorf("the sender stopped after %d batches", s.sent)
+		}
+	})
+}
