@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -59,14 +60,18 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 // Pending lists the handshakes under way, then those that timed out in the last minute.
 func (m *Mesh) Pending() []PendingStatus {
 	var pending []PendingStatus
+	failed := m.dialer.failures.list
 	for _, addr := range sortedAddrs(m.dialer.byAddr) {
 		if dl := m.dialer.byAddr[addr]; !dl.hushed {
 			status := m.dialer.status(dl)
-			status.Failed = slices.ContainsFunc(m.dialer.failures.list, func(f failure) bool { return f.Addr == addr })
+			// A fresh attempt must not hide why the last one failed.
+			if i := slices.IndexFunc(failed, func(f failure) bool { return f.Addr == addr }); i >= 0 {
+				status.Failed, status.LastError = true, cmp.Or(status.LastError, failed[i].LastError)
+			}
 			pending = append(pending, status)
 		}
 	}
-	for _, f := range m.dialer.failures.list {
+	for _, f := range failed {
 		if m.dialer.byAddr[f.Addr] == nil {
 			pending = append(pending, f.PendingStatus)
 		}

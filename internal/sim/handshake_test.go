@@ -195,3 +195,26 @@ func TestPingAnswersExactlyOnce(t *testing.T) {
 		s.want(err == nil && len(results) > 0 && results[0].Lost, "got %+v, %v", results, err)
 	})
 }
+
+func TestReplyToStockStepsAroundADeadPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From != a.Listen() }
+		s.WatchStock()
+		s.startAll()
+		s.resume(promise, []*sim.Flow{s.AddFlow(b, a, 10*ms, 100)})
+		s.resume(10*ms, []*sim.Flow{s.AddFlow(a, b, 10*ms, 100)})
+	})
+}
+
+func TestUntrustedPeerGetsNoTunnelInEitherRole(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		a.Material.Blocklist = []string{pkitest.Identity(b.Material).Initiating().Fingerprint}
+		s.startAll()
+		there, back := s.AddFlow(a, b, second, 100), s.AddFlow(b, a, second, 100)
+		s.run(10 * second)
+		s.want(there.Received+back.Received == 0 && a.Stats().Tables.Tunnels == 0, "the blocklisted peer got through")
+		a.Do(func(m *mesh.Mesh, _ mono.Time) {
+			s.want(len(m.Pending()) == 1 && m.Pending()[0].LastError != "", "pending: %+v", m.Pending())
+		})
+	})
+}
