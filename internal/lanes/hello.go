@@ -11,6 +11,8 @@ import (
 const (
 	// idleClose is how long lanes stay open after the last heavy flow.
 	idleClose = 30 * time.Second
+	// spareClose is how long a replaced tunnel keeps its lanes, for the packets and markers still on them.
+	spareClose = maxRTT
 	// retrySlack is added to the round trip before a message is sent again.
 	retrySlack = 50 * time.Millisecond
 	maxRetry   = 5 * time.Second
@@ -28,6 +30,8 @@ type greeting struct {
 	// wantedSince is our first serial of those that, unbroken, want lanes.
 	wantedSince uint32
 	lastHeavy   mono.Time
+	// replaced is when the tunnel was found to be no longer primary, while it wanted lanes.
+	replaced mono.Time
 }
 
 // greet times the round trip of a new tunnel.
@@ -54,8 +58,18 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 	}
 	next := g.lastHeavy.Add(idleClose)
 	hello := g.own
-	hello.Want = (opts.Always || now < next) && opts.Count > 0 && k.tunnel.Primary() && k.home.Relay == nil
-	if !hello.Want || opts.Always {
+	if opts.Always {
+		next = mono.Never
+	}
+	if k.tunnel.Primary() {
+		g.replaced = 0
+	} else {
+		if g.replaced == 0 && g.own.Want {
+			g.replaced = now
+		}
+		next = min(next, g.replaced.Add(spareClose))
+	}
+	if hello.Want = now < next && opts.Count > 0 && k.home.Relay == nil; !hello.Want {
 		next = mono.Never
 	}
 	if k.tunnel.Initiator() {

@@ -99,6 +99,7 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	k.removed = true
 	for _, s := range k.surveys {
 		if s.purpose == pinging && !s.over {
+			s.over = true
 			s.then(s, s.deadline)
 		}
 	}
@@ -157,8 +158,12 @@ func (m *Manager) Deadline() mono.Time {
 }
 
 func (m *Manager) run(k *link, now mono.Time) {
-	if !k.removed {
-		m.schedule(k, max(k.step(now), now+1))
+	if k.removed {
+		return
+	}
+	// A hook may remove the link during its step.
+	if due := k.step(now); !k.removed {
+		m.schedule(k, max(due, now+1))
 	}
 }
 

@@ -83,7 +83,7 @@ func (k *link) submit(work func() error, done func(error, mono.Time)) bool {
 // lead is the initiator's part, and returns when it is next due.
 func (k *link) lead(wanted bool, now mono.Time) mono.Time {
 	o, have := &k.opening, len(k.lanes)-1
-	if (!wanted || have > k.agreed()) && o.closed < o.attempt {
+	if (!wanted || have+len(o.started) > k.agreed()) && o.closed < o.attempt {
 		k.closeLanes()
 		o.attempt++ // disowns a job that is out
 		o.closed, have = o.attempt, 0
@@ -217,6 +217,9 @@ func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
 	for _, spec := range specs {
 		if spec.Number < 1 || spec.Number > min(len(k.lanes), k.m.opts.Count) {
 			return false
+		}
+		if spec.Number == 1 && len(k.lanes) > 1 {
+			k.closeLanes() // as the initiator has, though its Hello is yet to say so
 		}
 		opened, err := k.tunnel.OpenLane(spec)
 		if err != nil {
