@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,7 +48,7 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 		}
 		sleep(ctx, calm)
 	}
-	crowd, err := f.gather(ctx, target)
+	crowd, err := f.gather(ctx, target, restarted[0] == target)
 	if err != nil {
 		return s, err
 	}
@@ -136,22 +137,32 @@ type crowd struct {
 	gate     chan struct{}
 	disperse context.CancelFunc
 	group    errgroup.Group
+	early    int
 	// bases and lanes hold each peer's times, or 0.
 	bases, lanes []time.Duration
 }
 
-func (f *fleet) gather(ctx context.Context, target node) (*crowd, error) {
+// gather readies the peers. A target that is not about to restart may have found a
+// few of them already, when it tested an old tunnel, and their lanes then count.
+func (f *fleet) gather(ctx context.Context, target node, restarting bool) (*crowd, error) {
 	handshakes := make([]uint64, len(f.peers))
+	var early atomic.Int64
 	if err := each(ctx, f.peers, func(i int, p node) error {
-		status, err := p.totals(ctx)
-		if err == nil {
-			handshakes[i] = status.Counters["lane_handshakes"]
+		status, err := p.query(ctx, api.Query{})
+		if err != nil {
+			return err
 		}
-		return err
+		handshakes[i] = status.Counters["lane_handshakes"]
+		if view := viewIn(status, target.Host.Name); view != nil && !restarting {
+			handshakes[i] -= uint64(len(view.Lanes))
+			early.Add(1)
+		}
+		return nil
 	}); err != nil {
 		return nil, err
 	}
 	c := &crowd{gate: make(chan struct{}), bases: make([]time.Duration, len(f.peers)), lanes: make([]time.Duration, len(f.peers))}
+	c.early = int(early.Load())
 	ctx, c.disperse = context.WithCancel(ctx)
 	var ready sync.WaitGroup
 	for i, p := range f.peers {
@@ -208,7 +219,7 @@ func (c *crowd) await(ctx context.Context, p node, passes func(*api.Status) bool
 }
 
 func (c *crowd) release(s *Storm) error {
-	c.start = time.Now()
+	s.Early, c.start = c.early, time.Now()
 	close(c.gate)
 	err := c.group.Wait()
 	never := func(d time.Duration) bool { return d == 0 }

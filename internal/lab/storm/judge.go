@@ -34,8 +34,10 @@ func (f *fleet) census(ctx context.Context) (census, error) {
 }
 
 // view returns one host's view of another, or nil.
-func (c census) view(from, of string) *api.Peer {
-	peers := c[from].Peers
+func (c census) view(from, of string) *api.Peer { return viewIn(c[from], of) }
+
+func viewIn(status *api.Status, of string) *api.Peer {
+	peers := status.Peers
 	if i := slices.IndexFunc(peers, func(p api.Peer) bool { return p.Name == of }); i >= 0 {
 		return &peers[i]
 	}
@@ -72,6 +74,9 @@ func (f *fleet) judge(ctx context.Context, before census, restarted []node, targ
 
 	if missing := len(f.peers) - s.Bases.Count; missing > 0 {
 		s.violate("%d peers had no answer from %s in %v", missing, target.Host.Name, patience)
+	}
+	if s.LanesWanted > 0 && s.AllLanes == 0 {
+		s.violate("not every lane was up in %v", patience)
 	}
 	if s.Witness != nil && s.Witness.Error != "" {
 		s.violate("the witness's transfer: %s", s.Witness.Error)

@@ -31,6 +31,8 @@ type Storm struct {
 	Lanes       traffic.Percentiles `json:"lanes"`
 	AllLanes    time.Duration       `json:"all_lanes_ns"`
 	LanesWanted int                 `json:"lanes_wanted"`
+	// Early counts the Laneway peers that the target had reached before the clock started.
+	Early int `json:"early"`
 
 	// TimedOut counts failed handshakes on every Laneway host. Refused and Shed
 	// count those that the target found bad, or had no room for.
@@ -103,6 +105,7 @@ func (r *Report) Print(w io.Writer) error {
 		})
 	}
 	row(fmt.Sprint(r.Peers, " peers"), func(s Storm) string { return string(s.Event) })
+	row("reached before the start", func(s Storm) string { return fmt.Sprint(s.Early) })
 	row("bases: median, p99, worst (s)", func(s Storm) string { return spread(s.Bases) })
 	row("lanes: median, p99, worst (s)", func(s Storm) string { return spread(s.Lanes) })
 	row("lanes up at both ends", func(s Storm) string {
