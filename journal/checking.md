@@ -43,6 +43,8 @@ as `replay`, and fails on that build.
   1 s of its handshake, and nowhere else.
 - **Two tunnels in turn are not two at once.** Comparing each index's first and last use reported Nebula itself as holding two tunnels
   for 4.4 s. An index that returns after a second's absence now starts a new entry.
+- **A move is not spraying.** A limit of 50 changes of source port a second fired once. Repeats of that seed showed up to 45 in 7 ms, between
+  just two ports, as two paths' queues drained side by side. Spraying now means changes that go on for over a second.
 - **Orphans that were new tunnels.** After teardown, hosts had a tunnel and pending handshakes again. They went away once the run
   blackholed the overlay first, which stops closed TCP connections from retrying.
 - **Growth that was not a leak.** Over 10,000 tunnels the heap grew by 2.2 to 2.6 MB. The profile showed one more worker's

@@ -120,12 +120,14 @@ func TestWatcherKnowsStocksBytes(t *testing.T) {
 			t.Errorf("%s: %v", name, w.Violations())
 		}
 	}
-	var w Watcher
-	for i := range 100 {
-		w.see(0, uint16(i%2), datagram(1, 0, 3))
-	}
-	if !w.Sprayed {
-		t.Error("missed data alternating between two ports")
+	for lasting, sprayed := range map[time.Duration]bool{sec / 10: false, 2 * sec: true} {
+		var w Watcher
+		for i := range 200 {
+			w.see(lasting*time.Duration(i)/200, uint16(i%2), datagram(1, 0, 3))
+		}
+		if w.Sprayed != sprayed {
+			t.Errorf("two ports alternating for %v: sprayed is %v", lasting, w.Sprayed)
+		}
 	}
 }
 

@@ -119,10 +119,12 @@ func (f *fetcher) fetch(ctx context.Context, on *lab.Host) traffic.StreamResult 
 	defer cancel()
 	server, out := netip.AddrPortFrom(f.server.Overlay, f.port), filepath.Join(f.dir, "copy")
 	_ = os.Remove(out) // absent at first
+	// A client started while its daemon is down would otherwise take the underlay's address.
+	local := on.Overlay.String()
 	args := map[Client][]string{
-		Curl:   {"--silent", "--show-error", "--fail", "--noproxy", "*", "--output", out, "http://" + server.String() + "/file"},
-		Rsync:  {"--inplace", "rsync://" + server.String() + "/files/file", out},
-		Iperf3: {"--client", server.Addr().String(), "--port", fmt.Sprint(f.port), "--reverse", "--bytes", strconv.Itoa(len(f.want))},
+		Curl:   {"--interface", local, "--silent", "--show-error", "--fail", "--noproxy", "*", "--output", out, "http://" + server.String() + "/file"},
+		Rsync:  {"--address", local, "--inplace", "rsync://" + server.String() + "/files/file", out},
+		Iperf3: {"--bind", local, "--client", server.Addr().String(), "--port", fmt.Sprint(f.port), "--reverse", "--bytes", strconv.Itoa(len(f.want))},
 	}
 	r := traffic.StreamResult{Sent: int64(len(f.want))}
 	if _, err := on.Run(ctx, string(f.client), args[f.client]...); err != nil {

@@ -21,8 +21,9 @@ const (
 	typeHandshake = 0
 	typeData      = 1
 
-	// Moving off dead paths changes the source port a few times in a second.
-	maxPortChanges = 50
+	// One move interleaves two ports until the old path has drained, and a search
+	// tries a few ports a second. Spraying goes on without a pause this long.
+	sprayPause = 50 * time.Millisecond
 )
 
 // stockSubtypes holds the highest subtype of each of stock's types.
@@ -32,10 +33,9 @@ var stockSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
 type Watcher struct {
 	Wire
 
-	index       uint32
-	port        uint16
-	second      time.Duration
-	portChanges int
+	index                   uint32
+	port                    uint16
+	firstChange, lastChange time.Duration // of the port, since the last pause
 }
 
 // Read takes the sender's datagrams from a capture at the stock host.
@@ -80,14 +80,14 @@ func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
 		w.Tunnels = append(w.Tunnels, Tunnel{Index: index, First: at, Last: at})
 	}
 	w.index = index
-	if second := at.Truncate(time.Second); second != w.second {
-		w.second, w.portChanges = second, 0
+	if port == w.port {
+		return
 	}
-	if port != w.port {
-		w.port = port
-		w.portChanges++
-		w.Sprayed = w.Sprayed || w.portChanges > maxPortChanges
+	if w.port = port; at-w.lastChange > sprayPause {
+		w.firstChange = at
 	}
+	w.lastChange = at
+	w.Sprayed = w.Sprayed || at-w.firstChange > handover
 }
 
 // foreign names what stock would not have sent in b, or returns "".
