@@ -24,6 +24,7 @@ type answers struct {
 	echoes []wire.Echo
 	back   []plane.Path // the last few pairs that probes came on
 	urgent bool
+	full   bool      // some probe was of full size, as those that test a lane's health are
 	urged  mono.Time // when an urgent probe last made us check our own pairs
 	turn   int       // the lane that the last report took
 }
@@ -40,6 +41,7 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	}
 	a.echoes = append(a.echoes, wire.Echo{ID: msg.ID, Arrived: arrived})
 	a.urgent = a.urgent || msg.Urgent
+	a.full = a.full || len(e.Body)+plane.ControlOverhead >= minWidth
 	if len(a.back) < urgentReturns && !slices.Contains(a.back, e.From) {
 		a.back = append(a.back, e.From)
 	}
@@ -70,7 +72,7 @@ func (k *link) answer(now mono.Time) {
 	}
 	// Progress clears a lane whose own probes, or our usual reports, are stuck in a queue.
 	var report wire.Report
-	if k.width.limit == 0 {
+	if a.full && k.width.limit == 0 {
 		report.Progress = k.progress()
 	}
 	for report.Echoes = range slices.Chunk(a.echoes, wire.MaxEchoes) {
@@ -79,7 +81,7 @@ func (k *link) answer(now mono.Time) {
 		}
 		report.Progress = nil
 	}
-	a.echoes, a.back, a.urgent = nil, nil, false
+	a.echoes, a.back, a.urgent, a.full = nil, nil, false, false
 }
 
 // reportPath takes the lanes in turn, so that no one dead path silences us.

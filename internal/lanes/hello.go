@@ -96,7 +96,7 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 	if g.owed {
 		k.reply(g.owedTo, &hello, now)
 	} else if due {
-		k.tell(&hello, now)
+		k.retell(&hello, g.retry.tries > 1, now)
 	}
 	if g.owed = false; hello.Ask {
 		next = min(next, g.retry.at)

@@ -131,6 +131,15 @@ func (k *link) send(path plane.Path, msg wire.LaneMessage, size int, now mono.Ti
 // tell sends on the base's port pair.
 func (k *link) tell(msg wire.LaneMessage, now mono.Time) { k.send(k.lanes[0].pair.path, msg, 0, now) }
 
+// retell sends a message that has gone unanswered on another pair too, as the
+// base's may be overrun by the very flows that are waiting for lanes.
+func (k *link) retell(msg wire.LaneMessage, again bool, now mono.Time) {
+	k.tell(msg, now)
+	if again && k.home.Relay == nil {
+		k.send(k.poolPath(), msg, 0, now)
+	}
+}
+
 // reply also sends back the way that a request came, in case the base's pair is dead.
 func (k *link) reply(from plane.Path, msg wire.LaneMessage, now mono.Time) {
 	k.tell(msg, now)

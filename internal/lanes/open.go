@@ -93,7 +93,7 @@ func (k *link) lead(wanted bool, now mono.Time) mono.Time {
 		return mono.Never
 	case now < o.retry.at:
 	case o.sent != nil:
-		k.tell(o.sent, now)
+		k.retell(o.sent, o.retry.tries > 0, now)
 		if k.fail(&o.retry, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
 			k.lanes[0].doubt(dropping, now)
 		}

@@ -13,7 +13,7 @@ import (
 // These bytes are in docs/protocol.md, and released hosts depend on them.
 var laneMessages = map[string]LaneMessage{
 	"010000000200000001030810920000000500000004": &Hello{Serial: 2, Heard: 1, Ask: true, Want: true, Lanes: 8, Port: 4242, Opened: 5, Closed: 4},
-	"020000000701":                               &Probe{ID: 7, Urgent: true},
+	"020000000701": &Probe{ID: 7, Urgent: true},
 	"03010200030000006400000063010000000700000000000003e8": &Report{
 		Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
 	},
