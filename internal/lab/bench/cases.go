@@ -98,6 +98,10 @@ func Cases() []Case {
 			Name: "skew-2mpps", About: "64-byte UDP, 16 flows, 2 Mpps, one-way delays of 0 to 40 ms, with every path needed",
 			duration: long, path: skewPath, workload: skewed,
 		},
+		{
+			Name: "skew-moves", About: "the same with no cap on the paths, so that lanes move to quicker ones by choice",
+			duration: short, path: func(i int) lab.Path { return lab.Path{Delay: skew(i, 40*ms)} }, workload: skewed,
+		},
 		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Both)},
 		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Forward)},
 	}, roleCases()...)
