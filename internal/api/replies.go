@@ -8,7 +8,7 @@ import (
 // Query narrows a status request.
 type Query struct {
 	Peer    string // a name or overlay address; empty means all
-	NoPeers bool   // leave Peers empty, which is cheap on a large host
+	NoPeers bool   // leave out the peers and their health, which is cheap on a large host
 	Collect bool   // collect garbage first, so that Process.HeapBytes is the live heap
 }
 

@@ -32,7 +32,11 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		runtime.GC()
 		runtime.GC() // a sync.Pool lets go only at the second
 	}
-	status, err := b.snapshot(ctx)
+	list := b.parts.mesh.Peers
+	if q.NoPeers {
+		list = b.lighthouses
+	}
+	status, err := b.snapshotOf(ctx, list)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,21 @@ import (
 
 // snapshot is the whole status, but for the rates of stock peers.
 func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
+	return b.snapshotOf(ctx, b.parts.mesh.Peers)
+}
+
+// lighthouses lists only the peers that the host's own description needs.
+func (b *backend) lighthouses(now mono.Time) (peers []mesh.PeerStatus) {
+	for _, addr := range b.settings.current.Load().cfg.Lighthouse.Hosts {
+		if peer, ok := b.parts.mesh.Peer(addr, now); ok {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// snapshotOf is a status with the peers that list returns, on the control goroutine.
+func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.PeerStatus) (*api.Status, error) {
 	var (
 		peers   []mesh.PeerStatus
 		pending []mesh.PendingStatus
@@ -29,7 +44,7 @@ func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
 	)
 	p := b.parts
 	if err := p.control.call(ctx, func(at mono.Time) {
-		now, peers, pending, stats = at, p.mesh.Peers(at), p.mesh.Pending(), p.mesh.Stats()
+		now, peers, pending, stats = at, list(at), p.mesh.Pending(), p.mesh.Stats()
 	}); err != nil {
 		return nil, err
 	}
