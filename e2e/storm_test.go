@@ -34,8 +34,8 @@ func TestStormOfAHundredDaemons(t *testing.T) {
 		Events: []storm.Event{storm.PeersRestart, storm.HubRestart, storm.LighthouseRestart},
 	})
 	for _, s := range report.Storms {
-		if s.LanesWanted != 75*8 || s.Lanes.Count != 75 {
-			t.Errorf("%s: %d peers opened lanes, and %d lanes were wanted", s.Event, s.Lanes.Count, s.LanesWanted)
+		if s.Bases.Count != 100 || s.Lanes.Count != 75*8 {
+			t.Errorf("%s: %d bases and %d lanes came up", s.Event, s.Bases.Count, s.Lanes.Count)
 		}
 	}
 }

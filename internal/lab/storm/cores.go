@@ -30,7 +30,7 @@ func Divide(cpus []int, hub int) Cores {
 	}
 	c := Cores{Hub: cpus[:hub], Witness: rest, Lighthouses: rest, Peers: rest, Lab: rest}
 	if n := len(rest) / 7; len(cpus)-hub >= 8 {
-		c.Witness, c.Lighthouses, c.Lab, c.Peers = rest[:n], rest[n:2*n], rest[2*n:3*n+1], rest[3*n+1:]
+		c.Witness, c.Lighthouses, c.Lab, c.Peers = rest[:n], rest[n:2*n], rest[2*n:3*n+2], rest[3*n+2:]
 	}
 	return c
 }

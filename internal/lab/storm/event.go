@@ -4,20 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"laneway/internal/api"
-	"laneway/internal/lab/traffic"
 )
 
 const (
-	// poll is the pause between a peer's pings, and between looks at its lanes.
+	// poll is the pause between a peer's pings, and between looks at the target.
 	poll = 100 * time.Millisecond
 	// calm lets daemons that have just started reach their lighthouses.
 	calm = time.Second
@@ -48,10 +42,7 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 		}
 		sleep(ctx, calm)
 	}
-	crowd, err := f.gather(ctx, target, restarted[0] == target)
-	if err != nil {
-		return s, err
-	}
+	crowd := f.gather(ctx, target)
 	defer crowd.disperse()
 
 	var w *witnessing
@@ -81,18 +72,22 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 
 // release lets the crowd go, and measures the target until it has served them all.
 func (f *fleet) release(ctx context.Context, c *crowd, target node, s *Storm) error {
+	lanes, err := f.countLanes(ctx, target, s)
+	if err != nil {
+		return err
+	}
 	logged := strings.Count(target.Log(), "\n")
 	cpu, err := target.Process().CPUTime()
 	if err != nil {
 		return err
 	}
-	var profiling errgroup.Group
+	var profiling, timing errgroup.Group
 	profiling.Go(func() error { return f.profile(ctx, s.Event, target, "cpu") })
 	stopFlood := f.flood.start(ctx, target.Host)
-	err = c.release(s)
-	if err == nil {
-		err = f.awaitTarget(ctx, target, c.start, s)
-	}
+	start := c.release()
+	timing.Go(func() (err error) { s.Bases, err = c.wait(); return err })
+	timing.Go(func() (err error) { s.Lanes, err = lanes.wait(ctx, start); return err })
+	err = timing.Wait()
 	s.Junk = stopFlood()
 	spent, cpuErr := target.Process().CPUTime()
 	s.CPU, s.LogLines = spent-cpu, strings.Count(target.Log(), "\n")-logged
@@ -110,119 +105,4 @@ func (f *fleet) profile(ctx context.Context, e Event, target node, kind string) 
 		return fmt.Errorf("profile %s: %w", target.Host.Name, err)
 	}
 	return f.Profile(e, kind, profile)
-}
-
-// awaitTarget waits until the target, too, has every peer's lanes up.
-func (f *fleet) awaitTarget(ctx context.Context, target node, start time.Time, s *Storm) error {
-	for _, p := range f.peers {
-		s.LanesWanted += f.lanesBetween(p, target)
-	}
-	for s.LanesWanted > 0 && time.Since(start) < patience {
-		status, err := target.totals(ctx)
-		if err != nil {
-			return err
-		}
-		if t := status.Tables; t["pending_lane_handshakes"] == 0 && t["lanes_up"] >= s.LanesWanted {
-			s.AllLanes = time.Since(start)
-			break
-		}
-		sleep(ctx, poll)
-	}
-	return nil
-}
-
-// crowd is the peers, each with a socket open, waiting to ping the target.
-type crowd struct {
-	start    time.Time // set before gate closes
-	gate     chan struct{}
-	disperse context.CancelFunc
-	group    errgroup.Group
-	early    int
-	// bases and lanes hold each peer's times, or 0.
-	bases, lanes []time.Duration
-}
-
-// gather readies the peers. A target that is not about to restart may have found a
-// few of them already, when it tested an old tunnel, and their lanes then count.
-func (f *fleet) gather(ctx context.Context, target node, restarting bool) (*crowd, error) {
-	handshakes := make([]uint64, len(f.peers))
-	var early atomic.Int64
-	if err := each(ctx, f.peers, func(i int, p node) error {
-		status, err := p.query(ctx, api.Query{})
-		if err != nil {
-			return err
-		}
-		handshakes[i] = status.Counters["lane_handshakes"]
-		if view := viewIn(status, target.Host.Name); view != nil && !restarting {
-			handshakes[i] -= uint64(len(view.Lanes))
-			early.Add(1)
-		}
-		return nil
-	}); err != nil {
-		return nil, err
-	}
-	c := &crowd{gate: make(chan struct{}), bases: make([]time.Duration, len(f.peers)), lanes: make([]time.Duration, len(f.peers))}
-	c.early = int(early.Load())
-	ctx, c.disperse = context.WithCancel(ctx)
-	var ready sync.WaitGroup
-	for i, p := range f.peers {
-		ready.Add(1)
-		c.group.Go(func() (err error) {
-			if c.bases[i], err = c.ping(ctx, p, target, ready.Done); err != nil || c.bases[i] == 0 {
-				return err
-			}
-			if wanted := f.lanesBetween(p, target); wanted > 0 {
-				c.lanes[i], err = c.await(ctx, p, func(s *api.Status) bool {
-					return s.Counters["lane_handshakes"] >= handshakes[i]+uint64(wanted) && s.Tables["lanes_up"] >= wanted
-				})
-			}
-			return err
-		})
-	}
-	ready.Wait()
-	return c, nil
-}
-
-// ping returns when the first reply came, or 0.
-func (c *crowd) ping(ctx context.Context, p, target node, ready func()) (time.Duration, error) {
-	var late time.Duration
-	from := p.Host.Tunnelled()
-	from.Enter = func(open func() error) error {
-		err := p.Host.Do(open)
-		ready()
-		select {
-		case <-c.gate:
-			late = time.Since(c.start)
-		case <-ctx.Done():
-		}
-		return err
-	}
-	r, err := traffic.Ping(ctx, from, target.Host.Overlay, traffic.PingOptions{UntilReply: true, Interval: poll, Count: int(patience / poll)})
-	if err != nil || r.Received == 0 {
-		return 0, err
-	}
-	return late + r.FirstReply, nil
-}
-
-// await returns when a peer's status first passed a test, or 0.
-func (c *crowd) await(ctx context.Context, p node, passes func(*api.Status) bool) (time.Duration, error) {
-	for time.Since(c.start) < patience && sleep(ctx, poll) {
-		status, err := p.totals(ctx)
-		if err != nil {
-			return 0, err
-		}
-		if passes(status) {
-			return time.Since(c.start), nil
-		}
-	}
-	return 0, nil
-}
-
-func (c *crowd) release(s *Storm) error {
-	s.Early, c.start = c.early, time.Now()
-	close(c.gate)
-	err := c.group.Wait()
-	never := func(d time.Duration) bool { return d == 0 }
-	s.Bases, s.Lanes = traffic.Summarise(slices.DeleteFunc(c.bases, never)), traffic.Summarise(slices.DeleteFunc(c.lanes, never))
-	return err
 }

@@ -42,8 +42,7 @@ type fleet struct {
 	lighthouses  []node
 	peers        []node
 	flood        *flood
-	// born holds when each host's last process was known to have gone, by name.
-	born map[string]time.Time
+	born         births
 }
 
 // newFleet starts everything but the peers, which it only prepares.
@@ -78,7 +77,7 @@ func newFleet(ctx context.Context, l *lab.Lab, o Options) (*fleet, error) {
 		}
 		nodes[i] = node{daemon, ours}
 	}
-	f := &fleet{Options: o, hub: nodes[0], witness: nodes[1], lighthouses: nodes[2:fixedHosts], peers: nodes[fixedHosts:], born: map[string]time.Time{}}
+	f := &fleet{Options: o, hub: nodes[0], witness: nodes[1], lighthouses: nodes[2:fixedHosts], peers: nodes[fixedHosts:], born: births{}}
 	for _, group := range [][]node{f.lighthouses, {f.hub, f.witness}} {
 		if err := f.restart(ctx, group...); err != nil {
 			return nil, err

@@ -14,6 +14,14 @@ import (
 // below a line for each datagram of a flood.
 const maxLogLines = 1000
 
+// births holds when each host's last process was known to have gone, by name.
+type births map[string]time.Time
+
+// live reports whether a tunnel in a status is to the process that its peer runs now.
+func (b births) live(s *api.Status, p api.Peer) bool {
+	return s.Host.Time.Sub(b[p.Name]).Seconds() > p.AgeSeconds
+}
+
 // census is the status of every host, by name. Stock and stopped hosts have an empty one.
 type census map[string]*api.Status
 
@@ -75,8 +83,8 @@ func (f *fleet) judge(ctx context.Context, before census, restarted []node, targ
 	if missing := len(f.peers) - s.Bases.Count; missing > 0 {
 		s.violate("%d peers had no answer from %s in %v", missing, target.Host.Name, patience)
 	}
-	if s.LanesWanted > 0 && s.AllLanes == 0 {
-		s.violate("not every lane was up in %v", patience)
+	if s.Lanes.Count < s.LanesWanted {
+		s.violate("only %d of %d lanes were up in %v", s.Lanes.Count, s.LanesWanted, patience)
 	}
 	if s.Witness != nil && s.Witness.Error != "" {
 		s.violate("the witness's transfer: %s", s.Witness.Error)
@@ -111,18 +119,15 @@ func (c census) disagreements(a, b node, lanes int) (found []string) {
 // casualties lists the live tunnels that a host lost, and the lanes that it
 // declared dead. No path fails in a storm, so only a tunnel that is older than
 // its peer's process may do either.
-func (c census) casualties(before census, host string, born map[string]time.Time) (found []string) {
-	live := func(s *api.Status, p api.Peer) bool {
-		return s.Host.Time.Sub(born[p.Name]).Seconds() > p.AgeSeconds
-	}
+func (c census) casualties(before census, host string, born births) (found []string) {
 	for _, was := range before[host].Peers {
-		if is := c.view(host, was.Name); live(before[host], was) && (is == nil || is.LocalIndex != was.LocalIndex) {
+		if is := c.view(host, was.Name); born.live(before[host], was) && (is == nil || is.LocalIndex != was.LocalIndex) {
 			found = append(found, fmt.Sprintf("%s lost its live tunnel to %s", host, was.Name))
 		}
 	}
 	for _, is := range c[host].Peers {
 		for _, move := range is.Moves {
-			if live(c[host], is) && move.Reason == lanes.ReasonDead && move.Time.After(before[host].Host.Time) {
+			if born.live(c[host], is) && move.Reason == lanes.ReasonDead && move.Time.After(before[host].Host.Time) {
 				found = append(found, fmt.Sprintf("%s declared lane %d to %s dead", host, move.Lane, is.Name))
 			}
 		}

@@ -26,12 +26,11 @@ type Report struct {
 type Storm struct {
 	Event Event `json:"event"`
 	// Bases is the time until each peer's first ping was answered, and Lanes
-	// until it had all its lanes. AllLanes is until the target agreed.
+	// until each lane was up at the target.
 	Bases       traffic.Percentiles `json:"bases"`
 	Lanes       traffic.Percentiles `json:"lanes"`
-	AllLanes    time.Duration       `json:"all_lanes_ns"`
 	LanesWanted int                 `json:"lanes_wanted"`
-	// Early counts the Laneway peers that the target had reached before the clock started.
+	// Early counts the peers that a Laneway target had reached before the clock started.
 	Early int `json:"early"`
 
 	// TimedOut counts failed handshakes on every Laneway host. Refused and Shed
@@ -108,12 +107,7 @@ func (r *Report) Print(w io.Writer) error {
 	row("reached before the start", func(s Storm) string { return fmt.Sprint(s.Early) })
 	row("bases: median, p99, worst (s)", func(s Storm) string { return spread(s.Bases) })
 	row("lanes: median, p99, worst (s)", func(s Storm) string { return spread(s.Lanes) })
-	row("lanes up at both ends", func(s Storm) string {
-		if s.AllLanes == 0 {
-			return "-"
-		}
-		return fmt.Sprintf("%d in %.2f s", s.LanesWanted, s.AllLanes.Seconds())
-	})
+	row("lanes up", func(s Storm) string { return fmt.Sprintf("%d of %d", s.Lanes.Count, s.LanesWanted) })
 	row("handshakes timed out, refused, shed", func(s Storm) string { return fmt.Sprintf("%d, %d, %d", s.TimedOut, s.Refused, s.Shed) })
 	row("junk sent, lines logged", func(s Storm) string { return fmt.Sprintf("%d, %d", s.Junk, s.LogLines) })
 	row("target's CPU and memory", func(s Storm) string { return fmt.Sprintf("%.2f s, %s", s.CPU.Seconds(), megabytes(s.RSS)) })
