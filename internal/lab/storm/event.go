@@ -15,6 +15,9 @@ const (
 	poll = 100 * time.Millisecond
 	// calm lets daemons that have just started reach their lighthouses.
 	calm = time.Second
+	// respondTime outlasts punchy.respond_delay, after which the hub tests each peer
+	// that has asked for it. It would so find restarted peers before their storm.
+	respondTime = 6 * time.Second
 	// profileTime covers a storm that meets its targets.
 	profileTime = 3 * time.Second
 )
@@ -29,6 +32,8 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 		restarted = []node{f.hub}
 	case LighthouseRestart:
 		target, restarted = f.lighthouses[0], f.lighthouses[:1]
+	case PeersRestart:
+		sleep(ctx, respondTime)
 	default:
 	}
 	before, err := f.census(ctx)
