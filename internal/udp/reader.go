@@ -46,10 +46,16 @@ type readSlot struct {
 	from    sockaddr
 }
 
-// NewReader returns a Reader that takes up to slots messages in one call.
+// NewReader returns a Reader that takes up to slots messages in one call. Its
+// buffers last as long as the process. They are mostly never touched, and on Go's
+// heap they would set off a collection under the packet that first needed them.
 func NewReader(slots int) *Reader {
+	data, err := unix.Mmap(-1, 0, slots*slotStride, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		panic(os.NewSyscallError("mmap", err)) // out of memory, where make would panic too
+	}
 	r := &Reader{
-		data:     make([]byte, slots*slotStride),
+		data:     data,
 		headers:  make([]mmsghdr, slots),
 		slots:    make([]readSlot, slots),
 		messages: make([]Message, slots),
