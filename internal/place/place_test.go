@@ -138,3 +138,22 @@ func TestSmallPacketsAvoidSlowAndFullLanes(t *testing.T) {
 		t.Errorf("spread is %v", tn.spread(3))
 	}
 }
+
+func TestCrowdOfLightFlowsIsDealtOutAndStaysPut(t *testing.T) {
+	lanes := usable(4)
+	for i := range lanes {
+		lanes[i].Light = true
+	}
+	tn := newTunnel(lanes)
+	for range 40 {
+		tn.flows = append(tn.flows, light())
+	}
+	if tn.run(200 * time.Millisecond); !tn.even(4) || tn.run(time.Second) != 0 {
+		t.Fatalf("spread is %v, or flows moved again", tn.spread(4))
+	}
+	lanes[2].Usable = false
+	tn.SetLanes(lanes)
+	if moves := tn.run(200 * time.Millisecond); moves != 10 || tn.spread(4)[2] != 0 {
+		t.Errorf("losing one lane moved %d flows, and left %v", moves, tn.spread(4))
+	}
+}

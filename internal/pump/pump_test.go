@@ -1,0 +1,83 @@
+package pump
+
+import (
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/udp"
+	"laneway/internal/wire"
+)
+
+func TestTurnsComeInTicketOrder(t *testing.T) {
+	const threads, tickets = 8, 4000
+	var turns turns
+	turns.changed.L = &turns.mu
+	var wg sync.WaitGroup
+	var next uint32 // guarded by nothing but the turns
+	for first := range uint32(threads) {
+		wg.Go(func() {
+			for ticket := first; ticket < tickets; ticket += threads {
+				if turns.await(ticket); ticket != next {
+					t.Errorf("ticket %d was served at turn %d", ticket, next)
+				}
+				next++
+				turns.next()
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Bursts of every size, to every port in turn, find the workers asleep, lingering and busy.
+func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
+	loopback := netip.MustParseAddr("127.0.0.1")
+	ports, err := udp.Listen(udp.Options{Host: loopback, Receivers: 2, PoolSize: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ports.Close()
+	events := make(chan plane.Event, 1024)
+	p := plane.New(plane.Config{NewIO: NewIO(nil, ports), Alarm: func(mono.Time) {}, Notify: func(e plane.Event) bool {
+		if e.Kind == plane.EventMessage {
+			events <- e
+		}
+		return true
+	}})
+	// The tunnel leads back to itself.
+	tunnel, err := p.AddTunnel(plane.TunnelSpec{LocalIndex: 1, RemoteIndex: 1, Addrs: []netip.Addr{netip.MustParseAddr("10.0.0.1")}}, mono.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- Run(ctx, p, nil, ports, 1) }()
+	defer func() {
+		if stop(); <-ended != nil {
+			t.Error("Run failed")
+		}
+	}()
+
+	var sent, received uint32
+	for burst := range 100 {
+		to := plane.Path{Addr: netip.AddrPortFrom(loopback, ports.Numbers()[burst%len(ports.Numbers())])}
+		for ; sent <= received+uint32(burst); sent++ {
+			tunnel.SendOn(to, wire.TypeTest, 0, binary.BigEndian.AppendUint32(nil, sent), mono.Now())
+		}
+		for ; received < sent; received++ {
+			select {
+			case e := <-events:
+				if n := binary.BigEndian.Uint32(e.Body); n != received {
+					t.Fatalf("message %d came in place of %d", n, received)
+				}
+			case <-time.After(10 * time.Second):
+				t.Fatalf("message %d never came; drops: %v", received, p.Stats().Drops)
+			}
+		}
+	}
+}
