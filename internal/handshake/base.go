@@ -133,28 +133,20 @@ func (h *Host) Finish(a *Attempt, msg2 []byte, wall time.Time) (Result, error) {
 }
 
 // Hello is a well-formed message 1. It travels in clear, and none of it is verified.
+// It keeps no parsed certificate, which a stranger could make ten times the message's size.
 type Hello struct {
 	// Message is a copy of the body, by which a retry is recognised.
 	Message []byte
-	// Claimed is who the sender says it is. It has at least one address.
-	Claimed cert.Certificate
 	// Index is the InitiatorIndex, and is never zero.
 	Index  wire.Index
 	Time   uint64
 	Marked bool
-
-	namesVersion bool
 }
 
 // Peek parses message 1 with no public-key work, so that junk can be turned away
 // before it takes a place in a queue. It keeps no reference to msg1.
 func (h *Host) Peek(msg1 []byte) (*Hello, error) {
-	n := h.curve.publicLen
-	if len(msg1) <= 2*n {
-		return nil, fmt.Errorf("message 1 has only %d bytes", len(msg1))
-	}
-	msg1 = slices.Clone(msg1)
-	payload, claimed, err := h.parsePayload(msg1[2*n:], msg1[n:2*n:2*n])
+	payload, _, err := h.parseMessage1(msg1)
 	if err != nil {
 		return nil, err
 	}
@@ -162,9 +154,17 @@ func (h *Host) Peek(msg1 []byte) (*Hello, error) {
 		return nil, errors.New("message 1 has no initiator index")
 	}
 	return &Hello{
-		Message: msg1, Claimed: claimed, Index: payload.InitiatorIndex, Time: payload.Time,
-		Marked: payload.InitiatorIndex == mark(msg1[:n]), namesVersion: payload.CertVersion != 0,
+		Message: slices.Clone(msg1), Index: payload.InitiatorIndex, Time: payload.Time,
+		Marked: payload.InitiatorIndex == mark(msg1[:h.curve.publicLen]),
 	}, nil
+}
+
+func (h *Host) parseMessage1(msg1 []byte) (wire.HandshakePayload, cert.Certificate, error) {
+	n := h.curve.publicLen
+	if len(msg1) <= 2*n {
+		return wire.HandshakePayload{}, nil, fmt.Errorf("message 1 has only %d bytes", len(msg1))
+	}
+	return h.parsePayload(msg1[2*n:], msg1[n:2*n:2*n])
 }
 
 // AnswerParams are the responder's choices.
@@ -181,12 +181,16 @@ type AnswerParams struct {
 
 // Answer verifies hello's certificate, before any key exchange, and returns message 2.
 func (h *Host) Answer(hello *Hello, p AnswerParams, rand io.Reader) (Result, []byte, error) {
-	peer, err := h.verify(hello.Claimed, p.Wall)
+	asked, claimed, err := h.parseMessage1(hello.Message)
 	if err != nil {
 		return Result{}, nil, err
 	}
-	own := h.credential(hello.Claimed.Version())
-	payload := newPayload(own, p.Time, hello.namesVersion)
+	peer, err := h.verify(claimed, p.Wall)
+	if err != nil {
+		return Result{}, nil, err
+	}
+	own := h.credential(claimed.Version())
+	payload := newPayload(own, p.Time, asked.CertVersion != 0)
 	payload.InitiatorIndex, payload.ResponderIndex = hello.Index, p.Index
 	if hello.Marked {
 		payload.Offer = p.Offer

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -248,4 +249,25 @@ func BenchmarkBase(b *testing.B) {
 			})
 		}
 	}
+}
+
+// Hellos wait in a queue unverified, and a parsed certificate can be many times the size of its bytes.
+func TestHelloHoldsLittleMoreThanItsMessage(t *testing.T) {
+	ca := pkitest.NewCA("ca")
+	bloated := pkitest.Host{Name: "a", Networks: []string{"10.0.0.1/24"}, Groups: make([]string, 4000), Versions: []cert.Version{cert.Version1}}
+	b, msg1 := hostOf(issue(ca, 2)), must(hostOf(ca.Issue(bloated)).Start(StartParams{}, seeded(1))).Message
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	hellos, before := make([]*Hello, 200), heap()
+	for i := range hellos {
+		hellos[i] = must(b.Peek(msg1))
+	}
+	if each := (heap() - before) / len(hellos); each > 2*len(msg1) {
+		t.Errorf("a message of %d bytes holds %d", len(msg1), each)
+	}
+	runtime.KeepAlive(hellos)
 }
