@@ -18,6 +18,9 @@ const maxListed = 10
 func Find(dirs []string) (string, error) {
 	var live, near, closed []string
 	for _, dir := range slices.Compact(slices.Sorted(slices.Values(dirs))) {
+		if plantable(dir) {
+			continue
+		}
 		entries, err := os.ReadDir(dir)
 		if errors.Is(err, fs.ErrPermission) {
 			closed = append(closed, dir)
@@ -50,6 +53,12 @@ func Find(dirs []string) (string, error) {
 	}
 	return "", fmt.Errorf("%w with a socket in %s; if control.socket is set, pass it as --socket",
 		ErrNotRunning, strings.Join(dirs, " or "))
+}
+
+// plantable reports whether any user could have made dir, as under /tmp, and it is not ours alone.
+func plantable(dir string) bool {
+	parent, err := os.Stat(filepath.Dir(dir))
+	return err == nil && parent.Mode().Perm()&0o002 != 0 && checkPrivate(dir) != nil
 }
 
 func sameNetwork(pid int) bool {

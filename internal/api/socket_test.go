@@ -120,3 +120,22 @@ func TestClientTellsFrozenFromAbsent(t *testing.T) {
 		t.Errorf("dead: %v", err)
 	}
 }
+
+// Anyone can make /tmp/laneway-0, and root would then show that user's status and "fixes".
+func TestFindPassesOverADirectoryThatAnotherUserCouldHaveFilled(t *testing.T) {
+	tmp := t.TempDir()
+	dir := filepath.Join(tmp, "d")
+	listen(t, dir, "a")
+	if err := os.Chmod(tmp, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Find([]string{dir}); err != nil {
+		t.Errorf("in a directory of our own: %v", err)
+	}
+	if err := os.Chmod(dir, 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if path, err := Find([]string{dir}); !errors.Is(err, ErrNotRunning) {
+		t.Errorf("in one that is not: %q, %v", path, err)
+	}
+}
