@@ -17,6 +17,9 @@ const (
 	// one then gets through 19 times in 20.
 	urgentReturns = 12
 	urgentGap     = 500 * time.Millisecond
+	// That multiplies what a peer sends, so it is done urgentBurst times, and then once every urgentCost.
+	urgentBurst = 256
+	urgentCost  = 10 * time.Millisecond
 )
 
 // answers is what a link owes its peer as a receiver.
@@ -26,6 +29,7 @@ type answers struct {
 	urgent bool
 	full   bool      // some probe was of full size, as those that test a lane's health are
 	urged  mono.Time // when an urgent probe last made us check our own pairs
+	spent  mono.Time // the time up to which urgentCost has been spent
 	turn   int       // the lane that the last report took
 }
 
@@ -54,7 +58,8 @@ func (k *link) answer(now mono.Time) {
 		return
 	}
 	paths := a.back[:1]
-	if a.urgent {
+	if a.urgent && a.spent < now.Add(urgentBurst*urgentCost) {
+		a.spent = max(a.spent, now).Add(urgentCost)
 		paths = a.back
 		for range urgentReturns {
 			if k.home.Relay == nil {
