@@ -117,7 +117,7 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 	}
 
 	punchy := &d.cfg.Punchy
-	queued := d.punches.push(delayed{due: now.Add(punchy.Delay), addrs: addrs})
+	queued := d.punches.push(delayed{due: now.Add(punchy.Delay), host: m.Host, addrs: addrs})
 	if punchy.Respond {
 		queued = d.responds.push(delayed{due: now.Add(punchy.RespondDelay), host: m.Host}) && queued
 	}
@@ -127,8 +127,13 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 	return nil
 }
 
-// maxDelayed bounds each queue of work that punch notifications have asked for.
-const maxDelayed = 8192
+const (
+	// maxDelayed bounds each queue of work that punch notifications have asked for.
+	maxDelayed = 8192
+	// maxDelayedPerHost keeps one asker from filling a queue, or from aiming a stream
+	// of punches at addresses of its choice. Each of its queries makes a notification.
+	maxDelayedPerHost = 8
+)
 
 type delayed struct {
 	due   mono.Time
@@ -138,27 +143,37 @@ type delayed struct {
 
 // delayQueue is first in, first out. Its entries share one delay, so that is also
 // the order in which they fall due, but for a moment after a reload shortens it.
-type delayQueue []delayed
+type delayQueue struct {
+	entries []delayed
+	byHost  map[netip.Addr]int
+}
 
 func (q *delayQueue) push(e delayed) bool {
-	if len(*q) == maxDelayed {
+	if len(q.entries) == maxDelayed || q.byHost[e.host] == maxDelayedPerHost {
 		return false
 	}
-	*q = append(*q, e)
+	if q.byHost == nil {
+		q.byHost = map[netip.Addr]int{}
+	}
+	q.entries = append(q.entries, e)
+	q.byHost[e.host]++
 	return true
 }
 
 func (q *delayQueue) pop() delayed {
-	e := (*q)[0]
-	if *q = (*q)[1:]; len(*q) == 0 {
-		*q = nil
+	e := q.entries[0]
+	if q.byHost[e.host]--; q.byHost[e.host] == 0 {
+		delete(q.byHost, e.host)
+	}
+	if q.entries = q.entries[1:]; len(q.entries) == 0 {
+		*q = delayQueue{}
 	}
 	return e
 }
 
 func (q *delayQueue) deadline() mono.Time {
-	if len(*q) == 0 {
+	if len(q.entries) == 0 {
 		return mono.Never
 	}
-	return (*q)[0].due
+	return q.entries[0].due
 }
