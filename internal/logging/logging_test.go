@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"pgregory.net/rapid"
 
@@ -82,4 +83,13 @@ func TestLongValuesAreCut(t *testing.T) {
 	if out.Len() > maxValue+100 {
 		t.Errorf("wrote %d bytes", out.Len())
 	}
+}
+
+func FuzzEscape(f *testing.F) {
+	f.Add("a\x1b[2J\n\u202e\x9b\U000e0001")
+	f.Fuzz(func(t *testing.T, text string) {
+		if got := Escape(text); !utf8.ValidString(got) || strings.ContainsFunc(got, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			t.Errorf("got %q", got)
+		}
+	})
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/config"
 	"laneway/internal/pki"
 	"laneway/internal/pki/pkitest"
 )
@@ -207,6 +208,23 @@ func FuzzVerify(f *testing.F) {
 		p, err := us.Verify(cert.Version(version), raw, key, now)
 		if err == nil && (p.Name != "them" || !bytes.Equal(key, them.PublicKey())) {
 			t.Errorf("accepted %+v", p)
+		}
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	c := pkitest.Config(pkitest.NewCA("ca").Issue(host("us", both...)))
+	f.Add(c.CA, c.Cert, c.Key)
+	f.Fuzz(func(t *testing.T, ca, certs, key string) {
+		if !config.IsInlinePEM(ca) || !config.IsInlinePEM(certs) || !config.IsInlinePEM(key) {
+			return // it would be taken for a path
+		}
+		id, err := pki.Load(config.PKI{CA: ca, Cert: certs, Key: key}, now)
+		if secret := strings.Split(c.Key, "\n")[1]; err != nil && strings.Contains(err.Error(), secret) {
+			t.Errorf("the error quotes the key: %v", err)
+		}
+		if err == nil && len(id.Addrs()) == 0 {
+			t.Error("loaded an identity with no address")
 		}
 	})
 }

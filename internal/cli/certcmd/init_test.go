@@ -1,6 +1,7 @@
 package certcmd
 
 import (
+	"net/netip"
 	"os"
 	"strings"
 	"testing"
@@ -71,4 +72,27 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 			t.Fatalf("%s left %v", line, files)
 		}
 	}
+}
+
+// FuzzInitFlags checks that no flag's text becomes more than one value in the YAML.
+func FuzzInitFlags(f *testing.F) {
+	f.Add("192.0.2.1", "tcp/22")
+	f.Add("[2001:db8::1]:4243", "udp/5000-5010")
+	f.Add("lighthouse.example", "any")
+	f.Fuzz(func(t *testing.T, lighthouse, allow string) {
+		host := hostFile{Name: "a", Network: netip.MustParsePrefix("10.42.0.2/16"), LighthouseAddr: netip.MustParseAddr("10.42.0.1"), CA: "a", Cert: "b", Key: "c"}
+		var badLighthouse, badAllow error
+		host.Lighthouse, badLighthouse = parseLighthouse(lighthouse)
+		if host.Inbound, badAllow = parseAllow([]string{allow}); badLighthouse != nil || badAllow != nil {
+			return
+		}
+		text, err := host.render()
+		if err != nil {
+			return
+		}
+		file, _ := config.Parse("a.yml", text) // as render has
+		if c := file.Config; len(c.StaticHosts) != 1 || len(c.StaticHosts[0].Remotes) != 1 || len(c.Firewall.Inbound) != 2 {
+			t.Errorf("wrote %s", text)
+		}
+	})
 }
