@@ -40,6 +40,7 @@ type Sender struct {
 	// floor is the highest stamp delivered to any flow since forgotten.
 	floor Stamp
 	ended atomic.Bool
+	flows atomic.Int32 // remembered
 }
 
 // End stops all delivery from s, held runs included. They could otherwise follow
@@ -117,10 +118,15 @@ func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time
 			return true
 		}
 		f.open = gen
-		g.release(f, to, r.First)
 	}
+	g.release(f, to, r.First)
 	ok := f.pass(r, to)
-	g.release(f, to, latest)
+	if r.Opens == 0 || !g.handOver(f, now) {
+		g.release(f, to, latest)
+	}
+	if ok && r.Opens == 0 {
+		f.renewWait(now)
+	}
 	return ok
 }
 
@@ -170,17 +176,30 @@ func (sh *shard) add(key flowKey) *flow {
 		sh.flows = map[flowKey]*flow{}
 	}
 	if len(sh.flows) >= MaxFlows/guardShards {
-		for k, f := range sh.flows {
-			if sh.forget(k, f, mono.Never) {
-				break
-			}
-		}
+		sh.evict()
 	}
+	key.sender.flows.Add(1)
 	key.sender.mu.Lock()
 	f := &flow{sender: key.sender, last: key.sender.floor, fresh: true}
 	key.sender.mu.Unlock()
 	sh.flows[key] = f
 	return f
+}
+
+// evict forgets one flow. Of a few, it takes one whose sender has the most, so
+// that a peer that invents flows does not push out the others'.
+func (sh *shard) evict() {
+	const sample = 8
+	var victim flowKey
+	n := 0
+	for k := range sh.flows {
+		if n%sample == 0 || k.sender.flows.Load() > victim.sender.flows.Load() {
+			victim = k
+		}
+		if n++; n%sample == 0 && sh.forget(victim, sh.flows[victim], mono.Never) {
+			return
+		}
+	}
 }
 
 // forget drops a flow not seen since the given time, and raises its sender's floor over it.
@@ -198,6 +217,7 @@ func (sh *shard) forget(key flowKey, f *flow, since mono.Time) bool {
 	}
 	key.sender.mu.Unlock()
 	f.forgotten = true
+	key.sender.flows.Add(-1)
 	delete(sh.flows, key)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 )
@@ -15,16 +16,23 @@ const MaxHeldBytes = 128 << 20
 // heldOverhead is charged for each held run, so that tiny ones are bounded too.
 const heldOverhead = 128
 
+// A backlog is long if it has more than markerShare runs and is older than
+// handOverTime, which is also how long it then waits for the new leg's thread.
+const (
+	markerShare  = 64
+	handOverTime = 2 * time.Millisecond
+)
+
 var latest = Stamp{math.MaxUint64, math.MaxUint64}
 
 type heldRun struct {
 	Run
-	until mono.Time
+	since, until mono.Time
 }
 
 // hold keeps a copy of a run that has overtaken the marker on its flow's old leg.
 func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
-	h := heldRun{*r, now.Add(r.Wait)}
+	h := heldRun{*r, now, now.Add(r.Wait)}
 	h.Parts = [][]byte{bytes.Join(r.Parts, nil)}
 	i := len(f.held)
 	for i > 0 && r.First.before(f.held[i-1].First) {
@@ -32,7 +40,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 	}
 	f.held = slices.Insert(f.held, i, h)
 	if g.heldBytes.Add(h.cost()) > MaxHeldBytes {
-		f.open = f.held[0].First.generation()
+		f.openFirst()
 		g.release(f, to, latest)
 	}
 	if !f.listed {
@@ -65,6 +73,36 @@ func (g *Guard) release(f *flow, to Sink, limit Stamp) {
 	f.held = nil
 }
 
+// handOver leaves a long backlog to the flow's next run, or else to Expire, and
+// reports whether it did. The old leg's thread has other flows' markers to read,
+// which would run out of time meanwhile.
+func (g *Guard) handOver(f *flow, now mono.Time) bool {
+	if len(f.held) <= markerShare {
+		return false
+	}
+	h := &f.held[0]
+	if f.open.before(h.First.generation()) || now.Sub(h.since) < handOverTime {
+		return false
+	}
+	h.until = min(h.until, now.Add(handOverTime))
+	g.alarm(h.until)
+	return true
+}
+
+// renewWait starts the wait again, when the old leg shows that it is only behind.
+func (f *flow) renewWait(now mono.Time) {
+	if len(f.held) > 0 {
+		f.held[0].until = max(f.held[0].until, now.Add(f.held[0].Wait))
+	}
+}
+
+// openFirst stops waiting for the marker of the first held run.
+func (f *flow) openFirst() {
+	if gen := f.held[0].First.generation(); f.open.before(gen) {
+		f.open = gen
+	}
+}
+
 // Expire stops waiting for overdue markers, and returns when it is next due.
 func (g *Guard) Expire(to Sink, now mono.Time) mono.Time {
 	g.mu.Lock()
@@ -77,7 +115,7 @@ func (g *Guard) Expire(to Sink, now mono.Time) mono.Time {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for len(f.held) > 0 && f.held[0].until <= now {
-			f.open = f.held[0].First.generation()
+			f.openFirst()
 			g.release(f, to, latest)
 		}
 		if f.listed = len(f.held) > 0; f.listed {
