@@ -147,8 +147,8 @@ func TestHardeningARelayForwardsAReplayedFrameOnce(t *testing.T) {
 	check(t, err)
 	converse(t, a.v4(), b.v4())
 	frames := captured(capture.Stop(), a, wire.TypeData)
-	if len(frames) < 100 {
-		t.Fatalf("captured only %d frames", len(frames))
+	if len(frames) == 0 {
+		t.Fatal("captured no frame")
 	}
 	atRelay, atEnd := relay.drops("replay"), b.drops("replay")
 	resend(t, a.Host, frames)

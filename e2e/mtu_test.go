@@ -47,8 +47,10 @@ func TestNarrowPathHangsNothing(t *testing.T) {
 		{"a jumbo device on a link of 1500", lab.Options{}, lab.Settings{"tun.mtu": 8800}, 8800, 1440},
 		{"jumbo all the way", lab.Options{MTU: 9000}, lab.Settings{"tun.mtu": 8800}, 8800, 0},
 		{
-			"a route wider than the device and the path", lab.Options{Path: lab.Path{MaxSize: 1400}},
-			lab.Settings{"tun.mtu": 1300, "tun.routes": []map[string]any{{"route": overlay, "mtu": 1440}}}, 1440, 1340,
+			"a route wider than the device and the path",
+			lab.Options{Path: lab.Path{MaxSize: 1400}},
+			lab.Settings{"tun.mtu": 1300, "tun.routes": []map[string]any{{"route": overlay, "mtu": 1440}}},
+			1440, 1340,
 		},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -132,6 +132,11 @@ func (k *link) repaired(s *survey, now mono.Time) {
 		k.repair.retry = backoff{}
 		return
 	}
+	if s.onlySmallAnswered() {
+		// Neither a queue nor another lane's reports can excuse this, and no move would help.
+		k.stuck(s, true, now)
+		return
+	}
 	k.judgePool(s, now)
 	// The base is served first, then the lanes with flows.
 	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
@@ -175,6 +180,11 @@ func (s *survey) heard(l *lane) bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
 }
 
+// onlySmallAnswered reports whether some probe got through, but none of full size on any pair.
+func (s *survey) onlySmallAnswered() bool {
+	return s.answered > 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.size > 0 && t.got > 0 })
+}
+
 func reasonFor(heard bool) string {
 	if heard {
 		return ReasonLossy
@@ -195,7 +205,7 @@ func (k *link) stuck(s *survey, othersWork bool, now mono.Time) {
 	k.fail(&k.repair.retry, firstRepairRetry, maxRepairRetry, now)
 	small := slices.IndexFunc(s.targets, func(t *target) bool { return t.size == 0 && t.got > 0 })
 	switch {
-	case small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
+	case s.onlySmallAnswered() || small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
 		k.narrow(s.targets[small].pair, now)
 	case s.answered == 0 && !othersWork:
 		k.m.opts.Suspect(k.tunnel, now)
