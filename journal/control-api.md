@@ -31,7 +31,7 @@ We chose this by reasoning and did not measure strict priority.
 ## A lighthouse was slower than Nebula's
 
 Its control goroutine spent most of its time in the two `sendmsg` calls of each query (see
-[old-protocol.md](old-protocol.md)). Now, when more events are waiting, it seals a lighthouse message and leaves
+[old-protocol.md](old-protocol.md)). So, when more events were waiting, it sealed a lighthouse message and left
 the system call to one of up to four couriers. With 16 clients for 3 s, three interleaved runs:
 
 | Server | Thousand queries a second | CPU seconds |
@@ -42,6 +42,7 @@ the system call to one of up to four couriers. With 16 clients for 3 s, three in
 
 That is 3× Nebula at the median, bought with cores: a query costs no less CPU. A full courier queue makes the
 control goroutine send for itself, so nothing is dropped, and a lighthouse with no backlog hands nothing over.
+Against a tuned Nebula this was not enough, and the couriers were removed: see [roles.md](roles.md).
 
 ## The socket
 

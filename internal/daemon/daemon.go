@@ -53,7 +53,6 @@ type parts struct {
 	firewall *firewall.Firewall
 	plane    *plane.Plane
 	control  *control
-	couriers *couriers
 	mesh     *mesh.Mesh // for the control goroutine only
 	dns      *dns.Server
 }
@@ -125,11 +124,6 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 	random := rand.New(rand.NewChaCha8(seed))
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger)}
-	couriers := 0
-	if cfg.Lighthouse.AmLighthouse {
-		couriers = p.control.workers
-	}
-	p.couriers = newCouriers(couriers, pump.NewIO(edge.device, edge.ports), p.control.inbox.backedUp)
 	var err error
 	if p.firewall, err = firewall.New(cfg.Firewall, newest(id)); err != nil {
 		return nil, err
@@ -143,7 +137,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 		Device:    edge.device != nil,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
-		NewIO:     p.couriers.wrappedIO,
+		NewIO:     pump.NewIO(edge.device, edge.ports),
 		Notify:    p.control.inbox.post,
 		Alarm:     edge.planeAlarm.ringBy,
 	})
@@ -176,9 +170,6 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group, routines int) 
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
-	for _, queue := range p.couriers.queues {
-		group.Go(func() error { p.couriers.carry(ctx, queue); return nil })
-	}
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -48,6 +48,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edg
 		Host:        host,
 		Port:        cfg.Listen.Port,
 		Receivers:   e.receivers,
+		Lighthouse:  cfg.Lighthouse.AmLighthouse,
 		PoolRange:   udp.Range(cfg.Lanes.Ports),
 		PoolSeed:    id.Addrs()[0].AsSlice(), // outlasts a change of key
 		ReadBuffer:  cfg.Listen.ReadBuffer,

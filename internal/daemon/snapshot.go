@@ -58,7 +58,6 @@ func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.Pe
 	s.Host = b.describeHost(s.Peers, now, wall)
 	addMesh(s, stats)
 	addPlane(s, p.plane.Stats())
-	s.Drops[plane.DropSendFailed.String()] += p.couriers.failed.Load()
 
 	rules := p.firewall.Stats()
 	s.Host.RulesHash = rules.RulesHash

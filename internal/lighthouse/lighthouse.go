@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -39,18 +41,22 @@ type Send struct {
 // Stats counts messages by their wire.MetaType, with unknown types at 0.
 type Stats struct {
 	Received, Sent [wire.MetaUpdateAck + 1]uint64
+	// ClerkQueries is how many of those received never came to Handle.
+	ClerkQueries uint64
 	// PunchesDropped counts the notifications that found the queue full.
 	PunchesDropped uint64
 	// Tunnels and Hints are the sizes of the two tables, in overlay addresses.
 	Tunnels, Hints int
 }
 
-// Discovery knows where hosts may be found. It is not safe for concurrent use.
+// Discovery knows where hosts may be found. It belongs to one goroutine, apart from its Clerks.
 type Discovery struct {
 	cfg  *config.Config
 	id   *pki.Identity
 	port uint16
 
+	// served is held to change tunnels or any of its entries, since Clerks read them.
+	served  sync.RWMutex
 	tunnels tunnelTable
 	hints   hintTable
 	static  map[netip.Addr][]config.HostPort
@@ -60,16 +66,16 @@ type Discovery struct {
 	nextUpdate        mono.Time
 	punches, responds delayQueue
 
-	stats Stats
-	// Reused, so that a query allocates nothing but its answer.
-	parsed   wire.Meta
-	gathered []netip.AddrPort
+	stats   Stats
+	clerked struct{ queries, replies, punches atomic.Uint64 }
+	clerk   *Clerk
 }
 
 // New returns a Discovery whose first update is due at once. port is the one
 // that the listen socket was really bound to.
 func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16) *Discovery {
 	d := &Discovery{port: port, tunnels: tunnelTable{}, hints: hintTable{byHost: map[netip.Addr]*hint{}}}
+	d.clerk = d.NewClerk()
 	d.Reload(now, cfg, id)
 	return d
 }
@@ -92,7 +98,7 @@ func (d *Discovery) Reload(now mono.Time, cfg *config.Config, id *pki.Identity) 
 // to from. An error means that the message was malformed or forged.
 func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Output, error) {
 	var out Output
-	m := &d.parsed
+	m := &d.clerk.parsed
 	if err := m.Parse(payload); err != nil {
 		return out, err
 	}
@@ -150,6 +156,9 @@ func (d *Discovery) IsLighthouse(host netip.Addr) bool {
 // Stats returns the counters.
 func (d *Discovery) Stats() Stats {
 	s := d.stats
+	s.ClerkQueries = d.clerked.queries.Load()
+	s.Received[wire.MetaQuery] += s.ClerkQueries
+	s.Sent[wire.MetaReply], s.Sent[wire.MetaPunch] = d.clerked.replies.Load(), d.clerked.punches.Load()
 	s.Tunnels, s.Hints = len(d.tunnels), len(d.hints.byHost)
 	return s
 }

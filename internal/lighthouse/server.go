@@ -9,27 +9,70 @@ import (
 	"laneway/internal/wire"
 )
 
+// Clerk answers queries from a Discovery's table. Each thread may have one, and
+// use it while the Discovery's owner goes on.
+type Clerk struct {
+	d *Discovery
+	// Reused, so that a query allocates nothing.
+	parsed   wire.Meta
+	gathered []netip.AddrPort
+	message  []byte
+}
+
+// NewClerk returns a Clerk, for a host that is a lighthouse. It may be called from any goroutine.
+func (d *Discovery) NewClerk() *Clerk { return &Clerk{d: d} }
+
+// Answer takes a message from the host whose first address is from, and calls
+// say with each message to send, which is valid only during the call. It returns
+// false, having done nothing, for anything that Discovery.Handle must see.
+func (c *Clerk) Answer(from netip.Addr, payload []byte, say func(to netip.Addr, message []byte)) bool {
+	if c.parsed.Parse(payload) != nil || c.parsed.Type != wire.MetaQuery {
+		return false
+	}
+	c.d.served.RLock()
+	defer c.d.served.RUnlock()
+	asker := c.d.tunnels[from]
+	if asker == nil || asker.peer.Addrs[0] != from {
+		return false
+	}
+	c.d.clerked.queries.Add(1)
+	c.answer(asker.peer, &c.parsed, say)
+	return true
+}
+
 // answer tells the asker where the host sought is, and that host where the asker
 // is, so that both can open their NATs. An unknown host gets no reply.
-func (d *Discovery) answer(out *Output, from *pki.Peer, query *wire.Meta) {
+func (c *Clerk) answer(from *pki.Peer, query *wire.Meta, say func(netip.Addr, []byte)) {
+	d := c.d
 	sought := d.tunnels[query.Host]
-	if !d.cfg.Lighthouse.AmLighthouse || sought == nil {
+	if sought == nil {
 		return
 	}
-	out.Sends = make([]Send, 0, 2)
-	d.describe(out, from.Addrs[0], wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host}, sought)
+	d.clerked.replies.Add(1)
+	say(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host}, sought))
 
 	punch := wire.Meta{Type: wire.MetaPunch, Form: formOf(sought.peer.Cert.Version()), Host: addrKnownTo(sought.peer, from)}
 	if asker := d.tunnels.of(from); asker != nil && asker != sought && (punch.Form == wire.NewForm || punch.Host.Is4()) {
-		d.describe(out, query.Host, punch, asker)
+		d.clerked.punches.Add(1)
+		say(query.Host, c.describe(punch, asker))
 	}
 }
 
-// describe sends m with the addresses and relays of about.
-func (d *Discovery) describe(out *Output, to netip.Addr, m wire.Meta, about *tunnel) {
-	d.gathered = about.appendAddrs(d.gathered[:0])
-	m.Addrs, m.Relays = d.gathered, about.relays
-	d.send(out, to, &m)
+// describe encodes m with the addresses and relays of about.
+func (c *Clerk) describe(m wire.Meta, about *tunnel) []byte {
+	c.gathered = about.appendAddrs(c.gathered[:0])
+	m.Addrs, m.Relays = c.gathered, about.relays
+	c.message = m.Append(c.message[:0])
+	return c.message
+}
+
+// answer takes a query that no other thread's Clerk has.
+func (d *Discovery) answer(out *Output, from *pki.Peer, query *wire.Meta) {
+	if d.cfg.Lighthouse.AmLighthouse {
+		d.clerk.answer(from, query, func(to netip.Addr, message []byte) {
+			out.Sends = append(out.Sends, Send{To: to, Payload: slices.Clone(message)})
+		})
+	}
 }
 
 // addrKnownTo picks the address of other that host can route to, if there is one.
@@ -53,8 +96,10 @@ func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta) error
 	if update.Host.IsValid() && !slices.Contains(from.Addrs, update.Host) {
 		return fmt.Errorf("%s sent an update for %s", from.Addrs[0], update.Host)
 	}
+	d.served.Lock()
 	t.reported = d.appendUsable(t.reported[:0], from.Addrs[0], update)
 	t.relays = slices.Clone(update.Relays)
+	d.served.Unlock()
 
 	ack := wire.Meta{Type: wire.MetaUpdateAck, Form: update.Form}
 	if ack.Form == wire.OldForm {

@@ -61,6 +61,8 @@ func (t *tunnel) appendAddrs(addrs []netip.AddrPort) []netip.AddrPort {
 // TunnelUp records peer's primary tunnel, new or replaced. ownVersion is that of
 // the certificate that this host sent on it, and remote is zero if it is relayed.
 func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Version, remote netip.AddrPort) Output {
+	d.served.Lock()
+	defer d.served.Unlock()
 	t := d.tunnels.of(peer)
 	if t == nil {
 		t = &tunnel{}
@@ -85,6 +87,8 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 // Roamed records that peer's base tunnel has moved to remote. Lane ports must
 // never come here: other hosts could not use them.
 func (d *Discovery) Roamed(peer *pki.Peer, remote netip.AddrPort) {
+	d.served.Lock()
+	defer d.served.Unlock()
 	if t := d.tunnels.of(peer); t != nil {
 		t.see(remote)
 	}
@@ -94,6 +98,8 @@ func (d *Discovery) Roamed(peer *pki.Peer, remote netip.AddrPort) {
 // serving it at once. Its addresses stay candidates for a while, so that a peer
 // that restarts is found again even with every lighthouse down.
 func (d *Discovery) TunnelDown(now mono.Time, peer *pki.Peer) {
+	d.served.Lock()
+	defer d.served.Unlock()
 	t := d.tunnels.of(peer)
 	if t == nil {
 		return

@@ -30,7 +30,6 @@ func (f *finder) apply(out lighthouse.Output, now mono.Time) {
 	for _, send := range out.Sends {
 		f.dialer.reach(send.To, forControl, func(t *tunnel, now mono.Time) {
 			if t != nil {
-				f.count.Tx.Lighthouse++
 				t.Send(wire.TypeLighthouse, 0, send.Payload, now)
 			}
 		}, now)

@@ -18,7 +18,7 @@ const (
 
 // bindGroup opens the sockets of the listen port. The kernel numbers a group's
 // members in the order they were bound, which is their order in p.sockets.
-func (p *Ports) bindGroup(host netip.Addr, port uint16) error {
+func (p *Ports) bindGroup(host netip.Addr, port uint16, lighthouse bool) error {
 	// The first socket allows sharing only once it is bound. Its bind therefore
 	// fails if anyone holds the port, another daemon's group included, and
 	// port 0 never lands in somebody else's group.
@@ -41,7 +41,7 @@ func (p *Ports) bindGroup(host netip.Addr, port uint16) error {
 			return err
 		}
 	}
-	code := sortingProgram(uint32(p.receivers))
+	code := sortingProgram(uint32(p.receivers), lighthouse)
 	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
 	if err := unix.SetsockoptSockFprog(first.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program); err != nil {
 		return fmt.Errorf("attach the sorting program: %w", err)
@@ -52,22 +52,27 @@ func (p *Ports) bindGroup(host netip.Addr, port uint16) error {
 // sortingProgram is classic BPF, which needs no privilege. It sees the UDP
 // payload and returns the number of the group member that gets it. Data goes by
 // session index, so one session is read by one thread whatever port it comes from.
-func sortingProgram(receivers uint32) []unix.SockFilter {
+// A lighthouse's queries are its data.
+func sortingProgram(receivers uint32, lighthouse bool) []unix.SockFilter {
 	const jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-	control, handshake := receivers, receivers+1
+	control, handshake, alsoData := receivers, receivers+1, wire.TypeData
+	if lighthouse {
+		alsoData = wire.TypeLighthouse
+	}
 	return []unix.SockFilter{
-		0: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-		1: {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: wire.HeaderLen, Jf: 8}, // short: to 10
-		2: {Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
-		3: {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: typeMask},
-		4: {Code: jumpIfEqual, K: uint32(wire.TypeLaneData), Jt: 2},         // to 7
-		5: {Code: jumpIfEqual, K: uint32(wire.TypeData), Jt: 1},             // to 7
-		6: {Code: jumpIfEqual, K: uint32(wire.TypeHandshake), Jt: 4, Jf: 3}, // to 11, else 10
-		7: {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: indexOffset},
-		8: {Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: receivers},
-		9: {Code: unix.BPF_RET | unix.BPF_A},
+		0:  {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		1:  {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: wire.HeaderLen, Jf: 9}, // short: to 11
+		2:  {Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
+		3:  {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: typeMask},
+		4:  {Code: jumpIfEqual, K: uint32(wire.TypeLaneData), Jt: 3},         // to 8
+		5:  {Code: jumpIfEqual, K: uint32(wire.TypeData), Jt: 2},             // to 8
+		6:  {Code: jumpIfEqual, K: uint32(alsoData), Jt: 1},                  // to 8
+		7:  {Code: jumpIfEqual, K: uint32(wire.TypeHandshake), Jt: 4, Jf: 3}, // to 12, else 11
+		8:  {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: indexOffset},
+		9:  {Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: receivers},
+		10: {Code: unix.BPF_RET | unix.BPF_A},
 
-		10: {Code: unix.BPF_RET | unix.BPF_K, K: control},
-		11: {Code: unix.BPF_RET | unix.BPF_K, K: handshake},
+		11: {Code: unix.BPF_RET | unix.BPF_K, K: control},
+		12: {Code: unix.BPF_RET | unix.BPF_K, K: handshake},
 	}
 }

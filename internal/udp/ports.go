@@ -36,6 +36,8 @@ type Options struct {
 	Port uint16
 	// Receivers is the number of Data sockets on the listen port.
 	Receivers int
+	// Lighthouse spreads lighthouse messages over the Data sockets too.
+	Lighthouse bool
 	// PoolSize is the number of further ports; 0 means DefaultPoolSize.
 	PoolSize int
 	// PoolRange confines the pool, which shrinks if the range is too small.
@@ -104,7 +106,7 @@ func Listen(opts Options) (*Ports, error) {
 }
 
 func (p *Ports) open(opts Options) error {
-	if err := p.bindGroup(opts.Host, opts.Port); err != nil {
+	if err := p.bindGroup(opts.Host, opts.Port, opts.Lighthouse); err != nil {
 		return fmt.Errorf("listen on %s: %w", netip.AddrPortFrom(opts.Host, opts.Port), err)
 	}
 	if err := p.bindPool(opts); err != nil {

@@ -64,7 +64,7 @@ func TestListenPortSortsByHeader(t *testing.T) {
 	for _, host := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
 		nstest.Enter(t)
 		opts := options()
-		opts.Host = host
+		opts.Host, opts.Lighthouse = host, host.Is6()
 		p, peer := listen(t, opts), listen(t, options())
 		check := func(datagram []byte, kind Kind, position int) {
 			t.Helper()
@@ -77,10 +77,10 @@ func TestListenPortSortsByHeader(t *testing.T) {
 		for typ := range wire.Type(16) {
 			for _, index := range []wire.Index{0, 1, 2, 0x01000000, 0xfffffffe} {
 				datagram := wire.Header{Type: typ, Index: index}.Append(nil)
-				switch typ {
-				case wire.TypeData, wire.TypeLaneData:
+				switch {
+				case typ == wire.TypeData, typ == wire.TypeLaneData, typ == wire.TypeLighthouse && opts.Lighthouse:
 					check(datagram, Data, int(index%3))
-				case wire.TypeHandshake:
+				case typ == wire.TypeHandshake:
 					check(datagram, Handshake, 4)
 				default:
 					check(datagram, Control, 3)
