@@ -3,6 +3,7 @@ package plane
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,8 @@ type receiver struct {
 	accepted  uint32
 	spanning  spanning
 	fragments fragments
-	listed    bool // in holdTimers
+	opened    uint64 // the generation that the last marker named
+	listed    bool   // in holdTimers
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
@@ -46,6 +48,13 @@ func (d *datagram) seq() uint64 {
 		return d.Counter & wire.MaxSequence
 	}
 	return d.Counter
+}
+
+// OnlyTransfers reports whether all that Open has unsealed is slices of TCP super-packets.
+func (in *Inbound) OnlyTransfers() bool {
+	return !slices.ContainsFunc(in.opened, func(d datagram) bool {
+		return d.Type != wire.TypeLaneData || d.Subtype.Cargo() != wire.CargoSlice && d.Subtype.Cargo() != wire.CargoHead
+	})
 }
 
 // Commit acts on what Open has unsealed. For the datagrams of one socket it
@@ -149,6 +158,7 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 		in.laneData(d, now)
 	case d.relay != nil:
 		in.relayFrame(d, now)
+	case in.consult(d):
 	case d.Type != wire.TypeData:
 		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from})
 	case t.Laneway(): // which stamps all its data
@@ -165,9 +175,8 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 		return
 	}
 	t.learnEpoch(binary.BigEndian.Uint64(d.body), now)
-	in.plane.notify(Event{
-		Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body[ControlOverhead:]), From: d.from, Stamp: d.stamp,
-	})
+	body := d.body[ControlOverhead:min(len(d.body), maxStockDatagram)] // the rest can only be padding
+	in.plane.notify(Event{Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(body), From: d.from, Stamp: d.stamp})
 }
 
 func (in *Inbound) relayFrame(d *datagram, now mono.Time) {

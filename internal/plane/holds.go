@@ -66,6 +66,7 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 // now, as that may need any receiver's lock, r's included.
 func (in *Inbound) unlock(r *receiver, now mono.Time) {
 	r.mu.Unlock()
+	in.post(now)
 	if in.relayed != nil {
 		in.relayed.Commit(now)
 	}

@@ -19,6 +19,7 @@ type Inbound struct {
 	writer
 	opened []datagram
 	delivery
+	desk desk
 	// relayed takes the datagrams that arrive inside relay frames.
 	relayed *Inbound
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.
@@ -63,7 +64,7 @@ func (in *Inbound) unseal(b []byte, from *Path, stamp int64, now mono.Time) {
 	switch {
 	case len(b) == 1: // a punch
 		return
-	case err != nil || !known(h):
+	case err != nil || !known(h) || len(b) > maxStockDatagram && !mayBeLong(h):
 		p.drop(DropBadHeader, 1)
 		return
 	case h.Type == wire.TypeHandshake:
@@ -119,6 +120,11 @@ func known(h wire.Header) bool {
 	default:
 		return h.Type <= wire.TypeLaneControl && h.Subtype == 0
 	}
+}
+
+// mayBeLong is false for the messages that would wait whole in the control plane's queues.
+func mayBeLong(h wire.Header) bool {
+	return h.Type == wire.TypeData || h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
 }
 
 // find sets the receiver that d claims, if there is one, and reports whether it is a new leg's.

@@ -77,6 +77,8 @@ type Plane struct {
 	routes atomic.Pointer[route.Table]
 	guard  *order.Guard
 
+	newClerk func() Clerk // nil but on a lighthouse
+
 	sessions indexTable[Lane]
 	relays   indexTable[Relay]
 	peers    directory

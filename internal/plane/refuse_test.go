@@ -240,3 +240,18 @@ func FuzzCargo(f *testing.F) {
 		}
 	})
 }
+
+// The control plane's queues are bounded in events, so an event's size must be bounded too.
+func TestLongDatagramsAreNotQueuedForControl(t *testing.T) {
+	w, p := newPair(t, true)
+	p.b.events = nil
+	long := make([]byte, 60000)
+	p.a.SendRaw(p.b.via(0), append(wire.Header{Counter: 1}.Append(nil), long...), w.now)
+	p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, long, w.now)
+	p.ab.SendControl(p.b.via(0), append((&wire.Probe{ID: 1}).Append(nil), long...), w.now)
+	w.flow()
+	p.b.expectDrops(drops{plane.DropBadHeader: 2})
+	if len(p.b.events) != 1 || p.b.events[0].Kind != plane.EventLaneControl || len(p.b.events[0].Body) > 9001 {
+		t.Errorf("%d events, want only the probe, without most of its padding", len(p.b.events))
+	}
+}

@@ -1,0 +1,87 @@
+package plane
+
+import (
+	"net/netip"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// Clerk answers lighthouse messages on the thread that read them, so that a
+// lighthouse's rate is not that of the control goroutine. It calls say for each
+// message that it causes, and returns false to leave this one to an Event.
+type Clerk func(from netip.Addr, body []byte, say func(to netip.Addr, body []byte)) bool
+
+// SetClerks gives the maker of each thread's Clerk. It must be called before any datagram is opened.
+func (p *Plane) SetClerks(newClerk func() Clerk) { p.newClerk = newClerk }
+
+// desk is a thread's Clerk, and what it has said during one turn with a receiver.
+type desk struct {
+	clerk   Clerk
+	say     func(netip.Addr, []byte)
+	letters []letter
+	bodies  []byte
+}
+
+// letter is a message whose body is part of desk.bodies. It has no tunnel once it is sent.
+type letter struct {
+	to         *Tunnel
+	start, end int
+}
+
+// consult offers a message to the Clerk, and reports whether that was the end of it.
+func (in *Inbound) consult(d *datagram) bool {
+	p, t, k := in.plane, d.rx.lane.tunnel, &in.desk
+	if d.Type != wire.TypeLighthouse || p.newClerk == nil {
+		return false
+	}
+	// The control goroutine has yet to hear of a new tunnel or address, so the answer must queue behind that.
+	if p.peers.primary(t.addrs[0]) != t || d.from.Addr != t.Path().Addr && d.Reserved&wire.FlagAway == 0 {
+		return false
+	}
+	if k.clerk == nil {
+		k.clerk = p.newClerk()
+		k.say = func(to netip.Addr, body []byte) {
+			k.letters = append(k.letters, letter{p.peers.primary(to), len(k.bodies), len(k.bodies) + len(body)})
+			k.bodies = append(k.bodies, body...)
+		}
+	}
+	return k.clerk(t.addrs[0], d.body, k.say)
+}
+
+// post sends the letters, those for one host as one parcel. There are at most
+// two for each datagram of one read.
+func (in *Inbound) post(now mono.Time) {
+	k := &in.desk
+	for i := range k.letters {
+		if t := k.letters[i].to; t != nil {
+			in.postTo(t, k.letters[i:], now)
+		}
+	}
+	k.letters, k.bodies = k.letters[:0], k.bodies[:0]
+}
+
+func (in *Inbound) postTo(t *Tunnel, letters []letter, now mono.Time) {
+	n := 0
+	for _, l := range letters {
+		if l.to == t {
+			n++
+		}
+	}
+	path := t.route()
+	c := in.begin(t.stockTx, n, path)
+	h := wire.Header{Type: wire.TypeLighthouse, Reserved: t.flags(path), Index: t.base.remote}
+	for i, sealed := 0, uint64(0); i < len(letters); i++ {
+		if l := &letters[i]; l.to == t {
+			if l.to = nil; c != nil {
+				h.Counter = c.first + sealed
+				in.seal(t.stockTx, c, h, in.desk.bodies[l.start:l.end])
+				sealed++
+			}
+		}
+	}
+	if c != nil {
+		in.submit(t.stockTx, c, now)
+		in.awaitRoom(t.stockTx, now)
+	}
+}
