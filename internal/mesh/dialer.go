@@ -132,6 +132,13 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	return dl
 }
 
+// startForRelay leaves half the table free, since any peer can ask a relay for any address.
+func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
+	if len(d.byAddr) < maxDials/2 {
+		d.start(addr, forControl, 0, now)
+	}
+}
+
 // write makes a new message 1, and sends it as soon as it is ready.
 func (d *dialer) write(dl *dial) {
 	d.dropAttempt(dl)

@@ -77,6 +77,9 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		local: l, table: newTable(), gate: admit.New(o.Jobs, o.Start), peerChanged: o.PeerChanged,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0]),
 	}
+	if o.Config.Lighthouse.AmLighthouse {
+		o.Plane.SetClerks(func() plane.Clerk { return m.discovery.NewClerk().Answer })
+	}
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Count: o.Config.Lanes.Count, Always: o.Config.Lanes.Open == config.OpenAlways, Cipher: o.Config.Cipher,
 		Ports: o.Ports, MTU: o.Config.Tun.MTU, Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane,
@@ -97,7 +100,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			return t != nil && l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote)
 		},
 	})
-	m.roster = roster{local: l, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed}
+	m.roster = roster{local: l, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
 	m.finder = finder{local: l, discovery: m.discovery, dialer: &m.dialer}
 	m.keeper = keeper{local: l, roster: &m.roster, dialer: &m.dialer}
 	m.dialer = dialer{
@@ -107,6 +110,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.dialer.failures.expiry = l.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
 		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
+		budget: rate.NewLimiter(detourRate, detourBurst),
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
 	m.pilot = pilot{
@@ -115,8 +119,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	m.relays = relays{
 		local: l, roster: &m.roster, ready: m.dialer.relayReady,
-		dial:   func(addr netip.Addr, now mono.Time) { m.dialer.start(addr, forControl, 0, now) },
-		byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
+		dial: m.dialer.startForRelay, byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
 		local: l, table: m.table, dialer: &m.dialer, keeper: &m.keeper, pilot: &m.pilot,

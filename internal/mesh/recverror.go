@@ -35,7 +35,7 @@ type recvErrors struct {
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	if dl := r.dialer.byIndex[h.Index]; dl != nil {
 		// The peer has answered, and its reply is lost or still being read.
-		if len(dl.replies) == 0 {
+		if len(dl.replies) == 0 && r.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
 			r.dialer.kick(dl, from, now)
 		}
 		return

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mesh/timer"
@@ -29,6 +31,9 @@ const (
 	// it also leaves from pool ports: maxDetours times in all.
 	detourAfter = 250 * time.Millisecond
 	maxDetours  = 96
+	// The copies may be forged, with a third party's address, so all detours share one budget.
+	detourRate  = 200
+	detourBurst = 2000
 )
 
 var (
@@ -49,6 +54,7 @@ type responder struct {
 	answers map[[sha256.Size]byte]*answer
 	// waiting lists the unconfirmed tunnels, oldest first.
 	waiting list.List
+	budget  *rate.Limiter // of detours
 }
 
 // answer is one message 1 and what became of it.
@@ -192,6 +198,9 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 		detours, flags = min(a.copies/3, 1), 0
 	}
 	for range min(detours, maxDetours-a.detours) {
+		if !allow(r.budget, now) {
+			return
+		}
 		from.Port = 1 + a.detours%(len(r.ports)-1)
 		a.detours++
 		r.send(a, from, flags, now)

@@ -34,6 +34,8 @@ type roster struct {
 	// removed is told of each tunnel that ends, while it is still in the plane.
 	// last says that it leaves the peer without a primary.
 	removed func(t *tunnel, last bool, now mono.Time)
+	// trusted closes a tunnel whose certificate no longer passes, and reports whether it stays.
+	trusted func(t *tunnel, now mono.Time) bool
 }
 
 // install adds a tunnel that receives, but that nothing is sent on yet.
@@ -115,6 +117,8 @@ func (r *roster) retire(t *tunnel, now mono.Time) {
 	t.retirement = r.timers.New(func(now mono.Time) {
 		primary := t.peer.primary
 		switch {
+		case !r.trusted(t, now): // a peer can keep a spare busy for as long as it likes
+			return
 		case t.stage == closing || restarted(t, primary):
 			r.remove(t, "replaced", now)
 			return
