@@ -73,12 +73,11 @@ func (c *control) run(ctx context.Context, m machine) {
 		// Select chooses evenly among the ready cases, so none of them can starve another.
 		select {
 		case e := <-queues[classLive]:
-			m.Handle(e, mono.Now())
+			m.Handle(c.inbox.release(e), mono.Now())
 		case e := <-queues[classWanted]:
 			m.Handle(e, mono.Now())
 		case e := <-queues[classHandshake]:
-			c.inbox.release(e)
-			m.Handle(e, mono.Now())
+			m.Handle(c.inbox.release(e), mono.Now())
 		case e := <-queues[classHint]:
 			m.Handle(e, mono.Now())
 		case done := <-c.results:
@@ -97,7 +96,7 @@ func (c *control) run(ctx context.Context, m machine) {
 func (c *control) serveLive(m machine, limit int) {
 	live := c.inbox.queues[classLive]
 	for range min(len(live), limit) {
-		m.Handle(<-live, mono.Now())
+		m.Handle(c.inbox.release(<-live), mono.Now())
 	}
 }
 

@@ -155,3 +155,16 @@ func TestMeterRatesStockPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestOneTunnelGetsOnlyItsShare(t *testing.T) {
+	in := newInbox()
+	flood := plane.Event{Kind: plane.EventMessage, Tunnel: new(plane.Tunnel)}
+	for in.post(flood) {
+	}
+	if queued := len(in.queues[classLive]); queued != sourceShare {
+		t.Errorf("one tunnel queued %d events", queued)
+	}
+	if in.release(<-in.queues[classLive]); !in.post(flood) {
+		t.Error("the flooding tunnel did not get its place back")
+	}
+}

@@ -34,10 +34,11 @@ var classes = [numClasses]struct {
 }
 
 const (
-	// sourceShare is the most handshakes that one address can have waiting. It
-	// admits a whole site behind one NAT, and leaves most of the queue to others.
+	// sourceShare is the most handshakes that one address can have waiting, and the
+	// most events that one tunnel can. It admits a whole site behind one NAT, or a
+	// query for every host of a fleet, and leaves most of the queue to others.
 	sourceShare = 1024
-	// sourceBuckets is the number of counts that addresses are hashed onto.
+	// sourceBuckets is the number of counts that addresses, and tunnels, are hashed onto.
 	sourceBuckets = 256
 )
 
@@ -48,6 +49,7 @@ type inbox struct {
 
 	seed    maphash.Seed
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
+	live    [sourceBuckets]atomic.Int32 // authentic events, by tunnel
 }
 
 func newInbox() *inbox {
@@ -74,26 +76,34 @@ func classOf(kind plane.EventKind) class {
 // post queues an event without blocking, and reports whether there was room.
 func (in *inbox) post(e plane.Event) bool {
 	c := classOf(e.Kind)
-	if c != classHandshake || in.source(e).Add(1) <= sourceShare {
+	if held := in.source(e); held == nil || held.Add(1) <= sourceShare {
 		select {
 		case in.queues[c] <- e:
 			return true
 		default:
 		}
 	}
-	if c == classHandshake {
-		in.release(e)
-	}
+	in.release(e)
 	in.refused[c].Add(1)
 	return false
 }
 
-// backedUp reports whether live tunnels have events waiting.
-func (in *inbox) backedUp() bool { return len(in.queues[classLive]) > 0 }
+// release gives an event's place back to its source, and returns the event. It must follow each
+// receive from the live and handshake queues.
+func (in *inbox) release(e plane.Event) plane.Event {
+	if held := in.source(e); held != nil {
+		held.Add(-1)
+	}
+	return e
+}
 
-// release gives a handshake's place back to its source. It must follow each receive from that queue.
-func (in *inbox) release(e plane.Event) { in.source(e).Add(-1) }
-
+// source returns the count that e is charged to, or nil if its queue has no shares.
 func (in *inbox) source(e plane.Event) *atomic.Int32 {
-	return &in.waiting[maphash.Comparable[netip.Addr](in.seed, e.From.Addr.Addr())%sourceBuckets]
+	switch {
+	case e.Kind == plane.EventHandshake:
+		return &in.waiting[maphash.Comparable[netip.Addr](in.seed, e.From.Addr.Addr())%sourceBuckets]
+	case e.Tunnel != nil:
+		return &in.live[maphash.Comparable(in.seed, e.Tunnel)%sourceBuckets]
+	}
+	return nil
 }
