@@ -253,3 +253,27 @@ func TestThreadsOfOneFlowDeliverInOrder(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// Forgetting a flow raises its sender's floor, which drops that sender's older flows.
+func TestSenderThatFillsTheGuardLosesOnlyItsOwnFlows(t *testing.T) {
+	r := newReceiver()
+	const flows = 200
+	var flood order.Sender
+	for n := range uint16(flows) {
+		it := data(n, 0, uint64(1+n), 0, 0)
+		r.Offer(&r.sender, &packet.Flow{SrcPort: n}, &it.run, discard{}, r.now)
+	}
+	for i := range order.MaxFlows + order.MaxFlows/4 {
+		r.Offer(&flood, &packet.Flow{SrcPort: uint16(i), DstPort: uint16(i >> 16)}, &order.Run{Opens: 1}, discard{}, r.now)
+	}
+	refused := 0
+	for n := range uint16(flows) {
+		it := data(n, 1, uint64(1+n), 1, 0)
+		if !r.Offer(&r.sender, &packet.Flow{SrcPort: n}, &it.run, discard{}, r.now) {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d of another sender's %d flows were refused", refused, flows)
+	}
+}
