@@ -46,6 +46,11 @@ func (k *link) suspects() []*lane {
 // mend tests suspect lanes, and returns when it is next due. A cheap check of
 // their own pairs comes first; only if that fails are other pairs probed.
 func (k *link) mend(now mono.Time) mono.Time {
+	// A replaced tunnel only drains. Its peer has often restarted, and then no pair
+	// answers: when a whole site has, searching for one would starve the new tunnels.
+	if !k.tunnel.Primary() {
+		return mono.Never
+	}
 	if k.running(checking) || k.running(repairing) || k.running(sizing) {
 		return mono.Never
 	}
