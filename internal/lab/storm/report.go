@@ -58,12 +58,10 @@ type Witness struct {
 	WorstGbit  float64 `json:"gbit_in_worst_second"`
 	Error      string  `json:"error,omitempty"`
 
-	PingsSent int                 `json:"pings_sent"`
-	PingsLost int                 `json:"pings_lost"`
-	RTTBefore traffic.Percentiles `json:"rtt_before"`
-	RTT       traffic.Percentiles `json:"rtt"`
-	// BareRTT is a ping beside the tunnel. Its delay is the lab's own.
-	BareRTT traffic.Percentiles `json:"bare_rtt"`
+	Before Pings `json:"pings_before"`
+	During Pings `json:"pings"`
+	// Bare is a ping beside the tunnel. Its delay is the lab's own.
+	Bare Pings `json:"bare_pings"`
 }
 
 // IdleCost is what the hub spends on peers that have nothing to say.
@@ -114,9 +112,9 @@ func (r *Report) Print(w io.Writer) error {
 	witnessRow("transfer before, and its worst second", func(w *Witness) string {
 		return fmt.Sprintf("%.2f Gbit/s, %.0f%%", w.GbitBefore, 100*w.WorstGbit/w.GbitBefore)
 	})
-	witnessRow("pings lost", func(w *Witness) string { return fmt.Sprintf("%d of %d", w.PingsLost, w.PingsSent) })
+	witnessRow("pings lost", func(w *Witness) string { return fmt.Sprintf("%d of %d", w.During.Lost, w.During.Sent) })
 	witnessRow("worst ping: before, during, bare (ms)", func(w *Witness) string {
-		return fmt.Sprintf("%.1f, %.1f, %.1f", w.RTTBefore.Max.Seconds()*1e3, w.RTT.Max.Seconds()*1e3, w.BareRTT.Max.Seconds()*1e3)
+		return fmt.Sprintf("%.1f, %.1f, %.1f", w.Before.RTT.Max.Seconds()*1e3, w.During.RTT.Max.Seconds()*1e3, w.Bare.RTT.Max.Seconds()*1e3)
 	})
 	fmt.Fprintf(table, "\nhub before any peer: %s\n", megabytes(r.EmptyHubRSS))
 	if i := r.Idle; i != nil {

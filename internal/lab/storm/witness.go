@@ -25,9 +25,8 @@ type witnessing struct {
 	stop  context.CancelFunc
 	group errgroup.Group
 
-	transfer    *traffic.BulkResult
-	quiet, ping *traffic.PingResult
-	bare        *traffic.PingResult
+	transfer *traffic.BulkResult
+	seen     Witness
 }
 
 // startWitness returns when the rate and round trip of a calm hub are known.
@@ -47,19 +46,20 @@ func (f *fleet) startWitness(ctx context.Context) (*witnessing, error) {
 		w.transfer, err = traffic.Bulk(ctx, from.Tunnelled(), hub.Tunnelled(), traffic.BulkOptions{Reverse: true, Congestion: "cubic", Rate: float64(f.TransferRate)})
 		return err
 	})
-	ping := func(ctx context.Context, from traffic.Endpoint, to netip.Addr, result **traffic.PingResult) {
+	startPing := func(ctx context.Context, to netip.Addr, result *Pings) {
 		w.group.Go(func() (err error) {
-			*result, err = traffic.Ping(ctx, from, to, traffic.PingOptions{})
+			*result, err = ping(ctx, from, f.Cores.Witness, to)
 			return err
 		})
 	}
 	sleep(ctx, rampUp)
 	calm, cancel := context.WithTimeout(ctx, baseline)
 	defer cancel()
-	ping(calm, from.Tunnelled(), hub.Overlay, &w.quiet)
+	startPing(calm, hub.Overlay, &w.seen.Before)
 	<-calm.Done()
-	ping(ctx, from.Tunnelled(), hub.Overlay, &w.ping)
-	ping(ctx, from.Bare(), hub.Underlay(), &w.bare)
+	startPing(ctx, hub.Overlay, &w.seen.During)
+	startPing(ctx, hub.Underlay(), &w.seen.Bare)
+	sleep(ctx, poll) // for them to start
 	return w, nil
 }
 
@@ -70,11 +70,8 @@ func (w *witnessing) finish() (*Witness, error) {
 		return nil, fmt.Errorf("the witness: %w", err)
 	}
 	const began = rampUp + baseline
-	seen := &Witness{
-		GbitBefore: w.transfer.GbitBetween(rampUp, began), WorstGbit: math.MaxFloat64,
-		PingsSent: w.ping.Sent, PingsLost: w.ping.Sent - w.ping.Received,
-		RTTBefore: w.quiet.RTT, RTT: w.ping.RTT, BareRTT: w.bare.RTT,
-	}
+	seen := &w.seen
+	seen.GbitBefore, seen.WorstGbit = w.transfer.GbitBetween(rampUp, began), math.MaxFloat64
 	// Every window of a second counts, not only those that start on one.
 	for at := began; at == began || at+time.Second+traffic.Tick <= w.transfer.Elapsed; at += traffic.Tick {
 		seen.WorstGbit = min(seen.WorstGbit, w.transfer.GbitBetween(at, at+time.Second))
