@@ -106,7 +106,10 @@ func TestHardeningAgainstOddControlMessages(t *testing.T) {
 			m.say(wire.TypeLighthouse, body)
 		}
 	}
-	for _, size := range []int{0, 1, 1440, 9001, 65507 - wire.Overhead} {
+	// The longest datagram is more than any Nebula reads, and need not be answered.
+	m.say(wire.TypeTest, make([]byte, 65507-wire.Overhead))
+	m.hear(200 * time.Millisecond)
+	for _, size := range []int{0, 1, 1440, 9001 - wire.Overhead} {
 		m.say(wire.TypeTest, make([]byte, size))
 		if got := m.wantTestReply(); got != size {
 			t.Errorf("a test request of %d bytes got a reply of %d", size, got)

@@ -24,15 +24,15 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	askers      = 16
-	outstanding = 16
-	// askAgain is the silence after which an asker takes its queries for lost.
-	askAgain = 50 * ms
-)
+// askAgain is the silence after which an asker takes its queries for lost.
+const askAgain = 50 * ms
 
 // queries has stock-speaking hosts ask the lighthouse about each other, and counts the right answers.
-func queries(ctx context.Context, t *trial) error {
+func queries(askers, outstanding int) workload {
+	return func(ctx context.Context, t *trial) error { return t.query(ctx, askers, outstanding) }
+}
+
+func (t *trial) query(ctx context.Context, askers, outstanding int) error {
 	all := make([]*asker, askers)
 	for i := range all {
 		a, err := newAsker(t.net, netip.AddrFrom4([4]byte{100, 64, 1, byte(i)}))
@@ -42,10 +42,11 @@ func queries(ctx context.Context, t *trial) error {
 		defer a.conn.Close()
 		all[i] = a
 	}
+	time.Sleep(100 * ms) // old releases do not acknowledge a report
 	var g errgroup.Group
 	end, spent := time.Now().Add(t.duration), t.meterRole()
 	for i, a := range all {
-		g.Go(func() error { return a.ask(ctx, all[(i+1)%askers], end) })
+		g.Go(func() error { return a.ask(ctx, all[(i+1)%askers], outstanding, end) })
 	}
 	if err := g.Wait(); err != nil {
 		return err
@@ -102,7 +103,6 @@ func newAsker(l *lab.Lab, addr netip.Addr) (*asker, error) {
 	if err != nil {
 		return nil, errors.Join(err, a.conn.Close())
 	}
-	time.Sleep(10 * ms) // old releases do not acknowledge the report
 	return a, nil
 }
 
@@ -169,7 +169,7 @@ func (a *asker) read(wait time.Duration) (wire.Header, []byte, error) {
 }
 
 // ask sends a new query about other for each answer, until end.
-func (a *asker) ask(ctx context.Context, other *asker, end time.Time) error {
+func (a *asker) ask(ctx context.Context, other *asker, outstanding int, end time.Time) error {
 	query, owed := &wire.Meta{Type: wire.MetaQuery, Host: other.addr}, outstanding
 	var m wire.Meta
 	for time.Now().Before(end) && ctx.Err() == nil {
