@@ -54,7 +54,7 @@ func (k *link) params(attempt uint32) handshake.LaneParams {
 func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
 	indexes := make([]wire.Index, n)
 	for i := range indexes {
-		indexes[i] = k.m.plane.LaneIndex(k.m.opts.Rand.Uint32)
+		indexes[i] = k.tunnel.LaneIndex(k.m.opts.Rand.Uint32)
 	}
 	var seed [32]byte
 	_, err := io.ReadFull(k.m.opts.Entropy, seed[:])

@@ -75,6 +75,12 @@ func (s *Super) TCPSegment() int {
 	return s.segment
 }
 
+// IsAck reports whether s is a TCP acknowledgement and nothing more.
+func (s *Super) IsAck() bool {
+	n := headersLen(s.Data, &s.Info)
+	return s.Info.Proto == packet.TCP && n != 0 && n == len(s.Data) && s.Data[s.Info.L4+tcpFlags] == packet.ACK
+}
+
 // CanGoBare reports whether a receiver can restore the checksum from the packet
 // alone, so that it need not be computed.
 func (s *Super) CanGoBare() bool {

@@ -59,8 +59,12 @@ func (in *Inbound) marker(d *datagram, now mono.Time) {
 		in.plane.drop(DropInMalformed, 1)
 		return
 	}
+	// A second copy would wait for the flow's lock while another thread delivers its backlog.
+	if m.Next == d.rx.opened {
+		return
+	}
 	if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
-		r.Opens = m.Next
+		r.Opens, d.rx.opened = m.Next, m.Next
 		in.write(r, now)
 	}
 }

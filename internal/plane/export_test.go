@@ -9,5 +9,5 @@ func (t *Tunnel) SetGeneration(n uint64) { t.epoch.generation.Store(n) }
 func (t *Tunnel) SkipTo(seq uint64) {
 	s := t.legOf(0)
 	s.next.Store(seq)
-	s.turn = seq
+	s.line.Start(seq)
 }

@@ -87,7 +87,7 @@ func TestCountersStartAfterTheHandshakesAndStopAtTheLimit(t *testing.T) {
 	}{{wire.FirstCounter, 20, false}, {stockRekey - 10, 20, true}, {stockLimit - 3, 3, true}} {
 		if s := r.from.stockTx; c.worn {
 			s.next.Store(c.start)
-			s.turn = c.start
+			s.line.Start(c.start)
 		}
 		counters := r.sendFromThreads(t, 5)
 		if len(counters) != c.sent || r.from.Worn() != c.worn {

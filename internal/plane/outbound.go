@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A batch ends at either size: about one super-packet, so that it stays in cache.
+	// A batch ends at either size: two super-packets, which still stay in cache.
 	batchPackets = 64
-	batchBytes   = 40 << 10
+	batchBytes   = 100 << 10
 	maxRead      = offload.HeaderLen + offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
 	markerCopies = 2
@@ -73,6 +73,16 @@ func (o *Outbound) Take(q *Ingress, from Queue, now mono.Time) (n int, more bool
 	}
 	o.reserve()
 	return n, more, err
+}
+
+// OnlyAcks reports whether all that Take read is bare TCP acknowledgements.
+func (o *Outbound) OnlyAcks() bool {
+	for i := range o.items {
+		if !o.items[i].IsAck() {
+			return false
+		}
+	}
+	return true
 }
 
 // Flush seals and sends what Take read.

@@ -14,9 +14,10 @@ const (
 
 // parcel is sealed datagrams with consecutive sequence numbers, for one path.
 type parcel struct {
-	first uint64
-	count int
-	path  Path
+	first  uint64
+	count  int
+	path   Path
+	spread uint32 // as in IO.Send
 
 	data   []byte
 	cuts   []cut

@@ -1,17 +1,13 @@
 package plane
 
 import (
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
-
-// maxParked is how many parcels may wait their turn before their makers do.
-const maxParked = 3
 
 // sender is one key's sending half: a leg, Nebula's session or lane control.
 // Threads reserve sequence numbers, seal side by side, and then submit; whoever
@@ -30,17 +26,12 @@ type sender struct {
 
 	next, bytes atomic.Uint64
 
-	mu      sync.Mutex
-	room    sync.Cond
-	turn    uint64 // the first sequence number not yet sent
-	sending bool
-	waiters int
-	parked  []*parcel
+	line turn.Line[*parcel]
 }
 
 func newSender(l *Lane, s secret, first, limit uint64) *sender {
-	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s), limit: limit, turn: first}
-	snd.room.L = &snd.mu
+	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s), limit: limit}
+	snd.line.Start(first)
 	snd.next.Store(first)
 	snd.drain.Store(uint32(wire.WaitFor(usualDrain)))
 	return snd
@@ -73,6 +64,7 @@ type writer struct {
 	plane *Plane
 	io    IO
 	nonce nonce
+	now   mono.Time // of the call that is sending
 	spare []*parcel
 	inner [][]byte // scratch, for the datagrams of a relayed parcel
 }
@@ -99,55 +91,29 @@ func (w *writer) begin(s *sender, n int, path *Path) *parcel {
 func (w *writer) submit(s *sender, c *parcel, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
-	s.mu.Lock()
-	s.parked = append(s.parked, c)
-	w.sendReady(s, now)
-	s.mu.Unlock()
+	c.spread, w.now = uint32(s.lane.local), now
+	s.line.Add(c.first, uint64(c.count), c, w)
 }
 
-// sendReady is called with s locked. It stops early if a waiter can take over,
-// so that no thread is kept from its own work for good.
-func (w *writer) sendReady(s *sender, now mono.Time) {
-	for sent := 0; !s.sending && (sent < 2 || s.waiters == 0); sent++ {
-		i := slices.IndexFunc(s.parked, func(c *parcel) bool { return c.first == s.turn })
-		if i < 0 {
-			return
-		}
-		c := s.parked[i]
-		s.parked = slices.Delete(s.parked, i, i+1)
-		s.sending = true
-		s.mu.Unlock()
-		w.write(c, uint32(s.lane.local), now)
-		s.mu.Lock()
-		s.sending = false
-		s.turn += uint64(c.count)
-		w.recycle(c)
-		if s.waiters > 0 {
-			s.room.Broadcast()
-		}
-	}
-}
-
-// awaitRoom keeps sealing from running ahead of sending. The caller must hold
-// no reservation, since others may be waiting for it.
+// awaitRoom keeps sealing from running ahead of sending. The caller must hold no reservation.
 func (w *writer) awaitRoom(s *sender, now mono.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for len(s.parked) > maxParked {
-		s.waiters++
-		s.room.Wait()
-		s.waiters--
-		w.sendReady(s, now)
-	}
+	w.now = now
+	s.line.AwaitRoom(w)
 }
 
-func (w *writer) write(c *parcel, spread uint32, now mono.Time) {
+// Serve sends a parcel whose turn has come.
+func (w *writer) Serve(c *parcel) {
+	w.write(c, w.now)
+	w.recycle(c)
+}
+
+func (w *writer) write(c *parcel, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
 		w.frame(c.path.Relay, w.inner, now)
 		return
 	}
-	if dropped := w.io.Send(c.path.Port, spread, c.path.Addr, c.finish()); dropped > 0 {
+	if dropped := w.io.Send(c.path.Port, c.spread, c.path.Addr, c.finish()); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)
 	}
 }

@@ -62,6 +62,9 @@ type pool struct {
 	running atomic.Int32
 	helpers chan *source
 	helping atomic.Int32 // helper goroutines started
+	// batches are spare, and made counts them and the workers, to share out the TUN descriptors.
+	batches sync.Pool
+	made    atomic.Int32
 }
 
 // Run moves packets until ctx ends or the device fails. The device may be nil.
@@ -70,6 +73,7 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 	defer fail(nil)
 	_, receivers := Sizes(routines)
 	pl := &pool{plane: p, dev: dev, ports: ports, fail: fail, cores: cores(), helpers: make(chan *source)}
+	pl.batches.New = func() any { return &batch{reader: udp.NewReader(readSlots), in: p.NewInbound(pl.newIO())} }
 	pl.maxWorkers = int32(receivers + 2)
 	// Workers wait in system calls, where they keep their P. With one each, none is ever handed over.
 	runtime.GOMAXPROCS(int(pl.maxWorkers) + pl.cores)
@@ -109,7 +113,7 @@ func (pl *pool) register(stop int) error {
 		}
 	}
 	for _, s := range pl.ports.Sockets() {
-		pl.sources = append(pl.sources, newSocketSource(s))
+		pl.sources = append(pl.sources, &source{fd: s.FD(), socket: s, limit: 2})
 	}
 	for i, s := range pl.sources {
 		s.id = int32(i)
@@ -120,6 +124,8 @@ func (pl *pool) register(stop int) error {
 	return unix.EpollCtl(pl.epoll, unix.EPOLL_CTL_ADD, stop, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: stopID})
 }
 
+func (pl *pool) newIO() plane.IO { return newIO(pl.dev, pl.ports, int(pl.made.Add(1))) }
+
 // watch puts s in the epoll set, to wake one worker once.
 func (pl *pool) watch(s *source, op int) error {
 	return unix.EpollCtl(pl.epoll, op, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: s.id})
@@ -127,13 +133,12 @@ func (pl *pool) watch(s *source, op int) error {
 
 // spawn starts a worker, unless there are as many as there may be.
 func (pl *pool) spawn() {
-	n := pl.workers.Add(1)
-	if n > pl.maxWorkers {
+	if pl.workers.Add(1) > pl.maxWorkers {
 		pl.workers.Add(-1)
 		return
 	}
 	pl.sleeping.Add(1)
-	pl.wg.Go(func() { pl.newWorker(int(n)).run() })
+	pl.wg.Go(func() { pl.newWorker().run() })
 }
 
 // wait returns when the workers, and then their helpers, have ended.

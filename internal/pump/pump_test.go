@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"net/netip"
-	"sync"
 	"testing"
 	"time"
 
@@ -13,26 +12,6 @@ import (
 	"laneway/internal/udp"
 	"laneway/internal/wire"
 )
-
-func TestTurnsComeInTicketOrder(t *testing.T) {
-	const threads, tickets = 8, 4000
-	var turns turns
-	turns.changed.L = &turns.mu
-	var wg sync.WaitGroup
-	var next uint32 // guarded by nothing but the turns
-	for first := range uint32(threads) {
-		wg.Go(func() {
-			for ticket := first; ticket < tickets; ticket += threads {
-				if turns.await(ticket); ticket != next {
-					t.Errorf("ticket %d was served at turn %d", ticket, next)
-				}
-				next++
-				turns.next()
-			}
-		})
-	}
-	wg.Wait()
-}
 
 // Bursts of every size, to every port in turn, find the workers asleep, lingering and busy.
 func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {

@@ -1,20 +1,28 @@
 package pump
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/tun"
+	"laneway/internal/turn"
 	"laneway/internal/udp"
+)
+
+const (
+	readSlots = 32
+	// readBytes is how much to read at once: enough to stay in cache until it is written.
+	readBytes = 200 << 10
 )
 
 // source is a TUN queue or a socket.
 type source struct {
 	id int32
 	fd int
-	// served is when its owner last found packets in it.
+	// served is when its owner last emptied it.
 	served  atomic.Int64
 	helpers atomic.Int32
 
@@ -25,52 +33,76 @@ type source struct {
 	// reading is held for a read and the ticket that goes with it.
 	reading sync.Mutex
 	limit   int // how many messages to read at once
-	tickets uint32
-	turns   turns
+	tickets uint64
+	line    turn.Line[*batch]
 
 	_ [64]byte // keeps the next source off these cache lines
 }
 
-func newSocketSource(s *udp.Socket) *source {
-	src := &source{fd: s.FD(), socket: s, limit: 2}
-	src.turns.changed.L = &src.turns.mu
-	return src
+// batch is one read from a socket, on its way to the device.
+type batch struct {
+	reader *udp.Reader
+	in     *plane.Inbound
 }
 
-// turns lets threads that read a socket one after another finish in the same order.
-type turns struct {
-	current atomic.Uint32
-	waiters atomic.Int32
-	mu      sync.Mutex
-	changed sync.Cond
+// step moves one batch from s, and reports whether more may be waiting.
+func (w *worker) step(s *source) bool {
+	if s.queue == nil {
+		return w.receive(s)
+	}
+	now := mono.Now()
+	n, more, err := w.out.Take(s.ingress, s.queue, now)
+	if n > 0 {
+		w.note(n, w.out.OnlyAcks())
+		w.out.Flush(now)
+	}
+	if err != nil {
+		w.fail(fmt.Errorf("read from the device: %w", err))
+	}
+	return more
 }
 
-// turnSpin is about how long one write to the device takes, and less than sleeping would.
-const turnSpin = mono.Time(30_000)
+func (w *worker) receive(s *source) bool {
+	if w.batch == nil {
+		w.batch, _ = w.batches.Get().(*batch)
+	}
+	b := w.batch
+	s.reading.Lock()
+	messages, err := b.reader.Read(s.socket, s.limit)
+	if len(messages) == 0 {
+		s.reading.Unlock()
+		if err != nil {
+			w.fail(fmt.Errorf("read from a socket: %w", err))
+		}
+		return false
+	}
+	size := 1
+	for i := range messages {
+		size += len(messages[i].Data)
+	}
+	more, ticket := len(messages) == s.limit, s.tickets
+	s.limit = max(2, min(readSlots, readBytes*len(messages)/size))
+	s.tickets++
+	s.reading.Unlock()
 
-func (t *turns) await(ticket uint32) {
-	if t.current.Load() == ticket {
+	now := mono.Now()
+	for i := range messages {
+		m := &messages[i]
+		b.in.Open(plane.Train{Data: m.Data, Segment: m.Segment}, plane.Path{Port: s.socket.Slot(), Addr: m.From}, m.Stamp, now)
+	}
+	w.note(len(messages), b.in.OnlyTransfers())
+	w.batch = nil
+	s.line.Add(ticket, 1, b, w)
+	s.line.AwaitRoom(w)
+	return more
+}
+
+// Serve finishes a batch whose turn has come.
+func (w *worker) Serve(b *batch) {
+	b.in.Commit(mono.Now())
+	if w.batch == nil {
+		w.batch = b
 		return
 	}
-	for until := mono.Now() + turnSpin; mono.Now() < until; {
-		if t.current.Load() == ticket {
-			return
-		}
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.waiters.Add(1)
-	for t.current.Load() != ticket {
-		t.changed.Wait()
-	}
-	t.waiters.Add(-1)
-}
-
-func (t *turns) next() {
-	t.current.Add(1)
-	if t.waiters.Load() > 0 {
-		t.mu.Lock()
-		t.changed.Broadcast()
-		t.mu.Unlock()
-	}
+	w.batches.Put(b)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,25 +19,36 @@ const (
 	// fairShare is how many batches a source gets while others may be waiting for a worker.
 	fairShare = 8
 	// backlog is how many full batches in a row show that a source needs another thread.
-	backlog    = 16
+	backlog    = 8
 	maxHelpers = 2
+	// helperShare leaves helpers out once one core in so many is moving packets.
+	helperShare = 4
 
-	readSlots = 32
-	// readBytes is how much to read at once: enough to stay in cache until it is written.
-	readBytes = 64 << 10
+	// A source that has yielded steady packets of transfers, and little else, is
+	// left to fill for a nap. One timer then stands for several wake-ups, and
+	// the peer's, and its application's.
+	steady  = 64
+	ackNap  = 500 * time.Microsecond
+	dataNap = 500 * time.Microsecond
 )
 
 // worker is one thread's buffers.
 type worker struct {
 	*pool
-	out    *plane.Outbound
-	in     *plane.Inbound
-	reader *udp.Reader
+	out   *plane.Outbound
+	batch *batch
+	// found says that the last drain moved packets, and patient counts those lately that could have waited.
+	found   bool
+	patient int
 }
 
-func (pl *pool) newWorker(n int) *worker {
-	io := newIO(pl.dev, pl.ports, n)
-	return &worker{pool: pl, out: pl.plane.NewOutbound(io), in: pl.plane.NewInbound(io)}
+func (pl *pool) newWorker() *worker { return &worker{pool: pl, out: pl.plane.NewOutbound(pl.newIO())} }
+
+func (w *worker) note(n int, patient bool) {
+	w.found = true
+	if w.patient = min(w.patient+n, 4*steady); !patient {
+		w.patient /= 2
+	}
 }
 
 func (w *worker) run() {
@@ -67,17 +79,36 @@ func (w *worker) run() {
 // own serves s until it goes quiet, or other sources need this worker.
 func (w *worker) own(s *source) {
 	hot := mono.Now().Sub(mono.Time(s.served.Load())) < linger
-	for {
+	for w.patient = 0; ; {
+		w.found = false
 		emptied := w.drain(s)
 		s.served.Store(int64(mono.Now()))
 		if !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
 			return
 		}
-		fds := [1]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}
-		if n, _ := unix.Poll(fds[:], int(linger/time.Millisecond)); n <= 0 {
-			return
+		switch {
+		case !w.found || w.patient < steady:
+			if !await(s.fd, linger) {
+				return
+			}
+		case s.queue != nil:
+			await(noFD, ackNap)
+		default:
+			await(noFD, dataNap)
 		}
 	}
+}
+
+// noFD is never ready.
+const noFD = -1
+
+// await waits for fd to be readable, and returns false if it timed out. The
+// call is raw: the worker keeps its P, so the runtime has nothing to hand over
+// or watch, and a signal from the collector ends the wait.
+func await(fd int, timeout time.Duration) bool {
+	poll, ts := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&ts)), 0, 0, 0)
+	return n > 0 || errno == unix.EINTR
 }
 
 // drain reports whether it emptied s, rather than stopped to let others have a turn.
@@ -95,59 +126,9 @@ func (w *worker) drain(s *source) bool {
 	return true
 }
 
-// step moves one batch, and reports whether more may be waiting.
-func (w *worker) step(s *source) bool {
-	if s.queue == nil {
-		return w.receive(s)
-	}
-	now := mono.Now()
-	n, more, err := w.out.Take(s.ingress, s.queue, now)
-	if n > 0 {
-		w.out.Flush(now)
-	}
-	if err != nil {
-		w.fail(fmt.Errorf("read from the device: %w", err))
-	}
-	return more
-}
-
-func (w *worker) receive(s *source) bool {
-	if w.reader == nil {
-		w.reader = udp.NewReader(readSlots)
-	}
-	s.reading.Lock()
-	messages, err := w.reader.Read(s.socket, s.limit)
-	if len(messages) == 0 {
-		s.reading.Unlock()
-		if err != nil {
-			w.fail(fmt.Errorf("read from a socket: %w", err))
-		}
-		return false
-	}
-	size := 1
-	for i := range messages {
-		size += len(messages[i].Data)
-	}
-	more := len(messages) == s.limit
-	s.limit = max(1, min(readSlots, readBytes*len(messages)/size))
-	ticket := s.tickets
-	s.tickets++
-	s.reading.Unlock()
-
-	now := mono.Now()
-	for i := range messages {
-		m := &messages[i]
-		w.in.Open(plane.Train{Data: m.Data, Segment: m.Segment}, plane.Path{Port: s.socket.Slot(), Addr: m.From}, m.Stamp, now)
-	}
-	s.turns.await(ticket)
-	w.in.Commit(now)
-	s.turns.next()
-	return more
-}
-
 // callHelper gives s another thread, if cores are to spare.
 func (w *worker) callHelper(s *source) {
-	if int(w.running.Load()) >= w.cores/4 || s.socket != nil && s.socket.Kind() == udp.Handshake {
+	if int(w.running.Load()) >= w.cores/helperShare || s.socket != nil && s.socket.Kind() == udp.Handshake {
 		return
 	}
 	if s.helpers.Add(1) > maxHelpers {
@@ -157,8 +138,8 @@ func (w *worker) callHelper(s *source) {
 	select {
 	case w.helpers <- s:
 	default:
-		n := w.helping.Add(1)
-		go w.newWorker(int(w.maxWorkers + n)).help(s)
+		w.helping.Add(1)
+		go w.newWorker().help(s)
 	}
 }
 
