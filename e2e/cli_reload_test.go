@@ -115,7 +115,7 @@ func TestReloadAppliesWhatItReports(t *testing.T) {
 		"listen.port":       4243,
 		"logging.format":    "json",
 		"tun.mtu":           1200,
-		"tun.unsafe_routes": []map[string]string{{"route": "10.77.0.0/16", "via": b.Host.Overlay.String()}},
+		"tun.unsafe_routes": []map[string]string{{"route": "10.99.0.0/16", "via": b.Host.Overlay.String()}},
 		"stats":             map[string]string{"type": "prometheus", "listen": a.Host.Underlay().String() + ":9100", "path": "/metrics", "interval": "1ms", "namespace": "nebula"},
 	}))
 	report := commandJSON[api.Reload](a, "reload")
@@ -131,7 +131,7 @@ func TestReloadAppliesWhatItReports(t *testing.T) {
 	wantOutput(t, a.Log(), `^\{.*"Reloaded"`)
 	routes, err := a.Host.Run(t.Context(), "ip", "route")
 	check(t, err)
-	wantOutput(t, routes, "^10.77.0.0/16 dev "+lab.TUN)
+	wantOutput(t, routes, "^10.99.0.0/16 dev "+lab.TUN)
 
 	const probes = 5
 	ping, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Count: probes})

@@ -42,6 +42,8 @@ type search struct {
 	counted uint64
 	// loaded has a bit for each lane that carried a transfer at the last look.
 	loaded uint64
+	// trials spaces out the trials of lanes that are already as fast as any.
+	trials backoff
 	// parted is the time up to which partGap has been spent.
 	parted mono.Time
 }
@@ -105,7 +107,7 @@ func (k *link) searchGap() time.Duration {
 
 // loaded reports whether l carries enough to fill a path.
 func (k *link) loaded(l *lane) bool {
-	return l.number != 0 && (k.load(l).Bulk > 0 || k.crowd.present && l.txRate > crowdRate)
+	return l.number != 0 && (k.load(l).Bulk > 0 || l.txRate > crowdRate)
 }
 
 // shares reports whether two pairs showed the same delay, to within margin, in most waves.

@@ -34,9 +34,8 @@ type trial struct {
 	marked mono.Time // when measuring began, or 0 while settling
 	bytes  uint64    // sent by then
 
-	retry backoff
-	keen  int     // quick tries used since the last success
-	rest  backoff // spaces out the moves that need no trial
+	keen int     // quick tries used since the last success
+	rest backoff // spaces out the moves that need no trial
 }
 
 // peakRate is the fastest that any lane of the host has lately gone.
@@ -69,7 +68,7 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 		keen := l.goodput() < laggard*peak && tr.keen < keenTries
 		settled := now.Sub(l.movedAt) >= 2*k.trialPeriod()
 		if l.full() && settled && (*free)[0].pair.delay <= l.pair.delay+2*delayMargin &&
-			(keen || now >= tr.retry.at && now.Sub(l.movedAt) >= firstTrialRetry) {
+			(keen || now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
 			chosen = l
 		}
 	}
@@ -108,11 +107,11 @@ func (k *link) judgeTrial(l *lane, now mono.Time) {
 	rate := 8 * float64(l.Traffic().TxBytes-tr.bytes) / now.Sub(tr.marked).Seconds() * (1 - l.loss)
 	tr.from = nil
 	if k.search.hurry(now); rate > trialGain*tr.before {
-		tr.retry, tr.keen = backoff{}, 0
+		k.search.trials, tr.keen = backoff{}, 0
 		return
 	}
 	if tr.keen++; tr.keen >= keenTries || tr.before >= laggard*k.m.best.rate {
-		k.fail(&tr.retry, 2*firstTrialRetry, maxTrialRetry, now)
+		k.fail(&k.search.trials, 2*firstTrialRetry, maxTrialRetry, now)
 	}
 	if rate < trialLoss*tr.before && k.loaded(l) && !inUse(k.lanes, from.path) {
 		k.steer(l, from, ReasonBack, now)

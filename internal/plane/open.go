@@ -14,6 +14,9 @@ import (
 // each index, so that after a restart a heavy sender does not hide the others.
 const strayGap = 20 * time.Millisecond
 
+// strayBuckets keeps few of a fleet's indexes from sharing that gap.
+const strayBuckets = 16381
+
 // Inbound is one thread's state for carrying datagrams from the network to the device.
 type Inbound struct {
 	writer
@@ -157,7 +160,7 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 
 func (p *Plane) stray(h wire.Header, from *Path, now mono.Time) {
 	p.drop(DropUnknownIndex, 1)
-	if last := &p.strays[h.Index%indexBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
+	if last := &p.strays()[h.Index%strayBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
 		last.touch(now)
 		p.notify(Event{Kind: EventUnknownIndex, Header: h, From: *from})
 	}

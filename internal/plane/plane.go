@@ -89,7 +89,7 @@ type Plane struct {
 	own     ownSender
 	timers  holdTimers
 	early   early
-	strays  [indexBuckets]instant // when EventUnknownIndex was last raised, by index
+	strays  func() []instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed
 
@@ -104,6 +104,7 @@ func New(cfg Config) *Plane {
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()
+	p.strays = sync.OnceValue(func() []instant { return make([]instant, strayBuckets) })
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.early.in = p.NewInbound(cfg.NewIO())
