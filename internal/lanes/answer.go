@@ -69,6 +69,7 @@ func (k *link) answer(now mono.Time) {
 		// The peer may be deaf to our reports rather than unheard.
 		if now.Sub(a.urged) > urgentGap {
 			a.urged = now
+			k.alarm(now)
 			k.lanes[0].doubt(dropping, now)
 		}
 	}

@@ -31,6 +31,8 @@ const (
 	trusted suspicion = iota
 	// dropping is any loss, which may be that of every large packet.
 	dropping
+	// unproven is a lane with no sign of life, when some path is known to be bad.
+	unproven
 	lossy
 	stalled
 )
@@ -57,7 +59,7 @@ type health struct {
 }
 
 func (l *lane) doubt(s suspicion, now mono.Time) {
-	if s > l.suspicion && (s == stalled || now >= l.lossChecks.at) {
+	if s > l.suspicion && (s == stalled || s == unproven || now >= l.lossChecks.at) {
 		l.suspicion, l.doubted = s, now
 	}
 }
@@ -67,11 +69,14 @@ func (l *lane) acquit(now mono.Time) {
 	if l.suspicion == stalled {
 		_, l.settled, _ = l.Sent()
 		l.waiting, l.markedAt = 0, 0
-	} else {
+	} else if l.suspicion != unproven {
 		l.lossChecks.at = max(l.lossChecks.at, now.Add(lossCheckGap))
 	}
 	l.suspicion = trusted
 }
+
+// delivering reports whether the peer has just reported progress on l.
+func (k *link) delivering(l *lane, now mono.Time) bool { return now.Sub(l.reportedAt) < 2*beat+k.rtt }
 
 // watch samples each lane once a beat, and reports whether any has data outstanding.
 func (k *link) watch(now mono.Time) (busy bool) {
@@ -142,8 +147,14 @@ func (k *link) timeLane(l *lane, p wire.Progress, now mono.Time) {
 	if l.markedAt == 0 || uint64(p.Reached) < l.mark {
 		return
 	}
-	if rtt := now.Sub(l.markedAt) - beat; rtt > k.rtt && p.Count-l.count == p.Reached-l.reached {
-		k.noteRTT(rtt, now)
+	// Reports get lost, so the trip is known to be only as long as the last one showed.
+	took := now.Sub(l.markedAt)
+	switch least := min(took-beat, l.reportedAt.Sub(l.markedAt)); {
+	case p.Count-l.count != p.Reached-l.reached:
+	case least > k.rtt:
+		k.noteRTT(least, now)
+	case took < k.rtt-beat:
+		k.noteRTT(took+beat, now) // the mark may have been sent a beat before it was set
 	}
 	l.markedAt = 0
 }
@@ -157,7 +168,7 @@ func (l *lane) progress(p wire.Progress, now mono.Time) {
 	l.loss += gainOf(now.Sub(l.reportedAt), lossMemory) * (lost/covered - l.loss)
 	l.reached, l.count, l.reportedAt = p.Reached, p.Count, now
 	l.settled, l.waiting = max(l.settled, uint64(p.Reached)), 0
-	if l.suspicion == stalled {
+	if l.suspicion == stalled || l.suspicion == unproven {
 		l.suspicion = trusted
 	}
 

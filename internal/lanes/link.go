@@ -17,6 +17,9 @@ const (
 	maxRTT     = time.Second
 	// rttMemory is the time constant with which a long round trip is forgotten.
 	rttMemory = 2 * time.Second
+	// Within rttStep the round trip may only double, and grow by as much as stallSlack.
+	// A queue builds no faster, but a host that was paused answers a second late all at once.
+	rttStep = 100 * time.Millisecond
 )
 
 // link is the Manager's state for one tunnel.
@@ -38,8 +41,11 @@ type link struct {
 	// rtt is near the longest round trip lately seen, and sets every timeout.
 	rtt   time.Duration
 	rttAt mono.Time
-	crowd crowd
-	moves []Move
+	// rttLimit is as high as rtt may go until rttStep after limitedAt.
+	rttLimit  time.Duration
+	limitedAt mono.Time
+	crowd     crowd
+	moves     []Move
 
 	pairs    pairs
 	surveys  []*survey
@@ -48,6 +54,7 @@ type link struct {
 	opening  opening
 	answers  answers
 	repair   repair
+	vigil    vigil
 	search   search
 	width    width
 }
@@ -76,7 +83,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.busy = k.report(now) || k.busy
 		k.watchCrowd(now)
 	}
-	next := min(k.negotiate(now), k.mend(now), k.furnish(now), k.explore(now), k.surveysDue())
+	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.surveysDue())
 	k.publish()
 	if k.busy || k.stirred() {
 		next = min(next, k.nextBeat)
@@ -85,7 +92,10 @@ func (k *link) step(now mono.Time) mono.Time {
 }
 
 func (k *link) noteRTT(sample time.Duration, now mono.Time) {
-	sample = min(max(sample, 0), maxRTT)
+	if now.Sub(k.limitedAt) >= rttStep {
+		k.rttLimit, k.limitedAt = min(2*k.rtt+stallSlack, maxRTT), now
+	}
+	sample = min(max(sample, 0), k.rttLimit)
 	gain := gainOf(min(now.Sub(k.rttAt), rttMemory/4), rttMemory)
 	if k.rttAt == 0 || sample > k.rtt {
 		gain = 1

@@ -35,6 +35,8 @@ type pair struct {
 	// queue is how far the delay has been above its floor, or has varied.
 	queue time.Duration
 	rtt   time.Duration
+	// outlived are the fallen pairs that were silent while this one answered.
+	outlived fallenSet
 }
 
 func (p *pair) queued() bool { return p.queue > delayMargin }
@@ -45,6 +47,7 @@ func (p *pair) queued() bool { return p.queue > delayMargin }
 type pairs struct {
 	known  map[plane.Path]*pair
 	cursor int // the last pool slot used
+	fallen fallen
 
 	learnt       []plane.Path
 	learntCursor int
@@ -69,6 +72,7 @@ func (ps *pairs) get(path plane.Path) *pair {
 func (ps *pairs) reset(lanes []*lane) {
 	maps.DeleteFunc(ps.known, func(_ plane.Path, p *pair) bool { return !inUse(lanes, p.path) })
 	ps.known, ps.learnt, ps.poolWorks = maps.Clone(ps.known), nil, false
+	ps.fallen = fallen{}
 }
 
 func inUse(lanes []*lane, path plane.Path) bool {
@@ -118,6 +122,11 @@ func (k *link) candidates(n int) []*pair {
 			found = append(found, p)
 		}
 	}
+	for i := 0; ps.fallen.risen != 0 && i < len(k.m.opts.Ports) && len(found) < n/2; i++ {
+		if p := ps.known[k.poolPath()]; p != nil && ps.fallen.safe(p) {
+			add(p.path)
+		}
+	}
 	for i := 0; i < len(k.m.opts.Ports) && len(found) < n; i++ {
 		add(k.poolPath())
 	}
@@ -132,7 +141,7 @@ func (k *link) candidates(n int) []*pair {
 func (k *link) judgePool(s *survey, now mono.Time) {
 	tried, answered := 0, 0
 	for _, t := range s.targets {
-		if t.lane == nil && t.pair.path.Port != 0 {
+		if t.lane == nil && t.witness == 0 && t.pair.path.Port != 0 {
 			tried++
 			answered += min(t.got, 1)
 		}

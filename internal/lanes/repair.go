@@ -92,6 +92,9 @@ func (k *link) failed(s *survey, now mono.Time) []*target {
 		switch {
 		case !t.current() || t.lane.suspicion == trusted || t.size == 0:
 		case t.sound():
+			if t.lane.suspicion == stalled && t.lane.waiting != 0 {
+				k.alarm(now) // data was lost, so the path may have only just come back
+			}
 			t.lane.acquit(now)
 		default:
 			bad = append(bad, t)
@@ -101,13 +104,20 @@ func (k *link) failed(s *survey, now mono.Time) []*target {
 }
 
 func (k *link) checked(s *survey, now mono.Time) {
-	var suspects []*lane
-	for _, t := range k.failed(s, now) {
-		suspects = append(suspects, t.lane)
+	bad := k.failed(s, now)
+	if len(bad) == 0 {
+		return
 	}
-	if len(suspects) > 0 {
-		k.startRepair(suspects, now)
+	// Other lanes may be on the same path, and the flows of this one may go to them.
+	if slices.ContainsFunc(bad, func(t *target) bool { return t.got == 0 }) {
+		k.alarm(now)
+		for _, l := range k.lanes {
+			if l.pair != nil && !k.delivering(l, now) {
+				l.doubt(unproven, now)
+			}
+		}
 	}
+	k.startRepair(k.suspects(), now)
 }
 
 func (k *link) startRepair(suspects []*lane, now mono.Time) {
@@ -116,12 +126,15 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 		s.waves = 4 // so that a lossy candidate shows
 	}
 	size := k.probeSize()
+	// Small probes tell a narrow or crowded path from a dead one. They go first, as the rest may fill a queue.
+	for _, l := range suspects {
+		s.add(l.pair, l, 0, 1)
+	}
 	for _, l := range suspects {
 		copies := 2
 		if l.suspicion == lossy {
 			copies = lossyProbes / s.waves
 		}
-		s.add(l.pair, l, 0, 1) // tells a narrow or crowded path from a dead one
 		s.add(l.pair, l, size, copies)
 	}
 	if !inUse(k.lanes, k.home) {
@@ -146,7 +159,7 @@ func (k *link) repaired(s *survey, now mono.Time) {
 	// The base is served first, then the lanes with flows.
 	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
 	works := len(found) > 0 || slices.ContainsFunc(k.lanes, func(l *lane) bool {
-		return l.pair != nil && l.suspicion == trusted && now.Sub(l.reportedAt) < 2*beat+k.rtt
+		return l.pair != nil && l.suspicion == trusted && k.delivering(l, now)
 	})
 	stuck := false
 	for _, t := range bad {
@@ -165,10 +178,22 @@ func (k *link) repaired(s *survey, now mono.Time) {
 			stuck = true
 		}
 	}
+	k.learnFrom(bad, s, now)
 	if k.search.hurry(now); stuck {
 		k.stuck(s, works, now)
 	} else {
 		k.repair.retry = backoff{}
+	}
+}
+
+// learnFrom keeps flows from meeting again the path that some lanes have just left.
+func (k *link) learnFrom(bad []*target, s *survey, now mono.Time) {
+	left := slices.DeleteFunc(slices.Clone(bad), (*target).current)
+	if i := slices.IndexFunc(left, func(t *target) bool { return t.got == 0 }); i >= 0 {
+		k.pairs.fell(left[i].pair, s, now) // one is enough, as they are likely to share a path
+		k.alarm(now)
+	} else if base := k.lanes[0]; len(left) > 0 && base.movedAt != now && !k.delivering(base, now) {
+		base.doubt(lossy, now) // a flow that loss has slowed turns light, and goes there
 	}
 }
 

@@ -21,6 +21,7 @@ type purpose uint8
 
 const (
 	timing purpose = iota
+	patrolling
 	checking
 	repairing
 	furnishing
@@ -36,6 +37,8 @@ type survey struct {
 	waves   int
 	gap     time.Duration
 	urgent  bool
+	// choosing says that there are candidates among the targets.
+	choosing bool
 	// patience is how long to wait after the last wave, beside the round trip.
 	patience time.Duration
 	// enough, if set, ends the survey early.
@@ -57,6 +60,8 @@ type target struct {
 	lane *lane // the lane that was on it, if any
 	// size is that of the inner packet to imitate, and copies how many go in each wave.
 	size, copies int
+	// witness is set for a fallen pair, which is no candidate.
+	witness fallenSet
 
 	sent, got int
 	delays    [maxWaves]time.Duration
@@ -77,6 +82,7 @@ func (s *survey) add(p *pair, l *lane, size, copies int) {
 func (s *survey) addCandidates(pairs []*pair, size int) {
 	for _, p := range pairs {
 		s.add(p, nil, size, 1)
+		s.choosing = true
 	}
 }
 
@@ -84,19 +90,27 @@ func (s *survey) addCandidates(pairs []*pair, size int) {
 func (t *target) current() bool { return t.lane != nil && t.lane.pair == t.pair }
 
 // clean returns the candidates that answered every probe and are still free, quickest first.
+// Those that may be on a flapping path come last, and a search does without them.
 func (k *link) clean(s *survey) []*target {
-	var found []*target
+	var found, risky []*target
 	for _, t := range s.targets {
-		if t.lane == nil && t.got == t.sent && !inUse(k.lanes, t.pair.path) {
+		switch {
+		case t.lane != nil || t.witness != 0 || t.got < t.sent || inUse(k.lanes, t.pair.path):
+		case k.pairs.fallen.safe(t.pair):
 			found = append(found, t)
+		case s.purpose != searching:
+			risky = append(risky, t)
 		}
 	}
 	// Delays within the noise count as equal, so that all hosts do not choose alike.
 	slices.SortStableFunc(found, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
-	return found
+	return append(found, risky...)
 }
 
 func (k *link) start(s *survey, now mono.Time) {
+	if s.choosing {
+		k.pairs.fallen.summon(s, now)
+	}
 	total := 0
 	for _, t := range s.targets {
 		total += t.copies * s.waves
@@ -168,6 +182,7 @@ func (k *link) finish(s *survey, now mono.Time) {
 	for _, t := range s.targets {
 		t.measure(now)
 	}
+	k.pairs.fallen.hear(s, now)
 	s.then(s, now)
 }
 

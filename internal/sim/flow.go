@@ -33,6 +33,8 @@ type Flow struct {
 	last   int
 	lastAt mono.Time
 	stall  time.Duration
+	// arrived, if set, is called for each packet delivered in order.
+	arrived func()
 }
 
 // AddFlow starts sending size bytes of payload at once, and then every gap.
@@ -109,6 +111,9 @@ func (w *World) delivered(to *Host, packet []byte) {
 		f.Received++
 		f.stall = max(f.stall, w.now.Sub(f.lastAt))
 		f.last, f.lastAt = number, w.now
+		if f.arrived != nil {
+			f.arrived()
+		}
 	}
 }
 
