@@ -109,7 +109,8 @@ func TestCertificateAuthorityIsRotatedUnderLoad(t *testing.T) {
 		}
 		time.Sleep(500 * time.Millisecond) // nothing shows when a stock daemon has reloaded
 
-		for _, n := range []node{a, b} {
+		// Nebula 1.9.5 can fail to watch, and so to renew, a tunnel that it answered under load. So it goes first.
+		for _, n := range []node{b, a} {
 			old := a.peer(b).LocalIndex
 			check(t, errors.Join(n.Recertify(lab.CertOptions{CA: next}), n.Reload()))
 			eventually(t, patience, func() error {
