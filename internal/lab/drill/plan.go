@@ -157,7 +157,7 @@ func (p *Plan) deal() {
 	rng := rand.New(rand.NewPCG(p.Seed, 0))
 	var lighthouses, loaded []int
 	machines := rng.Perm(len(p.Machines))
-	for slot := range p.HostsPerMachine {
+	for slot := p.HostsPerMachine - 1; slot >= 0; slot-- { // lighthouses have the first
 		for _, m := range machines {
 			if i := m*p.HostsPerMachine + slot; p.Hosts[i].Lighthouse {
 				lighthouses = append(lighthouses, i)

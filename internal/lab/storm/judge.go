@@ -76,9 +76,15 @@ func (f *fleet) judge(ctx context.Context, before census, restarted []node, targ
 		name := n.Host.Name
 		s.Violations = append(s.Violations, after.casualties(before, name, f.born)...)
 		s.TimedOut += after[name].Counters["handshakes_timed_out"] - before[name].Counters["handshakes_timed_out"]
+		s.ProbeBytes += after[name].Counters["probe_bytes"] - before[name].Counters["probe_bytes"]
 	}
 	was, is := before[target.Host.Name].Drops, after[target.Host.Name].Drops
 	s.Refused, s.Shed = is["handshake_refused"]-was["handshake_refused"], is["handshake_shed"]-was["handshake_shed"]
+	s.Overflow = is["socket_full"] - was["socket_full"]
+	for _, queue := range []string{"live", "wanted", "handshake", "hint"} {
+		counter := queue + "_events_refused"
+		s.Overflow += after[target.Host.Name].Counters[counter] - before[target.Host.Name].Counters[counter]
+	}
 
 	if missing := len(f.peers) - s.Bases.Count; missing > 0 {
 		s.violate("%d peers had no answer from %s in %v", missing, target.Host.Name, patience)

@@ -39,6 +39,10 @@ type Storm struct {
 	Refused  uint64 `json:"handshakes_refused"`
 	Shed     uint64 `json:"handshakes_shed"`
 	Junk     int    `json:"junk_sent"`
+	// Overflow counts what the target's sockets and queues had no room for, and
+	// ProbeBytes what all Laneway hosts spent on testing paths.
+	Overflow   uint64 `json:"overflow"`
+	ProbeBytes uint64 `json:"probe_bytes"`
 
 	CPU      time.Duration `json:"cpu_ns"` // includes carrying the witness's transfer
 	RSS      int           `json:"rss_bytes"`
@@ -107,6 +111,7 @@ func (r *Report) Print(w io.Writer) error {
 	row("lanes: median, p99, worst (s)", func(s Storm) string { return spread(s.Lanes) })
 	row("lanes up", func(s Storm) string { return fmt.Sprintf("%d of %d", s.Lanes.Count, s.LanesWanted) })
 	row("handshakes timed out, refused, shed", func(s Storm) string { return fmt.Sprintf("%d, %d, %d", s.TimedOut, s.Refused, s.Shed) })
+	row("overflow, probes", func(s Storm) string { return fmt.Sprintf("%d, %s", s.Overflow, megabytes(int(s.ProbeBytes))) })
 	row("junk sent, lines logged", func(s Storm) string { return fmt.Sprintf("%d, %d", s.Junk, s.LogLines) })
 	row("target's CPU and memory", func(s Storm) string { return fmt.Sprintf("%.2f s, %s", s.CPU.Seconds(), megabytes(s.RSS)) })
 	witnessRow("transfer before, and its worst second", func(w *Witness) string {
