@@ -226,7 +226,8 @@ func TestRelayedPairGoesDirectInOrderThenGetsLanes(t *testing.T) {
 			busy[0].stallsAtMost(time.Second)
 			busy[1].stallsAtMost(time.Second).onceInOrder()
 			if c.peer == ours {
-				busy[0].onceInOrder()
+				busy[0].onceInOrder().losesAtMost(0.01)
+				busy[1].losesAtMost(0.01)
 			}
 		})
 	}
