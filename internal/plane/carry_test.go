@@ -62,6 +62,7 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 					} {
 						want := offloadtest.Packets(read)
 						p.a.read(read)
+						w.pass(ms) // for pacing
 						for _, d := range w.wire {
 							if size := len(d.data) - wire.Overhead; size > len(want[0]) || c.mtu != 0 && size > c.mtu {
 								t.Fatalf("a datagram carries %d bytes", size)

@@ -23,6 +23,7 @@ const (
 // peer is what outlives any one of a host's tunnels.
 type peer struct {
 	ranking ranking
+	pacer   pacer
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel

@@ -102,7 +102,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t.mu.Lock()
 	t.waiting = append(t.waiting, waiting...)
 	t.mu.Unlock()
-	return min(next, p.guard.Expire((*device)(t.in), now))
+	return min(next, p.guard.Expire((*device)(t.in), now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

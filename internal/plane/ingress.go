@@ -37,6 +37,7 @@ type flow struct {
 	version uint32 // of the directory, when tunnel was looked up
 	leg     *sender
 	place   place.Flow
+	resends resends // followed only toward a stock peer
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

@@ -137,6 +137,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		}
 	}
 	f.seen = now
+	if f.leg == t.stockTx {
+		f.noteResends(it)
+	}
 	f.place.Count(len(it.Data), it.Segments())
 	o.assign(it, f)
 }

@@ -18,6 +18,7 @@ type parcel struct {
 	count  int
 	path   Path
 	spread uint32 // as in IO.Send
+	pacer  *pacer // nil for a Laneway peer
 
 	data   []byte
 	cuts   []cut
@@ -63,4 +64,4 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 	return dst
 }
 
-func (c *parcel) reset() { c.data, c.cuts, c.path = c.data[:0], c.cuts[:0], Path{} }
+func (c *parcel) reset() { c.data, c.cuts, c.path, c.pacer = c.data[:0], c.cuts[:0], Path{}, nil }

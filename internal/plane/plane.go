@@ -88,6 +88,7 @@ type Plane struct {
 
 	own     ownSender
 	timers  holdTimers
+	pacers  pacers
 	early   early
 	strays  func() []instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64

@@ -66,7 +66,7 @@ type writer struct {
 	nonce nonce
 	now   mono.Time // of the call that is sending
 	spare []*parcel
-	inner [][]byte // scratch, for the datagrams of a relayed parcel
+	inner [][]byte // scratch, for the datagrams of a relayed or paced parcel
 }
 
 // begin reserves n sequence numbers. The parcel must then be filled and
@@ -84,6 +84,9 @@ func (w *writer) begin(s *sender, n int, path *Path) *parcel {
 		c, _ = parcels.Get().(*parcel)
 	}
 	c.first, c.count, c.path = first, n, *path
+	if t := s.lane.tunnel; !t.Laneway() {
+		c.pacer = &t.peer.pacer
+	}
 	return c
 }
 
@@ -113,6 +116,14 @@ func (w *writer) write(c *parcel, now mono.Time) {
 		w.frame(c.path.Relay, w.inner, now)
 		return
 	}
+	if c.pacer != nil {
+		w.pace(c, now)
+		return
+	}
+	w.transmit(c)
+}
+
+func (w *writer) transmit(c *parcel) {
 	if dropped := w.io.Send(c.path.Port, c.spread, c.path.Addr, c.finish()); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)
 	}

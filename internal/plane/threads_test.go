@@ -56,7 +56,7 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 			_, _, _ = out.Take(p.a.ingress, q, w.now)
 			out.Flush(w.now)
 		}
-		for range 20 {
+		for range 1000 { // a stock peer's pace takes that long to rise to the load
 			round()
 		}
 		if allocs := testing.AllocsPerRun(100, round); allocs != 0 || written < 300 {
