@@ -46,7 +46,7 @@ Single runs under other conditions:
 - **Nebula's windows keep only the quickest path.** Seven eighths is everything else. The second path is 5.7 ms behind, already more than
   8,192 datagrams, so master's larger window buys nothing here.
 - **A wide shared window works, and we had guessed wrong about its cost.** We expected the cores to fight over it. At 2 Mpps it costs about
-  9% more CPU than lanes when locked for each datagram, and nothing measurable when locked for each batch. It is the simplest answer
+  10% more CPU than lanes when locked for each datagram, and nothing measurable when locked for each batch. It is the simplest answer
   to replay alone.
 - **Spraying gives every packet the slowest path's delay** (a median of 40.5 ms, against 18–23 ms), for half as much CPU again. Full-size
   packets would make its buffer about 18 times larger. It is the only design in which one flow can exceed one path.
@@ -60,8 +60,8 @@ flows would need the markers too.
 
 ## The real daemon at 2 Mpps
 
-The first `skew-2mpps` case flattered us. Its paths had no rate limit, so the search moved lanes toward the quickest and the skew shrank
-to 6–23 ms within 2 s. Now each path has room for two of the 16 flows, so all eight are needed, and `-v` prints the delay under each
+The first `skew-2mpps` case flattered us. Its paths had no rate limit, so the search moved lanes toward the quickest and the skew often shrank
+below 20 ms within 2 s. Now each path has room for two of the 16 flows, so all eight are needed, and `-v` prints the delay under each
 loaded lane. The old case remains as `skew-moves`.
 
 In three trials of 6 s the loaded paths were 40 ms apart (the median over each trial), with **no replay drop, no late drop and no

@@ -58,7 +58,7 @@ by side on an otherwise idle 32-vCPU VM. Single stalls vary by a factor of two.
 
 Loss is below stock's in 21 cells. With one CUBIC transfer on a short path it is 0.23–0.24% against 0.19–0.23%. The stalls of a second
 and more are gone. **BBR at 20 ms misses the aim:** its stall is longer than stock's in five cells of six, by 2 to 61 ms. The likely
-cause is that a resent segment waits in our queue. Pacing also costs goodput on a short path: up to a third of the unpaced rate.
+cause is that a resent segment waits in our queue. Pacing also costs goodput on a short path: up to about a third of the unpaced rate.
 
 A tuned peer (`stock-peer`) is limited by its one reader. Over six trials each on a busy machine, with a floor of 25,000, the paced
 daemon gave 1.16–1.52 Gbit/s (median 1.29) and Nebula's multiport branch 1.13–1.37 (1.27). On the idle machine, paced gave 1.16–1.27 and
