@@ -1,7 +1,7 @@
 # Lighthouse, relay and gateway
 
 The aim was twice Nebula 1.11.1's rate in each role, and a first packet that is no later. All figures are from
-`lanelab bench CASE -b laneway -b stock`, on a 32-vCPU AMD EPYC VM that other work kept at a load of 40 to 180. Nebula had
+`lanelab bench CASE -b laneway -b stock`, on a 32-vCPU AMD EPYC VM that other work kept at a load of 60 to 190. Nebula had
 `routines: 8` and 16 MiB buffers. The subjects took turns, so ratios mean more than rates, and a design that wins by using more
 cores is understated. Each is the median of three trials of 1 or 2 s.
 
@@ -15,6 +15,10 @@ cores is understated. Each is the median of three trials of 1 or 2 s.
 | `gateway-stock`: 8 Nebula hosts, in and out | 5.00, 6.26 | 3.13, 3.12 | 1.6, **a miss**; 2.0 |
 | `first-static`: ms, the middle of 15 new peers | 3.85 | 3.57 | 8% later, **a miss** |
 | `first-lighthouse` | 3.44 | 4.00 | 14% sooner |
+
+A second run, at a load of 110 to 190, gave 232 against 110 (2.1×) and 93 against 77 (1.2×) for the lighthouse cases, where Nebula
+with its default of one routine made 35 and 22. Its first packets took 5.3 ms against 4.8, and 5.0 against 5.0, with ranges that overlap.
+Laneway's worst first packet was later than Nebula's in three of the four comparisons.
 
 Nebula hosts send each datagram alone, so a relay or gateway among them has little to batch. Per CPU-second the Laneway relay
 carried 0.86 Gbit against 0.61 among them, and 4.2 among its own kind. In an earlier run with 4 Nebula hosts the gateways were
@@ -54,7 +58,7 @@ and the rest 1.06 against 0.88.
 
 ## What the fleet tests found
 
-Of some 110 scenarios with real daemons, these failed.
+Of about 100 scenarios with real daemons, these failed.
 
 **A reply through the other gateway was refused.** Conntrack entries belong to one peer, and Nebula's to none.
 
@@ -73,7 +77,7 @@ unsafe networks now sets no limit.
 **A route wider than `tun.mtu` hung on a narrow path**, because probes were as long as `tun.mtu`. They now match the peer's widest route.
 
 **A narrow path passed for a crowded one.** A pair that answers small probes and shows a queue is excused the loss of its large
-ones. On two busy cores every pair shows a queue, and transfers hung for 16 s or for good. Now, when no full-size probe is answered
+ones. On two busy cores every pair shows a queue, and transfers hung for 16 s, or until the test gave up at 25. Now, when no full-size probe is answered
 on any pair, the width is measured at once. The same tests had passed on 32 cores.
 
 Two failures were Nebula's. Its default socket lost 38% of a load when the lab's delay released bursts, and none with 8 MiB. And 1.9.5
