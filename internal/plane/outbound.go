@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A batch ends at either size: two super-packets, which still stay in cache.
+	// A batch ends at either size: four super-packets, which still stay in cache.
 	batchPackets = 64
-	batchBytes   = 100 << 10
+	batchBytes   = 230 << 10
 	maxRead      = offload.HeaderLen + offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
 	markerCopies = 2

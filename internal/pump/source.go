@@ -15,7 +15,7 @@ import (
 const (
 	readSlots = 32
 	// readBytes is how much to read at once: enough to stay in cache until it is written.
-	readBytes = 200 << 10
+	readBytes = 400 << 10
 )
 
 // source is a TUN queue or a socket.

@@ -19,17 +19,17 @@ const (
 	// fairShare is how many batches a source gets while others may be waiting for a worker.
 	fairShare = 8
 	// backlog is how many full batches in a row show that a source needs another thread.
-	backlog    = 8
+	backlog = 4
+	// Helpers cost CPU for each byte, so they are for the few flows that could
+	// not otherwise use the machine: none is called while fewBusy threads are at work.
 	maxHelpers = 2
-	// helperShare leaves helpers out once one core in so many is moving packets.
-	helperShare = 4
+	fewBusy    = 4
 
 	// A source that has yielded steady packets of transfers, and little else, is
 	// left to fill for a nap. One timer then stands for several wake-ups, and
 	// the peer's, and its application's.
-	steady  = 64
-	ackNap  = 500 * time.Microsecond
-	dataNap = 500 * time.Microsecond
+	steady = 64
+	nap    = 1000 * time.Microsecond
 )
 
 // worker is one thread's buffers.
@@ -86,15 +86,10 @@ func (w *worker) own(s *source) {
 		if !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
 			return
 		}
-		switch {
-		case !w.found || w.patient < steady:
-			if !await(s.fd, linger) {
-				return
-			}
-		case s.queue != nil:
-			await(noFD, ackNap)
-		default:
-			await(noFD, dataNap)
+		if w.found && w.patient >= steady {
+			await(noFD, nap)
+		} else if !await(s.fd, linger) {
+			return
 		}
 	}
 }
@@ -128,10 +123,14 @@ func (w *worker) drain(s *source) bool {
 
 // callHelper gives s another thread, if cores are to spare.
 func (w *worker) callHelper(s *source) {
-	if int(w.running.Load()) >= w.cores/helperShare || s.socket != nil && s.socket.Kind() == udp.Handshake {
+	busy, most := min(fewBusy, w.cores/2), int32(maxHelpers)
+	if s.queue != nil && len(w.dev.Queues()) == 1 { // which carries every flow
+		busy, most = w.cores*3/4, int32(w.cores/2)
+	}
+	if int(w.running.Load()) >= busy || s.socket != nil && s.socket.Kind() == udp.Handshake {
 		return
 	}
-	if s.helpers.Add(1) > maxHelpers {
+	if s.helpers.Add(1) > most {
 		s.helpers.Add(-1)
 		return
 	}
