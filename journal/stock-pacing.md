@@ -62,7 +62,8 @@ cause is that a resent segment waits in our queue. Pacing also costs goodput on 
 
 A tuned peer (`stock-peer`) is limited by its one reader. Over six trials each on a busy machine, with a floor of 25,000, the paced
 daemon gave 1.16–1.52 Gbit/s (median 1.29) and Nebula's multiport branch 1.13–1.37 (1.27). On the idle machine, paced gave 1.16–1.27 and
-unpaced 1.21–1.35, so pacing may cost it 6%. It does cost CPU: 0.42 Gbit per CPU-second against 0.48.
+unpaced 1.21–1.35, so pacing may cost it 6%. It does cost CPU: 0.42 Gbit per CPU-second against 0.48. With the machine
+badly overloaded (a load average over 300), two trials gave 0.95–0.99 Gbit/s against the branch's 1.09–1.11.
 
 ## Options tried
 
