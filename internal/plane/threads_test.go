@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync"
@@ -51,7 +52,9 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 			offloadtest.Super(packettest.UDP(src, dst, noise(9000)), 1300),
 			offloadtest.Super(tcp(src, dst, 1, noise(60000)), 1300),
 		}, new(queue)
+		seq := reads[2][len(reads[2])-60000-16:]
 		round := func() {
+			binary.BigEndian.PutUint32(seq, binary.BigEndian.Uint32(seq)+60000) // a resend would slow the pace
 			*q, w.now = reads, w.now.Add(ms)
 			_, _, _ = out.Take(p.a.ingress, q, w.now)
 			out.Flush(w.now)
