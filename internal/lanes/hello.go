@@ -53,7 +53,7 @@ func (k *link) mayUseLanes() bool {
 // negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
 func (k *link) negotiate(now mono.Time) mono.Time {
 	g, opts := &k.greeting, &k.m.opts
-	if k.heavy() {
+	if k.heavy() || k.tunnel.Placer().Rushed(now) {
 		g.lastHeavy = now
 	}
 	next := g.lastHeavy.Add(idleClose)

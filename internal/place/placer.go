@@ -13,7 +13,11 @@ const (
 	// Base is the number of the base tunnel's own lane.
 	Base = 0
 	// absent is how long a silent heavy flow keeps its place.
-	absent       = 120 * time.Millisecond
+	absent = 120 * time.Millisecond
+	// rushFlows begun within rushSpan are taken for parallel transfers, so that lanes
+	// are open before their slow start overruns the base's path.
+	rushFlows    = 4
+	rushSpan     = 10 * time.Millisecond
 	newFlowBytes = 4 << 10
 	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
 	fullWeightShare = 0.25
@@ -46,6 +50,9 @@ type Placer struct {
 	births  atomic.Uint32
 	// lightBytes is added to as each light flow is reviewed.
 	lightBytes atomic.Uint64
+	// rushed counts the flows begun since rushStart. Races only blur the count.
+	rushStart, rushAt atomic.Int64
+	rushed            atomic.Int32
 
 	mu      sync.Mutex
 	lanes   []Lane // by number
@@ -113,7 +120,22 @@ func (p *Placer) Due(f *Flow, now mono.Time) bool {
 	return now >= f.due || f.version != p.version.Load()
 }
 
-// Place returns f's lane, and whether f has just turned heavy.
+func (p *Placer) rush(now mono.Time) bool {
+	if now.Sub(mono.Time(p.rushStart.Load())) > rushSpan {
+		p.rushStart.Store(int64(now))
+		p.rushed.Store(0)
+	}
+	if p.rushed.Add(1) != rushFlows {
+		return false
+	}
+	p.rushAt.Store(int64(now))
+	return true
+}
+
+// Rushed reports whether several flows have just begun together.
+func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
+
+// Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if turned = f.heavy == nil && f.passedMark(); turned {
 		f.heavy = &member{born: now}
@@ -128,6 +150,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		p.lightBytes.Add(uint64(f.bytes))
 		if f.since == 0 {
 			p.lightBytes.Add(newFlowBytes)
+			turned = p.rush(now)
 		}
 	}
 	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)
