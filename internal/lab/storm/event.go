@@ -87,7 +87,7 @@ func (f *fleet) release(ctx context.Context, c *crowd, target node, s *Storm) er
 		return err
 	}
 	var profiling, timing errgroup.Group
-	profiling.Go(func() error { return f.profile(ctx, s.Event, target, "cpu") })
+	profiling.Go(func() error { return f.profile(ctx, s.Event, target, "cpu", profileTime) })
 	stopFlood := f.flood.start(ctx, target.Host)
 	start := c.release()
 	timing.Go(func() (err error) { s.Bases, err = c.wait(); return err })
@@ -98,14 +98,14 @@ func (f *fleet) release(ctx context.Context, c *crowd, target node, s *Storm) er
 	s.CPU, s.LogLines = spent-cpu, strings.Count(target.Log(), "\n")-logged
 	var rssErr error
 	s.RSS, rssErr = target.Process().RSS()
-	return cmp.Or(err, cpuErr, rssErr, profiling.Wait(), f.profile(ctx, s.Event, target, "heap"))
+	return cmp.Or(err, cpuErr, rssErr, profiling.Wait(), f.profile(ctx, s.Event, target, "heap", 0))
 }
 
-func (f *fleet) profile(ctx context.Context, e Event, target node, kind string) error {
+func (f *fleet) profile(ctx context.Context, e Event, target node, kind string, length time.Duration) error {
 	if f.Profile == nil || !target.ours {
 		return nil
 	}
-	profile, err := target.API().Profile(ctx, kind, profileTime)
+	profile, err := target.API().Profile(ctx, kind, length)
 	if err != nil {
 		return fmt.Errorf("profile %s: %w", target.Host.Name, err)
 	}

@@ -112,7 +112,10 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 	for _, e := range append([]Event{Arrive}, o.Events...) {
 		if e == Idle {
 			o.Progress("watching the idle hub")
-			report.Idle, err = watchIdle(ctx, f.hub, cmp.Or(o.IdleFor, 20*time.Second))
+			watch := cmp.Or(o.IdleFor, 20*time.Second)
+			if report.Idle, err = watchIdle(ctx, f.hub, watch); err == nil {
+				err = f.profile(ctx, e, f.hub, "cpu", watch) // afterwards, since profiling has its own cost
+			}
 		} else {
 			var s Storm
 			s, err = f.storm(ctx, e)
