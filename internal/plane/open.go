@@ -160,7 +160,7 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 
 func (p *Plane) stray(h wire.Header, from *Path, now mono.Time) {
 	p.drop(DropUnknownIndex, 1)
-	if last := &p.strays()[h.Index%strayBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
+	if last := &p.strays[h.Index%strayBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
 		last.touch(now)
 		p.notify(Event{Kind: EventUnknownIndex, Header: h, From: *from})
 	}

@@ -90,7 +90,7 @@ type Plane struct {
 	timers  holdTimers
 	pacers  pacers
 	early   early
-	strays  func() []instant // when EventUnknownIndex was last raised, by index
+	strays  []instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
 	retired traffic // of tunnels since removed
 
@@ -105,7 +105,7 @@ func New(cfg Config) *Plane {
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()
-	p.strays = sync.OnceValue(func() []instant { return make([]instant, strayBuckets) })
+	p.strays = make([]instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.early.in = p.NewInbound(cfg.NewIO())
