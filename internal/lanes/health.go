@@ -56,21 +56,30 @@ type health struct {
 	suspicion  suspicion
 	doubted    mono.Time
 	lossChecks backoff
+	// sizeCheck spaces out the tests for dropping, which must not put off one for being lossy.
+	sizeCheck mono.Time
+	// missed counts the patrols' lost probes since the last test for being lossy.
+	missed int
 }
 
 func (l *lane) doubt(s suspicion, now mono.Time) {
-	if s > l.suspicion && (s == stalled || s == unproven || now >= l.lossChecks.at) {
+	early := s == dropping && now < max(l.sizeCheck, l.lossChecks.at) || s == lossy && now < l.lossChecks.at
+	if s > l.suspicion && !early {
 		l.suspicion, l.doubted = s, now
 	}
 }
 
 // acquit writes off what was outstanding when a pair has since been shown to work.
 func (l *lane) acquit(now mono.Time) {
-	if l.suspicion == stalled {
+	switch l.suspicion {
+	case stalled:
 		_, l.settled, _ = l.Sent()
 		l.waiting, l.markedAt = 0, 0
-	} else if l.suspicion != unproven {
-		l.lossChecks.at = max(l.lossChecks.at, now.Add(lossCheckGap))
+	case lossy:
+		l.lossChecks.at, l.missed = max(l.lossChecks.at, now.Add(lossCheckGap)), 0
+	case dropping:
+		l.sizeCheck = now.Add(lossCheckGap)
+	case trusted, unproven:
 	}
 	l.suspicion = trusted
 }

@@ -37,6 +37,8 @@ type pair struct {
 	rtt   time.Duration
 	// outlived are the fallen pairs that were silent while this one answered.
 	outlived fallenSet
+	// failed is when a lane last left it for being dead or lossy.
+	failed mono.Time
 }
 
 func (p *pair) queued() bool { return p.queue > delayMargin }

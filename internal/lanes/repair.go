@@ -26,11 +26,18 @@ const (
 	maxRepairRetry   = 600 * time.Millisecond
 	// giveUp is how long after the last data a search that finds nothing goes on.
 	giveUp = 5 * time.Second
+
+	// After wideSilences, dozens of pairs have failed, so the peer has probably
+	// gone. A repair then tries fewPairs, since all its peers are doing the same.
+	wideSilences = 2
+	fewPairs     = 8
 )
 
 // repair is a link's progress in replacing pairs that failed their check.
 type repair struct {
 	retry backoff
+	// silent counts the repairs in a row to which nothing at all came back.
+	silent int
 }
 
 func (k *link) suspects() []*lane {
@@ -57,7 +64,7 @@ func (k *link) mend(now mono.Time) mono.Time {
 	suspects := k.suspects()
 	switch {
 	case len(suspects) == 0:
-		k.repair.retry = backoff{}
+		k.repair = repair{}
 		k.widen(now)
 	case k.repair.retry.tries == 0:
 		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience, then: k.checked}
@@ -91,6 +98,7 @@ func (k *link) failed(s *survey, now mono.Time) []*target {
 	for _, t := range s.targets {
 		switch {
 		case !t.current() || t.lane.suspicion == trusted || t.size == 0:
+		case t.lane.suspicion == lossy && t.sent < lossyProbes && t.got > 0: // it needs the longer test
 		case t.sound():
 			if t.lane.suspicion == stalled && t.lane.waiting != 0 {
 				k.alarm(now) // data was lost, so the path may have only just come back
@@ -109,8 +117,8 @@ func (k *link) checked(s *survey, now mono.Time) {
 		return
 	}
 	// Other lanes may be on the same path, and the flows of this one may go to them.
+	k.alarm(now)
 	if slices.ContainsFunc(bad, func(t *target) bool { return t.got == 0 }) {
-		k.alarm(now)
 		for _, l := range k.lanes {
 			if l.pair != nil && !k.delivering(l, now) {
 				l.doubt(unproven, now)
@@ -124,6 +132,9 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	s := &survey{purpose: repairing, waves: 2, gap: checkGap, patience: repairPatience, urgent: true, then: k.repaired}
 	if slices.ContainsFunc(suspects, func(l *lane) bool { return l.suspicion == lossy }) {
 		s.waves = 4 // so that a lossy candidate shows
+	}
+	if k.repair.silent > 0 { // one answer is enough to start from
+		suspects = suspects[:1]
 	}
 	size := k.probeSize()
 	// Small probes tell a narrow or crowded path from a dead one. They go first, as the rest may fill a queue.
@@ -140,11 +151,18 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	if !inUse(k.lanes, k.home) {
 		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
 	}
-	s.addCandidates(k.candidates(min(6+2*len(suspects)+16*k.repair.retry.tries, 40)), size)
+	n := min(6+2*len(suspects)+16*k.repair.retry.tries, 40)
+	if k.repair.silent >= wideSilences {
+		n = fewPairs
+	}
+	s.addCandidates(k.candidates(n), size)
 	k.start(s, now)
 }
 
 func (k *link) repaired(s *survey, now mono.Time) {
+	if k.repair.silent++; s.answered > 0 {
+		k.repair.silent = 0
+	}
 	bad, found := k.failed(s, now), k.clean(s)
 	if len(bad) == 0 {
 		k.repair.retry = backoff{}
@@ -178,22 +196,14 @@ func (k *link) repaired(s *survey, now mono.Time) {
 			stuck = true
 		}
 	}
-	k.learnFrom(bad, s, now)
+	// One witness is enough, as the lanes are likely to have shared a path.
+	if i := slices.IndexFunc(bad, func(t *target) bool { return t.got == 0 && !t.current() }); i >= 0 {
+		k.pairs.fell(bad[i].pair, s, now)
+	}
 	if k.search.hurry(now); stuck {
 		k.stuck(s, works, now)
 	} else {
 		k.repair.retry = backoff{}
-	}
-}
-
-// learnFrom keeps flows from meeting again the path that some lanes have just left.
-func (k *link) learnFrom(bad []*target, s *survey, now mono.Time) {
-	left := slices.DeleteFunc(slices.Clone(bad), (*target).current)
-	if i := slices.IndexFunc(left, func(t *target) bool { return t.got == 0 }); i >= 0 {
-		k.pairs.fell(left[i].pair, s, now) // one is enough, as they are likely to share a path
-		k.alarm(now)
-	} else if base := k.lanes[0]; len(left) > 0 && base.movedAt != now && !k.delivering(base, now) {
-		base.doubt(lossy, now) // a flow that loss has slowed turns light, and goes there
 	}
 }
 
@@ -227,6 +237,7 @@ func (k *link) replace(l *lane, heard bool, to *pair, now mono.Time) {
 		l.lossChecks.tries = 0
 	}
 	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
+	l.pair.failed = now
 	k.steer(l, to, reasonFor(heard), now)
 }
 

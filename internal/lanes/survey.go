@@ -90,13 +90,13 @@ func (s *survey) addCandidates(pairs []*pair, size int) {
 func (t *target) current() bool { return t.lane != nil && t.lane.pair == t.pair }
 
 // clean returns the candidates that answered every probe and are still free, quickest first.
-// Those that may be on a flapping path come last, and a search does without them.
+// Those that failed lately, or may be on a flapping path, come last, and a search does without them.
 func (k *link) clean(s *survey) []*target {
 	var found, risky []*target
 	for _, t := range s.targets {
 		switch {
 		case t.lane != nil || t.witness != 0 || t.got < t.sent || inUse(k.lanes, t.pair.path):
-		case k.pairs.fallen.safe(t.pair):
+		case k.pairs.fallen.safe(t.pair) && s.deadline.Sub(t.pair.failed) > holdDown:
 			found = append(found, t)
 		case s.purpose != searching:
 			risky = append(risky, t)

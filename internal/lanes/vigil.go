@@ -54,8 +54,12 @@ func (k *link) patrol(now mono.Time) mono.Time {
 
 func patrolled(s *survey, now mono.Time) {
 	for _, t := range s.targets {
-		if t.got == 0 && t.current() {
-			t.lane.doubt(unproven, now)
+		if t.got > 0 || !t.current() {
+			continue
+		}
+		t.lane.doubt(unproven, now)
+		if t.lane.missed++; t.lane.missed > 1 {
+			t.lane.doubt(lossy, now)
 		}
 	}
 }
