@@ -26,6 +26,8 @@ const (
 	// MinTxQueue is the shortest ring that a queue gets. No qdisc lies behind
 	// the ring, so it alone absorbs a burst while its reader is busy.
 	MinTxQueue = 4096
+	// minRings is the least that the rings hold together, as a lone queue takes every flow's bursts.
+	minRings = 4 * MinTxQueue
 
 	switchedOff = "switched off in the config"
 )
@@ -38,7 +40,7 @@ type Options struct {
 	Networks []netip.Prefix
 	// MTU applies wherever a route has none of its own.
 	MTU int
-	// TxQueue counts only when above MinTxQueue.
+	// TxQueue counts only when above the least that a ring gets.
 	TxQueue int
 	// Queues is the number wanted. Without steering the device has one.
 	Queues int

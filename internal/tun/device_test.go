@@ -181,6 +181,14 @@ func TestPrivileges(t *testing.T) {
 	})
 }
 
+func TestLoneQueueGetsALongerRing(t *testing.T) {
+	nstest.Enter(t)
+	opts := options()
+	opts.Steering = false
+	open(t, opts)
+	shows(t, "ip link show lw0", "qlen 16384")
+}
+
 // withoutBPF is the default of most kernels for a process that lacks CAP_BPF.
 func withoutBPF(t *testing.T) { nstest.Refuse(t, unix.SYS_BPF, 0, unix.BPF_MAP_CREATE, unix.EPERM) }
 

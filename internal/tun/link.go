@@ -50,7 +50,8 @@ func (d *Device) bringUp(opts Options) error {
 	}); err != nil {
 		return fmt.Errorf("remove the qdisc: %w", err)
 	}
-	if err := d.netlink.LinkSetTxQLen(d.link, max(opts.TxQueue, MinTxQueue)); err != nil {
+	ring := max(opts.TxQueue, MinTxQueue, minRings/len(d.queues))
+	if err := d.netlink.LinkSetTxQLen(d.link, ring); err != nil {
 		return fmt.Errorf("set the ring length: %w", err)
 	}
 	if err := d.setMTU(opts); err != nil {
