@@ -18,21 +18,25 @@ import (
 )
 
 const (
-	// Interval is the pause between test requests while they are answered.
-	Interval = 250 * time.Millisecond
+	// Interval is the pause between a test reply and the next request. Replies cannot be
+	// told apart, so a request is timed only once those before it have been answered.
+	Interval = 150 * time.Millisecond
 	// retry is the pause between them once one is overdue.
-	retry = 40 * time.Millisecond
+	retry = 15 * time.Millisecond
 
 	// leastPatience is a dozen lost requests in a row. With Interval and a round
-	// or two, it ends before TCP's retry at 1.4 s.
-	leastPatience = 500 * time.Millisecond
+	// or two, it ends before TCP's retry at 0.6 s.
+	leastPatience = 200 * time.Millisecond
 	// hearingPatience is added while the peer's packets still arrive, since a
 	// full queue looks just like that.
-	hearingPatience = 300 * time.Millisecond
+	hearingPatience = 100 * time.Millisecond
 	// mostPatience leaves a search time to end before TCP's retry at 3 s.
 	mostPatience = 1800 * time.Millisecond
 	// lighthousePatience is long, since a lighthouse hands out the port it last saw.
 	lighthousePatience = 1400 * time.Millisecond
+
+	// longestTrip bounds what a long round trip adds to one wait.
+	longestTrip = 500 * time.Millisecond
 
 	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
 	widestRound = 64
@@ -72,6 +76,8 @@ type Watch struct {
 	// asked is when the oldest unanswered request left, or 0.
 	asked   mono.Time
 	stepped mono.Time
+	// awake says that another Step is due.
+	awake bool
 	// waited counts only time in which this process ran. It is negative during a rest.
 	waited time.Duration
 	// slowest is a fading maximum of the wait for an answer. Queues and loss both raise it.
@@ -102,13 +108,14 @@ func (w *Watch) Searching() (origin int, ok bool) {
 // Step is called when data starts to flow, and then at each Plan's Next.
 func (w *Watch) Step(now mono.Time, v View) Plan {
 	elapsed := now.Sub(w.stepped)
-	w.stepped = now
-	overdue := max(retry, min(2*v.RTT, leastPatience))
+	w.stepped, w.awake = now, true
+	// On a long path it repeats itself before the answer can come, or one loss would use up its patience.
+	overdue := max(retry, min(2*v.RTT, Interval/2))
 	switch {
 	case w.search != nil:
 		return w.round(now, v)
 	case !v.Flowing && (w.asked == 0 || w.waited < 0):
-		w.asked = 0
+		w.asked, w.awake = 0, false
 		return Plan{Port: v.Port, Next: mono.Never}
 	case w.asked == 0:
 		w.asked, w.waited = now, 0
@@ -130,7 +137,7 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 }
 
 func (w *Watch) patience(v View) time.Duration {
-	patience := leastPatience + 3*max(w.slowest, v.RTT)
+	patience := leastPatience + 2*max(w.slowest, v.RTT)
 	if v.Hearing {
 		patience += hearingPatience
 	}
@@ -160,7 +167,7 @@ func (w *Watch) round(now mono.Time, v View) Plan {
 		}
 		s.width *= 2
 	}
-	wait := 60*time.Millisecond + min(v.RTT*3/2, leastPatience)
+	wait := 60*time.Millisecond + min(v.RTT*3/2, longestTrip)
 	return Plan{Tests: tests, Port: tests[len(tests)-1], Lost: s.round == lostRound, Next: now.Add(wait)}
 }
 
@@ -176,13 +183,14 @@ func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
 	asked := w.asked
 	switch s := w.search; {
 	case asked == 0:
-		return Plan{}, false
+		return Plan{Port: current, Next: now.Add(Interval)}, w.awake
 	case s == nil:
 		if w.waited >= 0 {
-			w.slowest = max(min(now.Sub(asked), w.waited+Interval), w.slowest-w.slowest/16)
+			// It climbs by steps, so that one pause of the peer slows the next failover only a little.
+			w.slowest = max(min(now.Sub(asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
 		}
 		w.asked = 0
-		return Plan{Port: current, Next: max(now.Add(retry), asked.Add(Interval))}, true
+		return Plan{Port: current, Next: now.Add(Interval)}, true
 	case slot == current || slot == s.origin:
 		w.search, w.asked = nil, 0
 		return Plan{Port: slot, Next: now.Add(retry)}, true
@@ -193,4 +201,4 @@ func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
 }
 
 // Reset forgets the unanswered requests, because the tunnel has a new address.
-func (w *Watch) Reset() { w.search, w.asked = nil, 0 }
+func (w *Watch) Reset() { w.search, w.asked, w.awake = nil, 0, false }
