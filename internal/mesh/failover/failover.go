@@ -137,7 +137,7 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 }
 
 func (w *Watch) patience(v View) time.Duration {
-	patience := leastPatience + 2*max(w.slowest, v.RTT)
+	patience := leastPatience + 3*max(w.slowest, v.RTT)
 	if v.Hearing {
 		patience += hearingPatience
 	}
