@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/slackhq/nebula/cert"
-
 	"laneway/internal/pki"
 )
 
@@ -29,26 +27,13 @@ type Peer struct {
 	caName, caSha string
 }
 
-// NewPeer returns the view of a certificate that pool has verified.
-func NewPeer(c *cert.CachedCertificate, pool *cert.CAPool) *Peer {
-	var caName string
-	if ca, err := pool.GetCAForCert(c.Certificate); err == nil {
-		caName = ca.Certificate.Name()
-	}
-	return newPeer(c.Certificate, c.Fingerprint, caName)
-}
-
 // PeerOf returns the view of a certificate that package pki has verified.
-func PeerOf(p *pki.Peer) *Peer { return newPeer(p.Cert, p.Fingerprint, p.CAName) }
-
-func newPeer(c cert.Certificate, fingerprint, caName string) *Peer {
-	p := &Peer{name: c.Name(), groups: c.Groups(), unsafe: c.UnsafeNetworks(), caName: caName, caSha: c.Issuer()}
-	for _, n := range c.Networks() {
-		p.addrs = append(p.addrs, n.Addr())
+func PeerOf(c *pki.Peer) *Peer {
+	return &Peer{
+		host:    digest(fmt.Sprintf("%q %v", c.Name, c.Addrs[:1])),
+		version: digest(fmt.Sprintf("%q %q", c.Fingerprint, c.CAName)),
+		name:    c.Name, groups: c.Groups, addrs: c.Addrs, unsafe: c.UnsafeNetworks, caName: c.CAName, caSha: c.CASha,
 	}
-	p.host = digest(fmt.Sprintf("%q %v", p.name, p.addrs[:min(1, len(p.addrs))]))
-	p.version = digest(fmt.Sprintf("%q %q", fingerprint, caName))
-	return p
 }
 
 // owns reports whether the peer may use addr, seen from a host with the given

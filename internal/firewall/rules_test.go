@@ -1,15 +1,10 @@
 package firewall
 
 import (
-	"reflect"
 	"strings"
 	"testing"
 
-	"github.com/slackhq/nebula/cert"
-
 	"laneway/internal/config"
-	"laneway/internal/pki"
-	"laneway/internal/pki/pkitest"
 )
 
 // TestRules tries each rule in both directions. The packets are written as web
@@ -176,20 +171,5 @@ func TestStatsFollowReloads(t *testing.T) {
 	}
 	if r.reload(plainHost, first); r.Stats().RulesVersion != 2 || r.Stats().RulesHash != start.RulesHash {
 		t.Errorf("the first rules again gave %+v, after %+v", r.Stats(), start)
-	}
-}
-
-func TestNewPeerFindsTheIssuer(t *testing.T) {
-	peer := ca.Peer(webHost)
-	pool, err := pki.NewPool([]cert.Certificate{otherCA.Cert, ca.Cert}, nil, pkitest.NotBefore)
-	if err != nil {
-		t.Fatal(err)
-	}
-	cached, err := pool.VerifyCertificate(pkitest.NotBefore, peer.Cert)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got, want := NewPeer(cached, pool), PeerOf(peer); !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -62,16 +62,8 @@ func (h *Host) parsePayload(plain, peerStatic []byte) (wire.HandshakePayload, ce
 	if p.CertVersion > uint32(cert.Version2) {
 		return p, nil, fmt.Errorf("unknown certificate version %d", p.CertVersion)
 	}
-	// Recombine refuses a certificate that brings a key of its own, which is what
-	// ties the certificate to the key that the handshake proves.
-	claimed, err := cert.Recombine(cert.Version(p.CertVersion), p.Cert, peerStatic, h.id.Curve())
-	if err != nil {
-		return p, nil, fmt.Errorf("reading certificate: %w", err)
-	}
-	if len(claimed.Networks()) == 0 {
-		return p, nil, fmt.Errorf("certificate %q has no address", claimed.Name())
-	}
-	return p, claimed, nil
+	claimed, err := h.id.Claimed(cert.Version(p.CertVersion), p.Cert, peerStatic)
+	return p, claimed, err
 }
 
 func (h *Host) verify(claimed cert.Certificate, wall time.Time) (*pki.Peer, error) {

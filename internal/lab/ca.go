@@ -2,14 +2,14 @@ package lab
 
 import (
 	"cmp"
-	"crypto/ecdh"
-	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"net/netip"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/pki"
 )
 
 // CA signs certificates. Its own is in the first format, which every release reads.
@@ -41,20 +41,17 @@ type Identity struct {
 
 // NewCA makes an authority with no constraints.
 func NewCA(name string, curve cert.Curve) (*CA, error) {
-	public, private, err := ed25519.GenerateKey(rand.Reader)
-	if curve == cert.Curve_P256 {
-		public, private, err = keyPair(curve)
-	}
+	key, err := pki.NewCAKey(curve, rand.Reader)
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now().Truncate(time.Second)
 	tbs := cert.TBSCertificate{
-		Version: cert.Version1, Name: name, IsCA: true, Curve: curve, PublicKey: public,
+		Version: cert.Version1, Name: name, IsCA: true, Curve: curve, PublicKey: key.Public,
 		NotBefore: now.AddDate(0, 0, -7), NotAfter: now.AddDate(1, 0, 0),
 	}
-	ca := &CA{key: private}
-	if ca.cert, err = tbs.Sign(nil, curve, private); err != nil {
+	ca := &CA{key: key.Private}
+	if ca.cert, err = tbs.Sign(nil, curve, key.Private); err != nil {
 		return nil, fmt.Errorf("sign CA %s: %w", name, err)
 	}
 	ca.PEM, err = ca.cert.MarshalPEM()
@@ -64,11 +61,11 @@ func NewCA(name string, curve cert.Curve) (*CA, error) {
 // Issue makes a fresh key and certifies it for o's Name and Networks.
 func (ca *CA) Issue(o CertOptions) (Identity, error) {
 	curve := ca.cert.Curve()
-	public, private, err := keyPair(curve)
+	key, err := pki.NewHostKey(curve, rand.Reader)
 	if err != nil {
 		return Identity{}, err
 	}
-	id := Identity{KeyPEM: cert.MarshalPrivateKeyToPEM(curve, private)}
+	id := Identity{KeyPEM: cert.MarshalPrivateKeyToPEM(curve, key.Private)}
 	if len(o.Versions) == 0 {
 		o.Versions = []cert.Version{cert.Version1}
 		if len(only4(o.Networks)) < len(o.Networks) {
@@ -78,7 +75,7 @@ func (ca *CA) Issue(o CertOptions) (Identity, error) {
 	for _, version := range o.Versions {
 		tbs := cert.TBSCertificate{
 			Version: version, Name: o.Name, Networks: o.Networks, UnsafeNetworks: o.UnsafeNetworks, Groups: o.Groups,
-			Curve: curve, PublicKey: public, NotBefore: ca.cert.NotBefore(), NotAfter: cmp.Or(o.NotAfter, time.Now().AddDate(0, 0, 7)),
+			Curve: curve, PublicKey: key.Public, NotBefore: ca.cert.NotBefore(), NotAfter: cmp.Or(o.NotAfter, time.Now().AddDate(0, 0, 7)),
 		}
 		if version == cert.Version1 {
 			tbs.Networks, tbs.UnsafeNetworks = only4(o.Networks), only4(o.UnsafeNetworks)
@@ -95,18 +92,6 @@ func (ca *CA) Issue(o CertOptions) (Identity, error) {
 		id.CertPEM, id.Fingerprints = append(id.CertPEM, text...), append(id.Fingerprints, fingerprint)
 	}
 	return id, nil
-}
-
-func keyPair(curve cert.Curve) (public, private []byte, err error) {
-	group := ecdh.X25519()
-	if curve == cert.Curve_P256 {
-		group = ecdh.P256()
-	}
-	key, err := group.GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	return key.PublicKey().Bytes(), key.Bytes(), nil
 }
 
 func only4(prefixes []netip.Prefix) []netip.Prefix {

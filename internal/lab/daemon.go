@@ -3,7 +3,6 @@ package lab
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -206,11 +205,6 @@ func (d *Daemon) signal(s syscall.Signal) error {
 		return errors.New("the daemon of " + d.Host.Name + " is not running")
 	}
 	return d.Process().Signal(s)
-}
-
-// CLI runs one of Laneway's commands against the daemon, and returns its output.
-func (d *Daemon) CLI(ctx context.Context, args ...string) (string, error) {
-	return d.Host.Run(ctx, d.options.Binary, append(args[:len(args):len(args)], "--socket", d.Socket())...)
 }
 
 // API returns a client of a Laneway daemon's control socket.

@@ -90,6 +90,15 @@ func TestLoadErrors(t *testing.T) {
 	}
 }
 
+// verify takes a certificate through both steps, as a handshake does.
+func verify(us *pki.Identity, version cert.Version, raw, staticKey []byte) (*pki.Peer, error) {
+	claimed, err := us.Claimed(version, raw, staticKey)
+	if err != nil {
+		return nil, err
+	}
+	return us.VerifyCert(claimed, now)
+}
+
 func TestVerify(t *testing.T) {
 	for _, curve := range []cert.Curve{cert.Curve_CURVE25519, cert.Curve_P256} {
 		ca := pkitest.NewCAWith("ca", curve, cert.Version2)
@@ -97,7 +106,7 @@ func TestVerify(t *testing.T) {
 		stranger := pkitest.NewCAWith("other", curve, cert.Version2).Identity(host("stranger"))
 		for _, c := range them.Credentials() {
 			v := c.Cert.Version()
-			p, err := us.Verify(v, c.Handshake, them.PublicKey(), now)
+			p, err := verify(us, v, c.Handshake, them.PublicKey())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -106,12 +115,12 @@ func TestVerify(t *testing.T) {
 			}
 			whole, _ := c.Cert.Marshal()
 			for _, raw := range [][]byte{c.Handshake, whole} {
-				if _, err := us.Verify(v, raw, stranger.PublicKey(), now); err == nil {
+				if _, err := verify(us, v, raw, stranger.PublicKey()); err == nil {
 					t.Errorf("v%d: accepted a certificate from the holder of another key", v)
 				}
 			}
 		}
-		if _, err := us.Verify(2, stranger.Initiating().Handshake, stranger.PublicKey(), now); !errors.Is(err, pki.ErrUnknownCA) {
+		if _, err := verify(us, 2, stranger.Initiating().Handshake, stranger.PublicKey()); !errors.Is(err, pki.ErrUnknownCA) {
 			t.Errorf("stranger: error = %v", err)
 		}
 		if _, err := us.VerifyCert(ca.Cert, now); err == nil {
@@ -158,13 +167,13 @@ func TestBlocklistCoversTheTwinSignature(t *testing.T) {
 	last.Bytes, last.FullBytes = twinSig, nil
 	twin, _ := asn1.Marshal(fields)
 
-	peer, err := pkitest.Identity(m).Verify(2, twin, them.PublicKey(), now)
+	peer, err := verify(pkitest.Identity(m), 2, twin, them.PublicKey())
 	if err != nil || peer.Fingerprint == them.Initiating().Fingerprint {
 		t.Fatalf("the twin should be valid, with its own fingerprint: %v", err)
 	}
 	m.Blocklist = []string{them.Initiating().Fingerprint}
 	us := pkitest.Identity(m)
-	if _, err := us.Verify(2, twin, them.PublicKey(), now); !errors.Is(err, pki.ErrBlocklisted) {
+	if _, err := verify(us, 2, twin, them.PublicKey()); !errors.Is(err, pki.ErrBlocklisted) {
 		t.Errorf("Verify: %v", err)
 	}
 	if err := us.Recheck(peer, now); !errors.Is(err, pki.ErrBlocklisted) {
@@ -205,7 +214,7 @@ func FuzzVerify(f *testing.F) {
 		f.Add(uint8(c.Cert.Version()), c.Handshake, them.PublicKey())
 	}
 	f.Fuzz(func(t *testing.T, version uint8, raw, key []byte) {
-		p, err := us.Verify(cert.Version(version), raw, key, now)
+		p, err := verify(us, cert.Version(version), raw, key)
 		if err == nil && (p.Name != "them" || !bytes.Equal(key, them.PublicKey())) {
 			t.Errorf("accepted %+v", p)
 		}

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,11 +15,10 @@ import (
 var (
 	ErrBlocklisted = cert.ErrBlockListed
 	ErrExpired     = cert.ErrExpired
-	ErrCAExpired   = cert.ErrRootExpired
 	ErrUnknownCA   = cert.ErrCaNotFound
 )
 
-// Peer is a certificate that passed Verify. It is immutable.
+// Peer is a certificate that passed VerifyCert. It is immutable.
 type Peer struct {
 	Cert           cert.Certificate
 	Name           string // chosen by whoever holds a CA key: escape it before showing it
@@ -64,21 +62,23 @@ func (id *Identity) CAs() []cert.Certificate {
 	return cas
 }
 
-// Verify checks the certificate in a peer's handshake at wall time now. version is the payload's
-// certificate version, 0 if absent, and staticKey is the peer's Noise static key, which the
-// certificate must have been issued for. The result does not alias raw or staticKey.
-func (id *Identity) Verify(version cert.Version, raw, staticKey []byte, now time.Time) (*Peer, error) {
-	c, err := cert.Recombine(version, bytes.Clone(raw), bytes.Clone(staticKey), id.Curve())
+// Claimed reads the certificate in a peer's handshake, which is not yet to be trusted. version is
+// the payload's certificate version, 0 if absent, and staticKey is the peer's Noise static key.
+// The result may alias raw and staticKey.
+func (id *Identity) Claimed(version cert.Version, raw, staticKey []byte) (cert.Certificate, error) {
+	// Recombine refuses a certificate that brings a key of its own, which is what
+	// ties the certificate to the key that the handshake proves.
+	c, err := cert.Recombine(version, raw, staticKey, id.Curve())
 	if err != nil {
 		return nil, fmt.Errorf("reading certificate: %w", err)
 	}
-	if !bytes.Equal(c.PublicKey(), staticKey) {
-		return nil, fmt.Errorf("certificate %q is for another key than the handshake's", c.Name())
+	if len(c.Networks()) == 0 {
+		return nil, fmt.Errorf("certificate %q has no address", c.Name())
 	}
-	return id.VerifyCert(c, now)
+	return c, nil
 }
 
-// VerifyCert is Verify for a whole certificate.
+// VerifyCert checks that c is a host's certificate that this host trusts at wall time now.
 func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error) {
 	if c.IsCA() || len(c.Networks()) == 0 {
 		return nil, fmt.Errorf("certificate %q is not a host's", c.Name())

@@ -51,9 +51,6 @@ func (r *Relay) ForwardTo(onward *Relay) {
 	r.forwards.Store(true)
 }
 
-// Hop returns the tunnel that the entry's frames travel on.
-func (r *Relay) Hop() *Tunnel { return r.hop }
-
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
