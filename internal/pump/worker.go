@@ -30,6 +30,8 @@ const (
 	// the peer's, and its application's.
 	steady = 64
 	nap    = 1000 * time.Microsecond
+	// warmUp has no naps, which would mislead TCP's slow start and the first path search.
+	warmUp = 300 * time.Millisecond
 )
 
 // worker is one thread's buffers.
@@ -78,15 +80,17 @@ func (w *worker) run() {
 
 // own serves s until it goes quiet, or other sources need this worker.
 func (w *worker) own(s *source) {
-	hot := mono.Now().Sub(mono.Time(s.served.Load())) < linger
+	taken := mono.Now()
+	hot := taken.Sub(mono.Time(s.served.Load())) < linger
 	for w.patient = 0; ; {
 		w.found = false
 		emptied := w.drain(s)
-		s.served.Store(int64(mono.Now()))
+		now := mono.Now()
+		s.served.Store(int64(now))
 		if !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
 			return
 		}
-		if w.found && w.patient >= steady {
+		if w.found && w.patient >= steady && now.Sub(taken) > warmUp {
 			await(noFD, nap)
 		} else if !await(s.fd, linger) {
 			return
