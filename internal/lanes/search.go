@@ -146,10 +146,20 @@ func (k *link) searched(s *survey, now mono.Time) {
 	k.quicken(light, free, now)
 	if moved {
 		// A flow needs a few round trips to show on its new path.
-		k.search.retry = backoff{at: now.Add(firstSearchRetry + 2*k.rtt)}
+		k.search.retry = backoff{at: now.Add(firstSearchRetry + 2*s.usualRTT())}
 		return
 	}
 	k.fail(&k.search.retry, firstSearchRetry, maxSearchRetry, now)
+}
+
+// usualRTT returns the median round trip of a survey's pairs. The link's own is the longest lately seen.
+func (s *survey) usualRTT() time.Duration {
+	rtts := make([]time.Duration, len(s.targets))
+	for i, t := range s.targets {
+		rtts[i] = t.pair.rtt
+	}
+	slices.Sort(rtts)
+	return rtts[len(rtts)/2]
 }
 
 // free returns the candidates on paths with no queue, quickest first.

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -59,6 +60,8 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 		return false
 	}
 	peak := k.m.best.note(loaded[0].lane.goodput(), now)
+	// A path that one of our lanes does not quite fill looks free, and is no place for a lane that is doing well.
+	allFull := !slices.ContainsFunc(loaded, func(t *target) bool { return !t.lane.full() })
 	var chosen *lane
 	for _, t := range loaded {
 		l, tr := t.lane, &t.lane.trial
@@ -68,7 +71,7 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 		keen := l.goodput() < laggard*peak && tr.keen < keenTries
 		settled := now.Sub(l.movedAt) >= 2*k.trialPeriod()
 		if l.full() && settled && (*free)[0].pair.delay <= l.pair.delay+2*delayMargin &&
-			(keen || now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
+			(keen || allFull && now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
 			chosen = l
 		}
 	}
