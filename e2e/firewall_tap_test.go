@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/google/nftables"
@@ -108,4 +113,32 @@ func (tap *tunTap) drain() (packets [][]byte) {
 		}
 		packets = append(packets, slices.Clone(buf[:n]))
 	}
+}
+
+func fwStatsAddr(h *lab.Host) netip.AddrPort { return netip.AddrPortFrom(h.Underlay(), 9100) }
+
+var fwDropped = regexp.MustCompile(`(?m)^nebula_firewall_(?:incoming|outgoing)_dropped_(?:local_addr|remote_addr|no_rule) (\d+)$`)
+
+// fwRefusals sums the firewall's drop counters, which both daemons export by the same names.
+func fwRefusals(ctx context.Context, h *lab.Host) (sum int, err error) {
+	conn, err := h.Dial(ctx, fwStatsAddr(h))
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	if _, err := io.WriteString(conn, "GET /metrics HTTP/1.0\r\n\r\n"); err != nil {
+		return 0, err
+	}
+	page, err := io.ReadAll(conn)
+	if err != nil {
+		return 0, err
+	}
+	for _, match := range fwDropped.FindAllSubmatch(page, -1) {
+		n, err := strconv.Atoi(string(match[1]))
+		if err != nil {
+			return 0, err
+		}
+		sum += n
+	}
+	return sum, nil
 }

@@ -44,7 +44,7 @@ func TestFirewallDifferential(t *testing.T) {
 	})
 	t.Run("laneway", func(t *testing.T) {
 		t.Parallel()
-		newFwBench(t, fwMust(stock.Laneway())(t), nebula).run(func(d *lab.Daemon) {
+		newFwBench(t, software(t, ours).Binary, nebula).run(func(d *lab.Daemon) {
 			fwMust(api.NewClient(d.Socket()).Reload(t.Context()))(t)
 		})
 	})
@@ -73,6 +73,7 @@ type fwBench struct {
 	// owed counts, for each device and packet, predictions less arrivals.
 	owed     map[fwOutput]int
 	outcomes map[string]int
+	refused  int // by the twin, since the start
 }
 
 type fwOutput struct {
@@ -93,10 +94,17 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 		}
 		c.IPv6 = true
 		muteKernel(t, h)
-		d := fwMust(h.Prepare(lab.DaemonOptions{Binary: binary, Cert: c, Settings: lab.Settings{
+		settings := lab.Settings{
 			"tun.unsafe_routes": unsafe, "tun.drop_multicast": true, "tun.drop_local_broadcast": true,
 			"firewall.default_local_cidr_any": true, "listen.read_buffer": 4 << 20,
-		}}))(t)
+		}
+		if h == me {
+			settings["tun.uso"] = false // a tap sees joined datagrams before the kernel parts them
+			settings["stats"] = map[string]string{
+				"type": "prometheus", "listen": fwStatsAddr(h).String(), "path": "/metrics", "interval": "10ms", "namespace": "nebula",
+			}
+		}
+		d := fwMust(h.Prepare(lab.DaemonOptions{Binary: binary, Cert: c, Settings: settings}))(t)
 		if err := errors.Join(d.Trust(cas...), d.Start()); err != nil {
 			t.Fatal(err)
 		}
@@ -249,6 +257,7 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	if verdict == firewall.Allow {
 		b.owed[fwOutput{to, string(p)}]++
 	} else {
+		b.refused++
 		b.refuse(dir, from, p, info)
 	}
 }
@@ -260,17 +269,21 @@ func (b *fwBench) refuse(dir firewall.Direction, sender int, p []byte, info *pac
 	}
 }
 
-// settle waits for every predicted packet, and fails on any other.
+// settle waits for every predicted packet and refusal, and fails on any other.
+// A refusal not waited for could be judged after the next batch opened its flow.
 func (b *fwBench) settle(when string) {
 	b.t.Helper()
+	var refused int
+	var err error
 	if fwWait(func() bool {
+		refused, err = fwRefusals(b.t.Context(), b.subject.Host)
 		for host, tap := range b.taps {
 			for _, p := range tap.drain() {
 				b.owed[fwOutput{host, string(p)}]--
 			}
 		}
 		maps.DeleteFunc(b.owed, func(_ fwOutput, n int) bool { return n == 0 })
-		return len(b.owed) == 0
+		return len(b.owed) == 0 && err == nil && refused == b.refused
 	}) {
 		return
 	}
@@ -280,7 +293,7 @@ func (b *fwBench) settle(when string) {
 		b.t.Errorf("host %d got %+d of protocol %d, %v:%d > %v:%d: %.120x", out.host, -n,
 			info.Proto, info.SrcAddr(), info.FilterSrcPort, info.DstAddr(), info.FilterDstPort, out.bytes)
 	}
-	b.t.Fatalf("under %s", when)
+	b.t.Fatalf("%d of %d refusals were counted (error: %v), under %s", refused, b.refused, err, when)
 }
 
 func fwWait(done func() bool) bool {
