@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/chaos"
+	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
+)
+
+// The race detector slows a daemon about tenfold, so the other tests, which keep
+// time, run without it. This one takes every core, and does not run beside them.
+func TestNoDataRaceUnderLoad(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "laneway")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-race", "-buildvcs=false", "-o", binary, "laneway/cmd/laneway").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	watched := lab.DaemonOptions{Binary: binary}
+	l, n := newFleet(t, lab.Options{}, watched, watched, software(t, stock.Latest))
+	a, b, old := n[0], n[1], n[2]
+	t.Cleanup(func() {
+		for _, n := range []node{a, b} {
+			if _, report, found := strings.Cut(n.Log(), "WARNING: DATA RACE"); found {
+				t.Errorf("a data race at %s:%.8000s", n.Host.Name, report)
+			}
+		}
+	})
+	a.reach(b, patience)
+	a.reach(old, patience)
+	busy := append(loadBothWays(a, b), loadBothWays(a, old)...)
+	a.awaitLanes(b)
+
+	// A stream with no rate fills the device's queue, which sets several threads to work on one lane.
+	flatOut := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 2, Grace: time.Minute}, traffic.UDPOptions{})
+	time.Sleep(2 * time.Second)
+	flatOut.finish()
+
+	for _, disturb := range []func(){
+		func() {
+			check(t, a.Recertify(lab.CertOptions{}))
+			check(t, a.Configure(lab.Settings{"firewall.conntrack.tcp_timeout": "1h", "lanes.count": 4}))
+			a.command(0, "reload")
+		},
+		func() { a.closeTunnel(b) },
+		func() { check(t, b.Restart()) },
+		func() { inflict(t, l, chaos.Blackhole, busiest(t, l, lab.Forward)) },
+	} {
+		disturb()
+		time.Sleep(time.Second)
+		a.reach(b, recovery)
+		awaitFlow(a, b)
+	}
+	busy.finish()
+	check(t, a.Stop())
+	check(t, b.Stop())
+}
