@@ -21,6 +21,106 @@ linters:
           deny:
             - pkg: github.com/slackhq/nebula
               desc: Laneway shares only the certificate format with Nebula
+        # The layers of docs/architecture.md. Each may import itself and those before it.
+        codecs:
+          list-mode: lax
+          files: ["!$test", "**/internal/{mono,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki}/**"]
+          allow:
+            - laneway/internal/mono
+            - laneway/internal/units
+            - laneway/internal/wire
+            - laneway/internal/packet
+            - laneway/internal/offload
+            - laneway/internal/order
+            - laneway/internal/place
+            - laneway/internal/turn
+            - laneway/internal/firewall
+            - laneway/internal/route
+            - laneway/internal/handshake
+            - laneway/internal/config
+            - laneway/internal/pki
+          deny:
+            - {pkg: laneway/, desc: that package is in a later layer}
+            - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
+        data-path:
+          list-mode: lax
+          files: ["!$test", "**/internal/plane/**"]
+          allow:
+            - laneway/internal/mono
+            - laneway/internal/units
+            - laneway/internal/wire
+            - laneway/internal/packet
+            - laneway/internal/offload
+            - laneway/internal/order
+            - laneway/internal/place
+            - laneway/internal/turn
+            - laneway/internal/firewall
+            - laneway/internal/route
+            - laneway/internal/handshake
+            - laneway/internal/config
+            - laneway/internal/pki
+            - laneway/internal/plane
+          deny:
+            - {pkg: laneway/, desc: that package is in a later layer}
+            - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
+        state-machines:
+          list-mode: lax
+          files: ["!$test", "**/internal/{lanes,lighthouse,mesh}/**"]
+          allow:
+            - laneway/internal/mono
+            - laneway/internal/units
+            - laneway/internal/wire
+            - laneway/internal/packet
+            - laneway/internal/offload
+            - laneway/internal/order
+            - laneway/internal/place
+            - laneway/internal/turn
+            - laneway/internal/firewall
+            - laneway/internal/route
+            - laneway/internal/handshake
+            - laneway/internal/config
+            - laneway/internal/pki
+            - laneway/internal/plane
+            - laneway/internal/lanes
+            - laneway/internal/lighthouse
+            - laneway/internal/mesh
+          deny:
+            - {pkg: laneway/, desc: that package is in a later layer}
+            - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
+        linux:
+          list-mode: lax
+          files: ["!$test", "**/internal/{tun,udp,pump,dns}/**"]
+          allow:
+            - laneway/internal/mono
+            - laneway/internal/units
+            - laneway/internal/wire
+            - laneway/internal/packet
+            - laneway/internal/offload
+            - laneway/internal/order
+            - laneway/internal/place
+            - laneway/internal/turn
+            - laneway/internal/firewall
+            - laneway/internal/route
+            - laneway/internal/handshake
+            - laneway/internal/config
+            - laneway/internal/pki
+            - laneway/internal/plane
+            - laneway/internal/lanes
+            - laneway/internal/lighthouse
+            - laneway/internal/mesh
+            - laneway/internal/tun
+            - laneway/internal/udp
+            - laneway/internal/pump
+            - laneway/internal/dns
+          deny:
+            - {pkg: laneway/, desc: that package is in a later layer}
+        wiring:
+          list-mode: lax
+          files: ["!$test", "**/internal/{daemon,api,metrics,doctor,logging,cli}/**"]
+          deny:
+            - {pkg: laneway/internal/lab, desc: the daemon does not carry its test rigs}
+            - {pkg: laneway/internal/sim, desc: the daemon does not carry its test rigs}
+            - {pkg: laneway/internal/nstest, desc: the daemon does not carry its test rigs}
     exhaustive:
       default-signifies-exhaustive: true
     nolintlint:
