@@ -109,8 +109,12 @@ func TestCertificateAuthorityIsRotatedUnderLoad(t *testing.T) {
 		}
 		time.Sleep(500 * time.Millisecond) // nothing shows when a stock daemon has reloaded
 
-		// Nebula 1.9.5 can fail to watch, and so to renew, a tunnel that it answered under load. So it goes first.
-		for _, n := range []node{b, a} {
+		renewing := []node{a, b}
+		if version != ours {
+			// Nebula 1.9.5 can fail to watch, and so to renew, a tunnel that it answered under load. So it goes first.
+			renewing = []node{b, a}
+		}
+		for _, n := range renewing {
 			old := a.peer(b).LocalIndex
 			check(t, errors.Join(n.Recertify(lab.CertOptions{CA: next}), n.Reload()))
 			eventually(t, patience, func() error {

@@ -193,8 +193,7 @@ func TestDiscoveryMovesToAPreferredRange(t *testing.T) {
 		s.addLighthouse(ours, lab.DaemonOptions{})
 		preferred := netip.PrefixFrom(cableEnds[0], 24).Masked()
 		a := s.add("a", ours, configured(lab.Settings{"preferred_ranges": []string{preferred.String()}, "timers.requery_wait_duration": "1s"}))
-		// On a busy machine the lab's delay releases bursts, which Nebula's default socket cannot hold.
-		b := s.add("b", version, configured(lab.Settings{"lighthouse.interval": 1, "listen.read_buffer": 8 << 20}))
+		b := s.add("b", version, configured(lab.Settings{"lighthouse.interval": 1}))
 		a.reach(b, patience)
 		busy := loadBothWays(a, b)
 		if version == ours {

@@ -148,10 +148,13 @@ func TestHardeningARelayForwardsAReplayedFrameOnce(t *testing.T) {
 	a.reach(b, patience)
 	capture, err := relay.Host.Capture()
 	check(t, err)
+	// A transfer may fit in a few frames, while each ping takes one.
+	_, err = traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Count: 100})
+	check(t, err)
 	converse(t, a.v4(), b.v4())
 	frames := captured(capture.Stop(), a, wire.TypeData)
-	if len(frames) == 0 {
-		t.Fatal("captured no frame")
+	if len(frames) < 100 {
+		t.Fatalf("captured only %d frames", len(frames))
 	}
 	atRelay, atEnd := relay.drops("replay"), b.drops("replay")
 	resend(t, a.Host, frames)

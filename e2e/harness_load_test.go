@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/traffic"
 )
 
@@ -80,13 +81,14 @@ func (l *load) onceInOrder() *load {
 }
 
 // forgiveBacklog forgets reordering within a second of a stock sender's
-// handshake. Stock sends the packets that it queued meanwhile after newer ones,
-// and numbers them as it sends them, so no receiver can tell.
+// handshake, unless there is more than its queue can explain. Stock sends the
+// packets that it queued meanwhile after newer ones, and numbers them as it
+// sends them, so no receiver can tell.
 func (l *load) forgiveBacklog(handshake time.Time) *load {
-	for _, f := range l.udp.Flows {
-		if !slices.ContainsFunc(f.ReorderedAt, func(at time.Duration) bool { return l.udp.Start.Add(at).Sub(handshake).Abs() > time.Second }) {
-			l.udp.Reordered -= f.Reordered
-		}
+	apart := func(at time.Duration) bool { return l.udp.Start.Add(at).Sub(handshake).Abs() > time.Second }
+	elsewhere := func(f traffic.FlowResult) bool { return slices.ContainsFunc(f.ReorderedAt, apart) }
+	if l.udp.Reordered <= chaos.StockBacklog && !slices.ContainsFunc(l.udp.Flows, elsewhere) {
+		l.udp.Reordered = 0
 	}
 	return l
 }

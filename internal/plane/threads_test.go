@@ -62,6 +62,7 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 		for range 1000 { // a stock peer's pace takes that long to rise to the load
 			round()
 		}
+		written = 0
 		if allocs := testing.AllocsPerRun(100, round); allocs != 0 || written < 300 {
 			t.Errorf("laneway=%v: %v allocations a batch, and %d writes", laneway, allocs, written)
 		}

@@ -65,7 +65,7 @@ func chaos(s scene, rounds int) {
 	}
 	s.run(3 * time.Minute)
 	for _, h := range hosts {
-		s.check(h.Empty())
+		s.check(h.Forgotten())
 	}
 }
 

@@ -79,10 +79,18 @@ func (h *Host) LanesUp(other *Host) int {
 func (h *Host) Empty() error {
 	m, p := h.Stats(), h.PlaneStats()
 	held := p.Peers + p.Indexes + p.RelayIndexes + p.WaitingPackets + p.OutboundFlows + p.InboundFlows + p.HeldPackets + p.HeldBytes
-	// Addresses are remembered on purpose, to find a peer while the lighthouses are down.
+	// Addresses are remembered for a minute, to find a peer while the lighthouses are down.
 	m.Tables.Hints = 0
 	if m.Tables != (mesh.Tables{}) || m.Lanes.Links+m.Lanes.LanesUp+m.Lanes.PendingHandshakes+held != 0 {
 		return fmt.Errorf("%s still holds %+v, lanes %+v, plane %+v", h.Name, m.Tables, m.Lanes, p)
 	}
 	return nil
+}
+
+// Forgotten is Empty for a host that has also had time to forget its peers' addresses.
+func (h *Host) Forgotten() error {
+	if n := h.Stats().Tables.Hints; n != 0 {
+		return fmt.Errorf("%s still remembers the addresses of %d hosts", h.Name, n)
+	}
+	return h.Empty()
 }

@@ -89,9 +89,14 @@ func TestNoOrphans(t *testing.T) {
 				end(s, a, b)
 				s.run(second)
 				s.want(a.Peer(b).Peer == nil && b.Peer(a).Peer == nil, "the tunnel is still up")
+				for _, h := range []*sim.Host{a, b} {
+					m, p := h.Stats(), h.PlaneStats()
+					s.want(m.Tables.Tunnels+m.Lanes.Links+m.Lanes.PendingHandshakes+p.Indexes+p.HeldPackets == 0,
+						"parts of the tunnel outlived it at %s: %+v, %+v, %+v", h.Name, m.Tables, m.Lanes, p)
+				}
 				s.run(2 * time.Minute)
-				s.check(a.Empty())
-				s.check(b.Empty())
+				s.check(a.Forgotten())
+				s.check(b.Forgotten())
 			})
 		})
 	}
@@ -117,8 +122,8 @@ func TestTenThousandCyclesLeaveNothing(t *testing.T) {
 			s.run(10 * ms)
 		}
 		s.run(5 * time.Minute)
-		s.check(a.Empty())
-		s.check(b.Empty())
+		s.check(a.Forgotten())
+		s.check(b.Forgotten())
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.GC()

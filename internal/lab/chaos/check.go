@@ -23,6 +23,9 @@ const (
 	handover = time.Second
 )
 
+// StockBacklog is the most packets that stock queues for a peer during a handshake.
+const StockBacklog = 100
+
 // Verdict says whether a record keeps one promise.
 type Verdict struct {
 	Promise string `json:"promise"`
@@ -87,12 +90,15 @@ func (r *Record) stockBacklog(d Datagrams) bool {
 	if i < 0 || len(d.ReorderedAt) == 0 {
 		return false
 	}
+	blamed := map[int]bool{}
 	for _, at := range d.ReorderedAt {
-		if !slices.ContainsFunc(r.Wire[i].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < slack }) {
+		h := slices.IndexFunc(r.Wire[i].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < slack })
+		if h < 0 {
 			return false
 		}
+		blamed[h] = true
 	}
-	return true
+	return d.Reordered <= StockBacklog*uint64(len(blamed))
 }
 
 func (r *Record) stockPeers() Verdict {

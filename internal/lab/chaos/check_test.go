@@ -59,6 +59,7 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		"reordered from stock":            {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
 		"stock's backlog":                 {reordered(2, 10*sec), none},
 		"reordered after stock's backlog": {reordered(2, 10*sec, 12*sec), order},
+		"more than stock's backlog":       {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = StockBacklog + 1 }, order},
 		"reordered at our handshake":      {reordered(0, 10*sec), order},
 		"reordered at stock":              {func(r *Record) { r.Datagrams[1].Reordered++ }, none},
 		"foreign type":                    {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
@@ -120,7 +121,7 @@ func TestWatcherKnowsStocksBytes(t *testing.T) {
 			t.Errorf("%s: %v", name, w.Violations())
 		}
 	}
-	for lasting, sprayed := range map[time.Duration]bool{sec / 10: false, 2 * sec: true} {
+	for lasting, sprayed := range map[time.Duration]bool{sec / 10: false, sec / 2: true, 2 * sec: true} {
 		var w Watcher
 		for i := range 200 {
 			w.see(lasting*time.Duration(i)/200, uint16(i%2), datagram(1, 0, 3))

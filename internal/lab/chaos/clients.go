@@ -57,7 +57,7 @@ func (r *run) realClients(ctx context.Context, c Client) error {
 			}
 			defer stop()
 			to := r.lab.Hosts[ends[1]]
-			for sleep(ctx, time.Second) {
+			for traffic.Sleep(ctx, time.Second) {
 				at := r.now()
 				result := f.fetch(context.WithoutCancel(ctx), to)
 				result.Elapsed = r.now() - at

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 const (
@@ -51,8 +52,8 @@ func (f Fault) onPath(ctx context.Context, l *lab.Lab) error {
 		return errors.New("no such fault of a path")
 	}
 	err := l.SetPath(f.Path, direction, bad)
-	for f.Kind == Flap && err == nil && sleep(ctx, flapDown) {
-		if err = l.SetPath(f.Path, direction, healthy); err == nil && sleep(ctx, flapUp) {
+	for f.Kind == Flap && err == nil && traffic.Sleep(ctx, flapDown) {
+		if err = l.SetPath(f.Path, direction, healthy); err == nil && traffic.Sleep(ctx, flapUp) {
 			err = l.SetPath(f.Path, direction, bad)
 		}
 	}
@@ -92,14 +93,4 @@ func (f Fault) onHost(ctx context.Context, l *lab.Lab) error {
 	}
 	<-ctx.Done()
 	return undo()
-}
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

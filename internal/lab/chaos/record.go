@@ -66,7 +66,7 @@ type Wire struct {
 	Foreign map[string]int `json:"foreign,omitempty"`
 	// Tunnels lists the stock host's indexes that data was sent to, in order.
 	Tunnels []Tunnel `json:"tunnels"`
-	// Sprayed is set if the source port kept changing for more than a second.
+	// Sprayed is set if the source port changed more than moves off dead paths can explain.
 	Sprayed bool `json:"sprayed,omitempty"`
 }
 

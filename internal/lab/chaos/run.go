@@ -156,7 +156,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	r.startLoad(load, group)
 	for _, f := range Schedule(r.record.Seed, r.Duration, r.record.Hosts, paths) {
 		group.Go(func() error {
-			if !sleep(ctx, f.At) {
+			if !traffic.Sleep(ctx, f.At) {
 				return nil
 			}
 			r.say(f.String())
@@ -226,7 +226,7 @@ func (r *run) watchWire() (stop func(), err error) {
 		wg.Go(func() {
 			watchers := make([]Watcher, len(senders))
 			for more := true; more; {
-				more = sleep(ctx, 250*time.Millisecond)
+				more = traffic.Sleep(ctx, 250*time.Millisecond)
 				datagrams := c.Take()
 				for i, sender := range senders {
 					watchers[i].Pair = Pair{sender.Name, h.Name}
@@ -252,7 +252,7 @@ func (r *run) silence(ctx context.Context) error {
 			return fmt.Errorf("silence %s: %w", h.Name, err)
 		}
 	}
-	sleep(ctx, slack)
+	traffic.Sleep(ctx, slack)
 	return nil
 }
 
@@ -272,8 +272,6 @@ func (r *run) tearDown(ctx context.Context) {
 			_, _ = d.API().ClosePeer(ctx, peer.Host.Overlay.String()) // a failure leaves the tunnel in the tables
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, cleanupLimit)
-	defer cancel()
 	for _, d := range ours {
 		r.record.Remainders = append(r.record.Remainders, AwaitEmpty(ctx, d))
 	}

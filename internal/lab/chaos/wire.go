@@ -24,6 +24,10 @@ const (
 	// One move interleaves two ports until the old path has drained, and a search
 	// tries a few ports a second. Spraying goes on without a pause this long.
 	sprayPause = 50 * time.Millisecond
+	// Shorter bouts count too. Changes within changeGap are one, and a second may
+	// hold maxChanges: a quarter of it spent between ports.
+	changeGap  = 5 * time.Millisecond
+	maxChanges = 50
 )
 
 // stockSubtypes holds the highest subtype of each of stock's types.
@@ -36,6 +40,8 @@ type Watcher struct {
 	index                   uint32
 	port                    uint16
 	firstChange, lastChange time.Duration // of the port, since the last pause
+	counted                 time.Duration // the last change that was counted
+	changes                 int           // in the second that holds it
 }
 
 // Read takes the sender's datagrams from a capture at the stock host.
@@ -87,7 +93,14 @@ func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
 		w.firstChange = at
 	}
 	w.lastChange = at
-	w.Sprayed = w.Sprayed || at-w.firstChange > handover
+	if at-w.counted >= changeGap {
+		if at.Truncate(time.Second) != w.counted.Truncate(time.Second) {
+			w.changes = 0
+		}
+		w.counted = at
+		w.changes++
+	}
+	w.Sprayed = w.Sprayed || at-w.firstChange > handover || w.changes > maxChanges
 }
 
 // foreign names what stock would not have sent in b, or returns "".

@@ -56,7 +56,7 @@ func Latency(ctx context.Context, client Endpoint, server netip.AddrPort, o Late
 		if err == nil && !bytes.Equal(reply, question) {
 			err = fmt.Errorf("reply %d differs from its request", n)
 		}
-		sleep(asking, o.Interval)
+		Sleep(asking, o.Interval)
 	}
 	return &LatencyResult{Percentiles: Summarise(times), Error: errorText(err)}, nil
 }

@@ -82,7 +82,7 @@ func Ping(ctx context.Context, from Endpoint, to netip.Addr, o PingOptions) (*Pi
 		if b, err := m.Marshal(nil); err == nil {
 			_, _ = c.WriteTo(b, &net.IPAddr{IP: to.AsSlice()}) // a refusal shows as loss
 		}
-		sleep(ctx, cmp.Or(o.Interval, 10*time.Millisecond))
+		Sleep(ctx, cmp.Or(o.Interval, 10*time.Millisecond))
 	}
 	ended := time.Since(p.start)
 	r := p.finish(sent, ended)

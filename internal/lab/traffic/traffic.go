@@ -8,6 +8,7 @@
 package traffic
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"time"
@@ -98,4 +99,17 @@ func errorText(err error) string {
 		return ""
 	}
 	return err.Error()
+}
+
+// Sleep waits for d, or until ctx ends, and reports whether ctx lasted.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }

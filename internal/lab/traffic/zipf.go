@@ -94,7 +94,7 @@ func Zipf(ctx context.Context, clients []Endpoint, servers []netip.AddrPort, o Z
 				if p.Error != "" {
 					pause += Tick // a refused connection must not fill the record
 				}
-				sleep(starting, pause)
+				Sleep(starting, pause)
 			}
 		})
 	}
@@ -113,13 +113,4 @@ func Zipf(ctx context.Context, clients []Endpoint, servers []netip.AddrPort, o Z
 	}
 	r.Gbit, r.Completion = gbit(r.Bytes, r.Elapsed), Summarise(times)
 	return r, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
 }
