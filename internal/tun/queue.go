@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"unsafe"
 
+	"laneway/internal/offload"
+
 	"golang.org/x/sys/unix"
 )
 
 const (
 	// HeaderLen is the size of the virtio-net header before every packet.
-	HeaderLen = 10
+	HeaderLen = offload.HeaderLen
 	// MaxRead is the most that one Read returns, header included.
 	MaxRead = HeaderLen + 64<<10
 	// MaxParts is the most pieces that one Write gathers.
