@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,6 +33,11 @@ const (
 	// gone. A repair then tries fewPairs, since all its peers are doing the same.
 	wideSilences = 2
 	fewPairs     = 8
+
+	// A port that answers on none of deafPairs pairs, while others do, is more likely
+	// waiting for a thread than behind dead paths. It is given deafPatience.
+	deafPairs    = 6
+	deafPatience = 800 * time.Millisecond
 )
 
 // repair is a link's progress in replacing pairs that failed their check.
@@ -38,6 +45,8 @@ type repair struct {
 	retry backoff
 	// silent counts the repairs in a row to which nothing at all came back.
 	silent int
+	// deafSince is when one port of the peer was first the only thing not to answer.
+	deafSince mono.Time
 }
 
 func (k *link) suspects() []*lane {
@@ -173,6 +182,12 @@ func (k *link) repaired(s *survey, now mono.Time) {
 		k.stuck(s, true, now)
 		return
 	}
+	if s.answered > 0 && !slices.ContainsFunc(bad, func(t *target) bool { return !s.deafPort(t.pair.path.Addr) }) {
+		if k.repair.deafSince = cmp.Or(k.repair.deafSince, now); now.Sub(k.repair.deafSince) < deafPatience {
+			k.fail(&k.repair.retry, firstRepairRetry, deafPatience/4, now)
+			return
+		}
+	}
 	k.judgePool(s, now)
 	// The base is served first, then the lanes with flows.
 	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
@@ -218,6 +233,23 @@ func (k *link) claim(l *lane) int {
 // heard reports whether any probe on l's pair was answered.
 func (s *survey) heard(l *lane) bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
+}
+
+// deafPort reports whether many pairs to one port of the peer were probed, and none answered.
+func (s *survey) deafPort(remote netip.AddrPort) bool {
+	tried := 0
+	for _, t := range s.targets {
+		if t.pair.path.Addr != remote {
+			continue
+		}
+		if t.got > 0 {
+			return false
+		}
+		if t.lane == nil {
+			tried++
+		}
+	}
+	return tried >= deafPairs
 }
 
 // onlySmallAnswered reports whether some probe got through, but none of full size on any pair.
