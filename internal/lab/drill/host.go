@@ -98,7 +98,7 @@ func (h *host) start(ctx context.Context) error {
 	if h.process, err = h.machine.Spawn(cmd, lab.Limits{}); err != nil {
 		return fmt.Errorf("start %s: %w", h.Name, err)
 	}
-	for began := time.Now(); h.machine.Do(h.deviceUp) != nil && sleep(ctx, 20*time.Millisecond); {
+	for began := time.Now(); h.machine.Do(h.deviceUp) != nil && traffic.Sleep(ctx, 20*time.Millisecond); {
 		if !h.process.Running() || time.Since(began) > startLimit {
 			text, _ := os.ReadFile(h.log) // only to explain the failure
 			return fmt.Errorf("%s did not start:\n%s", h.Name, text[max(0, len(text)-1000):])
@@ -125,14 +125,4 @@ func (h *host) stop() {
 	defer time.AfterFunc(startLimit, h.process.Kill).Stop()
 	_ = h.process.Signal(syscall.SIGTERM)
 	_ = h.process.Wait()
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

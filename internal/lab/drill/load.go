@@ -161,7 +161,7 @@ func (r *run) watchWire() (stop func(), err error) {
 func (r *run) readWire(ctx context.Context, h *host, capture *lab.Capture, senders map[netip.AddrPort]*Host) {
 	watchers := map[*Host]*chaos.Watcher{}
 	for more := true; more; {
-		more = sleep(ctx, 250*time.Millisecond)
+		more = traffic.Sleep(ctx, 250*time.Millisecond)
 		datagrams := capture.Take()
 		for i, d := range datagrams {
 			port := d.Src.Port() - (d.Src.Port()-uint16(r.plan.FirstPort))%portBlock

@@ -14,6 +14,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab/chaos"
+	"laneway/internal/lab/traffic"
 )
 
 // cleanupLimit is how long a closed tunnel's state may take to go.
@@ -93,7 +94,9 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 func (r *run) now() time.Duration { return time.Since(r.Start) }
 
 // until waits for a time of the drill, and reports whether ctx lasted.
-func (r *run) until(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-r.now()) }
+func (r *run) until(ctx context.Context, at time.Duration) bool {
+	return traffic.Sleep(ctx, at-r.now())
+}
 
 func (r *run) locked(f func()) {
 	r.mu.Lock()
@@ -143,7 +146,7 @@ func (r *run) tearDown(ctx context.Context, h *host) {
 		}
 	}
 	r.locked(func() { r.record.Costs = append(r.record.Costs, cost) })
-	sleep(ctx, time.Second) // for the other machines to read theirs
+	traffic.Sleep(ctx, time.Second) // for the other machines to read theirs
 	if !h.Laneway || h.Lighthouse {
 		h.stop()
 		return
@@ -157,7 +160,7 @@ func (r *run) tearDown(ctx context.Context, h *host) {
 // closes whatever is still listed.
 func (h *host) closeAll(ctx context.Context) (left chaos.Remainder) {
 	if h.serves {
-		sleep(ctx, 3*time.Second)
+		traffic.Sleep(ctx, 3*time.Second)
 	}
 	for began := time.Now(); ; {
 		status, err := h.api.Status(ctx)
@@ -172,6 +175,6 @@ func (h *host) closeAll(ctx context.Context) (left chaos.Remainder) {
 		for _, p := range status.Peers {
 			_, _ = h.api.ClosePeer(ctx, p.Addrs[0].String()) // a failure leaves the tunnel in the tables
 		}
-		sleep(ctx, time.Second)
+		traffic.Sleep(ctx, time.Second)
 	}
 }

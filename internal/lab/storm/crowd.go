@@ -99,7 +99,7 @@ func (f *fleet) countLanes(ctx context.Context, target node, s *Storm) (*laneCou
 // wait returns the times at which the lanes came up.
 func (c *laneCounter) wait(ctx context.Context, start time.Time) (traffic.Percentiles, error) {
 	var times []time.Duration
-	for len(times) < c.wanted && time.Since(start) < patience && sleep(ctx, poll/2) {
+	for len(times) < c.wanted && time.Since(start) < patience && traffic.Sleep(ctx, poll/2) {
 		status, err := c.target.totals(ctx)
 		if err != nil {
 			return traffic.Percentiles{}, err

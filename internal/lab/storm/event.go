@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"laneway/internal/lab/traffic"
 )
 
 const (
@@ -33,7 +34,7 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 	case LighthouseRestart:
 		target, restarted = f.lighthouses[0], f.lighthouses[:1]
 	case PeersRestart:
-		sleep(ctx, respondTime)
+		traffic.Sleep(ctx, respondTime)
 	default:
 	}
 	before, err := f.census(ctx)
@@ -45,7 +46,7 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 		if err := f.restart(ctx, restarted...); err != nil {
 			return s, err
 		}
-		sleep(ctx, calm)
+		traffic.Sleep(ctx, calm)
 	}
 	crowd := f.gather(ctx, target)
 	defer crowd.disperse()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 // The parts of a message 1 that junk changes.
@@ -63,7 +64,7 @@ func recordHello(ctx context.Context, h, unreached *lab.Host, binary string) ([]
 		return nil, err
 	}
 	defer d.Kill()
-	for start := time.Now(); time.Since(start) < patience && sleep(ctx, poll); {
+	for start := time.Now(); time.Since(start) < patience && traffic.Sleep(ctx, poll); {
 		for _, sent := range capture.Take() {
 			if sent.Outgoing && len(sent.Payload) > headerLen+2*keyLen+signatureBack {
 				return sent.Payload, nil
@@ -102,7 +103,7 @@ func (f *flood) start(ctx context.Context, target *lab.Host) (stop func() int) {
 	if len(f.sockets) > 0 {
 		wg.Go(func() {
 			buf := make([]byte, len(f.hello))
-			for n, start := 0, time.Now(); sleep(ctx, time.Millisecond); {
+			for n, start := 0, time.Now(); traffic.Sleep(ctx, time.Millisecond); {
 				for due := int(time.Since(start).Seconds() * float64(f.rate)); n < due && ctx.Err() == nil; n++ {
 					socket := f.sockets[rand.IntN(len(f.sockets))]
 					if _, err := socket.WriteToUDPAddrPort(f.junk(buf, n), target.Endpoint()); err == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"laneway/internal/lab/traffic"
 )
 
 // settle outlasts the liveness test that follows a tunnel's last packet.
@@ -22,10 +23,10 @@ func watchIdle(ctx context.Context, hub node, watch time.Duration) (*IdleCost, e
 		cpu, err := hub.Process().CPUTime()
 		return links["eth0"], cpu, cmp.Or(linksErr, err)
 	}
-	sleep(ctx, settle)
+	traffic.Sleep(ctx, settle)
 	first, cpuBefore, firstErr := read()
 	start := time.Now()
-	sleep(ctx, watch)
+	traffic.Sleep(ctx, watch)
 	last, cpuAfter, lastErr := read()
 	seconds := time.Since(start).Seconds()
 	rss, err := hub.Process().RSS()

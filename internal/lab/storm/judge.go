@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/api"
+	"laneway/internal/lab/traffic"
 	"laneway/internal/lanes"
 )
 
@@ -55,7 +56,7 @@ func viewIn(status *api.Status, of string) *api.Peer {
 // judge waits for the ends to agree, and lists what the storm broke.
 func (f *fleet) judge(ctx context.Context, before census, restarted []node, target node, s *Storm) error {
 	var after census
-	for start := time.Now(); ; sleep(ctx, time.Second) {
+	for start := time.Now(); ; traffic.Sleep(ctx, time.Second) {
 		var err error
 		if after, err = f.census(ctx); err != nil {
 			return err
@@ -134,7 +135,7 @@ func (c census) casualties(before census, host string, born births) (found []str
 	for _, is := range c[host].Peers {
 		for _, move := range is.Moves {
 			if born.live(c[host], is) && move.Reason == lanes.ReasonDead && move.Time.After(before[host].Host.Time) {
-				found = append(found, fmt.Sprintf("%s declared lane %d to %s dead", host, move.Lane, is.Name))
+				found = append(found, fmt.Sprintf("%s declared lane %d to %s dead, and moved it from %s to %s", host, move.Lane, is.Name, move.From, move.To))
 			}
 		}
 	}
@@ -146,7 +147,7 @@ func (f *fleet) dismiss(ctx context.Context) (orphans []string) {
 	if err := each(ctx, f.peers, func(_ int, p node) error { return p.Stop() }); err != nil {
 		return []string{err.Error()}
 	}
-	for start := time.Now(); f.hub.ours; sleep(ctx, poll) {
+	for start := time.Now(); f.hub.ours; traffic.Sleep(ctx, poll) {
 		status, err := f.hub.query(ctx, api.Query{})
 		if err != nil {
 			return []string{err.Error()}

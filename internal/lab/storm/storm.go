@@ -129,13 +129,3 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 	report.Orphans = f.dismiss(ctx)
 	return report, ctx.Err()
 }
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

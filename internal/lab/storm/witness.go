@@ -52,14 +52,14 @@ func (f *fleet) startWitness(ctx context.Context) (*witnessing, error) {
 			return err
 		})
 	}
-	sleep(ctx, rampUp)
+	traffic.Sleep(ctx, rampUp)
 	calm, cancel := context.WithTimeout(ctx, baseline)
 	defer cancel()
 	startPing(calm, hub.Overlay, &w.seen.Before)
 	<-calm.Done()
 	startPing(ctx, hub.Overlay, &w.seen.During)
 	startPing(ctx, hub.Underlay(), &w.seen.Bare)
-	sleep(ctx, poll) // for them to start
+	traffic.Sleep(ctx, poll) // for them to start
 	return w, nil
 }
 
