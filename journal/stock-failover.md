@@ -13,9 +13,9 @@ TCP retries at about 0.2, 0.6, 1.4 and 3.0 s. Repair later than 1.4 s therefore 
 
 | Step | Rule |
 |---|---|
-| Watch | While data flows, and for 1 s after, an empty test request every 250 ms. An idle tunnel sends none |
-| Overdue | Another every 40 ms, so a move needs a dozen losses in a row |
-| Patience | 500 ms, plus 3 × the slowest recent answer, plus 300 ms while the peer is still heard; at most 1.8 s. At least 1.4 s for a lighthouse, which hands out the port it last saw |
+| Watch | While data flows, and for 1 s after, an empty test request 150 ms after each reply. An idle tunnel sends none |
+| Overdue | Another every 15 ms, so a move needs a dozen losses in a row |
+| Patience | 200 ms, plus 3 × the slowest recent answer, plus 100 ms while the peer is still heard; at most 1.8 s. At least 1.4 s for a lighthouse, which hands out the port it last saw |
 | Search | Rounds of 1, 2, 4 … 64 pool ports, about 60 ms apart, each led by the old port. Data follows the round's last port |
 | Doubt | From round 5 the peer itself is suspected: ask the lighthouse, and handshake beside the tunnel, by relay too |
 | Return | Every 2.5 s, knock from the listen port (below). The gap doubles each time that port fails again |
@@ -23,6 +23,9 @@ TCP retries at about 0.2, 0.6, 1.4 and 3.0 s. Repair later than 1.4 s therefore 
 Only a test reply counts as health. Hearing the peer's data says nothing about the outward path.
 
 ## Options tried
+
+The figures below are from the first timers: a test every 250 ms, retries every 40 ms, and patience of 500 and 300 ms. `failover.md` says
+why they were shortened. The rows of the first column are now 286, 417; 385, 521; 284, 401; 351, 680; 571, 777; 476, 669; and 944, 1422.
 
 The table is from `failover_test.go`: a model of Nebula's roaming, with its 2 s refusal to roam back, 8 paths, and 100
 seeds a row. Each cell is the median and worst outage in ms. The round trip is 2 ms unless stated.
