@@ -11,12 +11,15 @@ import (
 )
 
 const (
-	// recvErrorRate lets a restarted hub tell a thousand peers within a second.
+	// recvErrorRate bounds what strangers can make us send.
 	recvErrorRate = 4000
 	// Nebula 1.9.6 and older drop a tunnel only at the fourth recv_error. Just
 	// after a start, when peers do hold tunnels that we lack, each is sent that often.
 	youngCopies = 4
 	youthTime   = 20 * time.Second
+	// maxTold is how many indexes are answered once, outside the budget, in that
+	// time. Otherwise the tests of the first peers told use it up, and the rest wait.
+	maxTold = 16384
 )
 
 // recvErrors sends and takes the message that says "I do not know this index".
@@ -29,6 +32,7 @@ type recvErrors struct {
 
 	started mono.Time
 	budget  *rate.Limiter
+	told    map[wire.Index]bool
 }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
@@ -47,10 +51,26 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	if now.Sub(r.started) < youthTime && h.Type < wire.TypeLaneData && h.Reserved == 0 {
 		copies = youngCopies
 	}
-	for ; copies > 0 && allow(r.budget, now); copies-- {
+	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
 		r.count.Tx.RecvError++
 		r.plane.SendRaw(from, wire.Header{Type: wire.TypeRecvError, Index: h.Index}.Append(nil), now)
 	}
+}
+
+// first reports whether this is the first word of an index since a recent start.
+func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
+	if now.Sub(r.started) >= youthTime {
+		r.told = nil
+		return false
+	}
+	if r.told[index] || len(r.told) == maxTold {
+		return false
+	}
+	if r.told == nil {
+		r.told = map[wire.Index]bool{}
+	}
+	r.told[index] = true
+	return true
 }
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
