@@ -17,7 +17,7 @@ stands in only for the daemon's goroutines, the sockets and the device. Keys, in
 None of the three was built.
 
 ```
-go test ./internal/sim                                # seeds 1 and 2 of every scenario
+go test ./internal/sim                                # seeds 1 to 3 of every scenario
 go test ./internal/sim -run Promises -sim.seeds 200   # a sweep
 go test ./internal/sim -run Promises -sim.seed 43 -v  # one seed, with every host's log
 go test ./internal/sim -run SiteRestart -sim.hosts 5000
@@ -26,7 +26,7 @@ go test ./internal/sim -run SiteRestart -sim.hosts 5000
 | Promise | Check |
 |---|---|
 | Once, under the right keys | Every delivery in every scenario is compared with what was sent, and where to |
-| In order | The same, wherever a Laneway host receives |
+| In order | The same. Its stock hosts run our order guard, so they are held to it too |
 | One tunnel and stock's bytes for older peers | `Agree`; `WatchStock` reads each datagram to a stock host |
 | Resumed within 3 s | Each flow's longest stall, in `failover_test.go`, `lanes_test.go` and under random faults |
 | No orphans | `Empty` after each of nine endings; the heap within 64 KiB after 10,000 cycles |
@@ -44,7 +44,8 @@ go test ./internal/sim -run SiteRestart -sim.hosts 5000
 
 ## Where the simulation itself was wrong
 
-- It held stock receivers to the order promise, which is not made for them. They now only count.
+- It held stock receivers to the order promise, which is not made for them. For a while they only counted, but they run our guard, so that could
+  have hidden its faults. The check is back: see [review-style.md](review-style.md).
 - Its stock hosts took one roam in 20 ms, as our data path reports them, where Nebula takes each. That made port searches look
   worse than they are. A test request from a stock peer now always roams, in the daemon too.
 - The heap check read 626 KB of growth in one run and 17 KB in a shorter one. Most of the profile was the runtime's own memory. On

@@ -102,9 +102,6 @@ func (w *World) delivered(to *Host, packet []byte) {
 		w.fault("packet %d of flow %d was changed on the way", number, f.id)
 	case number == f.last:
 		w.fault("packet %d of flow %d (%s to %s) was delivered twice", number, f.id, f.From.Name, to.Name)
-	case number < f.last && to.Stock:
-		// Order is promised only where Laneway receives.
-		f.Received++
 	case number < f.last:
 		w.fault("packet %d of flow %d (%s to %s) was delivered after packet %d", number, f.id, f.From.Name, to.Name, f.last)
 	default:

@@ -10,14 +10,11 @@ import (
 
 func TestChecksCatchPlantedFaults(t *testing.T) {
 	for want, plant := range map[string]func(w *World, f *Flow){
-		"twice": func(w *World, f *Flow) { w.delivered(f.To, f.packet(f.last)) },
-		"after packet": func(w *World, f *Flow) {
-			f.To.Stock = false
-			w.delivered(f.To, f.packet(f.last-1))
-		},
-		"wrong peer":  func(w *World, f *Flow) { w.delivered(f.From, f.packet(f.last)) },
-		"changed":     func(w *World, f *Flow) { w.delivered(f.To, append(f.packet(f.last), 0)) },
-		"nobody sent": func(w *World, f *Flow) { w.delivered(f.To, []byte{0x45}) },
+		"twice":        func(w *World, f *Flow) { w.delivered(f.To, f.packet(f.last)) },
+		"after packet": func(w *World, f *Flow) { w.delivered(f.To, f.packet(f.last-1)) },
+		"wrong peer":   func(w *World, f *Flow) { w.delivered(f.From, f.packet(f.last)) },
+		"changed":      func(w *World, f *Flow) { w.delivered(f.To, append(f.packet(f.last), 0)) },
+		"nobody sent":  func(w *World, f *Flow) { w.delivered(f.To, []byte{0x45}) },
 		"was sent type": func(w *World, f *Flow) {
 			w.Net.Send(Datagram{From: f.From.Listen(), To: f.To.Listen(), Data: wire.Header{Type: wire.TypeLaneControl}.Append(nil)})
 		},

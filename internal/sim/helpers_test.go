@@ -22,7 +22,7 @@ const (
 
 var (
 	oneSeed = flag.Uint64("sim.seed", 0, "run only this seed, with the hosts' logs")
-	seeds   = flag.Uint64("sim.seeds", 2, "how many seeds each scenario runs")
+	seeds   = flag.Uint64("sim.seeds", 3, "how many seeds each scenario runs")
 )
 
 // scene is a world under test. It is checked for broken promises when the test ends.
