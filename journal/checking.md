@@ -40,11 +40,11 @@ as `replay`, and fails on that build.
 - **A stock sender reorders before it numbers.** With both ends starting at once, 92 of 22,059 datagrams from 1.11.1 arrived out of
   order at Laneway, and 92 of 22,302 between two 1.9.5 hosts. Our reading is that stock sends what it queued during a handshake after
   newer packets, under higher counters, which no receiver can undo. Reordering from a stock sender is now forgiven within
-  1 s of its handshake, and nowhere else.
+  1 s of its handshake, up to the 100 packets that it queues, and nowhere else.
 - **Two tunnels in turn are not two at once.** Comparing each index's first and last use reported Nebula itself as holding two tunnels
   for 4.4 s. An index that returns after a second's absence now starts a new entry.
 - **A move is not spraying.** A limit of 50 changes of source port a second fired once. Repeats of that seed showed up to 45 in 7 ms, between
-  just two ports, as two paths' queues drained side by side. Spraying now means changes that go on for over a second.
+  just two ports, as two paths' queues drained side by side. Spraying now means changes that go on for over a second, or for a quarter of one in all.
 - **Orphans that were new tunnels.** After teardown, hosts had a tunnel and pending handshakes again. They went away once the run
   blackholed the overlay first, which stops closed TCP connections from retrying.
 - **Growth that was not a leak.** Over 10,000 tunnels the heap grew by 2.2 to 2.6 MB. The profile showed one more worker's

@@ -81,4 +81,4 @@ compares its byte counts with an earlier request's, or waits 100 ms and reads th
 - New certificates at both ends under load lost no datagram between Laneway hosts in the runs we read, and broke no
   connection with Nebula 1.11.1. With Nebula on two overloaded cores, UDP was lost in two ways. Its default socket
   buffer overflowed (17 to 1,793 receive errors in 6 s). And it sends on a new tunnel as soon as it has
-  answered, so up to 72 packets arrived before we had read the answer. Holding those briefly would save them.
+  answered, so up to 72 packets arrived before we had read the answer. The last 512 such datagrams are now kept, and opened with the tunnel.

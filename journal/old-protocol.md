@@ -71,10 +71,11 @@ outstanding for 3 s, on a 32-core machine that was busy with other tests (three 
 |---|---|---|
 | Nebula 1.11.1, default settings | 82, 86, 84 | 13 µs |
 | Laneway, sending from the control goroutine | 71, 73, 75 | 20 µs |
-| A prototype that seals there, and leaves the system calls to four goroutines | 274, 252, 281 | 19 µs |
+| Couriers: sealing there, and leaving the system calls to four goroutines | 274, 252, 281 | 19 µs |
 
 The profile showed the control goroutine saturated: 78% of its time in the two sends of each query, and 8% in
-`Discovery`. So the rate is set by how many threads send. The prototype buys its rate with cores, not efficiency.
+`Discovery`. So the rate is set by how many threads send. Couriers bought their rate with cores, not efficiency.
+They were built into the daemon, lost to a tuned Nebula, and gave way to answering on the thread that reads the query: see [roles.md](roles.md).
 
 ## How the proof works
 

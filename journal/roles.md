@@ -80,7 +80,7 @@ unsafe networks now sets no limit.
 ones. On two busy cores every pair shows a queue, and transfers hung for 16 s, or until the test gave up at 25. Now, when no full-size probe is answered
 on any pair, the width is measured at once. The same tests had passed on 32 cores.
 
-Two failures were Nebula's. Its default socket lost 38% of a load when the lab's delay released bursts, and none with 8 MiB. And 1.9.5
+Two failures were Nebula's. Its default socket lost 38% of a load when the lab's delay released bursts, and none with 8 MiB (with [pacing](stock-pacing.md), the test passes on the default). And 1.9.5
 never renewed a tunnel that it had answered under load. Its source skips the watch on a tunnel that has already sent, which would explain that.
 
 ## Counting packets
