@@ -62,9 +62,10 @@ type pool struct {
 	running atomic.Int32
 	helpers chan *source
 	helping atomic.Int32 // helper goroutines started
-	// batches are spare, and made counts them and the workers, to share out the TUN descriptors.
-	batches sync.Pool
-	made    atomic.Int32
+	// spare batches are never dropped, as their buffers are not the collector's. The lines bound their number.
+	spareMu sync.Mutex
+	spare   []*batch
+	made    atomic.Int32 // counts batches and workers, to share out the TUN descriptors
 }
 
 // Run moves packets until ctx ends or the device fails. The device may be nil.
@@ -73,7 +74,6 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 	defer fail(nil)
 	_, receivers := Sizes(routines)
 	pl := &pool{plane: p, dev: dev, ports: ports, fail: fail, cores: cores(), helpers: make(chan *source)}
-	pl.batches.New = func() any { return &batch{reader: udp.NewReader(readSlots), in: p.NewInbound(pl.newIO())} }
 	pl.maxWorkers = int32(receivers + 2)
 	// Workers wait in system calls, where they keep their P. With one each, none is ever handed over.
 	runtime.GOMAXPROCS(int(pl.maxWorkers) + pl.cores)

@@ -64,7 +64,7 @@ func (w *worker) step(s *source) bool {
 
 func (w *worker) receive(s *source) bool {
 	if w.batch == nil {
-		w.batch, _ = w.batches.Get().(*batch)
+		w.batch = w.takeBatch()
 	}
 	b := w.batch
 	s.reading.Lock()
@@ -104,5 +104,19 @@ func (w *worker) Serve(b *batch) {
 		w.batch = b
 		return
 	}
-	w.batches.Put(b)
+	w.spareMu.Lock()
+	defer w.spareMu.Unlock()
+	w.spare = append(w.spare, b)
+}
+
+func (pl *pool) takeBatch() *batch {
+	pl.spareMu.Lock()
+	defer pl.spareMu.Unlock()
+	last := len(pl.spare) - 1
+	if last < 0 {
+		return &batch{reader: udp.NewReader(readSlots), in: pl.plane.NewInbound(pl.newIO())}
+	}
+	b := pl.spare[last]
+	pl.spare = pl.spare[:last]
+	return b
 }
