@@ -60,6 +60,7 @@ type responder struct {
 // answer is one message 1 and what became of it.
 type answer struct {
 	digest [sha256.Size]byte
+	asked  mono.Time // when the first copy came
 	askers []plane.Path
 	tunnel *tunnel
 	// reply is nil while the job is queued, and once the tunnel is confirmed.
@@ -97,7 +98,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		r.refuse(from, err, now)
 		return
 	}
-	a := &answer{digest: digest, askers: []plane.Path{from}}
+	a := &answer{digest: digest, asked: now, askers: []plane.Path{from}}
 	r.answers[digest] = a
 	params := handshake.AnswerParams{Index: r.freeIndex(r.plane.IndexFree), Time: r.nextTime(), Wall: r.wall()}
 	if hello.Marked && !r.stock {

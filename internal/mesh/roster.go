@@ -82,7 +82,12 @@ func (r *roster) outranks(old, t *tunnel) bool {
 	if !old.Laneway() || !t.Laneway() || old.Initiator() == t.Initiator() || restarted(old, t) {
 		return false
 	}
-	crossed := old.confirmed == 0 || t.created <= old.confirmed
+	// Both ends must judge alike, so the time that our answer took does not count.
+	began := t.created
+	if t.answer != nil {
+		began = t.answer.asked
+	}
+	crossed := old.confirmed == 0 || began <= old.confirmed
 	return crossed && old.Initiator() == r.leads(t)
 }
 

@@ -51,6 +51,23 @@ func TestBothEndsAtOnceEndWithOneTunnel(t *testing.T) {
 	})
 }
 
+func TestBothEndsChooseAlikeWhenOneIsSlowToAnswer(t *testing.T) {
+	for lag := time.Duration(0); lag < 16*ms; lag += ms {
+		t.Run(lag.String(), func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				s.Net.SetAll(sim.Link{Delay: ms})
+				a.JobTime = 5 * ms
+				s.startAll()
+				s.AddFlow(a, b, second, 100).Send()
+				s.run(lag)
+				s.AddFlow(b, a, second, 100).Send()
+				s.run(200 * ms)
+				s.want(a.Peer(b).LocalIndex == b.Peer(a).RemoteIndex, "the ends send on different tunnels")
+			})
+		})
+	}
+}
+
 func TestFirstHandshakeStepsAroundDeadPaths(t *testing.T) {
 	kill := func(dead func(s scene, a, b *sim.Host)) func(scene, *sim.Host, *sim.Host) {
 		return func(s scene, a, b *sim.Host) {
