@@ -181,8 +181,9 @@ func TestNothingUnauthenticatedDisturbsATunnel(t *testing.T) {
 			l, a, b := newPair(t, lab.Options{Hosts: 3}, ours, ours)
 			capture, err := a.Host.Capture()
 			check(t, err)
-			// The capture also gets the handshake of a tunnel that has ended.
-			b.reach(a, patience)
+			// The capture also gets the handshake of a tunnel that has ended. Pings on
+			// the overlay would not do: a late answer to one opens a new tunnel.
+			b.connect(a)
 			b.closeTunnel(a)
 			awaitParted(a, b)
 			a.reach(b, patience)
