@@ -3,14 +3,12 @@ package plane
 import (
 	"slices"
 	"sync"
+
+	"laneway/internal/wire"
 )
 
-// What one segmented send may hold.
-const (
-	maxTrainDatagrams = 64
-	// MaxTrainBytes is also worth keeping a super-packet under, with its overhead.
-	MaxTrainBytes = 65000
-)
+// MaxTrainBytes is the most that IO.Send is given as one train.
+const MaxTrainBytes = wire.MaxTrainBytes
 
 // parcel is sealed datagrams with consecutive sequence numbers, for one path.
 type parcel struct {
@@ -44,7 +42,7 @@ func (c *parcel) extend(n int) []byte {
 
 func (t *cut) takes(n int) bool {
 	size := t.end - t.start
-	return n <= t.segment && size+n <= MaxTrainBytes && size < maxTrainDatagrams*t.segment && size%t.segment == 0
+	return n <= t.segment && size+n <= MaxTrainBytes && size < wire.MaxTrainDatagrams*t.segment && size%t.segment == 0
 }
 
 func (c *parcel) finish() []Train {

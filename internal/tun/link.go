@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/packet"
-	"laneway/internal/udp"
 	"laneway/internal/wire"
 )
 
@@ -109,7 +108,7 @@ func (d *Device) setMTU(opts Options) error {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
 	}
 	// A super-packet that seals into one segmented send crosses the network as one buffer.
-	segments := min(udp.MaxTrainDatagrams, udp.MaxTrainBytes/(opts.MTU+wire.Overhead))
+	segments := min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(opts.MTU+wire.Overhead))
 	if opts.Forwards {
 		// Only local sockets size their super-packets to the limit. The kernel
 		// would cut a longer forwarded one into single segments.

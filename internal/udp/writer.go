@@ -7,15 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// MaxTrainDatagrams and MaxTrainBytes are the most that every kernel with
-	// UDP_SEGMENT takes as one send.
-	MaxTrainDatagrams = 64
-	MaxTrainBytes     = 65000
-
-	// writeBatch is the most messages in one system call.
-	writeBatch = 128
-)
+// writeBatch is the most messages in one system call.
+const writeBatch = 128
 
 // Train is datagrams laid end to end. Each is Segment bytes long but the last,
 // which may be shorter. A Segment of 0 makes Data one datagram.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/nstest"
+	"laneway/internal/wire"
 )
 
 func randomTrain(random *rand.Rand, segment, size int) Train {
@@ -91,7 +92,7 @@ func TestTrainsArriveWholeAndInOrder(t *testing.T) {
 			trains := make([]Train, writeBatch+20)
 			for i := range trains {
 				segment := 1 + random.IntN(2000)
-				trains[i] = randomTrain(random, segment, 1+random.IntN(min(MaxTrainBytes, MaxTrainDatagrams*segment)))
+				trains[i] = randomTrain(random, segment, 1+random.IntN(min(wire.MaxTrainBytes, wire.MaxTrainDatagrams*segment)))
 			}
 			send(t, p.Sender(0, 0), netip.AddrPortFrom(c.host, p.Numbers()[1]), trains...)
 			if messages := expect(t, p.Sender(1, 0), trains); (messages == len(trains)) != c.staysTogether {
