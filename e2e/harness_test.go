@@ -12,9 +12,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -149,18 +149,18 @@ func (n node) counter(name string) uint64 {
 	return count
 }
 
-// drops sums the drop counters whose reason contains word. There must be one,
+// drops sums the drop counters whose reason matches pattern. There must be one,
 // so that renaming a reason cannot make a test pass.
-func (n node) drops(word string) (sum uint64) {
+func (n node) drops(pattern string) (sum uint64) {
 	n.t.Helper()
 	all, found := n.status().Drops, false
 	for reason, count := range all {
-		if strings.Contains(reason, word) {
+		if regexp.MustCompile(pattern).MatchString(reason) {
 			sum, found = sum+count, true
 		}
 	}
 	if !found {
-		n.t.Fatalf("no reason for a drop contains %q: %v", word, all)
+		n.t.Fatalf("no reason for a drop matches %q: %v", pattern, all)
 	}
 	return sum
 }

@@ -80,6 +80,7 @@ func TestReplayedAndMovedPacketsAreDropped(t *testing.T) {
 		t.Fatalf("the load used only %d sessions", len(own))
 	}
 
+	const replay = "replay|too_old" // the load goes on, so a copy may fall behind the window
 	nextLane := func(i int) lab.Datagram { return own[(i+1)%len(own)][0] }
 	otherPeer := func(i int) lab.Datagram { return others[i%len(others)][0] }
 	for _, change := range []struct {
@@ -87,9 +88,9 @@ func TestReplayedAndMovedPacketsAreDropped(t *testing.T) {
 		from         node
 		ports, index func(int) lab.Datagram // nil leaves them alone
 	}{
-		{"replayed", "replay", a, nil, nil},
-		{"replayed on another lane's ports", "replay", a, nextLane, nil},
-		{"replayed by another host", "replay", c, nil, nil},
+		{"replayed", replay, a, nil, nil},
+		{"replayed on another lane's ports", replay, a, nextLane, nil},
+		{"replayed by another host", replay, c, nil, nil},
 		{"moved to another lane", "", a, nextLane, nextLane},
 		{"moved to another peer", "", c, otherPeer, otherPeer},
 	} {
