@@ -9,6 +9,8 @@ import (
 const (
 	// Light flows are a crowd once together they pass crowdRate, in bit/s, and until they fall to half of it.
 	crowdRate = 10e6
+	// throngRate is too much for the base even if its path shows no queue, as one thread receives it.
+	throngRate = 200e6
 	// crowdMemory is the time constant of their rate.
 	crowdMemory = 300 * time.Millisecond
 	// farMargin is how much longer than the base's a path may be and still take light flows.
@@ -40,5 +42,5 @@ func (k *link) watchCrowd(now mono.Time) {
 			full = full || l.txRate > crowdRate && l.full()
 		}
 	}
-	c.everywhere = c.present && (c.everywhere || full || spare == 0 && k.lanes[0].full())
+	c.everywhere = c.present && (c.everywhere || full || spare == 0 && (k.lanes[0].full() || c.rate > throngRate))
 }

@@ -17,6 +17,7 @@ const (
 	heavyBytes   = 48 << 10
 	heavyPackets = 200
 
+	firstReview = 2 * time.Millisecond
 	heavyReview = 10 * time.Millisecond
 	// rateMemory is the time constant of a heavy flow's rates.
 	rateMemory = 50 * time.Millisecond

@@ -144,13 +144,16 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if f.heavy != nil {
 		lane, period = p.placeHeavy(f, now), heavyReview
 	} else {
-		lane = p.placeLight(f)
 		// A flow's first bytes are never counted if it ends before its next review,
 		// so each new one is taken to bring what a small exchange would.
 		p.lightBytes.Add(uint64(f.bytes))
 		if f.since == 0 {
 			p.lightBytes.Add(newFlowBytes)
-			turned = p.rush(now)
+			// TCP sizes its super-packets by the shortest round trip that it has
+			// seen, so a handshake takes the base even in a crowd.
+			turned, period = p.rush(now), firstReview
+		} else {
+			lane = p.placeLight(f)
 		}
 	}
 	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)

@@ -80,10 +80,11 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 func TestSlicesUnderLossDeliverOnlyTheRightBytes(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		w, p := newPair(rapidTB{t, rt}, true)
-		sent := noise(40000)
-		for at := 0; at+4000 < len(sent); {
+		const lead = 24 * 1040 // whole slices, enough for a super-packet to be sliced
+		sent := noise(300000)
+		for at := 0; at+lead+4000 < len(sent); {
 			// Few sizes, so that a slice often fits the head before its own.
-			n := rapid.SampledFrom([]int{1038, 2078, 2080, 4000}).Draw(rt, "size")
+			n := lead + rapid.SampledFrom([]int{1038, 2078, 2080, 4000}).Draw(rt, "size")
 			p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), uint32(at), sent[at:at+n]), 1000))
 			at += n
 		}

@@ -22,8 +22,13 @@ const (
 	asMarker
 )
 
-// minSlice keeps the longest headers, and some payload, in the first slice.
-const minSlice = 512
+const (
+	// minSlice keeps the longest headers, and some payload, in the first slice.
+	minSlice = 512
+	// slicesFrom is the size at which slicing pays. The last slice is short, which
+	// ends a train and a write; whole segments join those of the next super-packet.
+	slicesFrom = 24 << 10
+)
 
 // plan chooses the item's framing on a leg, and returns how many datagrams it takes.
 func (it *item) plan(leg *sender) int {
@@ -41,7 +46,7 @@ func (it *item) plan(leg *sender) int {
 		it.slice = min(it.slice, mtu)
 	}
 	switch {
-	case it.TCPSegment() != 0 && it.slice >= minSlice:
+	case it.TCPSegment() != 0 && it.slice >= minSlice && (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()):
 		it.framing = asSlices
 		return it.slices(len(it.Data))
 	case it.slice < it.SegmentLen():

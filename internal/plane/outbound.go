@@ -25,11 +25,13 @@ type Queue interface {
 // Outbound is one thread's state for carrying packets from the device to the network.
 type Outbound struct {
 	writer
-	buf    []byte
-	items  []item
-	groups []group
-	cutter offload.Cutter
-	body   []byte // scratch, for a marker or a head
+	buf           []byte
+	used, packets int // of buf
+	locked        []*Ingress
+	items         []item
+	groups        []group
+	cutter        offload.Cutter
+	body          []byte // scratch, for a marker or a head
 }
 
 // item is a packet of the batch, or a marker.
@@ -56,23 +58,45 @@ func (p *Plane) NewOutbound(io IO) *Outbound { return &Outbound{writer: writer{p
 // Take reads a batch and gives it its place in the order. Flush must follow if
 // n is not 0. It reports more if it stopped with the queue not yet empty.
 func (o *Outbound) Take(q *Ingress, from Queue, now mono.Time) (n int, more bool, err error) {
+	more, err = o.Gather(q, from, now)
+	n = o.packets
+	o.Stamp()
+	return n, more, err
+}
+
+// Gather adds a queue's packets to the batch until that is Full. The queue stays
+// locked until Stamp, so threads that gather from several must not share any.
+func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (more bool, err error) {
 	if o.buf == nil {
 		o.buf = make([]byte, batchBytes+maxRead)
 	}
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	used := 0
-	for more = true; more && n < batchPackets && used <= batchBytes; {
-		var size int
-		size, err = from.Read(o.buf[used : used+maxRead])
-		if more = size > 0 && err == nil; more {
-			o.admit(q, o.buf[used:used+size], now)
-			used += size
-			n++
+	o.locked = append(o.locked, q)
+	for !o.Full() {
+		size, err := from.Read(o.buf[o.used : o.used+maxRead])
+		if size == 0 || err != nil {
+			return false, err
 		}
+		o.admit(q, o.buf[o.used:o.used+size], now)
+		o.used += size
+		o.packets++
 	}
+	return true, nil
+}
+
+// Empty reports whether nothing has been gathered since the last Stamp.
+func (o *Outbound) Empty() bool { return o.packets == 0 }
+
+// Full reports whether the batch must be stamped and flushed before more is gathered.
+func (o *Outbound) Full() bool { return o.packets >= batchPackets || o.used > batchBytes }
+
+// Stamp gives what was gathered its place in the order. Flush must follow.
+func (o *Outbound) Stamp() {
 	o.reserve()
-	return n, more, err
+	for _, q := range o.locked {
+		q.mu.Unlock()
+	}
+	o.locked, o.used, o.packets = o.locked[:0], 0, 0
 }
 
 // OnlyAcks reports whether all that Take read is bare TCP acknowledgements.

@@ -5,6 +5,7 @@
 // the source stays busy keeps it, waiting on it alone; so each heavy flow ends up
 // with a thread of its own, and an idle daemon with none awake. A source that
 // outruns its worker calls others, which read it in turn and encrypt side by side.
+// When busy sources far outnumber the cores, workers sweep them in rounds instead.
 package pump
 
 import (
@@ -25,8 +26,6 @@ const (
 	maxCores = 64
 	// queuesPerCore makes it rare for two heavy flows to hash to one queue.
 	queuesPerCore = 4
-	// stopID is the epoll data of the descriptor that ends the workers.
-	stopID = -1
 )
 
 // cores returns how many threads may be busy at once. A config tuned for Nebula
@@ -51,6 +50,7 @@ type pool struct {
 	epoll   int
 	sources []*source
 	cores   int
+	census  census
 	fail    context.CancelCauseFunc
 	stopped atomic.Bool
 
@@ -74,6 +74,7 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 	defer fail(nil)
 	_, receivers := Sizes(routines)
 	pl := &pool{plane: p, dev: dev, ports: ports, fail: fail, cores: cores(), helpers: make(chan *source)}
+	pl.census.limit = int32(max(minCrowd, pl.cores*3/2))
 	pl.maxWorkers = int32(receivers + 2)
 	// Workers wait in system calls, where they keep their P. With one each, none is ever handed over.
 	runtime.GOMAXPROCS(int(pl.maxWorkers) + pl.cores)
@@ -121,7 +122,7 @@ func (pl *pool) register(stop int) error {
 			return err
 		}
 	}
-	return unix.EpollCtl(pl.epoll, unix.EPOLL_CTL_ADD, stop, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: stopID})
+	return unix.EpollCtl(pl.epoll, unix.EPOLL_CTL_ADD, stop, &unix.EpollEvent{Events: unix.EPOLLIN})
 }
 
 func (pl *pool) newIO() plane.IO { return newIO(pl.dev, pl.ports, int(pl.made.Add(1))) }

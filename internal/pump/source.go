@@ -25,6 +25,7 @@ type source struct {
 	// served is when its owner last emptied it.
 	served  atomic.Int64
 	helpers atomic.Int32
+	counted atomic.Int64 // the last period of the census that it was busy in
 
 	queue   *tun.Queue
 	ingress *plane.Ingress

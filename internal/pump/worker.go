@@ -54,27 +54,41 @@ func (w *worker) note(n int, patient bool) {
 }
 
 func (w *worker) run() {
-	var events [1]unix.EpollEvent
-	for {
-		n, err := unix.EpollWait(w.epoll, events[:], -1)
-		if errors.Is(err, unix.EINTR) || err == nil && n == 0 {
-			continue
+	var events [sweepSources]unix.EpollEvent
+	for !w.stopped.Load() {
+		crowded := w.census.isCrowded(mono.Now())
+		ready, timeout := events[:1], -1
+		if crowded {
+			ready, timeout = events[:], 0 // nobody waits on the set, so packets wake nobody
 		}
-		if err != nil {
+		n, err := unix.EpollWait(w.epoll, ready, timeout)
+		if err != nil && !errors.Is(err, unix.EINTR) {
 			w.fail(fmt.Errorf("wait for packets: %w", err))
-		}
-		if err != nil || events[0].Fd == stopID {
 			return
 		}
-		if w.sleeping.Add(-1) == 0 {
-			w.spawn()
+		if n > 0 && !w.stopped.Load() {
+			if w.sleeping.Add(-1) == 0 {
+				w.spawn()
+			}
+			if crowded {
+				w.sweep(ready[:n])
+			} else {
+				s := w.sources[ready[0].Fd]
+				w.own(s)
+				w.release(s)
+			}
+			w.sleeping.Add(1)
 		}
-		s := w.sources[events[0].Fd]
-		w.own(s)
-		w.sleeping.Add(1)
-		if err := w.watch(s, unix.EPOLL_CTL_MOD); err != nil {
-			w.fail(fmt.Errorf("watch descriptor: %w", err))
+		if crowded && n < sweepSources/4 {
+			w.census.nap()
 		}
+	}
+}
+
+// release puts s back in the epoll set.
+func (w *worker) release(s *source) {
+	if err := w.watch(s, unix.EPOLL_CTL_MOD); err != nil {
+		w.fail(fmt.Errorf("watch descriptor: %w", err))
 	}
 }
 
@@ -87,7 +101,8 @@ func (w *worker) own(s *source) {
 		emptied := w.drain(s)
 		now := mono.Now()
 		s.served.Store(int64(now))
-		if !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
+		w.census.count(s, now)
+		if w.census.isCrowded(now) || !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
 			return
 		}
 		if w.found && w.patient >= steady && now.Sub(taken) > warmUp {
