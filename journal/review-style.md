@@ -23,11 +23,16 @@ model that wrote none of the code. Runs were on a 32-vCPU VM at a load of 120 to
 | Orphan tests silence TCP first, and wait for empty tables once | Yes: retries opened new tunnels | Yes | Kept |
 | A storm's lanes are counted at its target | Yes | Yes: it also counts bases | Kept |
 | The end-to-end test process runs without the race detector | It is the network and the load, and the daemons were never raced | Stricter: one test now races the daemon | Kept |
+| A 4 MiB buffer for Nebula in the reload test | Yes: it bounds the reload's loss, and counted Nebula's own | For the reload. It says nothing now of an untuned peer | Kept |
+| The forgery test opens its first tunnel through the API | Yes: a late answer to a ping reopened it | Yes | Kept |
+| A replay may be counted as `too_old` | Yes: the load moves the window on | Yes: the window gives both reasons, and the order guard neither | Kept |
+| The test of slices under loss has super-packets 24 kB longer | The design changed: shorter ones are not sliced | Yes | Kept |
 
 No restored check failed. The review did find two faults:
 
 - **Read buffers that nothing freed.** They are mapped outside Go's heap, yet the spare ones sat in a `sync.Pool`, which drops what it holds
-  at a collection. This was found by reading. The growth test weighs the heap, on one CPU, so it could not have seen it.
+  at a collection. This was found by reading. The growth test weighs the heap, on one CPU, so it could not have seen it. Spare
+  buffers are now kept for good.
 - **A stall of 3.2 s, in 1 seed of 500** (`go test ./internal/sim -run Promises -sim.seed 344`). A path died 3 s after handshakes had crossed with
   a stock peer, while each end sent on a different tunnel. Our reading of the log is that only our own moved.
 
