@@ -67,8 +67,15 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	if !in.allow(d, b, &info, now) {
 		return
 	}
-	if r = in.startRun(r, d, &flow, now); r != nil {
-		r.Start(b, &info, bare, in.plane.cfg.USO)
+	if r = in.startRun(r, d, &flow, now); r == nil {
+		return
+	}
+	r.Start(b, &info, bare, in.plane.cfg.USO)
+	// A fragment that has overtaken its first is of no known flow. If it waited, it
+	// could complete its datagram after later ones. This way the first does, in its turn.
+	if info.LaterFragment && flow == info.Flow && (info.Proto == packet.UDP || info.Proto == packet.TCP) {
+		r.Wait = 0
+		in.write(r, now)
 	}
 }
 

@@ -334,6 +334,26 @@ func TestFragmentsKeepTheirPlaceAcrossAMove(t *testing.T) {
 	}
 }
 
+// The kernel hands on a datagram when its last piece comes, so no piece may come after the next datagram.
+func TestFragmentAheadOfItsFirstIsNotHeldAfterAMove(t *testing.T) {
+	w, p, _, s := onLane(t)
+	p.use(2)
+	s.send(1)
+	w.flow()
+	p.b.packets()
+	sent := append(packettest.Fragments(s.packet(2000), 1, 1200), s.packet(100))
+	for _, b := range sent {
+		p.a.read(offloadtest.Plain(b))
+	}
+	onWire := w.take(2)
+	for _, i := range []int{1, 0, 2} {
+		w.arrive(onWire[i])
+		w.pass(20 * ms) // longer than a leg waits for a gap to fill
+	}
+	w.pass(time.Second)
+	expectPackets(t, p.b, [][]byte{sent[1], sent[0], sent[2]})
+}
+
 // A gateway can be sent fragments whose first takes another route.
 func TestFragmentsWithNoFirstLeaveADeadLeg(t *testing.T) {
 	w, p := newPair(t, true)
