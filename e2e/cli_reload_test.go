@@ -22,12 +22,7 @@ func TestReloadNewCertificatesAtBothEndsUnderLoad(t *testing.T) {
 	for _, version := range []string{ours, "1.11.1"} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
-			peer := software(t, version)
-			if version != ours {
-				// Stock's default socket holds about 15 ms of this load, and overflows with no reload at all.
-				peer.Settings = lab.Settings{"listen.read_buffer": 4 << 20}
-			}
-			l, n := newFleet(t, lab.Options{}, software(t, ours), peer)
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, version))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
 			busy := loadBothWays(a, b)

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"laneway/internal/api"
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
@@ -75,6 +77,17 @@ func software(t testing.TB, version string) lab.DaemonOptions {
 	return lab.DaemonOptions{Binary: binary}
 }
 
+// roomyIfStock is software for a test that counts loss. Stock's default socket
+// and device queue overflow whenever it waits a few tens of milliseconds for a core.
+func roomyIfStock(t testing.TB, version string) lab.DaemonOptions {
+	t.Helper()
+	o := software(t, version)
+	if version != ours {
+		o.Settings = lab.Settings{"listen.read_buffer": 4 << 20, "tun.tx_queue": 10000}
+	}
+	return o
+}
+
 // node is a daemon, with checks that end its test when they fail. Like t.Fatal,
 // they belong on the test's own goroutine.
 type node struct {
@@ -94,9 +107,23 @@ func startNode(t testing.TB, h *lab.Host, o lab.DaemonOptions) node {
 		if s, err := d.API().Status(context.Background()); err == nil {
 			maps.DeleteFunc(s.Drops, func(_ string, n uint64) bool { return n == 0 })
 			t.Logf("drops at %s: %v", h.Name, s.Drops)
+		} else if d.Running() {
+			logKernelDrops(t, d)
 		}
 	})
 	return node{d, t}
+}
+
+// logKernelDrops tells what a stock daemon cannot: what was lost at its device and its sockets.
+func logKernelDrops(t testing.TB, d *lab.Daemon) {
+	p, err := procfs.NewProc(d.Process().Pid())
+	if err != nil {
+		return
+	}
+	devices, _ := p.NetDev()
+	if snmp, err := p.Snmp(); err == nil && snmp.Udp.RcvbufErrors != nil {
+		t.Logf("drops at %s: %d at the device, %.0f at sockets", d.Host.Name, devices[lab.TUN].TxDropped, *snmp.Udp.RcvbufErrors)
+	}
 }
 
 // newFleet builds a lab with a host for each daemon, all known to each other.

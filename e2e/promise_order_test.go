@@ -25,7 +25,8 @@ func TestOrderOnPathsThatSwapAndDouble(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, a, b := newPair(t, lab.Options{Path: c.path}, c.sender, ours)
+			_, n := newFleet(t, lab.Options{Path: c.path}, roomyIfStock(t, c.sender), software(t, ours))
+			a, b := n[0], n[1]
 			a.reach(b, patience)
 			// Few flows, so that the two packets swapped are often of one flow.
 			load := startLoad(t, a.v4(), b.v4(), modestTCP, traffic.UDPOptions{Flows: 2, Rate: 8000, Sizes: []int{1000}})
