@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -35,6 +36,9 @@ import (
 
 // sweepPeriod is how often idle flows and buffers are given back.
 const sweepPeriod = 2 * time.Second
+
+// gcPercent trades collections for memory, which costs little: moving packets makes no garbage.
+const gcPercent = 50
 
 // ErrDataPath marks a failure of a daemon that had started.
 var ErrDataPath = errors.New("the data path failed")
@@ -64,6 +68,7 @@ func Run(ctx context.Context, opts Options) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
+	debug.SetGCPercent(gcPercent)
 
 	first, err := load(opts.ConfigPath)
 	if err != nil {
