@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 const (
@@ -102,7 +102,7 @@ func (k *link) searchGap() time.Duration {
 	for _, l := range k.lanes {
 		fastest = max(fastest, l.txRate)
 	}
-	return max(minSearchGap, time.Duration(min(float64(maxSearchGap), 8*plane.MaxTrainBytes/fastest*float64(time.Second))))
+	return max(minSearchGap, time.Duration(min(float64(maxSearchGap), 8*wire.MaxTrainBytes/fastest*float64(time.Second))))
 }
 
 // loaded reports whether l carries enough to fill a path.

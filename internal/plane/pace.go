@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/wire"
 )
 
 const (
@@ -96,7 +97,7 @@ func (pc *pacer) keep(datagram []byte, of *parcel, all *pacers) bool {
 		b = pc.queue[n-1]
 	}
 	if b == nil || b.path != of.path || b.spread != of.spread ||
-		b.cost()+float64(len(datagram)) > pc.governor.burst() || len(b.data)+len(datagram) > MaxTrainBytes {
+		b.cost()+float64(len(datagram)) > pc.governor.burst() || len(b.data)+len(datagram) > wire.MaxTrainBytes {
 		if n := len(pc.queue); n >= pc.governor.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}

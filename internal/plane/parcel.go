@@ -7,9 +7,6 @@ import (
 	"laneway/internal/wire"
 )
 
-// MaxTrainBytes is the most that IO.Send is given as one train.
-const MaxTrainBytes = wire.MaxTrainBytes
-
 // parcel is sealed datagrams with consecutive sequence numbers, for one path.
 type parcel struct {
 	first  uint64
@@ -42,7 +39,7 @@ func (c *parcel) extend(n int) []byte {
 
 func (t *cut) takes(n int) bool {
 	size := t.end - t.start
-	return n <= t.segment && size+n <= MaxTrainBytes && size < wire.MaxTrainDatagrams*t.segment && size%t.segment == 0
+	return n <= t.segment && size+n <= wire.MaxTrainBytes && size < wire.MaxTrainDatagrams*t.segment && size%t.segment == 0
 }
 
 func (c *parcel) finish() []Train {
