@@ -27,6 +27,7 @@ model that wrote none of the code. Runs were on a 32-vCPU VM at a load of 120 to
 | The forgery test opens its first tunnel through the API | Yes: a late answer to a ping reopened it | Yes | Kept |
 | A replay may be counted as `too_old` | Yes: the load moves the window on | Yes: the window gives both reasons, and the order guard neither | Kept |
 | The test of slices under loss has super-packets 24 kB longer | The design changed: shorter ones are not sliced | Yes | Kept |
+| A longer device queue for a Nebula sender, in the two tests that bound loss | Yes where paths swap: its own device dropped the packets, before any was sent. In the reload test that is only inferred | Yes: Laneway's settings and the limits are the same | Kept |
 
 No restored check failed. The review did find two faults:
 
