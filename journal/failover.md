@@ -26,7 +26,7 @@ stays dead, which is when it is most needed. The witness costs nothing then, sin
 
 ## Figures
 
-`go test ./internal/sim -run 'TestTCP|TestSYN|TestPauseDoes|HeavyFlows' -sim.seeds 200`. A flapping path is down for 700 ms of each second.
+`go test ./internal/sim -run 'TCPResumes|TCPIsNot|SYNGets|PauseDoes|HeavyFlows' -sim.seeds 200`. A flapping path is down for 700 ms of each second.
 Cells are the median and worst stall in ms, and in brackets the seeds that stalled for 3 s.
 
 | Fault | Before | After |

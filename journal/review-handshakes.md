@@ -31,14 +31,14 @@ Each has a test that failed first. Most are about bounds: a table had one, but c
 | Who | What | Before | After | Test |
 |---|---|---|---|---|
 | Peer | A replaced tunnel stayed open while it carried relay frames, and only primaries were checked for expiry. So a host could keep an old certificate's groups | Open 10 s after expiry, with no end | Closed | `TestReplacedTunnelEndsWithItsCertificate` |
-| Local user | The CLI searched `/tmp/laneway-UID`, which anyone can make, and so would show root a stranger's status and commands to paste | Found | Passed over | `TestFindPassesOverADirectory…` |
+| Local user | The CLI searched `/tmp/laneway-UID`, which anyone can make, and so would show root a stranger's status and commands to paste | Found | Passed over | `TestFindPassesOverADirectoryThatAnotherUserCouldHaveFilled` |
 | Stranger | Handshakes of up to 64 KB were queued, 4,096 in each of two queues | 60,000 bytes queued | Dropped above 9,001 | `TestLongDatagramsAreNotQueuedForControl` |
 | Stranger | A waiting message 1 kept its parsed certificate. One of 8,205 bytes has 4,000 empty groups | 75,252 bytes held | 9,259 | `TestHelloHoldsLittleMoreThanItsMessage` |
 | Stranger | Copies of a forged message 1 drew detours of message 2, to any source address. 20,000 messages in 30 s | 92,000 replies | 27,959 | `TestRepeatedMessage1IsNotMultipliedForLong` |
 | Network | A datagram with a pending index drew message 1 to an address that `remote_allow_list` bars | Sent | Not sent | `TestHintDrawsNoHandshakeToABarredAddress` |
 | Peer | One tunnel could fill the queue of authentic events, dropping other peers' reports | 8,192 places | 1,024 | `TestOneTunnelGetsOnlyItsShare` |
-| Peer | Markers pass no firewall and make flows in the order guard. Eviction then raised other peers' floors | 86 of 200 honest flows lost a packet | 0 | `TestSenderThatFillsTheGuard…` |
-| Peer | Relay requests for made-up addresses filled the relay's table of dials | It could reach no new host | Reached in 10 ms | `TestRelayRequestsLeaveRoom…` |
+| Peer | Markers pass no firewall and make flows in the order guard. Eviction then raised other peers' floors | 86 of 200 honest flows lost a packet | 0 | `TestSenderThatFillsTheGuardLosesOnlyItsOwnFlows` |
+| Peer | Relay requests for made-up addresses filled the relay's table of dials | It could reach no new host | Reached in 10 ms | `TestRelayRequestsLeaveRoomForTheRelaysOwnHandshakes` |
 | Peer | Each query made the host sought punch at the addresses that the asker had reported. 1,000 queries | 9,000 punches | 72 | `TestQueriesCannotTurnAHostOnAThirdParty` |
 | Peer | Each urgent probe was answered on 13 pairs. 5,000 probes in 0.5 s | 65,037 datagrams | 8,757 | `TestUrgentProbesAreNotMultipliedForLong` |
 
