@@ -23,7 +23,7 @@ const (
 	maxMoves = 16
 	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
 	// markers will come, so the wait is long enough for a busy host.
-	cleanDrain = 250 * time.Millisecond
+	cleanDrain = 200 * time.Millisecond
 	// fullLoss is the loss at which a lane is taken to be pushing against a limit.
 	fullLoss = 0.002
 )

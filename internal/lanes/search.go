@@ -130,6 +130,8 @@ func (k *link) searched(s *survey, now mono.Time) {
 	for _, t := range s.targets {
 		switch {
 		case !t.current():
+		case !t.timed[s.waves-1] && !k.delivering(t.lane, now) || t.lane.suspicion == stalled:
+			// Its path may have just died. A move by choice would then wait for markers that never come.
 		case k.loaded(t.lane):
 			loaded = append(loaded, t)
 		default:

@@ -222,5 +222,13 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 		p.count.PortMoves++
 		before.Port = origin
 		p.move(t, before, t.Path(), "the path stopped answering", now)
+		// After crossed handshakes the peer may be sending on one of our spares, even a closed
+		// one if the close was lost, and it roams each tunnel apart.
+		for _, spare := range t.peer.tunnels {
+			if spare != t && spare.stage != unconfirmed && !spare.Laneway() {
+				spare.SetPath(t.Path())
+				p.test(spare, now)
+			}
+		}
 	}
 }
