@@ -12,8 +12,8 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
+// Each case needs most of two cores, so none runs beside another test.
 func TestOrderOnPathsThatSwapAndDouble(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		sender string
 		path   lab.Path
@@ -24,7 +24,6 @@ func TestOrderOnPathsThatSwapAndDouble(t *testing.T) {
 		"10% each with loss": {ours, lab.Path{Reorder: 0.1, Duplicate: 0.1, Loss: 0.02, Jitter: time.Millisecond}, 0.1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			_, n := newFleet(t, lab.Options{Path: c.path}, roomyIfStock(t, c.sender), software(t, ours))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
