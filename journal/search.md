@@ -34,6 +34,8 @@ With policers CUBIC reached 60–63%, where bare CUBIC gets about 15%. The limit
 - **Each lane ran its own trials**, 4 to 6 moves a second with nothing to gain. One failed trial now speaks for all of a link's fast lanes.
 - **Trials landed on our own paths**, when a flow had just backed off and its queue was empty. A lane that is doing well now tries only while all our loaded lanes are full.
 - **Loaded lanes moved for delay**, onto a quick path that another lane already filled, and lost 10–17% at its cap.
+- **A trial left a path that had just died**, because a dead lane looks like a slow one. It was a move by choice, so the receiver waited out the limit for markers
+  that never came, twice over in the worst case. The worst TCP stall of 100 trials was 1,191 ms. With no move by choice off a silent pair, and the wait cut from 512 to 256 ms, it was 488.
 - **Lanes opened too late.** Eight slow starts overran the base's path before any one flow counted as heavy. Four flows within 10 ms now open them.
 
 ## What is not solved
