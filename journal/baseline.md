@@ -24,4 +24,6 @@ Alternating with commit cedfbb3 on an idle and slower VM of the same size, three
 
 The last row is worse. It varies with the seed's largest file, and [the current table](../docs/performance.md) has both on the same seeds.
 
+On 5 seeds of 3 s the baseline ran the main job byte-exact at a median of 18.5 Gbit/s (18.4 to 18.6), which is 8 times one path's 2.3.
+
 To build it: `git worktree add ../baseline 5efdba6 && go build -C ../baseline -o laneway ./cmd/laneway`.
