@@ -1,10 +1,53 @@
 # Closing check: the promises, from a record
 
-Four runs of `lanelab chaos --path-mbit 50 --real-clients`, judged by someone who wrote none of the code. Each had three Laneway
+Five runs of `lanelab chaos --path-mbit 50 --real-clients`, judged by a model that wrote none of the code. Each had three Laneway
 hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl, rsync and iperf3. The 32-vCPU machine was busy with other
 work. A second script, which shares nothing with the checker, read each record. The checker was not changed.
 
-**No run passed outright, and none of these is the 30-minute run.** That one was interrupted, since its commit had been superseded.
+**No run passed outright.** In the last, of 30 minutes, four promises held. The fourth held for UDP and was broken for TCP.
+
+## The 30-minute run
+
+Commit `85985d4`, seed 121697949, with Nebula 1.9.5, 1.10.3 and 1.11.1, beside benchmarks and the test suite. It had 401 path faults
+and 136 host faults. The checker failed it for 7 TCP stalls and 2 refused iperf3 runs. No flow's list of gaps was full: the longest had 726.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| 1. Once, from the right peer | Held | None doubled, corrupt or from another sender, of 6,639,043 datagrams at Laneway hosts |
+| 2. In order | Held | Between Laneway hosts, 0 of 3,171,048 were out of order. From stock senders 92 of 3,467,995 were, at times all within 0.09 s of a handshake, as documented |
+| 3. One tunnel, stock's bytes | Held | 12,932,723 datagrams to stock hosts: none foreign, no spraying, and two tunnels in use for 0.03 s at most |
+| 4. UDP resumes in 3 s | Held | Outside host faults, the worst gap was 0.42 s between Laneway hosts. With a stock peer it was 1.22 s on a dead path, and 1.88 s when another had been flapping |
+| 4. TCP resumes in 3 s | **Broken** | 8 stalls of 3.50 to 4.55 s began with no excuse. One was between Laneway hosts |
+| 4. TCP is byte-exact | Held | No wrong byte in 25.3 GB compared. Of 26,333 transfers, 205 failed with nothing received, all at or just after a kill of one of their hosts |
+| 5. No orphans | Held | 24 tables on each of 3 hosts were empty, and every pair could talk before the close |
+
+TCP stalled for over 3 s 1,788 times in pairs with a Laneway host. They are sorted here by time alone, since the record holds neither
+a flow's path nor TCP's timers.
+
+| The stall began | Laneway pair | With stock | Worst |
+|---|---|---|---|
+| Within 3 s before, during, or within 1 s after a fault of one of its hosts | 267 | 1,095 | Laneway pair: back 6.2 s after the host. With stock: 27 s after, and one stall of 39.7 s spanned two faults |
+| As a path dropped large packets, which is outside the promise with stock | 0 | 340 | 19.6 s. UDP stalled too, for up to 7.5 s |
+| As a path lost 30% or flapped, likewise outside | 0 | 78 | 13.8 s |
+| 1.5 to 8.6 s after a pause (5) or kill (1) that the connection lived through | 1 | 5 | 4.55 s; 4.25 s in the Laneway pair |
+| With no such fault | 0 | 2 | 3.50 s and 4.34 s, on one connection |
+
+- **The six** fit TCP's long timeouts after an outage, as in the earlier runs. That is inferred. The pair's UDP had no gap over 0.4 s in them.
+- **The two are unexplained.** A new 93 kB download from Laneway to Nebula 1.10.3 took 7.87 s, from 762.8 s, which was 45 s after the last
+  fault of either host. A blackhole hit the pair at 763.8 s, and UDP was back in 0.33 s. Four other downloads between the two hosts began
+  and ended in that time, in 0.22 s or less each. So the tunnel's failover was not slow, but this flow missed the 3 s, and the exception in
+  `docs/promises.md`, for a connection backed off from an earlier outage, does not cover it. The checker excused the second stall, since a
+  path began to lose 30% 1.8 s into it.
+- **The 205 failures.** 201 could not connect while a daemon was dead. One curl was reset after its server's Nebula was killed.
+  Three iperf3 runs found their server busy, just after the client's Laneway had restarted. The server was probably still waiting
+  on the run that ended 0.1 s before the kill; that is inferred.
+- With no host fault, a 4 MiB download took up to 2.9 s between Laneway hosts, and 21.3 s with a stock end.
+- Resident memory, read once a minute, peaked at 75 MiB. The oldest process sampled, at 541 s, held 70 MiB and was still gaining
+  about 1 MiB a minute. Kills kept the processes too young to show whether that levels off.
+
+## The earlier runs
+
+Run A was meant to last 30 minutes, and was interrupted since its commit had been superseded.
 
 | Run | Commit | Seed | Length | Load average, median and peak | Path and host faults | Result |
 |---|---|---|---|---|---|---|
@@ -31,7 +74,7 @@ of 10.1 GB, of which 7.5 GB were compared byte by byte; the rest was iperf3's.
 Outside the promise, a path that drops large packets stalled a pair with a stock peer for the whole fault: up to 7.1 s for UDP, and
 13.5 s for TCP. With a stock end, a 4 MiB download took up to 23 s with no host fault; between Laneway hosts, 2.7 s.
 
-## Why they broke
+## Why B to D broke
 
 **Order.** All five datagrams went from the same Laneway host to the same other, while a path reordered and duplicated.
 In B, six of that pair's lanes moved by choice within about 0.1 s of it. That fits the bug that `ed7b950` fixed just after `a124fa1`:
@@ -65,7 +108,7 @@ No daemon was changed for this. `docs/promises.md` now says that the 3 s are the
 
 ## What the checker misses
 
-| Gap | Here |
+| Gap | In B to D |
 |---|---|
 | A stall with a stock peer is excused if any path is lossy, flapping or dropping large packets, whether the pair uses it or not | That was 57 to 71% of the time. UDP gaps over 3 s were counted apart: 10, 11 and 8 |
 | A stall that touches a host fault may last 60 s beyond it | UDP was back within 1.4 s of the host, or 3.5 s when a path also dropped a stock pair's large packets. One TCP stream took 27 s |
@@ -86,4 +129,4 @@ The fleet is small, static, IPv4 and on default settings, and nobody in it is ho
 | `docs/migrating.md` | Swapping binaries and rolling back, lighthouses, relays, gateways, firewall rules, reloads and old configurations. Only the mixed fleet, the move off a dead path to a stock peer, and TCP's survival of a restart were exercised |
 | `docs/protocol.md` | Key derivation, rekeying, limits and the bytes between Laneway hosts. Epochs, legs and markers were tested only by their effect on order |
 | `SECURITY.md` | Everything that needs an attacker: forgery, floods, revocation, secrecy and the bounds. Copies made by the network were tested |
-| `README.md` | Not checked: neither commit had one |
+| `README.md` | Not checked |
