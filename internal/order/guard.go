@@ -8,6 +8,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
+	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
 
@@ -75,8 +76,7 @@ type Guard struct {
 	alarm  func(mono.Time)
 
 	heldBytes atomic.Int64
-	mu        sync.Mutex
-	holding   []*flow
+	holding   turn.Waitlist[*flow]
 }
 
 type shard struct {

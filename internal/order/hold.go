@@ -43,12 +43,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 		f.openFirst()
 		g.release(f, to, latest)
 	}
-	if !f.listed {
-		f.listed = true
-		g.mu.Lock()
-		g.holding = append(g.holding, f)
-		g.mu.Unlock()
-	}
+	g.holding.Add(f, &f.listed)
 	if i == 0 {
 		g.alarm(h.until)
 	}
@@ -105,27 +100,16 @@ func (f *flow) openFirst() {
 
 // Expire stops waiting for overdue markers, and returns when it is next due.
 func (g *Guard) Expire(to Sink, now mono.Time) mono.Time {
-	g.mu.Lock()
-	flows := g.holding
-	g.holding = nil
-	g.mu.Unlock()
-
-	next := mono.Never
-	flows = slices.DeleteFunc(flows, func(f *flow) bool {
+	return g.holding.Expire(func(f *flow) mono.Time {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for len(f.held) > 0 && f.held[0].until <= now {
 			f.openFirst()
 			g.release(f, to, latest)
 		}
-		if f.listed = len(f.held) > 0; f.listed {
-			next = min(next, f.held[0].until)
+		if f.listed = len(f.held) > 0; !f.listed {
+			return mono.Never
 		}
-		return !f.listed
+		return f.held[0].until
 	})
-
-	g.mu.Lock()
-	g.holding = append(g.holding, flows...)
-	g.mu.Unlock()
-	return next
 }

@@ -1,10 +1,10 @@
 package plane
 
 import (
-	"slices"
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/turn"
 )
 
 // held is a datagram that waits for a gap before it to be filled.
@@ -26,9 +26,7 @@ func holdCopy(d *datagram) *held {
 type holdTimers struct {
 	expiring sync.Mutex // guards in
 	in       *Inbound
-
-	mu      sync.Mutex
-	waiting []*receiver
+	waiting  turn.Waitlist[*receiver]
 }
 
 // release dispatches the held datagrams whose turn has come.
@@ -52,12 +50,7 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 		r.sequence.Regret(now)
 	}
 	r.hold.Store(int64(r.sequence.Hold()))
-	if r.sequence.Waiting() > 0 && !r.listed {
-		r.listed = true
-		timers := &in.plane.timers
-		timers.mu.Lock()
-		timers.waiting = append(timers.waiting, r)
-		timers.mu.Unlock()
+	if r.sequence.Waiting() > 0 && in.plane.timers.waiting.Add(r, &r.listed) {
 		in.plane.cfg.Alarm(r.sequence.Deadline())
 	}
 }
@@ -83,34 +76,20 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t := &p.timers
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
-	t.mu.Lock()
-	waiting := t.waiting
-	t.waiting = nil
-	t.mu.Unlock()
-
-	next := mono.Never
-	waiting = slices.DeleteFunc(waiting, func(r *receiver) bool {
+	next := t.waiting.Expire(func(r *receiver) mono.Time {
 		r.mu.Lock()
 		defer t.in.unlock(r, now)
 		t.in.release(r, now)
 		t.in.settle(r, now)
-		next = min(next, r.sequence.Deadline())
 		r.listed = r.sequence.Waiting() > 0
-		return !r.listed
+		return r.sequence.Deadline()
 	})
-
-	t.mu.Lock()
-	t.waiting = append(t.waiting, waiting...)
-	t.mu.Unlock()
 	return min(next, p.guard.Expire((*device)(t.in), now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {
-	t.mu.Lock()
-	waiting := slices.Clone(t.waiting)
-	t.mu.Unlock()
 	n := 0
-	for _, r := range waiting {
+	for _, r := range t.waiting.Items() {
 		r.mu.Lock()
 		n += r.sequence.Waiting()
 		r.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
 
@@ -32,10 +33,8 @@ var bursts = sync.Pool{New: func() any { return new(parcel) }}
 
 // pacers is those that have datagrams waiting.
 type pacers struct {
-	bursts atomic.Int64
-
-	mu      sync.Mutex
-	waiting []*pacer
+	bursts  atomic.Int64
+	waiting turn.Waitlist[*pacer]
 }
 
 // noteResends tells the pacer that carries f of the segments that it has sent before.
@@ -72,13 +71,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	if next == mono.Never {
 		return
 	}
-	if !pc.listed {
-		pc.listed = true
-		all := &w.plane.pacers
-		all.mu.Lock()
-		all.waiting = append(all.waiting, pc)
-		all.mu.Unlock()
-	}
+	w.plane.pacers.waiting.Add(pc, &pc.listed)
 	w.plane.cfg.Alarm(next)
 }
 
@@ -129,23 +122,12 @@ func (w *writer) drain(pc *pacer) mono.Time {
 
 // expire gives each waiting pacer a turn, and returns when the next is due.
 func (all *pacers) expire(w *writer, now mono.Time) mono.Time {
-	all.mu.Lock()
-	waiting := all.waiting
-	all.waiting = nil
-	all.mu.Unlock()
-
-	next := mono.Never
-	waiting = slices.DeleteFunc(waiting, func(pc *pacer) bool {
+	return all.waiting.Expire(func(pc *pacer) mono.Time {
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
 		pc.advance(now)
-		next = min(next, w.drain(pc))
-		pc.listed = len(pc.queue) > 0
-		return !pc.listed
+		due := w.drain(pc)
+		pc.listed = due != mono.Never
+		return due
 	})
-
-	all.mu.Lock()
-	all.waiting = append(waiting, all.waiting...)
-	all.mu.Unlock()
-	return next
 }

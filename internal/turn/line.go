@@ -1,5 +1,6 @@
 // Package turn puts work that threads finish in any order through one serial
 // step in the order it was begun, without any thread waiting for another.
+// It also lists the work that waits for a time.
 package turn
 
 import (
