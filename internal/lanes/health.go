@@ -49,6 +49,8 @@ type health struct {
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
 	mark     uint64
 	markedAt mono.Time
+	// surged is how many datagrams had been sent by the link's last surge.
+	surged uint64
 
 	recentSent, recentLost float64
 	loss                   float64
@@ -153,12 +155,17 @@ func (k *link) heardProgress(all []wire.Progress, now mono.Time) {
 // timeLane learns the round trip from the data itself, which meets queues that
 // have grown since the last probe. A report may have waited a beat to be sent.
 func (k *link) timeLane(l *lane, p wire.Progress, now mono.Time) {
-	if l.markedAt == 0 || uint64(p.Reached) < l.mark {
+	if l.markedAt == 0 {
 		return
 	}
 	// Reports get lost, so the trip is known to be only as long as the last one showed.
 	took := now.Sub(l.markedAt)
 	switch least := min(took-beat, l.reportedAt.Sub(l.markedAt)); {
+	case uint64(p.Reached) < l.mark: // datagrams from before the mark are still coming out of a queue
+		if least > k.rtt {
+			k.noteRTT(least, now)
+		}
+		return
 	case p.Count-l.count != p.Reached-l.reached:
 	case least > k.rtt:
 		k.noteRTT(least, now)

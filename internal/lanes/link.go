@@ -45,6 +45,7 @@ type link struct {
 	rttLimit  time.Duration
 	limitedAt mono.Time
 	crowd     crowd
+	surge     surge
 	moves     []Move
 
 	pairs    pairs
@@ -82,6 +83,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.busy = k.watch(now)
 		k.busy = k.report(now) || k.busy
 		k.watchCrowd(now)
+		k.watchSurge(now)
 	}
 	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.surveysDue())
 	k.publish()

@@ -76,7 +76,7 @@ func (k *link) mend(now mono.Time) mono.Time {
 		k.repair = repair{}
 		k.widen(now)
 	case k.repair.retry.tries == 0:
-		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience, then: k.checked}
+		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience + k.surgeDelay(now), then: k.checked}
 		for _, l := range suspects {
 			copies := 1
 			if l.suspicion == lossy {
@@ -230,9 +230,10 @@ func (k *link) claim(l *lane) int {
 	return min(1, load.Bulk+load.Chatty)
 }
 
-// heard reports whether any probe on l's pair was answered.
+// heard reports whether anything on l's pair got through during s, a probe or data.
 func (s *survey) heard(l *lane) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
+	return l.reportedAt > s.probes[0].left ||
+		slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
 }
 
 // deafPort reports whether many pairs to one port of the peer were probed, and none answered.

@@ -82,3 +82,30 @@ func TestHeavyFlowsLeaveADeadOrLossyPath(t *testing.T) {
 		})
 	}
 }
+
+// TCP's first windows can fill a deep queue before anything has come out of it.
+func TestSurgeIntoADeepQueueKillsNoLane(t *testing.T) {
+	for name, lead := range map[string]time.Duration{"as a tunnel forms": 0, "on an idle tunnel": 5 * second} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				s.Net.SetAll(sim.Link{Delay: ms / 4, Rate: 15e6, Queue: 200 * ms})
+				a.Config.Lanes.Open, b.Config.Lanes.Open = config.OpenOnDemand, config.OpenOnDemand
+				s.startAll()
+				s.resume(second, []*sim.Flow{s.AddFlow(a, b, time.Hour, 100)})
+				s.run(lead)
+				for range 16 {
+					for _, f := range []*sim.Flow{s.AddFlow(a, b, 4*ms, 1200), s.AddFlow(b, a, 4*ms, 1200)} {
+						s.After(s.upTo(30*ms), func() {
+							for range 30 {
+								f.Send()
+							}
+						})
+					}
+				}
+				s.run(2 * second)
+				failovers := a.Stats().Lanes.Failovers + b.Stats().Lanes.Failovers
+				s.want(failovers == 0, "%d lanes were declared dead", failovers)
+			})
+		})
+	}
+}

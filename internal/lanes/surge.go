@@ -1,0 +1,49 @@
+package lanes
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// A beat is a surge if the link sent twice its usual bytes, and surgeBytes more.
+	surgeBytes = 16 << 10
+	// surgeQueue is the longest queue that a surge is taken to have built.
+	surgeQueue = 300 * time.Millisecond
+)
+
+// surge notices a leap in what a link sends. On a slow path that fills a deep
+// queue at once, and until something comes out of it the path looks dead.
+type surge struct {
+	usual float64 // bytes a beat
+	bytes uint64  // sent, as of at
+	at    mono.Time
+	last  mono.Time
+}
+
+func (k *link) watchSurge(now mono.Time) {
+	s, bytes := &k.surge, k.tunnel.Activity().TxBytes
+	span, sent := max(now.Sub(s.at), beat), float64(bytes-s.bytes)
+	s.bytes, s.at = bytes, now
+	// The link sleeps through beats in which nothing is sent.
+	s.usual *= 1 - gainOf(span-beat, rateMemory)
+	if sent > 2*s.usual+surgeBytes {
+		s.last = now
+		for _, l := range k.lanes {
+			if l.pair != nil {
+				_, l.surged, _ = l.Sent()
+			}
+		}
+	}
+	s.usual += gainOf(beat, rateMemory) * (sent - s.usual)
+}
+
+// surgeDelay returns how much longer than usual an answer may take, while some of a surge is still unreported.
+func (k *link) surgeDelay(now mono.Time) time.Duration {
+	if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.settled < l.surged }) {
+		return 0
+	}
+	return max(0, k.surge.last.Add(surgeQueue).Sub(now))
+}
