@@ -109,14 +109,13 @@ func (f *chaosFlags) makeRecord(cmd *cobra.Command) (record *chaos.Record, err e
 	if err != nil {
 		return nil, err
 	}
-	if record, err = chaos.Run(cmd.Context(), o); err == nil {
-		err = json.NewEncoder(file).Encode(record)
+	if record, err = chaos.Run(cmd.Context(), o); record != nil {
+		err = errors.Join(err, json.NewEncoder(file).Encode(record))
 	}
 	return record, errors.Join(err, file.Close())
 }
 
 func printVerdicts(w io.Writer, verdicts []chaos.Verdict) {
-	const shown = 8
 	for _, v := range verdicts {
 		word := "held"
 		if len(v.Violations) > 0 {
@@ -125,11 +124,20 @@ func printVerdicts(w io.Writer, verdicts []chaos.Verdict) {
 			word = "UNTESTED"
 		}
 		fmt.Fprintf(w, "%-9s %s (%d %s)\n", word, v.Promise, v.Checked, v.Unit)
-		for _, text := range v.Violations[:min(shown, len(v.Violations))] {
-			fmt.Fprintf(w, "            %s\n", text)
+		printSome(w, v.Violations)
+		if len(v.Notes) > 0 {
+			fmt.Fprintf(w, "          not counted, as TCP was waiting out a timeout that the tunnel did not cause: %d\n", len(v.Notes))
+			printSome(w, v.Notes)
 		}
-		if more := len(v.Violations) - shown; more > 0 {
-			fmt.Fprintf(w, "            and %d more, which --json lists\n", more)
-		}
+	}
+}
+
+func printSome(w io.Writer, lines []string) {
+	const shown = 8
+	for _, text := range lines[:min(shown, len(lines))] {
+		fmt.Fprintf(w, "            %s\n", text)
+	}
+	if more := len(lines) - shown; more > 0 {
+		fmt.Fprintf(w, "            and %d more, which --json lists\n", more)
 	}
 }

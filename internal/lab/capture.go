@@ -19,6 +19,9 @@ import (
 // captureLimit bounds the bytes that a capture keeps.
 const captureLimit = 256 << 20
 
+// everyProtocol is ETH_P_ALL, in the byte order that packet sockets want.
+var everyProtocol = binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
+
 // Datagram is one captured UDP datagram.
 type Datagram struct {
 	Time     time.Time // when the capture read it
@@ -50,11 +53,10 @@ func (m Machine) Capture() (*Capture, error) {
 		if err != nil {
 			return err
 		}
-		all := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
 		if err := cmp.Or(
 			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20),
-			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: all, Ifindex: device.Index}),
+			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: device.Index}),
 		); err != nil {
 			return errors.Join(err, unix.Close(fd))
 		}

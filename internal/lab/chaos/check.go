@@ -33,6 +33,8 @@ type Verdict struct {
 	Checked    uint64   `json:"checked"`
 	Unit       string   `json:"unit"`
 	Violations []string `json:"violations"`
+	// Notes lists what went past a limit, and was shown not to be the tunnel's doing.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Held reports whether the promise was both tested and kept.
@@ -135,24 +137,31 @@ func (w Wire) Violations() []string {
 func (r *Record) failover() Verdict {
 	v := Verdict{Promise: "Flows resume within 3 s, and TCP is byte-exact", Unit: "flows"}
 	inScope := func(p Pair) bool { return r.laneway(p.From) || r.laneway(p.To) }
-	stalls := func(p Pair, what string, start time.Duration, gaps traffic.Gaps) {
-		v.Checked++
-		for _, g := range gaps.Long {
-			if from := start + g.At; g.Length > failoverLimit && !r.excused(p, from, from+g.Length) {
-				v.violate("%v: %s stalled for %v at %v", p, what, round(g.Length), round(from))
-			}
-		}
-	}
 	for _, d := range r.Datagrams {
-		if inScope(d.Pair) {
-			stalls(d.Pair, "UDP", d.At, d.Gaps)
+		if !inScope(d.Pair) {
+			continue
+		}
+		v.Checked++
+		for _, s := range r.stalls(d.Pair, d.At, d.Gaps) {
+			v.violate("%v: UDP %s", d.Pair, stalled(s))
 		}
 	}
 	for _, t := range r.Transfers {
 		if !inScope(t.Pair) {
 			continue
 		}
-		stalls(t.Pair, t.Client, t.At, t.Gaps)
+		v.Checked++
+		for _, s := range r.stalls(t.Pair, t.At, t.Gaps) {
+			text, trace := fmt.Sprintf("%v: %s %s", t.Pair, t.Client, stalled(s)), r.traceOf(&t, s.First, s.Last)
+			if trace != nil {
+				text += fmt.Sprintf(", with losses over %v and a TCP timeout of %v", round(trace.lossSpan()), round(trace.timeout()))
+			}
+			if r.tcpsOwn(trace) {
+				v.Notes = append(v.Notes, text)
+			} else {
+				v.violate("%s", text)
+			}
+		}
 		// A host whose daemon is down has no address to connect from or to.
 		refused := t.Received == 0 && r.down(t.Pair, t.At, t.At+t.Elapsed)
 		if err := t.Err(); err != nil && !refused {
@@ -167,30 +176,18 @@ func (r *Record) failover() Verdict {
 	return v
 }
 
-func (f Fault) hits(p Pair) bool { return f.Host == p.From || f.Host == p.To }
-
-func (f Fault) overlaps(from, to time.Duration) bool { return from < f.end()+slack && to > f.At }
-
-func (r *Record) down(p Pair, from, to time.Duration) bool {
-	return slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Kind == Kill && f.hits(p) && f.overlaps(from, to) })
-}
-
-// excused reports whether a stall lies outside the promise: one of its hosts
-// failed, or a path went bad without dying under a stock peer, which sends no
-// loss reports. The stall must not already have broken the promise by then.
-func (r *Record) excused(p Pair, from, to time.Duration) bool {
-	stock := !r.laneway(p.From) || !r.laneway(p.To)
-	excused := false
-	for _, f := range r.Faults {
-		degraded := f.Kind == Lossy || f.Kind == SmallOnly || f.Kind == Flap
-		if (f.hits(p) || stock && degraded) && f.overlaps(from, to) {
-			excused = excused || f.At-from <= failoverLimit
-			if excused && to <= f.end()+recoveryLimit {
-				return true
-			}
+// stalls returns a flow's gaps that pass the limit, and that no fault excuses.
+func (r *Record) stalls(p Pair, start time.Duration, gaps traffic.Gaps) (found []Span) {
+	for _, g := range gaps.Long {
+		if from := start + g.At; g.Length > failoverLimit && !r.excused(p, from, from+g.Length) {
+			found = append(found, Span{from, from + g.Length})
 		}
 	}
-	return false
+	return found
+}
+
+func stalled(s Span) string {
+	return fmt.Sprintf("stalled for %v at %v", round(s.Last-s.First), round(s.First))
 }
 
 func (r *Record) noOrphans() Verdict {

@@ -36,6 +36,14 @@ func stall(flow int, at, length time.Duration, faults ...Fault) func(*Record) {
 	}
 }
 
+// onPath has the pair with a stock host use a path until some time.
+func onPath(path int, until time.Duration, plant func(*Record)) func(*Record) {
+	return func(r *Record) {
+		plant(r)
+		r.Wire[0].Pair, r.Wire[0].Paths = Pair{"l1", "s1"}, map[int][]Span{path: {{0, until}}}
+	}
+}
+
 // reordered plants reordering in a flow whose ends shook hands at 10 s.
 func reordered(flow int, at ...time.Duration) func(*Record) {
 	return func(r *Record) {
@@ -75,7 +83,10 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		"no recovery from the kill":       {stall(0, 10*sec, 90*sec, kill), failover},
 		"another host killed":             {stall(1, 10*sec, 4*sec, kill), failover},
 		"lossy path":                      {stall(0, 10*sec, 4*sec, lossy), failover},
-		"lossy path with stock":           {stall(1, 10*sec, 4*sec, lossy), none},
+		"lossy path with stock":           {onPath(0, 11*sec, stall(1, 10*sec, 4*sec, lossy)), none},
+		"lossy path from stock":           {onPath(0, 11*sec, stall(2, 10*sec, 4*sec, lossy)), none},
+		"another path lossy with stock":   {onPath(1, 11*sec, stall(1, 10*sec, 4*sec, lossy)), failover},
+		"lossy path that stock had left":  {onPath(0, 8*sec, stall(1, 10*sec, 4*sec, lossy)), failover},
 		"wrong byte":                      {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
 		"short transfer":                  {func(r *Record) { r.Transfers[0].Received-- }, failover},
 		"connection lost in a kill":       {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},

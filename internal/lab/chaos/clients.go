@@ -9,10 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
@@ -51,17 +54,29 @@ func (r *run) realClients(ctx context.Context, c Client) error {
 	for i, ends := range [][2]int{{0, 1}, {1, 2}, {2, 0}} {
 		group.Go(func() error {
 			f := fetcher{client: c, server: r.lab.Hosts[ends[0]], port: clientPorts[c] + uint16(i), want: traffic.Expected(r.record.Seed, clientFileSize)}
-			stop, err := f.serve(r.lab.Dir)
+			if err := f.prepare(r.lab.Dir); err != nil {
+				return err
+			}
+			stop, err := f.serve()
 			if err != nil {
 				return fmt.Errorf("start a server for %s: %w", c, err)
 			}
-			defer stop()
+			defer func() { stop() }()
 			to := r.lab.Hosts[ends[1]]
 			for traffic.Sleep(ctx, time.Second) {
 				at := r.now()
 				result := f.fetch(context.WithoutCancel(ctx), to)
 				result.Elapsed = r.now() - at
 				r.addTransfer(Transfer{Pair: Pair{f.server.Name, to.Name}, Client: string(c), At: at, StreamResult: result})
+				// iperf3 refuses clients until it has the last one's goodbye, which a fault can hold up.
+				if c == Iperf3 {
+					stop()
+					next, err := f.serve()
+					if err != nil {
+						return fmt.Errorf("restart the server for %s: %w", c, err)
+					}
+					stop = next
+				}
 			}
 			return nil
 		})
@@ -78,13 +93,15 @@ type fetcher struct {
 	want   []byte
 }
 
-func (f *fetcher) serve(parent string) (stop func(), err error) {
+func (f *fetcher) prepare(parent string) (err error) {
 	if f.dir, err = os.MkdirTemp(parent, string(f.client)); err != nil {
-		return nil, err
+		return err
 	}
-	if err := os.WriteFile(filepath.Join(f.dir, "file"), f.want, 0o600); err != nil {
-		return nil, err
-	}
+	return os.WriteFile(filepath.Join(f.dir, "file"), f.want, 0o600)
+}
+
+// serve returns once the server listens.
+func (f *fetcher) serve() (stop func(), err error) {
 	var cmd *exec.Cmd
 	switch f.client {
 	case Curl:
@@ -111,7 +128,24 @@ func (f *fetcher) serve(parent string) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	for start := time.Now(); !f.listening(); time.Sleep(20 * time.Millisecond) {
+		if !p.Running() || time.Since(start) > recoveryLimit {
+			p.Kill()
+			return nil, fmt.Errorf("it did not listen on port %d: %w", f.port, p.Wait())
+		}
+	}
 	return p.Kill, nil
+}
+
+func (f *fetcher) listening() (found bool) {
+	_ = f.server.Do(func() error { // an error is a no
+		for _, family := range []uint8{unix.AF_INET6, unix.AF_INET} {
+			sockets, _ := netlink.SocketDiagTCP(family)
+			found = found || slices.ContainsFunc(sockets, func(s *netlink.Socket) bool { return s.State == netlink.TCP_LISTEN && s.ID.SourcePort == f.port })
+		}
+		return nil
+	})
+	return found
 }
 
 func (f *fetcher) fetch(ctx context.Context, on *lab.Host) traffic.StreamResult {

@@ -20,6 +20,7 @@ type Record struct {
 	Faults    []Fault       `json:"faults"`
 	Datagrams []Datagrams   `json:"datagrams"`
 	Transfers []Transfer    `json:"transfers"`
+	Stalls    []Stall       `json:"stalls"`
 	Wire      []Wire        `json:"wire"`
 	// Unreachable lists the pairs that could not ping once the faults were over.
 	Unreachable []Pair      `json:"unreachable"`
@@ -56,6 +57,52 @@ type Transfer struct {
 	traffic.StreamResult
 }
 
+// Stall is a long wait for TCP data, as the two hosts' kernels saw it.
+type Stall struct {
+	Pair
+	Port uint16 `json:"port"` // the receiver's
+	Span
+	// Offered is every segment that either end gave to its tunnel meanwhile.
+	Offered []Offer `json:"offered"`
+	// Timers is each end's TCP_INFO, some way into the stall.
+	Timers []Timer `json:"timers"`
+	// Upset is the first long wait for an acknowledgement since the connection was
+	// last calm. TCP lengthens its timeouts by such waits. It may be the stall itself.
+	Upset *Upset `json:"upset,omitempty"`
+}
+
+// Span is a stretch of time.
+type Span struct {
+	First time.Duration `json:"first_ns"`
+	Last  time.Duration `json:"last_ns"`
+}
+
+// Offer is a segment that a kernel gave to its tunnel.
+type Offer struct {
+	At     time.Duration `json:"at_ns"`
+	Back   bool          `json:"back,omitempty"` // from the stall's receiver
+	Length int           `json:"length"`
+	// Lost says that the other kernel did not have all of it within 200 ms.
+	Lost bool `json:"lost,omitempty"`
+}
+
+// Timer is the state of one end's retransmission timer.
+type Timer struct {
+	Host    string        `json:"host"`
+	At      time.Duration `json:"at_ns"`
+	Timeout time.Duration `json:"rto_ns"` // with its back-off
+	Backoff int           `json:"backoff"`
+	RTT     time.Duration `json:"rtt_ns"`
+	Unacked int           `json:"unacked"`
+}
+
+// Upset is a long wait for an acknowledgement.
+type Upset struct {
+	Span
+	// Opening says that it was for that of a SYN, which is sent again only after 1 s.
+	Opening bool `json:"opening,omitempty"`
+}
+
 // Wire is what a stock host was sent by one Laneway host.
 type Wire struct {
 	Pair
@@ -66,6 +113,8 @@ type Wire struct {
 	Foreign map[string]int `json:"foreign,omitempty"`
 	// Tunnels lists the stock host's indexes that data was sent to, in order.
 	Tunnels []Tunnel `json:"tunnels"`
+	// Paths holds the times at which each path carried the pair's data, in either direction.
+	Paths map[int][]Span `json:"paths"`
 	// Sprayed is set if the source port changed more than moves off dead paths can explain.
 	Sprayed bool `json:"sprayed,omitempty"`
 }

@@ -61,6 +61,7 @@ type run struct {
 
 // Run builds a fleet, loads it, breaks it, and returns what was seen. An error
 // means that the run itself failed or was interrupted, not that a promise broke.
+// If the fleet had started, it comes with the record so far.
 func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	if err := o.validate(); err != nil {
 		return nil, err
@@ -74,25 +75,37 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	if err := r.startFleet(); err != nil {
 		return nil, err
 	}
+	err = r.observe(ctx)
+	var record Record
+	r.locked(func() { record = r.record }) // abandoned transfers may still be adding to it
+	return &record, err
+}
+
+func (r *run) observe(ctx context.Context) error {
 	stopWatching, err := r.watchWire()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer stopWatching()
-	if err := r.loadAndBreak(ctx); err != nil {
-		return nil, err
+	stopTracing, err := r.traceTCP()
+	if err != nil {
+		return err
+	}
+	err = r.loadAndBreak(ctx)
+	if stopTracing(); err != nil {
+		return err
 	}
 	r.say("checking that every pair can talk")
 	if r.record.Unreachable, err = r.unreachable(ctx, func(Pair) bool { return true }); err != nil {
-		return nil, err
+		return err
 	}
 	stopWatching()
 	r.say("closing every tunnel")
 	if err := r.silence(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	r.tearDown(ctx)
-	return &r.record, ctx.Err()
+	return ctx.Err()
 }
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
@@ -175,9 +188,9 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	return group.Wait()
 }
 
-// abort does not wait out stalled transfers, which end with the process.
+// abort gives flows time to hand in their records, but does not wait out stalled transfers, which end with the process.
 func abort(ctx context.Context, group *errgroup.Group) error {
-	done, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+	done, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 	defer cancel()
 	go func() { _ = group.Wait(); cancel() }() // the first error is the context's cause
 	<-done.Done()
@@ -231,6 +244,7 @@ func (r *run) watchWire() (stop func(), err error) {
 				for i, sender := range senders {
 					watchers[i].Pair = Pair{sender.Name, h.Name}
 					watchers[i].Read(r.start, sender.Underlay(), datagrams)
+					watchers[i].ReadPaths(r.start, sender.Underlay(), datagrams, r.lab.PathOf)
 				}
 			}
 			for _, w := range watchers {

@@ -53,6 +53,24 @@ func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagr
 	}
 }
 
+// ReadPaths notes the paths that data between the sender and the stock host took.
+func (w *Watcher) ReadPaths(start time.Time, sender netip.Addr, captured []lab.Datagram, pathOf func(src, dst netip.AddrPort) int) {
+	if w.Paths == nil {
+		w.Paths = map[int][]Span{}
+	}
+	for _, d := range captured {
+		if d.Src.Addr() != sender && d.Dst.Addr() != sender || len(d.Payload) < headerLen || d.Payload[0]&0x0f != typeData {
+			continue
+		}
+		at, path := d.Time.Sub(start), pathOf(d.Src, d.Dst)
+		if spans := w.Paths[path]; len(spans) > 0 && at-spans[len(spans)-1].Last < slack {
+			spans[len(spans)-1].Last = at
+		} else {
+			w.Paths[path] = append(spans, Span{at, at})
+		}
+	}
+}
+
 func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 	w.Datagrams++
 	if reason := foreign(b); reason != "" {

@@ -48,6 +48,17 @@ func control(raw syscall.RawConn, f func(socket) error) (err error) {
 
 func (s socket) close() { _ = unix.Close(int(s)) }
 
+// port returns the local port, or 0.
+func (s socket) port() uint16 {
+	switch local, _ := unix.Getsockname(int(s)); local := local.(type) {
+	case *unix.SockaddrInet4:
+		return uint16(local.Port)
+	case *unix.SockaddrInet6:
+		return uint16(local.Port)
+	}
+	return 0
+}
+
 // interruptOn wakes every call blocked on s once ctx ends. The function it
 // returns must run before s is closed, or a reused descriptor could be hit.
 func (s socket) interruptOn(ctx context.Context) (release func()) {

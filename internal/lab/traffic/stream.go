@@ -23,6 +23,8 @@ type StreamResult struct {
 	Error       string        `json:"error,omitempty"`
 	Elapsed     time.Duration `json:"elapsed_ns"`
 	Retransmits uint32        `json:"retransmits"`
+	// Port is the receiver's, or 0 if no connection was made.
+	Port uint16 `json:"port,omitempty"`
 	// Timeline holds the bytes received in each Tick.
 	Timeline []int64 `json:"timeline,omitempty"`
 	Gaps
@@ -47,6 +49,7 @@ var readBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
 func (r *StreamResult) receive(s socket, seed uint64, start time.Time) error {
 	buf := readBuffers.Get().(*[128 << 10]byte)
 	defer readBuffers.Put(buf)
+	r.Port = s.port()
 	for {
 		n, err := unix.Read(int(s), buf[:])
 		if errors.Is(err, unix.EINTR) {

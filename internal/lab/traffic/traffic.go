@@ -39,13 +39,15 @@ type Gap struct {
 const (
 	listedGap = 200 * time.Millisecond
 	maxGaps   = 4096
+	// keptGap is always listed. A flow can have only one such in each second.
+	keptGap = time.Second
 )
 
 // Gaps describes the silences of one flow, including the wait for its first
 // byte and a silence that never ended.
 type Gaps struct {
 	Longest Gap `json:"longest_gap"`
-	// Long lists the first 4,096 gaps of 200 ms or more.
+	// Long lists the first 4,096 gaps of 200 ms or more, and all later ones of 1 s or more.
 	Long []Gap `json:"long_gaps,omitempty"`
 
 	last time.Duration
@@ -61,7 +63,7 @@ func (g *Gaps) mark(at time.Duration) {
 	if gap.Length > g.Longest.Length {
 		g.Longest = gap
 	}
-	if gap.Length >= listedGap && len(g.Long) < maxGaps {
+	if gap.Length >= keptGap || gap.Length >= listedGap && len(g.Long) < maxGaps {
 		g.Long = append(g.Long, gap)
 	}
 }
