@@ -59,8 +59,16 @@ func (k *link) drain(l *lane, reason string) time.Duration {
 	return k.rtt + cleanDrain
 }
 
+// salvage sends again, on a path that works, the ends of the TCP flows that a bad one may have cut short.
+func (l *lane) salvage(path plane.Path, reason string, now mono.Time) {
+	if reason == ReasonDead || reason == ReasonLossy {
+		l.Resend(path, uint64(l.reached), now)
+	}
+}
+
 // steer starts a new leg on p. The reason is empty for a lane that had no pair.
 func (k *link) steer(l *lane, p *pair, reason string, now mono.Time) {
+	l.salvage(p.path, reason, now)
 	if !l.Steer(p.path, k.drain(l, reason)) {
 		return
 	}
@@ -71,6 +79,7 @@ func (k *link) steer(l *lane, p *pair, reason string, now mono.Time) {
 
 // unsteer leaves a lane without a pair, so that its flows take the others.
 func (k *link) unsteer(l *lane, reason string, now mono.Time) {
+	l.salvage(k.tunnel.Base().Path(), reason, now)
 	l.Retire(k.drain(l, reason))
 	k.record(l, nil, reason, now)
 	l.pair, l.health, l.trial = nil, health{}, trial{}

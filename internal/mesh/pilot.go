@@ -199,6 +199,9 @@ func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
 	if path.Port = plan.Port; path != t.Path() {
 		t.SetPath(path)
 	}
+	if plan.Since != 0 {
+		t.Resend(plan.Since, now)
+	}
 	if plan.Next != mono.Never {
 		// In step with a periodic sender, every test would meet the queue at its fullest.
 		plan.Next = now.Add(p.jitter(plan.Next.Sub(now)))

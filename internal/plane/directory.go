@@ -24,6 +24,7 @@ const (
 type peer struct {
 	ranking ranking
 	pacer   pacer
+	tails   tails
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel

@@ -38,6 +38,7 @@ type flow struct {
 	leg     *sender
 	place   place.Flow
 	resends resends // followed only toward a stock peer
+	frail   int     // how many more of its packets leave a tail
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

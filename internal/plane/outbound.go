@@ -41,6 +41,7 @@ type item struct {
 	generation uint64
 	wait       wire.Wait
 	framing    framing
+	tail       tailPlan
 	slice      int // the longest body, for the framings that slice
 	group      int // in Outbound.groups; -1 if the item is dropped
 }
@@ -160,6 +161,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			it = o.review(it, f, &key, t, now)
 		}
 	}
+	f.planTail(it, now)
 	f.seen = now
 	if f.leg == t.stockTx {
 		f.noteResends(it)
@@ -267,7 +269,10 @@ func (o *Outbound) send(now mono.Time) {
 		seq := g.parcel.first
 		for j := range o.items {
 			if it := &o.items[j]; it.group == i {
-				seq = o.sealItem(it, g.sender, g.parcel, seq)
+				start, first := len(g.parcel.data), seq
+				if seq = o.sealItem(it, g.sender, g.parcel, seq); it.tail != tailUntouched {
+					g.parcel.noteTail(it, start, first, seq)
+				}
 			}
 		}
 		g.sender.lane.noteSent(g.parcel, now)

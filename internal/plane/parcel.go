@@ -14,6 +14,8 @@ type parcel struct {
 	path   Path
 	spread uint32 // as in IO.Send
 	pacer  *pacer // nil for a Laneway peer
+	leg    *sender
+	tails  []tailNote
 
 	data   []byte
 	cuts   []cut
@@ -59,4 +61,7 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 	return dst
 }
 
-func (c *parcel) reset() { c.data, c.cuts, c.path, c.pacer = c.data[:0], c.cuts[:0], Path{}, nil }
+func (c *parcel) reset() {
+	c.data, c.cuts, c.tails = c.data[:0], c.cuts[:0], c.tails[:0]
+	c.path, c.pacer, c.leg = Path{}, nil, nil
+}

@@ -118,14 +118,18 @@ func (p *Plane) SetRoutes(t *route.Table) {
 	p.peers.version.Add(1)
 }
 
-// Sweep forgets idle flows and drained legs. It may be called from any goroutine.
+// Sweep forgets idle flows, drained legs and old tails. It may be called from any goroutine.
 func (p *Plane) Sweep(now mono.Time) {
 	p.guard.Sweep(now)
 	p.early.sweep()
 	for _, q := range p.allIngresses() {
 		q.sweep(now)
 	}
-	p.sessions.each(func(l *Lane) { l.sweep(now) })
+	p.sessions.each(func(l *Lane) {
+		if l.sweep(now); l.number == 0 {
+			l.tunnel.peer.tails.sweep(now)
+		}
+	})
 }
 
 func (p *Plane) allIngresses() []*Ingress {

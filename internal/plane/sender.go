@@ -83,7 +83,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *parcel {
 	} else {
 		c, _ = parcels.Get().(*parcel)
 	}
-	c.first, c.count, c.path = first, n, *path
+	c.first, c.count, c.path, c.leg = first, n, *path, s
 	if t := s.lane.tunnel; !t.Laneway() {
 		c.pacer = &t.peer.pacer
 	}
@@ -106,7 +106,11 @@ func (w *writer) awaitRoom(s *sender, now mono.Time) {
 
 // Serve sends a parcel whose turn has come.
 func (w *writer) Serve(c *parcel) {
-	w.write(c, w.now)
+	if len(c.tails) > 0 {
+		w.writeTailed(c, w.now)
+	} else {
+		w.write(c, w.now)
+	}
 	w.recycle(c)
 }
 

@@ -67,6 +67,8 @@ type Plan struct {
 	Port int
 	// Lost says that moving has not helped: the peer may be gone or elsewhere.
 	Lost bool
+	// Since, if not zero, says that a search has ended, and that data sent after this time may be lost.
+	Since mono.Time
 	// Next is when to call Step. mono.Never means when data flows again.
 	Next mono.Time
 }
@@ -76,6 +78,8 @@ type Watch struct {
 	// asked is when the oldest unanswered request left, or 0.
 	asked   mono.Time
 	stepped mono.Time
+	// proven is when the last request that was answered without a search left.
+	proven mono.Time
 	// awake says that another Step is due.
 	awake bool
 	// waited counts only time in which this process ran. It is negative during a rest.
@@ -189,11 +193,11 @@ func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
 			// It climbs by steps, so that one pause of the peer slows the next failover only a little.
 			w.slowest = max(min(now.Sub(asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
 		}
-		w.asked = 0
+		w.asked, w.proven = 0, asked
 		return Plan{Port: current, Next: now.Add(Interval)}, true
 	case slot == current || slot == s.origin:
 		w.search, w.asked = nil, 0
-		return Plan{Port: slot, Next: now.Add(retry)}, true
+		return Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}, true
 	default:
 		s.found = slot
 		return Plan{}, false

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/stock"
+)
+
+// An earlier outage can leave TCP with a timeout of many seconds. A route's rto_min stands in for that.
+func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{ours, stock.Versions()[0], stock.Latest} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			l, a, b := newPair(t, lab.Options{}, ours, version)
+			a.reach(b, patience)
+			_, err := a.Host.Run(t.Context(), "ip", "route", "add", b.Host.Overlay.String(), "dev", lab.TUN, "rto_min", "20s")
+			check(t, err)
+			ln, err := b.Host.Listen(80)
+			check(t, err)
+			defer ln.Close()
+			var from net.Conn
+			check(t, a.Host.Do(func() (err error) {
+				from, err = net.Dial("tcp", netip.AddrPortFrom(b.Host.Overlay, 80).String())
+				return err
+			}))
+			defer from.Close()
+			to, err := ln.Accept()
+			check(t, err)
+			defer to.Close()
+
+			check(t, l.Blackhole(basePaths(l, a, b)[0], lab.Forward, true))
+			start := time.Now()
+			_, err = from.Write([]byte{1})
+			check(t, err)
+			check(t, to.SetReadDeadline(start.Add(failoverLimit)))
+			_, err = to.Read(make([]byte, 1))
+			check(t, err)
+			t.Logf("the byte took %v", time.Since(start).Round(time.Millisecond))
+		})
+	}
+}

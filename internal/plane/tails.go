@@ -1,0 +1,165 @@
+package plane
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+const (
+	// A TCP flow that is new, or has been silent for frailGap, may have a timeout of seconds.
+	// It is frail for frailReads, by when the round trips that it has measured have brought that down.
+	frailGap   = 400 * time.Millisecond
+	frailReads = 256
+	// maxTails bounds a peer's tails. The oldest makes room.
+	maxTails = 32
+	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
+	tailLife = 2500 * time.Millisecond
+)
+
+// tails holds the last sealed datagram of each frail flow to a peer. Such a flow
+// would wait seconds to repeat what a dead path took, so a failover sends its tail
+// again, and TCP's answer to that brings the rest. The bytes are the same, so the peer's
+// replay window admits only one copy, and nothing of the flow has followed, so order holds.
+type tails struct {
+	mu   sync.Mutex
+	kept []tail // oldest first
+}
+
+type tail struct {
+	flow     packet.Flow
+	leg      *sender
+	seq      uint64
+	sent     mono.Time
+	datagram []byte
+}
+
+// tailPlan says what an item means for its flow's tail.
+type tailPlan uint8
+
+const (
+	tailUntouched tailPlan = iota
+	tailReplaced
+	tailDropped
+)
+
+// tailNote is a flow's new tail, as a place in a parcel. It is empty if the flow is to have none.
+type tailNote struct {
+	flow       packet.Flow
+	seq        uint64
+	start, end int
+}
+
+// planTail must be called before f.seen is brought up to date.
+func (f *flow) planTail(it *item, now mono.Time) {
+	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
+		f.frail = frailReads
+	}
+	if f.frail == 0 || it.Info.LaterFragment {
+		return
+	}
+	if f.frail--; f.frail == 0 || it.Info.FirstFragment {
+		it.tail = tailDropped
+	} else {
+		it.tail = tailReplaced
+	}
+}
+
+// noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
+func (c *parcel) noteTail(it *item, start int, first, next uint64) {
+	n := tailNote{flow: it.Info.Flow}
+	switch {
+	case it.tail == tailDropped || it.framing == asPieces:
+	case it.framing == asSlices: // of which only the head stands alone
+		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
+	default:
+		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
+	}
+	if last := len(c.tails) - 1; last >= 0 && c.tails[last].flow == n.flow {
+		c.tails = c.tails[:last]
+	}
+	c.tails = append(c.tails, n)
+}
+
+// writeTailed is write for a parcel that has tails.
+func (w *writer) writeTailed(c *parcel, now mono.Time) {
+	ts := &c.leg.lane.tunnel.peer.tails
+	ts.mu.Lock()
+	for i := range c.tails {
+		ts.keep(&c.tails[i], c, now)
+	}
+	// A stock peer has no order guard, so a resend must not pass c.
+	if c.pacer != nil {
+		defer ts.mu.Unlock()
+	} else {
+		ts.mu.Unlock()
+	}
+	w.write(c, now)
+}
+
+func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
+	i := len(ts.kept) - 1
+	for i >= 0 && ts.kept[i].flow != n.flow {
+		i--
+	}
+	if i < 0 && len(ts.kept) == maxTails && n.end > 0 {
+		i = 0
+	}
+	var room []byte
+	if i >= 0 {
+		room = ts.kept[i].datagram[:0]
+		ts.kept = slices.Delete(ts.kept, i, i+1)
+	}
+	if n.end > 0 {
+		ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...)})
+	}
+}
+
+func (ts *tails) sweep(now mono.Time) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.kept = slices.DeleteFunc(ts.kept, func(t tail) bool { return now.Sub(t.sent) > tailLife }); len(ts.kept) == 0 {
+		ts.kept = nil
+	}
+}
+
+// Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
+func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
+	l.tunnel.resend(l.tx.Load(), path, now, func(t *tail) bool { return t.seq >= from })
+}
+
+// Resend sends on a stock peer's path the tails that left after a time.
+func (t *Tunnel) Resend(since, now mono.Time) {
+	t.resend(t.stockTx, t.Path(), now, func(t *tail) bool { return t.sent >= since })
+}
+
+func (t *Tunnel) resend(leg *sender, path Path, now mono.Time, doubted func(*tail) bool) {
+	own, ts := &t.plane.own, &t.peer.tails
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	var due []*tail
+	for i := range ts.kept {
+		if k := &ts.kept[i]; k.leg == leg && now.Sub(k.sent) <= tailLife && doubted(k) {
+			due = append(due, k)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	slices.SortFunc(due, func(a, b *tail) int { return cmp.Compare(a.seq, b.seq) })
+	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local)}
+	if leg == t.stockTx {
+		c.pacer = &t.peer.pacer
+	}
+	for _, k := range due {
+		copy(c.extend(len(k.datagram))[:len(k.datagram)], k.datagram)
+	}
+	own.out.write(c, now)
+}

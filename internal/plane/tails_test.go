@@ -1,0 +1,97 @@
+package plane_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet/packettest"
+)
+
+// connection is the sending half of a TCP flow from a to b.
+type connection struct {
+	*pair
+	port uint16
+	seq  uint32
+}
+
+func (c *connection) send(size int) {
+	src, dst := netip.AddrPortFrom(c.a.v4, c.port), netip.AddrPortFrom(c.b.v4, openPort)
+	segment := 0
+	if size > 1000 {
+		segment = 1000
+	}
+	c.a.read(offloadtest.Super(packettest.TCP(src, dst, packettest.Segment{Seq: c.seq, Payload: make([]byte, size)}), segment))
+	c.seq += uint32(size)
+	c.w.pass(10 * ms)
+}
+
+// failOver has a resend every tail by port 1, and lets that arrive.
+func (p *pair) failOver() {
+	clear(p.w.nonces) // the datagrams are the same ones
+	if p.ab.Laneway() {
+		p.ab.Base().Resend(p.b.via(1), 0, p.w.now)
+	} else {
+		p.ab.SetPath(p.b.via(1))
+		p.ab.Resend(0, p.w.now)
+	}
+	p.w.pass(10 * ms)
+	p.w.arrive(p.w.take(1)...)
+}
+
+func TestFailoverResendsOnlyTheEndOfEachFrailFlow(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		w, p := newPair(t, rapid.Bool().Draw(rt, "laneway"))
+		flows := []*connection{{pair: p, port: 1}, {pair: p, port: 2}, {pair: p, port: 3}}
+		lost, last := map[uint16]bool{}, map[uint16]uint32{}
+		sends := rapid.IntRange(1, 12).Draw(rt, "sends")
+		dies := rapid.IntRange(0, sends).Draw(rt, "dies")
+		for i := range sends {
+			c := flows[rapid.IntRange(0, 2).Draw(rt, "flow")]
+			last[c.port], lost[c.port] = c.seq, i >= dies
+			if c.send(rapid.SampledFrom([]int{1, 1000, 2500, 30_000}).Draw(rt, "size")); i < dies {
+				w.flow()
+			}
+		}
+		newStream(p.a, p.b).send(1) // UDP has no timeout to save
+		w.take()
+		p.b.packets()
+
+		p.failOver()
+		for _, packet := range p.b.packets() {
+			port := uint16(packet[20])<<8 | uint16(packet[21])
+			if _, seq := offloadtest.Payload(packet); !lost[port] || seq < last[port] || !packettest.Valid(packet) {
+				rt.Fatalf("flow %d was given sequence number %d", port, seq)
+			}
+			delete(lost, port)
+		}
+		if i := slices.IndexFunc(flows, func(c *connection) bool { return lost[c.port] }); i >= 0 {
+			rt.Fatalf("flow %d got nothing", flows[i].port)
+		}
+		if p.failOver(); len(p.b.packets()) > 0 {
+			rt.Fatal("a tail was delivered twice")
+		}
+	})
+}
+
+func TestSteadyAndOldFlowsHaveNoTail(t *testing.T) {
+	for name, play := range map[string]func(*connection){
+		"steady": func(c *connection) {
+			for range 300 {
+				c.send(100)
+			}
+		},
+		"old": func(c *connection) { c.send(100); c.w.pass(3 * time.Second) },
+	} {
+		w, p := newPair(t, false)
+		play(&connection{pair: p, port: 1})
+		w.take()
+		if p.failOver(); len(p.b.packets()) > 0 {
+			t.Errorf("%s: a packet was sent again", name)
+		}
+	}
+}
