@@ -50,7 +50,7 @@ func (j *Joiner) Start(b []byte, info *packet.Info, bare, uso bool) {
 	j.begin(info, b[:n], b[n:], len(b)-n)
 	j.bare = bare
 	if info.Proto == packet.TCP {
-		j.closed = b[info.L4+tcpFlags]&^tcpECE != packet.ACK
+		j.closed = b[info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK
 	} else {
 		j.closed = !uso
 	}
@@ -63,7 +63,9 @@ func wellSized(b []byte, info *packet.Info) bool {
 		(info.Proto != packet.UDP || int(be.Uint16(b[info.L4+4:])) == len(b)-info.L4)
 }
 
-// Extend adds b if the kernel would cut the result back into the same packets.
+// Extend adds b if the kernel would cut the result back into the same packets,
+// but for PSH, which moves to the last (RFC 9293, 3.9.1.2). Linux sets it on every
+// super-packet, and a slow flow's hold only two or three segments.
 func (j *Joiner) Extend(b []byte, bare bool) bool {
 	size := len(b) - j.headers
 	if j.closed || j.sliced || bare != j.bare || size <= 0 || size > j.segment ||
@@ -79,7 +81,6 @@ func (j *Joiner) Extend(b []byte, bare bool) bool {
 	j.closed = size < j.segment
 	if flags := j.Info.L4 + tcpFlags; j.Info.Proto == packet.TCP && b[flags]&packet.PSH != 0 {
 		j.head[HeaderLen+flags] |= packet.PSH
-		j.closed = true
 	}
 	return true
 }
@@ -107,7 +108,7 @@ func (j *Joiner) follows(b []byte) bool {
 	b, h = b[l4:j.headers], h[l4:]
 	const ackToWindow = ^uint64(packet.PSH << 16)
 	return be.Uint32(b[4:]) == be.Uint32(h[4:])+uint32(j.payload) &&
-		be.Uint64(b[8:])&ackToWindow == be.Uint64(h[8:]) && bytes.Equal(b[18:], h[18:])
+		be.Uint64(b[8:])&ackToWindow == be.Uint64(h[8:])&ackToWindow && bytes.Equal(b[18:], h[18:])
 }
 
 func (j *Joiner) summed(headers, payload []byte) bool {

@@ -126,6 +126,18 @@ func TestJoinerJoinsUDPOnlyForADeviceThatTakesIt(t *testing.T) {
 	}
 }
 
+func TestShortSuperPacketsJoinUnderOnePush(t *testing.T) {
+	payload := noise(6000)
+	super := func(from, to int) [][]byte {
+		segment := packettest.Segment{Seq: uint32(from), Flags: packet.ACK | packet.PSH, Payload: payload[from:to]}
+		return offloadtest.Packets(offloadtest.Super(packettest.TCP(v6[0], v6[1], segment), 1000))
+	}
+	writes := join(slices.Concat(super(0, 1000), super(1000, 3000), super(3000, 6000)), false, true)
+	if len(writes) != 1 || !same(unpack(writes), super(0, 6000)) {
+		t.Errorf("three super-packets took %d writes, or are not the one that holds their bytes", len(writes))
+	}
+}
+
 // A joined packet has one firewall verdict and no checksum, so nothing that differs may hide in it.
 func TestNoChangedBitIsHiddenByJoining(t *testing.T) {
 	for _, ends := range [][2]netip.AddrPort{v4, v6} {
