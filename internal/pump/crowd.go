@@ -60,7 +60,12 @@ func (c *census) nap() {
 	if c.napping.Or(bit)&bit == 0 {
 		defer c.napping.And(^bit)
 	}
-	await(noFD, min(firstSweepNap*time.Duration((rank+1)*(rank+1)), maxSweepNap))
+	if length := min(firstSweepNap*time.Duration((rank+1)*(rank+1)), maxSweepNap); length < linger {
+		await(noFD, length)
+	} else {
+		// The runtime takes a raw wait for running code, and would interrupt each idle sweeper every 10 ms.
+		time.Sleep(length)
+	}
 }
 
 // sweep gives each ready source one batch, and then keeps one that has more.
@@ -92,12 +97,12 @@ func (w *worker) sweep(ready []unix.EpollEvent) {
 			keep = s
 		}
 		if s != keep {
-			w.release(s)
+			w.rewatch(s, unix.EPOLL_CTL_MOD)
 		}
 	}
 	if keep != nil {
 		w.drain(keep)
-		w.release(keep)
+		w.rewatch(keep, unix.EPOLL_CTL_MOD)
 	}
 }
 

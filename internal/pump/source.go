@@ -7,7 +7,6 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
-	"laneway/internal/tun"
 	"laneway/internal/turn"
 	"laneway/internal/udp"
 )
@@ -27,7 +26,7 @@ type source struct {
 	helpers atomic.Int32
 	counted atomic.Int64 // the last period of the census that it was busy in
 
-	queue   *tun.Queue
+	queue   plane.Queue
 	ingress *plane.Ingress
 
 	socket *udp.Socket

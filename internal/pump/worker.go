@@ -73,9 +73,7 @@ func (w *worker) run() {
 			if crowded {
 				w.sweep(ready[:n])
 			} else {
-				s := w.sources[ready[0].Fd]
-				w.own(s)
-				w.release(s)
+				w.own(w.sources[ready[0].Fd])
 			}
 			w.sleeping.Add(1)
 		}
@@ -85,9 +83,9 @@ func (w *worker) run() {
 	}
 }
 
-// release puts s back in the epoll set.
-func (w *worker) release(s *source) {
-	if err := w.watch(s, unix.EPOLL_CTL_MOD); err != nil {
+// rewatch changes the epoll set's entry for s, and ends the pump if it cannot.
+func (w *worker) rewatch(s *source, op int) {
+	if err := w.watch(s, op); err != nil {
 		w.fail(fmt.Errorf("watch descriptor: %w", err))
 	}
 }
@@ -96,6 +94,13 @@ func (w *worker) release(s *source) {
 func (w *worker) own(s *source) {
 	taken := mono.Now()
 	hot := taken.Sub(mono.Time(s.served.Load())) < linger
+	release := unix.EPOLL_CTL_MOD
+	if hot {
+		// Even a disarmed entry makes whoever queues a packet take the set's one lock.
+		w.rewatch(s, unix.EPOLL_CTL_DEL)
+		release = unix.EPOLL_CTL_ADD
+	}
+	defer w.rewatch(s, release)
 	for w.patient = 0; ; {
 		w.found = false
 		emptied := w.drain(s)
@@ -143,7 +148,7 @@ func (w *worker) drain(s *source) bool {
 // callHelper gives s another thread, if cores are to spare.
 func (w *worker) callHelper(s *source) {
 	busy, most := min(fewBusy, w.cores/2), int32(maxHelpers)
-	if s.queue != nil && len(w.dev.Queues()) == 1 { // which carries every flow
+	if s.queue != nil && len(w.sources) == 1 { // which carries every flow
 		busy, most = w.cores*3/4, int32(w.cores/2)
 	}
 	if int(w.running.Load()) >= busy || s.socket != nil && s.socket.Kind() == udp.Handshake {
