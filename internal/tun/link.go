@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -108,13 +108,14 @@ func (d *Device) setMTU(opts Options) error {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
 	}
 	// A super-packet that seals into one segmented send crosses the network as one buffer.
-	segments := min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(opts.MTU+wire.Overhead))
+	// The limit is on bytes, since one on segments would cut up super-packets of small datagrams.
+	size := opts.MTU * max(1, min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(opts.MTU+wire.Overhead)))
 	if opts.Forwards {
 		// Only local sockets size their super-packets to the limit. The kernel
 		// would cut a longer forwarded one into single segments.
-		segments = math.MaxUint16
+		size = offload.MaxPacket + 1
 	}
-	if err := d.netlink.LinkSetGSOMaxSegs(d.link, max(1, segments)); err != nil {
+	if err := d.netlink.LinkSetGSOMaxSize(d.link, size); err != nil {
 		return fmt.Errorf("set the super-packet size: %w", err)
 	}
 	d.mtu.Store(int64(mtu))
