@@ -25,12 +25,18 @@ type parcel struct {
 // cut is a train, as offsets that survive data growing.
 type cut struct{ start, end, segment int }
 
+// maxGrowth bounds the doubling of a parcel. Append's smaller steps would leave five times its size as garbage.
+const maxGrowth = 64 << 10
+
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
 // extend adds a datagram of n bytes, and returns its space with length 0.
 func (c *parcel) extend(n int) []byte {
 	start := len(c.data)
-	c.data = slices.Grow(c.data, n)[:start+n]
+	if start+n > cap(c.data) {
+		c.data = slices.Grow(c.data, n+min(start, maxGrowth))
+	}
+	c.data = c.data[:start+n]
 	if last := len(c.cuts) - 1; last >= 0 && c.cuts[last].takes(n) {
 		c.cuts[last].end += n
 	} else {
