@@ -184,6 +184,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group, routines int) 
 			case <-tick:
 				p.plane.Sweep(mono.Now())
 				p.firewall.Sweep(mono.Now())
+				p.edge.ports.DiscardPunches()
 			case <-ctx.Done():
 				return nil
 			}

@@ -66,7 +66,9 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 		}
 	}
 	for _, s := range ports.Sockets() {
-		sockets = append(sockets, &source{fd: s.FD(), socket: s, limit: 2})
+		if s.Kind() != udp.Punch {
+			sockets = append(sockets, &source{fd: s.FD(), socket: s, limit: 2})
+		}
 	}
 	_, receivers := Sizes(routines)
 	workers := receivers + 2

@@ -36,7 +36,7 @@ func (p *Ports) bindGroup(host netip.Addr, port uint16, lighthouse bool) error {
 	if err := first.allowSharing(); err != nil {
 		return err
 	}
-	for _, kind := range append(make([]Kind, p.receivers-1), Control, Handshake) {
+	for _, kind := range append(make([]Kind, p.receivers-1), Control, Handshake, Punch) {
 		if err := p.bind(netip.AddrPortFrom(host, port), kind, 0, true); err != nil {
 			return err
 		}
@@ -55,13 +55,13 @@ func (p *Ports) bindGroup(host netip.Addr, port uint16, lighthouse bool) error {
 // A lighthouse's queries are its data.
 func sortingProgram(receivers uint32, lighthouse bool) []unix.SockFilter {
 	const jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-	control, handshake, alsoData := receivers, receivers+1, wire.TypeData
+	control, handshake, punch, alsoData := receivers, receivers+1, receivers+2, wire.TypeData
 	if lighthouse {
 		alsoData = wire.TypeLighthouse
 	}
 	return []unix.SockFilter{
 		0:  {Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-		1:  {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: wire.HeaderLen, Jf: 9}, // short: to 11
+		1:  {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: wire.HeaderLen, Jf: 11}, // short: to 13
 		2:  {Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
 		3:  {Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: typeMask},
 		4:  {Code: jumpIfEqual, K: uint32(wire.TypeLaneData), Jt: 3},         // to 8
@@ -74,5 +74,20 @@ func sortingProgram(receivers uint32, lighthouse bool) []unix.SockFilter {
 
 		11: {Code: unix.BPF_RET | unix.BPF_K, K: control},
 		12: {Code: unix.BPF_RET | unix.BPF_K, K: handshake},
+
+		13: {Code: jumpIfEqual, K: 1, Jf: 1},
+		14: {Code: unix.BPF_RET | unix.BPF_K, K: punch},
+		15: {Code: unix.BPF_RET | unix.BPF_K, K: control},
+	}
+}
+
+// DiscardPunches empties the Punch socket. Nobody need wait on it, so the
+// keepalives of idle peers wake no thread.
+func (p *Ports) DiscardPunches() {
+	const most = 1 << 16 // more than fit its buffer, so a flood cannot keep the caller here
+	for range most {
+		if _, err := unix.Read(p.sockets[p.receivers+2].fd, make([]byte, 1)); err != nil {
+			return
+		}
 	}
 }

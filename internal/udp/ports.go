@@ -68,7 +68,7 @@ type Features struct {
 // Ports is every socket of one daemon. The set is fixed from Listen to Close,
 // and all methods but Close are safe from any thread.
 type Ports struct {
-	sockets   []*Socket // Data sockets, Control, Handshake, then the pool
+	sockets   []*Socket // Data sockets, Control, Handshake, Punch, then the pool
 	receivers int
 	numbers   []uint16
 	gso, gro  offload
@@ -135,7 +135,7 @@ func (p *Ports) startOffloads(opts Options) {
 }
 
 // Sockets lists every socket: the Data sockets in receiver order, Control,
-// Handshake, then the pool in slot order. The caller must not change the slice.
+// Handshake, Punch, then the pool in slot order. The caller must not change the slice.
 func (p *Ports) Sockets() []*Socket { return p.sockets }
 
 // Numbers gives the port of each slot. Slot 0 is the listen port and the rest
@@ -148,7 +148,7 @@ func (p *Ports) Sender(slot int, spread uint32) *Socket {
 	if slot == 0 {
 		return p.sockets[spread%uint32(p.receivers)]
 	}
-	return p.sockets[p.receivers+1+slot]
+	return p.sockets[p.receivers+2+slot]
 }
 
 // Features reports the offloads and buffer sizes in force.

@@ -85,9 +85,27 @@ func TestListenPortSortsByHeader(t *testing.T) {
 				default:
 					check(datagram, Control, 3)
 				}
-				check(datagram[:typ], Control, 3)
+				if typ == 1 {
+					check(datagram[:1], Punch, 5)
+				} else {
+					check(datagram[:typ], Control, 3)
+				}
 			}
 		}
+	}
+}
+
+func TestPunchesAreDiscarded(t *testing.T) {
+	nstest.Enter(t)
+	p, peer := listen(t, options()), listen(t, options())
+	to := netip.AddrPortFrom(loopback4, p.Numbers()[0])
+	send(t, peer.Sender(1, 0), to, Train{Data: []byte{1}}, Train{Data: []byte{1}}, Train{Data: []byte{1, 2}})
+	p.DiscardPunches()
+	if _, m := receive(t, p); len(m.Data) != 2 {
+		t.Errorf("received %x", m.Data)
+	}
+	if left, err := NewReader(1).Read(p.Sockets()[5], 1); len(left) > 0 || err != nil {
+		t.Errorf("%d punches are left: %v", len(left), err)
 	}
 }
 

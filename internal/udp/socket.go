@@ -20,11 +20,12 @@ const (
 	Data      Kind = iota // sealed packets of the sessions whose index maps here
 	Control               // whatever is neither data nor a handshake
 	Handshake             // base handshakes, apart so that a flood starves nothing else
+	Punch                 // single bytes, which only keep NATs open; leave them to DiscardPunches
 	Pool                  // everything sent to one pool port
 )
 
 func (k Kind) String() string {
-	return [...]string{Data: "data", Control: "control", Handshake: "handshake", Pool: "pool"}[k]
+	return [...]string{Data: "data", Control: "control", Handshake: "handshake", Punch: "punch", Pool: "pool"}[k]
 }
 
 // Socket is one bound, unconnected UDP socket. Any thread may use it.
