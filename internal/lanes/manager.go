@@ -41,9 +41,9 @@ type Options struct {
 	// Entropy is read for keys, on the Manager's goroutine.
 	Entropy io.Reader
 	Log     *slog.Logger
-	// Submit runs work elsewhere, after all base handshakes, and then its
-	// result here. It returns false if too much is waiting.
-	Submit func(work func() (done func(mono.Time))) bool
+	// Submit runs work of cost key operations elsewhere, after all base handshakes,
+	// and then its result here. It returns false if too much is waiting.
+	Submit func(cost int, work func() (done func(mono.Time))) bool
 	// Suspect is called, again and again, while no port pair answers.
 	Suspect func(*plane.Tunnel, mono.Time)
 	// AllowRemote says whether a peer may be sent to at an underlay address.

@@ -62,9 +62,9 @@ func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
 }
 
 // submit runs work off this goroutine, and then done, unless the tunnel or the attempt has ended.
-func (k *link) submit(work func() error, done func(error, mono.Time)) bool {
+func (k *link) submit(cost int, work func() error, done func(error, mono.Time)) bool {
 	o, attempt := &k.opening, k.opening.attempt
-	o.working = k.m.opts.Submit(func() func(mono.Time) {
+	o.working = k.m.opts.Submit(cost, func() func(mono.Time) {
 		err := work()
 		return func(now mono.Time) {
 			o.working = false
@@ -114,7 +114,7 @@ func (k *link) request(first, n int) bool {
 	o.attempt++
 	params, msg := k.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
 	var all []started
-	return k.submit(func() error {
+	return k.submit(n, func() error {
 		for i, index := range indexes {
 			attempt, b, err := handshake.StartLane(params, uint8(first+i), index, random)
 			if err != nil {
@@ -150,7 +150,7 @@ func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono
 func (k *link) complete(msg *wire.LaneHandshake) {
 	o, all := &k.opening, k.opening.started
 	var specs []plane.LaneSpec
-	k.submit(func() error {
+	k.submit(len(all), func() error {
 		for i, s := range all {
 			result, err := s.Finish(msg.Messages[i])
 			if err != nil {
@@ -191,7 +191,7 @@ func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
 	o.attempt, o.sent = msg.Attempt, nil
 	params, reply := k.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
 	var specs []plane.LaneSpec
-	return k.submit(func() error {
+	return k.submit(2*len(indexes), func() error {
 		for i, index := range indexes {
 			result, b, err := handshake.AnswerLane(params, msg.Messages[i], index, random)
 			if err != nil {

@@ -130,7 +130,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 	m := lanes.New(p, lanes.Options{
 		Count: 8, Always: true, Ports: []uint16{4242, 61000, 61001}, MTU: 1300, Suspect: suspect,
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
-		Submit:      func(func() func(mono.Time)) bool { return false },
+		Submit:      func(int, func() func(mono.Time)) bool { return false },
 		AllowRemote: func(*plane.Tunnel, netip.Addr) bool { return true },
 	})
 	var tunnels [2]*plane.Tunnel

@@ -170,13 +170,16 @@ func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
 func (m *Mesh) Deadline() mono.Time {
-	return min(m.local.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline())
+	return min(m.local.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
 }
 
 // Tick does whatever is due.
 func (m *Mesh) Tick(now mono.Time) {
 	if m.lanes.Deadline() <= now {
 		m.lanes.Tick(now)
+	}
+	if m.gate.Deadline() <= now {
+		m.gate.Tick(now)
 	}
 	m.local.timers.Run(now)
 	if m.discovery.Deadline() <= now {

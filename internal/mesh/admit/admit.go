@@ -4,6 +4,7 @@ package admit
 
 import (
 	"net/netip"
+	"time"
 
 	"laneway/internal/mono"
 )
@@ -18,6 +19,14 @@ const (
 	MaxLanes = 8192
 	// laneTurn gives lanes one job in so many, or endless junk would keep them shut.
 	laneTurn = 32
+	// Lanes get laneBurst key operations at once, and then one every laneGap. That opens
+	// 7,200 in 3 s, and leaves the cores to the transfers that are running meanwhile.
+	laneBurst = 512
+	laneGap   = time.Second / 4800
+	// A message 1 takes strangerCost from the lanes' allowance, so that the two do not add up.
+	strangerCost = 4
+	// refillGap is how often the lanes' allowance is topped up.
+	refillGap = 5 * time.Millisecond
 )
 
 // Gate holds jobs in three classes, and starts them in this order: handshakes
@@ -28,10 +37,18 @@ type Gate struct {
 	limit         int
 	running       int
 	passedOver    int
-	own, lanes    fifo[Job]
+	own           fifo[Job]
+	lanes         fifo[laneJob]
+	laneSpent     int // key operations, as of refilled
+	refilled      mono.Time
 	bySource      map[netip.Addr]*source
 	turns         fifo[*source]
 	strangerCount int
+}
+
+type laneJob struct {
+	Job
+	cost int
 }
 
 type source struct {
@@ -77,15 +94,38 @@ func (g *Gate) Stranger(from netip.Addr, job Job) {
 	g.pump()
 }
 
-// Lane queues work on a lane handshake, or reports that there is no room.
-func (g *Gate) Lane(job Job) bool {
+// Lane queues work of so many key operations on a lane handshake, or reports that there is no room.
+func (g *Gate) Lane(cost int, job Job) bool {
 	if len(g.lanes) >= MaxLanes {
 		return false
 	}
-	g.lanes.push(job)
+	g.lanes.push(laneJob{job, cost})
 	g.pump()
 	return true
 }
+
+// Deadline returns when Tick is next due.
+func (g *Gate) Deadline() mono.Time {
+	if g.laneSpent == 0 {
+		return mono.Never
+	}
+	return g.refilled.Add(refillGap)
+}
+
+// Tick starts the lane jobs that were waiting for time to pass.
+func (g *Gate) Tick(now mono.Time) {
+	// A longer wait was a rest with nothing spent, or a sign that the host is busy.
+	earned := int(min(now.Sub(g.refilled), 4*refillGap) / laneGap)
+	g.laneSpent, g.refilled = max(0, g.laneSpent-earned), now
+	g.pump()
+}
+
+func (g *Gate) laneReady() bool {
+	return len(g.lanes) > 0 && (g.laneSpent < laneBurst || g.passedOver >= laneTurn-1)
+}
+
+// spend bounds the debt, so that lanes resume soon after a flood.
+func (g *Gate) spend(cost int) { g.laneSpent = min(g.laneSpent+cost, 2*laneBurst) }
 
 // sourceOf counts an IPv6 /64 as one source, since one host can own all of it.
 func sourceOf(addr netip.Addr) netip.Addr {
@@ -96,7 +136,7 @@ func sourceOf(addr netip.Addr) netip.Addr {
 }
 
 func (g *Gate) pump() {
-	for g.running < g.limit && g.Len() > g.running {
+	for g.running < g.limit && (len(g.own)+g.strangerCount > 0 || g.laneReady()) {
 		job := g.next()
 		g.running++
 		g.start(func() func(mono.Time) {
@@ -114,11 +154,14 @@ func (g *Gate) next() Job {
 	if len(g.own) > 0 {
 		return g.own.pop()
 	}
-	if len(g.lanes) > 0 {
-		if g.passedOver++; g.strangerCount == 0 || g.passedOver >= laneTurn {
-			g.passedOver = 0
-			return g.lanes.pop()
-		}
+	if g.laneReady() && (g.strangerCount == 0 || g.passedOver >= laneTurn-1) {
+		job := g.lanes.pop()
+		g.passedOver = 0
+		g.spend(job.cost)
+		return job.Job
+	}
+	if g.spend(strangerCost); len(g.lanes) > 0 {
+		g.passedOver++
 	}
 	s := g.turns.pop()
 	job := s.jobs.pop()

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mono"
@@ -28,7 +29,11 @@ func (b *bench) job(name string) admit.Job {
 }
 
 func (b *bench) drain(t *testing.T) string {
-	for len(b.started) > 0 {
+	for len(b.started) > 0 || b.Deadline() != mono.Never {
+		if len(b.started) == 0 {
+			b.Tick(b.Deadline())
+			continue
+		}
 		if len(b.started) > 1 {
 			t.Fatalf("%d jobs run at once", len(b.started))
 		}
@@ -46,7 +51,7 @@ var x, y = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 
 func TestOrderOfService(t *testing.T) {
 	b := newBench()
-	b.Lane(b.job("l"))
+	b.Lane(0, b.job("l"))
 	for range 3 {
 		b.Stranger(x, b.job("x"))
 	}
@@ -59,7 +64,7 @@ func TestOrderOfService(t *testing.T) {
 
 func TestEndlessStrangersDoNotKeepLanesShut(t *testing.T) {
 	b := newBench()
-	b.Lane(b.job("l"))
+	b.Lane(0, b.job("l"))
 	for range 100 {
 		b.Stranger(x, b.job("x"))
 	}
@@ -82,11 +87,42 @@ func TestOneSourceGetsHalfTheRoom(t *testing.T) {
 		b.Stranger(addr, b.job(""))
 		taken++
 	}
-	for b.Lane(b.job("")) {
+	for b.Lane(0, b.job("")) {
 		taken++
 	}
 	if taken != admit.MaxStrangers+admit.MaxLanes {
 		t.Errorf("%d jobs wait", taken)
 	}
 	b.drain(t)
+}
+
+func TestLanesArePacedAndBasesAreNot(t *testing.T) {
+	var jobs []admit.Job
+	g, now, done := admit.New(8, func(j admit.Job) { jobs = append(jobs, j) }), mono.Start, 0
+	job := func() func(mono.Time) { return func(mono.Time) { done++ } }
+	work := func() {
+		for ; len(jobs) > 0; jobs = jobs[1:] {
+			jobs[0]()(now)
+		}
+	}
+	for range 900 {
+		g.Lane(16, job)
+	}
+	if work(); done != 32 {
+		t.Errorf("%d peers got their lanes at once", done)
+	}
+	for range 900 {
+		g.Stranger(x, job)
+	}
+	if work(); done != 932+900/31 {
+		t.Errorf("%d jobs are done, want every base handshake and a lane after each 31", done)
+	}
+	for g.Deadline() != mono.Never {
+		now = max(now, g.Deadline())
+		g.Tick(now)
+		work()
+	}
+	if took := now.Sub(mono.Start); done != 1800 || (took-3*time.Second).Abs() > 200*time.Millisecond {
+		t.Errorf("%d jobs took %v", done, took)
+	}
 }
