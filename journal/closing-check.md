@@ -6,6 +6,8 @@ work. A second script, which shares nothing with the checker, read each record. 
 
 **No run passed outright.** In the last, of 30 minutes, four promises held. The fourth held for UDP and was broken for TCP.
 
+The TCP stalls were explained later, and the checker changed: see [long timeouts](long-timeouts.md).
+
 ## The 30-minute run
 
 Commit `85985d4`, seed 121697949, with Nebula 1.9.5, 1.10.3 and 1.11.1, beside benchmarks and the test suite. It had 401 path faults

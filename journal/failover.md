@@ -77,7 +77,4 @@ for the replies to end gave true times, but then one lost request used up the pa
 
 One packet lost while TCP is already backed off costs the whole of its next timeout. In one chaos run a partition ended, a path
 died a second later, and the 0.22 s failover took the retry that was due at 3.2 s. TCP then waited 3.4 s more. Only a tunnel that
-retransmits could prevent that.
-
-Twice, TCP to or from a stock peer stalled for over 3 s while the UDP flows beside it had no gap, each time a few seconds after an
-outage of 1 s or more. We suspect a timeout that the outage had inflated, and have not shown it.
+retransmits could prevent that. It now does, for one datagram of each flow: see [long timeouts](long-timeouts.md).

@@ -1,0 +1,85 @@
+# TCP's long timeouts
+
+## The problem
+
+The [closing check](closing-check.md) found eight TCP stalls of 3.5 to 4.6 s in 30 minutes, while UDP beside them was back in 0.4 s.
+Six followed a pause or a kill. Two, on one new download to a stock host, had no explanation. The record held neither packets nor timers, so
+we captured the inner TCP at all six hosts during further runs of `lanelab chaos --path-mbit 50 --real-clients`.
+
+## What the packets showed
+
+**The new download.** One like it stalled for 3.37 s in a run of 6 minutes (seed 662308210). Times are from the SYN.
+
+| Time | Sender | What |
+|---|---|---|
+| 0.00 s | Laneway | The SYN-ACK is lost, on a path with no fault. Other transfers keep the 80 KiB queues full |
+| 0.87 s | | The path from the stock host dies |
+| 1.01 s | Laneway | The second SYN-ACK arrives. It echoes the first SYN's timestamp, so the client measures a round trip of 1 s, and its timeout is 3 s |
+| 1.01 s | Stock | The request is lost on the dead path, before the tunnel has moved |
+| 3.35 s | Stock | The client's first retry arrives |
+
+The original had the same marks: other flows of the pair were losing packets as it began, only the way from the stock host died, 0.94 s
+later, and the stall was 3.50 s. Its second stall fits a server that had measured a long round trip too, which is inferred.
+
+**After an outage**, TCP is left with a long timeout in one of two ways. One more lost packet then costs all of it.
+
+| How | Seen | The next loss | Stall |
+|---|---|---|---|
+| Still backed off | `TCP_INFO` gave 4.03 s at the fourth back-off, after a partition | The retry arrived, and Laneway's ACK fell into a new blackhole | 4.27 s |
+| The same | 14.08 s at the sixth, after a partition, and 8.19 s at the fifth, after a narrow path | The retry arrived, and stock's ACK fell into a new blackhole | 14.38 s, 8.49 s |
+| A false round trip | Data arrived but its ACK was lost, so the ACK of the retry echoed a timestamp 6.7 s old | A Laneway pair lost one flight to a flapping path | 2.75 s |
+| The same | A timeout of 4.06 s with no back-off, after a pause | One segment, on a path with no fault | 4.31 s |
+
+### Wrong guesses
+
+- **The pacer toward stock peers** was the first suspect. It played no part: the segments that counted were lost, not held, and its floor
+  of 40,000 datagrams a second is ten times what these paths carry.
+- **Packets that wait in a paused host** were blamed for the false round trips. A partition, in which nothing waits, does the same through
+  TCP's timestamps. So discarding stale packets on waking was not built: it would leave that cause, and add losses.
+- **Slow 4 MiB downloads** are not the pacer either. With no bad path and no host fault, curl's median was 2.9 s to a stock host and 3.0 s from
+  one, against 0.9 s between Laneway hosts, and the worst were 9.0 and 10.1 s. A stock pair has one port pair, and cannot leave a path that others fill. Downloads
+  that met a narrow, lossy or flapping path took up to 16.9 s. Test requests cannot find a narrow path, as one with a body crashes Nebula 1.10 and older.
+
+## Sending the tail again
+
+A TCP flow is *frail* for 256 packets after it starts, or after 400 ms of silence, since only a silence can lengthen its timeout.
+The plane keeps each frail flow's last sealed datagram, 32 at most for a peer, for 2.5 s. A failover sends those that are not known to
+have arrived, on the new path (`plane/tails.go`). If it was an ACK, TCP goes on. If it was data, the SACK for it shows TCP the rest of the loss.
+
+| Option | Verdict |
+|---|---|
+| The same sealed bytes | Built. Any receiver's replay window refuses a copy, stock's too, and the protocol does not change |
+| Seal the packet anew | A packet whose ACK was lost would be delivered twice |
+| All that the dead path took | Needs a copy of every packet, and could put a flow out of order at a stock receiver. The last packet cannot |
+| A tail for every flow | A copy and a lock on the fast path, for flows whose timeout is 200 ms anyway |
+
+Only the first was built. `TestFailoverDoesNotWaitForTCPsTimeout` gives TCP a timeout of 20 s, and sends one byte into a dead path.
+
+| Peer | Before | After |
+|---|---|---|
+| Laneway | Over 3 s | 144 ms |
+| Nebula 1.6.1 and 1.11.1 | Over 3 s | 348 and 365 ms |
+
+Nebula up to 1.9.6 answers a copy with a recv_error, which costs one test request.
+
+## What no tunnel can send again
+
+Laneway never sees a stock host's lost packet, and is not told of one that a queue drops. The new download above is of that kind, and still
+stalls. The checker now taps every host's TCP, and keeps each long stall's segments and timers. It lays a stall on TCP only if all of these hold:
+
+- The tunnel's losses spanned 1.1 s at most. To stall an ordinary TCP for 3 s, they must take its retries at 0.2, 0.6 and 1.4 s.
+- A kernel showed a timeout of 1 s or more during the stall.
+- The wait that raised it met a fault outside the promise, or was one retry of the SYN.
+
+That is a narrower promise than "flows resume within 3 s", so such stalls are printed. While TCP sends nothing, it cannot show how long its
+path stayed dead. The pair's UDP shows that with a stock peer, but between Laneway hosts it may be on another lane.
+
+The checker also became stricter. A bad path excuses a stock pair only if it carried that pair's data; before, any bad path did, which was
+57 to 71% of the time.
+
+## Runs
+
+| Daemon | Seed | Length | Stalls over 3 s that no fault excused | Laid on TCP |
+|---|---|---|---|---|
+| Without tails | 121697949 | 10 min | 2, one of them for a Laneway host's packet on a dead path | Both |
+| With tails | 461054662 | 12 min | 4, on two connections that lost stock's ACKs together twice | All |
