@@ -39,6 +39,7 @@ type Capture struct {
 	mu        sync.Mutex
 	datagrams []Datagram
 	size      int
+	buf       [1<<16 + 128]byte
 }
 
 // Capture starts recording on the machine's eth0, until Stop or the lab's end.
@@ -82,9 +83,8 @@ func (c *Capture) run() {
 func (c *Capture) drain(fd int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var buf [1<<16 + 128]byte
 	for {
-		n, from, err := unix.Recvfrom(fd, buf[:], 0)
+		n, from, err := unix.Recvfrom(fd, c.buf[:], 0)
 		if err != nil {
 			return
 		}
@@ -92,12 +92,12 @@ func (c *Capture) drain(fd int) {
 			continue
 		}
 		link, _ := from.(*unix.SockaddrLinklayer)
-		d, segment := parseFrame(buf[:n])
+		d, segment := parseFrame(c.buf[:n])
 		d.Time, d.Outgoing = time.Now(), link != nil && link.Pkttype == unix.PACKET_OUTGOING
 		if d.Src.IsValid() && len(d.Payload) == 0 {
 			c.datagrams = append(c.datagrams, d)
 		}
-		for payload := range slices.Chunk(bytes.Clone(d.Payload), cmp.Or(segment, len(buf))) {
+		for payload := range slices.Chunk(bytes.Clone(d.Payload), cmp.Or(segment, len(c.buf))) {
 			d.Payload = payload
 			c.datagrams = append(c.datagrams, d)
 		}
