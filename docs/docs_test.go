@@ -31,7 +31,7 @@ func read(t *testing.T, suffix string) map[string]string {
 		switch {
 		case err != nil:
 			return err
-		case name == ".git" || name == "dist":
+		case entry.IsDir() && (name == ".git" || name == "dist"):
 			return fs.SkipDir
 		case !entry.IsDir() && strings.HasSuffix(name, suffix):
 			text, err := fs.ReadFile(repo, name)
