@@ -3,6 +3,7 @@ package lanes
 import (
 	"time"
 
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/place"
 	"laneway/internal/plane"
@@ -30,7 +31,7 @@ type link struct {
 	removed bool
 
 	serial   uint64
-	position int // in Manager.queue
+	timer    *timer.Timer
 	due      mono.Time
 	nextBeat mono.Time
 	busy     bool // data moved during the last beat, or is unacknowledged

@@ -10,13 +10,16 @@
 package lanes
 
 import (
-	"container/heap"
+	"cmp"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"laneway/internal/config"
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -52,14 +55,14 @@ type Options struct {
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
 type Manager struct {
-	plane *plane.Plane
-	opts  Options
-	links map[*plane.Tunnel]*link
-	queue linkQueue
-	added uint64 // counts links, to break ties in queue
-	best  peakRate
-	stats Stats
-	buf   []byte
+	plane  *plane.Plane
+	opts   Options
+	links  map[*plane.Tunnel]*link
+	timers timer.Queue
+	added  uint64 // counts links, to give them an order
+	best   peakRate
+	stats  Stats
+	buf    []byte
 }
 
 // New returns a Manager with no tunnels.
@@ -83,7 +86,7 @@ func (m *Manager) Add(t *plane.Tunnel, name string, now mono.Time) {
 	m.added++
 	k := newLink(m, t, name, now)
 	m.links[t] = k
-	heap.Push(&m.queue, k)
+	k.timer = m.timers.New(func(now mono.Time) { m.run(k, now) })
 	k.greet(now)
 	m.run(k, now)
 }
@@ -95,7 +98,7 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 		return
 	}
 	delete(m.links, t)
-	heap.Remove(&m.queue, k.position)
+	k.timer.Stop()
 	k.removed = true
 	for _, s := range k.surveys {
 		if s.purpose == pinging && !s.over {
@@ -115,7 +118,9 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 		k.receive(e, now)
 	}
 	// Waiting for Tick lets one Report answer a whole wave of probes.
-	m.schedule(k, min(k.due, now))
+	if now < k.due {
+		k.schedule(now)
+	}
 }
 
 // Wake tells the Manager that a tunnel has a new home, or has become primary.
@@ -136,26 +141,17 @@ func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 // Configure changes the settings of all tunnels.
 func (m *Manager) Configure(count int, always bool, mtu int, now mono.Time) {
 	m.opts.Count, m.opts.Always, m.opts.MTU = count, always, mtu
-	for _, k := range m.queue {
-		k.due, k.width.full = now, 0
+	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) }) {
+		k.width.full = 0
+		k.schedule(now)
 	}
-	heap.Init(&m.queue)
 }
 
 // Tick does whatever is due.
-func (m *Manager) Tick(now mono.Time) {
-	for len(m.queue) > 0 && m.queue[0].due <= now {
-		m.run(m.queue[0], now)
-	}
-}
+func (m *Manager) Tick(now mono.Time) { m.timers.Run(now) }
 
 // Deadline returns when Tick is next due.
-func (m *Manager) Deadline() mono.Time {
-	if len(m.queue) == 0 {
-		return mono.Never
-	}
-	return m.queue[0].due
-}
+func (m *Manager) Deadline() mono.Time { return m.timers.Deadline() }
 
 func (m *Manager) run(k *link, now mono.Time) {
 	if k.removed {
@@ -163,39 +159,11 @@ func (m *Manager) run(k *link, now mono.Time) {
 	}
 	// A hook may remove the link during its step.
 	if due := k.step(now); !k.removed {
-		m.schedule(k, max(due, now+1))
+		k.schedule(max(due, now+1))
 	}
 }
 
-func (m *Manager) schedule(k *link, due mono.Time) {
+func (k *link) schedule(due mono.Time) {
 	k.due = due
-	heap.Fix(&m.queue, k.position)
-}
-
-// linkQueue is a heap of links by due time.
-type linkQueue []*link
-
-func (q linkQueue) Len() int { return len(q) }
-
-func (q linkQueue) Less(i, j int) bool {
-	return q[i].due < q[j].due || q[i].due == q[j].due && q[i].serial < q[j].serial
-}
-
-func (q linkQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].position, q[j].position = i, j
-}
-
-func (q *linkQueue) Push(x any) {
-	k, _ := x.(*link)
-	k.position = len(*q)
-	*q = append(*q, k)
-}
-
-func (q *linkQueue) Pop() any {
-	last := len(*q) - 1
-	k := (*q)[last]
-	(*q)[last] = nil
-	*q = (*q)[:last]
-	return k
+	k.timer.Set(due)
 }

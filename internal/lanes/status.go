@@ -76,7 +76,7 @@ type PingResult struct {
 func (m *Manager) Stats() Stats {
 	s := m.stats
 	s.Links = len(m.links)
-	for _, k := range m.queue {
+	for _, k := range m.links {
 		for _, l := range k.lanes[1:] {
 			if k.state(l) == StateUp {
 				s.LanesUp++
