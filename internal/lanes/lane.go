@@ -43,6 +43,8 @@ type lane struct {
 	reported       uint64        // datagrams received, at the last report
 
 	trial trial
+	// behind is as in place.Lane.
+	behind time.Duration
 }
 
 // full reports whether the lane's path is queueing or dropping.

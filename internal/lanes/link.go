@@ -39,6 +39,7 @@ type link struct {
 	home  plane.Path
 	lanes []*lane // by number, from the base
 	loads []place.Load
+	brisk bool // as in place.Placer.Brisk
 	// rtt is near the longest round trip lately seen, and sets every timeout.
 	rtt   time.Duration
 	rttAt mono.Time
@@ -76,7 +77,7 @@ func (k *link) step(now mono.Time) mono.Time {
 	k.followHome(now)
 	k.answer(now)
 	k.runSurveys(now)
-	k.loads = k.tunnel.Placer().Loads(k.loads[:0], now)
+	k.loads, k.brisk = k.tunnel.Placer().Loads(k.loads[:0], now), k.tunnel.Placer().Brisk(now)
 	if now >= k.nextBeat {
 		k.nextBeat = now.Add(beat)
 		// Asked for first, so that a packet sent during the beat is not missed.
@@ -86,7 +87,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.watchCrowd(now)
 		k.watchSurge(now)
 	}
-	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.surveysDue())
+	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.surveysDue())
 	k.publish()
 	if k.busy || k.stirred() {
 		next = min(next, k.nextBeat)
@@ -197,6 +198,7 @@ func (k *link) publish() {
 				Usable: mayUse && k.ready(l),
 				Full:   l.full(),
 				Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
+				Behind: l.behind,
 				Light:  crowded && (k.crowd.everywhere || k.load(l).Bulk == 0) && (!base.timed || l.pair.floor < base.floor+farMargin),
 			}
 		}
@@ -211,9 +213,9 @@ func (k *link) load(l *lane) place.Load {
 	return place.Load{}
 }
 
-// heavy reports whether any heavy flow is being sent, or a crowd of light ones.
+// heavy reports whether any heavy flow is being sent, or a crowd of light or short ones.
 func (k *link) heavy() bool {
-	if k.crowd.present && k.busy {
+	if (k.crowd.present || k.brisk) && k.busy {
 		return true
 	}
 	for _, load := range k.loads {

@@ -46,6 +46,8 @@ type search struct {
 	trials backoff
 	// parted is the time up to which partGap has been spent.
 	parted mono.Time
+	// nextGlance is the soonest that another may begin.
+	nextGlance mono.Time
 }
 
 // hurry starts again after something has changed.
@@ -76,24 +78,38 @@ func (k *link) explore(now mono.Time) mono.Time {
 	if now < sr.retry.at {
 		return min(next, sr.retry.at)
 	}
-	sent := k.tunnel.Activity().TxBytes
-	sr.spent, sr.counted = max(0, sr.spent-int64(sent-sr.counted)/searchShare), sent
-	if sr.spent > searchSavings {
+	if !k.canProbe() {
 		sr.retry.at = now.Add(beat)
 		return min(next, sr.retry.at)
 	}
 
 	// The lanes go first and close together, since it is they that are compared.
 	s := &survey{purpose: searching, waves: searchWaves, gap: k.searchGap(), patience: searchPatience, then: k.searched}
-	for _, l := range k.lanes {
+	s.addLanes(k.lanes)
+	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0)
+	k.probe(s, now)
+	return next
+}
+
+// canProbe reports whether searching is within its share of what the link has sent.
+func (k *link) canProbe() bool {
+	sr, sent := &k.search, k.tunnel.Activity().TxBytes
+	sr.spent, sr.counted = max(0, sr.spent-int64(sent-sr.counted)/searchShare), sent
+	return sr.spent <= searchSavings
+}
+
+// probe starts a survey, and charges it to that share.
+func (k *link) probe(s *survey, now mono.Time) {
+	k.search.spent += int64(len(s.targets) * s.waves * probeOverhead)
+	k.start(s, now)
+}
+
+func (s *survey) addLanes(lanes []*lane) {
+	for _, l := range lanes {
 		if l.pair != nil {
 			s.add(l.pair, l, 0, 1)
 		}
 	}
-	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0)
-	sr.spent += int64(len(s.targets) * searchWaves * probeOverhead)
-	k.start(s, now)
-	return next
 }
 
 // searchGap spreads a search's waves over several bursts of the fastest lane.
@@ -105,8 +121,11 @@ func (k *link) searchGap() time.Duration {
 	return max(minSearchGap, time.Duration(min(float64(maxSearchGap), 8*wire.MaxTrainBytes/fastest*float64(time.Second))))
 }
 
-// loaded reports whether l carries enough to fill a path.
+// loaded reports whether l carries enough to fill a path, and for long enough to gain from a search.
 func (k *link) loaded(l *lane) bool {
+	if k.brisk && k.crowd.rate < crowdRate*float64(len(k.lanes)) {
+		return l.number != 0 && k.load(l).Lasting > 0
+	}
 	return l.number != 0 && (k.load(l).Bulk > 0 || l.txRate > crowdRate)
 }
 
@@ -134,7 +153,8 @@ func (k *link) searched(s *survey, now mono.Time) {
 			// Its path may have just died. A move by choice would then wait for markers that never come.
 		case k.loaded(t.lane):
 			loaded = append(loaded, t)
-		default:
+		case t.lane.number == 0 || !k.brisk:
+			// Short transfers choose among the lanes, which would all gather on the path that is free at this moment.
 			light = append(light, t)
 		}
 	}

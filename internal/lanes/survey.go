@@ -26,6 +26,7 @@ const (
 	repairing
 	furnishing
 	searching
+	glancing
 	sizing
 	pinging
 )

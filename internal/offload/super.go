@@ -81,6 +81,11 @@ func (s *Super) IsAck() bool {
 	return s.Info.Proto == packet.TCP && n != 0 && n == len(s.Data) && s.Data[s.Info.L4+tcpFlags] == packet.ACK
 }
 
+// IsFin reports whether this ends one direction of a TCP connection.
+func (s *Super) IsFin() bool {
+	return s.Info.Proto == packet.TCP && headersLen(s.Data, &s.Info) != 0 && s.Data[s.Info.L4+tcpFlags]&packet.FIN != 0
+}
+
 // CanGoBare reports whether a receiver can restore the checksum from the packet
 // alone, so that it need not be computed.
 func (s *Super) CanGoBare() bool {

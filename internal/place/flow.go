@@ -48,6 +48,9 @@ func (f *Flow) Count(bytes, packets int) {
 	f.packets += packets
 }
 
+// Heavy reports whether the flow has a place of its own.
+func (f *Flow) Heavy() bool { return f.heavy != nil }
+
 // Forget prepares the flow for another tunnel's Placer, where it is still heavy if it was.
 func (f *Flow) Forget() {
 	if f.heavy != nil {
@@ -65,6 +68,9 @@ type member struct {
 	weight               float64 // its share of Load.Weight
 	chatty               bool
 	listed               bool // in Placer.members
+	// ended is when it sent its last packet, or 0. It then loads no lane.
+	ended   mono.Time
+	lasting bool
 }
 
 // measure folds what f has sent since its last review into the rates.

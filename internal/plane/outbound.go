@@ -167,6 +167,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.noteResends(it)
 	}
 	f.place.Count(len(it.Data), it.Segments())
+	if f.place.Heavy() && it.IsFin() {
+		t.placer.End(&f.place, now)
+	}
 	o.assign(it, f)
 }
 
@@ -217,7 +220,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		f.place.Forget()
 	}
 	lane, turned := t.placer.Place(&f.place, now)
-	if turned && t.Laneway() && t.lanes[1].Load() == nil {
+	if turned && t.Laneway() && (t.lanes[1].Load() == nil || t.placer.Expecting(now)) {
 		t.Sleep()
 	}
 	leg := t.legOf(lane)

@@ -1,0 +1,47 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	glanceGap = 3 * time.Millisecond
+	// A glance ends at its first glanceEchoes. The rest are in queues, and waiting for them would only age the answer.
+	glanceEchoes = 3
+)
+
+// glance finds the lanes with the shortest queues just before a transfer is placed, and returns when it is next due.
+// A short transfer is over before a search could move it, and the queues are mostly other tunnels' doing.
+func (k *link) glance(now mono.Time) mono.Time {
+	sr := &k.search
+	if len(k.lanes) == 1 || k.home.Relay != nil || k.running(glancing) || !k.tunnel.Placer().Expecting(now) {
+		return mono.Never
+	}
+	if now < sr.nextGlance {
+		return sr.nextGlance
+	}
+	s := &survey{purpose: glancing, waves: 1, patience: searchPatience, then: glanced}
+	s.enough = func(s *survey) bool { return s.answered >= glanceEchoes }
+	if s.addLanes(k.lanes[1:]); len(s.targets) == 0 || !k.canProbe() {
+		return mono.Never // until the next beat
+	}
+	sr.nextGlance = now.Add(glanceGap)
+	k.probe(s, now)
+	return mono.Never
+}
+
+func glanced(s *survey, _ mono.Time) {
+	for _, t := range s.targets {
+		if t.lane.behind = 0; t.got == 0 {
+			t.lane.behind = maxRTT
+			continue
+		}
+		for _, o := range s.targets {
+			if o.got > 0 {
+				t.lane.behind = max(t.lane.behind, (t.delays[0] - o.delays[0]).Truncate(delayMargin))
+			}
+		}
+	}
+}
