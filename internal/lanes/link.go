@@ -59,6 +59,7 @@ type link struct {
 	repair   repair
 	vigil    vigil
 	search   search
+	way      way
 	width    width
 }
 
@@ -85,9 +86,10 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.busy = k.watch(now)
 		k.busy = k.report(now) || k.busy
 		k.watchCrowd(now)
+		k.watchCalls(now)
 		k.watchSurge(now)
 	}
-	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.surveysDue())
+	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.giveWay(now), k.surveysDue())
 	k.publish()
 	if k.busy || k.stirred() {
 		next = min(next, k.nextBeat)

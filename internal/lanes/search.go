@@ -19,6 +19,9 @@ const (
 	firstSearchRetry = 10 * time.Millisecond
 	maxSearchRetry   = 2 * time.Second
 
+	// youth is about how long slow start lasts.
+	youth = 200 * time.Millisecond
+
 	// Searching may cost one part in searchShare of what the link sends, and searchSavings at the start.
 	searchShare   = 200
 	searchSavings = 128 << 10
@@ -46,6 +49,8 @@ type search struct {
 	trials backoff
 	// parted is the time up to which partGap has been spent.
 	parted mono.Time
+	// young is until when the newest transfer is taken to be in slow start.
+	young mono.Time
 	// nextGlance is the soonest that another may begin.
 	nextGlance mono.Time
 }
@@ -70,6 +75,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	}
 	if fresh := loaded &^ sr.loaded; fresh != 0 {
 		sr.hurry(now)
+		sr.young = now.Add(youth)
 		sr.parted = sr.parted.Add(-partGap * time.Duration(bits.OnesCount64(fresh)))
 	}
 	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {

@@ -27,6 +27,7 @@ const (
 	furnishing
 	searching
 	glancing
+	givingWay
 	sizing
 	pinging
 )

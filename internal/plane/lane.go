@@ -34,6 +34,7 @@ type Lane struct {
 
 	tx      atomic.Pointer[sender] // nil until the first Steer
 	traffic traffic
+	shed    atomic.Int64 // see Shed
 
 	rx      atomic.Pointer[[]*receiver] // ascending by leg; copied on change
 	mu      sync.Mutex                  // orders changes of rx
@@ -122,6 +123,14 @@ func (l *Lane) Retire(drain time.Duration) { l.tx.Load().retire(drain) }
 func (l *Lane) worn() bool {
 	s := l.tx.Load()
 	return s != nil && s.leg >= wornLeg
+}
+
+// Shed drops the lane's next TCP super-packet, if one comes by until. Its sender slows down as it would for a full queue.
+func (l *Lane) Shed(until mono.Time) { l.shed.Store(int64(until)) }
+
+// sheds spares a FIN, as nothing follows it to show the loss.
+func (l *Lane) sheds(it *item, now mono.Time) bool {
+	return int64(now) < l.shed.Load() && it.TCPSegment() != 0 && !it.IsFin() && l.shed.Swap(0) != 0
 }
 
 // Path returns the current leg's path.

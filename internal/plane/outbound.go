@@ -161,6 +161,10 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			it = o.review(it, f, &key, t, now)
 		}
 	}
+	if f.leg.lane.sheds(it, now) {
+		o.plane.drop(DropGaveWay, it.Segments())
+		return
+	}
 	f.planTail(it, now)
 	f.seen = now
 	if f.leg == t.stockTx {

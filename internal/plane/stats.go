@@ -19,6 +19,7 @@ const (
 	DropOutNoRule
 	DropKeyExhausted
 	DropPacing
+	DropGaveWay
 	DropSendFailed
 
 	DropBadHeader
@@ -44,7 +45,7 @@ const (
 var dropNames = [NumDrops]string{
 	DropOutMalformed: "out_malformed", DropNoRoute: "no_route", DropNoTunnel: "no_tunnel",
 	DropOutLocalAddr: "out_local_addr", DropOutRemoteAddr: "out_remote_addr", DropOutNoRule: "out_no_rule",
-	DropKeyExhausted: "key_exhausted", DropPacing: "pacing", DropSendFailed: "send_failed",
+	DropKeyExhausted: "key_exhausted", DropPacing: "pacing", DropGaveWay: "gave_way", DropSendFailed: "send_failed",
 	DropBadHeader: "bad_header", DropOverlaySource: "overlay_source", DropUnknownIndex: "unknown_index",
 	DropBadTag: "bad_tag", DropReplay: "replay", DropTooOld: "too_old", DropNoEpoch: "no_epoch",
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
