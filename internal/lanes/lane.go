@@ -5,6 +5,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // Why a lane changed port pair.
@@ -41,6 +42,8 @@ type lane struct {
 	traffic        plane.Traffic // at sampled
 	txRate, rxRate float64       // bit/s
 	reported       uint64        // datagrams received, at the last report
+
+	received wire.Progress // at the last beat
 
 	trial trial
 	// behind is as in place.Lane.

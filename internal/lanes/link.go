@@ -59,6 +59,7 @@ type link struct {
 	repair   repair
 	vigil    vigil
 	search   search
+	intake   intake
 	way      way
 	width    width
 }
@@ -87,6 +88,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.busy = k.report(now) || k.busy
 		k.watchCrowd(now)
 		k.watchCalls(now)
+		k.watchIntake()
 		k.watchSurge(now)
 	}
 	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.giveWay(now), k.surveysDue())

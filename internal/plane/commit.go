@@ -53,7 +53,8 @@ func (d *datagram) seq() uint64 {
 // OnlyTransfers reports whether all that Open has unsealed is slices of TCP super-packets.
 func (in *Inbound) OnlyTransfers() bool {
 	return !slices.ContainsFunc(in.opened, func(d datagram) bool {
-		return d.Type != wire.TypeLaneData || d.Subtype.Cargo() != wire.CargoSlice && d.Subtype.Cargo() != wire.CargoHead
+		return d.Type != wire.TypeLaneData || d.Subtype.Cargo() != wire.CargoSlice && d.Subtype.Cargo() != wire.CargoHead ||
+			d.rx.lane.tunnel.hurried.Load()
 	})
 }
 

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"slices"
+
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -100,14 +102,14 @@ func (o *Outbound) Stamp() {
 	o.locked, o.used, o.packets = o.locked[:0], 0, 0
 }
 
-// OnlyAcks reports whether all that Take read is bare TCP acknowledgements.
+// OnlyAcks reports whether all that Take read is bare TCP acknowledgements, of tunnels that are not hurried.
 func (o *Outbound) OnlyAcks() bool {
 	for i := range o.items {
 		if !o.items[i].IsAck() {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(o.groups, func(g group) bool { return g.sender.lane.tunnel.hurried.Load() })
 }
 
 // Flush seals and sends what Take read.

@@ -67,7 +67,7 @@ type Tunnel struct {
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
-	asleep                      atomic.Bool
+	asleep, hurried             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
 
 	heard, spoke, dataHeard, dataSpoke, roamed instant
@@ -176,6 +176,9 @@ func (t *Tunnel) stir() {
 		t.Sleep()
 	}
 }
+
+// SetHurried says whether what t receives, and the acknowledgements of it, must not be left to gather.
+func (t *Tunnel) SetHurried(hurried bool) { t.hurried.Store(hurried) }
 
 // Path returns the tunnel's home: the one address that Nebula knows a peer by, or a relay.
 func (t *Tunnel) Path() Path { return *t.home.Load() }
