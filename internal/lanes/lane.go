@@ -15,6 +15,7 @@ const (
 	ReasonShared  = "shared a bottleneck"
 	ReasonTrial   = "trying another path"
 	ReasonBack    = "the last path was faster"
+	ReasonSwapped = "swapped paths with another lane"
 	ReasonQuicker = "found a quicker path"
 	ReasonRoamed  = "peer moved"
 	ReasonRekey   = "rekey"

@@ -2,6 +2,7 @@ package lanes_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,14 +79,16 @@ func (s scene) steady(from, to *sim.Host, n int, gap time.Duration) (flows []*si
 }
 
 // greedy adds n flows that each keep a window in flight, and so fill their path's queue.
-func (s scene) greedy(n int) []*sim.Flow {
-	const window = 40
+func (s scene) greedy(n int) []*sim.Flow { return s.windows(slices.Repeat([]int{40}, n)...) }
+
+// windows adds a flow for each, which keeps so many packets on their way.
+func (s scene) windows(sizes ...int) []*sim.Flow {
 	s.w.Run(100 * ms) // for the tunnel, since a packet that is lost is never made up for
-	flows := s.steady(s.a, s.b, n, time.Microsecond)
+	flows := s.steady(s.a, s.b, len(sizes), time.Microsecond)
 	var refill func()
 	refill = func() {
-		for _, f := range flows {
-			for f.Stop(); f.Lost() < window; {
+		for i, f := range flows {
+			for f.Stop(); f.Lost() < sizes[i]; {
 				f.Send()
 			}
 		}

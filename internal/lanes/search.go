@@ -49,6 +49,7 @@ type search struct {
 	trials backoff
 	// parted is the time up to which partGap has been spent.
 	parted mono.Time
+	swaps  backoff
 	// young is until when the newest transfer is taken to be in slow start.
 	young mono.Time
 	// nextGlance is the soonest that another may begin.
@@ -75,7 +76,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	}
 	if fresh := loaded &^ sr.loaded; fresh != 0 {
 		sr.hurry(now)
-		sr.young = now.Add(youth)
+		sr.young, sr.swaps = now.Add(youth), backoff{}
 		sr.parted = sr.parted.Add(-partGap * time.Duration(bits.OnesCount64(fresh)))
 	}
 	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {
@@ -167,10 +168,7 @@ func (k *link) searched(s *survey, now mono.Time) {
 	k.judgePool(s, now)
 	free := k.free(s, loaded)
 
-	moved := k.part(loaded, &free, now)
-	if !moved {
-		moved = k.startTrial(loaded, &free, now)
-	}
+	moved := k.part(loaded, &free, now) || k.swap(s, loaded, now) || k.startTrial(loaded, &free, now)
 	k.quicken(light, free, now)
 	if moved {
 		// A flow needs a few round trips to show on its new path.

@@ -70,8 +70,10 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 		}
 		keen := l.goodput() < laggard*peak && tr.keen < keenTries
 		settled := now.Sub(l.movedAt) >= 2*k.trialPeriod()
-		if l.full() && settled && (*free)[0].pair.delay <= l.pair.delay+2*delayMargin &&
-			(keen || allFull && now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
+		// A window that fills a long path would overflow a much shorter one, and come back too small.
+		delay := (*free)[0].pair.delay
+		if l.full() && settled && delay <= l.pair.delay+2*delayMargin &&
+			(keen || allFull && delay > l.pair.floor-farMargin && now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
 			chosen = l
 		}
 	}
