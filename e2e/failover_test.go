@@ -176,7 +176,8 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l, a, b := newPair(t, lab.Options{}, ours, c.version)
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, c.version))
+			a, b := n[0], n[1]
 			capture, err := b.Host.Capture()
 			check(t, err)
 			start := time.Now()

@@ -77,7 +77,7 @@ func software(t testing.TB, version string) lab.DaemonOptions {
 	return lab.DaemonOptions{Binary: binary}
 }
 
-// roomyIfStock is software for a test that counts loss. Stock's default socket
+// roomyIfStock is software for a test that counts loss, or TCP's pace. Stock's default socket
 // and device queue overflow whenever it waits a few tens of milliseconds for a core.
 func roomyIfStock(t testing.TB, version string) lab.DaemonOptions {
 	t.Helper()

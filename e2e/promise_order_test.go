@@ -134,7 +134,8 @@ func TestOrderWhenBothEndsStartAtOnce(t *testing.T) {
 		t.Run(peer, func(t *testing.T) {
 			t.Parallel()
 			// The delay makes sure that the two first messages cross.
-			l, a, b := newPair(t, lab.Options{}, ours, peer)
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, peer))
+			a, b := n[0], n[1]
 			for p := range l.Options.Paths {
 				check(t, l.SetPath(p, lab.Both, lab.Path{Delay: time.Duration(30+3*p) * time.Millisecond}))
 			}
