@@ -33,7 +33,8 @@ const (
 // way keeps the queue on the base's path short when transfers fill every path. CUBIC
 // fills a queue until it loses a packet, so the lane that shares that path drops one early.
 type way struct {
-	seen plane.Traffic // the base's, at the last beat
+	seen  plane.Traffic // the base's, at the last beat
+	light uint64        // what light flows had sent, at the last beat
 	// until is when the last call is forgotten.
 	until mono.Time
 	// calm says that the base's queue was short at the last look, so only it need be probed.
@@ -45,10 +46,13 @@ type way struct {
 func (k *link) watchCalls(now mono.Time) {
 	w, sent := &k.way, k.lanes[0].traffic
 	packets, bytes := sent.TxPackets-w.seen.TxPackets, sent.TxBytes-w.seen.TxBytes
-	switch w.seen = sent; {
+	light := k.tunnel.Placer().LightBytes()
+	// The small packets may be only the acknowledgements of transfers that run the other way.
+	called := packets > 0 && (k.load(k.lanes[0]).Chatty == 0 || light != w.light)
+	switch w.seen, w.light = sent, light; {
 	case bytes > packets*callSize:
 		w.until = 0
-	case packets > 0:
+	case called:
 		w.until = now.Add(callMemory)
 	}
 }
