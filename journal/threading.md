@@ -83,7 +83,7 @@ Our buffers lose nothing, where the rival drops 300,000 segments and so keeps it
 The next idea is to let several threads write different flows of one lane at once, which the guard's lock for each flow already allows.
 
 In the final table the naps and batches look dearer than they did here. With policers the baseline reached 80% of capacity on one seed, against 63 to 69% now, and it
-was also ahead from cold and with 16 hosts pulling. The cause was not isolated. Taking no naps on a lane that is losing packets is the next thing to try.
+was also ahead from cold and with 16 hosts pulling. Naps proved to be the cause [with policers](search.md#policers), where a tunnel now takes none. The other two were matters of placement.
 
 ## What is left
 
