@@ -16,10 +16,10 @@ const (
 	maxTraced = 1024
 	// transit is the longest that a segment may take and not count as lost: TCP's least timeout.
 	transit = 200 * time.Millisecond
-	// upsetWait is the least wait that counts as an Upset. After calmAcks quicker
-	// ones, TCP's averages, which lose an eighth with each, have forgotten it.
-	upsetWait = 500 * time.Millisecond
-	calmAcks  = 32
+	// upsetWait is the least wait that counts as an Upset. TCP's timeout sheds it
+	// by a quarter in each round trip, however many acknowledgements that holds, so calmRounds leave nothing.
+	upsetWait  = 500 * time.Millisecond
+	calmRounds = 32
 	// forgotten is when a silent connection is dropped. Its clients have given up by then.
 	forgotten = 3 * recoveryLimit
 )
@@ -47,7 +47,7 @@ type connection struct {
 	seen time.Duration
 
 	upset *Upset
-	calm  int // quick acknowledgements since the last slow one
+	calm  int // round trips since the last slow acknowledgement
 }
 
 // end is one socket.
@@ -59,6 +59,7 @@ type end struct {
 	spoke, opening bool
 	sent, acked    uint32
 	waiting        time.Duration
+	round          uint32 // an acknowledgement beyond this ends the present round trip
 
 	// As a receiver: the next byte wanted, since when, and what has passed since then.
 	heard  bool
@@ -118,7 +119,7 @@ func (t *tracer) see(s *lab.Segment) {
 
 func (e *end) send(s *lab.Segment, at time.Duration) {
 	if !e.spoke {
-		e.spoke, e.opening, e.sent, e.acked = true, true, s.Seq, s.Seq
+		e.spoke, e.opening, e.sent, e.acked, e.round = true, true, s.Seq, s.Seq, s.Seq
 	}
 	if e.sent == e.acked {
 		e.waiting = at
@@ -152,8 +153,13 @@ func (c *connection) acknowledge(e *end, s *lab.Segment, at time.Duration) {
 		if c.calm = 0; c.upset == nil {
 			c.upset = u
 		}
-	} else if c.calm++; c.calm >= calmAcks {
-		c.upset = nil
+	} else if after(s.Ack, e.round) {
+		if c.calm++; c.calm >= calmRounds {
+			c.upset = nil
+		}
+	}
+	if after(s.Ack, e.round) {
+		e.round = e.sent
 	}
 	e.acked, e.waiting, e.opening = s.Ack, at, false
 }

@@ -83,12 +83,22 @@ func TestOnlyTheTraceLaysAStallOnTCP(t *testing.T) {
 		"after the tunnel's outage":  {func(s *script) { outage(s); s.deliver(5 * sec); s.deliver(5100*ms, 9*sec) }, 5 * sec, 4 * sec, Fault{Kind: Blackhole, At: sec, For: 6 * sec}, false},
 		"calm since the partition": {func(s *script) {
 			outage(s)
-			for i := range calmAcks {
+			for i := range calmRounds {
 				s.deliver(4500*ms + time.Duration(i)*10*ms)
 			}
 			s.deliver(5 * sec)
 			s.deliver(5100*ms, 9*sec)
 		}, 5 * sec, 4 * sec, partition, false},
+		"many acknowledgements of one flight": {func(s *script) {
+			outage(s)
+			s.pass(4500*ms, server, flagACK, 1+s.offered, 1, 1000*2*calmRounds)
+			for range 2 * calmRounds {
+				s.offered += 1000
+				s.pass(4510*ms, client, flagACK, 1, 1+s.offered, 0)
+			}
+			s.deliver(5 * sec)
+			s.deliver(5100*ms, 9*sec)
+		}, 5 * sec, 4 * sec, partition, true},
 		"segments that the tunnel held": {func(s *script) {
 			outage(s)
 			s.deliver(5 * sec)
