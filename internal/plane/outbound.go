@@ -2,6 +2,7 @@ package plane
 
 import (
 	"slices"
+	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
@@ -26,6 +27,9 @@ type Queue interface {
 
 // Outbound is one thread's state for carrying packets from the device to the network.
 type Outbound struct {
+	// Spin is how long Flush may busy-wait to send its own datagrams, before it leaves them to the thread ahead.
+	Spin time.Duration
+
 	writer
 	buf           []byte
 	used, packets int // of buf
@@ -285,6 +289,7 @@ func (o *Outbound) send(now mono.Time) {
 			}
 		}
 		g.sender.lane.noteSent(g.parcel, now)
+		g.sender.line.Spin(g.parcel.first, o.Spin, o.io.Now)
 		o.submit(g.sender, g.parcel, now)
 	}
 	o.items, o.groups = o.items[:0], o.groups[:0]

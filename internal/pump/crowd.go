@@ -108,5 +108,6 @@ func (w *worker) sweep(ready []unix.EpollEvent) {
 
 func (w *worker) flush(now mono.Time) {
 	w.out.Stamp()
+	w.out.Spin = 0
 	w.out.Flush(now)
 }

@@ -54,6 +54,7 @@ func (w *worker) step(s *source) bool {
 	n, more, err := w.out.Take(s.ingress, s.queue, now)
 	if n > 0 {
 		w.note(n, w.out.OnlyAcks())
+		w.out.Spin = w.spin(s)
 		w.out.Flush(now)
 	}
 	if err != nil {
@@ -92,6 +93,7 @@ func (w *worker) receive(s *source) bool {
 	}
 	w.note(len(messages), b.in.OnlyTransfers())
 	w.batch = nil
+	s.line.Spin(ticket, w.spin(s), mono.Now)
 	s.line.Add(ticket, 1, b, w)
 	s.line.AwaitRoom(w)
 	return more

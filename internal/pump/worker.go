@@ -3,6 +3,7 @@ package pump
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -10,7 +11,6 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
-	"laneway/internal/udp"
 )
 
 const (
@@ -18,12 +18,6 @@ const (
 	linger = 5 * time.Millisecond
 	// fairShare is how many batches a source gets while others may be waiting for a worker.
 	fairShare = 8
-	// backlog is how many full batches in a row show that a source needs another thread.
-	backlog = 4
-	// Helpers cost CPU for each byte, so they are for the few flows that could
-	// not otherwise use the machine: none is called while fewBusy threads are at work.
-	maxHelpers = 2
-	fewBusy    = 4
 
 	// A source that has yielded steady packets of transfers, and little else, is
 	// left to fill for a nap. One timer then stands for several wake-ups, and
@@ -138,41 +132,14 @@ func (w *worker) drain(s *source) bool {
 		if batches%fairShare == 0 && (w.sleeping.Load() == 0 || w.stopped.Load()) {
 			return false
 		}
+		if batches == backlog {
+			// The runtime preempts a busy goroutine every 10 ms, and could resume it on a cold core.
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+		}
 		if batches%backlog == 0 {
 			w.callHelper(s)
 		}
 	}
 	return true
-}
-
-// callHelper gives s another thread, if cores are to spare.
-func (w *worker) callHelper(s *source) {
-	busy, most := min(fewBusy, w.cores/2), int32(maxHelpers)
-	if s.queue != nil && len(w.sources) == 1 { // which carries every flow
-		busy, most = w.cores*3/4, int32(w.cores/2)
-	}
-	if int(w.running.Load()) >= busy || s.socket != nil && s.socket.Kind() == udp.Handshake {
-		return
-	}
-	if s.helpers.Add(1) > most {
-		s.helpers.Add(-1)
-		return
-	}
-	select {
-	case w.helpers <- s:
-	default:
-		w.helping.Add(1)
-		go w.newWorker().help(s)
-	}
-}
-
-// help serves sources beside their owners, each until it is empty, and ends at a nil one.
-func (w *worker) help(s *source) {
-	for ; s != nil; s = <-w.helpers {
-		w.running.Add(1)
-		for !w.stopped.Load() && w.step(s) {
-		}
-		w.running.Add(-1)
-		s.helpers.Add(-1)
-	}
 }

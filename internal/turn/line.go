@@ -1,11 +1,15 @@
 // Package turn puts work that threads finish in any order through one serial
-// step in the order it was begun, without any thread waiting for another.
+// step in the order it was begun, without any thread having to wait for another.
 // It also lists the work that waits for a time.
 package turn
 
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/mono"
 )
 
 const (
@@ -26,7 +30,7 @@ type Server[T any] interface{ Serve(item T) }
 type Line[T any] struct {
 	mu      sync.Mutex
 	room    sync.Cond
-	next    uint64
+	next    atomic.Uint64 // written under mu
 	serving bool
 	waiters int
 	parked  []entry[T]
@@ -38,7 +42,18 @@ type entry[T any] struct {
 }
 
 // Start sets the first number, which is otherwise 0.
-func (l *Line[T]) Start(first uint64) { l.next = first }
+func (l *Line[T]) Start(first uint64) { l.next.Store(first) }
+
+// Spin busy-waits for the turn of the item numbered first, for no longer than limit.
+// It is for a thread with a core to spare: an item that it then adds is served from
+// its own cache, and sooner than another thread could.
+func (l *Line[T]) Spin(first uint64, limit time.Duration, clock func() mono.Time) {
+	if limit <= 0 || l.next.Load() == first {
+		return
+	}
+	for end := clock().Add(limit); l.next.Load() != first && clock() < end; {
+	}
+}
 
 // Add puts in an item that stands for count numbers from first.
 func (l *Line[T]) Add(first, count uint64, item T, s Server[T]) {
@@ -66,7 +81,7 @@ func (l *Line[T]) AwaitRoom(s Server[T]) {
 // serve is called with l locked.
 func (l *Line[T]) serve(s Server[T]) {
 	for served := 0; !l.serving; served++ {
-		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return e.first == l.next })
+		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return e.first == l.next.Load() })
 		if i < 0 {
 			return
 		}
@@ -84,7 +99,7 @@ func (l *Line[T]) serve(s Server[T]) {
 		s.Serve(e.item)
 		l.mu.Lock()
 		l.serving = false
-		l.next += e.count
+		l.next.Add(e.count)
 	}
 }
 
