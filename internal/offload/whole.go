@@ -41,10 +41,22 @@ func (j *Joiner) ExtendSlice(w *Whole, offset int, payload []byte) bool {
 	if j.closed || j.n == len(j.parts) {
 		return false
 	}
-	j.add(payload)
+	// The kernel copies one long part faster than many short ones.
+	if last := j.parts[j.n-1]; adjoins(last, payload) {
+		j.parts[j.n-1] = last[:len(last)+len(payload)]
+		j.payload += len(payload)
+	} else {
+		j.add(payload)
+	}
 	if j.closed = offset+len(payload) == w.payload; j.closed {
 		flags := w.Info.L4 + tcpFlags
 		j.head[HeaderLen+flags] |= w.headers[flags] & lastOnly
 	}
 	return true
+}
+
+// adjoins reports whether b lies directly behind a, in the same buffer.
+func adjoins(a, b []byte) bool {
+	rest := a[len(a):cap(a)]
+	return len(b) > 0 && len(rest) >= len(b) && &rest[0] == &b[0]
 }

@@ -71,6 +71,7 @@ func (in *Inbound) Commit(now mono.Time) {
 	}
 	clear(in.opened)
 	in.opened = in.opened[:0]
+	in.packer.reset()
 }
 
 func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {

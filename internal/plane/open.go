@@ -21,6 +21,7 @@ const strayBuckets = 16381
 type Inbound struct {
 	writer
 	opened []datagram
+	packer packer
 	delivery
 	desk desk
 	// relayed takes the datagrams that arrive inside relay frames.
@@ -50,6 +51,7 @@ func (in *Inbound) Open(train Train, from Path, stamp int64, now mono.Time) {
 		p.drop(DropOverlaySource, 1)
 		return
 	}
+	in.packer.begin(train.Data)
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
 	for b := train.Data; len(b) > 0; {
 		n := min(len(b), train.Segment)
@@ -97,8 +99,9 @@ func (in *Inbound) unseal(b []byte, from *Path, stamp int64, now mono.Time) {
 		end := len(b) - wire.TagLen
 		_, err = k.Open(nil, nonce, b[end:], b[:end])
 		d.body = b[wire.HeaderLen:end]
+		in.packer.keep(b)
 	} else {
-		d.body, err = k.Open(b[wire.HeaderLen:wire.HeaderLen], nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
+		d.body, err = k.Open(in.packer.place(h, b), nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
 	}
 	if err != nil {
 		p.drop(DropBadTag, 1)

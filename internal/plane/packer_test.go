@@ -1,0 +1,44 @@
+package plane
+
+import (
+	"bytes"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/config"
+	"laneway/internal/wire"
+)
+
+// GRO can put datagrams of any kind in one train.
+func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
+	k, iv := newKey(config.CipherAES, secret{}), new(nonce)[:]
+	cargoes := []wire.Cargo{wire.CargoHead, wire.CargoSlice, wire.CargoSlice, wire.CargoBare}
+	rapid.Check(t, func(t *rapid.T) {
+		var p packer
+		var sent, opened [][]byte
+		for range rapid.IntRange(1, 3).Draw(t, "trains") {
+			var train []byte
+			size := rapid.IntRange(1, 200).Draw(t, "size")
+			for _, cargo := range rapid.SliceOfN(rapid.SampledFrom(cargoes), 1, 20).Draw(t, "cargoes") {
+				header := (&wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(cargo, 0)}).Append(nil)
+				body := bytes.Repeat([]byte{byte(len(sent))}, size)
+				train, sent = k.Seal(append(train, header...), iv, body, header), append(sent, body)
+			}
+			p.begin(train)
+			for n := size + wire.Overhead; len(train) > 0; train = train[n:] {
+				h, _ := wire.ParseHeader(train) // as written above
+				body, err := k.Open(p.place(h, train[:n]), iv, train[wire.HeaderLen:n], train[:wire.HeaderLen])
+				if err != nil {
+					t.Fatalf("datagram %d was overwritten before its turn", len(opened))
+				}
+				opened = append(opened, body)
+			}
+		}
+		for i := range sent {
+			if !bytes.Equal(opened[i], sent[i]) {
+				t.Fatalf("body %d was overwritten", i)
+			}
+		}
+	})
+}
