@@ -30,6 +30,7 @@ double, but TCP sees about as many loss events. At 0.1% loss slices retransmitte
 ## What went wrong
 
 Slicing every super-packet hurt with 1,000 transfers. Those are two or three segments long, and each ended in a short slice, which ends a segmented send.
-Sending took 20% of the time, and 10% once only super-packets of 24 KiB or more were sliced.
+Sending took 20% of the time, and 10% once only super-packets of 24 KiB or more were sliced. Whole segments also let the receiver
+[join a flow's short super-packets](threading.md#bottleneck-3-a-thousand-flows) into one write.
 
 The same mechanism serves a path narrower than the TUN's MTU: the slices are just shorter, and a packet that is not TCP is put together again.
