@@ -94,7 +94,8 @@ raw `ppoll` is running code, so it interrupted every idle sweeper every 10 ms.
 | That, with helpers until 16 threads are busy | 21.8, 24.7 | 1.25, 1.31 |
 
 On a second VM the last three were level, at 27 to 31. Beside the rival there, on three seeds: 29.7 (24.9–30.0) against 25.0 (24.4–26.2). The receiver's sockets now
-overflow, so we resend more than the rival (540,000 segments against 420,000), and one run in three counted 3,081 late drops, whose cause was not found.
+overflow, so we resend more than the rival (540,000 segments against 420,000), and two runs in six counted 3,000 to 4,000 late drops, where there had been under 40.
+The guess, not checked, is that a moved flow outwaits its marker in those full sockets.
 
 In the final table the naps and batches look dearer than they did here. With policers the baseline reached 80% of capacity on one seed, against 63 to 69% now, and it
 was also ahead from cold and with 16 hosts pulling. Naps proved to be the cause [with policers](search.md#policers), where a tunnel now takes none. The other two were matters of placement.
