@@ -11,6 +11,7 @@ import (
 // Why a lane changed port pair.
 const (
 	ReasonDead    = "path dead"
+	ReasonDeaf    = "the peer's port is silent"
 	ReasonLossy   = "path lossy"
 	ReasonShared  = "shared a bottleneck"
 	ReasonTrial   = "trying another path"
@@ -67,7 +68,7 @@ func (k *link) drain(l *lane, reason string) time.Duration {
 
 // salvage sends again, on a path that works, the ends of the TCP flows that a bad one may have cut short.
 func (l *lane) salvage(path plane.Path, reason string, now mono.Time) {
-	if reason == ReasonDead || reason == ReasonLossy {
+	if reason == ReasonDead || reason == ReasonLossy || reason == ReasonDeaf {
 		l.Resend(path, uint64(l.reached), now)
 	}
 }
@@ -106,6 +107,8 @@ func (k *link) record(l *lane, to *pair, reason string, now mono.Time) {
 	switch reason {
 	case ReasonDead:
 		k.m.stats.Failovers++
+		log = k.m.opts.Log.Info
+	case ReasonDeaf:
 		log = k.m.opts.Log.Info
 	case ReasonRekey:
 		k.m.stats.Rekeys++

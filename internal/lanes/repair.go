@@ -157,6 +157,10 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 		}
 		s.add(l.pair, l, size, copies)
 	}
+	// A lane that works shows whether the peer is answering probes at all.
+	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return k.working(l, now) }); i >= 0 {
+		s.add(k.lanes[i].pair, k.lanes[i], size, 1)
+	}
 	if !inUse(k.lanes, k.home) {
 		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
 	}
@@ -166,6 +170,10 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	}
 	s.addCandidates(k.candidates(n), size)
 	k.start(s, now)
+}
+
+func (k *link) working(l *lane, now mono.Time) bool {
+	return l.pair != nil && l.suspicion == trusted && k.delivering(l, now)
 }
 
 func (k *link) repaired(s *survey, now mono.Time) {
@@ -182,7 +190,7 @@ func (k *link) repaired(s *survey, now mono.Time) {
 		k.stuck(s, true, now)
 		return
 	}
-	if s.answered > 0 && !slices.ContainsFunc(bad, func(t *target) bool { return !s.deafPort(t.pair.path.Addr) }) {
+	if slices.ContainsFunc(bad, func(t *target) bool { return s.deafPort(t.pair.path.Addr) }) {
 		if k.repair.deafSince = cmp.Or(k.repair.deafSince, now); now.Sub(k.repair.deafSince) < deafPatience {
 			k.fail(&k.repair.retry, firstRepairRetry, deafPatience/4, now)
 			return
@@ -191,22 +199,20 @@ func (k *link) repaired(s *survey, now mono.Time) {
 	k.judgePool(s, now)
 	// The base is served first, then the lanes with flows.
 	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
-	works := len(found) > 0 || slices.ContainsFunc(k.lanes, func(l *lane) bool {
-		return l.pair != nil && l.suspicion == trusted && k.delivering(l, now)
-	})
+	works := len(found) > 0 || slices.ContainsFunc(k.lanes, func(l *lane) bool { return k.working(l, now) })
 	stuck := false
 	for _, t := range bad {
 		l := t.lane
 		spare := slices.IndexFunc(found, func(c *target) bool { return c.pair.path != k.home || l.number == 0 })
 		switch {
 		case spare >= 0:
-			k.replace(l, s.heard(l), found[spare].pair, now)
+			k.replace(l, s.reason(l), found[spare].pair, now)
 			found = slices.Delete(found, spare, spare+1)
 		case t.got > 0 || s.heard(l) && l.pair.queued(): // lossy, but so is everything else
 			k.fail(&l.lossChecks, lossCheckGap, maxLossyRetry, now)
 			l.suspicion = trusted
-		case works && l.number != 0:
-			k.unsteer(l, reasonFor(s.heard(l)), now)
+		case works && l.number != 0 && s.answered > 0:
+			k.unsteer(l, s.reason(l), now)
 		default:
 			stuck = true
 		}
@@ -236,7 +242,7 @@ func (s *survey) heard(l *lane) bool {
 		slices.ContainsFunc(s.targets, func(t *target) bool { return t.lane == l && t.got > 0 })
 }
 
-// deafPort reports whether many pairs to one port of the peer were probed, and none answered.
+// deafPort reports whether many pairs to one port of the peer were probed and none answered, while some other did.
 func (s *survey) deafPort(remote netip.AddrPort) bool {
 	tried := 0
 	for _, t := range s.targets {
@@ -250,7 +256,7 @@ func (s *survey) deafPort(remote netip.AddrPort) bool {
 			tried++
 		}
 	}
-	return tried >= deafPairs
+	return tried >= deafPairs && s.answered > 0
 }
 
 // onlySmallAnswered reports whether some probe got through, but none of full size on any pair.
@@ -258,20 +264,24 @@ func (s *survey) onlySmallAnswered() bool {
 	return s.answered > 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.size > 0 && t.got > 0 })
 }
 
-func reasonFor(heard bool) string {
-	if heard {
+// reason says why l must leave a pair that failed in s.
+func (s *survey) reason(l *lane) string {
+	switch {
+	case s.heard(l):
 		return ReasonLossy
+	case s.deafPort(l.pair.path.Addr):
+		return ReasonDeaf
 	}
 	return ReasonDead
 }
 
-func (k *link) replace(l *lane, heard bool, to *pair, now mono.Time) {
+func (k *link) replace(l *lane, reason string, to *pair, now mono.Time) {
 	if now.Sub(l.movedAt) > 4*maxLossyRetry {
 		l.lossChecks.tries = 0
 	}
 	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
 	l.pair.failed = now
-	k.steer(l, to, reasonFor(heard), now)
+	k.steer(l, to, reason, now)
 }
 
 // stuck follows a repair that left some lane on a pair that does not work.
