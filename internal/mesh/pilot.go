@@ -221,17 +221,19 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	p.follow(t, plan, now)
-	if searching && plan.Port != origin {
+	moved := searching && plan.Port != origin
+	if moved {
 		p.count.PortMoves++
 		before.Port = origin
 		p.move(t, before, t.Path(), "the path stopped answering", now)
-		// After crossed handshakes the peer may be sending on one of our spares, even a closed
-		// one if the close was lost, and it roams each tunnel apart.
-		for _, spare := range t.peer.tunnels {
-			if spare != t && spare.stage != unconfirmed && !spare.Laneway() {
-				spare.SetPath(t.Path())
-				p.test(spare, now)
-			}
+	}
+	// After crossed handshakes, or by swapping back to a replaced tunnel, the peer may be sending on one
+	// of our spares, even a closed one if the close was lost, and it roams each tunnel apart.
+	for _, spare := range t.peer.tunnels {
+		left := t.primary() && spare.Path().Port != plan.Port && spare.Path().Addr == t.Path().Addr && !t.relayed()
+		if spare != t && spare.stage != unconfirmed && !spare.Laneway() && (moved || left) {
+			spare.SetPath(t.Path())
+			p.test(spare, now)
 		}
 	}
 }
