@@ -83,3 +83,20 @@ The checker also became stricter. A bad path excuses a stock pair only if it car
 |---|---|---|---|---|
 | Without tails | 121697949 | 10 min | 2, one of them for a Laneway host's packet on a dead path | Both |
 | With tails | 461054662 | 12 min | 4, on two connections that lost stock's ACKs together twice | All |
+| With tails | 121697949 | 30 min | 12, and a curl that ran out of time | 9 |
+
+With and without tails, `lanelab bench flows1000` gave medians of 22.6 and 21.1 Gbit/s, with ranges of 17 to 26 on a busy machine.
+
+**The 30-minute run failed.** One of the nine was in a Laneway pair: 6.79 s, after a pause, with two flights lost and no failover to resend them. The rest:
+
+| Failure | Cause | Now |
+|---|---|---|
+| 3.06 s and 3.48 s, with stock | After a partition, and after a pause, a new tunnel replaced the old. For 4.0 and 1.9 s stock then sent over a dead path, while our data and tests stayed on a live one. That it had swapped back to the old tunnel is inferred | Each answered test brings the spare tunnels to the primary's port. 56 two-host trials did not reproduce it, so it is not shown to be cured |
+| 3.33 s, with stock | Three SYNs were lost in a row on a path with no fault. A full queue is inferred | Open. A stock pair does not leave a crowded path |
+| curl took over 120 s | Its hosts had five faults meanwhile, and its path was narrow and then flapped. One stall was 68.7 s | Open. TCP's back-off is inferred |
+
+A run of 40 s (seed 801848387) showed one more, which is open. Laneway restarted, and 0.9 s after the new tunnel formed, stock went back to
+sending to the listen port, it seems on its old tunnel. A recv_error would end that, but it must come from the listen port, whose way back was dead. The stalls were 3.1 s.
+
+The checker at first forgot an outage after 32 quick ACKs. TCP lowers its timeout once in a round trip, however many ACKs that holds, and a
+paced flow still had 2.7 s by then. It now counts round trips.
