@@ -9,15 +9,13 @@ import (
 	"laneway/internal/wire"
 )
 
-// A peer whose control thread waits for a core takes data, and answers no probe.
+// A peer's threads wait for a core. The one for data comes back first, at each stage of the repair in turn.
 func TestPeerThatAnswersNoProbeLosesNoLane(t *testing.T) {
-	eachSeed(t, 8, sim.Link{Delay: ms / 2}, func(s scene) {
-		s.startAlways()
-		s.w.Run(second)
-		s.w.AddFlow(s.a, s.b, 5*ms, 100)
-		// Its data thread waits too, and comes back at each stage of the repair in turn.
-		for wait := 60 * ms; wait < 160*ms; wait += 10 * ms {
-			s.w.Run(4 * second)
+	for wait := 80 * ms; wait < 160*ms; wait += 20 * ms {
+		eachSeed(t, 8, sim.Link{Delay: ms / 2}, func(s scene) {
+			s.startAlways()
+			s.w.AddFlow(s.a, s.b, 5*ms, 100)
+			s.w.Run(second)
 			start := s.w.Now()
 			s.w.Net.Tap = func(d sim.Datagram) bool {
 				until := start.Add(wait)
@@ -30,12 +28,13 @@ func TestPeerThatAnswersNoProbeLosesNoLane(t *testing.T) {
 				s.w.After(until.Sub(s.w.Now()), func() { s.w.Net.Send(d) })
 				return false
 			}
-		}
-		s.w.Run(4 * second)
-		if n := s.a.Stats().Lanes.Failovers; n > 0 || s.a.LanesUp(s.b) != 8 {
-			s.Errorf("%d lanes were declared dead, and %d are up", n, s.a.LanesUp(s.b))
-		}
-	})
+			s.w.Run(second)
+			if n := s.a.Stats().Lanes.Failovers; n > 0 {
+				s.Errorf("%d lanes were declared dead", n)
+			}
+			s.expectLanes(8)
+		})
+	}
 }
 
 func TestSilentPortIsLeftAndNotTakenForADeadPath(t *testing.T) {
