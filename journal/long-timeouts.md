@@ -100,3 +100,7 @@ sending to the listen port, it seems on its old tunnel. A recv_error would end t
 
 The checker at first forgot an outage after 32 quick ACKs. TCP lowers its timeout once in a round trip, however many ACKs that holds, and a
 paced flow still had 2.7 s by then. It now counts round trips.
+
+Of 15 runs of 40 s on fresh seeds, on a heavily loaded machine, 2 failed. The other (seed 694194830) stalled for 3.15 s with no dead path and a
+timeout of 0.44 s. Its stock sender, which the lab paces, sent in bursts 1.6 s apart, and part of one was lost. So the lab's own pacing can
+make a stall, and the checker counts it.
