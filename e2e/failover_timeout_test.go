@@ -8,6 +8,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
 )
 
 // An earlier outage can leave TCP with a timeout of many seconds. A route's rto_min stands in for that.
@@ -43,4 +44,21 @@ func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 			t.Logf("the byte took %v", time.Since(start).Round(time.Millisecond))
 		})
 	}
+}
+
+// At its next check, 5 s after a tunnel formed, Nebula returns to it if it had traffic. The
+// recv_error that would end that tunnel counts only from our listen port, whose path is dead.
+func TestStockLeavesATunnelThatARestartLost(t *testing.T) {
+	t.Parallel()
+	l, n := newFleet(t, lab.Options{}, roomyIfStock(t, stock.Latest), software(t, ours))
+	old, restarted := n[0], n[1]
+	old.reach(restarted, patience)
+	load := startLoad(t, old.v4(), restarted.v4(), traffic.BulkOptions{}, modestUDP)
+	time.Sleep(3500 * time.Millisecond)
+	restarted.Kill()
+	check(t, l.Blackhole(basePaths(l, old, restarted)[1], lab.Reverse, true))
+	check(t, restarted.Start())
+	restarted.reach(old, patience)
+	time.Sleep(outage)
+	load.finish().stallsAtMost(failoverLimit)
 }

@@ -20,6 +20,10 @@ const (
 	// maxTold is how many indexes are answered once, outside the budget, in that
 	// time. Otherwise the tests of the first peers told use it up, and the rest wait.
 	maxTold = 16384
+	// settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
+	settleTime = 300 * time.Millisecond
+	// lookGap spaces out the searches of every tunnel for the sender of such packets.
+	lookGap = 50 * time.Millisecond
 )
 
 // recvErrors sends and takes the message that says "I do not know this index".
@@ -33,6 +37,7 @@ type recvErrors struct {
 	started mono.Time
 	budget  *rate.Limiter
 	told    map[wire.Index]bool
+	looked  mono.Time
 }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
@@ -50,6 +55,7 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	copies := 1
 	if now.Sub(r.started) < youthTime && h.Type < wire.TypeLaneData && h.Reserved == 0 {
 		copies = youngCopies
+		r.outbid(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
 		r.count.Tx.RecvError++
@@ -71,6 +77,25 @@ func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
 	}
 	r.told[index] = true
 	return true
+}
+
+// outbid makes one more tunnel to a stock peer that has gone back to one that our restart
+// lost. Our recv_errors are not reaching it, but it takes up each new tunnel at once.
+func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
+	if !r.told[index] || now.Sub(r.looked) < lookGap {
+		return
+	}
+	r.looked = now
+	for _, t := range r.table.all() {
+		if !t.primary() || t.Laneway() || t.peer.outbid || t.Path().Addr != from.Addr || t.Path().Port == from.Port {
+			continue
+		}
+		// Anyone can send such packets, so the peer's own must have stopped.
+		if now.Sub(max(t.created, t.Activity().DataHeard)) >= settleTime {
+			t.peer.outbid = true
+			r.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
+		}
+	}
 }
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {

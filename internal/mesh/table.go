@@ -60,6 +60,8 @@ type peer struct {
 	primary *tunnel
 	// time is the Time field of the last handshake that the peer proved to be its own.
 	time uint64
+	// outbid says that an unknown index has caused a handshake, which it may do once.
+	outbid bool
 }
 
 // roundTrip times test requests. They carry nothing to match a reply by, so, as
