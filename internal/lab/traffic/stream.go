@@ -76,18 +76,26 @@ func addAt(timeline []int64, tick int, n int64) []int64 {
 	return timeline
 }
 
+// minChunk is the least that a paced stream writes at once.
+const minChunk = 4096
+
 // sendStream sends the seed's stream until limit bytes are out or ctx ends,
-// then closes its direction. A rate, in bits a second, is kept by the kernel.
+// then closes its direction. A rate is in bits a second.
 func sendStream(ctx context.Context, s socket, seed uint64, limit int64, rate float64) (sent int64, err error) {
 	defer func() { _ = unix.Shutdown(int(s), unix.SHUT_WR) }() // the receiver's count shows a failure
 	file, err := patternFile()
 	if err != nil {
 		return 0, err
 	}
-	chunk := int64(maxChunk)
-	if rate > 0 {
+	chunk, pause := min(maxChunk, int64(rate/8/50)), time.Duration(0)
+	switch {
+	case rate == 0:
+		chunk = maxChunk
+	case chunk < minChunk:
+		// The kernel would send a backlog as one super-packet, and then nothing for seconds.
+		chunk, pause = minChunk, time.Duration(8*minChunk/rate*float64(time.Second))
+	default:
 		// Little is queued ahead, so that a slow stream ends when told to.
-		chunk = min(chunk, max(int64(rate/8/50), 4096))
 		if err := errors.Join(
 			unix.SetsockoptUint64(int(s), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, uint64(rate/8)),
 			unix.SetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int(chunk)),
@@ -95,7 +103,7 @@ func sendStream(ctx context.Context, s socket, seed uint64, limit int64, rate fl
 			return 0, fmt.Errorf("set the rate: %w", err)
 		}
 	}
-	for fd := int(file.Fd()); sent < limit && ctx.Err() == nil; {
+	for fd := int(file.Fd()); sent < limit && ctx.Err() == nil; Sleep(ctx, pause) {
 		offset := int64(phase(seed, sent))
 		n, err := unix.Sendfile(int(s), fd, &offset, int(min(chunk, limit-sent)))
 		if err != nil && !errors.Is(err, unix.EINTR) {
