@@ -126,7 +126,7 @@ func printVerdicts(w io.Writer, verdicts []chaos.Verdict) {
 		fmt.Fprintf(w, "%-9s %s (%d %s)\n", word, v.Promise, v.Checked, v.Unit)
 		printSome(w, v.Violations)
 		if len(v.Notes) > 0 {
-			fmt.Fprintf(w, "          not counted, as TCP was waiting out a timeout that the tunnel did not cause: %d\n", len(v.Notes))
+			fmt.Fprintf(w, "          not counted, as TCP was waiting out a long timeout after an outage or a lost SYN: %d\n", len(v.Notes))
 			printSome(w, v.Notes)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	longTimeout = time.Second
 	// oneRetry is how long a SYN waits for its answer if only the first try is lost.
 	oneRetry = 1500 * time.Millisecond
+	// newConnection is how long that retry may be blamed for.
+	newConnection = 10 * time.Second
 )
 
 func (f Fault) hits(p Pair) bool { return f.Host == p.From || f.Host == p.To }
@@ -64,14 +66,18 @@ func (r *Record) traceOf(t *Transfer, from, to time.Duration) *Stall {
 }
 
 // tcpsOwn reports whether the trace proves that TCP's timers made a stall, and not the tunnel. It takes all of:
-// the tunnel lost too little to stall an ordinary TCP, a kernel shows a long timeout, and what lengthened it
+// the tunnel lost too little to stall an ordinary TCP, a kernel shows a timeout long enough for this one, and what lengthened it
 // was a fault outside the promise or the one retry of a SYN.
 func (r *Record) tcpsOwn(s *Stall) bool {
 	if s == nil || s.Upset == nil || s.lossSpan() > briefLoss || s.timeout() < longTimeout {
 		return false
 	}
+	// The brief loss can take one retry, which doubles the next wait.
+	if s.Last-s.First > min(3*s.timeout()+slack, recoveryLimit) {
+		return false
+	}
 	u := s.Upset
-	return u.Opening && u.Last-u.First < oneRetry ||
+	return u.Opening && u.Last-u.First < oneRetry && s.First-u.Last < newConnection ||
 		u.First < s.First && slices.ContainsFunc(r.Faults, func(f Fault) bool { return r.outside(f, s.Pair, u.First, min(u.Last, s.First)) })
 }
 

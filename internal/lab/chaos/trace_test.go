@@ -80,6 +80,7 @@ func TestOnlyTheTraceLaysAStallOnTCP(t *testing.T) {
 		"one loss after a partition": {func(s *script) { outage(s); s.deliver(5 * sec); s.deliver(5100*ms, 9*sec) }, 5 * sec, 4 * sec, partition, true},
 		"losses that go on":          {func(s *script) { outage(s); s.deliver(5 * sec); s.deliver(5100*ms, 6300*ms, 9*sec) }, 5 * sec, 4 * sec, partition, false},
 		"an ordinary timeout":        {func(s *script) { outage(s); s.deliver(5 * sec); s.deliver(5100*ms, 9*sec) }, 5 * sec, 400 * ms, partition, false},
+		"longer than its timeout":    {func(s *script) { outage(s); s.deliver(4500 * ms); s.deliver(4600*ms, 9*sec) }, 4500 * ms, sec, partition, false},
 		"after the tunnel's outage":  {func(s *script) { outage(s); s.deliver(5 * sec); s.deliver(5100*ms, 9*sec) }, 5 * sec, 4 * sec, Fault{Kind: Blackhole, At: sec, For: 6 * sec}, false},
 		"calm since the partition": {func(s *script) {
 			outage(s)
