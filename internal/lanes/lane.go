@@ -105,10 +105,8 @@ func (k *link) record(l *lane, to *pair, reason string, now mono.Time) {
 
 	log := k.m.opts.Log.Debug
 	switch reason {
-	case ReasonDead:
+	case ReasonDead, ReasonDeaf:
 		k.m.stats.Failovers++
-		log = k.m.opts.Log.Info
-	case ReasonDeaf:
 		log = k.m.opts.Log.Info
 	case ReasonRekey:
 		k.m.stats.Rekeys++

@@ -134,8 +134,9 @@ func (c census) casualties(before census, host string, born births) (found []str
 	}
 	for _, is := range c[host].Peers {
 		for _, move := range is.Moves {
-			if born.live(c[host], is) && move.Reason == lanes.ReasonDead && move.Time.After(before[host].Host.Time) {
-				found = append(found, fmt.Sprintf("%s declared lane %d to %s dead, and moved it from %s to %s", host, move.Lane, is.Name, move.From, move.To))
+			failed := move.Reason == lanes.ReasonDead || move.Reason == lanes.ReasonDeaf
+			if born.live(c[host], is) && failed && move.Time.After(before[host].Host.Time) {
+				found = append(found, fmt.Sprintf("%s moved lane %d to %s from %s to %s: %s", host, move.Lane, is.Name, move.From, move.To, move.Reason))
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func TestJudgeCatchesPlantedFaults(t *testing.T) {
 		"0 of 1 lanes":         func(p *api.Peer) { p.Lanes[0].State = api.LaneOpening },
 		"different tunnels":    func(p *api.Peer) { p.RemoteIndex++ },
 		"lost its live tunnel": func(p *api.Peer) { p.LocalIndex++ },
-		"declared lane 0":      func(p *api.Peer) { p.Moves = dead },
+		"moved lane 0":         func(p *api.Peer) { p.Moves = dead },
 	} {
 		before, after := pair(10*time.Second), pair(20*time.Second)
 		plant(&after["hub"].Peers[0])
