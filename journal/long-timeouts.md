@@ -95,12 +95,15 @@ With and without tails, `lanelab bench flows1000` gave medians of 22.6 and 21.1 
 | 3.33 s, with stock | Three SYNs were lost in a row on a path with no fault. A full queue is inferred | Open. A stock pair does not leave a crowded path |
 | curl took over 120 s | Its hosts had five faults meanwhile, and its path was narrow and then flapped. One stall was 68.7 s | Open. TCP's back-off is inferred |
 
-A run of 40 s (seed 801848387) showed one more, which is open. Laneway restarted, and 0.9 s after the new tunnel formed, stock went back to
+A run of 40 s (seed 801848387) showed one more. Laneway restarted, and 0.9 s after the new tunnel formed, stock went back to
 sending to the listen port, it seems on its old tunnel. A recv_error would end that, but it must come from the listen port, whose way back was dead. The stalls were 3.1 s.
+`TestStockLeavesATunnelThatARestartLost` reproduces it with Nebula 1.11.1, which returns to any tunnel that had traffic at its last check.
+Nebula takes up a new tunnel at once, so a host now makes one more when packets for a lost tunnel keep coming to another port and the live one's data has stopped.
+The gap went from 3.0 s to 0.4 s. Those packets are unauthenticated, so it happens once for a peer, and only in the first 20 s.
 
 The checker at first forgot an outage after 32 quick ACKs. TCP lowers its timeout once in a round trip, however many ACKs that holds, and a
 paced flow still had 2.7 s by then. It now counts round trips.
 
 Of 15 runs of 40 s on fresh seeds, on a heavily loaded machine, 2 failed. The other (seed 694194830) stalled for 3.15 s with no dead path and a
 timeout of 0.44 s. Its stock sender, which the lab paces, sent in bursts 1.6 s apart, and part of one was lost. So the lab's own pacing can
-make a stall, and the checker counts it.
+make a stall. Streams under 1.6 Mbit/s are now paced by the clock, and no longer by the kernel.

@@ -1,6 +1,6 @@
 # Storms of 900 daemons
 
-All runs shared a 32-vCPU VM with other work, at load averages from 30 to 250. Two runs of one build could differ threefold, so
+Most runs shared a 32-vCPU VM with other work, at load averages from 30 to 250. Two runs of one build could differ threefold, so
 we trusted profiles and counters over times. [docs/scale.md](../docs/scale.md) has the last figures.
 
 ## The first bottleneck was the lab
@@ -49,13 +49,54 @@ within the noise, and a thread of low priority can hold up the collector's pause
 nice −10, to shut out the other work, made things worse: lanes took up to 7.4 s, and dozens were declared dead. We suspect that it
 starved the kernel's softirq threads.
 
+## Protecting the running transfer
+
+A hub that opened 7,200 lanes in 1.1 s spent about two of its four cores on it, and the transfer wanted three. Its profile had 1.3 s of
+lane key exchanges, 0.8 s of control and 0.6 s of collection. The target allows 5 s, so we spent some of it. One run each, as peers
+arrive and then restart, with other work on the machine:
+
+| Attempt | Last lane | Transfer's worst second | Worst ping, ms | Memory, MB |
+|---|---|---|---|---|
+| Before | 1.9, 1.7 s | 69, 89% | 87, 18 | 119, 174 |
+| Lanes paced to 4,800 key operations a second, and send buffers grown in fewer steps | 3.5, 3.3 s | 75, 79% | 17, 17 | 131, 156 |
+| Base handshakes take from that allowance (kept) | 3.6, 3.5 s | 103, 87% | 11, 11 | 128, 154 |
+| The same with the collector off, to see its share | 3.5, 3.7 s | 79, 83% | 8.0, 6.3 | 350, 676 |
+| With it on, and 10 Ps in place of 24, so fewer collector threads | 3.9, 4.2 s | 75, 89% | 20, 18 | 110, 134 |
+| `GOGC` 33 in place of 50 | 3.9, 4.4 s | 103, 92% | 12, 18 | 106, 137 |
+
+The last two were within the noise, and were dropped. The 103% was luck: on a quiet VM, alternating with the commit before, the worst
+second went only from 49–56% to 53–72%. Memory after a restart went from 158–161 MB to 117–125, and lanes from 1.7–2.1 s to 3.7–3.8.
+
+We had blamed the lanes, but with lanes off the transfer keeps 49 to 73%. So the bottleneck is now the 900 base handshakes, which take
+0.6 s. Next: pace those too while a transfer runs, to about 1.5 s, and give the witness a process apart from the lab's 900 pingers.
+
+## An idle hub
+
+180 punches a second cost 1.4 to 2.2% of a core. Ours already left on a shared timer, but each that arrived woke a worker.
+The socket group's sorting program now sends one-byte datagrams to a socket that no thread waits on, and the sweep empties it every 2 s: 0.42 to 0.48%.
+A filter that drops them would be simpler, but the kernel would count each as a lost datagram.
+
+## Starved peers, again
+
+Two storms of about ten still had a lane declared dead, so we ran 500 peers on 6 cores and printed each survey before a failover.
+
+| What the surveys showed | Change |
+|---|---|
+| No probe was answered at all, but a report on the base counted as proof that the peer was well, so eight idle lanes were retired | A repair also probes a lane that works, and retires nothing if all are silent |
+| The listen port was silent and so was one pool port, so the rule for a silent port did not apply | Any silent port makes the whole repair wait |
+| The listen port stayed silent for over 800 ms | The move now names that cause, and drains without loss. It still counts as a failover |
+
+At first the last kind was left out of the failover count. A review found that this hid nine moves that the storm's check used to catch, and it was put back.
+
+In three such overloaded runs the fleet had not settled after a minute. In the one that we examined, the hub was idle, and a lighthouse with 0.7 of a core spent
+half of it sending probes, echoes and punches. An urgent probe makes its receiver check its own pairs, so two slow hosts can keep each other probing.
+We tried letting an idle tunnel heed an urgent probe only every 10 s, and ask for no punch when nothing had answered. Four more overloaded
+storms with that and four without all settled, so it showed no gain and was dropped. The runs on the quiet VM had it in.
+
 ## Not solved
 
-- The witness's transfer falls below 80%, and its ping passes 10 ms. It does so even when a lighthouse is the target and the hub is
-  left alone, so the hub's share cannot be told from the machine's. It needs a quiet machine, or the peers on other machines.
-- In two of the last five storms of arriving or restarting peers, the hub's sockets or queues dropped 43,000 and 66,000 datagrams, with
-  no extra probing, and the transfer fell to 5% and 9%. The cause is unknown.
-- An idle hub takes 1.4% of a core for 180 punches a second each way. Half of its profile is system calls, and the rest is spread thin.
+- In two early storms the hub's sockets or queues dropped 43,000 and 66,000 datagrams, and the transfer fell to 5% and 9%. The cause is unknown.
+- With 500 peers on 6 cores, a tunnel was lost twice in about twenty storms: a lighthouse's to a peer, and the hub's to the witness.
 
 ## The drill
 
