@@ -19,6 +19,8 @@ const (
 	drainTime = 2 * time.Second
 	// followTime is how long we wait for a peer whose turn it is to close. Stock never does.
 	followTime = 3 * drainTime
+	// maxCloses bounds how often a close is repeated.
+	maxCloses = 3
 	// maxLivePerPeer is Nebula's own bound.
 	maxLivePerPeer = 5
 )
@@ -118,12 +120,15 @@ func (r *roster) promote(t *tunnel, now mono.Time) {
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
 func (r *roster) retire(t *tunnel, now mono.Time) {
-	since := now
+	since, closes := now, 0
 	t.retirement = r.timers.New(func(now mono.Time) {
 		primary := t.peer.primary
 		switch {
 		case !r.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 			return
+		case t.stage == closing && t.Laneway() && closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
+			r.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
+			closes++
 		case t.stage == closing || restarted(t, primary):
 			r.remove(t, "replaced", now)
 			return
@@ -141,7 +146,12 @@ func (r *roster) retire(t *tunnel, now mono.Time) {
 
 func (r *roster) sendClose(t *tunnel, now mono.Time) {
 	r.count.Tx.Close++
-	t.Send(wire.TypeClose, 0, nil, now)
+	// Only the primary is kept on a path that works.
+	guide := t
+	if p := t.peer.primary; p != nil && p.Laneway() && t.Laneway() && !p.relayed() && !t.relayed() && p.Path().Addr.Addr() == t.Path().Addr.Addr() {
+		guide = p
+	}
+	t.SendAlong(guide.Tunnel, wire.TypeClose, 0, nil, now)
 }
 
 // close tells the peer, and removes the tunnel.

@@ -28,7 +28,12 @@ func (t *Tunnel) flags(path *Path) uint16 {
 
 // Send seals one of Nebula's messages, and sends it on the path that works now.
 func (t *Tunnel) Send(typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
-	path := t.route()
+	t.SendAlong(t, typ, sub, body, now)
+}
+
+// SendAlong is Send on the path that works now for another tunnel to the same peer.
+func (t *Tunnel) SendAlong(other *Tunnel, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
+	path := other.route()
 	t.message(t.stockTx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
 }
 

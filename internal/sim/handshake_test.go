@@ -68,6 +68,37 @@ func TestBothEndsChooseAlikeWhenOneIsSlowToAnswer(t *testing.T) {
 	}
 }
 
+// A message 1 that is slow to arrive looks crossed to its sender alone. Only the close then brings the ends together.
+func TestEndsThatChoseDifferentlyAgreeThoughAPathDies(t *testing.T) {
+	for name, lostCloses := range map[string]int{"the close is sent": 0, "and lost once": 1} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				closes := 0
+				s.Net.Tap = func(d sim.Datagram) bool {
+					h, _ := wire.ParseHeader(d.Data)
+					if h.Type == wire.TypeHandshake && h.Counter == 1 && d.From == b.Listen() && s.Elapsed() < 20*ms {
+						s.After(20*ms, func() { s.Net.Send(d) })
+						return false
+					}
+					if h.Type == wire.TypeClose {
+						closes++
+					}
+					return h.Type != wire.TypeClose || closes > lostCloses
+				}
+				s.startAll()
+				flows := []*sim.Flow{s.AddFlow(a, b, 5*ms, 100), s.AddFlow(b, a, 5*ms, 100)}
+				s.run(500 * ms)
+				s.want(a.Peer(b).LocalIndex != b.Peer(a).RemoteIndex, "the ends chose alike")
+				s.Net.Links[s.Net.LinkOf(a.Listen(), b.Listen())].Dead = true
+				s.run(10 * second)
+				s.stallsAtMost(250*ms, flows)
+				s.check(sim.Agree(a, b))
+				s.want(handshakes(a, b) == 2, "%d handshakes", handshakes(a, b))
+			})
+		})
+	}
+}
+
 func TestFirstHandshakeStepsAroundDeadPaths(t *testing.T) {
 	kill := func(dead func(s scene, a, b *sim.Host)) func(scene, *sim.Host, *sim.Host) {
 		return func(s scene, a, b *sim.Host) {
