@@ -43,6 +43,8 @@ func (s *site) start(h *lab.Host, version string, o lab.DaemonOptions) node {
 	o.Relays, o.Peers = s.relays, append([]*lab.Host{}, o.Peers...)
 	if version == ours {
 		o.Settings = lab.Small().With(o.Settings)
+	} else {
+		o.Settings = roomy.With(o.Settings) // as in roomyIfStock
 	}
 	return startNode(s.t, h, o)
 }

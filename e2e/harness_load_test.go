@@ -26,7 +26,8 @@ type load struct {
 
 	t              testing.TB
 	name           string
-	stop           context.CancelFunc
+	began          time.Time
+	cancel         context.CancelFunc
 	done           sync.WaitGroup
 	tcpErr, udpErr error
 }
@@ -35,7 +36,7 @@ type load struct {
 // leave that protocol out.
 func startLoad(t testing.TB, from, to traffic.Endpoint, tcp traffic.BulkOptions, udp traffic.UDPOptions) *load {
 	ctx, stop := context.WithCancel(t.Context())
-	l := &load{t: t, name: from.Addr.String() + " to " + to.Addr.String(), stop: stop}
+	l := &load{t: t, name: from.Addr.String() + " to " + to.Addr.String(), began: time.Now(), cancel: stop}
 	if tcp.Streams > 0 {
 		l.done.Go(func() { l.tcp, l.tcpErr = traffic.Bulk(ctx, from, to, tcp) })
 	}
@@ -43,6 +44,12 @@ func startLoad(t testing.TB, from, to traffic.Endpoint, tcp traffic.BulkOptions,
 		l.done.Go(func() { l.udp, l.udpErr = traffic.UDP(ctx, from, to, udp) })
 	}
 	return l
+}
+
+// stop first gives a load that has only just been started the time to open its sockets and send.
+func (l *load) stop() {
+	time.Sleep(time.Until(l.began.Add(time.Second)))
+	l.cancel()
 }
 
 // loadBothWays starts the modest load from a to b and from b to a.

@@ -29,10 +29,10 @@ import (
 // patience bounds a wait for something that should take moments.
 const patience = 15 * time.Second
 
-// TestMain allows each running test two cores, unless -parallel says otherwise.
+// TestMain allows each running test three cores, unless -parallel says otherwise.
 // Tests mostly wait, so a small machine still runs three.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.NumCPU()/2))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.NumCPU()/3))); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
@@ -83,10 +83,12 @@ func roomyIfStock(t testing.TB, version string) lab.DaemonOptions {
 	t.Helper()
 	o := software(t, version)
 	if version != ours {
-		o.Settings = lab.Settings{"listen.read_buffer": 4 << 20, "tun.tx_queue": 10000}
+		o.Settings = roomy
 	}
 	return o
 }
+
+var roomy = lab.Settings{"listen.read_buffer": 4 << 20, "tun.tx_queue": 10000}
 
 // node is a daemon, with checks that end its test when they fail. Like t.Fatal,
 // they belong on the test's own goroutine.
