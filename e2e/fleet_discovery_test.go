@@ -229,6 +229,9 @@ func TestDiscoveryByDNSOnALighthouse(t *testing.T) {
 		old, dual := s.add("Old", "1.6.1", lab.DaemonOptions{}), s.add("dual", ours, lab.DaemonOptions{Cert: onlyV2})
 		old.reach(lighthouse, patience)
 		dual.reach(lighthouse, patience)
+		if version == ours {
+			lighthouse.status() // a tunnel carries packets an instant before its name is recorded, and this waits for that
+		}
 
 		var conn net.Conn
 		check(t, old.Host.Do(func() (err error) {
