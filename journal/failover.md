@@ -78,3 +78,12 @@ for the replies to end gave true times, but then one lost request used up the pa
 One packet lost while TCP is already backed off costs the whole of its next timeout. In one chaos run a partition ended, a path
 died a second later, and the 0.22 s failover took the retry that was due at 3.2 s. TCP then waited 3.4 s more. Only a tunnel that
 retransmits could prevent that. It now does, for one datagram of each flow: see [long timeouts](long-timeouts.md).
+
+## A close that met a dead path
+
+`TestFailoverFromABadPath` failed once with a second gap, of 1.1 s, 4 s after the path died. Both ends had begun a handshake at once. One
+message 1 was late, so only its sender saw the two as crossed, and each end sent on a different tunnel. That is harmless until the
+lower address closes its spare. But a spare is not repaired, so the close took the dead path, and the peer went on sending to an index that was gone.
+
+No rule can make the ends always judge alike, since each knows only its own times. So the close now takes the primary's path, and is repeated
+up to three times while data still arrives. In simulation the gap went from 0.7–1.0 s to under 0.25 s, with no third handshake.
