@@ -4,13 +4,50 @@ Runs of `lanelab chaos --path-mbit 50 --real-clients`, judged by a model that wr
 hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl, rsync and iperf3. A second script, which shares nothing with the
 checker, read each record.
 
-**The latest run failed, as did all before it.** Four promises held. The fourth held for UDP and between Laneway hosts. With a stock peer,
-TCP stalled for over 3 s twice with no excuse, and eight more times while it waited out a long timeout. The run was not repeated.
+**The latest run failed, as did all before it.** Four promises held. Promise 4 held for UDP, but TCP to a stock peer stalled for over 3 s
+three times with no excuse. Fifteen more stalls were excused as TCP waiting out a long timeout, one of them 7.91 s between Laneway hosts. The run was not repeated.
 
 ## The latest run
 
+30 minutes at commit `c7d23d8`, seed 482550580, with Nebula 1.6.1, 1.9.5 and 1.10.3. It had 400 path faults and 137 host faults, and ran on 8 of 32
+vCPUs of a busy machine, at a median load average of 32 over its last 18 minutes. The second script agreed with the checker, and found the same number of stalls to explain, 18.
+
+| Promise | Verdict | Figures |
+|---|---|---|
+| 1. Once, from the right peer | Held | None doubled, corrupt or from another sender, of 5,472,411 datagrams at Laneway hosts |
+| 2. In order | Held | Between Laneway hosts, 0 of 3,196,786 were out of order. From stock senders 99 of 2,275,625 were, at times all within 0.06 s of a handshake |
+| 3. One tunnel, stock's bytes | Held | 15,161,878 datagrams to stock hosts: none foreign, no spraying, and two tunnels in use for 0.05 s at most |
+| 4. UDP resumes in 3 s | Held | Outside excused faults, the worst gap was 0.66 s between Laneway hosts, and 0.90 s with a stock peer |
+| 4. TCP resumes in 3 s, between Laneway hosts | Held only by the excuse | Outside host faults, the worst stall was 7.91 s, and the next 2.04 s |
+| 4. TCP resumes in 3 s, with a stock peer | **Broken** | Stalls of 17.51, 13.83 and 3.34 s |
+| 4. TCP is byte-exact | Held | No wrong byte in 24.7 GB compared. Of 25,314 transfers, 187 failed with nothing received, all at a kill of one of their hosts |
+| 5. No orphans | Held | 24 tables on each of 3 hosts were empty, and every pair could talk before the close |
+
+All three misses were from one Laneway host to Nebula 1.6.1, a pair that also carried curl, rsync and iperf3. Each began with a loss while the pair's
+paths had no fault, so a full queue is inferred. The pair's UDP stalled only for the pause below.
+
+| Stall | At | Its trace |
+|---|---|---|
+| 17.51 s | 725.39 s | The sender's restart had left a timeout of 5.54 s. Two segments were lost, the retry fell in a pause of the receiver, and the next came 11.3 s later |
+| 13.83 s | 1690.09 s | The sender's pause had left a timeout of 4.43 s. One segment was lost, and so was its retry, still with no fault on the pair's paths. The next came 9.0 s later |
+| 3.34 s | 1173.74 s | The timeout was ordinary. Three segments were lost, and the retries at 0.23, 0.67 and 1.57 s, beside four bulk transfers of the same pair. The pair changed path only after 3.0 s |
+
+Stalls of over 3 s that were excused:
+
+| The stall | TCP, Laneway pair | TCP, with stock | Worst TCP | UDP |
+|---|---|---|---|---|
+| Met a fault of one of its hosts | 232 | 1,111 | 25.0 s and 29.6 s | 806 |
+| Was a stock pair's, on a path that dropped large packets | | 324 | 28.3 s | 98, up to 9.4 s |
+| Was a stock pair's, on a path that lost 30% or flapped | | 87 | 17.7 s | 0 |
+| Was laid on [TCP's long timeout](long-timeouts.md) | 1 | 14 | 7.91 s and 13.9 s | |
+
+In the 7.91 s stall, a partition had left a timeout of 7.73 s. One segment was then lost, 0.7 s after a path was blackholed, and no copy arrived before TCP's retry.
+The record does not give its lane, so it cannot tell a full queue from a failover that did not resend it.
+
+## The run before
+
 30 minutes at commit `9c70c63`, seed 60720324, with Nebula 1.6.1, 1.9.5 and 1.10.3. It had 399 path faults and 136 host faults, and ran on 8 of 32
-vCPUs beside the test suite, at a median load average of 32 and a peak of 243. It does not cover later changes, such as `7f8012f`'s to closing a spare tunnel.
+vCPUs beside the test suite, at a median load average of 32 and a peak of 243. It came before `7f8012f`'s change to closing a spare tunnel.
 
 | Promise | Verdict | Figures |
 |---|---|---|
@@ -99,8 +136,8 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
 | E | `85985d4` | 121697949 | 30 min | Promise 4 broken for TCP, by 8 stalls of 3.50 to 4.55 s, one between Laneway hosts |
 
 - **Order.** In B and C, 5 of 621,144 datagrams between Laneway hosts were out of order, while a path reordered and duplicated. That fits the bug that
-  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the latest
-  run had none in 6.5 million.
+  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the two
+  runs since had none in over 9 million.
 - **TCP.** All 11 stalls of B to D, of up to 25.6 s, and six of E's followed a pause, kill or partition of the connection's own host, while UDP beside them
   was back in 0.5 s. The record then held neither packets nor timers. That led to the traces and the resent tails in [long timeouts](long-timeouts.md).
 - **A wrong guess, half right.** The lab's own pacing of TCP was suspected, and ten minutes of `ss` showed no socket waiting 3 s on it. A later run showed
@@ -109,7 +146,7 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
 
 ## What the checker misses
 
-| Gap | In the latest run |
+| Gap | In the run at `9c70c63` |
 |---|---|
 | A stall that touches a fault outside the promise may last 60 s beyond it | TCP was back within 13.2 s of its host. A fault that starts up to 3 s into a stall excuses it too |
 | While TCP waits, it cannot show how long its path stayed dead | The pair's UDP can, but between Laneway hosts it may be on another lane |
