@@ -48,7 +48,7 @@ func (k *link) furnish(now mono.Time) mono.Time {
 func (k *link) furnished(s *survey, now mono.Time) {
 	bare, found := k.bare(), k.clean(s)
 	for i := range min(len(bare), len(found)) {
-		k.steer(bare[i], found[i].pair, "", now)
+		k.steer(bare[i], found[i].pair, reasonFirst, now)
 	}
 	k.search.hurry(now)
 	if len(found) >= len(bare) {

@@ -98,7 +98,7 @@ func (k *link) watch(now mono.Time) (busy bool) {
 		}
 		_, sent, bytes := l.Sent()
 		if sent >= k.m.opts.RekeyPackets || bytes >= plane.RekeyBytes {
-			k.steer(l, l.pair, ReasonRekey, now)
+			k.steer(l, l.pair, reasonRekey, now)
 			busy = true
 			continue
 		}

@@ -8,20 +8,6 @@ import (
 	"laneway/internal/wire"
 )
 
-// Why a lane changed port pair.
-const (
-	ReasonDead    = "path dead"
-	ReasonDeaf    = "the peer's port is silent"
-	ReasonLossy   = "path lossy"
-	ReasonShared  = "shared a bottleneck"
-	ReasonTrial   = "trying another path"
-	ReasonBack    = "the last path was faster"
-	ReasonSwapped = "swapped paths with another lane"
-	ReasonQuicker = "found a quicker path"
-	ReasonRoamed  = "peer moved"
-	ReasonRekey   = "rekey"
-)
-
 const (
 	maxMoves = 16
 	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
@@ -56,63 +42,63 @@ type lane struct {
 func (l *lane) full() bool { return l.pair.queued() || l.loss > fullLoss }
 
 // drain returns how long the peer should wait for the lane's leg when it is left for a reason.
-func (k *link) drain(l *lane, reason string) time.Duration {
+func (k *link) drain(l *lane, why reason) time.Duration {
 	switch {
-	case reason == ReasonDead:
+	case why.wait == waitNone:
 		return 0
-	case reason == ReasonLossy || reason == ReasonRoamed || l.loss > fullLoss:
+	case why.wait == waitBrief || l.loss > fullLoss:
 		return k.rtt + 10*time.Millisecond
 	}
 	return k.rtt + cleanDrain
 }
 
 // salvage sends again, on a path that works, the ends of the TCP flows that a bad one may have cut short.
-func (l *lane) salvage(path plane.Path, reason string, now mono.Time) {
-	if reason == ReasonDead || reason == ReasonLossy || reason == ReasonDeaf {
+func (l *lane) salvage(path plane.Path, why reason, now mono.Time) {
+	if why.resend {
 		l.Resend(path, uint64(l.reached), now)
 	}
 }
 
-// steer starts a new leg on p. The reason is empty for a lane that had no pair.
-func (k *link) steer(l *lane, p *pair, reason string, now mono.Time) {
-	l.salvage(p.path, reason, now)
-	if !l.Steer(p.path, k.drain(l, reason)) {
+// steer starts a new leg on p.
+func (k *link) steer(l *lane, p *pair, why reason, now mono.Time) {
+	l.salvage(p.path, why, now)
+	if !l.Steer(p.path, k.drain(l, why)) {
 		return
 	}
-	k.record(l, p, reason, now)
+	k.record(l, p, why, now)
 	l.pair, l.movedAt = p, now
 	l.health = health{lossChecks: l.lossChecks}
 }
 
 // unsteer leaves a lane without a pair, so that its flows take the others.
-func (k *link) unsteer(l *lane, reason string, now mono.Time) {
-	l.salvage(k.tunnel.Base().Path(), reason, now)
-	l.Retire(k.drain(l, reason))
-	k.record(l, nil, reason, now)
+func (k *link) unsteer(l *lane, why reason, now mono.Time) {
+	l.salvage(k.tunnel.Base().Path(), why, now)
+	l.Retire(k.drain(l, why))
+	k.record(l, nil, why, now)
 	l.pair, l.health, l.trial = nil, health{}, trial{}
 	k.opening.furnishing = backoff{}
 }
 
-func (k *link) record(l *lane, to *pair, reason string, now mono.Time) {
-	if reason == "" {
+func (k *link) record(l *lane, to *pair, why reason, now mono.Time) {
+	if why.text == "" {
 		return
 	}
-	move := Move{At: now, Lane: l.number, From: k.describe(l.pair), To: k.describe(to), Reason: reason}
+	move := Move{At: now, Lane: l.number, From: k.describe(l.pair), To: k.describe(to), Reason: why.text}
 	if len(k.moves) == maxMoves {
 		k.moves = append(k.moves[:0], k.moves[1:]...)
 	}
 	k.moves = append(k.moves, move)
 
 	log := k.m.opts.Log.Debug
-	switch reason {
-	case ReasonDead, ReasonDeaf:
+	switch why.kind {
+	case moveFailover:
 		k.m.stats.Failovers++
 		log = k.m.opts.Log.Info
-	case ReasonRekey:
+	case moveRekey:
 		k.m.stats.Rekeys++
-	case ReasonRoamed:
-	default:
+	case moveSearch:
 		k.m.stats.Searches++
+	case moveUncounted:
 	}
-	log("lane moved", "peer", k.name, "lane", l.number, "from", move.From, "to", move.To, "reason", reason)
+	log("lane moved", "peer", k.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why.text)
 }

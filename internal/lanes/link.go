@@ -179,9 +179,9 @@ func (k *link) followHome(now mono.Time) {
 		case l.pair == nil || l.pair.path == home && l.number == 0:
 		case l.pair.path != old && home.Relay == nil && l.pair.path.Addr.Addr() == home.Addr.Addr():
 		case l.number == 0:
-			k.steer(l, k.pairs.get(home), ReasonRoamed, now)
+			k.steer(l, k.pairs.get(home), reasonRoamed, now)
 		default:
-			k.unsteer(l, ReasonRoamed, now)
+			k.unsteer(l, reasonRoamed, now)
 		}
 	}
 	k.pairs.reset(k.lanes)

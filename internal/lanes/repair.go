@@ -265,23 +265,23 @@ func (s *survey) onlySmallAnswered() bool {
 }
 
 // reason says why l must leave a pair that failed in s.
-func (s *survey) reason(l *lane) string {
+func (s *survey) reason(l *lane) reason {
 	switch {
 	case s.heard(l):
-		return ReasonLossy
+		return reasonLossy
 	case s.deafPort(l.pair.path.Addr):
-		return ReasonDeaf
+		return reasonDeaf
 	}
-	return ReasonDead
+	return reasonDead
 }
 
-func (k *link) replace(l *lane, reason string, to *pair, now mono.Time) {
+func (k *link) replace(l *lane, why reason, to *pair, now mono.Time) {
 	if now.Sub(l.movedAt) > 4*maxLossyRetry {
 		l.lossChecks.tries = 0
 	}
 	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
 	l.pair.failed = now
-	k.steer(l, to, reason, now)
+	k.steer(l, to, why, now)
 }
 
 // stuck follows a repair that left some lane on a pair that does not work.

@@ -225,7 +225,7 @@ func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved boo
 			staying = append(staying, t)
 			continue
 		}
-		k.steer(t.lane, take(free), ReasonShared, now)
+		k.steer(t.lane, take(free), reasonShared, now)
 		sr.parted, moved = sr.parted.Add(partGap), true
 	}
 	return moved
@@ -243,7 +243,7 @@ func (k *link) quicken(light, free []*target, now mono.Time) {
 			rest.tries = 0
 		}
 		k.fail(rest, firstRest, maxRest, now)
-		k.steer(t.lane, free[0].pair, ReasonQuicker, now)
+		k.steer(t.lane, free[0].pair, reasonQuicker, now)
 		free = free[1:]
 	}
 }

@@ -46,8 +46,8 @@ func (k *link) swap(s *survey, loaded []*target, now mono.Time) (moved bool) {
 			}
 		}
 		if chosen != nil {
-			k.steer(far.lane, chosen.pair, ReasonSwapped, now)
-			k.steer(chosen.lane, far.pair, ReasonSwapped, now)
+			k.steer(far.lane, chosen.pair, reasonSwapped, now)
+			k.steer(chosen.lane, far.pair, reasonSwapped, now)
 			moved = true
 		}
 	}

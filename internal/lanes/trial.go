@@ -83,7 +83,7 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 	}
 	tr := &chosen.trial
 	tr.from, tr.before, tr.marked, tr.due = chosen.pair, chosen.goodput(), 0, now.Add(k.trialPeriod())
-	k.steer(chosen, take(free), ReasonTrial, now)
+	k.steer(chosen, take(free), reasonTrial, now)
 	return true
 }
 
@@ -119,6 +119,6 @@ func (k *link) judgeTrial(l *lane, now mono.Time) {
 		k.fail(&k.search.trials, 2*firstTrialRetry, maxTrialRetry, now)
 	}
 	if rate < trialLoss*tr.before && k.loaded(l) && k.delivering(l, now) && !inUse(k.lanes, from.path) {
-		k.steer(l, from, ReasonBack, now)
+		k.steer(l, from, reasonBack, now)
 	}
 }
