@@ -185,7 +185,7 @@ func (m *Mesh) Stats() Stats {
 		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
 		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.local.timers.Len(),
 		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
-			len(m.pilot.knocks) + len(m.relays.byIndex) + found.Tunnels,
+			len(m.table.byUnderlay) + len(m.pilot.knocks) + len(m.relays.byIndex) + found.Tunnels,
 		Hints: found.Hints,
 	}}
 	s.Tables.LanewayPeers = m.table.laneway

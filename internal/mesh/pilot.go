@@ -230,7 +230,7 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 	// After crossed handshakes, or by swapping back to a replaced tunnel, the peer may be sending on one
 	// of our spares, even a closed one if the close was lost, and it roams each tunnel apart.
 	for _, spare := range t.peer.tunnels {
-		left := t.primary() && spare.Path().Port != plan.Port && spare.Path().Addr == t.Path().Addr && !t.relayed()
+		left := spare.guide() == t && spare.Path().Port != plan.Port
 		if spare != t && spare.stage != unconfirmed && !spare.Laneway() && (moved || left) {
 			spare.SetPath(t.Path())
 			p.test(spare, now)

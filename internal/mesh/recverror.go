@@ -22,8 +22,6 @@ const (
 	maxTold = 16384
 	// settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
 	settleTime = 300 * time.Millisecond
-	// lookGap spaces out the searches of every tunnel for the sender of such packets.
-	lookGap = 50 * time.Millisecond
 )
 
 // recvErrors sends and takes the message that says "I do not know this index".
@@ -37,7 +35,6 @@ type recvErrors struct {
 	started mono.Time
 	budget  *rate.Limiter
 	told    map[wire.Index]bool
-	looked  mono.Time
 }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
@@ -82,12 +79,11 @@ func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
 // outbid makes one more tunnel to a stock peer that has gone back to one that our restart
 // lost. Our recv_errors are not reaching it, but it takes up each new tunnel at once.
 func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
-	if !r.told[index] || now.Sub(r.looked) < lookGap {
+	if !r.told[index] {
 		return
 	}
-	r.looked = now
-	for _, t := range r.table.all() {
-		if !t.primary() || t.Laneway() || t.peer.outbid || t.Path().Addr != from.Addr || t.Path().Port == from.Port {
+	for _, t := range r.table.byUnderlay[from.Addr] {
+		if t.Laneway() || t.peer.outbid || t.Path().Port == from.Port {
 			continue
 		}
 		// Anyone can send such packets, so the peer's own must have stopped.

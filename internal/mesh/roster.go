@@ -146,12 +146,7 @@ func (r *roster) retire(t *tunnel, now mono.Time) {
 
 func (r *roster) sendClose(t *tunnel, now mono.Time) {
 	r.count.Tx.Close++
-	// Only the primary is kept on a path that works.
-	guide := t
-	if p := t.peer.primary; p != nil && p.Laneway() && t.Laneway() && !p.relayed() && !t.relayed() && p.Path().Addr.Addr() == t.Path().Addr.Addr() {
-		guide = p
-	}
-	t.SendAlong(guide.Tunnel, wire.TypeClose, 0, nil, now)
+	t.SendAlong(t.guide().Tunnel, wire.TypeClose, 0, nil, now)
 }
 
 // close tells the peer, and removes the tunnel.

@@ -29,6 +29,7 @@ const (
 // tunnel is one base tunnel. Each machine keeps its own part of it.
 type tunnel struct {
 	*plane.Tunnel
+	table   *table
 	peer    *peer
 	cert    *pki.Peer
 	own     *pki.Credential
@@ -51,6 +52,29 @@ type tunnel struct {
 
 func (t *tunnel) primary() bool { return t.peer.primary == t }
 func (t *tunnel) relayed() bool { return t.Path().Relay != nil }
+
+// SetPath hides the plane's, so that no move can leave the table behind.
+func (t *tunnel) SetPath(to plane.Path) {
+	if t.primary() && to.Addr != t.Path().Addr {
+		t.table.byUnderlay.remove(t.Path().Addr, t)
+		t.table.byUnderlay.add(to.Addr, t)
+	}
+	t.Tunnel.SetPath(to)
+}
+
+// guide returns the tunnel whose path t had best take. Only a primary is kept on
+// a path that works, so a spare follows it if both go straight to one host.
+func (t *tunnel) guide() *tunnel {
+	p := t.peer.primary
+	if p == nil || p.Laneway() != t.Laneway() || p.relayed() || t.relayed() {
+		return t
+	}
+	// A Laneway host has many ports, and a stock host one.
+	if a, b := p.Path().Addr, t.Path().Addr; a == b || t.Laneway() && a.Addr() == b.Addr() {
+		return p
+	}
+	return t
+}
 
 // peer is one overlay identity: the first address of a certificate.
 type peer struct {
@@ -94,7 +118,7 @@ func (r *roundTrip) answered(now mono.Time) {
 	r.stragglers, r.unanswered = r.unanswered > 1, 0
 }
 
-// table finds tunnels. Only the roster changes it.
+// table finds tunnels. Only the roster adds and removes them.
 type table struct {
 	peers map[netip.Addr]*peer
 	// primaries holds each primary tunnel under every address of its certificate.
@@ -102,17 +126,20 @@ type table struct {
 	byLocal   map[wire.Index]*tunnel
 	// byRemote needs the peer's underlay address to tell tunnels apart, since
 	// peers choose their indexes independently.
-	byRemote map[wire.Index][]*tunnel
+	byRemote lookup[wire.Index]
+	// byUnderlay holds the primaries that are not relayed.
+	byUnderlay lookup[netip.AddrPort]
 	// laneway counts the primaries whose peer runs Laneway.
 	laneway int
 }
 
 func newTable() *table {
 	return &table{
-		peers:     map[netip.Addr]*peer{},
-		primaries: map[netip.Addr]*tunnel{},
-		byLocal:   map[wire.Index]*tunnel{},
-		byRemote:  map[wire.Index][]*tunnel{},
+		peers:      map[netip.Addr]*peer{},
+		primaries:  map[netip.Addr]*tunnel{},
+		byLocal:    map[wire.Index]*tunnel{},
+		byRemote:   lookup[wire.Index]{},
+		byUnderlay: lookup[netip.AddrPort]{},
 	}
 }
 
@@ -149,10 +176,10 @@ func (tb *table) insert(t *tunnel) {
 	if tb.peers[addr] == nil {
 		tb.peers[addr] = &peer{addr: addr}
 	}
-	t.peer = tb.peers[addr]
+	t.table, t.peer = tb, tb.peers[addr]
 	t.peer.tunnels = append(t.peer.tunnels, t)
 	tb.byLocal[t.LocalIndex()] = t
-	tb.byRemote[t.RemoteIndex()] = append(tb.byRemote[t.RemoteIndex()], t)
+	tb.byRemote.add(t.RemoteIndex(), t)
 }
 
 // setPrimary makes t, which may be nil, the tunnel that p is sent to on.
@@ -161,6 +188,7 @@ func (tb *table) setPrimary(p *peer, t *tunnel) {
 		if old.Laneway() {
 			tb.laneway--
 		}
+		tb.byUnderlay.remove(old.Path().Addr, old)
 		for _, addr := range old.cert.Addrs {
 			if tb.primaries[addr] == old {
 				delete(tb.primaries, addr)
@@ -171,6 +199,7 @@ func (tb *table) setPrimary(p *peer, t *tunnel) {
 		if t.Laneway() {
 			tb.laneway++
 		}
+		tb.byUnderlay.add(t.Path().Addr, t)
 		p.tunnels = append(without(p.tunnels, t), t)
 		for _, addr := range t.cert.Addrs {
 			tb.primaries[addr] = t
@@ -180,12 +209,25 @@ func (tb *table) setPrimary(p *peer, t *tunnel) {
 
 func (tb *table) delete(t *tunnel) {
 	delete(tb.byLocal, t.LocalIndex())
-	remote := t.RemoteIndex()
-	if tb.byRemote[remote] = without(tb.byRemote[remote], t); len(tb.byRemote[remote]) == 0 {
-		delete(tb.byRemote, remote)
-	}
+	tb.byRemote.remove(t.RemoteIndex(), t)
 	if t.peer.tunnels = without(t.peer.tunnels, t); len(t.peer.tunnels) == 0 {
 		delete(tb.peers, t.peer.addr)
+	}
+}
+
+// lookup lists tunnels under a key that a few may share. Those with the zero key are left out.
+type lookup[K comparable] map[K][]*tunnel
+
+func (l lookup[K]) add(key K, t *tunnel) {
+	var zero K
+	if key != zero {
+		l[key] = append(l[key], t)
+	}
+}
+
+func (l lookup[K]) remove(key K, t *tunnel) {
+	if l[key] = without(l[key], t); len(l[key]) == 0 {
+		delete(l, key)
 	}
 }
 
