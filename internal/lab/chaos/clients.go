@@ -64,9 +64,9 @@ func (r *run) realClients(ctx context.Context, c Client) error {
 			defer func() { stop() }()
 			to := r.lab.Hosts[ends[1]]
 			for traffic.Sleep(ctx, time.Second) {
-				at := r.now()
+				at := r.Now()
 				result := f.fetch(context.WithoutCancel(ctx), to)
-				result.Elapsed = r.now() - at
+				result.Elapsed = r.Now() - at
 				r.addTransfer(Transfer{Pair: Pair{f.server.Name, to.Name}, Client: string(c), At: at, StreamResult: result})
 				// iperf3 refuses clients until it has the last one's goodbye, which a fault can hold up.
 				if c == Iperf3 {

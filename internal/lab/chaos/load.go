@@ -62,7 +62,7 @@ func (r *run) steadyTCP(ctx context.Context, from, to *lab.Host, rate float64, s
 
 func (r *run) addTransfer(t Transfer) {
 	t.Timeline = nil
-	r.locked(func() { r.record.Transfers = append(r.record.Transfers, t) })
+	r.Locked(func() { r.record.Transfers = append(r.record.Transfers, t) })
 }
 
 func (r *run) steadyUDP(ctx context.Context, from, to *lab.Host, o traffic.UDPOptions) error {
@@ -71,7 +71,7 @@ func (r *run) steadyUDP(ctx context.Context, from, to *lab.Host, o traffic.UDPOp
 		return err
 	}
 	d := Datagrams{Pair: Pair{from.Name, to.Name}, At: result.Start.Sub(r.start), FlowResult: result.Flows[0]}
-	r.locked(func() { r.record.Datagrams = append(r.record.Datagrams, d) })
+	r.Locked(func() { r.record.Datagrams = append(r.record.Datagrams, d) })
 	return nil
 }
 

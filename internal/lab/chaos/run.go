@@ -51,12 +51,10 @@ func (o Options) validate() error {
 // run is a fleet and the record being made of it.
 type run struct {
 	Options
+	*Diary  // from when the fleet has started
 	lab     *lab.Lab
 	daemons []*lab.Daemon
-	start   time.Time
-
-	mu     sync.Mutex // guards record, and calls of Progress
-	record Record
+	record  Record // written under Locked
 }
 
 // Run builds a fleet, loads it, breaks it, and returns what was seen. An error
@@ -71,13 +69,13 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
-	r := &run{Options: o, lab: l, start: time.Now(), record: Record{Seed: l.Options.Seed, Duration: o.Duration}}
+	r := &run{Options: o, lab: l, record: Record{Seed: l.Options.Seed, Duration: o.Duration}}
 	if err := r.startFleet(); err != nil {
 		return nil, err
 	}
 	err = r.observe(ctx)
 	var record Record
-	r.locked(func() { record = r.record }) // abandoned transfers may still be adding to it
+	r.Locked(func() { record = r.record }) // abandoned transfers may still be adding to it
 	return &record, err
 }
 
@@ -95,31 +93,17 @@ func (r *run) observe(ctx context.Context) error {
 	if stopTracing(); err != nil {
 		return err
 	}
-	r.say("checking that every pair can talk")
+	r.Say("checking that every pair can talk")
 	if r.record.Unreachable, err = r.unreachable(ctx, func(Pair) bool { return true }); err != nil {
 		return err
 	}
 	stopWatching()
-	r.say("closing every tunnel")
+	r.Say("closing every tunnel")
 	if err := r.silence(ctx); err != nil {
 		return err
 	}
 	r.tearDown(ctx)
 	return ctx.Err()
-}
-
-func (r *run) now() time.Duration { return time.Since(r.start) }
-
-func (r *run) locked(f func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f()
-}
-
-func (r *run) say(what string) {
-	if r.Progress != nil {
-		r.locked(func() { r.Progress(r.now(), what) })
-	}
 }
 
 func (r *run) startFleet() error {
@@ -146,8 +130,8 @@ func (r *run) startFleet() error {
 		}
 		r.daemons = append(r.daemons, d)
 	}
-	r.start = time.Now()
-	r.say(fmt.Sprintf("seed %d: %d hosts on %d paths of %v", r.record.Seed, r.Hosts, paths, r.PathRate))
+	r.Diary = NewDiary(time.Now(), r.Progress)
+	r.Say(fmt.Sprintf("seed %d: %d hosts on %d paths of %v", r.record.Seed, r.Hosts, paths, r.PathRate))
 	return nil
 }
 
@@ -172,11 +156,11 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 			if !traffic.Sleep(ctx, f.At) {
 				return nil
 			}
-			r.say(f.String())
-			f.At = r.now()
+			r.Say(f.String())
+			f.At = r.Now()
 			err := f.Inflict(ctx, r.lab)
-			f.For = r.now() - f.At
-			r.locked(func() { r.record.Faults = append(r.record.Faults, f) })
+			f.For = r.Now() - f.At
+			r.Locked(func() { r.record.Faults = append(r.record.Faults, f) })
 			return err
 		})
 	}
@@ -184,7 +168,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return abort(ctx, group)
 	}
-	r.say("waiting for transfers to finish")
+	r.Say("waiting for transfers to finish")
 	return group.Wait()
 }
 
@@ -210,7 +194,7 @@ func (r *run) unreachable(ctx context.Context, chosen func(Pair) bool) (silent [
 						return fmt.Errorf("%v: %w", pair, err)
 					}
 					if p.Received == 0 {
-						r.locked(func() { silent = append(silent, pair) })
+						r.Locked(func() { silent = append(silent, pair) })
 					}
 					return nil
 				})
@@ -248,7 +232,7 @@ func (r *run) watchWire() (stop func(), err error) {
 				}
 			}
 			for _, w := range watchers {
-				r.locked(func() { r.record.Wire = append(r.record.Wire, w.Wire) })
+				r.Locked(func() { r.record.Wire = append(r.record.Wire, w.Wire) })
 			}
 		})
 	}

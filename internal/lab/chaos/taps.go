@@ -35,13 +35,13 @@ func (r *run) traceTCP() (stop func(), err error) {
 			for _, tap := range taps {
 				var whole bool
 				if segments, whole = tap.Take(segments); !whole {
-					t.missed = r.now()
+					t.missed = r.Now()
 				}
 			}
 			segments = t.seeAll(segments, before)
 			t.readTimers(before.Sub(r.start), r.timerReader())
 		}
-		r.locked(func() { r.record.Stalls = t.stalls })
+		r.Locked(func() { r.record.Stalls = t.stalls })
 	})
 	return func() { cancel(); wg.Wait() }, nil
 }
@@ -74,7 +74,7 @@ func (r *run) listTimers(h *lab.Host, timers map[[2]netip.AddrPort]Timer) {
 	for _, s := range sockets {
 		if id, info := s.InetDiagMsg.ID, s.TCPInfo; info != nil {
 			timers[[2]netip.AddrPort{addr(id.Source, id.SourcePort), addr(id.Destination, id.DestinationPort)}] = Timer{
-				Host: h.Name, At: r.now(), Backoff: int(info.Backoff), Unacked: int(info.Unacked),
+				Host: h.Name, At: r.Now(), Backoff: int(info.Backoff), Unacked: int(info.Unacked),
 				Timeout: time.Duration(info.Rto) * time.Microsecond, RTT: time.Duration(info.Rtt) * time.Microsecond,
 			}
 		}

@@ -101,7 +101,7 @@ func (r *run) inflict(ctx context.Context, f Fault) error {
 	if !r.until(ctx, r.plan.WarmUp+f.At) {
 		return nil
 	}
-	r.say(f.String())
+	r.Say(f.String())
 	end := r.plan.WarmUp + f.At + f.For
 	if f.kills() {
 		var group errgroup.Group
@@ -136,13 +136,13 @@ func (r *run) dropRules(f Fault) []rule {
 
 // restart kills a daemon, starts it at a given time, and times its return.
 func (r *run) restart(ctx context.Context, h *host, at time.Duration) error {
-	outage := Outage{Host: h.Name, At: r.now()}
+	outage := Outage{Host: h.Name, At: r.Now()}
 	h.process.Kill()
 	if !r.until(ctx, at) {
 		return nil
 	}
 	err := h.start(ctx)
-	outage.For = r.now() - outage.At
-	r.locked(func() { r.record.Outages = append(r.record.Outages, outage) })
+	outage.For = r.Now() - outage.At
+	r.Locked(func() { r.record.Outages = append(r.record.Outages, outage) })
 	return errors.Join(err, r.meet(ctx, h, AfterRestart, r.plan.WarmUp+r.plan.Load))
 }

@@ -77,7 +77,7 @@ func (r *run) receiveUDP(ctx context.Context, h *host) error {
 	// How many were sent is known only on another machine, and no promise depends on it.
 	result := sink.Finish(traffic.Offered{Elapsed: r.plan.Load})
 	d := chaos.Datagrams{Pair: chaos.Pair{From: from.Name, To: h.Name}, At: result.Start.Sub(r.Start), FlowResult: result.Flows[0]}
-	r.locked(func() { r.record.Datagrams = append(r.record.Datagrams, d) })
+	r.Locked(func() { r.record.Datagrams = append(r.record.Datagrams, d) })
 	return nil
 }
 
@@ -97,7 +97,7 @@ func (r *run) pull(ctx context.Context, h *host) error {
 	if err != nil {
 		return err
 	}
-	r.locked(func() {
+	r.Locked(func() {
 		for _, p := range result.Pulls {
 			r.record.Transfers = append(r.record.Transfers, chaos.Transfer{
 				Pair: chaos.Pair{From: servers[p.Server].Name, To: h.Name}, Client: "pull", At: result.Start.Sub(r.Start) + p.At, StreamResult: p.StreamResult,
@@ -126,7 +126,7 @@ func (r *run) meet(ctx context.Context, h *host, stage Stage, until time.Duratio
 				return fmt.Errorf("%s: %w", h.Name, err)
 			}
 			m := Meeting{Pair: chaos.Pair{From: h.Name, To: other.Name}, Stage: stage, Took: p.FirstReply}
-			r.locked(func() { r.record.Meetings = append(r.record.Meetings, m) })
+			r.Locked(func() { r.record.Meetings = append(r.record.Meetings, m) })
 			return nil
 		})
 	}
@@ -175,7 +175,7 @@ func (r *run) readWire(ctx context.Context, h *host, capture *lab.Capture, sende
 			watchers[sender].Read(r.Start, d.Src.Addr(), datagrams[i:i+1])
 		}
 	}
-	r.locked(func() {
+	r.Locked(func() {
 		for _, w := range watchers {
 			r.record.Wire = append(r.record.Wire, w.Wire)
 		}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,12 +36,11 @@ type Part struct {
 
 type run struct {
 	Part
+	*chaos.Diary
 	plan    *Plan
 	gateway *gateway
 	hosts   []*host
-
-	mu     sync.Mutex // guards record, and calls of Progress
-	record Record
+	record  Record // written under Locked
 }
 
 // Run does one machine's part. An error means that the drill itself failed or
@@ -57,7 +55,7 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 	case time.Now().After(part.Start):
 		return nil, fmt.Errorf("the start, %v, has passed", part.Start.Format(time.RFC3339))
 	}
-	r := &run{Part: part, plan: plan, record: Record{Machine: part.Addr, Start: part.Start}}
+	r := &run{Part: part, Diary: chaos.NewDiary(part.Start, part.Progress), plan: plan, record: Record{Machine: part.Addr, Start: part.Start}}
 	r.record.Seed = plan.Seed
 	if r.gateway, err = newGateway(part.Addr); err != nil {
 		return nil, err
@@ -78,36 +76,22 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 	if err := r.eachHost(func(h *host) error { return h.start(ctx) }); err != nil {
 		return nil, err
 	}
-	if late := r.now(); late > 0 {
+	if late := r.Now(); late > 0 {
 		return nil, fmt.Errorf("the daemons were ready %v after the start: choose a later one", late.Round(time.Millisecond))
 	}
-	r.say(fmt.Sprintf("%d hosts are ready", len(r.hosts)))
+	r.Say(fmt.Sprintf("%d hosts are ready", len(r.hosts)))
 	if err := r.loadAndBreak(ctx); err != nil {
 		return nil, err
 	}
 	stopWatching()
-	r.say("closing every tunnel")
+	r.Say("closing every tunnel")
 	err = r.eachHost(func(h *host) error { r.tearDown(ctx, h); return ctx.Err() })
 	return &r.record, err
 }
 
-func (r *run) now() time.Duration { return time.Since(r.Start) }
-
 // until waits for a time of the drill, and reports whether ctx lasted.
 func (r *run) until(ctx context.Context, at time.Duration) bool {
-	return traffic.Sleep(ctx, at-r.now())
-}
-
-func (r *run) locked(f func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f()
-}
-
-func (r *run) say(what string) {
-	if r.Progress != nil {
-		r.locked(func() { r.Progress(r.now(), what) })
-	}
+	return traffic.Sleep(ctx, at-r.Now())
 }
 
 func (r *run) eachHost(f func(*host) error) error {
@@ -145,14 +129,14 @@ func (r *run) tearDown(ctx context.Context, h *host) {
 			cost.Peers, cost.Lanes, cost.Failovers = s.Tables["peers"], s.Tables["lanes_up"], s.Counters["failovers"]
 		}
 	}
-	r.locked(func() { r.record.Costs = append(r.record.Costs, cost) })
+	r.Locked(func() { r.record.Costs = append(r.record.Costs, cost) })
 	traffic.Sleep(ctx, time.Second) // for the other machines to read theirs
 	if !h.Laneway || h.Lighthouse {
 		h.stop()
 		return
 	}
 	left := h.closeAll(ctx)
-	r.locked(func() { r.record.Remainders = append(r.record.Remainders, left) })
+	r.Locked(func() { r.record.Remainders = append(r.record.Remainders, left) })
 }
 
 // closeAll has file servers wait a moment, so that most tunnels are closed from
