@@ -22,6 +22,8 @@ type Record struct {
 	Transfers []Transfer    `json:"transfers"`
 	Stalls    []Stall       `json:"stalls"`
 	Wire      []Wire        `json:"wire"`
+	// Overflows explains losses on paths with no fault. No verdict depends on it.
+	Overflows []Overflow `json:"overflows"`
 	// Unreachable lists the pairs that could not ping once the faults were over.
 	Unreachable []Pair      `json:"unreachable"`
 	Remainders  []Remainder `json:"remainders"`
@@ -75,6 +77,14 @@ type Stall struct {
 type Span struct {
 	First time.Duration `json:"first_ns"`
 	Last  time.Duration `json:"last_ns"`
+}
+
+// Overflow is a time in which one direction of a path dropped packets at its queue, in every 100 ms.
+type Overflow struct {
+	Path    int  `json:"path"`
+	Reverse bool `json:"reverse,omitempty"`
+	Span
+	Drops uint32 `json:"drops"`
 }
 
 // Offer is a segment that a kernel gave to its tunnel.

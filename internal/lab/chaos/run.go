@@ -151,6 +151,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	load, stopLoad := context.WithTimeout(ctx, r.Duration)
 	defer stopLoad()
 	r.startLoad(load, group)
+	group.Go(func() error { return r.watchQueues(load) })
 	for _, f := range Schedule(r.record.Seed, r.Duration, r.record.Hosts, paths) {
 		group.Go(func() error {
 			if !traffic.Sleep(ctx, f.At) {

@@ -193,6 +193,32 @@ func (f *Fabric) Counters(path int, d Direction) (Counters, error) {
 	return sum, nil
 }
 
+// QueueDrops returns how many packets each path's full queue has dropped, in each direction.
+func (f *Fabric) QueueDrops() (forward, reverse []uint32, err error) {
+	var qdiscs []netlink.Qdisc
+	if err := f.router.Do(func() (err error) {
+		qdiscs, err = netlink.QdiscList(nil)
+		return err
+	}); err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) { // a new delay line interrupts it
+		return nil, nil, fmt.Errorf("read the paths' queues: %w", err)
+	}
+	byLink := map[uint32]uint32{}
+	for _, q := range qdiscs {
+		if a := q.Attrs(); a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil {
+			byLink[uint32(a.LinkIndex)] = a.Statistics.Queue.Drops
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	drops := [2][]uint32{make([]uint32, f.options.Paths), make([]uint32, f.options.Paths)}
+	for i, s := range f.slots {
+		if s.shaper != nil {
+			drops[i%2][i/2] = byLink[s.shaper.index]
+		}
+	}
+	return drops[0], drops[1], nil
+}
+
 // SetCut drops, or passes again, all that the ports in from send to those in to.
 func (f *Fabric) SetCut(from, to []int, cut bool) error {
 	f.mu.Lock()
