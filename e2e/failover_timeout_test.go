@@ -3,17 +3,20 @@ package e2e
 import (
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
-// An earlier outage can leave TCP with a timeout of many seconds. A route's rto_min stands in for that.
-func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
-	t.Parallel()
+// withSlowTCP plays on a connection from a Laneway host to each kind of peer. An earlier
+// outage can leave TCP with a timeout of many seconds. A route's rto_min stands in for that.
+func withSlowTCP(t *testing.T, play func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn)) {
 	for _, version := range []string{ours, stock.Versions()[0], stock.Latest} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
@@ -33,17 +36,43 @@ func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 			to, err := ln.Accept()
 			check(t, err)
 			defer to.Close()
-
-			check(t, l.Blackhole(basePaths(l, a, b)[0], lab.Forward, true))
-			start := time.Now()
-			_, err = from.Write([]byte{1})
-			check(t, err)
-			check(t, to.SetReadDeadline(start.Add(failoverLimit)))
-			_, err = to.Read(make([]byte, 1))
-			check(t, err)
-			t.Logf("the byte took %v", time.Since(start).Round(time.Millisecond))
+			play(t, l, a, b, from, to)
 		})
 	}
+}
+
+func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
+	t.Parallel()
+	withSlowTCP(t, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
+		check(t, l.Blackhole(basePaths(l, a, b)[0], lab.Forward, true))
+		start := time.Now()
+		_, err := from.Write([]byte{1})
+		check(t, err)
+		check(t, to.SetReadDeadline(start.Add(failoverLimit)))
+		_, err = to.Read(make([]byte, 1))
+		check(t, err)
+		t.Logf("the byte took %v", time.Since(start).Round(time.Millisecond))
+	})
+}
+
+func TestLostAcknowledgementDoesNotWaitForTCPsTimeout(t *testing.T) {
+	t.Parallel()
+	withSlowTCP(t, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
+		check(t, l.Blackhole(basePaths(l, a, b)[1], lab.Reverse, true))
+		start := time.Now()
+		_, err := from.Write([]byte{1})
+		check(t, err)
+		socket, err := from.(syscall.Conn).SyscallConn()
+		check(t, err)
+		for unacknowledged := 1; unacknowledged > 0; time.Sleep(10 * time.Millisecond) {
+			if time.Since(start) > failoverLimit {
+				t.Fatal("the byte is still not acknowledged")
+			}
+			check(t, socket.Control(func(fd uintptr) { unacknowledged, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
+			check(t, err)
+		}
+		t.Logf("the acknowledgement took %v", time.Since(start).Round(time.Millisecond))
+	})
 }
 
 // At its next check, 5 s after a tunnel formed, Nebula returns to it if it had traffic. The

@@ -76,6 +76,7 @@ func (l *lane) acquit(now mono.Time) {
 	switch l.suspicion {
 	case stalled:
 		_, l.settled, _ = l.Sent()
+		l.Missed(l.settled)
 		l.waiting, l.markedAt = 0, 0
 	case lossy:
 		l.lossChecks.at, l.missed = max(l.lossChecks.at, now.Add(lossCheckGap)), 0
@@ -91,6 +92,7 @@ func (k *link) delivering(l *lane, now mono.Time) bool { return now.Sub(l.report
 
 // watch samples each lane once a beat, and reports whether any has data outstanding.
 func (k *link) watch(now mono.Time) (busy bool) {
+	k.tunnel.SetRTT(k.rtt)
 	for _, l := range k.lanes {
 		l.sample(now)
 		if l.pair == nil {
@@ -180,6 +182,9 @@ func (l *lane) progress(p wire.Progress, now mono.Time) {
 	lost := max(0, covered-float64(p.Count-min(p.Count, l.count)))
 	if l.reportedAt == 0 {
 		l.reportedAt = now.Add(-beat)
+	}
+	if lost > 0 {
+		l.Missed(uint64(p.Reached))
 	}
 	l.loss += gainOf(now.Sub(l.reportedAt), lossMemory) * (lost/covered - l.loss)
 	l.reached, l.count, l.reportedAt = p.Reached, p.Count, now

@@ -70,6 +70,7 @@ func (p *pilot) adopt(t *tunnel, now mono.Time) {
 	c.knock = p.timers.New(func(now mono.Time) { p.knock(t, now) })
 	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
 	c.queried, c.scoutGap = now, firstScout
+	t.SetRTT(t.rtt.last)
 	p.arm(t, now)
 	if !t.Laneway() {
 		c.step.Set(now.Add(failover.Interval))
@@ -180,6 +181,7 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 		// Asking before the look that decides means that no packet falls between.
 		t.Sleep()
 	}
+	t.SetRTT(t.rtt.last)
 	act := t.Activity()
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.last, Lighthouse: p.discovery.IsLighthouse(t.peer.addr),

@@ -58,6 +58,8 @@ type Run struct {
 	// Opens, if not zero, makes this a marker, for that generation.
 	Opens uint64
 	Parts [][]byte
+	// Segment is the last of them, if they are TCP.
+	Segment packet.Segment
 }
 
 // Sink takes what the Guard lets through.
@@ -99,6 +101,7 @@ type flow struct {
 	held      []heldRun
 	listed    bool // in Guard.holding
 	seen      mono.Time
+	segment   packet.Segment // the last delivered
 	forgotten bool
 }
 
@@ -148,14 +151,32 @@ func (f *flow) pass(r *Run, to Sink) bool {
 			return false
 		}
 	}
-	f.last, f.fresh = r.Last, false
+	f.last, f.fresh, f.segment = r.Last, false, r.Segment
 	to.Deliver(r.Parts)
 	return true
 }
 
+// Latest returns the last segment that a TCP flow has delivered, or zero.
+func (g *Guard) Latest(s *Sender, id *packet.Flow) packet.Segment {
+	sh := g.shardOf(id)
+	sh.mu.Lock()
+	f := sh.flows[flowKey{s, *id}]
+	sh.mu.Unlock()
+	if f == nil {
+		return packet.Segment{}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.segment
+}
+
+func (g *Guard) shardOf(id *packet.Flow) *shard {
+	return &g.shards[maphash.Comparable(g.seed, *id)%guardShards]
+}
+
 // lock returns the flow's entry, locked.
 func (g *Guard) lock(key flowKey) *flow {
-	sh := &g.shards[maphash.Comparable(g.seed, key.flow)%guardShards]
+	sh := g.shardOf(&key.flow)
 	for {
 		sh.mu.Lock()
 		f := sh.flows[key]

@@ -146,7 +146,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 		return
 	}
 	if r.Opens == 0 {
-		r.Parts = r.Finish()
+		r.Parts, r.Segment = r.Finish(), r.LastSegment()
 	}
 	if !in.plane.guard.Offer(&r.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
 		in.dropLate(r.packets)

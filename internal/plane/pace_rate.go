@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"encoding/binary"
 	"time"
 
 	"laneway/internal/mono"
@@ -129,18 +128,17 @@ type resends struct {
 
 // count returns how many of the segments in s the flow has sent before.
 func (r *resends) count(s *offload.Super) int {
-	tcp := s.Data[s.Info.L4:]
-	if s.Info.Proto != packet.TCP || s.Info.LaterFragment || len(tcp) < packet.TCPHeaderLen {
+	tcp, ok := packet.ParseSegment(s.Data[s.Info.L4:])
+	if s.Info.Proto != packet.TCP || s.Info.LaterFragment || !ok {
 		return 0
 	}
-	seq, size := binary.BigEndian.Uint32(tcp[4:]), len(tcp)-int(tcp[12]>>4)*4
-	if tcp[13]&packet.SYN != 0 { // the ports may have served another connection
+	if tcp.Flags&packet.SYN != 0 { // the ports may have served another connection
 		r.begun = false
 	}
-	if size <= 0 {
+	if tcp.Length == 0 {
 		return 0
 	}
-	if end := seq + uint32(size); !r.begun || int32(end-r.end) > 0 {
+	if end := tcp.Seq + uint32(tcp.Length); !r.begun || int32(end-r.end) > 0 {
 		r.end, r.begun = end, true
 		return 0
 	}

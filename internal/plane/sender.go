@@ -23,6 +23,7 @@ type sender struct {
 
 	retired atomic.Bool
 	drain   atomic.Uint32 // the wire.Wait of flows that leave
+	missed  atomic.Uint64 // see Lane.Missed
 
 	next, bytes atomic.Uint64
 

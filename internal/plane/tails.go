@@ -16,6 +16,8 @@ const (
 	// It is frail for frailReads, by when the round trips that it has measured have brought that down.
 	frailGap   = 400 * time.Millisecond
 	frailReads = 256
+	// wokenReads is how long after a silence its window may be so small that one acknowledgement matters.
+	wokenReads = 64
 	// maxTails bounds a peer's tails. The oldest makes room.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
@@ -23,12 +25,14 @@ const (
 )
 
 // tails holds the last sealed datagram of each frail flow to a peer. Such a flow
-// would wait seconds to repeat what a dead path took, so a failover sends its tail
+// would wait seconds to repeat what was lost, so a failover or a chase sends its tail
 // again, and TCP's answer to that brings the rest. The bytes are the same, so the peer's
 // replay window admits only one copy, and nothing of the flow has followed, so order holds.
 type tails struct {
-	mu   sync.Mutex
-	kept []tail // oldest first
+	mu     sync.Mutex
+	kept   []tail    // oldest first
+	listed bool      // in chasers.waiting
+	due    mono.Time // of the earliest chase, or sooner
 }
 
 type tail struct {
@@ -37,6 +41,8 @@ type tail struct {
 	seq      uint64
 	sent     mono.Time
 	datagram []byte
+	chased   bool
+	chase
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -45,6 +51,7 @@ type tailPlan uint8
 const (
 	tailUntouched tailPlan = iota
 	tailReplaced
+	tailChased // replaced, by one that is to be chased
 	tailDropped
 )
 
@@ -53,19 +60,24 @@ type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
 	start, end int
+	chased     bool
 }
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
 	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
-		f.frail = frailReads
+		tcp, _ := packet.ParseSegment(it.Data[it.Info.L4:]) // a bad one has no flags
+		f.frail, f.woken = frailReads, tcp.Flags&packet.SYN == 0
 	}
 	if f.frail == 0 || it.Info.LaterFragment {
 		return
 	}
-	if f.frail--; f.frail == 0 || it.Info.FirstFragment {
+	switch f.frail--; {
+	case f.frail == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
-	} else {
+	case !it.IsAck() || f.woken && f.frail >= frailReads-wokenReads:
+		it.tail = tailChased
+	default:
 		it.tail = tailReplaced
 	}
 }
@@ -75,10 +87,11 @@ func (c *parcel) noteTail(it *item, start int, first, next uint64) {
 	n := tailNote{flow: it.Info.Flow}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
-	case it.framing == asSlices: // of which only the head stands alone
+	case it.framing == asSlices: // of which only the head stands alone, and not if it comes late
 		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
 	default:
 		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
+		n.chased = it.tail == tailChased
 	}
 	if last := len(c.tails) - 1; last >= 0 && c.tails[last].flow == n.flow {
 		c.tails = c.tails[:last]
@@ -115,8 +128,12 @@ func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
 		room = ts.kept[i].datagram[:0]
 		ts.kept = slices.Delete(ts.kept, i, i+1)
 	}
-	if n.end > 0 {
-		ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...)})
+	if n.end == 0 {
+		return
+	}
+	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.chased, chase{due: mono.Never}})
+	if n.chased {
+		c.leg.lane.tunnel.plane.chasers.begin(ts, &ts.kept[len(ts.kept)-1], now)
 	}
 }
 
@@ -147,19 +164,25 @@ func (t *Tunnel) resend(leg *sender, path Path, now mono.Time, doubted func(*tai
 	var due []*tail
 	for i := range ts.kept {
 		if k := &ts.kept[i]; k.leg == leg && now.Sub(k.sent) <= tailLife && doubted(k) {
-			due = append(due, k)
+			if due = append(due, k); k.chased {
+				t.plane.chasers.begin(ts, k, now) // the new path may be crowded
+			}
 		}
 	}
-	if len(due) == 0 {
-		return
+	if len(due) > 0 {
+		slices.SortFunc(due, func(a, b *tail) int { return cmp.Compare(a.seq, b.seq) })
+		own.out.repeat(leg, path, due, now)
 	}
-	slices.SortFunc(due, func(a, b *tail) int { return cmp.Compare(a.seq, b.seq) })
+}
+
+// repeat sends a leg's tails again. The caller holds their lock.
+func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
 	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local)}
-	if leg == t.stockTx {
+	if t := leg.lane.tunnel; leg == t.stockTx {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {
 		copy(c.extend(len(k.datagram))[:len(k.datagram)], k.datagram)
 	}
-	own.out.write(c, now)
+	w.write(c, now)
 }

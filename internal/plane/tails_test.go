@@ -32,7 +32,6 @@ func (c *connection) send(size int) {
 
 // failOver has a resend every tail by port 1, and lets that arrive.
 func (p *pair) failOver() {
-	clear(p.w.nonces) // the datagrams are the same ones
 	if p.ab.Laneway() {
 		p.ab.Base().Resend(p.b.via(1), 0, p.w.now)
 	} else {

@@ -69,6 +69,7 @@ type Tunnel struct {
 	confirmed, laneway, removed atomic.Bool
 	asleep, hurried             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
+	rtt                         atomic.Int64
 
 	heard, spoke, dataHeard, dataSpoke, roamed instant
 	retired                                    traffic  // of lanes since closed

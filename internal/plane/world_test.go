@@ -38,8 +38,8 @@ type world struct {
 	cipher config.Cipher
 	hosts  map[netip.AddrPort]*host
 	wire   []datagram
-	nonces map[wire.Header]bool
-	serial uint32 // the last index or epoch given out
+	nonces map[wire.Header][wire.TagLen]byte // and the tag of what each sealed
+	serial uint32                            // the last index or epoch given out
 }
 
 type datagram struct {
@@ -65,7 +65,7 @@ type host struct {
 }
 
 func newWorld(t testing.TB) *world {
-	return &world{TB: t, now: mono.Start, cipher: config.Default().Cipher, hosts: map[netip.AddrPort]*host{}, nonces: map[wire.Header]bool{}}
+	return &world{TB: t, now: mono.Start, cipher: config.Default().Cipher, hosts: map[netip.AddrPort]*host{}, nonces: map[wire.Header][wire.TagLen]byte{}}
 }
 
 func (w *world) next() uint32 { w.serial++; return w.serial }
@@ -105,7 +105,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Send also fails any test in which a nonce is used twice.
+// Send also fails any test in which a nonce seals two different datagrams.
 func (h *host) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Train) int {
 	for _, train := range trains {
 		for b := range slices.Chunk(train.Data, train.Segment) {
@@ -116,10 +116,11 @@ func (h *host) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Train)
 			if nonce.Type != wire.TypeLaneData {
 				nonce.Reserved = 0
 			}
-			if h.w.nonces[nonce] {
+			tag := [wire.TagLen]byte(b[len(b)-wire.TagLen:])
+			if first, used := h.w.nonces[nonce]; used && first != tag {
 				h.w.Errorf("nonce used twice: %+v", nonce)
 			}
-			h.w.nonces[nonce] = true
+			h.w.nonces[nonce] = tag
 			h.w.wire = append(h.w.wire, datagram{h, h.w.hosts[to], port, slices.Clone(b)})
 		}
 	}

@@ -1,0 +1,183 @@
+package plane_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet"
+	"laneway/internal/packet/packettest"
+	"laneway/internal/wire"
+)
+
+// talk is a TCP connection from a to b, whose segments the test writes.
+type talk struct{ *pair }
+
+func eachPeer(t *testing.T, play func(*testing.T, talk)) {
+	for name, laneway := range map[string]bool{"stock": false, "laneway": true} {
+		t.Run(name, func(t *testing.T) {
+			_, p := newPair(t, laneway)
+			play(t, talk{p})
+		})
+	}
+}
+
+func (c talk) ends() (a, b netip.AddrPort) {
+	return netip.AddrPortFrom(c.a.v4, openPort), netip.AddrPortFrom(c.b.v4, openPort)
+}
+
+func (c talk) say(seq uint32, flags uint8, size int) {
+	a, b := c.ends()
+	c.a.read(offloadtest.Super(packettest.TCP(a, b, packettest.Segment{Seq: seq, Flags: flags, Payload: make([]byte, size)}), 0))
+}
+
+// hear gives a one segment from b.
+func (c talk) hear(ack uint32, size int) {
+	a, b := c.ends()
+	c.b.read(offloadtest.Super(packettest.TCP(b, a, packettest.Segment{Ack: ack, Flags: packet.ACK, Payload: make([]byte, size)}), 0))
+	c.w.flow()
+}
+
+// wait returns what a sends in d, none of which arrives. Meanwhile b shows that it is alive.
+func (c talk) wait(d time.Duration) (sent []datagram) {
+	for range d / (10 * ms) {
+		c.ba.Send(wire.TypeTest, wire.SubtypeTestReply, nil, c.w.now)
+		c.w.pass(10 * ms)
+		for _, d := range c.w.take() {
+			if d.from == c.a {
+				sent = append(sent, d)
+			} else {
+				c.w.arrive(d)
+			}
+		}
+	}
+	return sent
+}
+
+// lose drops what is on the wire, and reports it as a Laneway peer would.
+func (c talk) lose() {
+	if c.w.take(); c.ab.Laneway() {
+		_, sent, _ := c.ab.Base().Sent()
+		c.ab.Base().Missed(sent)
+	}
+}
+
+func (c talk) delivered(sent []datagram) (segments []packet.Segment) {
+	c.w.arrive(sent...)
+	for _, b := range c.b.packets() {
+		s, ok := packet.ParseSegment(b[packet.IPv4HeaderLen:])
+		if !ok || !packettest.Valid(b) {
+			c.w.Fatalf("a damaged packet was delivered: %x", b)
+		}
+		segments = append(segments, s)
+	}
+	return segments
+}
+
+func TestLostTailIsSentAgainWithNoFailover(t *testing.T) {
+	for name, lost := range map[string]packet.Segment{
+		"data": {Seq: 7, Flags: packet.ACK, Length: 1200}, "SYN": {Seq: 7, Flags: packet.SYN}, "FIN": {Seq: 7, Flags: packet.ACK | packet.FIN},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachPeer(t, func(t *testing.T, c talk) {
+				c.say(lost.Seq, lost.Flags, lost.Length)
+				c.lose()
+				c.hear(lost.Seq, 0) // of what came before
+				copies := c.wait(200 * ms)
+				if len(copies) < 3 {
+					t.Fatalf("%d copies in 200 ms, which is all that a busy stock peer's replay window lasts", len(copies))
+				}
+				if got := c.delivered(copies); len(got) != 1 || got[0] != lost {
+					t.Fatalf("the copies delivered %v", got)
+				}
+				if c.hear(lost.End(), 0); len(c.wait(3*time.Second)) > 0 {
+					t.Error("the chase went on after the answer")
+				}
+			})
+		})
+	}
+}
+
+func TestHealthyFlowsAreNotCopied(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		const rtt = 100 * ms
+		c.ab.SetRTT(rtt)
+		for seq := range uint32(3) { // keystrokes, with their echoes
+			c.say(seq, packet.ACK, 1)
+			c.w.flow()
+			sent := c.wait(rtt + 40*ms) // for a delayed acknowledgement
+			c.hear(seq+1, 1)
+			c.say(seq+1, packet.ACK, 0)
+			c.w.flow()
+			if sent = append(sent, c.wait(time.Second)...); len(sent) > 0 {
+				t.Fatalf("%d needless copies", len(sent))
+			}
+		}
+	})
+}
+
+func TestChaseNeverFollowsALaterPacket(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		c.say(0, packet.ACK, 100)
+		c.lose()
+		c.say(100, packet.ACK, 100)
+		c.w.flow()
+		c.b.packets()
+		if got := c.delivered(c.wait(300 * ms)); len(got) > 0 {
+			t.Errorf("%v came after a later segment", got)
+		}
+	})
+}
+
+func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		c.hear(0, 1200)
+		c.say(0, packet.ACK, 0)
+		c.lose()
+		if copies := c.wait(3 * time.Second); len(copies) > 2 || len(c.delivered(copies)) != 1 {
+			t.Errorf("%d copies of an acknowledgement, want 1 or 2", len(copies))
+		}
+	})
+}
+
+func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
+	_, p := newPair(t, false)
+	c := talk{p}
+	c.say(500, packet.ACK, 1200)
+	c.w.flow()
+	c.b.packets()
+	if got := c.delivered(c.wait(390 * ms)); len(got) > 0 {
+		t.Errorf("%v came before an ordinary TCP would have sent again", got)
+	}
+	sent := c.wait(time.Minute)
+	got := c.delivered(sent)
+	if len(got) == 0 || len(sent) > 6 {
+		t.Fatalf("%d datagrams, which delivered %v", len(sent), got)
+	}
+	for _, s := range got {
+		if s != (packet.Segment{Seq: 499, Flags: packet.ACK}) {
+			t.Errorf("%v is not a keep-alive", s)
+		}
+	}
+}
+
+func TestChaseEnds(t *testing.T) {
+	for name, end := range map[string]func(talk){
+		"with the tunnel": func(c talk) { c.a.RemoveTunnel(c.ab) },
+		"outside stock's replay window": func(c talk) {
+			for range 1024 {
+				c.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, c.w.now)
+			}
+			c.w.pass(40 * ms)
+		},
+	} {
+		_, p := newPair(t, false)
+		c := talk{p}
+		c.say(0, packet.ACK, 100)
+		end(c)
+		if c.lose(); len(c.wait(300*ms)) > 0 {
+			t.Errorf("%s: a copy was sent", name)
+		}
+	}
+}
