@@ -19,9 +19,9 @@ const (
 	firstChase = 50 * time.Millisecond
 	// Each gap is about half the time since the first sending. They are rounded up to chaseTick, which bounds the timer's work.
 	chaseTick = 4 * time.Millisecond
-	// Nothing need answer an acknowledgement, so it gets fewer copies.
+	// Nothing need answer an acknowledgement, so it gets fewer copies, further apart.
 	maxCopies    = 6
-	maxAckCopies = 2
+	maxAckCopies = 3
 	// overdue is when TCP would have sent again by itself, had its timeout not been long.
 	overdue = 400 * time.Millisecond
 	// nudgeGap outlasts the half second in which Linux answers only one keep-alive.
@@ -120,7 +120,8 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 	t, back := k.leg.lane.tunnel, k.flow.Reverse()
 	stock := k.leg == t.stockTx
 	k.due = mono.Never
-	if t.removed.Load() || now.Sub(k.sent) > tailLife {
+	// Data on a replaced tunnel would draw a stock peer back to it.
+	if !t.Primary() || now.Sub(k.sent) > tailLife {
 		return nil
 	}
 	var info packet.Info
@@ -130,12 +131,13 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 		return nil
 	}
 	// A Laneway peer reports its losses, and a stock peer's can only be guessed at.
-	age, doubted, most := now.Sub(k.began), stock || k.seq < k.leg.missed.Load() || k.leg.retired.Load(), maxCopies
+	age, doubted := now.Sub(k.began), stock || k.seq < k.leg.missed.Load() || k.leg.retired.Load()
+	gap := age * 3 / 8
 	switch bare := sent.End() == sent.Seq; {
-	case bare && (stock && heard.Length < fullSegment || k.copies == maxAckCopies || age > overdue):
+	case bare && (stock && heard.Length < fullSegment || k.copies == maxAckCopies || age > 2*overdue):
 		return nil
 	case bare:
-		most = maxAckCopies
+		gap = age * 5 / 4
 	case answers(heard, sent):
 		return nil
 	case age >= overdue:
@@ -145,13 +147,13 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 			keepAlive = packet.AppendKeepAlive(make([]byte, offload.HeaderLen), all.plain, &info, lowest(heard, sent))
 		}
 	}
-	if doubted && k.copies < most && k.inReach() {
+	if doubted && k.copies < maxCopies && k.inReach() {
 		k.copies++
 		w.repeat(k.leg, k.leg.lane.livePath(), []*tail{k}, now)
 	}
 	// Unequal gaps keep the copies out of step with whatever fills the queue.
 	jitter := time.Duration((k.seq+uint64(age/chaseTick))*0x9e3779b97f4a7c15>>60) * age / 64
-	k.due = onTick(now.Add(max(min(age*3/8+jitter, nudgeGap/2), time.Duration(t.rtt.Load()))))
+	k.due = onTick(now.Add(max(min(gap+jitter, nudgeGap/2), time.Duration(t.rtt.Load()))))
 	return keepAlive
 }
 

@@ -135,8 +135,8 @@ func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 		c.hear(0, 1200)
 		c.say(0, packet.ACK, 0)
 		c.lose()
-		if copies := c.wait(3 * time.Second); len(copies) > 2 || len(c.delivered(copies)) != 1 {
-			t.Errorf("%d copies of an acknowledgement, want 1 or 2", len(copies))
+		if copies := c.wait(3 * time.Second); len(copies) > 3 || len(c.delivered(copies)) != 1 {
+			t.Errorf("%d copies of an acknowledgement, want 1 to 3", len(copies))
 		}
 	})
 }
@@ -164,7 +164,8 @@ func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
 
 func TestChaseEnds(t *testing.T) {
 	for name, end := range map[string]func(talk){
-		"with the tunnel": func(c talk) { c.a.RemoveTunnel(c.ab) },
+		"with the tunnel":             func(c talk) { c.a.RemoveTunnel(c.ab) },
+		"when the tunnel is replaced": func(c talk) { c.w.connect(c.a, c.b, false, 1) },
 		"outside stock's replay window": func(c talk) {
 			for range 1024 {
 				c.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, c.w.now)

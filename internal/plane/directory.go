@@ -93,6 +93,7 @@ func (d *directory) demote(pr *peer) {
 		}
 	}
 	pr.primary = nil
+	old.primary.Store(false)
 	d.version.Add(1)
 }
 
@@ -127,6 +128,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	}
 	d.demote(t.peer)
 	t.peer.primary = t
+	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		// Sent under the lock, so that no later packet can find the tunnel first.
 		p.sendWaiting(t, d.take(addr), now)
@@ -136,7 +138,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 }
 
 // Primary reports whether t carries the data to its peer.
-func (t *Tunnel) Primary() bool { return t.peer.primary == t }
+func (t *Tunnel) Primary() bool { return t.primary.Load() }
 
 // Abandon drops the packets that wait for a tunnel to addr.
 func (p *Plane) Abandon(addr netip.Addr) {

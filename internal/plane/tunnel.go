@@ -67,7 +67,7 @@ type Tunnel struct {
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
-	asleep, hurried             atomic.Bool
+	primary, asleep, hurried    atomic.Bool
 	peerEpoch, rank             atomic.Uint64
 	rtt                         atomic.Int64
 
