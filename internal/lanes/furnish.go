@@ -40,7 +40,7 @@ func (k *link) furnish(now mono.Time) mono.Time {
 	}
 	s := &survey{purpose: furnishing, waves: 1, patience: retrySlack, then: k.furnished}
 	s.enough = func(s *survey) bool { return s.answered >= min(n, need+need/2) }
-	s.addCandidates(k.candidates(n), k.probeSize())
+	s.addCandidates(k.candidates(n), k.probeSize(), 1)
 	k.start(s, now)
 	return mono.Never
 }

@@ -20,6 +20,8 @@ const (
 	// happens nine times in ten, and at 1% once in two thousand.
 	lossyProbes = 16
 	lossyLosses = 3
+	// A pair that loses 30% passes four probes one time in four, and baseProbes one time in seventy.
+	baseProbes = 12
 	// maxLossyRetry bounds how long a lane that keeps finding loss, as one that
 	// overruns a policer does, stays put.
 	maxLossyRetry = 1500 * time.Millisecond
@@ -168,7 +170,12 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	if k.repair.silent >= wideSilences {
 		n = fewPairs
 	}
-	s.addCandidates(k.candidates(n), size)
+	copies := 1
+	// The base may carry so little that a second lossy pair would take seconds to show.
+	if base := k.lanes[0]; base.suspicion == lossy && k.load(base).Bulk == 0 && k.repair.retry.tries == 0 {
+		copies = baseProbes / s.waves
+	}
+	s.addCandidates(k.candidates(n), size, copies)
 	k.start(s, now)
 }
 

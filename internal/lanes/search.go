@@ -93,7 +93,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	// The lanes go first and close together, since it is they that are compared.
 	s := &survey{purpose: searching, waves: searchWaves, gap: k.searchGap(), patience: searchPatience, then: k.searched}
 	s.addLanes(k.lanes)
-	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0)
+	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0, 1)
 	k.probe(s, now)
 	return next
 }

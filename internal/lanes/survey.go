@@ -81,9 +81,9 @@ func (s *survey) add(p *pair, l *lane, size, copies int) {
 	s.targets = append(s.targets, &target{pair: p, lane: l, size: size, copies: copies})
 }
 
-func (s *survey) addCandidates(pairs []*pair, size int) {
+func (s *survey) addCandidates(pairs []*pair, size, copies int) {
 	for _, p := range pairs {
-		s.add(p, nil, size, 1)
+		s.add(p, nil, size, copies)
 		s.choosing = true
 	}
 }

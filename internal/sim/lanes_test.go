@@ -83,6 +83,22 @@ func TestHeavyFlowsLeaveADeadOrLossyPath(t *testing.T) {
 	}
 }
 
+func TestALightFlowLeavesALossyPath(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		f := s.AddFlow(a, b, 20*ms, 100)
+		s.run(second + 10*ms)
+		home := s.Net.LinkOf(a.Listen(), b.Listen())
+		for i := range 3 {
+			s.Net.Links[(home+i)%len(s.Net.Links)] = sim.Link{Delay: ms / 2, Loss: 0.3}
+		}
+		s.run(promise)
+		lost := f.Lost()
+		s.run(2 * second)
+		s.want(lost > 0 && f.Lost() == lost, "%d were lost in the first 3 s, and %d after", lost, f.Lost()-lost)
+	})
+}
+
 // TCP's first windows can fill a deep queue before anything has come out of it.
 func TestSurgeIntoADeepQueueKillsNoLane(t *testing.T) {
 	for name, lead := range map[string]time.Duration{"as a tunnel forms": 0, "on an idle tunnel": 5 * second} {
