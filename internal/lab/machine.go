@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab/netns"
@@ -45,6 +46,22 @@ func (m Machine) At(addr netip.Addr) traffic.Endpoint {
 
 // Sysctl applies settings of the form "net.ipv4.ip_forward=1".
 func (m Machine) Sysctl(settings ...string) error { return m.ns.Sysctl(settings...) }
+
+// SocketDrops returns how many IPv4 datagrams the machine's full UDP sockets have dropped.
+func (m Machine) SocketDrops() (drops uint32, err error) {
+	err = m.Do(func() error {
+		thread, err := procfs.NewProc(unix.Gettid())
+		if err != nil {
+			return err
+		}
+		snmp, err := thread.Snmp()
+		if snmp.Udp.RcvbufErrors != nil {
+			drops = uint32(*snmp.Udp.RcvbufErrors)
+		}
+		return err
+	})
+	return drops, err
+}
 
 // Run runs a command in the machine to its end, and returns its standard output.
 // An error includes its standard error.

@@ -79,10 +79,16 @@ type Span struct {
 	Last  time.Duration `json:"last_ns"`
 }
 
-// Overflow is a time in which one direction of a path dropped packets at its queue, in every 100 ms.
+// Queue is that of one direction of a path or, if Host is set, that host's UDP sockets.
+type Queue struct {
+	Host    string `json:"host,omitempty"`
+	Path    int    `json:"path"`
+	Reverse bool   `json:"reverse,omitempty"`
+}
+
+// Overflow is a time in which a full queue dropped packets in every 100 ms.
 type Overflow struct {
-	Path    int  `json:"path"`
-	Reverse bool `json:"reverse,omitempty"`
+	Queue
 	Span
 	Drops uint32 `json:"drops"`
 }
