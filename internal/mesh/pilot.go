@@ -26,6 +26,8 @@ const (
 	knockGap       = 2500 * time.Millisecond
 	knockDoublings = 4
 	knockPatience  = time.Minute
+	// narrowKnock is long, as a knock cannot tell whether a path still drops long packets.
+	narrowKnock = 5 * time.Minute
 	// The search for a direct or preferred address slows from firstScout to lastScout.
 	firstScout = 100 * time.Millisecond
 	lastScout  = 3200 * time.Millisecond
@@ -41,6 +43,9 @@ type course struct {
 	watch  failover.Watch
 	step   *timer.Timer
 	needed mono.Time
+	// astray says that the peer may know a spare by another port, and calls counts the tests sent for that.
+	astray bool
+	calls  int
 
 	knock       *timer.Timer
 	knockIndex  wire.Index
@@ -82,6 +87,7 @@ func (p *pilot) release(t *tunnel) {
 	c.step.Stop()
 	c.knock.Stop()
 	c.scout.Stop()
+	c.astray = c.watch.Waiting()
 	c.watch.Reset()
 	delete(p.knocks, c.knockIndex)
 }
@@ -182,15 +188,20 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 		t.Sleep()
 	}
 	t.SetRTT(t.rtt.last)
+	p.follow(t, t.course.watch.Step(now, p.view(t, now)), now)
+}
+
+func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
 	act := t.Activity()
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.last, Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
 		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
+		Signs: failover.Signs(t.Signs()),
 	}
 	if t.relayed() {
 		view.Ports = 1
 	}
-	p.follow(t, t.course.watch.Step(now, view), now)
+	return view
 }
 
 func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
@@ -217,25 +228,56 @@ func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
 // answered takes a test reply.
 func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 	before := t.Path()
+	if !t.primary() {
+		t.course.astray = t.course.astray && from.Port != before.Port
+		return
+	}
 	origin, searching := t.course.watch.Searching()
-	plan, changed := t.course.watch.Reply(now, from.Port, before.Port)
+	plan, changed := t.course.watch.Reply(now, from.Port, p.view(t, now))
 	if !changed {
 		return
 	}
 	p.follow(t, plan, now)
+	if _, begun := t.course.watch.Searching(); begun {
+		return
+	}
 	moved := searching && plan.Port != origin
 	if moved {
 		p.count.PortMoves++
+		why := "the path stopped answering"
+		if t.course.watch.Narrow() {
+			if why = "the path lost long packets"; origin == 0 {
+				t.course.knock.Set(now.Add(narrowKnock))
+			}
+		}
 		before.Port = origin
-		p.move(t, before, t.Path(), "the path stopped answering", now)
+		p.move(t, before, t.Path(), why, now)
 	}
 	// After crossed handshakes, or by swapping back to a replaced tunnel, the peer may be sending on one
 	// of our spares, even a closed one if the close was lost, and it roams each tunnel apart.
 	for _, spare := range t.peer.tunnels {
-		left := spare.guide() == t && spare.Path().Port != plan.Port
-		if spare != t && spare.stage != unconfirmed && !spare.Laneway() && (moved || left) {
-			spare.SetPath(t.Path())
-			p.test(spare, now)
+		if spare == t || spare.stage == unconfirmed || spare.Laneway() {
+			continue
 		}
+		c, guided := &spare.course, spare.guide() == t
+		if moved || guided && spare.Path().Port != plan.Port {
+			spare.SetPath(t.Path())
+			c.astray, c.calls = true, 0
+		} else if !guided || !c.astray || spare.stage != live {
+			continue
+		}
+		p.call(spare, now)
 	}
+}
+
+// call asks the peer to send a spare's packets to its present port.
+func (p *pilot) call(spare *tunnel, now mono.Time) {
+	c := &spare.course
+	// The peer refuses a roam back to its last port, until it has been to another.
+	if c.calls++; c.calls > 2 && !spare.relayed() {
+		detour := spare.Path()
+		detour.Port = c.calls % len(p.ports)
+		p.testOn(spare, detour, now)
+	}
+	p.test(spare, now)
 }

@@ -22,6 +22,8 @@ const (
 	// Nothing need answer an acknowledgement, so it gets fewer copies, further apart.
 	maxCopies    = 6
 	maxAckCopies = 3
+	// futileCopies of a long segment take longer than any delayed acknowledgement.
+	futileCopies = 4
 	// overdue is when TCP would have sent again by itself, had its timeout not been long.
 	overdue = 400 * time.Millisecond
 	// nudgeGap outlasts the half second in which Linux answers only one keep-alive.
@@ -146,6 +148,9 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 			k.nudged = now
 			keepAlive = packet.AppendKeepAlive(make([]byte, offload.HeaderLen), all.plain, &info, lowest(heard, sent))
 		}
+	}
+	if sent.Length >= fullSegment && k.copies >= futileCopies {
+		t.futile.Add(1)
 	}
 	if doubted && k.copies < maxCopies && k.inReach() {
 		k.copies++

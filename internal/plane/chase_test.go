@@ -141,6 +141,23 @@ func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestFirstRetryOfASteadyFlowIsChased(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		for seq := range uint32(300) {
+			c.say(seq, packet.ACK, 1)
+			c.w.flow()
+		}
+		c.b.packets()
+		c.say(300, packet.ACK, 1)
+		c.lose()
+		c.w.pass(200 * ms)
+		c.say(300, packet.ACK, 1)
+		if c.lose(); len(c.delivered(c.wait(100*ms))) != 1 {
+			t.Error("the retry did not arrive")
+		}
+	})
+}
+
 func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
 	_, p := newPair(t, false)
 	c := talk{p}
@@ -159,6 +176,24 @@ func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
 		if s != (packet.Segment{Seq: 499, Flags: packet.ACK}) {
 			t.Errorf("%v is not a keep-alive", s)
 		}
+	}
+}
+
+func TestSignsOfANarrowPath(t *testing.T) {
+	_, p := newPair(t, false)
+	c := talk{p}
+	c.hear(0, 1200)
+	before := c.ab.Signs()
+	c.say(0, packet.ACK, 100)
+	if c.wait(time.Second); c.ab.Signs() != before || before.Long == 0 {
+		t.Errorf("a short segment changed the signs from %+v to %+v", before, c.ab.Signs())
+	}
+	c.ba.Send(wire.TypeTest, wire.SubtypeTestReply, nil, c.w.now)
+	c.say(100, packet.ACK, 1200)
+	c.lose()
+	c.wait(300 * ms)
+	if got := c.ab.Signs(); got.Futile == before.Futile || got.Lost != before.Lost+1 || got.Long != before.Long {
+		t.Errorf("a loss each way changed the signs from %+v to %+v", before, got)
 	}
 }
 

@@ -81,7 +81,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 	}
 	r.mu.Lock()
 	defer in.unlock(r, now)
-	var heard bool
+	var heard, long bool
 	var packets, size uint64
 	for i := range batch {
 		d := &batch[i]
@@ -99,6 +99,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			packets++
+			long = long || d.Type == wire.TypeData && len(d.body) >= fullSegment
 			size += uint64(len(d.body) + wire.Overhead)
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
@@ -111,6 +112,9 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		t.heard.touch(now)
 		r.used.touch(now)
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(r.accepted))
+	}
+	if long {
+		t.long.Add(1)
 	}
 	if packets > 0 {
 		r.lane.traffic.rxPackets.Add(packets)

@@ -69,6 +69,7 @@ type Tunnel struct {
 	confirmed, laneway, removed atomic.Bool
 	primary, asleep, hurried    atomic.Bool
 	peerEpoch, rank             atomic.Uint64
+	long, futile                atomic.Uint32 // as in Signs
 	rtt                         atomic.Int64
 
 	heard, spoke, dataHeard, dataSpoke, roamed instant
@@ -231,6 +232,20 @@ func (t *Tunnel) Activity() Activity {
 	t.base.traffic.addTo(&a.Traffic)
 	t.eachLane(func(l *Lane) { l.traffic.addTo(&a.Traffic) })
 	return a
+}
+
+// Signs is running totals that show a path to a stock peer dropping long datagrams.
+type Signs struct {
+	// Lost counts the peer's datagrams that never came. Long rises when long ones do.
+	Lost, Long uint32
+	// Futile rises while a long TCP segment of ours stays unanswered after several copies.
+	Futile uint32
+}
+
+// Signs may be called from any goroutine.
+func (t *Tunnel) Signs() Signs {
+	both := t.stockRx.progress.Load()
+	return Signs{Lost: uint32(both>>32) - uint32(both), Long: t.long.Load(), Futile: t.futile.Load()}
 }
 
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -35,6 +36,46 @@ func TestDeadPathIsLeftAndTheListenPortRegained(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStockPeerIsLedOffAPathThatDropsItsLongPackets(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.WatchStock()
+		theirs := s.talk(a, b)[3:] // only TCP shows that ours are dropped
+		_, back := s.links(a, b)
+		back.MaxSize = 600
+		s.run(time.Minute)
+		s.stallsAtMost(promise, theirs)
+	})
+}
+
+// Nebula may swap back to a replaced tunnel, and roams each tunnel apart.
+func TestSpareIsCalledOffADeadPathUntilItAnswers(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.talk(a, b)
+		spare := a.Peer(b).RemoteIndex
+		a.Reissue(func(*pkitest.Host) {})
+		a.Reload()
+		for i := 0; a.Peer(b).RemoteIndex == spare && i < 1000; i++ {
+			s.run(10 * ms)
+		}
+		const lost = 3
+		calls := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, err := wire.ParseHeader(d.Data)
+			if err != nil || h.Index != spare || h.Type != wire.TypeTest || d.From.Addr() != a.Public || d.From.Port() != a.Peer(b).LocalPort {
+				return true
+			}
+			calls++
+			return calls > lost
+		}
+		s.run(100 * ms)
+		calls = 0
+		out, back := s.links(a, b)
+		out.Dead, back.Dead = true, true
+		s.run(1800 * ms)
+		s.want(calls > lost && calls <= lost+2, "%d tests of the spare, of which %d were lost", calls, lost)
+	})
 }
 
 func TestPathThatDiedWhileIdle(t *testing.T) {

@@ -6,6 +6,9 @@
 // it asks from other local ports, which routers hash onto other paths. A reply
 // comes to the port that asked, and so proves both directions.
 //
+// A path may also answer every request and drop all that is longer. The data's own
+// losses show that, and start a search that passes over the present port.
+//
 // The peer ignores a roam back to its previous address for 2 s. So each round
 // ends on the port that data takes, and a port that the peer will not return to
 // is first pushed out of its memory by requests from others.
@@ -43,6 +46,8 @@ const (
 	mostRounds  = 16
 	// lostRound is when a search has failed for long enough to doubt the peer itself.
 	lostRound = 5
+	// shunRounds is how long a search passes over a port that answers but carries no data.
+	shunRounds = 2
 	// rest follows a search that found nothing.
 	rest = 2 * time.Second
 )
@@ -57,6 +62,7 @@ type View struct {
 	Flowing, Hearing bool
 	Lighthouse       bool
 	RTT              time.Duration
+	Signs            Signs
 }
 
 // Plan is what the caller must do, in the order of the fields.
@@ -89,6 +95,8 @@ type Watch struct {
 	// cursor is the last pool slot tried.
 	cursor int
 	search *search
+	gauge  gauge
+	narrow bool
 }
 
 type search struct {
@@ -100,6 +108,12 @@ type search struct {
 	returned bool
 }
 
+// Narrow reports whether the last search began because the path answered tests but did not carry data.
+func (w *Watch) Narrow() bool { return w.narrow }
+
+// shuns reports whether the present round passes over the origin.
+func (w *Watch) shuns() bool { return w.narrow && w.search.round <= shunRounds }
+
 // Searching reports whether the tunnel's port is only being tried, and if so
 // the port that the search began from.
 func (w *Watch) Searching() (origin int, ok bool) {
@@ -108,6 +122,9 @@ func (w *Watch) Searching() (origin int, ok bool) {
 	}
 	return w.search.origin, true
 }
+
+// Waiting reports whether a request is unanswered, so that the peer's idea of our port is not known.
+func (w *Watch) Waiting() bool { return w.asked != 0 }
 
 // Step is called when data starts to flow, and then at each Plan's Next.
 func (w *Watch) Step(now mono.Time, v View) Plan {
@@ -136,7 +153,11 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 		w.waited = -rest
 		return Plan{Port: v.Port, Lost: true, Next: now.Add(Interval)}
 	}
-	w.search = &search{origin: v.Port, width: 1, found: -1}
+	return w.begin(now, v, false)
+}
+
+func (w *Watch) begin(now mono.Time, v View, narrow bool) Plan {
+	w.search, w.narrow, w.gauge.calm = &search{origin: v.Port, width: 1, found: -1}, narrow, 0
 	return w.round(now, v)
 }
 
@@ -159,7 +180,10 @@ func (w *Watch) round(now mono.Time, v View) Plan {
 		w.search, w.waited = nil, -rest
 		return Plan{Tests: []int{s.origin}, Port: s.origin, Lost: true, Next: now.Add(Interval)}
 	}
-	tests := []int{s.origin}
+	var tests []int
+	if !w.shuns() {
+		tests = append(tests, s.origin)
+	}
 	switch {
 	case s.found >= 0:
 		tests, s.found, s.returned = []int{s.found}, -1, true
@@ -178,23 +202,31 @@ func (w *Watch) round(now mono.Time, v View) Plan {
 // fresh returns the next pool slot in rotation.
 func (w *Watch) fresh(v View) int {
 	w.cursor = w.cursor%(v.Ports-1) + 1
+	if w.shuns() && w.cursor == w.search.origin {
+		w.cursor = w.cursor%(v.Ports-1) + 1
+	}
 	return w.cursor
 }
 
-// Reply takes a test reply that came to a port slot, while the tunnel sends
-// from current. It returns false if that changes nothing.
-func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
-	asked := w.asked
+// Reply takes a test reply that came to a port slot. It returns false if that changes nothing.
+func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
+	asked, current := w.asked, v.Port
 	switch s := w.search; {
 	case asked == 0:
 		return Plan{Port: current, Next: now.Add(Interval)}, w.awake
 	case s == nil:
+		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.slowest, now) && v.Ports > 1 && !v.Lighthouse {
+			w.proven = 0 // the replies proved nothing of the data
+			return w.begin(now, v, true), true
+		}
 		if w.waited >= 0 {
 			// It climbs by steps, so that one pause of the peer slows the next failover only a little.
 			w.slowest = max(min(now.Sub(asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
 		}
 		w.asked, w.proven = 0, asked
 		return Plan{Port: current, Next: now.Add(Interval)}, true
+	case slot == s.origin && w.shuns():
+		return Plan{}, false
 	case slot == current || slot == s.origin:
 		w.search, w.asked = nil, 0
 		return Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}, true
@@ -205,4 +237,4 @@ func (w *Watch) Reply(now mono.Time, slot, current int) (Plan, bool) {
 }
 
 // Reset forgets the unanswered requests, because the tunnel has a new address.
-func (w *Watch) Reset() { w.search, w.asked, w.awake = nil, 0, false }
+func (w *Watch) Reset() { w.search, w.asked, w.awake, w.gauge.calm = nil, 0, false, 0 }

@@ -24,6 +24,8 @@ type rig struct {
 	// out and back say whether a packet from or to a port slot gets through.
 	out, back func(slot int) bool
 
+	signs failover.Signs
+
 	port, moves, lost int
 	// The peer's idea of our port, the one before it, and when that changed.
 	remote, previous int
@@ -33,12 +35,14 @@ type rig struct {
 func newRig(rtt time.Duration) *rig {
 	open := func(int) bool { return true }
 	r := &rig{now: mono.Start, rtt: rtt, out: open, back: open}
-	r.step = r.timers.New(func(now mono.Time) {
-		hearing := now.Sub(r.heard) < 100*time.Millisecond
-		r.follow(r.watch.Step(now, failover.View{Port: r.port, Ports: ports, Flowing: true, Hearing: hearing, RTT: rtt}))
-	})
+	r.step = r.timers.New(func(now mono.Time) { r.follow(r.watch.Step(now, r.view())) })
 	r.step.Set(r.now)
 	return r
+}
+
+func (r *rig) view() failover.View {
+	hearing := r.now.Sub(r.heard) < 100*time.Millisecond
+	return failover.View{Port: r.port, Ports: ports, Flowing: true, Hearing: hearing, RTT: r.rtt, Signs: r.signs}
 }
 
 func (r *rig) follow(plan failover.Plan) {
@@ -67,7 +71,7 @@ func (r *rig) send(slot int, test bool) {
 		}
 		if to := r.remote; test && r.back(to) {
 			r.travel(func(now mono.Time) {
-				if plan, ok := r.watch.Reply(now, to, r.port); ok {
+				if plan, ok := r.watch.Reply(now, to, r.view()); ok {
 					r.follow(plan)
 				}
 			})
@@ -154,5 +158,46 @@ func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 	w.Step(mono.Start, view)
 	if plan := w.Step(mono.Start.Add(time.Minute), view); plan.Port != 0 || plan.Lost {
 		t.Errorf("got %+v", plan)
+	}
+}
+
+func TestFutileCopiesMoveTheTunnel(t *testing.T) {
+	r := newRig(2 * time.Millisecond)
+	r.run(time.Second)
+	r.signs.Futile++
+	if outage := r.run(200 * time.Millisecond); r.port == 0 || r.remote != r.port || outage > 0 {
+		t.Errorf("we send from port %d and the peer to %d, after an outage of %v", r.port, r.remote, outage)
+	}
+}
+
+func TestSignsOfAnOutageMoveNothing(t *testing.T) {
+	r := newRig(2 * time.Millisecond)
+	r.run(time.Second)
+	open := r.out
+	r.out = func(int) bool { return false }
+	r.run(260 * time.Millisecond) // as long as the copies take, but too short for a failover
+	r.signs.Futile++
+	r.out = open
+	if r.run(time.Second); r.moves > 0 {
+		t.Errorf("%d moves", r.moves)
+	}
+}
+
+func TestMovesThatDoNotHelpDieDown(t *testing.T) {
+	for name, admits := range map[string]func(int) bool{
+		"every path is as bad":     func(int) bool { return true },
+		"the peer is behind a NAT": func(slot int) bool { return slot == 0 },
+	} {
+		r, bad := newRig(2*time.Millisecond), 0
+		r.out = admits
+		for range 1200 {
+			r.signs.Futile++
+			if moves := r.moves; r.run(250*time.Millisecond) > 0 || r.moves > moves {
+				bad++
+			}
+		}
+		if r.run(time.Second); bad > 30 || r.lost > 0 || !admits(r.port) {
+			t.Errorf("%s: %d quarters of a second in 5 minutes were upset, it was lost %d times, and ended on port %d", name, bad, r.lost, r.port)
+		}
 	}
 }
