@@ -108,7 +108,7 @@ func (p *Plane) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Time) 
 	for _, b := range packets {
 		it := o.parse(b)
 		if it != nil && (!filter || o.allow(it, t, now)) {
-			if f.seen, f.woken = now.Add(-frailGap), 0; filter {
+			if f.seen, f.frail = now.Add(-frailGap), 0; filter {
 				f.planTail(it, now) // its flow may have an older tail, on another tunnel
 			}
 			o.assign(it, &f)

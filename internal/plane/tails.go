@@ -18,9 +18,6 @@ const (
 	frailReads = 256
 	// wokenReads is how long after a silence its window may be so small that one acknowledgement matters.
 	wokenReads = 64
-	// A shorter silence may end in TCP's first retry, or the answer to it. Each loss of those doubles the wait.
-	retryGap   = 180 * time.Millisecond
-	retryReads = 8
 	// maxTails bounds a peer's tails. The oldest makes room.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
@@ -68,24 +65,17 @@ type tailNote struct {
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
-	if gap := now.Sub(f.seen); gap >= retryGap && it.Info.Proto == packet.TCP {
-		frail, woken := retryReads, retryReads
-		if gap >= frailGap {
-			frail, woken = frailReads, wokenReads
-		}
-		if tcp, _ := packet.ParseSegment(it.Data[it.Info.L4:]); tcp.Flags&packet.SYN != 0 {
-			woken = 0
-		}
-		f.frail, f.woken = max(f.frail, frail), max(f.woken, woken)
+	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
+		tcp, _ := packet.ParseSegment(it.Data[it.Info.L4:]) // a bad one has no flags
+		f.frail, f.woken = frailReads, tcp.Flags&packet.SYN == 0
 	}
 	if f.frail == 0 || it.Info.LaterFragment {
 		return
 	}
-	f.frail--
-	switch f.woken--; {
+	switch f.frail--; {
 	case f.frail == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
-	case !it.IsAck() || f.woken >= 0:
+	case !it.IsAck() || f.woken && f.frail >= frailReads-wokenReads:
 		it.tail = tailChased
 	default:
 		it.tail = tailReplaced
