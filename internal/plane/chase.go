@@ -62,7 +62,11 @@ func onTick(t mono.Time) mono.Time { return t.Add(chaseTick - time.Duration(t)%c
 // begin starts k's chase afresh. The caller holds ts.mu.
 func (all *chasers) begin(ts *tails, k *tail, now mono.Time) {
 	t := k.leg.lane.tunnel
-	k.chase = chase{due: onTick(now.Add(firstChase + time.Duration(t.rtt.Load())*3/2)), began: now}
+	wait := firstChase
+	if k.plan == tailWatched { // a new connection's timeout is short, but for its SYN
+		wait = overdue
+	}
+	k.chase = chase{due: onTick(now.Add(wait + time.Duration(t.rtt.Load())*3/2)), began: now}
 	if all.waiting.Add(ts, &ts.listed) || k.due < ts.due {
 		ts.due = k.due
 		all.advance(k.due)

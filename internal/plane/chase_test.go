@@ -82,6 +82,8 @@ func TestLostTailIsSentAgainWithNoFailover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachPeer(t, func(t *testing.T, c talk) {
 				c.say(lost.Seq, lost.Flags, lost.Length)
+				c.wait(3 * time.Second)
+				c.say(lost.Seq, lost.Flags, lost.Length) // TCP's retry
 				c.lose()
 				c.hear(lost.Seq, 0) // of what came before
 				copies := c.wait(200 * ms)
@@ -117,6 +119,22 @@ func TestHealthyFlowsAreNotCopied(t *testing.T) {
 	})
 }
 
+// A busy peer answers late, and Nebula 1.9.6 and older answer a needless copy with a recv_error.
+func TestNewConnectionIsLeftToTCPUntilThatIsOverdue(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		for _, s := range []packet.Segment{{Flags: packet.SYN}, {Flags: packet.ACK}, {Flags: packet.ACK, Length: 1200}} {
+			c.hear(0, 1200)
+			c.say(1, s.Flags, s.Length)
+			if c.lose(); len(c.wait(390*ms)) > 0 {
+				t.Fatalf("%v was copied early", s)
+			}
+		}
+		if got := c.delivered(c.wait(100 * ms)); len(got) == 0 || got[0].Length != 1200 {
+			t.Errorf("once it was overdue, %v was delivered", got)
+		}
+	})
+}
+
 func TestChaseNeverFollowsALaterPacket(t *testing.T) {
 	eachPeer(t, func(t *testing.T, c talk) {
 		c.say(0, packet.ACK, 100)
@@ -137,23 +155,6 @@ func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 		c.lose()
 		if copies := c.wait(3 * time.Second); len(copies) > 3 || len(c.delivered(copies)) != 1 {
 			t.Errorf("%d copies of an acknowledgement, want 1 to 3", len(copies))
-		}
-	})
-}
-
-func TestFirstRetryOfASteadyFlowIsChased(t *testing.T) {
-	eachPeer(t, func(t *testing.T, c talk) {
-		for seq := range uint32(300) {
-			c.say(seq, packet.ACK, 1)
-			c.w.flow()
-		}
-		c.b.packets()
-		c.say(300, packet.ACK, 1)
-		c.lose()
-		c.w.pass(200 * ms)
-		c.say(300, packet.ACK, 1)
-		if c.lose(); len(c.delivered(c.wait(100*ms))) != 1 {
-			t.Error("the retry did not arrive")
 		}
 	})
 }

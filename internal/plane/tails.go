@@ -41,7 +41,7 @@ type tail struct {
 	seq      uint64
 	sent     mono.Time
 	datagram []byte
-	chased   bool
+	plan     tailPlan
 	chase
 }
 
@@ -51,7 +51,9 @@ type tailPlan uint8
 const (
 	tailUntouched tailPlan = iota
 	tailReplaced
-	tailChased // replaced, by one that is to be chased
+	// These replace it too, by one that is chased: only once it is overdue, or early.
+	tailWatched
+	tailChased
 	tailDropped
 )
 
@@ -60,14 +62,14 @@ type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
 	start, end int
-	chased     bool
+	plan       tailPlan
 }
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
 	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
 		tcp, _ := packet.ParseSegment(it.Data[it.Info.L4:]) // a bad one has no flags
-		f.frail, f.woken = frailReads, tcp.Flags&packet.SYN == 0
+		f.frail, f.woken = frailReads, tcp.Flags&packet.SYN == 0 || f.seen != 0
 	}
 	if f.frail == 0 || it.Info.LaterFragment {
 		return
@@ -75,8 +77,10 @@ func (f *flow) planTail(it *item, now mono.Time) {
 	switch f.frail--; {
 	case f.frail == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
-	case !it.IsAck() || f.woken && f.frail >= frailReads-wokenReads:
+	case f.woken && (!it.IsAck() || f.frail >= frailReads-wokenReads):
 		it.tail = tailChased
+	case !it.IsAck():
+		it.tail = tailWatched
 	default:
 		it.tail = tailReplaced
 	}
@@ -91,7 +95,7 @@ func (c *parcel) noteTail(it *item, start int, first, next uint64) {
 		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
 	default:
 		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
-		n.chased = it.tail == tailChased
+		n.plan = it.tail
 	}
 	if last := len(c.tails) - 1; last >= 0 && c.tails[last].flow == n.flow {
 		c.tails = c.tails[:last]
@@ -131,8 +135,8 @@ func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.chased, chase{due: mono.Never}})
-	if n.chased {
+	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.plan, chase{due: mono.Never}})
+	if n.plan >= tailWatched {
 		c.leg.lane.tunnel.plane.chasers.begin(ts, &ts.kept[len(ts.kept)-1], now)
 	}
 }
@@ -164,7 +168,7 @@ func (t *Tunnel) resend(leg *sender, path Path, now mono.Time, doubted func(*tai
 	var due []*tail
 	for i := range ts.kept {
 		if k := &ts.kept[i]; k.leg == leg && now.Sub(k.sent) <= tailLife && doubted(k) {
-			if due = append(due, k); k.chased {
+			if due = append(due, k); k.plan >= tailWatched {
 				t.plane.chasers.begin(ts, k, now) // the new path may be crowded
 			}
 		}
