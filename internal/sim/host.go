@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -39,6 +40,8 @@ type Host struct {
 	// Workers handshake jobs run side by side, and each takes JobTime.
 	Workers int
 	JobTime time.Duration
+	// Machine, if set, is what its datagrams queue in. It acts at once.
+	Machine *Machine
 
 	world *World
 	nat   nat
@@ -180,11 +183,17 @@ func (h *Host) Stats() mesh.Stats { return h.proc.mesh.Stats() }
 func (h *Host) PlaneStats() plane.Stats { return h.proc.plane.Stats() }
 
 func (h *Host) send(port uint16, to netip.AddrPort, data []byte) {
-	h.world.Net.Send(Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to)), To: to, Data: data})
+	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to)), To: to, Data: data}
+	if h.Machine != nil {
+		d.Data = bytes.Clone(data)
+	}
+	h.world.pass(h.Machine, func() { h.world.Net.Send(d) })
 }
 
 func (h *Host) arrive(d Datagram) {
-	if h.proc != nil {
-		h.proc.receive(h.nat.in(d.To.Port(), d.From), d)
-	}
+	h.world.pass(h.Machine, func() {
+		if h.proc != nil {
+			h.proc.receive(h.nat.in(d.To.Port(), d.From), d)
+		}
+	})
 }

@@ -98,7 +98,7 @@ func (n *Network) Send(d Datagram) {
 	if n.Tap != nil && !n.Tap(d) || l.Dead || l.MaxSize > 0 && len(d.Data) > l.MaxSize || n.chance(l.Loss) {
 		return
 	}
-	delay := l.Delay
+	delay := l.Delay + distance(n.byAddr[d.From.Addr()], n.byAddr[d.To.Addr()])
 	if l.Rate > 0 {
 		queued := max(0, l.busy[d.From.Addr()].Sub(now))
 		if queued > l.Queue {
