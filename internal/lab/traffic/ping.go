@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/net/icmp"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -62,6 +64,9 @@ func Ping(ctx context.Context, from Endpoint, to netip.Addr, o PingOptions) (*Pi
 	defer stop()
 
 	p := pinger{tag: rand.Uint64(), size: size, start: time.Now(), seen: map[uint64]bool{}}
+	if err := hearOnly(c, uint16(p.tag), to.Is6()); err != nil {
+		return nil, errors.Join(fmt.Errorf("ping: %w", err), c.Close())
+	}
 	go func() {
 		buf := make([]byte, size+128)
 		for {
@@ -93,6 +98,25 @@ func Ping(ctx context.Context, from Endpoint, to netip.Addr, o PingOptions) (*Pi
 	return &r, c.Close()
 }
 
+// hearOnly keeps a raw socket from being woken for every ping on its host.
+func hearOnly(c *net.IPConn, id uint16, is6 bool) error {
+	var header bpf.Instruction = bpf.LoadMemShift{}
+	if is6 { // whose sockets are not shown the IP header
+		header = bpf.LoadConstant{Dst: bpf.RegX}
+	}
+	program, err := bpf.Assemble([]bpf.Instruction{
+		header,
+		bpf.LoadIndirect{Off: 4, Size: 2},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(id), SkipFalse: 1},
+		bpf.RetConstant{Val: math.MaxInt32},
+		bpf.RetConstant{},
+	})
+	if err != nil {
+		return err
+	}
+	return ipv4.NewPacketConn(c).SetBPF(program)
+}
+
 type pinger struct {
 	tag   uint64
 	size  int
@@ -114,7 +138,7 @@ func (p *pinger) payload(number uint64) []byte {
 // check records a reply, and reports whether it was a new and intact one.
 func (p *pinger) check(b []byte) bool {
 	if len(b) < echoHeader || binary.BigEndian.Uint64(b) != p.tag {
-		return false // a raw socket hears every ping on the host
+		return false // another ping has the same ID
 	}
 	now, number := time.Since(p.start), binary.BigEndian.Uint64(b[8:])
 	p.mu.Lock()
