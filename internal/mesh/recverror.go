@@ -13,13 +13,13 @@ import (
 const (
 	// recvErrorRate bounds what strangers can make us send.
 	recvErrorRate = 4000
-	// Nebula 1.9.6 and older drop a tunnel only at the fourth recv_error. Just
-	// after a start, when peers do hold tunnels that we lack, each is sent that often.
-	youngCopies = 4
-	youthTime   = 20 * time.Second
-	// maxTold is how many indexes are answered once, outside the budget, in that
-	// time. Otherwise the tests of the first peers told use it up, and the rest wait.
-	maxTold = 16384
+	// Nebula 1.9.6 and older drop a tunnel only at the fourth recv_error, and keep an idle one
+	// for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
+	stockCopies = 4
+	// maxTold is how many indexes are answered once, outside the budget, within youthTime of
+	// a start. Otherwise the tests of the first peers told use it up, and the rest wait.
+	maxTold   = 16384
+	youthTime = 20 * time.Second
 	// settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
 	settleTime = 300 * time.Millisecond
 )
@@ -50,8 +50,8 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 		return
 	}
 	copies := 1
-	if now.Sub(r.started) < youthTime && h.Type < wire.TypeLaneData && h.Reserved == 0 {
-		copies = youngCopies
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 {
+		copies = stockCopies
 		r.outbid(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
@@ -79,7 +79,7 @@ func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
 // outbid makes one more tunnel to a stock peer that has gone back to one that our restart
 // lost. Our recv_errors are not reaching it, but it takes up each new tunnel at once.
 func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
-	if !r.told[index] {
+	if !r.told[index] || now.Sub(r.started) >= youthTime {
 		return
 	}
 	for _, t := range r.table.byUnderlay[from.Addr] {
