@@ -25,6 +25,7 @@ const (
 // answers is what a link owes its peer as a receiver.
 type answers struct {
 	echoes []wire.Echo
+	first  mono.Time    // when the first of them came
 	back   []plane.Path // the last few pairs that probes came on
 	urgent bool
 	full   bool      // some probe was of full size, as those that test a lane's health are
@@ -43,6 +44,9 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if arrived == 0 {
 		arrived = int64(now)
 	}
+	if len(a.echoes) == 0 {
+		a.first = now
+	}
 	a.echoes = append(a.echoes, wire.Echo{ID: msg.ID, Arrived: arrived})
 	a.urgent = a.urgent || msg.Urgent
 	a.full = a.full || len(e.Body)+plane.ControlOverhead >= minWidth
@@ -51,14 +55,18 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	}
 }
 
-// answer echoes the probes that have come since the last step.
-func (k *link) answer(now mono.Time) {
+// answer echoes the probes that have come since the last step, and returns when it is next due.
+func (k *link) answer(now mono.Time) mono.Time {
 	a := &k.answers
 	if len(a.echoes) == 0 {
-		return
+		return mono.Never
+	}
+	// A host that is hard pressed lets them gather.
+	if due := a.first.Add(beat); now < due && k.frugal(now) {
+		return due
 	}
 	paths := a.back[:1]
-	if a.urgent && a.spent < now.Add(urgentBurst*urgentCost) {
+	if a.urgent && !k.silent(now) && a.spent < now.Add(urgentBurst*urgentCost) {
 		a.spent = max(a.spent, now).Add(urgentCost)
 		paths = a.back
 		for range urgentReturns {
@@ -88,6 +96,7 @@ func (k *link) answer(now mono.Time) {
 		report.Progress = nil
 	}
 	a.echoes, a.back, a.urgent, a.full = nil, nil, false, false
+	return mono.Never
 }
 
 // reportPath takes the lanes in turn, so that no one dead path silences us.

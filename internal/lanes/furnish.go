@@ -32,13 +32,23 @@ func (k *link) furnish(now mono.Time) mono.Time {
 		return o.furnishing.at
 	}
 
+	if until := k.yield(now); now < until {
+		return until
+	}
+
 	// Spares give a choice, which is worth their cost only if flows are waiting.
 	need := len(k.bare())
 	n := need + 1
-	if k.heavy() || o.furnishing.tries > 0 {
+	if (k.heavy() || o.furnishing.tries > 0) && !k.frugal(now) {
 		n = 2*need + 8 + 8*min(o.furnishing.tries, 3)
 	}
 	s := &survey{purpose: furnishing, waves: 1, patience: retrySlack, then: k.furnished}
+	s.hush = func(mono.Time) time.Duration {
+		if k.heavy() {
+			return 0
+		}
+		return idleHush
+	}
 	s.enough = func(s *survey) bool { return s.answered >= min(n, need+need/2) }
 	s.addCandidates(k.candidates(n), k.probeSize(), 1)
 	k.start(s, now)
@@ -56,6 +66,9 @@ func (k *link) furnished(s *survey, now mono.Time) {
 		k.opening.furnishing = backoff{}
 		return
 	}
+	if s.answered == 0 {
+		k.share.Silent(now)
+	}
 	k.judgePool(s, now)
 	limit := maxFurnishRetry
 	if k.heavy() {
@@ -64,5 +77,9 @@ func (k *link) furnished(s *survey, now mono.Time) {
 	if len(found) > 0 {
 		k.opening.furnishing.tries = min(k.opening.furnishing.tries, deafTries)
 	}
-	k.fail(&k.opening.furnishing, firstFurnishRetry, limit, now)
+	first := firstFurnishRetry
+	if k.frugal(now) || s.answered == 0 && !k.heavy() {
+		first = quietRetry
+	}
+	k.fail(&k.opening.furnishing, first, limit, now)
 }

@@ -115,6 +115,7 @@ func (k *link) watch(now mono.Time) (busy bool) {
 			l.waiting = now
 		} else if now.Sub(l.waiting) >= k.timeout(stallSlack) {
 			l.doubt(stalled, now)
+			k.share.Silent(now)
 		}
 	}
 	return busy

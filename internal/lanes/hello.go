@@ -12,7 +12,7 @@ const (
 	// idleClose is how long lanes stay open after the last heavy flow.
 	idleClose = 30 * time.Second
 	// spareClose is how long a replaced tunnel keeps its lanes, for the packets and markers still on them.
-	spareClose = maxRTT
+	spareClose = time.Second
 	// retrySlack is added to the round trip before a message is sent again.
 	retrySlack = 50 * time.Millisecond
 	maxRetry   = 5 * time.Second

@@ -3,6 +3,7 @@ package lanes
 import (
 	"time"
 
+	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/place"
@@ -13,14 +14,6 @@ import (
 const (
 	// beat is how often a link that carries data reports, and looks at its lanes.
 	beat = 20 * time.Millisecond
-	// unknownRTT stands in until the first echo.
-	unknownRTT = 100 * time.Millisecond
-	maxRTT     = time.Second
-	// rttMemory is the time constant with which a long round trip is forgotten.
-	rttMemory = 2 * time.Second
-	// Within rttStep the round trip may only double, and grow by as much as stallSlack.
-	// A queue builds no faster, but a host that was paused answers a second late all at once.
-	rttStep = 100 * time.Millisecond
 )
 
 // link is the Manager's state for one tunnel.
@@ -40,15 +33,11 @@ type link struct {
 	lanes []*lane // by number, from the base
 	loads []place.Load
 	brisk bool // as in place.Placer.Brisk
-	// rtt is near the longest round trip lately seen, and sets every timeout.
-	rtt   time.Duration
-	rttAt mono.Time
-	// rttLimit is as high as rtt may go until rttStep after limitedAt.
-	rttLimit  time.Duration
-	limitedAt mono.Time
-	crowd     crowd
-	surge     surge
-	moves     []Move
+	roundTrip
+	share ration.Share
+	crowd crowd
+	surge surge
+	moves []Move
 
 	pairs    pairs
 	surveys  []*survey
@@ -64,8 +53,8 @@ type link struct {
 	width    width
 }
 
-func newLink(m *Manager, t *plane.Tunnel, name string, now mono.Time) *link {
-	k := &link{m: m, tunnel: t, name: name, serial: m.added, rtt: unknownRTT, home: t.Base().Path()}
+func newLink(m *Manager, t *plane.Tunnel, name string, share ration.Share, now mono.Time) *link {
+	k := &link{m: m, tunnel: t, name: name, serial: m.added, roundTrip: roundTrip{rtt: unknownRTT}, share: share, home: t.Base().Path()}
 	k.pairs.cursor = m.opts.Rand.IntN(len(m.opts.Ports))
 	k.lanes = []*lane{{Lane: t.Base(), pair: k.pairs.get(k.home), sampled: now}}
 	if t.Initiator() {
@@ -77,7 +66,8 @@ func newLink(m *Manager, t *plane.Tunnel, name string, now mono.Time) *link {
 // step does all that is due, and returns when to call it again.
 func (k *link) step(now mono.Time) mono.Time {
 	k.followHome(now)
-	k.answer(now)
+	k.fadeRTT(k.busy || len(k.surveys) > 0, now)
+	owed := k.answer(now)
 	k.runSurveys(now)
 	k.loads, k.brisk = k.tunnel.Placer().Loads(k.loads[:0], now), k.tunnel.Placer().Brisk(now)
 	if now >= k.nextBeat {
@@ -91,24 +81,12 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.watchIntake()
 		k.watchSurge(now)
 	}
-	next := min(k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.giveWay(now), k.surveysDue())
+	next := min(owed, k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.giveWay(now), k.surveysDue(now))
 	k.publish()
 	if k.busy || k.stirred() {
 		next = min(next, k.nextBeat)
 	}
 	return next
-}
-
-func (k *link) noteRTT(sample time.Duration, now mono.Time) {
-	if now.Sub(k.limitedAt) >= rttStep {
-		k.rttLimit, k.limitedAt = min(2*k.rtt+stallSlack, maxRTT), now
-	}
-	sample = min(max(sample, 0), k.rttLimit)
-	gain := gainOf(min(now.Sub(k.rttAt), rttMemory/4), rttMemory)
-	if k.rttAt == 0 || sample > k.rtt {
-		gain = 1
-	}
-	k.rtt, k.rttAt = k.rtt+time.Duration(gain*float64(sample-k.rtt)), now
 }
 
 // stirred reports whether data has moved since the last beat.

@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"laneway/internal/config"
+	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
@@ -49,6 +50,8 @@ type Options struct {
 	Submit func(cost int, work func() (done func(mono.Time))) bool
 	// Suspect is called, again and again, while no port pair answers.
 	Suspect func(*plane.Tunnel, mono.Time)
+	// Meeting reports whether many base handshakes are unanswered, or the tunnel's own has just been one of many.
+	Meeting func(*plane.Tunnel, mono.Time) bool
 	// AllowRemote says whether a peer may be sent to at an underlay address.
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
@@ -79,12 +82,12 @@ func (m *Manager) Offer() *wire.Offer {
 }
 
 // Add takes charge of a tunnel whose peer is known to run Laneway.
-func (m *Manager) Add(t *plane.Tunnel, name string, now mono.Time) {
+func (m *Manager) Add(t *plane.Tunnel, name string, share ration.Share, now mono.Time) {
 	if m.links[t] != nil {
 		return
 	}
 	m.added++
-	k := newLink(m, t, name, now)
+	k := newLink(m, t, name, share, now)
 	m.links[t] = k
 	k.timer = m.timers.New(func(now mono.Time) { m.run(k, now) })
 	k.greet(now)

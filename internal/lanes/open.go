@@ -24,6 +24,9 @@ type opening struct {
 	sent    *wire.LaneHandshake
 	started []started
 
+	// yielding is when lanes began to wait for base tunnels, and yieldUntil when they next look.
+	yielding, yieldUntil mono.Time
+
 	furnishing backoff
 	learnt     bool // a pair has been learnt since furnishing last failed
 }
@@ -97,6 +100,8 @@ func (k *link) lead(wanted bool, now mono.Time) mono.Time {
 		if k.fail(&o.retry, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
 			k.lanes[0].doubt(dropping, now)
 		}
+	case now < k.yield(now):
+		return k.yield(now)
 	case k.request(have+1, min(batchLanes, k.agreed()-have)):
 		return mono.Never
 	default:

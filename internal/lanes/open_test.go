@@ -11,6 +11,7 @@ import (
 
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
+	"laneway/internal/mesh/ration"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
@@ -131,6 +132,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 		Count: 8, Always: true, Ports: []uint16{4242, 61000, 61001}, MTU: 1300, Suspect: suspect,
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
 		Submit:      func(int, func() func(mono.Time)) bool { return false },
+		Meeting:     func(*plane.Tunnel, mono.Time) bool { return false },
 		AllowRemote: func(*plane.Tunnel, netip.Addr) bool { return true },
 	})
 	var tunnels [2]*plane.Tunnel
@@ -144,7 +146,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 			t.Fatal(err)
 		}
 		p.SetPrimary(tunnel, mono.Start)
-		m.Add(tunnel, "peer", mono.Start)
+		m.Add(tunnel, "peer", new(ration.Ration).For(addr), mono.Start)
 		tunnels[i] = tunnel
 	}
 	return m, tunnels

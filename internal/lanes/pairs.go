@@ -149,7 +149,7 @@ func (k *link) judgePool(s *survey, now mono.Time) {
 		}
 	}
 	ps := &k.pairs
-	if ps.poolWorks = 2*answered > tried; ps.poolWorks || now.Sub(ps.punched) < punchGap || k.home.Relay != nil {
+	if ps.poolWorks = 2*answered > tried; ps.poolWorks || now.Sub(ps.punched) < punchGap || k.home.Relay != nil || k.frugal(now) {
 		return
 	}
 	ps.punched = now
@@ -164,7 +164,7 @@ func (k *link) judgePool(s *survey, now mono.Time) {
 }
 
 func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
-	if k.home.Relay != nil || now.Sub(k.pairs.obliged) < punchGap/2 {
+	if k.home.Relay != nil || now.Sub(k.pairs.obliged) < punchGap/2 || k.silent(now) {
 		return
 	}
 	k.pairs.obliged = now

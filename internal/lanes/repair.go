@@ -26,15 +26,8 @@ const (
 	// overruns a policer does, stays put.
 	maxLossyRetry = 1500 * time.Millisecond
 
-	firstRepairRetry = 20 * time.Millisecond
-	maxRepairRetry   = 600 * time.Millisecond
 	// giveUp is how long after the last data a search that finds nothing goes on.
 	giveUp = 5 * time.Second
-
-	// After wideSilences, dozens of pairs have failed, so the peer has probably
-	// gone. A repair then tries fewPairs, since all its peers are doing the same.
-	wideSilences = 2
-	fewPairs     = 8
 
 	// A port that answers on none of deafPairs pairs, while others do, is more likely
 	// waiting for a thread than behind dead paths. It is given deafPatience.
@@ -78,7 +71,7 @@ func (k *link) mend(now mono.Time) mono.Time {
 		k.repair = repair{}
 		k.widen(now)
 	case k.repair.retry.tries == 0:
-		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience + k.surgeDelay(now), then: k.checked}
+		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience + k.surgeDelay(now), hush: k.hush, then: k.checked}
 		for _, l := range suspects {
 			copies := 1
 			if l.suspicion == lossy {
@@ -127,25 +120,34 @@ func (k *link) checked(s *survey, now mono.Time) {
 	if len(bad) == 0 {
 		return
 	}
-	// Other lanes may be on the same path, and the flows of this one may go to them.
-	k.alarm(now)
-	if slices.ContainsFunc(bad, func(t *target) bool { return t.got == 0 }) {
-		for _, l := range k.lanes {
-			if l.pair != nil && !k.delivering(l, now) {
-				l.doubt(unproven, now)
-			}
-		}
+	if !k.silent(now) && k.heavy() {
+		k.warn(bad, now)
 	}
 	k.startRepair(k.suspects(), now)
 }
 
-func (k *link) startRepair(suspects []*lane, now mono.Time) {
-	s := &survey{purpose: repairing, waves: 2, gap: checkGap, patience: repairPatience, urgent: true, then: k.repaired}
-	if slices.ContainsFunc(suspects, func(l *lane) bool { return l.suspicion == lossy }) {
-		s.waves = 4 // so that a lossy candidate shows
+// warn puts the other lanes under watch, since they may be on the same path as
+// those that have failed, and the flows of these may go to them.
+func (k *link) warn(bad []*target, now mono.Time) {
+	k.alarm(now)
+	if !slices.ContainsFunc(bad, func(t *target) bool { return t.got == 0 }) {
+		return
 	}
+	for _, l := range k.lanes {
+		if l.pair != nil && !k.delivering(l, now) {
+			l.doubt(unproven, now)
+		}
+	}
+}
+
+func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	if k.repair.silent > 0 { // one answer is enough to start from
 		suspects = suspects[:1]
+	}
+	e := k.effort(suspects, now)
+	s := &survey{purpose: repairing, waves: e.waves, gap: checkGap, patience: repairPatience, urgent: e.urgent, then: k.repaired}
+	if anyLossy(suspects) {
+		s.waves = 4 // so that a lossy candidate shows
 	}
 	size := k.probeSize()
 	// Small probes tell a narrow or crowded path from a dead one. They go first, as the rest may fill a queue.
@@ -153,7 +155,7 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 		s.add(l.pair, l, 0, 1)
 	}
 	for _, l := range suspects {
-		copies := 2
+		copies := e.copies
 		if l.suspicion == lossy {
 			copies = lossyProbes / s.waves
 		}
@@ -166,16 +168,12 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	if !inUse(k.lanes, k.home) {
 		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
 	}
-	n := min(6+2*len(suspects)+16*k.repair.retry.tries, 40)
-	if k.repair.silent >= wideSilences {
-		n = fewPairs
-	}
 	copies := 1
 	// The base may carry so little that a second lossy pair would take seconds to show.
-	if base := k.lanes[0]; base.suspicion == lossy && k.load(base).Bulk == 0 && k.repair.retry.tries == 0 {
+	if base := k.lanes[0]; base.suspicion == lossy && k.load(base).Bulk == 0 && k.repair.retry.tries == 0 && !k.frugal(now) {
 		copies = baseProbes / s.waves
 	}
-	s.addCandidates(k.candidates(n), size, copies)
+	s.addCandidates(k.candidates(e.candidates), size, copies)
 	k.start(s, now)
 }
 
@@ -184,8 +182,11 @@ func (k *link) working(l *lane, now mono.Time) bool {
 }
 
 func (k *link) repaired(s *survey, now mono.Time) {
-	if k.repair.silent++; s.answered > 0 {
+	if s.answered > 0 {
 		k.repair.silent = 0
+	} else {
+		k.repair.silent++
+		k.share.Silent(now)
 	}
 	bad, found := k.failed(s, now), k.clean(s)
 	if len(bad) == 0 {
@@ -227,6 +228,10 @@ func (k *link) repaired(s *survey, now mono.Time) {
 	// One witness is enough, as the lanes are likely to have shared a path.
 	if i := slices.IndexFunc(bad, func(t *target) bool { return t.got == 0 && !t.current() }); i >= 0 {
 		k.pairs.fell(bad[i].pair, s, now)
+		k.share.Found(now)
+	}
+	if s.answered > 0 && !k.heavy() && !k.frugal(now) {
+		k.warn(bad, now)
 	}
 	if k.search.hurry(now); stuck {
 		k.stuck(s, works, now)
@@ -293,12 +298,12 @@ func (k *link) replace(l *lane, why reason, to *pair, now mono.Time) {
 
 // stuck follows a repair that left some lane on a pair that does not work.
 func (k *link) stuck(s *survey, othersWork bool, now mono.Time) {
-	k.fail(&k.repair.retry, firstRepairRetry, maxRepairRetry, now)
+	k.putOffRepair(now)
 	small := slices.IndexFunc(s.targets, func(t *target) bool { return t.size == 0 && t.got > 0 })
 	switch {
 	case s.onlySmallAnswered() || small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
 		k.narrow(s.targets[small].pair, now)
-	case s.answered == 0 && !othersWork:
+	case s.answered == 0 && !othersWork && !k.lagging() && (k.heavy() || k.repair.silent > 1):
 		k.m.opts.Suspect(k.tunnel, now)
 	}
 	if k.removed {

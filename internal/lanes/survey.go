@@ -13,7 +13,7 @@ const (
 	// probeOverhead is roughly what a probe and its echo cost beyond the probe's size.
 	probeOverhead = 110
 	// lateEchoes is how long after a survey its echoes still teach the round trip.
-	lateEchoes = time.Second
+	lateEchoes = 2 * maxRTT
 )
 
 // purpose says what a survey is for. A link runs at most one of each but pinging.
@@ -43,6 +43,8 @@ type survey struct {
 	choosing bool
 	// patience is how long to wait after the last wave, beside the round trip.
 	patience time.Duration
+	// hush, if set, returns what to add to that for as long as nothing at all has come back.
+	hush func(mono.Time) time.Duration
 	// enough, if set, ends the survey early.
 	enough func(*survey) bool
 	then   func(*survey, mono.Time)
@@ -126,9 +128,6 @@ func (k *link) start(s *survey, now mono.Time) {
 	k.sendWave(s, now)
 }
 
-// timeout returns how long to wait for an answer.
-func (k *link) timeout(slack time.Duration) time.Duration { return k.rtt*3/2 + slack }
-
 func (k *link) running(p purpose) bool {
 	return slices.ContainsFunc(k.surveys, func(s *survey) bool { return s.purpose == p && !s.over })
 }
@@ -155,7 +154,7 @@ func (k *link) runSurveys(now mono.Time) {
 			if now >= s.nextWave {
 				k.sendWave(s, now)
 			}
-		case now >= s.deadline || s.answered == len(s.probes) || s.enough != nil && s.enough(s):
+		case now >= s.end(now) || s.answered == len(s.probes) || s.enough != nil && s.enough(s):
 			k.finish(s, now)
 		}
 	}
@@ -164,7 +163,15 @@ func (k *link) runSurveys(now mono.Time) {
 	})
 }
 
-func (k *link) surveysDue() mono.Time {
+// end returns when the wait for the last wave's echoes is over, as things stand.
+func (s *survey) end(now mono.Time) mono.Time {
+	if s.answered == 0 && s.hush != nil {
+		return s.deadline.Add(s.hush(now))
+	}
+	return s.deadline
+}
+
+func (k *link) surveysDue(now mono.Time) mono.Time {
 	next := mono.Never
 	for _, s := range k.surveys {
 		switch {
@@ -173,7 +180,7 @@ func (k *link) surveysDue() mono.Time {
 		case s.wave < s.waves:
 			next = min(next, s.nextWave)
 		default:
-			next = min(next, s.deadline)
+			next = min(next, s.end(now))
 		}
 	}
 	return next
@@ -232,7 +239,10 @@ func (k *link) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
 		t.delays[p.wave], t.timed[p.wave] = time.Duration(arrived-int64(p.left)), true
 	}
 	k.noteRTT(rtt, now)
+	if s.over && rtt > s.deadline.Sub(p.left)+stallSlack {
+		k.share.Late(rtt, now)
+	}
 	if !s.over && s.wave == s.waves {
-		s.deadline = s.probes[len(s.probes)-1].left.Add(k.timeout(s.patience))
+		s.deadline = s.probes[len(s.probes)-1].left.Add(max(k.timeout(s.patience), rtt+s.patience))
 	}
 }

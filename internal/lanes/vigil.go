@@ -9,6 +9,8 @@ import (
 const (
 	// vigilSpan covers TCP's retries up to the one at 3 s.
 	vigilSpan = 3 * time.Second
+	// longestBackoff is the longest silence after which a flow is still expected back.
+	longestBackoff = 30 * time.Second
 	// patrolGap is short enough that a lane is replaced between two of TCP's later retries.
 	patrolGap = 120 * time.Millisecond
 )
@@ -22,10 +24,10 @@ type vigil struct {
 }
 
 // alarm starts a vigil, or prolongs it. Its own lost probes raise alarms, so
-// without data it must rest for long enough that the peer's ends too.
+// without data it must rest for long enough that the peer's ends too. A link that has long had none needs no vigil.
 func (k *link) alarm(now mono.Time) {
 	a, v := k.tunnel.Activity(), &k.vigil
-	if now.Sub(max(a.DataHeard, a.DataSpoke)) < vigilSpan || now.Sub(v.until) > 2*vigilSpan {
+	if idle := now.Sub(max(a.DataHeard, a.DataSpoke)); idle < vigilSpan || idle < longestBackoff && now.Sub(v.until) > 2*vigilSpan {
 		v.until = now.Add(vigilSpan)
 	}
 }
@@ -39,7 +41,9 @@ func (k *link) patrol(now mono.Time) mono.Time {
 	if now < v.next.at {
 		return v.next.at
 	}
-	k.fail(&v.next, patrolGap, patrolGap, now)
+	if k.fail(&v.next, patrolGap, patrolGap, now); k.frugal(now) {
+		return v.next.at
+	}
 	s := &survey{purpose: patrolling, waves: 1, patience: checkPatience, then: patrolled}
 	for _, l := range k.lanes {
 		if l.pair != nil && l.suspicion == trusted && !k.delivering(l, now) {

@@ -28,14 +28,18 @@ const (
 	kickGap = 50 * time.Millisecond
 	// detourRemotes is how many of a host's addresses are tried from pool ports.
 	detourRemotes = 4
+	// frugalDetours bounds an attempt's pool ports while many hosts are silent.
+	frugalDetours = 1
+	// frugalRequery is then the one attempt that asks the lighthouses again. A dead path to them has been left by then.
+	frugalRequery = 7
 )
 
-// How many pool ports each attempt also leaves from, in case the listen port's
+// How many pool ports each retry to a known address also leaves from, in case the listen port's
 // path is dead. The last figure repeats. With data waiting, the default pool is
 // covered by 2.1 s; a host that answers within 300 ms never sees any of it.
 var (
-	urgentDetours  = []int{0, 0, 1, 3, 8, 32, 84, 4}
-	patientDetours = []int{0, 0, 0, 0, 1, 2, 4}
+	urgentDetours  = []int{0, 1, 3, 8, 32, 84, 4}
+	patientDetours = []int{0, 0, 0, 1, 2, 4}
 )
 
 // purpose is why a handshake is wanted, in rising order of need.
@@ -79,13 +83,16 @@ type dial struct {
 	waiters []waiter
 	timer   *timer.Timer
 	hushed  bool
+	// again says that the last dial to addr has just failed.
+	again bool
 
 	// attempt is nil while its job is queued.
 	attempt  *handshake.Attempt
 	attempts int
-	detours  int
-	sent     mono.Time
-	tried    []netip.AddrPort
+	// rounds counts the retries that had an address, and detours the pool ports that they left from.
+	rounds, detours int
+	sent            mono.Time
+	tried           []netip.AddrPort
 
 	// replies holds messages 2. A job is reading the first.
 	replies []reply
@@ -117,7 +124,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	if addr.Is6() {
 		version = cert.Version2
 	}
-	dl := &dial{addr: addr, purpose: why, version: version, began: now}
+	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr)}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
 	d.count.Initiated++
@@ -177,21 +184,38 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 
 	dl.tried = nil
 	d.spread(dl, now)
+	if dl.attempts == 1 {
+		return
+	}
+	frugal := d.finding.For(dl.addr).Silent(now)
+	if len(dl.tried) > 0 {
+		d.detour(dl, frugal || dl.again, now)
+	}
+	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts%2 == 1
+	if overdue && !frugal || frugal && dl.attempts == frugalRequery {
+		d.query(dl.addr, now)
+	}
+	if overdue && dl.purpose == forData {
+		d.unanswered(dl.began, now)
+	}
+}
+
+// detour sends message 1 from pool ports too.
+func (d *dialer) detour(dl *dial, frugal bool, now mono.Time) {
 	schedule := patientDetours
 	if dl.purpose == forData {
 		schedule = urgentDetours
 	}
-	for range min(schedule[min(dl.attempts, len(schedule))-1], len(d.ports)-1) {
+	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.ports)-1)
+	dl.rounds++
+	if frugal {
+		n = min(n, frugalDetours)
+	}
+	for range n {
 		for _, remote := range dl.tried[:min(len(dl.tried), detourRemotes)] {
 			d.send(dl, plane.Path{Port: 1 + dl.detours%(len(d.ports)-1), Addr: remote}, now)
 		}
 		dl.detours++
-	}
-	if dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts > 1 && dl.attempts%2 == 1 {
-		d.query(dl.addr, now)
-		if dl.purpose == forData {
-			d.unanswered(dl.began, now)
-		}
 	}
 }
 

@@ -176,7 +176,7 @@ func (k *keeper) hint(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	t.pulse.hinted = now
-	if t.pulse.doubt >= hinted && t.pulse.tests > quickTests && t.Activity().Heard == t.pulse.heard {
+	if (t.pulse.doubt == unreachable || t.pulse.doubt == hinted && t.pulse.tests > quickTests) && t.Activity().Heard == t.pulse.heard {
 		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
 	}
 	k.doubt(t, hinted, now)
@@ -224,6 +224,7 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 	case p.doubt == unheard:
 		// A busy peer is slow to answer, and a second handshake would only add to its load.
 		gap = min(slowGap, (quickGap*4+t.rtt.last)<<min(p.tests, quickTests))
+	case p.doubt == unreachable && k.share(t).Frugal(now):
 	case !dial:
 		gap = min(slowGap, quickGap+t.rtt.last/2)
 	}

@@ -4,12 +4,14 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"laneway/internal/config"
 	"laneway/internal/handshake"
+	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -37,6 +39,16 @@ type local struct {
 	// complaints paces the log lines that a stranger can cause.
 	complaints *rate.Limiter
 	lastTime   uint64
+	// Hosts that cannot be found are common, so they have a ration apart from the tunnels that carry data.
+	finding, carrying ration.Ration
+}
+
+// share returns the ration that governs a tunnel's searches. A lighthouse's tunnel serves to find hosts.
+func (l *local) share(t *tunnel) ration.Share {
+	if slices.Contains(l.cfg.Lighthouse.Hosts, t.peer.addr) {
+		return l.finding.For(t.peer.addr)
+	}
+	return l.carrying.For(t.peer.addr)
 }
 
 // nextTime is a handshake's Time field. It rises even when the clock steps back.

@@ -32,6 +32,7 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/ration"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -84,6 +85,10 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		Count: o.Config.Lanes.Count, Always: o.Config.Lanes.Open == config.OpenAlways, Cipher: o.Config.Cipher,
 		Ports: o.Ports, MTU: o.Config.Tun.MTU, Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane,
 		RekeyPackets: o.RekeyPackets,
+		Meeting: func(pt *plane.Tunnel, now mono.Time) bool {
+			t := m.table.find(pt)
+			return len(m.dialer.byAddr) > ration.Few || t != nil && l.finding.For(t.peer.addr).Frugal(now)
+		},
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
 				m.keeper.doubt(t, unreachable, now)

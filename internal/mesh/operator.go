@@ -108,6 +108,10 @@ func (f *failures) add(s PendingStatus, now mono.Time) {
 	f.expire(now)
 }
 
+func (f *failures) has(addr netip.Addr) bool {
+	return slices.ContainsFunc(f.list, func(old failure) bool { return old.Addr == addr })
+}
+
 func (f *failures) forget(addr netip.Addr) {
 	f.list = slices.DeleteFunc(f.list, func(old failure) bool { return old.Addr == addr })
 }

@@ -76,6 +76,9 @@ func (p *pilot) adopt(t *tunnel, now mono.Time) {
 	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
 	c.queried, c.scoutGap = now, firstScout
 	t.SetRTT(t.rtt.last)
+	if t.course.watch.Overdue(t.rtt.expected(now), now) {
+		p.share(t).Silent(now)
+	}
 	p.arm(t, now)
 	if !t.Laneway() {
 		c.step.Set(now.Add(failover.Interval))
@@ -194,13 +197,14 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
 	act := t.Activity()
 	view := failover.View{
-		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.last, Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
+		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.expected(now), Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
 		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
 		Signs: failover.Signs(t.Signs()),
 	}
 	if t.relayed() {
 		view.Ports = 1
 	}
+	view.Thrift = p.share(t).Patience(now)
 	return view
 }
 
@@ -241,8 +245,12 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 	if _, begun := t.course.watch.Searching(); begun {
 		return
 	}
+	if plan.Late > 0 {
+		p.share(t).Late(plan.Late, now)
+	}
 	moved := searching && plan.Port != origin
 	if moved {
+		p.share(t).Found(now)
 		p.count.PortMoves++
 		why := "the path stopped answering"
 		if t.course.watch.Narrow() {

@@ -198,6 +198,9 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
+	if r.carrying.Crowded(now) {
+		detours = min(detours, a.copies/3, 1)
+	}
 	for range min(detours, maxDetours-a.detours) {
 		if !allow(r.budget, now) {
 			return

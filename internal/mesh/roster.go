@@ -63,7 +63,7 @@ func (r *roster) install(res handshake.Result, path plane.Path, now mono.Time) (
 func (r *roster) accept(t *tunnel, now mono.Time) {
 	t.stage, t.peer.time = live, t.peerTime
 	if t.Laneway() {
-		r.lanes.Add(t.Tunnel, t.cert.Name, now)
+		r.lanes.Add(t.Tunnel, t.cert.Name, r.share(t), now)
 	}
 	if old := t.peer.primary; old != nil && r.outranks(old, t) {
 		r.retire(t, now)

@@ -92,12 +92,31 @@ type peer struct {
 // in Karn's algorithm, only one that was alone in flight gives a sample, and
 // otherwise the estimate backs off until one is.
 type roundTrip struct {
-	last time.Duration
+	// last was measured at a time, and least is the shortest ever.
+	last, least time.Duration
+	at          mono.Time
 	// since is when the first of the unanswered requests left.
 	since      mono.Time
 	unanswered int
 	// stragglers says that replies to earlier requests may still come.
 	stragglers bool
+}
+
+func (r *roundTrip) set(took time.Duration, now mono.Time) {
+	if r.at == 0 || took < r.least {
+		r.least = took
+	}
+	r.last, r.at = took, now
+}
+
+// expected leaves out a queue that was seen long ago. A handshake in a storm may be the only measure of an idle tunnel.
+func (r *roundTrip) expected(now mono.Time) time.Duration {
+	// A Watch that expects a long path still outwaits a satellite's.
+	const fresh, longPath = 3 * time.Second, 150 * time.Millisecond
+	if now.Sub(r.at) < fresh {
+		return r.last
+	}
+	return min(r.least, longPath)
 }
 
 func (r *roundTrip) asked(now mono.Time) {
@@ -111,9 +130,9 @@ func (r *roundTrip) answered(now mono.Time) {
 	case r.unanswered == 0:
 		return
 	case r.unanswered > 1:
-		r.last = min(now.Sub(r.since), 2*r.last+quickGap)
+		r.set(min(now.Sub(r.since), 2*r.last+quickGap), now)
 	case !r.stragglers:
-		r.last = now.Sub(r.since)
+		r.set(now.Sub(r.since), now)
 	}
 	r.stragglers, r.unanswered = r.unanswered > 1, 0
 }

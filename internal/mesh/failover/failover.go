@@ -26,6 +26,10 @@ const (
 	Interval = 150 * time.Millisecond
 	// retry is the pause between them once one is overdue.
 	retry = 15 * time.Millisecond
+	// mostRetries spreads them over a long patience, which a queue has caused.
+	mostRetries = 25
+	// idleHalfLife is how fast an idle tunnel forgets its slowest answer.
+	idleHalfLife = 2 * time.Second
 
 	// leastPatience is a dozen lost requests in a row. With Interval and a round
 	// or two, it ends before TCP's retry at 0.6 s.
@@ -41,9 +45,16 @@ const (
 	// longestTrip bounds what a long round trip adds to one wait.
 	longestTrip = 500 * time.Millisecond
 
+	// longQueue is more than a transfer or a run of losses usually adds to the wait for an answer.
+	longQueue = 400 * time.Millisecond
+
 	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
 	widestRound = 64
-	mostRounds  = 16
+	// thriftyRound ends a search that needs only to step around one dead path of several.
+	thriftyRound = 4
+	// widePause gives a peer that is only busy time to answer, before the rounds that cost it most.
+	widePause  = 150 * time.Millisecond
+	mostRounds = 16
 	// lostRound is when a search has failed for long enough to doubt the peer itself.
 	lostRound = 5
 	// shunRounds is how long a search passes over a port that answers but carries no data.
@@ -63,6 +74,8 @@ type View struct {
 	Lighthouse       bool
 	RTT              time.Duration
 	Signs            Signs
+	// Thrift, if not zero, is how much longer to wait, and says to send little meanwhile.
+	Thrift time.Duration
 }
 
 // Plan is what the caller must do, in the order of the fields.
@@ -75,6 +88,8 @@ type Plan struct {
 	Lost bool
 	// Since, if not zero, says that a search has ended, and that data sent after this time may be lost.
 	Since mono.Time
+	// Late, if not zero, is how long an answer took that had been given up.
+	Late time.Duration
 	// Next is when to call Step. mono.Never means when data flows again.
 	Next mono.Time
 }
@@ -84,10 +99,16 @@ type Watch struct {
 	// asked is when the oldest unanswered request left, or 0.
 	asked   mono.Time
 	stepped mono.Time
+	// gap is the pause that the last Step asked for.
+	gap time.Duration
 	// proven is when the last request that was answered without a search left.
 	proven mono.Time
 	// awake says that another Step is due.
 	awake bool
+	// thrifty says that more requests may only lengthen a queue.
+	thrifty bool
+	// fruitless says that nothing has been answered since a search failed.
+	fruitless bool
 	// waited counts only time in which this process ran. It is negative during a rest.
 	waited time.Duration
 	// slowest is a fading maximum of the wait for an answer. Queues and loss both raise it.
@@ -126,12 +147,21 @@ func (w *Watch) Searching() (origin int, ok bool) {
 // Waiting reports whether a request is unanswered, so that the peer's idea of our port is not known.
 func (w *Watch) Waiting() bool { return w.asked != 0 }
 
+// Overdue reports whether a request and its first retry have both gone unanswered.
+func (w *Watch) Overdue(rtt time.Duration, now mono.Time) bool {
+	return w.asked != 0 && now.Sub(w.asked) > retry+firstWait(rtt)
+}
+
+// firstWait is short enough that on a long path a request is repeated before the answer can come. Otherwise one loss would use up the patience.
+func firstWait(rtt time.Duration) time.Duration { return max(retry, min(2*rtt, Interval/2)) }
+
 // Step is called when data starts to flow, and then at each Plan's Next.
 func (w *Watch) Step(now mono.Time, v View) Plan {
 	elapsed := now.Sub(w.stepped)
-	w.stepped, w.awake = now, true
-	// On a long path it repeats itself before the answer can come, or one loss would use up its patience.
-	overdue := max(retry, min(2*v.RTT, Interval/2))
+	if !w.awake {
+		w.slowest >>= elapsed / idleHalfLife
+	}
+	w.stepped, w.awake, w.thrifty = now, true, v.Thrift > 0 || w.slowest > longQueue || w.fruitless
 	switch {
 	case w.search != nil:
 		return w.round(now, v)
@@ -140,14 +170,20 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 		return Plan{Port: v.Port, Next: mono.Never}
 	case w.asked == 0:
 		w.asked, w.waited = now, 0
-		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(overdue)}
+		return w.ask(v, firstWait(v.RTT), now)
 	case w.waited < 0:
-		w.waited += Interval
-		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(Interval)}
+		gap := w.interval()
+		w.waited += gap
+		return w.ask(v, gap, now)
 	}
 	// After a pause of our own, the answer may be waiting in the socket.
-	if w.waited += min(elapsed, overdue+retry); w.waited < w.patience(v) {
-		return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(retry)}
+	w.waited += min(elapsed, w.gap+retry)
+	if patience := w.patience(v); w.waited < patience {
+		gap := max(retry, patience/mostRetries)
+		if w.thrifty {
+			gap = max(gap, min(2*w.waited, leastPatience*2, patience-w.waited))
+		}
+		return w.ask(v, gap, now)
 	}
 	if v.Ports < 2 {
 		w.waited = -rest
@@ -161,8 +197,20 @@ func (w *Watch) begin(now mono.Time, v View, narrow bool) Plan {
 	return w.round(now, v)
 }
 
+func (w *Watch) interval() time.Duration {
+	if w.thrifty {
+		return 3 * Interval
+	}
+	return Interval
+}
+
+func (w *Watch) ask(v View, gap time.Duration, now mono.Time) Plan {
+	w.gap = gap
+	return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(gap)}
+}
+
 func (w *Watch) patience(v View) time.Duration {
-	patience := leastPatience + 3*max(w.slowest, v.RTT)
+	patience := leastPatience + 3*max(w.slowest, v.RTT) + v.Thrift
 	if v.Hearing {
 		patience += hearingPatience
 	}
@@ -176,8 +224,12 @@ func (w *Watch) patience(v View) time.Duration {
 // that answered. It asks from the origin first, so a false alarm ends there.
 func (w *Watch) round(now mono.Time, v View) Plan {
 	s := w.search
-	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widestRound || v.Ports < 2 {
-		w.search, w.waited = nil, -rest
+	widest := widestRound
+	if w.thrifty {
+		widest = thriftyRound
+	}
+	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widest || v.Ports < 2 {
+		w.search, w.waited, w.fruitless = nil, -rest, true
 		return Plan{Tests: []int{s.origin}, Port: s.origin, Lost: true, Next: now.Add(Interval)}
 	}
 	var tests []int
@@ -196,6 +248,9 @@ func (w *Watch) round(now mono.Time, v View) Plan {
 		s.width *= 2
 	}
 	wait := 60*time.Millisecond + min(v.RTT*3/2, longestTrip)
+	if len(tests) > thriftyRound+1 && s.round <= lostRound {
+		wait += widePause
+	}
 	return Plan{Tests: tests, Port: tests[len(tests)-1], Lost: s.round == lostRound, Next: now.Add(wait)}
 }
 
@@ -211,29 +266,41 @@ func (w *Watch) fresh(v View) int {
 // Reply takes a test reply that came to a port slot. It returns false if that changes nothing.
 func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	asked, current := w.asked, v.Port
+	w.fruitless = false
 	switch s := w.search; {
 	case asked == 0:
-		return Plan{Port: current, Next: now.Add(Interval)}, w.awake
+		return Plan{Port: current, Next: now.Add(w.interval())}, w.awake
 	case s == nil:
-		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.slowest, now) && v.Ports > 1 && !v.Lighthouse {
+		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.slowest && !w.thrifty, now) && v.Ports > 1 && !v.Lighthouse {
 			w.proven = 0 // the replies proved nothing of the data
 			return w.begin(now, v, true), true
 		}
-		if w.waited >= 0 {
-			// It climbs by steps, so that one pause of the peer slows the next failover only a little.
-			w.slowest = max(min(now.Sub(asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
+		plan := Plan{Port: current, Next: now.Add(w.interval())}
+		if w.timed(now); w.waited < 0 {
+			plan.Late = now.Sub(asked)
 		}
 		w.asked, w.proven = 0, asked
-		return Plan{Port: current, Next: now.Add(Interval)}, true
+		return plan, true
 	case slot == s.origin && w.shuns():
 		return Plan{}, false
 	case slot == current || slot == s.origin:
+		plan := Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}
+		if slot == s.origin {
+			w.timed(now)
+			plan.Late = now.Sub(asked)
+		}
 		w.search, w.asked = nil, 0
-		return Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}, true
+		return plan, true
 	default:
 		s.found = slot
 		return Plan{}, false
 	}
+}
+
+// timed takes an answer from the port that was asked. The slowest climbs by
+// steps, so that one pause of the peer slows the next failover only a little.
+func (w *Watch) timed(now mono.Time) {
+	w.slowest = max(min(now.Sub(w.asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
 }
 
 // Reset forgets the unanswered requests, because the tunnel has a new address.
