@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// liveBurst is how many events of live tunnels are served for each turn
-	// that anything else gets. It keeps a busy lighthouse answering handshakes.
-	liveBurst = 64
+	// A turn serves liveBurst events of live tunnels, and otherBurst of each other class.
+	// On a host that is short of cores a turn can take tens of milliseconds.
+	liveBurst  = 64
+	otherBurst = 32
 	// maxWorkers bounds the goroutines that do public-key work.
 	maxWorkers = 4
 	// jobsPerWorker keeps a worker fed while its results wait their turn.
-	jobsPerWorker = 4
+	jobsPerWorker = 16
 )
 
 var errStopping = errors.New("the daemon is shutting down")
@@ -62,11 +63,17 @@ func (c *control) run(ctx context.Context, m machine) {
 	defer close(c.stopped)
 	queues := &c.inbox.queues
 	for {
-		c.serveLive(m, liveBurst)
+		c.serve(m, classLive, liveBurst)
 		if m.Deadline() <= mono.Now() {
 			// A timeout must not pass judgement on a peer whose answer is already here.
-			c.serveLive(m, classes[classLive].limit)
+			c.serve(m, classLive, classes[classLive].limit)
 			m.Tick(mono.Now())
+		}
+		for range len(c.results) {
+			(<-c.results)(mono.Now())
+		}
+		for other := classWanted; other < numClasses; other++ {
+			c.serve(m, other, otherBurst)
 		}
 		c.alarm.ringBy(m.Deadline())
 
@@ -92,11 +99,11 @@ func (c *control) run(ctx context.Context, m machine) {
 	}
 }
 
-// serveLive handles up to limit of the events of live tunnels that are waiting now.
-func (c *control) serveLive(m machine, limit int) {
-	live := c.inbox.queues[classLive]
-	for range min(len(live), limit) {
-		m.Handle(c.inbox.release(<-live), mono.Now())
+// serve handles up to limit of the events of a class that are waiting now.
+func (c *control) serve(m machine, which class, limit int) {
+	queue := c.inbox.queues[which]
+	for range min(len(queue), limit) {
+		m.Handle(c.inbox.release(<-queue), mono.Now())
 	}
 }
 

@@ -19,6 +19,7 @@ type recorder struct {
 	events   []plane.Event
 	deadline mono.Time
 	ticked   chan int // gets the number of events handled before each Tick
+	seen     int
 	closed   bool
 }
 
@@ -26,8 +27,14 @@ func (r *recorder) Handle(e plane.Event, _ mono.Time) { r.events = append(r.even
 func (r *recorder) Deadline() mono.Time               { return r.deadline }
 func (r *recorder) Close(mono.Time)                   { r.closed = true }
 
+// always is a deadline that stays due for as long as anything is handled.
+const always = mono.Start
+
 func (r *recorder) Tick(mono.Time) {
-	r.deadline = mono.Never
+	if r.deadline != always || len(r.events) > 0 && len(r.events) == r.seen {
+		r.deadline = mono.Never
+	}
+	r.seen = len(r.events)
 	r.ticked <- len(r.events)
 }
 
@@ -95,6 +102,21 @@ func TestBusyTunnelsLeaveTurnsForHandshakes(t *testing.T) {
 	stop()
 	if at := slices.IndexFunc(r.events, func(e plane.Event) bool { return e.Kind == plane.EventHandshake }); at == len(r.events)-1 {
 		t.Error("the handshake waited for every live event")
+	}
+}
+
+// An overloaded host has a Tick due at every turn, and each takes long.
+func TestBusyTimersLeaveTurnsForHandshakes(t *testing.T) {
+	const handshakes, mostTicks = 900, 45
+	_, r, _ := drive(t, always, func(in *inbox) {
+		for source := range handshakes {
+			in.post(from(plane.EventHandshake, source))
+		}
+	})
+	for ticks := 0; <-r.ticked < handshakes; ticks++ {
+		if ticks == mostTicks {
+			t.Errorf("some of %d handshakes still wait after %d turns", handshakes, ticks)
+		}
 	}
 }
 
