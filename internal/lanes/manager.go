@@ -58,14 +58,15 @@ type Options struct {
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
 type Manager struct {
-	plane  *plane.Plane
-	opts   Options
-	links  map[*plane.Tunnel]*link
-	timers timer.Queue
-	added  uint64 // counts links, to give them an order
-	best   peakRate
-	stats  Stats
-	buf    []byte
+	plane    *plane.Plane
+	opts     Options
+	links    map[*plane.Tunnel]*link
+	timers   timer.Queue
+	added    uint64 // counts links, to give them an order
+	best     peakRate
+	treasury treasury
+	stats    Stats
+	buf      []byte
 }
 
 // New returns a Manager with no tunnels.

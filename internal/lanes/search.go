@@ -22,10 +22,6 @@ const (
 	// youth is about how long slow start lasts.
 	youth = 200 * time.Millisecond
 
-	// Searching may cost one part in searchShare of what the link sends, and searchSavings at the start.
-	searchShare   = 200
-	searchSavings = 128 << 10
-
 	// sameDelay is how closely two pairs' delays agree, wave for wave, when they wait in one queue.
 	sameDelay = 80 * time.Microsecond
 	// A link may part lanes partBurst times for each that it has, and then once
@@ -40,9 +36,7 @@ const (
 // search is a link's progress in spreading its lanes over the paths.
 type search struct {
 	retry backoff
-	// spent is what searching has cost beyond its share, and counted the bytes sent that this allows for.
-	spent   int64
-	counted uint64
+	purse purse
 	// loaded has a bit for each lane that carried a transfer at the last look.
 	loaded uint64
 	// trials spaces out the trials of lanes that are already as fast as any.
@@ -85,7 +79,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	if now < sr.retry.at {
 		return min(next, sr.retry.at)
 	}
-	if !k.canProbe() {
+	if !k.canProbe(now) {
 		sr.retry.at = now.Add(beat)
 		return min(next, sr.retry.at)
 	}
@@ -96,19 +90,6 @@ func (k *link) explore(now mono.Time) mono.Time {
 	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0, 1)
 	k.probe(s, now)
 	return next
-}
-
-// canProbe reports whether searching is within its share of what the link has sent.
-func (k *link) canProbe() bool {
-	sr, sent := &k.search, k.tunnel.Activity().TxBytes
-	sr.spent, sr.counted = max(0, sr.spent-int64(sent-sr.counted)/searchShare), sent
-	return sr.spent <= searchSavings
-}
-
-// probe starts a survey, and charges it to that share.
-func (k *link) probe(s *survey, now mono.Time) {
-	k.search.spent += int64(len(s.targets) * s.waves * probeOverhead)
-	k.start(s, now)
 }
 
 func (s *survey) addLanes(lanes []*lane) {
