@@ -14,12 +14,17 @@ import (
 	"laneway/internal/plane"
 )
 
+const (
+	// always is a deadline that stays due until stormSize events have been handled.
+	always    = mono.Start
+	stormSize = 900
+)
+
 // recorder is a machine that notes what it is given.
 type recorder struct {
 	events   []plane.Event
 	deadline mono.Time
 	ticked   chan int // gets the number of events handled before each Tick
-	seen     int
 	closed   bool
 }
 
@@ -27,14 +32,10 @@ func (r *recorder) Handle(e plane.Event, _ mono.Time) { r.events = append(r.even
 func (r *recorder) Deadline() mono.Time               { return r.deadline }
 func (r *recorder) Close(mono.Time)                   { r.closed = true }
 
-// always is a deadline that stays due for as long as anything is handled.
-const always = mono.Start
-
 func (r *recorder) Tick(mono.Time) {
-	if r.deadline != always || len(r.events) > 0 && len(r.events) == r.seen {
+	if r.deadline != always || len(r.events) == stormSize {
 		r.deadline = mono.Never
 	}
-	r.seen = len(r.events)
 	r.ticked <- len(r.events)
 }
 
@@ -107,16 +108,18 @@ func TestBusyTunnelsLeaveTurnsForHandshakes(t *testing.T) {
 
 // An overloaded host has a Tick due at every turn, and each takes long.
 func TestBusyTimersLeaveTurnsForHandshakes(t *testing.T) {
-	const handshakes, mostTicks = 900, 45
+	const handshakes, mostTicks = stormSize, 45
 	_, r, _ := drive(t, always, func(in *inbox) {
 		for source := range handshakes {
 			in.post(from(plane.EventHandshake, source))
 		}
 	})
-	for ticks := 0; <-r.ticked < handshakes; ticks++ {
-		if ticks == mostTicks {
-			t.Errorf("some of %d handshakes still wait after %d turns", handshakes, ticks)
-		}
+	ticks := 0
+	for <-r.ticked < handshakes {
+		ticks++
+	}
+	if ticks > mostTicks {
+		t.Errorf("%d handshakes took %d turns", handshakes, ticks)
 	}
 }
 
