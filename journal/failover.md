@@ -87,3 +87,19 @@ lower address closes its spare. But a spare is not repaired, so the close took t
 
 No rule can make the ends always judge alike, since each knows only its own times. So the close now takes the primary's path, and is repeated
 up to three times while data still arrives. In simulation the gap went from 0.7–1.0 s to under 0.25 s, with no third handshake.
+
+## A light flow on a lossy path
+
+The simulation's `TestHeavyFlowsLeaveADeadOrLossyPath` failed its 30% loss case in 2 seeds of 600. No promise was broken there. The heavy flows had
+left within 0.5 s. The test then paused them, which after 120 ms makes them light, and they came back to an idle base that was still on a lossy path.
+
+But in one seed the base had moved twice and was lossy yet. A candidate had to answer four probes, which a pair that loses 30% does one time in four.
+So a flow of 50 packets a second was timed, with the base's path and two more of the eight losing 30%, over 12,000 seeds:
+
+| Probes for a light base's candidates | Median time to the last loss | 99th percentile | Worst | Over 2 s | Over 3 s |
+|---|---|---|---|---|---|
+| 4 | 0.56 s | 1.70 s | 3.60 s | 54 | 4 |
+| 12 (as built) | 0.50 s | 1.50 s | 2.72 s | 11 | 0 |
+
+Lanes with transfers keep four, since their own data shows loss at once, and full-size probes add to a queue. An idle base can still sit on a lossy path,
+as it did in the other seed, so the old test can still fail by chance.
