@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"net/netip"
 	"os/exec"
 	"slices"
@@ -230,6 +231,13 @@ func TestHealthyLanesStayUp(t *testing.T) {
 			l, n := newFleet(t, lab.Options{Path: c.path}, o, o)
 			a, b := n[0], n[1]
 			running := loads{startLoad(t, a.v4(), b.v4(), c.tcp, modestUDP), startLoad(t, b.v4(), a.v4(), c.tcp, modestUDP)}
+			// Both ends began at once, and may take 2 s to agree on which of their tunnels stays.
+			eventually(t, patience, func() error {
+				if here, there := a.peer(b), b.peer(a); here.LocalIndex != there.RemoteIndex {
+					return errors.New("the two ends send on different tunnels")
+				}
+				return nil
+			})
 			a.awaitLanes(b)
 			if c.busy {
 				for range 4 {

@@ -30,9 +30,9 @@ import (
 const patience = 15 * time.Second
 
 // TestMain allows each running test three cores, unless -parallel says otherwise.
-// Tests mostly wait, so a small machine still runs three.
+// Tests mostly wait, so a small machine still runs three, or one for each core.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.NumCPU()/3))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(min(3, runtime.NumCPU()), runtime.NumCPU()/3))); err != nil {
 		panic(err)
 	}
 	os.Exit(m.Run())
