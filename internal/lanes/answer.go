@@ -20,6 +20,8 @@ const (
 	// That multiplies what a peer sends, so it is done urgentBurst times, and then once every urgentCost.
 	urgentBurst = 256
 	urgentCost  = 10 * time.Millisecond
+	frugalBurst = 8
+	frugalCost  = 50 * time.Millisecond
 )
 
 // answers is what a link owes its peer as a receiver.
@@ -66,8 +68,7 @@ func (k *link) answer(now mono.Time) mono.Time {
 		return due
 	}
 	paths := a.back[:1]
-	if a.urgent && !k.silent(now) && a.spent < now.Add(urgentBurst*urgentCost) {
-		a.spent = max(a.spent, now).Add(urgentCost)
+	if a.urgent && k.mayFanOut(now) {
 		paths = a.back
 		for range urgentReturns {
 			if k.home.Relay == nil {
@@ -75,7 +76,7 @@ func (k *link) answer(now mono.Time) mono.Time {
 			}
 		}
 		// The peer may be deaf to our reports rather than unheard.
-		if now.Sub(a.urged) > urgentGap {
+		if now.Sub(a.urged) > urgentGap && !k.frugal(now) {
 			a.urged = now
 			k.alarm(now)
 			k.lanes[0].doubt(dropping, now)
@@ -97,6 +98,19 @@ func (k *link) answer(now mono.Time) mono.Time {
 	}
 	a.echoes, a.back, a.urgent, a.full = nil, nil, false, false
 	return mono.Never
+}
+
+// mayFanOut charges an answer on many pairs to the link. On a frugal host all links share one allowance.
+func (k *link) mayFanOut(now mono.Time) bool {
+	spent, burst, cost := &k.answers.spent, urgentBurst*urgentCost, urgentCost
+	if k.silent(now) {
+		spent, burst, cost = &k.m.fannedOut, frugalBurst*frugalCost, frugalCost
+	}
+	if k.queued(now) || *spent >= now.Add(burst) {
+		return false
+	}
+	*spent = max(*spent, now).Add(cost)
+	return true
 }
 
 // reportPath takes the lanes in turn, so that no one dead path silences us.

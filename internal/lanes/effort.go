@@ -40,17 +40,18 @@ type effort struct {
 }
 
 func (k *link) effort(suspects []*lane, now mono.Time) effort {
-	r := &k.repair
+	r, frugal := &k.repair, k.frugal(now)
+	eager := k.heavy() && !frugal
 	e := effort{waves: 2, copies: 2, candidates: min(6+2*len(suspects)+16*r.retry.tries, mostPairs), urgent: true}
 	switch {
-	case r.silent > 0 && k.frugal(now):
+	case r.silent > 0 && k.queued(now) || r.silent >= wideSilences && frugal:
 		return effort{waves: 1, copies: 1, candidates: 2}
-	case k.frugal(now) || r.retry.tries == 0 && !k.heavy() && !anyLossy(suspects):
-		return effort{waves: 2, copies: 1, candidates: 3 + len(suspects), urgent: !k.frugal(now)}
-	case r.silent >= wideSilences || r.silent >= wideSilences/2 && k.heavy():
+	case r.silent == 0 && frugal || r.retry.tries == 0 && !eager && !anyLossy(suspects):
+		return effort{waves: 2, copies: 1, candidates: 3 + len(suspects), urgent: !frugal}
+	case r.silent >= wideSilences || r.silent >= wideSilences/2 && eager:
 		e.candidates = fewPairs
-	case r.silent > 0 && !k.heavy():
-		e.waves, e.candidates = 1, stepPairs*r.silent
+	case r.silent > 0 && !eager:
+		e.waves, e.candidates = 1, stepPairs*(r.silent+1)
 	}
 	return e
 }
@@ -69,10 +70,16 @@ func (k *link) putOffRepair(now mono.Time) {
 
 // hush returns how much longer than usual a check waits, if nothing at all comes back.
 func (k *link) hush(now mono.Time) time.Duration {
-	if now.Sub(k.tunnel.Activity().DataSpoke) > giveUp && now >= k.vigil.until {
-		return idleHush + k.share.Patience(now)
+	patience := k.share.Patience(now)
+	switch {
+	case now < k.vigil.until:
+		return patience
+	case now.Sub(k.tunnel.Activity().DataSpoke) > giveUp:
+		return patience + idleHush
+	case now.Sub(k.surge.woke) < 2*surgeQueue || now < k.overtaken:
+		return max(patience, surgeQueue)
 	}
-	return k.share.Patience(now)
+	return patience
 }
 
 // yield returns the time until which lanes that no flow waits for leave the network to base tunnels.
@@ -82,7 +89,7 @@ func (k *link) yield(now mono.Time) mono.Time {
 	case k.heavy():
 		return now
 	case now < o.yieldUntil:
-	case !k.lagging() && !k.m.opts.Meeting(k.tunnel, now):
+	case !k.lagging(now) && !k.m.opts.Meeting(k.tunnel, now):
 		o.yielding = 0
 	case o.yielding == 0 || now.Sub(o.yielding) < longestYield:
 		o.yielding = cmp.Or(o.yielding, now)
@@ -92,7 +99,10 @@ func (k *link) yield(now mono.Time) mono.Time {
 }
 
 // frugal reports whether the link must probe as little as it can.
-func (k *link) frugal(now mono.Time) bool { return k.lagging() || k.share.Frugal(now) }
+func (k *link) frugal(now mono.Time) bool { return k.lagging(now) || k.share.Frugal(now) }
+
+// queued reports whether answers have lately come late.
+func (k *link) queued(now mono.Time) bool { return k.lagging(now) || k.share.Queued(now) }
 
 // silent notes that the peer has left something unanswered, and returns frugal.
-func (k *link) silent(now mono.Time) bool { return k.share.Silent(now) || k.lagging() }
+func (k *link) silent(now mono.Time) bool { return k.share.Silent(now) || k.lagging(now) }

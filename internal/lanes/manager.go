@@ -65,8 +65,10 @@ type Manager struct {
 	added    uint64 // counts links, to give them an order
 	best     peakRate
 	treasury treasury
-	stats    Stats
-	buf      []byte
+	// fannedOut is the time up to which frugalCost has been spent.
+	fannedOut mono.Time
+	stats     Stats
+	buf       []byte
 }
 
 // New returns a Manager with no tunnels.

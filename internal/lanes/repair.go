@@ -303,7 +303,7 @@ func (k *link) stuck(s *survey, othersWork bool, now mono.Time) {
 	switch {
 	case s.onlySmallAnswered() || small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
 		k.narrow(s.targets[small].pair, now)
-	case s.answered == 0 && !othersWork && !k.lagging() && (k.heavy() || k.repair.silent > 1):
+	case s.answered == 0 && !othersWork && !k.lagging(now) && (k.heavy() || k.repair.silent > 1):
 		k.m.opts.Suspect(k.tunnel, now)
 	}
 	if k.removed {

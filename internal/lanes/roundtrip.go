@@ -33,6 +33,8 @@ type roundTrip struct {
 	rttLimit  time.Duration
 	limitedAt mono.Time
 	fadedAt   mono.Time
+	// overtaken is until when rtt is taken to trail behind a queue.
+	overtaken mono.Time
 }
 
 func (r *roundTrip) noteRTT(sample time.Duration, now mono.Time) {
@@ -42,6 +44,9 @@ func (r *roundTrip) noteRTT(sample time.Duration, now mono.Time) {
 	sample = max(sample, 0)
 	if r.rttAt == 0 {
 		r.rttFloor, r.rttLimit = min(sample, longPath), maxRTT
+	}
+	if sample > r.rttLimit+surgeQueue/2 {
+		r.overtaken = now.Add(rttMemory / 4)
 	}
 	r.rttFloor, sample = min(r.rttFloor, sample), min(sample, r.rttLimit)
 	gain := gainOf(min(now.Sub(r.rttAt), rttMemory/4), rttMemory)
@@ -63,4 +68,6 @@ func (r *roundTrip) fadeRTT(awaiting bool, now mono.Time) {
 func (r *roundTrip) timeout(slack time.Duration) time.Duration { return r.rtt*3/2 + slack }
 
 // lagging reports whether answers wait in a queue that more probes would only lengthen.
-func (r *roundTrip) lagging() bool { return r.rtt > r.rttFloor+longQueue }
+func (r *roundTrip) lagging(now mono.Time) bool {
+	return r.rtt > r.rttFloor+longQueue || now < r.overtaken
+}

@@ -12,6 +12,8 @@ const (
 	surgeBytes = 16 << 10
 	// surgeQueue is the longest queue that a surge is taken to have built.
 	surgeQueue = 300 * time.Millisecond
+	// After restTime without data, a queue may have built unseen.
+	restTime = 2 * time.Second
 )
 
 // surge notices a leap in what a link sends. On a slow path that fills a deep
@@ -21,12 +23,20 @@ type surge struct {
 	bytes uint64  // sent, as of at
 	at    mono.Time
 	last  mono.Time
+	// spoke is when data was last seen to be sent, and woke when some last followed a rest.
+	spoke, woke mono.Time
 }
 
 func (k *link) watchSurge(now mono.Time) {
 	s, bytes := &k.surge, k.tunnel.Activity().TxBytes
 	span, sent := max(now.Sub(s.at), beat), float64(bytes-s.bytes)
 	s.bytes, s.at = bytes, now
+	if spoke := k.tunnel.Activity().DataSpoke; spoke != s.spoke {
+		if s.spoke != 0 && spoke.Sub(s.spoke) > restTime {
+			s.woke = now
+		}
+		s.spoke = spoke
+	}
 	// The link sleeps through beats in which nothing is sent.
 	s.usual *= 1 - gainOf(span-beat, rateMemory)
 	if sent > 2*s.usual+surgeBytes {

@@ -187,7 +187,12 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	if dl.attempts == 1 {
 		return
 	}
-	frugal := d.finding.For(dl.addr).Silent(now)
+	// Hosts that stay away must not make a crowd.
+	share := d.finding.For(dl.addr)
+	if !dl.again {
+		share.Silent(now)
+	}
+	frugal := share.Frugal(now)
 	if len(dl.tried) > 0 {
 		d.detour(dl, frugal || dl.again, now)
 	}

@@ -204,7 +204,7 @@ func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
 	if t.relayed() {
 		view.Ports = 1
 	}
-	view.Thrift = p.share(t).Patience(now)
+	view.Thrift, view.Queued = p.share(t).Patience(now), p.share(t).Queued(now)
 	return view
 }
 

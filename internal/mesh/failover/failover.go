@@ -76,6 +76,8 @@ type View struct {
 	Signs            Signs
 	// Thrift, if not zero, is how much longer to wait, and says to send little meanwhile.
 	Thrift time.Duration
+	// Queued says that answers have lately come late.
+	Queued bool
 }
 
 // Plan is what the caller must do, in the order of the fields.
@@ -225,7 +227,7 @@ func (w *Watch) patience(v View) time.Duration {
 func (w *Watch) round(now mono.Time, v View) Plan {
 	s := w.search
 	widest := widestRound
-	if w.thrifty {
+	if v.Queued || w.slowest > longQueue || w.fruitless {
 		widest = thriftyRound
 	}
 	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widest || v.Ports < 2 {

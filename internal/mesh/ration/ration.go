@@ -40,9 +40,10 @@ type Ration struct {
 
 // silence is a peer that has lately left something unanswered.
 type silence struct {
-	peer    netip.Addr
-	at      mono.Time
-	inCrowd bool
+	peer netip.Addr
+	at   mono.Time
+	// inCrowd says that it was one of many, and slow that it has since answered late.
+	inCrowd, slow bool
 }
 
 // Share is one peer's way to a Ration.
@@ -73,10 +74,11 @@ func (s Share) Silent(now mono.Time) bool {
 	return s.Frugal(now)
 }
 
-// Spare makes searches for the peer frugal, until it has left nothing unanswered for a while.
+// Spare takes the peer for overloaded, until it has left nothing unanswered for a while.
 func (s Share) Spare(now mono.Time) {
 	s.Silent(now)
-	s.slot(now).inCrowd = true
+	slot := s.slot(now)
+	slot.inCrowd, slot.slow = true, true
 }
 
 func (s Share) slot(now mono.Time) *silence {
@@ -96,6 +98,12 @@ func (r *Ration) Crowded(now mono.Time) bool { return now < r.crowded && now >= 
 func (s Share) Frugal(now mono.Time) bool {
 	slot := s.slot(now)
 	return s.Crowded(now) || slot != nil && slot.inCrowd && now >= s.found
+}
+
+// Queued reports whether a frugal host has seen the queue. If not, one wide search is still worth its cost.
+func (s Share) Queued(now mono.Time) bool {
+	slot := s.slot(now)
+	return s.Frugal(now) && (now < s.late || slot != nil && slot.slow)
 }
 
 // Patience returns how much longer than usual to wait for an answer.

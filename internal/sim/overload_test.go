@@ -1,0 +1,141 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// hub starts a host and some clients, every other one stock, and lets their tunnels come to rest.
+func (s scene) hub(n int, open config.LaneOpen) (hub *sim.Host, clients []*sim.Host) {
+	hub = s.AddHost("hub")
+	hub.Config.Lanes.Open = open
+	hub.Start()
+	for i := range n {
+		h := s.AddHost(fmt.Sprint("h", i))
+		h.Knows(hub)
+		h.Stock = i%2 == 0
+		h.Start()
+		s.AddPull(h, hub, 1, second)
+		clients = append(clients, h)
+	}
+	s.run(10 * second)
+	return hub, clients
+}
+
+func (s scene) allDone(pulls []*sim.Pull) {
+	s.Helper()
+	var worst time.Duration
+	for _, p := range pulls {
+		worst = max(worst, p.Stall())
+	}
+	s.want(worst <= promise, "a pull stalled for %v", worst)
+	s.want(!slices.ContainsFunc(pulls, func(p *sim.Pull) bool { return !p.Done }), "some pulls have not finished")
+}
+
+// Every client asks at once, which takes the hub's machine a third of a second to answer.
+func TestBurstLeavesNoLastingQueue(t *testing.T) {
+	for name, hubIsStock := range map[string]bool{"laneway": false, "stock": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				hub, clients := s.hub(60, config.OpenAlways)
+				if hubIsStock {
+					hub.Stock = true
+					hub.Start()
+					for _, h := range clients {
+						s.AddPull(h, hub, 1, second)
+					}
+					s.run(15 * second)
+				}
+				hub.Machine = &sim.Machine{Cost: 400 * time.Microsecond, Queue: 3 * second}
+				var pulls []*sim.Pull
+				for _, h := range clients {
+					pulls = append(pulls, s.AddPull(h, hub, 10, second))
+				}
+				s.run(5 * second)
+				s.allDone(pulls)
+				s.want(hub.Machine.Backlog(s.Now()) < 10*ms, "the queue is still %v long", hub.Machine.Backlog(s.Now()))
+				s.Logf("the machine carried %d datagrams", hub.Machine.Carried)
+				for _, h := range append(clients, hub) {
+					s.want(h.Stats().Lanes.Failovers == 0, "%s declared a healthy lane dead", h.Name)
+				}
+			})
+		})
+	}
+}
+
+// Peers that have gone make a host frugal, which must not cost the others their failover.
+func TestFailoverBesideSilentPeers(t *testing.T) {
+	for _, dead := range []int{1, 7} {
+		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				hub, clients := s.hub(12, config.OpenOnDemand)
+				var flows []*sim.Flow
+				for _, h := range clients {
+					flows = append(flows, s.AddFlow(hub, h, 20*ms, 200))
+				}
+				s.run(second)
+				const left = 2
+				for _, h := range clients[left:] {
+					h.Kill()
+				}
+				s.run(s.upTo(3 * second))
+				s.stallsAtMost(100*ms, flows[:left])
+				out, _ := s.links(hub, clients[s.Rand.IntN(left)])
+				out.Dead = true
+				for i := 0; dead > 1 && i < len(s.Net.Links); i++ {
+					s.Net.Links[i].Dead = true
+				}
+				if dead > 1 {
+					s.Net.Links[s.Rand.IntN(len(s.Net.Links))].Dead = false
+				}
+				s.run(5 * second)
+				s.stallsAtMost(promise, flows[1:left])
+				if dead == 1 {
+					s.stallsAtMost(promise, flows[:1])
+				}
+			})
+		})
+	}
+}
+
+func TestSmallFilesAreNotOutweighedByProbes(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	hub, clients := s.hub(200, config.OpenAlways)
+	const packets = 150
+	var pulls []*sim.Pull
+	before := hub.Stats().Lanes.ProbeBytes
+	s.Net.SetAll(sim.Link{Delay: 5 * ms})
+	for _, h := range clients {
+		if !h.Stock {
+			pulls = append(pulls, s.AddPull(h, hub, packets, second))
+			s.run(20 * ms)
+		}
+	}
+	s.run(second)
+	s.allDone(pulls)
+	probes, data := hub.Stats().Lanes.ProbeBytes-before, uint64(len(pulls)*packets*1200)
+	s.want(probes < data/20, "%d bytes of probes went with %d of data", probes, data)
+	s.Logf("%d bytes of probes went with %d of data", probes, data)
+}
+
+// Nebula 1.9.6 and older leave a tunnel only at the fourth.
+func TestLostTunnelGetsFourRecvErrorsLongAfterAStart(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		s.AddPull(b, a, 1, second)
+		s.run(15 * second)
+		a.Start()
+		s.run(time.Minute)
+		sent := s.record(wire.TypeRecvError)
+		s.AddFlow(b, a, time.Hour, 100)
+		s.run(ms * 3 / 4)
+		s.want(len(*sent) == 4, "one packet was answered with %d recv_errors", len(*sent))
+	})
+}
