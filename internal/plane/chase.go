@@ -28,6 +28,8 @@ const (
 	overdue = 400 * time.Millisecond
 	// nudgeGap outlasts the half second in which Linux answers only one keep-alive.
 	nudgeGap = 550 * time.Millisecond
+	// flightSize is more than a frail flow usually has unacknowledged.
+	flightSize = 1 << 20
 	// fullSegment is the least payload that suggests a sender with more to send.
 	fullSegment = 1000
 
@@ -148,7 +150,7 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 		return nil
 	case age >= overdue:
 		doubted = true
-		if stock && sent.Flags&packet.SYN == 0 && now.Sub(k.nudged) >= nudgeGap && t.heard.get() > now.Add(-overdue) {
+		if stock && connected(heard, sent) && now.Sub(k.nudged) >= nudgeGap && t.heard.get() > now.Add(-overdue) {
 			k.nudged = now
 			keepAlive = packet.AppendKeepAlive(make([]byte, offload.HeaderLen), all.plain, &info, lowest(heard, sent))
 		}
@@ -185,9 +187,15 @@ func answers(heard, sent packet.Segment) bool {
 	return heard.Flags&packet.ACK != 0 && (beyond == 0 || beyond > 0 && sent.Flags&packet.SYN == 0)
 }
 
+// connected reports whether two segments are of one open connection, so that no keep-alive is made for stray packets.
+func connected(heard, sent packet.Segment) bool {
+	near := func(a, b uint32) bool { return a-b+flightSize < 2*flightSize }
+	return heard.Flags&sent.Flags&packet.ACK != 0 && sent.Flags&packet.SYN == 0 && near(heard.Ack, sent.Seq) && near(sent.Ack, heard.Seq)
+}
+
 // lowest returns the first sequence number that is not known to have arrived.
 func lowest(heard, sent packet.Segment) uint32 {
-	if heard.Flags&packet.ACK != 0 && int32(heard.Ack-sent.Seq) < 0 {
+	if int32(heard.Ack-sent.Seq) < 0 {
 		return heard.Ack
 	}
 	return sent.Seq

@@ -162,6 +162,7 @@ func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
 	_, p := newPair(t, false)
 	c := talk{p}
+	c.hear(500, 0)
 	c.say(500, packet.ACK, 1200)
 	c.w.flow()
 	c.b.packets()
@@ -177,6 +178,18 @@ func TestStockPeerIsAskedAgainForALostAnswer(t *testing.T) {
 		if s != (packet.Segment{Seq: 499, Flags: packet.ACK}) {
 			t.Errorf("%v is not a keep-alive", s)
 		}
+	}
+}
+
+func TestStrayPacketDrawsNoKeepAlive(t *testing.T) {
+	_, p := newPair(t, false)
+	c := talk{p}
+	c.hear(500, 0)
+	c.say(1<<30, packet.ACK, 1200)
+	c.w.flow()
+	c.b.packets()
+	if got := c.delivered(c.wait(3 * time.Second)); len(got) > 0 {
+		t.Errorf("%v was delivered, which nobody sent", got)
 	}
 }
 
