@@ -149,6 +149,10 @@ func (k *link) startRepair(suspects []*lane, now mono.Time) {
 	if anyLossy(suspects) {
 		s.waves = 4 // so that a lossy candidate shows
 	}
+	if k.repair.deafSince != 0 {
+		e.candidates = max(e.candidates, 2*deafPairs)
+	}
+	s.scant = e.candidates < deafPairs+len(suspects)
 	size := k.probeSize()
 	// Small probes tell a narrow or crowded path from a dead one. They go first, as the rest may fill a queue.
 	for _, l := range suspects {
@@ -255,6 +259,7 @@ func (s *survey) heard(l *lane) bool {
 }
 
 // deafPort reports whether many pairs to one port of the peer were probed and none answered, while some other did.
+// A scant survey cannot rule that out.
 func (s *survey) deafPort(remote netip.AddrPort) bool {
 	tried := 0
 	for _, t := range s.targets {
@@ -268,7 +273,7 @@ func (s *survey) deafPort(remote netip.AddrPort) bool {
 			tried++
 		}
 	}
-	return tried >= deafPairs && s.answered > 0
+	return (tried >= deafPairs || s.scant) && s.answered > 0
 }
 
 // onlySmallAnswered reports whether some probe got through, but none of full size on any pair.

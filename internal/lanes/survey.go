@@ -41,6 +41,8 @@ type survey struct {
 	urgent  bool
 	// choosing says that there are candidates among the targets.
 	choosing bool
+	// scant says that they are too few to tell a dead path from a deaf port.
+	scant bool
 	// patience is how long to wait after the last wave, beside the round trip.
 	patience time.Duration
 	// hush, if set, returns what to add to that for as long as nothing at all has come back.
