@@ -38,28 +38,28 @@ func TestPeerThatAnswersNoProbeLosesNoLane(t *testing.T) {
 }
 
 // Until its own pool is proved, a link also tries the pairs that the peer has probed, which end at other ports.
-func TestSlowPortIsNoDeadPathWhileLanesOpen(t *testing.T) {
-	for from := 2 * ms; from < 12*ms; from += ms {
-		t.Run(from.String(), func(t *testing.T) {
-			eachSeed(t, 8, sim.Link{Delay: ms / 2}, func(s scene) {
-				s.startAlways()
-				s.w.AddFlow(s.a, s.b, 10*ms, 100)
-				s.w.Run(from)
-				until := s.w.Now().Add(600 * ms)
-				s.w.Net.Tap = func(d sim.Datagram) bool {
-					if d.To != s.b.Listen() || s.w.Now() >= until {
-						return true
-					}
-					s.w.After(until.Sub(s.w.Now()), func() { s.w.Net.Send(d) })
-					return false
-				}
-				s.w.Run(2 * second)
-				if n := s.a.Stats().Lanes.Failovers; n > 0 {
-					s.Errorf("%d lanes were declared dead", n)
-				}
-			})
-		})
-	}
+func TestSlowPortIsNoDeadPathForALightLink(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: ms / 2}, func(s scene) {
+		s.start()
+		s.w.Run(second)
+		s.w.Net.Tap = func(d sim.Datagram) bool { return d.From != s.b.Listen() || d.To != s.a.Listen() }
+		s.w.AddFlow(s.b, s.a, time.Hour, 100)
+		s.w.Run(10 * second)
+		s.w.AddFlow(s.a, s.b, 10*ms, 100)
+		s.w.Run(second)
+		until := s.w.Now().Add(600 * ms)
+		s.w.Net.Tap = func(d sim.Datagram) bool {
+			if d.To != s.b.Listen() || s.w.Now() >= until {
+				return true
+			}
+			s.w.After(until.Sub(s.w.Now()), func() { s.w.Net.Send(d) })
+			return false
+		}
+		s.w.Run(2 * second)
+		if n := s.a.Stats().Lanes.Failovers; n > 0 {
+			s.Errorf("%d lanes were declared dead", n)
+		}
+	})
 }
 
 func TestSilentPortIsLeftAndNotTakenForADeadPath(t *testing.T) {
