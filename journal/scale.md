@@ -105,5 +105,4 @@ and stock's only path was dead, so the server never heard of the connection. Onl
 pair must cost what it does under Nebula. We judged the check wrong, and it now counts those waits apart. A stock client's transfer
 that is already running, and any connection that Laneway opens, must still resume in 3 s.
 
-It then held on 6 machines. The 90 machines for the full fleet could not be had. Standing in for them with 90 namespaces failed too:
-building 900 hosts that way took 70 s of a 90 s slot.
+It then held on 6 machines. On 90 it [collapsed](overload.md), for the reason that the overloaded lighthouse above had hinted at.

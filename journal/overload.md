@@ -1,0 +1,80 @@
+# When looking for a path is what blocks it
+
+## The problem
+
+The first drill with 900 hosts on 90 machines broke promise 4 in 531 places. The 60-host drill and every storm on one machine had passed.
+The machines had 2 cores for 10 daemons, and a tunnelled network, and each could carry only 10,000 to 35,000 datagrams a second. When all
+hosts pinged 30 servers at once, one machine with a lighthouse and a server stayed saturated for minutes. 886 of 896 hosts did not reach that server in the first 20 s.
+
+A dead path and a long queue are both silent, and every timer had been tuned for the first. A silent peer was sent:
+
+| By | In its first seconds |
+|---|---|
+| A lane's repair | About 300 full-size probes, each urgent one answered on up to 25 pairs |
+| The watch on a stock peer | A test every 15 ms, and then 127 from other ports |
+| A handshake | 128 copies from pool ports, each answered |
+
+That is nothing from one host, and too much from 450. Round trips were also capped at 1 s, so a longer queue could never be learnt.
+
+## Seeing it
+
+The simulation had queues only on paths. `sim.Machine` adds one that all of a machine's datagrams wait in. With the drill's shape at a third of
+its size (300 hosts, 10 servers, 120 µs a datagram), the fleet collapsed as it booted and never recovered. Rows are cumulative, one seed each.
+
+| Design | Datagrams in the first 20 s of pings | Pairs that never met, of 2,960 | The longest queue |
+|---|---|---|---|
+| All stock, as a control | 122,000 | 0 | Gone in 5 s |
+| Before | 2,100,000 | 1,211 | Full for the whole run |
+| A host with many silent peers is frugal. Round trips are learnt up to 5 s | 826,000 | 416 | Full for the whole run |
+| Lanes that no flow waits for are patient, and a pressed host gathers its echoes | 448,000 | 91 | Never under 2 s |
+| A light link's first repair is narrow | 401,000 | 62 | Gone in 26 s |
+| Lanes yield to base handshakes, and a frugal watch asks less often | 316,000 | 0 | Gone in 17 s |
+| The last of a crowd stays spared, and lighthouses are asked again only once | 222,000 | 0 | Gone in 8 s |
+
+## What was built
+
+- **`mesh/ration`.** With more than five peers silent within 3 s, a host waits 0.3 to 1.5 s longer and sends a handful of probes. One real find lifts
+  that, and one late answer restores it. Handshakes have a ration of their own, since hosts that cannot be found are common.
+- **Effort follows the stake** (`lanes/effort.go`). A client sees only its one silent server, so no count of its own can warn it. Only a link with
+  a transfer starts wide. One that has just woken waits 300 ms more, if nothing at all comes back.
+- **Searches share a budget** (`lanes/purse.go`). Each link could spend 128 kB ahead, and each small file set off a search. A server of 100 clients sent
+  6.8 MB of probes with 18 MB of files, and now sends 0.7.
+
+The price is 300 ms more for a path that died while its pair was idle, or while many peers are silent.
+
+| Option | Verdict |
+|---|---|
+| One token bucket for all speculative datagrams | Not built. A burst large enough for seven dead paths, times 450 hosts, bounds nothing |
+| Seats, so that only two peers are searched for at a time | Not built. It would have slowed a six-host fleet, whose peers all lose a path together |
+| Believe a recv_error, and stop searching | Not built. Anyone could then slow a failover |
+| A frugal host never searches wide | Built and dropped. Beside ten dead peers, seven dead paths stalled a flow for over 3 s in 17 seeds of 20. It now searches wide unless answers have come late: 0 of 300 |
+| A narrow first repair that is not urgent | Built and dropped. The peer no longer watched its own side, and a SYN missed a flapping path in 30 seeds of 100 |
+
+A narrow repair also had too few pairs for the rule that spots a deaf port, and a 100-daemon storm declared a lane dead. It now widens first.
+
+## The drills
+
+All four had the same plan and faults, on fresh 2-core machines.
+
+| Run | Breaches of promise 4 | Worst | What it showed |
+|---|---|---|---|
+| 1 | 531 | Pairs that never met | The collapse. Also that Nebula 1.9.6 and older need four recv_errors, which we sent only for 20 s after a start: later connections waited for TCP's fourth retry |
+| 2, with the ration | 18 | 4.3 s | A round trip measured in the storm still slowed a stock failover 43 s later. The lab's 31 raw sockets on each host were all woken by every ping |
+| 3 | 409 | 68.6 s | The busiest server's machine had no idle time, and its daemon made about 20 tunnels a second for 35 s after the restart |
+| 4, with the budget and the fix below | 38 | 5.2 s | None in a blackhole. All began in the 3 s after the site's restart, or in the second before the closing pings |
+
+Run 3 was a real starvation. A turn of the control goroutine served every waiting live event and every due timer, and then one handshake
+message or one finished job. With turns of tens of milliseconds, answers came after their askers had given up. That is inferred from the
+rate and the code. A turn now serves 32 of each: 900 handshakes took 923 turns, and now take under 45.
+
+### Wrong guesses
+
+- That the clients' own count of silent peers would be enough. It barely helped, as most clients had one.
+- That handshakes already had priority. They had it over lane handshakes, but not over lanes' probes and reports, which count as live.
+
+## Not solved
+
+- In run 4's bursts the servers' machines had no idle time, and pairs of stock hosts took as long to meet, 6.7 s. But on a lightly loaded
+  machine five Laneway daemons used 30 to 55% of a core, and five Nebulas 15 to 25%. A light flow costs a report and a timer every 20 ms.
+  Next: agree a slower beat for light links in the Hello.
+- In the simulation, 90 hosts on machines of 2,500 datagrams a second still collapse. Queues at both ends add up to more than the 5 s that can be learnt.
