@@ -67,9 +67,9 @@ func (r *Record) traceOf(t *Transfer, from, to time.Duration) *Stall {
 
 // tcpsOwn reports whether the trace proves that TCP's timers made a stall, and not the tunnel. It takes all of:
 // the tunnel lost too little to stall an ordinary TCP, a kernel shows a timeout long enough for this one, and what lengthened it
-// was a fault outside the promise or the one retry of a SYN.
+// was a fault outside the promise or the one retry of a SYN. One end must be stock, as Laneway sends its own losses again.
 func (r *Record) tcpsOwn(s *Stall) bool {
-	if s == nil || s.Upset == nil || s.lossSpan() > briefLoss || s.timeout() < longTimeout {
+	if s == nil || r.laneway(s.From) && r.laneway(s.To) || s.Upset == nil || s.lossSpan() > briefLoss || s.timeout() < longTimeout {
 		return false
 	}
 	// The brief loss can take one retry, which doubles the next wait.

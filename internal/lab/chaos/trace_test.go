@@ -127,5 +127,8 @@ func TestOnlyTheTraceLaysAStallOnTCP(t *testing.T) {
 		if v := r.failover(); v.Held() != c.tcps || len(v.Notes)+len(v.Violations) != 1 {
 			t.Errorf("%s: %+v from %+v", name, v, s.stalls)
 		}
+		if r.Hosts[2].Laneway = true; r.failover().Held() {
+			t.Errorf("%s: excused between Laneway hosts", name)
+		}
 	}
 }
