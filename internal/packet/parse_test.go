@@ -174,6 +174,7 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%d bytes gave %+v", len(b), info)
 		}
 		if _, ok := packet.ParseSegment(b[info.L4:]); ok && info.Proto == packet.TCP {
+			packet.EchoesTimestamp(b[info.L4:]) // must not panic
 			if keepAlive := packet.AppendKeepAlive(nil, b, &info, 0); !packettest.Valid(keepAlive) {
 				t.Fatalf("bad keep-alive % x", keepAlive)
 			}

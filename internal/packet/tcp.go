@@ -22,6 +22,14 @@ func (s Segment) End() uint32 {
 	return s.Seq + uint32(s.Length) + uint32(s.Flags&SYN/SYN) + uint32(s.Flags&FIN/FIN)
 }
 
+// EchoesTimestamp reports whether a header that ParseSegment accepts shows that its sender has heard
+// from the other end. It knows only the usual layout of the option (RFC 7323, appendix A).
+func EchoesTimestamp(tcp []byte) bool {
+	const layout, size = 0x0101080a, 12
+	options := tcp[TCPHeaderLen : int(tcp[12]>>4)*4]
+	return len(options) >= size && be.Uint32(options) == layout && be.Uint32(options[8:]) != 0
+}
+
 // AppendKeepAlive appends an empty segment with b's headers, numbered just below
 // next. A receiver that has all before next answers with an acknowledgement, and
 // changes nothing (RFC 9293, 3.8.4). b must be whole, and ParseSegment must accept it.

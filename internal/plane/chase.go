@@ -150,7 +150,7 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 		return nil
 	case age >= overdue:
 		doubted = true
-		if stock && connected(heard, sent) && now.Sub(k.nudged) >= nudgeGap && t.heard.get() > now.Add(-overdue) {
+		if stock && connected(heard, sent, all.plain[info.L4:]) && now.Sub(k.nudged) >= nudgeGap && t.heard.get() > now.Add(-overdue) {
 			k.nudged = now
 			keepAlive = packet.AppendKeepAlive(make([]byte, offload.HeaderLen), all.plain, &info, lowest(heard, sent))
 		}
@@ -188,14 +188,20 @@ func answers(heard, sent packet.Segment) bool {
 }
 
 // connected reports whether two segments are of one open connection, so that no keep-alive is made for stray packets.
-func connected(heard, sent packet.Segment) bool {
+func connected(heard, sent packet.Segment, header []byte) bool {
 	near := func(a, b uint32) bool { return a-b+flightSize < 2*flightSize }
-	return heard.Flags&sent.Flags&packet.ACK != 0 && sent.Flags&packet.SYN == 0 && near(heard.Ack, sent.Seq) && near(sent.Ack, heard.Seq)
+	switch {
+	case sent.Flags&(packet.ACK|packet.SYN) != packet.ACK:
+		return false
+	case heard == packet.Segment{}: // a restart or a long back-off has outlasted the guard's memory
+		return packet.EchoesTimestamp(header)
+	}
+	return heard.Flags&packet.ACK != 0 && near(heard.Ack, sent.Seq) && near(sent.Ack, heard.Seq)
 }
 
 // lowest returns the first sequence number that is not known to have arrived.
 func lowest(heard, sent packet.Segment) uint32 {
-	if int32(heard.Ack-sent.Seq) < 0 {
+	if heard.Flags&packet.ACK != 0 && int32(heard.Ack-sent.Seq) < 0 {
 		return heard.Ack
 	}
 	return sent.Seq

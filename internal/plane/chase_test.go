@@ -193,6 +193,20 @@ func TestStrayPacketDrawsNoKeepAlive(t *testing.T) {
 	}
 }
 
+func TestForgottenConnectionIsKnownByItsTimestamp(t *testing.T) {
+	for options, open := range map[[12]byte]bool{{1, 1, 8, 10, 11: 1}: true, {1, 1, 8, 10}: false, {}: false} {
+		_, p := newPair(t, false)
+		c := talk{p}
+		a, b := c.ends()
+		c.a.read(offloadtest.Super(packettest.TCP(a, b, packettest.Segment{Seq: 1 << 30, Flags: packet.ACK, Options: options[:], Payload: []byte{1}}), 0))
+		c.w.flow()
+		c.b.packets()
+		if got := c.delivered(c.wait(time.Second)); (len(got) > 0) != open || open && got[0].Seq != 1<<30-1 {
+			t.Errorf("with the options %v, %v was delivered", options, got)
+		}
+	}
+}
+
 func TestSignsOfANarrowPath(t *testing.T) {
 	_, p := newPair(t, false)
 	c := talk{p}
