@@ -1,0 +1,49 @@
+# Memory under chaos
+
+Under `lanelab chaos` a daemon's resident memory rose about 1 MiB a minute, and kills kept every process too young to show where that ends.
+
+**No leak was found, and nothing was changed.** The growth is send buffers reaching their high-water marks, and a little of it the firewall's table filling.
+Both have bounds. The rise slows, but had not stopped after 45 minutes, so the ceiling rests on the code and not on a measurement.
+
+## A run of 45 minutes
+
+Commit `11d9c16`, seed 4101, six hosts on 8 paths of 50 Mbit/s, on 4 shared vCPUs. The chaos run was altered to spare two Laneway hosts, A and B,
+and to kill the rest more often: 202 kills, 134 pauses or partitions, and 597 path faults. A made 383 tunnels and B 335. The record was not used to judge promises.
+
+Each was read every 30 s. B was made to collect first, so its heap is the live heap. A was left to its own collections.
+
+| Minute | A resident, MiB | B resident, MiB | B live heap, MiB | B's tracked flows | Goroutines, each |
+|---|---|---|---|---|---|
+| 1 | 42.5 | 37.9 | 9.7 | 378 | 36 |
+| 6 | 49.5 | 44.4 | 14.0 | 1,918 | 36 or 37 |
+| 12 | 55.8 | 46.0 | 14.5 | 3,533 | 37 |
+| 20 | 61.6 | 49.8 | 17.1 | 3,434 | 37 |
+| 30 | 61.6 | 52.7 | 18.7 | 3,544 | 37 |
+| 40 | 63.3 | 54.7 | 20.2 | 3,423 | 37 |
+| 44 | 63.7 | 55.8 | 21.2 | 3,637 | 37 |
+| 52, after 7 idle | 56.7 | 54.8 | 20.8 | 1,689 | 37 |
+
+- From minute 1 to 12, A grew 1.2 MiB a minute and B 0.7. From minute 20 to 44, A grew 0.09 and B 0.25.
+- Tracked flows level off at 12 minutes, which is the firewall's TCP timeout. Descriptors stayed at 172 under load.
+- No other table grew. The largest counts in the first and second halves were 7 and 8 tunnels, 30 and 31 indexes, 12 and 13 timers, and 134 and 132 inbound flows.
+
+## What grows
+
+The default heap profile samples every 512 KiB, which is too coarse here. A second run, at `b279869`, used `GODEBUG=memprofilerate=4096`. From minute 10 to 20,
+A's live heap grew by 1,165 kB: 1,004 kB in `parcel.extend`, 114 kB in the firewall's table, and at most 25 kB at any other site.
+
+A parcel holds one batch's sealed datagrams, and keeps its array for the next. Each sending thread keeps two, and a `sync.Pool` has the rest. An array grows
+only when its parcel meets a larger batch than before, which gets rarer with time. A batch ends at about 300 kB, and the number of threads is fixed by the cores.
+
+To tell that from parcels that leak, B was run with a build that dropped every array over 8 KiB after sending.
+
+| Build, at minute 10 | Held by `parcel.extend` | Live heap |
+|---|---|---|
+| As released, on A | 7,621 kB | 17,527 kB |
+| Large arrays dropped, on B | 4,854 kB | 14,541 kB |
+| The same, and scratch pointers cleared, on B | 936 kB | 10,765 kB |
+
+**A wrong guess.** Dropping the arrays was expected to free nearly all of it, and did not. Old arrays were still pointed to from scratch space: the UDP writer's 128 iovecs,
+a writer's list of datagrams, and a parcel's trains. All three were cleared together, so their shares are not known. Each is of bounded length, and is overwritten by the next batch as large.
+
+Trimming would save under 10 MiB here, but would put allocation back on the packet path. Its cost in speed was not measured.
