@@ -62,9 +62,9 @@ Only the first was built. `TestFailoverDoesNotWaitForTCPsTimeout` gives TCP a ti
 
 Nebula up to 1.9.6 answers a copy with a recv_error, which costs one test request.
 
-## What no tunnel can send again
+## What a failover cannot send again
 
-Laneway never sees a stock host's lost packet, and is not told of one that a queue drops. The new download above is of that kind, and still
+At this point only a failover resent anything. Laneway never sees a stock host's lost packet, and is not told of one that a queue drops. The new download above is of that kind, and still
 stalls. The checker now taps every host's TCP, and keeps each long stall's segments and timers. It lays a stall on TCP only if all of these hold:
 
 - The tunnel's losses spanned 1.1 s at most. To stall an ordinary TCP for 3 s, they must take its retries at 0.2, 0.6 and 1.4 s.
@@ -107,3 +107,82 @@ paced flow still had 2.7 s by then. It now counts round trips.
 Of 15 runs of 40 s on fresh seeds, on a heavily loaded machine, 2 failed. The other (seed 694194830) stalled for 3.15 s with no dead path and a
 timeout of 0.44 s. Its stock sender, which the lab paces, sent in bursts 1.6 s apart, and part of one was lost. So the lab's own pacing can
 make a stall. Streams under 1.6 Mbit/s are now paced by the clock, and no longer by the kernel.
+
+## Where the packets were lost
+
+Two more runs of 30 minutes had 10 and 18 stalls over 3 s that met no fault outside the promise, and 24 of the 28 were of Laneway's data to stock.
+A full queue had only been inferred, so the record now holds the drop counters of each path's queue and each host's sockets, read every 100 ms.
+This is every segment of a traced stall, with no fault on its pair, in three runs of 14 minutes:
+
+| Sender | Lost | While its path's queue overflowed | Else while Nebula's socket did | Neither |
+|---|---|---|---|---|
+| Laneway, to stock | 419 | 252 | 167 | 0 |
+| Stock | 742 | 706 | | 36 |
+
+Of Laneway's segments that arrived, 27% were sent at a time with neither. So there were two causes, and the second had not been suspected: an
+untuned Nebula that is short of CPU overflows its socket, which takes small packets too. In one run's first minute the queues dropped
+31,265 packets, the sockets 294, and TCP resent 37,280. The real clients use the machine's BBR, which keeps an 80 KiB queue full.
+Three daemons, read early in a run, had no `pacing`, `gave_way` or `send_failed` drops. The lopsided count was partly chance: 10 minutes of one of those seeds gave 4 stalls toward
+stock and 5 from it.
+
+## Chasing the tail
+
+A tail that calls for an answer now goes again without a failover (`plane/chase.go`). The order guard already locks each inbound flow for a write, so it
+keeps that flow's last acknowledgement number, and a timer looks it up. The timer unseals the tail to read it. Senders parse nothing more.
+
+| What was lost | Remedy |
+|---|---|
+| Our data, SYN or FIN | Up to 6 copies. Four fall within 200 ms, as stock's window of 1,024 lasts about 230 ms at 50 Mbit/s |
+| Our acknowledgement of a retry | Up to 3 copies, blind toward stock |
+| Stock's acknowledgement | A TCP keep-alive. These were the longest stalls, of 13 to 22 s. With the way back dead, the answer now takes 0.8 to 0.9 s, where it took over 3 s |
+| Stock's data | None |
+
+The keep-alive is made up, but the tail must not be delivered twice, and it changes nothing at its receiver. ICMP as in RFC 6069 could hurry
+stock's own retries, but it reaches applications as an error, and was not built. A Laneway peer gets no keep-alive, as it repeats its own acknowledgement.
+
+### What went wrong on the way
+
+| First version | Harm | Now |
+|---|---|---|
+| Chased on any tunnel | Two tunnels to stock carried data for 1.02 to 1.54 s, which broke promise 3 in 4 runs of 7 | Only on the primary |
+| Chased new connections after 50 ms | On a busy machine Nebula 1.9.5 answered a needless copy with a recv_error, and failed `TestStockPeerGetsOneStockTunnel` | After 400 ms, unless the flow has been silent. Its cases with 1.6.1 and 1.9.5 then passed 80 times of 80 under load |
+| Also chased TCP's first retry (`878d680`) | Healthy transfers have those, so the same risk. Its gain was never measured | Reverted |
+| A keep-alive for any segment | `TestFirewallDifferential` saw packets that nobody sent | Sequence numbers must agree, or, if the other direction is forgotten, the segment must echo a timestamp |
+
+One run also had UDP from stock stall for 3.98 s, just after a new tunnel. It fits a swap back to the old one, whose single test was lost or refused.
+A spare is now tested until it answers on the primary's port.
+
+### Narrow paths
+
+A path that drops long packets still answers our empty tests. Two signs now start a search that passes over the present port
+(`mesh/failover/gauge.go`), and count only while tests are answered promptly. One is gaps in stock's counter at three replies with no long datagram between.
+The other is a long tail that four copies have not got through. The pause between such moves doubles up to a minute. A long knock was considered, but shows only the way out.
+
+### Runs
+
+TCP stalls in pairs with a Laneway host. Two or three labs shared 14 vCPUs, at times with builds and tests. The first row ran on 8 vCPUs of a busy machine.
+
+| Daemon | Runs | Over 3 s, with no fault outside the promise: Laneway pair, to stock, from stock | Over 3 s on a narrow path, in 10 min | Runs that passed |
+|---|---|---|---|---|
+| Before | 2 × 30 min | 1, 24, 3 | 106 and 108 | 0 |
+| Before | 3 × 10 min | 0, 7, 6 | 82 to 102 | 1 |
+| Chase | 4 × 10 min | 0, 0, 2 | 75 to 108 | 2 |
+| And narrow paths | 3 × 10 min | 0, 0, 0 | 1 to 6 | 1, as two broke promise 3 |
+| And only on the primary | 3 × 14 min | 0, 1, 1 | 1 to 5 | 2 |
+| And new connections left alone (`5bf1203`) | 2 × 30 min | 0, 5, 8 | 7 | 0 |
+
+Between Laneway hosts no such stall reached 2 s in those 172 minutes, so the checker no longer excuses one by its timeout. All 28 runs of 40 s on fresh
+seeds passed, with none excused. Old beside new, on 14 vCPUs and 4 seeds of 3 s, `main` gave 16.6 and 16.4 Gbit/s, `flows1000` 12.6 and 12.8, and `stock-peer` 1.10 and 1.06, all within each other's range.
+
+## What is left
+
+**Both runs of 30 minutes failed**, in three incidents. In each, the lost packets were stock's.
+
+| Seed, time | Stalls | Its trace |
+|---|---|---|
+| 459433298, 485.7 s | 3.2 and 3.3 s | The way from stock died 2.3 s after a pause of the Laneway host. The first move came at 0.7 s, and stock's packets left the dead path at 1.63 s, just after its third retry |
+| 459433298, 1129.7 s | 4.1 s | A full queue took a flight and a retry, a dead path the next, and the third was lost on the new path |
+| 330520886, 1134.9 s | 3.4 s for UDP, up to 5.3 s for TCP | Stock sent on a dead path for 3.3 s, though our tunnel moved in 0.7 s. A new tunnel was 8 s old. That stock was on the old one, and had missed its close, is inferred |
+
+The second run also had five stalls of 3.8 to 5.8 s that were laid on TCP. Three of them lost no segment, and are not explained.
+A run of 14 minutes (seed 884031754) failed as curl ran out of time: its stock sender met six host faults in 110 s, and was left with a timeout of 35 s.

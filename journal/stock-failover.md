@@ -76,5 +76,6 @@ none of it. With 7 paths of 8 dead, and each direction hashed by itself, one por
 
 ## Limits
 
+- Tests cannot find a path that drops only long packets. [The data's own losses do](long-timeouts.md#narrow-paths).
 - If the pair is idle and stock speaks first on a path that is dead toward us, we hear nothing and cannot help.
 - A stock peer behind a NAT or stateful firewall does not see our new port. The search then fails, and returns to the old one.
