@@ -184,5 +184,5 @@ seeds passed, with none excused. Old beside new, on 14 vCPUs and 4 seeds of 3 s,
 | 459433298, 1129.7 s | 4.1 s | A full queue took a flight and a retry, a dead path the next, and the third was lost on the new path |
 | 330520886, 1134.9 s | 3.4 s for UDP, up to 5.3 s for TCP | Stock sent on a dead path for 3.3 s, though our tunnel moved in 0.7 s. A new tunnel was 8 s old. That stock was on the old one, and had missed its close, is inferred |
 
-The second run also had five stalls of 3.8 to 5.8 s that were laid on TCP. Three of them lost no segment, and are not explained.
-A run of 14 minutes (seed 884031754) failed as curl ran out of time: its stock sender met six host faults in 110 s, and was left with a timeout of 35 s.
+The second run also had five stalls of 3.8 to 5.8 s that were laid on TCP. Two of them lost no segment, and are not explained.
+A run of 14 minutes (seed 884031754) failed as curl ran out of time: its stock sender met six host faults in 110 s, and waited 35 s for one retry.
