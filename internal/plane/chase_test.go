@@ -207,6 +207,28 @@ func TestForgottenConnectionIsKnownByItsTimestamp(t *testing.T) {
 	}
 }
 
+func TestPacketThatWaitedForATunnelIsNotChasedPastTheNext(t *testing.T) {
+	w, p := newPair(t, false)
+	c, seq := talk{p}, uint32(0)
+	say := func() { c.say(seq, packet.ACK, 100); seq += 100 }
+	for range 300 { // by when the flow is no longer frail
+		say()
+		w.flow()
+	}
+	c.a.RemoveTunnel(c.ab)
+	say()
+	w.pass(10 * ms)
+	c = talk{w.handshake(c.a, c.b, false, c.b.via(0), c.a.via(0))}
+	w.flow()
+	c.promote()
+	w.take()
+	c.b.packets()
+	say()
+	if got := c.delivered(append(w.take(), c.wait(300*ms)...)); len(got) != 1 {
+		t.Errorf("the peer got %v, want only the later segment", got)
+	}
+}
+
 func TestSignsOfANarrowPath(t *testing.T) {
 	_, p := newPair(t, false)
 	c := talk{p}

@@ -155,6 +155,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
 	if !pinned && (t == nil || f.version != version) {
 		if t = o.route(it, &key, b, now); t == nil {
+			if it.Info.Proto == packet.TCP {
+				f.frail = frailReads // it may wait and leave a tail, which the next packet must replace
+			}
 			return
 		}
 	}
