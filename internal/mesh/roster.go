@@ -126,7 +126,7 @@ func (r *roster) retire(t *tunnel, now mono.Time) {
 		switch {
 		case !r.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 			return
-		case t.stage == closing && t.Laneway() && closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
+		case t.stage == closing && closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
 			r.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
 			closes++
 		case t.stage == closing || restarted(t, primary):
