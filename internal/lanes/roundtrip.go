@@ -53,6 +53,9 @@ func (r *roundTrip) noteRTT(sample time.Duration, now mono.Time) {
 	if r.rttAt == 0 || sample > r.rtt {
 		gain = 1
 	}
+	if r.lagging(now) && sample < r.rttFloor+longQueue/2 { // the queue has gone
+		gain = max(gain, 0.5)
+	}
 	r.rtt, r.rttAt = r.rtt+time.Duration(gain*float64(sample-r.rtt)), now
 }
 

@@ -28,8 +28,10 @@ const (
 	kickGap = 50 * time.Millisecond
 	// detourRemotes is how many of a host's addresses are tried from pool ports.
 	detourRemotes = 4
-	// frugalDetours bounds an attempt's pool ports while many hosts are silent.
+	// frugalDetours bounds an attempt's pool ports to a host that stays silent, when
+	// over manyDials are under way or answers have lately come late.
 	frugalDetours = 1
+	manyDials     = 16
 	// frugalRequery is then the one attempt that asks the lighthouses again. A dead path to them has been left by then.
 	frugalRequery = 7
 )
@@ -72,6 +74,8 @@ type dialer struct {
 	byAddr   map[netip.Addr]*dial
 	byIndex  map[wire.Index]*dial
 	failures failures
+	// cursor runs on from dial to dial, so that the next tries other pool ports.
+	cursor int
 }
 
 // dial is one handshake, from the wish for it to its reply or time-out.
@@ -194,7 +198,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	}
 	frugal := share.Frugal(now)
 	if len(dl.tried) > 0 {
-		d.detour(dl, frugal || dl.again, now)
+		d.detour(dl, (frugal || dl.again) && (len(d.byAddr) > manyDials || d.finding.Wary(now)), now)
 	}
 	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts%2 == 1
 	if overdue && !frugal || frugal && dl.attempts == frugalRequery {
@@ -218,9 +222,10 @@ func (d *dialer) detour(dl *dial, frugal bool, now mono.Time) {
 	}
 	for range n {
 		for _, remote := range dl.tried[:min(len(dl.tried), detourRemotes)] {
-			d.send(dl, plane.Path{Port: 1 + dl.detours%(len(d.ports)-1), Addr: remote}, now)
+			d.send(dl, plane.Path{Port: 1 + d.cursor%(len(d.ports)-1), Addr: remote}, now)
 		}
 		dl.detours++
+		d.cursor++
 	}
 }
 

@@ -76,9 +76,6 @@ func (p *pilot) adopt(t *tunnel, now mono.Time) {
 	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
 	c.queried, c.scoutGap = now, firstScout
 	t.SetRTT(t.rtt.last)
-	if t.course.watch.Overdue(t.rtt.expected(now), now) {
-		p.share(t).Silent(now)
-	}
 	p.arm(t, now)
 	if !t.Laneway() {
 		c.step.Set(now.Add(failover.Interval))
@@ -191,6 +188,9 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 		t.Sleep()
 	}
 	t.SetRTT(t.rtt.last)
+	if t.course.watch.Overdue(t.rtt.expected(now), now) {
+		p.share(t).Silent(now)
+	}
 	p.follow(t, t.course.watch.Step(now, p.view(t, now)), now)
 }
 

@@ -104,6 +104,60 @@ func TestFailoverBesideSilentPeers(t *testing.T) {
 	}
 }
 
+// killPaths kills so many of the paths, beginning with the one between two listen ports.
+func (s scene) killPaths(a, b *sim.Host, n int) {
+	for i := range n {
+		s.Net.Links[(s.Net.LinkOf(a.Listen(), b.Listen())+i)%len(s.Net.Links)].Dead = true
+	}
+}
+
+func TestReturningPeerIsFoundThoughMostPathsAreDead(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.killPaths(a, b, 7)
+		a.Start()
+		flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, 200)}
+		s.run(10*second + s.upTo(7*second))
+		b.Start()
+		// The dial under way may have spent its wide rounds, and then the next finds it.
+		s.resume(10*second, flows)
+	})
+}
+
+func TestFirstContactBesideAbsentHosts(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		for i := range 8 {
+			absent := s.AddHost(fmt.Sprint("absent", i))
+			a.Knows(absent)
+			s.AddFlow(a, absent, 100*ms, 100)
+		}
+		a.Start()
+		s.killPaths(a, b, 7)
+		s.resume(promise, []*sim.Flow{s.AddFlow(a, b, 20*ms, 200)})
+	})
+}
+
+func TestQueueThatHasGoneDoesNotSlowAFailover(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Open = config.OpenOnDemand
+		s.startAll()
+		flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, 200)}
+		s.run(3 * second)
+		for i := range 40 {
+			s.Net.SetAll(sim.Link{Delay: time.Duration(min(i+1, 40-i)) * 50 * ms})
+			s.run(200 * ms)
+		}
+		s.Net.SetAll(sim.Link{Delay: ms / 2})
+		s.run(second)
+		flows[0].Stall()
+		out, _ := s.links(a, b)
+		out.Dead = true
+		s.killPaths(a, b, 3)
+		s.run(5 * second)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
 func TestSmallFilesAreNotOutweighedByProbes(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

@@ -302,7 +302,14 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 // timed takes an answer from the port that was asked. The slowest climbs by
 // steps, so that one pause of the peer slows the next failover only a little.
 func (w *Watch) timed(now mono.Time) {
-	w.slowest = max(min(now.Sub(w.asked), 2*w.slowest+Interval), w.slowest-w.slowest/32)
+	took, faded := now.Sub(w.asked), w.slowest-w.slowest/32
+	if w.search == nil && w.waited >= 0 { // which leaves out a pause of our own
+		took = min(took, w.waited+w.gap+retry)
+	}
+	if w.slowest > longQueue && took < longQueue/2 { // the queue has gone
+		faded = w.slowest / 2
+	}
+	w.slowest = max(min(took, 2*w.slowest+Interval), faded)
 }
 
 // Reset forgets the unanswered requests, because the tunnel has a new address.

@@ -128,6 +128,9 @@ func (r *Ration) Late(took time.Duration, now mono.Time) {
 	r.lag, r.lagAt = max(r.lagNow(now), min(took, mostPatience)), now
 }
 
+// Wary reports whether any answer has come late in the time that an overloaded host may take to recover.
+func (r *Ration) Wary(now mono.Time) bool { return now.Sub(r.lagAt) < 3*spareTime }
+
 func (r *Ration) lagNow(now mono.Time) time.Duration {
 	return time.Duration(float64(r.lag) * math.Exp(-float64(now.Sub(r.lagAt))/float64(memory)))
 }
