@@ -233,8 +233,8 @@ func TestHealthyLanesStayUp(t *testing.T) {
 			running := loads{startLoad(t, a.v4(), b.v4(), c.tcp, modestUDP), startLoad(t, b.v4(), a.v4(), c.tcp, modestUDP)}
 			// Both ends began at once, and may take 2 s to agree on which of their tunnels stays.
 			eventually(t, patience, func() error {
-				if here, there := a.peer(b), b.peer(a); here.LocalIndex != there.RemoteIndex {
-					return errors.New("the two ends send on different tunnels")
+				if here, there := a.peer(b), b.peer(a); here.LocalIndex == 0 || here.LocalIndex != there.RemoteIndex {
+					return errors.New("the two ends are not on one tunnel")
 				}
 				return nil
 			})
