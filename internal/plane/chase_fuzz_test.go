@@ -28,7 +28,10 @@ func FuzzChase(f *testing.F) {
 		c.b.read(heard)
 		w.flow()
 		c.a.read(said)
-		w.flow()
+		for len(w.wire) > 0 { // the pacer may hold some of it, which is no copy
+			w.flow()
+			w.pass(10 * ms)
+		}
 		c.b.writes = nil
 		w.arrive(c.wait(time.Second)...)
 		for _, b := range c.b.packets() {
