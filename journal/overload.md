@@ -40,6 +40,10 @@ its size (300 hosts, 10 servers, 120 µs a datagram), the fleet collapsed as it 
 - **Searches share a budget** (`lanes/purse.go`). Each link could spend 128 kB ahead, and each small file set off a search. A server of 100 clients sent
   6.8 MB of probes with 18 MB of files, and now sends 0.7.
 
+Storms of 900 daemons, alternating with the commit before, three runs each: the last base came in 0.61–0.73 s against 0.72–0.83, and a restarted hub was sent
+55 MB of probes against 258. `main` and `path-death` did not change, and `zipf` gave 90–95% against 86–91. The worst ping was 8–103 ms against 8–10;
+in the two runs near 100 ms it had taken 30 and 42 ms before the storm.
+
 The price is 300 ms more for a path that died while its pair was idle, or while many peers are silent.
 
 | Option | Verdict |
@@ -50,11 +54,15 @@ The price is 300 ms more for a path that died while its pair was idle, or while 
 | A frugal host never searches wide | Built and dropped. Beside ten dead peers, seven dead paths stalled a flow for over 3 s in 17 seeds of 20. It now searches wide unless answers have come late: 0 of 300 |
 | A narrow first repair that is not urgent | Built and dropped. The peer no longer watched its own side, and a SYN missed a flapping path in 30 seeds of 100 |
 
+[A review](review-overload-and-chase.md) then found that frugality did not end when it should. Dials now go on through the pool from one to the next, and are narrowed only
+when over 16 are under way or answers have lately come late. A prompt answer halves a lagging round trip. Every row of its table is now no worse than before the ration.
+In the last three variants of the 300-host simulation, 0, 0 and 5 of 670 pulls stalled for over 3 s, during a blackhole with the busiest server near its limit.
+
 A narrow repair also had too few pairs for the rule that spots a deaf port, and a 100-daemon storm declared a lane dead. It now widens first.
 
 ## The drills
 
-All four had the same plan and faults, on fresh 2-core machines.
+All had the same plan and faults, on fresh machines. Those had 2 cores unless stated.
 
 | Run | Breaches of promise 4 | Worst | What it showed |
 |---|---|---|---|
@@ -62,6 +70,9 @@ All four had the same plan and faults, on fresh 2-core machines.
 | 2, with the ration | 18 | 4.3 s | A round trip measured in the storm still slowed a stock failover 43 s later. The lab's 31 raw sockets on each host were all woken by every ping |
 | 3 | 409 | 68.6 s | The busiest server's machine had no idle time, and its daemon made about 20 tunnels a second for 35 s after the restart |
 | 4, with the budget and the fix below | 38 | 5.2 s | None in a blackhole. All began in the 3 s after the site's restart, or in the second before the closing pings |
+| 5, on 4 cores | 0 | | The machines and the code both changed, so it does not show which helped |
+| 6, on 4 cores, after [the review's](review-overload-and-chase.md) fixes | 0 | | |
+| 7, the same code on 2 cores | 26 | 7.0 s | None in a blackhole. 15 were from one Nebula server, whose machine was saturated in steady load too. So the cores made the difference |
 
 Run 3 was a real starvation. A turn of the control goroutine served every waiting live event and every due timer, and then one handshake
 message or one finished job. With turns of tens of milliseconds, answers came after their askers had given up. That is inferred from the
@@ -75,6 +86,6 @@ rate and the code. A turn now serves 32 of each: 900 handshakes took 923 turns, 
 ## Not solved
 
 - In run 4's bursts the servers' machines had no idle time, and pairs of stock hosts took as long to meet, 6.7 s. But on a lightly loaded
-  machine five Laneway daemons used 30 to 55% of a core, and five Nebulas 15 to 25%. A light flow costs a report and a timer every 20 ms.
+  machine five Laneway daemons used 33% of a core, and five Nebulas 23% with a server among them. On another, seven used 56% and three 14%, with a Laneway server. A light flow costs a report and a timer every 20 ms.
   Next: agree a slower beat for light links in the Hello.
 - In the simulation, 90 hosts on machines of 2,500 datagrams a second still collapse. Queues at both ends add up to more than the 5 s that can be learnt.

@@ -95,3 +95,6 @@ check no parser. No target found a failing input, in 129,680,136 executions.
 
 A run marked "see below" reached its full time and then exited with "context deadline exceeded". That came from the fuzzing engine as
 it stopped, and it saved no input.
+
+All 28 targets ran again for 10 minutes at `f3b037d`, sharing 14 cores. 27 found nothing in 93,224,029 executions. `FuzzChase` failed after 3 minutes, on a
+fault of its own: it took segments that the pacer had held for copies, though each was delivered once and in order. That input is now a seed.
