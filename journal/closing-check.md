@@ -1,92 +1,97 @@
 # Closing check: the promises, from a record
 
-Runs of `lanelab chaos --path-mbit 50 --real-clients`, judged by a model that wrote none of the code or the checker. Each had three Laneway
-hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl, rsync and iperf3. A second script, which shares nothing with the
-checker, read each record.
+Records of `lanelab chaos` and `lanelab drill`, judged by a model that wrote none of the code or the checker. Its own scripts, which share
+nothing with the checker, read the two latest chaos records and the four drills in the table, and agreed with every verdict.
 
-**The latest run failed, as did all before it.** Four promises held. Promise 4 held for UDP, but TCP to a stock peer stalled for over 3 s
-three times with no excuse. Fifteen more stalls were excused as TCP waiting out a long timeout, one of them 7.91 s between Laneway hosts. The run was not repeated.
+**On the final code, `f3b037d`, promises 1, 2, 3 and 5 held everywhere. Promise 4 did not.**
 
-## The latest run
-
-30 minutes at commit `c7d23d8`, seed 482550580, with Nebula 1.6.1, 1.9.5 and 1.10.3. It had 400 path faults and 137 host faults, and ran on 8 of 32
-vCPUs of a busy machine, at a median load average of 32 over its last 18 minutes. The second script agreed with the checker, and found the same number of stalls to explain, 18.
-
-| Promise | Verdict | Figures |
+| Run | Commit | Promise 4 |
 |---|---|---|
-| 1. Once, from the right peer | Held | None doubled, corrupt or from another sender, of 5,472,411 datagrams at Laneway hosts |
-| 2. In order | Held | Between Laneway hosts, 0 of 3,196,786 were out of order. From stock senders 99 of 2,275,625 were, at times all within 0.06 s of a handshake |
-| 3. One tunnel, stock's bytes | Held | 15,161,878 datagrams to stock hosts: none foreign, no spraying, and two tunnels in use for 0.05 s at most |
-| 4. UDP resumes in 3 s | Held | Outside excused faults, the worst gap was 0.66 s between Laneway hosts, and 0.90 s with a stock peer |
-| 4. TCP resumes in 3 s, between Laneway hosts | Held only by the excuse | Outside host faults, the worst stall was 7.91 s, and the next 2.04 s |
-| 4. TCP resumes in 3 s, with a stock peer | **Broken** | Stalls of 17.51, 13.83 and 3.34 s |
-| 4. TCP is byte-exact | Held | No wrong byte in 24.7 GB compared. Of 25,314 transfers, 187 failed with nothing received, all at a kill of one of their hosts |
-| 5. No orphans | Held | 24 tables on each of 3 hosts were empty, and every pair could talk before the close |
+| Chaos, 30 minutes | `f3b037d` | **Failed.** One incident with a stock peer stalled three TCP connections for 3.05 to 3.29 s |
+| Chaos, 30 minutes | `aa798e7`, before the last review's fixes | Passed |
+| 900 hosts, 4 cores for each 10 | `f3b037d` | Passed, but 152 connections that stock opened during a blackhole waited 3 to 12.4 s, and are not judged |
+| 900 hosts, 2 cores for each 10 | `f3b037d` | **Failed.** 26 stalls of 3.00 to 6.98 s, none during a blackhole |
 
-All three misses were from one Laneway host to Nebula 1.6.1, a pair that also carried curl, rsync and iperf3. Each began with a loss while the pair's
-paths had no fault, so a full queue is inferred. The pair's UDP stalled only for the pause below.
+## The two chaos runs
 
-| Stall | At | Its trace |
+`lanelab chaos --duration 30m --path-mbit 50 --real-clients`: three Laneway hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl,
+rsync and iperf3. Each ran once, on a fresh seed, on 8 of 32 vCPUs of a busy machine. The checking model built and started the one at `aa798e7`,
+and the lead the other. One run each cannot show whether the later code is worse.
+
+| | `f3b037d`, seed 339761712 | `aa798e7`, seed 70221193 |
 |---|---|---|
-| 17.51 s | 725.39 s | The sender's restart had left a timeout of 5.54 s. Two segments were lost, the retry fell in a pause of the receiver, and the next came 11.3 s later |
-| 13.83 s | 1690.09 s | The sender's pause had left a timeout of 4.43 s. One segment was lost, and so was its retry, still with no fault on the pair's paths. The next came 9.0 s later |
-| 3.34 s | 1173.74 s | The timeout was ordinary. Three segments were lost, and the retries at 0.23, 0.67 and 1.57 s, beside four bulk transfers of the same pair. The pair changed path only after 3.0 s |
+| Nebulas | 1.6.1, 1.9.5, 1.10.3 | 1.9.5, 1.10.3, 1.11.1 |
+| Path faults, host faults | 400, 140 | 400, 139 |
+| Load average: median, peak | 37, 116 | 46, 117 |
+| 1. Doubled, corrupt or from another sender | 0 of 6,481,468 | 0 of 6,475,770 |
+| 2. Out of order between Laneway hosts | 0 of 3,165,980 | 0 of 3,138,098 |
+| 2. Out of order from stock, all within 0.1 s of a handshake | 34 of 3,315,488 | 210 of 3,337,672 |
+| 3. Foreign datagrams to stock. None sprayed, and tunnels overlapped for 0.04 s at most | 0 of 12,812,212 | 0 of 13,852,230 |
+| 4. Worst UDP gap outside excused faults: Laneway pair, with stock | 0.54 s, 1.62 s | 0.52 s, 1.35 s |
+| 4. Worst TCP stall outside excused faults, Laneway pair | 1.12 s | 1.03 s |
+| 4. The same, with stock | **3.29, 3.09 and 3.05 s**, and 5.12 s laid on TCP's timeout | 2.02 s |
+| 4. Wrong bytes | 0 in 25.9 GB | 0 in 26.1 GB |
+| 4. Failed transfers, all at a kill of their host and with nothing received | 257 of 28,347 | 290 of 27,747 |
+| 5. Tables not empty | 0 of 72 | 0 of 72 |
 
-Stalls of over 3 s that were excused:
+At `aa798e7` resident memory, read every 30 s, peaked at 69 MiB, and descriptors at 195. The oldest process had 49 MiB at 186 s and 54 MiB at 641 s.
 
-| The stall | TCP, Laneway pair | TCP, with stock | Worst TCP | UDP |
-|---|---|---|---|---|
-| Met a fault of one of its hosts | 232 | 1,111 | 25.0 s and 29.6 s | 806 |
-| Was a stock pair's, on a path that dropped large packets | | 324 | 28.3 s | 98, up to 9.4 s |
-| Was a stock pair's, on a path that lost 30% or flapped | | 87 | 17.7 s | 0 |
-| Was laid on [TCP's long timeout](long-timeouts.md) | 1 | 14 | 7.91 s and 13.9 s | |
+### The miss
 
-In the 7.91 s stall, a partition had left a timeout of 7.73 s. One segment was then lost, 0.7 s after a path was blackholed, and no copy arrived before TCP's retry.
-The record does not give its lane, so it cannot tell a full queue from a failover that did not resend it.
-
-## The run before
-
-30 minutes at commit `9c70c63`, seed 60720324, with Nebula 1.6.1, 1.9.5 and 1.10.3. It had 399 path faults and 136 host faults, and ran on 8 of 32
-vCPUs beside the test suite, at a median load average of 32 and a peak of 243. It came before `7f8012f`'s change to closing a spare tunnel.
-
-| Promise | Verdict | Figures |
-|---|---|---|
-| 1. Once, from the right peer | Held | None doubled, corrupt or from another sender, of 5,777,447 datagrams at Laneway hosts |
-| 2. In order | Held | Between Laneway hosts, 0 of 3,347,028 were out of order. From stock senders 55 of 2,430,419 were, at times all within 0.09 s of a handshake, as documented |
-| 3. One tunnel, stock's bytes | Held | 13,324,082 datagrams to stock hosts: none foreign, no spraying, and two tunnels in use for 0.04 s at most |
-| 4. UDP resumes in 3 s | Held | Outside host faults, the worst gap was 0.57 s between Laneway hosts, and 1.03 s with a stock peer on a dead path |
-| 4. TCP resumes in 3 s, between Laneway hosts | Held | Outside host faults, the worst stall was 2.87 s, and the next 1.46 s |
-| 4. TCP resumes in 3 s, with a stock peer | **Broken** | Stalls of 3.56 s and 22.0 s |
-| 4. TCP is byte-exact | Held | No wrong byte in 26.1 GB compared. Of 25,836 transfers, 274 failed with nothing received, all at a kill of one of their hosts |
-| 5. No orphans | Held | 24 tables on each of 3 hosts were empty, and every pair could talk before the close |
-
-### The two misses
-
-- **3.56 s, to Nebula 1.10.3, with no earlier outage.** Its path died at 721.68 s. The tunnel moved in 0.42 s, and UDP resumed. But TCP's retries at
-  0.80 and 1.73 s were lost too, on a path with no fault. Another pair was using that path during three 4 MiB downloads, so a full queue is inferred.
-  A stock pair has one path, and does not leave it for being crowded.
-- **22.0 s, to Nebula 1.6.1.** The sender's restart had left TCP with a timeout of 7.17 s. The retry arrived, and stock's ACK fell into a blackhole that
-  the tunnel left in 0.31 s. The next retry was sent while the sender's daemon was paused, and never arrived, so TCP waited 14.6 s more.
+At 923.3 s path 6 died in the direction from Nebula 1.6.1 to a Laneway host, 1.2 s after a partition of that host had ended. The tunnel moved after
+1.14 s, but to path 4, which was dead too, and moved again at 1.65 s. UDP was back in 1.62 s. TCP had ordinary timeouts and lost its third
+retry, or the answer to it, so it waited 1.7 s more. No exception covers this.
 
 ### What was excused
 
-TCP stalled for over 3 s 1,915 times in pairs with a Laneway host, and UDP 1,184 times.
+| Stalls over 3 s, and the worst | `f3b037d` | `aa798e7` |
+|---|---|---|
+| TCP met a fault of one of its hosts: Laneway pair | 251, 8.2 s | 279, 9.2 s |
+| The same, with stock | 1,146, 25.8 s | 1,076, 14.7 s |
+| UDP met such a fault | 945, 6.4 s | 1,001, 6.6 s |
+| A stock pair's TCP, on a path that dropped large packets | 22, 7.9 s | 32, 7.4 s |
+| The same, UDP | 3, 5.3 s | 3, 5.5 s |
+| A stock pair's TCP, on a path that lost 30% or flapped | 21, 10.8 s | 21, 7.0 s |
+| Laid on [TCP's long timeout](long-timeouts.md) | 1, 5.12 s | 0 |
 
-| The stall | TCP, Laneway pair | TCP, with stock | Worst TCP | UDP |
+- The 5.12 s stall lost no segment. A pause of the receiver, over 5 s before, had left a timeout of 4.46 s. The pair changed path several times meanwhile.
+- **Some stalls put down to a host fault came after it.** The checker allows 1 s of slack, and 8 and 7 stalls began within it, as a pause or partition
+  ended. Nearly all lost a segment or its answer, and then waited out the timeout that the fault had left. Three in each run were between Laneway hosts,
+  for up to 4.67 s, so resent tails do not close that case. With stock the worst was 7.29 s.
+- With no host fault, a real client took up to 7.1 s between Laneway hosts, and 23.2 s with a stock end.
+
+## The 900-host drill
+
+One plan, on 90 machines, with half of the hosts stock: two blackholes of 10 s, a dead lighthouse, a site cut off for 15 s and a site restarted.
+In each run, none of 3.1 million datagrams at Laneway hosts was doubled, corrupt, or out of order from a Laneway sender. Stock was sent nothing foreign,
+no TCP byte was wrong, and 8,980 tables were empty. Figures are for pairs with a Laneway host. The commits are as the lead reported them.
+
+| | d6 | d7 | d5 | d4 |
 |---|---|---|---|---|
-| Met a fault of one of its hosts | 293 | 1,183 | 14.7 s and 28.5 s | 1,091 |
-| Was a stock pair's, on a path that dropped large packets | | 325 | 27.3 s | 93, up to 9.1 s |
-| Was a stock pair's, on a path that lost 30% or flapped | | 104 | 26.6 s | 0 |
-| Was laid on [TCP's long timeout](long-timeouts.md) | 0 | 8 | 13.8 s | |
-| Had no excuse | 0 | 2 | 22.0 s | 0 |
+| Code | `f3b037d` | `f3b037d` | Before the review's fixes | Earlier still |
+| Cores for each 10 hosts | 4 | 2 | 4 | 2 |
+| Promise 4 | Held | **Broken** | Held | **Broken** |
+| Judged stalls over 3 s, and those in a blackhole | 0 | 26, 0 | 0 | 38, 0 |
+| Worst judged stall | 2.10 s | 6.98 s | 2.09 s | 5.22 s |
+| In a blackhole, worst UDP gap | 0.70 s | 0.62 s | 0.60 s | 1.02 s |
+| In a blackhole, worst stall of running TCP | 1.18 s | 1.13 s | 0.92 s | 1.04 s |
+| In a blackhole, a Laneway client's worst wait for a first byte | 2.09 s | 2.19 s | 1.17 s | 2.43 s |
+| **Not judged:** stock's new connections in a blackhole that waited over 3 s | 152 of 1,281 | 145 of 1,258 | 152 of 1,273 | 143 of 1,269 |
+| Their worst wait. The median was 7.2 s | 12.4 s | 12.3 s | 12.4 s | 12.6 s |
+| TCP stalls excused by the cut, and the latest end after it | 507, 22.9 s | 510, 31.3 s | 511, 23.1 s | 502, 24.8 s |
+| The same, by the restart | 222, 3.0 s | 255, 9.3 s | 222, 3.1 s | 263, 12.2 s |
+| UDP gaps excused by either, and the latest end after it | 671, 1.1 s | 671, 5.1 s | 671, 1.0 s | 671, 4.3 s |
+| Connections that failed at the restart, with nothing received | 348 | 335 | 356 | 333 |
 
-Each of the eight ended within 0.41 s of one timeout's length, as `TCP_INFO` gave it. Five timeouts had been raised by a host fault, two by a bad path,
-and one by a lost SYN-ACK. That SYN-ACK was stock's, and was lost just after a path died, so on a plain reading of "flows resume within 3 s" its
-3.51 s is a third miss.
-
-- With no host fault, a 4 MiB download took up to 4.9 s between Laneway hosts, and 15.6 s with a stock end.
-- Resident memory, read every 30 s, peaked at 63 MiB, and descriptors stayed at 195. The oldest process went from 37 MiB at 50 s to 48 MiB
-  at 595 s. It was still rising, as in earlier runs, and kills keep processes too young to show whether that levels off.
+- **The unjudged waits are a real gap.** They are about the one in eight that a dead path takes, and two Nebulas fare the same (137 of 960 in d4).
+  Laneway does nothing for them. `docs/promises.md` claimed this case until this check, and now leaves it out.
+- **The failures come from a lack of CPU.** In d4, 28 stalls began just after the restart and 10 at the closing pings. In each, one end's machine was 1 to
+  17% idle, where the median machine was about 50%. In d7, 6 followed the restart, 13 were at the closing pings, and 7 were at neither, all at one stock server.
+  One end was at most 15% idle in 24 of them, and 21% and 27% in the others. d6 has the same code and plan, and no machine was saturated under load.
+- **Laneway is part of that load.** After d4's restart its daemons used 47% of the saturated machines' process time, Nebulas 15%, and the cluster's own network 29%.
+- **Four cores is a looser test.** It is a legitimate one, as ten hosts share a machine, but it was chosen after the drill had failed on two. It
+  leaves out failover under overload: an earlier drill on older code had 22 stalls during blackholes, all with one server, whose machine was 5 to 8% idle. d7 had none, so it
+  is the better evidence for failover, and the evidence that overload breaks the 3 s.
 
 ## Audit of the changes to tests
 
@@ -115,6 +120,17 @@ violations before the change of pacing and 19 after, and excused none. Four scri
 | One SYN retry, and 40 s later a timeout that a dead path had raised | Fails, likewise |
 | A SYN-ACK that a dead path took, and then one more loss | Still excused |
 
+Later changes, to `88069be`:
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `0c8c1ad`: the long timeout excuses only pairs with a stock end | Too lax | Stricter |
+| `6d0be14`: a nonce may recur if its tag is the same | Yes: a copy of a sealed datagram is no reuse | It still catches reuse, but no longer a needless copy |
+| `09ca4dd`: a ping's socket is woken only for its own replies | It wasted the drill's CPU | The same verdicts, under a lighter load |
+| `2e34464`: two cores run two e2e tests at once, not three | By the lead's runs, three starved the cores | Limits are unchanged, and the machine is less crowded |
+| `2e34464`, `42cd54d`: `TestHealthyLanesStayUp` first waits until both ends are on one tunnel | Yes: it took crossed handshakes for a change of tunnel. The first form of the wait could pass with no tunnel | It no longer watches tunnels during that wait. `42cd54d` only tightens the wait |
+| `88069be`: `FuzzChase` lets the pacer drain first | Yes: it took paced first sendings for copies | Nearly, by reading. The drain ends after 10 ms of quiet, and a first copy takes 50 ms or more |
+
 ## Review of the data path
 
 The changes since `6c9dff6` were read for a way to deliver a packet twice, out of order, corrupt or under the wrong keys, or to leave state behind. None was found.
@@ -133,36 +149,40 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
 | A | `a124fa1` | 687898941 | 18.5 min | Interrupted, with no record. An interrupted run now saves one |
 | B, C | `a124fa1` | 380883763, twice | 3 min each | Promises 2 and 4 broken |
 | D | `f13d7de` | 956816239 | 3 min | Promise 4 broken |
-| E | `85985d4` | 121697949 | 30 min | Promise 4 broken for TCP, by 8 stalls of 3.50 to 4.55 s, one between Laneway hosts |
+| E | `85985d4` | 121697949 | 30 min | Promise 4 broken, by 8 TCP stalls of 3.50 to 4.55 s, one between Laneway hosts |
+| F | `9c70c63` | 60720324 | 30 min | Promise 4 broken, by TCP stalls to stock of 3.56 and 22.0 s. Eight more were laid on TCP's timeout |
+| G | `c7d23d8` | 482550580 | 30 min | Promise 4 broken, by TCP stalls to stock of 3.34, 13.83 and 17.51 s. Fifteen more were laid on TCP's timeout, one of 7.91 s between Laneway hosts |
 
 - **Order.** In B and C, 5 of 621,144 datagrams between Laneway hosts were out of order, while a path reordered and duplicated. That fits the bug that
-  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the two
-  runs since had none in over 9 million.
+  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the four
+  runs since had none in over 15 million.
 - **TCP.** All 11 stalls of B to D, of up to 25.6 s, and six of E's followed a pause, kill or partition of the connection's own host, while UDP beside them
   was back in 0.5 s. The record then held neither packets nor timers. That led to the traces and the resent tails in [long timeouts](long-timeouts.md).
 - **A wrong guess, half right.** The lab's own pacing of TCP was suspected, and ten minutes of `ss` showed no socket waiting 3 s on it. A later run showed
   that it could make a gap of 1.6 s, which one loss then doubled.
+- **F and G.** Three of their five misses began with a timeout of 4 to 7 s that a restart or pause had left, and then lost a retry. The other two lost three
+  retries at ordinary timeouts, beside bulk transfers, so a full queue was inferred. That led to the chase of tails, and to recording overflows.
+- **Narrow paths.** F and G each excused about 325 TCP stalls and 95 UDP gaps of stock pairs on a path that dropped large packets. The two latest runs had 22 and 32, and 3 each.
 - In A, no host key was in a log or a status, the control socket's mode was always 0600, and a stock peer never had a lane.
 
 ## What the checker misses
 
-| Gap | In the run at `9c70c63` |
+| Gap | At `f3b037d` |
 |---|---|
-| A stall that touches a fault outside the promise may last 60 s beyond it | TCP was back within 13.2 s of its host. A fault that starts up to 3 s into a stall excuses it too |
+| A stall that touches a fault outside the promise may last 60 s beyond it. A fault that starts up to 3 s into it, or ended 1 s before, excuses it too | TCP was back within 11.3 s of its host, and UDP within 4.4 s |
 | While TCP waits, it cannot show how long its path stayed dead | The pair's UDP can, but between Laneway hosts it may be on another lane |
-| curl, rsync and iperf3 have no record of gaps, and iperf3 is credited with its bytes if it exits cleanly | Their times were read instead. The longest took 67 s |
-| Order and copies at a stock receiver are not judged, nor is the order in which Laneway sent | No copies. 137 of 2,699,269 were out of order, which the record cannot lay on sender, path or receiver |
-| Queues are not recorded | Every loss on a path with no fault is put down to a full queue by inference |
-| Tables get 45 s or more to empty, and only after the last close | "At once" and "within 12 s" are not tested |
+| curl, rsync and iperf3 have no record of gaps, and iperf3 is credited with its bytes if it exits cleanly | Their times were read instead |
+| Order and copies at a stock receiver are not judged, nor is the order in which Laneway sent | No copies. 71 of 2,244,493 were out of order, which the record cannot lay on sender, path or receiver |
+| Tables get 45 s or more to empty, and only after the last close. The drill skips five of them | "At once" and "within 12 s" are not tested |
 | Only headers and the fields of message 1 are compared with stock's | Sealed bodies and message 2 are not |
 
 ## What no such record can test
 
-The fleet is small, static, IPv4 and on default settings, and nobody in it is hostile. These rest on other tests, or on review:
+The chaos fleet is small, static, IPv4 and on default settings, and nobody in it is hostile. These rest on other tests, or on review:
 
 | Source | Claims |
 |---|---|
-| The project's goals | 20 Gbit/s, 2 million packets a second over lanes 40 ms apart, and 900 peers restarting at once |
+| The project's goals | 20 Gbit/s, and 2 million packets a second over lanes 40 ms apart. The drill restarts 300 of its 900 hosts at once |
 | `docs/promises.md` | False sources and moved packets; that a move by choice loses nothing; seven dead paths of eight; NATs; every other way for a tunnel to end |
 | `docs/migrating.md` | Swapping binaries and rolling back, lighthouses, relays, gateways, firewall rules, reloads and old configurations. Only the mixed fleet, the move off a dead path to a stock peer, and TCP's survival of a restart were exercised |
 | `docs/protocol.md` | Key derivation, rekeying, limits and the bytes between Laneway hosts. Epochs, legs and markers were tested only by their effect on order |
