@@ -42,7 +42,7 @@ its size (300 hosts, 10 servers, 120 µs a datagram), the fleet collapsed as it 
 
 Storms of 900 daemons, alternating with the commit before, three runs each: the last base came in 0.61–0.73 s against 0.72–0.83, and a restarted hub was sent
 55 MB of probes against 258. `main` and `path-death` did not change, and `zipf` gave 90–95% against 86–91. The worst ping was 8–103 ms against 8–10;
-in the two runs near 100 ms it had taken 30 and 42 ms before the storm.
+in the two runs near 100 ms it had taken 30 and 42 ms before the storm. In six later runs with default settings it was 7–17 ms, where it had been 6–9, so the quicker bases seem to cost the ping a few milliseconds.
 
 The price is 300 ms more for a path that died while its pair was idle, or while many peers are silent.
 
