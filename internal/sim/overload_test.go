@@ -158,6 +158,23 @@ func TestQueueThatHasGoneDoesNotSlowAFailover(t *testing.T) {
 	})
 }
 
+func TestOutageDoesNotSlowTheNextFailover(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, 200)}
+		s.run(3 * second)
+		s.Net.SetAll(sim.Link{Dead: true})
+		s.run(4 * second)
+		s.Net.SetAll(sim.Link{Delay: ms / 2})
+		s.run(second)
+		flows[0].Stall()
+		out, _ := s.links(a, b)
+		out.Dead = true
+		s.run(3 * second)
+		s.stallsAtMost(500*ms, flows)
+	})
+}
+
 func TestSmallFilesAreNotOutweighedByProbes(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

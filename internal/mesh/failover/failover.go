@@ -278,8 +278,10 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 			return w.begin(now, v, true), true
 		}
 		plan := Plan{Port: current, Next: now.Add(w.interval())}
-		if w.timed(now); w.waited < 0 {
+		if w.waited < 0 {
 			plan.Late = now.Sub(asked)
+		} else {
+			w.timed(now)
 		}
 		w.asked, w.proven = 0, asked
 		return plan, true
@@ -288,7 +290,6 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	case slot == current || slot == s.origin:
 		plan := Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}
 		if slot == s.origin {
-			w.timed(now)
 			plan.Late = now.Sub(asked)
 		}
 		w.search, w.asked = nil, 0
@@ -299,13 +300,11 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	}
 }
 
-// timed takes an answer from the port that was asked. The slowest climbs by
-// steps, so that one pause of the peer slows the next failover only a little.
+// timed takes an answer that came before any search. One that came later may only have ended an outage.
+// The slowest climbs by steps, so that one pause of the peer slows the next failover only a little.
 func (w *Watch) timed(now mono.Time) {
-	took, faded := now.Sub(w.asked), w.slowest-w.slowest/32
-	if w.search == nil && w.waited >= 0 { // which leaves out a pause of our own
-		took = min(took, w.waited+w.gap+retry)
-	}
+	took := min(now.Sub(w.asked), w.waited+w.gap+retry) // which leaves out a pause of our own
+	faded := w.slowest - w.slowest/32
 	if w.slowest > longQueue && took < longQueue/2 { // the queue has gone
 		faded = w.slowest / 2
 	}
