@@ -16,7 +16,7 @@ nothing with the checker, read the two latest chaos records and the four drills 
 
 `lanelab chaos --duration 30m --path-mbit 50 --real-clients`: three Laneway hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl,
 rsync and iperf3. Each ran once, on a fresh seed, on 8 of 32 vCPUs of a busy machine. The checking model built and started the one at `aa798e7`,
-and the lead the other. One run each cannot show whether the later code is worse.
+and an author the other. One run each cannot show whether the later code is worse.
 
 | | `f3b037d`, seed 339761712 | `aa798e7`, seed 70221193 |
 |---|---|---|

@@ -56,6 +56,9 @@ The price is 300 ms more for a path that died while its pair was idle, or while 
 
 [A review](review-overload-and-chase.md) then found that frugality did not end when it should. Dials now go on through the pool from one to the next, and are narrowed only
 when over 16 are under way or answers have lately come late. A prompt answer halves a lagging round trip. Every row of its table is now no worse than before the ration.
+
+The [closing check](closing-check.md#the-miss) found one more. A stock watch learnt its round trip from answers that came after a search, so the end of a partition
+looked like a queue, and the next failover took 680 ms in simulation, not 280. It no longer does: 300 ms, and no change in three seeds of the fleet's start.
 In the last three variants of the 300-host simulation, 0, 0 and 5 of 670 pulls stalled for over 3 s, during a blackhole with the busiest server near its limit.
 
 A narrow repair also had too few pairs for the rule that spots a deaf port, and a 100-daemon storm declared a lane dead. It now widens first.

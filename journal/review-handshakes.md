@@ -97,4 +97,4 @@ A run marked "see below" reached its full time and then exited with "context dea
 it stopped, and it saved no input.
 
 All 28 targets ran again for 10 minutes at `f3b037d`, sharing 14 cores. 27 found nothing in 93,224,029 executions. `FuzzChase` failed after 3 minutes, on a
-fault of its own: it took segments that the pacer had held for copies, though each was delivered once and in order. That input is now a seed.
+fault of its own: it took segments that the pacer had held for copies, though each was delivered once and in order. That input is now a seed, and the mended target found nothing in 10 minutes.
