@@ -64,7 +64,7 @@ retry, or the answer to it, so it waited 1.7 s more. No exception covers this.
 
 One plan, on 90 machines, with half of the hosts stock: two blackholes of 10 s, a dead lighthouse, a site cut off for 15 s and a site restarted.
 In each run, none of 3.1 million datagrams at Laneway hosts was doubled, corrupt, or out of order from a Laneway sender. Stock was sent nothing foreign,
-no TCP byte was wrong, and 8,980 tables were empty. Figures are for pairs with a Laneway host. The commits are as the lead reported them.
+no TCP byte was wrong, and 8,980 tables were empty. Figures are for pairs with a Laneway host. The commits are as an author reported them.
 
 | | d6 | d7 | d5 | d4 |
 |---|---|---|---|---|
@@ -127,7 +127,7 @@ Later changes, to `88069be`:
 | `0c8c1ad`: the long timeout excuses only pairs with a stock end | Too lax | Stricter |
 | `6d0be14`: a nonce may recur if its tag is the same | Yes: a copy of a sealed datagram is no reuse | It still catches reuse, but no longer a needless copy |
 | `09ca4dd`: a ping's socket is woken only for its own replies | It wasted the drill's CPU | The same verdicts, under a lighter load |
-| `2e34464`: two cores run two e2e tests at once, not three | By the lead's runs, three starved the cores | Limits are unchanged, and the machine is less crowded |
+| `2e34464`: two cores run two e2e tests at once, not three | By its author's runs, three starved the cores | Limits are unchanged, and the machine is less crowded |
 | `2e34464`, `42cd54d`: `TestHealthyLanesStayUp` first waits until both ends are on one tunnel | Yes: it took crossed handshakes for a change of tunnel. The first form of the wait could pass with no tunnel | It no longer watches tunnels during that wait. `42cd54d` only tightens the wait |
 | `88069be`: `FuzzChase` lets the pacer drain first | Yes: it took paced first sendings for copies | Nearly, by reading. The drain ends after 10 ms of quiet, and a first copy takes 50 ms or more |
 
