@@ -1,18 +1,58 @@
 # Closing check: the promises, from a record
 
 Records of `lanelab chaos` and `lanelab drill`, judged by a model that wrote none of the code or the checker. Its own scripts, which share
-nothing with the checker, read the two latest chaos records and the four drills in the table, and agreed with every verdict.
+nothing with the checker, read the chaos records of `f3b037d` and `aa798e7` and the four drills below, and agreed with every verdict.
 
-**On the final code, `f3b037d`, promises 1, 2, 3 and 5 held everywhere. Promise 4 did not.**
+**In one chaos run of the final code, `0f02582`, promise 4 failed, and 1, 2, 3 and 5 held.** The drills were not repeated on it.
+One fix earlier, at `f3b037d`, promises 1, 2, 3 and 5 held everywhere, and promise 4 did not.
 
 | Run | Commit | Promise 4 |
 |---|---|---|
+| Chaos, 30 minutes | `0f02582` | **Failed.** 1 stall of 3.41 s, in 1 incident, all with a stock peer |
 | Chaos, 30 minutes | `f3b037d` | **Failed.** One incident with a stock peer stalled three TCP connections for 3.05 to 3.29 s |
 | Chaos, 30 minutes | `aa798e7`, before the last review's fixes | Passed |
 | 900 hosts, 4 cores for each 10 | `f3b037d` | Passed, but 152 connections that stock opened during a blackhole waited 3 to 12.4 s, and are not judged |
 | 900 hosts, 2 cores for each 10 | `f3b037d` | **Failed.** 26 stalls of 3.00 to 6.98 s, none during a blackhole |
 
-## The two chaos runs
+## The last run, at `0f02582`
+
+`0f02582` stops an outage from slowing the next failover to a stock peer, in answer to [the miss](#the-miss) at `f3b037d`. An author built it and started the
+same chaos command once, on the fresh seed 229359419, with Nebula 1.6.1, 1.9.5 and 1.11.1. There were 400 path faults and 141 host faults.
+It ran on 8 of 32 vCPUs. The load average, read from 20 s in, had a median of 29 and a peak of 58.
+
+A second model, which wrote none of the code, judged the record with a faster form of the first one's script. That form reproduces the stalls and verdicts of
+the two runs below. The lab's checker gave the same five verdicts. The binary that ran has the same machine code as a fresh build of the commit.
+
+| Promise | `0f02582` |
+|---|---|
+| 1. Doubled, corrupt or from another sender | 0 of 5,514,325 |
+| 2. Out of order between Laneway hosts | 0 of 3,166,862 |
+| 2. Out of order from stock, and the furthest from a handshake | 192 of 2,347,463, 0.08 s |
+| 3. Foreign datagrams to stock, pairs sprayed, longest overlap of tunnels | 0 of 14,697,533, 0, 0.04 s |
+| 4. Worst UDP gap that is not excused: Laneway pair, with stock | 0.65 s, 0.99 s |
+| 4. Worst TCP stall that is not excused: Laneway pair, with stock | 1.11 s, 3.41 s |
+| 4. Transfers with a wrong byte | 0 in 26.2 GB |
+| 4. Failed transfers: at a kill of their host with nothing received, and others | 221 and 0 of 27,185 |
+| 4. Pairs that could not talk at the end | 0 |
+| 5. Tables not empty | 0 of 72 |
+
+| Excused stalls over 3 s, and the worst | TCP | UDP |
+|---|---|---|
+| Met a fault of one of its hosts | 1,321, 13.43 s | 893, 7.36 s |
+| A stock pair on a lossy, flapping or narrow path | 38, 13.69 s | 2, 4.08 s |
+| Laid on [TCP's long timeout](long-timeouts.md) | 0 | |
+
+Of the stalls excused by a fault, 14 overlapped it for under 0.5 s. The worst took 6.64 s, and 0 of them had Laneway at both ends.
+
+The misses, whose causes were not established:
+
+| At | Pair | Stalls | Faults then, or in the 3 s before (from and to, in seconds) |
+|---|---|---|---|
+| 1333.7 s | Nebula 1.11.1, laneway1 | 1 TCP, 3.41 s | path 0 flapping 1324.9-1332.2; path 2 blackhole forward 1329.7-1336.7; laneway2 kill and restart 1330.9-1334.4; path 3 blackhole forward 1333.7-1340.0 |
+
+One run on a new seed cannot show that the fix removed the earlier miss, or that it caused these.
+
+## The two chaos runs before it
 
 `lanelab chaos --duration 30m --path-mbit 50 --real-clients`: three Laneway hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl,
 rsync and iperf3. Each ran once, on a fresh seed, on 8 of 32 vCPUs of a busy machine. The checking model built and started the one at `aa798e7`,
@@ -154,15 +194,15 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
 | G | `c7d23d8` | 482550580 | 30 min | Promise 4 broken, by TCP stalls to stock of 3.34, 13.83 and 17.51 s. Fifteen more were laid on TCP's timeout, one of 7.91 s between Laneway hosts |
 
 - **Order.** In B and C, 5 of 621,144 datagrams between Laneway hosts were out of order, while a path reordered and duplicated. That fits the bug that
-  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the four
-  runs since had none in over 15 million.
+  `ed7b950` fixed: a fragment that overtook its first was held for a marker, and completed its datagram late. The cause is inferred, but E and the next
+  four runs had none in over 15 million.
 - **TCP.** All 11 stalls of B to D, of up to 25.6 s, and six of E's followed a pause, kill or partition of the connection's own host, while UDP beside them
   was back in 0.5 s. The record then held neither packets nor timers. That led to the traces and the resent tails in [long timeouts](long-timeouts.md).
 - **A wrong guess, half right.** The lab's own pacing of TCP was suspected, and ten minutes of `ss` showed no socket waiting 3 s on it. A later run showed
   that it could make a gap of 1.6 s, which one loss then doubled.
 - **F and G.** Three of their five misses began with a timeout of 4 to 7 s that a restart or pause had left, and then lost a retry. The other two lost three
   retries at ordinary timeouts, beside bulk transfers, so a full queue was inferred. That led to the chase of tails, and to recording overflows.
-- **Narrow paths.** F and G each excused about 325 TCP stalls and 95 UDP gaps of stock pairs on a path that dropped large packets. The two latest runs had 22 and 32, and 3 each.
+- **Narrow paths.** F and G each excused about 325 TCP stalls and 95 UDP gaps of stock pairs on a path that dropped large packets. The runs at `f3b037d` and `aa798e7` had 22 and 32, and 3 each.
 - In A, no host key was in a log or a status, the control socket's mode was always 0600, and a stock peer never had a lane.
 
 ## What the checker misses
