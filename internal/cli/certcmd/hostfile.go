@@ -67,8 +67,13 @@ func parseLighthouse(text string) (config.HostPort, error) {
 	}
 	port, err := strconv.ParseUint(portText, 10, 16)
 	lighthouse := config.HostPort{Host: host, Port: uint16(port)}
-	if _, isAddr := lighthouse.AddrPort(); err != nil || port == 0 || !isAddr && !hostName.MatchString(host) {
+	addr, isAddr := lighthouse.AddrPort()
+	isName := hostName.MatchString(host) && strings.Trim(host, "0123456789.") != "" // digits alone are a mistyped address
+	switch {
+	case err != nil || port == 0 || !isAddr && !isName:
 		return lighthouse, fmt.Errorf("--lighthouse: %q is not an address or DNS name with an optional port", text)
+	case addr.Addr().IsUnspecified():
+		return lighthouse, fmt.Errorf("--lighthouse: other hosts cannot send to %s: give the first host's real address", host)
 	}
 	return lighthouse, nil
 }

@@ -107,7 +107,7 @@ func (o *initOptions) path(name string) string { return filepath.Join(o.dir, nam
 // authority opens the directory's CA, or makes one and adds its files to out.
 func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*authority, error) {
 	if _, err := os.Stat(o.path("ca.crt")); !errors.Is(err, fs.ErrNotExist) {
-		return openAuthority(cmd, o.path("ca.crt"), o.path("ca.key"))
+		return o.existingAuthority(cmd)
 	}
 	version, err := parseVersion(o.version)
 	if err != nil {
@@ -119,6 +119,21 @@ func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*authority, e
 	}
 	out.add(o.path("ca.key"), cert.MarshalSigningPrivateKeyToPEM(ca.cert.Curve(), ca.key))
 	out.addCerts(o.path("ca.crt"), "", ca.cert)
+	return ca, nil
+}
+
+// existingAuthority refuses the flags of a first run that ask for another CA than the directory has.
+func (o *initOptions) existingAuthority(cmd *cobra.Command) (*authority, error) {
+	ca, err := openAuthority(cmd, o.path("ca.crt"), o.path("ca.key"))
+	switch {
+	case err != nil:
+		return nil, err
+	case cmd.Flags().Changed("cert-version") && o.version != uint(ca.cert.Version()):
+		return nil, fmt.Errorf("--cert-version: the authority in %s is version %d, and so are its hosts", o.path("ca.crt"), ca.cert.Version())
+	case cmd.Flags().Changed("duration") && (ca.cert.NotAfter().Sub(ca.cert.NotBefore())-clockSlack-o.duration).Abs() > time.Second:
+		return nil, fmt.Errorf("--duration: hosts last as long as the authority in %s, until %s; for less, use 'laneway cert sign'",
+			o.path("ca.crt"), ca.cert.NotAfter().UTC().Format(time.RFC3339))
+	}
 	return ca, nil
 }
 
@@ -137,53 +152,4 @@ func (o *initOptions) addHost(out *outputs, ca *authority, host hostFile) error 
 	out.add(o.path(host.Name+".yml"), text)
 	out.addCerts(o.path(host.Name+".crt"), "", c)
 	return err
-}
-
-// addressBook hands out overlay addresses above all those in use, so that a retired host's is not reused.
-type addressBook struct {
-	network netip.Prefix
-	last    netip.Addr
-}
-
-func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority) (*addressBook, error) {
-	network, err := netip.ParsePrefix(o.network)
-	if err != nil {
-		return nil, fmt.Errorf("--network: %q is not a network such as 10.42.0.0/16", o.network)
-	}
-	issuer, err := ca.cert.Fingerprint()
-	if err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(o.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var highest netip.Prefix
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".crt" {
-			continue
-		}
-		certs, err := readCerts(cmd, o.path(entry.Name()))
-		if err != nil {
-			return nil, fmt.Errorf("finding the addresses in use: %w; give the network a directory of its own with --dir", err)
-		}
-		if c := certs[0]; c.Issuer() == issuer && len(c.Networks()) > 0 && highest.Addr().Less(c.Networks()[0].Addr()) {
-			highest = c.Networks()[0]
-		}
-	}
-	switch {
-	case !highest.IsValid():
-		highest = network.Masked()
-	case cmd.Flags().Changed("network") && highest.Masked() != network.Masked():
-		return nil, fmt.Errorf("--network: the hosts in %s already use %s", o.dir, highest.Masked())
-	}
-	return &addressBook{network: highest.Masked(), last: highest.Addr()}, nil
-}
-
-func (b *addressBook) take() (netip.Prefix, error) {
-	b.last = b.last.Next()
-	if !b.network.Contains(b.last.Next()) { // the last address is the broadcast address
-		return netip.Prefix{}, fmt.Errorf("network %s has no address left", b.network)
-	}
-	return netip.PrefixFrom(b.last, b.network.Bits()), nil
 }

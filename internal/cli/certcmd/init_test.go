@@ -57,6 +57,8 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 	for line, want := range map[string]string{
 		"a":                                           "--lighthouse is required",
 		"--lighthouse 192.0.2.1:0 a":                  "not an address",
+		"--lighthouse 192.0.2.300 a":                  "not an address",
+		"--lighthouse 0.0.0.0:4242 a":                 "real address",
 		"--lighthouse 10.42.3.4 a":                    "choose another --network",
 		"--lighthouse 2001:db8::1 ../a":               "cannot be a host's name",
 		"--lighthouse lh.example.com a a":             "a.yml already exists",
@@ -70,6 +72,39 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 		}
 		if files, _ := os.ReadDir("."); len(files) > 0 {
 			t.Fatalf("%s left %v", line, files)
+		}
+	}
+}
+
+func TestInitRefusesFirstRunFlagsThatItCannotObey(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(Init)
+	const first = "--lighthouse 192.0.2.1 --cert-version 2 --duration 100h --network 10.7.0.0/24 "
+	run.must(t, first+"alpha")
+	run.must(t, first+"beta")
+	for _, flag := range []string{"--cert-version 1", "--duration 1h", "--network 10.8.0.0/24"} {
+		name, _, _ := strings.Cut(flag, " ")
+		if _, err := run("--lighthouse 192.0.2.1 gamma " + flag); err == nil || !strings.HasPrefix(err.Error(), name) {
+			t.Errorf("%s: error = %v", flag, err)
+		}
+	}
+}
+
+func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
+	for signed, want := range map[string]string{
+		"10.42.5.1/24":  "10.42.5.2/16",
+		"10.42.0.9/32":  "10.42.0.10/16",
+		"10.99.0.1/16":  "10.42.0.3/16",
+		"fd00::9/64":    "10.42.0.3/16",
+		"10.42.0.20/16": "10.42.0.21/16",
+	} {
+		t.Chdir(t.TempDir())
+		ours(Init).must(t, "--lighthouse 192.0.2.1 alpha beta")
+		ours(Cert).must(t, "sign --name odd --networks "+signed)
+		ours(Init).must(t, "--lighthouse 192.0.2.1 gamma")
+		text, err := os.ReadFile("gamma.yml")
+		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.42.0.1"]`) {
+			t.Errorf("beside %s, want %s and the first lighthouse: %v\n%.200s", signed, want, err, text)
 		}
 	}
 }
