@@ -33,6 +33,7 @@ func Main(version string, args []string, stdout, stderr io.Writer) int {
 	root.SetArgs(longFlags(root, args))
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	addCompletion(root)
 	// Cobra calls this only once the arguments have parsed, which tells misuse from failure.
 	parsed := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
@@ -79,6 +80,14 @@ func longFlags(root *cobra.Command, args []string) []string {
 		}
 	}
 	return long
+}
+
+// addCompletion adds Cobra's command, which on its own answers an unknown shell with help and
+// status 0. It must follow SetOut, since Cobra binds the output here.
+func addCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 }
 
 func escapeLines(text string) string {

@@ -141,6 +141,14 @@ func TestExitStatuses(t *testing.T) {
 		{"ping", exitUsage, "name or overlay address"},
 		{"top --interval 0s", exitUsage, "above zero"},
 		{"profile disk", exitUsage, "disk"},
+		{"completion bsh", exitUsage, "bsh"},
+		{"init", exitUsage, "name of each host"},
+		{"init alpha", exitUsage, "--lighthouse is required"},
+		{"cert ca", exitUsage, "--name is required"},
+		{"cert sign -name a", exitUsage, "--networks is required"},
+		{"cert keygen -out-key k", exitUsage, "--out-pub is required"},
+		{"cert verify -ca ca.crt", exitUsage, "--crt is required"},
+		{"cert print host.crt", exitUsage, "laneway cert print --path PATH"},
 		{"status" + absent, exitUnreachable, "no daemon is running"},
 	} {
 		if got, status := run(strings.Fields(c.args)...); status != c.status || !strings.Contains(got, c.says) {

@@ -27,7 +27,7 @@ func caCommand() *cobra.Command {
 		Long: `Create a certificate authority. Every host gets its certificate. Its key signs hosts into the
 network, so keep that off the hosts.`,
 		Example: `  laneway cert ca --name "Render farm"`,
-		Args:    cobra.NoArgs,
+		Args:    onlyFlags("name"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	f := cmd.Flags()

@@ -27,6 +27,26 @@ A path of "-" means standard input or output. No command overwrites a file.`,
 	return cmd
 }
 
+// onlyFlags refuses arguments, and the absence of any required flag. Cobra checks it before a
+// command runs, so that a failure counts as misuse.
+func onlyFlags(required ...string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("%q needs a flag before it: %s", args[0], strings.TrimSuffix(cmd.UseLine(), " [flags]"))
+		}
+		return require(cmd, required...)
+	}
+}
+
+func require(cmd *cobra.Command, flags ...string) error {
+	for _, name := range flags {
+		if flag := cmd.Flags().Lookup(name); flag.Value.String() == "" {
+			return fmt.Errorf("--%s is required: %s", name, strings.TrimSuffix(flag.Usage, " (required)"))
+		}
+	}
+	return nil
+}
+
 // subject holds the flags that say what a certificate is for.
 type subject struct {
 	name                             string
@@ -46,8 +66,8 @@ func oldFlagNames(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 
 func (s subject) template() (cert.TBSCertificate, error) {
 	t := cert.TBSCertificate{Name: s.name, Groups: splitList(s.groups)}
-	if s.name == "" || len(s.name) > cert.MaxNameLength {
-		return t, fmt.Errorf("--name is required, with at most %d bytes", cert.MaxNameLength)
+	if len(s.name) > cert.MaxNameLength {
+		return t, fmt.Errorf("--name can have at most %d bytes", cert.MaxNameLength)
 	}
 	var err error
 	if t.Networks, err = parseNetworks("--networks", s.networks); err != nil {

@@ -58,9 +58,6 @@ func (h hostFile) render() ([]byte, error) {
 }
 
 func parseLighthouse(text string) (config.HostPort, error) {
-	if text == "" {
-		return config.HostPort{}, errors.New("--lighthouse is required: the address at which the other hosts can reach the first")
-	}
 	host, portText, err := net.SplitHostPort(text)
 	if err != nil {
 		host, portText = strings.Trim(text, "[]"), "4242"

@@ -40,7 +40,12 @@ Run it again in the same directory to add hosts. It takes the addresses in use f
 Hosts answer ping and nothing else, unless you pass --allow.`,
 		Example: `  laneway init --lighthouse 192.0.2.1 alpha beta
   laneway init --lighthouse 192.0.2.1 --allow tcp/22,tcp/2049 gamma`,
-		Args: cobra.MinimumNArgs(1),
+		Args: func(cmd *cobra.Command, names []string) error {
+			if len(names) == 0 {
+				return errors.New("init takes the name of each host to add")
+			}
+			return require(cmd, "lighthouse")
+		},
 		RunE: o.run,
 	}
 	f := cmd.Flags()

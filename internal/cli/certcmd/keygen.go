@@ -2,7 +2,6 @@ package certcmd
 
 import (
 	"crypto/rand"
-	"errors"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
@@ -16,11 +15,8 @@ func keygenCommand() *cobra.Command {
 		Use:     "keygen --out-key PATH --out-pub PATH",
 		Short:   "Make a host's key pair, for signing elsewhere",
 		Example: "  laneway cert keygen --out-key host.key --out-pub host.pub",
-		Args:    cobra.NoArgs,
+		Args:    onlyFlags("out-key", "out-pub"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if outKey == "" || outPub == "" {
-				return errors.New("--out-key and --out-pub are required")
-			}
 			curve, err := parseCurve(curveName)
 			if err != nil {
 				return err

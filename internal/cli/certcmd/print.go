@@ -3,7 +3,6 @@ package certcmd
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -23,11 +22,8 @@ func printCommand() *cobra.Command {
 		Short:   "Show what a certificate says",
 		Long:    `Show what each certificate in a file says. The fingerprint is what pki.blocklist takes.`,
 		Example: "  laneway cert print --path host.crt",
-		Args:    cobra.NoArgs,
+		Args:    onlyFlags("path"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if path == "" {
-				return errors.New("--path is required")
-			}
 			certs, err := readCerts(cmd, path)
 			if err != nil {
 				return err

@@ -30,7 +30,7 @@ func signCommand() *cobra.Command {
 		Long: `Issue a host's certificate, and make its key. To keep the key on the host, run "cert keygen"
 there and pass the public half as --in-pub.`,
 		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
-		Args:    cobra.NoArgs,
+		Args:    onlyFlags("name", "networks"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	f := cmd.Flags()
@@ -57,7 +57,7 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	if len(t.Networks) == 0 {
-		return errors.New("--networks is required, such as 10.42.0.7/16")
+		return errors.New("--networks lists no address, such as 10.42.0.7/16")
 	}
 	ca, err := openAuthority(cmd, o.caCert, o.caKey)
 	if err != nil {

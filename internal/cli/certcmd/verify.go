@@ -1,7 +1,6 @@
 package certcmd
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -17,11 +16,8 @@ func verifyCommand() *cobra.Command {
 		Short:   "Check that a certificate is valid now",
 		Long:    "Check that each certificate in a file is valid now and signed by one of the authorities.\nIt prints nothing and exits 0 if so.",
 		Example: "  laneway cert verify --ca ca.crt --crt host.crt",
-		Args:    cobra.NoArgs,
+		Args:    onlyFlags("ca", "crt"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if caPath == "" || certPath == "" {
-				return errors.New("--ca and --crt are required")
-			}
 			cas, err := readCerts(cmd, caPath)
 			if err != nil {
 				return err
