@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,7 @@ a peer out, add its fingerprint to pki.blocklist and reload.`,
 	}, func(cmd *cobra.Command, c *api.Client, args []string) error {
 		closed, err := c.ClosePeer(cmd.Context(), args[0])
 		if err != nil {
-			return err
+			return mayStillHappen(err)
 		}
 		return show(&r, cmd.OutOrStdout(), closed, func(p *page, closed *api.Closed) {
 			p.line(textf(plain, "Closed the tunnel to %s (%s).", closed.Name, closed.Addr))
@@ -42,10 +44,18 @@ If anything in them is wrong, nothing changes and the exit status is 1.`,
 	}, func(cmd *cobra.Command, c *api.Client, _ []string) error {
 		report, err := c.Reload(cmd.Context())
 		if err != nil {
-			return err
+			return mayStillHappen(err)
 		}
 		return show(&r, cmd.OutOrStdout(), report, drawReload)
 	})
+}
+
+// mayStillHappen warns that a request which timed out is still in the daemon's socket.
+func mayStillHappen(err error) error {
+	if errors.Is(err, api.ErrFrozen) {
+		return fmt.Errorf("%w. It may still carry out the request", err)
+	}
+	return err
 }
 
 func drawReload(p *page, report *api.Reload) {

@@ -157,6 +157,27 @@ func TestExitStatuses(t *testing.T) {
 	}
 }
 
+func TestAFrozenDaemonCostsOneTimeout(t *testing.T) {
+	frozen, err := api.Listen(filepath.Join(t.TempDir(), "s"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	for args, says := range map[string]string{"status": "", "ping x": "", "reload": "may still", "close x": "may still"} {
+		got, status := run(append(strings.Fields(args), "--timeout", "10ms", "--socket", frozen.Addr().String())...)
+		if status != exitUnreachable || !strings.Contains(got, "within 10ms") || !strings.Contains(got, says) {
+			t.Errorf("%s: got status %d and %q", args, status, got)
+		}
+	}
+}
+
+func TestTopHearsKeysThatArriveTogether(t *testing.T) {
+	want := []string{"j", "j", "\x1b[B", "\x1bOA", "\x1b[1;5C", "\x1bx", "q", "\x1b"}
+	if diff := cmp.Diff(want, splitKeys(strings.Join(want, ""))); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestPeersTextStaysText(t *testing.T) {
 	const hostile = "evil\x1b[2J\r\u009b\u202e"
 	s := apitest.Healthy(1)

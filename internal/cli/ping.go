@@ -38,6 +38,10 @@ The exit status is 1 if nothing was answered. With --json, each round is one lin
 	}, func(cmd *cobra.Command, c *api.Client, args []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
+		// A round may rightly take longer than the timeout, so this is what finds a frozen daemon in time.
+		if _, err := c.Query(ctx, api.Query{NoPeers: true}); err != nil {
+			return err
+		}
 		out, tally := cmd.OutOrStdout(), pingTally{}
 		err := repeat(ctx, count, interval, func() error {
 			round, err := c.Ping(ctx, args[0])

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -110,12 +111,14 @@ func watch(ctx context.Context, out io.Writer, interval time.Duration, fetch fun
 	signal.Notify(resized, syscall.SIGWINCH)
 	go func() {
 		defer close(keys)
-		for buf := make([]byte, 16); ; {
+		for buf := make([]byte, 4096); ; {
 			n, err := os.Stdin.Read(buf)
 			if err != nil {
 				return
 			}
-			keys <- string(buf[:n])
+			for _, key := range splitKeys(string(buf[:n])) {
+				keys <- key
+			}
 		}
 	}()
 	go func() {
@@ -150,6 +153,12 @@ func watch(ctx context.Context, out io.Writer, interval time.Duration, fetch fun
 		}
 	}
 }
+
+// keyPress matches an escape sequence, Alt with a key, or one character.
+var keyPress = regexp.MustCompile(`(?s)\x1b(?:\[[0-?]*[@-~]|O.|.)?|.`)
+
+// splitKeys parts one read into keys. A held key, or a slow link, delivers several at once.
+func splitKeys(input string) []string { return keyPress.FindAllString(input, -1) }
 
 // topView is the latest status and the user's choice within it.
 type topView struct {
