@@ -130,7 +130,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger)}
 	var err error
-	if p.firewall, err = firewall.New(cfg.Firewall, newest(id)); err != nil {
+	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest()); err != nil {
 		return nil, err
 	}
 	p.plane = plane.New(plane.Config{

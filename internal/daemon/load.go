@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slackhq/nebula/cert"
-
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/logging"
@@ -37,7 +35,7 @@ func load(path string) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := firewall.New(file.Config.Firewall, newest(id)); err != nil {
+	if _, err := firewall.New(file.Config.Firewall, id.Newest()); err != nil {
 		return nil, file.Locate(err)
 	}
 	l := &loaded{file: file, id: id, warnings: []string{}}
@@ -51,12 +49,6 @@ func (l *loaded) logWarnings(log *slog.Logger) {
 	for _, w := range l.warnings {
 		log.Warn("Check the configuration", "problem", w)
 	}
-}
-
-// newest returns the certificate that lists the most networks: v2, if there is one.
-func newest(id *pki.Identity) cert.Certificate {
-	all := id.Credentials()
-	return all[len(all)-1].Cert
 }
 
 // Test checks a configuration and its certificates, and prints it without secrets.

@@ -122,7 +122,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	p.log.Reload(next.cfg.Logging)
 	l.logWarnings(p.log.Logger)
 	trouble := s.warn(slices.Concat(
-		[]error{p.firewall.Reload(next.cfg.Firewall, newest(next.id))},
+		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest())},
 		p.edge.reconfigure(next.cfg, next.id),
 		s.restartServices(ctx),
 	))

@@ -94,7 +94,7 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 		AmRelay:       c.cfg.Relay.AmRelay,
 		Lighthouses:   describeLighthouses(c.cfg.Lighthouse.Hosts, peers),
 		Certificate:   describeCertificate(own.Cert, own.Fingerprint),
-		NewestVersion: int(newest(c.id).Version()),
+		NewestVersion: int(c.id.Newest().Version()),
 		Time:          wall,
 		UptimeSeconds: now.Sub(b.started).Seconds(),
 		ReloadError:   c.refusal,

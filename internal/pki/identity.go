@@ -123,26 +123,26 @@ func (id *Identity) Initiating() *Credential { return id.initiating }
 // InitiatingVersion is the version of Initiating.
 func (id *Identity) InitiatingVersion() cert.Version { return id.initiating.Cert.Version() }
 
-// newest has the fullest list of networks, since a v1 certificate cannot hold IPv6.
-func (id *Identity) newest() cert.Certificate { return id.creds[len(id.creds)-1].Cert }
+// Newest returns the certificate with the fullest list of networks, since a v1 cannot hold IPv6.
+func (id *Identity) Newest() cert.Certificate { return id.creds[len(id.creds)-1].Cert }
 
 // Name is the host's name.
-func (id *Identity) Name() string { return id.newest().Name() }
+func (id *Identity) Name() string { return id.Newest().Name() }
 
 // Curve is the curve of the static key.
-func (id *Identity) Curve() cert.Curve { return id.newest().Curve() }
+func (id *Identity) Curve() cert.Curve { return id.Newest().Curve() }
 
 // PublicKey is the Noise static public key.
-func (id *Identity) PublicKey() []byte { return id.newest().PublicKey() }
+func (id *Identity) PublicKey() []byte { return id.Newest().PublicKey() }
 
 // PrivateKey is the Noise static private key.
 func (id *Identity) PrivateKey() []byte { return id.key }
 
 // Networks returns each overlay address with its network's length. There is at least one.
-func (id *Identity) Networks() []netip.Prefix { return id.newest().Networks() }
+func (id *Identity) Networks() []netip.Prefix { return id.Newest().Networks() }
 
 // UnsafeNetworks returns the networks that this host may route for.
-func (id *Identity) UnsafeNetworks() []netip.Prefix { return id.newest().UnsafeNetworks() }
+func (id *Identity) UnsafeNetworks() []netip.Prefix { return id.Newest().UnsafeNetworks() }
 
 // Addrs returns the overlay addresses, in the order of Networks.
 func (id *Identity) Addrs() []netip.Addr { return addrsOf(id.Networks()) }
