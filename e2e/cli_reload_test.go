@@ -152,3 +152,24 @@ func TestReloadAppliesWhatItReports(t *testing.T) {
 		wantOutput(t, string(page), fmt.Sprintf(`^laneway_drops_total\{reason=%q\} `, reason))
 	}
 }
+
+func TestWhatTheKernelTurnsDownStaysAProblemUntilAReloadMendsIt(t *testing.T) {
+	t.Parallel()
+	o := software(t, ours)
+	o.Settings = lab.Settings{"stats.type": "prometheus", "stats.path": "/metrics", "stats.listen": "192.0.2.99:9100"}
+	_, nodes := newFleet(t, lab.Options{}, o)
+	a := nodes[0]
+	eventually(t, patience, func() error {
+		if !a.hasProblem("config") {
+			return errors.New("the start's failure to listen is not a problem")
+		}
+		return nil
+	})
+	a.command(0, "reload")
+	wantOutput(t, a.command(0, "status"), "^warn .* not in force: stats.listen")
+
+	_, err := a.Host.Run(t.Context(), "ip", "address", "add", "192.0.2.99/32", "dev", "lo")
+	check(t, err)
+	a.command(0, "reload")
+	wantOutput(t, a.command(0, "status"), "No problems")
+}

@@ -118,6 +118,7 @@ func TestCLIExplainsAnUnreachableHost(t *testing.T) {
 	wantOutput(t, a.command(1, "ping", netip.MustParseAddr("100.64.9.9").String()), "nor a lighthouse has an address")
 	wantOutput(t, a.command(0, "status"), "^FAIL +No lighthouse answers", "^warn +Cannot make a tunnel to 100.64.9.9")
 	wantOutput(t, a.command(1, "doctor"), "^FAIL +No lighthouse answers", "fix: .*laneway ping")
+	wantOutput(t, a.command(1, "ping", l.Hosts[1].Underlay().String()), "outside the overlay")
 
 	startNode(t, l.Hosts[1], o)
 	eventually(t, patience, func() error {
@@ -141,6 +142,28 @@ func TestCLIDoctorsFixWorks(t *testing.T) {
 	check(t, a.Configure(lab.Settings{"tun.mtu": 1440}))
 	a.command(0, "reload")
 	wantOutput(t, a.command(0, "doctor"), "^ok .* fits eth0")
+}
+
+func TestCLIDoctorFindsBadRoutes(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{}, ours, ours)
+	a.reach(b, patience)
+	for _, c := range []struct {
+		fault, fix, says string
+		status           int
+	}{
+		{"route add " + b.Host.Overlay.String() + " dev eth0", "route del " + b.Host.Overlay.String(), "^warn .* does not route " + b.Host.Overlay.String(), 0},
+		{"route add " + b.Host.Underlay().String() + " dev " + lab.TUN, "route del " + b.Host.Underlay().String(), "^FAIL .* carry itself", 1},
+		{"link set " + lab.TUN + " down", "link set " + lab.TUN + " up", "fix: ip link set " + lab.TUN + " up", 1},
+	} {
+		_, err := a.Host.Run(t.Context(), "ip", strings.Fields(c.fault)...)
+		check(t, err)
+		wantOutput(t, a.command(c.status, "doctor"), c.says)
+		_, err = a.Host.Run(t.Context(), "ip", strings.Fields(c.fix)...)
+		check(t, err)
+		a.command(0, "reload")
+		wantOutput(t, a.command(0, "doctor"), "^ok +No route keeps")
+	}
 }
 
 func TestCLIProfiles(t *testing.T) {

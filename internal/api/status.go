@@ -56,6 +56,10 @@ type Host struct {
 	ReloadError string `json:"reload_error,omitempty"`
 	// NeedRestart lists the changed keys that only a restart will apply.
 	NeedRestart []string `json:"need_restart,omitempty"`
+	// NotInForce lists what the kernel or a listener turned down at the start or the last reload.
+	NotInForce []string `json:"not_in_force,omitempty"`
+	// AuthoritiesEnd is when the last of the CAs in pki.ca expires.
+	AuthoritiesEnd time.Time `json:"authorities_end"`
 }
 
 // Offload is one of the data path's uses of the kernel.

@@ -19,8 +19,8 @@ func newDoctor() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check this host for what breaks or slows tunnels, and say how to fix it",
 		Long: `Check the certificate's lifetime, the clock, the lighthouses, the peers, the
-MTU, offloads, socket buffers and how each network card hashes UDP. The daemon
-makes most of the checks, so they see its namespace and its privileges.
+routes, the MTU, offloads, socket buffers and how each network card hashes UDP.
+The daemon makes most of the checks, so they see its namespace and privileges.
 
 The exit status is 1 if a check fails. Warnings alone leave it 0.`,
 		Args: cobra.NoArgs,

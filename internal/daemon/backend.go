@@ -138,7 +138,11 @@ func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
 		return nil, err
 	}
 	if i := slices.IndexFunc(pending, func(p mesh.PendingStatus) bool { return p.Addr == addr }); i >= 0 {
-		return nil, errors.New(doctor.Unanswered(describePending(pending[i], mono.Now())))
+		why := doctor.Unanswered(describePending(pending[i], mono.Now()))
+		if id := b.settings.current.Load().id; !id.InOverlay(addr.Unmap()) {
+			why += fmt.Sprintf(". It is outside the overlay %v: use the peer's overlay address", id.Networks())
+		}
+		return nil, errors.New(why)
 	}
 	if result.err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, result.err)
@@ -178,9 +182,14 @@ func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	nics, err := doctor.FindNICs(status, b.settings.current.Load().cfg.Listen.SoMark)
+	mark := b.settings.current.Load().cfg.Listen.SoMark
+	nics, err := doctor.FindNICs(status, mark)
 	if err != nil {
 		return nil, err
 	}
-	return doctor.Examine(status, nics), nil
+	findings := doctor.Examine(status, nics)
+	if status.Host.Device != "" {
+		findings = append(findings, doctor.Routes(status, mark))
+	}
+	return findings, nil
 }

@@ -25,7 +25,8 @@ type inForce struct {
 	cfg         *config.Config
 	id          *pki.Identity
 	needRestart []string
-	refusal     string // why the latest reload failed, if it did
+	turnedDown  []string // what the kernel or a listener would not do
+	refusal     string   // why the latest reload failed, if it did
 }
 
 // settings keeps the parts in step with the configuration and with the machine's
@@ -54,7 +55,7 @@ func newSettings(path string, p *parts, cfg *config.Config, id *pki.Identity) *s
 
 // follow serves reloads until ctx ends.
 func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal) error {
-	s.warn(s.restartServices(ctx))
+	s.noteTurnedDown(s.restartServices(ctx))
 	defer func() { s.stopWatching() }()
 	for {
 		select {
@@ -121,7 +122,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	}
 	p.log.Reload(next.cfg.Logging)
 	l.logWarnings(p.log.Logger)
-	trouble := s.warn(slices.Concat(
+	trouble := s.noteTurnedDown(slices.Concat(
 		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest())},
 		p.edge.reconfigure(next.cfg, next.id),
 		s.restartServices(ctx),
@@ -151,13 +152,17 @@ func changedFiles(old, next *pki.Identity) []string {
 	return keys
 }
 
-func (s *settings) warn(errs []error) (warnings []string) {
+// noteTurnedDown logs the errors, and keeps them for the status until the next reload.
+func (s *settings) noteTurnedDown(errs []error) (warnings []string) {
 	for _, err := range errs {
 		if err != nil {
 			s.parts.log.Warn("Part of the configuration is not in force", "error", err)
 			warnings = append(warnings, err.Error())
 		}
 	}
+	noted := *s.current.Load()
+	noted.turnedDown = warnings
+	s.current.Store(&noted)
 	return warnings
 }
 

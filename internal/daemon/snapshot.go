@@ -99,6 +99,12 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 		UptimeSeconds: now.Sub(b.started).Seconds(),
 		ReloadError:   c.refusal,
 		NeedRestart:   c.needRestart,
+		NotInForce:    c.turnedDown,
+	}
+	for _, ca := range c.id.CAs() {
+		if ca.NotAfter().After(h.AuthoritiesEnd) {
+			h.AuthoritiesEnd = ca.NotAfter()
+		}
 	}
 	for _, held := range c.id.Credentials() {
 		if end := held.Cert.NotAfter(); end.Before(h.Certificate.NotAfter) {

@@ -21,6 +21,12 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 	}{
 		{func(s *api.Status, _ *NIC) { s.Host.Time = s.Host.Time.AddDate(0, 0, 85) }, "certificate", api.Warning, "expires in 5 days"},
 		{func(s *api.Status, _ *NIC) { s.Host.Time = s.Host.Time.AddDate(0, 0, 93) }, "certificate", api.Failure, "expired 3 days ago"},
+		{func(s *api.Status, _ *NIC) {
+			s.Host.Time, s.Host.AuthoritiesEnd = s.Host.Time.AddDate(0, 0, 85), s.Host.Certificate.NotAfter.Add(time.Second)
+		}, "certificate", api.Warning, "laneway cert ca"},
+		{func(s *api.Status, _ *NIC) { s.Host.NotInForce = []string{"stats.listen: busy"} }, "config", api.Warning, "stats.listen: busy"},
+		{func(s *api.Status, _ *NIC) { s.Host.Offloads[0] = api.Offload{Key: "tun.uso"} }, "offloads", api.Warning, "tun.use_offloads"},
+		{func(s *api.Status, _ *NIC) { s.Host.Offloads[0] = api.Offload{Key: "listen.gro"} }, "offloads", api.Warning, "listen.udp_offloads"},
 		{func(s *api.Status, _ *NIC) { s.Host.Time = time.Unix(0, 0) }, "certificate", api.Failure, "timedatectl"},
 		{func(s *api.Status, _ *NIC) { s.Host.ReloadError = "bad\nport" }, "config", api.Warning, "bad port"},
 		{func(s *api.Status, _ *NIC) { s.Host.NeedRestart = []string{"cipher"} }, "config", api.Warning, "cipher"},

@@ -52,15 +52,19 @@ func (c check) is(severity api.Severity, fix, format string, args ...any) api.Fi
 
 func certificate(h api.Host) api.Finding {
 	const c check = "certificate"
-	const renew = "sign a new one with 'laneway cert sign', install it as pki.cert and pki.key, then run: laneway reload"
 	from, until := h.Certificate.NotBefore, h.Certificate.NotAfter
+	notice := min(expiryNotice, until.Sub(from)/4)
+	renew := "sign a new one with 'laneway cert sign', install it as pki.cert and pki.key, then run: laneway reload"
+	if h.AuthoritiesEnd.Sub(h.Time) < notice { // no certificate can outlast its CA
+		renew = "its CA ends too, so make a new one with 'laneway cert ca' and add it to pki.ca on every host; then " + renew
+	}
 	switch left := until.Sub(h.Time); {
 	case left < 0:
 		return c.is(api.Failure, renew, "This host's certificate expired %s ago, so peers refuse it.", units.Span(-left))
 	case h.Time.Before(from):
 		return c.is(api.Failure, fixClock, "This host's certificate starts in %s, so the clock here or on the CA's machine is wrong.",
 			units.Span(from.Sub(h.Time)))
-	case left < min(expiryNotice, until.Sub(from)/4):
+	case left < notice:
 		return c.is(api.Warning, renew, "This host's certificate expires in %s.", units.Span(left))
 	default:
 		return c.ok("The certificate is valid for another %s.", units.Span(left))
@@ -72,12 +76,17 @@ func configuration(h api.Host) api.Finding {
 	switch {
 	case h.ReloadError != "":
 		return c.is(api.Warning, "correct it, then run: laneway reload",
-			"The last reload was refused, and a restart may fail too: %s", strings.Join(strings.Fields(h.ReloadError), " "))
+			"The last reload was refused, and a restart may fail too: %s", oneLine(h.ReloadError))
+	case len(h.NotInForce) > 0:
+		return c.is(api.Warning, "remove the cause, then run: laneway reload",
+			"Part of the configuration is not in force: %s", oneLine(strings.Join(h.NotInForce, "; ")))
 	case len(h.NeedRestart) > 0:
 		return c.is(api.Warning, "systemctl restart laneway", "Changes to %s wait for a restart.", strings.Join(h.NeedRestart, ", "))
 	}
 	return c.ok("The configuration that was last read is in force.")
 }
+
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
 
 func lighthouses(s *api.Status) api.Finding {
 	const c check = "lighthouse"

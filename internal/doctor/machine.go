@@ -28,7 +28,7 @@ type NIC struct {
 	HashKnown bool
 }
 
-// Examine makes every check but Clock, and returns the passed ones too.
+// Examine makes every check but Clock and Routes, and returns the passed ones too.
 func Examine(s *api.Status, nics []NIC) []api.Finding {
 	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host)})
 	for _, nic := range nics {
@@ -49,7 +49,7 @@ func offloads(h api.Host) []api.Finding {
 		case o.On:
 			on = append(on, o.Key)
 		case !o.Allowed:
-			found = append(found, c.is(api.Warning, fmt.Sprintf("set %s: true, then run: systemctl restart laneway", o.Key),
+			found = append(found, c.is(api.Warning, switchOn(o.Key)+", then run: systemctl restart laneway",
 				"%s is turned off, which costs speed.", o.Key))
 		default:
 			found = append(found, c.is(api.Warning, offloadFix(o.Key), "%s is not available, which costs speed: %s.", o.Key, o.Why))
@@ -59,6 +59,17 @@ func offloads(h api.Host) []api.Finding {
 		found = append(found, c.ok("In use: %s.", strings.Join(on, ", ")))
 	}
 	return found
+}
+
+// switchOn also names Nebula's key for a pair of offloads, which overrides the key of each.
+func switchOn(key string) string {
+	switch key {
+	case "tun.tso", "tun.uso":
+		return fmt.Sprintf("set %s: true and remove any tun.use_offloads", key)
+	case "listen.gso", "listen.gro":
+		return fmt.Sprintf("set %s: true and remove any listen.udp_offloads", key)
+	}
+	return fmt.Sprintf("set %s: true", key)
 }
 
 func offloadFix(key string) string {

@@ -46,12 +46,9 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 	}
 	ipv6 := map[int]bool{}
 	for _, remote := range remotes {
-		if !remote.IsValid() {
-			continue // relayed
-		}
 		// A peer with no route shows up in other checks.
-		if routes, err := netlink.RouteGetWithOptions(remote.AsSlice(), &netlink.RouteGetOptions{Mark: mark}); err == nil && len(routes) > 0 {
-			ipv6[routes[0].LinkIndex] = ipv6[routes[0].LinkIndex] || remote.Is6()
+		if index := linkTo(remote, mark); index != 0 {
+			ipv6[index] = ipv6[index] || remote.Is6()
 		}
 	}
 
@@ -68,6 +65,18 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 	}
 	slices.SortFunc(nics, func(a, b NIC) int { return cmp.Compare(a.Name, b.Name) })
 	return nics, nil
+}
+
+// linkTo returns the index of the interface by which the kernel would send to addr, or 0 for none.
+func linkTo(addr netip.Addr, mark uint32) int {
+	if !addr.IsValid() { // the remote of a relayed peer
+		return 0
+	}
+	routes, err := netlink.RouteGetWithOptions(addr.AsSlice(), &netlink.RouteGetOptions{Mark: mark})
+	if err != nil || len(routes) == 0 {
+		return 0
+	}
+	return routes[0].LinkIndex
 }
 
 // From linux/ethtool.h.

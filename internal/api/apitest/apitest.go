@@ -18,7 +18,7 @@ func Healthy(peers int) *api.Status {
 		Host: api.Host{
 			Name: "files", Version: "1.2.3", Networks: []netip.Prefix{netip.MustParsePrefix("10.42.200.1/16")},
 			Device: "nebula1", MTU: 1300, Listen: netip.MustParseAddrPort("0.0.0.0:4242"),
-			Certificate: certificate, Time: now, UptimeSeconds: 600, ReadBuffer: 32 << 20, WriteBuffer: 32 << 20,
+			Certificate: certificate, AuthoritiesEnd: now.AddDate(1, 0, 0), Time: now, UptimeSeconds: 600, ReadBuffer: 32 << 20, WriteBuffer: 32 << 20,
 			Offloads: []api.Offload{{Key: "listen.gso", Allowed: true, On: true}},
 		},
 		Drops:    map[string]uint64{"replay": 3, "in_no_rule": 40, "late": 0},
