@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -153,6 +154,19 @@ func TestExitStatuses(t *testing.T) {
 	} {
 		if got, status := run(strings.Fields(c.args)...); status != c.status || !strings.Contains(got, c.says) {
 			t.Errorf("laneway %s: got status %d and %q, want %d and %q", c.args, status, got, c.status, c.says)
+		}
+	}
+}
+
+func TestTestRefusesAnMTUThatAStartWould(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run("init", "--lighthouse", "192.0.2.1", "--network", "fd00::/64", "alpha")
+	for tun, want := range map[string]int{"mtu: 1280": 0, "mtu: 1279": exitFailed, "mtu: 1279, disabled: true": 0} {
+		if err := os.WriteFile("tun.yml", []byte("tun: {"+tun+"}"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, status := run("-test", "-config", "."); status != want || strings.Contains(got, "tun.yml:1: tun.mtu") != (want != 0) {
+			t.Errorf("%s: got status %d and %q", tun, status, got)
 		}
 	}
 }

@@ -38,6 +38,9 @@ func load(path string) (*loaded, error) {
 	if _, err := firewall.New(file.Config.Firewall, id.Newest()); err != nil {
 		return nil, file.Locate(err)
 	}
+	if _, err := deviceOptions(file.Config, id, 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
+		return nil, file.Locate(err)
+	}
 	l := &loaded{file: file, id: id, warnings: []string{}}
 	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())

@@ -93,16 +93,26 @@ func (d *Device) Reconfigure(opts Options) error {
 	return d.setRoutes(opts)
 }
 
+// DeviceMTU returns the largest of MTU and the routes' MTUs, or an error if Networks need more.
+func (o Options) DeviceMTU() (int, error) {
+	mtu := o.MTU
+	for _, r := range o.Routes {
+		mtu = max(mtu, r.MTU)
+	}
+	for _, r := range o.UnsafeRoutes {
+		mtu = max(mtu, r.MTU)
+	}
+	if mtu < minIPv6MTU && slices.ContainsFunc(o.Networks, func(n netip.Prefix) bool { return n.Addr().Is6() }) {
+		return 0, fmt.Errorf("tun.mtu: is %d, but an IPv6 overlay needs at least %d", mtu, minIPv6MTU)
+	}
+	return mtu, nil
+}
+
 func (d *Device) setMTU(opts Options) error {
-	mtu := opts.MTU
-	for _, r := range opts.Routes {
-		mtu = max(mtu, r.MTU)
-	}
-	for _, r := range opts.UnsafeRoutes {
-		mtu = max(mtu, r.MTU)
-	}
-	if mtu < minIPv6MTU && slices.ContainsFunc(d.networks, func(n netip.Prefix) bool { return n.Addr().Is6() }) {
-		return fmt.Errorf("tun.mtu is %d, but an IPv6 overlay needs at least %d", mtu, minIPv6MTU)
+	opts.Networks = d.networks
+	mtu, err := opts.DeviceMTU()
+	if err != nil {
+		return err
 	}
 	if err := d.netlink.LinkSetMTU(d.link, mtu); err != nil {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
