@@ -26,14 +26,14 @@ const (
 
 // answers is what a link owes its peer as a receiver.
 type answers struct {
-	echoes []wire.Echo
-	first  mono.Time    // when the first of them came
-	back   []plane.Path // the last few pairs that probes came on
-	urgent bool
-	full   bool      // some probe was of full size, as those that test a lane's health are
-	urged  mono.Time // when an urgent probe last made us check our own pairs
-	spent  mono.Time // the time up to which urgentCost has been spent
-	turn   int       // the lane that the last report took
+	echoes  []wire.Echo
+	first   mono.Time    // when the first of them came
+	back    []plane.Path // the last few pairs that probes came on
+	urgent  bool
+	full    bool                  // some probe was of full size, as those that test a lane's health are
+	urged   mono.Time             // when an urgent probe last made us check our own pairs
+	fanOuts bucket[time.Duration] // pays urgentCost
+	turn    int                   // the lane that the last report took
 }
 
 func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
@@ -68,7 +68,7 @@ func (k *link) answer(now mono.Time) mono.Time {
 		return due
 	}
 	paths := a.back[:1]
-	if a.urgent && k.mayFanOut(now) {
+	if a.urgent && k.chargeFanOut(now) {
 		paths = a.back
 		for range urgentReturns {
 			if k.home.Relay == nil {
@@ -100,16 +100,16 @@ func (k *link) answer(now mono.Time) mono.Time {
 	return mono.Never
 }
 
-// mayFanOut charges an answer on many pairs to the link. On a frugal host all links share one allowance.
-func (k *link) mayFanOut(now mono.Time) bool {
-	spent, burst, cost := &k.answers.spent, urgentBurst*urgentCost, urgentCost
+// chargeFanOut charges an answer on many pairs to the link. On a frugal host all links share one allowance.
+func (k *link) chargeFanOut(now mono.Time) bool {
+	allowance, burst, cost := &k.answers.fanOuts, urgentBurst*urgentCost, urgentCost
 	if k.silent(now) {
-		spent, burst, cost = &k.m.fannedOut, frugalBurst*frugalCost, frugalCost
+		allowance, burst, cost = &k.m.fanOuts, frugalBurst*frugalCost, frugalCost
 	}
-	if k.queued(now) || *spent >= now.Add(burst) {
+	if allowance.fill(time.Second, burst, now); k.queued(now) || allowance.level <= 0 {
 		return false
 	}
-	*spent = max(*spent, now).Add(cost)
+	allowance.level -= cost
 	return true
 }
 

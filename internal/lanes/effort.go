@@ -65,7 +65,7 @@ func (k *link) putOffRepair(now mono.Time) {
 	if k.frugal(now) || k.repair.silent > 0 && !k.heavy() {
 		first = quietRetry
 	}
-	k.fail(&k.repair.retry, first, maxRepairRetry, now)
+	k.repair.retry.fail(k.m.opts.Rand, first, maxRepairRetry, now)
 }
 
 // hush returns how much longer than usual a check waits, if nothing at all comes back.

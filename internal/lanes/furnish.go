@@ -81,5 +81,5 @@ func (k *link) furnished(s *survey, now mono.Time) {
 	if k.frugal(now) || s.answered == 0 && !k.heavy() {
 		first = quietRetry
 	}
-	k.fail(&k.opening.furnishing, first, limit, now)
+	k.opening.furnishing.fail(k.m.opts.Rand, first, limit, now)
 }

@@ -24,7 +24,7 @@ func (k *link) glance(now mono.Time) mono.Time {
 	}
 	s := &survey{purpose: glancing, waves: 1, patience: searchPatience, then: glanced}
 	s.enough = func(s *survey) bool { return s.answered >= glanceEchoes }
-	if s.addLanes(k.lanes[1:]); len(s.targets) == 0 || !k.canProbe(now) {
+	if s.addLanes(k.lanes[1:]); len(s.targets) == 0 || !k.settle(now) {
 		return mono.Never // until the next beat
 	}
 	sr.nextGlance = now.Add(glanceGap)

@@ -91,7 +91,7 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 		if g.retry.tries >= deafTries {
 			k.lanes[0].doubt(dropping, now)
 		}
-		k.fail(&g.retry, 2*k.rtt+retrySlack, maxRetry, now)
+		g.retry.fail(k.m.opts.Rand, 2*k.rtt+retrySlack, maxRetry, now)
 	}
 	if g.owed {
 		k.reply(g.owedTo, &hello, now)

@@ -207,16 +207,3 @@ func (k *link) heavy() bool {
 	}
 	return false
 }
-
-// backoff spaces out retries. Its zero value is due at once.
-type backoff struct {
-	at    mono.Time
-	tries int
-}
-
-// fail puts the next try off for first, doubled for each try before, up to limit, with jitter.
-func (k *link) fail(b *backoff, first, limit time.Duration, now mono.Time) {
-	wait := min(first<<min(b.tries, 16), limit)
-	b.tries++
-	b.at = now.Add(wait + time.Duration(k.m.opts.Rand.Int64N(int64(wait/2)+1)))
-}

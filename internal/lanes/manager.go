@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/mesh/ration"
@@ -64,11 +65,10 @@ type Manager struct {
 	timers   timer.Queue
 	added    uint64 // counts links, to give them an order
 	best     peakRate
-	treasury treasury
-	// fannedOut is the time up to which frugalCost has been spent.
-	fannedOut mono.Time
-	stats     Stats
-	buf       []byte
+	treasury bucket[int64]         // bytes for searches
+	fanOuts  bucket[time.Duration] // pays frugalCost
+	stats    Stats
+	buf      []byte
 }
 
 // New returns a Manager with no tunnels.

@@ -97,7 +97,7 @@ func (k *link) lead(wanted bool, now mono.Time) mono.Time {
 	case now < o.retry.at:
 	case o.sent != nil:
 		k.retell(o.sent, o.retry.tries > 0, now)
-		if k.fail(&o.retry, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
+		if o.retry.fail(k.m.opts.Rand, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
 			k.lanes[0].doubt(dropping, now)
 		}
 	case now < k.yield(now):
@@ -105,7 +105,7 @@ func (k *link) lead(wanted bool, now mono.Time) mono.Time {
 	case k.request(have+1, min(batchLanes, k.agreed()-have)):
 		return mono.Never
 	default:
-		k.fail(&o.retry, retrySlack, maxRetry, now)
+		o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
 	}
 	return o.retry.at
 }
@@ -130,7 +130,7 @@ func (k *link) request(first, n int) bool {
 		return nil
 	}, func(err error, now mono.Time) {
 		if err != nil {
-			k.fail(&o.retry, retrySlack, maxRetry, now)
+			o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
 			return
 		}
 		o.sent, o.started, o.retry.at = msg, all, now
@@ -166,7 +166,7 @@ func (k *link) complete(msg *wire.LaneHandshake) {
 		return nil
 	}, func(err error, now mono.Time) {
 		if o.sent, o.started = nil, nil; err != nil || !k.install(specs, now) {
-			k.fail(&o.retry, retrySlack, maxRetry, now)
+			o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
 			return
 		}
 		o.opened, o.retry = o.attempt, backoff{}

@@ -1,10 +1,6 @@
 package lanes
 
-import (
-	"time"
-
-	"laneway/internal/mono"
-)
+import "laneway/internal/mono"
 
 const (
 	// Searching may cost one part in searchShare of what is sent. A link may spend linkCredit ahead of that.
@@ -25,28 +21,20 @@ type purse struct {
 	counted uint64
 }
 
-// treasury is the same for all links together, as of a time.
-type treasury struct {
-	debt int64
-	at   mono.Time
-}
-
-// canProbe reports whether searching is within its share of what has been sent.
-func (k *link) canProbe(now mono.Time) bool {
+// settle pays in the share of what has been sent since the last call, and returns whether the link may now probe.
+func (k *link) settle(now mono.Time) (inCredit bool) {
 	p, all, sent := &k.search.purse, &k.m.treasury, k.tunnel.Activity().TxBytes
 	earned := int64(sent-p.counted) / searchShare
 	p.debt, p.counted = max(-linkSavings, p.debt-earned), sent
-	income := int64(min(now.Sub(all.at), time.Minute).Seconds() * hostIncome)
-	if all.debt = max(0, all.debt-earned-income); income > 0 {
-		all.at = now
-	}
-	return p.debt <= linkCredit && (all.debt <= hostCredit || p.debt == -linkSavings)
+	all.level += earned
+	all.fill(hostIncome, hostCredit, now)
+	return p.debt <= linkCredit && (all.level >= 0 || p.debt == -linkSavings)
 }
 
 // probe starts a survey, and charges it to that share.
 func (k *link) probe(s *survey, now mono.Time) {
 	cost := int64(len(s.targets) * s.waves * probeOverhead)
 	k.search.purse.debt += cost
-	k.m.treasury.debt += cost
+	k.m.treasury.level -= cost
 	k.start(s, now)
 }

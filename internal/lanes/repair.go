@@ -204,7 +204,7 @@ func (k *link) repaired(s *survey, now mono.Time) {
 	}
 	if slices.ContainsFunc(bad, func(t *target) bool { return s.deafPort(t.pair.path.Addr) }) {
 		if k.repair.deafSince = cmp.Or(k.repair.deafSince, now); now.Sub(k.repair.deafSince) < deafPatience {
-			k.fail(&k.repair.retry, firstRepairRetry, deafPatience/4, now)
+			k.repair.retry.fail(k.m.opts.Rand, firstRepairRetry, deafPatience/4, now)
 			return
 		}
 	}
@@ -221,7 +221,7 @@ func (k *link) repaired(s *survey, now mono.Time) {
 			k.replace(l, s.reason(l), found[spare].pair, now)
 			found = slices.Delete(found, spare, spare+1)
 		case t.got > 0 || s.heard(l) && l.pair.queued(): // lossy, but so is everything else
-			k.fail(&l.lossChecks, lossCheckGap, maxLossyRetry, now)
+			l.lossChecks.fail(k.m.opts.Rand, lossCheckGap, maxLossyRetry, now)
 			l.suspicion = trusted
 		case works && l.number != 0 && s.answered > 0:
 			k.unsteer(l, s.reason(l), now)
@@ -296,7 +296,7 @@ func (k *link) replace(l *lane, why reason, to *pair, now mono.Time) {
 	if now.Sub(l.movedAt) > 4*maxLossyRetry {
 		l.lossChecks.tries = 0
 	}
-	k.fail(&l.lossChecks, lossCheckGap/4, maxLossyRetry, now)
+	l.lossChecks.fail(k.m.opts.Rand, lossCheckGap/4, maxLossyRetry, now)
 	l.pair.failed = now
 	k.steer(l, to, why, now)
 }

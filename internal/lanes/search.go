@@ -41,8 +41,7 @@ type search struct {
 	loaded uint64
 	// trials spaces out the trials of lanes that are already as fast as any.
 	trials backoff
-	// parted is the time up to which partGap has been spent.
-	parted mono.Time
+	parts  bucket[time.Duration] // pays partGap
 	swaps  backoff
 	// young is until when the newest transfer is taken to be in slow start.
 	young mono.Time
@@ -71,7 +70,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	if fresh := loaded &^ sr.loaded; fresh != 0 {
 		sr.hurry(now)
 		sr.young, sr.swaps = now.Add(youth), backoff{}
-		sr.parted = sr.parted.Add(-partGap * time.Duration(bits.OnesCount64(fresh)))
+		sr.parts.level += partGap * time.Duration(bits.OnesCount64(fresh))
 	}
 	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {
 		return next
@@ -79,7 +78,7 @@ func (k *link) explore(now mono.Time) mono.Time {
 	if now < sr.retry.at {
 		return min(next, sr.retry.at)
 	}
-	if !k.canProbe(now) {
+	if !k.settle(now) {
 		sr.retry.at = now.Add(beat)
 		return min(next, sr.retry.at)
 	}
@@ -156,7 +155,7 @@ func (k *link) searched(s *survey, now mono.Time) {
 		k.search.retry = backoff{at: now.Add(firstSearchRetry + 2*s.usualRTT())}
 		return
 	}
-	k.fail(&k.search.retry, firstSearchRetry, maxSearchRetry, now)
+	k.search.retry.fail(k.m.opts.Rand, firstSearchRetry, maxSearchRetry, now)
 }
 
 // usualRTT returns the median round trip of a survey's pairs. The link's own is the longest lately seen.
@@ -199,15 +198,15 @@ func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved boo
 	slices.SortStableFunc(loaded, func(a, b *target) int { return int(b.lane.txRate - a.lane.txRate) })
 	var staying []*target
 	sr := &k.search
-	sr.parted = max(sr.parted, now.Add(-partGap*partBurst*time.Duration(len(k.lanes))))
+	sr.parts.fill(time.Second, partGap*partBurst*time.Duration(len(k.lanes)), now)
 	for _, t := range loaded {
-		if len(*free) == 0 || t.lane.trial.from != nil || sr.parted > now ||
+		if len(*free) == 0 || t.lane.trial.from != nil || sr.parts.level < 0 ||
 			!slices.ContainsFunc(staying, func(o *target) bool { return (t.pair.queued() || o.pair.queued()) && shares(t, o, sameDelay) }) {
 			staying = append(staying, t)
 			continue
 		}
 		k.steer(t.lane, take(free), reasonShared, now)
-		sr.parted, moved = sr.parted.Add(partGap), true
+		sr.parts.level, moved = sr.parts.level-partGap, true
 	}
 	return moved
 }
@@ -223,7 +222,7 @@ func (k *link) quicken(light, free []*target, now mono.Time) {
 		if now.Sub(rest.at) > maxRest {
 			rest.tries = 0
 		}
-		k.fail(rest, firstRest, maxRest, now)
+		rest.fail(k.m.opts.Rand, firstRest, maxRest, now)
 		k.steer(t.lane, free[0].pair, reasonQuicker, now)
 		free = free[1:]
 	}

@@ -52,7 +52,7 @@ func (k *link) swap(s *survey, loaded []*target, now mono.Time) (moved bool) {
 		}
 	}
 	if moved {
-		k.fail(&k.search.swaps, firstSwapRest, maxSwapRest, now)
+		k.search.swaps.fail(k.m.opts.Rand, firstSwapRest, maxSwapRest, now)
 	}
 	return moved
 }

@@ -116,7 +116,7 @@ func (k *link) judgeTrial(l *lane, now mono.Time) {
 		return
 	}
 	if tr.keen++; tr.keen >= keenTries || tr.before >= laggard*k.m.best.rate {
-		k.fail(&k.search.trials, 2*firstTrialRetry, maxTrialRetry, now)
+		k.search.trials.fail(k.m.opts.Rand, 2*firstTrialRetry, maxTrialRetry, now)
 	}
 	if rate < trialLoss*tr.before && k.loaded(l) && k.delivering(l, now) && !inUse(k.lanes, from.path) {
 		k.steer(l, from, reasonBack, now)

@@ -41,7 +41,7 @@ func (k *link) patrol(now mono.Time) mono.Time {
 	if now < v.next.at {
 		return v.next.at
 	}
-	if k.fail(&v.next, patrolGap, patrolGap, now); k.frugal(now) {
+	if v.next.fail(k.m.opts.Rand, patrolGap, patrolGap, now); k.frugal(now) {
 		return v.next.at
 	}
 	s := &survey{purpose: patrolling, waves: 1, patience: checkPatience, then: patrolled}

@@ -73,7 +73,7 @@ func (k *link) giveWay(now mono.Time) mono.Time {
 	if now < w.next {
 		return w.next
 	}
-	if w.next = now.Add(wayGap); !k.canProbe(now) {
+	if w.next = now.Add(wayGap); !k.settle(now) {
 		return w.next
 	}
 	s := &survey{purpose: givingWay, waves: 1, gap: wayWaveGap, patience: searchPatience, then: k.sawWay}
