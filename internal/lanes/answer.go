@@ -20,12 +20,16 @@ const (
 	// That multiplies what a peer sends, so it is done urgentBurst times, and then once every urgentCost.
 	urgentBurst = 256
 	urgentCost  = 10 * time.Millisecond
-	frugalBurst = 8
-	frugalCost  = 50 * time.Millisecond
+	// All overloaded links together have this allowance instead.
+	overloadedBurst = 8
+	overloadedCost  = 50 * time.Millisecond
 )
 
 // answers is what a link owes its peer as a receiver.
 type answers struct {
+	*common
+	vigil *vigil
+
 	echoes  []wire.Echo
 	first   mono.Time    // when the first of them came
 	back    []plane.Path // the last few pairs that probes came on
@@ -36,9 +40,7 @@ type answers struct {
 	turn    int                   // the lane that the last report took
 }
 
-func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
-	k.learn(e.From)
-	a := &k.answers
+func (a *answers) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if msg.ID == 0 || len(a.echoes) == maxUnanswered {
 		return
 	}
@@ -58,41 +60,40 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 }
 
 // answer echoes the probes that have come since the last step, and returns when it is next due.
-func (k *link) answer(now mono.Time) mono.Time {
-	a := &k.answers
+func (a *answers) answer(now mono.Time) mono.Time {
 	if len(a.echoes) == 0 {
 		return mono.Never
 	}
-	// A host that is hard pressed lets them gather.
-	if due := a.first.Add(beat); now < due && k.frugal(now) {
+	// Under overload they are left to gather.
+	if due := a.first.Add(beat); now < due && a.peer.overloaded(now) {
 		return due
 	}
 	paths := a.back[:1]
-	if a.urgent && k.chargeFanOut(now) {
+	if a.urgent && a.chargeFanOut(now) {
 		paths = a.back
 		for range urgentReturns {
-			if k.home.Relay == nil {
-				paths = append(paths, k.poolPath())
+			if !a.peer.relayed() {
+				paths = append(paths, a.peer.nextPoolPath())
 			}
 		}
 		// The peer may be deaf to our reports rather than unheard.
-		if now.Sub(a.urged) > urgentGap && !k.frugal(now) {
+		if now.Sub(a.urged) > urgentGap && !a.peer.overloaded(now) {
 			a.urged = now
-			k.alarm(now)
-			k.lanes[0].doubt(dropping, now)
+			a.vigil.alarm(now)
+			a.lanes[0].doubt(dropping, now)
 		}
 	}
-	if own := k.reportPath(); !slices.Contains(paths, own) {
+	if own := a.nextReportPath(); !slices.Contains(paths, own) {
 		paths = append(paths, own)
 	}
 	// Progress clears a lane whose own probes, or our usual reports, are stuck in a queue.
 	var report wire.Report
-	if a.full && k.width.limit == 0 {
-		report.Progress = k.progress()
+	if a.full && a.width.limit == 0 {
+		report.Progress = a.lanes.progress()
 	}
 	for report.Echoes = range slices.Chunk(a.echoes, wire.MaxEchoes) {
 		for _, path := range paths {
-			k.send(path, &report, 0, now)
+			a.peer.send(path, &report, 0, now)
 		}
 		report.Progress = nil
 	}
@@ -100,48 +101,38 @@ func (k *link) answer(now mono.Time) mono.Time {
 	return mono.Never
 }
 
-// chargeFanOut charges an answer on many pairs to the link. On a frugal host all links share one allowance.
-func (k *link) chargeFanOut(now mono.Time) bool {
-	allowance, burst, cost := &k.answers.fanOuts, urgentBurst*urgentCost, urgentCost
-	if k.silent(now) {
-		allowance, burst, cost = &k.m.fanOuts, frugalBurst*frugalCost, frugalCost
+// chargeFanOut charges an answer on many pairs to its allowance, and returns false if that is spent.
+func (a *answers) chargeFanOut(now mono.Time) bool {
+	allowance, burst, cost := &a.fanOuts, urgentBurst*urgentCost, urgentCost
+	if a.peer.share.Silent(now); a.peer.overloaded(now) {
+		allowance, burst, cost = &a.host.fanOuts, overloadedBurst*overloadedCost, overloadedCost
 	}
-	if allowance.fill(time.Second, burst, now); k.queued(now) || allowance.level <= 0 {
+	if allowance.fill(time.Second, burst, now); a.peer.overload(now) >= overloadSeen || allowance.level <= 0 {
 		return false
 	}
 	allowance.level -= cost
 	return true
 }
 
-// reportPath takes the lanes in turn, so that no one dead path silences us.
-func (k *link) reportPath() plane.Path {
+// nextReportPath takes the lanes in turn, so that no one dead path silences us.
+func (a *answers) nextReportPath() plane.Path {
 	for {
-		k.answers.turn++
-		if l := k.lanes[k.answers.turn%len(k.lanes)]; l.pair != nil {
+		a.turn++
+		if l := a.lanes[a.turn%len(a.lanes)]; l.pair != nil {
 			return l.pair.path
 		}
 	}
 }
 
 // report tells the peer how far its lanes have got, if any has moved, and returns whether one had.
-func (k *link) report(now mono.Time) bool {
+func (a *answers) report(now mono.Time) bool {
 	moved := false
-	for _, l := range k.lanes {
+	for _, l := range a.lanes {
 		moved = moved || l.traffic.RxPackets != l.reported
 		l.reported = l.traffic.RxPackets
 	}
 	if moved {
-		k.send(k.reportPath(), &wire.Report{Progress: k.progress()}, 0, now)
+		a.peer.send(a.nextReportPath(), &wire.Report{Progress: a.lanes.progress()}, 0, now)
 	}
 	return moved
-}
-
-func (k *link) progress() []wire.Progress {
-	var all []wire.Progress
-	for _, l := range k.lanes {
-		if progress, ok := l.Received(); ok {
-			all = append(all, progress)
-		}
-	}
-	return all
 }

@@ -1,7 +1,6 @@
 package lanes
 
 import (
-	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -15,71 +14,84 @@ const (
 	eagerTries = 8
 )
 
-func (k *link) bare() []*lane {
-	return slices.DeleteFunc(slices.Clone(k.lanes), func(l *lane) bool { return l.pair != nil })
+// furnisher finds and proves pairs for the lanes that have none.
+type furnisher struct {
+	*common
+	yield  *yield
+	search *search
+
+	retry  backoff
+	learnt bool // a pair has been learnt since the last try failed
 }
 
-// furnish finds and proves pairs for the lanes that have none, and returns when it is next due.
-func (k *link) furnish(now mono.Time) mono.Time {
-	o := &k.opening
-	if k.home.Relay != nil || k.running(furnishing) || !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.pair == nil }) {
+func (f *furnisher) restart() { f.retry = backoff{} }
+
+// notePair brings the next try forward, when only the pairs that the peer opens are any use.
+func (f *furnisher) notePair() { f.learnt = f.learnt || !f.pairs.poolWorks && f.retry.tries > 0 }
+
+// stuck reports whether several tries in a row have left some lane bare.
+func (f *furnisher) stuck() bool { return f.retry.tries > deafTries }
+
+// furnish returns when it is next due.
+func (f *furnisher) furnish(now mono.Time) mono.Time {
+	need := len(f.lanes.bare())
+	if f.peer.relayed() || f.surveys.running(furnishing) || need == 0 {
 		return mono.Never
 	}
-	if o.learnt && o.furnishing.tries < eagerTries {
-		o.furnishing.at = min(o.furnishing.at, now.Add(firstFurnishRetry))
+	if f.learnt && f.retry.tries < eagerTries {
+		f.retry.at = min(f.retry.at, now.Add(firstFurnishRetry))
 	}
-	if o.learnt = false; now < o.furnishing.at {
-		return o.furnishing.at
+	if f.learnt = false; now < f.retry.at {
+		return f.retry.at
 	}
 
-	if until := k.yield(now); now < until {
+	if until := f.yield.hold(now); now < until {
 		return until
 	}
 
 	// Spares give a choice, which is worth their cost only if flows are waiting.
-	need := len(k.bare())
 	n := need + 1
-	if (k.heavy() || o.furnishing.tries > 0) && !k.frugal(now) {
-		n = 2*need + 8 + 8*min(o.furnishing.tries, 3)
+	if (f.demand.heavy() || f.retry.tries > 0) && !f.peer.overloaded(now) {
+		n = 2*need + 8 + 8*min(f.retry.tries, 3)
 	}
-	s := &survey{purpose: furnishing, waves: 1, patience: retrySlack, then: k.furnished}
+	s := &survey{purpose: furnishing, waves: 1, patience: retrySlack, then: f.furnished}
 	s.hush = func(mono.Time) time.Duration {
-		if k.heavy() {
+		if f.demand.heavy() {
 			return 0
 		}
 		return idleHush
 	}
 	s.enough = func(s *survey) bool { return s.answered >= min(n, need+need/2) }
-	s.addCandidates(k.candidates(n), k.probeSize(), 1)
-	k.start(s, now)
+	s.addCandidates(f.pairs.nextCandidates(n), f.width.probeSize(), 1)
+	f.surveys.start(s, now)
 	return mono.Never
 }
 
-func (k *link) furnished(s *survey, now mono.Time) {
-	bare, found := k.bare(), k.clean(s)
+func (f *furnisher) furnished(s *survey, now mono.Time) {
+	bare, found := f.lanes.bare(), f.pairs.clean(s)
 	for i := range min(len(bare), len(found)) {
-		k.steer(bare[i], found[i].pair, reasonFirst, now)
+		f.mover.steer(bare[i], found[i].pair, reasonFirst, now)
 	}
-	k.search.hurry(now)
+	f.search.hurry(now)
 	if len(found) >= len(bare) {
-		k.pairs.poolWorks = k.pairs.poolWorks || len(bare) > 0 && found[0].pair.path.Port != 0
-		k.opening.furnishing = backoff{}
+		f.pairs.poolWorks = f.pairs.poolWorks || len(bare) > 0 && found[0].pair.path.Port != 0
+		f.restart()
 		return
 	}
 	if s.answered == 0 {
-		k.share.Silent(now)
+		f.peer.share.Silent(now)
 	}
-	k.judgePool(s, now)
+	f.pairs.judgePool(s, now)
 	limit := maxFurnishRetry
-	if k.heavy() {
+	if f.demand.heavy() {
 		limit = maxBusyFurnishRetry
 	}
 	if len(found) > 0 {
-		k.opening.furnishing.tries = min(k.opening.furnishing.tries, deafTries)
+		f.retry.tries = min(f.retry.tries, deafTries)
 	}
 	first := firstFurnishRetry
-	if k.frugal(now) || s.answered == 0 && !k.heavy() {
+	if f.peer.overloaded(now) || s.answered == 0 && !f.demand.heavy() {
 		first = quietRetry
 	}
-	k.opening.furnishing.fail(k.m.opts.Rand, first, limit, now)
+	f.retry.fail(f.host.Rand, first, limit, now)
 }

@@ -12,23 +12,29 @@ const (
 	glanceEchoes = 3
 )
 
-// glance finds the lanes with the shortest queues just before a transfer is placed, and returns when it is next due.
+// glance finds the lanes with the shortest queues just before a transfer is placed.
 // A short transfer is over before a search could move it, and the queues are mostly other tunnels' doing.
-func (k *link) glance(now mono.Time) mono.Time {
-	sr := &k.search
-	if len(k.lanes) == 1 || k.home.Relay != nil || k.running(glancing) || !k.tunnel.Placer().Expecting(now) {
+type glance struct {
+	*common
+	purse *purse
+	next  mono.Time // the soonest that another may begin
+}
+
+// take returns when it is next due.
+func (g *glance) take(now mono.Time) mono.Time {
+	if len(g.lanes) == 1 || g.peer.relayed() || g.surveys.running(glancing) || !g.demand.placer.Expecting(now) {
 		return mono.Never
 	}
-	if now < sr.nextGlance {
-		return sr.nextGlance
+	if now < g.next {
+		return g.next
 	}
 	s := &survey{purpose: glancing, waves: 1, patience: searchPatience, then: glanced}
 	s.enough = func(s *survey) bool { return s.answered >= glanceEchoes }
-	if s.addLanes(k.lanes[1:]); len(s.targets) == 0 || !k.settle(now) {
+	if s.addLanes(g.lanes[1:]); len(s.targets) == 0 || !g.purse.settle(now) {
 		return mono.Never // until the next beat
 	}
-	sr.nextGlance = now.Add(glanceGap)
-	k.probe(s, now)
+	g.next = now.Add(glanceGap)
+	g.purse.probe(s, now)
 	return mono.Never
 }
 

@@ -87,38 +87,17 @@ func (l *lane) acquit(now mono.Time) {
 	l.suspicion = trusted
 }
 
-// delivering reports whether the peer has just reported progress on l.
-func (k *link) delivering(l *lane, now mono.Time) bool { return now.Sub(l.reportedAt) < 2*beat+k.rtt }
-
-// watch samples each lane once a beat, and reports whether any has data outstanding.
-func (k *link) watch(now mono.Time) (busy bool) {
-	k.tunnel.SetRTT(k.rtt)
-	for _, l := range k.lanes {
-		l.sample(now)
-		if l.pair == nil {
-			continue
-		}
-		_, sent, bytes := l.Sent()
-		if sent >= k.m.opts.RekeyPackets || bytes >= plane.RekeyBytes {
-			k.steer(l, l.pair, reasonRekey, now)
-			busy = true
-			continue
-		}
-		if sent <= l.settled {
-			continue
-		}
-		busy = true
-		if l.markedAt == 0 {
-			l.mark, l.markedAt = sent, now
-		}
-		if l.waiting == 0 {
-			l.waiting = now
-		} else if now.Sub(l.waiting) >= k.timeout(stallSlack) {
-			l.doubt(stalled, now)
-			k.share.Silent(now)
-		}
+// await times a lane that has sent more than is settled, and doubts it once that has gone on too long.
+func (l *lane) await(sent uint64, p *peer, now mono.Time) {
+	if l.markedAt == 0 {
+		l.mark, l.markedAt = sent, now
 	}
-	return busy
+	if l.waiting == 0 {
+		l.waiting = now
+	} else if now.Sub(l.waiting) >= p.timeout(stallSlack) {
+		l.doubt(stalled, now)
+		p.share.Silent(now)
+	}
 }
 
 func (l *lane) sample(now mono.Time) {
@@ -140,14 +119,14 @@ func (l *lane) rates(t plane.Traffic, span time.Duration) (tx, rx float64) {
 // gainOf returns the weight of a sample that covers span, in an average with the given memory.
 func gainOf(span, memory time.Duration) float64 { return 1 - math.Exp(-float64(span)/float64(memory)) }
 
-func (k *link) heardProgress(all []wire.Progress, now mono.Time) {
+func (ls laneList) heardProgress(all []wire.Progress, trip *roundTrip, now mono.Time) {
 	for _, p := range all {
-		if int(p.Lane) >= len(k.lanes) || k.lanes[p.Lane].pair == nil {
+		if int(p.Lane) >= len(ls) || ls[p.Lane].pair == nil {
 			continue
 		}
-		l := k.lanes[p.Lane]
+		l := ls[p.Lane]
 		if leg, sent, _ := l.Sent(); leg == p.Leg && p.Reached > l.reached && uint64(p.Reached) <= sent {
-			k.timeLane(l, p, now)
+			l.timeTrip(p, trip, now)
 			if l.progress(p, now); sent > l.settled {
 				l.waiting = now
 			}
@@ -155,9 +134,9 @@ func (k *link) heardProgress(all []wire.Progress, now mono.Time) {
 	}
 }
 
-// timeLane learns the round trip from the data itself, which meets queues that
+// timeTrip learns the round trip from the data itself, which meets queues that
 // have grown since the last probe. A report may have waited a beat to be sent.
-func (k *link) timeLane(l *lane, p wire.Progress, now mono.Time) {
+func (l *lane) timeTrip(p wire.Progress, trip *roundTrip, now mono.Time) {
 	if l.markedAt == 0 {
 		return
 	}
@@ -165,15 +144,15 @@ func (k *link) timeLane(l *lane, p wire.Progress, now mono.Time) {
 	took := now.Sub(l.markedAt)
 	switch least := min(took-beat, l.reportedAt.Sub(l.markedAt)); {
 	case uint64(p.Reached) < l.mark: // datagrams from before the mark are still coming out of a queue
-		if least > k.rtt {
-			k.noteRTT(least, now)
+		if least > trip.rtt {
+			trip.noteRTT(least, now)
 		}
 		return
 	case p.Count-l.count != p.Reached-l.reached:
-	case least > k.rtt:
-		k.noteRTT(least, now)
-	case took < k.rtt-beat:
-		k.noteRTT(took+beat, now) // the mark may have been sent a beat before it was set
+	case least > trip.rtt:
+		trip.noteRTT(least, now)
+	case took < trip.rtt-beat:
+		trip.noteRTT(took+beat, now) // the mark may have been sent a beat before it was set
 	}
 	l.markedAt = 0
 }

@@ -22,11 +22,14 @@ const (
 
 // greeting keeps the two hosts' Hellos in step.
 type greeting struct {
-	own, peer wire.Hello
-	acked     uint32 // the last of our serials that the peer has heard
-	retry     backoff
-	owed      bool // the peer has asked for a Hello
-	owedTo    plane.Path
+	*common
+	opener *opener
+
+	own    wire.Hello
+	acked  uint32 // the last of our serials that the peer has heard
+	retry  backoff
+	owed   bool // the peer has asked for a Hello
+	owedTo plane.Path
 	// wantedSince is our first serial of those that, unbroken, want lanes.
 	wantedSince uint32
 	lastHeavy   mono.Time
@@ -35,33 +38,28 @@ type greeting struct {
 }
 
 // greet times the round trip of a new tunnel.
-func (k *link) greet(now mono.Time) {
+func (g *greeting) greet(now mono.Time) {
 	s := &survey{purpose: timing, waves: 1, then: func(*survey, mono.Time) {}}
-	s.add(k.lanes[0].pair, k.lanes[0], 0, 1)
-	k.start(s, now)
+	s.addLanes(g.lanes)
+	g.surveys.start(s, now)
 }
 
-// agreed returns how many lanes the tunnel should have when it has any.
-func (k *link) agreed() int { return min(k.m.opts.Count, int(k.greeting.peer.Lanes)) }
-
 // mayUseLanes reports whether the initiator knows that we want the lanes, and so will not close them.
-func (k *link) mayUseLanes() bool {
-	g := &k.greeting
-	return g.own.Want && (k.tunnel.Initiator() || g.acked >= g.wantedSince)
+func (g *greeting) mayUseLanes() bool {
+	return g.own.Want && (g.peer.tunnel.Initiator() || g.acked >= g.wantedSince)
 }
 
 // negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
-func (k *link) negotiate(now mono.Time) mono.Time {
-	g, opts := &k.greeting, &k.m.opts
-	if k.heavy() || k.tunnel.Placer().Rushed(now) {
+func (g *greeting) negotiate(now mono.Time) mono.Time {
+	if g.demand.heavy() || g.demand.placer.Rushed(now) {
 		g.lastHeavy = now
 	}
 	next := g.lastHeavy.Add(idleClose)
 	hello := g.own
-	if opts.Always {
+	if g.host.Always {
 		next = mono.Never
 	}
-	if k.tunnel.Primary() {
+	if g.peer.tunnel.Primary() {
 		g.replaced = 0
 	} else {
 		if g.replaced == 0 && g.own.Want {
@@ -69,14 +67,14 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 		}
 		next = min(next, g.replaced.Add(spareClose))
 	}
-	if hello.Want = now < next && opts.Count > 0 && k.home.Relay == nil; !hello.Want {
+	if hello.Want = now < next && g.host.Count > 0 && !g.peer.relayed(); !hello.Want {
 		next = mono.Never
 	}
-	if k.tunnel.Initiator() {
-		next = min(next, k.lead(hello.Want || g.peer.Want, now))
+	if g.peer.tunnel.Initiator() {
+		next = min(next, g.opener.lead(hello.Want || g.peer.hello.Want, now))
 	}
-	hello.Lanes, hello.Port = uint8(opts.Count), opts.Ports[0]
-	hello.Opened, hello.Closed = k.opening.opened, k.opening.closed
+	hello.Lanes, hello.Port = uint8(g.host.Count), g.host.Ports[0]
+	hello.Opened, hello.Closed = g.opener.opened, g.opener.closed
 	if hello != g.own {
 		hello.Serial++
 		if hello.Want && !g.own.Want {
@@ -85,18 +83,18 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 		g.own, g.retry = hello, backoff{}
 	}
 
-	hello.Heard, hello.Ask = g.peer.Serial, g.acked < hello.Serial
+	hello.Heard, hello.Ask = g.peer.hello.Serial, g.acked < hello.Serial
 	due := hello.Ask && now >= g.retry.at
 	if due {
 		if g.retry.tries >= deafTries {
-			k.lanes[0].doubt(dropping, now)
+			g.lanes[0].doubt(dropping, now)
 		}
-		g.retry.fail(k.m.opts.Rand, 2*k.rtt+retrySlack, maxRetry, now)
+		g.retry.fail(g.host.Rand, 2*g.peer.rtt+retrySlack, maxRetry, now)
 	}
 	if g.owed {
-		k.reply(g.owedTo, &hello, now)
+		g.peer.reply(g.owedTo, &hello, now)
 	} else if due {
-		k.retell(&hello, g.retry.tries > 1, now)
+		g.peer.retell(&hello, g.retry.tries > 1, now)
 	}
 	if g.owed = false; hello.Ask {
 		next = min(next, g.retry.at)
@@ -104,17 +102,16 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 	return next
 }
 
-func (k *link) heardHello(msg *wire.Hello, from plane.Path) {
-	g := &k.greeting
+func (g *greeting) heardHello(msg *wire.Hello, from plane.Path) {
 	if msg.Ask {
 		g.owed, g.owedTo = true, from
 	}
 	g.acked = max(g.acked, min(msg.Heard, g.own.Serial))
-	if msg.Serial <= g.peer.Serial {
+	if msg.Serial <= g.peer.hello.Serial {
 		return
 	}
-	g.peer = *msg
-	if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
-		k.closeLanes()
+	g.peer.hello = *msg
+	if !g.peer.tunnel.Initiator() && len(g.lanes) > 1 && g.lanes[1].attempt <= msg.Closed {
+		g.opener.closeLanes()
 	}
 }

@@ -1,21 +1,24 @@
 package lanes
 
-import "laneway/internal/wire"
+import (
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
 
 // intake is how many datagrams the peer has lately sent, and how many of them were lost.
 type intake struct{ sent, lost float64 }
 
-// watchIntake hurries a tunnel that keeps losing. Its path has little or no queue,
+// watch hurries a tunnel that keeps losing. Its path has little or no queue,
 // so any time that packets spend gathering here is time that the path stands idle.
-func (k *link) watchIntake() {
-	k.intake.fade()
-	for _, l := range k.lanes {
+func (in *intake) watch(t *plane.Tunnel, lanes laneList) {
+	in.fade()
+	for _, l := range lanes {
 		if p, ok := l.Received(); ok {
-			k.intake.add(l.received, p)
+			in.add(l.received, p)
 			l.received = p
 		}
 	}
-	k.tunnel.SetHurried(k.intake.losing())
+	t.SetHurried(in.losing())
 }
 
 func (in *intake) fade() {

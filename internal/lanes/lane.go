@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -8,14 +10,8 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	maxMoves = 16
-	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
-	// markers will come, so the wait is long enough for a busy host.
-	cleanDrain = 200 * time.Millisecond
-	// fullLoss is the loss at which a lane is taken to be pushing against a limit.
-	fullLoss = 0.002
-)
+// fullLoss is the loss at which a lane is taken to be pushing against a limit.
+const fullLoss = 0.002
 
 // lane is the sending direction of a lane.
 type lane struct {
@@ -30,10 +26,10 @@ type lane struct {
 	traffic        plane.Traffic // at sampled
 	txRate, rxRate float64       // bit/s
 	reported       uint64        // datagrams received, at the last report
-
-	received wire.Progress // at the last beat
+	received       wire.Progress // at the last beat
 
 	trial trial
+	rest  backoff // spaces out the moves that need no trial
 	// behind is as in place.Lane.
 	behind time.Duration
 }
@@ -41,64 +37,44 @@ type lane struct {
 // full reports whether the lane's path is queueing or dropping.
 func (l *lane) full() bool { return l.pair.queued() || l.loss > fullLoss }
 
-// drain returns how long the peer should wait for the lane's leg when it is left for a reason.
-func (k *link) drain(l *lane, why reason) time.Duration {
-	switch {
-	case why.wait == waitNone:
-		return 0
-	case why.wait == waitBrief || l.loss > fullLoss:
-		return k.rtt + 10*time.Millisecond
-	}
-	return k.rtt + cleanDrain
-}
+// laneList is a link's lanes by number, from the base.
+type laneList []*lane
 
-// salvage sends again, on a path that works, the ends of the TCP flows that a bad one may have cut short.
-func (l *lane) salvage(path plane.Path, why reason, now mono.Time) {
-	if why.resend {
-		l.Resend(path, uint64(l.reached), now)
+// paired yields the lanes that have a pair.
+func (ls laneList) paired() iter.Seq2[int, *lane] {
+	return func(yield func(int, *lane) bool) {
+		for i, l := range ls {
+			if l.pair != nil && !yield(i, l) {
+				return
+			}
+		}
 	}
 }
 
-// steer starts a new leg on p.
-func (k *link) steer(l *lane, p *pair, why reason, now mono.Time) {
-	l.salvage(p.path, why, now)
-	if !l.Steer(p.path, k.drain(l, why)) {
-		return
+func (ls laneList) where(keep func(*lane) bool) (found laneList) {
+	for _, l := range ls {
+		if keep(l) {
+			found = append(found, l)
+		}
 	}
-	k.record(l, p, why, now)
-	l.pair, l.movedAt = p, now
-	l.health = health{lossChecks: l.lossChecks}
+	return found
 }
 
-// unsteer leaves a lane without a pair, so that its flows take the others.
-func (k *link) unsteer(l *lane, why reason, now mono.Time) {
-	l.salvage(k.tunnel.Base().Path(), why, now)
-	l.Retire(k.drain(l, why))
-	k.record(l, nil, why, now)
-	l.pair, l.health, l.trial = nil, health{}, trial{}
-	k.opening.furnishing = backoff{}
+func (ls laneList) bare() laneList { return ls.where(func(l *lane) bool { return l.pair == nil }) }
+
+func (ls laneList) suspects() laneList {
+	return ls.where(func(l *lane) bool { return l.pair != nil && l.suspicion != trusted })
 }
 
-func (k *link) record(l *lane, to *pair, why reason, now mono.Time) {
-	if why.text == "" {
-		return
-	}
-	move := Move{At: now, Lane: l.number, From: k.describe(l.pair), To: k.describe(to), Reason: why.text}
-	if len(k.moves) == maxMoves {
-		k.moves = append(k.moves[:0], k.moves[1:]...)
-	}
-	k.moves = append(k.moves, move)
+func (ls laneList) uses(path plane.Path) bool {
+	return slices.ContainsFunc(ls, func(l *lane) bool { return l.pair != nil && l.pair.path == path })
+}
 
-	log := k.m.opts.Log.Debug
-	switch why.kind {
-	case moveFailover:
-		k.m.stats.Failovers++
-		log = k.m.opts.Log.Info
-	case moveRekey:
-		k.m.stats.Rekeys++
-	case moveSearch:
-		k.m.stats.Searches++
-	case moveUncounted:
+func (ls laneList) progress() (all []wire.Progress) {
+	for _, l := range ls {
+		if progress, ok := l.Received(); ok {
+			all = append(all, progress)
+		}
 	}
-	log("lane moved", "peer", k.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why.text)
+	return all
 }

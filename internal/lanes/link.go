@@ -11,159 +11,191 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	// beat is how often a link that carries data reports, and looks at its lanes.
-	beat = 20 * time.Millisecond
-)
+// beat is how often a link that carries data reports, and looks at its lanes.
+const beat = 20 * time.Millisecond
 
-// link is the Manager's state for one tunnel.
-type link struct {
-	m       *Manager
-	tunnel  *plane.Tunnel
-	name    string
-	removed bool
-
-	serial   uint64
-	timer    *timer.Timer
-	due      mono.Time
-	nextBeat mono.Time
-	busy     bool // data moved during the last beat, or is unacknowledged
-
-	home  plane.Path
-	lanes []*lane // by number, from the base
-	loads []place.Load
-	brisk bool // as in place.Placer.Brisk
-	roundTrip
-	share ration.Share
-	crowd crowd
-	surge surge
-	moves []Move
-
-	pairs    pairs
-	surveys  []*survey
-	probeID  uint32
-	greeting greeting
-	opening  opening
-	answers  answers
-	repair   repair
-	vigil    vigil
-	search   search
-	intake   intake
-	way      way
-	width    width
+// common is what all of a link's parts work on. None of it calls back into them, but for a survey's hooks.
+type common struct {
+	host    *host
+	peer    peer
+	lanes   laneList
+	demand  demand
+	pairs   pairs
+	width   width
+	surveys surveyor
+	mover   mover
 }
 
-func newLink(m *Manager, t *plane.Tunnel, name string, share ration.Share, now mono.Time) *link {
-	k := &link{m: m, tunnel: t, name: name, serial: m.added, roundTrip: roundTrip{rtt: unknownRTT}, share: share, home: t.Base().Path()}
-	k.pairs.cursor = m.opts.Rand.IntN(len(m.opts.Ports))
-	k.lanes = []*lane{{Lane: t.Base(), pair: k.pairs.get(k.home), sampled: now}}
-	if t.Initiator() {
-		k.greeting.peer.Lanes, k.greeting.peer.Port = t.Offer().Lanes, t.Offer().Port
+// link runs one tunnel. It wires the parts together, and gives each its messages and its turn.
+type link struct {
+	common
+	serial        uint64
+	timer         *timer.Timer
+	due, nextBeat mono.Time
+
+	greeting  greeting
+	opener    opener
+	furnisher furnisher
+	answers   answers
+	repair    repair
+	vigil     vigil
+	surge     surge
+	intake    intake
+	purse     purse
+	search    search
+	glance    glance
+	way       way
+}
+
+func newLink(h *host, t *plane.Tunnel, name string, share ration.Share, now mono.Time) *link {
+	k := new(link)
+	c, base := &k.common, &lane{Lane: t.Base(), sampled: now}
+	*c = common{
+		host:    h,
+		peer:    peer{host: h, tunnel: t, name: name, home: base.Path(), base: base, roundTrip: roundTrip{rtt: unknownRTT}, share: share},
+		lanes:   laneList{base},
+		demand:  demand{placer: t.Placer(), lanes: &c.lanes},
+		pairs:   pairs{peer: &c.peer, lanes: &c.lanes, known: map[plane.Path]*pair{}},
+		width:   width{peer: &c.peer},
+		surveys: surveyor{peer: &c.peer, fallen: &c.pairs.fallen},
+		mover:   mover{peer: &c.peer},
 	}
+	base.pair, c.peer.cursor = c.pairs.get(c.peer.home), h.Rand.IntN(len(h.Ports))
+	if t.Initiator() {
+		c.peer.hello.Lanes, c.peer.hello.Port = t.Offer().Lanes, t.Offer().Port
+	}
+	y := &yield{common: c}
+	k.greeting = greeting{common: c, opener: &k.opener}
+	k.opener = opener{common: c, yield: y, furnisher: &k.furnisher, wake: k.run, onClose: k.resetSearch}
+	k.furnisher = furnisher{common: c, yield: y, search: &k.search}
+	k.answers = answers{common: c, vigil: &k.vigil}
+	k.repair = repair{common: c, vigil: &k.vigil, surge: &k.surge, search: &k.search, furnisher: &k.furnisher}
+	k.repair.sizer = sizer{common: c, furnisher: &k.furnisher}
+	k.vigil = vigil{common: c}
+	k.way = way{common: c, purse: &k.purse, search: &k.search}
+	k.resetSearch()
 	return k
+}
+
+// resetSearch renews the parts that last only as long as the lanes do.
+func (k *link) resetSearch() {
+	c := &k.common
+	k.purse = purse{common: c}
+	k.search = search{common: c, purse: &k.purse, trials: trials{common: c}, swaps: swaps{common: c}}
+	k.glance = glance{common: c, purse: &k.purse}
+}
+
+func (k *link) run(now mono.Time) {
+	if k.peer.removed {
+		return
+	}
+	// A hook may remove the link during its step.
+	if due := k.step(now); !k.peer.removed {
+		k.schedule(max(due, now+1))
+	}
+}
+
+func (k *link) schedule(due mono.Time) {
+	k.due = due
+	k.timer.Set(due)
 }
 
 // step does all that is due, and returns when to call it again.
 func (k *link) step(now mono.Time) mono.Time {
+	t, d := k.peer.tunnel, &k.demand
 	k.followHome(now)
-	k.fadeRTT(k.busy || len(k.surveys) > 0, now)
-	owed := k.answer(now)
-	k.runSurveys(now)
-	k.loads, k.brisk = k.tunnel.Placer().Loads(k.loads[:0], now), k.tunnel.Placer().Brisk(now)
+	k.peer.fadeRTT(d.busy || len(k.surveys.open) > 0, now)
+	owed := k.answers.answer(now)
+	k.surveys.run(now)
+	d.readLoads(now)
+	d.brisk = d.placer.Brisk(now)
 	if now >= k.nextBeat {
 		k.nextBeat = now.Add(beat)
 		// Asked for first, so that a packet sent during the beat is not missed.
-		k.tunnel.Sleep()
-		k.busy = k.watch(now)
-		k.busy = k.report(now) || k.busy
-		k.watchCrowd(now)
-		k.watchCalls(now)
-		k.watchIntake()
-		k.watchSurge(now)
+		t.Sleep()
+		d.busy = k.watch(now)
+		d.busy = k.answers.report(now) || d.busy
+		d.watchCrowd(now)
+		k.way.watchCalls(now)
+		k.intake.watch(t, k.lanes)
+		k.surge.watch(t, k.lanes, now)
 	}
-	next := min(owed, k.negotiate(now), k.mend(now), k.patrol(now), k.furnish(now), k.explore(now), k.glance(now), k.giveWay(now), k.surveysDue(now))
+	next := min(owed, k.greeting.negotiate(now), k.repair.mend(now), k.vigil.patrol(now), k.furnisher.furnish(now),
+		k.search.explore(now), k.glance.take(now), k.way.give(now), k.surveys.due(now))
 	k.publish()
-	if k.busy || k.stirred() {
+	if d.busy || k.stirred() {
 		next = min(next, k.nextBeat)
 	}
 	return next
 }
 
+// watch samples each lane once a beat, and returns whether any has data outstanding.
+func (k *link) watch(now mono.Time) (busy bool) {
+	k.peer.tunnel.SetRTT(k.peer.rtt)
+	for _, l := range k.lanes {
+		if l.sample(now); l.pair == nil {
+			continue
+		}
+		if _, sent, bytes := l.Sent(); sent >= k.host.RekeyPackets || bytes >= plane.RekeyBytes {
+			k.mover.steer(l, l.pair, reasonRekey, now)
+			busy = true
+		} else if sent > l.settled {
+			l.await(sent, &k.peer, now)
+			busy = true
+		}
+	}
+	return busy
+}
+
 // stirred reports whether data has moved since the last beat.
 func (k *link) stirred() bool {
-	a := k.tunnel.Activity()
+	a := k.peer.tunnel.Activity()
 	return max(a.DataHeard, a.DataSpoke).Add(beat+time.Millisecond) >= k.nextBeat
 }
 
 func (k *link) receive(e plane.Event, now mono.Time) {
 	msg, err := wire.ParseLaneMessage(e.Body)
 	if err != nil {
-		k.m.opts.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
+		k.host.Log.Debug("ignored a lane control message", "peer", k.peer.name, "error", err)
 		return
 	}
 	switch msg := msg.(type) {
 	case *wire.Hello:
-		k.heardHello(msg, e.From)
+		k.greeting.heardHello(msg, e.From)
 	case *wire.Probe:
-		k.heardProbe(msg, e, now)
+		if k.pairs.learn(e.From) {
+			k.furnisher.notePair()
+		}
+		k.answers.heardProbe(msg, e, now)
 	case *wire.Report:
-		k.heardProgress(msg.Progress, now)
-		k.heardEchoes(msg.Echoes, now)
+		k.lanes.heardProgress(msg.Progress, &k.peer.roundTrip, now)
+		k.surveys.heardEchoes(msg.Echoes, now)
 	case *wire.LaneHandshake:
-		k.heardHandshake(msg, e.From, now)
+		k.opener.heardHandshake(msg, e.From, now)
 	case *wire.Punch:
-		k.heardPunch(msg, now)
-	}
-}
-
-// send returns when the message left. It is padded to fill a datagram as an inner packet of size bytes would.
-func (k *link) send(path plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
-	b := msg.Append(k.m.buf[:0])
-	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
-	k.m.buf = b
-	return k.tunnel.SendControl(path, b, now)
-}
-
-// tell sends on the base's port pair.
-func (k *link) tell(msg wire.LaneMessage, now mono.Time) { k.send(k.lanes[0].pair.path, msg, 0, now) }
-
-// retell sends a message that has gone unanswered on another pair too, as the
-// base's may be overrun by the very flows that are waiting for lanes.
-func (k *link) retell(msg wire.LaneMessage, again bool, now mono.Time) {
-	k.tell(msg, now)
-	if again && k.home.Relay == nil {
-		k.send(k.poolPath(), msg, 0, now)
-	}
-}
-
-// reply also sends back the way that a request came, in case the base's pair is dead.
-func (k *link) reply(from plane.Path, msg wire.LaneMessage, now mono.Time) {
-	k.tell(msg, now)
-	if from != k.lanes[0].pair.path {
-		k.send(from, msg, 0, now)
+		k.pairs.heardPunch(msg, now)
 	}
 }
 
 // followHome moves the lanes after a peer that has roamed, or has been reached without its relay.
 func (k *link) followHome(now mono.Time) {
-	home := k.tunnel.Path()
-	if home == k.home {
+	old, home := k.peer.home, k.peer.tunnel.Path()
+	if home == old {
 		return
 	}
-	old := k.home
-	k.home = home
-	for _, l := range k.lanes {
+	k.peer.home = home
+	for _, l := range k.lanes.paired() {
 		switch {
-		case l.pair == nil || l.pair.path == home && l.number == 0:
+		case l.pair.path == home && l.number == 0:
 		case l.pair.path != old && home.Relay == nil && l.pair.path.Addr.Addr() == home.Addr.Addr():
 		case l.number == 0:
-			k.steer(l, k.pairs.get(home), reasonRoamed, now)
+			k.mover.steer(l, k.pairs.get(home), reasonRoamed, now)
 		default:
-			k.unsteer(l, reasonRoamed, now)
+			k.mover.unsteer(l, reasonRoamed, now)
 		}
 	}
-	k.pairs.reset(k.lanes)
-	k.opening.furnishing = backoff{}
+	k.pairs.reset()
+	k.furnisher.restart()
 	k.repair.retry = backoff{}
 }
 
@@ -173,37 +205,15 @@ func (k *link) publish() {
 		return
 	}
 	var view [1 + wire.MaxLanes]place.Lane
-	base, mayUse, crowded := k.lanes[0].pair, k.mayUseLanes(), k.crowd.present
-	for i, l := range k.lanes {
-		if l.pair != nil {
-			view[i] = place.Lane{
-				Usable: mayUse && k.ready(l),
-				Full:   l.full(),
-				Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
-				Behind: l.behind,
-				Light:  crowded && (k.crowd.everywhere || k.load(l).Bulk == 0) && (!base.timed || l.pair.floor < base.floor+farMargin),
-			}
+	base, mayUse, crowded := k.lanes[0].pair, k.greeting.mayUseLanes(), k.demand.crowd.present
+	for i, l := range k.lanes.paired() {
+		view[i] = place.Lane{
+			Usable: mayUse && k.peer.ready(l),
+			Full:   l.full(),
+			Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
+			Behind: l.behind,
+			Light:  crowded && (k.demand.crowd.everywhere || k.demand.load(l).Bulk == 0) && (!base.timed || l.pair.floor < base.floor+farMargin),
 		}
 	}
-	k.tunnel.Placer().SetLanes(view[:len(k.lanes)])
-}
-
-func (k *link) load(l *lane) place.Load {
-	if l.number < len(k.loads) {
-		return k.loads[l.number]
-	}
-	return place.Load{}
-}
-
-// heavy reports whether any heavy flow is being sent, or a crowd of light or short ones.
-func (k *link) heavy() bool {
-	if (k.crowd.present || k.brisk) && k.busy {
-		return true
-	}
-	for _, load := range k.loads {
-		if load.Bulk+load.Chatty > 0 {
-			return true
-		}
-	}
-	return false
+	k.demand.placer.SetLanes(view[:len(k.lanes)])
 }

@@ -6,6 +6,8 @@
 // the peer's reports of how far each lane has got, and surveys, in which probes
 // on many port pairs are echoed with their arrival times.
 //
+// A link runs one tunnel, by giving each of its parts a turn. Start at link.step.
+//
 // It is a state machine for one goroutine, with no clock or socket of its own.
 package lanes
 
@@ -57,18 +59,24 @@ type Options struct {
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
 
-// Manager runs the lanes of all of a host's Laneway tunnels.
-type Manager struct {
-	plane    *plane.Plane
-	opts     Options
-	links    map[*plane.Tunnel]*link
-	timers   timer.Queue
-	added    uint64 // counts links, to give them an order
+// host is what all of a Manager's links share.
+type host struct {
+	Options
+	stats    Stats
+	moves    [moveKinds]uint64
 	best     peakRate
 	treasury bucket[int64]         // bytes for searches
-	fanOuts  bucket[time.Duration] // pays frugalCost
-	stats    Stats
+	fanOuts  bucket[time.Duration] // pays overloadedCost
 	buf      []byte
+}
+
+// Manager runs the lanes of all of a host's Laneway tunnels.
+type Manager struct {
+	plane  *plane.Plane
+	host   host
+	links  map[*plane.Tunnel]*link
+	timers timer.Queue
+	added  uint64 // counts links, to give them an order
 }
 
 // New returns a Manager with no tunnels.
@@ -76,12 +84,12 @@ func New(p *plane.Plane, opts Options) *Manager {
 	if opts.RekeyPackets == 0 {
 		opts.RekeyPackets = plane.RekeyPackets
 	}
-	return &Manager{plane: p, opts: opts, links: map[*plane.Tunnel]*link{}}
+	return &Manager{plane: p, host: host{Options: opts}, links: map[*plane.Tunnel]*link{}}
 }
 
 // Offer returns what to add to the reply to a marked handshake.
 func (m *Manager) Offer() *wire.Offer {
-	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.opts.Count), Port: m.opts.Ports[0]}
+	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.host.Count), Port: m.host.Ports[0]}
 }
 
 // Add takes charge of a tunnel whose peer is known to run Laneway.
@@ -90,11 +98,11 @@ func (m *Manager) Add(t *plane.Tunnel, name string, share ration.Share, now mono
 		return
 	}
 	m.added++
-	k := newLink(m, t, name, share, now)
+	k := newLink(&m.host, t, name, share, now)
+	k.serial, k.timer = m.added, m.timers.New(k.run)
 	m.links[t] = k
-	k.timer = m.timers.New(func(now mono.Time) { m.run(k, now) })
-	k.greet(now)
-	m.run(k, now)
+	k.greeting.greet(now)
+	k.run(now)
 }
 
 // Remove forgets a tunnel, and any lane handshake in flight.
@@ -105,13 +113,8 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	}
 	delete(m.links, t)
 	k.timer.Stop()
-	k.removed = true
-	for _, s := range k.surveys {
-		if s.purpose == pinging && !s.over {
-			s.over = true
-			s.then(s, s.deadline)
-		}
-	}
+	k.peer.removed = true
+	k.surveys.endPings()
 }
 
 // Handle takes an EventLaneControl or an EventActive.
@@ -132,7 +135,7 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 // Wake tells the Manager that a tunnel has a new home, or has become primary.
 func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
-		m.run(k, now)
+		k.run(now)
 	}
 }
 
@@ -140,13 +143,13 @@ func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
 		k.lanes[0].doubt(stalled, now)
-		m.run(k, now)
+		k.run(now)
 	}
 }
 
 // Configure changes the settings of all tunnels.
 func (m *Manager) Configure(count int, always bool, mtu int, now mono.Time) {
-	m.opts.Count, m.opts.Always, m.opts.MTU = count, always, mtu
+	m.host.Count, m.host.Always, m.host.MTU = count, always, mtu
 	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) }) {
 		k.width.full = 0
 		k.schedule(now)
@@ -158,18 +161,3 @@ func (m *Manager) Tick(now mono.Time) { m.timers.Run(now) }
 
 // Deadline returns when Tick is next due.
 func (m *Manager) Deadline() mono.Time { return m.timers.Deadline() }
-
-func (m *Manager) run(k *link, now mono.Time) {
-	if k.removed {
-		return
-	}
-	// A hook may remove the link during its step.
-	if due := k.step(now); !k.removed {
-		k.schedule(max(due, now+1))
-	}
-}
-
-func (k *link) schedule(due mono.Time) {
-	k.due = due
-	k.timer.Set(due)
-}

@@ -13,9 +13,16 @@ import (
 // batchLanes is how many lanes one attempt opens, so that it fits a narrow path.
 const batchLanes = 8
 
-// opening is the state of a tunnel's lane handshakes. Only the base tunnel's
+// opener runs a tunnel's lane handshakes. Only the base tunnel's
 // initiator starts them, one attempt at a time, in order of lane number.
-type opening struct {
+type opener struct {
+	*common
+	yield     *yield
+	furnisher *furnisher
+	// wake is called when a job has come back, and onClose when the lanes have gone.
+	wake    func(mono.Time)
+	onClose func()
+
 	attempt        uint32
 	opened, closed uint32 // as in wire.Hello; the initiator's alone
 	working        bool   // a job is out
@@ -23,12 +30,6 @@ type opening struct {
 	// sent is the initiator's request while it is unanswered, or the responder's last reply.
 	sent    *wire.LaneHandshake
 	started []started
-
-	// yielding is when lanes began to wait for base tunnels, and yieldUntil when they next look.
-	yielding, yieldUntil mono.Time
-
-	furnishing backoff
-	learnt     bool // a pair has been learnt since furnishing last failed
 }
 
 type started struct {
@@ -36,15 +37,10 @@ type started struct {
 	index wire.Index
 }
 
-// ready reports whether both ends have installed l.
-func (k *link) ready(l *lane) bool {
-	return k.tunnel.Initiator() || l.attempt <= k.greeting.peer.Opened
-}
-
-func (k *link) params(attempt uint32) handshake.LaneParams {
-	t := k.tunnel
+func (o *opener) params(attempt uint32) handshake.LaneParams {
+	t := o.peer.tunnel
 	p := handshake.LaneParams{
-		Cipher: k.m.opts.Cipher, Secret: t.LanePSK(), Attempt: attempt,
+		Cipher: o.host.Cipher, Secret: t.LanePSK(), Attempt: attempt,
 		InitiatorIndex: t.LocalIndex(), ResponderIndex: t.RemoteIndex(),
 	}
 	if !t.Initiator() {
@@ -54,72 +50,71 @@ func (k *link) params(attempt uint32) handshake.LaneParams {
 }
 
 // draw returns n lane indexes, and randomness that a job may use on another goroutine.
-func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
+func (o *opener) draw(n int) ([]wire.Index, io.Reader, error) {
 	indexes := make([]wire.Index, n)
 	for i := range indexes {
-		indexes[i] = k.tunnel.LaneIndex(k.m.opts.Rand.Uint32)
+		indexes[i] = o.peer.tunnel.LaneIndex(o.host.Rand.Uint32)
 	}
 	var seed [32]byte
-	_, err := io.ReadFull(k.m.opts.Entropy, seed[:])
+	_, err := io.ReadFull(o.host.Entropy, seed[:])
 	return indexes, rand.NewChaCha8(seed), err
 }
 
 // submit runs work off this goroutine, and then done, unless the tunnel or the attempt has ended.
-func (k *link) submit(cost int, work func() error, done func(error, mono.Time)) bool {
-	o, attempt := &k.opening, k.opening.attempt
-	o.working = k.m.opts.Submit(cost, func() func(mono.Time) {
+func (o *opener) submit(cost int, work func() error, done func(error, mono.Time)) bool {
+	attempt := o.attempt
+	o.working = o.host.Submit(cost, func() func(mono.Time) {
 		err := work()
 		return func(now mono.Time) {
 			o.working = false
 			if err != nil {
-				k.m.opts.Log.Warn("lane handshake failed", "peer", k.name, "error", err)
+				o.host.Log.Warn("lane handshake failed", "peer", o.peer.name, "error", err)
 			}
-			if !k.removed && o.attempt == attempt {
+			if !o.peer.removed && o.attempt == attempt {
 				done(err, now)
 			}
-			k.m.run(k, now)
+			o.wake(now)
 		}
 	})
 	return o.working
 }
 
 // lead is the initiator's part, and returns when it is next due.
-func (k *link) lead(wanted bool, now mono.Time) mono.Time {
-	o, have := &k.opening, len(k.lanes)-1
-	if (!wanted || have+len(o.started) > k.agreed()) && o.closed < o.attempt {
-		k.closeLanes()
+func (o *opener) lead(wanted bool, now mono.Time) mono.Time {
+	have := len(o.lanes) - 1
+	if (!wanted || have+len(o.started) > o.peer.agreed()) && o.closed < o.attempt {
+		o.closeLanes()
 		o.attempt++ // disowns a job that is out
 		o.closed, have = o.attempt, 0
 	}
 	switch {
-	case !wanted || have >= k.agreed() || o.working:
+	case !wanted || have >= o.peer.agreed() || o.working:
 		return mono.Never
 	case now < o.retry.at:
 	case o.sent != nil:
-		k.retell(o.sent, o.retry.tries > 0, now)
-		if o.retry.fail(k.m.opts.Rand, 2*k.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
-			k.lanes[0].doubt(dropping, now)
+		o.peer.retell(o.sent, o.retry.tries > 0, now)
+		if o.retry.fail(o.host.Rand, 2*o.peer.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
+			o.lanes[0].doubt(dropping, now)
 		}
-	case now < k.yield(now):
-		return k.yield(now)
-	case k.request(have+1, min(batchLanes, k.agreed()-have)):
+	case now < o.yield.hold(now):
+		return o.yield.until
+	case o.request(have+1, min(batchLanes, o.peer.agreed()-have)):
 		return mono.Never
 	default:
-		o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
+		o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
 	}
 	return o.retry.at
 }
 
-func (k *link) request(first, n int) bool {
-	o := &k.opening
-	indexes, random, err := k.draw(n)
+func (o *opener) request(first, n int) bool {
+	indexes, random, err := o.draw(n)
 	if err != nil {
 		return false
 	}
 	o.attempt++
-	params, msg := k.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
+	params, msg := o.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
 	var all []started
-	return k.submit(n, func() error {
+	return o.submit(n, func() error {
 		for i, index := range indexes {
 			attempt, b, err := handshake.StartLane(params, uint8(first+i), index, random)
 			if err != nil {
@@ -130,32 +125,31 @@ func (k *link) request(first, n int) bool {
 		return nil
 	}, func(err error, now mono.Time) {
 		if err != nil {
-			o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
+			o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
 			return
 		}
 		o.sent, o.started, o.retry.at = msg, all, now
 	})
 }
 
-func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
-	o := &k.opening
+func (o *opener) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
 	switch {
-	case !k.tunnel.Initiator():
+	case !o.peer.tunnel.Initiator():
 		if msg.Step == wire.LaneRequest {
-			k.respond(msg, from, now)
+			o.respond(msg, from, now)
 		}
 	case o.sent == nil || msg.Attempt != o.attempt || o.working:
 	case msg.Step == wire.LaneLater:
 		o.retry.tries = min(o.retry.tries, 1) // the peer is there, so waits need not grow
 	case msg.Step == wire.LaneReply && len(msg.Messages) == len(o.started):
-		k.complete(msg)
+		o.complete(msg)
 	}
 }
 
-func (k *link) complete(msg *wire.LaneHandshake) {
-	o, all := &k.opening, k.opening.started
+func (o *opener) complete(msg *wire.LaneHandshake) {
+	all := o.started
 	var specs []plane.LaneSpec
-	k.submit(len(all), func() error {
+	o.submit(len(all), func() error {
 		for i, s := range all {
 			result, err := s.Finish(msg.Messages[i])
 			if err != nil {
@@ -165,38 +159,36 @@ func (k *link) complete(msg *wire.LaneHandshake) {
 		}
 		return nil
 	}, func(err error, now mono.Time) {
-		if o.sent, o.started = nil, nil; err != nil || !k.install(specs, now) {
-			o.retry.fail(k.m.opts.Rand, retrySlack, maxRetry, now)
+		if o.sent, o.started = nil, nil; err != nil || !o.install(specs, now) {
+			o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
 			return
 		}
 		o.opened, o.retry = o.attempt, backoff{}
 	})
 }
 
-func (k *link) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
-	o := &k.opening
-	if msg.Attempt < o.attempt || msg.Attempt <= k.greeting.peer.Closed || len(msg.Messages) > batchLanes {
+func (o *opener) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+	if msg.Attempt < o.attempt || msg.Attempt <= o.peer.hello.Closed || len(msg.Messages) > batchLanes {
 		return
 	}
 	if msg.Attempt == o.attempt && o.sent != nil {
-		k.reply(from, o.sent, now)
+		o.peer.reply(from, o.sent, now)
 		return
 	}
-	if o.working || !k.accept(msg, from) {
-		k.reply(from, &wire.LaneHandshake{Step: wire.LaneLater, Attempt: msg.Attempt}, now)
+	if o.working || !o.accept(msg, from) {
+		o.peer.reply(from, &wire.LaneHandshake{Step: wire.LaneLater, Attempt: msg.Attempt}, now)
 	}
 }
 
-func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
-	o := &k.opening
-	indexes, random, err := k.draw(len(msg.Messages))
+func (o *opener) accept(msg *wire.LaneHandshake, from plane.Path) bool {
+	indexes, random, err := o.draw(len(msg.Messages))
 	if err != nil {
 		return false
 	}
 	o.attempt, o.sent = msg.Attempt, nil
-	params, reply := k.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
+	params, reply := o.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
 	var specs []plane.LaneSpec
-	return k.submit(2*len(indexes), func() error {
+	return o.submit(2*len(indexes), func() error {
 		for i, index := range indexes {
 			result, b, err := handshake.AnswerLane(params, msg.Messages[i], index, random)
 			if err != nil {
@@ -206,9 +198,9 @@ func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
 		}
 		return nil
 	}, func(err error, now mono.Time) {
-		if err == nil && msg.Attempt > k.greeting.peer.Closed && k.install(specs, now) {
+		if err == nil && msg.Attempt > o.peer.hello.Closed && o.install(specs, now) {
 			o.sent = reply
-			k.reply(from, reply, now)
+			o.peer.reply(from, reply, now)
 		}
 	})
 }
@@ -218,39 +210,38 @@ func specOf(r handshake.LaneResult, index wire.Index) plane.LaneSpec {
 }
 
 // install opens lanes, each of which must follow or replace one that is there.
-func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
+func (o *opener) install(specs []plane.LaneSpec, now mono.Time) bool {
 	for _, spec := range specs {
-		if spec.Number < 1 || spec.Number > min(len(k.lanes), k.m.opts.Count) {
+		if spec.Number < 1 || spec.Number > min(len(o.lanes), o.host.Count) {
 			return false
 		}
-		if spec.Number == 1 && len(k.lanes) > 1 {
-			k.closeLanes() // as the initiator has, though its Hello is yet to say so
+		if spec.Number == 1 && len(o.lanes) > 1 {
+			o.closeLanes() // as the initiator has, though its Hello is yet to say so
 		}
-		opened, err := k.tunnel.OpenLane(spec)
+		opened, err := o.peer.tunnel.OpenLane(spec)
 		if err != nil {
 			return false
 		}
-		l := &lane{Lane: opened, number: spec.Number, attempt: k.opening.attempt, sampled: now}
-		if spec.Number == len(k.lanes) {
-			k.lanes = append(k.lanes, l)
+		l := &lane{Lane: opened, number: spec.Number, attempt: o.attempt, sampled: now}
+		if spec.Number == len(o.lanes) {
+			o.lanes = append(o.lanes, l)
 		} else {
-			k.lanes[spec.Number].pair = nil // for surveys that still name it
-			k.lanes[spec.Number] = l
+			o.lanes[spec.Number].pair = nil // for surveys that still name it
+			o.lanes[spec.Number] = l
 		}
-		k.m.stats.Handshakes++
+		o.host.stats.Handshakes++
 	}
-	k.opening.furnishing = backoff{}
+	o.furnisher.restart()
 	return true
 }
 
-func (k *link) closeLanes() {
-	k.tunnel.CloseLanes()
-	for _, l := range k.lanes[1:] {
+func (o *opener) closeLanes() {
+	o.peer.tunnel.CloseLanes()
+	for _, l := range o.lanes[1:] {
 		l.pair = nil
 	}
-	k.lanes = []*lane{k.lanes[0]}
-	k.pairs.reset(k.lanes)
-	k.search = search{}
-	o := &k.opening
+	o.lanes = laneList{o.lanes[0]}
+	o.pairs.reset()
+	o.onClose()
 	o.sent, o.started, o.retry = nil, nil, backoff{}
 }

@@ -47,8 +47,10 @@ func (p *pair) queued() bool { return p.queue > delayMargin }
 // the peer's listen.port, and the reverse of pairs that the peer has probed,
 // which are the only ones open when it is behind a NAT or firewall.
 type pairs struct {
+	peer  *peer
+	lanes *laneList
+
 	known  map[plane.Path]*pair
-	cursor int // the last pool slot used
 	fallen fallen
 
 	learnt       []plane.Path
@@ -61,9 +63,6 @@ type pairs struct {
 func (ps *pairs) get(path plane.Path) *pair {
 	p := ps.known[path]
 	if p == nil {
-		if ps.known == nil {
-			ps.known = map[plane.Path]*pair{}
-		}
 		p = &pair{path: path}
 		ps.known[path] = p
 	}
@@ -71,66 +70,45 @@ func (ps *pairs) get(path plane.Path) *pair {
 }
 
 // reset forgets all but the pairs in use.
-func (ps *pairs) reset(lanes []*lane) {
-	maps.DeleteFunc(ps.known, func(_ plane.Path, p *pair) bool { return !inUse(lanes, p.path) })
+func (ps *pairs) reset() {
+	maps.DeleteFunc(ps.known, func(_ plane.Path, p *pair) bool { return !ps.lanes.uses(p.path) })
 	ps.known, ps.learnt, ps.poolWorks = maps.Clone(ps.known), nil, false
 	ps.fallen = fallen{}
 }
 
-func inUse(lanes []*lane, path plane.Path) bool {
-	return slices.ContainsFunc(lanes, func(l *lane) bool { return l.pair != nil && l.pair.path == path })
-}
-
-// learn notes the reverse of a pair that an authentic probe came on.
-func (k *link) learn(from plane.Path) {
-	ps := &k.pairs
-	if from.Relay != nil || slices.Contains(ps.learnt, from) || !k.m.opts.AllowRemote(k.tunnel, from.Addr.Addr()) {
-		return
+// learn notes the reverse of a pair that an authentic probe came on, and returns whether it was new.
+func (ps *pairs) learn(from plane.Path) bool {
+	if from.Relay != nil || slices.Contains(ps.learnt, from) || !ps.peer.host.AllowRemote(ps.peer.tunnel, from.Addr.Addr()) {
+		return false
 	}
 	if len(ps.learnt) == maxLearnt {
 		ps.learnt = append(ps.learnt[:0], ps.learnt[1:]...)
 	}
 	ps.learnt = append(ps.learnt, from)
-	if !ps.poolWorks && k.opening.furnishing.tries > 0 {
-		k.opening.learnt = true
-	}
+	return true
 }
 
-// poolPath returns the next pair from our pool. The peer's home is its
-// listen.port as we see it, unless it answered from another port; so if that
-// differs from what it declares, both are tried.
-func (k *link) poolPath() plane.Path {
-	ps := &k.pairs
-	ps.cursor++
-	path := plane.Path{Port: ps.cursor % len(k.m.opts.Ports), Addr: k.home.Addr}
-	if port := k.greeting.peer.Port; port != 0 && (ps.cursor+ps.cursor/len(k.m.opts.Ports))%4 == 0 {
-		path.Addr = netip.AddrPortFrom(k.home.Addr.Addr(), port)
-	}
-	return path
-}
-
-// candidates returns up to n pairs that no lane uses, different ones each time.
-func (k *link) candidates(n int) []*pair {
-	ps := &k.pairs
-	if k.home.Relay != nil {
+// nextCandidates returns up to n pairs that no lane uses, different ones each time.
+func (ps *pairs) nextCandidates(n int) []*pair {
+	if ps.peer.relayed() {
 		return nil
 	}
 	if len(ps.known) > maxPairs {
-		ps.reset(k.lanes)
+		ps.reset()
 	}
 	var found []*pair
 	add := func(path plane.Path) {
-		if p := ps.get(path); path != k.home && !inUse(k.lanes, path) && !slices.Contains(found, p) {
+		if p := ps.get(path); path != ps.peer.home && !ps.lanes.uses(path) && !slices.Contains(found, p) {
 			found = append(found, p)
 		}
 	}
-	for i := 0; ps.fallen.risen != 0 && i < len(k.m.opts.Ports) && len(found) < n/2; i++ {
-		if p := ps.known[k.poolPath()]; p != nil && ps.fallen.safe(p) {
+	for i := 0; ps.fallen.risen != 0 && i < len(ps.peer.host.Ports) && len(found) < n/2; i++ {
+		if p := ps.known[ps.peer.nextPoolPath()]; p != nil && ps.fallen.safe(p) {
 			add(p.path)
 		}
 	}
-	for i := 0; i < len(k.m.opts.Ports) && len(found) < n; i++ {
-		add(k.poolPath())
+	for i := 0; i < len(ps.peer.host.Ports) && len(found) < n; i++ {
+		add(ps.peer.nextPoolPath())
 	}
 	for i := 0; i < len(ps.learnt) && (len(found) < n || !ps.poolWorks && i < n); i++ {
 		ps.learntCursor++
@@ -139,8 +117,25 @@ func (k *link) candidates(n int) []*pair {
 	return found
 }
 
+// clean returns the candidates that answered every probe and are still free, quickest first.
+// Those that failed lately, or may be on a flapping path, come last, and a search does without them.
+func (ps *pairs) clean(s *survey) []*target {
+	var found, risky []*target
+	for _, t := range s.targets {
+		switch {
+		case t.lane != nil || t.witness != 0 || t.got < t.sent || ps.lanes.uses(t.pair.path):
+		case ps.fallen.safe(t.pair) && s.deadline.Sub(t.pair.failed) > holdDown:
+			found = append(found, t)
+		case s.purpose != searching:
+			risky = append(risky, t)
+		}
+	}
+	slices.SortStableFunc(found, byDelay)
+	return append(found, risky...)
+}
+
 // judgePool notes how our pool fared in a survey, and asks the peer to open pairs if it did badly.
-func (k *link) judgePool(s *survey, now mono.Time) {
+func (ps *pairs) judgePool(s *survey, now mono.Time) {
 	tried, answered := 0, 0
 	for _, t := range s.targets {
 		if t.lane == nil && t.witness == 0 && t.pair.path.Port != 0 {
@@ -148,8 +143,7 @@ func (k *link) judgePool(s *survey, now mono.Time) {
 			answered += min(t.got, 1)
 		}
 	}
-	ps := &k.pairs
-	if ps.poolWorks = 2*answered > tried; ps.poolWorks || now.Sub(ps.punched) < punchGap || k.home.Relay != nil || k.frugal(now) {
+	if ps.poolWorks = 2*answered > tried; ps.poolWorks || now.Sub(ps.punched) < punchGap || ps.peer.relayed() || ps.peer.overloaded(now) {
 		return
 	}
 	ps.punched = now
@@ -157,22 +151,25 @@ func (k *link) judgePool(s *survey, now mono.Time) {
 	punch := &wire.Punch{}
 	for _, t := range s.targets {
 		if t.lane == nil && t.got == 0 && t.pair.path.Port != 0 && len(punch.Ports) < maxLearnt/2 {
-			punch.Ports = append(punch.Ports, k.m.opts.Ports[t.pair.path.Port])
+			punch.Ports = append(punch.Ports, ps.peer.host.Ports[t.pair.path.Port])
 		}
 	}
-	k.tell(punch, now)
+	ps.peer.tell(punch, now)
 }
 
-func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
-	if k.home.Relay != nil || now.Sub(k.pairs.obliged) < punchGap/2 || k.silent(now) {
+func (ps *pairs) heardPunch(msg *wire.Punch, now mono.Time) {
+	if ps.peer.relayed() || now.Sub(ps.obliged) < punchGap/2 {
 		return
 	}
-	k.pairs.obliged = now
+	if ps.peer.share.Silent(now); ps.peer.overloaded(now) {
+		return
+	}
+	ps.obliged = now
 	probe := &wire.Probe{} // no survey has ID 0, so it is not echoed
 	for _, port := range msg.Ports[:min(len(msg.Ports), maxLearnt/2)] {
-		k.send(plane.Path{Addr: netip.AddrPortFrom(k.home.Addr.Addr(), port)}, probe, 0, now)
+		ps.peer.send(plane.Path{Addr: netip.AddrPortFrom(ps.peer.home.Addr.Addr(), port)}, probe, 0, now)
 	}
-	for range min(maxLearnt/2, len(k.m.opts.Ports)) {
-		k.send(k.poolPath(), probe, 0, now)
+	for range min(maxLearnt/2, len(ps.peer.host.Ports)) {
+		ps.peer.send(ps.peer.nextPoolPath(), probe, 0, now)
 	}
 }

@@ -16,14 +16,15 @@ const (
 
 // purse is what a link's searches have cost beyond their share.
 type purse struct {
+	*common
 	debt int64
 	// counted is the bytes sent that this allows for.
 	counted uint64
 }
 
 // settle pays in the share of what has been sent since the last call, and returns whether the link may now probe.
-func (k *link) settle(now mono.Time) (inCredit bool) {
-	p, all, sent := &k.search.purse, &k.m.treasury, k.tunnel.Activity().TxBytes
+func (p *purse) settle(now mono.Time) (inCredit bool) {
+	all, sent := &p.host.treasury, p.peer.tunnel.Activity().TxBytes
 	earned := int64(sent-p.counted) / searchShare
 	p.debt, p.counted = max(-linkSavings, p.debt-earned), sent
 	all.level += earned
@@ -32,9 +33,9 @@ func (k *link) settle(now mono.Time) (inCredit bool) {
 }
 
 // probe starts a survey, and charges it to that share.
-func (k *link) probe(s *survey, now mono.Time) {
+func (p *purse) probe(s *survey, now mono.Time) {
 	cost := int64(len(s.targets) * s.waves * probeOverhead)
-	k.search.purse.debt += cost
-	k.m.treasury.level -= cost
-	k.start(s, now)
+	p.debt += cost
+	p.host.treasury.level -= cost
+	p.surveys.start(s, now)
 }

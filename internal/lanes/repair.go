@@ -35,8 +35,15 @@ const (
 	deafPatience = 800 * time.Millisecond
 )
 
-// repair is a link's progress in replacing pairs that failed their check.
+// repair checks the pairs of suspect lanes, and replaces those that fail.
 type repair struct {
+	*common
+	vigil     *vigil
+	surge     *surge
+	search    *search
+	furnisher *furnisher
+	sizer     sizer
+
 	retry backoff
 	// silent counts the repairs in a row to which nothing at all came back.
 	silent int
@@ -44,48 +51,43 @@ type repair struct {
 	deafSince mono.Time
 }
 
-func (k *link) suspects() []*lane {
-	var found []*lane
-	for _, l := range k.lanes {
-		if l.pair != nil && l.suspicion != trusted {
-			found = append(found, l)
-		}
-	}
-	return found
-}
-
 // mend tests suspect lanes, and returns when it is next due. A cheap check of
 // their own pairs comes first; only if that fails are other pairs probed.
-func (k *link) mend(now mono.Time) mono.Time {
+func (r *repair) mend(now mono.Time) mono.Time {
 	// A replaced tunnel only drains. Its peer has often restarted, and then no pair
 	// answers: when a whole site has, searching for one would starve the new tunnels.
-	if !k.tunnel.Primary() {
+	if !r.peer.tunnel.Primary() {
 		return mono.Never
 	}
-	if k.running(checking) || k.running(repairing) || k.running(sizing) {
+	if r.surveys.running(checking) || r.surveys.running(repairing) || r.surveys.running(sizing) {
 		return mono.Never
 	}
-	suspects := k.suspects()
+	suspects := r.lanes.suspects()
 	switch {
 	case len(suspects) == 0:
-		k.repair = repair{}
-		k.widen(now)
-	case k.repair.retry.tries == 0:
-		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience + k.surgeDelay(now), hush: k.hush, then: k.checked}
-		for _, l := range suspects {
-			copies := 1
-			if l.suspicion == lossy {
-				copies = lossyProbes / s.waves
-			}
-			s.add(l.pair, l, k.probeSize(), copies)
-		}
-		k.start(s, now)
-	case now >= k.repair.retry.at:
-		k.startRepair(suspects, now)
+		r.retry, r.silent, r.deafSince = backoff{}, 0, 0
+		r.sizer.widen(now)
+	case r.retry.tries == 0:
+		s := &survey{purpose: checking, waves: 2, gap: checkGap, patience: checkPatience + r.surge.delay(r.lanes, now), hush: r.hush, then: r.checked}
+		s.addSuspects(suspects, r.width.probeSize(), 1)
+		r.surveys.start(s, now)
+	case now >= r.retry.at:
+		r.startRepair(suspects, now)
 	default:
-		return k.repair.retry.at
+		return r.retry.at
 	}
 	return mono.Never
+}
+
+// addSuspects gives a lossy lane enough copies to measure its loss.
+func (s *survey) addSuspects(suspects []*lane, size, copies int) {
+	for _, l := range suspects {
+		if l.suspicion == lossy {
+			s.add(l.pair, l, size, lossyProbes/s.waves)
+		} else {
+			s.add(l.pair, l, size, copies)
+		}
+	}
 }
 
 // sound reports whether a lane's pair answered well enough.
@@ -96,8 +98,8 @@ func (t *target) sound() bool {
 	return t.got > 0
 }
 
-// failed acquits the lanes that a survey has cleared, and returns the targets of the rest.
-func (k *link) failed(s *survey, now mono.Time) []*target {
+// sift acquits the lanes that a survey has cleared, and returns the targets of the rest.
+func (r *repair) sift(s *survey, now mono.Time) []*target {
 	var bad []*target
 	for _, t := range s.targets {
 		switch {
@@ -105,7 +107,7 @@ func (k *link) failed(s *survey, now mono.Time) []*target {
 		case t.lane.suspicion == lossy && t.sent < lossyProbes && t.got > 0: // it needs the longer test
 		case t.sound():
 			if t.lane.suspicion == stalled && t.lane.waiting != 0 {
-				k.alarm(now) // data was lost, so the path may have only just come back
+				r.vigil.alarm(now) // data was lost, so the path may have only just come back
 			}
 			t.lane.acquit(now)
 		default:
@@ -115,140 +117,133 @@ func (k *link) failed(s *survey, now mono.Time) []*target {
 	return bad
 }
 
-func (k *link) checked(s *survey, now mono.Time) {
-	bad := k.failed(s, now)
+func (r *repair) checked(s *survey, now mono.Time) {
+	bad := r.sift(s, now)
 	if len(bad) == 0 {
 		return
 	}
-	if !k.silent(now) && k.heavy() {
-		k.warn(bad, now)
+	if r.peer.share.Silent(now); !r.peer.overloaded(now) && r.demand.heavy() {
+		r.warn(bad, now)
 	}
-	k.startRepair(k.suspects(), now)
+	r.startRepair(r.lanes.suspects(), now)
 }
 
 // warn puts the other lanes under watch, since they may be on the same path as
 // those that have failed, and the flows of these may go to them.
-func (k *link) warn(bad []*target, now mono.Time) {
-	k.alarm(now)
+func (r *repair) warn(bad []*target, now mono.Time) {
+	r.vigil.alarm(now)
 	if !slices.ContainsFunc(bad, func(t *target) bool { return t.got == 0 }) {
 		return
 	}
-	for _, l := range k.lanes {
-		if l.pair != nil && !k.delivering(l, now) {
+	for _, l := range r.lanes.paired() {
+		if !r.peer.delivering(l, now) {
 			l.doubt(unproven, now)
 		}
 	}
 }
 
-func (k *link) startRepair(suspects []*lane, now mono.Time) {
-	if k.repair.silent > 0 { // one answer is enough to start from
+func (r *repair) startRepair(suspects []*lane, now mono.Time) {
+	if r.silent > 0 { // one answer is enough to start from
 		suspects = suspects[:1]
 	}
-	e := k.effort(suspects, now)
-	s := &survey{purpose: repairing, waves: e.waves, gap: checkGap, patience: repairPatience, urgent: e.urgent, then: k.repaired}
+	e := r.effort(suspects, now)
+	s := &survey{purpose: repairing, waves: e.waves, gap: checkGap, patience: repairPatience, urgent: e.urgent, then: r.repaired}
 	if anyLossy(suspects) {
 		s.waves = 4 // so that a lossy candidate shows
 	}
-	if k.repair.deafSince != 0 {
+	if r.deafSince != 0 {
 		e.candidates = max(e.candidates, 2*deafPairs)
 	}
 	s.scant = e.candidates < deafPairs+len(suspects)
-	size := k.probeSize()
+	size := r.width.probeSize()
 	// Small probes tell a narrow or crowded path from a dead one. They go first, as the rest may fill a queue.
-	for _, l := range suspects {
-		s.add(l.pair, l, 0, 1)
-	}
-	for _, l := range suspects {
-		copies := e.copies
-		if l.suspicion == lossy {
-			copies = lossyProbes / s.waves
-		}
-		s.add(l.pair, l, size, copies)
-	}
+	s.addLanes(suspects)
+	s.addSuspects(suspects, size, e.copies)
 	// A lane that works shows whether the peer is answering probes at all.
-	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return k.working(l, now) }); i >= 0 {
-		s.add(k.lanes[i].pair, k.lanes[i], size, 1)
+	if i := slices.IndexFunc(r.lanes, func(l *lane) bool { return r.working(l, now) }); i >= 0 {
+		s.add(r.lanes[i].pair, r.lanes[i], size, 1)
 	}
-	if !inUse(k.lanes, k.home) {
-		s.add(k.pairs.get(k.home), nil, size, 1) // which also shows the peer our address
+	if !r.lanes.uses(r.peer.home) {
+		s.add(r.pairs.get(r.peer.home), nil, size, 1) // which also shows the peer our address
 	}
 	copies := 1
 	// The base may carry so little that a second lossy pair would take seconds to show.
-	if base := k.lanes[0]; base.suspicion == lossy && k.load(base).Bulk == 0 && k.repair.retry.tries == 0 && !k.frugal(now) {
+	if base := r.lanes[0]; base.suspicion == lossy && r.demand.load(base).Bulk == 0 && r.retry.tries == 0 && !r.peer.overloaded(now) {
 		copies = baseProbes / s.waves
 	}
-	s.addCandidates(k.candidates(e.candidates), size, copies)
-	k.start(s, now)
+	s.addCandidates(r.pairs.nextCandidates(e.candidates), size, copies)
+	r.surveys.start(s, now)
 }
 
-func (k *link) working(l *lane, now mono.Time) bool {
-	return l.pair != nil && l.suspicion == trusted && k.delivering(l, now)
+func (r *repair) working(l *lane, now mono.Time) bool {
+	return l.pair != nil && l.suspicion == trusted && r.peer.delivering(l, now)
 }
 
-func (k *link) repaired(s *survey, now mono.Time) {
+func (r *repair) repaired(s *survey, now mono.Time) {
 	if s.answered > 0 {
-		k.repair.silent = 0
+		r.silent = 0
 	} else {
-		k.repair.silent++
-		k.share.Silent(now)
+		r.silent++
+		r.peer.share.Silent(now)
 	}
-	bad, found := k.failed(s, now), k.clean(s)
+	bad, found := r.sift(s, now), r.pairs.clean(s)
 	if len(bad) == 0 {
-		k.repair.retry = backoff{}
+		r.retry = backoff{}
 		return
 	}
 	if s.onlySmallAnswered() {
 		// Neither a queue nor another lane's reports can excuse this, and no move would help.
-		k.stuck(s, true, now)
+		r.retryLater(s, true, now)
 		return
 	}
 	if slices.ContainsFunc(bad, func(t *target) bool { return s.deafPort(t.pair.path.Addr) }) {
-		if k.repair.deafSince = cmp.Or(k.repair.deafSince, now); now.Sub(k.repair.deafSince) < deafPatience {
-			k.repair.retry.fail(k.m.opts.Rand, firstRepairRetry, deafPatience/4, now)
+		if r.deafSince = cmp.Or(r.deafSince, now); now.Sub(r.deafSince) < deafPatience {
+			r.retry.fail(r.host.Rand, firstRepairRetry, deafPatience/4, now)
 			return
 		}
 	}
-	k.judgePool(s, now)
+	r.pairs.judgePool(s, now)
 	// The base is served first, then the lanes with flows.
-	slices.SortStableFunc(bad, func(a, b *target) int { return k.claim(b.lane) - k.claim(a.lane) })
-	works := len(found) > 0 || slices.ContainsFunc(k.lanes, func(l *lane) bool { return k.working(l, now) })
+	slices.SortStableFunc(bad, func(a, b *target) int { return r.claim(b.lane) - r.claim(a.lane) })
+	works := len(found) > 0 || slices.ContainsFunc(r.lanes, func(l *lane) bool { return r.working(l, now) })
 	stuck := false
 	for _, t := range bad {
 		l := t.lane
-		spare := slices.IndexFunc(found, func(c *target) bool { return c.pair.path != k.home || l.number == 0 })
+		spare := slices.IndexFunc(found, func(c *target) bool { return c.pair.path != r.peer.home || l.number == 0 })
 		switch {
 		case spare >= 0:
-			k.replace(l, s.reason(l), found[spare].pair, now)
+			r.replace(l, s.reason(l), found[spare].pair, now)
 			found = slices.Delete(found, spare, spare+1)
 		case t.got > 0 || s.heard(l) && l.pair.queued(): // lossy, but so is everything else
-			l.lossChecks.fail(k.m.opts.Rand, lossCheckGap, maxLossyRetry, now)
+			l.lossChecks.fail(r.host.Rand, lossCheckGap, maxLossyRetry, now)
 			l.suspicion = trusted
 		case works && l.number != 0 && s.answered > 0:
-			k.unsteer(l, s.reason(l), now)
+			r.mover.unsteer(l, s.reason(l), now)
+			r.furnisher.restart()
 		default:
 			stuck = true
 		}
 	}
 	// One witness is enough, as the lanes are likely to have shared a path.
 	if i := slices.IndexFunc(bad, func(t *target) bool { return t.got == 0 && !t.current() }); i >= 0 {
-		k.pairs.fell(bad[i].pair, s, now)
-		k.share.Found(now)
+		r.pairs.fell(bad[i].pair, s, now)
+		r.peer.share.Found(now)
 	}
-	if s.answered > 0 && !k.heavy() && !k.frugal(now) {
-		k.warn(bad, now)
+	if s.answered > 0 && !r.demand.heavy() && !r.peer.overloaded(now) {
+		r.warn(bad, now)
 	}
-	if k.search.hurry(now); stuck {
-		k.stuck(s, works, now)
+	if r.search.hurry(now); stuck {
+		r.retryLater(s, works, now)
 	} else {
-		k.repair.retry = backoff{}
+		r.retry = backoff{}
 	}
 }
 
-func (k *link) claim(l *lane) int {
+func (r *repair) claim(l *lane) int {
 	if l.number == 0 {
 		return 2
 	}
-	load := k.load(l)
+	load := r.demand.load(l)
 	return min(1, load.Bulk+load.Chatty)
 }
 
@@ -292,30 +287,30 @@ func (s *survey) reason(l *lane) reason {
 	return reasonDead
 }
 
-func (k *link) replace(l *lane, why reason, to *pair, now mono.Time) {
+func (r *repair) replace(l *lane, why reason, to *pair, now mono.Time) {
 	if now.Sub(l.movedAt) > 4*maxLossyRetry {
 		l.lossChecks.tries = 0
 	}
-	l.lossChecks.fail(k.m.opts.Rand, lossCheckGap/4, maxLossyRetry, now)
+	l.lossChecks.fail(r.host.Rand, lossCheckGap/4, maxLossyRetry, now)
 	l.pair.failed = now
-	k.steer(l, to, why, now)
+	r.mover.steer(l, to, why, now)
 }
 
-// stuck follows a repair that left some lane on a pair that does not work.
-func (k *link) stuck(s *survey, othersWork bool, now mono.Time) {
-	k.putOffRepair(now)
+// retryLater follows a repair that left some lane on a pair that does not work.
+func (r *repair) retryLater(s *survey, othersWork bool, now mono.Time) {
+	r.putOff(now)
 	small := slices.IndexFunc(s.targets, func(t *target) bool { return t.size == 0 && t.got > 0 })
 	switch {
-	case s.onlySmallAnswered() || small >= 0 && k.repair.retry.tries > 1 && len(k.clean(s)) == 0:
-		k.narrow(s.targets[small].pair, now)
-	case s.answered == 0 && !othersWork && !k.lagging(now) && (k.heavy() || k.repair.silent > 1):
-		k.m.opts.Suspect(k.tunnel, now)
+	case s.onlySmallAnswered() || small >= 0 && r.retry.tries > 1 && len(r.pairs.clean(s)) == 0:
+		r.sizer.narrow(s.targets[small].pair, now)
+	case s.answered == 0 && !othersWork && r.peer.overload(now) < overloadMeasured && (r.demand.heavy() || r.silent > 1):
+		r.host.Suspect(r.peer.tunnel, now)
 	}
-	if k.removed {
+	if r.peer.removed {
 		return
 	}
-	spoke := k.tunnel.Activity().DataSpoke
-	for _, l := range k.suspects() {
+	spoke := r.peer.tunnel.Activity().DataSpoke
+	for _, l := range r.lanes.suspects() {
 		if now.Sub(max(spoke, l.doubted)) > giveUp {
 			l.acquit(now) // the next packet will raise it again
 		}

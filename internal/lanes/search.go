@@ -33,87 +33,69 @@ const (
 	maxRest   = 8 * time.Second
 )
 
-// search is a link's progress in spreading its lanes over the paths.
+// search spreads a link's lanes over the paths.
 type search struct {
+	*common
+	purse  *purse
+	trials trials
+	swaps  swaps
+
 	retry backoff
-	purse purse
 	// loaded has a bit for each lane that carried a transfer at the last look.
 	loaded uint64
-	// trials spaces out the trials of lanes that are already as fast as any.
-	trials backoff
 	parts  bucket[time.Duration] // pays partGap
-	swaps  backoff
 	// young is until when the newest transfer is taken to be in slow start.
 	young mono.Time
-	// nextGlance is the soonest that another may begin.
-	nextGlance mono.Time
 }
 
 // hurry starts again after something has changed.
-func (s *search) hurry(now mono.Time) {
-	s.retry = backoff{at: min(s.retry.at, now.Add(firstSearchRetry))}
+func (sr *search) hurry(now mono.Time) {
+	sr.retry = backoff{at: min(sr.retry.at, now.Add(firstSearchRetry))}
 }
 
 // explore looks for better pairs while heavy flows are being sent, and returns when it is next due.
-func (k *link) explore(now mono.Time) mono.Time {
-	sr := &k.search
-	if len(k.lanes) == 1 || !k.heavy() || k.home.Relay != nil {
+func (sr *search) explore(now mono.Time) mono.Time {
+	if len(sr.lanes) == 1 || !sr.demand.heavy() || sr.peer.relayed() {
 		return mono.Never
 	}
-	next := k.judgeTrials(now)
+	next := sr.trials.judge(sr.hurry, now)
 	var loaded uint64
-	for _, l := range k.lanes[1:] {
-		if k.loaded(l) {
+	for _, l := range sr.lanes[1:] {
+		if sr.demand.loaded(l) {
 			loaded |= 1 << (l.number - 1)
 		}
 	}
 	if fresh := loaded &^ sr.loaded; fresh != 0 {
 		sr.hurry(now)
-		sr.young, sr.swaps = now.Add(youth), backoff{}
+		sr.young, sr.swaps.rest = now.Add(youth), backoff{}
 		sr.parts.level += partGap * time.Duration(bits.OnesCount64(fresh))
 	}
-	if sr.loaded = loaded; k.running(searching) || k.running(furnishing) {
+	if sr.loaded = loaded; sr.surveys.running(searching) || sr.surveys.running(furnishing) {
 		return next
 	}
 	if now < sr.retry.at {
 		return min(next, sr.retry.at)
 	}
-	if !k.settle(now) {
+	if !sr.purse.settle(now) {
 		sr.retry.at = now.Add(beat)
 		return min(next, sr.retry.at)
 	}
 
 	// The lanes go first and close together, since it is they that are compared.
-	s := &survey{purpose: searching, waves: searchWaves, gap: k.searchGap(), patience: searchPatience, then: k.searched}
-	s.addLanes(k.lanes)
-	s.addCandidates(k.candidates(max(searchCandidates, 2*len(k.lanes))), 0, 1)
-	k.probe(s, now)
+	s := &survey{purpose: searching, waves: searchWaves, gap: sr.waveGap(), patience: searchPatience, then: sr.searched}
+	s.addLanes(sr.lanes)
+	s.addCandidates(sr.pairs.nextCandidates(max(searchCandidates, 2*len(sr.lanes))), 0, 1)
+	sr.purse.probe(s, now)
 	return next
 }
 
-func (s *survey) addLanes(lanes []*lane) {
-	for _, l := range lanes {
-		if l.pair != nil {
-			s.add(l.pair, l, 0, 1)
-		}
-	}
-}
-
-// searchGap spreads a search's waves over several bursts of the fastest lane.
-func (k *link) searchGap() time.Duration {
+// waveGap spreads a search's waves over several bursts of the fastest lane.
+func (sr *search) waveGap() time.Duration {
 	fastest := 1.0
-	for _, l := range k.lanes {
+	for _, l := range sr.lanes {
 		fastest = max(fastest, l.txRate)
 	}
 	return max(minSearchGap, time.Duration(min(float64(maxSearchGap), 8*wire.MaxTrainBytes/fastest*float64(time.Second))))
-}
-
-// loaded reports whether l carries enough to fill a path, and for long enough to gain from a search.
-func (k *link) loaded(l *lane) bool {
-	if k.brisk && k.crowd.rate < crowdRate*float64(len(k.lanes)) {
-		return l.number != 0 && k.load(l).Lasting > 0
-	}
-	return l.number != 0 && (k.load(l).Bulk > 0 || l.txRate > crowdRate)
 }
 
 // shares reports whether two pairs showed the same delay, to within margin, in most waves.
@@ -131,31 +113,31 @@ func shares(a, b *target, margin time.Duration) bool {
 	return both >= 2 && 2*alike > both
 }
 
-func (k *link) searched(s *survey, now mono.Time) {
+func (sr *search) searched(s *survey, now mono.Time) {
 	var loaded, light []*target
 	for _, t := range s.targets {
 		switch {
 		case !t.current():
-		case !t.timed[s.waves-1] && !k.delivering(t.lane, now) || t.lane.suspicion == stalled:
+		case !t.timed[s.waves-1] && !sr.peer.delivering(t.lane, now) || t.lane.suspicion == stalled:
 			// Its path may have just died. A move by choice would then wait for markers that never come.
-		case k.loaded(t.lane):
+		case sr.demand.loaded(t.lane):
 			loaded = append(loaded, t)
-		case t.lane.number == 0 || !k.brisk:
+		case t.lane.number == 0 || !sr.demand.brisk:
 			// Short transfers choose among the lanes, which would all gather on the path that is free at this moment.
 			light = append(light, t)
 		}
 	}
-	k.judgePool(s, now)
-	free := k.free(s, loaded)
+	sr.pairs.judgePool(s, now)
+	free := sr.free(s, loaded)
 
-	moved := k.part(loaded, &free, now) || k.swap(s, loaded, now) || k.startTrial(loaded, &free, now)
-	k.quicken(light, free, now)
+	moved := sr.part(loaded, &free, now) || sr.swaps.swap(s, loaded, now) || sr.trials.start(loaded, &free, now)
+	sr.quicken(light, free, now)
 	if moved {
 		// A flow needs a few round trips to show on its new path.
-		k.search.retry = backoff{at: now.Add(firstSearchRetry + 2*s.usualRTT())}
+		sr.retry = backoff{at: now.Add(firstSearchRetry + 2*s.usualRTT())}
 		return
 	}
-	k.search.retry.fail(k.m.opts.Rand, firstSearchRetry, maxSearchRetry, now)
+	sr.retry.fail(sr.host.Rand, firstSearchRetry, maxSearchRetry, now)
 }
 
 // usualRTT returns the median round trip of a survey's pairs. The link's own is the longest lately seen.
@@ -169,8 +151,8 @@ func (s *survey) usualRTT() time.Duration {
 }
 
 // free returns the candidates on paths with no queue, quickest first.
-func (k *link) free(s *survey, loaded []*target) []*target {
-	clean := k.clean(s)
+func (sr *search) free(s *survey, loaded []*target) []*target {
+	clean := sr.pairs.clean(s)
 	return slices.DeleteFunc(slices.Clone(clean), func(c *target) bool {
 		// A queue that stands still looks like distance, unless a lane of ours is in it too.
 		return c.pair.queued() || c.pair.delay > clean[0].pair.delay+delayMargin &&
@@ -194,36 +176,35 @@ func take(free *[]*target) *pair {
 
 // part moves lanes that wait in one queue with a faster lane. That cannot lower
 // the total, as the lane that stays will fill the path.
-func (k *link) part(loaded []*target, free *[]*target, now mono.Time) (moved bool) {
+func (sr *search) part(loaded []*target, free *[]*target, now mono.Time) (moved bool) {
 	slices.SortStableFunc(loaded, func(a, b *target) int { return int(b.lane.txRate - a.lane.txRate) })
 	var staying []*target
-	sr := &k.search
-	sr.parts.fill(time.Second, partGap*partBurst*time.Duration(len(k.lanes)), now)
+	sr.parts.fill(time.Second, partGap*partBurst*time.Duration(len(sr.lanes)), now)
 	for _, t := range loaded {
 		if len(*free) == 0 || t.lane.trial.from != nil || sr.parts.level < 0 ||
 			!slices.ContainsFunc(staying, func(o *target) bool { return (t.pair.queued() || o.pair.queued()) && shares(t, o, sameDelay) }) {
 			staying = append(staying, t)
 			continue
 		}
-		k.steer(t.lane, take(free), reasonShared, now)
+		sr.mover.steer(t.lane, take(free), reasonShared, now)
 		sr.parts.level, moved = sr.parts.level-partGap, true
 	}
 	return moved
 }
 
 // quicken moves the base, and lanes without transfers, out of queues and off long paths.
-func (k *link) quicken(light, free []*target, now mono.Time) {
-	slices.SortStableFunc(free, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
+func (sr *search) quicken(light, free []*target, now mono.Time) {
+	slices.SortStableFunc(free, byDelay)
 	for _, t := range light {
-		rest := &t.lane.trial.rest
+		rest := &t.lane.rest
 		if len(free) == 0 || !t.pair.timed || t.pair.delay <= free[0].pair.delay+2*delayMargin || now < rest.at {
 			continue
 		}
 		if now.Sub(rest.at) > maxRest {
 			rest.tries = 0
 		}
-		rest.fail(k.m.opts.Rand, firstRest, maxRest, now)
-		k.steer(t.lane, free[0].pair, reasonQuicker, now)
+		rest.fail(sr.host.Rand, firstRest, maxRest, now)
+		sr.mover.steer(t.lane, free[0].pair, reasonQuicker, now)
 		free = free[1:]
 	}
 }

@@ -1,7 +1,6 @@
 package lanes
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -74,15 +73,16 @@ type PingResult struct {
 
 // Stats takes time in proportion to the number of lanes.
 func (m *Manager) Stats() Stats {
-	s := m.stats
+	s := m.host.stats
 	s.Links = len(m.links)
+	s.Failovers, s.Searches, s.Rekeys = m.host.moves[moveFailover], m.host.moves[moveSearch], m.host.moves[moveRekey]
 	for _, k := range m.links {
 		for _, l := range k.lanes[1:] {
 			if k.state(l) == StateUp {
 				s.LanesUp++
 			}
 		}
-		if k.opening.working || k.opening.started != nil {
+		if k.opener.working || k.opener.started != nil {
 			s.PendingHandshakes++
 		}
 	}
@@ -95,8 +95,8 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	if k == nil {
 		return Status{}, false
 	}
-	k.loads = t.Placer().Loads(k.loads[:0], now)
-	s := Status{Wanted: k.agreed(), PathMTU: k.width.limit, Base: k.laneStatus(k.lanes[0], now), Moves: slices.Clone(k.moves)}
+	k.demand.readLoads(now)
+	s := Status{Wanted: k.peer.agreed(), PathMTU: k.width.limit, Base: k.laneStatus(k.lanes[0], now), Moves: slices.Clone(k.mover.moves)}
 	s.RTT = s.Base.RTT
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))
@@ -109,23 +109,23 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 
 func (k *link) state(l *lane) string {
 	switch {
-	case l.pair != nil && k.ready(l):
+	case l.pair != nil && k.peer.ready(l):
 		return StateUp
-	case l.pair == nil && (l.movedAt != 0 || k.opening.furnishing.tries > deafTries):
+	case l.pair == nil && (l.movedAt != 0 || k.furnisher.stuck()):
 		return StateDown
 	}
 	return StateOpening
 }
 
 func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
-	traffic, load := l.Traffic(), k.load(l)
+	traffic, load := l.Traffic(), k.demand.load(l)
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
 		Loss: l.loss, Flows: load.Bulk + load.Chatty,
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.pair; p != nil {
-		s.LocalPort, s.Remote, s.RTT = k.m.opts.Ports[p.path.Port], p.path.Addr, p.rtt
+		s.LocalPort, s.Remote, s.RTT = k.host.Ports[p.path.Port], p.path.Addr, p.rtt
 		if p.queued() {
 			s.Queue = p.queue
 		}
@@ -134,29 +134,19 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 }
 
 func (k *link) whyNoLanes() string {
-	switch g := &k.greeting; {
-	case k.m.opts.Count == 0:
+	switch {
+	case k.host.Count == 0:
 		return "lanes.count is 0 on this host"
-	case g.peer.Lanes == 0 && g.peer.Port != 0:
+	case k.peer.hello.Lanes == 0 && k.peer.hello.Port != 0:
 		return "lanes.count is 0 on the peer"
-	case k.home.Relay != nil:
+	case k.peer.relayed():
 		return "the tunnel is relayed, and lanes need a direct path"
-	case len(k.lanes) > 1 && k.opening.furnishing.tries > deafTries:
+	case len(k.lanes) > 1 && k.furnisher.stuck():
 		return "no other port pair gets through: a firewall or NAT admits only the base tunnel's"
-	case g.own.Want || g.peer.Want:
+	case k.greeting.own.Want || k.peer.hello.Want:
 		return "lanes are being opened"
 	}
 	return "idle: lanes open when a flow gets heavy"
-}
-
-func (k *link) describe(p *pair) string {
-	switch {
-	case p == nil:
-		return "none"
-	case p.path.Relay != nil:
-		return "relay"
-	}
-	return fmt.Sprintf(":%d->%s", k.m.opts.Ports[p.path.Port], p.path.Addr)
 }
 
 // Ping probes each lane that has a port pair, and calls done exactly once.
@@ -167,11 +157,7 @@ func (m *Manager) Ping(t *plane.Tunnel, now mono.Time, done func([]PingResult)) 
 		return
 	}
 	s := &survey{purpose: pinging, waves: 1, patience: pingPatience}
-	for _, l := range k.lanes {
-		if l.pair != nil {
-			s.add(l.pair, l, 0, 1)
-		}
-	}
+	s.addLanes(k.lanes)
 	s.then = func(s *survey, now mono.Time) {
 		results := make([]PingResult, len(s.targets))
 		for i, t := range s.targets {
@@ -184,6 +170,6 @@ func (m *Manager) Ping(t *plane.Tunnel, now mono.Time, done func([]PingResult)) 
 		}
 		done(results)
 	}
-	k.start(s, now)
-	m.run(k, now)
+	k.surveys.start(s, now)
+	k.run(now)
 }

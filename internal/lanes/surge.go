@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 )
 
 const (
@@ -27,11 +28,11 @@ type surge struct {
 	spoke, woke mono.Time
 }
 
-func (k *link) watchSurge(now mono.Time) {
-	s, bytes := &k.surge, k.tunnel.Activity().TxBytes
+func (s *surge) watch(t *plane.Tunnel, lanes laneList, now mono.Time) {
+	bytes := t.Activity().TxBytes
 	span, sent := max(now.Sub(s.at), beat), float64(bytes-s.bytes)
 	s.bytes, s.at = bytes, now
-	if spoke := k.tunnel.Activity().DataSpoke; spoke != s.spoke {
+	if spoke := t.Activity().DataSpoke; spoke != s.spoke {
 		if s.spoke != 0 && spoke.Sub(s.spoke) > restTime {
 			s.woke = now
 		}
@@ -41,19 +42,17 @@ func (k *link) watchSurge(now mono.Time) {
 	s.usual *= 1 - gainOf(span-beat, rateMemory)
 	if sent > 2*s.usual+surgeBytes {
 		s.last = now
-		for _, l := range k.lanes {
-			if l.pair != nil {
-				_, l.surged, _ = l.Sent()
-			}
+		for _, l := range lanes.paired() {
+			_, l.surged, _ = l.Sent()
 		}
 	}
 	s.usual += gainOf(beat, rateMemory) * (sent - s.usual)
 }
 
-// surgeDelay returns how much longer than usual an answer may take, while some of a surge is still unreported.
-func (k *link) surgeDelay(now mono.Time) time.Duration {
-	if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.settled < l.surged }) {
+// delay returns how much longer than usual an answer may take, while some of a surge is still unreported.
+func (s *surge) delay(lanes laneList, now mono.Time) time.Duration {
+	if !slices.ContainsFunc(lanes, func(l *lane) bool { return l.settled < l.surged }) {
 		return 0
 	}
-	return max(0, k.surge.last.Add(surgeQueue).Sub(now))
+	return max(0, s.last.Add(surgeQueue).Sub(now))
 }

@@ -85,6 +85,12 @@ func (s *survey) add(p *pair, l *lane, size, copies int) {
 	s.targets = append(s.targets, &target{pair: p, lane: l, size: size, copies: copies})
 }
 
+func (s *survey) addLanes(lanes laneList) {
+	for _, l := range lanes.paired() {
+		s.add(l.pair, l, 0, 1)
+	}
+}
+
 func (s *survey) addCandidates(pairs []*pair, size, copies int) {
 	for _, p := range pairs {
 		s.add(p, nil, size, copies)
@@ -95,106 +101,108 @@ func (s *survey) addCandidates(pairs []*pair, size, copies int) {
 // current reports whether t's lane is still on the pair that was probed.
 func (t *target) current() bool { return t.lane != nil && t.lane.pair == t.pair }
 
-// clean returns the candidates that answered every probe and are still free, quickest first.
-// Those that failed lately, or may be on a flapping path, come last, and a search does without them.
-func (k *link) clean(s *survey) []*target {
-	var found, risky []*target
-	for _, t := range s.targets {
-		switch {
-		case t.lane != nil || t.witness != 0 || t.got < t.sent || inUse(k.lanes, t.pair.path):
-		case k.pairs.fallen.safe(t.pair) && s.deadline.Sub(t.pair.failed) > holdDown:
-			found = append(found, t)
-		case s.purpose != searching:
-			risky = append(risky, t)
-		}
-	}
-	// Delays within the noise count as equal, so that all hosts do not choose alike.
-	slices.SortStableFunc(found, func(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) })
-	return append(found, risky...)
+// byDelay counts delays within the noise as equal, so that all hosts do not choose alike.
+func byDelay(a, b *target) int { return int(a.pair.delay/delayMargin - b.pair.delay/delayMargin) }
+
+// surveyor sends a link's probes, and matches echoes to them.
+type surveyor struct {
+	peer   *peer
+	fallen *fallen
+	// open are the surveys that are running, or may still hear late echoes.
+	open    []*survey
+	probeID uint32
 }
 
-func (k *link) start(s *survey, now mono.Time) {
+func (v *surveyor) start(s *survey, now mono.Time) {
 	if s.choosing {
-		k.pairs.fallen.summon(s, now)
+		v.fallen.summon(s, now)
 	}
 	total := 0
 	for _, t := range s.targets {
 		total += t.copies * s.waves
 	}
-	if k.probeID+uint32(total)+1 < k.probeID {
-		k.probeID = 0
+	if v.probeID+uint32(total)+1 < v.probeID {
+		v.probeID = 0
 	}
-	s.firstID = k.probeID + 1
-	k.probeID += uint32(total)
-	k.surveys = append(k.surveys, s)
-	k.sendWave(s, now)
+	s.firstID = v.probeID + 1
+	v.probeID += uint32(total)
+	v.open = append(v.open, s)
+	v.sendWave(s, now)
 }
 
-func (k *link) running(p purpose) bool {
-	return slices.ContainsFunc(k.surveys, func(s *survey) bool { return s.purpose == p && !s.over })
+func (v *surveyor) running(p purpose) bool {
+	return slices.ContainsFunc(v.open, func(s *survey) bool { return s.purpose == p && !s.over })
 }
 
-func (k *link) sendWave(s *survey, now mono.Time) {
+func (v *surveyor) sendWave(s *survey, now mono.Time) {
 	left := now
 	for _, t := range s.targets {
 		for range t.copies {
-			left = k.send(t.pair.path, &wire.Probe{ID: s.firstID + uint32(len(s.probes)), Urgent: s.urgent}, t.size, now)
+			left = v.peer.send(t.pair.path, &wire.Probe{ID: s.firstID + uint32(len(s.probes)), Urgent: s.urgent}, t.size, now)
 			s.probes = append(s.probes, probe{target: t, wave: s.wave, left: left})
 			t.sent++
-			k.m.stats.ProbeBytes += uint64(t.size + probeOverhead)
+			v.peer.host.stats.ProbeBytes += uint64(t.size + probeOverhead)
 		}
 	}
 	s.wave++
-	s.nextWave, s.deadline = left.Add(s.gap), left.Add(k.timeout(s.patience))
+	s.nextWave, s.deadline = left.Add(s.gap), left.Add(v.peer.timeout(s.patience))
 }
 
-func (k *link) runSurveys(now mono.Time) {
-	for _, s := range k.surveys { // then may append; those wait for the next step
+func (v *surveyor) run(now mono.Time) {
+	for _, s := range v.open { // then may append; those wait for the next step
 		switch {
 		case s.over:
 		case s.wave < s.waves:
 			if now >= s.nextWave {
-				k.sendWave(s, now)
+				v.sendWave(s, now)
 			}
-		case now >= s.end(now) || s.answered == len(s.probes) || s.enough != nil && s.enough(s):
-			k.finish(s, now)
+		case now >= s.due(now) || s.answered == len(s.probes) || s.enough != nil && s.enough(s):
+			v.finish(s, now)
 		}
 	}
-	k.surveys = slices.DeleteFunc(k.surveys, func(s *survey) bool {
-		return s.over && (s.answered == len(s.probes) || now.Sub(s.deadline) >= lateEchoes)
+	v.open = slices.DeleteFunc(v.open, func(s *survey) bool {
+		return s.over && (s.answered == len(s.probes) || now >= s.due(now))
 	})
 }
 
-// end returns when the wait for the last wave's echoes is over, as things stand.
-func (s *survey) end(now mono.Time) mono.Time {
-	if s.answered == 0 && s.hush != nil {
+// due returns when the next wave goes, the wait for echoes ends, or the survey is forgotten, as things stand.
+func (s *survey) due(now mono.Time) mono.Time {
+	switch {
+	case s.over:
+		return s.deadline.Add(lateEchoes)
+	case s.wave < s.waves:
+		return s.nextWave
+	case s.answered == 0 && s.hush != nil:
 		return s.deadline.Add(s.hush(now))
 	}
 	return s.deadline
 }
 
-func (k *link) surveysDue(now mono.Time) mono.Time {
+func (v *surveyor) due(now mono.Time) mono.Time {
 	next := mono.Never
-	for _, s := range k.surveys {
-		switch {
-		case s.over:
-			next = min(next, s.deadline.Add(lateEchoes))
-		case s.wave < s.waves:
-			next = min(next, s.nextWave)
-		default:
-			next = min(next, s.end(now))
-		}
+	for _, s := range v.open {
+		next = min(next, s.due(now))
 	}
 	return next
 }
 
-func (k *link) finish(s *survey, now mono.Time) {
+func (v *surveyor) finish(s *survey, now mono.Time) {
 	s.over = true
 	for _, t := range s.targets {
 		t.measure(now)
 	}
-	k.pairs.fallen.hear(s, now)
+	v.fallen.hear(s, now)
 	s.then(s, now)
+}
+
+// endPings answers those who wait for a link that has been removed.
+func (v *surveyor) endPings() {
+	for _, s := range v.open {
+		if s.purpose == pinging && !s.over {
+			s.over = true
+			s.then(s, s.deadline)
+		}
+	}
 }
 
 // measure updates the pair's delay and queue.
@@ -221,17 +229,17 @@ func (t *target) measure(now mono.Time) {
 	p.queue = delays[max(0, len(delays)-2)] - p.floor
 }
 
-func (k *link) heardEchoes(echoes []wire.Echo, now mono.Time) {
+func (v *surveyor) heardEchoes(echoes []wire.Echo, now mono.Time) {
 	for _, e := range echoes {
-		for _, s := range k.surveys {
+		for _, s := range v.open {
 			if i := e.ID - s.firstID; i < uint32(len(s.probes)) && !s.probes[i].answered {
-				k.heardEcho(s, &s.probes[i], e.Arrived, now)
+				v.heardEcho(s, &s.probes[i], e.Arrived, now)
 			}
 		}
 	}
 }
 
-func (k *link) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
+func (v *surveyor) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
 	t, rtt := p.target, min(max(now.Sub(p.left), 0), maxRTT)
 	p.answered = true
 	s.answered++
@@ -240,11 +248,11 @@ func (k *link) heardEcho(s *survey, p *probe, arrived int64, now mono.Time) {
 	if !t.timed[p.wave] {
 		t.delays[p.wave], t.timed[p.wave] = time.Duration(arrived-int64(p.left)), true
 	}
-	k.noteRTT(rtt, now)
+	v.peer.noteRTT(rtt, now)
 	if s.over && rtt > s.deadline.Sub(p.left)+stallSlack {
-		k.share.Late(rtt, now)
+		v.peer.share.Late(rtt, now)
 	}
 	if !s.over && s.wave == s.waves {
-		s.deadline = s.probes[len(s.probes)-1].left.Add(max(k.timeout(s.patience), rtt+s.patience))
+		s.deadline = s.probes[len(s.probes)-1].left.Add(max(v.peer.timeout(s.patience), rtt+s.patience))
 	}
 }

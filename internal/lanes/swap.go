@@ -21,11 +21,16 @@ const (
 	maxSwapRest   = time.Minute
 )
 
-// swap gives the long paths to the lanes whose windows can fill them. TCP that has
+// swaps gives the long paths to the lanes whose windows can fill them. TCP that has
 // lost packets with a small window takes many seconds to grow into a long path,
 // but fills a short one as it is; and a window that stands in a queue has enough to spare.
-func (k *link) swap(s *survey, loaded []*target, now mono.Time) (moved bool) {
-	if now < k.search.swaps.at {
+type swaps struct {
+	*common
+	rest backoff
+}
+
+func (w *swaps) swap(s *survey, loaded []*target, now mono.Time) (moved bool) {
+	if now < w.rest.at {
 		return false
 	}
 	trip := s.trips()
@@ -46,13 +51,13 @@ func (k *link) swap(s *survey, loaded []*target, now mono.Time) (moved bool) {
 			}
 		}
 		if chosen != nil {
-			k.steer(far.lane, chosen.pair, reasonSwapped, now)
-			k.steer(chosen.lane, far.pair, reasonSwapped, now)
+			w.mover.steer(far.lane, chosen.pair, reasonSwapped, now)
+			w.mover.steer(chosen.lane, far.pair, reasonSwapped, now)
 			moved = true
 		}
 	}
 	if moved {
-		k.search.swaps.fail(k.m.opts.Rand, firstSwapRest, maxSwapRest, now)
+		w.rest.fail(w.host.Rand, firstSwapRest, maxSwapRest, now)
 	}
 	return moved
 }

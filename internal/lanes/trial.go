@@ -35,8 +35,14 @@ type trial struct {
 	marked mono.Time // when measuring began, or 0 while settling
 	bytes  uint64    // sent by then
 
-	keen int     // quick tries used since the last success
-	rest backoff // spaces out the moves that need no trial
+	keen int // quick tries used since the last success
+}
+
+// trials starts and judges the trials of a link's lanes.
+type trials struct {
+	*common
+	// rest spaces them out for lanes that are already as fast as any.
+	rest backoff
 }
 
 // peakRate is the fastest that any lane of the host has lately gone.
@@ -52,14 +58,14 @@ func (p *peakRate) note(rate float64, now mono.Time) float64 {
 
 func (l *lane) goodput() float64 { return l.txRate * (1 - l.loss) }
 
-func (k *link) trialPeriod() time.Duration { return max(trialPeriod, trialRTTs*k.rtt) }
+func (ts *trials) period() time.Duration { return max(trialPeriod, trialRTTs*ts.peer.rtt) }
 
-// startTrial tries the slowest lane that is due, of loaded, which is fastest first.
-func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool {
+// start tries the slowest lane that is due, of loaded, which is fastest first.
+func (ts *trials) start(loaded []*target, free *[]*target, now mono.Time) bool {
 	if len(loaded) == 0 || len(*free) == 0 {
 		return false
 	}
-	peak := k.m.best.note(loaded[0].lane.goodput(), now)
+	peak := ts.host.best.note(loaded[0].lane.goodput(), now)
 	// A path that one of our lanes does not quite fill looks free, and is no place for a lane that is doing well.
 	allFull := !slices.ContainsFunc(loaded, func(t *target) bool { return !t.lane.full() })
 	var chosen *lane
@@ -69,37 +75,38 @@ func (k *link) startTrial(loaded []*target, free *[]*target, now mono.Time) bool
 			return false // one at a time, or each would spoil the other's figures
 		}
 		keen := l.goodput() < laggard*peak && tr.keen < keenTries
-		settled := now.Sub(l.movedAt) >= 2*k.trialPeriod()
+		settled := now.Sub(l.movedAt) >= 2*ts.period()
 		// A window that fills a long path would overflow a much shorter one, and come back too small.
 		delay := (*free)[0].pair.delay
 		if l.full() && settled && delay <= l.pair.delay+2*delayMargin &&
-			(keen || allFull && delay > l.pair.floor-farMargin && now >= k.search.trials.at && now.Sub(l.movedAt) >= firstTrialRetry) {
+			(keen || allFull && delay > l.pair.floor-farMargin && now >= ts.rest.at && now.Sub(l.movedAt) >= firstTrialRetry) {
 			chosen = l
 		}
 	}
 	// Hosts that share a queue all see the same free path. Half of them wait.
-	if chosen == nil || chosen.pair.queued() && k.m.opts.Rand.IntN(2) == 0 {
+	if chosen == nil || chosen.pair.queued() && ts.host.Rand.IntN(2) == 0 {
 		return chosen != nil
 	}
 	tr := &chosen.trial
-	tr.from, tr.before, tr.marked, tr.due = chosen.pair, chosen.goodput(), 0, now.Add(k.trialPeriod())
-	k.steer(chosen, take(free), reasonTrial, now)
+	tr.from, tr.before, tr.marked, tr.due = chosen.pair, chosen.goodput(), 0, now.Add(ts.period())
+	ts.mover.steer(chosen, take(free), reasonTrial, now)
 	return true
 }
 
-// judgeTrials returns when it is next due.
-func (k *link) judgeTrials(now mono.Time) mono.Time {
+// judge calls ended for each trial that is over, and returns when it is next due.
+func (ts *trials) judge(ended func(mono.Time), now mono.Time) mono.Time {
 	next := mono.Never
-	for _, l := range k.lanes {
+	for _, l := range ts.lanes {
 		tr := &l.trial
 		switch {
 		case tr.from == nil:
 			continue
 		case now < tr.due:
 		case tr.marked == 0:
-			tr.marked, tr.bytes, tr.due = now, l.Traffic().TxBytes, now.Add(k.trialPeriod())
+			tr.marked, tr.bytes, tr.due = now, l.Traffic().TxBytes, now.Add(ts.period())
 		default:
-			k.judgeTrial(l, now)
+			ended(now)
+			ts.conclude(l, now)
 			continue
 		}
 		next = min(next, tr.due)
@@ -107,18 +114,18 @@ func (k *link) judgeTrials(now mono.Time) mono.Time {
 	return next
 }
 
-func (k *link) judgeTrial(l *lane, now mono.Time) {
+func (ts *trials) conclude(l *lane, now mono.Time) {
 	tr, from := &l.trial, l.trial.from
 	rate := 8 * float64(l.Traffic().TxBytes-tr.bytes) / now.Sub(tr.marked).Seconds() * (1 - l.loss)
 	tr.from = nil
-	if k.search.hurry(now); rate > trialGain*tr.before {
-		k.search.trials, tr.keen = backoff{}, 0
+	if rate > trialGain*tr.before {
+		ts.rest, tr.keen = backoff{}, 0
 		return
 	}
-	if tr.keen++; tr.keen >= keenTries || tr.before >= laggard*k.m.best.rate {
-		k.search.trials.fail(k.m.opts.Rand, 2*firstTrialRetry, maxTrialRetry, now)
+	if tr.keen++; tr.keen >= keenTries || tr.before >= laggard*ts.host.best.rate {
+		ts.rest.fail(ts.host.Rand, 2*firstTrialRetry, maxTrialRetry, now)
 	}
-	if rate < trialLoss*tr.before && k.loaded(l) && k.delivering(l, now) && !inUse(k.lanes, from.path) {
-		k.steer(l, from, reasonBack, now)
+	if rate < trialLoss*tr.before && ts.demand.loaded(l) && ts.peer.delivering(l, now) && !ts.lanes.uses(from.path) {
+		ts.mover.steer(l, from, reasonBack, now)
 	}
 }

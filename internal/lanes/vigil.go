@@ -19,39 +19,35 @@ const (
 // Otherwise a dead lane is found only by losing a packet on it, and a TCP flow
 // that is backing off pays for each such packet with a doubled wait.
 type vigil struct {
+	*common
 	until mono.Time
 	next  backoff
 }
 
 // alarm starts a vigil, or prolongs it. Its own lost probes raise alarms, so
 // without data it must rest for long enough that the peer's ends too. A link that has long had none needs no vigil.
-func (k *link) alarm(now mono.Time) {
-	a, v := k.tunnel.Activity(), &k.vigil
+func (v *vigil) alarm(now mono.Time) {
+	a := v.peer.tunnel.Activity()
 	if idle := now.Sub(max(a.DataHeard, a.DataSpoke)); idle < vigilSpan || idle < longestBackoff && now.Sub(v.until) > 2*vigilSpan {
 		v.until = now.Add(vigilSpan)
 	}
 }
 
 // patrol returns when it is next due.
-func (k *link) patrol(now mono.Time) mono.Time {
-	v := &k.vigil
-	if now >= v.until || k.running(patrolling) || !k.tunnel.Primary() {
+func (v *vigil) patrol(now mono.Time) mono.Time {
+	if now >= v.until || v.surveys.running(patrolling) || !v.peer.tunnel.Primary() {
 		return mono.Never
 	}
 	if now < v.next.at {
 		return v.next.at
 	}
-	if v.next.fail(k.m.opts.Rand, patrolGap, patrolGap, now); k.frugal(now) {
+	if v.next.fail(v.host.Rand, patrolGap, patrolGap, now); v.peer.overloaded(now) {
 		return v.next.at
 	}
 	s := &survey{purpose: patrolling, waves: 1, patience: checkPatience, then: patrolled}
-	for _, l := range k.lanes {
-		if l.pair != nil && l.suspicion == trusted && !k.delivering(l, now) {
-			s.add(l.pair, l, 0, 1)
-		}
-	}
+	s.addLanes(v.lanes.where(func(l *lane) bool { return l.suspicion == trusted && !v.peer.delivering(l, now) }))
 	if len(s.targets) > 0 {
-		k.start(s, now)
+		v.surveys.start(s, now)
 	}
 	return v.next.at
 }

@@ -33,6 +33,10 @@ const (
 // way keeps the queue on the base's path short when transfers fill every path. CUBIC
 // fills a queue until it loses a packet, so the lane that shares that path drops one early.
 type way struct {
+	*common
+	purse  *purse
+	search *search
+
 	seen  plane.Traffic // the base's, at the last beat
 	light uint64        // what light flows had sent, at the last beat
 	// until is when the last call is forgotten.
@@ -43,12 +47,12 @@ type way struct {
 	next  mono.Time
 }
 
-func (k *link) watchCalls(now mono.Time) {
-	w, sent := &k.way, k.lanes[0].traffic
+func (w *way) watchCalls(now mono.Time) {
+	sent := w.lanes[0].traffic
 	packets, bytes := sent.TxPackets-w.seen.TxPackets, sent.TxBytes-w.seen.TxBytes
-	light := k.tunnel.Placer().LightBytes()
+	light := w.demand.placer.LightBytes()
 	// The small packets may be only the acknowledgements of transfers that run the other way.
-	called := packets > 0 && (k.load(k.lanes[0]).Chatty == 0 || light != w.light)
+	called := packets > 0 && (w.demand.load(w.lanes[0]).Chatty == 0 || light != w.light)
 	switch w.seen, w.light = sent, light; {
 	case bytes > packets*callSize:
 		w.until = 0
@@ -63,30 +67,30 @@ func (p *pair) longQueue() bool {
 	return queue > max(shortQueue, p.rtt-queue)
 }
 
-// giveWay watches the base's queue while it carries calls, and returns when it is next due.
-func (k *link) giveWay(now mono.Time) mono.Time {
-	w, base := &k.way, k.lanes[0]
-	if now >= w.until || now < k.search.young || bits.OnesCount64(k.search.loaded) < 2 ||
-		!k.heavy() || k.home.Relay != nil || k.running(givingWay) {
+// give watches the base's queue while it carries calls, and returns when it is next due.
+func (w *way) give(now mono.Time) mono.Time {
+	base := w.lanes[0]
+	if now >= w.until || now < w.search.young || bits.OnesCount64(w.search.loaded) < 2 ||
+		!w.demand.heavy() || w.peer.relayed() || w.surveys.running(givingWay) {
 		return mono.Never
 	}
 	if now < w.next {
 		return w.next
 	}
-	if w.next = now.Add(wayGap); !k.settle(now) {
+	if w.next = now.Add(wayGap); !w.purse.settle(now) {
 		return w.next
 	}
-	s := &survey{purpose: givingWay, waves: 1, gap: wayWaveGap, patience: searchPatience, then: k.sawWay}
+	s := &survey{purpose: givingWay, waves: 1, gap: wayWaveGap, patience: searchPatience, then: w.saw}
 	if s.add(base.pair, base, 0, 1); !w.calm {
 		s.waves = wayWaves
-		s.addLanes(slices.DeleteFunc(slices.Clone(k.lanes), func(l *lane) bool { return !k.loaded(l) }))
+		s.addLanes(w.lanes.where(w.demand.loaded))
 	}
-	k.probe(s, now)
+	w.purse.probe(s, now)
 	return mono.Never
 }
 
-func (k *link) sawWay(s *survey, now mono.Time) {
-	w, base := &k.way, s.targets[0]
+func (w *way) saw(s *survey, now mono.Time) {
+	base := s.targets[0]
 	switch w.calm = base.got == 0 || !base.current() || !base.pair.longQueue(); {
 	case w.calm:
 		w.turns = 0

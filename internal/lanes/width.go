@@ -14,44 +14,50 @@ const (
 	widenGap   = 30 * time.Second
 )
 
-// width is how long a packet the paths carry, when that is less than the
-// device's MTU. It is found by probing, as ICMP and fragments may both be dropped.
+// width is how long a packet the paths carry, when that is less than the device's MTU.
 type width struct {
-	limit   int // 0 for none
-	full    int // 0 until fullSize is asked
-	checked mono.Time
+	peer  *peer
+	limit int // 0 for none
+	full  int // 0 until fullSize is asked
 }
 
 // fullSize returns the longest packet that the device may yield for the peer.
-func (k *link) fullSize() int {
-	if w, opts := &k.width, &k.m.opts; w.full == 0 {
+func (w *width) fullSize() int {
+	if opts := w.peer.host; w.full == 0 {
 		if w.full = opts.MTU; opts.RouteMTU != nil {
-			w.full = max(w.full, opts.RouteMTU(k.tunnel))
+			w.full = max(w.full, opts.RouteMTU(w.peer.tunnel))
 		}
 	}
-	return k.width.full
+	return w.full
 }
 
 // probeSize returns the size with which a pair must be proved.
-func (k *link) probeSize() int {
-	if k.width.limit != 0 {
-		return min(k.width.limit, k.fullSize())
+func (w *width) probeSize() int {
+	if w.limit != 0 {
+		return min(w.limit, w.fullSize())
 	}
-	return k.fullSize()
+	return w.fullSize()
+}
+
+// sizer finds the width by probing, as ICMP and fragments may both be dropped.
+type sizer struct {
+	*common
+	furnisher *furnisher
+	checked   mono.Time
 }
 
 // narrow measures a pair that passes small probes, when none passes full ones.
-func (k *link) narrow(p *pair, now mono.Time) { k.measureWidth(p, minWidth, k.probeSize(), now) }
+func (z *sizer) narrow(p *pair, now mono.Time) { z.measure(p, minWidth, z.width.probeSize(), now) }
 
 // widen looks now and then for a narrow path having gone away.
-func (k *link) widen(now mono.Time) {
-	if w := &k.width; w.limit != 0 && k.busy && now.Sub(w.checked) > widenGap {
-		k.measureWidth(k.lanes[0].pair, w.limit, k.fullSize(), now)
+func (z *sizer) widen(now mono.Time) {
+	if z.width.limit != 0 && z.demand.busy && now.Sub(z.checked) > widenGap {
+		z.measure(z.lanes[0].pair, z.width.limit, z.width.fullSize(), now)
 	}
 }
 
-func (k *link) measureWidth(p *pair, low, high int, now mono.Time) {
-	k.width.checked = now
+func (z *sizer) measure(p *pair, low, high int, now mono.Time) {
+	z.checked = now
 	step := max(1, (high-low+widthSteps-1)/widthSteps)
 	s := &survey{purpose: sizing, waves: 2, gap: checkGap, patience: checkPatience}
 	for size := low; size < high+step; size += step {
@@ -67,26 +73,26 @@ func (k *link) measureWidth(p *pair, low, high int, now mono.Time) {
 		if widest == 0 {
 			return
 		}
-		k.setWidth(widest, now)
+		z.setWidth(widest, now)
 		if step > 1 && widest < high {
-			k.measureWidth(p, widest, min(widest+step-1, high), now)
+			z.measure(p, widest, min(widest+step-1, high), now)
 		}
 	}
-	k.start(s, now)
+	z.surveys.start(s, now)
 }
 
-func (k *link) setWidth(limit int, now mono.Time) {
-	if limit >= k.fullSize() {
+func (z *sizer) setWidth(limit int, now mono.Time) {
+	if limit >= z.width.fullSize() {
 		limit = 0
 	}
-	if limit == k.width.limit {
+	if limit == z.width.limit {
 		return
 	}
-	k.width.limit = limit
-	k.tunnel.SetMTU(limit)
-	k.m.opts.Log.Info("path width changed", "peer", k.name, "mtu", k.probeSize())
-	for _, l := range k.suspects() {
+	z.width.limit = limit
+	z.peer.tunnel.SetMTU(limit)
+	z.host.Log.Info("path width changed", "peer", z.peer.name, "mtu", z.width.probeSize())
+	for _, l := range z.lanes.suspects() {
 		l.acquit(now)
 	}
-	k.opening.furnishing = backoff{}
+	z.furnisher.restart()
 }
