@@ -80,7 +80,7 @@ func newLink(h *host, t *plane.Tunnel, name string, share ration.Share, now mono
 // resetSearch renews the parts that last only as long as the lanes do.
 func (k *link) resetSearch() {
 	c := &k.common
-	k.purse = purse{common: c}
+	k.purse = purse{common: c, counted: k.purse.counted} // what was sent before has been paid in
 	k.search = search{common: c, purse: &k.purse, trials: trials{common: c}, swaps: swaps{common: c}}
 	k.glance = glance{common: c, purse: &k.purse}
 }
