@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
@@ -86,55 +85,6 @@ type peer struct {
 	time uint64
 	// outbid says that an unknown index has caused a handshake, which it may do once.
 	outbid bool
-}
-
-// roundTrip times test requests. They carry nothing to match a reply by, so, as
-// in Karn's algorithm, only one that was alone in flight gives a sample, and
-// otherwise the estimate backs off until one is.
-type roundTrip struct {
-	// last was measured at a time, and least is the shortest ever.
-	last, least time.Duration
-	at          mono.Time
-	// since is when the first of the unanswered requests left.
-	since      mono.Time
-	unanswered int
-	// stragglers says that replies to earlier requests may still come.
-	stragglers bool
-}
-
-func (r *roundTrip) set(took time.Duration, now mono.Time) {
-	if r.at == 0 || took < r.least {
-		r.least = took
-	}
-	r.last, r.at = took, now
-}
-
-// expected leaves out a queue that was seen long ago. A handshake in a storm may be the only measure of an idle tunnel.
-func (r *roundTrip) expected(now mono.Time) time.Duration {
-	// A Watch that expects a long path still outwaits a satellite's.
-	const fresh, longPath = 3 * time.Second, 150 * time.Millisecond
-	if now.Sub(r.at) < fresh {
-		return r.last
-	}
-	return min(r.least, longPath)
-}
-
-func (r *roundTrip) asked(now mono.Time) {
-	if r.unanswered++; r.unanswered == 1 {
-		r.since = now
-	}
-}
-
-func (r *roundTrip) answered(now mono.Time) {
-	switch {
-	case r.unanswered == 0:
-		return
-	case r.unanswered > 1:
-		r.set(min(now.Sub(r.since), 2*r.last+quickGap), now)
-	case !r.stragglers:
-		r.set(now.Sub(r.since), now)
-	}
-	r.stragglers, r.unanswered = r.unanswered > 1, 0
 }
 
 // table finds tunnels. Only the roster adds and removes them.

@@ -175,6 +175,27 @@ func TestOutageDoesNotSlowTheNextFailover(t *testing.T) {
 	})
 }
 
+// Each outage is too short to move the tunnel.
+func TestFlappingDoesNotSlowTheNextFailover(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, 200)}
+		s.run(3 * second)
+		out, _ := s.links(a, b)
+		for range 20 {
+			out.Dead = true
+			s.run(170 * ms)
+			out.Dead = false
+			s.run(130 * ms)
+		}
+		flows[0].Stall()
+		out, _ = s.links(a, b)
+		out.Dead = true
+		s.run(3 * second)
+		s.stallsAtMost(550*ms, flows)
+	})
+}
+
 func TestSmallFilesAreNotOutweighedByProbes(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

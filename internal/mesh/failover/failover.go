@@ -45,9 +45,6 @@ const (
 	// longestTrip bounds what a long round trip adds to one wait.
 	longestTrip = 500 * time.Millisecond
 
-	// longQueue is more than a transfer or a run of losses usually adds to the wait for an answer.
-	longQueue = 400 * time.Millisecond
-
 	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
 	widestRound = 64
 	// thriftyRound ends a search that needs only to step around one dead path of several.
@@ -113,8 +110,7 @@ type Watch struct {
 	fruitless bool
 	// waited counts only time in which this process ran. It is negative during a rest.
 	waited time.Duration
-	// slowest is a fading maximum of the wait for an answer. Queues and loss both raise it.
-	slowest time.Duration
+	delay delay
 	// cursor is the last pool slot tried.
 	cursor int
 	search *search
@@ -161,9 +157,9 @@ func firstWait(rtt time.Duration) time.Duration { return max(retry, min(2*rtt, I
 func (w *Watch) Step(now mono.Time, v View) Plan {
 	elapsed := now.Sub(w.stepped)
 	if !w.awake {
-		w.slowest >>= elapsed / idleHalfLife
+		w.delay.slowest >>= elapsed / idleHalfLife
 	}
-	w.stepped, w.awake, w.thrifty = now, true, v.Thrift > 0 || w.slowest > longQueue || w.fruitless
+	w.stepped, w.awake, w.thrifty = now, true, v.Thrift > 0 || w.delay.long() || w.fruitless
 	switch {
 	case w.search != nil:
 		return w.round(now, v)
@@ -172,6 +168,7 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 		return Plan{Port: v.Port, Next: mono.Never}
 	case w.asked == 0:
 		w.asked, w.waited = now, 0
+		w.delay.begin()
 		return w.ask(v, firstWait(v.RTT), now)
 	case w.waited < 0:
 		gap := w.interval()
@@ -208,11 +205,12 @@ func (w *Watch) interval() time.Duration {
 
 func (w *Watch) ask(v View, gap time.Duration, now mono.Time) Plan {
 	w.gap = gap
+	w.delay.requests++
 	return Plan{Tests: []int{v.Port}, Port: v.Port, Next: now.Add(gap)}
 }
 
 func (w *Watch) patience(v View) time.Duration {
-	patience := leastPatience + 3*max(w.slowest, v.RTT) + v.Thrift
+	patience := leastPatience + 3*max(w.delay.slowest, v.RTT) + v.Thrift
 	if v.Hearing {
 		patience += hearingPatience
 	}
@@ -227,7 +225,7 @@ func (w *Watch) patience(v View) time.Duration {
 func (w *Watch) round(now mono.Time, v View) Plan {
 	s := w.search
 	widest := widestRound
-	if v.Queued || w.slowest > longQueue || w.fruitless {
+	if v.Queued || w.delay.long() || w.fruitless {
 		widest = thriftyRound
 	}
 	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widest || v.Ports < 2 {
@@ -271,9 +269,10 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	w.fruitless = false
 	switch s := w.search; {
 	case asked == 0:
+		w.delay.reply()
 		return Plan{Port: current, Next: now.Add(w.interval())}, w.awake
 	case s == nil:
-		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.slowest && !w.thrifty, now) && v.Ports > 1 && !v.Lighthouse {
+		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.delay.slowest && !w.thrifty, now) && v.Ports > 1 && !v.Lighthouse {
 			w.proven = 0 // the replies proved nothing of the data
 			return w.begin(now, v, true), true
 		}
@@ -281,7 +280,8 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 		if w.waited < 0 {
 			plan.Late = now.Sub(asked)
 		} else {
-			w.timed(now)
+			// An answer after a search may only have ended an outage, and a pause of our own is no delay either.
+			w.delay.answered(min(now.Sub(asked), w.waited+w.gap+retry))
 		}
 		w.asked, w.proven = 0, asked
 		return plan, true
@@ -298,17 +298,6 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 		s.found = slot
 		return Plan{}, false
 	}
-}
-
-// timed takes an answer that came before any search. One that came later may only have ended an outage.
-// The slowest climbs by steps, so that one pause of the peer slows the next failover only a little.
-func (w *Watch) timed(now mono.Time) {
-	took := min(now.Sub(w.asked), w.waited+w.gap+retry) // which leaves out a pause of our own
-	faded := w.slowest - w.slowest/32
-	if w.slowest > longQueue && took < longQueue/2 { // the queue has gone
-		faded = w.slowest / 2
-	}
-	w.slowest = max(min(took, 2*w.slowest+Interval), faded)
 }
 
 // Reset forgets the unanswered requests, because the tunnel has a new address.
