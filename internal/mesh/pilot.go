@@ -26,8 +26,8 @@ const (
 	knockGap       = 2500 * time.Millisecond
 	knockDoublings = 4
 	knockPatience  = time.Minute
-	// narrowKnock is long, as a knock cannot tell whether a path still drops long packets.
-	narrowKnock = 5 * time.Minute
+	// blindKnock is long, as a knock cannot tell whether a path that answers still loses data.
+	blindKnock = 5 * time.Minute
 	// The search for a direct or preferred address slows from firstScout to lastScout.
 	firstScout = 100 * time.Millisecond
 	lastScout  = 3200 * time.Millisecond
@@ -72,7 +72,7 @@ type pilot struct {
 func (p *pilot) adopt(t *tunnel, now mono.Time) {
 	c := &t.course
 	c.step = p.timers.New(func(now mono.Time) { p.step(t, now) })
-	c.knock = p.timers.New(func(now mono.Time) { p.knock(t, now) })
+	c.knock = p.timers.New(func(now mono.Time) { p.knockHome(t, now) })
 	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
 	c.queried, c.scoutGap = now, firstScout
 	t.SetRTT(t.rtt.last)
@@ -213,6 +213,9 @@ func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
 	for _, path.Port = range plan.Tests {
 		p.testOn(t, path, now)
 	}
+	if len(plan.Knocks) > 0 {
+		p.knockFrom(t, now, plan.Knocks...)
+	}
 	if path.Port = plan.Port; path != t.Path() {
 		t.SetPath(path)
 	}
@@ -250,16 +253,16 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 	}
 	moved := searching && plan.Port != origin
 	if moved {
-		p.share(t).Found(now)
-		p.count.PortMoves++
-		why := "the path stopped answering"
-		if t.course.watch.Narrow() {
-			if why = "the path lost long packets"; origin == 0 {
-				t.course.knock.Set(now.Add(narrowKnock))
-			}
+		fault := t.course.watch.Fault()
+		if fault != failover.Lossy {
+			p.share(t).Found(now)
 		}
+		if fault != failover.Silent && origin == 0 {
+			t.course.knock.Set(now.Add(blindKnock))
+		}
+		p.count.PortMoves++
 		before.Port = origin
-		p.move(t, before, t.Path(), why, now)
+		p.move(t, before, t.Path(), string(fault), now)
 	}
 	// After crossed handshakes, or by swapping back to a replaced tunnel, the peer may be sending on one
 	// of our spares, even a closed one if the close was lost, and it roams each tunnel apart.

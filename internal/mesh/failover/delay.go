@@ -1,6 +1,10 @@
 package failover
 
-import "time"
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
 
 // longQueue is more than a transfer usually adds to the wait for an answer.
 const longQueue = 400 * time.Millisecond
@@ -13,6 +17,8 @@ type delay struct {
 	// requests counts those of the present wait. Once that is over, each reply adds share to explained.
 	requests         int
 	share, explained time.Duration
+	// lastDue is when the last of those replies can be expected.
+	lastDue mono.Time
 }
 
 func (d *delay) long() bool { return d.slowest > longQueue }
@@ -22,7 +28,8 @@ func (d *delay) begin() { *d = delay{slowest: d.slowest} }
 
 // answered takes the reply that ends a wait. The slowest climbs by steps, so
 // that one pause of the peer slows the next failover only a little.
-func (d *delay) answered(took time.Duration) {
+func (d *delay) answered(took time.Duration, now mono.Time) {
+	d.lastDue = now.Add(took * 3 / 2)
 	d.share = min(took, 2*d.slowest+Interval) / time.Duration(d.requests)
 	if d.long() && took < longQueue/2 { // the queue has gone
 		d.slowest /= 2
@@ -30,6 +37,14 @@ func (d *delay) answered(took time.Duration) {
 		d.slowest -= d.slowest / 32
 	}
 	d.reply()
+}
+
+// drained returns when no more replies can be expected.
+func (d *delay) drained() mono.Time {
+	if d.requests == 0 {
+		return 0
+	}
+	return d.lastDue
 }
 
 // reply takes any reply to the requests of a wait that is over.

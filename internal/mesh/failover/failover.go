@@ -3,15 +3,11 @@
 // A stock peer sends no reports and knows one address for us, but it answers
 // test requests, and it roams to the source of any packet that it accepts. So
 // while data flows a Watch asks a few times a second, and when the answers stop
-// it asks from other local ports, which routers hash onto other paths. A reply
+// it searches among other local ports, which routers hash onto other paths. A reply
 // comes to the port that asked, and so proves both directions.
 //
-// A path may also answer every request and drop all that is longer. The data's own
-// losses show that, and start a search that passes over the present port.
-//
-// The peer ignores a roam back to its previous address for 2 s. So each round
-// ends on the port that data takes, and a port that the peer will not return to
-// is first pushed out of its memory by requests from others.
+// A path may also answer every request, and yet drop all that is longer or be full of
+// others' traffic. The data's own losses show that, and start a search too.
 package failover
 
 import (
@@ -42,20 +38,6 @@ const (
 	// lighthousePatience is long, since a lighthouse hands out the port it last saw.
 	lighthousePatience = 1400 * time.Millisecond
 
-	// longestTrip bounds what a long round trip adds to one wait.
-	longestTrip = 500 * time.Millisecond
-
-	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
-	widestRound = 64
-	// thriftyRound ends a search that needs only to step around one dead path of several.
-	thriftyRound = 4
-	// widePause gives a peer that is only busy time to answer, before the rounds that cost it most.
-	widePause  = 150 * time.Millisecond
-	mostRounds = 16
-	// lostRound is when a search has failed for long enough to doubt the peer itself.
-	lostRound = 5
-	// shunRounds is how long a search passes over a port that answers but carries no data.
-	shunRounds = 2
 	// rest follows a search that found nothing.
 	rest = 2 * time.Second
 )
@@ -81,6 +63,8 @@ type View struct {
 type Plan struct {
 	// Tests are the port slots to send one test request from, in order.
 	Tests []int
+	// Knocks are the slots to knock from: to send what the peer answers without roaming.
+	Knocks []int
 	// Port is the slot that the tunnel sends from now.
 	Port int
 	// Lost says that moving has not helped: the peer may be gone or elsewhere.
@@ -110,28 +94,17 @@ type Watch struct {
 	fruitless bool
 	// waited counts only time in which this process ran. It is negative during a rest.
 	waited time.Duration
-	delay delay
+	delay  delay
 	// cursor is the last pool slot tried.
 	cursor int
 	search *search
-	gauge  gauge
-	narrow bool
+	// fault is why the last search began.
+	fault Fault
+	gauge gauge
 }
 
-type search struct {
-	origin, round, width int
-	// found is a slot that was answered while data took another, or -1.
-	found int
-	// returned says that the last round went back to such a slot. If that fails,
-	// the peer is taken to be refusing the roam.
-	returned bool
-}
-
-// Narrow reports whether the last search began because the path answered tests but did not carry data.
-func (w *Watch) Narrow() bool { return w.narrow }
-
-// shuns reports whether the present round passes over the origin.
-func (w *Watch) shuns() bool { return w.narrow && w.search.round <= shunRounds }
+// Fault returns why the last search began.
+func (w *Watch) Fault() Fault { return w.fault }
 
 // Searching reports whether the tunnel's port is only being tried, and if so
 // the port that the search began from.
@@ -188,12 +161,7 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 		w.waited = -rest
 		return Plan{Port: v.Port, Lost: true, Next: now.Add(Interval)}
 	}
-	return w.begin(now, v, false)
-}
-
-func (w *Watch) begin(now mono.Time, v View, narrow bool) Plan {
-	w.search, w.narrow, w.gauge.calm = &search{origin: v.Port, width: 1, found: -1}, narrow, 0
-	return w.round(now, v)
+	return w.begin(now, v, Silent)
 }
 
 func (w *Watch) interval() time.Duration {
@@ -202,6 +170,9 @@ func (w *Watch) interval() time.Duration {
 	}
 	return Interval
 }
+
+// next returns when to begin another wait. A late reply to the last would end it falsely soon.
+func (w *Watch) next(now mono.Time) mono.Time { return max(now.Add(w.interval()), w.delay.drained()) }
 
 func (w *Watch) ask(v View, gap time.Duration, now mono.Time) Plan {
 	w.gap = gap
@@ -220,49 +191,6 @@ func (w *Watch) patience(v View) time.Duration {
 	return min(patience, mostPatience)
 }
 
-// round asks from twice as many ports as the last one did, or returns to a port
-// that answered. It asks from the origin first, so a false alarm ends there.
-func (w *Watch) round(now mono.Time, v View) Plan {
-	s := w.search
-	widest := widestRound
-	if v.Queued || w.delay.long() || w.fruitless {
-		widest = thriftyRound
-	}
-	if s.round++; s.round > mostRounds || s.found < 0 && !s.returned && s.width > widest || v.Ports < 2 {
-		w.search, w.waited, w.fruitless = nil, -rest, true
-		return Plan{Tests: []int{s.origin}, Port: s.origin, Lost: true, Next: now.Add(Interval)}
-	}
-	var tests []int
-	if !w.shuns() {
-		tests = append(tests, s.origin)
-	}
-	switch {
-	case s.found >= 0:
-		tests, s.found, s.returned = []int{s.found}, -1, true
-	case s.returned:
-		tests, s.returned = append(tests, w.fresh(v), w.fresh(v), v.Port), false
-	default:
-		for range min(s.width, v.Ports-1) {
-			tests = append(tests, w.fresh(v))
-		}
-		s.width *= 2
-	}
-	wait := 60*time.Millisecond + min(v.RTT*3/2, longestTrip)
-	if len(tests) > thriftyRound+1 && s.round <= lostRound {
-		wait += widePause
-	}
-	return Plan{Tests: tests, Port: tests[len(tests)-1], Lost: s.round == lostRound, Next: now.Add(wait)}
-}
-
-// fresh returns the next pool slot in rotation.
-func (w *Watch) fresh(v View) int {
-	w.cursor = w.cursor%(v.Ports-1) + 1
-	if w.shuns() && w.cursor == w.search.origin {
-		w.cursor = w.cursor%(v.Ports-1) + 1
-	}
-	return w.cursor
-}
-
 // Reply takes a test reply that came to a port slot. It returns false if that changes nothing.
 func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	asked, current := w.asked, v.Port
@@ -270,20 +198,21 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	switch s := w.search; {
 	case asked == 0:
 		w.delay.reply()
-		return Plan{Port: current, Next: now.Add(w.interval())}, w.awake
+		return Plan{Port: current, Next: w.next(now)}, w.awake
 	case s == nil:
-		if w.gauge.read(v.Signs, now.Sub(asked) < leastPatience/2+w.delay.slowest && !w.thrifty, now) && v.Ports > 1 && !v.Lighthouse {
+		prompt := now.Sub(asked) < leastPatience/2+w.delay.slowest && !w.thrifty
+		if fault := w.gauge.read(v.Signs, prompt, now); fault != sound && v.Ports > 1 && !v.Lighthouse {
 			w.proven = 0 // the replies proved nothing of the data
-			return w.begin(now, v, true), true
+			return w.begin(now, v, fault), true
 		}
-		plan := Plan{Port: current, Next: now.Add(w.interval())}
+		plan := Plan{Port: current}
 		if w.waited < 0 {
 			plan.Late = now.Sub(asked)
 		} else {
 			// An answer after a search may only have ended an outage, and a pause of our own is no delay either.
-			w.delay.answered(min(now.Sub(asked), w.waited+w.gap+retry))
+			w.delay.answered(min(now.Sub(asked), w.waited+w.gap+retry), now)
 		}
-		w.asked, w.proven = 0, asked
+		w.asked, w.proven, plan.Next = 0, asked, w.next(now)
 		return plan, true
 	case slot == s.origin && w.shuns():
 		return Plan{}, false
@@ -292,7 +221,7 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 		if slot == s.origin {
 			plan.Late = now.Sub(asked)
 		}
-		w.search, w.asked = nil, 0
+		w.end(slot)
 		return plan, true
 	default:
 		s.found = slot

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"math"
 	"time"
 
 	"laneway/internal/mono"
@@ -13,55 +14,108 @@ const (
 	strikeLife = time.Second
 	// longMemory is how lately long datagrams must have come. Before that, the loss may be of any size.
 	longMemory = 10 * time.Second
-	// The pause after leaving a path doubles, since every path may be as bad, or the fault not the path's.
+
+	// A path is lossy once it has lost mostExcess datagrams beyond fairLoss, which a loss of 1% does
+	// about once in a million losses. One burst counts for burstExcess at most.
+	fairLoss    = 0.03
+	mostExcess  = 7
+	burstExcess = 3
+	// nearPeak is more than the peer gets of a path that it shares with one other transfer.
+	// peakLife is how fast its highest rate is forgotten.
+	nearPeak = 0.75
+	peakLife = 2 * time.Minute
+
+	// The pause after leaving a path doubles, since every path may be as bad, or the fault
+	// not the path's. It halves again for each pauseLife without trouble.
 	firstPause = 250 * time.Millisecond
 	lastPause  = time.Minute
+	pauseLife  = 3 * time.Second
 )
 
-// Signs is a tunnel's running totals of what test requests, being short, cannot show.
+// Signs is a tunnel's running totals of what test requests, being short and few, cannot show.
 type Signs struct {
-	// Lost counts the peer's datagrams that never came. Long rises when long ones do.
-	Lost, Long uint32
+	// Came and Lost count the peer's datagrams. Long rises when long ones come.
+	Came, Lost, Long uint32
 	// Futile rises while a long TCP segment of ours stays unanswered after several copies.
 	Futile uint32
 }
 
-// gauge finds a path that answers tests but does not carry data.
+// gauge finds a path that answers tests but does not carry data well.
 type gauge struct {
-	last Signs
+	last   Signs
+	lastAt mono.Time
 	// calm counts the prompt replies in a row. An outage shows the same signs, but delays those.
-	calm             int
-	strikes          int
-	struck, lastLong mono.Time
+	calm       int
+	narrowness narrowness
+	lossiness  lossiness
 
 	pause time.Duration
 	left  mono.Time
 }
 
-// read takes the signs at a reply, and reports whether to leave the path.
-func (g *gauge) read(s Signs, prompt bool, now mono.Time) bool {
-	last := g.last
-	if g.last = s; s.Long != last.Long {
-		g.strikes, g.lastLong = 0, now
-	}
+// reading is the change in Signs between two replies.
+type reading struct {
+	came, lost   int32
+	long, futile bool
+	calm         bool
+	took         time.Duration
+}
+
+// read takes the signs at a reply, and returns the fault for which to leave the path.
+func (g *gauge) read(s Signs, prompt bool, now mono.Time) Fault {
 	if g.calm++; !prompt {
 		g.calm = 0
 	}
-	if g.calm < 2 || now.Sub(g.struck) > strikeLife {
-		g.strikes = 0
+	r := reading{
+		came: int32(s.Came - g.last.Came), lost: int32(s.Lost - g.last.Lost), long: s.Long != g.last.Long,
+		futile: s.Futile != g.last.Futile, calm: g.calm >= 2, took: now.Sub(g.lastAt),
 	}
-	if g.calm < 2 {
+	g.last, g.lastAt = s, now
+	narrow, lossy := g.narrowness.take(r, now), g.lossiness.take(r)
+	free := now.Sub(g.left) - g.pause
+	if !narrow && !lossy || free < 0 {
+		return sound
+	}
+	g.pause, g.left = min(max(2*g.pause>>(free/pauseLife), firstPause), lastPause), now
+	if narrow {
+		return Narrow
+	}
+	return Lossy
+}
+
+// giveUp says that no other port would do.
+func (g *gauge) giveUp() { g.pause = min(4*g.pause+pauseLife, lastPause) }
+
+// narrowness is the evidence that a path drops long datagrams.
+type narrowness struct {
+	strikes          int
+	struck, lastLong mono.Time
+}
+
+func (n *narrowness) take(r reading, now mono.Time) bool {
+	if r.long {
+		n.lastLong = now
+	}
+	if r.long || !r.calm || now.Sub(n.struck) > strikeLife {
+		n.strikes = 0
+	}
+	if r.calm && r.lost > 0 && !r.long && n.lastLong != 0 && now.Sub(n.lastLong) < longMemory {
+		n.strikes, n.struck = n.strikes+1, now
+	}
+	return r.calm && (n.strikes >= strikesOut || r.futile)
+}
+
+// lossiness is the evidence that a path keeps losing datagrams, through no fault of the peer's.
+// A peer near its highest rate may be filling the queue itself, and would fill any other.
+type lossiness struct{ excess, peak float64 }
+
+func (l *lossiness) take(r reading) bool {
+	rate := float64(r.came) / max(r.took, Interval/2).Seconds()
+	l.peak = max(rate, l.peak*math.Exp(-r.took.Seconds()/peakLife.Seconds()))
+	if !r.calm || rate > nearPeak*l.peak {
+		l.excess = 0
 		return false
 	}
-	if int32(s.Lost-last.Lost) > 0 && s.Long == last.Long && g.lastLong != 0 && now.Sub(g.lastLong) < longMemory {
-		g.strikes, g.struck = g.strikes+1, now
-	}
-	if g.strikes < strikesOut && s.Futile == last.Futile || now.Sub(g.left) < g.pause {
-		return false
-	}
-	if now.Sub(g.left) > g.pause+lastPause {
-		g.pause = 0
-	}
-	g.pause, g.left = min(max(2*g.pause, firstPause), lastPause), now
-	return true
+	l.excess = min(max(0, l.excess+min(float64(r.lost)-fairLoss*float64(r.came+r.lost), burstExcess)), mostExcess)
+	return l.excess == mostExcess
 }
