@@ -195,11 +195,11 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 }
 
 func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
-	act := t.Activity()
+	act, signs := t.Activity(), t.Signs()
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.expected(now), Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
 		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
-		Signs: failover.Signs(t.Signs()),
+		Signs: failover.Signs{Came: uint32(act.RxPackets), Lost: signs.Lost, Long: signs.Long, Futile: signs.Futile},
 	}
 	if t.relayed() {
 		view.Ports = 1

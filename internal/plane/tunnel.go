@@ -234,10 +234,10 @@ func (t *Tunnel) Activity() Activity {
 	return a
 }
 
-// Signs is running totals that show what a path to a stock peer does to data.
+// Signs is running totals that show a path to a stock peer dropping long datagrams.
 type Signs struct {
-	// Came and Lost count the peer's datagrams. Long rises when long ones come.
-	Came, Lost, Long uint32
+	// Lost counts the peer's datagrams that never came. Long rises when long ones do.
+	Lost, Long uint32
 	// Futile rises while a long TCP segment of ours stays unanswered after several copies.
 	Futile uint32
 }
@@ -245,7 +245,7 @@ type Signs struct {
 // Signs may be called from any goroutine.
 func (t *Tunnel) Signs() Signs {
 	both := t.stockRx.progress.Load()
-	return Signs{Came: uint32(both), Lost: uint32(both>>32) - uint32(both), Long: t.long.Load(), Futile: t.futile.Load()}
+	return Signs{Lost: uint32(both>>32) - uint32(both), Long: t.long.Load(), Futile: t.futile.Load()}
 }
 
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.
