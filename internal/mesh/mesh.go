@@ -4,7 +4,7 @@
 // A Mesh belongs to one goroutine, and owns no socket, goroutine or clock. Its
 // driver passes it the plane's events, calls Tick at Deadline, and runs its Jobs.
 // Given the same calls and randomness, it does the same things. Apart from
-// Reload, Close and the listings, no call's cost grows with the number of peers.
+// Reload, Close, a roll call and the listings, no call's cost grows with the number of peers.
 //
 // The work is shared by small machines, and New is where they are joined:
 //
@@ -13,6 +13,7 @@
 //	roster      which of a peer's tunnels is primary, and how each ends
 //	keeper      liveness, trust and renewal
 //	pilot       roaming, and failover toward stock peers
+//	rollCall    a check of idle stock peers, when a path has died
 //	relays      relay set-up, in all three roles
 //	finder      the driver of lighthouse.Discovery
 //	recvErrors  the unauthenticated hint, in both directions
@@ -53,6 +54,7 @@ type Mesh struct {
 	responder  responder
 	keeper     keeper
 	pilot      pilot
+	rollCall   rollCall
 	relays     relays
 	finder     finder
 	recvErrors recvErrors
@@ -122,6 +124,8 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		local: l, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, knocks: map[wire.Index]*tunnel{},
 		lost: func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
 	}
+	m.rollCall = rollCall{local: l, table: m.table, pilot: &m.pilot, timer: l.timers.New(m.rollCall.next)}
+	l.carrying.PathDied = m.rollCall.want
 	m.relays = relays{
 		local: l, roster: &m.roster, ready: m.dialer.relayReady,
 		dial: m.dialer.startForRelay, byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},

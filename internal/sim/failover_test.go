@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -88,6 +89,31 @@ func TestPathThatDiedWhileIdle(t *testing.T) {
 		out.Dead, back.Dead = true, true
 		s.resume(tcpRetry, []*sim.Flow{s.AddFlow(a, b, 200*ms, 100)})
 	})
+}
+
+// The hub learns of the dead path from the one tunnel that is in use.
+func TestIdleStockPeersAreLedOffADeadPath(t *testing.T) {
+	for name, busy := range map[string]int{"stock is busy": 0, "laneway is busy": 1} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				hub, clients := s.hub(100, config.OpenOnDemand)
+				s.AddFlow(clients[busy], hub, 20*ms, 200)
+				s.AddFlow(hub, clients[busy], 20*ms, 200)
+				s.run(second)
+				_, back := s.links(hub, clients[busy])
+				back.Dead = true
+				s.run(s.upTo(2 * second))
+				var pulls []*sim.Pull
+				for _, h := range clients {
+					if h.Stock {
+						pulls = append(pulls, s.AddPull(h, hub, 1, second))
+					}
+				}
+				s.run(5 * second)
+				s.allDone(pulls)
+			})
+		})
+	}
 }
 
 func TestLanesSurviveBadPaths(t *testing.T) {

@@ -30,6 +30,9 @@ const (
 
 // Ration is a host's view of its silent peers. The zero Ration has seen none.
 type Ration struct {
+	// PathDied, if set, is told of each Found that counts.
+	PathDied func(now mono.Time)
+
 	silent [Few]silence
 	// Each of these holds until its time.
 	crowded, found, late mono.Time
@@ -117,8 +120,11 @@ func (s Share) Patience(now mono.Time) time.Duration {
 // Found notes that one path answered while another stayed silent. A full queue
 // can do that too, so it counts only if no answer has just come late.
 func (r *Ration) Found(now mono.Time) {
-	if now >= r.late {
-		r.found = now.Add(proofTime)
+	if now < r.late {
+		return
+	}
+	if r.found = now.Add(proofTime); r.PathDied != nil {
+		r.PathDied(now)
 	}
 }
 
