@@ -104,7 +104,7 @@ func (a *answers) answer(now mono.Time) mono.Time {
 // chargeFanOut charges an answer on many pairs to its allowance, and returns false if that is spent.
 func (a *answers) chargeFanOut(now mono.Time) bool {
 	allowance, burst, cost := &a.fanOuts, urgentBurst*urgentCost, urgentCost
-	if a.peer.share.Silent(now); a.peer.overloaded(now) {
+	if a.peer.share.NoteSilence(now); a.peer.overloaded(now) {
 		allowance, burst, cost = &a.host.fanOuts, overloadedBurst*overloadedCost, overloadedCost
 	}
 	if allowance.fill(time.Second, burst, now); a.peer.overload(now) >= overloadSeen || allowance.level <= 0 {

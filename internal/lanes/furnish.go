@@ -79,7 +79,7 @@ func (f *furnisher) furnished(s *survey, now mono.Time) {
 		return
 	}
 	if s.answered == 0 {
-		f.peer.share.Silent(now)
+		f.peer.share.NoteSilence(now)
 	}
 	f.pairs.judgePool(s, now)
 	limit := maxFurnishRetry

@@ -96,7 +96,7 @@ func (l *lane) await(sent uint64, p *peer, now mono.Time) {
 		l.waiting = now
 	} else if now.Sub(l.waiting) >= p.timeout(stallSlack) {
 		l.doubt(stalled, now)
-		p.share.Silent(now)
+		p.share.NoteSilence(now)
 	}
 }
 

@@ -161,7 +161,7 @@ func (ps *pairs) heardPunch(msg *wire.Punch, now mono.Time) {
 	if ps.peer.relayed() || now.Sub(ps.obliged) < punchGap/2 {
 		return
 	}
-	if ps.peer.share.Silent(now); ps.peer.overloaded(now) {
+	if ps.peer.share.NoteSilence(now); ps.peer.overloaded(now) {
 		return
 	}
 	ps.obliged = now

@@ -122,7 +122,7 @@ func (r *repair) checked(s *survey, now mono.Time) {
 	if len(bad) == 0 {
 		return
 	}
-	if r.peer.share.Silent(now); !r.peer.overloaded(now) && r.demand.heavy() {
+	if r.peer.share.NoteSilence(now); !r.peer.overloaded(now) && r.demand.heavy() {
 		r.warn(bad, now)
 	}
 	r.startRepair(r.lanes.suspects(), now)
@@ -184,7 +184,7 @@ func (r *repair) repaired(s *survey, now mono.Time) {
 		r.silent = 0
 	} else {
 		r.silent++
-		r.peer.share.Silent(now)
+		r.peer.share.NoteSilence(now)
 	}
 	bad, found := r.sift(s, now), r.pairs.clean(s)
 	if len(bad) == 0 {

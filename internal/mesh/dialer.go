@@ -194,7 +194,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	// Hosts that stay away must not make a crowd.
 	share := d.finding.For(dl.addr)
 	if !dl.again {
-		share.Silent(now)
+		share.NoteSilence(now)
 	}
 	frugal := share.Frugal(now)
 	if len(dl.tried) > 0 {

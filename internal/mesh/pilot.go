@@ -189,7 +189,7 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 	}
 	t.SetRTT(t.rtt.last)
 	if t.course.watch.Overdue(t.rtt.expected(now), now) {
-		p.share(t).Silent(now)
+		p.share(t).NoteSilence(now)
 	}
 	p.follow(t, t.course.watch.Step(now, p.view(t, now)), now)
 }

@@ -58,8 +58,8 @@ type Share struct {
 // For returns a peer's Share.
 func (r *Ration) For(peer netip.Addr) Share { return Share{r, peer} }
 
-// Silent notes that the peer has left something unanswered, and returns Frugal.
-func (s Share) Silent(now mono.Time) bool {
+// NoteSilence records that the peer has left something unanswered.
+func (s Share) NoteSilence(now mono.Time) {
 	slot := s.slot(now)
 	if slot == nil {
 		slot = &s.silent[0]
@@ -74,12 +74,11 @@ func (s Share) Silent(now mono.Time) bool {
 		*slot = silence{peer: s.peer}
 	}
 	slot.at, slot.inCrowd = now, slot.inCrowd || now < s.crowded
-	return s.Frugal(now)
 }
 
 // Spare takes the peer for overloaded, until it has left nothing unanswered for a while.
 func (s Share) Spare(now mono.Time) {
-	s.Silent(now)
+	s.NoteSilence(now)
 	slot := s.slot(now)
 	slot.inCrowd, slot.slow = true, true
 }

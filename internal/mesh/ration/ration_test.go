@@ -16,7 +16,7 @@ func at(d time.Duration) mono.Time { return mono.Start.Add(d) }
 func crowd() *ration.Ration {
 	r := new(ration.Ration)
 	for n := range ration.Few + 1 {
-		r.For(peer(n)).Silent(at(0))
+		r.For(peer(n)).NoteSilence(at(0))
 	}
 	return r
 }
@@ -24,7 +24,8 @@ func crowd() *ration.Ration {
 func TestFewPeersAreNeverACrowd(t *testing.T) {
 	var r ration.Ration
 	for step := range 1000 {
-		if r.For(peer(step % ration.Few)).Silent(at(time.Duration(step) * 10 * time.Millisecond)) {
+		share, now := r.For(peer(step%ration.Few)), at(time.Duration(step)*10*time.Millisecond)
+		if share.NoteSilence(now); share.Frugal(now) {
 			t.Fatalf("frugal at step %d", step)
 		}
 	}
@@ -33,7 +34,8 @@ func TestFewPeersAreNeverACrowd(t *testing.T) {
 func TestPeersThatFallSilentFarApartAreNoCrowd(t *testing.T) {
 	var r ration.Ration
 	for n := range 100 {
-		if r.For(peer(n)).Silent(at(time.Duration(n) * time.Second)) {
+		share, now := r.For(peer(n)), at(time.Duration(n)*time.Second)
+		if share.NoteSilence(now); share.Frugal(now) {
 			t.Fatalf("frugal at peer %d", n)
 		}
 	}
@@ -45,7 +47,7 @@ func TestLastOfACrowdIsSparedUntilItRests(t *testing.T) {
 	if other.Patience(at(0)) == 0 {
 		t.Error("a crowd adds no patience")
 	}
-	if !last.Silent(at(8*time.Second)) || other.Frugal(at(8*time.Second)) {
+	if last.NoteSilence(at(8 * time.Second)); !last.Frugal(at(8*time.Second)) || other.Frugal(at(8*time.Second)) {
 		t.Error("only the last of the crowd should still be spared")
 	}
 	if last.Frugal(at(20 * time.Second)) {
