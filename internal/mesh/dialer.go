@@ -40,7 +40,7 @@ const (
 // path is dead. The last figure repeats. With data waiting, the default pool is
 // covered by 2.1 s; a host that answers within 300 ms never sees any of it.
 var (
-	urgentDetours  = []int{0, 1, 3, 8, 32, 84, 4}
+	urgentDetours  = []int{0, 1, 3, 12, 48, 64, 4}
 	patientDetours = []int{0, 0, 0, 1, 2, 4}
 )
 
@@ -94,9 +94,10 @@ type dial struct {
 	attempt  *handshake.Attempt
 	attempts int
 	// rounds counts the retries that had an address, and detours the pool ports that they left from.
-	rounds, detours int
-	sent            mono.Time
-	tried           []netip.AddrPort
+	// Those run on from firstPort, so that they cover the pool whatever other dials do.
+	rounds, detours, firstPort int
+	sent                       mono.Time
+	tried                      []netip.AddrPort
 
 	// replies holds messages 2. A job is reading the first.
 	replies []reply
@@ -128,7 +129,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	if addr.Is6() {
 		version = cert.Version2
 	}
-	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr)}
+	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), firstPort: d.cursor}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
 	d.count.Initiated++
@@ -222,7 +223,7 @@ func (d *dialer) detour(dl *dial, frugal bool, now mono.Time) {
 	}
 	for range n {
 		for _, remote := range dl.tried[:min(len(dl.tried), detourRemotes)] {
-			d.send(dl, plane.Path{Port: 1 + d.cursor%(len(d.ports)-1), Addr: remote}, now)
+			d.send(dl, plane.Path{Port: 1 + (dl.firstPort+dl.detours)%(len(d.ports)-1), Addr: remote}, now)
 		}
 		dl.detours++
 		d.cursor++

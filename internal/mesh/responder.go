@@ -194,7 +194,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	}
 	// Stock takes the reply's source for our address, and a firewall may keep it
 	// out there, so it gets a detour later and more rarely.
-	detours, flags := min(a.copies, 4), uint16(wire.FlagAway)
+	detours, flags := min(2*a.copies, 8), uint16(wire.FlagAway)
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
