@@ -169,15 +169,24 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 		version string
 		kind    chaos.Kind
 		listens bool // we only receive, so nothing of ours goes unanswered
+		deaf    bool // it sends no recv_error, and so answers no knock
 	}
-	cases := map[string]scenario{"only stock sends": {stock.Latest, chaos.OtherWay, true}}
+	cases := map[string]scenario{
+		"only stock sends":       {version: stock.Latest, kind: chaos.OtherWay, listens: true},
+		"stock answers no knock": {version: stock.Latest, kind: chaos.OtherWay, deaf: true},
+	}
 	for _, version := range stock.Versions() {
-		cases[version+" way there"], cases[version+" way back"] = scenario{version, chaos.OneWay, false}, scenario{version, chaos.OtherWay, false}
+		cases[version+" way there"] = scenario{version: version, kind: chaos.OneWay}
+		cases[version+" way back"] = scenario{version: version, kind: chaos.OtherWay}
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, c.version))
+			o := roomyIfStock(t, c.version)
+			if c.deaf {
+				o.Settings = o.Settings.With(lab.Settings{"listen.send_recv_error": "never"})
+			}
+			l, n := newFleet(t, lab.Options{}, software(t, ours), o)
 			a, b := n[0], n[1]
 			capture, err := b.Host.Capture()
 			check(t, err)
@@ -206,6 +215,43 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pathBack returns the path from a stock peer to the port that n has chosen.
+func (n node) pathBack(l *lab.Lab, peer node) int {
+	return l.PathOf(peer.Host.Endpoint(), netip.AddrPortFrom(n.Host.Underlay(), n.peer(peer).Base.LocalPort))
+}
+
+func TestStockPeerIsLedOffALossyPath(t *testing.T) {
+	t.Parallel()
+	l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, stock.Latest))
+	a, b := n[0], n[1]
+	a.reach(b, patience)
+	startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP).finish() // which shows what the peer can send
+	light := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 300, Sizes: []int{1200}})
+	lossy := a.pathBack(l, b)
+	check(t, l.SetPath(lossy, lab.Reverse, lab.Path{Loss: 0.1}))
+	eventually(t, patience, func() error {
+		if a.pathBack(l, b) == lossy {
+			return errors.New("the tunnel is still on the lossy path")
+		}
+		return nil
+	})
+	light.finish().onceInOrder().stallsAtMost(failoverLimit)
+}
+
+func TestIdleStockPeerIsLedOffAPathThatIsKnownToBeDead(t *testing.T) {
+	t.Parallel()
+	l, n := newFleet(t, lab.Options{}, software(t, ours), software(t, stock.Latest), software(t, stock.Latest))
+	a, busy, idle := n[0], n[1], n[2]
+	a.reach(idle, patience)
+	a.reach(busy, patience)
+	load := startLoad(t, a.v4(), busy.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100})
+	time.Sleep(2 * time.Second) // by when the idle tunnel is no longer watched
+	inflict(t, l, chaos.Blackhole, a.pathBack(l, idle), a.pathBack(l, busy))
+	time.Sleep(200 * time.Millisecond)
+	idle.reach(a, failoverLimit)
+	load.finish().stallsAtMost(failoverLimit)
 }
 
 func TestHealthyLanesStayUp(t *testing.T) {
