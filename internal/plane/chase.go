@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/offload"
 	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/turn"
@@ -26,10 +25,6 @@ const (
 	futileCopies = 4
 	// overdue is when TCP would have sent again by itself, had its timeout not been long.
 	overdue = 400 * time.Millisecond
-	// nudgeGap outlasts the half second in which Linux answers only one keep-alive.
-	nudgeGap = 550 * time.Millisecond
-	// flightSize is more than a frail flow usually has unacknowledged.
-	flightSize = 1 << 20
 	// fullSegment is the least payload that suggests a sender with more to send.
 	fullSegment = 1000
 
@@ -99,13 +94,6 @@ func (all *chasers) expire(w *writer, now mono.Time) mono.Time {
 	return mono.Time(all.due.Load())
 }
 
-// nudge is a TCP keep-alive, with its virtio header. A stock peer keeps no tails, so when its
-// acknowledgement is lost only a new packet draws another, and the tail must not be delivered twice.
-type nudge struct {
-	tunnel *Tunnel
-	packet []byte
-}
-
 func (all *chasers) visit(w *writer, ts *tails, now mono.Time) (due mono.Time, nudges []nudge) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
@@ -150,9 +138,8 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 		return nil
 	case age >= overdue:
 		doubted = true
-		if stock && connected(heard, sent, all.plain[info.L4:]) && now.Sub(k.nudged) >= nudgeGap && t.heard.get() > now.Add(-overdue) {
-			k.nudged = now
-			keepAlive = packet.AppendKeepAlive(make([]byte, offload.HeaderLen), all.plain, &info, lowest(heard, sent))
+		if stock {
+			keepAlive = k.nudge(all.plain, &info, heard, sent, now)
 		}
 	}
 	if sent.Length >= fullSegment && k.copies >= futileCopies {
@@ -162,10 +149,14 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 		k.copies++
 		w.repeat(k.leg, k.leg.lane.livePath(), []*tail{k}, now)
 	}
-	// Unequal gaps keep the copies out of step with whatever fills the queue.
-	jitter := time.Duration((k.seq+uint64(age/chaseTick))*0x9e3779b97f4a7c15>>60) * age / 64
-	k.due = onTick(now.Add(max(min(gap+jitter, nudgeGap/2), time.Duration(t.rtt.Load()))))
+	k.due = onTick(now.Add(max(min(gap+k.jitter(age), nudgeGap/2), time.Duration(t.rtt.Load()))))
 	return keepAlive
+}
+
+// jitter returns up to a quarter of age. Unequal gaps keep the copies out of step with whatever fills the queue.
+func (k *tail) jitter(age time.Duration) time.Duration {
+	const fibonacciHash = 0x9e3779b97f4a7c15
+	return time.Duration((k.seq+uint64(age/chaseTick))*fibonacciHash>>60) * age / 64
 }
 
 // read unseals k into all.plain, which spares the senders from parsing what is seldom needed.
@@ -185,26 +176,6 @@ func answers(heard, sent packet.Segment) bool {
 	beyond := int32(heard.Ack - sent.End())
 	// What was heard before a SYN belongs to another connection.
 	return heard.Flags&packet.ACK != 0 && (beyond == 0 || beyond > 0 && sent.Flags&packet.SYN == 0)
-}
-
-// connected reports whether two segments are of one open connection, so that no keep-alive is made for stray packets.
-func connected(heard, sent packet.Segment, header []byte) bool {
-	near := func(a, b uint32) bool { return a-b+flightSize < 2*flightSize }
-	switch {
-	case sent.Flags&(packet.ACK|packet.SYN) != packet.ACK:
-		return false
-	case heard == packet.Segment{}: // a restart or a long back-off has outlasted the guard's memory
-		return packet.EchoesTimestamp(header)
-	}
-	return heard.Flags&packet.ACK != 0 && near(heard.Ack, sent.Seq) && near(sent.Ack, heard.Seq)
-}
-
-// lowest returns the first sequence number that is not known to have arrived.
-func lowest(heard, sent packet.Segment) uint32 {
-	if heard.Flags&packet.ACK != 0 && int32(heard.Ack-sent.Seq) < 0 {
-		return heard.Ack
-	}
-	return sent.Seq
 }
 
 func (k *tail) inReach() bool {
