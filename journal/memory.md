@@ -3,7 +3,8 @@
 Under `lanelab chaos` a daemon's resident memory rose about 1 MiB a minute, and kills kept every process too young to show where that ends.
 
 **No leak was found, and nothing was changed.** The growth is send buffers reaching their high-water marks, and a little of it the firewall's table filling.
-Both have bounds. The rise slows, but had not stopped after 45 minutes, so the ceiling rests on the code and not on a measurement.
+Both have bounds. On paths of 50 Mbit/s, resident memory [levelled off](#two-longer-lives) at about 51 MiB after 35 minutes. On paths of 200 Mbit/s it was still rising
+after 41, at 85 MiB, so there the ceiling rests on the code and not on a measurement.
 
 ## A run of 45 minutes
 
@@ -47,3 +48,37 @@ To tell that from parcels that leak, B was run with a build that dropped every a
 a writer's list of datagrams, and a parcel's trains. All three were cleared together, so their shares are not known. Each is of bounded length, and is overwritten by the next batch as large.
 
 Trimming would save under 10 MiB here, but would put allocation back on the packet path. Its cost in speed was not measured.
+
+## Two longer lives
+
+Commit `9d72c36`, unaltered, with six hosts on 4 shared vCPUs for each run. Each seed was found by searching `chaos.Schedule` for one that never kills `laneway2`.
+That host still met pauses, partitions, path faults and its peers' restarts.
+
+```sh
+export GODEBUG=memprofilerate=32768
+lanelab chaos --seed 2100187 --duration 55m --path-mbit 50 --real-clients --record slow.json
+lanelab chaos --seed 184267 --duration 42m --path-mbit 200 --record fast.json
+```
+
+`VmRSS` and `laneway status --json` were read once a minute. The heap includes garbage. A heap profile, which forces a collection, was taken
+every 5 minutes in the first run, and at minutes 20 and 41 in the second.
+
+| Minute | 50 Mbit/s: resident, MiB | Heap, MiB | 200 Mbit/s: resident, MiB | Heap, MiB |
+|---|---|---|---|---|
+| 1 | 39.6 | 11.2 | 44.5 | 14.3 |
+| 10 | 44.8 | 13.0 | 61.8 | 24.1 |
+| 20 | 49.1 | 15.2 | 67.5 | 27.2 |
+| 30 | 49.3 | 15.6 | 73.1 | 31.0 |
+| 35 | 50.9 | 16.6 | 77.8 | 33.2 |
+| 41 | 51.2 | 15.8 | 84.6 | 33.0 |
+| 50 | 51.1 | 15.9 | | |
+| 55 | 51.7 | 16.1 | | |
+
+- **At 50 Mbit/s it levelled off.** From minute 35 to 55 every reading lay between 50.2 and 51.9 MiB, and the live heap between 16,038 and 16,966 kB.
+- **At 200 Mbit/s it did not.** From minute 20 to 41 it grew 0.8 MiB a minute. The live heap grew by 6,281 kB: 5,004 kB in `parcel.extend`, and under 300 kB at any other site.
+- Arrays of 104 kB or more went from about 75 to 109 in that time. The 24 threads' own parcels account for 48 at most. The rest must be in the pool, in pacers, or
+  behind the scratch pointers described above; which was not measured.
+- Descriptors stayed at 172. Goroutines went from 37 to 39 and to 40, as the pump started helpers, which it keeps. No table had a trend after minute 12.
+
+The second run held all five promises. The first broke the fourth once: TCP from a Nebula 1.11.1 host stalled for 9.2 s at 40m10s, while a path with 30% loss,
+a blackhole and a flapping path followed one another with overlaps. The other four held.
