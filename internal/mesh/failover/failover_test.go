@@ -253,6 +253,20 @@ func TestLossyPathIsLeftOnlyIfThatMayHelp(t *testing.T) {
 	}
 }
 
+func TestMovesOffLossyPathsDoNotDelayOneOffANarrowPath(t *testing.T) {
+	rng, r := rand.New(rand.NewPCG(1, 0)), newRig(2*time.Millisecond)
+	r.carry(rng, time.Second, 40, 0)
+	for range 300 {
+		r.signs.Lost += 4
+		r.carry(rng, 100*time.Millisecond, 3, 0)
+	}
+	moves := r.moves
+	r.signs.Futile++
+	if r.run(500 * time.Millisecond); moves < 3 || moves > 10 || r.moves != moves+1 {
+		t.Errorf("%d moves in 30 s of loss on every path, and then %d", moves, r.moves-moves)
+	}
+}
+
 func TestSignsOfAnOutageMoveNothing(t *testing.T) {
 	r := newRig(2 * time.Millisecond)
 	r.run(time.Second)

@@ -25,8 +25,7 @@ const (
 	nearPeak = 0.75
 	peakLife = 2 * time.Minute
 
-	// The pause after leaving a path doubles, since every path may be as bad, or the fault
-	// not the path's. It halves again for each pauseLife without trouble.
+	// The pause after leaving a path doubles each time, and halves for each pauseLife without trouble.
 	firstPause = 250 * time.Millisecond
 	lastPause  = time.Minute
 	pauseLife  = 3 * time.Second
@@ -48,9 +47,6 @@ type gauge struct {
 	calm       int
 	narrowness narrowness
 	lossiness  lossiness
-
-	pause time.Duration
-	left  mono.Time
 }
 
 // reading is the change in Signs between two replies.
@@ -72,24 +68,45 @@ func (g *gauge) read(s Signs, prompt bool, now mono.Time) Fault {
 	}
 	g.last, g.lastAt = s, now
 	narrow, lossy := g.narrowness.take(r, now), g.lossiness.take(r)
-	free := now.Sub(g.left) - g.pause
-	if !narrow && !lossy || free < 0 {
-		return sound
-	}
-	g.pause, g.left = min(max(2*g.pause>>(free/pauseLife), firstPause), lastPause), now
-	if narrow {
+	switch {
+	case narrow && g.narrowness.pause.spend(now):
 		return Narrow
+	case lossy && g.lossiness.pause.spend(now):
+		return Lossy
 	}
-	return Lossy
+	return sound
 }
 
 // giveUp says that no other port would do.
-func (g *gauge) giveUp() { g.pause = min(4*g.pause+pauseLife, lastPause) }
+func (g *gauge) giveUp(fault Fault) {
+	p := &g.narrowness.pause
+	if fault == Lossy {
+		p = &g.lossiness.pause
+	}
+	p.length = min(4*p.length+pauseLife, lastPause)
+}
+
+// pause spaces the moves for one fault, since every path may be as bad, or the fault not the path's.
+type pause struct {
+	length time.Duration
+	began  mono.Time
+}
+
+// spend reports whether the pause is over, and if so begins the next.
+func (p *pause) spend(now mono.Time) bool {
+	free := now.Sub(p.began) - p.length
+	if free < 0 {
+		return false
+	}
+	p.length, p.began = min(max(2*p.length>>(free/pauseLife), firstPause), lastPause), now
+	return true
+}
 
 // narrowness is the evidence that a path drops long datagrams.
 type narrowness struct {
 	strikes          int
 	struck, lastLong mono.Time
+	pause            pause
 }
 
 func (n *narrowness) take(r reading, now mono.Time) bool {
@@ -107,7 +124,10 @@ func (n *narrowness) take(r reading, now mono.Time) bool {
 
 // lossiness is the evidence that a path keeps losing datagrams, through no fault of the peer's.
 // A peer near its highest rate may be filling the queue itself, and would fill any other.
-type lossiness struct{ excess, peak float64 }
+type lossiness struct {
+	excess, peak float64
+	pause        pause
+}
 
 func (l *lossiness) take(r reading) bool {
 	rate := float64(r.came) / max(r.took, Interval/2).Seconds()

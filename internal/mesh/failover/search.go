@@ -63,7 +63,7 @@ func (w *Watch) begin(now mono.Time, v View, fault Fault) Plan {
 
 func (w *Watch) end(slot int) {
 	if w.fault != Silent && slot == w.search.origin {
-		w.gauge.giveUp()
+		w.gauge.giveUp(w.fault)
 	}
 	w.search, w.asked = nil, 0
 }
