@@ -15,6 +15,7 @@ import (
 	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/mesh/failover"
 )
 
 const (
@@ -237,6 +238,9 @@ func TestStockPeerIsLedOffALossyPath(t *testing.T) {
 		}
 		return nil
 	})
+	if moves := a.peer(b).Moves; len(moves) == 0 || moves[0].Reason != string(failover.Lossy) {
+		t.Errorf("the moves were %+v", moves)
+	}
 	light.finish().onceInOrder().stallsAtMost(failoverLimit)
 }
 

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/wire"
 )
 
 // Each case needs most of two cores, so none runs beside another test.
@@ -124,6 +125,35 @@ func TestOrderAcrossMoves(t *testing.T) {
 			for _, load := range running.finish() {
 				load.onceInOrder().losesAtMost(c.loss).stallsAtMost(failoverLimit)
 			}
+		})
+	}
+}
+
+// Nebula goes back to a replaced tunnel at its next check, if its address is the lower and the tunnel is still open.
+func TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel(t *testing.T) {
+	t.Parallel()
+	for _, version := range stock.Versions() {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			_, n := newFleet(t, lab.Options{}, roomyIfStock(t, version), software(t, ours))
+			b, a := n[0], n[1]
+			a.reach(b, patience)
+			running := loads{startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP), startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, modestUDP)}
+			capture, err := a.Host.Capture()
+			check(t, err)
+			old := a.peer(b).LocalIndex
+			renew(a, b, a)
+			renewed := time.Now()
+			time.Sleep(6 * time.Second) // past that check
+			for _, d := range capture.Stop() {
+				h, err := wire.ParseHeader(d.Payload)
+				if after := d.Time.Sub(renewed); err == nil && !d.Outgoing && h.Type == wire.TypeData && uint32(h.Index) == old && after > failoverLimit {
+					t.Fatalf("the peer sent on the old tunnel %v after it was replaced", after)
+				}
+			}
+			running.finish()
+			running[0].onceInOrder().stallsAtMost(failoverLimit)
+			running[1].stallsAtMost(failoverLimit)
 		})
 	}
 }

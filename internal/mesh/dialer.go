@@ -32,7 +32,7 @@ const (
 	// over manyDials are under way or answers have lately come late.
 	frugalDetours = 1
 	manyDials     = 16
-	// frugalRequery is then the one attempt that asks the lighthouses again. A dead path to them has been left by then.
+	// frugalRequery is then the one attempt that asks the lighthouses again. A dead path to them has usually been left by then.
 	frugalRequery = 7
 )
 
@@ -201,7 +201,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	if len(dl.tried) > 0 {
 		d.detour(dl, (frugal || dl.again) && (len(d.byAddr) > manyDials || d.finding.Wary(now)), now)
 	}
-	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts%2 == 1
+	overdue := dl.attempts == 5 || len(dl.tried) == 0 && (dl.attempts%2 == 1 || dl.attempts > frugalRequery)
 	if overdue && !frugal || frugal && dl.attempts == frugalRequery {
 		d.query(dl.addr, now)
 	}

@@ -27,7 +27,9 @@ func (p *pilot) knockFrom(t *tunnel, now mono.Time, slots ...int) {
 
 // knockHome asks whether the listen port works again.
 func (p *pilot) knockHome(t *tunnel, now mono.Time) {
-	if _, searching := t.course.watch.Searching(); !searching && t.Path().Port != 0 {
+	_, searching := t.course.watch.Searching()
+	shunned := now < t.course.shunHome && flowing(t.Activity(), shunIdle, now)
+	if !searching && !shunned && t.Path().Port != 0 {
 		p.knockFrom(t, now, 0)
 	}
 	p.arm(t, now)
@@ -39,10 +41,12 @@ func (p *pilot) knocked(index wire.Index, from plane.Path, now mono.Time) bool {
 	if t == nil {
 		return false
 	}
-	delete(p.knocks, index)
 	old := t.Path()
+	if from.Addr != old.Addr {
+		return true
+	}
+	delete(p.knocks, index)
 	switch _, searching := t.course.watch.Searching(); {
-	case from.Addr != old.Addr:
 	case searching:
 		if plan, changed := t.course.watch.Knocked(now, from.Port, p.view(t, now)); changed {
 			p.follow(t, plan, now)

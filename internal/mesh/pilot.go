@@ -26,8 +26,10 @@ const (
 	knockGap       = 2500 * time.Millisecond
 	knockDoublings = 4
 	knockPatience  = time.Minute
-	// blindKnock is long, as a knock cannot tell whether a path that answers still loses data.
-	blindKnock = 5 * time.Minute
+	// A knock cannot tell whether a path that answers still loses data, so there is none for shunTime.
+	// But a tunnel that is idle for shunIdle goes back, before a firewall forgets its pool port.
+	shunTime = 5 * time.Minute
+	shunIdle = 20 * time.Second
 	// The search for a direct or preferred address slows from firstScout to lastScout.
 	firstScout = 100 * time.Millisecond
 	lastScout  = 3200 * time.Millisecond
@@ -50,6 +52,7 @@ type course struct {
 	knock       *timer.Timer
 	knockIndex  wire.Index
 	homecomings int
+	shunHome    mono.Time
 
 	scout    *timer.Timer
 	scoutGap time.Duration
@@ -199,7 +202,7 @@ func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.expected(now), Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
 		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
-		Signs: failover.Signs{Came: uint32(act.RxPackets), Lost: signs.Lost, Long: signs.Long, Futile: signs.Futile},
+		Signs: failover.Signs{Came: t.Came(), Lost: signs.Lost, Long: signs.Long, Futile: signs.Futile},
 	}
 	if t.relayed() {
 		view.Ports = 1
@@ -258,7 +261,7 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 			p.share(t).Found(now)
 		}
 		if fault != failover.Silent && origin == 0 {
-			t.course.knock.Set(now.Add(blindKnock))
+			t.course.shunHome = now.Add(shunTime)
 		}
 		p.count.PortMoves++
 		before.Port = origin
@@ -274,7 +277,7 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 		if moved || guided && spare.Path().Port != plan.Port {
 			spare.SetPath(t.Path())
 			c.astray, c.calls = true, 0
-		} else if !guided || !c.astray || spare.stage != live {
+		} else if !guided || !c.astray {
 			continue
 		}
 		p.call(spare, now)

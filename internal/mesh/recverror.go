@@ -103,6 +103,9 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
 			r.keeper.hint(t, from, now)
+			if t.stage == closing { // our close has arrived, so there is nothing left to call
+				t.course.astray = false
+			}
 		}
 	}
 }

@@ -28,8 +28,9 @@ const (
 	maxAskers = 16
 
 	// When copies still come after detourAfter, our reply's path may be dead, so
-	// it also leaves from pool ports: maxDetours times in all.
+	// it also leaves from pool ports: copyDetours times for one copy, and maxDetours in all.
 	detourAfter = 250 * time.Millisecond
+	copyDetours = 8
 	maxDetours  = 96
 	// The copies may be forged, with a third party's address, so all detours share one budget.
 	detourRate  = 200
@@ -194,7 +195,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	}
 	// Stock takes the reply's source for our address, and a firewall may keep it
 	// out there, so it gets a detour later and more rarely.
-	detours, flags := min(2*a.copies, 8), uint16(wire.FlagAway)
+	detours, flags := min(2*a.copies, copyDetours), uint16(wire.FlagAway)
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// A roll call takes callBatch tunnels each callGap, which is 500 a second.
-	callBatch = 8
-	callGap   = 16 * time.Millisecond
-	// callRest follows each.
-	callRest = 2 * time.Second
-	// callMemory leaves out tunnels that have been idle for so long, which Nebula may be about to drop as inactive.
-	callMemory = 10 * time.Minute
+	// A roll call takes rollBatch tunnels each rollGap, which is 500 a second.
+	rollBatch = 8
+	rollGap   = 16 * time.Millisecond
+	// rollRest follows each.
+	rollRest = 2 * time.Second
+	// rollMemory leaves out tunnels that have been idle for so long, since a test keeps either end from dropping them as inactive.
+	rollMemory = 10 * time.Minute
 )
 
 // rollCall checks the idle tunnels to stock peers once some path is known to have died.
@@ -34,36 +34,45 @@ type rollCall struct {
 
 // want takes the news that a path has died.
 func (r *rollCall) want(now mono.Time) {
-	if r.wanted = true; !r.timer.Armed() {
+	r.wanted = true
+	if !r.timer.Armed() {
 		r.timer.Set(max(now, r.rested))
 	}
 }
 
 func (r *rollCall) next(now mono.Time) {
-	if r.due == nil {
-		r.wanted, r.due = false, slices.DeleteFunc(r.table.all(), func(t *tunnel) bool { return !asleep(t, now) })
+	if len(r.due) == 0 {
+		r.wanted = false
+		r.due = slices.DeleteFunc(r.table.all(), func(t *tunnel) bool { return !r.unwatched(t, now) })
 	}
-	batch := r.due[:min(callBatch, len(r.due))]
-	for _, t := range batch {
-		if asleep(t, now) {
+	n := min(rollBatch, len(r.due))
+	for _, t := range r.due[:n] {
+		if r.unwatched(t, now) {
 			r.pilot.insist(t, now)
 		}
 	}
-	// When many stay silent and no path is to blame, more tests would only add to a queue.
-	if r.due = r.due[len(batch):]; len(r.due) > 0 && !r.carrying.Crowded(now) {
-		r.timer.Set(now.Add(callGap))
-		return
-	}
-	if r.due, r.rested = nil, now.Add(callRest); r.wanted {
-		r.timer.Set(r.rested)
+	r.due = r.due[n:]
+	switch {
+	case len(r.due) == 0:
+		r.due, r.rested = nil, now.Add(rollRest)
+		if r.wanted {
+			r.timer.Set(r.rested)
+		}
+	case r.carrying.Crowded(now): // more tests might only add to a queue
+		r.timer.Set(now.Add(rollRest))
+	default:
+		r.timer.Set(now.Add(rollGap))
 	}
 }
 
-// asleep reports whether t goes straight to a stock peer, and has carried data lately but is not being watched.
-func asleep(t *tunnel, now mono.Time) bool {
+// unwatched reports whether t goes straight to a stock peer, and has carried data lately but is not being tested.
+func (r *rollCall) unwatched(t *tunnel, now mono.Time) bool {
 	if t.stage != live || !t.primary() || t.Laneway() || t.relayed() || t.course.step.Armed() {
 		return false
 	}
-	act := t.Activity()
-	return max(act.DataHeard, act.DataSpoke) != 0 && flowing(act, callMemory, now)
+	memory, act := rollMemory, t.Activity()
+	if r.cfg.Tunnels.DropInactive {
+		memory = min(memory, r.cfg.Tunnels.InactivityTimeout)
+	}
+	return max(act.DataHeard, act.DataSpoke) != 0 && flowing(act, memory, now)
 }

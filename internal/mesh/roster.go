@@ -3,7 +3,6 @@ package mesh
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/handshake"
@@ -13,17 +12,8 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	// drainTime is how long a replaced tunnel stays open, and then again how long
-	// it still receives after our close.
-	drainTime = 2 * time.Second
-	// followTime is how long we wait for a peer whose turn it is to close. Stock never does.
-	followTime = 3 * drainTime
-	// maxCloses bounds how often a close is repeated.
-	maxCloses = 3
-	// maxLivePerPeer is Nebula's own bound.
-	maxLivePerPeer = 5
-)
+// maxLivePerPeer is Nebula's own bound.
+const maxLivePerPeer = 5
 
 // roster makes and ends tunnels, and chooses each peer's primary.
 type roster struct {
@@ -115,33 +105,6 @@ func (r *roster) promote(t *tunnel, now mono.Time) {
 	r.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
 		"laneway", t.Laneway(), "initiator", t.Initiator(), "replaces", old != nil)
 	r.promoted(t, old, now)
-}
-
-// retire lets a spare tunnel drain. It is closed only once the primary is known
-// to work, since until then it may be the only one that the peer has.
-func (r *roster) retire(t *tunnel, now mono.Time) {
-	since, closes := now, 0
-	t.retirement = r.timers.New(func(now mono.Time) {
-		primary := t.peer.primary
-		switch {
-		case !r.trusted(t, now): // a peer can keep a spare busy for as long as it likes
-			return
-		case t.stage == closing && closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
-			r.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
-			closes++
-		case t.stage == closing || restarted(t, primary):
-			r.remove(t, "replaced", now)
-			return
-		case t.relaysBusy(now):
-		case primary.Activity().Heard < since:
-			r.test(primary, now)
-		case r.leads(t) || now.Sub(since) >= followTime:
-			r.sendClose(t, now)
-			t.stage = closing
-		}
-		t.retirement.Set(now.Add(drainTime))
-	})
-	t.retirement.Set(now.Add(drainTime))
 }
 
 func (r *roster) sendClose(t *tunnel, now mono.Time) {

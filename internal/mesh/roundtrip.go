@@ -16,8 +16,8 @@ type roundTrip struct {
 	// oldest is when the first of the unanswered requests left, and newest when any last did.
 	oldest, newest mono.Time
 	unanswered     int
-	// stragglers says that replies to requests before the oldest may still come.
-	stragglers bool
+	// stragglers counts the replies that may still come to requests before the oldest.
+	stragglers int
 }
 
 func (r *roundTrip) set(took time.Duration, now mono.Time) {
@@ -45,15 +45,17 @@ func (r *roundTrip) asked(now mono.Time) {
 }
 
 func (r *roundTrip) answered(now mono.Time) {
-	if r.unanswered == 0 && !r.stragglers {
-		return
-	}
 	took := max(r.expected(now), now.Sub(r.newest))
-	if r.unanswered > 0 {
-		if !r.stragglers {
+	switch {
+	case r.unanswered > 0:
+		if r.stragglers == 0 {
 			took = min(took, now.Sub(r.oldest))
 		}
-		r.stragglers, r.unanswered = r.unanswered > 1, 0
+		r.stragglers, r.unanswered = r.unanswered-1, 0
+	case r.stragglers > 0:
+		r.stragglers--
+	default:
+		return
 	}
 	r.set(took, now)
 }

@@ -139,7 +139,7 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 	case age >= overdue:
 		doubted = true
 		if stock {
-			keepAlive = k.nudge(all.plain, &info, heard, sent, now)
+			keepAlive = k.keepAlive(all.plain, &info, heard, sent, now)
 		}
 	}
 	if sent.Length >= fullSegment && k.copies >= futileCopies {

@@ -85,6 +85,14 @@ func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	}
 }
 
+// JustTakenUp reports whether a stock peer changed to t so lately that its data on an earlier tunnel would be taken for stragglers.
+func (t *Tunnel) JustTakenUp(now mono.Time) bool {
+	r := &t.peer.ranking
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.serial == t.serial && now.Sub(r.raised) <= stockOverlap
+}
+
 // stockRank returns the rank of data arriving on a stock peer's tunnel, or 0 while that cannot be told.
 func (t *Tunnel) stockRank(from *Path, now mono.Time) uint64 {
 	r := &t.peer.ranking

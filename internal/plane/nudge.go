@@ -22,8 +22,8 @@ type nudge struct {
 	packet []byte
 }
 
-// nudge returns a keep-alive for k's connection, if one is due and the peer is being heard.
-func (k *tail) nudge(plain []byte, info *packet.Info, heard, sent packet.Segment, now mono.Time) []byte {
+// keepAlive returns one for k's connection, if one is due and the peer is being heard.
+func (k *tail) keepAlive(plain []byte, info *packet.Info, heard, sent packet.Segment, now mono.Time) []byte {
 	silent := k.leg.lane.tunnel.heard.get() <= now.Add(-overdue)
 	if silent || now.Sub(k.nudged) < nudgeGap || !connected(heard, sent, plain[info.L4:]) {
 		return nil

@@ -116,6 +116,71 @@ func TestIdleStockPeersAreLedOffADeadPath(t *testing.T) {
 	}
 }
 
+// A late answer makes the hub take its silent peers for a queue.
+func TestRollCallOutlastsALateAnswer(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, clients := s.hub(300, config.OpenOnDemand)
+		busy, slow := clients[0], clients[2]
+		s.AddFlow(hub, busy, 20*ms, 200)
+		s.AddFlow(hub, slow, 20*ms, 200)
+		s.run(second)
+		_, dead := s.links(hub, busy)
+		dead.Dead = true
+		slow.Pause(500 * ms)
+		s.run(15 * second)
+		for _, h := range clients {
+			if _, back := s.links(hub, h); h.Stock && back == dead {
+				t.Errorf("%s is still on the dead path", h.Name)
+			}
+		}
+	})
+}
+
+func TestIdleTunnelReturnsToTheListenPortFromALossyPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		flows := s.talk(a, b)
+		_, back := s.links(a, b)
+		flows[3].Stop()
+		flows[4].Stop()
+		back.Loss = 0.2
+		s.run(5 * second)
+		back.Loss = 0
+		s.run(time.Minute)
+		s.want(a.Peer(b).LocalPort != sim.ListenPort, "a tunnel in use is on the path that was lossy")
+		for _, f := range flows {
+			f.Stop()
+		}
+		s.run(time.Minute + second)
+		s.want(a.Peer(b).LocalPort == sim.ListenPort, "an idle tunnel is on port %d", a.Peer(b).LocalPort)
+	})
+}
+
+// All that comes back is the replies to tests.
+func TestLightLossMovesNoOneWayFlow(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.01})
+		for _, f := range s.talk(a, b)[1:] {
+			f.Stop()
+		}
+		s.run(5 * time.Minute)
+		s.want(a.Stats().Counters.PortMoves == 0, "%d moves", a.Stats().Counters.PortMoves)
+	})
+}
+
+// On a long path each test is repeated before its answer can come.
+func TestRoundTripFallsAgainOnALongPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.Net.SetAll(sim.Link{Delay: 50 * ms})
+		s.talk(a, b)
+		for i := range 50 {
+			s.Net.SetAll(sim.Link{Delay: 50*ms + time.Duration(min(i, 49-i))*10*ms})
+			s.run(300 * ms)
+		}
+		s.run(5 * second)
+		s.want(a.Peer(b).RTT >= 100*ms && a.Peer(b).RTT < 110*ms, "the round trip reads %v", a.Peer(b).RTT)
+	})
+}
+
 func TestLanesSurviveBadPaths(t *testing.T) {
 	for name, spoil := range map[string]func(links []sim.Link){
 		"seven of eight die": func(links []sim.Link) {

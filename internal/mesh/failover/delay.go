@@ -17,7 +17,7 @@ type delay struct {
 	// requests counts those of the present wait. Once that is over, each reply adds share to explained.
 	requests         int
 	share, explained time.Duration
-	// lastDue is when the last of those replies can be expected.
+	// lastDue is how long the rest of those replies are worth waiting for.
 	lastDue mono.Time
 }
 
@@ -29,7 +29,7 @@ func (d *delay) begin() { *d = delay{slowest: d.slowest} }
 // answered takes the reply that ends a wait. The slowest climbs by steps, so
 // that one pause of the peer slows the next failover only a little.
 func (d *delay) answered(took time.Duration, now mono.Time) {
-	d.lastDue = now.Add(took * 3 / 2)
+	d.lastDue = now.Add(min(took*3/2, thriftyInterval))
 	d.share = min(took, 2*d.slowest+Interval) / time.Duration(d.requests)
 	if d.long() && took < longQueue/2 { // the queue has gone
 		d.slowest /= 2

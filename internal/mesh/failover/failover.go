@@ -19,7 +19,8 @@ import (
 const (
 	// Interval is the pause between a test reply and the next request. Replies cannot be
 	// told apart, so a request is timed only once those before it have been answered.
-	Interval = 150 * time.Millisecond
+	Interval        = 150 * time.Millisecond
+	thriftyInterval = 3 * Interval
 	// retry is the pause between them once one is overdue.
 	retry = 15 * time.Millisecond
 	// mostRetries spreads them over a long patience, which a queue has caused.
@@ -132,7 +133,8 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 	if !w.awake {
 		w.delay.slowest >>= elapsed / idleHalfLife
 	}
-	w.stepped, w.awake, w.thrifty = now, true, v.Thrift > 0 || w.delay.long() || w.fruitless
+	w.stepped, w.awake = now, true
+	w.thrifty = v.Thrift > 0 || w.delay.long() || w.fruitless
 	switch {
 	case w.search != nil:
 		return w.round(now, v)
@@ -166,7 +168,7 @@ func (w *Watch) Step(now mono.Time, v View) Plan {
 
 func (w *Watch) interval() time.Duration {
 	if w.thrifty {
-		return 3 * Interval
+		return thriftyInterval
 	}
 	return Interval
 }

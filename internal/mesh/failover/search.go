@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -11,6 +12,10 @@ const (
 	leastRound  = 60 * time.Millisecond
 	longestTrip = 500 * time.Millisecond
 
+	// knocks is how many ports are knocked from. Beyond knockTrip, a round for that costs too much time.
+	knocks    = 4
+	knockTrip = 250 * time.Millisecond
+
 	// widestRound ends a search: 1 + 2 + ... + 64 ports is the whole default pool.
 	widestRound = 64
 	// thriftyRound ends a search that needs only to step around one dead path of several.
@@ -20,7 +25,7 @@ const (
 	mostRounds = 16
 	// lostRound is when a search has failed for long enough to doubt the peer itself.
 	lostRound = 5
-	// shunRounds is how long a search passes over a port that answers but carries no data.
+	// shunRounds is how long a search passes over a port that is known to be bad.
 	shunRounds = 2
 )
 
@@ -43,6 +48,9 @@ const (
 // to is first pushed out of its memory by requests from others.
 type search struct {
 	origin, round, width int
+	// knocked holds the slots of round 0, and alive says that the peer has answered one.
+	knocked []int
+	alive   bool
 	// found is a slot that was answered while data took another, or -1.
 	found int
 	// returned says that the last round went to such a slot. If that fails,
@@ -51,14 +59,21 @@ type search struct {
 }
 
 func (w *Watch) begin(now mono.Time, v View, fault Fault) Plan {
-	w.search, w.fault, w.gauge.calm = &search{origin: v.Port, width: 1, found: -1}, fault, 0
-	plan := Plan{Port: v.Port, Next: now.Add(roundTime(v))}
-	for range min(thriftyRound, v.Ports-1) {
+	s := &search{origin: v.Port, width: 1, found: -1}
+	w.search, w.fault, w.gauge.calm = s, fault, 0
+	n := min(knocks, v.Ports-1)
+	switch {
+	case fault == Silent && v.RTT > knockTrip:
+		return w.round(now, v)
+	case fault == Narrow: // such a path has no queue, so of several it would answer first
+		n = 1
+	}
+	for range n {
 		if slot := w.fresh(v); slot != v.Port {
-			plan.Knocks = append(plan.Knocks, slot)
+			s.knocked = append(s.knocked, slot)
 		}
 	}
-	return plan
+	return Plan{Knocks: s.knocked, Port: v.Port, Next: now.Add(roundTime(v))}
 }
 
 func (w *Watch) end(slot int) {
@@ -71,17 +86,20 @@ func (w *Watch) end(slot int) {
 func roundTime(v View) time.Duration { return leastRound + min(v.RTT*3/2, longestTrip) }
 
 // Knocked takes the answer to a knock from a port slot. Anyone on the path could forge
-// that, so it only chooses the port to test first. It returns false if it changes nothing.
+// that, so only a test reply ends the search. It returns false if it changes nothing.
 func (w *Watch) Knocked(now mono.Time, slot int, v View) (Plan, bool) {
-	if w.search == nil || w.search.round > 0 || slot == w.search.origin {
+	s := w.search
+	if s == nil || s.round > 0 || !slices.Contains(s.knocked, slot) {
 		return Plan{}, false
 	}
-	w.search.found = slot
+	s.found, s.alive = slot, true
 	return w.round(now, v), true
 }
 
-// shuns reports whether the present round passes over the origin.
-func (w *Watch) shuns() bool { return w.fault != Silent && w.search.round <= shunRounds }
+// shuns reports whether the present round passes over the origin, since the alarm is known to be true.
+func (w *Watch) shuns() bool {
+	return (w.fault != Silent || w.search.alive) && w.search.round <= shunRounds
+}
 
 // round asks from twice as many ports as the last one did, or goes to a port
 // that answered. It asks from the origin first, so a false alarm ends there.
@@ -105,7 +123,7 @@ func (w *Watch) round(now mono.Time, v View) Plan {
 	}
 	switch {
 	case s.found >= 0:
-		tests, s.found, s.returned = []int{s.found}, -1, true
+		tests, s.found, s.returned = []int{s.found, s.found}, -1, true
 	case s.returned:
 		tests, s.returned = append(tests, w.fresh(v), w.fresh(v), v.Port), false
 	default:

@@ -1,0 +1,63 @@
+package mesh
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// drainTime is how long a replaced tunnel stays open, and then again how long
+	// it still receives after our close.
+	drainTime = 2 * time.Second
+	// followTime is how long we wait for a peer whose turn it is to close.
+	followTime = 3 * drainTime
+	// Stock never closes a spare, and goes back to it at its next check. Data that changes tunnel twice in a second
+	// is taken for stragglers, so its spare is closed after stockDrain, and receives until followTime.
+	stockDrain = 250 * time.Millisecond
+	// maxCloses bounds how often a close is repeated.
+	maxCloses = 3
+)
+
+// retirement is the draining of one spare tunnel.
+type retirement struct {
+	*roster
+	spare   *tunnel
+	since   mono.Time
+	toStock bool
+	closes  int
+}
+
+// retire lets a spare tunnel drain. It is closed only once the primary is known
+// to work, since until then it may be the only one that the peer has.
+func (r *roster) retire(t *tunnel, now mono.Time) {
+	d := &retirement{roster: r, spare: t, since: now, toStock: !t.Laneway() && !t.peer.primary.Laneway() && !r.stock}
+	t.retirement = r.timers.New(d.step)
+	if d.toStock {
+		t.retirement.Set(now.Add(stockDrain))
+	} else {
+		t.retirement.Set(now.Add(drainTime))
+	}
+}
+
+func (d *retirement) step(now mono.Time) {
+	t, primary, age := d.spare, d.spare.peer.primary, now.Sub(d.since)
+	switch {
+	case !d.trusted(t, now): // a peer can keep a spare busy for as long as it likes
+		return
+	case t.stage == closing && d.closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
+		d.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
+		d.closes++
+	case t.stage == closing && d.toStock && age < followTime:
+	case t.stage == closing || restarted(t, primary):
+		d.remove(t, "replaced", now)
+		return
+	case t.relaysBusy(now) || d.toStock && age < followTime && t.JustTakenUp(now):
+	case primary.Activity().Heard < d.since:
+		d.test(primary, now)
+	case d.toStock || d.leads(t) || age >= followTime:
+		d.sendClose(t, now)
+		t.stage = closing
+	}
+	t.retirement.Set(now.Add(drainTime))
+}
