@@ -67,6 +67,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 			pc.governor.excuse(now)
 		}
 	}
+	clear(w.inner)
 	next := w.drain(pc)
 	if next == mono.Never {
 		return

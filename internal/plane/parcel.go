@@ -68,6 +68,7 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 }
 
 func (c *parcel) reset() {
-	c.data, c.cuts, c.tails = c.data[:0], c.cuts[:0], c.tails[:0]
+	clear(c.trains) // or they would keep an array that data has outgrown
+	c.data, c.cuts, c.tails, c.trains = c.data[:0], c.cuts[:0], c.tails[:0], c.trains[:0]
 	c.path, c.pacer, c.leg = Path{}, nil, nil
 }

@@ -118,7 +118,9 @@ func (w *writer) Serve(c *parcel) {
 func (w *writer) write(c *parcel, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
-		w.frame(c.path.Relay, w.inner, now)
+		inner := w.inner
+		w.frame(c.path.Relay, inner, now)
+		clear(inner)
 		return
 	}
 	if c.pacer != nil {

@@ -77,6 +77,7 @@ func (w *Writer) Write(s *Socket, to netip.AddrPort, trains []Train) (dropped in
 		dropped = remaining(trains, cursor{})
 	} else {
 		dropped = w.send(s, trains)
+		w.release()
 	}
 	if dropped > 0 {
 		s.unsent.Add(uint64(dropped))
@@ -127,6 +128,13 @@ func (w *Writer) send(s *Socket, trains []Train) (dropped int) {
 		}
 	}
 	return dropped
+}
+
+// release lets go of the caller's buffers.
+func (w *Writer) release() {
+	for i := 0; i < writeBatch && w.slots[i].iov.Base != nil; i++ {
+		w.slots[i].iov.Base = nil
+	}
 }
 
 // fill prepares messages from at onwards. It returns their number, and the place
