@@ -142,6 +142,8 @@ func TestExitStatuses(t *testing.T) {
 		{"ping", exitUsage, "name or overlay address"},
 		{"top --interval 0s", exitUsage, "above zero"},
 		{"profile disk", exitUsage, "disk"},
+		{"help nope", exitUsage, "nope"},
+		{"help cert sign", 0, "--networks"},
 		{"completion bsh", exitUsage, "bsh"},
 		{"init", exitUsage, "name of each host"},
 		{"init alpha", exitUsage, "--lighthouse is required"},

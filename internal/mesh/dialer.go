@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -43,6 +45,8 @@ var (
 	urgentDetours  = []int{0, 1, 3, 12, 48, 64, 4}
 	patientDetours = []int{0, 0, 0, 1, 2, 4}
 )
+
+var errNoReply = errors.New("no reply came")
 
 // purpose is why a handshake is wanted, in rising order of need.
 type purpose uint8
@@ -321,7 +325,7 @@ func (d *dialer) hush(dl *dial, now mono.Time) {
 func (d *dialer) fail(dl *dial, now mono.Time) {
 	d.count.TimedOut++
 	if allow(d.complaints, now) {
-		d.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", dl.lastErr)
+		d.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
 	d.failures.add(d.status(dl), now)
 	d.abort(dl, now)
