@@ -45,6 +45,7 @@ func (d *retirement) step(now mono.Time) {
 	switch {
 	case !d.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
+	case d.toStock && age < 2*followTime && t.JustTakenUp(now):
 	case t.stage == closing && d.closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
 		d.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
 		d.closes++
@@ -52,7 +53,7 @@ func (d *retirement) step(now mono.Time) {
 	case t.stage == closing || restarted(t, primary):
 		d.remove(t, "replaced", now)
 		return
-	case t.relaysBusy(now) || d.toStock && age < followTime && t.JustTakenUp(now):
+	case t.relaysBusy(now):
 	case primary.Activity().Heard < d.since:
 		d.test(primary, now)
 	case d.toStock || d.leads(t) || age >= followTime:

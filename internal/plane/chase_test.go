@@ -148,6 +148,24 @@ func TestChaseNeverFollowsALaterPacket(t *testing.T) {
 	})
 }
 
+// A pause often ends with both a burst of loss and a new tunnel.
+func TestTailOnAReplacedTunnelIsChasedUnlessThePeerIsStock(t *testing.T) {
+	eachPeer(t, func(t *testing.T, c talk) {
+		laneway := c.ab.Laneway()
+		c.say(0, packet.ACK, 100)
+		c.lose()
+		next := c.w.handshake(c.a, c.b, laneway, c.b.via(0), c.a.via(0))
+		c.w.flow()
+		next.promote()
+		c.w.take()
+		c.b.packets()
+		copies := c.wait(time.Second)
+		if got := c.delivered(copies); laneway && len(got) != 1 || !laneway && len(copies) > 0 {
+			t.Errorf("%d copies were sent, and %v delivered", len(copies), got)
+		}
+	})
+}
+
 func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 	eachPeer(t, func(t *testing.T, c talk) {
 		c.hear(0, 1200)
