@@ -15,8 +15,8 @@ TCP retries at about 0.2, 0.6, 1.4 and 3.0 s. Repair later than 1.4 s therefore 
 |---|---|
 | Watch | While data flows, and for 1 s after, an empty test request 150 ms after each reply. An idle tunnel sends none |
 | Overdue | Another every 15 ms, so a move needs a dozen losses in a row |
-| Patience | 200 ms, plus 3 × the slowest recent answer, plus 100 ms while the peer is still heard; at most 1.8 s. At least 1.4 s for a lighthouse, which hands out the port it last saw |
-| Search | Rounds of 1, 2, 4 … 64 pool ports, about 60 ms apart, each led by the old port. Data follows the round's last port |
+| Patience | 200 ms, plus 3 × the slowest recent [delay](stock-stalls.md#1-loss-was-counted-as-delay), plus 100 ms while the peer is still heard; at most 1.8 s. At least 1.4 s for a lighthouse, which hands out the port it last saw |
+| Search | [Knocks](stock-stalls.md#2-a-search-stranded-the-peer) from 4 pool ports. If none is answered, rounds of 1, 2, 4 … 64 pool ports, about 60 ms apart, each led by the old port. Data follows the round's last port |
 | Doubt | From round 5 the peer itself is suspected: ask the lighthouse, and handshake beside the tunnel, by relay too |
 | Return | Every 2.5 s, knock from the listen port (below). The gap doubles each time that port fails again |
 
@@ -70,12 +70,25 @@ That is harmless, as pool ports are bound at start and are the same on each run.
 
 ## First handshakes
 
-Message 1 also leaves from 1, 3, 8, 32 and 84 pool ports at attempts 3 to 7, so a peer that answers within about 250 ms sees
+Message 1 also leaves from 1, 3, 12, 48 and 64 pool ports at attempts 3 to 7, so a peer that answers within about 250 ms sees
 none of it. With 7 paths of 8 dead, and each direction hashed by itself, one port pair in 64 works both ways, and 21 seeds of
 200 missed 3 s. So a responder that keeps getting copies also replies from its own pool ports. Then none of 200 did.
+
+4,000 seeds showed what 200 had not: 10 misses, and 32 beside eight dials to absent hosts. There were two causes.
+
+| Change | Alone | Beside absent hosts |
+|---|---|---|
+| Rounds of 1, 3, 8, 32 and 84, and 4 replies to a copy | 10 | 32 |
+| 8 replies to a copy | 8 | 14 |
+| 4 replies, and each dial walks the pool by itself. Dials had shared a cursor, so one repeated its ports | 14 | 7 |
+| Both | 9 | 1 |
+| Both, and rounds of 1, 3, 12, 48 and 64 (kept) | 4 | 3 |
+
+When the first copy to get through is in the last wide round, no later copy draws the extra replies. The new rounds make that rarer. Two of the four that remain
+were not the handshake: the responder's own light flow took over 3 s to find the one live path.
 
 ## Limits
 
 - Tests cannot find a path that drops only long packets. [The data's own losses do](long-timeouts.md#narrow-paths).
-- If the pair is idle and stock speaks first on a path that is dead toward us, we hear nothing and cannot help.
+- If the pair is idle and stock speaks first on a path that is dead toward us, we hear nothing. [A roll call](roll-call.md) helps if other traffic finds that path.
 - A stock peer behind a NAT or stateful firewall does not see our new port. The search then fails, and returns to the old one.
