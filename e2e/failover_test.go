@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os/exec"
 	"slices"
@@ -236,11 +237,11 @@ func TestStockPeerIsLedOffALossyPath(t *testing.T) {
 		if a.pathBack(l, b) == lossy {
 			return errors.New("the tunnel is still on the lossy path")
 		}
+		if moves := a.peer(b).Moves; len(moves) == 0 || moves[0].Reason != string(failover.Lossy) {
+			return fmt.Errorf("the moves were %+v", moves)
+		}
 		return nil
 	})
-	if moves := a.peer(b).Moves; len(moves) == 0 || moves[0].Reason != string(failover.Lossy) {
-		t.Errorf("the moves were %+v", moves)
-	}
 	light.finish().onceInOrder().stallsAtMost(failoverLimit)
 }
 

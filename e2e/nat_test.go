@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/stock"
 )
 
 // shelter is what stands between a host and the network.
@@ -231,4 +232,23 @@ func TestRelayedPairGoesDirectInOrderThenGetsLanes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nebula moves only its busy relay entries to a new tunnel, and takes over 10 s to give up another.
+func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
+	forVersions(t, []string{"1.9.5", stock.Latest, ours}, func(t *testing.T, version string) {
+		s := newSite(t, lab.Options{})
+		s.addLighthouse(ours, lab.DaemonOptions{})
+		r := s.addRelay(ours)
+		a, b := s.addBehind(inTheOpen, "a", version), s.addBehind(behindRandom, "b", version)
+		check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+		a.reach(b, patience)
+		time.Sleep(11 * time.Second) // two of Nebula's checks
+		a.reach(r, patience)
+		b.reach(r, patience)
+		renew(r, a, r)
+		time.Sleep(9 * time.Second) // until the old tunnels have gone
+		a.reach(b, failoverLimit)
+		b.reach(a, failoverLimit)
+	})
 }

@@ -152,7 +152,7 @@ func TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel(t *testing.T) {
 				}
 			}
 			running.finish()
-			running[0].onceInOrder().stallsAtMost(failoverLimit)
+			running[0].onceInOrder().losesAtMost(0.1).stallsAtMost(failoverLimit)
 			running[1].stallsAtMost(failoverLimit)
 		})
 	}

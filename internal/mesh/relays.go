@@ -166,6 +166,7 @@ func (r *relays) passOn(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if target.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
+	out.form = msg.Form
 	msg.InitiatorIndex, msg.ResponderIndex = out.local, 0
 	r.send(target, msg, now)
 }
@@ -201,11 +202,16 @@ func (r *relays) board(e *relayEntry, now mono.Time) {
 	}
 }
 
-// migrate asks again, on a relay's new tunnel, for the ways that are in use on the old.
+// migrate asks again, on a peer's new tunnel, for the ways on the old: those that we use, and those
+// that we are the relay for. Stock moves only its busy ones, and is slow to find that another has gone.
 func (r *relays) migrate(old *tunnel, now mono.Time) {
 	for _, far := range sortedAddrs(old.relays) {
-		if len(r.riders(old.relays[far])) > 0 {
+		switch e := old.relays[far]; {
+		case len(r.riders(e)) > 0:
 			r.request(old.peer.addr, far, now)
+		case e.other != nil && e.other.other == e && r.cfg.Relay.AmRelay:
+			in := e.other
+			r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: far, To: in.far, InitiatorIndex: in.remote}, now)
 		}
 	}
 }

@@ -15,8 +15,8 @@ const (
 	// Stock never closes a spare, and goes back to it at its next check. Data that changes tunnel twice in a second
 	// is taken for stragglers, so its spare is closed after stockDrain, and receives until followTime.
 	stockDrain = 250 * time.Millisecond
-	// maxCloses bounds how often a close is repeated.
-	maxCloses = 3
+	// maxRepeats bounds how often a close is repeated.
+	maxRepeats = 3
 )
 
 // retirement is the draining of one spare tunnel.
@@ -25,13 +25,17 @@ type retirement struct {
 	spare   *tunnel
 	since   mono.Time
 	toStock bool
-	closes  int
+	// closed is when the last close was sent.
+	closed  mono.Time
+	repeats int
 }
 
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
 func (r *roster) retire(t *tunnel, now mono.Time) {
-	d := &retirement{roster: r, spare: t, since: now, toStock: !t.Laneway() && !t.peer.primary.Laneway() && !r.stock}
+	// Relayed pairs need the usual time to move.
+	toStock := !t.Laneway() && !t.peer.primary.Laneway() && !r.stock && len(t.relays) == 0
+	d := &retirement{roster: r, spare: t, since: now, toStock: toStock}
 	t.retirement = r.timers.New(d.step)
 	if d.toStock {
 		t.retirement.Set(now.Add(stockDrain))
@@ -46,9 +50,10 @@ func (d *retirement) step(now mono.Time) {
 	case !d.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
 	case d.toStock && age < 2*followTime && t.JustTakenUp(now):
-	case t.stage == closing && d.closes < maxCloses && now.Sub(t.Activity().DataHeard) < drainTime/2:
-		d.sendClose(t, now) // the last was lost, and the peer still sends on this tunnel
-		d.closes++
+	case t.stage == closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(drainTime/2):
+		d.sendClose(t, now) // the last was lost, since the peer has gone on sending on this tunnel
+		d.closed = now
+		d.repeats++
 	case t.stage == closing && d.toStock && age < followTime:
 	case t.stage == closing || restarted(t, primary):
 		d.remove(t, "replaced", now)
@@ -58,7 +63,7 @@ func (d *retirement) step(now mono.Time) {
 		d.test(primary, now)
 	case d.toStock || d.leads(t) || age >= followTime:
 		d.sendClose(t, now)
-		t.stage = closing
+		t.stage, d.closed = closing, now
 	}
 	t.retirement.Set(now.Add(drainTime))
 }

@@ -117,7 +117,7 @@ func (all *chasers) try(w *writer, k *tail, now mono.Time) (keepAlive []byte) {
 	stock := k.leg == t.stockTx
 	k.due = mono.Never
 	// Data on a replaced tunnel would draw a stock peer back to it.
-	if t.removed.Load() || stock && !t.Primary() || now.Sub(k.sent) > tailLife {
+	if t.removed.Load() || !t.Primary() && (stock || t.peer.stock.Load()) || now.Sub(k.sent) > tailLife {
 		return nil
 	}
 	var info packet.Info

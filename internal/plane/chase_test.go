@@ -166,6 +166,20 @@ func TestTailOnAReplacedTunnelIsChasedUnlessThePeerIsStock(t *testing.T) {
 	})
 }
 
+func TestNoTailIsChasedOnceThePeerHasBecomeStock(t *testing.T) {
+	w, p := newPair(t, true)
+	c := talk{p}
+	c.say(0, packet.ACK, 100)
+	c.lose()
+	next := w.handshake(c.a, c.b, false, c.b.via(0), c.a.via(0))
+	w.flow()
+	next.promote()
+	w.take()
+	if copies := c.wait(3 * time.Second); len(copies) > 0 {
+		t.Errorf("%d datagrams were sent", len(copies))
+	}
+}
+
 func TestLostAnswerToARetryIsSentAgain(t *testing.T) {
 	eachPeer(t, func(t *testing.T, c talk) {
 		c.hear(0, 1200)

@@ -25,6 +25,8 @@ type peer struct {
 	ranking ranking
 	pacer   pacer
 	tails   tails
+	// stock says that the latest primary is not Laneway's.
+	stock atomic.Bool
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel
@@ -128,6 +130,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	}
 	d.demote(t.peer)
 	t.peer.primary = t
+	t.peer.stock.Store(!t.Laneway())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		// Sent under the lock, so that no later packet can find the tunnel first.
