@@ -1,20 +1,67 @@
 # Closing check: the promises, from a record
 
-Records of `lanelab chaos` and `lanelab drill`, judged by a model that wrote none of the code or the checker. Its own scripts, which share
-nothing with the checker, read the chaos records of `f3b037d` and `aa798e7` and the four drills below, and agreed with every verdict.
+Records of `lanelab chaos` and `lanelab drill`, each judged by a model that wrote none of the code or the checker, with scripts that share
+nothing with the checker. They agreed with its verdicts on the four chaos runs and four drills that are set out in full below.
 
-**In one chaos run of the final code, `0f02582`, promise 4 failed, and 1, 2, 3 and 5 held.** The drills were not repeated on it.
-One fix earlier, at `f3b037d`, promises 1, 2, 3 and 5 held everywhere, and promise 4 did not.
+**In one chaos run of `d15646c`, all five promises held, as [the manual](../docs/promises.md) scopes them.** The worst stall that counts took 1.71 s, and
+2,143 stalls over 3 s were excused, all but 3 by a fault of one of their hosts. One pass does not show that the misses are gone: about every other run passed
+before [the work on stalls](stock-stalls.md). The drills were not repeated after `f3b037d`. A review found [a regression in relaying](#review-of-2024487) at `d15646c`.
+
+Promises 1, 2, 3 and 5 held in every run of this table.
 
 | Run | Commit | Promise 4 |
 |---|---|---|
+| Chaos, 30 minutes | `d15646c` | Passed |
 | Chaos, 30 minutes | `0f02582` | **Failed.** 1 stall of 3.41 s, in 1 incident, all with a stock peer |
 | Chaos, 30 minutes | `f3b037d` | **Failed.** One incident with a stock peer stalled three TCP connections for 3.05 to 3.29 s |
-| Chaos, 30 minutes | `aa798e7`, before the last review's fixes | Passed |
+| Chaos, 30 minutes | `aa798e7`, before a review's fixes | Passed |
 | 900 hosts, 4 cores for each 10 | `f3b037d` | Passed, but 152 connections that stock opened during a blackhole waited 3 to 12.4 s, and are not judged |
 | 900 hosts, 2 cores for each 10 | `f3b037d` | **Failed.** 26 stalls of 3.00 to 6.98 s, none during a blackhole |
 
-## The last run, at `0f02582`
+## The run at `d15646c`
+
+A model that wrote none of the code built the commit unaltered, and started `lanelab chaos --duration 30m --path-mbit 50 --real-clients` once, on the fresh seed
+27657729, with Nebula 1.9.5, 1.10.3 and 1.11.1. There were 401 path faults and 138 host faults. It ran on 8 of 32 vCPUs, which were 75% busy in the
+median. The machine's load average had a median of 31 and a peak of 58.
+
+The model wrote a new script from the text of the promises, before it read the checker. Of two earlier records, the script found the known breach in one and none
+in the other. On this record it and the checker gave the same five verdicts. There was no miss.
+
+| Promise | `d15646c` |
+|---|---|
+| 1. Doubled, corrupt or from another sender | 0 of 5,464,328 |
+| 2. Out of order between Laneway hosts | 0 of 3,173,214 |
+| 2. Out of order from stock, all within 0.1 s of a handshake | 9 of 2,291,114 |
+| 3. Foreign datagrams to stock, pairs sprayed, longest overlap of tunnels | 0 of 15,191,182, 0, 0.04 s |
+| 4. Worst UDP gap that is not excused: Laneway pair, with stock | 0.48 s, 0.73 s |
+| 4. Worst TCP stall that is not excused: Laneway pair, with stock | 1.21 s, 1.71 s |
+| 4. Transfers with a wrong byte, leaving out iperf3 | 0 in 26.6 GB |
+| 4. Failed transfers: at a kill of their host with nothing received, and others | 228 and 0 of 29,528 |
+| 4. Pairs that could not talk at the end | 0 |
+| 5. Tables not empty | 0 of 72 |
+
+The 1.71 s stall was from Nebula 1.9.5, whose path died at 1363.0 s. UDP was back in 0.44 s, and the pair's other path overflowed from 1363.7 s. The next worst
+took 1.48 and 1.46 s, toward Nebula 1.10.3 as a path died at 1035.4 s.
+
+| Excused stalls over 3 s, and the worst | TCP | UDP |
+|---|---|---|
+| Met a fault of one of its hosts: Laneway pair | 185, 6.83 s | 136, 4.36 s |
+| The same, with stock | 1,078, 13.45 s | 741, 6.69 s |
+| A stock pair on a lossy, flapping or narrow path | 3, 4.09 s | 0 |
+| Laid on [TCP's long timeout](long-timeouts.md) | 0 | |
+
+**The exceptions are wide.** A stall of 3 s would have been excused if it began in 14 to 17% of the run for a Laneway pair, and in 21 to 34% for a stock pair.
+
+- A host's fault lasts about 4 s at most, but 118 TCP stalls and 3 UDP gaps went on for over 3 s after it had ended, by up to 9.39 and 4.10 s. Five were between
+  Laneway hosts, by up to 3.40 s.
+- **Fourteen stalls began after the fault that excuses them had ended**, within the 1 s of slack. All had a stock end, and the worst took 7.05 s. Without the
+  slack they would be misses, unless another exception took them.
+- Five had already lasted 1.4 to 1.7 s when their host's fault began. Three of them, which shared a cause, were on a narrow path.
+- **Real clients stalled too, and are not judged.** Two traced connections from Nebula 1.9.5 that were not the lab's own lost a burst and then sent nothing for 7.03 and 3.26 s.
+  They began 3.3 s after a restart and 1.3 s after a partition, so beyond the slack. Both fit a timeout that the outage had left, but the sender's timer was not recorded.
+  With no host fault, a real client's 4 MiB took up to 6.0 s between Laneway hosts, and 10.8 s with a stock end.
+
+## The run at `0f02582`
 
 `0f02582` stops an outage from slowing the next failover to a stock peer, in answer to [the miss](#the-miss) at `f3b037d`. An author built it and started the
 same chaos command once, on the fresh seed 229359419, with Nebula 1.6.1, 1.9.5 and 1.11.1. There were 400 path faults and 141 host faults.
@@ -52,7 +99,7 @@ The misses, whose causes were not established:
 
 One run on a new seed cannot show that the fix removed the earlier miss, or that it caused these.
 
-## The two chaos runs before it
+## The runs at `f3b037d` and `aa798e7`
 
 `lanelab chaos --duration 30m --path-mbit 50 --real-clients`: three Laneway hosts and three Nebulas on 8 paths, with numbered UDP, checked TCP, curl,
 rsync and iperf3. Each ran once, on a fresh seed, on 8 of 32 vCPUs of a busy machine. The checking model built and started the one at `aa798e7`,
@@ -171,6 +218,32 @@ Later changes, to `88069be`:
 | `2e34464`, `42cd54d`: `TestHealthyLanesStayUp` first waits until both ends are on one tunnel | Yes: it took crossed handshakes for a change of tunnel. The first form of the wait could pass with no tunnel | It no longer watches tunnels during that wait. `42cd54d` only tightens the wait |
 | `88069be`: `FuzzChase` lets the pacer drain first | Yes: it took paced first sendings for copies | Nearly, by reading. The drain ends after 10 ms of quiet, and a first copy takes 50 ms or more |
 
+From `9d72c36` to `d9ef61c`, two other models found no existing test less strict. The checker, its faults and its load (`internal/lab/chaos` and
+`internal/lab/traffic`) are the same at `d15646c` as at `0f02582`. The model that judged `d15646c` audited `2024487`:
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestStockPeerIsLedOffALossyPath` waits for the move to be listed, where it looked once | Probably: the port and the list were read at different moments. No reason was recorded | Nearly. The first move must still be for loss, within the same 15 s, but it may now be listed after the port has changed |
+| `TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel` also bounds loss at 10% | Too lax | Stricter |
+| New: `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, `TestNoTailIsChasedOnceThePeerHasBecomeStock` | | Both fail on the commit before. The first loses no packet, so it misses the regression below |
+
+## Review of `2024487`
+
+**One lost datagram can cut off a relayed pair of Nebulas.** When a peer gets a new tunnel, by a restart too, the relay sends it one request for each
+old entry, and never repeats it. Nebula marks the entry established as it answers, and then does not ask for it. If that answer is lost, the relay
+drops the peer's frames until the far host asks for the way. To show it, Nebula A was restarted behind a Laneway relay, its one answer was dropped, and 8 s later it pinged Nebula B.
+
+| First reply, with Nebula 1.9.5 and 1.11.1 | `d15646c` | `4f0d83b`, which sends no such request |
+|---|---|---|
+| Nothing dropped | 5 ms | 0.15 to 0.26 s |
+| B has `punchy.respond`, and still holds its old tunnel to A | 13.5 to 20.4 s | 0.16 to 0.26 s |
+| B lacks `punchy.respond`, or has restarted too | **None in 90 s**, in 4 runs of 4 | 0.13 to 0.26 s |
+
+- After a rekey, the same loss costs 13 to 15 s, as the rekey did before. The chaos fleet has no relay, so no record shows any of this.
+- By reading, a stock peer with any relay entry, even an idle one, loses the quick close of its replaced tunnel, and with it
+  [that fix](stock-stalls.md#4-the-order-guard-dropped-a-stock-peers-return). Idle entries now outlive every rekey, up to 4,096 for each peer.
+- No bug was found in the changes to `retire.go` and `chase.go`. The simulation passes with the former undone, and the commit adds no test of a repeated close.
+
 ## Review of the data path
 
 The changes since `6c9dff6` were read for a way to deliver a packet twice, out of order, corrupt or under the wrong keys, or to leave state behind. None was found.
@@ -211,10 +284,16 @@ The changes since `6c9dff6` were read for a way to deliver a packet twice, out o
 |---|---|
 | A stall that touches a fault outside the promise may last 60 s beyond it. A fault that starts up to 3 s into it, or ended 1 s before, excuses it too | TCP was back within 11.3 s of its host, and UDP within 4.4 s |
 | While TCP waits, it cannot show how long its path stayed dead | The pair's UDP can, but between Laneway hosts it may be on another lane |
-| curl, rsync and iperf3 have no record of gaps, and iperf3 is credited with its bytes if it exits cleanly | Their times were read instead |
+| curl, rsync and iperf3 have no gaps of their own in the record, and iperf3 is credited with its bytes if it exits cleanly | Their times were read instead |
 | Order and copies at a stock receiver are not judged, nor is the order in which Laneway sent | No copies. 71 of 2,244,493 were out of order, which the record cannot lay on sender, path or receiver |
 | Tables get 45 s or more to empty, and only after the last close. The drill skips five of them | "At once" and "within 12 s" are not tested |
 | Only headers and the fields of message 1 are compared with stock's | Sealed bodies and message 2 are not |
+
+| Gap | At `d15646c` |
+|---|---|
+| The record does trace the stalls of curl, rsync and iperf3, but no verdict reads those traces | Two lost data and took over 3 s, with no fault to excuse them |
+| A host's fault also excuses a slow failover just after it | After a restart, a stock tunnel came up on a narrow path, and long datagrams were lost for 2.6 s more |
+| The long timeout is the longer of the two ends', with its back-off, even at an end that has nothing to send | That exception was not used |
 
 ## What no such record can test
 
@@ -227,4 +306,4 @@ The chaos fleet is small, static, IPv4 and on default settings, and nobody in it
 | `docs/migrating.md` | Swapping binaries and rolling back, lighthouses, relays, gateways, firewall rules, reloads and old configurations. Only the mixed fleet, the move off a dead path to a stock peer, and TCP's survival of a restart were exercised |
 | `docs/protocol.md` | Key derivation, rekeying, limits and the bytes between Laneway hosts. Epochs, legs and markers were tested only by their effect on order |
 | `SECURITY.md` | Everything that needs an attacker: forgery, floods, revocation, secrecy and the bounds. Copies made by the network were tested |
-| `README.md` | Not checked |
+| `README.md` | Its rates, its costs in CPU and its commands |
