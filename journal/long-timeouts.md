@@ -177,7 +177,7 @@ seeds passed, with none excused. Old beside new, on 14 vCPUs and 4 seeds of 3 s,
 ## What is left
 
 Since these runs, a pause of our own no longer slows the next failover, and a close is repeated to a stock peer that still sends on the tunnel.
-Neither has a reproduction of its own. [The closing check](closing-check.md) has the later runs.
+Neither has a reproduction of its own. [The closing check](closing-check.md) has the later runs, and [stock stalls](stock-stalls.md) the later fixes.
 
 **Both runs of 30 minutes failed**, in three incidents. In each, the lost packets were stock's.
 

@@ -2,9 +2,9 @@
 
 Under `lanelab chaos` a daemon's resident memory rose about 1 MiB a minute, and kills kept every process too young to show where that ends.
 
-**No leak was found, and nothing was changed.** The growth is send buffers reaching their high-water marks, and a little of it the firewall's table filling.
+**No leak was found.** The growth is send buffers reaching their high-water marks, and a little of it the firewall's table filling.
 Both have bounds. On paths of 50 Mbit/s, resident memory [levelled off](#two-longer-lives) at about 51 MiB after 35 minutes. On paths of 200 Mbit/s it was still rising
-after 41, at 85 MiB, so there the ceiling rests on the code and not on a measurement.
+after 41, at 85 MiB, or 73 [with scratch pointers cleared](#clearing-the-scratch-pointers), so there the ceiling rests on the code and not on a measurement.
 
 ## A run of 45 minutes
 
@@ -82,3 +82,23 @@ every 5 minutes in the first run, and at minutes 20 and 41 in the second.
 
 The second run held all five promises. The first broke the fourth once: TCP from a Nebula 1.11.1 host stalled for 9.2 s at 40m10s, while a path with 30% loss,
 a blackhole and a flapping path followed one another with overlaps. The other four held.
+
+## Clearing the scratch pointers
+
+`9a147fa` clears all three after each send. The run at 200 Mbit/s was repeated once, on the same seed, and held all five promises.
+
+| Resident, MiB, at minute | 1 | 10 | 20 | 30 | 35 | 41 |
+|---|---|---|---|---|---|---|
+| Before | 44.5 | 61.8 | 67.5 | 73.1 | 77.8 | 84.6 |
+| After | 43.5 | 58.4 | 66.0 | 68.4 | 72.6 | 73.3 |
+
+Growth after minute 20 fell from 0.8 to 0.35 MiB a minute. The rest is taken to be the high-water marks, and was not profiled. The second run took no heap profiles, which the first had.
+Speed did not suffer. These are medians of 3 seeds in Gbit/s, for three turns each of `9d72c36` and `d9ef61c` on an idle VM:
+
+| Case | Before | After |
+|---|---|---|
+| `main` | 18.0, 18.2, 18.4 | 18.5, 18.3, 18.6 |
+| `unshaped8` | 42.3, 46.9, 46.7 | 47.7, 43.4, 49.8 |
+| `flows1000` | 24.5, 28.6, 26.6 | 28.1, 26.7, 30.3 |
+| `stock-peer` | 1.10, 1.29, 1.26 | 1.30, 1.25, 1.42 |
+| `udp64`, in Mpps | 2.77, 3.13, 2.90 | 3.00, 2.92, 3.13 |

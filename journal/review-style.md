@@ -54,5 +54,13 @@ proved nothing about the daemon. Both now go through `Claimed`.
 | Token buckets | Four come from `x/time/rate`. `lanes` has one of a few lines for urgent probes. The pacer's changes its rate every 10 ms, on the data path, and the lab's are the kernel's or eBPF |
 | The heaps in `lanes` and `mesh/timer` | Kept, though one would do. They break ties differently, so merging them changes what every seed replays |
 
-No file of ours passes 400 lines. The type nearest to knowing everything is `lanes.link`, with over 90 methods in 16 files. Each concern has
+No file of ours passes 400 lines. The type nearest to knowing everything was `lanes.link`, with over 90 methods in 16 files. Each concern has
 its own fields and file, but any can reach the others. It is the first thing to split.
+
+## Splitting `lanes.link`
+
+It had grown to 113 methods. It now has 12, and only wires together parts that each own their state, none with over 13. The code grew by 5%, in declarations and wiring.
+To show that nothing else changed, 811 traces of the simulation were compared before and after, covering 98% of the package's statements. All matched.
+
+The four home-made token buckets became one. `x/time/rate` does not fit, as they are overdrawn and paid into. That work found a bug: each time lanes reopened, all that the tunnel
+had ever sent was paid into the probe budget again. The same traffic cost 2.1 MB of probes after large transfers, and 1.23 MB before them. It now costs 1.23 MB both times.

@@ -55,8 +55,8 @@ Knocking before the patience is over would save more, but a healthy pair on a bu
 
 ## 3. Most losses were on crowded paths
 
-Half the stalls met no fault. We took them for a pair filling its own queue, which no move can cure. But in each one that was traced, two stock pairs' transfers had hashed
-onto one path, or a light pair had hashed beside one. A lone retry meets a full queue far more often than the transfer's own rate of loss suggests.
+Half the stalls met no fault. We took them for a pair filling its own queue, which no move can cure. But in all three that were traced on a busy pair, another stock pair's transfers had hashed
+onto the same path. Most of the rest were of light pairs. A lone retry meets a full queue far more often than the transfer's own rate of loss suggests.
 
 The tunnel now leaves a path that loses over 3% of the peer's datagrams, by gaps in its counter, while they come at under ¾ of their highest rate (`failover/gauge.go`).
 It goes only to a port that answers a knock. The first of four to answer usually has the shortest queue.
