@@ -7,6 +7,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -17,6 +18,9 @@ const (
 	maxRelaysPerHop = 4096
 	// relayIdle is how long a replaced tunnel outlives the last frame that it carried.
 	relayIdle = 5 * time.Second
+	// The pause before a relay repeats a request of its own doubles from firstReplay to lastReplay.
+	firstReplay = 250 * time.Millisecond
+	lastReplay  = 16 * time.Second
 )
 
 // relays sets up relaying in all three roles: asking, being asked, and in between.
@@ -44,6 +48,7 @@ type relayEntry struct {
 	middle bool
 	other  *relayEntry
 	form   wire.AddrForm
+	again  *timer.Timer
 }
 
 func (t *tunnel) relaysBusy(now mono.Time) bool {
@@ -202,18 +207,42 @@ func (r *relays) board(e *relayEntry, now mono.Time) {
 	}
 }
 
-// migrate asks again, on a peer's new tunnel, for the ways on the old: those that we use, and those
-// that we are the relay for. Stock moves only its busy ones, and is slow to find that another has gone.
+// migrate asks again, on a peer's new tunnel, for the ways on the old that we use. If our new certificate
+// is the cause, it also moves those that we are the relay for, since stock moves only its busy ones.
 func (r *relays) migrate(old *tunnel, now mono.Time) {
+	hop := old.peer.primary
+	renewed := hop.own.Fingerprint != old.own.Fingerprint
 	for _, far := range sortedAddrs(old.relays) {
 		switch e := old.relays[far]; {
 		case len(r.riders(e)) > 0:
 			r.request(old.peer.addr, far, now)
-		case e.other != nil && e.other.other == e && r.cfg.Relay.AmRelay:
-			in := e.other
-			r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: far, To: in.far, InitiatorIndex: in.remote}, now)
+		case renewed && r.replay(e, now) && hop.relays[far] != nil:
+			r.insist(hop.relays[far], now)
 		}
 	}
+}
+
+// replay passes on the request of e's opposite hop again, if it has one.
+func (r *relays) replay(e *relayEntry, now mono.Time) bool {
+	in := e.other
+	if in == nil || in.other != e || !r.cfg.Relay.AmRelay {
+		return false
+	}
+	r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: e.far, To: in.far, InitiatorIndex: in.remote}, now)
+	return true
+}
+
+// insist replays until e is granted. Stock takes a way for made once it has answered, and never asks for it itself.
+func (r *relays) insist(e *relayEntry, now mono.Time) {
+	gap := firstReplay
+	e.again.Stop()
+	e.again = r.timers.New(func(now mono.Time) {
+		if e.remote == 0 && r.replay(e, now) && gap < lastReplay {
+			gap *= 2
+			e.again.Set(now.Add(gap))
+		}
+	})
+	e.again.Set(now.Add(gap))
 }
 
 func (r *relays) riders(e *relayEntry) []*tunnel {
@@ -224,6 +253,7 @@ func (r *relays) riders(e *relayEntry) []*tunnel {
 func (r *relays) forget(hop *tunnel, now mono.Time) {
 	for _, far := range sortedAddrs(hop.relays) {
 		e := hop.relays[far]
+		e.again.Stop()
 		delete(r.byLink, e.link)
 		delete(r.byIndex, e.local)
 		if e.other != nil && e.other.other == e {

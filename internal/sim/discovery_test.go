@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // eachTrio runs a scenario for two hosts that find each other through a third,
@@ -97,6 +98,45 @@ func TestRelayCarriesWhatCannotGoDirectly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Stock would take an offered way for made, and never ask for it again if its answer were lost.
+func TestRelayOffersWaysUntilGrantedButNotAfterARestart(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(hub)
+			h.SetNAT(sim.SymmetricNAT)
+			h.UseRelay(hub)
+		}
+		s.nothingLost(s.meet(a, b, 20*ms))
+		offers, deaf := 0, true
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, err := wire.ParseHeader(d.Data); err != nil || h.Type != wire.TypeRelayControl {
+				return true
+			}
+			if d.From == hub.Listen() {
+				offers++
+			}
+			return d.From == hub.Listen() || !deaf
+		}
+		hub.Reissue(func(*pkitest.Host) {})
+		hub.Reload()
+		s.AddFlow(a, hub, 100*ms, 100)
+		s.AddFlow(b, hub, 100*ms, 100)
+		s.Until(10*second, 10*ms, func() bool { return offers > 0 })
+		s.run(second)
+		s.want(offers >= 4, "%d offers in a second of lost answers", offers)
+		deaf = false
+		s.run(10 * second)
+		offers = 0
+		s.run(time.Minute)
+		s.want(offers == 0, "%d offers after both had answered", offers)
+		a.Start()
+		s.run(5 * second)
+		s.want(offers == 0, "%d offers to a host that had restarted", offers)
+		s.resume(promise, []*sim.Flow{s.AddFlow(a, b, 20*ms, 100)})
+	})
 }
 
 func TestRelayedPairGoesDirectAndBack(t *testing.T) {
