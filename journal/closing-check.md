@@ -6,6 +6,7 @@ nothing with the checker. They agreed with its verdicts on the four chaos runs a
 **In one chaos run of `d15646c`, all five promises held, as [the manual](../docs/promises.md) scopes them.** The worst stall that counts took 1.71 s, and
 2,143 stalls over 3 s were excused, all but 3 by a fault of one of their hosts. One pass does not show that the misses are gone: about every other run passed
 before [the work on stalls](stock-stalls.md). The drills were not repeated after `f3b037d`. A review found [a regression in relaying](#review-of-2024487) at `d15646c`.
+`0465e97` fixes it, as checked on real daemons, but an idle relayed pair of Nebulas again waits about 13 s after one of them renews its certificate.
 
 Promises 1, 2, 3 and 5 held in every run of this table.
 
@@ -229,20 +230,31 @@ From `9d72c36` to `d9ef61c`, two other models found no existing test less strict
 
 ## Review of `2024487`
 
-**One lost datagram can cut off a relayed pair of Nebulas.** When a peer gets a new tunnel, by a restart too, the relay sends it one request for each
-old entry, and never repeats it. Nebula marks the entry established as it answers, and then does not ask for it. If that answer is lost, the relay
-drops the peer's frames until the far host asks for the way. To show it, Nebula A was restarted behind a Laneway relay, its one answer was dropped, and 8 s later it pinged Nebula B.
+**At `d15646c`, one lost datagram could cut off a relayed pair of Nebulas. `0465e97` fixes that.** When a peer got a new tunnel, by a restart too, the relay sent it
+one request for each old entry, and never repeated it. Nebula marks the entry established as it answers, and then does not ask for it. If that answer was lost, the relay
+dropped the peer's frames until the far host asked for the way. The relay now sends such requests only after its own new certificate, and repeats each until it is
+granted, up to 7 times in 32 s.
 
-| First reply, with Nebula 1.9.5 and 1.11.1 | `d15646c` | `4f0d83b`, which sends no such request |
-|---|---|---|
-| Nothing dropped | 5 ms | 0.15 to 0.26 s |
-| B has `punchy.respond`, and still holds its old tunnel to A | 13.5 to 20.4 s | 0.16 to 0.26 s |
-| B lacks `punchy.respond`, or has restarted too | **None in 90 s**, in 4 runs of 4 | 0.13 to 0.26 s |
+To show it, Nebula A got a new tunnel to a Laneway relay, its answers were dropped for about 1 s, and 8 s later it pinged Nebula B. A model that wrote none of the fix
+reviewed it, and ran each case of its column once with each Nebula. An empty cell was not measured.
 
-- After a rekey, the same loss costs 13 to 15 s, as the rekey did before. The chaos fleet has no relay, so no record shows any of this.
+| First reply, with Nebula 1.9.5 and 1.11.1 | `4f0d83b`, which sends no such request | `d15646c` | `0465e97` |
+|---|---|---|---|
+| A restarts, and nothing is dropped | 0.15 to 0.26 s | 5 ms | |
+| A restarts. B has `punchy.respond`, and still holds its old tunnel to A | 0.16 to 0.26 s | 13.5 to 20.4 s | 0.27 s |
+| A restarts. B lacks `punchy.respond`, or has restarted too | 0.13 to 0.26 s | **None in 90 s**, in 4 runs of 4 | 0.06 to 0.24 s |
+| The relay renews its certificate | 13 to 15 s | 13 to 15 s | 2 ms |
+| The same, but answers are dropped for 35 s, and B lacks `punchy.respond` | | | 13.8 to 14.8 s |
+| A renews its certificate, and nothing is dropped | 12.7 s | 1 ms | **12.6 to 13.2 s** |
+
+- At `0465e97` a restart left no answer to drop. After the relay's renewal 3 were dropped, and all 8 in the longer loss. As a control, the same test on the commit before
+  again got no reply without `punchy.respond`, in 30 s, and took 13.2 to 13.7 s after the relay's renewal.
+- **The fix gives up one gain of `2024487`.** When a Nebula renews its own certificate, its idle ways are not moved, so the pair waits as long as it did at `4f0d83b`.
+- `TestRelayOffersWaysUntilGrantedButNotAfterARestart` passes. With the code before the fix it fails on all 3 seeds, for both the missing repeats and the request after a restart.
+- The chaos fleet has no relay, so no record shows any of this.
 - By reading, a stock peer with any relay entry, even an idle one, loses the quick close of its replaced tunnel, and with it
-  [that fix](stock-stalls.md#4-the-order-guard-dropped-a-stock-peers-return). Idle entries now outlive every rekey, up to 4,096 for each peer.
-- No bug was found in the changes to `retire.go` and `chase.go`. The simulation passes with the former undone, and the commit adds no test of a repeated close.
+  [that fix](stock-stalls.md#4-the-order-guard-dropped-a-stock-peers-return). Idle entries outlive the relay's own renewals, up to 4,096 for each peer.
+- No bug was found in the changes to `retire.go` and `chase.go`. The simulation passes with the former undone, and `2024487` adds no test of a repeated close.
 
 ## Review of the data path
 
