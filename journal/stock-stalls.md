@@ -86,7 +86,7 @@ Data that changes tunnel twice within 1 s cannot be told from stragglers, and is
 
 Closing at once lost 0.75 s after crossed handshakes, where the peer has only just taken up the spare, so the close waits for that second to pass. It also cut off a relay's idle pairs,
 which showed an older hole: Nebula moves only busy relay entries to a new tunnel, and an idle pair of Nebulas waited 11 to 21 s after our relay's rekey. The relay now moves them itself,
-though [only after its own new certificate, and until each is granted](closing-check.md#review-of-2024487).
+though [only after its own new certificate, and for 32 s at most](closing-check.md#review-of-2024487).
 
 ## 5. Tails died with their tunnel
 
