@@ -12,12 +12,20 @@ Promises 1, 2, 3 and 5 held in every run of this table.
 
 | Run | Commit | Promise 4 |
 |---|---|---|
+| Chaos, 30 minutes | `0465e97` | Passed |
 | Chaos, 30 minutes | `d15646c` | Passed |
 | Chaos, 30 minutes | `0f02582` | **Failed.** 1 stall of 3.41 s, in 1 incident, all with a stock peer |
 | Chaos, 30 minutes | `f3b037d` | **Failed.** One incident with a stock peer stalled three TCP connections for 3.05 to 3.29 s |
 | Chaos, 30 minutes | `aa798e7`, before a review's fixes | Passed |
 | 900 hosts, 4 cores for each 10 | `f3b037d` | Passed, but 152 connections that stock opened during a blackhole waited 3 to 12.4 s, and are not judged |
 | 900 hosts, 2 cores for each 10 | `f3b037d` | **Failed.** 26 stalls of 3.00 to 6.98 s, none during a blackhole |
+
+## The repeat at `0465e97`
+
+After the fix to relaying, an author started the same command once, on the fresh seed 240100318, with Nebula 1.6.1, 1.10.3 and 1.11.1. There were 403 path faults and 137 host faults.
+The author also ran the checking model's script on the record, unaltered. It and the lab's checker found that all five promises held.
+
+The worst stalls that count were 1.81 s for TCP and 0.76 s for UDP with a stock end, and 1.12 and 0.58 s between Laneway hosts. 2,060 stalls over 3 s were excused, all but 2 by a host's fault, and the worst took 14.82 s.
 
 ## The run at `d15646c`
 
