@@ -237,9 +237,11 @@ const MaxLanes = 64
 
 // Lanes configures the extra sessions beside each base tunnel.
 type Lanes struct {
-	Count int // 0 turns lanes off
-	Open  LaneOpen
-	Ports PortRange // local ports; the zero value lets the kernel choose
+	Count    int  // 0 turns lanes off; 8 when unset
+	CountSet bool // the file sets lanes.count; otherwise lanes on demand may reach MaxLanes
+	Open     LaneOpen
+	Ports    PortRange // local ports; the zero value lets the kernel choose
+	GiveWay  bool      // slow a transfer that delays light flows on its path
 }
 
 // LaneOpen says when a pair opens its lanes.

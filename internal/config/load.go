@@ -114,6 +114,7 @@ func (f *File) fold(old legacy) {
 	if !f.isSet("punchy.respond") {
 		c.Punchy.Respond = old.punchBack
 	}
+	c.Lanes.CountSet = f.isSet("lanes.count")
 	c.Routines = cmp.Or(c.Routines, max(old.tunRoutines, old.listenRoutines))
 	if !old.udpOffloads {
 		c.Listen.GSO, c.Listen.GRO = false, false

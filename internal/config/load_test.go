@@ -103,7 +103,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		},
 		Logging: Logging{slog.LevelDebug, true, true, "15:04"},
 		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true},
-		Lanes:   Lanes{16, OpenAlways, PortRange{50000, 50127}},
+		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true},
 		Control: Control{"/run/x.sock"},
 	}
 	if diff := cmp.Diff(want, f.Config, compare); diff != "" {
@@ -126,6 +126,7 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 	}{
 		{"\ufefflisten:\r\n  port: '4242'\r\n", func(c *Config) { c.Listen.Port = 4242 }, ""},
 		{"punchy: {punch: on, respond: 'YES'}", func(c *Config) { c.Punchy.Punch, c.Punchy.Respond = true, true }, ""},
+		{"lanes: {count: 8}", func(c *Config) { c.Lanes.CountSet = true }, ""},
 		{"punchy: true\npunch_back: y", func(c *Config) { c.Punchy.Punch, c.Punchy.Respond = true, true }, ""},
 		{"punchy: {respond: false}\npunch_back: true", same, ""},
 		{"tun: {routines: 2}\nlisten: {routines: 3}", func(c *Config) { c.Routines = 3 }, ""},

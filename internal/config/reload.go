@@ -22,6 +22,9 @@ func Diff(running, loaded *Config) Changes {
 			changes.Applied = append(changes.Applied, s.key)
 		}
 	}
+	if running.Lanes.CountSet != loaded.Lanes.CountSet && running.Lanes.Count == loaded.Lanes.Count {
+		changes.Applied = append(changes.Applied, "lanes.count")
+	}
 	return changes
 }
 

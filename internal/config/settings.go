@@ -139,6 +139,7 @@ func settings(c *Config) []setting {
 
 		live("lanes.count", &c.Lanes.Count, integer(0, MaxLanes)),
 		live("lanes.open", &c.Lanes.Open, oneOf(OpenOnDemand, OpenAlways)),
+		live("lanes.give_way", &c.Lanes.GiveWay, boolean),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 	}

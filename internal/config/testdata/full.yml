@@ -99,5 +99,5 @@ stats:
   subsystem: s
   message_metrics: true
   lighthouse_metrics: true
-lanes: {count: 16, open: always, ports: 50000-50127}
+lanes: {give_way: true, count: 16, open: always, ports: 50000-50127}
 control: {socket: /run/x.sock}
