@@ -50,6 +50,7 @@ buffers and a long TUN queue. The case is "main" unless you name others, or "all
 	flags.IntVar(&f.seeds, "seeds", 5, "how many seeds to try")
 	flags.Uint64Var(&f.seed, "seed", 0, "the first seed, which the others follow (default fresh)")
 	flags.Float64Var(&f.seconds, "seconds", 0, "length of each trial (default the case's own)")
+	flags.StringVar(&f.options.Congestion, "tcp", "", "TCP's congestion control in every case: cubic or bbr (default the case's own)")
 	flags.BoolVar(&f.json, "json", false, "print JSON, with every trial's figures")
 	flags.BoolVarP(&f.options.Verbose, "verbose", "v", false, "show each trial's rates by 100 ms, stream and path, and its drops")
 	flags.StringVar(&f.options.KeepLogs, "keep-logs", "", "save each trial's configs, logs and status under this `directory`")
@@ -84,6 +85,8 @@ func (f *benchFlags) resolve(names []string) (o bench.Options, err error) {
 		return o, errors.New("--seeds must be from 1 to 10000")
 	case f.seconds != 0 && !(f.seconds >= 0.5 && f.seconds <= 3600):
 		return o, errors.New("--seconds must be from 0.5 to 3600")
+	case !slices.Contains([]string{"", "cubic", "bbr"}, o.Congestion):
+		return o, fmt.Errorf("--tcp must be cubic or bbr, not %q", o.Congestion)
 	case o.Profile && o.KeepLogs == "":
 		return o, errors.New("--profile needs --keep-logs, to say where the profiles go")
 	case len(names) == 0:

@@ -93,3 +93,13 @@ func TestCaptureCutsUpSuperPackets(t *testing.T) {
 		}
 	})
 }
+
+func TestHostsHaveStockTCPBuffersUnlessAsked(t *testing.T) {
+	t.Parallel()
+	for large, want := range map[bool]string{false: "4096\t16384\t4194304\n", true: "4096\t16384\t67108864\n"} {
+		l := lab.ForTest(t, lab.Options{Hosts: 1, LargeBuffers: large})
+		if got := must(l.Hosts[0].Run(t.Context(), "cat", "/proc/sys/net/ipv4/tcp_wmem")); got != want {
+			t.Errorf("with LargeBuffers %v, tcp_wmem is %q, want %q", large, got, want)
+		}
+	}
+}

@@ -43,6 +43,9 @@ type Options struct {
 	FlowCap Rate // shapes each 5-tuple, after its path; 0 is no cap
 	Split   bool // super-packets are cut up on the wire and rejoined by GRO
 
+	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
+	// receiving, in place of the kernel's 4 and 32.
+	LargeBuffers bool
 	// Congestion is TCP's algorithm for Host.Dial and Host.Listen; cubic if empty.
 	Congestion string
 	Curve      cert.Curve // of the CA, and so of every certificate

@@ -16,6 +16,15 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
+// A new namespace copies TCP's buffer limits from the machine, which may be
+// tuned, so the lab sets them. All else in a new namespace is the kernel's default.
+var (
+	// stockBuffers are the defaults of Linux since 6.16. Before, tcp_rmem ended at 6 MiB.
+	stockBuffers = []string{"net.ipv4.tcp_rmem=4096 131072 33554432", "net.ipv4.tcp_wmem=4096 16384 4194304"}
+	// largeBuffers hold a few Gbit/s over a round trip of 80 ms, on one connection.
+	largeBuffers = []string{"net.ipv4.tcp_rmem=4096 131072 134217728", "net.ipv4.tcp_wmem=4096 16384 67108864"}
+)
+
 // Machine is a network stack that code can run in: a Host, or one on a LAN.
 type Machine struct {
 	lab *Lab
@@ -28,11 +37,11 @@ func (l *Lab) newMachine() (Machine, error) {
 		return Machine{}, err
 	}
 	l.onClose(ns.Close)
-	return Machine{l, ns}, ns.Sysctl(
-		// Room for a few Gbit/s over a round trip of 80 ms, on one connection.
-		"net.ipv4.tcp_rmem=4096 131072 134217728", "net.ipv4.tcp_wmem=4096 16384 67108864",
-		"net.ipv4.tcp_no_metrics_save=1",
-	)
+	buffers := stockBuffers
+	if l.Options.LargeBuffers {
+		buffers = largeBuffers
+	}
+	return Machine{l, ns}, ns.Sysctl(buffers...)
 }
 
 // Do runs f on a thread inside the machine. Sockets that f opens stay there and

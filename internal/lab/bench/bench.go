@@ -5,6 +5,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ type Options struct {
 	Subjects []Subject
 	Seeds    []uint64
 	Duration time.Duration // of each trial; 0 is the case's own
+	// Congestion is TCP's algorithm in every case; empty is each case's own.
+	Congestion string
 
 	Progress io.Writer // gets a line for each trial
 	Verbose  bool      // and its rates by tick, stream and path
@@ -38,7 +41,9 @@ type Report struct {
 type CaseReport struct {
 	Name  string `json:"name"`
 	About string `json:"about"`
-	Rows  []Row  `json:"rows"`
+	// Departures lists the settings that are not the defaults.
+	Departures []string `json:"departures,omitempty"`
+	Rows       []Row    `json:"rows"`
 }
 
 // Row is one subject's results in one case.
@@ -62,11 +67,12 @@ type Metric struct {
 func Run(ctx context.Context, o Options) (*Report, error) {
 	report := &Report{CPUs: runtime.NumCPU(), Subjects: o.Subjects, Seeds: o.Seeds}
 	for _, c := range o.Cases {
+		c.lab.Congestion = cmp.Or(o.Congestion, c.lab.Congestion)
 		rows := make([]Row, len(o.Subjects))
 		for i, s := range o.Subjects {
 			rows[i].Subject = s.Name
 		}
-		report.Cases = append(report.Cases, CaseReport{Name: c.Name, About: c.About, Rows: rows})
+		report.Cases = append(report.Cases, CaseReport{Name: c.Name, About: c.About, Departures: c.Departures(), Rows: rows})
 		for round, seed := range o.Seeds {
 			for turn := range o.Subjects {
 				i := (round + turn) % len(o.Subjects)

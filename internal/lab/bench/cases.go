@@ -28,6 +28,20 @@ type Case struct {
 	workload  workload
 }
 
+// Departures lists how the case's hosts differ from the defaults of the kernel and of Laneway, and CUBIC.
+func (c Case) Departures() (list []string) {
+	if c.lab.LargeBuffers {
+		list = append(list, "tcp_wmem up to 64 MiB and tcp_rmem up to 128 MiB")
+	}
+	if c.lab.Congestion != "" && c.lab.Congestion != "cubic" {
+		list = append(list, "TCP uses "+c.lab.Congestion)
+	}
+	if c.lanes > 0 {
+		list = append(list, fmt.Sprint("lanes.count is ", c.lanes))
+	}
+	return list
+}
+
 const (
 	pathRate = 2.5 * lab.Gbit
 	ms       = time.Millisecond
@@ -63,6 +77,7 @@ func Cases() []Case {
 		},
 		{
 			Name: "skew", About: "main, with round trips of 0 to 40 ms, and queues to match", duration: long, workload: eight,
+			lab: lab.Options{LargeBuffers: true},
 			path: func(i int) lab.Path {
 				return lab.Path{Rate: pathRate, Delay: skew(i, 20*ms), Queue: max(5*ms, skew(i, 40*ms))}
 			},
@@ -78,6 +93,7 @@ func Cases() []Case {
 		{Name: "unshaped8", About: "8 transfers, unshaped", duration: short, workload: eight},
 		{Name: "split8", About: "unshaped8, with super-packets split on the wire and rejoined by GRO", duration: short, lab: lab.Options{Split: true}, workload: eight},
 		{Name: "single", About: "1 transfer, unshaped", duration: short, workload: bulk(1)},
+		{Name: "single-tuned", About: "single, on hosts tuned for it", duration: short, lab: lab.Options{LargeBuffers: true}, workload: bulk(1)},
 		{Name: "udp64", About: "64-byte UDP, 16 flows, one datagram at a time, as fast as they can be sent", duration: short, workload: smallUDP(0, false)},
 		{Name: "udp64-gso", About: "udp64, offered as super-packets at 16 Mpps", duration: short, workload: smallUDP(16e6, true)},
 		{Name: "rpc-idle", About: "64-byte requests and replies on main's paths, idle", duration: short, lab: shaped, workload: requests(0)},

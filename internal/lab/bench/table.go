@@ -22,7 +22,11 @@ func (r *Report) WriteTable(w io.Writer) error {
 				}
 			}
 		}
-		fmt.Fprintf(table, "\n%s: %s\n\t%s\n", c.Name, c.About, strings.Join(columns, "\t"))
+		fmt.Fprintf(table, "\n%s: %s\n", c.Name, c.About)
+		if len(c.Departures) > 0 {
+			fmt.Fprintf(table, "  not the defaults: %s\n", strings.Join(c.Departures, "; "))
+		}
+		fmt.Fprintf(table, "\t%s\n", strings.Join(columns, "\t"))
 		for _, row := range c.Rows {
 			cells := []string{"  " + row.Subject}
 			for _, name := range columns {
