@@ -73,7 +73,7 @@ func TestFloodNeitherCrowdsOutNorDelaysLiveEvents(t *testing.T) {
 			}
 		}
 		for i := range live {
-			if !in.post(plane.Event{Kind: plane.EventMessage, Stamp: int64(i + 1)}) {
+			if !in.post(plane.Event{Kind: plane.EventMessage, Stamp: mono.Time(i + 1)}) {
 				t.Fatal("a live event found no room")
 			}
 		}
@@ -83,7 +83,7 @@ func TestFloodNeitherCrowdsOutNorDelaysLiveEvents(t *testing.T) {
 	}
 	stop()
 	for i, e := range r.events[:live] {
-		if e.Stamp != int64(i+1) {
+		if e.Stamp != mono.Time(i+1) {
 			t.Fatalf("event %d is %+v", i, e)
 		}
 	}

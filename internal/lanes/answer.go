@@ -44,14 +44,10 @@ func (a *answers) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if msg.ID == 0 || len(a.echoes) == maxUnanswered {
 		return
 	}
-	arrived := e.Stamp
-	if arrived == 0 {
-		arrived = int64(now)
-	}
 	if len(a.echoes) == 0 {
 		a.first = now
 	}
-	a.echoes = append(a.echoes, wire.Echo{ID: msg.ID, Arrived: arrived})
+	a.echoes = append(a.echoes, wire.Echo{ID: msg.ID, Arrived: int64(e.Stamp)})
 	a.urgent = a.urgent || msg.Urgent
 	a.full = a.full || len(e.Body)+plane.ControlOverhead >= minWidth
 	if len(a.back) < urgentReturns && !slices.Contains(a.back, e.From) {

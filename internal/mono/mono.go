@@ -23,6 +23,9 @@ var origin = time.Now()
 // Now reads the clock. Only drivers call it; state machines are given the time.
 func Now() Time { return Start + Time(time.Since(origin)) }
 
+// At returns the Time of a reading of time.Now.
+func At(t time.Time) Time { return Start + Time(t.Sub(origin)) }
+
 // Add returns the time d after t.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

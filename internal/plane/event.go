@@ -3,6 +3,7 @@ package plane
 import (
 	"net/netip"
 
+	"laneway/internal/mono"
 	"laneway/internal/wire"
 )
 
@@ -42,9 +43,8 @@ type Event struct {
 	// Body follows the header, is unsealed if it was sealed, and is the receiver's to keep.
 	Body []byte
 	Addr netip.Addr
-	// Stamp is when the kernel received the datagram, in nanoseconds on a clock
-	// good only for comparing stamps, or 0 if unknown.
-	Stamp int64
+	// Stamp is when the kernel received the datagram, on the same clock as every other time.
+	Stamp mono.Time
 }
 
 func (p *Plane) notify(e Event) bool {

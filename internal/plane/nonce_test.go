@@ -21,7 +21,7 @@ type counterRig struct {
 	sent [][]byte
 }
 
-func (r *counterRig) Send(_ int, _ uint32, _ netip.AddrPort, trains []Train) int {
+func (r *counterRig) Send(_ Path, trains []Train) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, t := range trains {

@@ -37,7 +37,7 @@ type datagram struct {
 	rx    *receiver
 	relay *Relay // the entry that a frame named
 	from  Path
-	stamp int64
+	stamp mono.Time
 }
 
 // NewInbound returns the state for one thread.
@@ -45,7 +45,7 @@ func (p *Plane) NewInbound(io IO) *Inbound { return &Inbound{writer: writer{plan
 
 // Open unseals, in place, a train that one read returned. It must stay
 // untouched until Commit. The stamp is as in Event.
-func (in *Inbound) Open(train Train, from Path, stamp int64, now mono.Time) {
+func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 	p := in.plane
 	if from.Relay == nil && slices.ContainsFunc(p.cfg.Networks, func(n netip.Prefix) bool { return n.Contains(from.Addr.Addr()) }) {
 		p.drop(DropOverlaySource, 1)
@@ -63,7 +63,7 @@ func (in *Inbound) Open(train Train, from Path, stamp int64, now mono.Time) {
 	}
 }
 
-func (in *Inbound) unseal(b []byte, from *Path, stamp int64, now mono.Time) {
+func (in *Inbound) unseal(b []byte, from *Path, stamp, now mono.Time) {
 	p := in.plane
 	h, err := wire.ParseHeader(b)
 	switch {

@@ -87,7 +87,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 		w.frame(path.Relay, [][]byte{datagram}, now)
 		return
 	}
-	p.drop(DropSendFailed, w.io.Send(path.Port, 0, path.Addr, []Train{{datagram, len(datagram)}}))
+	p.drop(DropSendFailed, w.io.Send(path, []Train{{datagram, len(datagram)}}))
 }
 
 // sendWaiting sends the packets that waited for t, each with its virtio header.

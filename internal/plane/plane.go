@@ -27,7 +27,9 @@ import (
 type Path struct {
 	// Port is the local port's slot: 0 for listen.port, and from 1 the pool.
 	Port int
-	Addr netip.AddrPort
+	// Local is the source address. The zero value leaves it to the kernel.
+	Local netip.Addr
+	Addr  netip.AddrPort
 	// Relay, if set, carries the datagrams, and the other fields mean nothing.
 	Relay *Relay
 }
@@ -40,8 +42,8 @@ type Train struct {
 
 // IO is one thread's way out. It is never used by two threads at once.
 type IO interface {
-	// Send sends from a port slot. Calls with one spread leave in order.
-	Send(port int, spread uint32, to netip.AddrPort, trains []Train) (dropped int)
+	// Send sends on a direct path. Calls with one path leave in order.
+	Send(path Path, trains []Train) (dropped int)
 	// Deliver writes one packet, which starts with a virtio header, to the device.
 	Deliver(parts [][]byte) error
 	// Now reads the clock, for the few things that the time of a batch is too coarse for.

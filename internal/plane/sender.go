@@ -131,7 +131,7 @@ func (w *writer) write(c *parcel, now mono.Time) {
 }
 
 func (w *writer) transmit(c *parcel) {
-	if dropped := w.io.Send(c.path.Port, c.spread, c.path.Addr, c.finish()); dropped > 0 {
+	if dropped := w.io.Send(c.path, c.finish()); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)
 	}
 }

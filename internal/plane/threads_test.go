@@ -2,7 +2,6 @@ package plane_test
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +21,8 @@ type funcIO struct {
 	deliver func(parts [][]byte)
 }
 
-func (io funcIO) Send(port int, _ uint32, _ netip.AddrPort, trains []plane.Train) int {
-	io.send(port, trains)
+func (io funcIO) Send(path plane.Path, trains []plane.Train) int {
+	io.send(path.Port, trains)
 	return 0
 }
 
@@ -42,7 +41,7 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 		in := p.b.NewInbound(funcIO{deliver: func([][]byte) { written++ }})
 		out := p.a.NewOutbound(funcIO{send: func(_ int, trains []plane.Train) {
 			for _, train := range trains {
-				in.Open(train, p.a.via(0), 0, w.now)
+				in.Open(train, p.a.via(0), w.now, w.now)
 			}
 			in.Commit(w.now)
 		}})
@@ -93,7 +92,7 @@ func TestThreadsShareOneFlowAcrossMoves(t *testing.T) {
 		receivers.Go(func() {
 			in := p.b.NewInbound(p.b) // whose writes have no lock but the guard's
 			for train := range paths[i] {
-				in.Open(train, p.a.via(0), 0, w.now)
+				in.Open(train, p.a.via(0), w.now, w.now)
 				in.Commit(w.now)
 			}
 		})

@@ -106,7 +106,8 @@ func must[T any](v T, err error) T {
 }
 
 // Send also fails any test in which a nonce seals two different datagrams.
-func (h *host) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Train) int {
+func (h *host) Send(path plane.Path, trains []plane.Train) int {
+	port, to := path.Port, path.Addr
 	for _, train := range trains {
 		for b := range slices.Chunk(train.Data, train.Segment) {
 			nonce := must(wire.ParseHeader(b))
@@ -196,7 +197,7 @@ func (w *world) take(ports ...int) (taken []datagram) {
 // arrive gives datagrams to their hosts, in as few batches as it can.
 func (w *world) arrive(all ...datagram) {
 	for i, d := range all {
-		d.to.in.Open(plane.Train{Data: slices.Clone(d.data)}, d.from.via(0), 0, w.now)
+		d.to.in.Open(plane.Train{Data: slices.Clone(d.data)}, d.from.via(0), w.now, w.now)
 		if i+1 == len(all) || all[i+1].to != d.to {
 			d.to.in.Commit(w.now)
 		}

@@ -2,7 +2,6 @@ package pump
 
 import (
 	"errors"
-	"net/netip"
 	"sync/atomic"
 
 	"laneway/internal/mono"
@@ -35,12 +34,12 @@ func newIO(dev *tun.Device, ports *udp.Ports, n int) *kernelIO {
 	return io
 }
 
-func (io *kernelIO) Send(port int, spread uint32, to netip.AddrPort, trains []plane.Train) int {
+func (io *kernelIO) Send(path plane.Path, trains []plane.Train) int {
 	io.trains = io.trains[:0]
 	for _, t := range trains {
 		io.trains = append(io.trains, udp.Train(t))
 	}
-	return io.writer.Write(io.ports.Sender(port, spread), to, io.trains)
+	return io.writer.Write(io.ports.Sender(path.Port, uint32(path.Addr.Port())), path.Addr, io.trains)
 }
 
 func (io *kernelIO) Deliver(parts [][]byte) error {

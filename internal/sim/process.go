@@ -3,7 +3,6 @@ package sim
 import (
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -170,7 +169,7 @@ func (p *process) receive(port uint16, d Datagram) {
 	if slot < 0 || len(p.backlog) >= maxBacklog {
 		return
 	}
-	stamp := int64(p.world.now)
+	stamp := p.world.now
 	p.run(func(now mono.Time) {
 		p.read = append(p.read[:0], d.Data...)
 		p.inbound.Open(plane.Train{Data: p.read, Segment: len(d.Data)}, plane.Path{Port: slot, Addr: d.From}, stamp, now)
@@ -203,10 +202,10 @@ func (p *process) Read(buf []byte) (int, error) {
 }
 
 // Send implements plane.IO.
-func (p *process) Send(port int, _ uint32, to netip.AddrPort, trains []plane.Train) (dropped int) {
+func (p *process) Send(path plane.Path, trains []plane.Train) (dropped int) {
 	for _, train := range trains {
 		for datagram := range slices.Chunk(train.Data, train.Segment) {
-			p.host.send(p.ports[port], to, datagram)
+			p.host.send(p.ports[path.Port], path.Addr, datagram)
 		}
 	}
 	return 0

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
+	"laneway/internal/mono"
 	"laneway/internal/nstest"
 	"laneway/internal/wire"
 )
@@ -126,13 +126,13 @@ func TestAddressFamilies(t *testing.T) {
 	opts.Host = netip.IPv6Unspecified()
 	dual, only4 := listen(t, opts), listen(t, options())
 	for _, addr := range []netip.Addr{loopback4, loopback6} {
-		before := time.Now().UnixNano()
+		before := mono.Now()
 		send(t, dual.Sender(0, 7), netip.AddrPortFrom(addr, dual.Numbers()[2]), Train{Data: []byte("x")})
 		s, m := receive(t, dual)
 		if want := netip.AddrPortFrom(addr, dual.Numbers()[0]); m.From != want || s.Slot() != 2 || s.Kind() != Pool {
 			t.Errorf("from %v on slot %d, want from %v on slot 2", m.From, s.Slot(), want)
 		}
-		if m.Stamp < before || m.Stamp > time.Now().UnixNano() {
+		if m.Stamp < before || m.Stamp > mono.Now() {
 			t.Errorf("stamp %d is not between the send and the read", m.Stamp)
 		}
 	}

@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	// slotStride staggers the slots. Exactly 64 KiB apart, the first bytes of
 	// every slot would compete for one set of the CPU's cache.
 	slotStride = SlotSize + 3*64
+	// maxAge is the longest wait in a socket that is believed. Beyond it, the wall clock has stepped.
+	maxAge = 10 * time.Second
 )
 
 // Message is one datagram, or several from one sender that GRO joined.
@@ -26,9 +31,8 @@ type Message struct {
 	Segment int
 	// From is never an IPv4-mapped address.
 	From netip.AddrPort
-	// Stamp is the arrival time in Unix nanoseconds on Control and Pool
-	// sockets, and 0 on the others.
-	Stamp int64
+	// Stamp is when the kernel received the first datagram, or else when it was read.
+	Stamp mono.Time
 }
 
 // Reader holds the buffers for batched reads. It belongs to one thread and
@@ -91,19 +95,21 @@ func (r *Reader) Read(s *Socket, limit int) ([]Message, error) {
 	} else if errno != 0 {
 		return nil, os.NewSyscallError("recvmmsg", errno)
 	}
+	wall := time.Now()
+	now := mono.At(wall)
 	for i := range int(n) {
 		header, slot, m := &r.headers[i], &r.slots[i], &r.messages[i]
 		start, size := i*slotStride, int(header.len)
-		*m = Message{Data: r.data[start : start+size : start+SlotSize], Segment: size, From: slot.from.get()}
-		m.readControl(slot.control[:header.hdr.Controllen])
+		*m = Message{Data: r.data[start : start+size : start+SlotSize], Segment: size, From: slot.from.get(), Stamp: now}
+		m.readControl(slot.control[:header.hdr.Controllen], wall.UnixNano())
 		r.rearm(i)
 	}
 	return r.messages[:n], nil
 }
 
 // readControl takes the GRO size and the timestamp from control messages that
-// the kernel wrote.
-func (m *Message) readControl(control []byte) {
+// the kernel wrote. The kernel stamps by the wall clock, which read wall at m.Stamp.
+func (m *Message) readControl(control []byte, wall int64) {
 	for len(control) > unix.SizeofCmsghdr {
 		hdr := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
 		body := control[unix.CmsgLen(0):hdr.Len]
@@ -111,7 +117,9 @@ func (m *Message) readControl(control []byte) {
 		case hdr.Level == unix.SOL_UDP && hdr.Type == unix.UDP_GRO:
 			m.Segment = int(binary.NativeEndian.Uint32(body))
 		case hdr.Level == unix.SOL_SOCKET && hdr.Type == unix.SCM_TIMESTAMPNS:
-			m.Stamp = (*unix.Timespec)(unsafe.Pointer(&body[0])).Nano()
+			if age := time.Duration(wall - (*unix.Timespec)(unsafe.Pointer(&body[0])).Nano()); age > 0 && age < maxAge {
+				m.Stamp = m.Stamp.Add(-age)
+			}
 		}
 		control = control[min(unix.CmsgSpace(len(body)), len(control)):]
 	}

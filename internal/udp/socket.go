@@ -96,11 +96,9 @@ func (s *Socket) bind(addr netip.AddrPort, join bool) error {
 			return err
 		}
 	}
-	if s.kind == Control || s.kind == Pool {
-		// Probes are timed by the kernel, so a busy reader adds nothing to a path's delay.
-		if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
-			return fmt.Errorf("set SO_TIMESTAMPNS: %w", err)
-		}
+	// Arrivals are timed by the kernel, so a busy reader adds nothing to a path's delay.
+	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
+		return fmt.Errorf("set SO_TIMESTAMPNS: %w", err)
 	}
 	if !s.ipv6 {
 		return unix.Bind(s.fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())})
