@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"regexp"
 
+	"laneway/internal/config"
 	"laneway/internal/lab"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -52,10 +55,25 @@ func (g *fwGenerator) settings(generation int) lab.Settings {
 	}
 }
 
+// rule returns one that Laneway takes: it refuses some that Nebula reads as wider than they look.
 func (g *fwGenerator) rule() map[string]any {
+	for {
+		r := g.anyRule()
+		text, _ := json.Marshal(r)
+		if _, err := config.Parse("rule", fmt.Appendf(nil, "pki: {ca: a, cert: b, key: c}\nfirewall: {inbound: [%s]}", text)); err == nil {
+			return r
+		} else if !fwTooWide.MatchString(err.Error()) {
+			panic(err)
+		}
+	}
+}
+
+var fwTooWide = regexp.MustCompile(`admits every peer|admits all ICMP|means every port`)
+
+func (g *fwGenerator) anyRule() map[string]any {
 	r := map[string]any{"proto": fwPick(g, "any", "any", "tcp", "udp", "icmp")}
 	if r["proto"] != "icmp" || g.IntN(2) == 0 {
-		r[fwPick(g, "port", "port", "port", "code")] = fwPick[any](g, "any", "any", 0, "fragment", 80, "81", "80-81", "81 - 443", "0-80", "443-65535")
+		r[fwPick(g, "port", "port", "port", "code")] = fwPick[any](g, "any", "any", 0, "fragment", 80, "81", "80-81", "81 - 443", "0-80", "0-65535", "443-65535")
 	}
 	pair := fwPick(g, g.pairs...)
 	around := func(a netip.Addr) string { return netip.PrefixFrom(a, a.BitLen()-fwPick(g, 0, 8)).String() }

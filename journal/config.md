@@ -71,3 +71,23 @@ The aim was two hosts talking within five commands. A CA, two signatures, two co
 `init` takes all the names at once and writes one self-contained file per host: init, copy, start, start, ping. The cost is that keys are
 made away from their hosts, and `cert keygen` remains for those who mind. Certificates are backdated by five minutes, because the second host
 starts seconds after signing and its clock may be behind.
+
+## Rule 1 gives way where a mistake admits more
+
+An operator revoked a host with a fingerprint that was a digit short. `-test` said "valid", with a warning that no script reads, and the
+host stayed in. Rule 1 had been applied to every key alike, which was the wrong guess: it is right only for keys that fail safe. A lost
+firewall rule admits nobody, but a lost blocklist entry, allow list or *field of* a rule admits more. Going through the table of keys with
+that one question gave about 50 mistakes (`TestMistakesThatAdmitMoreAreRefused`, `TestADirectoryLosesNoRestriction`), which loaded before.
+
+| Option | Why not |
+|---|---|
+| Make every warning an error | Stops hosts for a misspelt `punchy` key. It is there for those who want it, as `-strict` |
+| A check at each place that drops text: unknown key, repeated key, second document, dotted key, merge, wrong type | Six checks, and the seventh place is missed |
+| **Note every word that is written under something like a restricting list, and require after loading that it is in that list** | Chosen. One check, whichever way the word was lost |
+
+The cost is that some files which start Nebula no longer start Laneway. The likeliest is `host: any` beside `group: admin`, which reads as
+"admins" and admits everybody. We refuse it rather than guess, since either guess would change what some fleet does. A checksum that a
+deployment tool leaves under an unknown key looks like a fingerprint, so bare hex counts only under `pki`.
+
+Of 30 generated variants of a file with a blocklist (line ends, encodings, case, stray characters), none was misread. Six were refused
+with their cause: tabs, a Markdown fence, a no-break space, an empty file, and two misspelt values.

@@ -13,8 +13,8 @@ import (
 
 func newDaemonCommand(version string) *cobra.Command {
 	var (
-		path               string
-		test, printVersion bool
+		path                       string
+		test, strict, printVersion bool
 	)
 	cmd := &cobra.Command{
 		Use:   "laneway -config PATH",
@@ -42,14 +42,15 @@ running data path, and 3 if the daemon is not running or does not answer.`,
 					return err
 				}
 			}
-			if test {
-				return daemon.Test(path, cmd.OutOrStdout())
+			if test || strict {
+				return daemon.Test(path, strict, cmd.OutOrStdout())
 			}
 			return daemon.Run(cmd.Context(), daemon.Options{ConfigPath: path, Version: version, Log: cmd.OutOrStdout()})
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the configuration's `PATH`: a file, or a directory of YAML files")
 	cmd.Flags().BoolVar(&test, "test", false, "check the configuration and certificates, print them without secrets, and exit")
+	cmd.Flags().BoolVar(&strict, "strict", false, "as -test, but fail on any warning")
 	cmd.Flags().BoolVar(&printVersion, "version", false, "print the version and exit")
 	return cmd
 }

@@ -20,6 +20,10 @@ func mapOf[K comparable, T any](v value, parseName parser[K], parse parser[T]) (
 		if !name.record(err) {
 			continue
 		}
+		_, twice := m[k]
+		if (twice || child.replaces != nil) && restricts(v.key) {
+			child.record(child.errorf("is listed twice, and only one can count"))
+		}
 		if t, err := parse(child); child.record(err) {
 			m[k] = t
 		}

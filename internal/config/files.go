@@ -74,8 +74,11 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		info, err := os.Stat(path)
-		switch ext := filepath.Ext(path); {
-		case errors.Is(err, fs.ErrNotExist): // a dangling link, such as an editor's lock
+		isYAML := filepath.Ext(path) == ".yml" || filepath.Ext(path) == ".yaml"
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && isYAML && !strings.HasPrefix(entry.Name(), "."):
+			return fmt.Errorf("%s: the link leads nowhere, and its file may hold a blocklist: mend it or remove it", path)
+		case errors.Is(err, fs.ErrNotExist): // another dangling link, such as an editor's lock
 		case err != nil:
 			return err
 		case info.IsDir():
@@ -85,7 +88,7 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 			if err := w.walk(path, append(ancestors, info)); err != nil {
 				return err
 			}
-		case info.Mode().IsRegular() && (ext == ".yml" || ext == ".yaml"):
+		case info.Mode().IsRegular() && isYAML:
 			w.files = append(w.files, path)
 		}
 	}

@@ -33,7 +33,7 @@ func TestDirectoryMergesAsNebulaDoes(t *testing.T) {
 		"notes.txt": "not: [yaml",
 	})
 	linked := writeTree(t, map[string]string{"tun.yml": "tun: {mtu: 1400}"})
-	for name, target := range map[string]string{"linked": linked, "a/loop": dir, "dangling.yml": "nowhere"} {
+	for name, target := range map[string]string{"linked": linked, "a/loop": dir, ".#b.yml": "nowhere"} {
 		if err := os.Symlink(target, filepath.Join(dir, name)); err != nil {
 			t.Fatal(err)
 		}

@@ -73,6 +73,7 @@ func load(path string, sources []source) (*File, error) {
 	}
 	f.fold(old)
 	f.validate(r)
+	f.checkRestrictions(r, builder.restrictions)
 
 	sortProblems(r.warnings)
 	sortProblems(r.errors)

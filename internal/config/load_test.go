@@ -142,7 +142,7 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 
 		{pki + "  blocklist: " + sha + ", " + sha, func(c *Config) { c.PKI.Blocklist = []string{sha, sha} }, "c.yml:5: pki.blocklist: read as a list"},
 		{pki + "  blocklist: [" + strings.ToUpper(sha) + "]", func(c *Config) { c.PKI.Blocklist = []string{sha} }, "lower case"},
-		{pki + "  blocklist: [abc]", same, "64 hex digits"},
+		{pki + "  blocklist:\r\n  - ' SHA256:" + strings.Repeat("AB:", 31) + "AB '\r\n", func(c *Config) { c.PKI.Blocklist = []string{sha} }, "lower case"},
 		{pki + "  blacklist: [" + sha + "]", func(c *Config) { c.PKI.Blocklist = []string{sha} }, "rename it"},
 		{"lighthouse: {interval: 60s}", func(c *Config) { c.Lighthouse.Interval = time.Minute }, "read as 1m0s"},
 		{"lighthouse: {hosts: 10.0.0.1}", same, "no entry in static_host_map, so it cannot be reached; ignored"},

@@ -26,13 +26,17 @@ func merge(r *report, key string, earlier, later *node) *node {
 		}
 		return earlier
 	case earlier.kind == yaml.SequenceNode && later.kind == yaml.SequenceNode,
-		key == "pki.blocklist": // written as single strings, one revocation must not replace another
+		key == "pki.blocklist", key == "pki.blacklist": // written as single strings, one revocation must not replace another
 		return &node{kind: yaml.SequenceNode, file: later.file, line: later.line, items: slices.Concat(asItems(later), asItems(earlier))}
 	case later.isZero() && !isOwnKey(key):
 		// Working fleets lean on this: conf.d/role.yml sorts before a config.yml full of "false".
 		if !earlier.isZero() {
-			r.warn(later.problem(key, fmt.Sprintf(
-				"as in Nebula, a later file's false, 0 or empty value does not override: the value at %s:%d stays", earlier.file, earlier.line)))
+			tell := r.warn
+			if later.tag == "!!bool" && (restricts(key) || key == "firewall.default_local_cidr_any") {
+				tell = r.fail
+			}
+			tell(later.problem(key, fmt.Sprintf(
+				"as in Nebula, a later file's false, 0 or empty value does not override: change the value at %s:%d", earlier.file, earlier.line)))
 		}
 		return earlier
 	}

@@ -14,10 +14,9 @@ import (
 	"laneway/internal/pki/pkitest"
 )
 
-// Each of these files passes -test on at least one release of Nebula, and so must load here.
+// Each of these files passes -test on at least one release of Nebula, and admits no more than it seems to, so it must load here.
 var acceptedBySomeNebula = []string{
 	"listen: {port: '4242', batch: many, read_buffer: -1}",
-	"listen: {host: '0.0.0.0:4242'}",
 	"listen: 4242",
 	"listen: {port: 1}\nlisten: {port: 2}",
 	"listen.port: nonsense",
@@ -43,9 +42,8 @@ var acceptedBySomeNebula = []string{
 	"firewall: []",
 	"firewall: {inbound_action: deny, conntrack: {tcp_timeout: 720, max_connections: 100000}}",
 	"firewall: {inbound: [{proto: icmp, host: any}]}",
-	"firewall: {inbound: [{proto: icmp, port: ping, host: any}]}",
 	"firewall: {inbound: [{proto: tcp, port: 1-70000, host: any}]}",
-	"firewall: {inbound: [{proto: tcp, port: 0-10, group: [a], comment: x}]}",
+	"firewall: {inbound: [{proto: tcp, port: 0-65535, group: [a], comment: x}]}",
 	"firewall: {inbound: [{proto: tcp, code: 22, groups: a}]}",
 	"firewall: {inbound: [{proto: tcp, port: 22, host: }]}",
 	"firewall: {inbound: [{proto: tcp, port: 22, host: [a, b]}]}",

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,8 +13,11 @@ import (
 
 var ruleFields = []string{"proto", "port", "code", "host", "group", "groups", "cidr", "local_cidr", "ca_name", "ca_sha"}
 
+// ruleRemarks are the fields that people add to a rule for each other, and that mean nothing.
+var ruleRemarks = []string{"comment", "description", "desc", "note", "name"}
+
 func rule(v value) (Rule, error) {
-	o, err := v.object(ruleFields...)
+	o, err := ruleObject(v)
 	if err != nil {
 		return Rule{}, err
 	}
@@ -38,7 +43,37 @@ func rule(v value) (Rule, error) {
 	case !peerGiven && !caGiven && !localGiven && !o.bad:
 		o.check(o.errorf(`say whom the rule admits, with host, group, groups, cidr, local_cidr, ca_name or ca_sha ("host: any" for everyone)`))
 	}
+	refuseBlank(o, peerGiven, "host", "group", "groups", "cidr")
+	refuseBlank(o, caGiven, "ca_name", "ca_sha")
+	refuseBlank(o, localGiven, "local_cidr")
 	return r, o.err()
+}
+
+// ruleObject refuses a field that would be lost, since each one narrows the rule.
+func ruleObject(v value) (*object, error) {
+	if v.kind != yaml.MappingNode {
+		return v.object(ruleFields...)
+	}
+	for name, field := range v.entries() {
+		switch {
+		case slices.Contains(ruleRemarks, name.text), strings.HasPrefix(name.text, "x-"):
+		case !slices.Contains(ruleFields, name.text):
+			field.refuseUnknown(nearest(name.text, ruleFields))
+		case field.replaces != nil:
+			field.record(field.errorf(`is given twice in one rule: is the "- " that starts the next rule missing?`))
+		}
+	}
+	return &object{value: v, fields: maps.Clone(v.fields)}, nil
+}
+
+// refuseBlank fails if all that stands for one of a rule's conditions is "" or [], as when a template's
+// variable is empty. Nebula drops the condition, and so admits everybody.
+func refuseBlank(o *object, given bool, names ...string) {
+	for _, name := range names {
+		if v, _ := o.field(name); !given && !o.bad && v.node != nil {
+			o.check(v.errorf("is empty, which would admit any: fill it in, or remove it"))
+		}
+	}
 }
 
 // dropVoid takes out the fields that match nothing under Nebula, such as a "host:" that a template left
@@ -84,11 +119,13 @@ func readPeer(o *object, r *Rule) bool {
 	}
 
 	names := append([]string{r.Host}, r.Groups...)
-	if !anyCIDR && !slices.Contains(names, "any") {
-		return cidrGiven || r.Host != "" || len(r.Groups) > 0
+	anyPeer := anyCIDR || slices.Contains(names, "any")
+	narrow := r.CIDR.Bits() > 0 || slices.ContainsFunc(names, func(s string) bool { return s != "" && s != "any" })
+	if narrow && (anyPeer || r.CIDR.Bits() == 0) {
+		o.check(o.errorf(`a peer need match only one of host, groups and cidr, so the "any" or /0 here admits every peer: remove it, or the others`))
 	}
-	if r.CIDR.IsValid() || slices.ContainsFunc(names, func(s string) bool { return s != "" && s != "any" }) {
-		o.warnf(`"any" admits every peer, so the rule's other host, groups and cidr have no effect`)
+	if !anyPeer {
+		return cidrGiven || r.Host != "" || len(r.Groups) > 0
 	}
 	r.Host, r.Groups, r.CIDR = "", nil, Rule{}.CIDR
 	return true
@@ -113,8 +150,8 @@ func readPorts(o *object, r *Rule) {
 	}
 	switch {
 	case r.Proto == ProtoICMP:
-		if given && v.word() != "any" && v.word() != "0" {
-			v.warnf("has no effect: an icmp rule admits all ICMP")
+		if given && !slices.Contains([]string{"any", "0", "0-65535", "1-65535"}, strings.ReplaceAll(v.text, " ", "")) {
+			o.check(v.errorf(`an icmp rule admits all ICMP, whatever its port or code: write "port: any"`))
 		}
 	case !given:
 		o.check(o.errorf(`port is missing ("port: any" for all ports)`))
@@ -127,17 +164,20 @@ func readPorts(o *object, r *Rule) {
 	}
 }
 
+var leadingZero = regexp.MustCompile(`^0\d`)
+
 // rulePorts allows what older Nebula versions do: ports above 65535, which match nothing.
 func rulePorts(v value) (PortRange, error) {
 	first, last, ok := span(v)
 	switch {
 	case v.kind == yaml.SequenceNode || strings.Contains(v.text, ","):
 		return PortRange{}, v.errorf("takes one port or one range: write a rule for each")
-	case ok && first == 0:
-		if last != 0 {
-			v.warnf("a range that starts at 0 means every port, as in Nebula: start it at 1")
-		}
+	case ok && first == 0 && (last == 0 || last >= math.MaxUint16):
 		return PortRange{}, nil
+	case ok && first == 0:
+		return PortRange{}, v.errorf("to Nebula a range that starts at 0 means every port: start it at 1, or write any")
+	case ok && v.tag == "!!int" && first > 7 && leadingZero.MatchString(v.text):
+		return PortRange{}, v.errorf("the leading 0 makes this port %d: remove it", first)
 	case !ok || first > last:
 		return PortRange{}, v.expected("a port, a rising range such as 200-901, any or fragment")
 	case first > math.MaxUint16:

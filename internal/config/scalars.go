@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -172,13 +173,19 @@ var (
 	hexFingerprint = regexp.MustCompile(`^[0-9a-f]{64}$`)
 )
 
+// fingerprint also takes the forms that other tools print: upper case, and groups parted by colons or spaces.
 func fingerprint(v value) (string, error) {
-	f := strings.ToLower(v.word())
+	groups := strings.FieldsFunc(strings.ToLower(v.text), func(r rune) bool { return r == ':' || unicode.IsSpace(r) || r == '\ufeff' })
+	f := strings.TrimPrefix(strings.Join(groups, ""), "sha256")
 	if !hexFingerprint.MatchString(f) {
-		return "", v.expected("a certificate's fingerprint, 64 hex digits")
+		what := "a certificate's fingerprint, which is 64 hex digits"
+		if longHex.MatchString(f) {
+			what += ", not " + strconv.Itoa(len(f))
+		}
+		return "", v.expected(what)
 	}
 	if f != v.text {
-		v.warnf("matched here, but not by Nebula: write it in lower case, with no spaces")
+		v.warnf("matched here, but not by Nebula: write it in lower case, with no spaces or colons")
 	}
 	return f, nil
 }

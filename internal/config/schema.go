@@ -48,14 +48,19 @@ func (s schema) collect(section value, found map[string]value) {
 		}
 		switch {
 		case !isSection && !isKey:
-			if !strings.HasPrefix(name.text, "x-") { // by custom, a place to define anchors
-				v.warnUnknown(s.suggest(section.key, name.text))
+			switch meant := s.suggest(section.key, name.text); {
+			case strings.HasPrefix(name.text, "x-"): // by custom, a place to define anchors
+			case strayRestriction(v, section.key, name.text, meant):
+				v.refuseUnknown(meant)
+			default:
+				v.warnf("unknown key; ignored%s", didYouMean(meant))
 			}
 		case v.isNull(), v.kind == yaml.ScalarNode && v.text == "" && v.key != "stats.prefix":
 		case isSection && v.kind == yaml.MappingNode:
 			s.collect(v, found)
 		case isKey:
 			if _, taken := found[v.key]; !taken || !v.overlooked {
+				v.overlooked = v.overlooked && !restricts(v.key)
 				found[v.key] = v
 			}
 		default:
@@ -83,12 +88,15 @@ func (s schema) suggest(section, name string) string {
 	return elsewhere
 }
 
-func (v value) warnUnknown(suggestion string) {
-	if suggestion == "" {
-		v.warnf("unknown key; ignored")
-		return
+func (v value) refuseUnknown(meant string) {
+	v.report.fail(v.problem(v.key, "unknown key. "+admitsMore+didYouMean(meant)))
+}
+
+func didYouMean(key string) string {
+	if key == "" {
+		return ""
 	}
-	v.warnf("unknown key; ignored. Did you mean %s?", suggestion)
+	return ". Did you mean " + key + "?"
 }
 
 // nearest returns the candidate that name is most likely a typo of, or "".

@@ -32,7 +32,8 @@ func fixed[T any](key string, field *T, parse parser[T]) setting {
 }
 
 // settings is the one table of keys: loading, reloading, suggestions and the check of the manual all
-// read it. A parser is soft where some Nebula starts in spite of a bad value.
+// read it. A parser is soft where some Nebula starts in spite of a bad value, unless
+// its key restricts: see guard.go.
 func settings(c *Config) []setting {
 	var (
 		flag   = soft(boolean)
@@ -44,7 +45,7 @@ func settings(c *Config) []setting {
 		live("pki.ca", &c.PKI.CA, text),
 		live("pki.cert", &c.PKI.Cert, text),
 		live("pki.key", &c.PKI.Key, privateKey),
-		live("pki.blocklist", &c.PKI.Blocklist, soft(wordsOf(fingerprint))),
+		live("pki.blocklist", &c.PKI.Blocklist, wordsOf(fingerprint)),
 		live("pki.disconnect_invalid", &c.PKI.DisconnectInvalid, flag),
 		live("pki.initiating_version", &c.PKI.InitiatingVersion, soft(integer(1, 2))),
 
@@ -57,7 +58,7 @@ func settings(c *Config) []setting {
 		live("lighthouse.hosts", &c.Lighthouse.Hosts, wordsOf(addr)),
 		live("lighthouse.interval", &c.Lighthouse.Interval, soft(seconds(0))),
 		live("lighthouse.serve_dns", &c.Lighthouse.ServeDNS, flag),
-		live("lighthouse.dns.host", &c.Lighthouse.DNS.Host, soft(bindHost)),
+		live("lighthouse.dns.host", &c.Lighthouse.DNS.Host, bindHost),
 		live("lighthouse.dns.port", &c.Lighthouse.DNS.Port, soft(port)),
 		live("lighthouse.remote_allow_list", &c.Lighthouse.RemoteAllow.Global, allowList),
 		live("lighthouse.remote_allow_ranges", &c.Lighthouse.RemoteAllow.Ranges, allowRanges),
@@ -65,12 +66,12 @@ func settings(c *Config) []setting {
 		live("lighthouse.advertise_addrs", &c.Lighthouse.AdvertiseAddrs, wordsOf(hostPort)),
 		live("lighthouse.calculated_remotes", &c.Lighthouse.CalculatedRemotes, calculatedRemotes),
 
-		fixed("listen.host", &c.Listen.Host, soft(bindHost)),
+		fixed("listen.host", &c.Listen.Host, bindHost),
 		fixed("listen.port", &c.Listen.Port, soft(port)),
 		live("listen.read_buffer", &c.Listen.ReadBuffer, soft(natural)),
 		live("listen.write_buffer", &c.Listen.WriteBuffer, soft(natural)),
-		live("listen.send_recv_error", &c.Listen.SendRecvError, soft(recvErrorPolicy)),
-		live("listen.accept_recv_error", &c.Listen.AcceptRecvError, soft(recvErrorPolicy)),
+		live("listen.send_recv_error", &c.Listen.SendRecvError, recvErrorPolicy),
+		live("listen.accept_recv_error", &c.Listen.AcceptRecvError, recvErrorPolicy),
 		live("listen.so_mark", &c.Listen.SoMark, soft(integer[uint32](0, math.MaxUint32))),
 		fixed("listen.gso", &c.Listen.GSO, boolean),
 		fixed("listen.gro", &c.Listen.GRO, boolean),
@@ -168,7 +169,7 @@ type legacy struct {
 
 func (l *legacy) settings() []setting {
 	return []setting{
-		live("pki.blacklist", &l.blacklist, soft(wordsOf(fingerprint))),
+		live("pki.blacklist", &l.blacklist, wordsOf(fingerprint)),
 		live("local_range", &l.localRange, soft(prefix)),
 		live("punchy", &l.punch, soft(boolean)),
 		live("punch_back", &l.punchBack, soft(boolean)),

@@ -31,6 +31,8 @@ type node struct {
 	items  []*node
 	names  []string // of a mapping, in file order
 	fields map[string]*node
+
+	replaces *node // the value that the same key had earlier in the same mapping
 }
 
 func (n *node) isNull() bool { return n.kind == yaml.ScalarNode && n.tag == "!!null" }
@@ -51,6 +53,8 @@ type treeBuilder struct {
 	*report
 	file        string
 	nodes, text int
+
+	restrictions []restriction
 }
 
 // parse returns the mapping at the top of a file.
@@ -58,16 +62,16 @@ func (b *treeBuilder) parse(file string, data []byte) (*node, error) {
 	b.file = file
 	empty := &node{kind: yaml.MappingNode, file: file, fields: map[string]*node{}}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	var doc, next yaml.Node
+	var doc yaml.Node
 	if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
 		return empty, nil
 	} else if err != nil {
 		return nil, syntaxProblem(file, err)
 	}
-	if err := decoder.Decode(&next); !errors.Is(err, io.EOF) && (err != nil || next.Content[0].ShortTag() != "!!null") {
-		b.warn(Problem{File: file, Line: next.Line, Cause: "only the first YAML document is read, as in Nebula: the rest is ignored"})
+	root, err := b.document(&doc)
+	if err == nil {
+		err = b.skipRest(decoder)
 	}
-	root, err := b.build(doc.Content[0], 0)
 	switch {
 	case err != nil:
 		return nil, err
@@ -77,6 +81,33 @@ func (b *treeBuilder) parse(file string, data []byte) (*node, error) {
 		return nil, root.problem("", "not a configuration: expected sections such as pki: and listen:")
 	}
 	return root, nil
+}
+
+func (b *treeBuilder) document(doc *yaml.Node) (*node, error) {
+	root, err := b.build(doc.Content[0], 0)
+	if err == nil {
+		b.noteRestrictions(doc.Content[0], "", "")
+	}
+	return root, err
+}
+
+// skipRest reads the documents after the first, only to learn what is lost with them.
+func (b *treeBuilder) skipRest(decoder *yaml.Decoder) error {
+	for {
+		var doc yaml.Node
+		if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return syntaxProblem(b.file, err)
+		}
+		root, err := b.document(&doc)
+		if err != nil {
+			return err
+		}
+		if !root.isNull() {
+			b.warn(Problem{File: b.file, Line: doc.Line, Cause: "only the first YAML document is read, as in Nebula: the rest is ignored"})
+		}
+	}
 }
 
 var yamlErrorLine = regexp.MustCompile(`^line (\d+): `)
@@ -150,6 +181,7 @@ func (b *treeBuilder) buildFields(n *node, pairs []*yaml.Node, depth int) error 
 		default:
 			if old := n.fields[key.text]; old != nil {
 				b.warn(key.problem(joinKey("", key.text), "repeated, so the value on line "+strconv.Itoa(old.line)+" is ignored"))
+				child.replaces = old
 			}
 			n.set(key.text, child)
 		}

@@ -133,7 +133,7 @@ func wordsOf[T any](parse parser[T]) parser[[]T] {
 		if v.kind == yaml.SequenceNode {
 			return listOf(parse)(v)
 		}
-		v.overlooked = true
+		v.overlooked = !restricts(v.key)
 		if v.kind == yaml.MappingNode {
 			v.record(v.expected("a list"))
 			return nil, errReported
@@ -166,7 +166,7 @@ func (v value) object(names ...string) (*object, error) {
 	}
 	for name, child := range v.entries() {
 		if !slices.Contains(names, name.text) {
-			child.warnUnknown(nearest(name.text, names))
+			child.warnf("unknown key; ignored%s", didYouMean(nearest(name.text, names)))
 		}
 	}
 	return &object{value: v, fields: maps.Clone(v.fields)}, nil

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"laneway/internal/config"
@@ -55,11 +56,14 @@ func (l *loaded) logWarnings(log *slog.Logger) {
 }
 
 // Test checks a configuration and its certificates, and prints it without secrets.
-// The verdict and the warnings are comments, so the output is YAML.
-func Test(path string, out io.Writer) error {
+// The verdict and the warnings are comments, so the output is YAML. With strict, a warning fails the test.
+func Test(path string, strict bool, out io.Writer) error {
 	l, err := load(path)
 	if err != nil {
 		return err
+	}
+	if strict && len(l.warnings) > 0 {
+		return fmt.Errorf("-strict allows no warning:\n%s", strings.Join(l.warnings, "\n"))
 	}
 	report := l.file.Redacted()
 	for _, w := range l.warnings {

@@ -43,6 +43,12 @@ func New(m Material, now time.Time) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("pki.ca: %w", err)
 	}
+	for _, fingerprint := range m.Blocklist {
+		if ca := pool.CAs[fingerprint]; ca != nil {
+			return nil, fmt.Errorf("pki.blocklist: %s is the CA %q, and listing a CA keeps none of its hosts out: remove it from pki.ca instead",
+				fingerprint, ca.Certificate.Name())
+		}
+	}
 	id := &Identity{key: m.Key, pool: pool}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {

@@ -72,6 +72,7 @@ func TestLoadErrors(t *testing.T) {
 		"pki.cert: holds more than one":   func(m *pki.Material) { m.Certs = append(m.Certs, m.Certs[0]) },
 		`pki.cert: "ca" is a CA`:          func(m *pki.Material) { m.Certs = m.CAs },
 		"pki.ca: a: certificate is not":   func(m *pki.Material) { m.CAs = m.Certs },
+		"listing a CA keeps none":         func(m *pki.Material) { m.Blocklist = []string{m.Certs[0].Issuer()} },
 		"holds no v1 certificate":         func(m *pki.Material) { m.InitiatingVersion = 1 },
 	} {
 		m := ca.Issue(host("a"))
