@@ -35,7 +35,7 @@ overrides:
   deb:
     depends: [passwd]
   rpm:
-    depends: [shadow-utils]
+    depends: [shadow-utils, util-linux, findutils]
 
 rpm:
   buildhost: localhost

@@ -124,6 +124,6 @@ func newRoot(version string) *cobra.Command {
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newClose())
 	group("setup", "Set up a host:", certcmd.Init(), certcmd.Cert())
-	root.AddCommand(newMan(version))
+	root.AddCommand(newMan(version), newRestoreDevice())
 	return root
 }

@@ -55,6 +55,14 @@ running data path, and 3 if the daemon is not running or does not answer.`,
 	return cmd
 }
 
+// newRestoreDevice is run by a daemon on a persistent device, never by hand.
+func newRestoreDevice() *cobra.Command {
+	return &cobra.Command{
+		Use: daemon.RestoreCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return daemon.RunRestorer() },
+	}
+}
+
 // configBesideProgram looks where Nebula does when it is given no -config.
 func configBesideProgram() (string, error) {
 	program, err := os.Executable()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"github.com/prometheus/procfs"
 
@@ -25,6 +26,10 @@ type edge struct {
 	listen    netip.AddrPort
 	receivers int
 	device    *tun.Device // nil under tun.disabled
+	restorer  *restorer   // nil unless the device is persistent
+	// refused is the tuning that the kernel turned down at the start, and faults what is wrong with the device now.
+	refused []error
+	faults  atomic.Pointer[[]string]
 
 	controlAlarm, planeAlarm *alarm
 	opened                   []io.Closer
@@ -53,7 +58,6 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edg
 		PoolSeed:    id.Addrs()[0].AsSlice(), // outlasts a change of key
 		ReadBuffer:  cfg.Listen.ReadBuffer,
 		WriteBuffer: cfg.Listen.WriteBuffer,
-		Mark:        cfg.Listen.SoMark,
 		GSO:         cfg.Listen.GSO,
 		GRO:         cfg.Listen.GRO,
 	})
@@ -61,12 +65,18 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edg
 		return nil, fmt.Errorf("listen.port: %w", err)
 	}
 	e.opened, e.listen = append(e.opened, e.ports), netip.AddrPortFrom(host, e.ports.Numbers()[0])
+	e.refused = append(e.refused, e.ports.SetMark(cfg.Listen.SoMark))
 
 	if !cfg.Tun.Disabled {
 		if e.device, err = tun.Open(deviceOptions(cfg, id, queues)); err != nil {
 			return nil, fmt.Errorf("tun.dev: %w", err)
 		}
-		e.opened = append(e.opened, e.device)
+		e.opened, e.refused = append(e.opened, e.device), append(e.refused, e.device.Refused()...)
+		if e.device.Persistent() {
+			var refusal error
+			e.restorer, refusal = startRestorer(e.device)
+			e.refused = append(e.refused, refusal)
+		}
 	}
 	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm} {
 		if *timer, err = newAlarm(); err != nil {
@@ -91,6 +101,12 @@ func listenHost(ctx context.Context, host string) (netip.Addr, error) {
 // Close must follow the end of every goroutine that uses the edge.
 func (e *edge) Close() error {
 	var errs []error
+	if e.device != nil {
+		errs = append(errs, e.device.Restore())
+	}
+	if e.restorer != nil {
+		e.restorer.finish()
+	}
 	for _, c := range slices.Backward(e.opened) {
 		errs = append(errs, c.Close())
 	}
@@ -132,6 +148,9 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 		return
 	}
 	device := e.device.Features()
+	if faults := e.faults.Load(); faults != nil {
+		h.NotInForce = slices.Concat(h.NotInForce, *faults)
+	}
 	h.Device, h.MTU = e.device.Name(), cfg.Tun.MTU
 	h.Offloads = append(h.Offloads,
 		api.Offload{Key: "tun.tso", Allowed: cfg.Tun.TSO, On: device.TSO, Why: device.WhyNoTSO},

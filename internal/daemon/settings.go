@@ -55,7 +55,8 @@ func newSettings(path string, p *parts, cfg *config.Config, id *pki.Identity) *s
 
 // follow serves reloads until ctx ends.
 func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal) error {
-	s.noteTurnedDown(s.restartServices(ctx))
+	s.parts.edge.logFallbacks(s.parts.log.Logger, s.current.Load().cfg)
+	s.noteTurnedDown(slices.Concat(s.parts.edge.refused, s.restartServices(ctx)))
 	defer func() { s.stopWatching() }()
 	for {
 		select {
@@ -180,6 +181,9 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
 		})
 	})
+	if p.edge.device != nil {
+		watchers.Go(func() { p.keepDevice(ctx) })
+	}
 	if c.cfg.Tun.UseSystemRouteTable && p.edge.device != nil {
 		watchers.Go(func() {
 			err := p.edge.device.WatchRoutes(ctx, c.cfg.Tun.SystemRouteTableBufferSize, func(routes []config.UnsafeRoute) {

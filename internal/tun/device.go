@@ -34,7 +34,7 @@ const (
 
 // Options describes the device.
 type Options struct {
-	// Name may hold %d, or be empty to let the kernel choose.
+	// Name may hold %d, or be empty to let the kernel choose. As in Nebula, only its first 15 bytes count.
 	Name string
 	// Networks are the host's overlay addresses with their prefix lengths.
 	Networks []netip.Prefix
@@ -73,6 +73,7 @@ type Features struct {
 // Device is an open TUN device. All methods but Close are safe from any thread.
 type Device struct {
 	name     string
+	flags    uint16 // as TUNGETIFF gives them
 	networks []netip.Prefix
 	queues   []*Queue
 	features Features
@@ -81,8 +82,10 @@ type Device struct {
 	netlink *netlink.Handle // stays in the namespace where Open ran
 	link    netlink.Link
 
-	mu        sync.Mutex
-	installed []route
+	refused []error
+
+	mu     sync.Mutex
+	routes []route // those that the kernel should have
 }
 
 // Open creates the device, or attaches to an idle persistent one, and brings it
@@ -91,88 +94,82 @@ func Open(opts Options) (*Device, error) {
 	if opts.Queues < 1 || opts.Queues > MaxQueues {
 		return nil, fmt.Errorf("%d TUN queues: want 1 to %d", opts.Queues, MaxQueues)
 	}
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	d, err := newDevice(opts)
 	if err != nil {
-		return nil, fmt.Errorf("open netlink: %w", err)
+		return nil, err
 	}
-	d := &Device{netlink: handle, networks: opts.Networks}
 	if err := d.open(opts); err != nil {
 		if errors.Is(err, unix.EPERM) {
 			err = fmt.Errorf("%w (run as root or with CAP_NET_ADMIN)", err)
 		}
-		return nil, errors.Join(err, d.Close())
+		return nil, errors.Join(err, d.Restore(), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Device) open(opts Options) error {
-	multiQueue, err := d.openFirstQueue(opts.Name)
+func newDevice(opts Options) (*Device, error) {
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
+		return nil, fmt.Errorf("open netlink: %w", err)
+	}
+	return &Device{netlink: handle, networks: opts.Networks}, nil
+}
+
+func (d *Device) open(opts Options) error {
+	if err := d.openFirstQueue(opts.Name); err != nil {
 		return err
 	}
-	if err := d.startOffloads(opts); err != nil {
+	if err := d.identify(); err != nil {
 		return err
 	}
-	switch {
-	case !opts.Steering:
-		d.features.WhyNoSteering = switchedOff
-	case !multiQueue:
-		d.features.WhyNoSteering = "the persistent device was made without multi_queue"
-	default:
-		if err := attachSteering(d.queues[0].fd, opts.Queues); err != nil {
-			d.features.WhyNoSteering = err.Error()
-		}
+	d.startOffloads(opts)
+	if err := d.startSteering(opts); err != nil {
+		d.features.WhyNoSteering = err.Error()
 	}
-	// Left to itself the kernel moves a flow between queues, which reorders it.
-	// So without our program there is only one.
 	d.features.Steering = d.features.WhyNoSteering == ""
-	for d.features.Steering && len(d.queues) < opts.Queues {
-		if err := d.addQueue(d.name, unix.IFF_MULTI_QUEUE); err != nil {
-			return fmt.Errorf("open queue %d of %s: %w", len(d.queues), d.name, err)
-		}
-	}
 	if err := d.bringUp(opts); err != nil {
 		return fmt.Errorf("set up %s: %w", d.name, err)
 	}
 	return nil
 }
 
-// openFirstQueue never joins a device in use: the kernel would let a second
-// daemon add queues to it, and take a share of the first one's packets.
-func (d *Device) openFirstQueue(name string) (multiQueue bool, err error) {
-	flags := uint16(unix.IFF_MULTI_QUEUE)
-	err = d.addQueue(name, flags|unix.IFF_TUN_EXCL)
-	if errors.Is(err, unix.EBUSY) {
-		link, _ := d.netlink.LinkByName(name)
-		existing, ok := link.(*netlink.Tuntap)
-		if !ok || existing.Mode != netlink.TUNTAP_MODE_TUN || existing.Queues+existing.DisabledQueues > 0 {
-			return false, fmt.Errorf("device %s is already in use: %w", name, err)
+// startSteering attaches our program and opens the other queues. Left to itself the
+// kernel moves a flow between queues, which reorders it, so without the program there is only one.
+func (d *Device) startSteering(opts Options) error {
+	switch {
+	case !opts.Steering:
+		return errors.New(switchedOff)
+	case d.flags&unix.IFF_MULTI_QUEUE == 0:
+		return errors.New("the device was made without multi_queue")
+	}
+	raiseMemlock()
+	if err := attachSteering(d.queues[0].fd, opts.Queues); err != nil {
+		return err
+	}
+	for len(d.queues) < opts.Queues {
+		if err := d.addQueue(d.name, unix.IFF_MULTI_QUEUE); err != nil {
+			// The kernel takes the program's answer modulo the number of queues, so each flow still keeps to one.
+			d.refused = append(d.refused, fmt.Errorf("open queue %d of %s: %w", len(d.queues)+1, d.name, err))
+			break
 		}
-		flags &= uint16(existing.Flags)
-		err = d.addQueue(name, flags)
 	}
-	if err != nil {
-		return false, fmt.Errorf("create TUN device %q: %w", name, err)
-	}
-	return flags != 0, nil
+	return nil
 }
 
-func (d *Device) addQueue(name string, flags uint16) error {
-	queue, name, err := openQueue(name, flags)
-	if err == nil {
-		d.name, d.queues = name, append(d.queues, queue)
+// raiseMemlock makes room for the eBPF map, which kernels before 5.11 count as locked memory.
+// If neither call is allowed and the room is needed, making the map fails and says so.
+func raiseMemlock() {
+	var limit unix.Rlimit
+	if unix.Setrlimit(unix.RLIMIT_MEMLOCK, &unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}) != nil &&
+		unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit) == nil {
+		_ = unix.Setrlimit(unix.RLIMIT_MEMLOCK, &unix.Rlimit{Cur: limit.Max, Max: limit.Max})
 	}
-	return err
 }
 
 // startOffloads asks for each offload in turn, keeping what the kernel accepts.
-func (d *Device) startOffloads(opts Options) error {
+func (d *Device) startOffloads(opts Options) {
 	set := func(flags int) error { return unix.IoctlSetInt(d.queues[0].fd, unix.TUNSETOFFLOAD, flags) }
-	// A persistent device remembers what its last user asked for.
 	accepted := 0
-	if err := set(accepted); err != nil {
-		return fmt.Errorf("reset the offloads of %s: %w", d.name, err)
-	}
 	try := func(wanted bool, flags int) (on bool, whyOff string) {
 		if !wanted {
 			return false, switchedOff
@@ -187,7 +184,9 @@ func (d *Device) startOffloads(opts Options) error {
 	f.TSO, f.WhyNoTSO = try(opts.TSO, unix.TUN_F_TSO4|unix.TUN_F_TSO6)
 	try(f.TSO, unix.TUN_F_TSO_ECN) // without it the kernel splits just the packets that carry CWR
 	f.USO, f.WhyNoUSO = try(opts.USO, unix.TUN_F_USO4|unix.TUN_F_USO6)
-	return nil
+	if accepted == 0 {
+		_ = set(0) // a persistent device remembers what its last user asked for, if the call works at all
+	}
 }
 
 // Name returns the name that the kernel gave the device.
@@ -199,6 +198,9 @@ func (d *Device) MTU() int { return int(d.mtu.Load()) }
 // Features reports the offloads and steering in force.
 func (d *Device) Features() Features { return d.features }
 
+// Refused lists the tuning that the kernel turned down in Open. The device works without it.
+func (d *Device) Refused() []error { return d.refused }
+
 // Queues lists the queues. The caller must not change the slice.
 func (d *Device) Queues() []*Queue { return d.queues }
 
@@ -207,7 +209,7 @@ func (d *Device) Queues() []*Queue { return d.queues }
 func (d *Device) QueueOf(f *packet.Flow) int { return queueOf(f, len(d.queues)) }
 
 // Close removes the device, and with it its addresses and routes, unless it is
-// persistent. The threads that use its queues must have stopped, since the
+// persistent or another process holds it. The threads that use its queues must have stopped, since the
 // kernel hands the descriptor numbers out again.
 func (d *Device) Close() error {
 	var errs []error

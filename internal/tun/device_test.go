@@ -111,10 +111,10 @@ func TestRoutesAndReload(t *testing.T) {
 	}
 	check(8000,
 		"10.9.0.0/16 proto kernel scope link src 10.9.0.1 mtu 1300 advmss 1260",
-		"10.9.1.0/24 scope link mtu 8000",
-		"172.16.0.0/24 scope link metric 5 mtu 1300 advmss 1260",
+		"10.9.1.0/24 proto 76 scope link mtu 8000",
+		"172.16.0.0/24 proto 76 scope link metric 5 mtu 1300 advmss 1260",
 		"fd09::/64 proto kernel src fd09::1 metric 256 mtu 1300 advmss 1240",
-		"fd10::/64 metric 1024 mtu 1400 advmss 1340")
+		"fd10::/64 proto 76 metric 1024 mtu 1400 advmss 1340")
 
 	opts.MTU, opts.Routes = 1440, nil
 	opts.UnsafeRoutes = []config.UnsafeRoute{{Prefix: prefix("172.16.0.0/24"), Install: true}}
@@ -123,7 +123,7 @@ func TestRoutesAndReload(t *testing.T) {
 	}
 	reloaded := []string{
 		"10.9.0.0/16 proto kernel scope link src 10.9.0.1 mtu 1440",
-		"172.16.0.0/24 scope link mtu 1440",
+		"172.16.0.0/24 proto 76 scope link mtu 1440",
 		"fd09::/64 proto kernel src fd09::1 metric 256 mtu 1440",
 	}
 	check(1440, reloaded...)
@@ -142,8 +142,6 @@ func TestDeviceInUse(t *testing.T) {
 	failsWith(t, opts, "lw0 is already in use")
 	opts.Name = "lo"
 	failsWith(t, opts, "lo is already in use")
-	opts.Name = "a-name-far-too-long"
-	failsWith(t, opts, "longer than 15")
 
 	nstest.Run(t, "ip link del lw0")
 	if _, err := first.Queues()[0].Read(make([]byte, MaxRead)); !errors.Is(err, unix.EBADFD) {

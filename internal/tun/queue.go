@@ -1,7 +1,6 @@
 package tun
 
 import (
-	"fmt"
 	"unsafe"
 
 	"laneway/internal/offload"
@@ -16,30 +15,10 @@ const (
 	MaxRead = HeaderLen + 64<<10
 	// MaxParts is the most pieces that one Write gathers.
 	MaxParts = 130
-
-	clonePath = "/dev/net/tun"
 )
 
 // Queue is one of the device's descriptors.
 type Queue struct{ fd int }
-
-// openQueue returns a queue of the named device, and the name the kernel chose.
-func openQueue(name string, flags uint16) (*Queue, string, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, "", fmt.Errorf("the name is longer than %d bytes", unix.IFNAMSIZ-1)
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | flags)
-	fd, err := unix.Open(clonePath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, "", fmt.Errorf("open %s, which must exist and be readable and writable by this user: %w", clonePath, err)
-	}
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		_ = unix.Close(fd)
-		return nil, "", err
-	}
-	return &Queue{fd}, request.Name(), nil
-}
 
 // FD returns the descriptor, for polling.
 func (q *Queue) FD() int { return q.fd }

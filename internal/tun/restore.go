@@ -1,0 +1,45 @@
+package tun
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// defaultGSOSize is a new device's gso_max_size.
+const defaultGSOSize = 1 << 16
+
+// Persistent reports whether the device outlives its queues, as one made by "ip tuntap add" does.
+func (d *Device) Persistent() bool { return d.flags&unix.IFF_PERSIST != 0 }
+
+// Restore undoes, on a persistent device, the settings that Nebula does not know to
+// change. With our offloads on, it would read packets that have no checksum.
+// Addresses and routes stay, as they do after Nebula.
+func (d *Device) Restore() error {
+	if !d.Persistent() || d.link == nil {
+		return nil
+	}
+	fd := d.queues[0].fd
+	err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0)
+	// These only tune, and fail only where we could not set them.
+	_ = unix.IoctlSetPointerInt(fd, unix.TUNSETSTEERINGEBPF, -1)
+	if q := d.chosenQdisc(); q != nil && q.Type() == noQdisc {
+		_ = d.netlink.QdiscDel(q)
+	}
+	_ = d.netlink.LinkSetGSOMaxSize(d.link, defaultGSOSize)
+	if err != nil {
+		return fmt.Errorf("turn off the offloads of %s: %w", d.name, err)
+	}
+	return nil
+}
+
+// RestoreQueue is Restore for the device of a queue that another process opened. It closes the queue.
+func RestoreQueue(fd int) error {
+	d, err := newDevice(Options{})
+	if err != nil {
+		return err
+	}
+	d.queues = []*Queue{{fd: fd}}
+	return errors.Join(d.identify(), d.Restore(), d.Close())
+}

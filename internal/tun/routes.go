@@ -1,0 +1,107 @@
+package tun
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/packet"
+)
+
+const (
+	// The metrics that the kernel gives an IPv6 address's own network, and an
+	// IPv6 route that names none.
+	ipv6NetworkMetric = 256
+	ipv6DefaultMetric = 1024
+	// routeProtocol marks the routes that come from the config, so that a later
+	// process can tell them from the operator's. The number is not assigned.
+	routeProtocol = 76
+)
+
+// route is one entry of ours in the kernel's main table. The kernel tells
+// entries apart by prefix and metric.
+type route struct {
+	prefix      netip.Prefix
+	metric, mtu int
+	source      netip.Addr // set only on the overlay's own networks
+}
+
+func (r route) is(entry netlink.Route) bool {
+	return r.prefix == toPrefix(entry) && r.metric == entry.Priority
+}
+
+// wantedRoutes lists the entries in the order they are installed, so that of
+// two for one prefix and metric, the later wins.
+func (d *Device) wantedRoutes(opts Options) []route {
+	var routes []route
+	add := func(r route, ipv6Metric int) {
+		if r.prefix.Addr().Is6() {
+			r.metric = cmp.Or(r.metric, ipv6Metric)
+		}
+		r.prefix, r.mtu = r.prefix.Masked(), cmp.Or(r.mtu, opts.MTU)
+		routes = append(routes, r)
+	}
+	for _, network := range d.networks {
+		add(route{prefix: network, source: network.Addr()}, ipv6NetworkMetric)
+	}
+	for _, r := range opts.Routes {
+		add(route{prefix: r.Prefix, mtu: r.MTU}, ipv6NetworkMetric)
+	}
+	for _, r := range opts.UnsafeRoutes {
+		if r.Install {
+			add(route{prefix: r.Prefix, mtu: r.MTU, metric: r.Metric}, ipv6DefaultMetric)
+		}
+	}
+	return routes
+}
+
+// setRoutes installs the wanted routes, and removes any others that this or an earlier process installed.
+func (d *Device) setRoutes(opts Options) error {
+	var errs []error
+	d.routes = d.wantedRoutes(opts)
+	for _, r := range d.routes {
+		if err := d.netlink.RouteReplace(d.toNetlink(r)); err != nil {
+			errs = append(errs, fmt.Errorf("install route %s: %w", r.prefix, err))
+		}
+	}
+	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
+	ours := &netlink.Route{LinkIndex: d.link.Attrs().Index, Protocol: routeProtocol}
+	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, ours, netlink.RT_FILTER_OIF|netlink.RT_FILTER_PROTOCOL)
+	for _, entry := range installed {
+		if slices.ContainsFunc(d.routes, func(r route) bool { return r.is(entry) }) {
+			continue
+		}
+		stale := route{prefix: toPrefix(entry), metric: entry.Priority}
+		if err := d.netlink.RouteDel(d.toNetlink(stale)); err != nil && !errors.Is(err, unix.ESRCH) {
+			errs = append(errs, fmt.Errorf("remove route %s: %w", stale.prefix, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (d *Device) toNetlink(r route) *netlink.Route {
+	entry := &netlink.Route{
+		LinkIndex: d.link.Attrs().Index, Dst: toIPNet(r.prefix), Scope: netlink.SCOPE_LINK,
+		Priority: r.metric, MTU: r.mtu, Protocol: routeProtocol,
+	}
+	if r.source.IsValid() {
+		entry.Src, entry.Protocol = r.source.AsSlice(), unix.RTPROT_KERNEL
+	}
+	if r.mtu != 0 && r.mtu != d.MTU() {
+		entry.AdvMSS = r.mtu - packet.IPv4HeaderLen - packet.TCPHeaderLen
+		if r.prefix.Addr().Is6() {
+			entry.AdvMSS = r.mtu - packet.IPv6HeaderLen - packet.TCPHeaderLen
+		}
+	}
+	return entry
+}
+
+func toIPNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
+}
