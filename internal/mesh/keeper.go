@@ -104,9 +104,16 @@ func (k *keeper) check(t *tunnel, now mono.Time) {
 	case !spoke:
 		k.punch(t, now)
 	}
-	if heard {
+	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
+	if heard || k.superseded(t) {
 		k.renew(t, now)
 	}
+}
+
+// superseded reports whether t was made with a certificate that this host no longer holds.
+func (k *keeper) superseded(t *tunnel) bool {
+	current := k.id.Credential(t.own.Cert.Version())
+	return current == nil || current.Fingerprint != t.own.Fingerprint
 }
 
 // trusted closes a tunnel whose peer's certificate no longer passes.
@@ -150,14 +157,16 @@ func (k *keeper) punch(t *tunnel, now mono.Time) {
 // renew starts a handshake beside a tunnel whose keys or certificate are old.
 func (k *keeper) renew(t *tunnel, now mono.Time) {
 	version := t.own.Cert.Version()
-	current := k.id.Credential(version)
-	stale := current == nil || current.Fingerprint != t.own.Fingerprint || t.Worn()
+	stale := k.superseded(t) || t.Worn()
 	// A peer that fails to take the higher version is asked only once.
 	higher := k.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
 	if higher && version == cert.Version1 && k.id.Credential(cert.Version2) != nil && t.pulse.renewed == 0 {
 		version, stale = cert.Version2, true
 	}
 	if stale && now.Sub(t.pulse.renewed) >= renewGap {
+		if t.Activity().Heard < t.pulse.renewed {
+			k.doubt(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
+		}
 		t.pulse.renewed = now
 		k.dialer.start(t.peer.addr, forRenewal, version, now)
 	}
