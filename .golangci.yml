@@ -65,7 +65,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         state-machines:
           list-mode: lax
-          files: ["!$test", "**/internal/{lanes,lighthouse,mesh}/**"]
+          files: ["!$test", "**/internal/{path,schedule,compat,lanes,lighthouse,mesh}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/units
@@ -81,6 +81,9 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/plane
+            - laneway/internal/path
+            - laneway/internal/schedule
+            - laneway/internal/compat
             - laneway/internal/lanes
             - laneway/internal/lighthouse
             - laneway/internal/mesh
@@ -105,6 +108,9 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/plane
+            - laneway/internal/path
+            - laneway/internal/schedule
+            - laneway/internal/compat
             - laneway/internal/lanes
             - laneway/internal/lighthouse
             - laneway/internal/mesh

@@ -1,0 +1,51 @@
+package path
+
+import "laneway/internal/mono"
+
+// Priority says what a probe is for. Lower values are served first.
+type Priority uint8
+
+// The priorities.
+const (
+	// Failover is the first rounds of a search for a path that works.
+	Failover Priority = iota
+	// Handshake is whatever opens a tunnel or a lane, and a search that has become wide.
+	Handshake
+	// Optimise is whatever could be left out with no loss but speed.
+	Optimise
+)
+
+var reserves = [...]float64{Failover: 0, Handshake: handshakeReserve, Optimise: optimiseReserve}
+
+// Budget limits all that a host sends on speculation, like gRPC's retry throttling (gRFC A6). Answers pay
+// for further searching and acknowledged data for optimisation, so a host on an overloaded network, which
+// stops answering, falls back to a small floor by itself. The zero Budget is full.
+type Budget struct {
+	spent  float64 // below the depth
+	filled mono.Time
+}
+
+// Spend takes the cost of some probes, each padded to size, and reports whether they may be sent.
+func (b *Budget) Spend(why Priority, probes, size int, now mono.Time) bool {
+	if now > b.filled {
+		income := now.Sub(b.filled).Seconds() * budgetFloor
+		b.refill(income)
+		b.spent, b.filled = max(0, b.spent-income/8), now
+	}
+	cost := float64(probes * (size + ProbeOverhead))
+	if budgetDepth-b.spent-cost < reserves[why] {
+		return false
+	}
+	b.spent += cost
+	return true
+}
+
+// Answered credits the answer to a probe of some size. It pays for a lost one too, but only into the reserves.
+func (b *Budget) Answered(size int) { b.refill(2 * float64(size+ProbeOverhead)) }
+
+// Delivered credits data that a peer has acknowledged.
+func (b *Budget) Delivered(bytes uint64) { b.spent = max(0, b.spent-ProbeShare*float64(bytes)) }
+
+func (b *Budget) refill(income float64) {
+	b.spent = min(b.spent, max(b.spent-income, budgetDepth-optimiseReserve))
+}

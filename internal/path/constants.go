@@ -1,0 +1,66 @@
+package path
+
+import "time"
+
+// Timeouts (RFC 9002, section 6).
+const (
+	// ReportInterval is how often a host that receives data acknowledges it.
+	ReportInterval = 20 * time.Millisecond
+	// MaxAckDelay leaves a report's timer some time to be late.
+	MaxAckDelay = ReportInterval * 3 / 2
+	// Granularity is the least time that a timer is set for.
+	Granularity = time.Millisecond
+	// InitialRTT stands in until the first sample.
+	InitialRTT = 100 * time.Millisecond
+	// MaxPTO keeps a queue that was once measured from slowing a failover past the promise.
+	MaxPTO = 700 * time.Millisecond
+	// MaxQueue is the longest that a probe is taken to be delayed and not lost.
+	MaxQueue = 5 * time.Second
+)
+
+// Failure (RFC 7829, RFC 8899).
+const (
+	// OwnProbes go on a potentially failed path in each round. It has failed if that many are lost in a row.
+	OwnProbes = 2
+	// maxLongProbes full-size probes lost in a row show a path that is too narrow.
+	maxLongProbes = 4
+	// A path is lossy once it has lost lossyExcess more probes than the share FairLoss allows: Page's
+	// cumulative sum test. Suspicion starts the sum at suspectExcess.
+	FairLoss      = 0.05
+	lossyExcess   = 3
+	suspectExcess = 0.5
+	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
+	firstHoldDown = 2 * time.Second
+	maxHoldDown   = 16 * time.Second
+)
+
+// The search for a path that works. Each round is twice as wide and as long as the last.
+const (
+	firstRoundWidth = 2
+	firstRoundGap   = 2 * ReportInterval
+	// The first narrowRounds find a way around a few dead paths, and all wideRounds one around nearly all.
+	narrowRounds = 3
+	wideRounds   = 6
+)
+
+// The probe budget, in bytes on the wire.
+const (
+	// ProbeOverhead is what a probe and its answer cost beyond any padding.
+	ProbeOverhead = 110
+	budgetDepth   = 384 << 10
+	// Each priority leaves a reserve for those above it.
+	handshakeReserve = 32 << 10
+	optimiseReserve  = 128 << 10
+	// budgetFloor is the income a second of a host that nothing answers. Above the reserves it is an eighth of that.
+	budgetFloor = 16 << 10
+	// ProbeShare is what acknowledged data earns.
+	ProbeShare = 0.004
+)
+
+// One-way delay (RFC 6817).
+const (
+	// baseWindow is the least time for which a base delay is kept. It bounds the error from clock drift.
+	baseWindow = 30 * time.Second
+	// Resolution is how far a receiver's interrupts and cores may shift one arrival time against another.
+	Resolution = 100 * time.Microsecond
+)

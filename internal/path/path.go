@@ -1,0 +1,177 @@
+// Package path holds what a host knows of the paths to a peer, of whatever kind: whether each
+// works, its round trip and its delay. Its machines are given events and the time, and call nothing.
+//
+// A caller tells a Path of data that is outstanding and acknowledged, and passes every probe through
+// the peer's Probes. While any Path in use is Unsure, it probes that Path and others as a Search says,
+// within the host's Budget. Once one has Failed, it moves to another that has Answered.
+package path
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+)
+
+// State is a path's place in the state machine of RFC 7829.
+type State uint8
+
+// The states.
+const (
+	// Unvalidated has answered no probe since it was found, or since its hold-down ended.
+	Unvalidated State = iota
+	Active
+	// PotentiallyFailed has left data unacknowledged for a probe timeout. The peer may be at fault.
+	PotentiallyFailed
+	// Failed has lost probes while the peer was answering others. It stays so for its hold-down.
+	Failed
+)
+
+func (s State) String() string {
+	return [...]string{"unvalidated", "active", "potentially failed", "failed"}[s]
+}
+
+// Fault is why a path has failed, in words for the operator.
+type Fault string
+
+// The faults.
+const (
+	Silent Fault = "the path stopped answering"
+	Narrow Fault = "the path lost long packets"
+	Lossy  Fault = "the path lost too many packets"
+)
+
+// Path is one direction of a local address and port and a remote address and port.
+type Path struct {
+	Route plane.Path
+	// InUse says that the path may carry data, which is then the first evidence of whether it works.
+	InUse bool
+	RTT   RTT
+	Delay Delay
+	// Answered is when the newest probe that was answered left, and Validated the same for full-size ones.
+	Answered, Validated mono.Time
+
+	state State
+	// waiting is since when data has been out with no acknowledgement, or 0.
+	waiting mono.Time
+
+	// misses counts the probes lost in a row, and longMisses the full-size ones.
+	misses, longMisses int
+	// excess is the cumulative sum of lost probes beyond FairLoss, and missed when the last of them left.
+	excess float64
+	missed mono.Time
+
+	fault    Fault
+	failed   mono.Time
+	holdDown Backoff
+}
+
+// State brings the state up to the time, and returns it.
+func (p *Path) State(now mono.Time) State {
+	if now >= p.Deadline() {
+		if p.state == Failed {
+			p.Reset()
+		} else {
+			p.state = PotentiallyFailed
+		}
+	}
+	return p.state
+}
+
+// Deadline returns when the state will change if nothing happens.
+func (p *Path) Deadline() mono.Time {
+	switch {
+	case p.state == Failed:
+		return p.holdDown.At
+	case p.state != PotentiallyFailed && p.waiting != 0:
+		return p.waiting.Add(p.RTT.PTO())
+	}
+	return mono.Never
+}
+
+// Unsure reports whether a path in use calls for a Search.
+func (p *Path) Unsure(now mono.Time) bool { return p.State(now) >= PotentiallyFailed }
+
+// Fault returns why the path last failed, and when. It is empty if that proved to be a long queue.
+func (p *Path) Fault() (Fault, mono.Time) { return p.fault, p.failed }
+
+// Sent notes that data is outstanding.
+func (p *Path) Sent(now mono.Time) {
+	if p.waiting == 0 {
+		p.waiting = now
+	}
+}
+
+// Acked notes that data has arrived, or that none is awaited any longer.
+func (p *Path) Acked() {
+	p.waiting, p.misses = 0, 0
+	if p.state != Failed || p.fault == Silent {
+		p.state = Active
+	}
+}
+
+// Doubt makes the path potentially failed, on evidence from elsewhere.
+func (p *Path) Doubt() {
+	if p.state != Failed {
+		p.state = PotentiallyFailed
+	}
+}
+
+// Suspect notes a sign of loss, which may be only the data's own congestion. Small probes tell which.
+func (p *Path) Suspect() { p.excess = max(p.excess, suspectExcess) }
+
+// Suspected reports whether more probes are needed to tell whether the path is lossy.
+func (p *Path) Suspected() bool { return p.excess > 0 && p.state != Failed }
+
+// LosingLong reports whether the last full-size probe was lost, so that another should follow.
+func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
+
+// Reset drops the evidence against a path, but not the count of its hold-downs.
+func (p *Path) Reset() {
+	p.state, p.waiting, p.misses, p.longMisses, p.excess = Unvalidated, 0, 0, 0, 0
+}
+
+// answer takes the answer to a probe.
+func (p *Path) answer(probe *Probe, rtt time.Duration) {
+	p.RTT.Sample(rtt)
+	p.Answered, p.misses, p.excess = max(p.Answered, probe.Sent), 0, max(0, p.excess-FairLoss)
+	if probe.Long {
+		p.Validated, p.longMisses = max(p.Validated, probe.Sent), 0
+	}
+	if probe.lost { // it was only late
+		p.excess = max(0, p.excess-1)
+		if p.state == Failed && probe.Sent <= p.failed && (probe.Long || p.fault != Narrow) {
+			p.Reset()
+			p.fault, p.holdDown.Tries = "", max(0, p.holdDown.Tries-1)
+		}
+	}
+	if p.state != Failed && (p.state == Unvalidated || probe.Sent >= p.waiting) {
+		p.state, p.waiting = Active, 0
+	}
+}
+
+// miss takes the loss of a probe.
+func (p *Path) miss(probe *Probe, now mono.Time) {
+	if probe.Long {
+		p.longMisses++
+	} else if p.misses++; probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
+		// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2).
+		p.excess, p.missed = p.excess+1-FairLoss, probe.Sent
+	}
+	switch {
+	case p.state == Failed:
+	case p.misses >= OwnProbes && (p.state != Active || !p.InUse):
+		p.Fail(Silent, now)
+	case p.longMisses >= maxLongProbes:
+		p.Fail(Narrow, now)
+	case p.excess >= lossyExcess:
+		p.Fail(Lossy, now)
+	}
+}
+
+// Fail starts the path's hold-down.
+func (p *Path) Fail(why Fault, now mono.Time) {
+	p.holdDown.Forgive(2*maxHoldDown, now)
+	p.holdDown.Fail(nil, firstHoldDown, maxHoldDown, now)
+	p.state, p.fault, p.failed, p.Validated = Failed, why, now, 0
+}

@@ -1,0 +1,105 @@
+package path
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// maxProbes bounds the probes that one peer's answers are awaited for.
+const maxProbes = 4096
+
+// Probe is one that has been sent.
+type Probe struct {
+	Path *Path
+	// Sent is the same for all the probes of a round, and Left is when this one was handed to the kernel.
+	Sent, Left mono.Time
+	// Size is its padding, and Long says that this is as much as data needs.
+	Size int
+	Long bool
+
+	answered, lost bool
+}
+
+// Probes is the probes to one peer that await an answer. One is lost only on relative evidence, as in RACK
+// (RFC 8985): it is overdue, and another that left no earlier has been answered. So a peer that is
+// paused or overloaded, and silent on every path, fails none of them.
+type Probes struct {
+	// Answered is when the newest answered probe left.
+	Answered mono.Time
+
+	sent  []Probe // in order
+	first uint32  // one less than the ID of sent[0]
+	// judged counts those at the start of sent that are answered or lost.
+	judged int
+	// heard is when Answered last rose.
+	heard mono.Time
+	due   mono.Time
+}
+
+// NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
+func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
+
+// Add records a probe that was sent with NextID.
+func (ps *Probes) Add(probe Probe) {
+	if len(ps.sent) == maxProbes {
+		ps.forget(1)
+	}
+	ps.sent = append(ps.sent, probe)
+}
+
+func (ps *Probes) forget(n int) {
+	clear(ps.sent[:n])
+	ps.sent, ps.first, ps.judged = ps.sent[n:], ps.first+uint32(n), max(0, ps.judged-n)
+	if len(ps.sent) == 0 {
+		ps.sent = nil
+	}
+}
+
+// Answer takes an answer that arrived at a time, after the peer had held it for a while. It returns
+// the probe, or false for an unknown ID or a repeat.
+func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) (Probe, bool) {
+	i := id - ps.first - 1
+	if i >= uint32(len(ps.sent)) || ps.sent[i].answered {
+		return Probe{}, false
+	}
+	probe := &ps.sent[i]
+	probe.answered = true
+	probe.Path.answer(probe, arrived.Sub(probe.Left)-held)
+	if probe.Sent > ps.Answered {
+		ps.Answered, ps.heard, ps.due = probe.Sent, now, now
+	}
+	return *probe, true
+}
+
+// Expire tells paths of the probes that are now lost, and returns when to call it again.
+func (ps *Probes) Expire(now mono.Time) mono.Time {
+	if now < ps.due {
+		return ps.due
+	}
+	ps.due = mono.Never
+	for i := ps.judged; i < len(ps.sent) && ps.sent[i].Sent <= ps.Answered; i++ {
+		probe := &ps.sent[i]
+		if !probe.answered && !probe.lost {
+			due := probe.Left.Add(probe.Path.RTT.PTO())
+			if probe.Sent == ps.Answered { // after a pause at either end, a round's answers need a moment to follow its first
+				due = max(due, ps.heard.Add(MaxAckDelay))
+			}
+			if now < due {
+				ps.due = min(ps.due, due)
+				continue
+			}
+			probe.lost = true
+			probe.Path.miss(probe, now)
+		}
+		if i == ps.judged {
+			ps.judged++
+		}
+	}
+	old := 0
+	for old < len(ps.sent) && (ps.sent[old].answered || now.Sub(ps.sent[old].Sent) > MaxQueue) {
+		old++
+	}
+	ps.forget(old)
+	return ps.due
+}

@@ -1,0 +1,87 @@
+package path
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// average is a smoothed duration and its mean deviation, as in RFC 9002, section 5.3.
+type average struct {
+	Smoothed, Variation time.Duration
+}
+
+func (a *average) add(sample time.Duration) {
+	a.Variation += ((a.Smoothed - sample).Abs() - a.Variation) / 4
+	a.Smoothed += (sample - a.Smoothed) / 8
+}
+
+// RTT estimates a round trip. Its zero value has no sample.
+type RTT struct {
+	average
+	Latest, Min time.Duration
+	// Known is false until the first sample.
+	Known bool
+}
+
+// Sample adds a measured round trip.
+func (r *RTT) Sample(rtt time.Duration) {
+	rtt = min(max(rtt, 0), MaxQueue)
+	if !r.Known {
+		*r = RTT{average: average{rtt, rtt / 2}, Min: rtt, Known: true}
+	}
+	r.add(rtt)
+	r.Latest, r.Min = rtt, min(r.Min, rtt)
+}
+
+// Bound adds a round trip that is known only to lie between two durations. The estimate moves no further than it must.
+func (r *RTT) Bound(least, most time.Duration) {
+	if r.Known {
+		r.add(min(max(r.Smoothed, least), most, MaxQueue))
+	}
+}
+
+// Guess returns an estimate for another path to the same peer, which its first sample will replace.
+func (r *RTT) Guess() RTT { return RTT{average: r.average} }
+
+// PTO returns the probe timeout: how long an acknowledgement may take (RFC 9002, section 6.2.1).
+func (r *RTT) PTO() time.Duration {
+	a := r.average
+	if !r.Known && a.Smoothed == 0 {
+		a = average{InitialRTT, InitialRTT / 2}
+	}
+	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, MaxPTO)
+}
+
+// Delay estimates a one-way delay. It includes the offset between two hosts' clocks, so only
+// differences mean anything. Its zero value has no sample.
+type Delay struct {
+	average
+	Latest time.Duration
+	Known  bool
+
+	// The least samples of this window and the last (RFC 6817, section 3.4.1).
+	least, lastLeast time.Duration
+	windowEnd        mono.Time
+}
+
+// Sample adds a measured delay.
+func (d *Delay) Sample(delay time.Duration, now mono.Time) {
+	if now >= d.windowEnd.Add(baseWindow) {
+		*d = Delay{average: average{Smoothed: delay}, Known: true, least: delay}
+	}
+	if now >= d.windowEnd {
+		d.least, d.lastLeast, d.windowEnd = delay, d.least, now.Add(baseWindow)
+	}
+	d.add(delay)
+	d.Latest, d.least = delay, min(d.least, delay)
+}
+
+// Base returns the delay of the empty path.
+func (d *Delay) Base() time.Duration { return min(d.least, d.lastLeast) }
+
+// Queue returns the usual queueing delay, jitter included.
+func (d *Delay) Queue() time.Duration { return max(0, d.Smoothed-d.Base()) }
+
+// Standing reports whether a queue stands out from the path's own variation.
+func (d *Delay) Standing() bool { return d.Queue() > 2*(d.Variation+Resolution) }

@@ -1,0 +1,62 @@
+package path
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// Search times the rounds of probes that look for a path that works. Width and timeout double together,
+// so a silent peer is sent a constant rate, and then far less. Its zero value has not begun.
+type Search struct {
+	// Began is when the first round left, and Next when another is due.
+	Began, Next mono.Time
+	Rounds      int
+}
+
+// Round is what to send now.
+type Round struct {
+	// Others is how many paths to probe, beside OwnProbes on each that is Unsure.
+	Others   int
+	Priority Priority
+	// Overdue says that a few dead paths do not explain it: the peer may be gone or elsewhere, or all paths narrow.
+	Overdue bool
+}
+
+// Step returns a round if one is due.
+func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
+	if now < s.Next {
+		return Round{}, false
+	}
+	if s.Rounds == 0 {
+		s.Began = now
+	}
+	r := Round{Others: firstRoundWidth << s.Rounds, Overdue: s.Rounds >= narrowRounds}
+	if s.Rounds >= wideRounds {
+		r.Others = firstRoundWidth << (narrowRounds - 1)
+	}
+	if r.Overdue {
+		r.Priority = Handshake
+	}
+	s.Next = now.Add(roundGap(s.Rounds, pto))
+	s.Rounds++
+	return r, true
+}
+
+// Exhausted reports whether the wide rounds are over.
+func (s *Search) Exhausted() bool { return s.Rounds >= wideRounds }
+
+func roundGap(round int, pto time.Duration) time.Duration {
+	return max(pto, firstRoundGap<<min(round, wideRounds-1))
+}
+
+// WorstFailover returns the longest time from a path's death until its data takes another, if some round
+// up to the one given, counted from 0, probes a path that works. The terms are: seeing that data is
+// outstanding, its timeout, the rounds that fail, the answer to the last, and validation at full size.
+func WorstFailover(pto time.Duration, round int) time.Duration {
+	worst := ReportInterval + pto + (pto + MaxAckDelay) + pto
+	for failed := range round {
+		worst += roundGap(failed, pto)
+	}
+	return worst
+}
