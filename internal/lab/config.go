@@ -80,7 +80,7 @@ func (d *Daemon) defaults() Settings {
 func (d *Daemon) staticHosts() map[string][]string {
 	known := slices.Concat(d.options.Peers, d.options.Lighthouses)
 	if len(known) == 0 && d.options.Peers == nil {
-		known = slices.DeleteFunc(slices.Clone(d.Host.lab.Hosts), func(h *Host) bool { return h.nat != NoNAT })
+		known = slices.DeleteFunc(slices.Clone(d.Host.lab.Hosts), func(h *Host) bool { return h.options.NAT != NoNAT })
 	}
 	hosts := map[string][]string{}
 	for _, h := range known {

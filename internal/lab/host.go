@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"laneway/internal/lab/fabric"
 	"laneway/internal/lab/netns"
 	"laneway/internal/lab/traffic"
 )
@@ -24,9 +25,17 @@ var (
 type HostOptions struct {
 	Name string // "host" and its index, if empty
 	NAT  NAT
+
+	// Links are its network cards, up to 4; one of unlimited rate if empty.
+	// A host behind a NAT has only one.
+	Links []LinkOptions
+	// OneSubnet puts all the links in the first one's subnet. Otherwise each has
+	// its own, which it shares with the link of that number on other hosts.
+	OneSubnet bool
+	Routing   Routing
 }
 
-// Host is a machine on the fabric. Its link is called eth0.
+// Host is a machine on the fabric. Its first link is called eth0.
 type Host struct {
 	Machine
 	Name  string
@@ -34,9 +43,10 @@ type Host struct {
 	// Overlay and Overlay6 are the addresses for its certificate.
 	Overlay, Overlay6 netip.Addr
 
-	nat  NAT
-	edge netns.Device // has the public addresses: eth0, or the NAT's outside
-	port netns.Device // the router's end of edge
+	Links []*Link
+
+	options HostOptions
+	edge    netns.Device // has the first link's public addresses: eth0, or the NAT's outside
 
 	mu    sync.Mutex
 	moves byte // how often the public addresses have changed
@@ -45,6 +55,9 @@ type Host struct {
 
 // AddHost attaches another host to the fabric.
 func (l *Lab) AddHost(o HostOptions) (*Host, error) {
+	if len(o.Links) > fabric.MaxLinks || len(o.Links) > 1 && o.NAT != NoNAT {
+		return nil, fmt.Errorf("a host has at most %d links, and one behind a NAT", fabric.MaxLinks)
+	}
 	h := l.numberHost(o)
 	return h, h.build()
 }
@@ -52,9 +65,15 @@ func (l *Lab) AddHost(o HostOptions) (*Host, error) {
 func (l *Lab) numberHost(o HostOptions) *Host {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	h := &Host{Machine: Machine{lab: l}, Index: len(l.Hosts), nat: o.NAT}
+	h := &Host{Machine: Machine{lab: l}, Index: len(l.Hosts), options: o}
 	h.Name = cmp.Or(o.Name, fmt.Sprint("host", h.Index))
 	h.Overlay, h.Overlay6 = h.numbered(OverlayNet.Addr()), h.numbered(OverlayNet6.Addr())
+	if len(o.Links) == 0 {
+		o.Links = []LinkOptions{{}}
+	}
+	for i, options := range o.Links {
+		h.Links = append(h.Links, &Link{Host: h, Index: i, Name: fmt.Sprint("eth", i), options: options})
+	}
 	l.Hosts = append(l.Hosts, h)
 	return h
 }
@@ -65,18 +84,21 @@ func (h *Host) build() error {
 		return err
 	}
 	h.ns, h.edge = m.ns, netns.Device{NS: m.ns, Name: "eth0"}
-	if h.nat != NoNAT {
+	if h.options.NAT != NoNAT {
 		if err := h.hideBehindNAT(); err != nil {
 			return fmt.Errorf("build the NAT of %s: %w", h.Name, err)
 		}
 	}
-	if h.port, err = h.lab.fabric.Attach(h.Index, h.edge); err == nil {
-		err = h.publish()
+	for _, k := range h.Links {
+		edge := h.edge
+		if k.Index > 0 {
+			edge.Name = k.Name
+		}
+		if err := k.attach(edge); err != nil {
+			return fmt.Errorf("attach %s: %w", h.Name, err)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("attach %s: %w", h.Name, err)
-	}
-	return nil
+	return h.routeOut()
 }
 
 // numbered returns the host's address in a network of at least 16 bits.
@@ -87,30 +109,23 @@ func (h *Host) numbered(network netip.Addr) netip.Addr {
 	return addr
 }
 
-// Underlay4 returns the host's public IPv4 address: its own, or its NAT's.
-func (h *Host) Underlay4() netip.Addr {
+func (h *Host) moveCount() byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.numbered(netip.AddrFrom4([4]byte{10, h.moves}))
+	return h.moves
 }
 
-// Underlay6 returns the host's public IPv6 address: its own, or its NAT's.
-func (h *Host) Underlay6() netip.Addr {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.numbered(netip.AddrFrom16([16]byte{0xfd, 0x10, 13: h.moves}))
-}
+// Underlay4 returns the public IPv4 address of the host's first link: its own, or its NAT's.
+func (h *Host) Underlay4() netip.Addr { return h.Links[0].Addr4() }
+
+// Underlay6 is Underlay4's IPv6 twin.
+func (h *Host) Underlay6() netip.Addr { return h.Links[0].Addr6() }
 
 // Underlay returns the public address of the family that the lab's daemons use.
-func (h *Host) Underlay() netip.Addr {
-	if h.lab.Options.IPv6 {
-		return h.Underlay6()
-	}
-	return h.Underlay4()
-}
+func (h *Host) Underlay() netip.Addr { return h.Links[0].Addr() }
 
 // Endpoint returns Underlay with Port.
-func (h *Host) Endpoint() netip.AddrPort { return netip.AddrPortFrom(h.Underlay(), Port) }
+func (h *Host) Endpoint() netip.AddrPort { return h.Links[0].Endpoint() }
 
 // Bare is the host as an end of traffic that uses no tunnel.
 func (h *Host) Bare() traffic.Endpoint { return h.At(h.Underlay()) }
@@ -118,20 +133,19 @@ func (h *Host) Bare() traffic.Endpoint { return h.At(h.Underlay()) }
 // Tunnelled is the host as an end of traffic over the IPv4 overlay.
 func (h *Host) Tunnelled() traffic.Endpoint { return h.At(h.Overlay) }
 
-func (h *Host) publish() error {
-	v4, v6 := h.Underlay4(), h.Underlay6()
-	return cmp.Or(h.edge.AddAddrs(v4, v6), h.port.Route(netns.Single(v4), netns.Single(v6)))
-}
-
 // ChangeAddress gives the host, or its NAT, new public addresses. Packets to the
-// old ones vanish.
+// old ones vanish. The host must have one link.
 func (h *Host) ChangeAddress() error {
-	v4, v6 := h.Underlay4(), h.Underlay6()
+	if len(h.Links) > 1 {
+		return errors.New(h.Name + " has several links, so its addresses cannot change")
+	}
+	k := h.Links[0]
+	old, router := k.prefixes(), k.port.Router.NS
 	h.mu.Lock()
 	h.moves++
 	h.mu.Unlock()
 	// A device that loses its last IPv4 address loses its routes, so add first.
-	return cmp.Or(h.publish(), h.edge.RemoveAddrs(v4, v6), h.port.NS.Discard(v4), h.port.NS.Discard(v6))
+	return cmp.Or(k.publish(), h.edge.RemovePrefixes(old...), router.Discard(old[0].Addr()), router.Discard(old[1].Addr()))
 }
 
 // LANHost is a machine that reaches the world only through its gateway.

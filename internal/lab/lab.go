@@ -42,6 +42,10 @@ type Options struct {
 	IPv6    bool // daemons find each other over IPv6; hosts always have both families
 	FlowCap Rate // shapes each 5-tuple, after its path; 0 is no cap
 	Split   bool // super-packets are cut up on the wire and rejoined by GRO
+	// Plain makes every path a plain link: it queues, drops and delays datagrams
+	// one by one, behind a bucket of two, and hosts rejoin them by GRO. It suits
+	// rates up to about 2 Gbit/s in all. Otherwise super-packets pass whole.
+	Plain bool
 
 	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
 	// receiving, in place of the kernel's 4 and 32.
@@ -89,7 +93,7 @@ func FreshSeed() uint64 { return 1 + rand.Uint64N(1e9) }
 
 func (l *Lab) build() (err error) {
 	o := l.Options
-	l.fabric, err = fabric.New(fabric.Options{Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split})
+	l.fabric, err = fabric.New(fabric.Options{Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split, Plain: o.Plain})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ const (
 	RandomPorts        // a random public port for each destination
 )
 
-// Firewall filters what arrives on a host's eth0. It drops silently.
+// Firewall filters what arrives on a host's links. It drops silently.
 type Firewall struct {
 	Open []uint16 // UDP ports that anyone may reach
 	// Stateful also admits answers to what the host sent. Without it, only Open passes.
@@ -55,7 +55,10 @@ func (h *Host) SetFirewall(f Firewall) error {
 			&expr.Verdict{Kind: expr.VerdictAccept},
 		))
 	}
-	return setChain(h.ns, inputChain(), append(rules, dropFrom("eth0"))...)
+	for _, k := range h.Links {
+		rules = append(rules, dropFrom(k.Name))
+	}
+	return setChain(h.ns, inputChain(), rules...)
 }
 
 // RemoveFirewall lets everything in again.
@@ -73,7 +76,7 @@ func (h *Host) hideBehindNAT() error {
 		// A stray packet that reached the box itself would be remembered, and
 		// would take the public port that the host's own punch is about to need.
 		setChain(box.ns, inputChain(), dropFrom("outside")),
-		h.masquerade(h.nat),
+		h.masquerade(h.options.NAT),
 	)
 }
 
@@ -85,7 +88,7 @@ func (h *Host) masquerade(kind NAT) error {
 // ChangeMappings makes the host's NAT forget its mappings and hand out random
 // ports from now on, so that every flow comes from a new public port.
 func (h *Host) ChangeMappings() error {
-	if h.nat == NoNAT {
+	if h.options.NAT == NoNAT {
 		return errors.New(h.Name + " is not behind a NAT")
 	}
 	return cmp.Or(h.masquerade(RandomPorts), h.ForgetFlows())

@@ -58,6 +58,15 @@ func (l *Lab) Blackhole(path int, d Direction, dead bool) error {
 // any NAT. The way back is hashed separately.
 func (l *Lab) PathOf(src, dst netip.AddrPort) int { return l.fabric.PathOf(unix.IPPROTO_UDP, src, dst) }
 
+// PathOfTCP is PathOf for TCP.
+func (l *Lab) PathOfTCP(src, dst netip.AddrPort) int {
+	return l.fabric.PathOf(unix.IPPROTO_TCP, src, dst)
+}
+
+// Rehash changes the routes: every 5-tuple draws its path again. Packets in
+// flight stay on the old one, and can be overtaken.
+func (l *Lab) Rehash() error { return l.fabric.Rehash() }
+
 // Counters returns each path's totals since the lab began.
 func (l *Lab) Counters(d Direction) ([]Counters, error) {
 	all := make([]Counters, l.Options.Paths)

@@ -6,6 +6,9 @@
 // applies the rate. A delay line in this process applies everything else. A path
 // gets a stage when it first needs it, and keeps it from then on: otherwise new
 // packets would overtake those still inside.
+//
+// In a plain fabric the delay line also applies the rate and the policer, one
+// datagram at a time.
 package fabric
 
 import (
@@ -14,7 +17,10 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -26,7 +32,14 @@ import (
 // Limits on a fabric's size.
 const (
 	MaxPaths = 256
-	MaxPorts = 1024
+	MaxPorts = 1024 // hosts
+	MaxLinks = 4    // of a host
+)
+
+// The router's ICMP comes from these addresses, or from a line's hopAddress.
+var (
+	routerAddr4 = netip.MustParseAddr("198.18.255.1")
+	routerAddr6 = netip.MustParseAddr("fd18::1")
 )
 
 // Options is what cannot change during a run.
@@ -36,6 +49,7 @@ type Options struct {
 	MTU     int
 	FlowCap Rate // shapes each 5-tuple; 0 is no cap
 	Split   bool // super-packets reach hosts as segments, for GRO to rejoin
+	Plain   bool // Split, and rates apply to each segment
 }
 
 // Fabric is a running router. It is safe for concurrent use.
@@ -45,7 +59,10 @@ type Fabric struct {
 	tables       tables
 	stamp, steer *ebpf.Program
 
+	routes atomic.Uint32 // how often they have changed
+
 	mu      sync.Mutex
+	workers []*worker // each started when first needed
 	slots   []slot
 	closers []io.Closer
 }
@@ -66,7 +83,12 @@ func New(o Options) (*Fabric, error) {
 		return nil, err
 	}
 	f := &Fabric{options: o, router: router, slots: make([]slot, 2*o.Paths), closers: []io.Closer{router}}
-	if err := cmp.Or(router.Forward(), f.load()); err != nil {
+	f.workers = make([]*worker, max(2, runtime.NumCPU()/2))
+	err = cmp.Or(
+		router.Forward(), router.Sysctl("net.ipv4.icmp_errors_use_inbound_ifaddr=1"),
+		netns.Device{NS: router, Name: "lo"}.AddAddrs(routerAddr4, routerAddr6),
+	)
+	if err := cmp.Or(err, f.load()); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -79,6 +101,8 @@ func (f *Fabric) load() (err error) {
 		&f.tables.counters:  {Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(Counters{})), MaxEntries: slots},
 		&f.tables.pathDue:   {Type: ebpf.Array, KeySize: 4, ValueSize: 64, MaxEntries: slots}, // a cache line each
 		&f.tables.cuts:      {Type: ebpf.Array, KeySize: 4, ValueSize: MaxPorts, MaxEntries: MaxPorts},
+		&f.tables.deadPorts: {Type: ebpf.Array, KeySize: 4, ValueSize: 1, MaxEntries: MaxPorts * MaxLinks},
+		&f.tables.routes:    {Type: ebpf.Array, KeySize: 4, ValueSize: 4, MaxEntries: 1},
 		&f.tables.fragments: {Type: ebpf.LRUHash, KeySize: keySize, ValueSize: 4, MaxEntries: 1 << 14},
 	} {
 		if *m, err = ebpf.NewMap(&spec); err != nil {
@@ -97,28 +121,19 @@ func (f *Fabric) load() (err error) {
 	return nil
 }
 
-// Attach makes the device edge, wired to a port of the router. It returns the
-// router's end, on which the caller routes the addresses behind edge.
-func (f *Fabric) Attach(port int, edge netns.Device) (netns.Device, error) {
-	d := netns.Device{NS: f.router, Name: fmt.Sprint("port", port)}
-	if port >= MaxPorts {
-		return d, fmt.Errorf("a fabric has room for %d hosts", MaxPorts)
-	}
-	wire := netns.Wire{A: d, B: edge, IndexA: portBase + port, MTU: f.options.MTU, Split: f.options.Split}
-	if f.options.FlowCap > 0 {
-		wire.Queues, wire.Qdisc = capBuckets, func(attrs netlink.QdiscAttrs) netlink.Qdisc {
-			return tokenBucket(attrs, f.options.FlowCap, defaultQueue, f.options.MTU)
-		}
-	}
-	if err := wire.Connect(); err != nil {
-		return d, err
-	}
-	return d, cmp.Or(attach(edge, netlink.HANDLE_MIN_EGRESS, f.stamp), attach(d, netlink.HANDLE_MIN_EGRESS, f.steer), edge.RouteDefault())
-}
-
 // PathOf returns the path that a 5-tuple takes. The way back is hashed separately.
 func (f *Fabric) PathOf(protocol uint8, src, dst netip.AddrPort) int {
-	return int(flowHash(f.options.Seed, protocol, src, dst) % uint32(f.options.Paths))
+	return int(reroute(flowHash(f.options.Seed, protocol, src, dst), f.routes.Load()) % uint32(f.options.Paths))
+}
+
+// Rehash gives every 5-tuple a fresh draw of the paths.
+func (f *Fabric) Rehash() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.tables.routes.Put(uint32(0), f.routes.Add(1)); err != nil {
+		return fmt.Errorf("change the routes: %w", err)
+	}
+	return nil
 }
 
 // Change edits the conditions on a path. Packets already on it carry on.
@@ -139,7 +154,7 @@ func (f *Fabric) Change(path int, d Direction, edit func(*Path)) error {
 }
 
 func (f *Fabric) apply(i int, p Path) (err error) {
-	if err := p.validate(); err != nil {
+	if err := p.validate(f.options.Plain); err != nil {
 		return err
 	}
 	s, r := &f.slots[i], rule{}
@@ -147,7 +162,9 @@ func (f *Fabric) apply(i int, p Path) (err error) {
 		r.Blackhole = 1
 	}
 	queued := p.Rate
-	if p.Policer && p.Rate > 0 {
+	if f.options.Plain {
+		queued = 0
+	} else if p.Policer && p.Rate > 0 {
 		r.police(p.Rate)
 		queued = 0
 	}
@@ -162,20 +179,39 @@ func (f *Fabric) apply(i int, p Path) (err error) {
 		}
 		r.Shaper = s.shaper.index
 	}
-	if s.line == nil && p.needsLine() {
-		if s.line, err = newLine(f.router, i, f.options, f.stamp); err != nil {
+	if s.line == nil && (p.needsLine() || f.options.Plain) {
+		if s.line, err = f.startLine(i); err != nil {
 			return err
 		}
-		f.closers = append(f.closers, s.line)
 	}
 	if s.line != nil {
-		if err := s.line.set(p); err != nil {
-			return err
-		}
+		s.line.path.Store(&p)
 		r.Line = uint32(lineBase + i)
 	}
 	s.path = p
 	return f.tables.rules.Put(uint32(i), r)
+}
+
+func (f *Fabric) startLine(slot int) (_ *line, err error) {
+	// Load mostly runs one way, so each direction's lines are dealt out in turn.
+	w := &f.workers[(slot/2+slot%2*f.options.Paths)%len(f.workers)]
+	if *w == nil {
+		var tick time.Duration
+		if f.options.Plain {
+			tick = plainTick
+		}
+		if *w, err = newWorker(tick); err != nil {
+			return nil, err
+		}
+		f.closers = append(f.closers, *w)
+	}
+	tap, err := newTAP(f.router, slot, f.options.MTU, f.stamp)
+	if err != nil {
+		return nil, err
+	}
+	l := newLine(f.options, slot)
+	(*w).add(l, tap)
+	return l, nil
 }
 
 // Counters returns a path's totals in the given directions.
@@ -214,12 +250,14 @@ func (f *Fabric) QueueDrops() (forward, reverse []uint32, err error) {
 	for i, s := range f.slots {
 		if s.shaper != nil {
 			drops[i%2][i/2] = byLink[s.shaper.index]
+		} else if s.line != nil {
+			drops[i%2][i/2] = s.line.drops.Load()
 		}
 	}
 	return drops[0], drops[1], nil
 }
 
-// SetCut drops, or passes again, all that the ports in from send to those in to.
+// SetCut drops, or passes again, all that the hosts in from send to those in to.
 func (f *Fabric) SetCut(from, to []int, cut bool) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -32,6 +32,15 @@ func flowHash(seed uint64, protocol uint8, src, dst netip.AddrPort) uint32 {
 	return uint32(h * multiplier >> 32)
 }
 
+// reroute is the twin of the start of steerProgram. It mixes in how often the routes have changed.
+func reroute(hash, changes uint32) uint32 {
+	if changes == 0 {
+		return hash
+	}
+	h := (uint64(hash) | uint64(changes)<<32) * multiplier
+	return uint32((h ^ h>>32) * multiplier >> 32)
+}
+
 // stampProgram writes a packet's 5-tuple hash into its skb, where both RPS and
 // the choice of path read it. Later fragments carry no ports, so the first
 // leaves them in the fragments map, and a datagram stays with its flow.

@@ -1,226 +1,199 @@
 package fabric
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
+	"math/bits"
 	"math/rand/v2"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cilium/ebpf"
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
-
-	"laneway/internal/lab/netns"
 	"laneway/internal/mono"
 )
 
 const (
 	frameOverhead = vnetLen + 14 // the virtio-net and Ethernet headers
 	maxFrame      = frameOverhead + 1<<16 + 40
-	chunkSize     = 1 << 20
-	// A line holds this many bytes, and a read waits for room: 10 Gbit/s for 400 ms.
-	maxChunks = 512
-	// It holds this many frames: 1 Mpps for 130 ms.
-	maxFrames = 1 << 17
+	// A line holds this many bytes, and drops what comes then: 10 Gbit/s for 400 ms.
+	maxHeld = 512 << 20
 	// swapWait is how long a packet picked for reordering waits to be overtaken.
 	swapWait = time.Millisecond
+	// lateQueue follows the classes' queues, and has the packets that are held back.
+	lateQueue = classes
 )
 
-// line is a delay line on a TAP device. One goroutine reads frames and decides
-// their fate, and another writes each back when it is due, first in first out.
-// Super-packets pass whole. When the conditions apply to each segment, the reader
-// cuts UDP's where a fault falls, and has the kernel cut up TCP's on the way in.
+// line is a delay line. It draws the fate of each segment of a frame, and gives
+// them back when they are due. Segments that are due together stay one
+// super-packet. Only path and drops may be used from other goroutines.
 type line struct {
-	tap    *os.File
-	fd     int
-	path   atomic.Pointer[Path]
-	frames chan frame
-	spare  chan []byte // chunks that the writer has finished with
-	stop   chan struct{}
-	done   sync.WaitGroup
+	path  atomic.Pointer[Path]
+	drops atomic.Uint32 // by the bottleneck
 
-	// The reader's own.
-	random *rand.Rand
-	chunk  []byte // frames are appended to it
-	chunks int    // made so far
+	random     *rand.Rand
+	bottleneck *bottleneck // nil unless the fabric is plain
+	queues     [classes + 1][]run
+	held       int           // bytes
+	spare      [18][]*copied // by the logarithm of their size
+	scratch    []byte
 }
 
-// frame is a packet in the line, or with retire set, the end of a chunk's use.
-type frame struct {
-	data   []byte
-	due    mono.Time
-	swap   bool
-	retire bool
+// copied is a frame that the line holds.
+type copied struct {
+	segments
+	buffer []byte
+	runs   int // that still refer to it
 }
 
-func newLine(router *netns.NS, slot int, o Options, stamp *ebpf.Program) (*line, error) {
-	device := netns.Device{NS: router, Name: fmt.Sprint("line", slot)}
-	l := &line{frames: make(chan frame, maxFrames), spare: make(chan []byte, maxChunks), stop: make(chan struct{})}
+// run is neighbouring segments of a frame that share a fate.
+type run struct {
+	frame    *copied
+	from, to int
+	due      mono.Time
+	marked   bool // with ECN's "congestion experienced"
+	waiting  bool // to be overtaken
+}
+
+func newLine(o Options, slot int) *line {
+	l := &line{random: rand.New(rand.NewPCG(o.Seed, uint64(slot)))}
+	if o.Plain {
+		l.bottleneck = &bottleneck{random: rand.New(rand.NewPCG(^o.Seed, uint64(slot)))}
+	}
 	l.path.Store(&Path{})
-	err := router.Do(func() (err error) {
-		l.fd, err = openTAP(device.Name, lineBase+slot)
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("make a delay line on /dev/net/tun: %w", err)
-	}
-	l.tap = os.NewFile(uintptr(l.fd), device.Name)
-	err = device.Do(func(link netlink.Link) error {
-		root := netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}
-		return cmp.Or(
-			netlink.LinkSetMTU(link, o.MTU),
-			netlink.LinkSetTxQLen(link, 1<<15-1),
-			netlink.QdiscReplace(&netlink.GenericQdisc{QdiscAttrs: root, QdiscType: "noqueue"}),
-		)
-	})
-	// The hash is lost on the way through, and the receiving host's RPS needs it.
-	if err = cmp.Or(err, device.Up(), attach(device, netlink.HANDLE_MIN_INGRESS, stamp)); err != nil {
-		return nil, errors.Join(err, l.tap.Close())
-	}
-	l.random = rand.New(rand.NewPCG(o.Seed, uint64(slot)))
-	l.done.Go(l.read)
-	l.done.Go(l.write)
-	return l, nil
+	return l
 }
 
-func openTAP(name string, index int) (int, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return 0, err
+// admit takes a frame that reached the path at the given time.
+func (l *line) admit(frame []byte, arrived mono.Time) {
+	if l.held > maxHeld {
+		return
 	}
-	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return 0, err
+	p, f := l.path.Load(), l.hold(frame)
+	defer l.letGo(f)
+	c := bestEffort
+	if p.Classes && f.trafficClass()>>2 != 0 {
+		c = priority
 	}
-	if err := cmp.Or(unix.IoctlSetPointerInt(fd, unix.TUNSETIFINDEX, index), unix.IoctlIfreq(fd, unix.TUNSETIFF, request)); err != nil {
-		return 0, errors.Join(err, unix.Close(fd))
+	delay := l.drawDelay(p)
+	if l.bottleneck == nil && !p.perSegment() {
+		l.push(c, run{frame: f, to: f.count(), due: arrived.Add(delay)})
+		return
 	}
-	return fd, nil
+	for i := range f.count() {
+		size := f.packetSize(i)
+		if p.MaxSize > 0 && size > p.MaxSize || l.chance(p.Loss) {
+			continue
+		}
+		r := run{frame: f, from: i, to: i + 1, due: arrived.Add(delay)}
+		if l.bottleneck != nil {
+			sent, ok := l.bottleneck.accept(p, arrived, size+frameOverhead-vnetLen, c)
+			if !ok {
+				l.drops.Add(1)
+				continue
+			}
+			r.due = sent.Add(l.drawDelay(p))
+			r.marked = p.Mark > 0 && sent.Sub(arrived) > p.Mark && f.trafficClass()&ecnBits != 0
+		}
+		if l.chance(p.Duplicate) {
+			l.push(c, r)
+		}
+		if l.chance(p.Late) {
+			r.due = r.due.Add(p.LateBy)
+			l.push(lateQueue, r)
+			continue
+		}
+		r.waiting = l.chance(p.Reorder)
+		l.push(c, r)
+	}
 }
 
-func (l *line) set(p Path) error {
-	defer l.path.Store(&p)
-	offloads := unix.TUN_F_CSUM
-	if !p.perSegment() {
-		offloads |= unix.TUN_F_TSO4 | unix.TUN_F_TSO6
-	}
-	if unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, offloads|unix.TUN_F_USO4|unix.TUN_F_USO6) == nil {
-		return nil
-	}
-	return unix.IoctlSetInt(l.fd, unix.TUNSETOFFLOAD, offloads) // before Linux 6.2
+func (l *line) chance(p float64) bool { return p > 0 && l.random.Float64() < p }
+
+func (l *line) drawDelay(p *Path) time.Duration {
+	return p.Delay + time.Duration(l.random.Float64()*float64(p.Jitter))
 }
 
-func (l *line) read() {
-	defer close(l.frames)
-	buf := make([]byte, maxFrame)
+// push queues r. A queue is first in, first out, whatever the due times say.
+func (l *line) push(c class, r run) {
+	q := l.queues[c]
+	if len(q) > 0 {
+		last := &q[len(q)-1]
+		switch {
+		case last.waiting && r.due < last.due:
+			overtaken := *last
+			overtaken.waiting, overtaken.due, r.waiting = false, r.due, false
+			*last = r
+			r.frame.runs++
+			l.queues[c] = append(q, overtaken)
+			return
+		case last.continuedBy(r) && r.due <= last.due && !r.waiting:
+			last.to = r.to
+			return
+		}
+	}
+	if r.waiting {
+		r.due = r.due.Add(swapWait)
+	}
+	r.frame.runs++
+	l.queues[c] = append(q, r)
+}
+
+func (r *run) continuedBy(next run) bool {
+	return r.frame == next.frame && r.to == next.from && r.marked == next.marked
+}
+
+// next returns the queue whose head is due first, and when. An empty line is never due.
+func (l *line) next() (first class, due mono.Time) {
+	due = mono.Never
+	for c, q := range l.queues {
+		if len(q) > 0 && q[0].due < due {
+			first, due = class(c), q[0].due
+		}
+	}
+	return first, due
+}
+
+// release passes to write all that is due by now, and returns when more will be.
+func (l *line) release(now mono.Time, write func([]byte)) mono.Time {
 	for {
-		n, err := l.tap.Read(buf)
-		if err != nil {
-			return
+		c, due := l.next()
+		if due > now {
+			return due
 		}
-		l.admit(segmentsOf(buf[:n]), l.path.Load())
+		r, q := l.queues[c][0], l.queues[c][1:]
+		for len(q) > 0 && q[0].due <= now && r.continuedBy(q[0]) {
+			r.to, q = q[0].to, q[1:]
+			r.frame.runs--
+		}
+		l.queues[c] = q
+		frame := r.frame.buffer
+		if r.marked || r.to-r.from < r.frame.count() {
+			l.scratch = r.frame.appendRun(l.scratch[:0], r.from, r.to)
+			frame = l.scratch
+		}
+		if r.marked {
+			markCongested(frame[frameOverhead:])
+		}
+		write(frame)
+		l.letGo(r.frame)
 	}
 }
 
-// admit draws each segment's fate, and queues the untouched ones in runs.
-func (l *line) admit(s segments, p *Path) {
-	due := mono.Now().Add(p.Delay + time.Duration(l.random.Float64()*float64(p.Jitter)))
-	from, overtakes := 0, false
-	for i := 0; i < s.count() && p.perSegment(); i++ {
-		lost := p.MaxSize > 0 && s.packetSize(i) > p.MaxSize || l.random.Float64() < p.Loss
-		doubled, swap := l.random.Float64() < p.Duplicate, l.random.Float64() < p.Reorder
-		if !lost && !doubled && !swap && !overtakes {
-			continue
-		}
-		l.queue(s, from, i, frame{due: due})
-		if !lost && doubled {
-			l.queue(s, i, i+1, frame{due: due})
-		}
-		if !lost {
-			l.queue(s, i, i+1, frame{due: due, swap: swap})
-			overtakes = swap
-		}
-		from = i + 1
+// hold copies a frame. The caller must let it go.
+func (l *line) hold(frame []byte) (f *copied) {
+	size := bits.Len(uint(len(frame)))
+	if spare := l.spare[size]; len(spare) > 0 {
+		f, l.spare[size] = spare[len(spare)-1], spare[:len(spare)-1]
+	} else {
+		f = &copied{buffer: make([]byte, 0, min(1<<size, maxFrame))}
 	}
-	l.queue(s, from, s.count(), frame{due: due})
+	f.buffer = append(f.buffer[:0], frame...)
+	f.segments, f.runs = segmentsOf(f.buffer), 1
+	l.held += len(frame)
+	return f
 }
 
-// queue copies a run of segments into the line as f.
-func (l *line) queue(s segments, from, to int, f frame) {
-	if from == to {
-		return
+func (l *line) letGo(f *copied) {
+	if f.runs--; f.runs == 0 {
+		size := bits.Len(uint(len(f.buffer)))
+		l.spare[size] = append(l.spare[size], f)
+		l.held -= len(f.buffer)
 	}
-	if cap(l.chunk)-len(l.chunk) < maxFrame {
-		if l.chunk != nil {
-			l.frames <- frame{data: l.chunk[:0], retire: true}
-		}
-		if len(l.spare) == 0 && l.chunks < maxChunks {
-			l.chunk, l.chunks = make([]byte, 0, chunkSize), l.chunks+1
-		} else {
-			l.chunk = <-l.spare
-		}
-	}
-	start := len(l.chunk)
-	l.chunk = s.appendRun(l.chunk, from, to)
-	f.data = l.chunk[start:]
-	l.frames <- f
-}
-
-func (l *line) write() {
-	for f := range l.frames {
-		if !f.swap {
-			l.release(f)
-			continue
-		}
-		l.sleepUntil(f.due)
-		select {
-		case next, ok := <-l.frames:
-			if ok && !next.retire && next.due.Sub(f.due) < swapWait {
-				f, next = next, f
-			}
-			if l.release(f); ok {
-				l.release(next)
-			}
-		case <-time.After(swapWait):
-			l.release(f)
-		}
-	}
-}
-
-func (l *line) release(f frame) {
-	if f.retire {
-		l.spare <- f.data
-		return
-	}
-	l.sleepUntil(f.due)
-	_, _ = l.tap.Write(f.data) // a frame that the kernel refuses is a lost packet
-}
-
-// sleepUntil returns early once the line is closing. Go's timers are good to a
-// millisecond, so the kernel times the last stretch.
-func (l *line) sleepUntil(due mono.Time) {
-	const coarse = 2 * time.Millisecond
-	if wait := due.Sub(mono.Now()); wait > coarse {
-		select {
-		case <-time.After(wait - coarse):
-		case <-l.stop:
-			return
-		}
-	}
-	for wait := due.Sub(mono.Now()); wait > 0; wait = due.Sub(mono.Now()) {
-		ts := unix.NsecToTimespec(int64(wait))
-		_ = unix.Nanosleep(&ts, nil) // the loop covers an interruption
-	}
-}
-
-func (l *line) Close() error {
-	close(l.stop)
-	err := l.tap.Close()
-	l.done.Wait()
-	return err
 }

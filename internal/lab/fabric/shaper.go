@@ -45,14 +45,18 @@ func newShaper(router *netns.NS, slot, mtu int) (*shaper, error) {
 }
 
 func (s *shaper) set(rate Rate, queue time.Duration) error {
-	rate, queue = cmp.Or(rate, unlimited), cmp.Or(queue, defaultQueue)
 	if rate == s.rate && queue == s.queue {
 		return nil
 	}
 	s.rate, s.queue = rate, queue
-	return s.in.Do(func(link netlink.Link) error {
-		root := netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(1, 0)}
-		return netlink.QdiscReplace(tokenBucket(root, rate, queue, s.mtu))
+	return shape(s.in, rate, queue, s.mtu)
+}
+
+// shape makes a token bucket the root of a device's queues. A rate of 0 is unlimited.
+func shape(d netns.Device, rate Rate, queue time.Duration, mtu int) error {
+	return d.Do(func(link netlink.Link) error {
+		root := netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT, Handle: netlink.MakeHandle(2, 0)}
+		return netlink.QdiscReplace(tokenBucket(root, cmp.Or(rate, unlimited), cmp.Or(queue, defaultQueue), mtu))
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	lineBase   = 1000 // + slot
 	shaperBase = 2000 // + slot
-	portBase   = 3000 // + port
+	portBase   = 3000 // + MaxLinks×host + link
 )
 
 // rule is what the kernel knows of a slot.
@@ -44,7 +44,9 @@ type tables struct {
 	rules     *ebpf.Map // slot: rule
 	counters  *ebpf.Map // slot: Counters, per CPU
 	pathDue   *ebpf.Map // slot: when its policer's bucket will be full again
-	cuts      *ebpf.Map // source port: a byte for each destination, set if cut
+	cuts      *ebpf.Map // source host: a byte for each destination, set if cut
+	deadPorts *ebpf.Map // port: a byte, set if it passes nothing
+	routes    *ebpf.Map // 0: how often they have changed
 	fragments *ebpf.Map // datagram: its ports
 }
 
@@ -53,7 +55,7 @@ type tables struct {
 // redirected to a shaper or a line is forwarded again, and comes back here.
 func steerProgram(t *tables, paths int) asm.Instructions {
 	const (
-		slot, key = -4, -8
+		slot, key, arrival = -4, -8, -16
 
 		skb, from, rules, counters = asm.R6, asm.R7, asm.R8, asm.R9
 		due                        = from // once the source has been checked
@@ -68,28 +70,42 @@ func steerProgram(t *tables, paths int) asm.Instructions {
 			asm.StoreMem(counters, int16(field), asm.R2, asm.DWord),
 		)
 	}
+	dropIfDead := func(port int16) asm.Instructions { // the field of the skb that has its index
+		return join(
+			ins(asm.LoadMem(asm.R1, skb, port, asm.Word), asm.Sub.Imm(asm.R1, portBase), asm.StoreMem(asm.RFP, key, asm.R1, asm.Word)),
+			lookup(t.deadPorts, key, "drop"), ins(asm.LoadMem(asm.R0, asm.R0, 0, asm.Byte), asm.JNE.Imm(asm.R0, 0, "drop")),
+		)
+	}
 	return join(
 		ins(
 			asm.Mov.Reg(skb, asm.R1), asm.LoadMem(from, skb, skbIngressIndex, asm.Word),
 			asm.JLT.Imm(from, lineBase, "pass"), // the router's own ICMP
 			asm.Mov.Reg(asm.R0, from), asm.Mod.Imm(asm.R0, lineBase), asm.JLT.Imm(from, portBase, "slot"),
-			asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.Mod.Imm(asm.R0, int32(paths)), asm.LSh.Imm(asm.R0, 1),
+			asm.StoreImm(asm.RFP, key, 0, asm.Word),
+		),
+		lookup(t.routes, key, "drop"),
+		ins(
+			asm.LoadMem(asm.R1, asm.R0, 0, asm.Word), asm.LoadMem(asm.R0, skb, skbHash, asm.Word), asm.JEq.Imm(asm.R1, 0, "path"),
+			asm.LSh.Imm(asm.R1, 32), asm.Or.Reg(asm.R0, asm.R1), asm.LoadImm(asm.R2, multiplier, asm.DWord), asm.Mul.Reg(asm.R0, asm.R2),
+			asm.Mov.Reg(asm.R1, asm.R0), asm.RSh.Imm(asm.R1, 32), asm.Xor.Reg(asm.R0, asm.R1), asm.Mul.Reg(asm.R0, asm.R2), asm.RSh.Imm(asm.R0, 32),
+			asm.Mod.Imm(asm.R0, int32(paths)).WithSymbol("path"), asm.LSh.Imm(asm.R0, 1),
 			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.JLE.Reg(from, asm.R1, "slot"), asm.Add.Imm(asm.R0, 1),
 			asm.StoreMem(asm.RFP, slot, asm.R0, asm.Word).WithSymbol("slot"),
 		),
 		lookup(t.rules, slot, "drop"), ins(asm.Mov.Reg(rules, asm.R0)),
 		lookup(t.counters, slot, "drop"), ins(asm.Mov.Reg(counters, asm.R0)),
 		ins(asm.JLT.Imm(from, shaperBase, "deliver"), asm.JLT.Imm(from, portBase, "line")),
+		dropIfDead(skbIngressIndex), dropIfDead(skbIndex),
 
 		ins(asm.LoadMem(asm.R1, skb, skbSegments, asm.Word), asm.JNE.Imm(asm.R1, 0, "count"), asm.Mov.Imm(asm.R1, 1)),
 		label("count", count(unsafe.Offsetof(c.Packets))),
 		ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word)), count(unsafe.Offsetof(c.Bytes)),
 		ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Blackhole)), asm.Word), asm.JNE.Imm(asm.R0, 0, "drop")),
 
-		ins(asm.Sub.Imm(from, portBase), asm.StoreMem(asm.RFP, key, from, asm.Word)),
+		ins(asm.Sub.Imm(from, portBase), asm.Div.Imm(from, MaxLinks), asm.StoreMem(asm.RFP, key, from, asm.Word)),
 		lookup(t.cuts, key, "drop"),
 		ins(
-			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.Sub.Imm(asm.R1, portBase), asm.And.Imm(asm.R1, MaxPorts-1),
+			asm.LoadMem(asm.R1, skb, skbIndex, asm.Word), asm.Sub.Imm(asm.R1, portBase), asm.Div.Imm(asm.R1, MaxLinks), asm.And.Imm(asm.R1, MaxPorts-1),
 			asm.Add.Reg(asm.R0, asm.R1), asm.LoadMem(asm.R0, asm.R0, 0, asm.Byte), asm.JNE.Imm(asm.R0, 0, "drop"),
 		),
 
@@ -109,6 +125,13 @@ func steerProgram(t *tables, paths int) asm.Instructions {
 
 		label("shaper", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Shaper)), asm.Word), asm.JNE.Imm(asm.R1, 0, "redirect"))),
 		label("line", ins(asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Line)), asm.Word), asm.JEq.Imm(asm.R1, 0, "deliver"))),
+		// The line learns when the packet came, however late it reads it.
+		ins(asm.FnKtimeGetNs.Call(), asm.HostTo(asm.LE, asm.R0, asm.DWord), asm.StoreMem(asm.RFP, arrival, asm.R0, asm.DWord)),
+		stackPointer(asm.R3, arrival),
+		ins(
+			asm.Mov.Reg(asm.R1, skb), asm.Mov.Imm(asm.R2, arrivalOffset), asm.Mov.Imm(asm.R4, arrivalLen), asm.Mov.Imm(asm.R5, 0),
+			asm.FnSkbStoreBytes.Call(), asm.LoadMem(asm.R1, rules, int16(unsafe.Offsetof(r.Line)), asm.Word),
+		),
 		label("redirect", ins(asm.Mov.Imm(asm.R2, 0), asm.FnRedirect.Call(), asm.Return())),
 		label("deliver", ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word))), count(unsafe.Offsetof(c.Delivered)),
 		verdict("pass", actionPass),

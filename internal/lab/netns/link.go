@@ -109,61 +109,49 @@ func (d Device) Up() error {
 	})
 }
 
+// Down takes the device down, so that the far end of its wire loses its carrier.
+func (d Device) Down() error { return d.Do(netlink.LinkSetDown) }
+
+// Reopen undoes Down. The device's routes must be added again.
+func (d Device) Reopen() error { return d.Do(netlink.LinkSetUp) }
+
+// Bytes returns how much the device has sent and received.
+func (d Device) Bytes() (sent, received uint64, err error) {
+	err = d.Do(func(link netlink.Link) error {
+		sent, received = link.Attrs().Statistics.TxBytes, link.Attrs().Statistics.RxBytes
+		return nil
+	})
+	return sent, received, err
+}
+
 // AddAddrs gives the device single addresses, with no subnet.
-func (d Device) AddAddrs(addrs ...netip.Addr) error { return d.eachAddr(netlink.AddrAdd, addrs) }
-
-// RemoveAddrs undoes AddAddrs.
-func (d Device) RemoveAddrs(addrs ...netip.Addr) error { return d.eachAddr(netlink.AddrDel, addrs) }
-
-func (d Device) eachAddr(op func(netlink.Link, *netlink.Addr) error, addrs []netip.Addr) error {
-	return d.Do(func(link netlink.Link) error {
-		for _, a := range addrs {
-			if err := op(link, &netlink.Addr{IPNet: ipNet(Single(a)), Flags: unix.IFA_F_NODAD}); err != nil {
-				return fmt.Errorf("address %s: %w", a, err)
-			}
-		}
-		return nil
-	})
+func (d Device) AddAddrs(addrs ...netip.Addr) error {
+	prefixes := make([]netip.Prefix, len(addrs))
+	for i, a := range addrs {
+		prefixes[i] = Single(a)
+	}
+	return d.AddPrefixes(prefixes...)
 }
 
-// Route sends the prefixes to whatever is across the device's wire.
-func (d Device) Route(prefixes ...netip.Prefix) error {
+// AddPrefixes gives the device addresses in subnets, and no routes to those.
+func (d Device) AddPrefixes(prefixes ...netip.Prefix) error {
+	return d.eachAddr(netlink.AddrAdd, prefixes)
+}
+
+// RemovePrefixes undoes AddPrefixes.
+func (d Device) RemovePrefixes(prefixes ...netip.Prefix) error {
+	return d.eachAddr(netlink.AddrDel, prefixes)
+}
+
+func (d Device) eachAddr(op func(netlink.Link, *netlink.Addr) error, prefixes []netip.Prefix) error {
 	return d.Do(func(link netlink.Link) error {
-		index := link.Attrs().Index
 		for _, p := range prefixes {
-			hop := nextHop6
-			if p.Addr().Is4() {
-				hop = nextHop4
-			}
-			err := cmp.Or(
-				netlink.NeighSet(&netlink.Neigh{LinkIndex: index, IP: hop, HardwareAddr: mac, State: netlink.NUD_PERMANENT}),
-				netlink.RouteReplace(&netlink.Route{LinkIndex: index, Dst: ipNet(p), Gw: hop, Flags: int(netlink.FLAG_ONLINK)}),
-			)
-			if err != nil {
-				return fmt.Errorf("route %s: %w", p, err)
+			if err := op(link, &netlink.Addr{IPNet: ipNet(p), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE}); err != nil {
+				return fmt.Errorf("address %s: %w", p, err)
 			}
 		}
 		return nil
 	})
-}
-
-// RouteDefault sends everything else across the device's wire.
-func (d Device) RouteDefault() error {
-	return d.Route(netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0))
-}
-
-// Discard makes the namespace silently drop what is sent to addr.
-func (ns *NS) Discard(addr netip.Addr) error {
-	return ns.Do(func() error {
-		return netlink.RouteReplace(&netlink.Route{Dst: ipNet(Single(addr)), Type: unix.RTN_BLACKHOLE})
-	})
-}
-
-// Single returns the prefix that holds only a.
-func Single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
-
-func ipNet(p netip.Prefix) *net.IPNet {
-	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 }
 
 func setUp(name string) error {
