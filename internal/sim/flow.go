@@ -23,6 +23,10 @@ const (
 type Flow struct {
 	From, To       *Host
 	Sent, Received int
+	// Route may be set before the first packet.
+	Route Route
+	// Link is the one that the latest packet took.
+	Link int
 
 	id       int
 	size     int
@@ -55,16 +59,26 @@ func (f *Flow) Spoof(victim *Host) { f.source, f.template = victim.Addr, nil }
 // Send sends one packet now.
 func (f *Flow) Send() {
 	f.Sent++
-	if p := f.From.proc; p != nil {
-		p.write(f, f.Sent)
+	in := inner{flow: f, number: f.Sent}
+	if f.Route.Direct {
+		f.Link = f.Route.link(f.From.world.Net, f.From.Port(f.port()), f.To.Port(9))
+		f.From.sendDirect(&in, f.Link, payloadAt+f.size+f.Route.Overhead)
+	} else if p := f.From.proc; p != nil {
+		p.write(&in)
+		p.run(p.readDevice)
 	}
 }
+
+func (f *Flow) port() uint16 { return uint16(1024 + f.id%60000) }
 
 // Stop ends the steady stream.
 func (f *Flow) Stop() { f.ticker.Stop() }
 
 // Lost counts the packets that have not arrived, or not yet.
 func (f *Flow) Lost() int { return f.Sent - f.Received }
+
+// Skipped counts the packets that will never arrive, as a later one has.
+func (f *Flow) Skipped() int { return f.last - f.Received }
 
 // Stall returns the longest time without a delivery since the last call, the present one included.
 func (f *Flow) Stall() time.Duration {
@@ -77,7 +91,7 @@ func (f *Flow) Stall() time.Duration {
 // packet returns bytes that are good until the next call.
 func (f *Flow) packet(number int) []byte {
 	if f.template == nil {
-		from, to := netip.AddrPortFrom(f.source, uint16(1024+f.id%60000)), netip.AddrPortFrom(f.To.Addr, 9)
+		from, to := netip.AddrPortFrom(f.source, f.port()), netip.AddrPortFrom(f.To.Addr, 9)
 		f.template = packettest.UDP(from, to, make([]byte, f.size))
 		// A checksum of zero means none, so the number can change without one.
 		clear(f.template[payloadAt-2 : payloadAt])
@@ -105,12 +119,17 @@ func (w *World) delivered(to *Host, packet []byte) {
 	case number < f.last:
 		w.fault("packet %d of flow %d (%s to %s) was delivered after packet %d", number, f.id, f.From.Name, to.Name, f.last)
 	default:
-		f.Received++
-		f.stall = max(f.stall, w.now.Sub(f.lastAt))
-		f.last, f.lastAt = number, w.now
-		if f.arrived != nil {
-			f.arrived()
-		}
+		f.accept(number)
+	}
+}
+
+func (f *Flow) accept(number int) {
+	now := f.From.world.now
+	f.Received++
+	f.stall = max(f.stall, now.Sub(f.lastAt))
+	f.last, f.lastAt = number, now
+	if f.arrived != nil {
+		f.arrived()
 	}
 }
 

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"flag"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"testing"
 	"time"
@@ -34,15 +33,7 @@ type scene struct {
 func newScene(t *testing.T, seed uint64) scene {
 	s := scene{t, sim.New(seed, 8)}
 	if *oneSeed != 0 {
-		s.Logs = slog.NewTextHandler(t.Output(), &slog.HandlerOptions{
-			Level: slog.LevelDebug,
-			ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
-				if a.Key == slog.TimeKey {
-					return slog.Duration(a.Key, s.Elapsed())
-				}
-				return a
-			},
-		})
+		s.LogTo(t.Output(), s.Elapsed)
 	}
 	t.Cleanup(func() { s.check(s.Faults()) })
 	return s

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -42,10 +41,18 @@ type Host struct {
 	JobTime time.Duration
 	// Machine, if set, is what its datagrams queue in. It acts at once.
 	Machine *Machine
+	// Site has the queues in which its datagrams wait for the links. Hosts may share one.
+	Site *Site
+	// Coalesce is how long a datagram waits for others, to be read in one batch. It acts at once.
+	Coalesce time.Duration
+	// Clock is what its daemon reads.
+	Clock Clock
 
 	world *World
 	nat   nat
 	proc  *process
+	// thaw is when the latest Freeze ends.
+	thaw mono.Time
 }
 
 // AddHost adds a host that is not yet running, with an open firewall.
@@ -53,7 +60,7 @@ func (w *World) AddHost(name string) *Host {
 	n := len(w.hosts) + 1
 	h := &Host{
 		Name: name, Addr: numbered(10, 1, n), Public: numbered(198, 18, n), Config: config.Default(),
-		Workers: 2, JobTime: 200 * time.Microsecond, world: w,
+		Workers: 2, JobTime: 200 * time.Microsecond, Site: &Site{}, world: w,
 	}
 	h.Reissue(func(*pkitest.Host) {})
 	open := []config.Rule{{AnyLocal: true}}
@@ -71,7 +78,10 @@ func (h *Host) Reissue(edit func(*pkitest.Host)) {
 }
 
 // Listen is the host's listen port as the network sees it.
-func (h *Host) Listen() netip.AddrPort { return netip.AddrPortFrom(h.Public, ListenPort) }
+func (h *Host) Listen() netip.AddrPort { return h.Port(ListenPort) }
+
+// Port is a port at the host's public address.
+func (h *Host) Port(port uint16) netip.AddrPort { return netip.AddrPortFrom(h.Public, port) }
 
 // Knows puts other in the host's static_host_map.
 func (h *Host) Knows(other *Host) {
@@ -157,6 +167,12 @@ func (h *Host) Pause(d time.Duration) {
 	}
 }
 
+// Freeze stops the whole machine for d, its TCP and its receive stamps too, as a busy hypervisor does.
+func (h *Host) Freeze(d time.Duration) {
+	h.thaw = h.world.now.Add(d)
+	h.Pause(d)
+}
+
 // Running reports whether a daemon has started, and is neither killed nor paused.
 func (h *Host) Running() bool { return h.proc != nil && !h.proc.paused }
 
@@ -172,7 +188,7 @@ func (h *Host) Peer(other *Host) mesh.PeerStatus {
 	if h.proc == nil {
 		return mesh.PeerStatus{}
 	}
-	status, _ := h.proc.mesh.Peer(other.Addr, h.world.now)
+	status, _ := h.proc.mesh.Peer(other.Addr, h.proc.Now())
 	return status
 }
 
@@ -184,16 +200,15 @@ func (h *Host) PlaneStats() plane.Stats { return h.proc.plane.Stats() }
 
 func (h *Host) send(port uint16, to netip.AddrPort, data []byte) {
 	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to)), To: to, Data: data}
-	if h.Machine != nil {
-		d.Data = bytes.Clone(data)
-	}
-	h.world.pass(h.Machine, func() { h.world.Net.Send(d) })
+	h.pass(d, (*Host).transmit)
 }
 
-func (h *Host) arrive(d Datagram) {
-	h.world.pass(h.Machine, func() {
-		if h.proc != nil {
-			h.proc.receive(h.nat.in(d.To.Port(), d.From), d)
-		}
-	})
+func (h *Host) transmit(d Datagram) { h.world.Net.Send(d) }
+
+func (h *Host) arrive(d Datagram) { h.pass(d, (*Host).receive) }
+
+func (h *Host) receive(d Datagram) {
+	if h.proc != nil {
+		h.proc.receive(h.nat.in(d.To.Port(), d.From), d)
+	}
 }

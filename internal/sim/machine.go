@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"laneway/internal/mono"
@@ -30,13 +31,15 @@ func distance(a, b *Host) time.Duration {
 	return (a.Machine.Place - b.Machine.Place).Abs()
 }
 
-// pass calls then when a datagram has come through m, which may be nil.
-func (w *World) pass(m *Machine, then func()) {
+// pass calls then when a datagram has come through the host's machine, if it has one.
+func (h *Host) pass(d Datagram, then func(*Host, Datagram)) {
+	w, m := h.world, h.Machine
 	if m == nil {
-		then()
+		then(h, d)
 	} else if wait := m.Backlog(w.now); wait <= m.Queue {
 		m.Carried++
 		m.busy = w.now.Add(wait + m.Cost)
-		w.After(wait+m.Cost, then)
+		kept := Datagram{d.From, d.To, bytes.Clone(d.Data)}
+		w.After(wait+m.Cost, func() { then(h, kept) })
 	}
 }

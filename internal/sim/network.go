@@ -9,26 +9,11 @@ import (
 	"net/netip"
 	"time"
 
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/sim/tcp"
+	"laneway/internal/wire"
 )
-
-// Link is one of the network's parallel paths. Its fields may change during a run.
-type Link struct {
-	Delay time.Duration
-	// Loss, Duplicate and Reorder are shares of the datagrams. One that is
-	// reordered takes up to reorderDelay longer.
-	Loss, Duplicate, Reorder float64
-	Dead                     bool
-	// MaxSize, if set, is the longest datagram that passes.
-	MaxSize int
-	// Rate, if set, is in bits a second from each host, with a queue Queue deep.
-	Rate  float64
-	Queue time.Duration
-
-	busy map[netip.Addr]mono.Time
-}
-
-const reorderDelay = time.Millisecond
 
 // Datagram is a UDP datagram between public addresses.
 type Datagram struct {
@@ -43,12 +28,21 @@ type Network struct {
 	Tap func(Datagram) bool
 	// Sent counts datagrams.
 	Sent int
+	// Framing is the bytes that a link counts beside each UDP payload.
+	Framing int
 
 	world  *World
 	salt   uint64
 	rand   *rand.Rand
 	byAddr map[netip.Addr]*Host
 	trace  hash.Hash32
+	stamp  [24]byte
+	// last is the link of the latest datagram.
+	last     int
+	spare    []*flight
+	arrivals []mono.Time
+	// elsewhere is the site of addresses that no host has.
+	elsewhere Site
 }
 
 func newNetwork(w *World, paths int) *Network {
@@ -82,50 +76,83 @@ func (n *Network) LinkOf(from, to netip.AddrPort) int {
 	return int(mixer.Uint64() % uint64(len(n.Links)))
 }
 
+// Rehash changes the routes: every port pair draws its link again.
+func (n *Network) Rehash() { n.salt = rand.NewPCG(n.salt, 1).Uint64() }
+
 // Send puts a datagram on the network. Scenarios use it to replay and to forge.
 func (n *Network) Send(d Datagram) {
-	now := n.world.now
-	d.Data = bytes.Clone(d.Data)
 	n.Sent++
-	var stamp [24]byte
-	binary.BigEndian.PutUint64(stamp[:], uint64(now))
-	binary.BigEndian.PutUint64(stamp[8:], number(d.From))
-	binary.BigEndian.PutUint64(stamp[16:], number(d.To))
-	n.trace.Write(stamp[:])
+	binary.BigEndian.PutUint64(n.stamp[:], uint64(n.world.now))
+	binary.BigEndian.PutUint64(n.stamp[8:], number(d.From))
+	binary.BigEndian.PutUint64(n.stamp[16:], number(d.To))
+	n.trace.Write(n.stamp[:])
 	n.trace.Write(d.Data)
 
-	l := &n.Links[n.LinkOf(d.From, d.To)]
-	if n.Tap != nil && !n.Tap(d) || l.Dead || l.MaxSize > 0 && len(d.Data) > l.MaxSize || n.chance(l.Loss) {
-		return
-	}
-	delay := l.Delay + distance(n.byAddr[d.From.Addr()], n.byAddr[d.To.Addr()])
-	if l.Rate > 0 {
-		queued := max(0, l.busy[d.From.Addr()].Sub(now))
-		if queued > l.Queue {
+	n.last = n.LinkOf(d.From, d.To)
+	l, from := &n.Links[n.last], n.byAddr[d.From.Addr()]
+	if n.Tap != nil {
+		if d.Data = bytes.Clone(d.Data); !n.Tap(d) {
 			return
 		}
-		queued += time.Duration(float64(8*len(d.Data)) / l.Rate * float64(time.Second))
-		if l.busy == nil {
-			l.busy = map[netip.Addr]mono.Time{}
-		}
-		l.busy[d.From.Addr()] = now.Add(queued)
-		delay += queued
 	}
-	if n.chance(l.Reorder) {
-		delay += time.Duration(n.rand.Int64N(int64(reorderDelay)))
+	if l.MaxSize > 0 && len(d.Data) > l.MaxSize {
+		return
 	}
-	n.deliverAfter(delay, d)
-	if n.chance(l.Duplicate) {
-		n.deliverAfter(delay+time.Duration(n.rand.Int64N(int64(reorderDelay))), d)
+	site, size := &n.elsewhere, len(d.Data)+n.Framing
+	if from != nil {
+		site = from.Site
+	}
+	if h, err := wire.ParseHeader(d.Data); err != nil || h.Type != wire.TypeData && h.Type != wire.TypeLaneData {
+		site.queue(n.last).Control += size
+	}
+	far := distance(from, n.byAddr[d.To.Addr()])
+	for _, at := range n.cross(site, n.last, size) {
+		f := n.fly(at.Add(far))
+		f.datagram = Datagram{d.From, d.To, append(f.datagram.Data[:0], d.Data...)}
 	}
 }
 
-func (n *Network) chance(share float64) bool { return share > 0 && n.rand.Float64() < share }
+// flight is a packet on its way: a datagram, or one of a Flow or a Transfer that takes no tunnel.
+type flight struct {
+	timer    *timer.Timer
+	datagram Datagram
+	inner    inner
+}
 
-func (n *Network) deliverAfter(delay time.Duration, d Datagram) {
-	n.world.After(delay, func() {
-		if h := n.byAddr[d.To.Addr()]; h != nil {
-			h.arrive(d)
+// inner is a packet of an application: the numbered one of a flow, or a segment from a socket.
+type inner struct {
+	flow    *Flow
+	number  int
+	socket  *socket
+	segment tcp.Segment
+}
+
+// fly returns a flight for the caller to fill. It is used again after it has landed.
+func (n *Network) fly(until mono.Time) *flight {
+	var f *flight
+	if last := len(n.spare) - 1; last >= 0 {
+		f, n.spare = n.spare[last], n.spare[:last]
+	} else {
+		f = &flight{}
+		f.timer = n.world.timers.New(func(mono.Time) { n.land(f) })
+	}
+	f.timer.Set(until)
+	return f
+}
+
+func (n *Network) land(f *flight) {
+	switch in := &f.inner; {
+	case in.socket != nil:
+		in.socket.peer.receive(&in.segment, in.socket.peer.host.Coalesce)
+	case in.flow != nil:
+		if in.number > in.flow.last {
+			in.flow.accept(in.number)
 		}
-	})
+	default:
+		if h := n.byAddr[f.datagram.To.Addr()]; h != nil {
+			h.arrive(f.datagram)
+		}
+	}
+	f.inner.socket, f.inner.flow = nil, nil
+	n.spare = append(n.spare, f)
 }

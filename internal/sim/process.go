@@ -3,14 +3,12 @@ package sim
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/mesh"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
-	"laneway/internal/offload"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/route"
@@ -29,6 +27,7 @@ const (
 type process struct {
 	host  *Host
 	world *World
+	clock Clock
 	ports []uint16
 
 	plane    *plane.Plane
@@ -37,10 +36,7 @@ type process struct {
 	outbound *plane.Outbound
 	inbound  *plane.Inbound
 	events   []plane.Event
-	// device is the packet that waits in the TUN queue.
-	device []byte
-	// read and written are scratch, for the socket and the device.
-	read, written []byte
+	queues
 
 	tick, expire, sweep *timer.Timer
 	tickAt, expireAt    mono.Time
@@ -53,7 +49,7 @@ type process struct {
 
 func startProcess(h *Host) (*process, error) {
 	w, id, cfg := h.world, pkitest.Identity(h.Material), *h.Config
-	p := &process{host: h, world: w, ports: []uint16{ListenPort}, tickAt: mono.Never, expireAt: mono.Never}
+	p := &process{host: h, world: w, clock: h.Clock, ports: []uint16{ListenPort}, tickAt: mono.Never, expireAt: mono.Never}
 	if h.Stock {
 		cfg.Lanes.Count = 0
 	} else {
@@ -77,10 +73,11 @@ func startProcess(h *Host) (*process, error) {
 		p.run(func(now mono.Time) {
 			p.plane.Sweep(now)
 			filter.Sweep(now)
-			p.sweep.Set(now.Add(sweepInterval))
+			p.sweep.Set(w.now.Add(sweepInterval))
 		})
 	})
 	p.sweep.Set(w.now.Add(sweepInterval))
+	p.initQueues()
 	p.plane = plane.New(plane.Config{
 		Cipher: cfg.Cipher, Firewall: filter, Routes: route.New(id.Networks(), cfg.Tun, nil), Networks: id.Networks(),
 		Receivers: 1, Device: true, Epoch: w.Rand.Uint64(), Alarm: p.alarm,
@@ -96,7 +93,7 @@ func startProcess(h *Host) (*process, error) {
 		Start: func(job mesh.Job) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
 		},
-	}, w.now)
+	}, p.Now())
 	return p, err
 }
 
@@ -109,7 +106,7 @@ func (p *process) run(step func(mono.Time)) {
 		p.backlog = append(p.backlog, step)
 		return
 	}
-	now := p.world.now
+	now := p.Now()
 	step(now)
 	for i := 0; i < len(p.events); i++ {
 		p.mesh.Handle(p.events[i], now)
@@ -118,7 +115,7 @@ func (p *process) run(step func(mono.Time)) {
 	p.events = p.events[:0]
 	if at := p.mesh.Deadline(); at != p.tickAt {
 		p.tickAt = at
-		p.tick.Set(max(at, now))
+		p.tick.Set(max(p.clock.when(at), p.world.now))
 	}
 }
 
@@ -137,7 +134,7 @@ func (p *process) onTick(now mono.Time) {
 func (p *process) alarm(at mono.Time) {
 	if at < p.expireAt {
 		p.expireAt = at
-		p.expire.Set(max(at, p.world.now+1))
+		p.expire.Set(max(p.clock.when(at), p.world.now+1))
 	}
 }
 
@@ -146,6 +143,7 @@ func (p *process) kill() {
 	p.tick.Stop()
 	p.expire.Stop()
 	p.sweep.Stop()
+	p.interrupt.Stop()
 }
 
 // pause ends with the timers firing before the socket is read, which is the harder order.
@@ -163,63 +161,3 @@ func (p *process) pause(d time.Duration) {
 		}
 	})
 }
-
-func (p *process) receive(port uint16, d Datagram) {
-	slot := slices.Index(p.ports, port)
-	if slot < 0 || len(p.backlog) >= maxBacklog {
-		return
-	}
-	stamp := p.world.now
-	p.run(func(now mono.Time) {
-		p.read = append(p.read[:0], d.Data...)
-		p.inbound.Open(plane.Train{Data: p.read, Segment: len(d.Data)}, plane.Path{Port: slot, Addr: d.From}, stamp, now)
-		p.inbound.Commit(now)
-	})
-}
-
-// write takes one of a flow's packets from its application.
-func (p *process) write(f *Flow, number int) {
-	if len(p.backlog) >= maxBacklog {
-		return
-	}
-	p.run(func(now mono.Time) {
-		p.device = f.packet(number)
-		if n, _, _ := p.outbound.Take(p.ingress, p, now); n > 0 {
-			p.outbound.Flush(now)
-		}
-	})
-}
-
-// Read implements plane.Queue.
-func (p *process) Read(buf []byte) (int, error) {
-	if p.device == nil {
-		return 0, nil
-	}
-	clear(buf[:offload.HeaderLen])
-	n := offload.HeaderLen + copy(buf[offload.HeaderLen:], p.device)
-	p.device = nil
-	return n, nil
-}
-
-// Send implements plane.IO.
-func (p *process) Send(path plane.Path, trains []plane.Train) (dropped int) {
-	for _, train := range trains {
-		for datagram := range slices.Chunk(train.Data, train.Segment) {
-			p.host.send(p.ports[path.Port], path.Addr, datagram)
-		}
-	}
-	return 0
-}
-
-// Deliver implements plane.IO.
-func (p *process) Deliver(parts [][]byte) error {
-	p.written = p.written[:0]
-	for _, part := range parts {
-		p.written = append(p.written, part...)
-	}
-	p.world.delivered(p.host, p.written[offload.HeaderLen:])
-	return nil
-}
-
-// Now implements plane.IO.
-func (p *process) Now() mono.Time { return p.world.now }

@@ -2,14 +2,16 @@
 // virtual clock and a made-up multipath network, in one goroutine. Everything
 // that happens follows from the seed, so a run that fails can be replayed.
 //
-// It leaves out what touches the kernel: threads, sockets, the TUN device and
-// offloads. Its stock hosts are Laneway's own code with the extensions off, so
-// they say nothing about real Nebula. The namespace lab covers both.
+// It leaves out what touches the kernel: threads, sockets and the TUN device.
+// Its TCP is the model in package tcp. Its stock hosts are Laneway's own code with
+// the extensions off, so they say nothing about real Nebula. The namespace lab
+// covers the kernel and Nebula.
 package sim
 
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -32,10 +34,11 @@ type World struct {
 	// Logs takes the logs of the hosts that start after it is set.
 	Logs slog.Handler
 
-	now    mono.Time
-	timers timer.Queue
-	hosts  []*Host
-	flows  []*Flow
+	now       mono.Time
+	timers    timer.Queue
+	hosts     []*Host
+	flows     []*Flow
+	transfers []*Transfer
 	// faults are the broken promises seen so far, up to maxFaults.
 	faults []error
 }
@@ -106,4 +109,17 @@ func (w *World) entropy() *rand.ChaCha8 {
 // numbered returns the nth address of a /16.
 func numbered(a, b byte, n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{a, b, byte(n >> 8), byte(n)})
+}
+
+// LogTo writes the debug logs of the hosts that start from now on, with the time that clock gives.
+func (w *World) LogTo(out io.Writer, clock func() time.Duration) {
+	w.Logs = slog.NewTextHandler(out, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Duration(a.Key, clock())
+			}
+			return a
+		},
+	})
 }
