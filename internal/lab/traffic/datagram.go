@@ -68,6 +68,14 @@ type FlowResult struct {
 	Gaps
 	// ReorderedAt lists the first 4,096 ticks in which a datagram came out of order.
 	ReorderedAt []time.Duration `json:"reordered_at_ns,omitempty"`
+	// LostAt lists the ticks in which numbers were skipped.
+	LostAt []Loss `json:"lost_at,omitempty"`
+}
+
+// Loss is how many numbers a flow skipped in the tick that starts at a time.
+type Loss struct {
+	At    time.Duration `json:"at_ns"`
+	Count uint64        `json:"count"`
 }
 
 // flow names the content of one numbered flow.
@@ -130,6 +138,12 @@ func (c *flowChecker) check(b []byte, from netip.Addr, at time.Duration) {
 		if n, tick := len(r.ReorderedAt), at.Truncate(Tick); n == 0 || n < maxGaps && r.ReorderedAt[n-1] != tick {
 			r.ReorderedAt = append(r.ReorderedAt, tick)
 		}
+	}
+	if tick := at.Truncate(Tick); number > c.next {
+		if n := len(r.LostAt); n == 0 || r.LostAt[n-1].At != tick {
+			r.LostAt = append(r.LostAt, Loss{At: tick})
+		}
+		r.LostAt[len(r.LostAt)-1].Count += number - c.next
 	}
 	c.next = max(c.next, number+1)
 }
