@@ -14,10 +14,10 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-// withSlowTCP plays on a connection from a Laneway host to each kind of peer. An earlier
+// withSlowTCP plays on a connection from a Laneway host to a peer of each version. An earlier
 // outage can leave TCP with a timeout of many seconds. A route's rto_min stands in for that.
-func withSlowTCP(t *testing.T, play func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn)) {
-	for _, version := range []string{ours, stock.Versions()[0], stock.Latest} {
+func withSlowTCP(t *testing.T, versions []string, play func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn)) {
+	for _, version := range versions {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			l, a, b := newPair(t, lab.Options{}, ours, version)
@@ -43,7 +43,7 @@ func withSlowTCP(t *testing.T, play func(t *testing.T, l *lab.Lab, a, b node, fr
 
 func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
-	withSlowTCP(t, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
+	withSlowTCP(t, []string{ours, stock.Versions()[0], stock.Latest}, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
 		check(t, l.Blackhole(basePaths(l, a, b)[0], lab.Forward, true))
 		start := time.Now()
 		_, err := from.Write([]byte{1})
@@ -55,9 +55,10 @@ func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 	})
 }
 
+// A stock peer does not repeat its acknowledgement, and only a made-up packet could draw another.
 func TestLostAcknowledgementDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
-	withSlowTCP(t, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
+	withSlowTCP(t, []string{ours}, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
 		check(t, l.Blackhole(basePaths(l, a, b)[1], lab.Reverse, true))
 		start := time.Now()
 		_, err := from.Write([]byte{1})

@@ -76,7 +76,6 @@ func (l *lane) acquit(now mono.Time) {
 	switch l.suspicion {
 	case stalled:
 		_, l.settled, _ = l.Sent()
-		l.Missed(l.settled)
 		l.waiting, l.markedAt = 0, 0
 	case lossy:
 		l.lossChecks.at, l.missed = max(l.lossChecks.at, now.Add(lossCheckGap)), 0
@@ -162,9 +161,6 @@ func (l *lane) progress(p wire.Progress, now mono.Time) {
 	lost := max(0, covered-float64(p.Count-min(p.Count, l.count)))
 	if l.reportedAt == 0 {
 		l.reportedAt = now.Add(-beat)
-	}
-	if lost > 0 {
-		l.Missed(uint64(p.Reached))
 	}
 	l.loss += gainOf(now.Sub(l.reportedAt), lossMemory) * (lost/covered - l.loss)
 	l.reached, l.count, l.reportedAt = p.Reached, p.Count, now

@@ -131,7 +131,6 @@ func (k *link) step(now mono.Time) mono.Time {
 
 // watch samples each lane once a beat, and returns whether any has data outstanding.
 func (k *link) watch(now mono.Time) (busy bool) {
-	k.peer.tunnel.SetRTT(k.peer.rtt)
 	for _, l := range k.lanes {
 		if l.sample(now); l.pair == nil {
 			continue

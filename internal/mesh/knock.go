@@ -30,9 +30,21 @@ func (p *pilot) knockHome(t *tunnel, now mono.Time) {
 	_, searching := t.course.watch.Searching()
 	shunned := now < t.course.shunHome && flowing(t.Activity(), shunIdle, now)
 	if !searching && !shunned && t.Path().Port != 0 {
-		p.knockFrom(t, now, 0)
+		if p.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()) {
+			p.knockFrom(t, now, 0)
+		} else {
+			t.course.homecomings++
+			p.tryHome(t, now)
+		}
 	}
 	p.arm(t, now)
+}
+
+// tryHome sends a sealed test from the listen port. Only its reply moves the tunnel.
+func (p *pilot) tryHome(t *tunnel, now mono.Time) {
+	t.course.trying = now.Add(flowTime)
+	t.ExpectRoam(t.drain(), now.Add(2*t.drain()))
+	p.testOn(t, plane.Path{Addr: t.Path().Addr}, now)
 }
 
 // knocked takes a recv_error, and reports whether it was the answer to a knock.
@@ -52,10 +64,7 @@ func (p *pilot) knocked(index wire.Index, from plane.Path, now mono.Time) bool {
 			p.follow(t, plan, now)
 		}
 	case from.Port == 0 && old.Port != 0:
-		t.course.homecomings++
-		p.count.PortMoves++
-		p.move(t, old, from, "the listen port works again", now)
-		p.testOn(t, from, now)
+		p.tryHome(t, now)
 	}
 	return true
 }

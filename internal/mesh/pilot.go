@@ -53,6 +53,8 @@ type course struct {
 	knockIndex  wire.Index
 	homecomings int
 	shunHome    mono.Time
+	// trying is until when a test reply to the listen port brings the tunnel back there.
+	trying mono.Time
 
 	scout    *timer.Timer
 	scoutGap time.Duration
@@ -78,7 +80,7 @@ func (p *pilot) adopt(t *tunnel, now mono.Time) {
 	c.knock = p.timers.New(func(now mono.Time) { p.knockHome(t, now) })
 	c.scout = p.timers.New(func(now mono.Time) { p.scout(t, now) })
 	c.queried, c.scoutGap = now, firstScout
-	t.SetRTT(t.rtt.last)
+	t.SetDrain(t.drain())
 	p.arm(t, now)
 	if !t.Laneway() {
 		c.step.Set(now.Add(failover.Interval))
@@ -159,6 +161,9 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 	}
 }
 
+// drain is the longest that a datagram is expected to take.
+func (t *tunnel) drain() time.Duration { return min(t.rtt.last*3/2+10*time.Millisecond, flowTime) }
+
 func flowing(act plane.Activity, within time.Duration, now mono.Time) bool {
 	return now.Sub(max(act.DataHeard, act.DataSpoke)) < within
 }
@@ -190,7 +195,7 @@ func (p *pilot) step(t *tunnel, now mono.Time) {
 		// Asking before the look that decides means that no packet falls between.
 		t.Sleep()
 	}
-	t.SetRTT(t.rtt.last)
+	t.SetDrain(t.drain())
 	if t.course.watch.Overdue(t.rtt.expected(now), now) {
 		p.share(t).NoteSilence(now)
 	}
@@ -202,7 +207,7 @@ func (p *pilot) view(t *tunnel, now mono.Time) failover.View {
 	view := failover.View{
 		Port: t.Path().Port, Ports: len(p.ports), RTT: t.rtt.expected(now), Lighthouse: p.discovery.IsLighthouse(t.peer.addr),
 		Flowing: flowing(act, flowTime, now) || t.course.needed == now, Hearing: now.Sub(act.Heard) < hearTime,
-		Signs: failover.Signs{Came: t.Came(), Lost: signs.Lost, Long: signs.Long, Futile: signs.Futile},
+		Signs: failover.Signs{Came: t.Came(), Lost: signs.Lost, Long: signs.Long},
 	}
 	if t.relayed() {
 		view.Ports = 1
@@ -220,10 +225,7 @@ func (p *pilot) follow(t *tunnel, plan failover.Plan, now mono.Time) {
 		p.knockFrom(t, now, plan.Knocks...)
 	}
 	if path.Port = plan.Port; path != t.Path() {
-		t.SetPath(path)
-	}
-	if plan.Since != 0 {
-		t.Resend(plan.Since, now)
+		t.FailOver(path, t.course.watch.Proven(), now)
 	}
 	if plan.Next != mono.Never {
 		// In step with a periodic sender, every test would meet the queue at its fullest.
@@ -243,6 +245,12 @@ func (p *pilot) answered(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	origin, searching := t.course.watch.Searching()
+	if !searching && from.Port == 0 && before.Port != 0 && from.Addr == before.Addr && now < t.course.trying {
+		t.course.homecomings++
+		p.count.PortMoves++
+		p.move(t, before, from, "the listen port works again", now)
+		before = from
+	}
 	plan, changed := t.course.watch.Reply(now, from.Port, p.view(t, now))
 	if !changed {
 		return

@@ -96,7 +96,7 @@ func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	r.count.Rx.RecvError++
-	if r.pilot.knocked(index, from, now) || !r.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
+	if !r.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) || r.pilot.knocked(index, from, now) {
 		return
 	}
 	for _, t := range r.table.byRemote[index] {

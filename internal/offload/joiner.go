@@ -116,19 +116,6 @@ func (j *Joiner) summed(headers, payload []byte) bool {
 	return packet.Sum(payload, packet.Sum(l4, packet.PseudoSum(&j.Info.Flow, len(l4)+len(payload)))) == 0xffff
 }
 
-// LastSegment describes the write's last packet, or is zero if that is not TCP.
-func (j *Joiner) LastSegment() packet.Segment {
-	if j.Info.Proto != packet.TCP || j.headers == 0 {
-		return packet.Segment{}
-	}
-	s, _ := packet.ParseSegment(j.head[HeaderLen+j.Info.L4 : HeaderLen+j.headers]) // headersLen has measured it
-	if s.Length = j.payload; j.payload > j.segment {
-		s.Length = (j.payload-1)%j.segment + 1
-		s.Seq += uint32(j.payload - s.Length)
-	}
-	return s
-}
-
 // Finish returns the write, as parts that begin with the virtio header.
 func (j *Joiner) Finish() [][]byte {
 	var v virtio

@@ -58,8 +58,6 @@ type Run struct {
 	// Opens, if not zero, makes this a marker, for that generation.
 	Opens uint64
 	Parts [][]byte
-	// Segment is the last of them, if they are TCP.
-	Segment packet.Segment
 }
 
 // Sink takes what the Guard lets through.
@@ -101,7 +99,6 @@ type flow struct {
 	held      []heldRun
 	listed    bool // in Guard.holding
 	seen      mono.Time
-	segment   packet.Segment // the last delivered
 	forgotten bool
 }
 
@@ -151,23 +148,9 @@ func (f *flow) pass(r *Run, to Sink) bool {
 			return false
 		}
 	}
-	f.last, f.fresh, f.segment = r.Last, false, r.Segment
+	f.last, f.fresh = r.Last, false
 	to.Deliver(r.Parts)
 	return true
-}
-
-// Latest returns the last segment that a TCP flow has delivered, or zero.
-func (g *Guard) Latest(s *Sender, id *packet.Flow) packet.Segment {
-	sh := g.shardOf(id)
-	sh.mu.Lock()
-	f := sh.flows[flowKey{s, *id}]
-	sh.mu.Unlock()
-	if f == nil {
-		return packet.Segment{}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.segment
 }
 
 func (g *Guard) shardOf(id *packet.Flow) *shard {

@@ -41,6 +41,9 @@ type Sequencer[T any] struct {
 	needed  mono.Time // when hold last saved a datagram
 	skipped mono.Time // when a gap was last given up
 	lost    uint64
+	// A gap that is seen before briefUntil is waited at for brief, if that is longer than hold.
+	brief      time.Duration
+	briefUntil mono.Time
 }
 
 type waiter[T any] struct {
@@ -54,6 +57,11 @@ func (s *Sequencer[T]) Start(first uint64, hold time.Duration, now mono.Time) {
 	s.next, s.hold, s.needed = first, hold, now
 }
 
+// ExpectReordering says that until a time, datagrams may be overtaken by as much as hold.
+func (s *Sequencer[T]) ExpectReordering(hold time.Duration, until mono.Time) {
+	s.brief, s.briefUntil = hold, until
+}
+
 // Arrive places seq.
 func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
 	switch {
@@ -64,7 +72,7 @@ func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
 		if len(s.waiting) > 0 {
 			s.needed = now
 		}
-	case s.hold > 0 || len(s.waiting) > 0:
+	case s.hold > 0 || now < s.briefUntil || len(s.waiting) > 0:
 		return Early
 	default:
 		s.skip(seq, now)
@@ -130,7 +138,11 @@ func (s *Sequencer[T]) Deadline() mono.Time {
 	if len(s.waiting) == 0 {
 		return mono.Never
 	}
-	return s.waiting[0].since.Add(s.hold)
+	since := s.waiting[0].since
+	if since < s.briefUntil {
+		return since.Add(max(s.hold, s.brief))
+	}
+	return since.Add(s.hold)
 }
 
 // Hold returns how long a gap is waited at.

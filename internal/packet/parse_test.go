@@ -173,12 +173,7 @@ func FuzzParse(f *testing.F) {
 		if info.L4 > len(b) || info.FirstFragment && info.LaterFragment {
 			t.Fatalf("%d bytes gave %+v", len(b), info)
 		}
-		if _, ok := packet.ParseSegment(b[info.L4:]); ok && info.Proto == packet.TCP {
-			packet.EchoesTimestamp(b[info.L4:]) // must not panic
-			if keepAlive := packet.AppendKeepAlive(nil, b, &info, 0); !packettest.Valid(keepAlive) {
-				t.Fatalf("bad keep-alive % x", keepAlive)
-			}
-		}
+		packet.ParseSegment(b[info.L4:]) // must not panic
 		reject := packet.AppendReject(nil, b, &info)
 		if len(reject) > packet.MaxRejectLen {
 			t.Fatalf("reject of %d bytes", len(reject))

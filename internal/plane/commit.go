@@ -16,6 +16,9 @@ import (
 // roamGap spaces out one tunnel's EventRoamed.
 const roamGap = 20 * time.Millisecond
 
+// longPacket is the least that counts as long in Signs.
+const longPacket = 1000
+
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
 type receiver struct {
 	lane *Lane
@@ -99,7 +102,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			packets++
-			long = long || d.Type == wire.TypeData && len(d.body) >= fullSegment
+			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
 			size += uint64(len(d.body) + wire.Overhead)
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"cmp"
+
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -95,7 +97,7 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
 	if len(reply) > offload.HeaderLen {
-		p.inject(t, [][]byte{reply}, false, now)
+		p.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
 	}
 	return false
 }
@@ -146,7 +148,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 		return
 	}
 	if r.Opens == 0 {
-		r.Parts, r.Segment = r.Finish(), r.LastSegment()
+		r.Parts = r.Finish()
 	}
 	if !in.plane.guard.Offer(&r.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
 		in.dropLate(r.packets)

@@ -25,8 +25,6 @@ type peer struct {
 	ranking ranking
 	pacer   pacer
 	tails   tails
-	// stock says that the latest primary is not Laneway's.
-	stock atomic.Bool
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel
@@ -77,6 +75,7 @@ func (d *directory) leave(t *Tunnel) {
 	defer d.mu.Unlock()
 	if t.peer.primary == t {
 		d.demote(t.peer)
+		t.peer.pacer.handOver(0, t.Path())
 	}
 	if t.peer.tunnels--; t.peer.tunnels == 0 {
 		delete(d.peers, t.addrs[0])
@@ -130,7 +129,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	}
 	d.demote(t.peer)
 	t.peer.primary = t
-	t.peer.stock.Store(!t.Laneway())
+	t.peer.pacer.handOver(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		// Sent under the lock, so that no later packet can find the tunnel first.

@@ -84,7 +84,6 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 		r.listed = r.sequence.Waiting() > 0
 		return r.sequence.Deadline()
 	})
-	next = min(next, p.chasers.expire(&t.in.writer, now))
 	return min(next, p.guard.Expire((*device)(t.in), now), p.pacers.expire(&t.in.writer, now))
 }
 

@@ -39,7 +39,6 @@ type flow struct {
 	place   place.Flow
 	resends resends // followed only toward a stock peer
 	frail   int     // how many more of its packets leave a tail
-	woken   bool    // it became frail by a silence, and not by opening
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

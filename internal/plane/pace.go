@@ -24,6 +24,7 @@ type pacer struct {
 
 	mu       sync.Mutex // held while sending, to keep order
 	governor governor
+	handover handover
 	queue    []*parcel
 	listed   bool // in pacers.waiting
 }
@@ -52,28 +53,46 @@ func (f *flow) noteResends(it *item) {
 
 // pace sends c, or a copy of it later.
 func (w *writer) pace(c *parcel, now mono.Time) {
+	if len(c.data) == 0 { // skipped counters
+		return
+	}
 	pc := c.pacer
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	pc.advance(now)
-	if len(pc.queue) == 0 && c.cost() <= pc.governor.credit && pc.governor.spend(c) {
-		w.transmit(c)
+	queue := &pc.queue
+	switch pc.handover.fate(c) {
+	case parcelDropped:
+		w.plane.drop(DropLate, c.count)
 		return
+	case parcelHeld:
+		queue = &pc.handover.held
+	case parcelSent:
+		if len(pc.queue) == 0 && c.cost() <= pc.governor.credit && pc.governor.spend(c) {
+			w.sendPaced(pc, c, now)
+			return
+		}
 	}
 	w.inner = c.datagrams(w.inner[:0])
 	for _, d := range w.inner {
-		if !pc.keep(d, c, &w.plane.pacers) {
+		if !pc.keep(queue, d, c, &w.plane.pacers) {
 			w.plane.drop(DropPacing, 1)
 			pc.governor.excuse(now)
 		}
 	}
 	clear(w.inner)
-	next := w.drain(pc)
-	if next == mono.Never {
-		return
+	if next := w.drain(pc, now); next != mono.Never {
+		w.plane.pacers.waiting.Add(pc, &pc.listed)
+		w.plane.cfg.Alarm(next)
 	}
-	w.plane.pacers.waiting.Add(pc, &pc.listed)
-	w.plane.cfg.Alarm(next)
+}
+
+// sendPaced sends a parcel whose wait is over.
+func (w *writer) sendPaced(pc *pacer, c *parcel, now mono.Time) {
+	if len(c.data) > c.count*wire.Overhead { // more than test messages
+		pc.handover.sent = max(pc.handover.sent, now)
+	}
+	w.emit(c, now)
 }
 
 func (pc *pacer) advance(now mono.Time) {
@@ -84,20 +103,20 @@ func (pc *pacer) advance(now mono.Time) {
 	}
 }
 
-// keep adds one datagram of a parcel to the queue, if there is room.
-func (pc *pacer) keep(datagram []byte, of *parcel, all *pacers) bool {
+// keep adds one datagram of a parcel to a queue, if there is room.
+func (pc *pacer) keep(queue *[]*parcel, datagram []byte, of *parcel, all *pacers) bool {
 	var b *parcel
-	if n := len(pc.queue); n > 0 {
-		b = pc.queue[n-1]
+	if n := len(*queue); n > 0 {
+		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path || b.spread != of.spread ||
 		b.cost()+float64(len(datagram)) > pc.governor.burst() || len(b.data)+len(datagram) > wire.MaxTrainBytes {
-		if n := len(pc.queue); n >= pc.governor.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
+		if n := len(*queue); n >= pc.governor.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}
 		b, _ = bursts.Get().(*parcel)
 		b.path, b.spread, b.count = of.path, of.spread, 0
-		pc.queue = append(pc.queue, b)
+		*queue = append(*queue, b)
 		all.bursts.Add(1)
 	}
 	copy(b.extend(len(datagram))[:len(datagram)], datagram)
@@ -106,19 +125,27 @@ func (pc *pacer) keep(datagram []byte, of *parcel, all *pacers) bool {
 }
 
 // drain sends what pc has credit for, and returns when it can send more.
-func (w *writer) drain(pc *pacer) mono.Time {
+func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	for len(pc.queue) > 0 {
 		b := pc.queue[0]
 		if !pc.governor.spend(b) {
 			return pc.governor.due(b)
 		}
-		w.transmit(b)
+		w.sendPaced(pc, b, now)
 		pc.queue = slices.Delete(pc.queue, 0, 1)
 		w.plane.pacers.bursts.Add(-1)
 		b.reset()
 		bursts.Put(b)
 	}
-	return mono.Never
+	h := &pc.handover
+	if len(h.held) == 0 {
+		return mono.Never
+	}
+	if opens := h.sent.Add(h.wait); now < opens {
+		return opens
+	}
+	pc.queue, h.held, h.holding = h.held, nil, false
+	return w.drain(pc, now)
 }
 
 // expire gives each waiting pacer a turn, and returns when the next is due.
@@ -127,7 +154,7 @@ func (all *pacers) expire(w *writer, now mono.Time) mono.Time {
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
 		pc.advance(now)
-		due := w.drain(pc)
+		due := w.drain(pc, now)
 		pc.listed = due != mono.Never
 		return due
 	})

@@ -91,7 +91,6 @@ type Plane struct {
 	own     ownSender
 	timers  holdTimers
 	pacers  pacers
-	chasers chasers
 	early   early
 	strays  []instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64

@@ -23,7 +23,6 @@ type sender struct {
 
 	retired atomic.Bool
 	drain   atomic.Uint32 // the wire.Wait of flows that leave
-	missed  atomic.Uint64 // see Lane.Missed
 
 	next, bytes atomic.Uint64
 
@@ -116,15 +115,20 @@ func (w *writer) Serve(c *parcel) {
 }
 
 func (w *writer) write(c *parcel, now mono.Time) {
+	if c.pacer != nil {
+		w.pace(c, now)
+		return
+	}
+	w.emit(c, now)
+}
+
+// emit sends c now, by its relay if it has one.
+func (w *writer) emit(c *parcel, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
 		inner := w.inner
 		w.frame(c.path.Relay, inner, now)
 		clear(inner)
-		return
-	}
-	if c.pacer != nil {
-		w.pace(c, now)
 		return
 	}
 	w.transmit(c)

@@ -16,8 +16,6 @@ const (
 	// It is frail for frailReads, by when the round trips that it has measured have brought that down.
 	frailGap   = 400 * time.Millisecond
 	frailReads = 256
-	// wokenReads is how long after a silence its window may be so small that one acknowledgement matters.
-	wokenReads = 64
 	// maxTails bounds a peer's tails. The oldest makes room.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
@@ -25,14 +23,12 @@ const (
 )
 
 // tails holds the last sealed datagram of each frail flow to a peer. Such a flow
-// would wait seconds to repeat what was lost, so a failover or a chase sends its tail
+// would wait seconds to repeat what was lost, so a failover sends its tail
 // again, and TCP's answer to that brings the rest. The bytes are the same, so the peer's
 // replay window admits only one copy, and nothing of the flow has followed, so order holds.
 type tails struct {
-	mu     sync.Mutex
-	kept   []tail    // oldest first
-	listed bool      // in chasers.waiting
-	due    mono.Time // of the earliest chase, or sooner
+	mu   sync.Mutex
+	kept []tail // oldest first
 }
 
 type tail struct {
@@ -41,8 +37,6 @@ type tail struct {
 	seq      uint64
 	sent     mono.Time
 	datagram []byte
-	plan     tailPlan
-	chase
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -51,9 +45,6 @@ type tailPlan uint8
 const (
 	tailUntouched tailPlan = iota
 	tailReplaced
-	// These replace it too, by one that is chased: only once it is overdue, or early.
-	tailWatched
-	tailChased
 	tailDropped
 )
 
@@ -62,27 +53,20 @@ type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
 	start, end int
-	plan       tailPlan
 }
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
 	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
-		tcp, _ := packet.ParseSegment(it.Data[it.Info.L4:]) // a bad one has no flags
-		f.frail, f.woken = frailReads, tcp.Flags&packet.SYN == 0 || f.seen != 0
+		f.frail = frailReads
 	}
 	if f.frail == 0 || it.Info.LaterFragment {
 		return
 	}
-	switch f.frail--; {
-	case f.frail == 0 || it.Info.FirstFragment:
+	f.frail--
+	it.tail = tailReplaced
+	if f.frail == 0 || it.Info.FirstFragment {
 		it.tail = tailDropped
-	case f.woken && (!it.IsAck() || f.frail >= frailReads-wokenReads):
-		it.tail = tailChased
-	case !it.IsAck():
-		it.tail = tailWatched
-	default:
-		it.tail = tailReplaced
 	}
 }
 
@@ -95,7 +79,6 @@ func (c *parcel) noteTail(it *item, start int, first, next uint64) {
 		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
 	default:
 		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
-		n.plan = it.tail
 	}
 	if last := len(c.tails) - 1; last >= 0 && c.tails[last].flow == n.flow {
 		c.tails = c.tails[:last]
@@ -135,10 +118,7 @@ func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.plan, chase{due: mono.Never}})
-	if n.plan >= tailWatched {
-		c.leg.lane.tunnel.plane.chasers.begin(ts, &ts.kept[len(ts.kept)-1], now)
-	}
+	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...)})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -151,37 +131,31 @@ func (ts *tails) sweep(now mono.Time) {
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
-	l.tunnel.resend(l.tx.Load(), path, now, func(t *tail) bool { return t.seq >= from })
-}
-
-// Resend sends on a stock peer's path the tails that left after a time.
-func (t *Tunnel) Resend(since, now mono.Time) {
-	t.resend(t.stockTx, t.Path(), now, func(t *tail) bool { return t.sent >= since })
-}
-
-func (t *Tunnel) resend(leg *sender, path Path, now mono.Time, doubted func(*tail) bool) {
-	own, ts := &t.plane.own, &t.peer.tails
+	own, ts, leg := &l.tunnel.plane.own, &l.tunnel.peer.tails, l.tx.Load()
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	var due []*tail
+	own.out.repeat(leg, path, ts.of(leg, now, func(k *tail) bool { return k.seq >= from }), now)
+}
+
+// of returns those of a leg's tails that are doubted, in sequence. The caller holds the lock.
+func (ts *tails) of(leg *sender, now mono.Time, doubted func(*tail) bool) (due []*tail) {
 	for i := range ts.kept {
 		if k := &ts.kept[i]; k.leg == leg && now.Sub(k.sent) <= tailLife && doubted(k) {
-			if due = append(due, k); k.plan >= tailWatched {
-				t.plane.chasers.begin(ts, k, now) // the new path may be crowded
-			}
+			due = append(due, k)
 		}
 	}
-	if len(due) > 0 {
-		slices.SortFunc(due, func(a, b *tail) int { return cmp.Compare(a.seq, b.seq) })
-		own.out.repeat(leg, path, due, now)
-	}
+	slices.SortFunc(due, func(a, b *tail) int { return cmp.Compare(a.seq, b.seq) })
+	return due
 }
 
 // repeat sends a leg's tails again. The caller holds their lock.
 func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
-	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local)}
+	if len(due) == 0 {
+		return
+	}
+	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local), leg: leg}
 	if t := leg.lane.tunnel; leg == t.stockTx {
 		c.pacer = &t.peer.pacer
 	}

@@ -69,8 +69,7 @@ type Tunnel struct {
 	confirmed, laneway, removed atomic.Bool
 	primary, asleep, hurried    atomic.Bool
 	peerEpoch, rank             atomic.Uint64
-	long, futile                atomic.Uint32 // as in Signs
-	rtt                         atomic.Int64
+	long                        atomic.Uint32 // as in Signs
 
 	heard, spoke, dataHeard, dataSpoke, roamed instant
 	retired                                    traffic  // of lanes since closed
@@ -185,9 +184,6 @@ func (t *Tunnel) SetHurried(hurried bool) { t.hurried.Store(hurried) }
 // Path returns the tunnel's home: the one address that Nebula knows a peer by, or a relay.
 func (t *Tunnel) Path() Path { return *t.home.Load() }
 
-// SetPath changes the tunnel's home. Everything for a stock peer goes there.
-func (t *Tunnel) SetPath(p Path) { t.home.Store(&p) }
-
 // route returns the path that works now.
 func (t *Tunnel) route() *Path {
 	if t.Laneway() {
@@ -238,14 +234,12 @@ func (t *Tunnel) Activity() Activity {
 type Signs struct {
 	// Lost counts the peer's datagrams that never came. Long rises when long ones do.
 	Lost, Long uint32
-	// Futile rises while a long TCP segment of ours stays unanswered after several copies.
-	Futile uint32
 }
 
 // Signs may be called from any goroutine.
 func (t *Tunnel) Signs() Signs {
 	both := t.stockRx.progress.Load()
-	return Signs{Lost: uint32(both>>32) - uint32(both), Long: t.long.Load(), Futile: t.futile.Load()}
+	return Signs{Lost: uint32(both>>32) - uint32(both), Long: t.long.Load()}
 }
 
 // Came counts a stock peer's datagrams of every type that were accepted. It may be called from any goroutine.

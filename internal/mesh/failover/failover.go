@@ -70,8 +70,6 @@ type Plan struct {
 	Port int
 	// Lost says that moving has not helped: the peer may be gone or elsewhere.
 	Lost bool
-	// Since, if not zero, says that a search has ended, and that data sent after this time may be lost.
-	Since mono.Time
 	// Late, if not zero, is how long an answer took that had been given up.
 	Late time.Duration
 	// Next is when to call Step. mono.Never means when data flows again.
@@ -115,6 +113,9 @@ func (w *Watch) Searching() (origin int, ok bool) {
 	}
 	return w.search.origin, true
 }
+
+// Proven returns the time after which data may have been lost.
+func (w *Watch) Proven() mono.Time { return w.proven }
 
 // Waiting reports whether a request is unanswered, so that the peer's idea of our port is not known.
 func (w *Watch) Waiting() bool { return w.asked != 0 }
@@ -219,7 +220,7 @@ func (w *Watch) Reply(now mono.Time, slot int, v View) (Plan, bool) {
 	case slot == s.origin && w.shuns():
 		return Plan{}, false
 	case slot == current || slot == s.origin:
-		plan := Plan{Port: slot, Since: max(w.proven, mono.Start), Next: now.Add(retry)}
+		plan := Plan{Port: slot, Next: now.Add(retry)}
 		if slot == s.origin {
 			plan.Late = now.Sub(asked)
 		}

@@ -203,15 +203,6 @@ func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 	}
 }
 
-func TestFutileCopiesMoveTheTunnel(t *testing.T) {
-	r := newRig(2 * time.Millisecond)
-	r.run(time.Second)
-	r.signs.Futile++
-	if outage := r.run(200 * time.Millisecond); r.port == 0 || r.remote != r.port || outage > 0 {
-		t.Errorf("we send from port %d and the peer to %d, after an outage of %v", r.port, r.remote, outage)
-	}
-}
-
 // carry has the peer send so many datagrams each 10 ms, of which a share is lost while the peer sends to the listen port.
 func (r *rig) carry(rng *rand.Rand, d time.Duration, each int, loss float64) (outage time.Duration) {
 	for range d / (10 * time.Millisecond) {
@@ -249,52 +240,6 @@ func TestLossyPathIsLeftOnlyIfThatMayHelp(t *testing.T) {
 			if moved := r.moves > 0; moved != c.moves || r.moves > 1 || r.remote != r.port || outage > 0 || r.lost > 0 {
 				t.Errorf("%s, seed %d: %d moves, %v of outage, and the ends are on ports %d and %d", name, seed, r.moves, outage, r.port, r.remote)
 			}
-		}
-	}
-}
-
-func TestMovesOffLossyPathsDoNotDelayOneOffANarrowPath(t *testing.T) {
-	rng, r := rand.New(rand.NewPCG(1, 0)), newRig(2*time.Millisecond)
-	r.carry(rng, time.Second, 40, 0)
-	for range 300 {
-		r.signs.Lost += 4
-		r.carry(rng, 100*time.Millisecond, 3, 0)
-	}
-	moves := r.moves
-	r.signs.Futile++
-	if r.run(500 * time.Millisecond); moves < 3 || moves > 10 || r.moves != moves+1 {
-		t.Errorf("%d moves in 30 s of loss on every path, and then %d", moves, r.moves-moves)
-	}
-}
-
-func TestSignsOfAnOutageMoveNothing(t *testing.T) {
-	r := newRig(2 * time.Millisecond)
-	r.run(time.Second)
-	open := r.out
-	r.out = func(int) bool { return false }
-	r.run(260 * time.Millisecond) // as long as the copies take, but too short for a failover
-	r.signs.Futile++
-	r.out = open
-	if r.run(time.Second); r.moves > 0 {
-		t.Errorf("%d moves", r.moves)
-	}
-}
-
-func TestMovesThatDoNotHelpDieDown(t *testing.T) {
-	for name, admits := range map[string]func(int) bool{
-		"every path is as bad":     func(int) bool { return true },
-		"the peer is behind a NAT": func(slot int) bool { return slot == 0 },
-	} {
-		r, bad := newRig(2*time.Millisecond), 0
-		r.out = admits
-		for range 1200 {
-			r.signs.Futile++
-			if moves := r.moves; r.run(250*time.Millisecond) > 0 || r.moves > moves {
-				bad++
-			}
-		}
-		if r.run(time.Second); bad > 30 || r.lost > 0 || !admits(r.port) {
-			t.Errorf("%s: %d quarters of a second in 5 minutes were upset, it was lost %d times, and ended on port %d", name, bad, r.lost, r.port)
 		}
 	}
 }

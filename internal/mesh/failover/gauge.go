@@ -35,8 +35,6 @@ const (
 type Signs struct {
 	// Came and Lost count the peer's datagrams. Long rises when long ones come.
 	Came, Lost, Long uint32
-	// Futile rises while a long TCP segment of ours stays unanswered after several copies.
-	Futile uint32
 }
 
 // gauge finds a path that answers tests but does not carry data well.
@@ -51,10 +49,10 @@ type gauge struct {
 
 // reading is the change in Signs between two replies.
 type reading struct {
-	came, lost   int32
-	long, futile bool
-	calm         bool
-	took         time.Duration
+	came, lost int32
+	long       bool
+	calm       bool
+	took       time.Duration
 }
 
 // read takes the signs at a reply, and returns the fault for which to leave the path.
@@ -64,7 +62,7 @@ func (g *gauge) read(s Signs, prompt bool, now mono.Time) Fault {
 	}
 	r := reading{
 		came: int32(s.Came - g.last.Came), lost: int32(s.Lost - g.last.Lost), long: s.Long != g.last.Long,
-		futile: s.Futile != g.last.Futile, calm: g.calm >= 2, took: now.Sub(g.lastAt),
+		calm: g.calm >= 2, took: now.Sub(g.lastAt),
 	}
 	g.last, g.lastAt = s, now
 	narrow, lossy := g.narrowness.take(r, now), g.lossiness.take(r)
@@ -119,7 +117,7 @@ func (n *narrowness) take(r reading, now mono.Time) bool {
 	if r.calm && r.lost > 0 && !r.long && n.lastLong != 0 && now.Sub(n.lastLong) < longMemory {
 		n.strikes, n.struck = n.strikes+1, now
 	}
-	return r.calm && (n.strikes >= strikesOut || r.futile)
+	return r.calm && n.strikes >= strikesOut
 }
 
 // lossiness is the evidence that a path keeps losing datagrams, through no fault of the peer's.

@@ -1,0 +1,68 @@
+package plane_test
+
+import (
+	"slices"
+	"testing"
+
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/wire"
+)
+
+// One thread has read a packet and is slow to seal it, while another sends the flow's next on a new tunnel.
+func TestTwoTunnelsToAStockPeerAreNotInterleaved(t *testing.T) {
+	for name, late := range map[string]bool{"the slow thread is waited for": false, "but not for long": true} {
+		w, p := newPair(t, false)
+		s := newStream(p.a, p.b)
+		s.send(1)
+		slow, q := p.a.NewOutbound(p.a), queue{offloadtest.Super(s.packet(100), 0)}
+		if _, _, err := slow.Take(p.a.ingress, &q, w.now); err != nil {
+			t.Fatal(err)
+		}
+		next := w.handshake(p.a, p.b, false, p.b.via(0), p.a.via(0)).promote()
+		s.send(1)
+		want := []wire.Index{p.ab.RemoteIndex(), p.ab.RemoteIndex(), next.ab.RemoteIndex()}
+		if late {
+			w.pass(10 * ms)
+			want = want[1:]
+		}
+		slow.Flush(w.now)
+		w.pass(10 * ms)
+		var got []wire.Index
+		for _, d := range w.take() {
+			got = append(got, must(wire.ParseHeader(d.data)).Index)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: the indexes on the wire were %v, want %v", name, got, want)
+		}
+	}
+}
+
+func TestMoveByChoiceWaitsForTheOldPathAndSkipsNothing(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	p.ab.SetDrain(20 * ms)
+	s.send(1)
+	p.ab.SetPath(p.b.via(1))
+	s.send(5)
+	if w.pass(19 * ms); len(w.wire) != 1 {
+		t.Fatalf("%d datagrams left before the old path had drained", len(w.wire)-1)
+	}
+	w.pass(2 * ms)
+	if last := w.wire[len(w.wire)-1]; last.port != 1 || must(wire.ParseHeader(last.data)).Counter != wire.FirstCounter+5 {
+		t.Errorf("the last datagram took port %d, with the header %x", last.port, last.data[:wire.HeaderLen])
+	}
+	w.flow()
+	s.expectLost(0)
+}
+
+func TestForcedMovePutsStragglersOutOfStocksWindow(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.send(1)
+	p.ab.FailOver(p.b.via(1), 0, w.now)
+	s.send(1)
+	old, moved := must(wire.ParseHeader(w.take(0)[0].data)), must(wire.ParseHeader(w.take(1)[0].data))
+	if moved.Counter <= old.Counter+8192 {
+		t.Errorf("counter %d followed %d", moved.Counter, old.Counter)
+	}
+}
