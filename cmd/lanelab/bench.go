@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ type benchFlags struct {
 	seeds          int
 	seed           uint64
 	seconds        float64
-	json           bool
+	json, merge    bool
 	options        bench.Options
 }
 
@@ -29,7 +30,7 @@ func newBenchCommand() *cobra.Command {
 	var f benchFlags
 	var cases strings.Builder
 	for _, c := range bench.Cases() {
-		fmt.Fprintf(&cases, "\n  %-14s %s", c.Name, c.About)
+		fmt.Fprintf(&cases, "\n  %-16s %s", c.Name, c.About)
 	}
 	cmd := &cobra.Command{
 		Use:   "bench [CASE...]",
@@ -40,17 +41,21 @@ buffers and a long TUN queue. The case is "main" unless you name others, or "all
 ` + cases.String(),
 		Example: `  lanelab bench
   lanelab bench main single --binary laneway --binary other=/path/to/nebula --seeds 10
+  lanelab bench random -b laneway -b bare -b ideal --seed 1000 --seeds 20 --json > a.json
+  lanelab bench --merge a.json b.json
   lanelab bench --binary on=./laneway --binary off=./laneway --set off:lanes.count=0`,
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVarP(&f.binaries, "binary", "b", []string{"laneway", "stock", "bare"},
-		"what to measure: NAME=PATH, laneway (built from this tree), stock, a Nebula version, or bare (no tunnel); repeatable")
+	flags.StringArrayVarP(&f.binaries, "binary", "b", []string{"laneway", "stock", "bare", "ideal"},
+		"what to measure: NAME=PATH, laneway (built from this tree), stock, a Nebula version, bare (no tunnel) or ideal (no tunnel, on the best paths); repeatable")
 	flags.StringArrayVar(&f.sets, "set", nil, "a config override, as [NAME:]KEY=VALUE; repeatable")
 	flags.IntVar(&f.seeds, "seeds", 5, "how many seeds to try")
 	flags.Uint64Var(&f.seed, "seed", 0, "the first seed, which the others follow (default fresh)")
 	flags.Float64Var(&f.seconds, "seconds", 0, "length of each trial (default the case's own)")
 	flags.StringVar(&f.options.Congestion, "tcp", "", "TCP's congestion control in every case: cubic or bbr (default the case's own)")
+	flags.StringVar(&f.options.Nebula, "nebula", "", "the `binary` of the peer in cases that need a Nebula (default the release that the case names)")
+	flags.BoolVar(&f.merge, "merge", false, "measure nothing, and report on the files named, which --json wrote")
 	flags.BoolVar(&f.json, "json", false, "print JSON, with every trial's figures")
 	flags.BoolVarP(&f.options.Verbose, "verbose", "v", false, "show each trial's rates by 100 ms, stream and path, and its drops")
 	flags.StringVar(&f.options.KeepLogs, "keep-logs", "", "save each trial's configs, logs and status under this `directory`")
@@ -59,12 +64,14 @@ buffers and a long TUN queue. The case is "main" unless you name others, or "all
 }
 
 func (f *benchFlags) run(cmd *cobra.Command, names []string) error {
-	o, err := f.resolve(names)
-	if err != nil {
+	produce := f.measure
+	if f.merge {
+		produce = mergeReports
+	}
+	report, err := produce(cmd, names)
+	if report == nil {
 		return err
 	}
-	o.Progress = cmd.ErrOrStderr()
-	report, err := bench.Run(cmd.Context(), o)
 	if f.json {
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
@@ -76,6 +83,33 @@ func (f *benchFlags) run(cmd *cobra.Command, names []string) error {
 		return fmt.Errorf("the traffic's checks failed in %d trials", n)
 	}
 	return err
+}
+
+func (f *benchFlags) measure(cmd *cobra.Command, names []string) (*bench.Report, error) {
+	o, err := f.resolve(names)
+	if err != nil {
+		return nil, err
+	}
+	o.Progress = cmd.ErrOrStderr()
+	return bench.Run(cmd.Context(), o)
+}
+
+func mergeReports(_ *cobra.Command, files []string) (*bench.Report, error) {
+	if len(files) == 0 {
+		return nil, errors.New("--merge needs the files to merge")
+	}
+	all := new(bench.Report)
+	for _, name := range files {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		var one bench.Report
+		if err := cmp.Or(json.Unmarshal(text, &one), all.Merge(&one)); err != nil {
+			return nil, fmt.Errorf("merge %s: %w", name, err)
+		}
+	}
+	return all, nil
 }
 
 func (f *benchFlags) resolve(names []string) (o bench.Options, err error) {

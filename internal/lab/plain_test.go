@@ -12,6 +12,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
+	"laneway/internal/wire"
 )
 
 func TestPlainLinksCarryExactlyAndInOrder(t *testing.T) {
@@ -81,4 +82,19 @@ func TestExpiredTTLNamesThePath(t *testing.T) {
 	if err != nil || ipv4.ICMPType(b[0]) != ipv4.ICMPTypeTimeExceeded || hop.String() != want.String() {
 		t.Fatalf("ICMP type %d from %v, want time exceeded from %v: %v", b[0], hop, want, err)
 	}
+}
+
+func TestControlCountsNebulaDatagramsThatAreNotData(t *testing.T) {
+	bothFamilies(t, func(t *testing.T, ipv6 bool) {
+		l := lab.ForTest(t, lab.Options{Hosts: 2, Paths: 1, IPv6: ipv6})
+		conn, sink := listen(t, l.Hosts[0].Machine, lab.Port), listen(t, l.Hosts[1].Machine, lab.Port)
+		for _, kind := range []wire.Type{wire.TypeData, wire.TypeLaneData, wire.TypeTest, wire.TypeLaneControl} {
+			must(conn.WriteToUDPAddrPort(append(wire.Header{Type: kind}.Append(nil), make([]byte, 84)...), l.Hosts[1].Endpoint()))
+			must(sink.Read(make([]byte, 100)))
+		}
+		expect(t, "a datagram with no such header", true, conn, sink, l.Hosts[1].Endpoint())
+		if c := must(l.Counters(lab.Forward))[0]; c.Control != c.Bytes*2/5 {
+			t.Fatalf("%+v, want two of five datagrams as control", c)
+		}
+	})
 }

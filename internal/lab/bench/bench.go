@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -22,45 +21,13 @@ type Options struct {
 	Duration time.Duration // of each trial; 0 is the case's own
 	// Congestion is TCP's algorithm in every case; empty is each case's own.
 	Congestion string
+	// Nebula is the binary for hosts that a case runs Nebula on; empty is the release that it names.
+	Nebula string
 
 	Progress io.Writer // gets a line for each trial
 	Verbose  bool      // and its rates by tick, stream and path
 	KeepLogs string    // a directory for each trial's configs, logs and status
 	Profile  bool      // also keep Laneway's CPU profiles
-}
-
-// Report is the outcome of a run.
-type Report struct {
-	CPUs     int          `json:"cpus"`
-	Subjects []Subject    `json:"subjects"`
-	Seeds    []uint64     `json:"seeds"`
-	Cases    []CaseReport `json:"cases"`
-}
-
-// CaseReport has a row for each subject.
-type CaseReport struct {
-	Name  string `json:"name"`
-	About string `json:"about"`
-	// Departures lists the settings that are not the defaults.
-	Departures []string `json:"departures,omitempty"`
-	Rows       []Row    `json:"rows"`
-}
-
-// Row is one subject's results in one case.
-type Row struct {
-	Subject string   `json:"subject"`
-	Metrics []Metric `json:"metrics"`
-	// Failures lists the trials whose traffic did not arrive exactly.
-	Failures []string `json:"failures,omitempty"`
-}
-
-// Metric is one figure over the seeds.
-type Metric struct {
-	Name   string    `json:"name"`
-	Median float64   `json:"median"`
-	Min    float64   `json:"min"`
-	Max    float64   `json:"max"`
-	Values []float64 `json:"values"` // in the order of the seeds
 }
 
 // Run measures everything. After an error, the report has the trials that ended.
@@ -72,51 +39,35 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		for i, s := range o.Subjects {
 			rows[i].Subject = s.Name
 		}
-		report.Cases = append(report.Cases, CaseReport{Name: c.Name, About: c.About, Departures: c.Departures(), Rows: rows})
-		for round, seed := range o.Seeds {
-			for turn := range o.Subjects {
-				i := (round + turn) % len(o.Subjects)
-				t := &trial{options: o, Case: c, subject: o.Subjects[i], seed: seed}
-				if err := t.run(ctx); err != nil {
-					return report, fmt.Errorf("%s: %w", t, err)
-				}
-				t.print()
-				rows[i].add(t)
+		report.Cases = append(report.Cases, CaseReport{Name: c.Name, About: c.About, Departures: c.Departures(), Networks: map[uint64]string{}, Rows: rows})
+		for round := range o.Seeds {
+			if err := report.Cases[len(report.Cases)-1].runRound(ctx, o, c, round); err != nil {
+				return report, err
 			}
 		}
 	}
 	return report, nil
 }
 
-func (r *Row) add(t *trial) {
-	if t.failure != nil {
-		r.Failures = append(r.Failures, fmt.Sprintf("seed %d: %v", t.seed, t.failure))
+// runRound gives each subject its turn with one seed.
+func (r *CaseReport) runRound(ctx context.Context, o Options, c Case, round int) error {
+	seed := o.Seeds[round]
+	if c.draw != nil {
+		r.Networks[seed] = c.draw(&c, seed)
+		fmt.Fprintf(o.Progress, "%s, seed %d: %s\n", c.Name, seed, r.Networks[seed])
 	}
-	for _, f := range t.figures {
-		i := r.find(f.name)
-		if i < 0 {
-			i, r.Metrics = len(r.Metrics), append(r.Metrics, Metric{Name: f.name})
+	for turn := range o.Subjects {
+		i := (round + turn) % len(o.Subjects)
+		if o.Subjects[i].Ideal && c.noIdeal {
+			continue
 		}
-		r.Metrics[i].add(f.value)
-	}
-}
-
-func (r *Row) find(metric string) int {
-	return slices.IndexFunc(r.Metrics, func(m Metric) bool { return m.Name == metric })
-}
-
-func (m *Metric) add(value float64) {
-	m.Values = append(m.Values, value)
-	sorted, n := slices.Sorted(slices.Values(m.Values)), len(m.Values)
-	m.Min, m.Median, m.Max = sorted[0], (sorted[(n-1)/2]+sorted[n/2])/2, sorted[n-1]
-}
-
-// Failures counts the trials whose traffic did not arrive exactly.
-func (r *Report) Failures() (n int) {
-	for _, c := range r.Cases {
-		for _, row := range c.Rows {
-			n += len(row.Failures)
+		t := &trial{options: o, Case: c, subject: o.Subjects[i], seed: seed}
+		if err := t.run(ctx); err != nil {
+			return fmt.Errorf("%s: %w", t, err)
 		}
+		t.print()
+		r.Rows[i].add(t)
 	}
-	return n
+	r.compare(o.Subjects, seed)
+	return nil
 }

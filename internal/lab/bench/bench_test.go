@@ -1,15 +1,18 @@
 package bench
 
 import (
+	"context"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 func TestCapacityOfTheMainCase(t *testing.T) {
@@ -50,7 +53,7 @@ func TestBadNamesAreExplained(t *testing.T) {
 
 // Each workload runs on slow paths, to keep the test light.
 func TestWorkloadsReportFiguresForEachSubject(t *testing.T) {
-	cases, err := Select([]string{"main", "both-ways", "cold", "path-death", "rpc-bulk", "stall"})
+	cases, err := Select([]string{"main", "both-ways", "cold", "path-death", "rpc-bulk", "stall", "reroute", "nic-address"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,5 +86,88 @@ func TestWorkloadsReportFiguresForEachSubject(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestIdealTakesWideFreePathsFirstAndThenEvensShares(t *testing.T) {
+	a := assignment{flows: make([]int, 4), paths: []lab.Path{{Rate: 10}, {Rate: 100, Cross: 60}, {Rate: 90, Delay: ms}, {Rate: 90}}}
+	var got []int
+	for range 7 {
+		got = append(got, a.take())
+	}
+	if want := []int{3, 2, 1, 0, 3, 2, 3}; !slices.Equal(got, want) {
+		t.Fatalf("flows went to paths %v, want %v", got, want)
+	}
+}
+
+func TestIdealPutsOneFlowOnEachPathBothWays(t *testing.T) {
+	t.Parallel()
+	c := Case{Name: "pinned", duration: 300 * ms, lab: plain(6, 20*lab.Mbit, ms, 0), workload: func(ctx context.Context, tr *trial) error {
+		r, err := traffic.Bulk(ctx, tr.end(0), tr.end(1), traffic.BulkOptions{Streams: 6, Bytes: 100_000})
+		if err != nil {
+			return err
+		}
+		counters, err := tr.bothCounters()
+		for path, there := range counters[0] {
+			if back := counters[1][path]; there.Delivered < 100_000 || back.Delivered == 0 || r.Err() != nil {
+				t.Errorf("path %d carried %d bytes, and %d back: %v", path, there.Delivered, back.Delivered, r.Err())
+			}
+		}
+		return err
+	}}
+	if _, err := Run(t.Context(), Options{Cases: []Case{c}, Subjects: []Subject{{Ideal: true}}, Seeds: []uint64{lab.FreshSeed()}, Progress: t.Output()}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASeedAlwaysDrawsOneNetworkWithinTheLimits(t *testing.T) {
+	sizes := map[int]bool{}
+	for seed := range uint64(2000) {
+		var c, again Case
+		if a, b := drawNetwork(&c, seed), drawNetwork(&again, seed); a != b || c.path(0) != again.path(0) {
+			t.Fatalf("seed %d drew %q and %q", seed, a, b)
+		}
+		var sum lab.Rate
+		for i := range c.lab.Paths {
+			if sum += c.path(i).Rate; c.path(i).Delay > 40*ms || sum > mostRate {
+				t.Fatalf("seed %d drew %+v, and %v so far", seed, c.path(i), sum)
+			}
+		}
+		sizes[c.lab.Paths] = true
+	}
+	if len(sizes) != 31 || !sizes[2] || !sizes[32] {
+		t.Errorf("the numbers of paths were %v, want 2 to 32", sizes)
+	}
+}
+
+func TestMergedRunsGiveSharesBySeed(t *testing.T) {
+	subjects := []Subject{{Name: "laneway", Laneway: true}, {Name: "ideal", Ideal: true}}
+	var all Report
+	run := func(seed uint64) error {
+		c := CaseReport{Name: "random", Rows: []Row{{Subject: "laneway"}, {Subject: "ideal"}}}
+		c.Rows[0].add(&trial{seed: seed, figures: []figure{{goodputFigure, float64(seed * seed)}}})
+		c.Rows[1].add(&trial{seed: seed, figures: []figure{{goodputFigure, float64(100 * seed)}}})
+		c.compare(subjects, seed)
+		return all.Merge(&Report{Subjects: subjects, Seeds: []uint64{seed}, Cases: []CaseReport{c}})
+	}
+	for seed := range uint64(100) {
+		if err := run(100 - seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, want := all.Cases[0].Rows[0].cell("% of ideal"), "50.5 (1–100, p5 5)"; got != want {
+		t.Errorf("the share of the ideal is %q, want %q", got, want)
+	}
+	if err := run(7); err == nil || !strings.Contains(err.Error(), "seed 7") {
+		t.Errorf("a repeated seed gave %v", err)
+	}
+}
+
+func TestStarvationIsTheLongestSpellBelowTheFloor(t *testing.T) {
+	const fed = 1e6
+	timeline := slices.Concat(make([]int64, 10), slices.Repeat([]int64{fed}, 5), make([]int64, 8), slices.Repeat([]int64{fed}, 7))
+	tr := trial{Case: Case{warmUp: time.Second, duration: 3 * time.Second}}
+	if got := tr.longestBelow(&traffic.BulkResult{Streams: []traffic.StreamResult{{Timeline: timeline}}}, lab.Mbit); got != 800*ms {
+		t.Fatalf("starved for %v, want 800 ms", got)
 	}
 }

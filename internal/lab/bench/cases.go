@@ -16,7 +16,11 @@ type Case struct {
 	Name, About string
 
 	duration  time.Duration
+	warmUp    time.Duration // the part of duration that the figures leave out
 	lab       lab.Options
+	hosts     []lab.HostOptions    // in place of lab.Hosts
+	limit     lab.Rate             // a cap that the daemons keep to
+	stolen    float64              // the share of each CPU that is taken away
 	path      func(i int) lab.Path // in place of lab.Path
 	settings  lab.Settings
 	lanes     int    // if not the default of 8
@@ -26,6 +30,10 @@ type Case struct {
 	strangers bool   // the workload starts with no tunnel, not an idle one
 	role      role   // that the first host plays, if any
 	workload  workload
+
+	draw       func(c *Case, seed uint64) (about string) // completes the case for a seed
+	noIdeal    bool                                      // no placement of flows, made once, is the best
+	byNameOnly bool                                      // too slow for "all"
 }
 
 // Departures lists how the case's hosts differ from the defaults of the kernel and of Laneway, and CUBIC.
@@ -59,13 +67,13 @@ func Cases() []Case {
 	skew := func(i int, most time.Duration) time.Duration { return most * time.Duration(i) / 7 }
 	eight := bulk(8)
 
-	return append([]Case{
+	return slices.Concat([]Case{
 		{Name: "main", About: "8 CUBIC transfers, 8 paths of 2.5 Gbit/s, starting from idle", duration: long, lab: shaped, workload: eight},
 		{Name: "main-bbr", About: "main, with BBR", duration: long, lab: lab.Options{Path: shaped.Path, Congestion: "bbr"}, workload: eight},
 		{Name: "main-deep", About: "main, with queues of 50 ms", duration: long, lab: shapedWith(lab.Path{Queue: 50 * ms}), workload: eight},
 		{Name: "main-policer", About: "main, with policers and no queue", duration: long, lab: shapedWith(lab.Path{Policer: true}), workload: eight},
 		{Name: "main-loss", About: "main, with 0.1% loss", duration: long, lab: shapedWith(lab.Path{Loss: 0.001}), workload: eight},
-		{Name: "both-ways", About: "main, in both directions at once", duration: long, lab: shaped, workload: bothWays},
+		{Name: "both-ways", About: "main, in both directions at once", duration: long, lab: shaped, workload: transfers{out: 8, in: 8}.run},
 		{Name: "paths4", About: "8 transfers, 4 paths of 2.5 Gbit/s", duration: long, lab: lab.Options{Paths: 4, Path: shaped.Path}, workload: eight},
 		{
 			Name: "paths16", About: "16 transfers, 16 lanes, 16 paths of 2.5 Gbit/s", duration: long,
@@ -84,21 +92,21 @@ func Cases() []Case {
 		},
 		{
 			Name: "cold", About: "from no tunnel to 80% of the paths' rate, round trip 5 ms", duration: 2 * time.Second,
-			lab: shapedWith(lab.Path{Delay: 2500 * time.Microsecond}), strangers: true, workload: coldStart,
+			lab: shapedWith(lab.Path{Delay: 2500 * time.Microsecond}), strangers: true, workload: fromRest,
 		},
 		{Name: "flow-cap", About: "8 transfers, each 5-tuple capped at 2.5 Gbit/s", duration: long, lab: lab.Options{FlowCap: pathRate}, workload: eight},
-		{Name: "zipf", About: "16 hosts pull heavy-tailed files from one, over main's paths", duration: long, lab: lab.Options{Hosts: 17, Path: shaped.Path}, workload: zipf},
-		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, workload: pathDeath},
+		{Name: "zipf", About: "16 hosts pull heavy-tailed files from one, over main's paths", duration: long, lab: lab.Options{Hosts: 17, Path: shaped.Path}, noIdeal: true, workload: zipf},
+		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, noIdeal: true, workload: pathDeath},
 
 		{Name: "unshaped8", About: "8 transfers, unshaped", duration: short, workload: eight},
 		{Name: "split8", About: "unshaped8, with super-packets split on the wire and rejoined by GRO", duration: short, lab: lab.Options{Split: true}, workload: eight},
 		{Name: "single", About: "1 transfer, unshaped", duration: short, workload: bulk(1)},
 		{Name: "single-tuned", About: "single, on hosts tuned for it", duration: short, lab: lab.Options{LargeBuffers: true}, workload: bulk(1)},
-		{Name: "udp64", About: "64-byte UDP, 16 flows, one datagram at a time, as fast as they can be sent", duration: short, workload: smallUDP(0, false)},
-		{Name: "udp64-gso", About: "udp64, offered as super-packets at 16 Mpps", duration: short, workload: smallUDP(16e6, true)},
-		{Name: "rpc-idle", About: "64-byte requests and replies on main's paths, idle", duration: short, lab: shaped, workload: requests(0)},
-		{Name: "rpc-bulk", About: "the same beside 4 transfers, which leave some paths free", duration: short, lab: shaped, workload: requests(4)},
-		{Name: "rpc-full", About: "the same beside 8 transfers", duration: short, lab: shaped, workload: requests(8)},
+		{Name: "udp64", About: "64-byte UDP, 16 flows, one datagram at a time, as fast as they can be sent", duration: short, workload: datagrams{flows: 16, size: 64}.run},
+		{Name: "udp64-gso", About: "udp64, offered as super-packets at 16 Mpps", duration: short, workload: datagrams{flows: 16, size: 64, rate: 16e6, joined: true}.run},
+		{Name: "rpc-idle", About: "64-byte requests and replies on main's paths, idle", duration: short, lab: shaped, workload: idleCalls},
+		{Name: "rpc-bulk", About: "the same beside 4 transfers, which leave some paths free", duration: short, warmUp: time.Second, lab: shaped, workload: withCalls(4)},
+		{Name: "rpc-full", About: "the same beside 8 transfers", duration: short, warmUp: time.Second, lab: shaped, workload: withCalls(8)},
 
 		{Name: "flows1000", About: "1,000 transfers, unshaped", duration: short, workload: bulk(1000)},
 		{Name: "mtu1300", About: "unshaped8, TUN MTU 1300", duration: short, settings: lab.Settings{"tun.mtu": 1300}, workload: eight},
@@ -116,15 +124,15 @@ func Cases() []Case {
 		},
 		{
 			Name: "skew-moves", About: "the same with no cap on the paths, so that lanes move to quicker ones by choice",
-			duration: short, path: func(i int) lab.Path { return lab.Path{Delay: skew(i, 40*ms)} }, workload: skewed,
+			duration: short, path: spread(lab.Path{}, 0, 40*ms), workload: skewed,
 		},
-		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Both)},
-		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, workload: stall(lab.Forward)},
-	}, roleCases()...)
+		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Both))},
+		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Forward))},
+	}, fabricCases(), linkCases(), roleCases())
 }
 
 // Select returns the named cases. The name "all" stands for every one,
-// and a pattern such as flood/*/8/bbr/* picks from the flood grid.
+// and a pattern such as flood/*/8/bbr/* or nics/both/*/6 picks from a grid.
 func Select(names []string) ([]Case, error) {
 	all := Cases()
 	var chosen []Case
@@ -132,8 +140,8 @@ func Select(names []string) ([]Case, error) {
 		if i := slices.IndexFunc(all, func(c Case) bool { return c.Name == name }); i >= 0 {
 			chosen = append(chosen, all[i])
 		} else if name == "all" {
-			chosen = append(chosen, all...)
-		} else if cells := matching(floodCases(), name); len(cells) > 0 {
+			chosen = append(chosen, slices.DeleteFunc(Cases(), func(c Case) bool { return c.byNameOnly })...)
+		} else if cells := matching(slices.Concat(floodCases(), linkGrid()), name); len(cells) > 0 {
 			chosen = append(chosen, cells...)
 		} else {
 			var known []string

@@ -31,7 +31,11 @@ func (t *trial) print() {
 	}
 }
 
-func (t *trial) describe(what, text string) { fmt.Fprintf(&t.details, "    %-22s %s\n", what, text) }
+func (t *trial) describe(what, text string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fmt.Fprintf(&t.details, "    %-22s %s\n", what, text)
+}
 
 // describeEach lists a figure for each of the first few items.
 func describeEach[T any](t *trial, what string, items []T, most int, figure func(T) float64) {

@@ -41,16 +41,15 @@ func floodCase(name, version string, streams int, congestion string, roundTrip t
 // flood counts loss as TCP does, so a packet that the sending daemon drops counts too.
 func flood(streams int) workload {
 	return func(ctx context.Context, t *trial) error {
-		const segment = 1388
 		var g errgroup.Group
 		var r *traffic.BulkResult
-		t.transfer(ctx, &g, 0, streams, &r)
+		t.transfer(ctx, &g, streams, &r)
 		if err := g.Wait(); err != nil {
 			return err
 		}
 		resent := float64(r.Retransmits)
-		t.record("Gbit/s", r.Gbit)
-		t.record("% resent", 100*resent/(resent+float64(t.review(r))/segment))
+		t.record(goodputFigure, r.Gbit)
+		t.record("% resent", 100*resent/(resent+float64(t.review(r))/framedPayload))
 		t.recordTime("stall ms", r.LongestStall)
 		return nil
 	}

@@ -23,7 +23,7 @@ func skewPath(i int) lab.Path {
 func skewed(ctx context.Context, t *trial) error {
 	var g errgroup.Group
 	var spreads []time.Duration
-	g.Go(func() error { return smallUDP(2e6, true)(ctx, t) })
+	g.Go(func() error { return datagrams{flows: 16, size: 64, rate: 2e6, joined: true}.run(ctx, t) })
 	g.Go(func() (err error) {
 		spreads, err = t.watchSkew(ctx)
 		return err

@@ -17,12 +17,13 @@ type Subject struct {
 	Name     string       `json:"name"`
 	Binary   string       `json:"binary,omitempty"` // empty for no tunnel
 	Laneway  bool         `json:"laneway"`          // runs untuned; anything else is tuned
+	Ideal    bool         `json:"ideal,omitempty"`  // no tunnel, and each flow is put on the best path
 	Settings lab.Settings `json:"settings,omitempty"`
 }
 
 // ParseSubject reads NAME=PATH, or one of the names that need no path: "laneway"
 // (built from this source tree), "stock" (the latest Nebula), a Nebula version,
-// or "bare" (no tunnel).
+// "bare" (no tunnel) or "ideal".
 func ParseSubject(text string) (s Subject, err error) {
 	name, path, hasPath := strings.Cut(text, "=")
 	switch {
@@ -30,8 +31,8 @@ func ParseSubject(text string) (s Subject, err error) {
 		if path, err = exec.LookPath(path); err == nil {
 			path, err = filepath.Abs(path)
 		}
-	case name == "bare":
-		return Subject{Name: name}, nil
+	case name == "bare" || name == "ideal":
+		return Subject{Name: name, Ideal: name == "ideal"}, nil
 	case name == "laneway":
 		path, err = stock.Laneway()
 	case name == "stock":
@@ -39,7 +40,7 @@ func ParseSubject(text string) (s Subject, err error) {
 	case slices.Contains(stock.Versions(), name):
 		path, err = stock.Binary(name)
 	default:
-		err = fmt.Errorf("want NAME=PATH, laneway, stock, bare, or one of %s", strings.Join(stock.Versions(), ", "))
+		err = fmt.Errorf("want NAME=PATH, laneway, stock, bare, ideal, or one of %s", strings.Join(stock.Versions(), ", "))
 	}
 	if err != nil {
 		return s, fmt.Errorf("binary %q: %w", text, err)

@@ -35,6 +35,12 @@ func (r *Report) WriteTable(w io.Writer) error {
 			fmt.Fprintln(table, strings.Join(cells, "\t"))
 		}
 		for _, row := range c.Rows {
+			for _, m := range row.Metrics {
+				if len(c.Networks) > 0 && m.Name != "% of capacity" && strings.HasPrefix(m.Name, "% of") && len(m.Values) > 0 {
+					worst := m.Seeds[slices.Index(m.Values, m.Min)]
+					fmt.Fprintf(table, "  worst of %s, %s%s, seed %d: %s\n", row.Subject, number(m.Min), m.Name, worst, c.Networks[worst])
+				}
+			}
 			for _, failure := range row.Failures {
 				fmt.Fprintf(table, "  FAILED %s, %s\n", row.Subject, failure)
 			}
@@ -52,13 +58,18 @@ func (r *Row) cell(metric string) string {
 	if m.Min == m.Max {
 		return number(m.Median)
 	}
+	if len(m.Values) >= 20 && strings.HasPrefix(m.Name, "% of") {
+		return fmt.Sprintf("%s (%s–%s, p5 %s)", number(m.Median), number(m.Min), number(m.Max), number(m.P5))
+	}
 	return fmt.Sprintf("%s (%s–%s)", number(m.Median), number(m.Min), number(m.Max))
 }
 
 // number keeps three digits or so, and never uses an exponent.
 func number(v float64) string {
 	decimals := 2
-	if v >= 100 || v == math.Trunc(v) {
+	if v > 0 && v < 0.1 {
+		decimals = 3
+	} else if v >= 100 || v == math.Trunc(v) {
 		decimals = 0
 	} else if v >= 10 {
 		decimals = 1

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,11 +29,16 @@ type trial struct {
 	daemons  []*lab.Daemon
 	laneways []*lab.Daemon // those with an API
 
+	placer   *placer // for the ideal
 	startCPU time.Duration
-	figures  []figure
-	failure  error           // what the traffic's checks found
-	details  strings.Builder // for Verbose
+
+	mu      sync.Mutex // guards what workloads add to as they run
+	figures []figure
+	failure error           // what the traffic's checks found
+	details strings.Builder // for Verbose
 }
+
+const goodputFigure = "Gbit/s"
 
 type figure struct {
 	name  string
@@ -47,9 +54,11 @@ func (t *trial) String() string {
 }
 
 func (t *trial) run(ctx context.Context) (err error) {
-	t.duration = cmp.Or(t.options.Duration, t.duration)
+	if d := t.options.Duration; d > 0 {
+		t.warmUp, t.duration = time.Duration(float64(t.warmUp)*float64(d)/float64(max(t.duration, 1))).Truncate(traffic.Tick), d
+	}
 	o := t.lab
-	o.Seed, o.Hosts = t.seed, cmp.Or(o.Hosts, 2)
+	o.Seed, o.Hosts = t.seed, cmp.Or(o.Hosts, 2-len(t.hosts))
 	if t.net, err = lab.New(o); err != nil {
 		return err
 	}
@@ -58,6 +67,14 @@ func (t *trial) run(ctx context.Context) (err error) {
 		if err := t.net.SetPath(i, lab.Both, t.conditions(i)); err != nil {
 			return err
 		}
+	}
+	for _, h := range t.hosts {
+		if _, err := t.net.AddHost(h); err != nil {
+			return err
+		}
+	}
+	if t.subject.Ideal {
+		t.placer = &placer{net: t.net, out: t.newAssignment(), in: t.newAssignment(), taken: map[uint16]bool{}}
 	}
 	if err := t.startDaemons(); err != nil {
 		return err
@@ -68,8 +85,9 @@ func (t *trial) run(ctx context.Context) (err error) {
 	t.startCPU = t.cpuTime()
 	var work errgroup.Group
 	t.profile(ctx, &work)
+	stopStealing := t.steal(ctx)
 	work.Go(func() error { return t.workload(ctx, t) })
-	if err := cmp.Or(work.Wait(), ctx.Err()); err != nil {
+	if err := cmp.Or(work.Wait(), stopStealing(), ctx.Err()); err != nil {
 		return err
 	}
 	return t.describeNetwork(ctx)
@@ -90,7 +108,7 @@ func (t *trial) startDaemons() error {
 	for i, h := range t.net.Hosts {
 		subject := t.subject
 		if t.oldPeer != "" && i > 0 {
-			binary, err := stock.Binary(t.oldPeer)
+			binary, err := t.nebula()
 			if err != nil {
 				return err
 			}
@@ -130,10 +148,24 @@ func (t *trial) startDaemons() error {
 	return starts.Wait()
 }
 
+func (t *trial) nebula() (string, error) {
+	if t.options.Nebula != "" {
+		return t.options.Nebula, nil
+	}
+	return stock.Binary(t.oldPeer)
+}
+
 // end returns a host as the traffic should address it.
-func (t *trial) end(host int) traffic.Endpoint {
+func (t *trial) end(host int) traffic.Endpoint { return t.endFor(host, false) }
+
+// endFor is end, for flows that may be too light to take room on a path.
+func (t *trial) endFor(host int, light bool) traffic.Endpoint {
 	h := t.net.Hosts[host]
 	switch {
+	case t.subject.Ideal:
+		e := h.Bare()
+		e.SourcePort = t.placer.sourcePorts(h, light)
+		return e
 	case t.subject.Binary == "":
 		return h.Bare()
 	case t.lab.IPv6:
@@ -166,18 +198,32 @@ func (t *trial) meet(ctx context.Context) error {
 
 const settleTime = 500 * ms
 
-// wireRate is the most that can cross the fabric one way, or 0 if it is unshaped.
-func (t *trial) wireRate() (sum lab.Rate) {
+// wireRate is the most that can cross from host to host one way, or 0 if nothing limits it.
+func (t *trial) wireRate() lab.Rate {
+	var paths lab.Rate
 	for i := range t.net.Options.Paths {
-		sum += cmp.Or(t.conditions(i).Rate, t.lab.FlowCap)
+		p := t.conditions(i)
+		paths += cmp.Or(p.Rate-p.Cross, t.lab.FlowCap)
 	}
-	return sum
+	limits := []lab.Rate{paths, t.limit}
+	for _, h := range t.hosts {
+		var links lab.Rate
+		for _, k := range h.Links {
+			links += k.Rate
+		}
+		limits = append(limits, links)
+	}
+	slices.Sort(limits)
+	return cmp.Or(limits...)
 }
 
 // capacity is wireRate in Gbit/s, less the headers of full Nebula datagrams.
 func (t *trial) capacity() float64 {
-	const tcpIP, nebula, udpIP, ethernet, mtu = 52, 32, 28, 14, 1440
-	return float64(t.wireRate()/lab.Gbit) * (mtu - tcpIP) / (mtu + nebula + udpIP + ethernet)
+	payload := float64(framedPayload)
+	if t.lab.IPv6 {
+		payload -= 2 * 20 // inside and outside
+	}
+	return float64(t.wireRate()/lab.Gbit) * payload / fullFrame
 }
 
 // cpuTime is what all the daemons have used. One that has died is a failure.
@@ -193,15 +239,20 @@ func (t *trial) cpuTime() (sum time.Duration) {
 }
 
 func (t *trial) record(name string, value float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.figures = append(t.figures, figure{name, value})
 }
 
 func (t *trial) recordTime(name string, d time.Duration) { t.record(name, float64(d)/float64(ms)) }
 
 // recordGoodput takes the rate, the capacity to judge it by, and all the bytes
-// that the daemons have carried.
+// that the daemons have carried. The ideal pays for the framing that it lacks.
 func (t *trial) recordGoodput(gbit, capacity float64, bytes int64) {
-	t.record("Gbit/s", gbit)
+	if t.subject.Ideal {
+		gbit *= float64(framedPayload) / barePayload
+	}
+	t.record(goodputFigure, gbit)
 	if capacity > 0 {
 		t.record("% of capacity", 100*gbit/capacity)
 	}
@@ -210,4 +261,8 @@ func (t *trial) recordGoodput(gbit, capacity float64, bytes int64) {
 	}
 }
 
-func (t *trial) check(err error) { t.failure = cmp.Or(t.failure, err) }
+func (t *trial) check(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.failure = cmp.Or(t.failure, err)
+}

@@ -3,10 +3,8 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,10 +13,17 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-// transfer runs checked streams for the trial's length, and stores the result.
-func (t *trial) transfer(ctx context.Context, g *errgroup.Group, from, streams int, result **traffic.BulkResult) {
+// transfer runs checked streams from the first host to the second for the trial's length, and stores the result.
+func (t *trial) transfer(ctx context.Context, g *errgroup.Group, streams int, result **traffic.BulkResult) {
+	t.transferBetween(ctx, g, 0, 1, streams, result)
+}
+
+func (t *trial) transferBetween(ctx context.Context, g *errgroup.Group, from, to, streams int, result **traffic.BulkResult) {
+	if streams == 0 {
+		return
+	}
 	g.Go(func() (err error) {
-		*result, err = traffic.Bulk(ctx, t.end(from), t.end(1-from), traffic.BulkOptions{
+		*result, err = traffic.Bulk(ctx, t.end(from), t.end(to), traffic.BulkOptions{
 			Streams: streams, Duration: t.duration, Congestion: t.net.Options.Congestion, Seed: t.seed, Grace: time.Minute,
 		})
 		return err
@@ -37,91 +42,43 @@ func (t *trial) review(results ...*traffic.BulkResult) (bytes int64) {
 	return bytes
 }
 
-func bulk(streams int) workload {
-	return func(ctx context.Context, t *trial) error {
-		var g errgroup.Group
-		var r *traffic.BulkResult
-		t.transfer(ctx, &g, 0, streams, &r)
-		if err := g.Wait(); err != nil {
-			return err
-		}
-		t.recordGoodput(r.Gbit, t.capacity(), t.review(r))
-		t.record("retransmits", float64(r.Retransmits))
-		return nil
-	}
-}
+// A fault breaks something a quarter of the way through the trial, and returns how to mend it.
+type fault func(*trial) (mend func() error, err error)
 
-func bothWays(ctx context.Context, t *trial) error {
-	var g errgroup.Group
-	var there, back *traffic.BulkResult
-	t.transfer(ctx, &g, 0, 8, &there)
-	t.transfer(ctx, &g, 1, 8, &back)
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	t.recordGoodput(there.Gbit+back.Gbit, 2*t.capacity(), t.review(there, back))
-	return nil
-}
-
-// coldStart reads the paths' counters, which resolve finer than the traffic's ticks.
-// A subject that never gets there is charged the whole trial.
-func coldStart(ctx context.Context, t *trial) error {
-	const window = 20 * ms
-	var g errgroup.Group
-	var r *traffic.BulkResult
-	start, reached := time.Now(), t.duration
-	t.transfer(ctx, &g, 0, 8, &r)
-	g.Go(func() error {
-		var lastBytes uint64
-		for last := start; last.Sub(start) < t.duration && ctx.Err() == nil; {
-			time.Sleep(window)
-			counters, err := t.net.Counters(lab.Forward)
-			if err != nil {
-				return err
-			}
-			now, bytes := time.Now(), uint64(0)
-			for _, c := range counters {
-				bytes += c.Delivered
-			}
-			if lab.Rate(float64(bytes-lastBytes)*8/now.Sub(last).Seconds()) >= 0.8*t.wireRate() {
-				reached = now.Sub(start)
-				break
-			}
-			last, lastBytes = now, bytes
-		}
-		return nil
-	})
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	t.recordTime("ms to 80%", reached)
-	t.recordGoodput(r.Gbit, t.capacity(), t.review(r))
-	return nil
-}
-
-// killBusiest blackholes the busiest path from a quarter of the way through the
-// trial until its end, when the transfers need it back to finish.
-func (t *trial) killBusiest(ctx context.Context, g *errgroup.Group, d lab.Direction) {
-	end := time.After(t.duration)
-	g.Go(func() error {
+func busiestPath(d lab.Direction) fault {
+	return func(t *trial) (func() error, error) {
 		time.Sleep(t.duration / 8)
 		path, err := t.net.BusiestPath(lab.Forward, t.duration/8)
-		if err = cmp.Or(err, t.net.Blackhole(path, d, true)); err != nil {
+		return func() error { return t.net.Blackhole(path, d, false) }, cmp.Or(err, t.net.Blackhole(path, d, true))
+	}
+}
+
+func firstLink(f lab.Failure) fault {
+	return func(t *trial) (func() error, error) {
+		time.Sleep(t.duration / 4)
+		link := t.net.Hosts[0].Links[0]
+		return link.Restore, link.Fail(f)
+	}
+}
+
+// inflict keeps a fault until the trial's end, when the transfers may need it mended to finish.
+func (t *trial) inflict(ctx context.Context, g *errgroup.Group, f fault) {
+	end := time.Now().Add(t.duration)
+	g.Go(func() error {
+		mend, err := f(t)
+		if err != nil {
 			return err
 		}
-		select {
-		case <-end:
-		case <-ctx.Done():
-		}
-		return t.net.Blackhole(path, d, false)
+		traffic.Sleep(ctx, time.Until(end))
+		return mend()
 	})
 }
 
 func pathDeath(ctx context.Context, t *trial) error {
 	var g errgroup.Group
 	var r *traffic.BulkResult
-	t.transfer(ctx, &g, 0, 8, &r)
-	t.killBusiest(ctx, &g, lab.Both)
+	t.transfer(ctx, &g, 8, &r)
+	t.inflict(ctx, &g, busiestPath(lab.Both))
 	if err := g.Wait(); err != nil {
 		return err
 	}
@@ -132,17 +89,17 @@ func pathDeath(ctx context.Context, t *trial) error {
 }
 
 // stall has enough light UDP flows beside the transfers for some to be on any path in use.
-func stall(d lab.Direction) workload {
+func stall(f fault) workload {
 	return func(ctx context.Context, t *trial) error {
 		var g errgroup.Group
 		var tcp *traffic.BulkResult
 		var udp *traffic.UDPResult
-		t.transfer(ctx, &g, 0, 8, &tcp)
+		t.transfer(ctx, &g, 8, &tcp)
 		g.Go(func() (err error) {
 			udp, err = traffic.UDP(ctx, t.end(0), t.end(1), traffic.UDPOptions{Flows: 32, Rate: 32 * 200, Duration: t.duration, Seed: t.seed})
 			return err
 		})
-		t.killBusiest(ctx, &g, d)
+		t.inflict(ctx, &g, f)
 		if err := g.Wait(); err != nil {
 			return err
 		}
@@ -165,69 +122,33 @@ func (t *trial) reviewUDP(r *traffic.UDPResult) {
 	t.check(counts.Err())
 }
 
-func smallUDP(rate float64, segment bool) workload {
-	return func(ctx context.Context, t *trial) error {
-		r, err := traffic.UDP(ctx, t.end(0), t.end(1), traffic.UDPOptions{Flows: 16, Rate: rate, Duration: t.duration, Segment: segment, Seed: t.seed})
-		if err != nil {
-			return err
-		}
-		t.record("Mpps", r.DeliveredPPS/1e6)
-		t.record("offered Mpps", r.OfferedPPS/1e6)
-		t.record("% lost", 100*r.Loss())
-		t.record("lost", float64(r.Lost))
-		t.reviewUDP(r)
-		if len(t.laneways) == 0 {
-			return nil
-		}
-		status, err := t.laneways[1].API().Status(ctx)
-		if err == nil {
-			t.record("replay drops", float64(status.Drops["replay"]+status.Drops["too_old"]))
-		}
-		return err
-	}
+// datagrams is a workload of UDP from the first host to the second.
+type datagrams struct {
+	flows, size int
+	rate        float64 // a second, over all flows; 0 is no limit
+	joined      bool    // offered as super-packets
 }
 
-// requests reports the worst of several connections, since one alone measures
-// only the luck of its hash.
-func requests(streams int) workload {
-	return func(ctx context.Context, t *trial) error {
-		server, err := traffic.Serve(t.end(1), 0, t.net.Options.Congestion)
-		if err != nil {
-			return err
-		}
-		defer server.Close()
-		var g errgroup.Group
-		var load *traffic.BulkResult
-		var lead time.Duration // for the transfers to fill their queues
-		if streams > 0 {
-			t.transfer(ctx, &g, 0, streams, &load)
-			lead = t.duration / 5
-		}
-		results := make([]*traffic.LatencyResult, 4)
-		for i := range results {
-			g.Go(func() (err error) {
-				time.Sleep(lead)
-				results[i], err = traffic.Latency(ctx, t.end(0), server.Addr, traffic.LatencyOptions{Interval: 2 * ms, Duration: t.duration - lead})
-				return err
-			})
-		}
-		if err := g.Wait(); err != nil {
-			return err
-		}
-		for _, r := range results {
-			t.describe("requests", fmt.Sprintf("%+v", r.Percentiles))
-			if r.Error != "" {
-				t.check(errors.New(r.Error))
-			}
-		}
-		worst := slices.MaxFunc(results, func(a, b *traffic.LatencyResult) int { return cmp.Compare(a.P99, b.P99) })
-		t.record("p50 µs", float64(worst.P50.Microseconds()))
-		t.record("p99 µs", float64(worst.P99.Microseconds()))
-		if load != nil {
-			t.recordGoodput(load.Gbit, 0, t.review(load))
-		}
+func (w datagrams) run(ctx context.Context, t *trial) error {
+	r, err := traffic.UDP(ctx, t.end(0), t.end(1), traffic.UDPOptions{
+		Flows: w.flows, Sizes: []int{w.size}, Rate: w.rate, Duration: t.duration, Segment: w.joined, Seed: t.seed,
+	})
+	if err != nil {
+		return err
+	}
+	t.record("Mpps", r.DeliveredPPS/1e6)
+	t.record("offered Mpps", r.OfferedPPS/1e6)
+	t.record("% lost", 100*r.Loss())
+	t.record("lost", float64(r.Lost))
+	t.reviewUDP(r)
+	if len(t.laneways) == 0 {
 		return nil
 	}
+	status, err := t.laneways[1].API().Status(ctx)
+	if err == nil {
+		t.record("replay drops", float64(status.Drops["replay"]+status.Drops["too_old"]))
+	}
+	return err
 }
 
 func zipf(ctx context.Context, t *trial) error {

@@ -223,7 +223,7 @@ func (f *Fabric) Counters(path int, d Direction) (Counters, error) {
 			return sum, fmt.Errorf("read the counters of path %d: %w", path, err)
 		}
 		for _, c := range perCPU {
-			sum = Counters{sum.Packets + c.Packets, sum.Bytes + c.Bytes, sum.Delivered + c.Delivered}
+			sum = Counters{sum.Packets + c.Packets, sum.Bytes + c.Bytes, sum.Delivered + c.Delivered, sum.Control + c.Control}
 		}
 	}
 	return sum, nil

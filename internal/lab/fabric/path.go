@@ -96,4 +96,7 @@ type Counters struct {
 	Packets   uint64 // segments hashed onto the path, dropped or not
 	Bytes     uint64 // their size
 	Delivered uint64 // bytes that came out of the far end
+	// Control is the part of Bytes in UDP datagrams whose Nebula header is of neither
+	// data type: probes, reports and handshakes.
+	Control uint64
 }

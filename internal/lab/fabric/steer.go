@@ -6,6 +6,9 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/wire"
 )
 
 // A slot is one direction of one path: 2×path, plus 1 in reverse. The router's
@@ -100,7 +103,8 @@ func steerProgram(t *tables, paths int) asm.Instructions {
 		ins(asm.LoadMem(asm.R1, skb, skbSegments, asm.Word), asm.JNE.Imm(asm.R1, 0, "count"), asm.Mov.Imm(asm.R1, 1)),
 		label("count", count(unsafe.Offsetof(c.Packets))),
 		ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word)), count(unsafe.Offsetof(c.Bytes)),
-		ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Blackhole)), asm.Word), asm.JNE.Imm(asm.R0, 0, "drop")),
+		unlessControl(skb, "counted"), ins(asm.LoadMem(asm.R1, skb, skbWireLen, asm.Word)), count(unsafe.Offsetof(c.Control)),
+		ins(asm.LoadMem(asm.R0, rules, int16(unsafe.Offsetof(r.Blackhole)), asm.Word).WithSymbol("counted"), asm.JNE.Imm(asm.R0, 0, "drop")),
 
 		ins(asm.Sub.Imm(from, portBase), asm.Div.Imm(from, MaxLinks), asm.StoreMem(asm.RFP, key, from, asm.Word)),
 		lookup(t.cuts, key, "drop"),
@@ -137,4 +141,25 @@ func steerProgram(t *tables, paths int) asm.Instructions {
 		verdict("pass", actionPass),
 		verdict("drop", actionDrop),
 	)
+}
+
+// unlessControl jumps away unless the packet is whole UDP with a Nebula header that is not for data.
+func unlessControl(skb asm.Register, otherwise string) asm.Instructions {
+	const (
+		ip             = -72 // on the stack
+		start4, start6 = 20 + 8, 40 + 8
+		version        = 1 << 4
+	)
+	load := func(offset int16) asm.Instruction { return asm.LoadMem(asm.R0, asm.RFP, ip+offset, asm.Byte) }
+	return join(stackPointer(asm.R3, ip), ins(
+		asm.Mov.Reg(asm.R1, skb), asm.Mov.Imm(asm.R2, frameOverhead-vnetLen), asm.Mov.Imm(asm.R4, start6+1),
+		asm.FnSkbLoadBytes.Call(), asm.JNE.Imm(asm.R0, 0, otherwise),
+		load(0), asm.JGE.Imm(asm.R0, 6<<4, "control6"),
+		load(9), asm.JNE.Imm(asm.R0, unix.IPPROTO_UDP, otherwise),
+		load(7), asm.JNE.Imm(asm.R0, 0, otherwise), // a later fragment
+		load(start4), asm.Ja.Label("type"),
+		load(6).WithSymbol("control6"), asm.JNE.Imm(asm.R0, unix.IPPROTO_UDP, otherwise), load(start6),
+		asm.Xor.Imm(asm.R0, version).WithSymbol("type"), asm.JGE.Imm(asm.R0, version, otherwise),
+		asm.JEq.Imm(asm.R0, int32(wire.TypeData), otherwise), asm.JEq.Imm(asm.R0, int32(wire.TypeLaneData), otherwise),
+	))
 }

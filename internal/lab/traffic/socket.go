@@ -121,7 +121,7 @@ func (e Endpoint) listenTCP(port uint16, congestion string) (ln *net.TCPListener
 func (e Endpoint) dialTCP(ctx context.Context, to netip.AddrPort, congestion string) (conn *net.TCPConn, err error) {
 	dialer := net.Dialer{Control: congestionControl(congestion), KeepAlive: -1}
 	err = e.do(func() (err error) {
-		conn, err = dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(e.Addr, 0), to)
+		conn, err = dialer.DialTCP(ctx, "tcp", e.source(unix.IPPROTO_TCP, to), to)
 		return err
 	})
 	return conn, err

@@ -21,6 +21,15 @@ type Endpoint struct {
 	Enter func(func() error) error
 	// Addr is the host's address. It decides the IP version.
 	Addr netip.Addr
+	// SourcePort, if set, picks the port of each flow that this end opens.
+	SourcePort func(protocol uint8, to netip.AddrPort) uint16
+}
+
+func (e Endpoint) source(protocol uint8, to netip.AddrPort) netip.AddrPort {
+	if e.SourcePort == nil {
+		return netip.AddrPortFrom(e.Addr, 0)
+	}
+	return netip.AddrPortFrom(e.Addr, e.SourcePort(protocol, to))
 }
 
 func (e Endpoint) do(f func() error) error {

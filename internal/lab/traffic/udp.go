@@ -204,7 +204,7 @@ func SendUDP(ctx context.Context, from Endpoint, to []netip.AddrPort, o UDPOptio
 	sockets := make([]socket, len(flows))
 	for i := range flows {
 		sockets[i], _, err = from.openUDP(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, func() (*net.UDPConn, error) {
-			return net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(from.Addr, 0)), net.UDPAddrFromAddrPort(to[i]))
+			return net.DialUDP("udp", net.UDPAddrFromAddrPort(from.source(unix.IPPROTO_UDP, to[i])), net.UDPAddrFromAddrPort(to[i]))
 		})
 		if err != nil {
 			return Offered{}, fmt.Errorf("send UDP: %w", err)
