@@ -24,9 +24,10 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki}/**"]
+          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -47,6 +48,7 @@ linters:
           files: ["!$test", "**/internal/plane/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -68,6 +70,7 @@ linters:
           files: ["!$test", "**/internal/{path,schedule,compat,lanes,lighthouse,mesh}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet
@@ -95,6 +98,7 @@ linters:
           files: ["!$test", "**/internal/{tun,udp,pump,dns}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
             - laneway/internal/packet

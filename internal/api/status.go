@@ -24,8 +24,19 @@ type Status struct {
 	// Counters holds the other running totals, such as handshakes and failovers.
 	Counters map[string]uint64 `json:"counters"`
 	// Tables holds the number of entries in every table.
-	Tables  map[string]int `json:"tables"`
-	Process Process        `json:"process"`
+	Tables map[string]int `json:"tables"`
+	// Overflows has a row for every table that can be full.
+	Overflows []Overflow `json:"overflows"`
+	Process   Process    `json:"process"`
+}
+
+// Overflow counts the entries that a table has refused or evicted since the start.
+type Overflow struct {
+	Table string `json:"table"`
+	Count uint64 `json:"count"`
+	// Full says that it has happened in the last minute, and Effect what that costs.
+	Full   bool   `json:"full"`
+	Effect string `json:"effect"`
 }
 
 // Host describes the daemon's own end.

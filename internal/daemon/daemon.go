@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/api"
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/dns"
 	"laneway/internal/firewall"
@@ -59,6 +60,7 @@ type parts struct {
 	control  *control
 	mesh     *mesh.Mesh // for the control goroutine only
 	dns      *dns.Server
+	tables   *bound.Watch
 }
 
 // Run runs a host until ctx ends, or SIGTERM or SIGINT arrives. SIGHUP reloads it.
@@ -146,6 +148,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 		Notify:    p.control.inbox.post,
 		Alarm:     edge.planeAlarm.ringBy,
 	})
+	p.tables = bound.NewWatch(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
 		Config:   cfg,
 		Identity: id,
@@ -184,6 +187,8 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group, routines int) 
 			case <-tick:
 				p.plane.Sweep(mono.Now())
 				p.firewall.Sweep(mono.Now())
+				p.dns.Sweep(mono.Now())
+				p.tables.Check(mono.Now())
 				p.edge.ports.DiscardPunches()
 			case <-ctx.Done():
 				return nil

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"laneway/internal/bound"
 	"laneway/internal/plane"
 )
 
@@ -24,13 +25,13 @@ const (
 )
 
 var classes = [numClasses]struct {
-	name  string
+	table bound.Table
 	limit int
 }{
-	classLive:      {"live", 8192}, // every lane of 1,000 peers can speak at once
-	classWanted:    {"wanted", 1024},
-	classHandshake: {"handshake", 4096},
-	classHint:      {"hint", 1024},
+	classLive:      {bound.LiveEvents, 8192}, // every lane of 1,000 peers can speak at once
+	classWanted:    {bound.WantedEvents, 1024},
+	classHandshake: {bound.HandshakeEvents, 4096},
+	classHint:      {bound.HintEvents, 1024},
 }
 
 const (
@@ -44,8 +45,8 @@ const (
 
 // inbox carries events from the data path's threads to the control goroutine.
 type inbox struct {
-	queues  [numClasses]chan plane.Event
-	refused [numClasses]atomic.Uint64
+	queues    [numClasses]chan plane.Event
+	overflows bound.Counts
 
 	seed    maphash.Seed
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
@@ -84,7 +85,7 @@ func (in *inbox) post(e plane.Event) bool {
 		}
 	}
 	in.release(e)
-	in.refused[c].Add(1)
+	in.overflows.Overflow(classes[c].table)
 	return false
 }
 

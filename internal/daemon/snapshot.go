@@ -64,8 +64,13 @@ func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.Pe
 	s.Tables["conntrack"] = rules.Conntrack
 	s.Counters["conntrack_evictions"], s.Counters["firewall_reloads"] = rules.Evicted, rules.RulesVersion
 	for c, queue := range p.control.inbox.queues {
-		s.Tables[classes[c].name+"_events"] = len(queue)
-		s.Counters[classes[c].name+"_events_refused"] = p.control.inbox.refused[c].Load()
+		table := classes[c].table
+		s.Tables[table.String()] = len(queue)
+		s.Counters[table.String()+"_refused"] = p.control.inbox.overflows.Of(table)
+	}
+	s.Tables["dns_names"] = p.dns.Names()
+	for _, t := range p.tables.Check(now) {
+		s.Overflows = append(s.Overflows, api.Overflow{Table: t.Table.String(), Count: t.Overflows, Full: t.Full, Effect: t.Table.Effect()})
 	}
 
 	heap := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}

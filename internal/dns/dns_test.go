@@ -11,7 +11,9 @@ import (
 
 	"github.com/miekg/dns"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
+	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/pki/pkitest"
 )
@@ -147,7 +149,7 @@ func TestReloadStartsMovesAndStops(t *testing.T) {
 func FuzzAnswer(f *testing.F) {
 	var z zone
 	z.setSelf(self)
-	z.up(newPeer("a", "10.0.0.2/24"))
+	z.up(newPeer("a", "10.0.0.2/24"), mono.Start)
 	for name, qtype := range map[string]uint16{"a.": dns.TypeA, "10.0.0.2.": dns.TypeTXT, ".": dns.TypeAAAA} {
 		packed, _ := new(dns.Msg).SetQuestion(name, qtype).Pack()
 		f.Add(packed)
@@ -161,4 +163,26 @@ func FuzzAnswer(f *testing.F) {
 			t.Errorf("%v does not answer %v", reply, query)
 		}
 	})
+}
+
+func TestOnlyTheNamesOfDepartedHostsAreForgotten(t *testing.T) {
+	s := start(t, serving())
+	stays, returns := newPeer("stays", "10.0.0.2/24"), newPeer("returns", "10.0.0.3/24")
+	s.PeerUp(stays)
+	s.PeerUp(returns)
+	s.PeerDown(returns)
+	s.PeerUp(returns)
+	visitor := *newPeer("visitor", "10.0.0.4/24")
+	for i := range maxDeparted + 1 {
+		visitor.Name = strconv.Itoa(i)
+		s.PeerUp(&visitor)
+		s.PeerDown(&visitor)
+	}
+	if held, evicted := s.Names(), s.Overflows().Of(bound.DNSNames); held != maxDeparted+2 || evicted != 1 {
+		t.Errorf("%d names are held, and %d were evicted", held, evicted)
+	}
+	s.Sweep(mono.Now().Add(nameLifetime))
+	if a, b := ask(t, s, "stays.", dns.TypeA), ask(t, s, "returns.", dns.TypeA); a != "10.0.0.2" || b != "10.0.0.3" || s.Names() != 2 {
+		t.Errorf("got %s and %s, of %d names", a, b, s.Names())
+	}
 }

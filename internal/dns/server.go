@@ -11,7 +11,9 @@ import (
 
 	"github.com/miekg/dns"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
+	"laneway/internal/mono"
 	"laneway/internal/pki"
 )
 
@@ -115,10 +117,23 @@ func (s *Server) Addr() netip.AddrPort {
 }
 
 // PeerUp records a connected peer. Of two with one name, the later wins.
-func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer) }
+func (s *Server) PeerUp(peer *pki.Peer) { s.zone.up(peer, mono.Now()) }
 
-// PeerDown withdraws a peer's certificate. Its name goes on resolving.
-func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer) }
+// PeerDown withdraws a peer's certificate. Its name goes on resolving for a week.
+func (s *Server) PeerDown(peer *pki.Peer) { s.zone.down(peer, mono.Now()) }
+
+// Sweep forgets the names of hosts that left long ago.
+func (s *Server) Sweep(now mono.Time) { s.zone.sweep(now) }
+
+// Overflows counts the names that were forgotten sooner, to make room.
+func (s *Server) Overflows() *bound.Counts { return &s.zone.overflows }
+
+// Names returns how many names resolve.
+func (s *Server) Names() int {
+	s.zone.mu.RLock()
+	defer s.zone.mu.RUnlock()
+	return len(s.zone.names)
+}
 
 func (s *Server) serve(w dns.ResponseWriter, query *dns.Msg) {
 	client := w.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()

@@ -1,78 +1,91 @@
 package dns
 
 import (
+	"container/list"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/miekg/dns"
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/bound"
+	"laneway/internal/mono"
 	"laneway/internal/pki"
 )
 
 const (
 	ttl = 3600
-	// maxNames bounds the names, which outlive their tunnels. The first one
-	// recorded makes way.
-	maxNames = 1 << 17
+	// The name of a host that has left resolves for nameLifetime, and maxDeparted such names are kept.
+	nameLifetime = 7 * 24 * time.Hour
+	maxDeparted  = 1 << 17
 	// maxTXTString is the most that one string of a TXT record holds.
 	maxTXTString = 255
 )
 
 // zone holds the records. It stays empty until setSelf says that this host is a lighthouse.
 type zone struct {
-	mu        sync.RWMutex
-	self      *pki.Identity
-	selfName  string
-	names     map[string][]netip.Addr
-	nameOrder []string
-	connected map[netip.Addr]*pki.Peer // bounded by the caller's limit on tunnels
+	mu       sync.RWMutex
+	self     *pki.Identity
+	selfName string
+	// The caller's tunnels bound connected, and the names that are not in departed.
+	connected map[netip.Addr]*pki.Peer
+	names     map[string]*record
+	departed  list.List // of *record, first to expire in front
+	overflows bound.Counts
+}
+
+type record struct {
+	name  string
+	addrs []netip.Addr
+	// expires and place are set once the peer has left.
+	expires mono.Time
+	place   *list.Element
 }
 
 func (z *zone) setSelf(id *pki.Identity) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if z.self == nil {
-		z.names, z.connected = map[string][]netip.Addr{}, map[netip.Addr]*pki.Peer{}
+		z.names, z.connected = map[string]*record{}, map[netip.Addr]*pki.Peer{}
 	}
 	z.self, z.selfName = id, queryName(id.Name())
 }
 
-func (z *zone) up(peer *pki.Peer) {
+func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if z.self == nil {
 		return
 	}
-	z.disconnect(peer)
+	z.disconnect(peer, now)
 	for _, addr := range peer.Addrs {
+		if old := z.connected[addr]; old != nil && old.Addrs[0] == addr {
+			z.depart(old, now)
+		}
 		z.connected[addr] = peer
 	}
 	name := queryName(peer.Name)
 	if name == "" {
 		return
 	}
-	if z.names[name] == nil {
-		if len(z.nameOrder) == maxNames {
-			delete(z.names, z.nameOrder[0])
-			z.nameOrder = z.nameOrder[1:]
-		}
-		z.nameOrder = append(z.nameOrder, name)
+	if r := z.names[name]; r != nil && r.place != nil {
+		z.departed.Remove(r.place)
 	}
-	z.names[name] = peer.Addrs
+	z.names[name] = &record{name: name, addrs: peer.Addrs}
 }
 
-func (z *zone) down(peer *pki.Peer) {
+func (z *zone) down(peer *pki.Peer, now mono.Time) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	z.disconnect(peer)
+	z.disconnect(peer, now)
 }
 
 // disconnect removes whichever certificate of peer's was recorded last, which may
 // have other addresses than peer's present one.
-func (z *zone) disconnect(peer *pki.Peer) {
+func (z *zone) disconnect(peer *pki.Peer, now mono.Time) {
 	old := z.connected[peer.Addrs[0]]
 	if old == nil {
 		return
@@ -82,7 +95,28 @@ func (z *zone) disconnect(peer *pki.Peer) {
 			delete(z.connected, addr)
 		}
 	}
+	z.depart(old, now)
 }
+
+// depart starts the lifetime of peer's name, unless another host has taken it.
+func (z *zone) depart(peer *pki.Peer, now mono.Time) {
+	if r := z.names[queryName(peer.Name)]; r != nil && slices.Equal(r.addrs, peer.Addrs) && r.place == nil {
+		if z.overflows.Full(bound.DNSNames, z.departed.Len(), maxDeparted) {
+			z.dropOldest()
+		}
+		r.expires, r.place = now.Add(nameLifetime), z.departed.PushBack(r)
+	}
+}
+
+func (z *zone) sweep(now mono.Time) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	for z.departed.Len() > 0 && z.departed.Front().Value.(*record).expires <= now {
+		z.dropOldest()
+	}
+}
+
+func (z *zone) dropOldest() { delete(z.names, z.departed.Remove(z.departed.Front()).(*record).name) }
 
 // queryName spells a certificate's name as package dns spells a query for it, with
 // odd bytes escaped. It is empty for a name that DNS cannot carry.
@@ -142,7 +176,10 @@ func (z *zone) addrsOf(name string) []netip.Addr {
 	if name == z.selfName {
 		return z.self.Addrs()
 	}
-	return z.names[name]
+	if r := z.names[name]; r != nil {
+		return r.addrs
+	}
+	return nil
 }
 
 // certText returns the JSON of the certificate for the address that name spells,

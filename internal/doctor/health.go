@@ -38,7 +38,21 @@ func rank(f api.Finding) int {
 }
 
 func health(s *api.Status) []api.Finding {
-	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s)}, peers(s))
+	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, peers(s))
+}
+
+func tables(s *api.Status) api.Finding {
+	const c check = "table_full"
+	var full []string
+	for _, o := range s.Overflows {
+		if o.Full {
+			full = append(full, fmt.Sprintf("The table %s is full, so %s.", o.Table, o.Effect))
+		}
+	}
+	if len(full) == 0 {
+		return c.ok("No table has been full in the last minute.")
+	}
+	return c.is(api.Warning, "look for a flood, a scan or a runaway peer with: laneway top", "%s", strings.Join(full, " "))
 }
 
 // check names a Finding, and makes one of each severity.

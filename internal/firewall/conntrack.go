@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 )
 
@@ -33,13 +34,14 @@ type conntrack struct {
 	tables [shardCount]atomic.Pointer[table]
 	_      [64]byte
 	shards [shardCount]shard
+
+	overflows bound.Counts
 }
 
 // shard admits one writer at a time to the table with the same index.
 type shard struct {
 	sync.Mutex
 	count    int
-	evicted  uint64
 	earliest mono.Time // no entry expires before this
 }
 
@@ -108,7 +110,7 @@ func (c *conntrack) makeRoom(hash uint64, k *key, now mono.Time) int {
 	}
 	slot = t.victim(hash, k[keyHost], now)
 	if t.entries[slot].state().expires > now {
-		shard.evicted++
+		c.overflows.Overflow(bound.Conntrack)
 	}
 	return slot
 }
@@ -180,12 +182,12 @@ func (c *conntrack) sweepShard(i int, now mono.Time) {
 	}
 }
 
-func (c *conntrack) counts() (held int, evicted uint64) {
+func (c *conntrack) size() (held int) {
 	for i := range c.shards {
 		shard := &c.shards[i]
 		shard.Lock()
-		held, evicted = held+shard.count, evicted+shard.evicted
+		held += shard.count
 		shard.Unlock()
 	}
-	return held, evicted
+	return held
 }

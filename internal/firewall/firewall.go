@@ -13,6 +13,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
@@ -154,6 +155,8 @@ type Stats struct {
 // Stats returns the current figures.
 func (f *Firewall) Stats() Stats {
 	p := f.policy.Load()
-	held, evicted := f.flows.counts()
-	return Stats{Conntrack: held, Evicted: evicted, RulesVersion: p.version, RulesHash: p.rulesHash}
+	return Stats{Conntrack: f.flows.size(), Evicted: f.Overflows().Of(bound.Conntrack), RulesVersion: p.version, RulesHash: p.rulesHash}
 }
+
+// Overflows counts the live flows that were forgotten to make room.
+func (f *Firewall) Overflows() *bound.Counts { return &f.flows.overflows }

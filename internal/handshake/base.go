@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -157,6 +158,15 @@ func (h *Host) Peek(msg1 []byte) (*Hello, error) {
 		Message: slices.Clone(msg1), Index: payload.InitiatorIndex, Time: payload.Time,
 		Marked: payload.InitiatorIndex == mark(msg1[:h.curve.publicLen]),
 	}, nil
+}
+
+// ClaimedNetworks returns the networks of the unverified certificate in a message 1, or nil if it is malformed.
+func (h *Host) ClaimedNetworks(msg1 []byte) []netip.Prefix {
+	_, claimed, err := h.parseMessage1(msg1)
+	if err != nil {
+		return nil
+	}
+	return claimed.Networks()
 }
 
 func (h *Host) parseMessage1(msg1 []byte) (wire.HandshakePayload, cert.Certificate, error) {

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/wire"
@@ -117,12 +118,9 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 	}
 
 	punchy := &d.cfg.Punchy
-	queued := d.punches.push(delayed{due: now.Add(punchy.Delay), host: m.Host, addrs: addrs})
+	d.punches.push(delayed{due: now.Add(punchy.Delay), host: m.Host, addrs: addrs})
 	if punchy.Respond {
-		queued = d.responds.push(delayed{due: now.Add(punchy.RespondDelay), host: m.Host}) && queued
-	}
-	if !queued {
-		d.stats.PunchesDropped++
+		d.responds.push(delayed{due: now.Add(punchy.RespondDelay), host: m.Host})
 	}
 	return nil
 }
@@ -144,20 +142,20 @@ type delayed struct {
 // delayQueue is first in, first out. Its entries share one delay, so that is also
 // the order in which they fall due, but for a moment after a reload shortens it.
 type delayQueue struct {
-	entries []delayed
-	byHost  map[netip.Addr]int
+	entries   []delayed
+	byHost    map[netip.Addr]int
+	overflows *bound.Counts
 }
 
-func (q *delayQueue) push(e delayed) bool {
-	if len(q.entries) == maxDelayed || q.byHost[e.host] == maxDelayedPerHost {
-		return false
+func (q *delayQueue) push(e delayed) {
+	if q.byHost[e.host] == maxDelayedPerHost || q.overflows.Full(bound.Punches, len(q.entries), maxDelayed) {
+		return
 	}
 	if q.byHost == nil {
 		q.byHost = map[netip.Addr]int{}
 	}
 	q.entries = append(q.entries, e)
 	q.byHost[e.host]++
-	return true
 }
 
 func (q *delayQueue) pop() delayed {
@@ -166,7 +164,7 @@ func (q *delayQueue) pop() delayed {
 		delete(q.byHost, e.host)
 	}
 	if q.entries = q.entries[1:]; len(q.entries) == 0 {
-		*q = delayQueue{}
+		q.entries, q.byHost = nil, nil
 	}
 	return e
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 )
 
@@ -50,8 +51,9 @@ func appendBounded[T any](s []T, v T, limit int) []T {
 }
 
 type hintTable struct {
-	byHost map[netip.Addr]*hint
-	loose  list.List // of *hint, first to expire in front
+	byHost    map[netip.Addr]*hint
+	loose     list.List // of *hint, first to expire in front
+	overflows *bound.Counts
 }
 
 func (ht *hintTable) touch(now mono.Time, host netip.Addr) *hint {
@@ -61,7 +63,7 @@ func (ht *hintTable) touch(now mono.Time, host netip.Addr) *hint {
 		ht.byHost[host] = h
 	}
 	ht.pin(host)
-	if ht.loose.Len() == maxLooseHints {
+	if ht.overflows.Full(bound.AddressHints, ht.loose.Len(), maxLooseHints) {
 		ht.dropOldest()
 	}
 	h.expires, h.loose = now.Add(hintLifetime), ht.loose.PushBack(h)

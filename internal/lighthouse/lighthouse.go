@@ -13,6 +13,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -43,8 +44,6 @@ type Stats struct {
 	Received, Sent [wire.MetaUpdateAck + 1]uint64
 	// ClerkQueries is how many of those received never came to Handle.
 	ClerkQueries uint64
-	// PunchesDropped counts the notifications that found the queue full.
-	PunchesDropped uint64
 	// Tunnels and Hints are the sizes of the two tables, in overlay addresses.
 	Tunnels, Hints int
 }
@@ -73,8 +72,9 @@ type Discovery struct {
 
 // New returns a Discovery whose first update is due at once. port is the one
 // that the listen socket was really bound to.
-func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16) *Discovery {
-	d := &Discovery{port: port, tunnels: tunnelTable{}, hints: hintTable{byHost: map[netip.Addr]*hint{}}}
+func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16, overflows *bound.Counts) *Discovery {
+	d := &Discovery{port: port, tunnels: tunnelTable{}, hints: hintTable{byHost: map[netip.Addr]*hint{}, overflows: overflows}}
+	d.punches.overflows, d.responds.overflows = overflows, overflows
 	d.clerk = d.NewClerk()
 	d.Reload(now, cfg, id)
 	return d

@@ -10,6 +10,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"pgregory.net/rapid"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -53,7 +54,7 @@ func describeHost(n int, v cert.Version) pkitest.Host {
 }
 
 func newNode(tb testing.TB, n int, v cert.Version, yaml string) node {
-	return node{New(t0, parseConfig(tb, yaml), ca.Identity(describeHost(n, v)), 4242), ca.Peer(describeHost(n, v))}
+	return node{New(t0, parseConfig(tb, yaml), ca.Identity(describeHost(n, v)), 4242, new(bound.Counts)), ca.Peer(describeHost(n, v))}
 }
 
 // connect brings up a tunnel from client, seen at source, and delivers its update.
@@ -238,7 +239,7 @@ func TestAFloodOfDirectionsIsBounded(t *testing.T) {
 		host = host.Next()
 		_, _ = client.hear(server, wire.Meta{Type: wire.MetaPunch, Host: host})
 	}
-	if s := client.Stats(); s.Hints != maxLooseHints || s.PunchesDropped != maxLooseHints+10-maxDelayed {
+	if s := client.Stats(); s.Hints != maxLooseHints || client.punches.overflows.Of(bound.Punches) != maxLooseHints+10-maxDelayed {
 		t.Errorf("%+v", s)
 	}
 }
@@ -251,7 +252,7 @@ func TestTablesEmptyAfterAnyHistory(t *testing.T) {
 		peers = append(peers, ca.Peer(describeHost(n, 1)), ca.Peer(describeHost(n, 2)))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		d, now, remote := New(t0, cfg, id, 4242), t0, port("203.0.113.1:1")
+		d, now, remote := New(t0, cfg, id, 4242, new(bound.Counts)), t0, port("203.0.113.1:1")
 		peer := func(t *rapid.T) *pki.Peer { return peers[rapid.IntRange(0, len(peers)-1).Draw(t, "peer")] }
 		addr := func(t *rapid.T) netip.Addr { return rapid.SampledFrom(peer(t).Addrs).Draw(t, "addr") }
 		t.Repeat(map[string]func(*rapid.T){

@@ -9,6 +9,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/bound"
 	"laneway/internal/handshake"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
@@ -112,7 +113,7 @@ type dial struct {
 func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time) {
 	if t := d.roster.table.primaries[addr]; t != nil {
 		then(t, now)
-	} else if dl := d.start(addr, why, 0, now); dl != nil && len(dl.waiters) < maxWaiters {
+	} else if dl := d.start(addr, why, 0, now); dl != nil && !d.plane.Overflows.Full(bound.WaitingMessages, len(dl.waiters), maxWaiters) {
 		dl.waiters = append(dl.waiters, then)
 	} else {
 		then(nil, now)
@@ -127,7 +128,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	} else if dl != nil {
 		d.end(dl)
 	}
-	if d.id.IsOwn(addr) || len(d.byAddr) >= maxDials {
+	if d.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
 		return nil
 	}
 	if addr.Is6() {
@@ -150,7 +151,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 
 // startForRelay leaves half the table free, since any peer can ask a relay for any address.
 func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
-	if len(d.byAddr) < maxDials/2 {
+	if !d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials/2) {
 		d.start(addr, forControl, 0, now)
 	}
 }

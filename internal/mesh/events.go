@@ -19,6 +19,9 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 	case plane.EventRecvError:
 		m.recvErrors.handle(e.Header.Index, e.From, now)
 	case plane.EventUnknownIndex:
+		if e.Body != nil {
+			m.relays.revive(e.Header.Index, e.From, e.Body, now)
+		}
 		m.recvErrors.unknown(e.Header, e.From, now)
 	case plane.EventWanted:
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {

@@ -77,8 +77,8 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		wall: o.Wall, rand: o.Rand, entropy: o.Entropy, log: o.Log, complaints: rate.NewLimiter(1, 10),
 	}
 	m := &Mesh{
-		local: l, table: newTable(), gate: admit.New(o.Jobs, o.Start), peerChanged: o.PeerChanged,
-		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0]),
+		local: l, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged,
+		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {
 		o.Plane.SetClerks(func() plane.Clerk { return m.discovery.NewClerk().Answer })

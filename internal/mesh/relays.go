@@ -1,23 +1,19 @@
 package mesh
 
 import (
+	"container/list"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
 const (
-	maxRelays       = 1 << 18
-	maxRelaysPerHop = 4096
-	// relayIdle is how long a replaced tunnel outlives the last frame that it carried.
-	relayIdle = 5 * time.Second
 	// The pause before a relay repeats a request of its own doubles from firstReplay to lastReplay.
 	firstReplay = 250 * time.Millisecond
 	lastReplay  = 16 * time.Second
@@ -34,57 +30,9 @@ type relays struct {
 
 	byLink  map[*plane.Relay]*relayEntry
 	byIndex map[wire.Index]*relayEntry
-}
-
-// relayEntry is one hop's half of a relayed pair. It lasts as long as the hop,
-// because stock ignores a request that changes an index.
-type relayEntry struct {
-	link *plane.Relay
-	hop  *tunnel
-	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
-	far           netip.Addr
-	local, remote wire.Index
-	// middle says that this host is the relay, and other is then the opposite hop's entry.
-	middle bool
-	other  *relayEntry
-	form   wire.AddrForm
-	again  *timer.Timer
-}
-
-func (t *tunnel) relaysBusy(now mono.Time) bool {
-	for _, e := range t.relays {
-		if now.Sub(e.link.LastUsed()) < relayIdle {
-			return true
-		}
-	}
-	return false
-}
-
-// entry returns hop's entry for far, or nil if there is no room or it has the other role.
-func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool) *relayEntry {
-	if e := hop.relays[far]; e != nil {
-		if e.middle != middle {
-			return nil
-		}
-		return e
-	}
-	if len(r.byLink) >= maxRelays || len(hop.relays) >= maxRelaysPerHop {
-		return nil
-	}
-	index := r.freeIndex(r.plane.RelayIndexFree)
-	link, err := r.plane.AddRelay(hop.Tunnel, index)
-	if err != nil {
-		return nil
-	}
-	if middle {
-		link.ForwardTo(nil)
-	}
-	if hop.relays == nil {
-		hop.relays = map[netip.Addr]*relayEntry{}
-	}
-	e := &relayEntry{link: link, hop: hop, far: far, local: index, middle: middle}
-	hop.relays[far], r.byLink[link], r.byIndex[index] = e, e, e
-	return e
+	order   list.List // as in relayHop, but of all hops
+	// lapsed lists the hops that have lost an entry at an end of a pair, which Nebula still has.
+	lapsed []*tunnel
 }
 
 func (e *relayEntry) setRemote(index wire.Index) {
@@ -106,15 +54,17 @@ func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
 // request asks relay for a way to far. It asks even when it has one, since the
 // relay's other hop may be new.
 func (r *relays) request(relay, far netip.Addr, now mono.Time) {
-	hop := r.hopTo(relay, now)
-	if hop == nil {
-		return
+	if hop := r.hopTo(relay, now); hop != nil {
+		r.requestOn(hop, far, now)
 	}
+}
+
+func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.id.Addrs()[0], To: far}
 	if hop.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
-	if e := r.entry(hop, far, false); e != nil {
+	if e := r.entry(hop, far, false, now); e != nil {
 		msg.InitiatorIndex = e.local
 		r.send(hop, msg, now)
 	}
@@ -145,7 +95,7 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 
 // accept is the target's part.
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
-	if e := r.entry(hop, msg.From, false); e != nil {
+	if e := r.entry(hop, msg.From, false, now); e != nil {
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
@@ -162,8 +112,14 @@ func (r *relays) passOn(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if target == nil || target.peer == hop.peer {
 		return
 	}
-	in, out := r.entry(hop, msg.To, true), r.entry(target, msg.From, true)
-	if in == nil || out == nil {
+	in, out := r.entry(hop, msg.To, true, now), r.entry(target, msg.From, true, now)
+	// Making room for the second can evict the first, along with its former other half.
+	if !r.holds(in) || !r.holds(out) {
+		for _, half := range []*relayEntry{in, out} {
+			if r.holds(half) && half.other == nil {
+				r.remove(half, now)
+			}
+		}
 		return
 	}
 	in.setRemote(msg.InitiatorIndex)
@@ -186,7 +142,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if !e.middle {
 		r.board(e, now)
 		r.ready(e.far, plane.Path{Relay: e.link}, now)
-	} else if in := e.other; in != nil && in.remote != 0 && r.cfg.Relay.AmRelay {
+	} else if in := e.other; r.holds(in) && in.remote != 0 && r.cfg.Relay.AmRelay {
 		in.link.ForwardTo(e.link)
 		e.link.ForwardTo(in.link)
 		r.send(in.hop, wire.RelayControl{
@@ -212,12 +168,13 @@ func (r *relays) board(e *relayEntry, now mono.Time) {
 func (r *relays) migrate(old *tunnel, now mono.Time) {
 	hop := old.peer.primary
 	renewed := hop.own.Fingerprint != old.own.Fingerprint
-	for _, far := range sortedAddrs(old.relays) {
-		switch e := old.relays[far]; {
+	for _, far := range sortedAddrs(old.relays.byFar) {
+		switch e := old.relays.byFar[far]; {
+		case e == nil: // evicted to make room for an earlier one
 		case len(r.riders(e)) > 0:
 			r.request(old.peer.addr, far, now)
-		case renewed && r.replay(e, now) && hop.relays[far] != nil:
-			r.insist(hop.relays[far], now)
+		case renewed && r.replay(e, now) && hop.relays.byFar[far] != nil:
+			r.insist(hop.relays.byFar[far], now)
 		}
 	}
 }
@@ -235,37 +192,18 @@ func (r *relays) replay(e *relayEntry, now mono.Time) bool {
 // insist replays until e is granted. Stock takes a way for made once it has answered, and never asks for it itself.
 func (r *relays) insist(e *relayEntry, now mono.Time) {
 	gap := firstReplay
-	e.again.Stop()
-	e.again = r.timers.New(func(now mono.Time) {
+	e.timer.Stop()
+	e.timer = r.timers.New(func(now mono.Time) {
 		if e.remote == 0 && r.replay(e, now) && gap < lastReplay {
 			gap *= 2
-			e.again.Set(now.Add(gap))
+			e.timer.Set(now.Add(gap))
 		}
 	})
-	e.again.Set(now.Add(gap))
+	e.timer.Set(now.Add(gap))
 }
 
 func (r *relays) riders(e *relayEntry) []*tunnel {
 	return slices.DeleteFunc(r.roster.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.link })
-}
-
-// forget drops a removed hop's entries, and the tunnels that had no other way.
-func (r *relays) forget(hop *tunnel, now mono.Time) {
-	for _, far := range sortedAddrs(hop.relays) {
-		e := hop.relays[far]
-		e.again.Stop()
-		delete(r.byLink, e.link)
-		delete(r.byIndex, e.local)
-		if e.other != nil && e.other.other == e {
-			e.other.other = nil
-			e.other.link.ForwardTo(nil)
-		}
-		e.other = nil
-		for _, t := range r.riders(e) {
-			r.roster.remove(t, "its relay is gone", now)
-		}
-	}
-	hop.relays = nil
 }
 
 // stopForwarding takes effect when relay.am_relay is turned off.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"laneway/internal/bound"
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mesh/timer"
@@ -175,7 +176,7 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 		}
 		r.roster.remove(others[i], "never confirmed", now)
 	}
-	if r.waiting.Len() > maxUnconfirmed {
+	if r.plane.Overflows.Full(bound.UnconfirmedTunnels, r.waiting.Len()-1, maxUnconfirmed) {
 		r.roster.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
 	}
 }

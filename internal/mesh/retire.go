@@ -34,7 +34,7 @@ type retirement struct {
 // to work, since until then it may be the only one that the peer has.
 func (r *roster) retire(t *tunnel, now mono.Time) {
 	// Relayed pairs need the usual time to move.
-	toStock := !t.Laneway() && !t.peer.primary.Laneway() && !r.stock && len(t.relays) == 0
+	toStock := !t.Laneway() && !t.peer.primary.Laneway() && !r.stock && len(t.relays.byFar) == 0
 	d := &retirement{roster: r, spare: t, since: now, toStock: toStock}
 	t.retirement = r.timers.New(d.step)
 	if d.toStock {

@@ -45,7 +45,7 @@ type tunnel struct {
 	answer     *answer
 	pulse      pulse
 	course     course
-	relays     map[netip.Addr]*relayEntry
+	relays     relayHop
 	pings      []*ping
 }
 

@@ -47,6 +47,9 @@ func own(s *api.Status) []sample {
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
 		gauge("table_entries", "Entries held, by table.", float64(s.Tables[table]), label{"table", table})
 	}
+	for _, o := range s.Overflows {
+		counter("table_overflows", "Entries refused or evicted because a table was full.", o.Count, label{"table", o.Table})
+	}
 
 	sum := summarise(s.Peers)
 	for _, software := range []api.Software{api.Laneway, api.Stock} {

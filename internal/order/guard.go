@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/turn"
@@ -75,6 +76,7 @@ type Guard struct {
 	shards [guardShards]shard
 	alarm  func(mono.Time)
 
+	overflows *bound.Counts
 	heldBytes atomic.Int64
 	holding   turn.Waitlist[*flow]
 }
@@ -103,8 +105,8 @@ type flow struct {
 }
 
 // NewGuard returns an empty Guard, which calls alarm with times at which Expire is due.
-func NewGuard(alarm func(mono.Time)) *Guard {
-	return &Guard{seed: maphash.MakeSeed(), alarm: alarm}
+func NewGuard(alarm func(mono.Time), overflows *bound.Counts) *Guard {
+	return &Guard{seed: maphash.MakeSeed(), alarm: alarm, overflows: overflows}
 }
 
 // Offer delivers r, holds a copy of it, or returns false to drop it.
@@ -164,6 +166,9 @@ func (g *Guard) lock(key flowKey) *flow {
 		sh.mu.Lock()
 		f := sh.flows[key]
 		if f == nil {
+			if g.overflows.Full(bound.InboundFlows, len(sh.flows), MaxFlows/guardShards) {
+				sh.evict()
+			}
 			f = sh.add(key)
 		}
 		sh.mu.Unlock()
@@ -178,9 +183,6 @@ func (g *Guard) lock(key flowKey) *flow {
 func (sh *shard) add(key flowKey) *flow {
 	if sh.flows == nil {
 		sh.flows = map[flowKey]*flow{}
-	}
-	if len(sh.flows) >= MaxFlows/guardShards {
-		sh.evict()
 	}
 	key.sender.flows.Add(1)
 	key.sender.mu.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
@@ -28,7 +29,7 @@ type receiver struct {
 
 func newReceiver() *receiver {
 	r := &receiver{now: mono.Start, alarm: mono.Never, got: map[uint16][]uint32{}}
-	r.Guard = order.NewGuard(func(at mono.Time) { r.alarm = min(r.alarm, at) })
+	r.Guard = order.NewGuard(func(at mono.Time) { r.alarm = min(r.alarm, at) }, new(bound.Counts))
 	return r
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 )
 
@@ -40,6 +41,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 	}
 	f.held = slices.Insert(f.held, i, h)
 	if g.heldBytes.Add(h.cost()) > MaxHeldBytes {
+		g.overflows.Overflow(bound.HeldBytes)
 		f.openFirst()
 		g.release(f, to, latest)
 	}

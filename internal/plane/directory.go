@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 )
 
@@ -160,7 +161,7 @@ func (p *Plane) await(addr netip.Addr, b []byte, now mono.Time) *Tunnel {
 	}
 	w := d.waiting[addr]
 	if w == nil {
-		if len(d.waiting) >= maxWaitingAddrs {
+		if p.Overflows.Full(bound.WaitingPackets, len(d.waiting), maxWaitingAddrs) {
 			p.drop(DropNoTunnel, 1)
 			return nil
 		}
@@ -175,7 +176,7 @@ func (p *Plane) await(addr netip.Addr, b []byte, now mono.Time) *Tunnel {
 		delete(d.waiting, addr)
 		p.drop(DropNoTunnel, 1)
 	case b == nil:
-	case len(w.packets) >= maxWaitingPackets || d.waitingBytes+len(b) > maxWaitingBytes:
+	case len(w.packets) >= maxWaitingPackets || p.Overflows.Full(bound.WaitingPackets, d.waitingBytes+len(b), maxWaitingBytes):
 		p.drop(DropNoTunnel, 1)
 	default:
 		w.packets = append(w.packets, bytes.Clone(b))

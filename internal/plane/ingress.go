@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
@@ -29,6 +30,7 @@ type Ingress struct {
 	lastKey   packet.Flow
 	last      *flow
 	fragments fragments
+	overflows *bound.Counts
 }
 
 // flow is where one flow's packets go, and what they are stamped with.
@@ -48,7 +50,7 @@ type flow struct {
 
 // NewIngress returns the state for one queue.
 func (p *Plane) NewIngress() *Ingress {
-	q := &Ingress{}
+	q := &Ingress{overflows: &p.Overflows}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.ingresses = append(p.ingresses, q)
@@ -64,7 +66,7 @@ func (q *Ingress) flowOf(key *packet.Flow) *flow {
 		if q.flows == nil {
 			q.flows = map[packet.Flow]*flow{}
 		}
-		if len(q.flows) >= maxIngressFlows {
+		if q.overflows.Full(bound.OutboundFlows, len(q.flows), maxIngressFlows) {
 			for victim := range q.flows {
 				delete(q.flows, victim)
 				break

@@ -91,7 +91,7 @@ func (in *Inbound) unseal(b []byte, from *Path, stamp, now mono.Time) {
 		in.find(&d)
 	}
 	if d.rx == nil {
-		p.stray(h, from, now)
+		p.stray(h, b, from, now)
 		return
 	}
 	k, nonce := &d.rx.key, in.nonce.of(&d.rx.key, h.Counter)
@@ -161,10 +161,10 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 	return false
 }
 
-func (p *Plane) stray(h wire.Header, from *Path, now mono.Time) {
+func (p *Plane) stray(h wire.Header, b []byte, from *Path, now mono.Time) {
 	p.drop(DropUnknownIndex, 1)
 	if last := &p.strays[h.Index%strayBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
 		last.touch(now)
-		p.notify(Event{Kind: EventUnknownIndex, Header: h, From: *from})
+		p.notify(Event{Kind: EventUnknownIndex, Header: h, Body: framedMessage1(h, b), From: *from})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
@@ -75,6 +76,9 @@ type Config struct {
 
 // Plane is one host's data path.
 type Plane struct {
+	// Overflows counts for the plane's tables, and for those of the machines that control it.
+	Overflows bound.Counts
+
 	cfg    Config
 	routes atomic.Pointer[route.Table]
 	guard  *order.Guard
@@ -103,7 +107,8 @@ type Plane struct {
 // New returns a Plane with no tunnels.
 func New(cfg Config) *Plane {
 	cfg.Receivers = max(1, cfg.Receivers)
-	p := &Plane{cfg: cfg, guard: order.NewGuard(cfg.Alarm)}
+	p := &Plane{cfg: cfg}
+	p.guard = order.NewGuard(cfg.Alarm, &p.Overflows)
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()

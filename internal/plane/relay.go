@@ -54,6 +54,18 @@ func (r *Relay) ForwardTo(onward *Relay) {
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
+// framedMessage1 returns a copy of the message 1 in a datagram with header h, or nil if it is no relay frame around one.
+func framedMessage1(h wire.Header, b []byte) []byte {
+	if h.Type != wire.TypeData || h.Subtype != wire.SubtypeRelayFrame || len(b) > maxStockDatagram {
+		return nil
+	}
+	framed := b[wire.HeaderLen : len(b)-wire.TagLen]
+	if inner, err := wire.ParseHeader(framed); err != nil || inner.Type != wire.TypeHandshake || inner.Counter != 1 {
+		return nil
+	}
+	return slices.Clone(framed[wire.HeaderLen:])
+}
+
 // frame sends datagrams through r. A frame is authenticated, but not encrypted again.
 func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
 	hop, remote := r.hop, wire.Index(r.remote.Load())

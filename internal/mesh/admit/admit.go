@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 )
 
@@ -34,6 +35,7 @@ const (
 // It belongs to one goroutine.
 type Gate struct {
 	start         func(Job)
+	overflows     *bound.Counts
 	limit         int
 	running       int
 	passedOver    int
@@ -57,8 +59,8 @@ type source struct {
 }
 
 // New returns a Gate that keeps at most limit jobs started and not done.
-func New(limit int, start func(Job)) *Gate {
-	return &Gate{start: start, limit: max(1, limit), bySource: map[netip.Addr]*source{}}
+func New(limit int, start func(Job), overflows *bound.Counts) *Gate {
+	return &Gate{start: start, overflows: overflows, limit: max(1, limit), bySource: map[netip.Addr]*source{}}
 }
 
 // Len counts the jobs that wait or run.
@@ -77,7 +79,7 @@ func (g *Gate) HasRoom(from netip.Addr) bool {
 	if s := g.bySource[sourceOf(from)]; s != nil {
 		held = len(s.jobs)
 	}
-	return held < MaxStrangers-g.strangerCount
+	return !g.overflows.Full(bound.Jobs, held, MaxStrangers-g.strangerCount)
 }
 
 // Stranger queues the answer to a message 1, for which HasRoom has said yes.
@@ -96,7 +98,7 @@ func (g *Gate) Stranger(from netip.Addr, job Job) {
 
 // Lane queues work of so many key operations on a lane handshake, or reports that there is no room.
 func (g *Gate) Lane(cost int, job Job) bool {
-	if len(g.lanes) >= MaxLanes {
+	if g.overflows.Full(bound.Jobs, len(g.lanes), MaxLanes) {
 		return false
 	}
 	g.lanes.push(laneJob{job, cost})

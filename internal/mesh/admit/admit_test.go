@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/bound"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mono"
 )
@@ -19,7 +20,7 @@ type bench struct {
 
 func newBench() *bench {
 	b := &bench{}
-	b.Gate = admit.New(1, func(j admit.Job) { b.started = append(b.started, j) })
+	b.Gate = admit.New(1, func(j admit.Job) { b.started = append(b.started, j) }, new(bound.Counts))
 	b.Own(b.job(""))
 	return b
 }
@@ -98,7 +99,7 @@ func TestOneSourceGetsHalfTheRoom(t *testing.T) {
 
 func TestLanesArePacedAndBasesAreNot(t *testing.T) {
 	var jobs []admit.Job
-	g, now, done := admit.New(8, func(j admit.Job) { jobs = append(jobs, j) }), mono.Start, 0
+	g, now, done := admit.New(8, func(j admit.Job) { jobs = append(jobs, j) }, new(bound.Counts)), mono.Start, 0
 	job := func() func(mono.Time) { return func(mono.Time) { done++ } }
 	work := func() {
 		for ; len(jobs) > 0; jobs = jobs[1:] {

@@ -1,0 +1,195 @@
+package mesh
+
+import (
+	"container/list"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/bound"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Nebula keeps a relay entry for as long as its hop, and has no message that ends one. So that ours can
+// end sooner, an entry that is made again gets the index that it had, and revive makes one again
+// when Nebula uses it without asking. See journal/bounded-tables.md.
+
+const (
+	maxRelays       = 1 << 18
+	maxRelaysPerHop = 4096
+	// relayIdle is how long an entry counts as busy after its last frame.
+	relayIdle = 5 * time.Second
+	// relayLinger is how often an entry at either end of a pair is checked for a tunnel that could use it.
+	relayLinger = 15 * time.Second
+	// evictionSample is how many entries of a full table are compared, to evict the one idle longest.
+	evictionSample = 8
+)
+
+// relayHop is the relay entries of one tunnel.
+type relayHop struct {
+	byFar map[netip.Addr]*relayEntry
+	order list.List // of *relayEntry, next to be considered for eviction first
+	// salt is random, and makes the hop's indexes unpredictable. It is 0 until the first entry.
+	salt uint64
+}
+
+// relayEntry is one hop's half of a relayed pair.
+type relayEntry struct {
+	link *plane.Relay
+	hop  *tunnel
+	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
+	far           netip.Addr
+	local, remote wire.Index
+	// middle says that this host is the relay, and other is then the opposite hop's entry.
+	middle bool
+	other  *relayEntry
+	form   wire.AddrForm
+	asked  mono.Time
+	// timer repeats a request in the middle, and checks for disuse at an end.
+	timer         *timer.Timer
+	inHop, inHost *list.Element
+}
+
+func (h *relayHop) indexFor(far netip.Addr) wire.Index {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, h.salt), far.AsSlice()...))
+	return wire.Index(binary.BigEndian.Uint32(sum[:]))
+}
+
+func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.link.LastUsed()) }
+
+func (t *tunnel) relaysBusy(now mono.Time) bool {
+	for _, e := range t.relays.byFar {
+		if now.Sub(e.link.LastUsed()) < relayIdle {
+			return true
+		}
+	}
+	return false
+}
+
+// entry returns hop's entry for far, or nil if there is no room or it has the other role.
+func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) *relayEntry {
+	h := &hop.relays
+	if e := h.byFar[far]; e != nil {
+		if e.middle != middle {
+			return nil
+		}
+		e.asked = now
+		return e
+	}
+	if !r.makeRoom(&h.order, maxRelaysPerHop, now) || !r.makeRoom(&r.order, maxRelays, now) {
+		return nil
+	}
+	if h.salt == 0 {
+		h.salt = r.rand.Uint64()|1
+	}
+	index := h.indexFor(far)
+	if !r.plane.RelayIndexFree(index) {
+		index = r.freeIndex(r.plane.RelayIndexFree)
+	}
+	return r.add(hop, far, middle, index, now)
+}
+
+// add makes an entry with the given local index, or returns nil if that is taken.
+func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index, now mono.Time) *relayEntry {
+	h := &hop.relays
+	if h.byFar == nil {
+		h.byFar = map[netip.Addr]*relayEntry{}
+	}
+	link, err := r.plane.AddRelay(hop.Tunnel, index)
+	if err != nil {
+		return nil
+	}
+	e := &relayEntry{link: link, hop: hop, far: far, local: index, middle: middle, asked: now}
+	h.byFar[far], r.byLink[link], r.byIndex[index] = e, e, e
+	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
+	if middle {
+		link.ForwardTo(nil)
+	} else {
+		e.timer = r.timers.New(func(now mono.Time) { r.expire(e, now) })
+		r.expire(e, now)
+	}
+	return e
+}
+
+func (r *relays) holds(e *relayEntry) bool { return e != nil && r.byLink[e.link] == e }
+
+// expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
+func (r *relays) expire(e *relayEntry, now mono.Time) {
+	if now.Sub(e.lastUsed()) < relayIdle || len(r.roster.table.tunnelsTo(e.far)) > 0 {
+		e.timer.Set(onGrid(now.Add(relayLinger)))
+	} else {
+		r.remove(e, now)
+	}
+}
+
+// makeRoom reports whether a list of entries can take one more. From a full one it evicts an entry that is not busy.
+func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
+	if !r.plane.Overflows.Full(bound.Relays, order.Len(), limit) {
+		return true
+	}
+	victim := order.Front().Value.(*relayEntry)
+	for range evictionSample {
+		if e := order.Front().Value.(*relayEntry); e.lastUsed() < victim.lastUsed() {
+			victim = e
+		}
+		order.MoveToBack(order.Front())
+	}
+	if now.Sub(victim.lastUsed()) < relayIdle && (victim.middle || len(r.riders(victim)) > 0) {
+		return false
+	}
+	for _, t := range r.riders(victim) {
+		r.roster.close(t, "the relay table is full", now)
+	}
+	r.remove(victim, now)
+	return true
+}
+
+// remove ends an entry, the other half of its pair, and the tunnels that had no other way.
+func (r *relays) remove(e *relayEntry, now mono.Time) {
+	e.timer.Stop()
+	delete(e.hop.relays.byFar, e.far)
+	delete(r.byLink, e.link)
+	delete(r.byIndex, e.local)
+	e.hop.relays.order.Remove(e.inHop)
+	r.order.Remove(e.inHost)
+	r.plane.RemoveRelay(e.link)
+	if !e.middle && !slices.Contains(r.lapsed, e.hop) {
+		r.lapsed = append(r.lapsed, e.hop)
+	}
+	other := e.other
+	if e.other = nil; other != nil && other.other == e {
+		r.remove(other, now)
+	}
+	for _, t := range r.riders(e) {
+		r.roster.remove(t, "its relay is gone", now)
+	}
+}
+
+// forget removes the entries of a hop that has ended.
+func (r *relays) forget(hop *tunnel, now mono.Time) {
+	for order := &hop.relays.order; order.Len() > 0; {
+		r.remove(order.Front().Value.(*relayEntry), now)
+	}
+	r.lapsed = without(r.lapsed, hop)
+}
+
+// revive takes a message 1 that came in a frame with an unknown index. If that is the index that
+// one of the sender's addresses had, it asks the relay for the entry again. The sender's next retry then arrives.
+func (r *relays) revive(index wire.Index, from plane.Path, message1 []byte, now mono.Time) {
+	for _, hop := range r.lapsed {
+		if hop.Path().Addr.Addr() != from.Addr.Addr() {
+			continue
+		}
+		for _, network := range r.host.ClaimedNetworks(message1) {
+			if hop.relays.indexFor(network.Addr()) == index {
+				r.requestOn(hop, network.Addr(), now)
+				return
+			}
+		}
+	}
+}
