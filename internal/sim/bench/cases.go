@@ -27,6 +27,7 @@ type Figure struct {
 // Scenario returns the case's scenario for a seed. An empty algorithm leaves the choice to the case.
 func (c *Case) Scenario(seed uint64, algorithm tcp.Algorithm) *Scenario {
 	s := c.draw(rand.New(rand.NewPCG(seed, forScenario<<32)))
+	s.Paths = slices.Clone(s.Paths)
 	if algorithm != "" {
 		s.Algorithm = algorithm
 	} else if s.Algorithm == "" {
