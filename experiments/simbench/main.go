@@ -40,7 +40,7 @@ func command() *cobra.Command {
 	var help strings.Builder
 	help.WriteString("Cases, or all:\n")
 	for _, c := range bench.Cases {
-		fmt.Fprintf(&help, "  %-9s %s\n", c.Name, c.About)
+		fmt.Fprintf(&help, "  %-10s %s\n", c.Name, c.About)
 	}
 	cmd := &cobra.Command{
 		Use: "simbench CASE...", Long: help.String(), Args: cobra.MinimumNArgs(1), SilenceUsage: true,

@@ -40,9 +40,10 @@ func (c *Case) Scenario(seed uint64, algorithm tcp.Algorithm) *Scenario {
 }
 
 var (
-	lossFigure = Figure{"% lost", func(o, _ *Outcome) float64 { return 100 * o.Loss }}
-	callFigure = Figure{"p90 ms", func(o, _ *Outcome) float64 { return millis(o.CallTime) }}
-	fillFigure = Figure{"ms to 80%", func(o, ideal *Outcome) float64 {
+	lossFigure  = Figure{"% lost", func(o, _ *Outcome) float64 { return 100 * o.Loss }}
+	stallFigure = Figure{"ms stalled", func(o, _ *Outcome) float64 { return millis(o.Stall) }}
+	callFigure  = Figure{"p90 ms", func(o, _ *Outcome) float64 { return millis(o.CallTime) }}
+	fillFigure  = Figure{"ms to 80%", func(o, ideal *Outcome) float64 {
 		const window = 20 * ms
 		return millis(o.reaches(0.8*ideal.Goodput, 0, window) + window)
 	}}
@@ -90,8 +91,8 @@ var Cases = []Case{
 	{"calls", "4 flows of calls beside 6 transfers on 8 x 100 Mbit/s, round trip 1 ms, 20 ms queues", callFigure, fixed(Scenario{
 		Paths: equal(8, 100, ms, 20*ms), Transfers: 6, Calls: 4,
 	})},
-	{"settling", "the same with 8 transfers, for 10 s after the first 3", settleFigure, fixed(Scenario{
-		Paths: equal(8, 100, ms, 20*ms), Transfers: 8, Calls: 4, From: 3 * second, End: 13 * second,
+	{"settling", "the same for 10 s after the first 3", settleFigure, fixed(Scenario{
+		Paths: equal(8, 100, ms, 20*ms), Transfers: 6, Calls: 4, From: 3 * second, End: 13 * second,
 	})},
 	{"fairness", "20 transfers that start 100 ms apart on 8 x 100 Mbit/s, round trip 5 ms", starvedFigure, fixed(Scenario{
 		Paths: metro(), Transfers: 20, Stagger: 100 * ms,
@@ -112,6 +113,26 @@ var Cases = []Case{
 	{"unequal", "6 transfers on 8 paths of 25 to 200 Mbit/s, round trip 5 ms", Figure{}, fixed(Scenario{
 		Paths: edited(metro(), func(i int, p *Path) { p.Rate = 25 * mbit * float64(i+1) }), Transfers: 6,
 	})},
+	{"dead", "8 UDP flows of 1,000 datagrams a second, round trip 1 ms; after 2 s the path of one dies", stallFigure, faulty(ms, die, false)},
+	{"dead-stock", "the same to a host that plays Nebula", stallFigure, faulty(ms, die, true)},
+	{"flap", "as dead at 25 ms, but the path is down for 30 to 100 ms and up for 50 to 200; loss from 3 s later", lossFigure, faulty(25*ms, flap, false)},
+	{"flap-stock", "the same to a host that plays Nebula", lossFigure, faulty(25*ms, flap, true)},
+}
+
+func faulty(roundTrip time.Duration, fault func(*sim.World, *sim.Link), stock bool) func(*rand.Rand) Scenario {
+	return fixed(Scenario{
+		Paths: equal(8, 100, roundTrip, 12*ms), Streams: 8, StreamRate: 1000, Fault: fault, Stock: stock, From: faultAt + 3*second, End: 12 * second,
+	})
+}
+
+func die(_ *sim.World, l *sim.Link) { l.Dead = true }
+
+func flap(w *sim.World, l *sim.Link) {
+	least, most := 50*ms, 200*ms
+	if l.Dead = !l.Dead; l.Dead {
+		least, most = 30*ms, 100*ms
+	}
+	w.After(least+time.Duration(w.Rand.Int64N(int64(most-least))), func() { flap(w, l) })
 }
 
 // streamBits is what a link counts for one datagram of a stream in a tunnel.

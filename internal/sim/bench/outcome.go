@@ -18,6 +18,8 @@ type Outcome struct {
 	Goodput float64
 	// Loss is the share of the UDP streams' datagrams that never came.
 	Loss float64
+	// Stall is the longest that a stream went without a delivery, over the whole run.
+	Stall time.Duration
 	// CallTime is the 90th percentile of the round trips of the worst flow of calls.
 	CallTime time.Duration
 	// Moves counts the lanes' moves over the whole run, and LateMoves those after From.
@@ -113,6 +115,9 @@ func (t *trial) measure(out io.Writer) *Outcome {
 			c.Times = []time.Duration{t.End - t.From}
 		}
 		o.CallTime = max(o.CallTime, Quantile(c.Times, 0.9))
+	}
+	for _, f := range t.streams {
+		o.Stall = max(o.Stall, f.Stall())
 	}
 	if len(t.streams) > 0 {
 		sentNow, lostNow := t.streamTotals()

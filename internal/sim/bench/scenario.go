@@ -34,9 +34,15 @@ type Scenario struct {
 	Freeze time.Duration
 	// Rehash, if set, is when the routes change.
 	Rehash time.Duration
+	// Fault, if set, befalls the path of the first stream at faultAt. The ideal is spared.
+	Fault func(*sim.World, *sim.Link)
+	// Stock makes the receivers play Nebula.
+	Stock bool
 	// Goodput and most figures are measured from From until the End.
 	From, End time.Duration
 }
+
+const faultAt = 2 * second
 
 // Start is the state of the tunnels when the traffic begins.
 type Start uint8

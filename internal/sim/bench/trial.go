@@ -89,6 +89,7 @@ func (t *trial) build() {
 	}
 	t.senders, t.receivers = add("a", t.Senders, t.near), add("b", t.Receivers, t.far)
 	t.eachPair(func(a, b *sim.Host) {
+		b.Stock = t.Stock
 		a.Knows(b)
 		b.Knows(a)
 	})
@@ -155,6 +156,9 @@ func (t *trial) disturb() {
 	}
 	if t.Rehash > 0 {
 		t.After(t.Rehash, t.Net.Rehash)
+	}
+	if t.Fault != nil && t.subject != Ideal {
+		t.After(faultAt, func() { t.Fault(t.World, &t.Net.Links[t.streams[0].Link]) })
 	}
 }
 
