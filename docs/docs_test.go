@@ -80,6 +80,9 @@ func TestNamedTestsExist(t *testing.T) {
 		}
 	}
 	for name, page := range read(t, ".md") {
+		if strings.HasPrefix(name, "journal/") { // which also records designs that have gone, with their tests
+			continue
+		}
 		for _, test := range testName.FindAllString(page, -1) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which no test file has", name, test)
