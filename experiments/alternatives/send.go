@@ -36,7 +36,7 @@ func (p *payload) sent() mono.Time { return mono.Time(binary.BigEndian.Uint64(p[
 
 // send is one sending thread. It offers its share of the rate, and returns how many datagrams that made.
 func (t *trial) send(thread int) (sent uint64) {
-	s, writer := t.sessions[thread], udp.NewWriter()
+	s, writer := t.sessions[thread], t.ports[0].NewWriter()
 	var n nonce
 	var p payload
 	var sealed [paths][]byte
@@ -69,7 +69,7 @@ func (t *trial) send(thread int) (sent uint64) {
 				trains = append(trains, udp.Train{Data: b[:trainLen*datagramLen], Segment: datagramLen})
 			}
 			if len(trains) > 0 {
-				writer.Write(t.routes[path].out, t.routes[path].to, trains) // what it drops shows as lost
+				writer.Write(t.routes[path].out, trains) // what it drops shows as lost
 			}
 			sealed[path] = sealed[path][:0]
 		}

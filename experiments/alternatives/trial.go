@@ -35,8 +35,8 @@ type trial struct {
 
 // route is a port pair that the router hashes onto one path.
 type route struct {
-	out, in *udp.Socket
-	to      netip.AddrPort
+	out udp.Route
+	in  *udp.Socket
 }
 
 type result struct {
@@ -100,7 +100,11 @@ func (t *trial) connect(l *lab.Lab) error {
 		if slot < 0 {
 			return fmt.Errorf("no source port reaches path %d", path)
 		}
-		t.routes[path] = route{out: out.Sender(slot, 0), in: in.Sockets()[0], to: to}
+		t.routes[path] = route{out: udp.Route{Slot: slot, To: to}, in: in.Sockets()[0]}
+		// A sending socket is opened at its first use, which must be inside the host.
+		if err := a.Do(func() error { out.NewWriter().Write(t.routes[path].out, nil); return nil }); err != nil {
+			return err
+		}
 	}
 	return nil
 }

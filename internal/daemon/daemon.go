@@ -86,7 +86,7 @@ func Run(ctx context.Context, opts Options) error {
 		return first.file.Locate(fmt.Errorf("control.socket: %w", err))
 	}
 	defer socket.Close()
-	edge, err := openEdge(ctx, cfg, id)
+	edge, err := openEdge(ctx, cfg, id, log.Logger)
 	if err != nil {
 		return first.file.Locate(err)
 	}
@@ -144,7 +144,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 		Device:    edge.device != nil,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
-		NewIO:     pump.NewIO(edge.device, edge.ports),
+		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),
 		Notify:    p.control.inbox.post,
 		Alarm:     edge.planeAlarm.ringBy,
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -36,7 +37,7 @@ type edge struct {
 }
 
 // openEdge's errors begin with the key to look at.
-func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edge, err error) {
+func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *slog.Logger) (_ *edge, err error) {
 	e := new(edge)
 	defer func() {
 		if err != nil {
@@ -60,6 +61,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity) (_ *edg
 		WriteBuffer: cfg.Listen.WriteBuffer,
 		GSO:         cfg.Listen.GSO,
 		GRO:         cfg.Listen.GRO,
+		Log:         log,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen.port: %w", err)
@@ -163,7 +165,7 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 func (e *edge) addDrops(drops map[string]uint64, self procfs.Proc) {
 	var sockets, device uint64
 	for _, s := range e.ports.Sockets() {
-		sockets += s.Drops().Receive
+		sockets += uint64(s.Drops())
 	}
 	// Unlike netlink, this file takes no lock that the rest of the machine contends for.
 	if links, err := self.NetDev(); err == nil {

@@ -119,6 +119,9 @@ func New(cfg Config) *Plane {
 	return p
 }
 
+// NewIO returns a way out for one more thread.
+func (p *Plane) NewIO() IO { return p.cfg.NewIO() }
+
 // SetRoutes puts a new routing table in force.
 func (p *Plane) SetRoutes(t *route.Table) {
 	p.routes.Store(t)

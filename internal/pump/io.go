@@ -2,51 +2,97 @@ package pump
 
 import (
 	"errors"
+	"log/slog"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"laneway/internal/mono"
+	"laneway/internal/offload"
 	"laneway/internal/plane"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
+	"laneway/internal/wire"
 )
+
+// maxRefusals is how many writes with one offload must fail in a row before it is
+// given up. Fewer could be a peer's odd packets.
+const maxRefusals = 8
 
 var errNoDevice = errors.New("tun.disabled is set")
 
 // NewIO returns the maker of each thread's way to the sockets and the device, which may be nil.
-func NewIO(dev *tun.Device, ports *udp.Ports) func() plane.IO {
+func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO {
 	var made atomic.Uint32
-	return func() plane.IO { return newIO(dev, ports, int(made.Add(1))) }
+	refusals := new([offload.NumKinds]atomic.Int32)
+	if dev != nil {
+		f := dev.Features()
+		for kind, on := range map[offload.Kind]bool{offload.Checksum: f.TSO || f.USO, offload.TSO: f.TSO, offload.USO: f.USO} {
+			if !on {
+				refusals[kind].Store(maxRefusals)
+			}
+		}
+	}
+	return func() plane.IO {
+		io := &kernelIO{writer: ports.NewWriter(), refusals: refusals, log: log}
+		if dev != nil {
+			io.queue = dev.Queues()[int(made.Add(1))%len(dev.Queues())]
+		}
+		return io
+	}
 }
 
 type kernelIO struct {
-	ports  *udp.Ports
 	writer *udp.Writer
 	trains []udp.Train
+
 	// queue is only a descriptor to write through. Threads use different ones so as not to share its reference count.
-	queue *tun.Queue
+	queue    *tun.Queue
+	refusals *[offload.NumKinds]atomic.Int32 // shared by all threads
+	splitter offload.Splitter
+	log      *slog.Logger
 }
 
-func newIO(dev *tun.Device, ports *udp.Ports, n int) *kernelIO {
-	io := &kernelIO{ports: ports, writer: udp.NewWriter()}
-	if dev != nil {
-		io.queue = dev.Queues()[n%len(dev.Queues())]
-	}
-	return io
-}
-
+// Send lets only Nebula's datagrams be fragmented. Lanes fit theirs to the path.
 func (io *kernelIO) Send(path plane.Path, trains []plane.Train) int {
+	if len(trains) == 0 {
+		return 0
+	}
 	io.trains = io.trains[:0]
 	for _, t := range trains {
 		io.trains = append(io.trains, udp.Train(t))
 	}
-	return io.writer.Write(io.ports.Sender(path.Port, uint32(path.Addr.Port())), path.Addr, io.trains)
+	defer clear(io.trains)
+	route := udp.Route{Slot: path.Port, Local: path.Local, To: path.Addr}
+	if first := trains[0].Data; len(first) >= wire.HeaderLen {
+		h, _ := wire.ParseHeader(first) // we made it
+		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
+	}
+	return io.writer.Write(route, io.trains)
 }
 
+// Deliver does the work of any offload that is switched off, or that the kernel refuses.
 func (io *kernelIO) Deliver(parts [][]byte) error {
 	if io.queue == nil {
 		return errNoDevice
 	}
-	return io.queue.Write(parts)
+	kind := offload.KindOf(parts[0])
+	refusals := &io.refusals[kind]
+	refused := refusals.Load()
+	if refused >= maxRefusals {
+		return io.splitter.Split(parts, io.queue.Write)
+	}
+	err := io.queue.Write(parts)
+	if kind == offload.None || !errors.Is(err, unix.EINVAL) {
+		if refused > 0 && err == nil {
+			refusals.CompareAndSwap(refused, 0)
+		}
+		return err
+	}
+	if err = io.splitter.Split(parts, io.queue.Write); err == nil && refusals.Add(1) == maxRefusals {
+		io.log.Warn("The kernel refuses an offload in writes to the device, so they go without it, which is slower", "offload", kind)
+	}
+	return err
 }
 
 func (*kernelIO) Now() mono.Time { return mono.Now() }

@@ -51,7 +51,6 @@ type pump struct {
 	stopped atomic.Bool
 	// running counts the threads that are moving packets at this moment.
 	running atomic.Int32
-	made    atomic.Int32 // counts batches and workers, to share out the TUN descriptors
 }
 
 // Run moves packets until ctx ends or the device fails. The device may be nil.
@@ -99,4 +98,4 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 	return context.Cause(inner)
 }
 
-func (pm *pump) newIO() plane.IO { return newIO(pm.dev, pm.ports, int(pm.made.Add(1))) }
+func (pm *pump) newIO() plane.IO { return pm.plane.NewIO() }

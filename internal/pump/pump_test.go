@@ -22,7 +22,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	defer ports.Close()
 	events := make(chan plane.Event, 1024)
-	p := plane.New(plane.Config{NewIO: NewIO(nil, ports), Alarm: func(mono.Time) {}, Notify: func(e plane.Event) bool {
+	p := plane.New(plane.Config{NewIO: NewIO(nil, ports, nil), Alarm: func(mono.Time) {}, Notify: func(e plane.Event) bool {
 		if e.Kind == plane.EventMessage {
 			events <- e
 		}

@@ -8,9 +8,14 @@
 package udp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -52,6 +57,8 @@ type Options struct {
 	Mark uint32
 	// GSO and GRO allow the offloads, where the kernel has them.
 	GSO, GRO bool
+	// Log gets one line for each thing that the kernel refuses.
+	Log *slog.Logger
 }
 
 // Features reports what the sockets can do now.
@@ -65,27 +72,25 @@ type Features struct {
 	ReadBuffer, WriteBuffer int
 }
 
-// Ports is every socket of one daemon. The set is fixed from Listen to Close,
+// Ports is every socket of one daemon. The receiving ones are fixed from Listen to Close,
 // and all methods but Close are safe from any thread.
 type Ports struct {
 	sockets   []*Socket // Data sockets, Control, Handshake, Punch, then the pool
 	receivers int
 	numbers   []uint16
-	gso, gro  offload
+	host      netip.Addr
+	zone      int // the index of host's interface, if it names one
+	outlets   outlets
+	features  Features
+
+	log                       *slog.Logger
+	warnedOutlet, warnedSplit atomic.Bool
 }
 
-// offload is a switch that starts on and can only go off.
-type offload struct{ whyOff atomic.Pointer[string] }
-
-func (o *offload) on() bool { return o.whyOff.Load() == nil }
-
-func (o *offload) turnOff(why string) { o.whyOff.CompareAndSwap(nil, &why) }
-
-func (o *offload) state() (on bool, whyOff string) {
-	if why := o.whyOff.Load(); why != nil {
-		return false, *why
+func (p *Ports) warnOnce(warned *atomic.Bool, what string, err error) {
+	if !warned.Swap(true) {
+		p.log.Warn(what, "error", err)
 	}
-	return true, ""
 }
 
 // Listen binds the listen port and the pool. If any other socket holds the
@@ -98,7 +103,7 @@ func Listen(opts Options) (*Ports, error) {
 		return nil, fmt.Errorf("%d receivers: want 1 to %d", opts.Receivers, MaxReceivers)
 	}
 	opts.Host = opts.Host.Unmap()
-	p := &Ports{receivers: opts.Receivers}
+	p := &Ports{receivers: opts.Receivers, host: opts.Host, log: cmp.Or(opts.Log, slog.New(slog.DiscardHandler))}
 	if err := p.open(opts); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -106,35 +111,51 @@ func Listen(opts Options) (*Ports, error) {
 }
 
 func (p *Ports) open(opts Options) error {
+	if zone := opts.Host.Zone(); zone != "" {
+		link, err := net.InterfaceByName(zone)
+		if err != nil {
+			return fmt.Errorf("zone %q: %w", zone, err)
+		}
+		p.zone = link.Index
+	}
 	if err := p.bindGroup(opts.Host, opts.Port, opts.Lighthouse); err != nil {
 		return fmt.Errorf("listen on %s: %w", netip.AddrPortFrom(opts.Host, opts.Port), err)
 	}
 	if err := p.bindPool(opts); err != nil {
 		return fmt.Errorf("bind lane ports on %s: %w", opts.Host, err)
 	}
+	p.outlets.seed = maphash.MakeSeed()
+	p.outlets.table = make([][2][2]atomic.Pointer[outlet], listenOutlets+len(p.numbers)-1)
 	p.startOffloads(opts)
 	if err := p.SetBuffers(opts.ReadBuffer, opts.WriteBuffer); err != nil {
-		return err
+		p.log.Warn("Running with the kernel's socket buffers", "error", err)
+	}
+	if err := p.askForControl(); err != nil {
+		p.log.Warn("The kernel will not give the time or address of each arrival", "error", err)
 	}
 	return p.SetMark(opts.Mark)
 }
 
 func (p *Ports) startOffloads(opts Options) {
-	const switchedOff = "switched off in the config"
-	if !opts.GSO {
-		p.gso.turnOff(switchedOff)
-	} else if _, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_UDP, unix.UDP_SEGMENT); err != nil {
-		// Such a kernel would ignore the segment size and send one huge datagram.
-		p.gso.turnOff("the kernel refused UDP_SEGMENT: " + err.Error())
+	start := func(name string, wanted bool, refusal error) (on bool, whyOff string) {
+		if !wanted {
+			return false, "switched off in the config"
+		} else if refusal != nil {
+			return false, "the kernel refused " + name + ": " + refusal.Error()
+		}
+		return true, ""
 	}
-	if !opts.GRO {
-		p.gro.turnOff(switchedOff)
-	} else if err := p.setAll(unix.SOL_UDP, unix.UDP_GRO, 1); err != nil {
-		p.gro.turnOff("the kernel refused UDP_GRO: " + err.Error())
+	// A kernel that lacks this option would ignore the segment size and send one huge datagram.
+	_, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	f, gro := &p.features, 0
+	f.GSO, f.WhyNoGSO = start("UDP_SEGMENT", opts.GSO, err)
+	if opts.GRO {
+		gro = 1
 	}
+	f.GRO, f.WhyNoGRO = start("UDP_GRO", opts.GRO, p.setAll(unix.SOL_UDP, unix.UDP_GRO, gro))
 }
 
-// Sockets lists every socket: the Data sockets in receiver order, Control,
+// Sockets lists every receiving socket: the Data sockets in receiver order, Control,
 // Handshake, Punch, then the pool in slot order. The caller must not change the slice.
 func (p *Ports) Sockets() []*Socket { return p.sockets }
 
@@ -142,22 +163,18 @@ func (p *Ports) Sockets() []*Socket { return p.sockets }
 // are the pool. The caller must not change the slice.
 func (p *Ports) Numbers() []uint16 { return p.numbers }
 
-// Sender returns a socket that sends from the slot's port. Slot 0 has several,
-// and spread picks one, so that threads need not share a send buffer.
-func (p *Ports) Sender(slot int, spread uint32) *Socket {
+// receiver returns the first socket of a slot's port.
+func (p *Ports) receiver(slot int) *Socket {
 	if slot == 0 {
-		return p.sockets[spread%uint32(p.receivers)]
+		return p.sockets[0]
 	}
 	return p.sockets[p.receivers+2+slot]
 }
 
 // Features reports the offloads and buffer sizes in force.
 func (p *Ports) Features() Features {
-	var f Features
-	f.GSO, f.WhyNoGSO = p.gso.state()
-	f.GRO, f.WhyNoGRO = p.gro.state()
 	// The kernel doubles a request to cover its own bookkeeping.
-	mem := p.sockets[0].memInfo()
+	f, mem := p.features, p.sockets[0].memInfo()
 	f.ReadBuffer = int(mem[unix.SK_MEMINFO_RCVBUF] / 2)
 	f.WriteBuffer = int(mem[unix.SK_MEMINFO_SNDBUF] / 2)
 	return f
@@ -165,45 +182,60 @@ func (p *Ports) Features() Features {
 
 // SetBuffers sizes every socket's buffers, to no less than MinBuffer.
 func (p *Ports) SetBuffers(read, write int) error {
-	if err := p.setBuffer(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, read); err != nil {
-		return fmt.Errorf("set read buffer: %w", err)
-	}
-	if err := p.setBuffer(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, write); err != nil {
-		return fmt.Errorf("set write buffer: %w", err)
+	p.outlets.mu.Lock()
+	defer p.outlets.mu.Unlock()
+	p.outlets.writeBuffer = write
+	for _, fd := range p.descriptors() {
+		if err := setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, read); err != nil {
+			return fmt.Errorf("set read buffer: %w", err)
+		}
+		if err := setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, write); err != nil {
+			return fmt.Errorf("set write buffer: %w", err)
+		}
 	}
 	return nil
 }
 
-func (p *Ports) setBuffer(forced, plain, size int) error {
+func setBuffer(fd, forced, plain, size int) error {
 	const kernelMax = 1<<30 - 1
 	size = min(max(size, MinBuffer), kernelMax)
-	err := p.setAll(unix.SOL_SOCKET, forced, size)
+	err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, forced, size)
 	if errors.Is(err, unix.EPERM) {
-		return p.setAll(unix.SOL_SOCKET, plain, size)
+		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, plain, size)
 	}
 	return err
 }
 
 // SetMark sets the firewall mark of every datagram sent; 0 clears it.
 func (p *Ports) SetMark(mark uint32) error {
+	p.outlets.mu.Lock()
+	defer p.outlets.mu.Unlock()
 	// Even setting 0 needs a privilege, which a host with no mark may lack.
-	old, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_SOCKET, unix.SO_MARK)
-	if err == nil && uint32(old) == mark {
-		return nil
+	if old, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_SOCKET, unix.SO_MARK); err != nil || uint32(old) != mark {
+		if err := p.setAll(unix.SOL_SOCKET, unix.SO_MARK, int(mark)); err != nil {
+			return fmt.Errorf("set socket mark %d (needs CAP_NET_ADMIN): %w", mark, err)
+		}
 	}
-	if err := p.setAll(unix.SOL_SOCKET, unix.SO_MARK, int(mark)); err != nil {
-		return fmt.Errorf("set socket mark %d (needs CAP_NET_ADMIN): %w", mark, err)
-	}
+	p.outlets.mark = mark
 	return nil
 }
 
 func (p *Ports) setAll(level, option, value int) error {
-	for _, s := range p.sockets {
-		if err := unix.SetsockoptInt(s.fd, level, option, value); err != nil {
+	for _, fd := range p.descriptors() {
+		if err := unix.SetsockoptInt(fd, level, option, value); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// descriptors lists the sockets' and the outlets', which must be locked or not yet in use.
+func (p *Ports) descriptors() []int {
+	fds := slices.Clone(p.outlets.open)
+	for _, s := range p.sockets {
+		fds = append(fds, s.fd)
+	}
+	return fds
 }
 
 // Close closes every socket. The threads that use them must have stopped,
@@ -213,5 +245,9 @@ func (p *Ports) Close() error {
 	for _, s := range p.sockets {
 		errs = append(errs, s.close())
 	}
+	for _, fd := range p.outlets.open {
+		errs = append(errs, unix.Close(fd))
+	}
+	p.outlets.open = nil
 	return errors.Join(errs...)
 }

@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"os"
 	"time"
@@ -18,8 +17,6 @@ const (
 	// slotStride staggers the slots. Exactly 64 KiB apart, the first bytes of
 	// every slot would compete for one set of the CPU's cache.
 	slotStride = SlotSize + 3*64
-	// maxAge is the longest wait in a socket that is believed. Beyond it, the wall clock has stepped.
-	maxAge = 10 * time.Second
 )
 
 // Message is one datagram, or several from one sender that GRO joined.
@@ -29,8 +26,13 @@ type Message struct {
 	// Segment is the length of each datagram in Data but the last, which may
 	// be shorter. It is 0 only for an empty datagram.
 	Segment int
-	// From is never an IPv4-mapped address.
+	// From is the sender, and To the address that it called. Neither is IPv4-mapped.
 	From netip.AddrPort
+	To   netip.Addr
+	// Link is the index of the interface that the message came in by.
+	Link int
+	// TOS is the IP header's byte of DSCP and ECN. GRO joins only datagrams that agree in it.
+	TOS uint8
 	// Stamp is when the kernel received the first datagram, or else when it was read.
 	Stamp mono.Time
 }
@@ -46,7 +48,7 @@ type Reader struct {
 
 type readSlot struct {
 	iov     unix.Iovec
-	control [64]byte // room for a GRO size and a timestamp; aligned by iov
+	control control
 	from    sockaddr
 }
 
@@ -68,7 +70,7 @@ func NewReader(slots int) *Reader {
 		slot, hdr := &r.slots[i], &r.headers[i].hdr
 		slot.iov.Base = &r.data[i*slotStride]
 		slot.iov.SetLen(SlotSize)
-		*hdr = unix.Msghdr{Name: &slot.from[0], Iov: &slot.iov, Iovlen: 1, Control: &slot.control[0]}
+		*hdr = unix.Msghdr{Name: &slot.from[0], Iov: &slot.iov, Iovlen: 1, Control: &slot.control.bytes()[0]}
 		r.rearm(i)
 	}
 	return r
@@ -78,7 +80,7 @@ func NewReader(slots int) *Reader {
 func (r *Reader) rearm(i int) {
 	hdr := &r.headers[i].hdr
 	hdr.Namelen = uint32(len(r.slots[i].from))
-	hdr.SetControllen(len(r.slots[i].control))
+	hdr.SetControllen(len(r.slots[i].control.bytes()))
 }
 
 // Read takes up to limit waiting messages in one system call. It never blocks:
@@ -101,26 +103,8 @@ func (r *Reader) Read(s *Socket, limit int) ([]Message, error) {
 		header, slot, m := &r.headers[i], &r.slots[i], &r.messages[i]
 		start, size := i*slotStride, int(header.len)
 		*m = Message{Data: r.data[start : start+size : start+SlotSize], Segment: size, From: slot.from.get(), Stamp: now}
-		m.readControl(slot.control[:header.hdr.Controllen], wall.UnixNano())
+		m.readControl(slot.control.bytes()[:header.hdr.Controllen], wall.UnixNano())
 		r.rearm(i)
 	}
 	return r.messages[:n], nil
-}
-
-// readControl takes the GRO size and the timestamp from control messages that
-// the kernel wrote. The kernel stamps by the wall clock, which read wall at m.Stamp.
-func (m *Message) readControl(control []byte, wall int64) {
-	for len(control) > unix.SizeofCmsghdr {
-		hdr := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-		body := control[unix.CmsgLen(0):hdr.Len]
-		switch {
-		case hdr.Level == unix.SOL_UDP && hdr.Type == unix.UDP_GRO:
-			m.Segment = int(binary.NativeEndian.Uint32(body))
-		case hdr.Level == unix.SOL_SOCKET && hdr.Type == unix.SCM_TIMESTAMPNS:
-			if age := time.Duration(wall - (*unix.Timespec)(unsafe.Pointer(&body[0])).Nano()); age > 0 && age < maxAge {
-				m.Stamp = m.Stamp.Add(-age)
-			}
-		}
-		control = control[min(unix.CmsgSpace(len(body)), len(control)):]
-	}
 }

@@ -3,9 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"fmt"
-	"net"
 	"net/netip"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,23 +26,12 @@ func (k Kind) String() string {
 	return [...]string{Data: "data", Control: "control", Handshake: "handshake", Punch: "punch", Pool: "pool"}[k]
 }
 
-// Socket is one bound, unconnected UDP socket. Any thread may use it.
+// Socket is one bound, unconnected UDP socket that receives. Any thread may use it.
 type Socket struct {
-	fd     int
-	slot   int
-	kind   Kind
-	ipv6   bool
-	gso    *offload // shared by all sockets of a Ports
-	unsent atomic.Uint64
-}
-
-// Drops counts what a socket has lost since it was opened.
-type Drops struct {
-	// Receive is the kernel's count of arrivals it discarded, nearly always
-	// for a full buffer. It wraps at 2^32.
-	Receive uint64
-	// Send counts the datagrams that a Writer could not send.
-	Send uint64
+	fd   int
+	slot int
+	kind Kind
+	ipv6 bool
 }
 
 // FD returns the descriptor, for polling.
@@ -56,10 +43,8 @@ func (s *Socket) Slot() int { return s.slot }
 // Kind says what arrives on the socket.
 func (s *Socket) Kind() Kind { return s.kind }
 
-// Drops reads the socket's loss counters.
-func (s *Socket) Drops() Drops {
-	return Drops{Receive: uint64(s.memInfo()[unix.SK_MEMINFO_DROPS]), Send: s.unsent.Load()}
-}
+// Drops is the kernel's count of the arrivals that it discarded, nearly always for a full buffer. It wraps.
+func (s *Socket) Drops() uint32 { return s.memInfo()[unix.SK_MEMINFO_DROPS] }
 
 // memInfo is all zeros for a closed socket, the only way the call can fail.
 func (s *Socket) memInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
@@ -72,17 +57,12 @@ func (s *Socket) memInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
 // bind opens a socket on addr and appends it to p. With join, it enters the
 // SO_REUSEPORT group already there.
 func (p *Ports) bind(addr netip.AddrPort, kind Kind, slot int, join bool) error {
-	s := &Socket{slot: slot, kind: kind, ipv6: addr.Addr().Is6(), gso: &p.gso}
-	family := unix.AF_INET
-	if s.ipv6 {
-		family = unix.AF_INET6
-	}
+	s := &Socket{slot: slot, kind: kind, ipv6: addr.Addr().Is6()}
 	var err error
-	s.fd, err = unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_UDP)
-	if err != nil {
+	if s.fd, err = openSocket(s.ipv6); err != nil {
 		return fmt.Errorf("open socket: %w", err)
 	}
-	if err := s.bind(addr, join); err != nil {
+	if err := s.bind(addr, p.zone, join); err != nil {
 		_ = s.close()
 		return err
 	}
@@ -90,15 +70,19 @@ func (p *Ports) bind(addr netip.AddrPort, kind Kind, slot int, join bool) error 
 	return nil
 }
 
-func (s *Socket) bind(addr netip.AddrPort, join bool) error {
+func openSocket(ipv6 bool) (int, error) {
+	family := unix.AF_INET
+	if ipv6 {
+		family = unix.AF_INET6
+	}
+	return unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_UDP)
+}
+
+func (s *Socket) bind(addr netip.AddrPort, zone int, join bool) error {
 	if join {
 		if err := s.allowSharing(); err != nil {
 			return err
 		}
-	}
-	// Arrivals are timed by the kernel, so a busy reader adds nothing to a path's delay.
-	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
-		return fmt.Errorf("set SO_TIMESTAMPNS: %w", err)
 	}
 	if !s.ipv6 {
 		return unix.Bind(s.fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())})
@@ -106,15 +90,7 @@ func (s *Socket) bind(addr netip.AddrPort, join bool) error {
 	if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
 		return fmt.Errorf("clear IPV6_V6ONLY: %w", err)
 	}
-	local := &unix.SockaddrInet6{Addr: addr.Addr().As16(), Port: int(addr.Port())}
-	if zone := addr.Addr().Zone(); zone != "" {
-		link, err := net.InterfaceByName(zone)
-		if err != nil {
-			return fmt.Errorf("zone %q: %w", zone, err)
-		}
-		local.ZoneId = uint32(link.Index)
-	}
-	return unix.Bind(s.fd, local)
+	return unix.Bind(s.fd, &unix.SockaddrInet6{Addr: addr.Addr().As16(), Port: int(addr.Port()), ZoneId: uint32(zone)})
 }
 
 func (s *Socket) allowSharing() error {
@@ -154,22 +130,18 @@ type mmsghdr struct {
 // and the port.
 type sockaddr [unix.SizeofSockaddrInet6]byte
 
-// set stores addr in the socket's own family and returns its length, or 0 if
-// that family cannot express it.
+// set stores addr in the socket's own family and returns its length.
 func (a *sockaddr) set(addr netip.AddrPort, ipv6 bool) uint32 {
 	*a = sockaddr{}
 	binary.BigEndian.PutUint16(a[2:], addr.Port())
-	switch ip := addr.Addr().Unmap(); {
-	case ipv6 && ip.IsValid():
+	if ipv6 {
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
-		*(*[16]byte)(a[8:]) = ip.As16()
+		*(*[16]byte)(a[8:]) = addr.Addr().As16()
 		return unix.SizeofSockaddrInet6
-	case ip.Is4():
-		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
-		*(*[4]byte)(a[4:]) = ip.As4()
-		return unix.SizeofSockaddrInet4
 	}
-	return 0
+	binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
+	*(*[4]byte)(a[4:]) = addr.Addr().As4()
+	return unix.SizeofSockaddrInet4
 }
 
 func (a *sockaddr) get() netip.AddrPort {

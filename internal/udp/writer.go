@@ -1,14 +1,23 @@
 package udp
 
 import (
+	"cmp"
+	"hash/maphash"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
 )
 
-// writeBatch is the most messages in one system call.
-const writeBatch = 128
+const (
+	// writeBatch is the most messages in one system call.
+	writeBatch = 64
+	// sourceLife is how long a Writer remembers a source address.
+	sourceLife = time.Second
+)
 
 // Train is datagrams laid end to end. Each is Segment bytes long but the last,
 // which may be shorter. A Segment of 0 makes Data one datagram.
@@ -24,28 +33,45 @@ func (t Train) datagrams() int {
 	return (len(t.Data) + t.Segment - 1) / t.Segment
 }
 
-// Writer holds the scratch space for batched writes. It belongs to one thread
-// and serves any number of sockets.
+// Route is where datagrams leave from and go to. Those with the same Slot, To and
+// DontFragment leave the host in the order of the calls that sent them.
+type Route struct {
+	// Slot is the index of the source port in Ports.Numbers.
+	Slot int
+	// Local is the source address, and Link the index of the interface. Zero leaves each to the kernel.
+	Local netip.Addr
+	Link  int
+	To    netip.AddrPort
+	// TOS is the IP header's byte of DSCP and ECN.
+	TOS uint8
+	// DontFragment has a datagram dropped where it does not fit, here or at a router.
+	DontFragment bool
+}
+
+// Writer holds the scratch space for batched writes. It belongs to one thread.
 type Writer struct {
+	ports   *Ports
 	headers [writeBatch]mmsghdr
 	slots   [writeBatch]writeSlot
+	route   Route
 	to      sockaddr
 	toLen   uint32
-	errno   unix.Errno
+	err     error
+	sources [16]source
 }
 
 type writeSlot struct {
 	iov     unix.Iovec
-	control segmentControl
+	control control
 	// from is where this message starts, so that a send can resume there.
 	from      cursor
 	datagrams int
 }
 
-// segmentControl is a UDP_SEGMENT control message.
-type segmentControl struct {
-	hdr  unix.Cmsghdr
-	size uint16
+// source is the kernel's choice of source address for an IPv6 destination.
+type source struct {
+	to, local netip.Addr
+	until     mono.Time
 }
 
 // cursor is a place in a list of trains.
@@ -55,73 +81,86 @@ type cursor struct {
 }
 
 // NewWriter returns a ready Writer.
-func NewWriter() *Writer {
-	w := new(Writer)
+func (p *Ports) NewWriter() *Writer {
+	w := &Writer{ports: p}
 	for i := range w.slots {
 		slot := &w.slots[i]
-		slot.control.hdr = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
-		slot.control.hdr.SetLen(unix.CmsgLen(int(unsafe.Sizeof(slot.control.size))))
-		w.headers[i].hdr = unix.Msghdr{
-			Name: &w.to[0], Iov: &slot.iov, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&slot.control)),
-		}
+		w.headers[i].hdr = unix.Msghdr{Name: &w.to[0], Iov: &slot.iov, Iovlen: 1, Control: &slot.control.bytes()[0]}
 	}
 	return w
 }
 
 // Write sends the trains in order and returns how many datagrams it dropped.
-// It never blocks: once the socket's buffer is full, it drops the rest.
-func (w *Writer) Write(s *Socket, to netip.AddrPort, trains []Train) (dropped int) {
-	w.errno = 0
-	if w.toLen = w.to.set(to, s.ipv6); w.toLen == 0 {
-		w.errno = unix.EAFNOSUPPORT
-		dropped = remaining(trains, cursor{})
-	} else {
-		dropped = w.send(s, trains)
-		w.release()
+// It never waits for room: once the socket's buffer is full, it drops the rest.
+func (w *Writer) Write(r Route, trains []Train) (dropped int) {
+	now := mono.Now()
+	if w.err = w.setRoute(r, now); w.err != nil {
+		return remaining(trains, cursor{})
 	}
-	if dropped > 0 {
-		s.unsent.Add(uint64(dropped))
-	}
-	return dropped
+	out := w.ports.outlet(&w.route)
+	w.toLen = w.to.set(w.route.To, out.ipv6)
+	defer w.release()
+	return w.send(out, trains, now)
 }
 
 // Err says why the last Write dropped datagrams, and is nil if it dropped none.
 // A full buffer is unix.EAGAIN.
-func (w *Writer) Err() error {
-	if w.errno == 0 {
-		return nil
+func (w *Writer) Err() error { return w.err }
+
+// setRoute completes r with a source address, where it needs one.
+func (w *Writer) setRoute(r Route, now mono.Time) error {
+	host, to := w.ports.host, r.To.Addr().Unmap()
+	if !to.IsValid() || to.Is4() != host.Is4() && host != netip.IPv6Unspecified() {
+		return unix.EAFNOSUPPORT
 	}
-	return w.errno
+	if r.To = netip.AddrPortFrom(to, r.To.Port()); !host.IsUnspecified() {
+		r.Local, r.Link = host, cmp.Or(r.Link, w.ports.zone)
+	} else if to.Is6() && !r.Local.IsValid() {
+		known := &w.sources[maphash.Comparable(w.ports.outlets.seed, to)%uint64(len(w.sources))]
+		if known.to != to || now >= known.until {
+			local, err := w.ports.outlets.source6(r.To)
+			if err != nil {
+				return err
+			}
+			*known = source{to, local, now.Add(sourceLife)}
+		}
+		r.Local = known.local
+	}
+	w.route = r
+	return nil
 }
 
-func (w *Writer) send(s *Socket, trains []Train) (dropped int) {
+func (w *Writer) send(out *outlet, trains []Train, now mono.Time) (dropped int) {
+	gso := w.ports.features.GSO
 	for at := (cursor{}); at.train < len(trains); {
 		var count int
-		count, at = w.fill(trains, at, s.gso.on())
+		count, at = w.fill(trains, at, gso)
 	batch:
 		// After a partial send, the next call starts with the message that
 		// failed, and so reports why.
 		for next := 0; next < count; {
-			sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
-				uintptr(unsafe.Pointer(&w.headers[next])), uintptr(count-next), 0, 0, 0)
+			sent, errno := out.sendmmsg(w.headers[next:count], now)
 			slot := &w.slots[next]
 			switch {
 			case errno == 0:
-				next += int(sent)
+				next += sent
 			case errno == unix.EAGAIN:
-				w.errno = errno
+				w.err = errno
 				return dropped + remaining(trains, slot.from)
 			case slot.datagrams > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
-				// EIO means the way out cannot segment at all. The others mean
-				// that this train's datagrams need fragmenting, which only
-				// single sends get.
+				// EIO means that this route cannot segment. The others mean that this
+				// train's datagrams need fragmenting, which only single sends get.
 				if errno == unix.EIO {
-					s.gso.turnOff("a segmented send failed with EIO: the device or an IPsec policy cannot carry it")
+					gso = false
+					w.ports.warnOnce(&w.ports.warnedSplit, "A route's device or IPsec policy cannot segment, so its datagrams go one at a time", errno)
 				}
 				at = cursor{train: slot.from.train, split: true}
 				break batch
 			default:
-				w.errno = errno
+				if errno == unix.EINVAL {
+					clear(w.sources[:]) // the source address may have been removed
+				}
+				w.err = errno
 				dropped += slot.datagrams
 				next++
 			}
@@ -150,11 +189,11 @@ func (w *Writer) fill(trains []Train, at cursor, gso bool) (count int, next curs
 		slot.iov.Base = unsafe.SliceData(data)
 		slot.iov.SetLen(len(data))
 		hdr.Namelen = w.toLen
-		hdr.SetControllen(0)
+		control := w.route.appendControl(slot.control.bytes()[:0])
 		if slot.datagrams > 1 {
-			slot.control.size = uint16(train.Segment)
-			hdr.SetControllen(int(unsafe.Sizeof(slot.control)))
+			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(train.Segment))
 		}
+		hdr.SetControllen(len(control))
 		if at.offset += len(data); at.offset == len(train.Data) {
 			at = cursor{train: at.train + 1}
 		}

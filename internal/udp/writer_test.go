@@ -3,6 +3,7 @@ package udp
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -94,8 +95,8 @@ func TestTrainsArriveWholeAndInOrder(t *testing.T) {
 				segment := 1 + random.IntN(2000)
 				trains[i] = randomTrain(random, segment, 1+random.IntN(min(wire.MaxTrainBytes, wire.MaxTrainDatagrams*segment)))
 			}
-			send(t, p.Sender(0, 0), netip.AddrPortFrom(c.host, p.Numbers()[1]), trains...)
-			if messages := expect(t, p.Sender(1, 0), trains); (messages == len(trains)) != c.staysTogether {
+			send(t, p, 0, netip.AddrPortFrom(c.host, p.Numbers()[1]), trains...)
+			if messages := expect(t, p.receiver(1), trains); (messages == len(trains)) != c.staysTogether {
 				t.Errorf("%d trains came as %d messages", len(trains), messages)
 			}
 			if f := p.Features(); f.GSO != c.gso || f.GRO != c.gro {
@@ -105,20 +106,55 @@ func TestTrainsArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestEIOTurnsGSOOff(t *testing.T) {
+func TestEIOCostsOnlyItsOwnRouteTheOffload(t *testing.T) {
 	nstest.Enter(t)
 	oneCPU(t)
-	p := listen(t, options())
-	random := rand.New(rand.NewPCG(3, 4))
-	trains := []Train{randomTrain(random, 100, 950), randomTrain(random, 500, 2000)}
-	// Only the segmented attempt is a batch of two.
+	var log bytes.Buffer
+	opts := options()
+	opts.Log = slog.New(slog.NewTextHandler(&log, nil))
+	p, random := listen(t, opts), rand.New(rand.NewPCG(3, 4))
+	to, trains := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []Train{randomTrain(random, 100, 950), randomTrain(random, 500, 2000)}
+	// Only a segmented attempt with both trains is a batch of two.
 	nstest.Refuse(t, unix.SYS_SENDMMSG, 2, 2, unix.EIO)
-	for _, slot := range []int{0, 2} {
-		send(t, p.Sender(slot, 0), netip.AddrPortFrom(loopback4, p.Numbers()[1]), trains...)
-		expect(t, p.Sender(1, 0), trains)
-		if f := p.Features(); f.GSO || !strings.Contains(f.WhyNoGSO, "EIO") {
-			t.Errorf("features are %+v", f)
+	for range 3 {
+		send(t, p, 0, to, trains...)
+		expect(t, p.receiver(1), trains)
+	}
+	send(t, p, 2, to, trains[0])
+	if messages := expect(t, p.receiver(1), trains[:1]); messages != 1 || strings.Count(log.String(), "\n") != 1 {
+		t.Errorf("a train on another route came as %d messages, and the log is %q", messages, &log)
+	}
+}
+
+func TestRouteNamesItsSourceAndTOS(t *testing.T) {
+	nstest.Enter(t)
+	nstest.Run(t, "ip addr add fd00::2/128 dev lo nodad")
+	for _, c := range []struct{ host, local, to string }{
+		{"0.0.0.0", "127.0.0.2", "127.0.0.3"}, {"::", "127.0.0.2", "127.0.0.3"}, {"::", "fd00::2", "::1"}, {"::", "::1", "fd00::2"},
+	} {
+		opts := options()
+		opts.Host = netip.MustParseAddr(c.host)
+		p := listen(t, opts)
+		r := Route{Slot: 1, Local: netip.MustParseAddr(c.local), To: netip.AddrPortFrom(netip.MustParseAddr(c.to), p.Numbers()[0]), TOS: 0x2a}
+		p.NewWriter().Write(r, []Train{{make([]byte, 300), 100}})
+		if _, m := receive(t, p); m.From != netip.AddrPortFrom(r.Local, p.Numbers()[1]) || m.To != r.To.Addr() || m.Link != 1 || m.TOS != r.TOS || m.Segment != 100 {
+			t.Errorf("%+v came from %v to %v by link %d, with TOS %#x and segments of %d", r, m.From, m.To, m.Link, m.TOS, m.Segment)
 		}
+	}
+}
+
+func TestDontFragment(t *testing.T) {
+	nstest.Enter(t)
+	nstest.Run(t, "ip link set lo mtu 1280")
+	opts := options()
+	opts.Host = netip.IPv6Unspecified()
+	p := listen(t, opts)
+	w, trains := p.NewWriter(), []Train{{make([]byte, 2900), 1400}}
+	for _, addr := range []netip.Addr{loopback4, loopback6} {
+		if dropped := w.Write(Route{To: netip.AddrPortFrom(addr, p.Numbers()[1]), DontFragment: true}, trains); dropped != 2 || !errors.Is(w.Err(), unix.EMSGSIZE) {
+			t.Errorf("to %v: dropped %d: %v", addr, dropped, w.Err())
+		}
+		expect(t, p.receiver(1), []Train{{make([]byte, 100), 100}})
 	}
 }
 
@@ -132,52 +168,55 @@ func TestKernelWithoutOffloads(t *testing.T) {
 		t.Errorf("features are %+v", f)
 	}
 	trains := []Train{randomTrain(rand.New(rand.NewPCG(5, 6)), 100, 950)}
-	send(t, p.Sender(0, 0), netip.AddrPortFrom(loopback4, p.Numbers()[1]), trains...)
-	expect(t, p.Sender(1, 0), trains)
+	send(t, p, 0, netip.AddrPortFrom(loopback4, p.Numbers()[1]), trains...)
+	expect(t, p.receiver(1), trains)
 }
 
 func TestFullBuffersDropAndCount(t *testing.T) {
 	nstest.Enter(t)
 	p := listen(t, options())
-	from, to, w := p.Sender(1, 0), p.Sender(2, 0), NewWriter()
+	to, w := p.receiver(2), p.NewWriter()
+	destination := netip.AddrPortFrom(loopback4, p.Numbers()[2])
+	send(t, p, 1, destination, Train{}) // opens the outlet
 	if err := errors.Join(p.setAll(unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<10), p.setAll(unix.SOL_SOCKET, unix.SO_SNDBUF, 16<<10)); err != nil {
 		t.Fatal(err)
 	}
-	destination := netip.AddrPortFrom(loopback4, p.Numbers()[2])
-	send(t, from, destination, slices.Repeat([]Train{{Data: make([]byte, 1000)}}, 100)...)
-	if drops := to.Drops(); drops.Receive == 0 || drops.Receive >= 100 {
+	send(t, p, 1, destination, slices.Repeat([]Train{{Data: make([]byte, 1000)}}, 100)...)
+	if drops := to.Drops(); drops == 0 || drops >= 100 {
 		t.Errorf("a receiver that never reads counts %+v", drops)
 	}
 
 	// A slow qdisc holds on to what was sent, and so fills the send buffer.
 	nstest.Run(t, "tc qdisc add dev lo root tbf rate 8kbit burst 5000 limit 10000000")
-	dropped := w.Write(from, destination, slices.Repeat([]Train{{make([]byte, 4000), 1000}}, 300))
-	if dropped < 1000 || dropped >= 1200 || dropped%4 != 0 || !errors.Is(w.Err(), unix.EAGAIN) || from.Drops().Send != uint64(dropped) {
-		t.Errorf("dropped %d of 1200 (%v), counted %+v", dropped, w.Err(), from.Drops())
+	dropped := w.Write(Route{Slot: 1, To: destination}, slices.Repeat([]Train{{make([]byte, 4000), 1000}}, 300))
+	if dropped < 1000 || dropped >= 1200 || dropped%4 != 0 || !errors.Is(w.Err(), unix.EAGAIN) {
+		t.Errorf("dropped %d of 1200 (%v)", dropped, w.Err())
 	}
 }
 
 func TestOneBadDatagramSparesTheRest(t *testing.T) {
 	nstest.Enter(t)
 	oneCPU(t)
-	p, w := listen(t, options()), NewWriter()
+	p := listen(t, options())
+	w := p.NewWriter()
 	before, after := Train{[]byte("before"), 2}, Train{[]byte("after"), 2}
-	dropped := w.Write(p.Sender(0, 0), netip.AddrPortFrom(loopback4, p.Numbers()[1]), []Train{before, {Data: make([]byte, 70000)}, after})
+	dropped := w.Write(Route{Slot: 0, To: netip.AddrPortFrom(loopback4, p.Numbers()[1])}, []Train{before, {Data: make([]byte, 70000)}, after})
 	if dropped != 1 || !errors.Is(w.Err(), unix.EMSGSIZE) {
 		t.Errorf("dropped %d: %v", dropped, w.Err())
 	}
-	expect(t, p.Sender(1, 0), []Train{before, after})
+	expect(t, p.receiver(1), []Train{before, after})
 }
 
 func TestHotPathAllocatesNothing(t *testing.T) {
 	nstest.Enter(t)
-	p, r, w := listen(t, options()), NewReader(4), NewWriter()
+	p := listen(t, options())
+	r, w := NewReader(4), p.NewWriter()
 	to, trains := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []Train{{make([]byte, 3000), 1000}}
 	read := 0
 	allocs := testing.AllocsPerRun(100, func() {
-		w.Write(p.Sender(0, 0), to, trains)
+		w.Write(Route{Slot: 0, To: to}, trains)
 		for range 2 {
-			messages, _ := r.Read(p.Sender(1, 0), 4)
+			messages, _ := r.Read(p.receiver(1), 4)
 			read += len(messages)
 		}
 	})

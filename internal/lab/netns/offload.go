@@ -31,7 +31,7 @@ func (d Device) steerByHash() error {
 		}
 		defer unix.Close(root)
 		path := fmt.Sprintf("/proc/self/fd/%d/class/net/%s/queues/rx-0/rps_cpus", root, d.Name)
-		return os.WriteFile(path, []byte(cpuMask(CPUs())), 0)
+		return os.WriteFile(path, []byte(CPUMask(CPUs())), 0)
 	})
 }
 
@@ -48,8 +48,8 @@ func CPUs() []int {
 	return cpus
 }
 
-// cpuMask formats ascending CPU numbers as sysfs wants: 32-bit words, highest first.
-func cpuMask(cpus []int) string {
+// CPUMask formats ascending CPU numbers as sysfs wants: 32-bit words, highest first.
+func CPUMask(cpus []int) string {
 	words := make([]uint32, cpus[len(cpus)-1]/32+1)
 	for _, cpu := range cpus {
 		words[len(words)-1-cpu/32] |= 1 << (cpu % 32)

@@ -1,0 +1,70 @@
+package pump
+
+import (
+	"bytes"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/nstest"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
+	"laneway/internal/packet/packettest"
+	"laneway/internal/tun"
+	"laneway/internal/udp"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestRefusedSuperPacketsAreSplit(t *testing.T) {
+	nstest.Enter(t)
+	here, there := netip.MustParseAddrPort("10.0.0.1:7000"), netip.MustParseAddrPort("10.0.0.2:7000")
+	dev := must(tun.Open(tun.Options{Networks: []netip.Prefix{netip.PrefixFrom(here.Addr(), 24)}, MTU: 1440, Queues: 1, TSO: true, USO: true}))
+	defer dev.Close()
+	ports := must(udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Receivers: 1, PoolSize: udp.NoPool}))
+	defer ports.Close()
+	app := must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(here)))
+	defer app.Close()
+	var log bytes.Buffer
+	io := NewIO(dev, ports, slog.New(slog.NewTextHandler(&log, nil)))()
+
+	const joined = 3
+	nstest.Refuse(t, unix.SYS_WRITEV, 2, 1+joined, unix.EINVAL) // a part for the headers, and one for each payload
+	payload := []byte("some payload")
+	datagram := packettest.UDP(there, here, payload)
+	datagram[6] |= 0x40 // with DF, datagrams are joined whatever their IDs
+	datagram = packettest.Finish(datagram)
+	var info packet.Info
+	if err := packet.Parse(datagram, &info); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 * maxRefusals {
+		var j offload.Joiner
+		j.Start(datagram, &info, false, true)
+		for range joined - 1 {
+			j.Extend(datagram, false)
+		}
+		if err := io.Deliver(j.Finish()); err != nil {
+			t.Fatal(err)
+		}
+		for range joined {
+			_ = app.SetReadDeadline(time.Now().Add(10 * time.Second))
+			if got := make([]byte, 100); !bytes.Equal(got[:must(app.Read(got))], payload) {
+				t.Fatalf("received %q", got)
+			}
+		}
+	}
+	if strings.Count(log.String(), "\n") != 1 || !strings.Contains(log.String(), "USO") {
+		t.Errorf("the log is %q", &log)
+	}
+}

@@ -1,0 +1,153 @@
+package udp
+
+import (
+	"errors"
+	"hash/maphash"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// listenOutlets is how many outlets of each kind share the listen port's destinations.
+const listenOutlets = 32
+
+// anchor4 is the loopback address of IPv4 outlets. Nobody is likely to listen on it.
+var anchor4 = netip.AddrFrom4([4]byte{127, 76, 87, 1})
+
+// outlet is a socket that only sends from one of our ports.
+//
+// With XPS, a network card's transmit ring is chosen by the sending CPU, and two
+// rings can pass each other. The kernel remembers the ring only for a connected
+// socket, but then does so whatever the destination. So an outlet is bound and
+// connected to a loopback address, where it takes no arrivals from the receiving
+// sockets, and each send names its real source and destination.
+type outlet struct {
+	fd   int
+	ipv6 bool
+	// connected is false on a host whose loopback device is down.
+	connected bool
+
+	// mu is held shared for a send, and exclusively for one that renews the ring.
+	mu      sync.RWMutex
+	renewed atomic.Int64
+	cpu     atomic.Int32 // whose ring is in use
+}
+
+// outlets opens each outlet at its first use.
+type outlets struct {
+	seed maphash.Seed
+	// table has the listen port's rows, then one for each pool port. A row is
+	// indexed by family, then by whether its datagrams may be fragmented.
+	table [][2][2]atomic.Pointer[outlet]
+
+	mu          sync.Mutex
+	open        []int
+	mark        uint32
+	writeBuffer int
+}
+
+// outlet returns the one socket that sends on r, whose family the ports must have.
+func (p *Ports) outlet(r *Route) *outlet {
+	o, to := &p.outlets, r.To.Addr()
+	row, family, whole := listenOutlets+r.Slot-1, 0, 0
+	if r.Slot == 0 {
+		row = int(maphash.Comparable(o.seed, r.To) % listenOutlets)
+	}
+	if to.Is6() {
+		family = 1
+	}
+	if r.DontFragment {
+		whole = 1
+	}
+	entry := &o.table[row][family][whole]
+	if out := entry.Load(); out != nil {
+		return out
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if out := entry.Load(); out != nil {
+		return out
+	}
+	out, err := p.openOutlet(r)
+	if err != nil {
+		p.warnOnce(&p.warnedOutlet, "Cannot open a sending socket, so a receiving one sends, and may reorder and fragment", err)
+		out = &outlet{fd: p.receiver(r.Slot).fd, ipv6: p.host.Is6()}
+	}
+	entry.Store(out)
+	return out
+}
+
+func (p *Ports) openOutlet(r *Route) (*outlet, error) {
+	out, anchor := &outlet{ipv6: r.To.Addr().Is6()}, anchor4
+	if out.ipv6 {
+		anchor = netip.IPv6Loopback()
+	}
+	var err error
+	if out.fd, err = p.outlets.socket(out.ipv6); err != nil {
+		return nil, err
+	}
+	set := func(level, option, value int) {
+		err = errors.Join(err, unix.SetsockoptInt(out.fd, level, option, value))
+	}
+	set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	set(unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
+	// The probing mode sets DF and ignores ICMP: a path's MTU is found by probes (RFC 8899).
+	if r.DontFragment && out.ipv6 {
+		set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+		set(unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
+	} else if r.DontFragment {
+		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	}
+	_ = setBuffer(out.fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, p.outlets.writeBuffer) // SetBuffers has reported any refusal
+	err = errors.Join(err, p.receiver(r.Slot).allowSharing(), unix.Bind(out.fd, toSockaddr(anchor, p.numbers[r.Slot])))
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(out.fd))
+	}
+	out.connected = unix.Connect(out.fd, toSockaddr(anchor, discardPort)) == nil
+	p.outlets.open = append(p.outlets.open, out.fd)
+	return out, nil
+}
+
+// discardPort is where sockets are connected that never send there.
+const discardPort = 9
+
+// socket opens one that is routed as all of ours are. It is called with o locked.
+func (o *outlets) socket(ipv6 bool) (int, error) {
+	fd, err := openSocket(ipv6)
+	if err != nil || o.mark == 0 {
+		return fd, err
+	}
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, int(o.mark)); err != nil {
+		return -1, errors.Join(err, unix.Close(fd))
+	}
+	return fd, nil
+}
+
+// source6 returns the source address that the kernel would choose for to, if it has
+// a route. IPv4 lets a send leave that choice to the kernel, but IPv6 would take an outlet's own address.
+func (o *outlets) source6(to netip.AddrPort) (netip.Addr, error) {
+	o.mu.Lock()
+	fd, err := o.socket(true)
+	o.mu.Unlock()
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer unix.Close(fd)
+	if err := unix.Connect(fd, toSockaddr(to.Addr(), to.Port())); err != nil {
+		return netip.Addr{}, err
+	}
+	local, err := unix.Getsockname(fd)
+	if local, ok := local.(*unix.SockaddrInet6); ok {
+		return netip.AddrFrom16(local.Addr), nil
+	}
+	return netip.Addr{}, err
+}
+
+func toSockaddr(addr netip.Addr, port uint16) unix.Sockaddr {
+	if addr.Is4() {
+		return &unix.SockaddrInet4{Addr: addr.As4(), Port: int(port)}
+	}
+	return &unix.SockaddrInet6{Addr: addr.As16(), Port: int(port)}
+}

@@ -1,0 +1,98 @@
+package udp
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
+)
+
+// Recent kernels choose a connected socket's transmit ring afresh whenever the socket is
+// empty, and also when the choice is a second old, with datagrams still in the old ring.
+// An outlet forestalls the latter: it renews the choice while it is empty, or failing
+// that, from the CPU that chose last. Renewal also restores a route that IPv6 has let go.
+const (
+	renewIfEmpty = 500 * time.Millisecond
+	renewAnyway  = 900 * time.Millisecond
+	// msgProbe, with MSG_CONFIRM, makes a send look up its route and go no further.
+	msgProbe = 0x10
+)
+
+var kernelReselects = sync.OnceValue(func() bool {
+	text, err := os.ReadFile("/proc/sys/net/core/txq_reselection_ms")
+	return err == nil && string(text) != "0\n"
+})
+
+// sendmmsg sends messages through the outlet's one ring.
+func (o *outlet) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+	reselects := kernelReselects()
+	if reselects {
+		if cpu := currentCPU(); int32(cpu) != o.cpu.Load() && o.empty() {
+			o.cpu.Store(int32(cpu))
+		}
+	}
+	age := now.Sub(mono.Time(o.renewed.Load()))
+	if o.connected && age >= renewIfEmpty && (reselects && age >= renewAnyway || o.empty()) {
+		return o.renewAndSend(messages, now)
+	}
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return sendmmsg(o.fd, messages)
+}
+
+func (o *outlet) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.empty() {
+		if !kernelReselects() {
+			return sendmmsg(o.fd, messages)
+		}
+		defer runOn(int(o.cpu.Load()))()
+	}
+	// Setting this option drops the socket's route and ring, and the probe restores the route.
+	// Connecting again would do both, but would also change the socket's IPv6 flow label.
+	_ = unix.SetsockoptInt(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
+	_ = unix.Sendto(o.fd, nil, unix.MSG_CONFIRM|msgProbe, nil)
+	sent, errno := sendmmsg(o.fd, messages[:1])
+	if errno == 0 {
+		o.renewed.Store(int64(now))
+	}
+	return sent, errno
+}
+
+// empty reports whether all that the outlet sent has left the host.
+func (o *outlet) empty() bool {
+	queued, err := unix.IoctlGetInt(o.fd, unix.SIOCOUTQ)
+	return err != nil || queued == 0
+}
+
+func currentCPU() int {
+	var cpu uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
+	return int(cpu)
+}
+
+// runOn moves the calling goroutine to a CPU, if its cpuset allows that.
+func runOn(cpu int) (release func()) {
+	var allowed, one unix.CPUSet
+	runtime.LockOSThread()
+	one.Set(cpu)
+	moved := unix.SchedGetaffinity(0, &allowed) == nil && unix.SchedSetaffinity(0, &one) == nil
+	return func() {
+		if moved {
+			_ = unix.SchedSetaffinity(0, &allowed)
+		}
+		runtime.UnlockOSThread()
+	}
+}
+
+func sendmmsg(fd int, messages []mmsghdr) (int, unix.Errno) {
+	sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd),
+		uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	return int(sent), errno
+}
