@@ -82,6 +82,9 @@ func (l *Lab) Counters(d Direction) ([]Counters, error) {
 // QueueDrops returns how many packets each path's full queue has dropped, in each direction.
 func (l *Lab) QueueDrops() (forward, reverse []uint32, err error) { return l.fabric.QueueDrops() }
 
+// Overdue returns the share of delayed packets that a busy machine made over a millisecond late.
+func (l *Lab) Overdue() float64 { return l.fabric.Overdue() }
+
 // BusiestPath watches for a while and returns the path that delivered most.
 func (l *Lab) BusiestPath(d Direction, watch time.Duration) (int, error) {
 	before, err := l.Counters(d)

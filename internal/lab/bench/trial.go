@@ -90,6 +90,9 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if err := cmp.Or(work.Wait(), stopStealing(), ctx.Err()); err != nil {
 		return err
 	}
+	if overdue := t.net.Overdue(); overdue > 0 || t.lab.Plain {
+		t.record("% overdue", 100*overdue)
+	}
 	return t.describeNetwork(ctx)
 }
 

@@ -139,6 +139,9 @@ func (w datagrams) run(ctx context.Context, t *trial) error {
 	t.record("Mpps", r.DeliveredPPS/1e6)
 	t.record("offered Mpps", r.OfferedPPS/1e6)
 	t.record("% lost", 100*r.Loss())
+	if t.warmUp > 0 {
+		t.record("% lost after warm-up", 100*lossAfter(r, t.warmUp))
+	}
 	t.record("lost", float64(r.Lost))
 	t.reviewUDP(r)
 	if len(t.laneways) == 0 {
@@ -149,6 +152,19 @@ func (w datagrams) run(ctx context.Context, t *trial) error {
 		t.record("replay drops", float64(status.Drops["replay"]+status.Drops["too_old"]))
 	}
 	return err
+}
+
+// lossAfter returns the share lost of what was sent after some time, at a steady rate.
+func lossAfter(r *traffic.UDPResult, from time.Duration) float64 {
+	lost := r.Lost
+	for _, f := range r.Flows {
+		for _, early := range f.LostAt {
+			if early.At < from {
+				lost -= min(lost, early.Count)
+			}
+		}
+	}
+	return float64(lost) / max(r.OfferedPPS*(r.Elapsed-from).Seconds(), 1)
 }
 
 func zipf(ctx context.Context, t *trial) error {

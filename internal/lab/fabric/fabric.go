@@ -257,6 +257,20 @@ func (f *Fabric) QueueDrops() (forward, reverse []uint32, err error) {
 	return drops[0], drops[1], nil
 }
 
+// Overdue returns the share of frames that left a delay line over a millisecond
+// late, because the machine was too busy.
+func (f *Fabric) Overdue() float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var overdue, released uint64
+	for _, s := range f.slots {
+		if s.line != nil {
+			overdue, released = overdue+s.line.overdue.Load(), released+s.line.released.Load()
+		}
+	}
+	return float64(overdue) / float64(max(released, 1))
+}
+
 // SetCut drops, or passes again, all that the hosts in from send to those in to.
 func (f *Fabric) SetCut(from, to []int, cut bool) error {
 	f.mu.Lock()

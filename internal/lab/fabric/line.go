@@ -16,22 +16,26 @@ const (
 	maxHeld = 512 << 20
 	// swapWait is how long a packet picked for reordering waits to be overtaken.
 	swapWait = time.Millisecond
+	// A frame is overdue if it leaves this long after it should.
+	overdueAfter = time.Millisecond
 	// lateQueue follows the classes' queues, and has the packets that are held back.
 	lateQueue = classes
 )
 
 // line is a delay line. It draws the fate of each segment of a frame, and gives
 // them back when they are due. Segments that are due together stay one
-// super-packet. Only path and drops may be used from other goroutines.
+// super-packet. Only its atomic fields may be used from other goroutines.
 type line struct {
-	path  atomic.Pointer[Path]
-	drops atomic.Uint32 // by the bottleneck
+	path              atomic.Pointer[Path]
+	drops             atomic.Uint32 // by the bottleneck
+	released, overdue atomic.Uint64 // frames, and those of them that this process was too slow for
 
 	random     *rand.Rand
 	bottleneck *bottleneck // nil unless the fabric is plain
 	queues     [classes + 1][]run
-	held       int           // bytes
-	spare      [18][]*copied // by the logarithm of their size
+	lastDue    [classes + 1]mono.Time // of what each queue has released
+	held       int                    // bytes
+	spare      [18][]*copied          // by the logarithm of their size
 	scratch    []byte
 }
 
@@ -172,6 +176,10 @@ func (l *line) release(now mono.Time, write func([]byte)) mono.Time {
 			markCongested(frame[frameOverhead:])
 		}
 		write(frame)
+		if l.released.Add(1); now.Sub(max(r.due, l.lastDue[c])) > overdueAfter {
+			l.overdue.Add(1)
+		}
+		l.lastDue[c] = max(r.due, l.lastDue[c])
 		l.letGo(r.frame)
 	}
 }
