@@ -55,5 +55,5 @@ go test ./internal/sim -run SiteRestart -sim.hosts 5000
 ## What it cannot show
 
 Its stock hosts are our own code with the extensions off. They have none of Nebula's Time check, its 1.6.1 rule for crossed
-handshakes, or its recv_error for duplicates, so agreement with Nebula rests on `e2e`, which runs the real releases. Traffic is UDP, one packet at a
-time: TCP, offloads, and races between threads are the lab's job too. Packets cost no time, so no figure here is a speed.
+handshakes, or its recv_error for duplicates, so agreement with Nebula rests on `e2e`, which runs the real releases. Races between threads are
+the lab's job too. Packets cost no CPU time, so no figure here is a host's speed. Traffic was only UDP at first: [simulated-tcp.md](simulated-tcp.md) adds TCP.
