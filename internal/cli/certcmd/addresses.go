@@ -2,12 +2,8 @@ package certcmd
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -17,27 +13,37 @@ import (
 type addressBook struct {
 	network netip.Prefix
 	last    netip.Addr
+	hosts   []member
 }
 
-func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority) (*addressBook, error) {
+// member is a host of the network. It has no certificate yet if this run adds it.
+type member struct {
+	name    string
+	network netip.Prefix
+	cert    *neighbour
+}
+
+func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []neighbour) (*addressBook, error) {
 	asked, err := netip.ParsePrefix(o.network)
 	if err != nil {
 		return nil, fmt.Errorf("--network: %q is not a network such as 10.42.0.0/16", o.network)
 	}
-	hosts, err := o.hostsOf(cmd, ca)
-	if err != nil {
-		return nil, err
+	book := &addressBook{network: asked.Masked()}
+	var networks []netip.Prefix
+	for _, c := range certs {
+		if c.Issuer() == fingerprintOf(ca.cert) {
+			book.hosts, networks = append(book.hosts, member{c.Name(), c.Networks()[0], &c}), append(networks, c.Networks()[0])
+		}
 	}
-	network := asked.Masked()
-	if len(hosts) > 0 {
-		network = overlayOf(hosts)
+	if len(networks) > 0 {
+		book.network = overlayOf(networks)
 	}
-	if cmd.Flags().Changed("network") && network != asked.Masked() {
-		return nil, fmt.Errorf("--network: the hosts in %s already use %s", o.dir, network)
+	if cmd.Flags().Changed("network") && book.network != asked.Masked() {
+		return nil, fmt.Errorf("--network: the hosts in %s already use %s", o.dir, book.network)
 	}
-	book := &addressBook{network: network, last: network.Addr()}
-	for _, host := range hosts {
-		if network.Contains(host.Addr()) && book.last.Less(host.Addr()) {
+	book.last = book.network.Addr()
+	for _, host := range networks {
+		if book.network.Contains(host.Addr()) && book.last.Less(host.Addr()) {
 			book.last = host.Addr()
 		}
 	}
@@ -56,36 +62,15 @@ func overlayOf(hosts []netip.Prefix) netip.Prefix {
 	}).Masked()
 }
 
-// hostsOf returns the first address of each certificate in the directory that ca has signed.
-func (o *initOptions) hostsOf(cmd *cobra.Command, ca *authority) ([]netip.Prefix, error) {
-	issuer, err := ca.cert.Fingerprint()
-	if err != nil {
-		return nil, err
+// enrol returns the host of that name, giving it the next address if it is new.
+func (b *addressBook) enrol(name string) (member, error) {
+	if i := slices.IndexFunc(b.hosts, func(h member) bool { return h.name == name }); i >= 0 {
+		return b.hosts[i], nil
 	}
-	entries, err := os.ReadDir(o.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var hosts []netip.Prefix
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".crt" {
-			continue
-		}
-		certs, err := readCerts(cmd, o.path(entry.Name()))
-		if err != nil {
-			return nil, fmt.Errorf("finding the addresses in use: %w; give the network a directory of its own with --dir", err)
-		}
-		if c := certs[0]; c.Issuer() == issuer && len(c.Networks()) > 0 {
-			hosts = append(hosts, c.Networks()[0])
-		}
-	}
-	return hosts, nil
-}
-
-func (b *addressBook) take() (netip.Prefix, error) {
 	b.last = b.last.Next()
 	if !b.network.Contains(b.last.Next()) { // the last address is the broadcast address
-		return netip.Prefix{}, fmt.Errorf("network %s has no address left", b.network)
+		return member{}, fmt.Errorf("network %s has no address left", b.network)
 	}
-	return netip.PrefixFrom(b.last, b.network.Bits()), nil
+	b.hosts = append(b.hosts, member{name: name, network: netip.PrefixFrom(b.last, b.network.Bits())})
+	return b.hosts[len(b.hosts)-1], nil
 }

@@ -19,11 +19,11 @@ func Cert() *cobra.Command {
 		Short: "Create, sign and inspect certificates",
 		Long: `Create, sign and inspect certificates. The files are Nebula's, and the flags are nebula-cert's.
 
-A path of "-" means standard input or output. No command overwrites a file.`,
+A path of "-" means standard input or output. No command but renew changes a file.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(caCommand(), signCommand(), keygenCommand(), printCommand(), verifyCommand())
+	cmd.AddCommand(caCommand(), signCommand(), renewCommand(), keygenCommand(), printCommand(), verifyCommand())
 	return cmd
 }
 
@@ -40,7 +40,7 @@ func onlyFlags(required ...string) cobra.PositionalArgs {
 
 func require(cmd *cobra.Command, flags ...string) error {
 	for _, name := range flags {
-		if flag := cmd.Flags().Lookup(name); flag.Value.String() == "" {
+		if flag := cmd.Flags().Lookup(name); flag.Value.String() == "" || flag.Value.String() == "[]" {
 			return fmt.Errorf("--%s is required: %s", name, strings.TrimSuffix(flag.Usage, " (required)"))
 		}
 	}

@@ -36,6 +36,7 @@ func ours(newCommand func() *cobra.Command) tool {
 		cmd.SetArgs(append([]string{}, strings.Fields(line)...))
 		cmd.SetIn(strings.NewReader(""))
 		cmd.SetOut(&out)
+		cmd.SetErr(&out)
 		err := cmd.Execute()
 		return out.String(), err
 	}

@@ -1,15 +1,18 @@
 package certcmd
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/skip2/go-qrcode"
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"laneway/internal/config"
@@ -110,6 +113,29 @@ func create(path string, data []byte) error {
 	_, err = f.Write(data)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// replace gives a file new contents in one step, and keeps its owner and mode.
+func replace(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var st unix.Stat_t
+	if err := unix.Stat(path, &st); err != nil {
+		return &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	next := path + "." + rand.Text()
+	if err := create(next, data); err != nil {
+		return err
+	}
+	if err = errors.Join(os.Chown(next, int(st.Uid), int(st.Gid)), os.Chmod(next, fs.FileMode(st.Mode).Perm())); err == nil {
+		err = os.Rename(next, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(next))
 	}
 	return nil
 }

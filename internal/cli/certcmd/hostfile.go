@@ -5,9 +5,9 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template"
@@ -20,26 +20,38 @@ var hostTemplate string
 
 // hostFile is what init puts in one host's configuration.
 type hostFile struct {
-	Name           string
-	Network        netip.Prefix
-	CA, Cert, Key  string
-	Lighthouse     config.HostPort
-	LighthouseAddr netip.Addr // in the overlay
-	Inbound        []opening
+	Name          string
+	Network       netip.Prefix
+	CA, Cert, Key string
+	Lighthouses   []lighthouse
+	Inbound       []opening
 }
 
 type opening struct {
 	Proto, Port string
 }
 
-func (h hostFile) IsLighthouse() bool { return h.Network.Addr() == h.LighthouseAddr }
+// AsLighthouse returns where the others reach this host, or nil if it is no lighthouse.
+func (h hostFile) AsLighthouse() *config.HostPort {
+	if i := slices.IndexFunc(h.Lighthouses, func(l lighthouse) bool { return l.Overlay == h.Network.Addr() }); i >= 0 {
+		return &h.Lighthouses[i].Underlay
+	}
+	return nil
+}
+
+// Others returns the lighthouses that are not this host.
+func (h hostFile) Others() []lighthouse {
+	return slices.DeleteFunc(slices.Clone(h.Lighthouses), func(l lighthouse) bool { return l.Overlay == h.Network.Addr() })
+}
 
 // NeedsIPv6 is false unless it has to be, because a host with IPv6 turned off cannot listen on "::".
-func (h hostFile) NeedsIPv6() bool { return strings.Contains(h.Lighthouse.Host, ":") }
+func (h hostFile) NeedsIPv6() bool {
+	return slices.ContainsFunc(h.Lighthouses, func(l lighthouse) bool { return strings.Contains(l.Underlay.Host, ":") })
+}
 
 func (h hostFile) Summary() string {
-	if h.IsLighthouse() {
-		return fmt.Sprintf("%s, the lighthouse, on UDP %s", h.Network.Addr(), h.Lighthouse)
+	if underlay := h.AsLighthouse(); underlay != nil {
+		return fmt.Sprintf("%s, a lighthouse, on UDP %s", h.Network.Addr(), underlay)
 	}
 	return h.Network.Addr().String()
 }
@@ -55,24 +67,6 @@ func (h hostFile) render() ([]byte, error) {
 		return nil, fmt.Errorf("these flags give a configuration that does not load: %w", err)
 	}
 	return text.Bytes(), nil
-}
-
-func parseLighthouse(text string) (config.HostPort, error) {
-	host, portText, err := net.SplitHostPort(text)
-	if err != nil {
-		host, portText = strings.Trim(text, "[]"), "4242"
-	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	lighthouse := config.HostPort{Host: host, Port: uint16(port)}
-	addr, isAddr := lighthouse.AddrPort()
-	isName := hostName.MatchString(host) && strings.Trim(host, "0123456789.") != "" // digits alone are a mistyped address
-	switch {
-	case err != nil || port == 0 || !isAddr && !isName:
-		return lighthouse, fmt.Errorf("--lighthouse: %q is not an address or DNS name with an optional port", text)
-	case addr.Addr().IsUnspecified():
-		return lighthouse, fmt.Errorf("--lighthouse: other hosts cannot send to %s: give the first host's real address", host)
-	}
-	return lighthouse, nil
 }
 
 var protoAndPort = regexp.MustCompile(`^(tcp|udp)/(any|[1-9]\d{0,4}(?:-[1-9]\d{0,4})?)$`)

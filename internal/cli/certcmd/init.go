@@ -1,6 +1,7 @@
 package certcmd
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,20 +10,22 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/pki"
 )
 
 type initOptions struct {
-	lighthouse, network, dir string
-	allow                    []string
-	version                  uint
-	duration                 time.Duration
+	network, dir, groups string
+	lighthouse, allow    []string
+	version              uint
+	duration             time.Duration
 }
 
 // Init returns the init command.
@@ -33,13 +36,17 @@ func Init() *cobra.Command {
 		Short: "Start a network, or add hosts to one",
 		Long: `Write NAME.yml for each host: a whole configuration, with its certificate and private key inside.
 
-The first run creates the authority, ca.crt and ca.key, and makes the first host the lighthouse.
-The others find each other through it, so they must be able to reach it by UDP at --lighthouse.
-Run it again in the same directory to add hosts. It takes the addresses in use from the .crt files.
+The first run creates the authority, ca.crt and ca.key. The hosts find each other through the lighthouses,
+and must be able to reach them by UDP. The first --lighthouse is the network's first host, the second is
+its second, and so on. NAME=ADDRESS makes any new host one.
+
+Run it again in the same directory, with the same --lighthouse, to add hosts. It knows the hosts from
+their .crt files, and leaves those as they are, so a script can run it twice.
 
 Hosts answer ping and nothing else, unless you pass --allow.`,
 		Example: `  laneway init --lighthouse 192.0.2.1 alpha beta
-  laneway init --lighthouse 192.0.2.1 --allow tcp/22,tcp/2049 gamma`,
+  laneway init --dir farm --lighthouse 192.0.2.1,198.51.100.1 north south
+  laneway init --dir farm --lighthouse 192.0.2.1,198.51.100.1 --groups render --allow tcp/22 render-{1..900}`,
 		Args: func(cmd *cobra.Command, names []string) error {
 			if len(names) == 0 {
 				return errors.New("init takes the name of each host to add")
@@ -49,7 +56,8 @@ Hosts answer ping and nothing else, unless you pass --allow.`,
 		RunE: o.run,
 	}
 	f := cmd.Flags()
-	f.StringVar(&o.lighthouse, "lighthouse", "", "the first host's real address or DNS name; the port is 4242 unless given (required)")
+	f.StringSliceVar(&o.lighthouse, "lighthouse", nil, "each lighthouse's real address or DNS name; the port is 4242 unless given (required)")
+	f.StringVar(&o.groups, "groups", "", "comma-separated groups for these hosts, for firewall rules and metrics")
 	f.StringSliceVar(&o.allow, "allow", nil, "what other hosts may reach on these: tcp/PORT, udp/PORT, tcp/FIRST-LAST, or any")
 	f.StringVar(&o.dir, "dir", ".", "the network's directory")
 	f.StringVar(&o.network, "network", "10.42.0.0/16", "the overlay's addresses (first run only)")
@@ -62,41 +70,53 @@ Hosts answer ping and nothing else, unless you pass --allow.`,
 var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,200}$`)
 
 func (o *initOptions) run(cmd *cobra.Command, names []string) error {
-	host := hostFile{}
-	var err error
-	if host.Lighthouse, err = parseLighthouse(o.lighthouse); err != nil {
+	inbound, err := parseAllow(o.allow)
+	if err != nil {
 		return err
 	}
-	if host.Inbound, err = parseAllow(o.allow); err != nil {
-		return err
+	// Runs take turns, or two could give out one address. With no directory yet, only one can create ca.key.
+	if dir, err := os.Open(o.dir); err == nil {
+		defer dir.Close()
+		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+			return &fs.PathError{Op: "lock", Path: o.dir, Err: err}
+		}
 	}
 	var out outputs
 	ca, err := o.authority(cmd, &out)
 	if err != nil {
 		return err
 	}
-	addresses, err := o.addressBook(cmd, ca)
+	certs, err := neighbours(cmd, o.dir)
+	if err != nil {
+		return fmt.Errorf("finding the addresses in use: %w; give the network a directory of its own with --dir", err)
+	}
+	book, err := o.addressBook(cmd, ca, certs)
 	if err != nil {
 		return err
 	}
-	if underlay, ok := host.Lighthouse.AddrPort(); ok && addresses.network.Contains(underlay.Addr()) {
-		return fmt.Errorf("--lighthouse %s lies in the overlay %s: give its real address, or choose another --network", underlay.Addr(), addresses.network)
+	hosts, err := enrol(book, names)
+	if err != nil {
+		return err
 	}
-	host.LighthouseAddr, host.CA = addresses.network.Addr().Next(), string(out.pem(ca.cert))
+	lighthouses, err := o.lighthouses(book)
+	if err != nil {
+		return err
+	}
 
 	var summary strings.Builder
-	for _, name := range names {
-		if !hostName.MatchString(name) || name == "ca" {
-			return fmt.Errorf(`%q cannot be a host's name: use letters, digits, "-", "_" and ".", and not "ca"`, name)
+	for _, h := range hosts {
+		file := hostFile{Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound}
+		outcome := ""
+		if h.cert != nil {
+			outcome, err = " (already there)", o.checkExisting(cmd, h.cert, file)
+		} else {
+			warnOfSharedAddress(cmd, h.name, []netip.Prefix{h.network}, certs)
+			err = o.addHost(&out, ca, file)
 		}
-		host.Name = name
-		if host.Network, err = addresses.take(); err != nil {
+		if err != nil {
 			return err
 		}
-		if err := o.addHost(&out, ca, host); err != nil {
-			return err
-		}
-		fmt.Fprintf(&summary, "%s: %s\n", o.path(name+".yml"), host.Summary())
+		fmt.Fprintf(&summary, "%s: %s%s\n", o.path(h.name+".yml"), file.Summary(), outcome)
 	}
 	fmt.Fprintf(&summary, "\nEach .yml holds a private key. Copy it to its host, and run there: sudo laneway -config NAME.yml\n"+
 		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.cert.NotAfter().UTC().Format(time.DateOnly))
@@ -105,6 +125,40 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		return err
 	}
 	return out.write(cmd)
+}
+
+func enrol(book *addressBook, names []string) ([]member, error) {
+	var hosts []member
+	for i, name := range names {
+		if !hostName.MatchString(name) || name == "ca" {
+			return nil, fmt.Errorf(`%q cannot be a host's name: use letters, digits, "-", "_" and ".", and not "ca"`, name)
+		}
+		if slices.Contains(names[:i], name) {
+			return nil, fmt.Errorf("%s is named twice", name)
+		}
+		host, err := book.enrol(name)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
+// checkExisting tells of flags that ask for something else than a host already has, since init changes no file.
+func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked hostFile) error {
+	groups := slices.Sorted(slices.Values(c.Groups()))
+	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(splitList(o.groups)))) {
+		return fmt.Errorf("--groups: %s already has the groups %q; to change them, use 'laneway cert sign'", c.path, groups)
+	}
+	asked.Cert, asked.Key = "-", "-"
+	want, err := asked.render()
+	settings, _, _ := bytes.Cut(want, []byte("\npki:"))
+	path := o.path(asked.Name + ".yml")
+	if have, unreadable := os.ReadFile(path); unreadable == nil && !bytes.HasPrefix(have, settings) {
+		cmd.PrintErrf("warning: %s is not what these flags would write, and is left as it is.\n", path)
+	}
+	return err
 }
 
 func (o *initOptions) path(name string) string { return filepath.Join(o.dir, name) }
@@ -148,6 +202,7 @@ func (o *initOptions) addHost(out *outputs, ca *authority, host hostFile) error 
 		return err
 	}
 	t := cert.TBSCertificate{Version: ca.cert.Version(), Name: host.Name, Networks: []netip.Prefix{host.Network}, PublicKey: key.Public}
+	t.Groups = splitList(o.groups)
 	c, err := ca.sign(t, time.Now(), 0)
 	if err != nil {
 		return err

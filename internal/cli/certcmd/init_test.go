@@ -61,7 +61,10 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 		"--lighthouse 0.0.0.0:4242 a":                 "real address",
 		"--lighthouse 10.42.3.4 a":                    "choose another --network",
 		"--lighthouse 2001:db8::1 ../a":               "cannot be a host's name",
-		"--lighthouse lh.example.com a a":             "a.yml already exists",
+		"--lighthouse lh.example.com a a":             "a is named twice",
+		"--lighthouse lh1,lh2 a":                      "no host is there to be it",
+		"--lighthouse lh,lh a b":                      "given twice",
+		"--lighthouse b=lh a":                         "no host is there to be it",
 		"--lighthouse lh --allow ssh a":               "not like tcp/22",
 		"--lighthouse lh --allow tcp/70000 a":         "not like tcp/22",
 		"--lighthouse lh --allow tcp/9-1 a":           "a rising range",
@@ -114,10 +117,11 @@ func FuzzInitFlags(f *testing.F) {
 	f.Add("192.0.2.1", "tcp/22")
 	f.Add("[2001:db8::1]:4243", "udp/5000-5010")
 	f.Add("lighthouse.example", "any")
-	f.Fuzz(func(t *testing.T, lighthouse, allow string) {
-		host := hostFile{Name: "a", Network: netip.MustParsePrefix("10.42.0.2/16"), LighthouseAddr: netip.MustParseAddr("10.42.0.1"), CA: "a", Cert: "b", Key: "c"}
-		var badLighthouse, badAllow error
-		host.Lighthouse, badLighthouse = parseLighthouse(lighthouse)
+	f.Fuzz(func(t *testing.T, address, allow string) {
+		l, badLighthouse := parseLighthouse(address)
+		l.Overlay = netip.MustParseAddr("10.42.0.1")
+		host := hostFile{Name: "a", Network: netip.MustParsePrefix("10.42.0.2/16"), Lighthouses: []lighthouse{l}, CA: "a", Cert: "b", Key: "c"}
+		var badAllow error
 		if host.Inbound, badAllow = parseAllow([]string{allow}); badLighthouse != nil || badAllow != nil {
 			return
 		}

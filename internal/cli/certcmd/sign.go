@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ func signCommand() *cobra.Command {
 		Use:   "sign --name NAME --networks ADDRESS/BITS",
 		Short: "Issue a host's certificate",
 		Long: `Issue a host's certificate, and make its key. To keep the key on the host, run "cert keygen"
-there and pass the public half as --in-pub.`,
+there and pass the public half as --in-pub.
+
+It warns if a certificate beside the new one, or beside the authority, has the same address.`,
 		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
 		Args:    onlyFlags("name", "networks"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
@@ -71,7 +74,12 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	out.addCerts(cmp.Or(o.outCert, o.name+".crt"), o.outQR, certs...)
+	path := cmp.Or(o.outCert, o.name+".crt")
+	for _, dir := range slices.Compact([]string{filepath.Dir(path), filepath.Dir(o.caCert)}) {
+		others, _ := neighbours(cmd, dir) // a file that is no certificate has no address to share
+		warnOfSharedAddress(cmd, t.Name, t.Networks, others)
+	}
+	out.addCerts(path, o.outQR, certs...)
 	return out.write(cmd)
 }
 

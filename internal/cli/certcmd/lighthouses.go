@@ -1,0 +1,72 @@
+package certcmd
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"laneway/internal/config"
+)
+
+// lighthouse is one value of --lighthouse.
+type lighthouse struct {
+	name     string // empty if it goes by position: the first has the network's first address, and so on
+	Underlay config.HostPort
+	Overlay  netip.Addr
+}
+
+func parseLighthouse(text string) (lighthouse, error) {
+	var l lighthouse
+	address := strings.TrimSpace(text)
+	if name, rest, named := strings.Cut(address, "="); named {
+		l.name, address = name, rest
+	}
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		host, portText = strings.Trim(address, "[]"), "4242"
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	l.Underlay = config.HostPort{Host: host, Port: uint16(port)}
+	addr, isAddr := l.Underlay.AddrPort()
+	isName := hostName.MatchString(host) && strings.Trim(host, "0123456789.") != "" // digits alone are a mistyped address
+	switch {
+	case err != nil || port == 0 || !isAddr && !isName:
+		return l, fmt.Errorf("--lighthouse: %q is not an address or DNS name with an optional port", text)
+	case addr.Addr().IsUnspecified():
+		return l, fmt.Errorf("--lighthouse: other hosts cannot send to %s: give the lighthouse's real address", host)
+	}
+	return l, nil
+}
+
+// lighthouses finds the overlay address of each --lighthouse among the hosts of the book, old and new.
+func (o *initOptions) lighthouses(book *addressBook) ([]lighthouse, error) {
+	var all []lighthouse
+	position := book.network.Addr()
+	for _, text := range o.lighthouse {
+		l, err := parseLighthouse(text)
+		if err != nil {
+			return nil, err
+		}
+		if underlay, ok := l.Underlay.AddrPort(); ok && book.network.Contains(underlay.Addr()) {
+			return nil, fmt.Errorf("--lighthouse %s lies in the overlay %s: give its real address, or choose another --network", underlay.Addr(), book.network)
+		}
+		position = position.Next()
+		i := slices.IndexFunc(book.hosts, func(h member) bool { return h.name == l.name || l.name == "" && h.network.Addr() == position })
+		if i < 0 {
+			return nil, fmt.Errorf("--lighthouse %s: no host is there to be it: name one host for each lighthouse, or write it as NAME=ADDRESS", text)
+		}
+		host := book.hosts[i]
+		if f, err := config.Load(o.path(host.name + ".yml")); err == nil && !f.Config.Lighthouse.AmLighthouse {
+			return nil, fmt.Errorf("--lighthouse %s would be %s, which is no lighthouse: add a new host, and write it as NAME=ADDRESS", text, host.name)
+		}
+		l.Overlay = host.network.Addr()
+		if slices.ContainsFunc(all, func(other lighthouse) bool { return other.Overlay == l.Overlay || other.Underlay == l.Underlay }) {
+			return nil, fmt.Errorf("--lighthouse %s: that host or address is given twice", text)
+		}
+		all = append(all, l)
+	}
+	return all, nil
+}
