@@ -26,6 +26,7 @@ contents:
   - {src: docs/*.md, dst: /usr/share/doc/laneway/docs/}
   - {src: examples/config.yml, dst: /usr/share/doc/laneway/examples/config.yml}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/laneway/examples/alerts.yml}
+  - {src: packaging/dashboard.json, dst: /usr/share/doc/laneway/examples/dashboard.json}
 
 scripts:
   postinstall: packaging/postinstall.sh

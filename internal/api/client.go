@@ -57,8 +57,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Status, error) {
 		"peer":     {q.Peer},
 		"no_peers": {strconv.FormatBool(q.NoPeers)},
 		"collect":  {strconv.FormatBool(q.Collect)},
+		"sample":   {q.Sample.String()},
 	}
-	return call[*Status](ctx, c, http.MethodGet, "status", args, 0)
+	return call[*Status](ctx, c, http.MethodGet, "status", args, q.Sample)
 }
 
 // Ping probes every session with a peer once. Given an address, it first makes a tunnel if there is none.
@@ -135,7 +136,7 @@ func (c *Client) explain(err error, limit time.Duration) error {
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.EAGAIN): // EAGAIN is a full backlog
 		return fmt.Errorf("%w at %s within %v: it is stopped, stuck or starved of CPU", ErrFrozen, c.socket, limit)
 	case errors.Is(err, syscall.EACCES):
-		return fmt.Errorf("%s is open only to the daemon's user and root: %w", c.socket, syscall.EACCES)
+		return fmt.Errorf("%w: %s is open only to the daemon's user and root, so try sudo", syscall.EACCES, c.socket)
 	}
 	if request, ok := errors.AsType[*url.Error](err); ok {
 		err = request.Err // the made-up URL would only mislead

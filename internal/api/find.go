@@ -49,7 +49,7 @@ func Find(dirs []string) (string, error) {
 		return "", fmt.Errorf("%d daemons are running, so choose one with --socket, such as %s",
 			len(live), strings.Join(live[:min(len(live), maxListed)], ", "))
 	case len(closed) > 0:
-		return "", fmt.Errorf("%w as this user, and %s is closed to it: try sudo", ErrNotRunning, closed[0])
+		return "", fmt.Errorf("%w: the daemon's socket is in %s, which is closed to this user, so try sudo", fs.ErrPermission, closed[0])
 	}
 	return "", fmt.Errorf("%w with a socket in %s; if control.socket is set, pass it as --socket",
 		ErrNotRunning, strings.Join(dirs, " or "))

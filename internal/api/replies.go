@@ -10,6 +10,8 @@ type Query struct {
 	Peer    string // a name or overlay address; empty means all
 	NoPeers bool   // leave out the peers and their health, which is cheap on a large host
 	Collect bool   // collect garbage first, so that Process.HeapBytes is the live heap
+	// Sample is how long to watch the traffic, up to MaxSample, for Status.Sample and a peer's Verdict.
+	Sample time.Duration
 }
 
 // Severity grades a Finding.

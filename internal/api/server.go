@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,7 +32,12 @@ func ProfileKinds() []string { return []string{"cpu", "heap", "allocs", "gorouti
 func Handler(b Backend) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", answer(func(r *http.Request) (*Status, error) {
+		sample, err := time.ParseDuration(cmp.Or(r.FormValue("sample"), "0"))
+		if err != nil || sample < 0 || sample > MaxSample {
+			return nil, fmt.Errorf("a sample takes a duration up to %v, not %q", MaxSample, r.FormValue("sample"))
+		}
 		return b.Status(r.Context(), Query{
+			Sample:  sample,
 			Peer:    r.FormValue("peer"),
 			NoPeers: r.FormValue("no_peers") == "true",
 			Collect: r.FormValue("collect") == "true",

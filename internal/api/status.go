@@ -8,6 +8,8 @@ package api
 
 import (
 	"net/netip"
+	"path"
+	"slices"
 	"time"
 )
 
@@ -15,7 +17,7 @@ import (
 type Status struct {
 	Host   Host      `json:"host"`
 	Health []Finding `json:"health"` // current problems only
-	Peers  []Peer    `json:"peers"`  // by name, then address
+	Peers  []Peer    `json:"peers"`  // by name, with numbers in their natural order
 	// Pending lists the handshakes that this host began and nobody has answered, until a minute after they time out.
 	Pending []Pending `json:"pending"`
 	Totals  Totals    `json:"totals"`
@@ -28,6 +30,8 @@ type Status struct {
 	// Overflows has a row for every table that can be full.
 	Overflows []Overflow `json:"overflows"`
 	Process   Process    `json:"process"`
+	// Sample is there if the query asked for one.
+	Sample *Sample `json:"sample,omitempty"`
 }
 
 // Overflow counts the entries that a table has refused or evicted since the start.
@@ -71,6 +75,11 @@ type Host struct {
 	NotInForce []string `json:"not_in_force,omitempty"`
 	// AuthoritiesEnd is when the last of the CAs in pki.ca expires.
 	AuthoritiesEnd time.Time `json:"authorities_end"`
+	// The digests are equal on hosts that have the same blocklist, and the same CAs.
+	BlocklistDigest   string `json:"blocklist_digest"`
+	AuthoritiesDigest string `json:"authorities_digest"`
+	BlocklistEntries  int    `json:"blocklist_entries"`
+	Load              Load   `json:"load"`
 }
 
 // Offload is one of the data path's uses of the kernel.
@@ -121,6 +130,7 @@ type Peer struct {
 	Name        string       `json:"name"`
 	Addrs       []netip.Addr `json:"addrs"`
 	Software    Software     `json:"software"`
+	Version     string       `json:"version,omitempty"` // as a Laneway peer states it
 	Lighthouse  bool         `json:"lighthouse"`
 	Relay       netip.Addr   `json:"relay,omitzero"` // the relay's overlay address; absent when direct
 	Certificate Certificate  `json:"certificate"`
@@ -138,6 +148,26 @@ type Peer struct {
 	Base        Lane    `json:"base"`
 	Lanes       []Lane  `json:"lanes"` // beside the base
 	Moves       []Move  `json:"moves"` // oldest first
+
+	TxPackets uint64 `json:"tx_packets"`
+	RxPackets uint64 `json:"rx_packets"`
+	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's.
+	Bottlenecks   int `json:"bottlenecks"`
+	RxBottlenecks int `json:"rx_bottlenecks"`
+	// Condition is what a busy Laneway peer has lately said of itself.
+	Condition Condition `json:"condition,omitzero"`
+	// Problem is the check of the finding in Status.Health that covers this peer, if any.
+	Problem string `json:"problem,omitempty"`
+	// Verdict says what limits the traffic with this peer. It needs a query for one peer, with a sample.
+	Verdict []Finding `json:"verdict,omitempty"`
+}
+
+// Matches reports whether the peer's name fits a shell pattern, or it has that address, or one in that network.
+func (p Peer) Matches(pattern string) bool {
+	named, _ := path.Match(pattern, p.Name)
+	network, _ := netip.ParsePrefix(pattern)
+	addr, _ := netip.ParseAddr(pattern)
+	return named || slices.ContainsFunc(p.Addrs, func(a netip.Addr) bool { return a == addr || network.Contains(a) })
 }
 
 // LanesUp counts the lanes beside the base that can carry flows.
@@ -180,6 +210,11 @@ type Lane struct {
 	QueueMillis float64 `json:"queue_ms"` // delay above the path's least
 	Loss        float64 `json:"loss"`     // of what we sent, from 0 to 1
 	Flows       int     `json:"flows"`    // heavy ones that we send
+	Full        bool    `json:"full"`     // the path that we send on is at its limit
+	RxFull      bool    `json:"rx_full"`
+	RxLoss      float64 `json:"rx_loss"` // of what the peer sent
+	TxLost      uint64  `json:"tx_lost"` // datagrams, since the lane opened
+	RxLost      uint64  `json:"rx_lost"`
 }
 
 // Move records a lane's change of port pair, or flows' change of lane.

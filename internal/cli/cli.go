@@ -27,6 +27,8 @@ const (
 // errShown fails a command whose output has already said why.
 var errShown = errors.New("failed")
 
+var errOldDaemon = errors.New("the running daemon is an older version that cannot do this: upgrade or restart it")
+
 // Main runs the command line and returns the exit status.
 func Main(version string, args []string, stdout, stderr io.Writer) int {
 	root := newRoot(version)
@@ -121,7 +123,7 @@ func newRoot(version string) *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("look", "Look at a running daemon:", newStatus(), newTop(), newPing(), newDoctor(), newProfile())
+	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newClose())
 	group("setup", "Set up a host:", certcmd.Init(), certcmd.Cert())
 	root.AddCommand(newMan(version), newRestoreDevice())

@@ -61,8 +61,15 @@ func run(args ...string) (output string, status int) {
 func TestScreens(t *testing.T) {
 	s := apitest.Healthy(2)
 	s.Peers[1] = api.Peer{Name: "laptop", Addrs: s.Peers[1].Addrs, Software: api.Stock, Relay: netip.MustParseAddr("10.42.0.1"), Silent: true, HeardAgo: 9}
+	s.Peers[0].Version, s.Peers[1].Problem = "0.1.0", "peer_silent"
 	s.Health = []api.Finding{{Severity: api.Warning, Message: "No answer lately.", Fix: "laneway ping laptop"}}
 	one := apitest.Healthy(1)
+	one.Peers[0].Lanes[0].RxLoss, one.Peers[0].Verdict = 0.08, []api.Finding{{Severity: api.Warning, Message: "One connection.", Fix: "use several"}}
+	nfs := api.Connection{Peer: "render-1", Proto: "tcp", From: netip.MustParseAddrPort("10.42.0.1:700"), To: netip.MustParseAddrPort("10.42.200.1:2049")}
+	one.Sample = &api.Sample{
+		Flows:    []api.Flow{{Connection: nfs, Lane: 2, Rate: 2e9, PacketRate: 190e3}, {}},
+		Refusals: []api.Refusal{{Connection: nfs, Reason: "no_rule", Packets: 3, AgoSeconds: 12}},
+	}
 	one.Peers[0].Moves = []api.Move{{Time: one.Host.Time.Add(-4 * time.Second), Lane: 2, From: "50009 > 4242", To: "50002 > 4242", Reason: "no answer"}}
 	for _, c := range []struct {
 		status *api.Status
@@ -70,16 +77,17 @@ func TestScreens(t *testing.T) {
 		want   string
 	}{
 		{s, "status", `
-files  10.42.200.1/16 (nebula1, MTU 1300)  UDP 0.0.0.0:4242  up 10 min
+files  10.42.200.1/16 (nebula1, MTU 1300)  UDP 0.0.0.0:4242  laneway 1.2.3, up 10 min
 2 peers, 2 lanes up, sending 3.00 Gbit/s, receiving 0 bit/s
 
-PEER      ADDRESS    RUNS     PATH             LANES      SENDING  RECEIVING      RTT
-render-1  10.42.0.1  laneway  198.18.0.1:4242    2/2  3.00 Gbit/s          -  0.25 ms  lighthouse
-laptop    10.42.0.2  nebula   relay 10.42.0.1      -            -          -        -  silent for 9 s
-
-Dropped since the start: in_no_rule=40 replay=3
 warn  No answer lately.
       fix: laneway ping laptop
+
+PEER      ADDRESS    RUNS           PATH             LANES      SENDING  RECEIVING      RTT
+laptop    10.42.0.2  nebula         relay 10.42.0.1      -            -          -        -  silent for 9 s
+render-1  10.42.0.1  laneway 0.1.0  198.18.0.1:4242    2/2  3.00 Gbit/s          -  0.25 ms  lighthouse
+
+Dropped since the start: in_no_rule=40 replay=3
 `},
 		{one, "status render-1", `
 render-1  10.42.0.1  runs laneway
@@ -89,13 +97,23 @@ render-1  10.42.0.1  runs laneway
   sent         5.00 GB, now 3.00 Gbit/s
   received     0 B, now 0 bit/s
 
-LANE  STATE  PORTS             SENDING  RECEIVING      RTT  QUEUE  LOSS  FLOWS
-base  up     4242 > 4242             -          -        -      -  0.0%      0
-1     up     50001 > 4242  1.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■
-2     up     50002 > 4242  2.00 Gbit/s          -  0.30 ms      -  0.0%      1  ■■■■■■■■■■
+warn  One connection.
+      fix: use several
+
+LANE  STATE  PORTS             SENDING  RECEIVING      RTT  QUEUE  LOSS OUT    IN  FLOWS
+base  up     4242 > 4242             -          -        -      -      0.0%  0.0%      0
+1     up     50001 > 4242  1.00 Gbit/s          -  0.30 ms      -      0.0%  8.0%      1  ■■■■■
+2     up     50002 > 4242  2.00 Gbit/s          -  0.30 ms      -      0.0%  0.0%      1  ■■■■■■■■■■
 
     MOVED  LANE  FROM          TO            WHY
 4.0 s ago  2     50009 > 4242  50002 > 4242  no answer
+`},
+		{one, "flows -n 1", `
+PEER      WAY  PROTO  FROM           TO                LANE         RATE  PACKETS/S
+render-1  in   tcp    10.42.0.1:700  10.42.200.1:2049  2     2.00 Gbit/s     190000
+
+REFUSED   WAY  PROTO  FROM           TO                REASON   PACKETS      LAST
+render-1  in   tcp    10.42.0.1:700  10.42.200.1:2049  no_rule        3  12 s ago
 `},
 		{one, "ping render-1 -c 2 --interval 1ms", `
 render-1  10.42.0.1  runs laneway, direct
@@ -110,6 +128,28 @@ base       2/2  0.50 ms  0.50 ms  0.50 ms
 		got, status := run(append(strings.Fields(c.args), "--socket", serve(t, c.status))...)
 		if diff := cmp.Diff(c.want[1:], got); diff != "" || status != 0 {
 			t.Errorf("%s: exit status %d, and (-want +got):\n%s", c.args, status, diff)
+		}
+	}
+}
+
+func TestStatusFilters(t *testing.T) {
+	s := apitest.Healthy(12)
+	s.Peers[1].Software, s.Peers[2].Problem, s.Peers[3].Version = api.Stock, "lane_down", "0.2.0"
+	s.Peers[1].Certificate.Groups, s.Peers[2].Certificate.Groups = []string{"eu", "gpu"}, []string{"eu"}
+	socket := serve(t, s)
+	for args, want := range map[string]string{
+		"--match render-1?": "10 11 12", "--match 10.42.0.4/31,10.42.0.9": "4 5 9", "--group eu": "2 3", "--group eu,gpu": "2",
+		"--runs Nebula": "2", "--runs 0.2.0": "4", "--problems": "3", "--problems --runs nebula": "",
+	} {
+		var got api.Status
+		text, _ := run(append([]string{"status", "--json", "--socket", socket}, strings.Fields(args)...)...)
+		err := json.Unmarshal([]byte(text), &got)
+		var numbers []string
+		for _, p := range got.Peers {
+			numbers = append(numbers, strings.TrimPrefix(p.Name, "render-"))
+		}
+		if err != nil || got.Peers == nil || strings.Join(numbers, " ") != want {
+			t.Errorf("%s: got %v, %v; want %s", args, numbers, err, want)
 		}
 	}
 }
@@ -137,6 +177,9 @@ func TestExitStatuses(t *testing.T) {
 		{"doctor" + live, exitFailed, "FAIL  Expired."},
 		{"ping dead -c 1" + live, exitFailed, "answered no probe"},
 		{"profile cpu --duration 1h" + live, exitFailed, "up to 10m"},
+		{"flows --duration 1m" + live, exitFailed, "up to 10s"},
+		{"status --match [", exitUsage, "not a pattern"},
+		{"cert renew", exitUsage, "file of each"},
 		{"stauts", exitUsage, "status"},
 		{"-confg x", exitUsage, "-confg"},
 		{"ping", exitUsage, "name or overlay address"},
@@ -200,8 +243,9 @@ func TestPeersTextStaysText(t *testing.T) {
 	p := &s.Peers[0]
 	p.Name, p.Certificate.Groups, p.WhyNoLanes, p.Moves = hostile, []string{hostile}, hostile, []api.Move{{Reason: hostile}}
 	s.Health = []api.Finding{{Severity: api.Warning, Message: hostile, Fix: hostile}}
+	p.Version, p.Verdict, s.Sample = hostile, s.Health, &api.Sample{Refusals: []api.Refusal{{Connection: api.Connection{Peer: hostile}}}}
 	socket := serve(t, s)
-	for _, args := range []string{"status", "status x", "top -c 1", "ping x -c 1", "close x", "reload", "doctor", "status --json", "top -c 1 --json", "ping x -c 1 --json"} {
+	for _, args := range []string{"flows", "status", "status x", "top -c 1", "ping x -c 1", "close x", "reload", "doctor", "status --json", "top -c 1 --json", "ping x -c 1 --json"} {
 		got, _ := run(append(strings.Fields(args), "--socket", socket)...)
 		if !strings.Contains(got, "evil") || strings.ContainsFunc(got, func(r rune) bool { return r != '\n' && !unicode.IsPrint(r) }) {
 			t.Errorf("%s printed %q", args, got)

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -10,32 +13,60 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/api"
+	"laneway/internal/daemon"
 	"laneway/internal/doctor"
 )
 
 func newDoctor() *cobra.Command {
-	var r remote
-	return r.attach(&cobra.Command{
+	var (
+		r    remote
+		path string
+	)
+	cmd := r.attach(&cobra.Command{
 		Use:   "doctor",
 		Short: "Check this host for what breaks or slows tunnels, and say how to fix it",
-		Long: `Check the certificate's lifetime, the clock, the lighthouses, the peers, the
-routes, the MTU, offloads, socket buffers and how each network card hashes UDP.
-The daemon makes most of the checks, so they see its namespace and privileges.
+		Long: `Check the certificate's lifetime, the clock, the kernel, the lighthouses, the
+peers, the routes, the MTU, offloads, socket buffers and how each network card
+hashes UDP. The daemon makes most of the checks, so they see its namespace and
+privileges. If none is running, only the machine is checked.
+
+With --config it asks no daemon, and checks that one could start from that
+configuration. It changes nothing, so Nebula can keep running meanwhile.
 
 The exit status is 1 if a check fails. Warnings alone leave it 0.`,
-		Args: cobra.NoArgs,
-	}, func(cmd *cobra.Command, c *api.Client, _ []string) error {
-		findings, err := c.Doctor(cmd.Context())
-		if err != nil {
+		Example: "  laneway doctor\n  laneway doctor --config /etc/nebula/config.yml",
+		Args:    cobra.NoArgs,
+	}, nil)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		findings, err := examine(cmd.Context(), &r, path)
+		if errors.Is(err, api.ErrNotRunning) {
+			findings, err = doctor.Machine(), fmt.Errorf("%w. To check a configuration before it runs, pass --config PATH", err)
+		} else if err != nil {
 			return err
 		}
 		findings = append(findings, doctor.Clock())
-		err = show(&r, cmd.OutOrStdout(), findings, drawHealth)
-		if err == nil && slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Severity == api.Failure }) {
+		if err = errors.Join(err, show(&r, cmd.OutOrStdout(), findings, drawHealth)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(findings, func(f api.Finding) bool { return f.Severity == api.Failure }) {
 			return errShown
 		}
-		return err
-	})
+		return nil
+	}
+	cmd.Flags().StringVar(&path, "config", "", "check the configuration at `PATH` against this machine, with no daemon")
+	cmd.MarkFlagsMutuallyExclusive("config", "socket")
+	return cmd
+}
+
+func examine(ctx context.Context, r *remote, path string) ([]api.Finding, error) {
+	if path != "" {
+		return daemon.Preflight(ctx, path)
+	}
+	c, err := r.client()
+	if err != nil {
+		return nil, err
+	}
+	return c.Doctor(ctx)
 }
 
 // savedProfile is what profile --json prints.

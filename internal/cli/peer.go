@@ -25,6 +25,10 @@ func drawPeers(p *page, s *api.Status) {
 		}
 		drawPeer(p, peer, s.Host.Time)
 		p.line()
+		if len(peer.Verdict) > 0 {
+			drawHealth(p, peer.Verdict)
+			p.line()
+		}
 		drawLanes(p, peer)
 		drawMoves(p, peer.Moves, s.Host.Time)
 	}
@@ -32,7 +36,7 @@ func drawPeers(p *page, s *api.Status) {
 
 func drawPeer(p *page, peer api.Peer, now time.Time) {
 	field := func(name string, value span) { p.prose(textf(dim, "  %-13s", name), value) }
-	p.line(text(bold, peer.Name), textf(plain, "  %s  runs %s", list(peer.Addrs), runs(peer.Software)))
+	p.line(text(bold, peer.Name), textf(plain, "  %s  runs %s", list(peer.Addrs), runsVersion(peer)))
 
 	route := fmt.Sprintf("direct to %s", peer.Base.Remote)
 	if peer.Relay.IsValid() {
@@ -80,16 +84,16 @@ func drawLanes(p *page, peer api.Peer) {
 			}
 		}
 		// Only a Laneway peer reports what it received.
-		queue, loss, flows := text(dim, "-"), text(dim, "-"), text(dim, "-")
+		queue, loss, rxLoss, flows := text(dim, "-"), text(dim, "-"), text(dim, "-"), text(dim, "-")
 		if peer.Software == api.Laneway {
-			queue, loss, flows = millis(lane.QueueMillis), percent(lane.Loss), textf(plain, "%d", lane.Flows)
+			queue, loss, rxLoss, flows = millis(lane.QueueMillis), percent(lane.Loss), percent(lane.RxLoss), textf(plain, "%d", lane.Flows)
 		}
 		rows[i] = []span{
 			text(bold, laneName(lane.Number)), laneState(lane.State), ports, rate(lane.TxRate), rate(lane.RxRate),
-			millis(lane.RTTMillis), queue, loss, flows, bar((lane.TxRate + lane.RxRate) / busiest),
+			millis(lane.RTTMillis), queue, loss, rxLoss, flows, bar((lane.TxRate + lane.RxRate) / busiest),
 		}
 	}
-	p.table([]string{"LANE", "STATE", "PORTS", ">SENDING", ">RECEIVING", ">RTT", ">QUEUE", ">LOSS", ">FLOWS", ""}, rows)
+	p.table([]string{"LANE", "STATE", "PORTS", ">SENDING", ">RECEIVING", ">RTT", ">QUEUE", ">LOSS OUT", ">IN", ">FLOWS", ""}, rows)
 }
 
 func drawMoves(p *page, moves []api.Move, now time.Time) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,54 +14,81 @@ import (
 	"laneway/internal/units"
 )
 
+// longList is the number of peers from which the top of the status may have scrolled away.
+const longList = 20
+
 func newStatus() *cobra.Command {
-	var r remote
-	return r.attach(&cobra.Command{
+	var (
+		r      remote
+		filter peerFilter
+	)
+	cmd := r.attach(&cobra.Command{
 		Use:   "status [PEER]",
-		Short: "Show peers, or one peer's lanes, and anything that is wrong",
-		Long: `Show this host, a line for each peer, and any health problems.
+		Short: "Show problems and peers, or say what limits one peer's traffic",
+		Long: `Show this host, any problems, and a line for each peer, those with problems first.
 
-RUNS is laneway or nebula. PATH is the peer's underlay address, or its relay.
-LANES counts the lanes that are up beside the base tunnel, of those agreed;
-"idle" means that they will open when the pair gets busy.
+RUNS is nebula, or laneway with its version. PATH is the peer's underlay address,
+or its relay. LANES counts the lanes that are up beside the base tunnel; "idle"
+means that they will open when the pair gets busy.
 
-With PEER, a name or an overlay address, show each lane, the latest moves with
-their reasons, and why a peer has no lanes. QUEUE is the delay above the least
-seen on that path, and LOSS is of what this host sent.`,
+With PEER, a name or an overlay address, watch its traffic for half a second and
+say what limits it, with the fix. Then show each lane and the latest moves.
+QUEUE is the delay above the least seen on that path. LOSS OUT is of what this
+host sent, and IN of what the peer sent.`,
 		Example: `  laneway status
   laneway status render-17
-  laneway status --json | jq -r '.peers[] | select(.software == "stock").name'`,
-		Args:              cobra.MaximumNArgs(1),
+  laneway status --group render --runs nebula
+  laneway status --problems --json | jq -r '.peers[].name'`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			return errors.Join(cobra.MaximumNArgs(1)(cmd, args), filter.check())
+		},
 		ValidArgsFunction: r.completePeer,
 	}, func(cmd *cobra.Command, c *api.Client, args []string) error {
-		query, draw := api.Query{}, drawStatus
+		var query api.Query
 		if len(args) == 1 {
-			query.Peer, draw = args[0], drawPeers
+			query = api.Query{Peer: args[0], Sample: defaultSample}
 		}
 		status, err := c.Query(cmd.Context(), query)
 		if err != nil {
 			return err
 		}
-		return show(&r, cmd.OutOrStdout(), status, draw)
+		whole := *status
+		status.Peers = slices.DeleteFunc(slices.Clone(status.Peers), filter.drops)
+		if len(args) == 1 {
+			return show(&r, cmd.OutOrStdout(), status, drawPeers)
+		}
+		return show(&r, cmd.OutOrStdout(), status, func(p *page, s *api.Status) { drawStatus(p, &whole, s.Peers) })
 	})
+	filter.attach(cmd)
+	return cmd
 }
 
-// drawStatus puts the problems last, where a long list of peers cannot scroll them away.
-func drawStatus(p *page, s *api.Status) {
+// drawStatus describes the whole host, but lists only the given peers.
+func drawStatus(p *page, s *api.Status, peers []api.Peer) {
 	drawHost(p, s)
 	p.line()
-	if len(s.Peers) == 0 {
-		p.line(text(dim, "No tunnels yet. One forms with the first packet for a peer, or with 'laneway ping ADDRESS'."))
-	} else {
-		rows := make([][]span, len(s.Peers))
-		for i, peer := range s.Peers {
-			rows[i] = peerRow(peer)
-		}
-		p.table(peerTitles(), rows)
-	}
-	p.line()
-	drawDrops(p, s.Drops)
 	drawHealth(p, s.Health)
+	p.line()
+	var troubled, others [][]span
+	for _, peer := range peers {
+		if peer.Problem != "" {
+			troubled = append(troubled, peerRow(peer))
+		} else {
+			others = append(others, peerRow(peer))
+		}
+	}
+	switch {
+	case len(s.Peers) == 0:
+		p.line(text(dim, "No tunnels yet. One forms with the first packet for a peer, or with 'laneway ping ADDRESS'."))
+	case len(peers) == 0:
+		p.line(text(dim, "No peer passes the filter."))
+	default:
+		p.table(peerTitles(), append(troubled, others...))
+	}
+	drawDrops(p, s.Drops)
+	if len(peers) >= longList && len(s.Health) > 0 {
+		p.line(textf(iffy, "%s above. To leave out the healthy peers: laneway status --problems", units.Count(len(s.Health), "problem")))
+	}
 }
 
 func drawHost(p *page, s *api.Status) {
@@ -76,8 +104,8 @@ func drawHost(p *page, s *api.Status) {
 	if h.Device != "" {
 		device = fmt.Sprintf("%s, MTU %d", h.Device, h.MTU)
 	}
-	p.line(text(bold, h.Name), textf(plain, "  %s (%s)  UDP %s%s  up %s",
-		list(h.Networks), device, h.Listen, roles, units.Seconds(h.UptimeSeconds)))
+	p.line(text(bold, h.Name), textf(plain, "  %s (%s)  UDP %s%s  laneway %s, up %s",
+		list(h.Networks), device, h.Listen, roles, h.Version, units.Seconds(h.UptimeSeconds)))
 
 	var lanes int
 	var tx, rx float64
@@ -101,11 +129,13 @@ func peerRow(peer api.Peer) []span {
 	switch {
 	case peer.Silent:
 		note = textf(bad, "silent for %s", units.Seconds(peer.HeardAgo))
+	case peer.Problem != "":
+		note = text(iffy, strings.ReplaceAll(peer.Problem, "_", " "))
 	case peer.Lighthouse:
 		note = text(dim, "lighthouse")
 	}
 	return []span{
-		text(bold, peer.Name), text(plain, peer.Addrs[0].String()), text(plain, runs(peer.Software)), path,
+		text(bold, peer.Name), text(plain, peer.Addrs[0].String()), text(plain, runsVersion(peer)), path,
 		laneCount(peer), rate(peer.TxRate), rate(peer.RxRate), millis(peer.RTTMillis), note,
 	}
 }
@@ -134,6 +164,7 @@ func drawDrops(p *page, drops map[string]uint64) {
 		}
 	}
 	if len(parts) > 0 {
+		p.line()
 		p.prose(text(dim, "Dropped since the start: "), text(dim, strings.Join(parts, " ")))
 	}
 }
@@ -168,6 +199,8 @@ func runs(s api.Software) string {
 	}
 	return string(s)
 }
+
+func runsVersion(p api.Peer) string { return strings.TrimSpace(runs(p.Software) + " " + p.Version) }
 
 func rate(bits float64) span {
 	if bits < 1 {

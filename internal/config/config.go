@@ -230,6 +230,7 @@ type Stats struct {
 
 	MessageMetrics    bool
 	LighthouseMetrics bool
+	Peers             []string // those that get series of their own: name patterns, addresses or networks
 }
 
 // MaxLanes is the largest lanes.count.

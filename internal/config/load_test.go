@@ -102,7 +102,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 			Conntrack: Conntrack{time.Minute, 2 * time.Minute, 3 * time.Minute},
 		},
 		Logging: Logging{slog.LevelDebug, true, true, "15:04"},
-		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true},
+		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true, []string{"files-*"}},
 		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true},
 		Control: Control{"/run/x.sock"},
 	}

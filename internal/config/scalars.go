@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -188,6 +189,13 @@ func fingerprint(v value) (string, error) {
 		v.warnf("matched here, but not by Nebula: write it in lower case, with no spaces or colons")
 	}
 	return f, nil
+}
+
+func peerPattern(v value) (string, error) {
+	if _, err := path.Match(v.word(), ""); err != nil || v.word() == "" || v.isNull() {
+		return "", v.expected(`a peer's name or address, a pattern such as "files-*", or a network`)
+	}
+	return v.word(), nil
 }
 
 func privateKey(v value) (string, error) {

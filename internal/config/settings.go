@@ -135,6 +135,7 @@ func settings(c *Config) []setting {
 		live("stats.path", &c.Stats.Path, soft(text)),
 		live("stats.namespace", &c.Stats.Namespace, soft(text)),
 		live("stats.subsystem", &c.Stats.Subsystem, soft(text)),
+		live("stats.peers", &c.Stats.Peers, oneOrMore(peerPattern)),
 		fixed("stats.message_metrics", &c.Stats.MessageMetrics, flag),
 		fixed("stats.lighthouse_metrics", &c.Stats.LighthouseMetrics, flag),
 

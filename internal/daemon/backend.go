@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"laneway/internal/api"
@@ -25,12 +26,20 @@ type backend struct {
 	version  string
 	started  mono.Time
 	meter    meter
+	watching sync.Mutex
 }
 
 func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) {
 	if q.Collect {
 		runtime.GC()
 		runtime.GC() // a sync.Pool lets go only at the second
+	}
+	var seen *watched
+	if q.Sample > 0 {
+		var err error
+		if seen, err = b.watch(ctx, q.Sample); err != nil {
+			return nil, err
+		}
 	}
 	list := b.parts.mesh.Peers
 	if q.NoPeers {
@@ -55,6 +64,9 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		if status.Peers, err = match(status, q.Peer); err != nil {
 			return nil, err
 		}
+	}
+	if seen != nil {
+		b.addSample(status, seen, q.Peer != "")
 	}
 	return status, nil
 }
@@ -187,7 +199,7 @@ func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	findings := doctor.Examine(status, nics)
+	findings := append(doctor.Examine(status, nics), doctor.Kernel(status.Host))
 	if status.Host.Device != "" {
 		findings = append(findings, doctor.Routes(status, mark))
 	}

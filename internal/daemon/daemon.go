@@ -25,6 +25,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/dns"
 	"laneway/internal/firewall"
+	"laneway/internal/hostload"
 	"laneway/internal/logging"
 	"laneway/internal/mesh"
 	"laneway/internal/metrics"
@@ -60,6 +61,7 @@ type parts struct {
 	control  *control
 	mesh     *mesh.Mesh // for the control goroutine only
 	dns      *dns.Server
+	gauge    hostload.Gauge
 	tables   *bound.Watch
 }
 
@@ -135,6 +137,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest()); err != nil {
 		return nil, err
 	}
+	p.firewall.OnRefusal(logRefusals(log.Logger))
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
@@ -178,6 +181,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group, routines int) 
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
+	group.Go(func() error { p.gauge.Run(ctx, p.edge.deviceName(), p.edge.socketDrops); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

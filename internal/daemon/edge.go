@@ -163,13 +163,17 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 
 // addDrops counts what the kernel discarded because the data path did not read it in time.
 func (e *edge) addDrops(drops map[string]uint64, self procfs.Proc) {
-	var sockets, device uint64
-	for _, s := range e.ports.Sockets() {
-		sockets += uint64(s.Drops())
-	}
+	var device uint64
 	// Unlike netlink, this file takes no lock that the rest of the machine contends for.
 	if links, err := self.NetDev(); err == nil {
 		device = links[e.deviceName()].TxDropped
 	}
-	drops["socket_full"], drops["tun_full"] = sockets, device
+	drops["socket_full"], drops["tun_full"] = e.socketDrops(), device
+}
+
+func (e *edge) socketDrops() (drops uint64) {
+	for _, s := range e.ports.Sockets() {
+		drops += uint64(s.Drops())
+	}
+	return drops
 }

@@ -69,6 +69,8 @@ func Test(path string, strict bool, out io.Writer) error {
 	for _, w := range l.warnings {
 		report += "# Warning: " + logging.Escape(w) + "\n"
 	}
+	trust := l.id.Trust()
+	report += fmt.Sprintf("# Digests: blocklist %s, authorities %s\n", trust.BlocklistDigest, trust.AuthoritiesDigest)
 	_, err = fmt.Fprintf(out, "%s# The configuration is valid, for %s at %s.\n", report, logging.Escape(l.id.Name()), l.id.Networks()[0])
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/units"
 )
 
 func describePeers(peers []mesh.PeerStatus, now mono.Time, wall time.Time) []api.Peer {
@@ -18,7 +19,9 @@ func describePeers(peers []mesh.PeerStatus, now mono.Time, wall time.Time) []api
 	for i, p := range peers {
 		all[i] = describePeer(p, now, wall)
 	}
-	slices.SortFunc(all, func(a, b api.Peer) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0])) })
+	slices.SortFunc(all, func(a, b api.Peer) int {
+		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0]))
+	})
 	return all
 }
 
@@ -38,6 +41,8 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		HeardAgo:    max(now.Sub(max(p.Activity.Heard, p.Since)), 0).Seconds(),
 		Silent:      p.Suspect,
 		Traffic:     traffic,
+		TxPackets:   p.Activity.TxPackets,
+		RxPackets:   p.Activity.RxPackets,
 		RTTMillis:   api.Millis(p.RTT),
 		WhyNoLanes:  "the peer runs Nebula, which has one tunnel to each host",
 		Base:        api.Lane{State: api.LaneUp, LocalPort: p.LocalPort, Remote: p.Remote, Traffic: traffic, RTTMillis: api.Millis(p.RTT)},

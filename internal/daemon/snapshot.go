@@ -15,6 +15,7 @@ import (
 	"laneway/internal/doctor"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -81,42 +82,43 @@ func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.Pe
 		s.Process.Descriptors, _ = self.FileDescriptorsLen()
 		p.edge.addDrops(s.Drops, self)
 	}
+	for i, peer := range s.Peers {
+		s.Peers[i].Problem = doctor.Trouble(s.Host, peer)
+	}
 	s.Health = doctor.Problems(s)
 	return s, nil
 }
 
 func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) api.Host {
 	c := b.settings.current.Load()
-	own := c.id.Initiating()
+	h := describeIdentity(c.id)
+	h.Version, h.Time, h.UptimeSeconds = b.version, wall, now.Sub(b.started).Seconds()
+	h.LaneCount, h.LaneOpen, h.Cipher = c.cfg.Lanes.Count, string(c.cfg.Lanes.Open), string(c.cfg.Cipher)
+	h.AmLighthouse, h.AmRelay = c.cfg.Lighthouse.AmLighthouse, c.cfg.Relay.AmRelay
+	h.Lighthouses = describeLighthouses(c.cfg.Lighthouse.Hosts, peers)
+	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
+	h.Load = b.parts.gauge.Load()
+	b.parts.edge.describe(&h, c.cfg)
+	return h
+}
+
+func describeIdentity(id *pki.Identity) api.Host {
+	own, trust := id.Initiating(), id.Trust()
 	h := api.Host{
-		Name:          c.id.Name(),
-		Version:       b.version,
-		Networks:      c.id.Networks(),
-		LaneCount:     c.cfg.Lanes.Count,
-		LaneOpen:      string(c.cfg.Lanes.Open),
-		Cipher:        string(c.cfg.Cipher),
-		AmLighthouse:  c.cfg.Lighthouse.AmLighthouse,
-		AmRelay:       c.cfg.Relay.AmRelay,
-		Lighthouses:   describeLighthouses(c.cfg.Lighthouse.Hosts, peers),
-		Certificate:   describeCertificate(own.Cert, own.Fingerprint),
-		NewestVersion: int(c.id.Newest().Version()),
-		Time:          wall,
-		UptimeSeconds: now.Sub(b.started).Seconds(),
-		ReloadError:   c.refusal,
-		NeedRestart:   c.needRestart,
-		NotInForce:    c.turnedDown,
+		Name: id.Name(), Networks: id.Networks(),
+		Certificate: describeCertificate(own.Cert, own.Fingerprint), NewestVersion: int(id.Newest().Version()),
+		BlocklistDigest: trust.BlocklistDigest, BlocklistEntries: trust.BlocklistEntries, AuthoritiesDigest: trust.AuthoritiesDigest,
 	}
-	for _, ca := range c.id.CAs() {
+	for _, ca := range id.CAs() {
 		if ca.NotAfter().After(h.AuthoritiesEnd) {
 			h.AuthoritiesEnd = ca.NotAfter()
 		}
 	}
-	for _, held := range c.id.Credentials() {
+	for _, held := range id.Credentials() {
 		if end := held.Cert.NotAfter(); end.Before(h.Certificate.NotAfter) {
 			h.Certificate.NotAfter = end
 		}
 	}
-	b.parts.edge.describe(&h, c.cfg)
 	return h
 }
 

@@ -44,7 +44,7 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 			}
 		}, "peer_silent", api.Warning, "render-3 and 997 more"},
 		{func(s *api.Status, _ *NIC) { s.Peers[4].Lanes[1].State = api.LaneDown }, "lane_down", api.Warning, "laneway status 10.42.0.5"},
-		{func(s *api.Status, _ *NIC) { s.Peers[4].Lanes[1].Loss = 0.3 }, "lane_loss", api.Warning, "5% or more of the packets to render-5"},
+		{func(s *api.Status, _ *NIC) { s.Peers[4].Lanes[1].Loss = 0.3 }, "lane_loss", api.Warning, "5% or more of the packets to or from render-5"},
 		{func(s *api.Status, _ *NIC) { s.Peers[4].PathMTU = 1200 }, "path_mtu", api.Warning, "render-5"},
 		{func(s *api.Status, _ *NIC) { s.Host.MTU = 1441 }, "mtu", api.Failure, "tun.mtu: 1440"},
 		{func(s *api.Status, n *NIC) { s.Host.MTU, n.IPv6 = 1440, true }, "mtu", api.Failure, "tun.mtu: 1420"},

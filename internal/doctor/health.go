@@ -68,7 +68,7 @@ func certificate(h api.Host) api.Finding {
 	const c check = "certificate"
 	from, until := h.Certificate.NotBefore, h.Certificate.NotAfter
 	notice := min(expiryNotice, until.Sub(from)/4)
-	renew := "sign a new one with 'laneway cert sign', install it as pki.cert and pki.key, then run: laneway reload"
+	renew := "renew it with 'laneway cert renew' where the CA's key is, install it as pki.cert, then run: laneway reload"
 	if h.AuthoritiesEnd.Sub(h.Time) < notice { // no certificate can outlast its CA
 		renew = "its CA ends too, so make a new one with 'laneway cert ca' and add it to pki.ca on every host; then " + renew
 	}
@@ -163,34 +163,44 @@ func peers(s *api.Status) []api.Finding {
 			some(stuck, func(p api.Pending) string { return p.Addr.String() }), sentence(Unanswered(stuck[0]))))
 	}
 
-	// Each peer is listed under the first of these that applies, since it explains the rest.
-	rest := slices.Clone(s.Peers)
-	for _, trouble := range []struct {
-		check  check
-		format string
-		has    func(api.Peer) bool
-	}{
-		{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(p api.Peer) bool { return p.Silent }},
-		{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(p api.Peer) bool {
-			return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
-		}},
-		{"lane_loss", "A path is losing 5%% or more of the packets to %s.", func(p api.Peer) bool {
-			return p.Base.Loss >= heavyLoss || slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.Loss >= heavyLoss })
-		}},
-		{"path_mtu", "The path to %s is narrower than tun.mtu.", func(p api.Peer) bool { return p.PathMTU > 0 }},
-	} {
-		hit := slices.DeleteFunc(slices.Clone(rest), func(p api.Peer) bool { return !trouble.has(p) })
+	for _, trouble := range troubles {
+		hit := slices.DeleteFunc(slices.Clone(s.Peers), func(p api.Peer) bool { return Trouble(s.Host, p) != string(trouble.check) })
 		if len(hit) > 0 {
 			// The address, because a name is not safe to paste into a shell.
 			found = append(found, trouble.check.is(api.Warning, "look closer with: laneway status "+hit[0].Addrs[0].String(),
 				trouble.format, some(hit, func(p api.Peer) string { return p.Name })))
-			rest = slices.DeleteFunc(rest, trouble.has)
 		}
 	}
 	if len(found) == 0 {
 		return []api.Finding{check("peers").ok("No trouble with %s.", units.Count(len(s.Peers), "peer"))}
 	}
 	return found
+}
+
+// troubles are what can be wrong with a peer. It is listed under the first that applies, since that explains the rest.
+var troubles = []struct {
+	check  check
+	format string
+	has    func(api.Host, api.Peer) bool
+}{
+	{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(_ api.Host, p api.Peer) bool { return p.Silent }},
+	{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(_ api.Host, p api.Peer) bool {
+		return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
+	}},
+	{"lane_loss", "A path is losing 5%% or more of the packets to or from %s.", func(h api.Host, p api.Peer) bool {
+		return max(sending(h, p).pathLoss(), receiving(h, p).pathLoss()) >= heavyLoss
+	}},
+	{"path_mtu", "The path to %s is narrower than tun.mtu.", func(_ api.Host, p api.Peer) bool { return p.PathMTU > 0 }},
+}
+
+// Trouble returns the check under which Problems lists a peer, or "".
+func Trouble(h api.Host, p api.Peer) string {
+	for _, trouble := range troubles {
+		if trouble.has(h, p) {
+			return string(trouble.check)
+		}
+	}
+	return ""
 }
 
 // some names the first few items and counts the rest.

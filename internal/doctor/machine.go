@@ -28,12 +28,16 @@ type NIC struct {
 	HashKnown bool
 }
 
-// Examine makes every check but Clock and Routes, and returns the passed ones too.
+// Examine makes every check but Clock, Kernel and Routes, and returns the passed ones too.
 func Examine(s *api.Status, nics []NIC) []api.Finding {
 	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host)})
+	return append(found, examineNICs(s.Host, nics)...)
+}
+
+func examineNICs(h api.Host, nics []NIC) (found []api.Finding) {
 	for _, nic := range nics {
-		if s.Host.Device != "" {
-			found = append(found, mtu(s.Host, nic))
+		if h.MTU > 0 {
+			found = append(found, mtu(h, nic))
 		}
 		found = append(found, hashing(nic))
 	}

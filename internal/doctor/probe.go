@@ -41,6 +41,10 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 			remotes = append(remotes, remote.Addr())
 		}
 	}
+	return findNICs(remotes, s.Host.Device, mark)
+}
+
+func findNICs(remotes []netip.Addr, device string, mark uint32) ([]NIC, error) {
 	if len(remotes) == 0 {
 		remotes = append(remotes, netip.AddrFrom4([4]byte{192, 0, 2, 1})) // only looked up, never sent to
 	}
@@ -59,7 +63,7 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 	defer unix.Close(fd)
 	var nics []NIC
 	for index := range maps.Keys(ipv6) {
-		if link, err := net.InterfaceByIndex(index); err == nil && link.Name != s.Host.Device {
+		if link, err := net.InterfaceByIndex(index); err == nil && link.Name != device {
 			nics = append(nics, describe(fd, link, ipv6[index]))
 		}
 	}

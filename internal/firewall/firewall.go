@@ -51,6 +51,7 @@ func (v Verdict) String() string {
 type Firewall struct {
 	policy   atomic.Pointer[policy]
 	flows    conntrack
+	refusals refusals
 	reloadMu sync.Mutex
 }
 
@@ -100,10 +101,10 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 
 	c := newConn(dir, info)
 	if !peer.owns(c.remote, p.networks) {
-		return BadRemoteAddr
+		return f.refusals.note(BadRemoteAddr, dir, info, peer, now)
 	}
 	if !p.local.Contains(c.local) {
-		return BadLocalAddr
+		return f.refusals.note(BadLocalAddr, dir, info, peer, now)
 	}
 
 	// The shared entry is in another shard, so it is used outside this one's lock.
@@ -125,7 +126,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 			f.flows.remove(hash, &k)
 		}
 		shard.Unlock()
-		return NoRule
+		return f.refusals.note(NoRule, dir, info, peer, now)
 	}
 	s.grant, s.expires = grant, now.Add(timeout+slack(timeout))
 	f.flows.put(hash, &k, s, now)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"reflect"
 	"sync"
 
 	"laneway/internal/api"
@@ -31,7 +32,7 @@ func NewExporter(source Source, log *slog.Logger) *Exporter {
 // Reload starts, moves or stops the exporter to match c. If it cannot listen,
 // nothing is exported until a later Reload succeeds.
 func (e *Exporter) Reload(c config.Stats) error {
-	if c == e.running {
+	if reflect.DeepEqual(c, e.running) {
 		return nil
 	}
 	e.Close()

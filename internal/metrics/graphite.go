@@ -17,19 +17,20 @@ import (
 func feedGraphite(ctx context.Context, c config.Stats, source Source, log *slog.Logger) {
 	tick := time.NewTicker(c.Interval)
 	defer tick.Stop()
+	var l ledger
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 		}
-		if err := push(ctx, c, source); err != nil && ctx.Err() == nil {
+		if err := push(ctx, c, source, &l); err != nil && ctx.Err() == nil {
 			log.Warn("Cannot send Graphite metrics", "error", err)
 		}
 	}
 }
 
-func push(ctx context.Context, c config.Stats, source Source) error {
+func push(ctx context.Context, c config.Stats, source Source, l *ledger) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	status, err := source(ctx)
@@ -43,7 +44,7 @@ func push(ctx context.Context, c config.Stats, source Source) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// A write for each line keeps lines whole when the protocol is UDP.
-	for _, line := range graphiteLines(status, c) {
+	for _, line := range graphiteLines(status, c, l) {
 		if _, err := io.WriteString(conn, line); err != nil {
 			return err
 		}
@@ -53,7 +54,7 @@ func push(ctx context.Context, c config.Stats, source Source) error {
 
 // graphiteLines appends label values to the path. Nebula's unlabelled series
 // end in .count or .value, as they do there.
-func graphiteLines(status *api.Status, c config.Stats) []string {
+func graphiteLines(status *api.Status, c config.Stats, l *ledger) []string {
 	var lines []string
 	add := func(path string, s sample) {
 		for _, l := range s.labels {
@@ -62,7 +63,7 @@ func graphiteLines(status *api.Status, c config.Stats) []string {
 		value := strconv.FormatFloat(s.value, 'f', -1, 64)
 		lines = append(lines, fmt.Sprintf("%s %s %d\n", strings.TrimPrefix(c.Prefix+"."+path, "."), value, status.Host.Time.Unix()))
 	}
-	for _, s := range own(status) {
+	for _, s := range append(own(status), l.samples(status, c.Peers)...) {
 		add("laneway."+s.name, s)
 	}
 	for _, s := range nebula(status, c) {

@@ -23,9 +23,14 @@ func fixed(peers int) Source {
 
 func scrape(t *testing.T, c config.Stats, peers int) string {
 	t.Helper()
+	return scrapeOf(t, c, apitest.Healthy(peers))
+}
+
+func scrapeOf(t *testing.T, c config.Stats, s *api.Status) string {
+	t.Helper()
 	c.Path = "/metrics"
 	w := httptest.NewRecorder()
-	scrapeHandler(t.Context(), c, fixed(peers)).ServeHTTP(w, httptest.NewRequest(http.MethodGet, c.Path, nil))
+	scrapeHandler(t.Context(), c, func(context.Context) (*api.Status, error) { return s, nil }).ServeHTTP(w, httptest.NewRequest(http.MethodGet, c.Path, nil))
 	if w.Code != http.StatusOK {
 		t.Fatalf("status %d: %s", w.Code, w.Body)
 	}
@@ -60,7 +65,7 @@ func TestNamespaceMayBeOurOwn(t *testing.T) {
 }
 
 func TestSeriesDoNotGrowWithPeers(t *testing.T) {
-	if few, many := len(convert(apitest.Healthy(1), config.Stats{})), len(convert(apitest.Healthy(1000), config.Stats{})); few != many {
+	if few, many := len(convert(apitest.Healthy(1), config.Stats{}, new(ledger))), len(convert(apitest.Healthy(1000), config.Stats{}, new(ledger))); few != many {
 		t.Errorf("%d series for one peer, and %d for 1,000", few, many)
 	}
 }

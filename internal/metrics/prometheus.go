@@ -67,6 +67,7 @@ type collector struct {
 	fetch  func() (*api.Status, error)
 
 	mu      sync.Mutex
+	ledger  ledger
 	cached  []prometheus.Metric
 	expires time.Time
 }
@@ -83,17 +84,17 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 			return
 		}
-		c.cached, c.expires = convert(status, c.config), time.Now().Add(min(c.config.Interval, maxStaleness))
+		c.cached, c.expires = convert(status, c.config, &c.ledger), time.Now().Add(min(c.config.Interval, maxStaleness))
 	}
 	for _, m := range c.cached {
 		out <- m
 	}
 }
 
-func convert(status *api.Status, c config.Stats) []prometheus.Metric {
+func convert(status *api.Status, c config.Stats, l *ledger) []prometheus.Metric {
 	var all []prometheus.Metric
 	taken := map[string]bool{}
-	for _, s := range own(status) {
+	for _, s := range append(own(status), l.samples(status, c.Peers)...) {
 		s.name = "laneway_" + s.name
 		taken[s.name] = true
 		all = append(all, metric(s))

@@ -1,6 +1,6 @@
 // Package metrics publishes a daemon's status to Prometheus or Graphite.
 //
-// No series names a peer, so their number does not grow with the fleet. Our own
+// The number of series is bounded, whatever the size of the fleet. Our own
 // always begin with laneway_, which lets one set of alert rules fit every host.
 // Nebula's names appear beside them, under its configurable prefix.
 package metrics
@@ -69,6 +69,12 @@ func own(s *api.Status) []sample {
 	gauge("lighthouses", "Lighthouses configured.", float64(len(s.Host.Lighthouses)))
 	gauge("lighthouses_connected", "Lighthouses with a tunnel that answers.", connected)
 	gauge("certificate_ttl_seconds", "Time until this host's certificate expires.", certificateTTL(s))
+	gauge("host_info", "The daemon's version, and digests of whom it trusts.", 1, label{"host", labelValue(s.Host.Name)},
+		label{"version", s.Host.Version}, label{"blocklist", s.Host.BlocklistDigest}, label{"authorities", s.Host.AuthoritiesDigest})
+	gauge("blocklist_entries", "Fingerprints in pki.blocklist.", float64(s.Host.BlocklistEntries))
+	gauge("cpu_wait_ratio", "Seconds a second that the daemon's threads waited for a CPU.", s.Host.Load.CPUWait)
+	gauge("link_full", "1 if a network interface is at its limit.", one(s.Host.Load.SendLinkFull), tx)
+	gauge("link_full", "1 if a network interface is at its limit.", one(s.Host.Load.ReceiveLinkFull), rx)
 	gauge("uptime_seconds", "Time since the daemon started.", s.Host.UptimeSeconds)
 	gauge("reload_refused", "1 if the last reload was refused.", one(s.Host.ReloadError != ""))
 	for _, o := range s.Host.Offloads {

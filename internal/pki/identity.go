@@ -25,6 +25,7 @@ type Identity struct {
 	initiating *Credential
 	key        []byte
 	pool       *cert.CAPool
+	trust      Trust
 }
 
 // Material is what an Identity is made from.
@@ -49,7 +50,7 @@ func New(m Material, now time.Time) (*Identity, error) {
 				fingerprint, ca.Certificate.Name())
 		}
 	}
-	id := &Identity{key: m.Key, pool: pool}
+	id := &Identity{key: m.Key, pool: pool, trust: summarise(pool, m.Blocklist)}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {
 			return nil, fmt.Errorf("pki.cert: %w", err)

@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -52,6 +54,28 @@ func NewPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.C
 	}
 	return pool, nil
 }
+
+// Trust sums up whom a host trusts, so that hosts can be compared. Each digest is the first 16 hex digits
+// of the SHA-256 of the fingerprints: sorted, without repeats, and each on a line.
+type Trust struct {
+	BlocklistDigest, AuthoritiesDigest string
+	BlocklistEntries                   int
+}
+
+func summarise(pool *cert.CAPool, blocklist []string) Trust {
+	digest := func(fingerprints []string) string {
+		sum := sha256.New()
+		for _, f := range fingerprints {
+			sum.Write([]byte(f + "\n"))
+		}
+		return hex.EncodeToString(sum.Sum(nil)[:8])
+	}
+	blocklist = slices.Compact(slices.Sorted(slices.Values(blocklist)))
+	return Trust{digest(blocklist), digest(slices.Sorted(maps.Keys(pool.CAs))), len(blocklist)}
+}
+
+// Trust returns the summary of the blocklist and the authorities.
+func (id *Identity) Trust() Trust { return id.trust }
 
 // CAs returns the trusted authorities, expired ones included, in the order of their fingerprints.
 func (id *Identity) CAs() []cert.Certificate {

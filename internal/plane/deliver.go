@@ -31,7 +31,7 @@ type delivery struct {
 type run struct {
 	offload.Joiner
 	order.Run
-	tunnel  *Tunnel
+	lane    *Lane
 	flow    packet.Flow
 	subtype wire.Subtype
 	packets int
@@ -137,7 +137,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
 	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
-	r.tunnel, r.flow, r.subtype, r.packets = t, *flow, d.Subtype, 1
+	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 1
 	in.latest = r
 	return r
 }
@@ -149,11 +149,14 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	if r.Opens == 0 {
 		r.Parts = r.Finish()
+		if w := in.plane.watch.Load(); w != nil {
+			w.count(&r.flow, false, r.lane, r.packets, packetLen(r.Parts))
+		}
 	}
-	if !in.plane.guard.Offer(&r.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
+	if !in.plane.guard.Offer(&r.lane.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
 		in.dropLate(r.packets)
 	}
-	r.tunnel, r.packets = nil, 0
+	r.lane, r.packets = nil, 0
 }
 
 func (in *Inbound) dropLate(n int) {

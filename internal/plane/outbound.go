@@ -180,6 +180,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.noteResends(it)
 	}
 	f.place.Count(len(it.Data), it.Segments())
+	if w := o.plane.watch.Load(); w != nil {
+		w.count(&key, true, f.leg.lane, it.Segments(), len(it.Data))
+	}
 	if f.place.Heavy() && it.IsFin() {
 		t.placer.End(&f.place, now)
 	}

@@ -82,6 +82,7 @@ type Plane struct {
 	cfg    Config
 	routes atomic.Pointer[route.Table]
 	guard  *order.Guard
+	watch  atomic.Pointer[watch]
 
 	newClerk func() Clerk // nil but on a lighthouse
 

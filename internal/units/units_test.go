@@ -24,3 +24,14 @@ func TestRoundingNeverAddsADigit(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesSortNaturally(t *testing.T) {
+	names := []string{"", "9", "10", "a", "r", "r-2", "r-2a", "r-02b", "r-10", "r-99999999999999999999999", "r01", "r1", "ra"}
+	for i, a := range names {
+		for j, b := range names {
+			if got := CompareNames(a, b); got < 0 != (i < j) || got > 0 != (i > j) {
+				t.Errorf("CompareNames(%q, %q) = %d", a, b, got)
+			}
+		}
+	}
+}

@@ -88,6 +88,7 @@ firewall:
   conntrack: {tcp_timeout: 1m, udp_timeout: 2m, default_timeout: 3m}
 logging: {level: debug, format: json, disable_timestamp: true, timestamp_format: "15:04"}
 stats:
+  peers: files-*
   type: prometheus
   interval: 10s
   host: 127.0.0.1:2003

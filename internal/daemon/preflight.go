@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/doctor"
+)
+
+// Preflight checks a configuration against this machine, with no daemon.
+func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
+	l, err := load(path)
+	if err != nil {
+		return nil, err
+	}
+	cfg := l.file.Config
+	host, err := listenHost(ctx, cfg.Listen.Host)
+	if err != nil {
+		return nil, l.file.Problem("listen.host", "%v", err)
+	}
+	plan := doctor.Plan{Host: describeIdentity(l.id), Mark: cfg.Listen.SoMark, Warnings: l.warnings}
+	plan.Host.Time, plan.Host.Listen = time.Now(), netip.AddrPortFrom(host, cfg.Listen.Port)
+	plan.Host.Offloads = []api.Offload{{Key: "listen.gso", On: cfg.Listen.GSO}}
+	if !cfg.Tun.Disabled {
+		plan.Host.Device, plan.Host.MTU = cfg.Tun.Dev, cfg.Tun.MTU
+	}
+	for _, h := range cfg.StaticHosts {
+		for _, remote := range h.Remotes {
+			if addr, ok := remote.AddrPort(); ok {
+				plan.Remotes = append(plan.Remotes, addr.Addr())
+			}
+		}
+	}
+	return doctor.Preflight(plan)
+}

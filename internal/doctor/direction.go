@@ -1,0 +1,115 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+
+	"laneway/internal/api"
+	"laneway/internal/units"
+)
+
+// direction is the traffic one way between this host and a peer, so that one set of rules serves both ends.
+type direction struct {
+	label       string
+	outbound    bool
+	peer        api.Peer
+	from, to    end
+	lanes       []laneView // the base too
+	bottlenecks int
+
+	// These come from a sample.
+	flows []api.Flow // busiest first
+	rate  float64
+}
+
+// end is a host, as far as it is known here.
+type end struct {
+	api.Condition
+	name  string
+	links []api.Link
+}
+
+type laneView struct {
+	number          int
+	rttMillis, loss float64
+	full            bool
+}
+
+func newDirection(p api.Peer, view func(api.Lane) (loss float64, full bool)) direction {
+	d := direction{peer: p}
+	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
+		loss, full := view(l)
+		d.lanes = append(d.lanes, laneView{l.Number, l.RTTMillis, loss, full})
+	}
+	return d
+}
+
+func ends(h api.Host, p api.Peer) (here, there end) {
+	return end{h.Load.Condition, "this host", h.Load.Links}, end{Condition: p.Condition, name: p.Name}
+}
+
+func sending(h api.Host, p api.Peer) *direction {
+	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.Loss, l.Full })
+	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
+	d.from, d.to = ends(h, p)
+	return &d
+}
+
+func receiving(h api.Host, p api.Peer) *direction {
+	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.RxLoss, l.RxFull })
+	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
+	d.to, d.from = ends(h, p)
+	return &d
+}
+
+func (d *direction) addFlows(sample *api.Sample) {
+	for _, f := range sample.Flows {
+		if f.PeerAddr == d.peer.Addrs[0] && f.Outbound == d.outbound && f.Rate >= 8*ackSize*f.PacketRate {
+			d.flows, d.rate = append(d.flows, f), d.rate+f.Rate
+		}
+	}
+}
+
+func (d *direction) transferring() bool { return d.rate >= leastRate }
+
+func (d *direction) carries(l laneView) bool {
+	return slices.ContainsFunc(d.flows, func(f api.Flow) bool { return f.Lane == l.number })
+}
+
+func (d *direction) count(is func(laneView) bool) (n int) {
+	for _, l := range d.lanes {
+		if d.carries(l) && is(l) {
+			n++
+		}
+	}
+	return n
+}
+
+func (d *direction) busyLanes() int { return d.count(func(laneView) bool { return true }) }
+func (d *direction) fullLanes() int { return d.count(func(l laneView) bool { return l.full }) }
+
+// pathLoss is the worst loss that no full link, path or socket explains. With a sample, only lanes in use count.
+func (d *direction) pathLoss() (worst float64) {
+	if d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops {
+		return 0
+	}
+	for _, l := range d.lanes {
+		if !l.full && (len(d.flows) == 0 || d.carries(l)) {
+			worst = max(worst, l.loss)
+		}
+	}
+	return worst
+}
+
+// link names the full interface, if this end is ours.
+func (e end) link(sending bool) string {
+	for _, l := range e.links {
+		if sending && l.TxFull {
+			return fmt.Sprintf(" (%s sends %s in all)", l.Name, units.Rate(l.TxRate))
+		}
+		if !sending && l.RxFull {
+			return fmt.Sprintf(" (%s receives %s in all)", l.Name, units.Rate(l.RxRate))
+		}
+	}
+	return ""
+}

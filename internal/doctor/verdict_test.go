@@ -1,0 +1,110 @@
+package doctor
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"laneway/internal/api"
+	"laneway/internal/api/apitest"
+)
+
+// transfer is what both ends know of a download, as the server sees it.
+type transfer struct {
+	server, client api.Condition
+	lane           api.Lane // each of four
+	bottlenecks    int
+	connections    int
+	rate           float64 // of each
+	change         func(*api.Peer)
+}
+
+// seenFrom returns the verdict's inputs at one end.
+func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
+	s := apitest.Healthy(1)
+	h, p, sample := s.Host, s.Peers[0], new(api.Sample)
+	h.Load.Condition, p.Condition, p.Bottlenecks, p.Lanes = tr.server, api.UnpackCondition(tr.client.Pack()), tr.bottlenecks, nil
+	lane := tr.lane
+	if !server {
+		h.Load.Condition, p.Condition, p.Bottlenecks, p.RxBottlenecks = tr.client, api.UnpackCondition(tr.server.Pack()), 0, tr.bottlenecks
+		lane = api.Lane{RTTMillis: lane.RTTMillis, RxLoss: lane.Loss, RxFull: lane.Full}
+	}
+	for n := 1; n <= 4; n++ {
+		lane.Number, lane.State = n, api.LaneUp
+		p.Lanes = append(p.Lanes, lane)
+	}
+	for n := range tr.connections {
+		data := api.Flow{Connection: api.Connection{PeerAddr: p.Addrs[0], Proto: "tcp", Outbound: server}, Lane: 1 + n%4, Rate: tr.rate, PacketRate: tr.rate / 8 / 1300}
+		acks := data
+		acks.Outbound, acks.Lane, acks.Rate = !server, 0, 8*52*data.PacketRate
+		sample.Flows = append(sample.Flows, data, acks)
+	}
+	if tr.change != nil {
+		tr.change(&p)
+	}
+	return h, p, sample
+}
+
+func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
+	congested, far := api.Lane{Full: true, Loss: 0.06, RTTMillis: 10}, api.Lane{RTTMillis: 80}
+	large := api.Condition{TCPSendBuffer: 64 << 20, TCPReceiveBuffer: 64 << 20}
+	for _, c := range []struct {
+		want string
+		transfer
+	}{
+		{"idle", transfer{}},
+		{"unlimited", transfer{connections: 4, rate: 1e8}},
+		{"tcp_buffers", transfer{connections: 4, rate: 3e8, lane: far}},
+		{"tcp_buffers", transfer{connections: 1, rate: 3e8, lane: far, server: large}},
+		{"unlimited", transfer{connections: 4, rate: 3e8, lane: far, server: large, client: large}},
+		{"unlimited", transfer{connections: 4, rate: 1e7, lane: far}},
+		{"host_link", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 1, server: api.Condition{SendLinkFull: true}}},
+		{"host_link", transfer{connections: 1, rate: 1e9, lane: congested, bottlenecks: 1, client: api.Condition{ReceiveLinkFull: true}}},
+		{"unlimited", transfer{connections: 4, rate: 1e8, client: api.Condition{SendLinkFull: true}}},
+		{"shared_link", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 1}},
+		{"paths_full", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 4}},
+		{"cpu", transfer{connections: 4, rate: 1e9, lane: api.Lane{Loss: 0.06}, client: api.Condition{ShortOfCPU: true, SocketDrops: true}}},
+		{"cpu", transfer{connections: 4, rate: 1e9, server: api.Condition{ShortOfCPU: true}}},
+		{"path_loss", transfer{connections: 4, rate: 1e6, lane: api.Lane{Loss: 0.08}}},
+		{"one_connection", transfer{connections: 1, rate: 2e9, lane: congested, bottlenecks: 1}},
+		{"nebula", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Software = api.Stock }}},
+		{"relayed", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Relay = p.Addrs[0].Next() }}},
+		{"peer_silent", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Silent = true }}},
+	} {
+		for _, server := range []bool{true, false} {
+			h, p, sample := c.seenFrom(server)
+			got := Verdict(h, p, sample)
+			if len(got) != 1 || got[0].Check != c.want || (got[0].Fix == "") != (got[0].Severity == api.OK) || strings.Contains(got[0].Message+got[0].Fix, "%!") {
+				t.Errorf("%s, at the server %v: got %+v", c.want, server, got)
+			}
+			if blamed := Trouble(h, p) == "lane_loss"; blamed != (c.want == "path_loss") {
+				t.Errorf("%s, at the server %v: a path is blamed: %v", c.want, server, blamed)
+			}
+		}
+	}
+}
+
+func TestVerdictOnRefusals(t *testing.T) {
+	h, p, _ := transfer{}.seenFrom(true)
+	to := api.Connection{Peer: "a; reboot", PeerAddr: p.Addrs[0], Proto: "udp", To: netip.MustParseAddrPort("172.16.0.1:53")}
+	for says, r := range map[string]api.Refusal{
+		`{proto: udp, port: 53, host: "a; reboot"} to firewall.inbound`: {Connection: to, Reason: "no_rule"},
+		"this host's certificate does not cover 172.16.0.1":             {Connection: to, Reason: "bad_local_addr"},
+		"No transfer": {Connection: to, Reason: "no_rule", AgoSeconds: 100},
+	} {
+		if got := Verdict(h, p, &api.Sample{Refusals: []api.Refusal{r}}); len(got) != 1 || !strings.Contains(got[0].Message+got[0].Fix, says) {
+			t.Errorf("got %+v, want %q", got, says)
+		}
+	}
+}
+
+func TestKernelsThatCorruptGSO(t *testing.T) {
+	for release, bad := range map[string]bool{
+		"6.19.9": false, "7.0.0-14-generic": true, "7.0-rc1": true, "7.0.14-pve": true, "7.1.4-arch1-1": true,
+		"7.1.5": false, "7.1.40": false, "7.10.0": false, "": false,
+	} {
+		if (kernel(release, true).Severity == api.Warning) != bad || kernel(release, false).Severity != api.OK {
+			t.Errorf("%q: got %+v", release, kernel(release, true))
+		}
+	}
+}

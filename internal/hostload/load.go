@@ -1,0 +1,109 @@
+// Package hostload measures whether this host is what limits its tunnels: the daemon's wait for a CPU,
+// and how full each network interface is.
+package hostload
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/api"
+)
+
+const (
+	period = time.Second
+	// idleCPU is the CPU time in a period below which the daemon carries too little to be worth measuring.
+	idleCPU = 5 * time.Millisecond
+	// The daemon is short of CPU when its threads together wait this many seconds a second for one,
+	// and at least starvedShare of the time that they run.
+	starvedWait  = 0.3
+	starvedShare = 0.5
+)
+
+// Gauge holds the latest measurement. Its zero value is an idle host.
+type Gauge struct {
+	latest atomic.Pointer[api.Load]
+}
+
+// Load may be called from any goroutine.
+func (g *Gauge) Load() api.Load {
+	if l := g.latest.Load(); l != nil {
+		return *l
+	}
+	return api.Load{}
+}
+
+// Run measures until ctx ends. device is the overlay's own, and socketDrops counts what the daemon has not read in time.
+func (g *Gauge) Run(ctx context.Context, device string, socketDrops func() uint64) {
+	var before *reading
+	used := cpuTime()
+	for tick := time.Tick(period); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		previous := used
+		if used = cpuTime(); used-previous < idleCPU {
+			before = nil
+			g.latest.Store(nil)
+			continue
+		}
+		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(device)}
+		if before != nil {
+			g.latest.Store(now.since(before))
+		}
+		before = now
+	}
+}
+
+// reading is the running totals at one moment. What the kernel does not tell stays zero.
+type reading struct {
+	at           time.Time
+	used, waited time.Duration
+	socketDrops  uint64
+	links        []link
+}
+
+func (r *reading) since(before *reading) *api.Load {
+	seconds := r.at.Sub(before.at).Seconds()
+	l := &api.Load{CPUs: (r.used - before.used).Seconds() / seconds, CPUWait: max(r.waited-before.waited, 0).Seconds() / seconds}
+	l.ShortOfCPU = l.CPUWait >= max(starvedWait, starvedShare*l.CPUs)
+	l.SocketDrops = r.socketDrops > before.socketDrops
+	l.TCPSendBuffer, l.TCPReceiveBuffer = tcpLimit("net.ipv4.tcp_wmem"), tcpLimit("net.ipv4.tcp_rmem")
+	l.Links = busyLinks(before.links, r.links, seconds, hardwareSpeed)
+	for _, link := range l.Links {
+		l.SendLinkFull, l.ReceiveLinkFull = l.SendLinkFull || link.TxFull, l.ReceiveLinkFull || link.RxFull
+	}
+	return l
+}
+
+func cpuTime() time.Duration {
+	var u unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &u) // it fails only for a bad argument
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// waitTime is how long the threads have been ready to run without running. That covers too few cores,
+// busy neighbours and a cgroup's quota alike.
+func waitTime() (sum time.Duration) {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		s, _ := thread.Schedstat()
+		sum += time.Duration(s.WaitingNanoseconds)
+	}
+	return sum
+}
+
+// tcpLimit returns the last of the three values of tcp_wmem or tcp_rmem.
+func tcpLimit(name string) int {
+	fs, _ := procfs.NewDefaultFS()
+	if values, _ := fs.SysctlInts(name); len(values) == 3 {
+		return values[2]
+	}
+	return 0
+}

@@ -1,0 +1,174 @@
+package metrics
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"laneway/internal/api"
+	"laneway/internal/logging"
+)
+
+const (
+	// maxGroups and maxPeers bound the label values. Further groups count as otherGroups, and further peers are left out.
+	maxGroups = 32
+	maxPeers  = 128
+	maxLabel  = 64
+
+	noGroup, otherGroups = "(none)", "(other)"
+)
+
+// counts are running totals, for sending and then for receiving.
+type counts struct{ bytes, packets, lost [2]uint64 }
+
+func countsOf(p api.Peer) counts {
+	c := counts{bytes: [2]uint64{p.TxBytes, p.RxBytes}, packets: [2]uint64{p.TxPackets, p.RxPackets}}
+	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
+		c.lost[0], c.lost[1] = c.lost[0]+l.TxLost, c.lost[1]+l.RxLost
+	}
+	return c
+}
+
+// add adds the rise from before to after. A total falls when the lanes that counted it close.
+func (c *counts) add(before, after counts) {
+	rise := func(from, to uint64) uint64 { return to - min(from, to) }
+	for i := range 2 {
+		c.bytes[i] += rise(before.bytes[i], after.bytes[i])
+		c.packets[i] += rise(before.packets[i], after.packets[i])
+		c.lost[i] += rise(before.lost[i], after.lost[i])
+	}
+}
+
+// account is the traffic of a group, or of one peer.
+type account struct {
+	counts
+	members []api.Peer // now
+}
+
+// ledger turns the totals of tunnels, which come and go, into counters that only rise. What a tunnel
+// carries between the last reading and its end is missed. The zero value is ready.
+type ledger struct {
+	tunnels map[uint32]counts // by local index
+	groups  map[string]*account
+	peers   map[[2]string]*account // by name and address
+}
+
+// samples takes a reading. patterns is stats.peers.
+func (l *ledger) samples(s *api.Status, patterns []string) []sample {
+	if l.groups == nil {
+		l.groups, l.peers = map[string]*account{}, map[[2]string]*account{}
+	}
+	previous, leftOut := l.tunnels, 0
+	l.tunnels = map[uint32]counts{}
+	l.makeRoom(s.Peers)
+	for _, p := range s.Peers {
+		l.tunnels[p.LocalIndex] = countsOf(p)
+		accounts := l.groupAccounts(p)
+		if slices.ContainsFunc(patterns, p.Matches) {
+			if a := open(l.peers, peerKey(p), maxPeers); a != nil {
+				accounts = append(accounts, a)
+			} else {
+				leftOut++
+			}
+		}
+		for _, a := range accounts {
+			a.add(previous[p.LocalIndex], l.tunnels[p.LocalIndex])
+			a.members = append(a.members, p)
+		}
+	}
+
+	all := []sample{{name: "peers_left_out", help: "Peers that stats.peers names but has no room for.", value: float64(leftOut)}}
+	for _, name := range slices.Sorted(maps.Keys(l.groups)) {
+		a, by := l.groups[name], label{"group", name}
+		all = append(all, sample{name: "group_peers", help: "Peers with a tunnel.", labels: []label{by}, value: float64(len(a.members))})
+		all = append(all, a.samples("group_", by)...)
+	}
+	for key, a := range l.peers {
+		all = append(all, a.samples("peer_", label{"peer", key[0]}, label{"addr", key[1]})...)
+	}
+	return all
+}
+
+// makeRoom empties the lists of members. It closes the accounts of peers that have gone and, if
+// there is no room for another, of groups that have no peer.
+func (l *ledger) makeRoom(peers []api.Peer) {
+	present, inUse := map[[2]string]bool{}, map[string]bool{otherGroups: true}
+	for _, p := range peers {
+		present[peerKey(p)] = true
+		for _, name := range groupsOf(p) {
+			inUse[name] = true
+		}
+	}
+	full := len(l.groups) >= maxGroups
+	maps.DeleteFunc(l.peers, func(key [2]string, a *account) bool { a.members = nil; return !present[key] })
+	maps.DeleteFunc(l.groups, func(name string, a *account) bool { a.members = nil; return full && !inUse[name] })
+}
+
+func (l *ledger) groupAccounts(p api.Peer) (accounts []*account) {
+	for _, name := range groupsOf(p) {
+		a := open(l.groups, name, maxGroups)
+		if a == nil {
+			a = open(l.groups, otherGroups, maxGroups+1)
+		}
+		if !slices.Contains(accounts, a) {
+			accounts = append(accounts, a)
+		}
+	}
+	return accounts
+}
+
+// open returns the account for key, or nil if it has none and there are limit others.
+func open[K comparable](accounts map[K]*account, key K, limit int) *account {
+	if accounts[key] == nil && len(accounts) < limit {
+		accounts[key] = new(account)
+	}
+	return accounts[key]
+}
+
+func groupsOf(p api.Peer) []string {
+	if len(p.Certificate.Groups) == 0 {
+		return []string{noGroup}
+	}
+	names := make([]string, len(p.Certificate.Groups))
+	for i, name := range p.Certificate.Groups {
+		names[i] = labelValue(name)
+	}
+	return names
+}
+
+func peerKey(p api.Peer) [2]string { return [2]string{labelValue(p.Name), p.Addrs[0].String()} }
+
+// labelValue makes a certificate's text short, printable and valid UTF-8, without which a whole scrape fails.
+func labelValue(text string) string {
+	return logging.Escape(text[:min(len(text), maxLabel)])
+}
+
+func (a *account) samples(prefix string, by ...label) (all []sample) {
+	add := func(name, help string, counter bool, value float64, more label) {
+		all = append(all, sample{name: prefix + name, help: help, labels: append(slices.Clip(by), more), counter: counter, value: value})
+	}
+	for i, direction := range []label{{"direction", "tx"}, {"direction", "rx"}} {
+		add("bytes_total", "Data bytes carried.", true, float64(a.bytes[i]), direction)
+		add("packets_total", "Data packets carried.", true, float64(a.packets[i]), direction)
+		add("lost_packets_total", "Data packets lost between the hosts.", true, float64(a.lost[i]), direction)
+	}
+	var rtts, queues []float64
+	for _, p := range a.members {
+		if p.RTTMillis > 0 {
+			rtts = append(rtts, p.RTTMillis/1000)
+		}
+		if p.Software == api.Laneway {
+			deepest := slices.MaxFunc(append([]api.Lane{p.Base}, p.Lanes...), func(a, b api.Lane) int { return cmp.Compare(a.QueueMillis, b.QueueMillis) })
+			queues = append(queues, deepest.QueueMillis/1000)
+		}
+	}
+	spread := func(name, help string, values []float64) {
+		if slices.Sort(values); len(values) > 0 {
+			add(name, help, false, values[len(values)/2], label{"stat", "median"})
+			add(name, help, false, values[len(values)-1], label{"stat", "max"})
+		}
+	}
+	spread("rtt_seconds", "The round trip, over the peers.", rtts)
+	spread("queue_seconds", "The queueing delay on each peer's worst lane, over the peers.", queues)
+	return all
+}
