@@ -16,7 +16,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires soon. Sign a new one and reload.
+          summary: The certificate of {{ $labels.instance }} expires soon. Renew it and reload.
 
       - alert: LanewayCertificateExpired
         expr: laneway_certificate_ttl_seconds <= 0
@@ -83,3 +83,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} receives corrupt or forged packets ({{ $labels.reason }})."
+
+      - alert: LanewayTableFull
+        expr: laneway_problem{check="table_full"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a full table, and turns something away. Run laneway status."
+
+      - alert: LanewayPathLosing
+        expr: laneway_problem{check="lane_loss"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A path of {{ $labels.instance }} loses 5% or more without being full.
+
+      - alert: LanewayMissedPush
+        expr: >
+          max by (job, instance) (laneway_host_info
+          unless on (job, blocklist, authorities) topk by (job) (1, count by (job, blocklist, authorities) (laneway_host_info)))
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The blocklist or the CAs of {{ $labels.instance }} differ from those of most hosts.

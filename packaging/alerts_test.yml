@@ -21,7 +21,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning, check: certificate}
-            exp_annotations: {summary: "The certificate of bad expires soon. Sign a new one and reload."}
+            exp_annotations: {summary: "The certificate of bad expires soon. Renew it and reload."}
 
   - interval: 1m
     input_series:
@@ -133,3 +133,33 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning, reason: bad_tag}
             exp_annotations: {summary: "bad receives corrupt or forged packets (bad_tag)."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'laneway_problem{instance="bad",check="table_full"}', values: 1x12}
+      - {series: 'laneway_problem{instance="bad",check="lane_loss"}', values: 1x12}
+      - {series: 'laneway_problem{instance="other",check="path_mtu"}', values: 1x12}
+    alert_rule_test:
+      - alertname: LanewayTableFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, check: table_full}
+            exp_annotations: {summary: "bad has a full table, and turns something away. Run laneway status."}
+      - alertname: LanewayPathLosing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, check: lane_loss}
+            exp_annotations: {summary: "A path of bad loses 5% or more without being full."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'laneway_host_info{job="farm",instance="bad",blocklist="old",authorities="a"}', values: 1x35}
+      - {series: 'laneway_host_info{job="farm",instance="good",blocklist="new",authorities="a",version="1"}', values: 1x35}
+      - {series: 'laneway_host_info{job="farm",instance="newer",blocklist="new",authorities="a",version="2"}', values: 1x35}
+      - {series: 'laneway_host_info{job="office",instance="apart",blocklist="none",authorities="b"}', values: 1x35}
+    alert_rule_test:
+      - alertname: LanewayMissedPush
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, job: farm}
+            exp_annotations: {summary: "The blocklist or the CAs of bad differ from those of most hosts."}

@@ -57,7 +57,7 @@ func (g *Gauge) Run(ctx context.Context, device string, socketDrops func() uint6
 		if before != nil {
 			g.latest.Store(now.since(before))
 		}
-		before = now
+		before, used = now, cpuTime() // measuring must not count as being busy
 	}
 }
 
