@@ -151,6 +151,9 @@ type Peer struct {
 
 	TxPackets uint64 `json:"tx_packets"`
 	RxPackets uint64 `json:"rx_packets"`
+	// TxLost and RxLost count the datagrams lost on all the paths that the tunnel has used. Nebula does not report TxLost.
+	TxLost uint64 `json:"tx_lost"`
+	RxLost uint64 `json:"rx_lost"`
 	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`

@@ -138,8 +138,12 @@ func (d *direction) limits() []api.Finding {
 		return found
 	}
 	if loss := d.pathLoss(); loss >= notableLoss {
+		why := " without being full"
+		if d.peer.Software == api.Stock {
+			why = " (it is faulty or full, and Nebula does not say which)"
+		}
 		say("path_loss", api.Warning, "look for a faulty cable, port or policer in that direction; BBR (sysctl net.ipv4.tcp_congestion_control=bbr at the sender) suffers less from it",
-			"a path loses %.0f%% of the packets without being full, and TCP slows down for each loss.", 100*loss)
+			"a path loses %.0f%% of the packets%s, and TCP slows down for each loss.", 100*loss, why)
 		return found
 	}
 	if rtt, limit, ok := d.windowBound(); ok {

@@ -22,14 +22,10 @@ const (
 type counts struct{ bytes, packets, lost [2]uint64 }
 
 func countsOf(p api.Peer) counts {
-	c := counts{bytes: [2]uint64{p.TxBytes, p.RxBytes}, packets: [2]uint64{p.TxPackets, p.RxPackets}}
-	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
-		c.lost[0], c.lost[1] = c.lost[0]+l.TxLost, c.lost[1]+l.RxLost
-	}
-	return c
+	return counts{[2]uint64{p.TxBytes, p.RxBytes}, [2]uint64{p.TxPackets, p.RxPackets}, [2]uint64{p.TxLost, p.RxLost}}
 }
 
-// add adds the rise from before to after. A total falls when the lanes that counted it close.
+// add adds the rise from before to after. A count of losses falls when a datagram turns out to be only late.
 func (c *counts) add(before, after counts) {
 	rise := func(from, to uint64) uint64 { return to - min(from, to) }
 	for i := range 2 {

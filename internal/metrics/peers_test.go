@@ -19,10 +19,10 @@ func TestGroupCountersOnlyRise(t *testing.T) {
 		t.Helper()
 		wantLines(t, strings.ReplaceAll(strings.Join(graphiteLines(s, config.Stats{Peers: []string{"render-[2]"}}, l), ""), " 1772366400", ""), lines...)
 	}
-	s.Peers[0].Lanes[0].TxLost = 5
+	s.Peers[0].TxLost = 5
 	read("laneway.group_bytes_total.render.tx 300", "laneway.peer_bytes_total.render_2.10_42_0_2.tx 100", "laneway.group_peers.render 3")
 
-	s.Peers[0].Lanes, s.Peers[0].TxBytes = nil, 110   // its lanes close
+	s.Peers[0].TxLost, s.Peers[0].TxBytes = 4, 110    // a lost datagram turns up
 	s.Peers[1].LocalIndex, s.Peers[1].TxBytes = 99, 7 // a new tunnel
 	s.Peers = s.Peers[:2]                             // a peer goes
 	read("laneway.group_bytes_total.render.tx 317", "laneway.peer_bytes_total.render_2.10_42_0_2.tx 107", "laneway.group_lost_packets_total.render.tx 5")
