@@ -21,6 +21,8 @@ const (
 	// TCP's overhead leaves data only part of a buffer. A connection that keeps between these shares
 	// of the limit in flight is held by it.
 	windowLow, windowHigh = 0.3, 1.2
+	// starvedRTT is the round trip, in milliseconds, that a daemon's wait for a core can make by itself.
+	starvedRTT = 20
 	// defaultTCPBuffer is Linux's limit for sending, assumed of a peer that does not say.
 	defaultTCPBuffer = 4 << 20
 	// recentRefusal is how long, in seconds, a refusal counts.
@@ -176,6 +178,9 @@ func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 		return 0, 0, false
 	}
 	rttMillis = cmp.Or(d.lanes[i].rttMillis, d.peer.RTTMillis)
+	if (d.from.ShortOfCPU || d.to.ShortOfCPU) && rttMillis < starvedRTT {
+		return 0, 0, false // larger buffers would only lengthen the daemon's queue
+	}
 	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
 	share := flow.Rate / 8 * rttMillis / 1000 / float64(limit)
 	return rttMillis, limit, windowLow <= share && share <= windowHigh

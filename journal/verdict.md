@@ -1,0 +1,50 @@
+# Saying why a transfer is slow
+
+## The problem
+
+Tried as an operator would, `status` gave the same answer to different faults, and none to the commonest. A full link, a full uplink and a
+starved daemon were all "A path is losing 5%". Small TCP buffers were "No trouble". A client downloading over a path that lost 8% showed 0.0%,
+since every figure was of what the host itself sent, and the person who complains is nearly always at the receiving end.
+
+## One function, given both ends' facts
+
+`doctor.Verdict` is a pure function of the API's types. It builds a *direction* (sender, receiver, lanes, flows) for each way, so that one
+set of rules serves both ends, and `TestVerdictIsTheSameAtBothEnds` feeds it each case from each side.
+
+| How the far end's facts arrive | |
+|---|---|
+| Infer them from loss and delay | That is what gave three causes one answer. A starved receiver and a full link look alike from outside |
+| Ask the peer when the operator asks | Not built. It needs a request, a timeout and a second's measuring at the peer, and metrics would get nothing |
+| **The peer volunteers 32 bits while it is busy** | Chosen. Four flags and two buffer limits, opaque to the lane protocol |
+
+Each cause has evidence of its own, rather than a place in a chain of guesses:
+
+| Cause | Evidence | Rejected |
+|---|---|---|
+| Short of CPU | The threads' wait on the run queue, from `schedstat` | CPU used against cores allowed, which is blind to a busy neighbour. Drops at the socket, which BBR avoids |
+| The host's link | 90% of the interface's speed, or a root qdisc that drops or has a queue at two readings in a row | Speed alone: virtio reports none, and a veth claims 10 Gbit/s while it carries 20 |
+| A shared link | Several full lanes in one bottleneck | |
+| A faulty path | Loss that no queue, link or socket explains | |
+| TCP's buffers | Rate times round trip is 0.3 to 1.2 of the smaller limit | `tcpi_sndbuf_limited` from sock_diag is exact, but only at the sender, and not on a gateway |
+| A refusal, from the caller's side | A TCP flow that conntrack holds as unanswered at both ends of the sample | A message from the refusing peer, which would tell a prober what `drop` is meant to hide, and which Nebula would not send |
+
+One CUBIC connection at 40.7 ms on default buffers ran at 747 Mbit/s, which is 0.91 of the 4 MiB limit. With the printed fix it ran at 6.9 Gbit/s
+(one run each, on a busy 32-core VM).
+
+A wrong guess: that the buffer rule could stand alone. Eight transfers over a link with no delay, on an overloaded machine, had a round trip of 6.5 ms
+made wholly of waiting for a core, and so each had 0.6 of a buffer in flight. The verdict advised larger buffers, which would only have lengthened that queue.
+It now gives that advice beside "short of CPU" only from 20 ms.
+
+## Counting flows only while someone looks
+
+The sending side has a table of flows and the receiving side has another, in the order guard, but neither counts bytes, and the guard does not know lanes.
+Adding counters to both costs memory for half a million flows and writes on every packet, for a command that is run a few times a day. Instead
+`laneway flows` installs a table for half a second. At other times the cost is one load of a nil pointer for each super-packet.
+Eight transfers ran at 20.2 Gbit/s unwatched and 19.9 while both ends were watched (8 alternating seconds of each, on a busy machine), which is within the noise.
+
+Refusals are recorded where the firewall has already decided to drop, under a lock that a thread only tries, so a flood from one peer cannot make threads queue.
+
+## A recipe that did not work
+
+The first parallel rsync recipe was `split --number=r/8 --filter='rsync --files-from=-'`. It starts eight copies and looks right, and its test showed one
+busy lane: rsync waits for the end of its list, and `split` closes and awaits its filters one at a time. The recipes in the manual are read and run by tests for this reason.
