@@ -71,7 +71,7 @@ func refused(p api.Peer, sample *api.Sample) (found []api.Finding) {
 	if silent = slices.CompactFunc(silent, func(a, b api.Connection) bool { return a.To == b.To }); len(silent) > 0 {
 		found = append(found, check("unanswered").is(api.Warning,
 			fmt.Sprintf("if it should be open, add {proto: tcp, port: %d, group: GROUP} to the peer's firewall.inbound; 'laneway flows' there lists its refusals", silent[0].To.Port()),
-			"%s answers the tunnel but not connections to %s, so a firewall there is refusing them.", p.Name, some(silent, service)))
+			"%s answers the tunnel but not connections to %s, so a firewall there is probably refusing them.", p.Name, some(silent, service)))
 	}
 	return found
 }
@@ -100,7 +100,7 @@ func refusal(recent []api.Refusal) api.Finding {
 		rule = "proto: icmp, port: any"
 	}
 	return c.is(api.Warning, fmt.Sprintf("if it should be open, add {%s, host: %q} to %s, then run: laneway reload", rule, r.Peer, key),
-		lead+"no rule allows it.", what, way, r.Peer)
+		lead+"no rule allows it. The last packet was %s ago.", what, way, r.Peer, units.Seconds(r.AgoSeconds))
 }
 
 func service(c api.Connection) string {

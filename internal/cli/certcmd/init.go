@@ -108,7 +108,7 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		file := hostFile{Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound}
 		outcome := ""
 		if h.cert != nil {
-			outcome, err = " (already there)", o.checkExisting(cmd, h.cert, file)
+			outcome, err = " (enrolled before)", o.checkExisting(cmd, h.cert, file)
 		} else {
 			warnOfSharedAddress(cmd, h.name, []netip.Prefix{h.network}, certs)
 			err = o.addHost(&out, ca, file)
