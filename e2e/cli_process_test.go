@@ -48,6 +48,9 @@ func TestCLIDaemonTellsSystemdAndItsPeers(t *testing.T) {
 		check(t, systemd.SetDeadline(time.Now().Add(patience)))
 		buf := make([]byte, 100)
 		n, err := systemd.Read(buf)
+		for err == nil && strings.HasPrefix(string(buf[:n]), "FDSTORE") { // which has a test of its own
+			n, err = systemd.Read(buf)
+		}
 		if err != nil || string(buf[:n]) != want {
 			t.Fatalf("systemd got %q, %v; want %s", buf[:n], err, want)
 		}

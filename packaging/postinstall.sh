@@ -11,11 +11,18 @@ systemctl daemon-reload
 pid=$(systemctl show --property MainPID --value laneway.service)
 [ "${pid:-0}" != 0 ] || exit 0
 
-# A daemon that could not start again is better left running. The test has the daemon's own user and arguments.
+program=$(head -z -n 1 "/proc/$pid/cmdline" | tr -d '\0')
 user=$(systemctl show --property User --value laneway.service)
 cd /
-if { cat "/proc/$pid/cmdline" && printf '%s\0' -test; } | xargs -0 runuser -u "${user:-root}" -- >/dev/null; then
+
+# Its own user finds only the unit's daemon. Status 4 asks for a restart, and 3 says that its socket is elsewhere.
+status=0
+runuser -u "${user:-root}" -- "$program" upgrade || status=$?
+if [ "$status" = 0 ]; then
+	exit 0
+elif [ "$status" -ge 3 ] && tail -z -n +2 "/proc/$pid/cmdline" | xargs -0 runuser -u "${user:-root}" -- "$program" -test >/dev/null; then
 	systemctl try-restart laneway.service || echo "laneway did not restart: see journalctl -u laneway" >&2
 else
-	echo "The old laneway is still running. Correct its configuration, then run: systemctl restart laneway" >&2
+	# A daemon that could not start again is better left running.
+	echo "The old laneway is still running. Remove the cause, then run: laneway upgrade" >&2
 fi

@@ -35,12 +35,12 @@ func TestUnitComesBeforeWhatNeedsTheOverlay(t *testing.T) {
 	}
 }
 
-// The stand-ins note each call that matters in $CALLS. Run with no argument, the daemon's stays until its input ends.
+// The stand-ins note each call that matters in $CALLS.
 var standIns = map[string]string{
 	"getent":    ``,
-	"runuser":   `echo "as $2" >>"$CALLS"; shift 3; exec "$@"`,
+	"runuser":   `[ "$2" = laneway ] && shift 3 && exec "$@"`,
 	"systemctl": `case "$*" in *MainPID*) echo "$PID" ;; *User*) echo laneway ;; *restart*) echo restart >>"$CALLS" ;; esac`,
-	"laneway":   `case "$1" in "") echo; read -r _ ;; -test) echo test >>"$CALLS"; exit "$TEST" ;; esac`,
+	"laneway":   `case "$*" in upgrade) echo upgrade >>"$CALLS"; exit "$UPGRADE" ;; "-test 1000") echo test >>"$CALLS"; exit "$TEST" ;; esac`,
 }
 
 func TestPackageUpgrade(t *testing.T) {
@@ -50,14 +50,12 @@ func TestPackageUpgrade(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	daemon := exec.Command(filepath.Join(dir, "laneway"))
-	input, _ := daemon.StdinPipe()
-	output, _ := daemon.StdoutPipe()
+	daemon := exec.CommandContext(t.Context(), "sleep", "1000")
+	daemon.Args[0] = filepath.Join(dir, "laneway")
 	if err := daemon.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = input.Close(); _ = daemon.Wait() })
-	_, _ = output.Read(make([]byte, 1))
+	t.Cleanup(func() { _ = daemon.Wait() })
 	running := "PID=" + strconv.Itoa(daemon.Process.Pid)
 
 	for name, c := range map[string]struct {
@@ -65,8 +63,10 @@ func TestPackageUpgrade(t *testing.T) {
 		calls, says string
 	}{
 		"not running":      {[]string{"PID=0"}, "", ""},
-		"a good config":    {[]string{running, "TEST=0"}, "as laneway\ntest\nrestart\n", ""},
-		"a refused config": {[]string{running, "TEST=1"}, "as laneway\ntest\n", "still running"},
+		"a handover":                {[]string{running, "UPGRADE=0"}, "upgrade\n", ""},
+		"a binary that fails":       {[]string{running, "UPGRADE=1", "TEST=0"}, "upgrade\n", "still running"},
+		"a restart":                 {[]string{running, "UPGRADE=4", "TEST=0"}, "upgrade\ntest\nrestart\n", ""},
+		"a restart that would fail": {[]string{running, "UPGRADE=4", "TEST=1"}, "upgrade\ntest\n", "still running"},
 	} {
 		calls := filepath.Join(t.TempDir(), "calls")
 		cmd := exec.Command("unshare", "--mount", "sh", "-c", `mount -t tmpfs tmpfs /run && mkdir -p /run/systemd/system && : >"$CALLS" && sh postinstall.sh`)

@@ -22,6 +22,7 @@ const (
 	exitUsage       = 2
 	exitCrashed     = 2
 	exitUnreachable = 3
+	exitRestart     = 4
 )
 
 // errShown fails a command whose output has already said why.
@@ -60,6 +61,8 @@ func Main(version string, args []string, stdout, stderr io.Writer) int {
 		return exitCrashed
 	case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrFrozen):
 		return exitUnreachable
+	case errors.Is(err, errNeedsRestart):
+		return exitRestart
 	}
 	return exitFailed
 }
@@ -124,7 +127,7 @@ func newRoot(version string) *cobra.Command {
 		}
 	}
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
-	group("change", "Change a running daemon:", newReload(), newClose())
+	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose())
 	group("setup", "Set up a host:", certcmd.Init(), certcmd.Cert())
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root

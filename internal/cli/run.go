@@ -14,6 +14,7 @@ import (
 func newDaemonCommand(version string) *cobra.Command {
 	var (
 		path                       string
+		handover                   bool
 		test, strict, printVersion bool
 	)
 	cmd := &cobra.Command{
@@ -45,13 +46,15 @@ running data path, and 3 if the daemon is not running or does not answer.`,
 			if test || strict {
 				return daemon.Test(path, strict, cmd.OutOrStdout())
 			}
-			return daemon.Run(cmd.Context(), daemon.Options{ConfigPath: path, Version: version, Log: cmd.OutOrStdout()})
+			return daemon.Run(cmd.Context(), daemon.Options{ConfigPath: path, Version: version, Log: cmd.OutOrStdout(), Handover: handover})
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the configuration's `PATH`: a file, or a directory of YAML files")
 	cmd.Flags().BoolVar(&test, "test", false, "check the configuration and certificates, print them without secrets, and exit")
 	cmd.Flags().BoolVar(&strict, "strict", false, "as -test, but fail on any warning")
 	cmd.Flags().BoolVar(&printVersion, "version", false, "print the version and exit")
+	cmd.Flags().BoolVar(&handover, daemon.HandoverFlag, false, "")
+	cmd.Flags().Lookup(daemon.HandoverFlag).Hidden = true
 	return cmd
 }
 

@@ -54,6 +54,7 @@ func (a *alarm) ringBy(at mono.Time) {
 // run calls ring each time the alarm goes off, until ctx ends. Ringing forgets
 // every time that was asked for, so ring must ask again for the next.
 func (a *alarm) run(ctx context.Context, ring func()) error {
+	_ = a.file.SetReadDeadline(time.Time{}) // an earlier run ended by setting one
 	defer context.AfterFunc(ctx, func() { _ = a.file.SetReadDeadline(time.Now()) })()
 	for expirations := make([]byte, 8); ; {
 		if _, err := a.file.Read(expirations); err != nil {

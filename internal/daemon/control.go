@@ -58,7 +58,7 @@ func newControl(timer *alarm) *control {
 	}
 }
 
-// run drives m until ctx ends, and then closes it.
+// run drives m until ctx ends, and then closes it, unless it is to be handed over.
 func (c *control) run(ctx context.Context, m machine) {
 	defer close(c.stopped)
 	queues := &c.inbox.queues
@@ -93,7 +93,9 @@ func (c *control) run(ctx context.Context, m machine) {
 			call(mono.Now())
 		case <-c.rang:
 		case <-ctx.Done():
-			m.Close(mono.Now())
+			if !errors.Is(context.Cause(ctx), errHandingOver) {
+				m.Close(mono.Now())
+			}
 			return
 		}
 	}

@@ -3,10 +3,13 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"os"
 
 	"laneway/internal/api"
 	"laneway/internal/config"
+	"laneway/internal/handover"
 	"laneway/internal/tun"
+	"laneway/internal/upgrade"
 )
 
 // logFallbacks names each offload that the configuration allows and the kernel does not.
@@ -35,4 +38,33 @@ func (p *parts) keepDevice(ctx context.Context) {
 	if err != nil {
 		p.log.Error("The device will not be repaired", "error", err)
 	}
+}
+
+// openDevice takes the device from an old process, or from systemd after a crash, or else makes it.
+func (e *edge) openDevice(opts tun.Options, old *handover.Descriptors) (err error) {
+	if old != nil {
+		if old.Restorer != 0 {
+			e.restorer = &restorer{os.NewFile(uintptr(old.Restorer), "restorer")}
+		}
+		e.device, err = tun.Inherit(opts, old.Queues)
+		return err
+	}
+	if fd, stored := upgrade.StoredQueue(); stored {
+		if e.device, err = tun.Reopen(opts, fd); err != nil {
+			return err
+		}
+	}
+	if e.device == nil {
+		if e.device, err = tun.Open(opts); err != nil {
+			return err
+		}
+		e.refused = append(e.refused, upgrade.StoreQueue(e.device.Queues()[0].FD()))
+	}
+	e.refused = append(e.refused, e.device.Refused()...)
+	if e.device.Persistent() {
+		var refusal error
+		e.restorer, refusal = startRestorer(e.device)
+		e.refused = append(e.refused, refusal)
+	}
+	return nil
 }

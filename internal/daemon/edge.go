@@ -15,6 +15,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/config"
+	"laneway/internal/handover"
 	"laneway/internal/pki"
 	"laneway/internal/pump"
 	"laneway/internal/tun"
@@ -23,22 +24,23 @@ import (
 
 // edge is what a host holds open in the kernel.
 type edge struct {
-	ports     *udp.Ports
-	listen    netip.AddrPort
-	receivers int
-	device    *tun.Device // nil under tun.disabled
-	restorer  *restorer   // nil unless the device is persistent
+	ports    *udp.Ports
+	listen   netip.AddrPort
+	device   *tun.Device // nil under tun.disabled
+	restorer *restorer   // nil unless the device is persistent
 	// refused is the tuning that the kernel turned down at the start, and faults what is wrong with the device now.
 	refused []error
 	faults  atomic.Pointer[[]string]
+	// shared says that another process holds the descriptors too, and stale that another has configured them.
+	shared, stale bool
 
 	controlAlarm, planeAlarm *alarm
 	opened                   []io.Closer
 }
 
-// openEdge's errors begin with the key to look at.
-func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *slog.Logger) (_ *edge, err error) {
-	e := new(edge)
+// openEdge takes the descriptors of old, unless that is nil. Its errors begin with the key to look at.
+func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *slog.Logger, old *handover.Descriptors) (_ *edge, err error) {
+	e := &edge{shared: old != nil, stale: old != nil}
 	defer func() {
 		if err != nil {
 			_ = e.Close() // the first error is the one to report
@@ -48,12 +50,16 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	if err != nil {
 		return nil, fmt.Errorf("listen.host: %w", err)
 	}
-	var queues int
-	queues, e.receivers = pump.Sizes(cfg.Routines)
+	queues, receivers := pump.Sizes(cfg.Routines)
+	var inherited []int
+	if old != nil {
+		inherited = old.Sockets
+	}
 	e.ports, err = udp.Listen(udp.Options{
 		Host:        host,
 		Port:        cfg.Listen.Port,
-		Receivers:   e.receivers,
+		Receivers:   receivers,
+		Inherited:   inherited,
 		Lighthouse:  cfg.Lighthouse.AmLighthouse,
 		PoolRange:   udp.Range(cfg.Lanes.Ports),
 		PoolSeed:    id.Addrs()[0].AsSlice(), // outlasts a change of key
@@ -70,15 +76,10 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	e.refused = append(e.refused, e.ports.SetMark(cfg.Listen.SoMark))
 
 	if !cfg.Tun.Disabled {
-		if e.device, err = tun.Open(deviceOptions(cfg, id, queues)); err != nil {
+		if err := e.openDevice(deviceOptions(cfg, id, queues), old); err != nil {
 			return nil, fmt.Errorf("tun.dev: %w", err)
 		}
-		e.opened, e.refused = append(e.opened, e.device), append(e.refused, e.device.Refused()...)
-		if e.device.Persistent() {
-			var refusal error
-			e.restorer, refusal = startRestorer(e.device)
-			e.refused = append(e.refused, refusal)
-		}
+		e.opened = append(e.opened, e.device)
 	}
 	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm} {
 		if *timer, err = newAlarm(); err != nil {
@@ -103,10 +104,10 @@ func listenHost(ctx context.Context, host string) (netip.Addr, error) {
 // Close must follow the end of every goroutine that uses the edge.
 func (e *edge) Close() error {
 	var errs []error
-	if e.device != nil {
+	if e.device != nil && !e.shared {
 		errs = append(errs, e.device.Restore())
 	}
-	if e.restorer != nil {
+	if e.restorer != nil && !e.shared {
 		e.restorer.finish()
 	}
 	for _, c := range slices.Backward(e.opened) {

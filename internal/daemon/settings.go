@@ -47,23 +47,39 @@ type reloaded struct {
 	err    error
 }
 
-func newSettings(path string, p *parts, cfg *config.Config, id *pki.Identity) *settings {
+func newSettings(path string, p *parts, current *inForce) *settings {
 	s := &settings{path: path, parts: p, requests: make(chan chan reloaded), stopWatching: func() {}}
-	s.current.Store(&inForce{cfg: cfg, id: id})
+	s.current.Store(current)
 	return s
 }
 
-// follow serves reloads until ctx ends.
-func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal) error {
-	s.parts.edge.logFallbacks(s.parts.log.Logger, s.current.Load().cfg)
-	s.noteTurnedDown(slices.Concat(s.parts.edge.refused, s.restartServices(ctx)))
-	defer func() { s.stopWatching() }()
+// begin starts the watchers and listeners, which close ends.
+func (s *settings) begin(ctx context.Context) {
+	e, c := s.parts.edge, s.current.Load()
+	e.logFallbacks(s.parts.log.Logger, c.cfg)
+	refused := e.refused
+	if e.stale {
+		refused = e.reconfigure(c.cfg, c.id)
+	}
+	s.noteTurnedDown(slices.Concat(refused, s.restartServices(ctx)))
+}
+
+func (s *settings) close() {
+	s.stopWatching()
+	s.exporter.Close()
+	s.parts.dns.Close()
+}
+
+// follow serves reloads until ctx ends, or returns a request for an upgrade.
+func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal, upgrades upgradeRequests) chan<- upgraded {
 	for {
 		select {
 		case <-hangups:
 			s.reload(ctx)
 		case answer := <-s.requests:
 			answer <- s.reload(ctx)
+		case answer := <-upgrades:
+			return answer
 		case <-ctx.Done():
 			return nil
 		}

@@ -53,6 +53,8 @@ type Tunnel struct {
 	// stockTx and stockRx are Nebula's session. They carry a stock peer's data, and any peer's messages.
 	stockTx *sender
 	stockRx *receiver
+	// send and recv are its keys, kept for an upgrade.
+	send, recv secret
 	// base names the tunnel in the index table, and carries a Laneway peer's light flows.
 	base *Lane
 
@@ -98,7 +100,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	p.added++
 	t := &Tunnel{
 		plane: p, peer: p.peers.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
-		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer,
+		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
 	}
 	t.home.Store(&spec.Path)
 	t.asleep.Store(true)

@@ -107,12 +107,16 @@ func Open(opts Options) (*Device, error) {
 	return d, nil
 }
 
-func newDevice(opts Options) (*Device, error) {
+func newDevice(opts Options, fds ...int) (*Device, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("open netlink: %w", err)
 	}
-	return &Device{netlink: handle, networks: opts.Networks}, nil
+	d := &Device{netlink: handle, networks: opts.Networks}
+	for _, fd := range fds {
+		d.queues = append(d.queues, &Queue{fd: fd})
+	}
+	return d, nil
 }
 
 func (d *Device) open(opts Options) error {
@@ -122,11 +126,16 @@ func (d *Device) open(opts Options) error {
 	if err := d.identify(); err != nil {
 		return err
 	}
+	return d.setUp(opts)
+}
+
+func (d *Device) setUp(opts Options) error {
 	d.startOffloads(opts)
 	if err := d.startSteering(opts); err != nil {
 		d.features.WhyNoSteering = err.Error()
 	}
 	d.features.Steering = d.features.WhyNoSteering == ""
+	d.discardWaiting(opts)
 	if err := d.bringUp(opts); err != nil {
 		return fmt.Errorf("set up %s: %w", d.name, err)
 	}
@@ -154,6 +163,19 @@ func (d *Device) startSteering(opts Options) error {
 		}
 	}
 	return nil
+}
+
+// discardWaiting empties the queues of a device that was already up. What came before
+// the steering was complete may be in the wrong queue, and would be overtaken.
+func (d *Device) discardWaiting(opts Options) {
+	buf := make([]byte, MaxRead)
+	for _, q := range d.queues {
+		for range max(opts.TxQueue, minRings) {
+			if n, _ := q.Read(buf); n == 0 {
+				break
+			}
+		}
+	}
 }
 
 // raiseMemlock makes room for the eBPF map, which kernels before 5.11 count as locked memory.

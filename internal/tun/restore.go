@@ -36,10 +36,9 @@ func (d *Device) Restore() error {
 
 // RestoreQueue is Restore for the device of a queue that another process opened. It closes the queue.
 func RestoreQueue(fd int) error {
-	d, err := newDevice(Options{})
+	d, err := newDevice(Options{}, fd)
 	if err != nil {
 		return err
 	}
-	d.queues = []*Queue{{fd: fd}}
 	return errors.Join(d.identify(), d.Restore(), d.Close())
 }

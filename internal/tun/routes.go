@@ -62,19 +62,26 @@ func (d *Device) wantedRoutes(opts Options) []route {
 }
 
 // setRoutes installs the wanted routes, and removes any others that this or an earlier process installed.
+// A newly wanted route replaces any other, as in Nebula. One that was wanted before is changed only if it is
+// still on this device, and has another MTU, so that what the operator has done to it stays.
 func (d *Device) setRoutes(opts Options) error {
+	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
+	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
 	var errs []error
+	before := d.routes
 	d.routes = d.wantedRoutes(opts)
 	for _, r := range d.routes {
-		if err := d.netlink.RouteReplace(d.toNetlink(r)); err != nil {
+		entry, install := d.toNetlink(r), d.netlink.RouteReplace
+		if i := slices.IndexFunc(installed, r.is); slices.ContainsFunc(before, func(b route) bool { return b.is(*entry) }) &&
+			(i < 0 || installed[i].MTU == entry.MTU && installed[i].AdvMSS == entry.AdvMSS) {
+			install = d.netlink.RouteAdd
+		}
+		if err := install(entry); err != nil && !errors.Is(err, unix.EEXIST) {
 			errs = append(errs, fmt.Errorf("install route %s: %w", r.prefix, err))
 		}
 	}
-	// A listing that fails leaves a stale route until the next reload, which is no reason to refuse a start.
-	ours := &netlink.Route{LinkIndex: d.link.Attrs().Index, Protocol: routeProtocol}
-	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, ours, netlink.RT_FILTER_OIF|netlink.RT_FILTER_PROTOCOL)
 	for _, entry := range installed {
-		if slices.ContainsFunc(d.routes, func(r route) bool { return r.is(entry) }) {
+		if entry.Protocol != routeProtocol || slices.ContainsFunc(d.routes, func(r route) bool { return r.is(entry) }) {
 			continue
 		}
 		stale := route{prefix: toPrefix(entry), metric: entry.Priority}

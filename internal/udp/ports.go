@@ -43,6 +43,8 @@ type Options struct {
 	Receivers int
 	// Lighthouse spreads lighthouse messages over the Data sockets too.
 	Lighthouse bool
+	// Inherited, if set, are another process's Sockets, and take the place of any that would be bound.
+	Inherited []int
 	// PoolSize is the number of further ports; 0 means DefaultPoolSize.
 	PoolSize int
 	// PoolRange confines the pool, which shrinks if the range is too small.
@@ -118,10 +120,13 @@ func (p *Ports) open(opts Options) error {
 		}
 		p.zone = link.Index
 	}
-	if err := p.bindGroup(opts.Host, opts.Port, opts.Lighthouse); err != nil {
+	if opts.Inherited != nil {
+		if err := p.inherit(opts.Inherited, opts.Host.Is6()); err != nil {
+			return err
+		}
+	} else if err := p.bindGroup(opts.Host, opts.Port, opts.Lighthouse); err != nil {
 		return fmt.Errorf("listen on %s: %w", netip.AddrPortFrom(opts.Host, opts.Port), err)
-	}
-	if err := p.bindPool(opts); err != nil {
+	} else if err := p.bindPool(opts); err != nil {
 		return fmt.Errorf("bind lane ports on %s: %w", opts.Host, err)
 	}
 	p.outlets.seed = maphash.MakeSeed()

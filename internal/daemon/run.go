@@ -1,0 +1,193 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/api"
+	"laneway/internal/logging"
+	"laneway/internal/metrics"
+	"laneway/internal/mono"
+	"laneway/internal/upgrade"
+)
+
+// gcPercent trades collections for memory, which costs little: moving packets makes no garbage.
+const gcPercent = 50
+
+// ErrDataPath marks a failure of a daemon that had started.
+var ErrDataPath = errors.New("the data path failed")
+
+// Options says what to run.
+type Options struct {
+	ConfigPath string
+	Version    string
+	Log        io.Writer
+	// Handover says that a running daemon has started this process to take its place.
+	Handover bool
+}
+
+// process is what outlasts the parts, which are built again if an upgrade fails after they have stopped.
+type process struct {
+	Options
+	log     *logging.Logger
+	socket  *controlSocket
+	edge    *edge
+	started mono.Time
+	hangups chan os.Signal
+}
+
+// Run runs a host until ctx ends, SIGTERM or SIGINT arrives, or it has handed over. SIGHUP reloads it.
+func Run(ctx context.Context, opts Options) (err error) {
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	d := &process{Options: opts, started: mono.Now(), hangups: make(chan os.Signal, 1)}
+	signal.Notify(d.hangups, syscall.SIGHUP)
+	defer signal.Stop(d.hangups)
+	debug.SetGCPercent(gcPercent)
+	defer d.close()
+
+	var old *upgrade.Predecessor
+	if opts.Handover {
+		defer func() { old.Refuse(err) }()
+		if old, err = upgrade.Join(); err != nil {
+			return err
+		}
+	}
+	first, err := load(opts.ConfigPath)
+	if err != nil {
+		return err
+	}
+	d.log = logging.New(opts.Log, first.file.Config.Logging)
+	first.logWarnings(d.log.Logger)
+	if err := d.open(ctx, first, old); err != nil {
+		return err
+	}
+	current := &inForce{cfg: first.file.Config, id: first.id}
+	p, err := assemble(current.cfg, current.id, d.edge, d.log)
+	if err != nil {
+		return err
+	}
+	began := func(context.Context) { d.announce(current); d.notify("READY=1") }
+	if old != nil {
+		if began, err = d.takeOver(old, p, current); err != nil {
+			return err
+		}
+	}
+	for {
+		next, err := d.run(ctx, p, current, began)
+		if next == nil {
+			return err
+		}
+		current, began = next.current, func(context.Context) {}
+		if p, err = d.handOver(ctx, p, next); p == nil {
+			return err
+		}
+	}
+}
+
+// open opens the control socket and the edge, or takes them from old if that is not nil.
+func (d *process) open(ctx context.Context, l *loaded, old *upgrade.Predecessor) (err error) {
+	cfg, id := l.file.Config, l.id
+	if old != nil {
+		if err := checkSettings(old.Settings, cfg, id); err != nil {
+			return err
+		}
+		if d.socket, err = inheritControlSocket(old.Descriptors.API); err == nil {
+			d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, &old.Descriptors)
+		}
+		return err
+	}
+	// The socket comes first, so that whoever sees the device can ask for the status.
+	if d.socket, err = openControlSocket(cfg.Control, id); err != nil {
+		return l.file.Locate(fmt.Errorf("control.socket: %w", err))
+	}
+	if d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, nil); err != nil {
+		return l.file.Locate(err)
+	}
+	return nil
+}
+
+func (d *process) close() {
+	if d.socket != nil {
+		d.socket.close()
+	}
+	if d.edge != nil {
+		_ = d.edge.Close() // the process is about to end
+	}
+}
+
+// run drives the parts until the daemon stops, or until a successor is ready for their
+// state. Either way all their goroutines have ended. It calls began once they have started.
+func (d *process) run(ctx context.Context, p *parts, current *inForce, began func(context.Context)) (*succession, error) {
+	ctx, halt := context.WithCancelCause(ctx)
+	defer halt(nil)
+	settings := newSettings(d.ConfigPath, p, current)
+	backend := &backend{parts: p, settings: settings, version: d.Version, started: d.started}
+	settings.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
+
+	// The data path outlives the control goroutine, whose last act is to send the closes.
+	group, running := errgroup.WithContext(context.WithoutCancel(ctx))
+	running, finish := context.WithCancel(running)
+	defer finish()
+	defer context.AfterFunc(running, func() { halt(nil) })()
+	group.Go(func() error { defer finish(); p.control.run(ctx, p.mesh); return nil })
+	p.start(running, group, current.cfg.Routines)
+
+	upgrades := make(upgradeRequests)
+	group.Go(func() error { return d.socket.serve(running, api.WithUpgrade(api.Handler(backend), upgrades.request)) })
+	var next *succession
+	group.Go(func() error {
+		settings.begin(ctx)
+		for next == nil && ctx.Err() == nil {
+			if answer := settings.follow(ctx, d.hangups, upgrades); answer != nil {
+				next = d.prepare(ctx, p, settings.current.Load(), answer)
+			}
+		}
+		// A successor must find the ports of these listeners free.
+		settings.close()
+		halt(errHandingOver)
+		return nil
+	})
+
+	began(ctx)
+	<-ctx.Done()
+	if errors.Is(context.Cause(ctx), errHandingOver) {
+		if err := group.Wait(); err != nil {
+			next.abort(err)
+			return nil, fmt.Errorf("%w: %w", ErrDataPath, err)
+		}
+		return next, nil
+	}
+	if running.Err() == nil || errors.Is(context.Cause(running), context.Canceled) {
+		d.notify(upgrade.DropQueue) // after a failure the device stays, as after a crash
+	}
+	d.notify("STOPPING=1")
+	err := group.Wait()
+	if next != nil {
+		next.abort(errStopping)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDataPath, err)
+	}
+	d.log.Info("Laneway has stopped")
+	return nil, nil
+}
+
+func (d *process) announce(c *inForce) {
+	d.log.Info("Laneway is running", "version", d.Version, "name", c.id.Name(), "networks", c.id.Networks(),
+		"device", d.edge.deviceName(), "listen", d.edge.listen, "socket", d.socket.path)
+}
+
+func (d *process) notify(state string) {
+	if err := upgrade.Notify(state); err != nil {
+		d.log.Warn("Cannot notify systemd", "error", err)
+	}
+}

@@ -1,0 +1,198 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+	"laneway/internal/handover"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/upgrade"
+)
+
+// HandoverFlag is the hidden flag that sets Options.Handover.
+const HandoverFlag = "handover"
+
+// probation is how long a successor moves packets before it lets the old process go.
+const probation = 200 * time.Millisecond
+
+var errHandingOver = errors.New("handing over")
+
+// upgradeRequests carries the API's requests to the goroutine that reloads, so that the two never overlap.
+type upgradeRequests chan chan<- upgraded
+
+type upgraded struct {
+	reply *api.Upgrade
+	err   error
+}
+
+func (u upgradeRequests) request(ctx context.Context) (*api.Upgrade, error) {
+	answer := make(chan upgraded, 1)
+	select {
+	case u <- answer:
+		r := <-answer
+		return r.reply, r.err
+	case <-ctx.Done():
+		return nil, errStopping
+	}
+}
+
+// succession is an upgrade whose new process is ready.
+type succession struct {
+	*upgrade.Successor
+	current *inForce
+	answer  chan<- upgraded
+}
+
+func (s *succession) abort(why error) {
+	s.Abort()
+	s.answer <- upgraded{err: why}
+}
+
+// boundSettings are those that the descriptors and session keys were made with.
+func boundSettings(cfg *config.Config, id *pki.Identity) map[string]string {
+	return map[string]string{
+		"cipher":                   fmt.Sprint(cfg.Cipher),
+		"control.socket":           cfg.Control.Socket,
+		"lanes.ports":              fmt.Sprintf("%d-%d", cfg.Lanes.Ports.First, cfg.Lanes.Ports.Last),
+		"lighthouse.am_lighthouse": fmt.Sprint(cfg.Lighthouse.AmLighthouse),
+		"listen.gro":               fmt.Sprint(cfg.Listen.GRO),
+		"listen.host":              cfg.Listen.Host,
+		"listen.port":              fmt.Sprint(cfg.Listen.Port),
+		"pki.cert":                 fmt.Sprint(id.Curve(), id.Networks()),
+		"routines":                 fmt.Sprint(cfg.Routines),
+		"tun.dev":                  cfg.Tun.Dev,
+		"tun.disabled":             fmt.Sprint(cfg.Tun.Disabled),
+		"tun.steering":             fmt.Sprint(cfg.Tun.Steering),
+		"tun.tso":                  fmt.Sprint(cfg.Tun.TSO),
+		"tun.tx_queue":             fmt.Sprint(cfg.Tun.TxQueue),
+		"tun.uso":                  fmt.Sprint(cfg.Tun.USO),
+	}
+}
+
+func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) error {
+	changed := boundSettings(cfg, id)
+	maps.DeleteFunc(changed, func(key, value string) bool { was, known := old[key]; return !known || was == value })
+	if len(changed) == 0 {
+		return nil
+	}
+	keys := strings.Join(slices.Sorted(maps.Keys(changed)), ", ")
+	return &handover.Refusal{Reason: "the change to " + keys + " needs a restart", NeedsRestart: true}
+}
+
+// prepare starts the binary that is now at this one's path, and waits until it is ready. If that fails it answers, and returns nil.
+func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
+	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors()}
+	setup.Descriptors.API = d.socket.fd
+	program, err := exec.LookPath(os.Args[0])
+	if err == nil && os.Getpid() == 1 {
+		err = &handover.Refusal{Reason: "the daemon is process 1, and its container would end with it", NeedsRestart: true}
+	}
+	if err == nil {
+		err = p.control.call(ctx, func(mono.Time) { setup.Certs = p.mesh.Certs() })
+	}
+	next := &succession{current: current, answer: answer}
+	if err == nil {
+		d.log.Info("Upgrading", "program", program)
+		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
+	}
+	if err != nil {
+		d.carryOn(answer, err)
+		return nil
+	}
+	return next
+}
+
+func (d *process) carryOn(answer chan<- upgraded, why error) {
+	d.log.Error("The upgrade failed, and this process carries on", "error", why)
+	if refusal, ok := errors.AsType[*handover.Refusal](why); ok && refusal.NeedsRestart {
+		answer <- upgraded{reply: &api.Upgrade{NeedsRestart: refusal.Reason}}
+		return
+	}
+	answer <- upgraded{err: fmt.Errorf("the upgrade failed, and the old daemon carries on: %w", why)}
+}
+
+// handOver gives the state of parts that have stopped to the successor. If that fails, it returns new parts to carry on with.
+func (d *process) handOver(ctx context.Context, stopped *parts, next *succession) (*parts, error) {
+	state := stopped.mesh.Save(mono.Now())
+	state.Conntrack = stopped.firewall.Save(mono.Now())
+	peers := len(state.Peers)
+	if err := next.Transfer(state); err != nil {
+		defer d.carryOn(next.answer, err)
+		p, err := assemble(next.current.cfg, next.current.id, d.edge, d.log)
+		if err != nil {
+			return nil, err
+		}
+		heir := p.mesh.Expect(nil)
+		if err := p.inherit(heir, state); err != nil {
+			return nil, err
+		}
+		heir.Resume(mono.Now())
+		d.edge.stale = true
+		return p, nil
+	}
+	d.socket.shared, d.edge.shared = true, true
+	d.notify(fmt.Sprintf("MAINPID=%d", next.Process.Pid))
+	next.answer <- upgraded{reply: &api.Upgrade{PID: next.Process.Pid, Version: next.Release, Peers: peers}}
+	d.log.Info("Handed over", "pid", next.Process.Pid, "version", next.Release)
+	// Signals that came meanwhile were meant for the daemon, whichever process that is.
+	if len(d.hangups) > 0 {
+		_ = next.Process.Signal(syscall.SIGHUP)
+	}
+	if ctx.Err() != nil {
+		_ = next.Process.Signal(syscall.SIGTERM)
+	}
+	return nil, nil
+}
+
+// takeOver fills new parts with the old process's state. It returns what to call once they have started.
+func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce) (began func(context.Context), err error) {
+	heir := p.mesh.Expect(old.Certs)
+	paused := mono.Now()
+	if err := old.TakeOver(d.Version, func(state *handover.State) error { return p.inherit(heir, state) }); err != nil {
+		return nil, err
+	}
+	peers := heir.Resume(mono.Now())
+	return func(running context.Context) {
+		d.log.Info("Took over", "peers", peers, "pause", mono.Now().Sub(paused).Round(100*time.Microsecond))
+		select {
+		case <-time.After(probation):
+			d.socket.shared, d.edge.shared = false, false
+			d.announce(current)
+			old.Carrying()
+		case <-running.Done():
+		}
+	}, nil
+}
+
+func (p *parts) inherit(heir *mesh.Heir, state *handover.State) error {
+	p.firewall.Inherit(state.Conntrack, mono.Now())
+	return heir.Inherit(state, mono.Now())
+}
+
+// descriptors lists what a successor takes of the edge.
+func (e *edge) descriptors() (d handover.Descriptors) {
+	for _, s := range e.ports.Sockets() {
+		d.Sockets = append(d.Sockets, s.FD())
+	}
+	if e.device != nil {
+		for _, q := range e.device.Queues() {
+			d.Queues = append(d.Queues, q.FD())
+		}
+	}
+	if e.restorer != nil {
+		d.Restorer = int(e.restorer.line.Fd())
+	}
+	return d
+}

@@ -1,0 +1,93 @@
+package handover
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"flag"
+	"net/netip"
+	"os"
+	"reflect"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+)
+
+// released is a message as it was first written, with every field set. Fields added later must be left out of the comparison.
+const released = "testdata/version1.gob"
+
+var write = flag.Bool("handover.write", false, "write "+released+", which is wrong once that format has been released")
+
+// fill sets each field to a value that depends only on its name.
+func fill(v reflect.Value, name string) {
+	n := uint8(1 + len(name) + int(name[0])%64)
+	switch v.Interface().(type) {
+	case netip.Addr:
+		v.Set(reflect.ValueOf(netip.AddrFrom4([4]byte{10, 0, 0, n})))
+	case netip.AddrPort:
+		v.Set(reflect.ValueOf(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(n))))
+	case map[string]string:
+		v.Set(reflect.ValueOf(map[string]string{name: name}))
+	case string:
+		v.SetString(name)
+	case bool:
+		v.SetBool(true)
+	default:
+		switch v.Kind() {
+		case reflect.Struct:
+			for i := range v.NumField() {
+				fill(v.Field(i), v.Type().Field(i).Name)
+			}
+		case reflect.Pointer:
+			v.Set(reflect.New(v.Type().Elem()))
+			fill(v.Elem(), name)
+		case reflect.Slice:
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+			fill(v.Index(0), name)
+		case reflect.Array:
+			fill(v.Index(0), name)
+		default:
+			v.Set(reflect.ValueOf(n).Convert(v.Type()))
+		}
+	}
+}
+
+func TestTheReleasedFormatIsRead(t *testing.T) {
+	want := Message{Version: 1, Step: StepState}
+	fill(reflect.ValueOf(&want.Setup).Elem(), "Setup")
+	fill(reflect.ValueOf(&want.State).Elem(), "State")
+	if *write {
+		var b bytes.Buffer
+		if err := errors.Join(NewStream(&b).Send(want), os.WriteFile(released, b.Bytes(), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	data, _ := os.ReadFile(released)
+	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
+	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
+		t.Errorf("%v\n%s", err, diff)
+	}
+}
+
+func TestALaterFormatNeedsARestart(t *testing.T) {
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(Message{Version: Version + 1, Step: StepSetup, Setup: &Setup{}}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := NewStream(&b).Expect(StepSetup)
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || !refusal.NeedsRestart {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzExpect(f *testing.F) {
+	data, _ := os.ReadFile(released)
+	f.Add(data, uint8(StepState))
+	f.Fuzz(func(t *testing.T, data []byte, step uint8) {
+		m, err := NewStream(bytes.NewBuffer(data)).Expect(Step(step))
+		if err == nil && (m.Step != Step(step) || m.Step == StepState && m.State == nil || m.Step == StepSetup && m.Setup == nil) {
+			t.Errorf("took %+v for step %d", m, step)
+		}
+	})
+}

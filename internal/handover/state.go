@@ -1,0 +1,178 @@
+// Package handover is the format in which a daemon passes its work to the binary
+// that replaces it. It holds only what the protocol fixes: keys, counters, indexes
+// and stamps. Whatever a host can measure or negotiate again is left out.
+//
+// Every later release must read it. Fields go by name, so one may be added, and is
+// zero from an older release, but none may be renamed or change its meaning.
+// A change that an older reader could not safely ignore takes a new Version.
+package handover
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Setup is what a successor can work on while the old process still carries the traffic.
+type Setup struct {
+	// Settings are those that the descriptors and keys depend on, by their names in the config.
+	Settings    map[string]string
+	Descriptors Descriptors
+	// Certs are the peers', so that their signatures can be checked in advance.
+	Certs []Cert
+}
+
+// Descriptors gives the numbers of the inherited descriptors, in the successor.
+type Descriptors struct {
+	// API listens on control.socket.
+	API int
+	// Sockets are those of listen.port in the order they were bound, then the pool in the order of its slots.
+	Sockets []int
+	// Queues are the TUN device's. Restorer, if not 0, is the line to the process that restores a persistent one.
+	Queues   []int
+	Restorer int
+}
+
+// Cert is a peer's certificate, as a handshake carries it.
+type Cert struct {
+	Version        uint8
+	Raw, PublicKey string
+}
+
+// State is a host at the moment that it stopped. It holds session keys.
+type State struct {
+	// Epoch is the one that new tunnels take.
+	Epoch Epoch
+	// Peers that are reached directly come first, since the others need them as relays.
+	Peers     []Peer
+	Conntrack []Conn
+}
+
+// Epoch is one of this host's runs of generations, and the last generation used.
+type Epoch struct{ ID, Generation uint64 }
+
+// Conn is a flow that the firewall has let through.
+type Conn struct {
+	// Key is the firewall's: both addresses, the ports and protocol, and the peer.
+	Key                [6]uint64
+	Outbound, Answered bool
+	Left               time.Duration
+}
+
+// Peer is one overlay host.
+type Peer struct {
+	// Tunnels has the primary first, if there is one.
+	Tunnels []Tunnel
+	Order   Order
+	// Addrs and Relays are what a lighthouse tells others of it.
+	Addrs  []netip.AddrPort
+	Relays []netip.Addr
+}
+
+// Order is what has been delivered from a peer.
+type Order struct {
+	// Rank is the highest given, Epoch the peer's that has it, and Serial the tunnel that took it, Since ago.
+	Rank, Epoch, Serial uint64
+	Since               time.Duration
+	Floor               Stamp
+	Flows               []Flow
+}
+
+// Stamp is a packet's place in its sender's order.
+type Stamp struct{ Rank, Counter uint64 }
+
+// Flow is one inbound flow's place in that order.
+type Flow struct {
+	Src, Dst         [16]byte
+	SrcPort, DstPort uint16
+	Proto            uint8
+	V6               bool
+	// Last is the last stamp delivered or, if Fresh, the floor. Open is the highest generation that need not wait.
+	Last, Open Stamp
+	Fresh      bool
+}
+
+// Tunnel is one base tunnel.
+type Tunnel struct {
+	Cert Cert
+	// OwnVersion and OwnFingerprint name the certificate that this host sent.
+	OwnVersion     uint8
+	OwnFingerprint string
+	// Unconfirmed says that the peer has yet to prove its key, and Closing that we have sent a close.
+	Unconfirmed, Closing bool
+	Age, RTT             time.Duration
+	Session              Session
+	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.
+	RelaySalt   uint64
+	RelayLapsed bool
+	Relays      []Relay
+}
+
+// Relay is one hop's half of a relayed pair.
+type Relay struct {
+	Far                     netip.Addr
+	LocalIndex, RemoteIndex uint32
+	// Middle says that this host is the relay. Other is then the local index of the other half, and Forwards says that frames pass.
+	Middle, Forwards bool
+	Other            uint32
+	NewForm          bool
+}
+
+// Session is a tunnel's keys, and how far each has been used.
+type Session struct {
+	// Serial rises with each tunnel that a host makes.
+	Serial                        uint64
+	LocalIndex, RemoteIndex       uint32
+	Initiator, Confirmed, Laneway bool
+	Send, Recv                    [32]byte
+	Home                          Path
+	Nebula                        Counters
+	Rank                          uint64
+
+	// The rest is set only if the handshake had an Offer.
+	Offer     []byte
+	Control   Counters
+	Epoch     Epoch
+	PeerEpoch uint64
+	MTU       int
+	// NextLeg is the first unused leg of lane 0, which was last sent on LegPath.
+	NextLeg int
+	LegPath Path
+	// Lanes only receive. Lane 0 comes first.
+	Lanes []Lane
+}
+
+// Counters are the first that one key has not yet sealed, and the first that the other may accept.
+type Counters struct {
+	Send uint64
+	Recv Window
+}
+
+// Window stands for a replay window that refuses all below Next. Accepted is the count for reports.
+type Window struct {
+	Next     uint64
+	Accepted uint32
+}
+
+// Lane is the receiving half of a lane.
+type Lane struct {
+	Number     int
+	LocalIndex uint32
+	Recv       [32]byte
+	// Legs below FirstLeg have ended, unless they are listed.
+	FirstLeg int
+	Legs     []Leg
+}
+
+// Leg is one of the peer's legs.
+type Leg struct {
+	Number uint16
+	Window Window
+}
+
+// Path is a way to a peer: from a port slot to Addr, or through the relay entry with a local index.
+type Path struct {
+	Port  int
+	Local netip.Addr
+	Addr  netip.AddrPort
+	Relay uint32
+}

@@ -1,0 +1,231 @@
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/firewall"
+	"laneway/internal/handover"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// renewalGap spaces the handshakes that replace inherited tunnels to idle Laneway peers.
+const renewalGap = 2 * time.Millisecond
+
+// Certs lists the certificates that Save would hand over now.
+func (m *Mesh) Certs() []handover.Cert {
+	var certs []handover.Cert
+	for _, t := range m.table.all() {
+		certs = append(certs, saveCert(t.cert.Cert))
+	}
+	return certs
+}
+
+func saveCert(c cert.Certificate) handover.Cert {
+	raw, _ := c.MarshalForHandshakes() // it was read from that form
+	return handover.Cert{Version: uint8(c.Version()), Raw: string(raw), PublicKey: string(c.PublicKey())}
+}
+
+// Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
+func (m *Mesh) Save(now mono.Time) *handover.State {
+	saver := m.local.plane.Save(now)
+	state := &handover.State{Epoch: saver.Epoch}
+	var relayed []handover.Peer
+	for _, addr := range sortedAddrs(m.table.peers) {
+		p := m.table.peers[addr]
+		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
+		if t := p.primary; t != nil {
+			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
+			saved.Addrs, saved.Relays = m.discovery.Reported(t.cert)
+		}
+		for _, t := range p.tunnels {
+			if !t.primary() {
+				saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
+			}
+		}
+		if slices.ContainsFunc(p.tunnels, (*tunnel).relayed) {
+			relayed = append(relayed, saved)
+		} else {
+			state.Peers = append(state.Peers, saved)
+		}
+	}
+	state.Peers = append(state.Peers, relayed...)
+	return state
+}
+
+func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
+	saved := handover.Tunnel{
+		Cert: saveCert(t.cert.Cert), OwnVersion: uint8(t.own.Cert.Version()), OwnFingerprint: t.own.Fingerprint,
+		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.rtt.expected(now),
+		Session: saver.Session(t.Tunnel), RelaySalt: t.relays.salt, RelayLapsed: slices.Contains(m.relays.lapsed, t),
+	}
+	// The event that confirms a tunnel may still have been waiting its turn.
+	saved.Session.Confirmed = saved.Session.Confirmed && !saved.Unconfirmed
+	for _, far := range sortedAddrs(t.relays.byFar) {
+		e := t.relays.byFar[far]
+		relay := handover.Relay{
+			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
+			Middle: e.middle, Forwards: e.link.Forwarding(), NewForm: e.form == wire.NewForm,
+		}
+		if e.other != nil {
+			relay.Other = uint32(e.other.local)
+		}
+		saved.Relays = append(saved.Relays, relay)
+	}
+	return saved
+}
+
+// Heir puts another process's tunnels into a new Mesh, in three steps. Only the last sends anything.
+type Heir struct {
+	*Mesh
+	verified map[handover.Cert]*pki.Peer // nil for one that is not trusted
+	tunnels  []inherited
+}
+
+type inherited struct {
+	*tunnel
+	saved *handover.Tunnel
+	of    *handover.Peer
+}
+
+// Expect checks the signatures of certificates that Inherit is likely to meet.
+func (m *Mesh) Expect(certs []handover.Cert) *Heir {
+	h := &Heir{Mesh: m, verified: map[handover.Cert]*pki.Peer{}}
+	for _, c := range certs {
+		h.verify(c)
+	}
+	return h
+}
+
+// verify leaves expiry to the keeper, which knows whether that ends a tunnel.
+func (h *Heir) verify(saved handover.Cert) *pki.Peer {
+	peer, known := h.verified[saved]
+	if !known {
+		if c, err := h.local.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
+			peer, _ = h.local.id.VerifyCert(c, c.NotBefore())
+		}
+		h.verified[saved] = peer
+	}
+	return peer
+}
+
+// Inherit installs the tunnels. It leaves out those whose certificate or relay the present configuration refuses.
+func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
+	h.local.plane.InheritEpoch(state.Epoch)
+	for i := range state.Peers {
+		p, before := &state.Peers[i], len(h.tunnels)
+		for j := range p.Tunnels {
+			if err := h.install(&p.Tunnels[j], p, now); err != nil {
+				return err
+			}
+		}
+		if len(h.tunnels) > before {
+			h.tunnels[before].InheritOrder(&p.Order, now)
+		}
+	}
+	for _, t := range h.tunnels {
+		for _, saved := range t.saved.Relays {
+			e, other := h.relays.byIndex[wire.Index(saved.LocalIndex)], h.relays.byIndex[wire.Index(saved.Other)]
+			if e.other = other; other != nil && saved.Forwards && h.local.cfg.Relay.AmRelay {
+				e.link.ForwardTo(other.link)
+			}
+		}
+	}
+	return nil
+}
+
+func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
+	peer, l := h.verify(saved.Cert), h.local
+	if peer == nil {
+		return nil
+	}
+	pt, err := l.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.ports), now)
+	if errors.Is(err, plane.ErrNoWay) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("the tunnel to %s: %w", peer.Addrs[0], err)
+	}
+	// The keeper replaces a tunnel whose own certificate is not the present one. Lanes are agreed
+	// once for each tunnel, so one to a Laneway peer must be replaced too, and is marked likewise.
+	own := *l.id.Initiating()
+	if held := l.id.Credential(cert.Version(saved.OwnVersion)); held != nil {
+		own = *held
+	}
+	if own.Fingerprint = saved.OwnFingerprint; saved.Session.Laneway {
+		own.Fingerprint = ""
+	}
+	t := &tunnel{Tunnel: pt, cert: peer, own: &own, created: now.Add(-saved.Age)}
+	t.rtt.set(saved.RTT, now)
+	if t.relays.salt = saved.RelaySalt; saved.RelayLapsed {
+		h.relays.lapsed = append(h.relays.lapsed, t)
+	}
+	h.table.insert(t)
+	h.tunnels = append(h.tunnels, inherited{t, saved, of})
+	if saved.Unconfirmed {
+		h.responder.inherit(t, now)
+	} else {
+		t.stage = live
+	}
+	for _, r := range saved.Relays {
+		e := h.relays.add(t, r.Far, r.Middle, wire.Index(r.LocalIndex), now)
+		if e == nil {
+			return fmt.Errorf("the tunnel to %s: relay index %d is in use", peer.Addrs[0], r.LocalIndex)
+		}
+		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
+			e.form = wire.NewForm
+		} else {
+			e.form = wire.OldForm
+		}
+	}
+	return nil
+}
+
+// Resume puts the tunnels to work, and returns how many peers they reach.
+func (h *Heir) Resume(now mono.Time) int {
+	renewal := now
+	for _, t := range h.tunnels {
+		if t.stage != live {
+			continue
+		}
+		if t.confirmed = now; t.Laneway() { // which also spares it the test that a new tunnel gets
+			h.lanes.Add(t.Tunnel, t.cert.Name, h.local.share(t.tunnel), now)
+		}
+		switch {
+		case t.peer.primary != nil:
+			if h.roster.retire(t.tunnel, now); t.saved.Closing {
+				t.stage = closing
+			}
+		case t.saved.Closing:
+			h.roster.remove(t.tunnel, "replaced", now)
+		default:
+			h.roster.promote(t.tunnel, now)
+			h.discovery.Inherit(t.cert, t.of.Addrs, t.of.Relays)
+			if len(t.saved.Session.Lanes) > 1 {
+				h.keeper.renew(t.tunnel, now)
+			} else if t.Laneway() {
+				renewal = renewal.Add(renewalGap)
+				t.pulse.check.Set(renewal)
+			}
+		}
+	}
+	for _, t := range h.tunnels {
+		if t.stage != gone {
+			h.keeper.trusted(t.tunnel, now)
+		}
+	}
+	return len(h.table.peers)
+}
+
+// inherit goes on waiting for the first sealed packet of a tunnel that another process answered.
+func (r *responder) inherit(t *tunnel, now mono.Time) {
+	t.answer = &answer{asked: t.created, tunnel: t, offered: t.Offer() != nil, place: r.waiting.PushBack(t)}
+	t.answer.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
+	t.answer.expiry.Set(now.Add(confirmTime))
+}

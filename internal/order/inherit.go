@@ -1,0 +1,61 @@
+package order
+
+import (
+	"laneway/internal/handover"
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+)
+
+// Next returns the sequence number above all that w has accepted.
+func (w *Window) Next() uint64 {
+	if w.highest == 0 {
+		return w.ring[0] & 1
+	}
+	return w.highest + 1
+}
+
+// StartAt makes w refuse every sequence number below next.
+func (w *Window) StartAt(next uint64) {
+	if next == 0 {
+		return
+	}
+	w.highest = next - 1
+	for i := range w.ring {
+		w.ring[i] = ^uint64(0)
+	}
+	w.ring[w.highest/64%windowWords] >>= 63 - w.highest%64
+}
+
+// Save returns the flows of each sender. Nothing else may be using the Guard.
+func (g *Guard) Save() map[*Sender][]handover.Flow {
+	saved := map[*Sender][]handover.Flow{}
+	for i := range g.shards {
+		for key, f := range g.shards[i].flows {
+			id := &key.flow
+			saved[key.sender] = append(saved[key.sender], handover.Flow{
+				Src: id.Src, Dst: id.Dst, SrcPort: id.SrcPort, DstPort: id.DstPort, Proto: id.Proto, V6: id.V6,
+				Last: handover.Stamp(f.last), Open: handover.Stamp(f.open), Fresh: f.fresh,
+			})
+		}
+	}
+	return saved
+}
+
+// Floor returns the highest stamp of the flows that have been forgotten.
+func (s *Sender) Floor() handover.Stamp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return handover.Stamp(s.floor)
+}
+
+// Inherit gives a new Sender what another process had delivered from the same peer.
+func (g *Guard) Inherit(s *Sender, floor handover.Stamp, flows []handover.Flow, now mono.Time) {
+	s.floor = Stamp(floor)
+	for _, saved := range flows {
+		f := g.lock(flowKey{s, packet.Flow{
+			Src: saved.Src, Dst: saved.Dst, SrcPort: saved.SrcPort, DstPort: saved.DstPort, Proto: saved.Proto, V6: saved.V6,
+		}})
+		f.last, f.open, f.fresh, f.seen = Stamp(saved.Last), Stamp(saved.Open), saved.Fresh, now
+		f.mu.Unlock()
+	}
+}

@@ -1,0 +1,38 @@
+package order_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/order"
+)
+
+func TestInheritedWindowTakesExactlyWhatIsNew(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seqs := rapid.SliceOfDistinct(rapid.OneOf(rapid.Uint64Range(0, 130), rapid.Uint64Range(0, 3*order.WindowSize)), rapid.ID)
+		var old, next order.Window
+		var limit uint64
+		for _, seq := range seqs.Draw(t, "before") {
+			old.Accept(seq)
+			limit = max(limit, seq+1)
+		}
+		next.StartAt(old.Next())
+		for _, seq := range seqs.Draw(t, "after") {
+			if got := next.Accept(seq); got != order.TooOld && (got == order.Fresh) != (seq >= limit) {
+				t.Fatalf("%d is %v, after all below %d", seq, got, limit)
+			}
+		}
+	})
+}
+
+func TestInheritedGuardKeepsOrder(t *testing.T) {
+	old, next := newReceiver(), newReceiver()
+	old.offer(data(1, 2, 5, 0, 0), data(2, 1, 3, 0, 0))
+	next.Inherit(&next.sender, old.sender.Floor(), old.Save()[&old.sender], next.now)
+	// A straggler of the flow that had moved, then its next packet, which has no marker to wait for, and the other flow's.
+	next.offer(data(1, 1, 4, 9, 0), data(1, 3, 5, 1, wait), data(2, 2, 3, 1, 0))
+	if next.dropped != 1 || len(next.got[1]) != 1 || next.got[1][0] != 3 || len(next.got[2]) != 1 {
+		t.Errorf("delivered %v, dropped %d", next.got, next.dropped)
+	}
+}

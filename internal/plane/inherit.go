@@ -1,0 +1,209 @@
+package plane
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+
+	"laneway/internal/firewall"
+	format "laneway/internal/handover"
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// maxFlushes bounds the rounds in which Save empties the queues that wait for a timer.
+const maxFlushes = 1000
+
+// Saver copies out the sessions of a Plane that has stopped for good.
+type Saver struct {
+	Epoch format.Epoch
+	flows map[*order.Sender][]format.Flow
+	now   mono.Time
+}
+
+// Save first sends or delivers whatever is waiting for a timer. No other thread may use the Plane again.
+func (p *Plane) Save(now mono.Time) *Saver {
+	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
+		due = p.Expire(due)
+	}
+	return &Saver{Epoch: p.epochs.current.save(), flows: p.guard.Save(), now: now}
+}
+
+func (e *epoch) save() format.Epoch {
+	return format.Epoch{ID: e.id, Generation: e.generation.Load()}
+}
+
+// Order returns what has been delivered from t's peer.
+func (s *Saver) Order(t *Tunnel) format.Order {
+	r := &t.peer.ranking
+	return format.Order{
+		Rank: r.top.Load(), Epoch: r.epoch, Serial: r.serial, Since: s.now.Sub(r.raised), Floor: r.Floor(), Flows: s.flows[&r.Sender],
+	}
+}
+
+// Session returns t's keys and counters. It uses the counters up, so that this process can seal nothing more with them.
+func (*Saver) Session(t *Tunnel) format.Session {
+	s := format.Session{
+		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
+		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
+		Home: t.Path().save(), Nebula: saveCounters(t.stockTx, t.stockRx), Rank: t.rank.Load(),
+	}
+	if t.offer == nil {
+		return s
+	}
+	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.controlTx, t.controlRx)
+	s.Epoch, s.PeerEpoch, s.MTU = t.epoch.save(), t.PeerEpoch(), int(t.mtu.Load())
+	leg := t.base.tx.Load()
+	s.NextLeg, s.LegPath = int(leg.leg)+1, leg.path.save()
+	s.Lanes = []format.Lane{t.base.save()}
+	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, l.save()) })
+	return s
+}
+
+func saveCounters(tx *sender, rx *receiver) format.Counters {
+	return format.Counters{Send: tx.next.Swap(tx.limit), Recv: rx.save()}
+}
+
+func (r *receiver) save() format.Window {
+	return format.Window{Next: r.window.Next(), Accepted: r.accepted}
+}
+
+func (l *Lane) save() format.Lane {
+	saved := format.Lane{Number: l.number, LocalIndex: uint32(l.local), Recv: l.recv, FirstLeg: l.rxFloor}
+	for _, r := range l.legs() {
+		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
+	}
+	return saved
+}
+
+func (p Path) save() format.Path {
+	if p.Relay != nil {
+		return format.Path{Relay: uint32(p.Relay.local)}
+	}
+	return format.Path{Port: p.Port, Local: p.Local, Addr: p.Addr}
+}
+
+// Forwarding reports whether frames that arrive on r are passed on.
+func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
+
+// InheritEpoch continues another process's generations. It comes before any tunnel is added.
+func (p *Plane) InheritEpoch(saved format.Epoch) {
+	if saved.ID != 0 {
+		p.epochs.current = inheritEpoch(saved)
+	}
+}
+
+func inheritEpoch(saved format.Epoch) *epoch {
+	e := &epoch{id: saved.ID}
+	e.generation.Store(saved.Generation)
+	return e
+}
+
+// ErrNoWay reports an inherited tunnel whose port or relay was not inherited.
+var ErrNoWay = errors.New("its port or relay is gone")
+
+// InheritTunnel installs a tunnel that another process saved, and sends nothing. Paths may name any of the given number of port slots.
+func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *firewall.Peer, ports int, now mono.Time) (*Tunnel, error) {
+	home, ok := p.inheritPath(s.Home, ports)
+	if !ok {
+		return nil, ErrNoWay
+	}
+	offer, err := wire.ParseOffer(s.Offer)
+	if s.Nebula.Send < wire.FirstCounter || s.Laneway && s.Offer == nil ||
+		s.Offer != nil && (err != nil || s.NextLeg < 1 || s.NextLeg > math.MaxUint16 || len(s.Lanes) == 0) {
+		return nil, errors.New("its session is incomplete")
+	}
+	// With the offer, AddTunnel would declare our epoch on a leg that has been used.
+	spec := TunnelSpec{
+		LocalIndex: wire.Index(s.LocalIndex), RemoteIndex: wire.Index(s.RemoteIndex), Send: s.Send, Recv: s.Recv,
+		Initiator: s.Initiator, Addrs: addrs, Peer: filter, Path: home,
+	}
+	t, err := p.AddTunnel(spec, now)
+	if err != nil {
+		return nil, err
+	}
+	t.serial, p.added = s.Serial, max(p.added, s.Serial)
+	t.stockTx.inherit(s.Nebula.Send)
+	t.stockRx.inherit(s.Nebula.Recv, now)
+	if s.Offer != nil {
+		t.offer, spec.Offer = offer, offer
+		t.peerEpoch.Store(s.PeerEpoch)
+		t.prepareLanes(&spec, now)
+		if err := t.inheritLanes(s, ports, now); err != nil {
+			p.RemoveTunnel(t)
+			return nil, err
+		}
+	}
+	t.confirmed.Store(s.Confirmed)
+	t.laneway.Store(s.Laneway)
+	t.rank.Store(s.Rank)
+	return t, nil
+}
+
+func (t *Tunnel) inheritLanes(s *format.Session, ports int, now mono.Time) error {
+	t.controlTx.inherit(s.Control.Send)
+	t.controlRx.inherit(s.Control.Recv, now)
+	t.SetMTU(s.MTU)
+	if e := &t.plane.epochs; s.Epoch.ID != e.current.id && (e.previous == nil || e.previous.id != s.Epoch.ID) {
+		e.previous = inheritEpoch(s.Epoch)
+	}
+	t.epoch = t.plane.epochs.get(s.Epoch.ID)
+
+	// Lane 0 goes on with a new leg, and so a new key.
+	path, ok := t.plane.inheritPath(s.LegPath, ports)
+	if !ok {
+		path = t.Path()
+	}
+	t.base.tx.Load().leg = uint16(s.NextLeg - 1)
+	t.base.Steer(path, 0)
+
+	for i, saved := range s.Lanes {
+		l := t.base
+		if i > 0 {
+			if saved.Number < 1 || saved.Number > wire.MaxLanes {
+				return errors.New("a lane's number is out of range")
+			}
+			var err error
+			if l, err = t.OpenLane(LaneSpec{Number: saved.Number, LocalIndex: wire.Index(saved.LocalIndex), Recv: saved.Recv}); err != nil {
+				return err
+			}
+		}
+		for _, leg := range saved.Legs {
+			if r := l.adopt(l.candidate(leg.Number), now); r != nil {
+				r.inherit(leg.Window, now)
+			}
+		}
+		l.rxFloor = saved.FirstLeg
+	}
+	return nil
+}
+
+func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
+	if saved.Relay != 0 {
+		relay := p.relays.get(wire.Index(saved.Relay))
+		return Path{Relay: relay}, relay != nil
+	}
+	return Path{Port: saved.Port, Local: saved.Local, Addr: saved.Addr}, saved.Port >= 0 && saved.Port < ports
+}
+
+func (s *sender) inherit(next uint64) {
+	next = min(next, s.limit)
+	s.line.Start(next)
+	s.next.Store(next)
+}
+
+func (r *receiver) inherit(saved format.Window, now mono.Time) {
+	r.window.StartAt(saved.Next)
+	r.sequence.Start(saved.Next, 0, now)
+	r.accepted = saved.Accepted
+	r.progress.Store(saved.Next<<32 | uint64(saved.Accepted))
+}
+
+// InheritOrder follows InheritTunnel, once for each peer.
+func (t *Tunnel) InheritOrder(saved *format.Order, now mono.Time) {
+	r := &t.peer.ranking
+	r.top.Store(saved.Rank)
+	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
+	t.plane.guard.Inherit(&r.Sender, saved.Floor, saved.Flows, now)
+}

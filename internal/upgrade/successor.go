@@ -1,0 +1,127 @@
+// Package upgrade is the exchange in which a daemon hands over to a new process.
+//
+//	old process                            successor
+//	Start: passes its descriptors   --->   loads its config, wraps them
+//	                                <---   ready
+//	stops moving packets
+//	Transfer: passes its sessions   --->   installs them, and sends nothing
+//	                                <---   restored
+//	go                              --->   starts
+//	exits                           <---   carrying
+//
+// No nonce can be used twice, whenever either process dies, because the sessions have
+// one owner at a time. The successor uses them only after it has read "go", and exits if
+// the line closes first. The old process may take them back only if it has not written "go".
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/handover"
+)
+
+const (
+	// lineFD is the successor's end of the line. The other descriptors follow it.
+	lineFD = 3
+	// readyTimeout passes while the old process carries the traffic, and stepTimeout while nobody does.
+	readyTimeout = 20 * time.Second
+	stepTimeout  = time.Second
+	// perConn adds to stepTimeout for each flow that the firewall tracks.
+	perConn = 5 * time.Microsecond
+)
+
+// Successor is the old process's view of the new one.
+type Successor struct {
+	// Release is the new binary's version.
+	Release string
+	Process *os.Process
+
+	line   *os.File
+	stream *handover.Stream
+}
+
+// Start runs a command that has the descriptors in setup, which are this process's, and waits until it is ready.
+func Start(ctx context.Context, command []string, setup handover.Setup) (*Successor, error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	s := &Successor{line: os.NewFile(uintptr(ends[0]), "successor")}
+	s.stream = handover.NewStream(s.line)
+	files := []uintptr{0, 1, 2, lineFD: uintptr(ends[1])}
+	pass := func(fds ...int) (theirs []int) {
+		for _, fd := range fds {
+			theirs, files = append(theirs, len(files)), append(files, uintptr(fd))
+		}
+		return theirs
+	}
+	d := &setup.Descriptors
+	d.API, d.Sockets, d.Queues = pass(d.API)[0], pass(d.Sockets...), pass(d.Queues...)
+	if d.Restorer != 0 {
+		d.Restorer = pass(d.Restorer)[0]
+	}
+	// os/exec would make the descriptors blocking, for this process too.
+	pid, err := syscall.ForkExec(command[0], command, &syscall.ProcAttr{Env: os.Environ(), Files: files})
+	_ = unix.Close(ends[1])
+	if err != nil {
+		_ = s.line.Close()
+		return nil, fmt.Errorf("run %s: %w", command[0], err)
+	}
+	s.Process, _ = os.FindProcess(pid) // it never fails on Linux
+
+	defer context.AfterFunc(ctx, func() { _ = s.Process.Kill() })()
+	ready, err := s.ask(handover.Message{Step: handover.StepSetup, Setup: &setup}, readyTimeout)
+	if err != nil {
+		return nil, err
+	}
+	s.Release = ready.Release
+	return s, nil
+}
+
+// Transfer hands over the sessions, and waits until the successor carries the traffic. After an
+// error the successor is dead, and state has lost any sessions that it may have used.
+func (s *Successor) Transfer(state *handover.State) error {
+	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
+	if _, err := s.ask(handover.Message{Step: handover.StepState, State: state}, limit); err != nil {
+		return err
+	}
+	*state = handover.State{Conntrack: state.Conntrack}
+	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {
+		return err
+	}
+	_ = s.line.Close()
+	return nil
+}
+
+// ask sends a step and reads the next. If that fails, it ends the successor.
+func (s *Successor) ask(m handover.Message, limit time.Duration) (handover.Message, error) {
+	_ = s.line.SetDeadline(time.Now().Add(limit))
+	// A successor that stops reading may still have said why.
+	_ = s.stream.Send(m)
+	answer, err := s.stream.Expect(m.Step + 1)
+	if err == nil {
+		return answer, nil
+	}
+	end := s.Abort()
+	if _, refused := errors.AsType[*handover.Refusal](err); refused {
+		return answer, err
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return answer, fmt.Errorf("the new process did not answer within %v", limit.Round(time.Second))
+	}
+	return answer, fmt.Errorf("the new process ended before it took over (%s)", end)
+}
+
+// Abort kills the successor, waits until it has gone, and says how it ended.
+func (s *Successor) Abort() string {
+	_ = s.Process.Kill()
+	end, _ := s.Process.Wait()
+	_ = s.line.Close()
+	return end.String()
+}
