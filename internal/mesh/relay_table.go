@@ -85,7 +85,7 @@ func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) 
 		return nil
 	}
 	if h.salt == 0 {
-		h.salt = r.rand.Uint64()|1
+		h.salt = r.rand.Uint64() | 1
 	}
 	index := h.indexFor(far)
 	if !r.plane.RelayIndexFree(index) {
