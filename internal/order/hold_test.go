@@ -38,3 +38,21 @@ func TestWaitRunsFromTheOldLegsLastPacket(t *testing.T) {
 	r.pass(wait)
 	r.expect(t, 0, 0, 1, 2, 3)
 }
+
+func TestWaitOutlastsTheHostsOwnBacklog(t *testing.T) {
+	const lag = 10 * wait
+	r := newReceiver()
+	r.offer(data(0, 1, 2, 0, wait))
+	r.NoteLag(lag)
+	r.pass(lag)
+	r.offer(data(0, 0, 1, 0, 0))
+	r.pass(wait + lag)
+	r.expect(t, 0, 0, 1)
+
+	for range 30 {
+		r.Sweep(r.now)
+	}
+	r.offer(data(0, 2, 3, 0, wait))
+	r.pass(wait)
+	r.expect(t, 0, 0, 1, 2)
+}

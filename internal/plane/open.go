@@ -51,6 +51,9 @@ func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 		p.drop(DropOverlaySource, 1)
 		return
 	}
+	if stamp != 0 {
+		p.guard.NoteLag(now.Sub(stamp))
+	}
 	in.packer.begin(train.Data)
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
 	for b := train.Data; len(b) > 0; {
