@@ -19,6 +19,7 @@ type stormFlags struct {
 	options  storm.Options
 	events   []string
 	open     string
+	nat      string
 	hubCores int
 	mbit     float64
 	profiles string
@@ -42,6 +43,7 @@ A witness pings the hub and pulls a checked transfer from it throughout. The exi
 status is 0 only if no live tunnel was dropped, no lane was declared dead, both ends
 agree on every tunnel and lane, and the hub keeps nothing of peers that have left.`,
 		Example: `  lanelab storm --peers 900 --open always
+  lanelab storm --peers 900 --open always --nat random
   lanelab storm --stock 0.5 --events peers --flood-sources 50
   lanelab storm --stock-hub --stock 1 --events idle`,
 		Args: cobra.NoArgs,
@@ -54,6 +56,7 @@ agree on every tunnel and lane, and the hub keeps nothing of peers that have lef
 	flags.StringSliceVar(&f.events, "events", []string{"peers", "hub", "lighthouse"}, "what follows the first arrival")
 	flags.IntVar(&o.Lanes, "lanes", 8, "lanes.count; 0 turns lanes off")
 	flags.StringVar(&f.open, "open", "on-demand", "lanes.open: on-demand or always")
+	flags.StringVar(&f.nat, "nat", "none", "put all the peers behind one NAT: none, preserving (it keeps their ports where it can) or random")
 	flags.IntVar(&f.hubCores, "hub-cores", 4, "how many processors the hub is held to")
 	flags.Float64Var(&f.mbit, "transfer-mbit", 0, "pace the witness's transfer (default as fast as it goes)")
 	flags.DurationVar(&o.IdleFor, "idle-for", 20*time.Second, "how long the idle event watches")
@@ -100,6 +103,10 @@ func (f *stormFlags) resolve() (o storm.Options, err error) {
 	o = f.options
 	if f.open != "always" && f.open != "on-demand" {
 		return o, fmt.Errorf("--open must be on-demand or always, not %q", f.open)
+	}
+	var known bool
+	if o.NAT, known = map[string]lab.NAT{"none": lab.NoNAT, "preserving": lab.PortPreserving, "random": lab.RandomPorts}[f.nat]; !known {
+		return o, fmt.Errorf("--nat must be none, preserving or random, not %q", f.nat)
 	}
 	if f.hubCores < 1 {
 		return o, fmt.Errorf("--hub-cores must be at least 1, not %d", f.hubCores)

@@ -25,6 +25,8 @@ var (
 type HostOptions struct {
 	Name string // "host" and its index, if empty
 	NAT  NAT
+	// Beside, if set, is a host behind a NAT, whose NAT and public addresses this one shares.
+	Beside *Host
 
 	// Links are its network cards, up to 4; one of unlimited rate if empty.
 	// A host behind a NAT has only one.
@@ -58,6 +60,11 @@ func (l *Lab) AddHost(o HostOptions) (*Host, error) {
 	if len(o.Links) > fabric.MaxLinks || len(o.Links) > 1 && o.NAT != NoNAT {
 		return nil, fmt.Errorf("a host has at most %d links, and one behind a NAT", fabric.MaxLinks)
 	}
+	if o.Beside != nil {
+		if o.NAT = o.Beside.options.NAT; o.NAT == NoNAT {
+			return nil, errors.New(o.Beside.Name + " is not behind a NAT")
+		}
+	}
 	h := l.numberHost(o)
 	return h, h.build()
 }
@@ -84,6 +91,10 @@ func (h *Host) build() error {
 		return err
 	}
 	h.ns, h.edge = m.ns, netns.Device{NS: m.ns, Name: "eth0"}
+	if other := h.options.Beside; other != nil {
+		h.edge, h.Links = other.edge, other.Links
+		return h.hangOnNAT()
+	}
 	if h.options.NAT != NoNAT {
 		if err := h.hideBehindNAT(); err != nil {
 			return fmt.Errorf("build the NAT of %s: %w", h.Name, err)

@@ -69,15 +69,19 @@ func (h *Host) hideBehindNAT() error {
 	if err != nil {
 		return err
 	}
-	inside, eth0 := netns.Device{NS: box.ns, Name: "inside"}, h.edge
 	h.edge = netns.Device{NS: box.ns, Name: "outside"}
 	return cmp.Or(
-		h.hang(inside, eth0, h.numbered(netip.MustParseAddr("192.168.0.0")), h.numbered(netip.MustParseAddr("fd92::"))),
+		h.hangOnNAT(),
 		// A stray packet that reached the box itself would be remembered, and
 		// would take the public port that the host's own punch is about to need.
 		setChain(box.ns, inputChain(), dropFrom("outside")),
 		h.masquerade(h.options.NAT),
 	)
+}
+
+func (h *Host) hangOnNAT() error {
+	inside, eth0 := netns.Device{NS: h.edge.NS, Name: fmt.Sprint("inside", h.Index)}, netns.Device{NS: h.ns, Name: "eth0"}
+	return h.hang(inside, eth0, h.numbered(netip.MustParseAddr("192.168.0.0")), h.numbered(netip.MustParseAddr("fd92::")))
 }
 
 func (h *Host) masquerade(kind NAT) error {

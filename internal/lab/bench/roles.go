@@ -22,7 +22,7 @@ func roleCases() []Case {
 	hosts := func(n int) lab.Options { return lab.Options{Hosts: n} }
 	// A relay's frame adds 32 bytes.
 	framed := lab.Settings{"tun.mtu": 1400}
-	return []Case{
+	return append([]Case{
 		{Name: "lighthouse", About: "16 hosts each keep 16 queries outstanding", duration: short, role: asLighthouse, oldPeer: stock.Latest, workload: tunnelsOnly(queries(16, 16))},
 		{Name: "lighthouse-wide", About: "256 hosts each keep one query outstanding", duration: short, role: asLighthouse, oldPeer: stock.Latest, workload: tunnelsOnly(queries(256, 1))},
 		{Name: "relay", About: "8 transfers between one pair through a relay, all three the subject", duration: short, lab: hosts(3), settings: framed, role: asRelay, workload: tunnelsOnly(relayed)},
@@ -31,7 +31,7 @@ func roleCases() []Case {
 		{Name: "gateway-stock", About: "the same from 8 tuned stock hosts", duration: short, lab: hosts(9), role: asGateway, oldPeer: stock.Latest, workload: tunnelsOnly(forwarded)},
 		{Name: "first-static", About: "delay of the first packet to each of 15 peers in static_host_map", lab: hosts(2 + newPeers), strangers: true, workload: tunnelsOnly(firstPackets)},
 		{Name: "first-lighthouse", About: "the same, found through a lighthouse", lab: hosts(2 + newPeers), role: asLighthouse, workload: tunnelsOnly(firstPackets)},
-	}
+	}, lightCases()...)
 }
 
 // A role changes every host's options so that the first host plays it.

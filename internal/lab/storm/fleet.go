@@ -54,8 +54,14 @@ func newFleet(ctx context.Context, l *lab.Lab, o Options) (*fleet, error) {
 	for i := range o.Peers {
 		names = append(names, fmt.Sprint("peer", i))
 	}
-	for _, name := range names {
-		if _, err := l.AddHost(lab.HostOptions{Name: name}); err != nil || ctx.Err() != nil {
+	for i, name := range names {
+		host := lab.HostOptions{Name: name}
+		if i == fixedHosts {
+			host.NAT = o.NAT
+		} else if i > fixedHosts && o.NAT != lab.NoNAT {
+			host.Beside = l.Hosts[fixedHosts]
+		}
+		if _, err := l.AddHost(host); err != nil || ctx.Err() != nil {
 			return nil, firstError(ctx, err)
 		}
 	}

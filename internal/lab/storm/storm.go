@@ -47,6 +47,7 @@ type Options struct {
 	Peers           int
 	StockShare      float64 // of the peers, from 0 to 1
 	StockHub        bool    // the lighthouses and the witness are then stock too
+	NAT             lab.NAT // one, that all the peers are behind
 	Lanes           int     // lanes.count, on every host
 	Always          bool    // lanes.open: always, on every host
 	Events          []Event

@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// lightCases measure what a daemon costs when it has little to carry. Nebula runs untuned, which is its cheapest.
+func lightCases() []Case {
+	// Each daemon sizes itself by its cores, and a hundred that each saw the whole machine would not fit on it.
+	fewCores := func(first, h *lab.Host, o *lab.DaemonOptions) {
+		if asLighthouse(first, h, o); h.Index > 1 {
+			o.Settings = o.Settings.With(lab.Small())
+		}
+	}
+	return []Case{
+		{
+			Name: "pings", About: "one host pings each of 100 peers once a second", duration: 10 * time.Second,
+			lab: lab.Options{Hosts: 102}, untuned: true, role: fewCores, workload: tunnelsOnly(slowPings),
+		},
+		{
+			Name: "absent", About: "1,000 packets a second to 1,000 hosts that the lighthouse does not know", duration: 12 * time.Second,
+			untuned: true, role: asLighthouse, workload: tunnelsOnly(toAbsent(1000)),
+		},
+		{
+			Name: "absent-few", About: "the same to 10 hosts", duration: 12 * time.Second,
+			untuned: true, role: asLighthouse, workload: tunnelsOnly(toAbsent(10)),
+		},
+	}
+}
+
+// meterCost returns a function that records what the daemons have used since, each, and the datagrams that they have sent and received.
+func (t *trial) meterCost(label string, daemons []*lab.Daemon) (record func()) {
+	read := func() (cpu time.Duration, datagrams uint64) {
+		for _, d := range daemons {
+			used, cpuErr := d.Process().CPUTime()
+			var links procfs.NetDev
+			proc, err := procfs.NewProc(d.Process().Pid())
+			if err == nil {
+				links, err = proc.NetDev()
+			}
+			t.check(cmp.Or(cpuErr, err))
+			cpu, datagrams = cpu+used, datagrams+links["eth0"].TxPackets+links["eth0"].RxPackets
+		}
+		return cpu, datagrams
+	}
+	start := time.Now()
+	cpuBefore, datagramsBefore := read()
+	return func() {
+		cpu, datagrams := read()
+		seconds := time.Since(start).Seconds() * float64(len(daemons))
+		t.record("CPU ms/s"+label, 1000*(cpu-cpuBefore).Seconds()/seconds)
+		t.record("datagrams/s"+label, float64(datagrams-datagramsBefore)/seconds)
+	}
+}
+
+// slowPings has the second host ping all later ones, spread evenly over each second.
+func slowPings(ctx context.Context, t *trial) error {
+	// settle outlasts the handshakes, and the tests that punchy.respond makes 5 s later.
+	const settle = 7 * time.Second
+	peers := t.net.Hosts[2:]
+	var g errgroup.Group
+	for i, peer := range peers {
+		g.Go(func() error {
+			traffic.Sleep(ctx, time.Second*time.Duration(i)/time.Duration(len(peers)))
+			count := int((settle + t.duration) / time.Second)
+			r, err := traffic.Ping(ctx, t.end(1), peer.Overlay, traffic.PingOptions{Interval: time.Second, Count: count + 1})
+			if err == nil && r.Received < count {
+				t.check(fmt.Errorf("%s answered %d of %d pings", peer.Name, r.Received, count+1))
+			}
+			return err
+		})
+	}
+	traffic.Sleep(ctx, settle)
+	hub, each := t.meterCost("", t.daemons[1:2]), t.meterCost(", a peer", t.daemons[2:])
+	traffic.Sleep(ctx, t.duration)
+	hub()
+	each()
+	return g.Wait()
+}
+
+// toAbsent has the second host send UDP to overlay addresses that nobody holds, in turn.
+func toAbsent(hosts int) workload {
+	return func(ctx context.Context, t *trial) error {
+		conn, err := t.net.Hosts[1].ListenUDP(0)
+		if err != nil {
+			return err
+		}
+		defer t.meterCost("", t.daemons[1:])()
+		start, payload := time.Now(), make([]byte, 64)
+		for i := 0; err == nil && time.Since(start) < t.duration && traffic.Sleep(ctx, time.Until(start.Add(time.Duration(i)*ms))); i++ {
+			absent := netip.AddrFrom4([4]byte{100, 64, 128 + byte(i%hosts>>8), byte(i % hosts)})
+			_, err = conn.WriteToUDPAddrPort(payload, netip.AddrPortFrom(absent, 9))
+		}
+		return errors.Join(err, conn.Close())
+	}
+}
