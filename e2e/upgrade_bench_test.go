@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,7 +73,7 @@ func BenchmarkUpgradeOfAHubWith900Peers(b *testing.B) {
 	group.SetLimit(32)
 	for i := range peers {
 		o := software(b, []string{ours, stock.Latest}[i%2])
-		o.Peers, o.Limits.CPUs = l.Hosts[:1], []int{i % 2}
+		o.Peers, o.Limits.CPUs = l.Hosts[:1], []int{i % runtime.NumCPU()}
 		if i == 0 {
 			o.Limits.CPUs = nil
 		}
