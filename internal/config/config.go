@@ -243,7 +243,11 @@ type Lanes struct {
 	Open     LaneOpen
 	Ports    PortRange // local ports; the zero value lets the kernel choose
 	GiveWay  bool      // slow a transfer that delays light flows on its path
+	Links    Links
 }
+
+// Links marks network interfaces, by patterns for their names. Never comes before Backup, and that before Use.
+type Links struct{ Use, Backup, Never []string }
 
 // LaneOpen says when a pair opens its lanes.
 type LaneOpen string

@@ -192,8 +192,20 @@ func fingerprint(v value) (string, error) {
 }
 
 func peerPattern(v value) (string, error) {
+	return pattern(v, `a peer's name or address, a pattern such as "files-*", or a network`)
+}
+
+func linkPattern(v value) (string, error) {
+	const want = `an interface's name, or a pattern such as "wwan*"`
+	if _, err := netip.ParseAddr(v.word()); err == nil || strings.Contains(v.word(), "/") {
+		return "", v.expected(want)
+	}
+	return pattern(v, want)
+}
+
+func pattern(v value, want string) (string, error) {
 	if _, err := path.Match(v.word(), ""); err != nil || v.word() == "" || v.isNull() {
-		return "", v.expected(`a peer's name or address, a pattern such as "files-*", or a network`)
+		return "", v.expected(want)
 	}
 	return v.word(), nil
 }

@@ -173,6 +173,7 @@ type Leg struct {
 type Path struct {
 	Port  int
 	Local netip.Addr
+	Link  int
 	Addr  netip.AddrPort
 	Relay uint32
 }

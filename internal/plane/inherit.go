@@ -81,7 +81,7 @@ func (p Path) save() format.Path {
 	if p.Relay != nil {
 		return format.Path{Relay: uint32(p.Relay.local)}
 	}
-	return format.Path{Port: p.Port, Local: p.Local, Addr: p.Addr}
+	return format.Path{Port: p.Port, Local: p.Local, Link: p.Link, Addr: p.Addr}
 }
 
 // Forwarding reports whether frames that arrive on r are passed on.
@@ -184,7 +184,7 @@ func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 		relay := p.relays.get(wire.Index(saved.Relay))
 		return Path{Relay: relay}, relay != nil
 	}
-	return Path{Port: saved.Port, Local: saved.Local, Addr: saved.Addr}, saved.Port >= 0 && saved.Port < ports
+	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Port >= 0 && saved.Port < ports
 }
 
 func (s *sender) inherit(next uint64) {

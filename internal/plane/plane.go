@@ -28,8 +28,9 @@ import (
 type Path struct {
 	// Port is the local port's slot: 0 for listen.port, and from 1 the pool.
 	Port int
-	// Local is the source address. The zero value leaves it to the kernel.
+	// Local is the source address, and Link the index of the interface. Zero leaves each to the kernel.
 	Local netip.Addr
+	Link  int
 	Addr  netip.AddrPort
 	// Relay, if set, carries the datagrams, and the other fields mean nothing.
 	Relay *Relay

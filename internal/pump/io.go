@@ -63,7 +63,7 @@ func (io *kernelIO) Send(path plane.Path, trains []plane.Train) int {
 		io.trains = append(io.trains, udp.Train(t))
 	}
 	defer clear(io.trains)
-	route := udp.Route{Slot: path.Port, Local: path.Local, To: path.Addr}
+	route := udp.Route{Slot: path.Port, Local: path.Local, Link: path.Link, To: path.Addr}
 	if first := trains[0].Data; len(first) >= wire.HeaderLen {
 		h, _ := wire.ParseHeader(first) // we made it
 		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl

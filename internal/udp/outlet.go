@@ -28,6 +28,10 @@ type outlet struct {
 	ipv6 bool
 	// connected is false on a host whose loopback device is down.
 	connected bool
+	// link is the interface that the socket is bound to, or 0, and next the entry's outlet for another.
+	// Given a source address, IPv6 takes the interface that a send names only as a hint.
+	link atomic.Int32
+	next *outlet
 
 	// mu is held shared for a send, and exclusively for one that renews the ring.
 	mu      sync.RWMutex
@@ -62,21 +66,52 @@ func (p *Ports) outlet(r *Route) *outlet {
 		whole = 1
 	}
 	entry := &o.table[row][family][whole]
-	if out := entry.Load(); out != nil {
+	wanted := func(out *outlet) bool { return out.link.Load() == r.boundLink() }
+	if out := entry.Load().find(wanted); out != nil {
 		return out
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if out := entry.Load(); out != nil {
+	if out := entry.Load().find(wanted); out != nil {
 		return out
 	}
 	out, err := p.openOutlet(r)
 	if err != nil {
 		p.warnOnce(&p.warnedOutlet, "Cannot open a sending socket, so a receiving one sends, and may reorder and fragment", err)
 		out = &outlet{fd: p.receiver(r.Slot).fd, ipv6: p.host.Is6()}
+	} else if old := entry.Load().find((*outlet).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
+		// A link that redials has a new index each time. Other threads may hold the old descriptor, so it is reused.
+		_ = unix.Close(out.fd)
+		old.link.Store(r.boundLink())
+		return old
+	} else {
+		o.open = append(o.open, out.fd)
 	}
+	out.link.Store(r.boundLink())
+	out.next = entry.Load()
 	entry.Store(out)
 	return out
+}
+
+func (r *Route) boundLink() int32 {
+	if r.To.Addr().Is4() {
+		return 0
+	}
+	return int32(r.Link)
+}
+
+// find returns the first that is wanted of an outlet and those after it.
+func (o *outlet) find(wanted func(*outlet) bool) *outlet {
+	for o != nil && !wanted(o) {
+		o = o.next
+	}
+	return o
+}
+
+// orphaned reports whether the outlet is bound to an interface that is gone.
+func (o *outlet) orphaned() bool {
+	_, err := unix.GetsockoptString(o.fd, unix.SOL_SOCKET, unix.SO_BINDTODEVICE)
+	return errors.Is(err, unix.ENODEV)
 }
 
 func (p *Ports) openOutlet(r *Route) (*outlet, error) {
@@ -100,13 +135,17 @@ func (p *Ports) openOutlet(r *Route) (*outlet, error) {
 	} else if r.DontFragment {
 		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	}
+	peer := anchor
+	if link := r.boundLink(); link != 0 {
+		set(unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, int(link))
+		peer = r.Local // the interface has no route to the anchor
+	}
 	_ = setBuffer(out.fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, p.outlets.writeBuffer) // SetBuffers has reported any refusal
 	err = errors.Join(err, p.receiver(r.Slot).allowSharing(), unix.Bind(out.fd, toSockaddr(anchor, p.numbers[r.Slot])))
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(out.fd))
 	}
-	out.connected = unix.Connect(out.fd, toSockaddr(anchor, discardPort)) == nil
-	p.outlets.open = append(p.outlets.open, out.fd)
+	out.connected = unix.Connect(out.fd, toSockaddr(peer, discardPort)) == nil
 	return out, nil
 }
 

@@ -1,0 +1,160 @@
+// Package nic asks the kernel about the host's network interfaces and routes, for package uplink.
+package nic
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/uplink"
+)
+
+// settle lets a burst of changes end before the next look.
+const settle = 200 * time.Millisecond
+
+// Watch calls changed at once, and then after each change of an interface, address, route or rule, until ctx ends.
+func Watch(ctx context.Context, changed func()) error {
+	for ctx.Err() == nil {
+		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
+		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
+			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
+		if err != nil {
+			return fmt.Errorf("watch the interfaces: %w", err)
+		}
+		changed()
+		stop := context.AfterFunc(ctx, events.Close)
+		_, _, _ = events.Receive() // an overflow is a prompt too
+		stop()
+		events.Close()
+		select {
+		case <-time.After(settle):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// List returns the host's interfaces. overlay names the daemon's own device.
+func List(overlay string) ([]uplink.Interface, error) {
+	links, linkErr := netlink.LinkList()
+	addrs, addrErr := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	// A change that interrupts a listing also prompts the next.
+	for _, err := range []error{linkErr, addrErr} {
+		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return nil, fmt.Errorf("list the interfaces: %w", err)
+		}
+	}
+	const fleeting = unix.IFA_F_SECONDARY | unix.IFA_F_DEPRECATED // in IPv6 the first means temporary
+	slices.SortStableFunc(addrs, func(a, b netlink.Addr) int { return cmp.Compare(a.Flags&fleeting, b.Flags&fleeting) })
+	byLink := map[int][]netip.Addr{}
+	for _, a := range addrs {
+		if addr := toAddr(a.IP); addr.IsGlobalUnicast() && a.Flags&unix.IFA_F_TENTATIVE == 0 {
+			byLink[a.LinkIndex] = append(byLink[a.LinkIndex], addr)
+		}
+	}
+	interfaces := make([]uplink.Interface, len(links))
+	for i, link := range links {
+		a := link.Attrs()
+		ifc := uplink.Interface{Name: a.Name, Index: a.Index, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
+		if a.Name == overlay {
+			ifc.Kind = uplink.Overlay
+		} else if len(ifc.Addrs) == 0 && (a.MasterIndex != 0 || link.Type() == "veth") { // a port of something else
+			ifc.Kind = uplink.Virtual
+		} else if ifc.Kind == uplink.Wired {
+			ifc.Kind, ifc.Mbit = hardware(a)
+		}
+		interfaces[i] = ifc
+	}
+	return interfaces, nil
+}
+
+// kind takes a veth for a wire, since it is how a container reaches the network. It is no sign that a bridge does.
+func kind(link netlink.Link, all []netlink.Link) uplink.Kind {
+	a := link.Attrs()
+	switch link.Type() {
+	case "device", "veth", "netkit", "bond", "team", "vlan", "macvlan", "ipvlan", "ipoib", "dsa", "ppp":
+		if a.Flags&net.FlagLoopback != 0 {
+			return uplink.Loopback
+		}
+		return uplink.Wired
+	case "wwan", "rmnet":
+		return uplink.Mobile
+	case "dummy":
+		return uplink.Loopback
+	case "bridge":
+		if slices.ContainsFunc(all, func(port netlink.Link) bool {
+			return port.Attrs().MasterIndex == a.Index && port.Type() != "veth" && kind(port, nil) == uplink.Wired
+		}) {
+			return uplink.Wired
+		}
+	}
+	return uplink.Virtual
+}
+
+// hardware reads what only sysfs tells.
+func hardware(a *netlink.LinkAttrs) (kind uplink.Kind, mbit int) {
+	read := func(name string) string {
+		text, _ := os.ReadFile(filepath.Join("/sys/class/net", a.Name, name)) // what is missing is unknown
+		return strings.TrimSpace(string(text))
+	}
+	switch event := read("uevent"); {
+	case a.HardwareAddr != nil && read("address") != a.HardwareAddr.String(): // sysfs shows another namespace
+		return uplink.Wired, 0
+	case strings.Contains(event, "DEVTYPE=wlan"):
+		return uplink.Wireless, 0
+	case strings.Contains(event, "DEVTYPE=wwan"):
+		return uplink.Mobile, 0
+	}
+	mbit, _ = strconv.Atoi(read("speed"))
+	return uplink.Wired, max(mbit, 0)
+}
+
+// Router looks up the routes of datagrams that have a firewall mark, as 'ip route get' does.
+type Router struct{ Mark uint32 }
+
+func (r Router) get(to netip.Addr, o netlink.RouteGetOptions) (netlink.Route, bool) {
+	o.Mark = r.Mark
+	routes, err := netlink.RouteGetWithOptions(to.AsSlice(), &o)
+	if err != nil || len(routes) == 0 {
+		return netlink.Route{}, false
+	}
+	return routes[0], true
+}
+
+// Choice is that of uplink.Router.
+func (r Router) Choice(to netip.Addr) (link int, source netip.Addr) {
+	route, _ := r.get(to, netlink.RouteGetOptions{})
+	return route.LinkIndex, toAddr(route.Src)
+}
+
+// Reaches is that of uplink.Router.
+func (r Router) Reaches(link int, source, to netip.Addr) bool {
+	if to.Is4() {
+		// Given an interface with no route, IPv4 assumes that the address is on its wire. Asking for the table's entry shows that up.
+		_, ok := r.get(to, netlink.RouteGetOptions{OifIndex: link, SrcAddr: source.AsSlice(), FIBMatch: true})
+		return ok
+	}
+	// IPv6 keeps to the interface only if it is given no source, but rules may need one.
+	return slices.ContainsFunc([]net.IP{source.AsSlice(), nil}, func(source net.IP) bool {
+		route, _ := r.get(to, netlink.RouteGetOptions{OifIndex: link, SrcAddr: source})
+		return route.LinkIndex == link
+	})
+}
+
+func toAddr(ip net.IP) netip.Addr {
+	addr, _ := netip.AddrFromSlice(ip)
+	return addr.Unmap()
+}
