@@ -197,7 +197,7 @@ func peerPattern(v value) (string, error) {
 
 func linkPattern(v value) (string, error) {
 	const want = `an interface's name, or a pattern such as "wwan*"`
-	if _, err := netip.ParseAddr(v.word()); err == nil || strings.Contains(v.word(), "/") {
+	if _, err := netip.ParseAddr(v.word()); err == nil || strings.ContainsAny(v.word(), "/, ") {
 		return "", v.expected(want)
 	}
 	return pattern(v, want)

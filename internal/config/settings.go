@@ -142,9 +142,9 @@ func settings(c *Config) []setting {
 		live("lanes.count", &c.Lanes.Count, integer(0, MaxLanes)),
 		live("lanes.open", &c.Lanes.Open, oneOf(OpenOnDemand, OpenAlways)),
 		live("lanes.give_way", &c.Lanes.GiveWay, boolean),
-		live("lanes.links.use", &c.Lanes.Links.Use, wordsOf(linkPattern)),
-		live("lanes.links.backup", &c.Lanes.Links.Backup, wordsOf(linkPattern)),
-		live("lanes.links.never", &c.Lanes.Links.Never, wordsOf(linkPattern)),
+		live("lanes.links.use", &c.Lanes.Links.Use, oneOrMore(linkPattern)),
+		live("lanes.links.backup", &c.Lanes.Links.Backup, oneOrMore(linkPattern)),
+		live("lanes.links.never", &c.Lanes.Links.Never, oneOrMore(linkPattern)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 	}
