@@ -71,7 +71,7 @@ func fabricCases() []Case {
 		},
 		{
 			Name: "udp-2mpps", About: "2 Mpps of 1,200 bytes in 16 flows, on paths 0 to 40 ms apart that carry 0.8 Mpps each", duration: 6 * s, warmUp: s,
-			path:     spread(lab.Path{Rate: 0.8e6 * datagramBits}, 0, 40*ms),
+			path:     spread(lab.Path{Rate: 0.8e6 * datagramBits, Queue: 20 * ms}, 0, 40*ms),
 			workload: datagrams{flows: 16, size: 1200, rate: 2e6, joined: true}.run,
 		},
 		{

@@ -27,8 +27,8 @@ func linkCase(name, about string, sender, receiver lab.HostOptions, w workload) 
 // linkCases are the cells of linkGrid that the table has, and links that differ or fail.
 func linkCases() []Case {
 	two, one, eight := nics(nicRate, nicRate), lab.HostOptions{}, bulk(8)
-	capped := linkCase("capped", "calls beside 16 transfers, judged against a rate cap of 200 Mbit/s, which --set must give", one, one, withCalls(16))
-	capped.limit = 200 * lab.Mbit
+	capped := linkCase("capped", "calls beside 16 transfers on 8 × 200 Mbit/s, judged against a rate cap of 200 Mbit/s, which --set must give", one, one, withCalls(16))
+	capped.limit, capped.lab.Path.Rate = 200*lab.Mbit, 200*lab.Mbit
 	return []Case{
 		linkCase("nics-sender", "8 transfers from a host with two links of 400 Mbit/s, round trip 1 ms", two, one, eight),
 		linkCase("nics-receiver", "the same, to such a host", one, two, eight),
