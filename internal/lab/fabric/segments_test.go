@@ -55,3 +55,29 @@ func TestARunIsTheFrameThatTheKernelWouldHaveBuilt(t *testing.T) {
 		}
 	})
 }
+
+func TestARunOfTCPHasItsOwnSequenceNumberAndFlags(t *testing.T) {
+	const ack, size = 0x10, 100
+	addrs := []byte{10, 0, 0, 1, 10, 0, 0, 2}
+	tcpFrame := func(seq uint32, flags byte, length int) []byte {
+		frame := udpFrame(addrs, make([]byte, 12+length), size) // TCP's header is 12 bytes longer
+		frame[vnetGSOType] = unix.VIRTIO_NET_HDR_GSO_TCPV4
+		tcp := frame[frameOverhead+20:]
+		binary.BigEndian.PutUint32(tcp[4:], seq)
+		tcp[12], tcp[13] = 5<<4, flags
+		binary.BigEndian.PutUint16(tcp[16:], sum16(binary.BigEndian.AppendUint16(append(bytes.Clone(addrs), 0, unix.IPPROTO_TCP), uint16(len(tcp)))))
+		return frame
+	}
+	s := segmentsOf(tcpFrame(1<<32-150, ack|tcpPSH|tcpFIN, 450))
+	for _, c := range []struct {
+		from, to int
+		want     []byte
+	}{
+		{1, 3, tcpFrame(1<<32-50, ack, 200)},
+		{3, 5, tcpFrame(150, ack|tcpPSH|tcpFIN, 150)},
+	} {
+		if got := s.appendRun(nil, c.from, c.to); !bytes.Equal(got, c.want) {
+			t.Errorf("segments %d to %d:\ngot  %x\nwant %x", c.from, c.to, got, c.want)
+		}
+	}
+}

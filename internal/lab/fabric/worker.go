@@ -62,11 +62,8 @@ func (w *worker) change(edit func()) {
 
 func (w *worker) run() {
 	defer close(w.done)
-	// The thread ends with the goroutine, and takes these settings with it. A
-	// network does not wait for the hosts' CPUs, but the lab works without them.
-	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	runtime.LockOSThread() // the thread ends with the goroutine, and takes its timer slack with it
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // without it, delays are up to 50 µs longer
 
 	var lines []*line
 	polls := []unix.PollFd{{Fd: int32(w.wake), Events: unix.POLLIN}}
