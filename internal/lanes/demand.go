@@ -1,81 +1,141 @@
 package lanes
 
 import (
-	"slices"
-	"time"
-
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/place"
-)
-
-const (
-	// Light flows are a crowd once together they pass crowdRate, in bit/s, and until they fall to half of it.
-	crowdRate = 10e6
-	// throngRate is too much for the base even if its path shows no queue, as one thread receives it.
-	throngRate = 200e6
-	// crowdMemory is the time constant of their rate.
-	crowdMemory = 300 * time.Millisecond
-	// farMargin is how much longer than the base's a path may be and still take light flows.
-	farMargin = 2 * time.Millisecond
+	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // demand is what a link's flows ask of its lanes.
 type demand struct {
-	placer *place.Placer
-	lanes  *laneList
-	loads  []place.Load
-	brisk  bool // as in place.Placer.Brisk
-	busy   bool // data moved during the last beat, or is unacknowledged
-	crowd  crowd
+	loads []place.Load
+	// transfers counts the heavy flows of large packets. heavy says that there are heavy flows of any kind, or a spread.
+	transfers int
+	heavy     bool
+	lastHeavy mono.Time
+	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
+	extra    int
+	replaced mono.Time
+
+	// spread says that light flows add up to more than one path may carry.
+	spread     bool
+	lightRate  float64
+	lightBytes uint64 // as of lightAt
+	lightAt    mono.Time
 }
 
-func (d *demand) readLoads(now mono.Time) { d.loads = d.placer.Loads(d.loads[:0], now) }
+func (d *demand) sampleLight(bytes uint64, now mono.Time) {
+	span := max(now.Sub(d.lightAt), 1)
+	d.lightRate += path.Gain(span, 3*rateMemory) * (8*float64(bytes-d.lightBytes)/span.Seconds() - d.lightRate)
+	d.lightBytes, d.lightAt = bytes, now
+	d.spread = d.lightRate >= spreadRate || d.spread && d.lightRate >= spreadRate/2
+}
 
-func (d *demand) load(l *lane) place.Load {
-	if l.number < len(d.loads) {
-		return d.loads[l.number]
+func (k *link) readLoads(now mono.Time) {
+	d, placer := &k.demand, k.tunnel.Placer()
+	d.loads = placer.Loads(d.loads[:0], now)
+	d.transfers, d.heavy = 0, d.spread && k.busy
+	for i, load := range d.loads {
+		d.transfers, d.heavy = d.transfers+load.Bulk, d.heavy || load.Bulk+load.Chatty > 0
+		if i >= len(k.lanes) {
+			continue
+		}
+		l := k.lanes[i]
+		if load.Bulk > l.load.Bulk && l.load.Bulk == 0 && k.scheduler != nil {
+			k.scheduler.Changed(now)
+		}
+		l.load = load
 	}
-	return place.Load{}
-}
-
-// heavy reports whether any heavy flow is being sent, or a crowd of light or short ones.
-func (d *demand) heavy() bool {
-	return (d.crowd.present || d.brisk) && d.busy ||
-		slices.ContainsFunc(d.loads, func(l place.Load) bool { return l.Bulk+l.Chatty > 0 })
-}
-
-// loaded reports whether l carries enough to fill a path, and for long enough to gain from a search.
-func (d *demand) loaded(l *lane) bool {
-	if d.brisk && d.crowd.rate < crowdRate*float64(len(*d.lanes)) {
-		return l.number != 0 && d.load(l).Lasting > 0
+	if d.heavy || placer.Rushed(now) {
+		d.lastHeavy = now
 	}
-	return l.number != 0 && (d.load(l).Bulk > 0 || l.txRate > crowdRate)
 }
 
-// crowd notices many light flows that add up to a heavy load, which one path may not carry.
-type crowd struct {
-	rate  float64
-	bytes uint64 // sent by light flows, as of at
-	at    mono.Time
-
-	present bool
-	// everywhere says that the lanes without a transfer have not been enough.
-	everywhere bool
+// want returns how many lanes this host has use for, and until when.
+func (k *link) want(now mono.Time) (lanes int, until mono.Time) {
+	d := &k.demand
+	if until = d.lastHeavy.Add(idleClose); k.host.Always {
+		until = mono.Never
+	}
+	if k.tunnel.Primary() {
+		d.replaced = 0
+	} else {
+		if d.replaced == 0 && k.greeting.own.Want > 0 {
+			d.replaced = now
+		}
+		until = min(until, d.replaced.Add(spareClose))
+	}
+	if now >= until || k.relayed() {
+		d.extra = 0
+		return 0, mono.Never
+	}
+	return min(k.host.Count+d.extra, k.host.Limit), until
 }
 
-func (d *demand) watchCrowd(now mono.Time) {
-	c, lanes, bytes := &d.crowd, *d.lanes, d.placer.LightBytes()
-	span := max(now.Sub(c.at), 1)
-	c.rate += gainOf(span, crowdMemory) * (8*float64(bytes-c.bytes)/span.Seconds() - c.rate)
-	c.bytes, c.at = bytes, now
-	c.present = c.rate >= crowdRate || c.present && c.rate >= crowdRate/2
+// negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
+func (k *link) negotiate(now mono.Time) mono.Time {
+	g := &k.greeting
+	want, next := k.want(now)
+	hello := wire.Hello{
+		Want: uint8(want), Lanes: uint8(k.host.Limit), Port: k.host.Ports[0], Version: k.host.Version,
+		Opened: k.opener.opened, Closed: k.opener.closed,
+	}
+	if g.declare(hello); k.tunnel.Initiator() {
+		next = min(next, k.lead(now))
+		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed
+		g.declare(hello)
+	}
+	if g.due(k.host.Rand, k.openingPatience(), now) {
+		k.retell(g.message(), g.retry.Tries, now)
+	}
+	return min(next, g.deadline())
+}
 
-	spare, full := 0, false
-	for _, l := range lanes[1:].paired() {
-		if d.load(l).Bulk == 0 {
-			spare++
-			full = full || l.txRate > crowdRate && l.full()
+func (k *link) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
+	if k.greeting.heard(msg) {
+		k.paths.listenPort = msg.Port
+		if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
+			k.closeLanes()
 		}
 	}
-	c.everywhere = c.present && (c.everywhere || full || spare == 0 && (lanes[0].full() || c.rate > throngRate))
+	if msg.Ask {
+		k.tell(k.greeting.message(), now, from)
+	}
+}
+
+// ready reports whether both ends have installed l.
+func (k *link) ready(l *lane) bool {
+	return k.tunnel.Initiator() || l.attempt <= k.greeting.peer.Opened
+}
+
+// publish tells the sending threads which lanes they may use.
+func (k *link) publish(now mono.Time) {
+	if len(k.lanes) == 1 {
+		return
+	}
+	var view [1 + wire.MaxLanes]place.Lane
+	base, free := &k.base().Delay, 0
+	mayUse := k.greeting.own.Want > 0 && k.tunnel.Initiator() || k.greeting.wantHeard()
+	for _, l := range k.lanes[1:] {
+		if l.path != nil && l.load.Bulk == 0 {
+			free++
+		}
+	}
+	for i, l := range k.lanes {
+		if l.path == nil {
+			continue
+		}
+		delay := &l.path.Delay
+		l.light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (!base.Known || delay.Base() < base.Base()+farMargin)
+		view[i] = place.Lane{
+			Usable: mayUse && k.ready(l), Full: l.full(), Light: l.light, Penalty: l.penalty,
+			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
+		}
+		if l.unsure(now) {
+			view[i].Penalty = 2
+		}
+	}
+	k.tunnel.Placer().SetLanes(view[:len(k.lanes)])
 }

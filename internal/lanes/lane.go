@@ -1,80 +1,155 @@
 package lanes
 
 import (
-	"iter"
-	"slices"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/place"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
-// fullLoss is the loss at which a lane is taken to be pushing against a limit.
-const fullLoss = 0.002
-
-// lane is the sending direction of a lane.
+// lane is the sending direction of a lane: its path, and what the peer has reported of its data.
+// It is judged only by what was sent and not acknowledged. Silence on an idle one means nothing.
 type lane struct {
 	*plane.Lane
 	number  int
-	attempt uint32 // of the handshake that made it
-	pair    *pair  // nil while it has none
+	attempt uint32     // of the handshake that made it
+	path    *path.Path // nil while it has none
+	load    place.Load
+	// light and penalty are as in place.Lane.
+	light   bool
+	penalty float64
 	movedAt mono.Time
+	// rest spaces out moves off lossy or narrow paths, as every path may be as bad.
+	rest path.Backoff
+	// probed is when its path's present trouble was first probed, or 0.
+	probed mono.Time
 
-	health
+	legState
+	// reached and count are the datagrams, over all legs, that the last report covered and found received.
+	reached, count uint32
+	// lost never falls, though a datagram that was missing may yet come. missing is the last report's figure.
+	lost, missing uint64
+	// recentSent and recentLost fade with rateMemory.
+	recentSent, recentLost float64
+
 	sampled        mono.Time
 	traffic        plane.Traffic // at sampled
 	txRate, rxRate float64       // bit/s
-	reported       uint64        // datagrams received, at the last report
-	received       wire.Progress // at the last beat
 
-	trial trial
-	rest  backoff // spaces out the moves that need no trial
-	// behind is as in place.Lane.
-	behind time.Duration
+	// reported is what the peer was last told of its own direction.
+	reported wire.Progress
 }
+
+// legState starts afresh with each leg.
+type legState struct {
+	acked uint32 // as last reported
+	// settled is how many datagrams are acknowledged or written off, and doubted how many were out at the last probe.
+	settled, doubted uint64
+	// The round trip is timed from markedAt until the first mark datagrams are reported.
+	mark     uint64
+	markedAt mono.Time
+	// dropped says that data was lost since the last tick.
+	dropped bool
+}
+
+func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
 
 // full reports whether the lane's path is queueing or dropping.
-func (l *lane) full() bool { return l.pair.queued() || l.loss > fullLoss }
+func (l *lane) full() bool { return l.path != nil && (l.path.Delay.Standing() || l.loss() > fullLoss) }
 
-// laneList is a link's lanes by number, from the base.
-type laneList []*lane
+func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsure(now) }
 
-// paired yields the lanes that have a pair.
-func (ls laneList) paired() iter.Seq2[int, *lane] {
-	return func(yield func(int, *lane) bool) {
-		for i, l := range ls {
-			if l.pair != nil && !yield(i, l) {
-				return
-			}
-		}
+// working reports whether the lane's path is one that the peer can be expected to answer on.
+func (l *lane) working(now mono.Time) bool { return l.path != nil && !l.path.Unsure(now) }
+
+// outstanding returns how many datagrams await a report.
+func (l *lane) outstanding() uint64 {
+	if l.path == nil {
+		return 0
+	}
+	return l.Sent().Datagrams - l.settled
+}
+
+// await starts the timers for data that is outstanding.
+func (l *lane) await(now mono.Time) {
+	if l.outstanding() == 0 {
+		return
+	}
+	if l.path.Sent(now); l.markedAt == 0 {
+		l.mark, l.markedAt = l.Sent().Datagrams, now
 	}
 }
 
-func (ls laneList) where(keep func(*lane) bool) (found laneList) {
-	for _, l := range ls {
-		if keep(l) {
-			found = append(found, l)
-		}
+// settle stops waiting for the first n datagrams of the leg.
+func (l *lane) settle(n uint64) {
+	l.settled, l.markedAt = max(l.settled, n), 0
+	l.path.Acked()
+}
+
+// progress takes a report, and returns how many more datagrams it shows to have arrived.
+func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived uint32) {
+	sent := l.Sent()
+	if sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
+		return 0
 	}
-	return found
-}
-
-func (ls laneList) bare() laneList { return ls.where(func(l *lane) bool { return l.pair == nil }) }
-
-func (ls laneList) suspects() laneList {
-	return ls.where(func(l *lane) bool { return l.pair != nil && l.suspicion != trusted })
-}
-
-func (ls laneList) uses(path plane.Path) bool {
-	return slices.ContainsFunc(ls, func(l *lane) bool { return l.pair != nil && l.pair.path == path })
-}
-
-func (ls laneList) progress() (all []wire.Progress) {
-	for _, l := range ls {
-		if progress, ok := l.Received(); ok {
-			all = append(all, progress)
-		}
+	reached := uint32(sent.Before) + p.Reached
+	covered := reached - l.reached
+	arrived = min(p.Count-l.count, covered)
+	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
+	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
+		l.recentLost += float64(covered - arrived)
+		l.dropped = l.dropped || arrived < covered
 	}
-	return all
+	missing := uint64(max(0, int64(int32(reached-p.Count-uint32(l.lost))))) + l.lost
+	if quiet := uint64(p.Reached) == sent.Datagrams; now.Sub(l.movedAt) > cleanDrain+l.path.RTT.Smoothed {
+		if !quiet { // the next report will show which were only late
+			missing, l.missing = min(missing, l.missing), missing
+		}
+		l.lost = max(l.lost, missing)
+	}
+	l.acked, l.reached, l.count = p.Reached, reached, p.Count
+
+	if l.markedAt != 0 && uint64(p.Reached) >= l.mark {
+		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
+		if took := now.Sub(l.markedAt); !l.path.Unsure(now) {
+			l.path.RTT.Bound(took-path.MaxAckDelay, took+path.MaxAckDelay)
+		}
+		l.markedAt = 0
+	}
+	if int(p.Longest) >= fullSize {
+		l.path.Validate(now)
+	}
+	l.settled = max(l.settled, uint64(p.Reached))
+	l.path.Acked()
+	l.await(now)
+	return arrived
+}
+
+// sample brings the rates up to now, and returns how many datagrams have gone either way since the last call.
+func (l *lane) sample(now mono.Time) (moved uint64) {
+	span, t := max(now.Sub(l.sampled), 1), l.Traffic()
+	moved = t.TxPackets + t.RxPackets - l.traffic.TxPackets - l.traffic.RxPackets
+	l.txRate, l.rxRate = l.rates(t, span)
+	keep := 1 - path.Gain(span, 2*l.memory())
+	l.recentSent, l.recentLost = keep*l.recentSent, keep*l.recentLost
+	l.sampled, l.traffic = now, t
+	return moved
+}
+
+// memory covers a round trip, as TCP sends in bursts that far apart.
+func (l *lane) memory() time.Duration {
+	if l.path == nil {
+		return rateMemory
+	}
+	return max(rateMemory, 2*l.path.RTT.Min)
+}
+
+// rates returns the smoothed rates, given the totals a span after the last sample.
+func (l *lane) rates(t plane.Traffic, span time.Duration) (tx, rx float64) {
+	gain := path.Gain(span, l.memory())
+	blend := func(rate float64, bytes uint64) float64 { return rate + gain*(8*float64(bytes)/span.Seconds()-rate) }
+	return blend(l.txRate, t.TxBytes-l.traffic.TxBytes), blend(l.rxRate, t.RxBytes-l.traffic.RxBytes)
 }

@@ -1,218 +1,328 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
-	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
-	"laneway/internal/place"
+	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/schedule"
 	"laneway/internal/wire"
 )
 
-// beat is how often a link that carries data reports, and looks at its lanes.
-const beat = 20 * time.Millisecond
-
-// common is what all of a link's parts work on. None of it calls back into them, but for a survey's hooks.
-type common struct {
-	host    *host
-	peer    peer
-	lanes   laneList
-	demand  demand
-	pairs   pairs
-	width   width
-	surveys surveyor
-	mover   mover
-}
-
-// link runs one tunnel. It wires the parts together, and gives each its messages and its turn.
+// link drives one tunnel. It feeds the machines that it holds, and does what they return.
 type link struct {
-	common
-	serial        uint64
-	timer         *timer.Timer
-	due, nextBeat mono.Time
+	host    *host
+	tunnel  *plane.Tunnel
+	name    string
+	serial  uint64
+	removed bool
 
-	greeting  greeting
-	opener    opener
-	furnisher furnisher
-	answers   answers
-	repair    repair
-	vigil     vigil
-	surge     surge
-	intake    intake
-	purse     purse
-	search    search
-	glance    glance
-	way       way
+	timer *timer.Timer
+	due   mono.Time
+	// nextTick is mono.Never while no data moves. busy says that the last tick found some.
+	nextTick mono.Time
+	busy     bool
+
+	lanes    []*lane // by number, from the base
+	greeting greeting
+	opener   opener
+	demand   demand
+	echoes   echoes
+	summary  summary
+
+	paths  pathSet
+	probes path.Probes
+	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
+	inbound  path.Delay
+	failover failover
+	mtu      pathMTU
+	// scheduler is nil while no lanes are wanted.
+	scheduler *schedule.Scheduler
+	survey    survey
+	moves     []*Move
+	pings     []ping
 }
 
-func newLink(h *host, t *plane.Tunnel, name string, share ration.Share, now mono.Time) *link {
-	k := new(link)
-	c, base := &k.common, &lane{Lane: t.Base(), sampled: now}
-	*c = common{
-		host:    h,
-		peer:    peer{host: h, tunnel: t, name: name, home: base.Path(), base: base, roundTrip: roundTrip{rtt: unknownRTT}, share: share},
-		lanes:   laneList{base},
-		demand:  demand{placer: t.Placer(), lanes: &c.lanes},
-		pairs:   pairs{peer: &c.peer, lanes: &c.lanes, known: map[plane.Path]*pair{}},
-		width:   width{peer: &c.peer},
-		surveys: surveyor{peer: &c.peer, fallen: &c.pairs.fallen},
-		mover:   mover{peer: &c.peer},
-	}
-	base.pair, c.peer.cursor = c.pairs.get(c.peer.home), h.Rand.IntN(len(h.Ports))
+func newLink(h *host, t *plane.Tunnel, name string, now mono.Time) *link {
+	base := &lane{Lane: t.Base(), sampled: now}
+	k := &link{host: h, tunnel: t, name: name, lanes: []*lane{base}, nextTick: mono.Never}
+	k.paths = pathSet{home: base.Path(), ports: len(h.Ports), known: map[plane.Path]*path.Path{}, poolCursor: h.Rand.IntN(len(h.Ports))}
+	base.path = k.paths.get(base.Path(), &path.RTT{})
+	base.path.InUse = true
+	k.mtu.full = h.MTU(t)
 	if t.Initiator() {
-		c.peer.hello.Lanes, c.peer.hello.Port = t.Offer().Lanes, t.Offer().Port
+		k.greeting.peer.Lanes, k.paths.listenPort = t.Offer().Lanes, t.Offer().Port
 	}
-	y := &yield{common: c}
-	k.greeting = greeting{common: c, opener: &k.opener}
-	k.opener = opener{common: c, yield: y, furnisher: &k.furnisher, wake: k.run, onClose: k.resetSearch}
-	k.furnisher = furnisher{common: c, yield: y, search: &k.search}
-	k.answers = answers{common: c, vigil: &k.vigil}
-	k.repair = repair{common: c, vigil: &k.vigil, surge: &k.surge, search: &k.search, furnisher: &k.furnisher}
-	k.repair.sizer = sizer{common: c, furnisher: &k.furnisher}
-	k.vigil = vigil{common: c}
-	k.way = way{common: c, purse: &k.purse, search: &k.search}
-	k.resetSearch()
 	return k
 }
 
-// resetSearch renews the parts that last only as long as the lanes do.
-func (k *link) resetSearch() {
-	c := &k.common
-	k.purse = purse{common: c, counted: k.purse.counted} // what was sent before has been paid in
-	k.search = search{common: c, purse: &k.purse, trials: trials{common: c}, swaps: swaps{common: c}}
-	k.glance = glance{common: c, purse: &k.purse}
+// inherit starts a tunnel on the paths of the one that it is to replace, and with its demand.
+func (k *link) inherit(old *link, now mono.Time) {
+	if k.relayed() || k.paths.home.Addr != old.paths.home.Addr {
+		return
+	}
+	k.base().RTT = old.base().RTT.Guess()
+	k.demand.lastHeavy, k.demand.extra = old.demand.lastHeavy, old.demand.extra
+	k.failover.resume = old.routes()
+	if old.tunnel.PeerEpoch() != k.tunnel.PeerEpoch() && k.tunnel.PeerEpoch() != 0 {
+		return // a restarted peer may have other ports
+	}
+	if base := old.base(); base.Route != k.base().Route && base.Sound(now) {
+		k.steer(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
+	}
+	k.mtu.limit, k.mtu.searched = old.mtu.limit, old.mtu.searched
+	k.tunnel.SetMTU(k.mtu.limit)
 }
 
+// routes returns those that the lanes beside the base have, or last had.
+func (k *link) routes() (routes []plane.Path) {
+	for _, l := range k.lanes[1:] {
+		if l.path != nil {
+			routes = append(routes, l.path.Route)
+		}
+	}
+	if routes == nil {
+		return k.failover.resume
+	}
+	return routes
+}
+
+func (k *link) base() *path.Path { return k.lanes[0].path }
+
+func (k *link) pto() time.Duration { return k.base().RTT.PTO() }
+
+// patience returns how long to leave the peer before asking again.
+func (k *link) patience() time.Duration {
+	return max(k.base().RTT.Patience(), min(2*(k.inbound.Latest-k.inbound.Base()), path.MaxQueue))
+}
+
+func (k *link) relayed() bool { return k.paths.home.Relay != nil }
+
 func (k *link) run(now mono.Time) {
-	if k.peer.removed {
+	if k.removed {
 		return
 	}
 	// A hook may remove the link during its step.
-	if due := k.step(now); !k.peer.removed {
-		k.schedule(max(due, now+1))
+	if due := k.step(now); !k.removed {
+		k.wake(max(due, now+1))
 	}
 }
 
-func (k *link) schedule(due mono.Time) {
+func (k *link) wake(due mono.Time) {
 	k.due = due
 	k.timer.Set(due)
 }
 
 // step does all that is due, and returns when to call it again.
 func (k *link) step(now mono.Time) mono.Time {
-	t, d := k.peer.tunnel, &k.demand
 	k.followHome(now)
-	k.peer.fadeRTT(d.busy || len(k.surveys.open) > 0, now)
-	owed := k.answers.answer(now)
-	k.surveys.run(now)
-	d.readLoads(now)
-	d.brisk = d.placer.Brisk(now)
-	if now >= k.nextBeat {
-		k.nextBeat = now.Add(beat)
-		// Asked for first, so that a packet sent during the beat is not missed.
-		t.Sleep()
-		d.busy = k.watch(now)
-		d.busy = k.answers.report(now) || d.busy
-		d.watchCrowd(now)
-		k.way.watchCalls(now)
-		k.intake.watch(t, k.lanes)
-		k.surge.watch(t, k.lanes, now)
+	k.readLoads(now)
+	if now >= k.echoes.deadline() {
+		k.report(now)
 	}
-	next := min(owed, k.greeting.negotiate(now), k.repair.mend(now), k.vigil.patrol(now), k.furnisher.furnish(now),
-		k.search.explore(now), k.glance.take(now), k.way.give(now), k.surveys.due(now))
-	k.publish()
-	if d.busy || k.stirred() {
-		next = min(next, k.nextBeat)
+	if now >= k.nextTick {
+		k.tick(now)
 	}
-	return next
+	next := min(k.probes.Expire(now), k.endPings(now), k.negotiate(now), k.mend(now), k.optimise(now), k.summarise(now))
+	k.publish(now)
+	return min(next, k.nextTick, k.echoes.deadline())
 }
 
-// watch samples each lane once a beat, and returns whether any has data outstanding.
-func (k *link) watch(now mono.Time) (busy bool) {
+// stir starts the ticks when data begins to move.
+func (k *link) stir(now mono.Time) {
+	if k.nextTick == mono.Never {
+		k.nextTick = now.Add(path.ReportInterval)
+		for _, l := range k.lanes {
+			l.await(now)
+		}
+	}
+}
+
+// tick acknowledges what has come, and looks at what has gone.
+func (k *link) tick(now mono.Time) {
+	wasBusy := k.busy
+	if !wasBusy {
+		k.tunnel.Sleep() // before looking, so that no packet falls between
+	}
+	k.settleExchange(now)
+	var moved uint64
+	k.busy = false
 	for _, l := range k.lanes {
-		if l.sample(now); l.pair == nil {
-			continue
-		}
-		if _, sent, bytes := l.Sent(); sent >= k.host.RekeyPackets || bytes >= plane.RekeyBytes {
-			k.mover.steer(l, l.pair, reasonRekey, now)
-			busy = true
-		} else if sent > l.settled {
-			l.await(sent, &k.peer, now)
-			busy = true
+		moved += l.sample(now)
+		if l.path != nil {
+			k.check(l, now)
 		}
 	}
-	return busy
+	k.busy = k.busy || moved > 2
+	k.report(now)
+	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)
+	if k.nextTick = mono.Never; k.busy || wasBusy {
+		k.nextTick = now.Add(path.ReportInterval)
+	}
 }
 
-// stirred reports whether data has moved since the last beat.
-func (k *link) stirred() bool {
-	a := k.peer.tunnel.Activity()
-	return max(a.DataHeard, a.DataSpoke).Add(beat+time.Millisecond) >= k.nextBeat
+// settleExchange lets one datagram each way stand as each other's acknowledgement, so that a ping costs no report.
+// Had either been lost, the host that missed it would be waiting, and its urgent probes would tell the other.
+func (k *link) settleExchange(now mono.Time) {
+	l := k.lanes[0]
+	if l.outstanding() != 1 || l.unsure(now) {
+		return
+	}
+	if p, ok := l.Received(); ok && p.Leg == l.reported.Leg && p.Reached == l.reported.Reached+1 && p.Count == l.reported.Count+1 {
+		l.reported = p
+		l.settle(l.settled + 1)
+	}
+}
+
+// report sends the echoes that are owed, and the progress of each lane that has made some. An
+// answer to probes has every lane's, since they may have been sent because a report was lost.
+func (k *link) report(now mono.Time) {
+	asked := k.echoes.asked
+	answers, back := k.echoes.take()
+	report := wire.Report{Sent: int64(now)}
+	for _, l := range k.lanes {
+		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || asked) {
+			p.Longest = l.TakeLongest()
+			report.Progress, l.reported = append(report.Progress, p), p
+		}
+	}
+	for len(report.Progress)+len(answers) > 0 {
+		// Each datagram fits the narrowest path.
+		part := wire.Report{Sent: report.Sent, Progress: report.Progress[:min(len(report.Progress), wire.MaxEchoes)]}
+		part.Echoes = answers[:min(len(answers), wire.MaxEchoes-len(part.Progress))]
+		report.Progress, answers = report.Progress[len(part.Progress):], answers[len(part.Echoes):]
+		k.tell(&part, now, back...)
+	}
 }
 
 func (k *link) receive(e plane.Event, now mono.Time) {
 	msg, err := wire.ParseLaneMessage(e.Body)
 	if err != nil {
-		k.host.Log.Debug("ignored a lane control message", "peer", k.peer.name, "error", err)
+		k.host.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
 		return
 	}
 	switch msg := msg.(type) {
 	case *wire.Hello:
-		k.greeting.heardHello(msg, e.From)
+		k.heardHello(msg, e.From, now)
 	case *wire.Probe:
-		if k.pairs.learn(e.From) {
-			k.furnisher.notePair()
-		}
-		k.answers.heardProbe(msg, e, now)
+		k.heardProbe(msg, e, now)
 	case *wire.Report:
-		k.lanes.heardProgress(msg.Progress, &k.peer.roundTrip, now)
-		k.surveys.heardEchoes(msg.Echoes, now)
+		k.heardReport(msg, e.Stamp, now)
 	case *wire.LaneHandshake:
-		k.opener.heardHandshake(msg, e.From, now)
+		k.heardHandshake(msg, e.From, now)
 	case *wire.Punch:
-		k.pairs.heardPunch(msg, now)
+		k.heardPunch(msg, now)
+	case *wire.Summary:
+		k.heardSummary(msg, now)
+	}
+}
+
+func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
+	if e.From.Relay == nil && k.host.AllowRemote(k.tunnel, e.From.Addr.Addr()) && k.paths.learn(e.From) && k.paths.walled() {
+		k.failover.furnish.Rounds = min(k.failover.furnish.Rounds, 1)
+	}
+	k.echoes.add(msg, e.From, e.Stamp, now)
+	if msg.Report != nil {
+		k.echoes.asked = true
+		k.heardReport(msg.Report, e.Stamp, now)
+	}
+	// The peer hears nothing from us, so the fault may be in our direction.
+	if base := k.base(); msg.Urgent && now.Sub(base.Answered) > k.pto() {
+		base.Doubt()
+	}
+}
+
+func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
+	k.inbound.Sample(arrived.Sub(mono.Time(msg.Sent)), now)
+	for _, p := range msg.Progress {
+		if int(p.Lane) < len(k.lanes) && k.lanes[p.Lane].path != nil {
+			n := k.lanes[p.Lane].progress(p, k.mtu.size(), now)
+			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
+		}
+	}
+	for _, echo := range msg.Echoes {
+		held := min(max(time.Duration(msg.Sent-echo.Arrived), 0), path.MaxQueue)
+		probe, ok := k.probes.Answer(echo.ID, held, arrived, now)
+		if !ok {
+			continue
+		}
+		k.host.Budget.Answered(probe.Size)
+		k.paths.answered(probe.Path.Route)
+		k.mtu.answered(probe.Size, probe.Sent)
+		k.failover.answered(&probe)
+		probe.Path.Delay.Sample(mono.Time(echo.Arrived).Sub(probe.Left), now)
+		if k.scheduler != nil {
+			k.scheduler.Arrived(&probe, echo.ID, mono.Time(echo.Arrived))
+			k.survey.news = true
+		}
+	}
+}
+
+// probe sends one, padded as an inner packet of size bytes would be.
+func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
+	msg.ID = k.probes.NextID()
+	left := k.send(p.Route, &msg, size, now)
+	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size()})
+	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
+}
+
+// send returns when the message left.
+func (k *link) send(route plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
+	b := msg.Append(k.host.buf[:0])
+	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
+	k.host.buf = b
+	return k.tunnel.SendControl(route, b, now)
+}
+
+// tell sends on the base's path, and on some others in case that is dead.
+func (k *link) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
+	base := k.base().Route
+	for _, route := range slices.Compact(append([]plane.Path{base}, also...)) {
+		k.send(route, msg, 0, now)
+	}
+}
+
+// retell sends a message that has been tried so many times. A repeat takes another path too, as the
+// base's may be overrun by the very flows that are waiting for lanes.
+func (k *link) retell(msg wire.LaneMessage, tries int, now mono.Time) {
+	if tries > deafTries {
+		k.base().Doubt()
+	}
+	if tries > 1 && !k.relayed() {
+		k.tell(msg, now, k.paths.nextPoolRoute())
+	} else {
+		k.tell(msg, now)
 	}
 }
 
 // followHome moves the lanes after a peer that has roamed, or has been reached without its relay.
 func (k *link) followHome(now mono.Time) {
-	old, home := k.peer.home, k.peer.tunnel.Path()
+	old, home := k.paths.home, k.tunnel.Path()
 	if home == old {
 		return
 	}
-	k.peer.home = home
-	for _, l := range k.lanes.paired() {
+	k.paths.home, k.paths.learnt = home, nil
+	for _, l := range k.lanes {
 		switch {
-		case l.pair.path == home && l.number == 0:
-		case l.pair.path != old && home.Relay == nil && l.pair.path.Addr.Addr() == home.Addr.Addr():
+		case l.path == nil || l.path.Route == home && l.number == 0:
+		case l.path.Route != old && home.Relay == nil && l.path.Route.Addr.Addr() == home.Addr.Addr() && l.path.Route != home:
 		case l.number == 0:
-			k.mover.steer(l, k.pairs.get(home), reasonRoamed, now)
+			k.steer(l, k.paths.get(home, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
 		default:
-			k.mover.unsteer(l, reasonRoamed, now)
+			k.steer(l, nil, reasonRoamed, l.path.RTT.PTO(), now)
 		}
 	}
-	k.pairs.reset()
-	k.furnisher.restart()
-	k.repair.retry = backoff{}
+	k.forgetPaths()
 }
 
-// publish tells the sending threads which lanes they may use.
-func (k *link) publish() {
-	if len(k.lanes) == 1 {
-		return
+// forgetPaths drops all that is known of the paths that are not in use.
+func (k *link) forgetPaths() {
+	k.paths.prune()
+	k.failover.forget()
+	if k.scheduler != nil {
+		k.scheduler.Prune(func(*path.Path) bool { return true })
 	}
-	var view [1 + wire.MaxLanes]place.Lane
-	base, mayUse, crowded := k.lanes[0].pair, k.greeting.mayUseLanes(), k.demand.crowd.present
-	for i, l := range k.lanes.paired() {
-		view[i] = place.Lane{
-			Usable: mayUse && k.peer.ready(l),
-			Full:   l.full(),
-			Slow:   l.pair.timed && base.timed && l.pair.delay > base.delay+delayMargin,
-			Behind: l.behind,
-			Light:  crowded && (k.demand.crowd.everywhere || k.demand.load(l).Bulk == 0) && (!base.timed || l.pair.floor < base.floor+farMargin),
-		}
-	}
-	k.demand.placer.SetLanes(view[:len(k.lanes)])
 }

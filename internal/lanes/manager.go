@@ -1,14 +1,12 @@
 // Package lanes is the control plane of tunnels between Laneway hosts. It opens
-// and closes their lanes, keeps each one on a port pair that works, and searches
-// for pairs that do not share a bottleneck.
+// and closes their lanes, keeps each one on a path that works, and spreads
+// them over the network's bottlenecks.
 //
-// Each host steers only what it sends, and learns everything from two sources:
-// the peer's reports of how far each lane has got, and surveys, in which probes
-// on many port pairs are echoed with their arrival times.
+// Each host steers only what it sends. It learns from the peer's reports of how far each lane has got,
+// and from probes, which are echoed with their arrival times. Package path judges whether a path works,
+// and package schedule which is best. A link drives them for one tunnel: start at link.step.
 //
-// A link runs one tunnel, by giving each of its parts a turn. Start at link.step.
-//
-// It is a state machine for one goroutine, with no clock or socket of its own.
+// It belongs to one goroutine, and has no clock or socket of its own.
 package lanes
 
 import (
@@ -19,28 +17,45 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
+// Settings are what a reload can change.
+type Settings struct {
+	// Count lanes open at first, and more follow demand up to Limit.
+	Count, Limit int
+	// Always opens them without waiting for a heavy flow, and GiveWay is lanes.give_way.
+	Always, GiveWay bool
+}
+
+// SettingsOf reads the lanes section of a config.
+func SettingsOf(c config.Lanes) Settings {
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay}
+	if !c.CountSet && c.Count > 0 {
+		s.Limit = wire.MaxLanes
+	}
+	return s
+}
+
 // Options configures a Manager.
 type Options struct {
-	// Count is lanes.count, and Always opens lanes without waiting for a heavy flow.
-	Count  int
-	Always bool
+	Settings
 	Cipher config.Cipher
 	// Ports are the local port numbers, by slot.
 	Ports []uint16
-	// MTU is the longest inner packet.
-	MTU int
-	// RouteMTU, if set, returns the longest that some route sends to a peer, which may be more.
-	RouteMTU func(*plane.Tunnel) int
+	// MTU returns the longest packet that the device may yield for a peer.
+	MTU func(*plane.Tunnel) int
+	// Version is told to peers. So is Condition, which is opaque here.
+	Version   string
+	Condition func() uint32
+	// Budget is the host's.
+	Budget *path.Budget
 	// RekeyPackets, if not zero, replaces plane.RekeyPackets.
 	RekeyPackets uint64
 
@@ -51,10 +66,10 @@ type Options struct {
 	// Submit runs work of cost key operations elsewhere, after all base handshakes,
 	// and then its result here. It returns false if too much is waiting.
 	Submit func(cost int, work func() (done func(mono.Time))) bool
-	// Suspect is called, again and again, while no port pair answers.
+	// Suspect is called, again and again, while no path answers.
 	Suspect func(*plane.Tunnel, mono.Time)
-	// Meeting reports whether many base handshakes are unanswered, or the tunnel's own has just been one of many.
-	Meeting func(*plane.Tunnel, mono.Time) bool
+	// PathFailed is told of each path that has proved dead.
+	PathFailed func(mono.Time)
 	// AllowRemote says whether a peer may be sent to at an underlay address.
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
@@ -62,12 +77,8 @@ type Options struct {
 // host is what all of a Manager's links share.
 type host struct {
 	Options
-	stats    Stats
-	moves    [moveKinds]uint64
-	best     peakRate
-	treasury bucket[int64]         // bytes for searches
-	fanOuts  bucket[time.Duration] // pays overloadedCost
-	buf      []byte
+	stats Stats
+	buf   []byte
 }
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
@@ -84,24 +95,32 @@ func New(p *plane.Plane, opts Options) *Manager {
 	if opts.RekeyPackets == 0 {
 		opts.RekeyPackets = plane.RekeyPackets
 	}
+	if opts.Condition == nil {
+		opts.Condition = func() uint32 { return 0 }
+	}
+	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
 	return &Manager{plane: p, host: host{Options: opts}, links: map[*plane.Tunnel]*link{}}
 }
 
 // Offer returns what to add to the reply to a marked handshake.
 func (m *Manager) Offer() *wire.Offer {
-	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.host.Count), Port: m.host.Ports[0]}
+	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.host.Limit), Port: m.host.Ports[0]}
 }
 
-// Add takes charge of a tunnel whose peer is known to run Laneway.
-func (m *Manager) Add(t *plane.Tunnel, name string, share ration.Share, now mono.Time) {
+// Add takes charge of a tunnel whose peer is known to run Laneway. It learns from the peer's last one, which may be nil.
+func (m *Manager) Add(t, last *plane.Tunnel, name string, now mono.Time) {
 	if m.links[t] != nil {
 		return
 	}
 	m.added++
-	k := newLink(&m.host, t, name, share, now)
+	k := newLink(&m.host, t, name, now)
 	k.serial, k.timer = m.added, m.timers.New(k.run)
 	m.links[t] = k
-	k.greeting.greet(now)
+	if old := m.links[last]; old != nil {
+		k.inherit(old, now)
+	}
+	k.probe(k.base(), wire.Probe{}, 0, now) // which times the round trip
+	k.stir(now)
 	k.run(now)
 }
 
@@ -113,8 +132,8 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	}
 	delete(m.links, t)
 	k.timer.Stop()
-	k.peer.removed = true
-	k.surveys.endPings()
+	k.removed = true
+	k.endPings(mono.Never)
 }
 
 // Handle takes an EventLaneControl or an EventActive.
@@ -125,10 +144,12 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 	}
 	if e.Kind == plane.EventLaneControl {
 		k.receive(e, now)
+	} else {
+		k.stir(now)
 	}
-	// Waiting for Tick lets one Report answer a whole wave of probes.
+	// Waiting for Tick lets one step take a whole batch of events.
 	if now < k.due {
-		k.schedule(now)
+		k.wake(now)
 	}
 }
 
@@ -139,20 +160,20 @@ func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 	}
 }
 
-// Check tests the base's port pair, for a caller whose messages go unanswered.
+// Check tests the base's path, for a caller whose messages go unanswered.
 func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
-		k.lanes[0].doubt(stalled, now)
+		k.base().Doubt()
 		k.run(now)
 	}
 }
 
 // Configure changes the settings of all tunnels.
-func (m *Manager) Configure(count int, always bool, mtu int, now mono.Time) {
-	m.host.Count, m.host.Always, m.host.MTU = count, always, mtu
+func (m *Manager) Configure(s Settings, now mono.Time) {
+	m.host.Settings = s
 	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) }) {
-		k.width.full = 0
-		k.schedule(now)
+		k.mtu.full = m.host.MTU(k.tunnel)
+		k.wake(now)
 	}
 }
 

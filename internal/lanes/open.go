@@ -6,27 +6,18 @@ import (
 
 	"laneway/internal/handshake"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
-// batchLanes is how many lanes one attempt opens, so that it fits a narrow path.
-const batchLanes = 8
-
-// opener runs a tunnel's lane handshakes. Only the base tunnel's
+// opener is the state of a tunnel's lane handshakes. Only the base tunnel's
 // initiator starts them, one attempt at a time, in order of lane number.
 type opener struct {
-	*common
-	yield     *yield
-	furnisher *furnisher
-	// wake is called when a job has come back, and onClose when the lanes have gone.
-	wake    func(mono.Time)
-	onClose func()
-
 	attempt        uint32
 	opened, closed uint32 // as in wire.Hello; the initiator's alone
 	working        bool   // a job is out
-	retry          backoff
+	retry          path.Backoff
 	// sent is the initiator's request while it is unanswered, or the responder's last reply.
 	sent    *wire.LaneHandshake
 	started []started
@@ -37,10 +28,10 @@ type started struct {
 	index wire.Index
 }
 
-func (o *opener) params(attempt uint32) handshake.LaneParams {
-	t := o.peer.tunnel
+func (k *link) params(attempt uint32) handshake.LaneParams {
+	t := k.tunnel
 	p := handshake.LaneParams{
-		Cipher: o.host.Cipher, Secret: t.LanePSK(), Attempt: attempt,
+		Cipher: k.host.Cipher, Secret: t.LanePSK(), Attempt: attempt,
 		InitiatorIndex: t.LocalIndex(), ResponderIndex: t.RemoteIndex(),
 	}
 	if !t.Initiator() {
@@ -50,71 +41,70 @@ func (o *opener) params(attempt uint32) handshake.LaneParams {
 }
 
 // draw returns n lane indexes, and randomness that a job may use on another goroutine.
-func (o *opener) draw(n int) ([]wire.Index, io.Reader, error) {
+func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
 	indexes := make([]wire.Index, n)
 	for i := range indexes {
-		indexes[i] = o.peer.tunnel.LaneIndex(o.host.Rand.Uint32)
+		indexes[i] = k.tunnel.LaneIndex(k.host.Rand.Uint32)
 	}
 	var seed [32]byte
-	_, err := io.ReadFull(o.host.Entropy, seed[:])
+	_, err := io.ReadFull(k.host.Entropy, seed[:])
 	return indexes, rand.NewChaCha8(seed), err
 }
 
 // submit runs work off this goroutine, and then done, unless the tunnel or the attempt has ended.
-func (o *opener) submit(cost int, work func() error, done func(error, mono.Time)) bool {
+func (k *link) submit(cost int, work func() error, done func(error, mono.Time)) bool {
+	o := &k.opener
 	attempt := o.attempt
-	o.working = o.host.Submit(cost, func() func(mono.Time) {
+	o.working = k.host.Submit(cost, func() func(mono.Time) {
 		err := work()
 		return func(now mono.Time) {
 			o.working = false
 			if err != nil {
-				o.host.Log.Warn("lane handshake failed", "peer", o.peer.name, "error", err)
+				k.host.Log.Warn("lane handshake failed", "peer", k.name, "error", err)
 			}
-			if !o.peer.removed && o.attempt == attempt {
+			if !k.removed && o.attempt == attempt {
 				done(err, now)
 			}
-			o.wake(now)
+			k.run(now)
 		}
 	})
 	return o.working
 }
 
 // lead is the initiator's part, and returns when it is next due.
-func (o *opener) lead(wanted bool, now mono.Time) mono.Time {
-	have := len(o.lanes) - 1
-	if (!wanted || have+len(o.started) > o.peer.agreed()) && o.closed < o.attempt {
-		o.closeLanes()
+func (k *link) lead(now mono.Time) mono.Time {
+	o := &k.opener
+	have, wanted := len(k.lanes)-1, k.greeting.wanted()
+	if (wanted == 0 || have+len(o.started) > k.greeting.limit()) && o.closed < o.attempt {
+		k.closeLanes()
 		o.attempt++ // disowns a job that is out
 		o.closed, have = o.attempt, 0
 	}
 	switch {
-	case !wanted || have >= o.peer.agreed() || o.working:
+	case have >= wanted && o.sent == nil || o.working:
 		return mono.Never
-	case now < o.retry.at:
+	case now < o.retry.At:
 	case o.sent != nil:
-		o.peer.retell(o.sent, o.retry.tries > 0, now)
-		if o.retry.fail(o.host.Rand, 2*o.peer.rtt+4*retrySlack, maxRetry, now); o.retry.tries > deafTries {
-			o.lanes[0].doubt(dropping, now)
-		}
-	case now < o.yield.hold(now):
-		return o.yield.until
-	case o.request(have+1, min(batchLanes, o.peer.agreed()-have)):
+		o.retry.Fail(k.host.Rand, 2*k.openingPatience(), maxRetry, now)
+		k.retell(o.sent, o.retry.Tries, now)
+	case k.request(have+1, min(batchLanes, wanted-have)):
 		return mono.Never
 	default:
-		o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
+		o.retry.Fail(k.host.Rand, k.pto(), maxRetry, now)
 	}
-	return o.retry.at
+	return o.retry.At
 }
 
-func (o *opener) request(first, n int) bool {
-	indexes, random, err := o.draw(n)
+func (k *link) request(first, n int) bool {
+	o := &k.opener
+	indexes, random, err := k.draw(n)
 	if err != nil {
 		return false
 	}
 	o.attempt++
-	params, msg := o.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
+	params, msg := k.params(o.attempt), &wire.LaneHandshake{Step: wire.LaneRequest, Attempt: o.attempt}
 	var all []started
-	return o.submit(n, func() error {
+	return k.submit(n, func() error {
 		for i, index := range indexes {
 			attempt, b, err := handshake.StartLane(params, uint8(first+i), index, random)
 			if err != nil {
@@ -125,31 +115,33 @@ func (o *opener) request(first, n int) bool {
 		return nil
 	}, func(err error, now mono.Time) {
 		if err != nil {
-			o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
+			o.retry.Fail(k.host.Rand, k.pto(), maxRetry, now)
 			return
 		}
-		o.sent, o.started, o.retry.at = msg, all, now
+		o.sent, o.started, o.retry.At = msg, all, now
 	})
 }
 
-func (o *opener) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+	o := &k.opener
 	switch {
-	case !o.peer.tunnel.Initiator():
+	case !k.tunnel.Initiator():
 		if msg.Step == wire.LaneRequest {
-			o.respond(msg, from, now)
+			k.respond(msg, from, now)
 		}
 	case o.sent == nil || msg.Attempt != o.attempt || o.working:
 	case msg.Step == wire.LaneLater:
-		o.retry.tries = min(o.retry.tries, 1) // the peer is there, so waits need not grow
+		o.retry.Tries = min(o.retry.Tries, 1) // the peer is there, so waits need not grow
 	case msg.Step == wire.LaneReply && len(msg.Messages) == len(o.started):
-		o.complete(msg)
+		k.complete(msg)
 	}
 }
 
-func (o *opener) complete(msg *wire.LaneHandshake) {
+func (k *link) complete(msg *wire.LaneHandshake) {
+	o := &k.opener
 	all := o.started
 	var specs []plane.LaneSpec
-	o.submit(len(all), func() error {
+	k.submit(len(all), func() error {
 		for i, s := range all {
 			result, err := s.Finish(msg.Messages[i])
 			if err != nil {
@@ -159,36 +151,38 @@ func (o *opener) complete(msg *wire.LaneHandshake) {
 		}
 		return nil
 	}, func(err error, now mono.Time) {
-		if o.sent, o.started = nil, nil; err != nil || !o.install(specs, now) {
-			o.retry.fail(o.host.Rand, retrySlack, maxRetry, now)
+		if o.sent, o.started = nil, nil; err != nil || !k.install(specs, now) {
+			o.retry.Fail(k.host.Rand, k.pto(), maxRetry, now)
 			return
 		}
-		o.opened, o.retry = o.attempt, backoff{}
+		o.opened, o.retry = o.attempt, path.Backoff{}
 	})
 }
 
-func (o *opener) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
-	if msg.Attempt < o.attempt || msg.Attempt <= o.peer.hello.Closed || len(msg.Messages) > batchLanes {
+func (k *link) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+	o := &k.opener
+	if msg.Attempt < o.attempt || msg.Attempt <= k.greeting.peer.Closed || len(msg.Messages) > batchLanes {
 		return
 	}
 	if msg.Attempt == o.attempt && o.sent != nil {
-		o.peer.reply(from, o.sent, now)
+		k.tell(o.sent, now, from)
 		return
 	}
-	if o.working || !o.accept(msg, from) {
-		o.peer.reply(from, &wire.LaneHandshake{Step: wire.LaneLater, Attempt: msg.Attempt}, now)
+	if o.working || !k.accept(msg, from) {
+		k.tell(&wire.LaneHandshake{Step: wire.LaneLater, Attempt: msg.Attempt}, now, from)
 	}
 }
 
-func (o *opener) accept(msg *wire.LaneHandshake, from plane.Path) bool {
-	indexes, random, err := o.draw(len(msg.Messages))
+func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
+	o := &k.opener
+	indexes, random, err := k.draw(len(msg.Messages))
 	if err != nil {
 		return false
 	}
 	o.attempt, o.sent = msg.Attempt, nil
-	params, reply := o.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
+	params, reply := k.params(msg.Attempt), &wire.LaneHandshake{Step: wire.LaneReply, Attempt: msg.Attempt}
 	var specs []plane.LaneSpec
-	return o.submit(2*len(indexes), func() error {
+	return k.submit(2*len(indexes), func() error {
 		for i, index := range indexes {
 			result, b, err := handshake.AnswerLane(params, msg.Messages[i], index, random)
 			if err != nil {
@@ -198,9 +192,9 @@ func (o *opener) accept(msg *wire.LaneHandshake, from plane.Path) bool {
 		}
 		return nil
 	}, func(err error, now mono.Time) {
-		if err == nil && msg.Attempt > o.peer.hello.Closed && o.install(specs, now) {
+		if err == nil && msg.Attempt > k.greeting.peer.Closed && k.install(specs, now) {
 			o.sent = reply
-			o.peer.reply(from, reply, now)
+			k.tell(reply, now, from)
 		}
 	})
 }
@@ -210,38 +204,46 @@ func specOf(r handshake.LaneResult, index wire.Index) plane.LaneSpec {
 }
 
 // install opens lanes, each of which must follow or replace one that is there.
-func (o *opener) install(specs []plane.LaneSpec, now mono.Time) bool {
+func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
+	o := &k.opener
 	for _, spec := range specs {
-		if spec.Number < 1 || spec.Number > min(len(o.lanes), o.host.Count) {
+		if spec.Number < 1 || spec.Number > min(len(k.lanes), k.host.Limit) {
 			return false
 		}
-		if spec.Number == 1 && len(o.lanes) > 1 {
-			o.closeLanes() // as the initiator has, though its Hello is yet to say so
+		if spec.Number == 1 && len(k.lanes) > 1 {
+			k.closeLanes() // as the initiator has, though its Hello is yet to say so
 		}
-		opened, err := o.peer.tunnel.OpenLane(spec)
+		opened, err := k.tunnel.OpenLane(spec)
 		if err != nil {
 			return false
 		}
 		l := &lane{Lane: opened, number: spec.Number, attempt: o.attempt, sampled: now}
-		if spec.Number == len(o.lanes) {
-			o.lanes = append(o.lanes, l)
+		if spec.Number == len(k.lanes) {
+			k.lanes = append(k.lanes, l)
 		} else {
-			o.lanes[spec.Number].pair = nil // for surveys that still name it
-			o.lanes[spec.Number] = l
+			k.release(k.lanes[spec.Number])
+			k.lanes[spec.Number] = l
 		}
-		o.host.stats.Handshakes++
+		k.host.stats.Handshakes++
 	}
-	o.furnisher.restart()
 	return true
 }
 
-func (o *opener) closeLanes() {
-	o.peer.tunnel.CloseLanes()
-	for _, l := range o.lanes[1:] {
-		l.pair = nil
+func (k *link) closeLanes() {
+	o := &k.opener
+	k.tunnel.CloseLanes()
+	k.failover.resume = k.routes()
+	for _, l := range k.lanes[1:] {
+		k.release(l)
 	}
-	o.lanes = laneList{o.lanes[0]}
-	o.pairs.reset()
-	o.onClose()
-	o.sent, o.started, o.retry = nil, nil, backoff{}
+	k.lanes = []*lane{k.lanes[0]}
+	k.forgetPaths()
+	o.sent, o.started, o.retry = nil, nil, path.Backoff{}
+}
+
+// release frees the path of a lane that has ended.
+func (k *link) release(l *lane) {
+	if k.summary.closedLost += l.lost; l.path != nil {
+		l.path.Leave()
+	}
 }

@@ -11,8 +11,8 @@ import (
 
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
-	"laneway/internal/mesh/ration"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
@@ -21,9 +21,12 @@ import (
 
 var sound = sim.Link{Delay: ms}
 
+func setCount(h *sim.Host, n int) { h.Config.Lanes.Count, h.Config.Lanes.CountSet = n, true }
+
 func TestLanesOpenForEitherEndAndCloseWhenIdle(t *testing.T) {
 	eachSeed(t, 8, sound, func(s scene) {
-		s.a.Config.Lanes.Count, s.b.Config.Lanes.Count = 64, 20
+		setCount(s.a, 64)
+		setCount(s.b, 20)
 		s.start()
 		for _, ends := range [][2]*sim.Host{{s.a, s.b}, {s.b, s.a}} {
 			s.w.Run(40 * second)
@@ -41,7 +44,8 @@ func TestLanesOpenForEitherEndAndCloseWhenIdle(t *testing.T) {
 
 func TestLanesOpenThroughLossAndCopies(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms, Loss: 0.2, Duplicate: 0.5, Reorder: 0.5}, func(s scene) {
-		s.a.Config.Lanes.Count, s.b.Config.Lanes.Count = 24, 24
+		setCount(s.a, 24)
+		setCount(s.b, 24)
 		s.startAlways()
 		s.w.Run(30 * second)
 		s.expectLanes(24)
@@ -53,7 +57,7 @@ func TestFewerLanesLeaveNoneBehindWhenTheHelloIsLate(t *testing.T) {
 		s.startAlways()
 		s.w.Run(second)
 		s.lose(s.a, &wire.Hello{}, 20*ms)
-		s.a.Config.Lanes.Count = 3
+		setCount(s.a, 3)
 		s.a.Reload()
 		s.w.Run(2 * second)
 		s.expectLanes(3)
@@ -64,7 +68,7 @@ func TestRequestForMoreLanesThanThePeerNowAllows(t *testing.T) {
 	eachSeed(t, 8, sound, func(s scene) {
 		s.startAlways()
 		s.w.Until(second, ms/10, func() bool { return s.a.Stats().Lanes.PendingHandshakes > 0 })
-		s.b.Config.Lanes.Count = 3
+		setCount(s.b, 3)
 		s.b.Reload()
 		s.w.Run(2 * second)
 		s.expectLanes(3)
@@ -129,10 +133,11 @@ func (void) Now() mono.Time                     { return mono.Start }
 func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager, [2]*plane.Tunnel) {
 	p := plane.New(plane.Config{NewIO: func() plane.IO { return void{} }})
 	m := lanes.New(p, lanes.Options{
-		Count: 8, Always: true, Ports: []uint16{4242, 61000, 61001}, MTU: 1300, Suspect: suspect,
+		Settings: lanes.Settings{Count: 8, Limit: 8, Always: true}, Ports: []uint16{4242, 61000, 61001}, Budget: new(path.Budget), Suspect: suspect,
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
 		Submit:      func(int, func() func(mono.Time)) bool { return false },
-		Meeting:     func(*plane.Tunnel, mono.Time) bool { return false },
+		MTU:         func(*plane.Tunnel) int { return 1300 },
+		PathFailed:  func(mono.Time) {},
 		AllowRemote: func(*plane.Tunnel, netip.Addr) bool { return true },
 	})
 	var tunnels [2]*plane.Tunnel
@@ -146,7 +151,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 			t.Fatal(err)
 		}
 		p.SetPrimary(tunnel, mono.Start)
-		m.Add(tunnel, "peer", new(ration.Ration).For(addr), mono.Start)
+		m.Add(tunnel, nil, "peer", mono.Start)
 		tunnels[i] = tunnel
 	}
 	return m, tunnels
@@ -178,10 +183,12 @@ func TestSuspectMayRemoveItsTunnel(t *testing.T) {
 func FuzzManager(f *testing.F) {
 	var script []byte
 	for _, msg := range []wire.LaneMessage{
-		&wire.Hello{Serial: 1, Heard: 1, Ask: true, Want: true, Lanes: 8, Port: 1},
+		&wire.Hello{Serial: 1, Heard: 1, Ask: true, Want: 8, Lanes: 8, Port: 1},
 		&wire.Probe{ID: 1, Urgent: true},
 		&wire.Report{Progress: []wire.Progress{{Reached: 1, Count: 9}}, Echoes: []wire.Echo{{ID: 1, Arrived: -1}}},
 		&wire.LaneHandshake{Attempt: 1, Messages: [][]byte{make([]byte, 57)}},
+		&wire.Probe{ID: 2, Report: &wire.Report{Echoes: []wire.Echo{{ID: 2}}}},
+		&wire.Summary{Lost: 1, Lanes: []wire.LaneSummary{{Lost: 1}}},
 		&wire.Punch{Ports: []uint16{0, 1}},
 	} {
 		b := msg.Append(nil)

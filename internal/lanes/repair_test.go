@@ -62,7 +62,7 @@ func TestSlowPortIsNoDeadPathForALightLink(t *testing.T) {
 	})
 }
 
-func TestSilentPortIsLeftAndNotTakenForADeadPath(t *testing.T) {
+func TestSilentPortIsLeft(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms / 2}, func(s scene) {
 		s.startAlways()
 		s.w.Run(second)
@@ -73,7 +73,7 @@ func TestSilentPortIsLeftAndNotTakenForADeadPath(t *testing.T) {
 		if stall := flow.Stall(); stall > 3*second {
 			s.Errorf("the flow stalled for %v", stall)
 		}
-		if moves := s.status().Moves; len(moves) == 0 || moves[0].Reason != lanes.ReasonDeaf {
+		if moves := s.status().Moves; len(moves) == 0 || moves[0].Reason != lanes.ReasonDead {
 			s.Errorf("moves: %+v", moves)
 		}
 	})

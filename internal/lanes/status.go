@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // The values of LaneStatus.State.
@@ -16,9 +17,6 @@ const (
 	// StateDown is a lane for which no port pair works.
 	StateDown = "down"
 )
-
-// pingPatience is how long Ping waits, beside the round trip.
-const pingPatience = 500 * time.Millisecond
 
 // Status describes a tunnel's lanes.
 type Status struct {
@@ -33,6 +31,13 @@ type Status struct {
 	Lanes   []LaneStatus
 	// Moves are the latest, oldest first.
 	Moves []Move
+	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used.
+	TxLost, RxLost uint64
+	// Bottlenecks is how many separate queues the full lanes wait in, and RxBottlenecks the same of the peer's.
+	Bottlenecks, RxBottlenecks int
+	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
+	PeerVersion   string
+	PeerCondition uint32
 }
 
 // LaneStatus describes a lane. Its ports, queue, loss and flows are those of the sending direction.
@@ -48,13 +53,15 @@ type LaneStatus struct {
 	Loss             float64
 	// Flows counts the heavy ones.
 	Flows int
-}
-
-// Move is a lane's change of port pair.
-type Move struct {
-	At               mono.Time
-	Lane             int
-	From, To, Reason string
+	// Full says that the path is queueing or dropping.
+	Full bool
+	// TxLost counts lost datagrams, through all of the lane's moves.
+	TxLost uint64
+	// These are the peer's figures for the other direction.
+	RxFull  bool
+	RxFlows int
+	RxLoss  float64
+	RxLost  uint64
 }
 
 // Stats are a Manager's table sizes and counters.
@@ -62,20 +69,14 @@ type Stats struct {
 	Links, LanesUp, PendingHandshakes int
 	// Handshakes counts lanes opened. Failovers counts moves off dead paths, and Searches moves by choice.
 	Handshakes, Failovers, Searches, Rekeys, ProbeBytes uint64
-}
-
-// PingResult is one lane's answer.
-type PingResult struct {
-	Lane int
-	RTT  time.Duration
-	Lost bool
+	// TxLost and RxLost count data datagrams lost to and from Laneway peers.
+	TxLost, RxLost uint64
 }
 
 // Stats takes time in proportion to the number of lanes.
 func (m *Manager) Stats() Stats {
 	s := m.host.stats
 	s.Links = len(m.links)
-	s.Failovers, s.Searches, s.Rekeys = m.host.moves[moveFailover], m.host.moves[moveSearch], m.host.moves[moveRekey]
 	for _, k := range m.links {
 		for _, l := range k.lanes[1:] {
 			if k.state(l) == StateUp {
@@ -95,8 +96,17 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	if k == nil {
 		return Status{}, false
 	}
-	k.demand.readLoads(now)
-	s := Status{Wanted: k.peer.agreed(), PathMTU: k.width.limit, Base: k.laneStatus(k.lanes[0], now), Moves: slices.Clone(k.mover.moves)}
+	k.readLoads(now)
+	s := Status{
+		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.limit, Base: k.laneStatus(k.lanes[0], now),
+		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(), PeerVersion: k.greeting.peer.Version,
+	}
+	if k.summary.fresh(now) {
+		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
+	}
+	for _, move := range k.moves {
+		s.Moves = append(s.Moves, *move)
+	}
 	s.RTT = s.Base.RTT
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))
@@ -109,25 +119,31 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 
 func (k *link) state(l *lane) string {
 	switch {
-	case l.pair != nil && k.peer.ready(l):
+	case l.path != nil && k.ready(l):
 		return StateUp
-	case l.pair == nil && (l.movedAt != 0 || k.furnisher.stuck()):
+	case l.path == nil && (l.movedAt != 0 || k.failover.furnish.Exhausted()):
 		return StateDown
 	}
 	return StateOpening
 }
 
 func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
-	traffic, load := l.Traffic(), k.demand.load(l)
+	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Loss: l.loss, Flows: load.Bulk + load.Chatty,
+		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.full(), TxLost: l.lost,
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
-	if p := l.pair; p != nil {
-		s.LocalPort, s.Remote, s.RTT = k.host.Ports[p.path.Port], p.path.Addr, p.rtt
-		if p.queued() {
-			s.Queue = p.queue
+	if p := l.path; p != nil {
+		s.LocalPort, s.Remote, s.RTT = k.host.Ports[p.Route.Port], p.Route.Addr, p.RTT.Latest
+		if p.Delay.Standing() {
+			s.Queue = p.Delay.Queue()
+		}
+	}
+	if theirs := k.summary.peer.Lanes; l.number < len(theirs) {
+		t := theirs[l.number]
+		if s.RxLost = uint64(t.Lost); k.summary.fresh(now) {
+			s.RxFull, s.RxFlows, s.RxLoss = t.Full, int(t.Flows), float64(t.Loss)/wire.LossScale
 		}
 	}
 	return s
@@ -137,39 +153,14 @@ func (k *link) whyNoLanes() string {
 	switch {
 	case k.host.Count == 0:
 		return "lanes.count is 0 on this host"
-	case k.peer.hello.Lanes == 0 && k.peer.hello.Port != 0:
+	case k.greeting.peer.Lanes == 0 && k.paths.listenPort != 0:
 		return "lanes.count is 0 on the peer"
-	case k.peer.relayed():
+	case k.relayed():
 		return "the tunnel is relayed, and lanes need a direct path"
-	case len(k.lanes) > 1 && k.furnisher.stuck():
+	case len(k.lanes) > 1 && k.failover.furnish.Exhausted():
 		return "no other port pair gets through: a firewall or NAT admits only the base tunnel's"
-	case k.greeting.own.Want || k.peer.hello.Want:
+	case k.greeting.wanted() > 0:
 		return "lanes are being opened"
 	}
 	return "idle: lanes open when a flow gets heavy"
-}
-
-// Ping probes each lane that has a port pair, and calls done exactly once.
-func (m *Manager) Ping(t *plane.Tunnel, now mono.Time, done func([]PingResult)) {
-	k := m.links[t]
-	if k == nil {
-		done(nil)
-		return
-	}
-	s := &survey{purpose: pinging, waves: 1, patience: pingPatience}
-	s.addLanes(k.lanes)
-	s.then = func(s *survey, now mono.Time) {
-		results := make([]PingResult, len(s.targets))
-		for i, t := range s.targets {
-			results[i] = PingResult{Lane: t.lane.number, Lost: t.got == 0}
-			if t.got > 0 {
-				results[i].RTT = t.pair.rtt
-			} else if t.current() {
-				t.lane.doubt(stalled, now)
-			}
-		}
-		done(results)
-	}
-	k.surveys.start(s, now)
-	k.run(now)
 }

@@ -195,7 +195,7 @@ func (h *Heir) Resume(now mono.Time) int {
 			continue
 		}
 		if t.confirmed = now; t.Laneway() { // which also spares it the test that a new tunnel gets
-			h.lanes.Add(t.Tunnel, t.cert.Name, h.local.share(t.tunnel), now)
+			h.lanes.Add(t.Tunnel, nil, t.cert.Name, now)
 		}
 		switch {
 		case t.peer.primary != nil:

@@ -33,8 +33,8 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
-	"laneway/internal/mesh/ration"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/route"
@@ -84,23 +84,19 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		o.Plane.SetClerks(func() plane.Clerk { return m.discovery.NewClerk().Answer })
 	}
 	m.lanes = lanes.New(o.Plane, lanes.Options{
-		Count: o.Config.Lanes.Count, Always: o.Config.Lanes.Open == config.OpenAlways, Cipher: o.Config.Cipher,
-		Ports: o.Ports, MTU: o.Config.Tun.MTU, Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane,
-		RekeyPackets: o.RekeyPackets,
-		Meeting: func(pt *plane.Tunnel, now mono.Time) bool {
-			t := m.table.find(pt)
-			return len(m.dialer.byAddr) > ration.Few || t != nil && l.finding.For(t.peer.addr).Frugal(now)
-		},
+		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
+		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
+		Budget: new(path.Budget), PathFailed: l.carrying.Found,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
 				m.keeper.doubt(t, unreachable, now)
 			}
 		},
-		RouteMTU: func(pt *plane.Tunnel) int {
+		MTU: func(pt *plane.Tunnel) int {
 			if t := m.table.find(pt); t != nil {
-				return route.LargestMTU(l.cfg.Tun, t.cert.Addrs)
+				return max(l.cfg.Tun.MTU, route.LargestMTU(l.cfg.Tun, t.cert.Addrs))
 			}
-			return 0
+			return l.cfg.Tun.MTU
 		},
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
@@ -220,7 +216,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	}
 	m.local.cfg, m.local.id, m.local.host = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
-	m.lanes.Configure(cfg.Lanes.Count, cfg.Lanes.Open == config.OpenAlways, cfg.Tun.MTU, now)
+	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
 	if !cfg.Relay.AmRelay {
 		m.relays.stopForwarding()
 	}

@@ -42,7 +42,9 @@ type Options struct {
 	// a new certificate (up), and when it loses its last tunnel.
 	PeerChanged func(peer *pki.Peer, up bool)
 
-	// RekeyPackets is as in lanes.Options. The simulation lowers it.
+	// These are as in lanes.Options. The simulation lowers RekeyPackets.
+	Version      string
+	Condition    func() uint32
 	RekeyPackets uint64
 	// Stock makes this host neither mark its handshakes nor offer lanes, so that
 	// every peer treats it as Nebula. The simulation uses it.

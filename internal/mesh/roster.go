@@ -53,7 +53,11 @@ func (r *roster) install(res handshake.Result, path plane.Path, now mono.Time) (
 func (r *roster) accept(t *tunnel, now mono.Time) {
 	t.stage, t.peer.time = live, t.peerTime
 	if t.Laneway() {
-		r.lanes.Add(t.Tunnel, t.cert.Name, r.share(t), now)
+		var last *plane.Tunnel
+		if t.peer.primary != nil {
+			last = t.peer.primary.Tunnel
+		}
+		r.lanes.Add(t.Tunnel, last, t.cert.Name, now)
 	}
 	if old := t.peer.primary; old != nil && r.outranks(old, t) {
 		r.retire(t, now)

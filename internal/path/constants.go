@@ -29,6 +29,8 @@ const (
 	FairLoss      = 0.05
 	lossyExcess   = 3
 	suspectExcess = 0.5
+	// usualLossMemory is how many probes the usual loss is averaged over.
+	usualLossMemory = 128
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second
 	maxHoldDown   = 16 * time.Second

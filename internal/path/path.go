@@ -50,6 +50,8 @@ type Path struct {
 	Delay Delay
 	// Answered is when the newest probe that was answered left, and Validated the same for full-size ones.
 	Answered, Validated mono.Time
+	// LongSent is when the last full-size probe left.
+	LongSent mono.Time
 
 	state State
 	// waiting is since when data has been out with no acknowledgement, or 0.
@@ -58,8 +60,9 @@ type Path struct {
 	// misses counts the probes lost in a row, and longMisses the full-size ones.
 	misses, longMisses int
 	// excess is the cumulative sum of lost probes beyond FairLoss, and missed when the last of them left.
-	excess float64
-	missed mono.Time
+	excess    float64
+	missed    mono.Time
+	suspected bool
 
 	fault    Fault
 	failed   mono.Time
@@ -118,25 +121,44 @@ func (p *Path) Doubt() {
 }
 
 // Suspect notes a sign of loss, which may be only the data's own congestion. Small probes tell which.
-func (p *Path) Suspect() { p.excess = max(p.excess, suspectExcess) }
+func (p *Path) Suspect() { p.excess, p.suspected = max(p.excess, suspectExcess), true }
 
 // Suspected reports whether more probes are needed to tell whether the path is lossy.
-func (p *Path) Suspected() bool { return p.excess > 0 && p.state != Failed }
+func (p *Path) Suspected() bool { return p.suspected && p.state != Failed }
 
 // LosingLong reports whether the last full-size probe was lost, so that another should follow.
 func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
 
-// Reset drops the evidence against a path, but not the count of its hold-downs.
-func (p *Path) Reset() {
-	p.state, p.waiting, p.misses, p.longMisses, p.excess = Unvalidated, 0, 0, 0, 0
+// Sound reports whether the path has been answering every probe of late, and so may be moved to by choice.
+func (p *Path) Sound(now mono.Time) bool { return p.State(now) == Active && p.excess < suspectExcess }
+
+// Validating reports whether a full-size probe is on its way.
+func (p *Path) Validating(now mono.Time) bool {
+	return p.LongSent > p.Validated && now.Sub(p.LongSent) < p.RTT.PTO()
 }
 
-// answer takes the answer to a probe.
-func (p *Path) answer(probe *Probe, rtt time.Duration) {
+// Validate notes that something of full size, sent no earlier than a time, has arrived.
+func (p *Path) Validate(sent mono.Time) { p.Validated, p.longMisses = max(p.Validated, sent), 0 }
+
+// Leave notes that the path carries data no longer.
+func (p *Path) Leave() {
+	if p.InUse, p.waiting = false, 0; p.state == PotentiallyFailed {
+		p.state = Unvalidated
+	}
+}
+
+// Reset drops the evidence against a path, but not the count of its hold-downs.
+func (p *Path) Reset() {
+	p.state, p.waiting, p.misses, p.longMisses, p.excess, p.suspected = Unvalidated, 0, 0, 0, 0, false
+}
+
+// answer takes the answer to a probe. Paths to this peer usually lose a share of them.
+func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	p.RTT.Sample(rtt)
-	p.Answered, p.misses, p.excess = max(p.Answered, probe.Sent), 0, max(0, p.excess-FairLoss)
+	p.Answered, p.misses, p.excess = max(p.Answered, probe.Sent), 0, max(0, p.excess-FairLoss-2*usual)
+	p.suspected = p.suspected && p.excess > 0
 	if probe.Long {
-		p.Validated, p.longMisses = max(p.Validated, probe.Sent), 0
+		p.Validate(probe.Sent)
 	}
 	if probe.lost { // it was only late
 		p.excess = max(0, p.excess-1)
@@ -151,18 +173,23 @@ func (p *Path) answer(probe *Probe, rtt time.Duration) {
 }
 
 // miss takes the loss of a probe.
-func (p *Path) miss(probe *Probe, now mono.Time) {
-	if probe.Long {
+func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
+	if probe.Long && probe.Sent > p.Validated {
 		p.longMisses++
-	} else if p.misses++; probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
+	}
+	if probe.Size == 0 && probe.Sent > p.Answered {
+		p.misses++
+	}
+	if probe.Size == 0 && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
 		// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2).
 		p.excess, p.missed = p.excess+1-FairLoss, probe.Sent
 	}
+	rounds := 1 + min(int(usual/FairLoss), narrowRounds-1) // a full queue can take a whole round
 	switch {
 	case p.state == Failed:
-	case p.misses >= OwnProbes && (p.state != Active || !p.InUse):
+	case p.misses >= OwnProbes*rounds && (p.state != Active || !p.InUse):
 		p.Fail(Silent, now)
-	case p.longMisses >= maxLongProbes:
+	case p.longMisses >= maxLongProbes*rounds:
 		p.Fail(Narrow, now)
 	case p.excess >= lossyExcess:
 		p.Fail(Lossy, now)

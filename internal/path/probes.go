@@ -35,6 +35,8 @@ type Probes struct {
 	// heard is when Answered last rose.
 	heard mono.Time
 	due   mono.Time
+	// usual is the share of probes lost on spare paths that work. A path is judged against that.
+	usual float64
 }
 
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
@@ -45,7 +47,9 @@ func (ps *Probes) Add(probe Probe) {
 	if len(ps.sent) == maxProbes {
 		ps.forget(1)
 	}
-	ps.sent = append(ps.sent, probe)
+	if ps.sent = append(ps.sent, probe); probe.Long {
+		probe.Path.LongSent = probe.Sent
+	}
 }
 
 func (ps *Probes) forget(n int) {
@@ -65,7 +69,11 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 	}
 	probe := &ps.sent[i]
 	probe.answered = true
-	probe.Path.answer(probe, arrived.Sub(probe.Left)-held)
+	if p := probe.Path; !p.InUse && p.state != Failed {
+		lost := float64(p.misses)
+		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
+	}
+	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
 	if probe.Sent > ps.Answered {
 		ps.Answered, ps.heard, ps.due = probe.Sent, now, now
 	}
@@ -90,7 +98,7 @@ func (ps *Probes) Expire(now mono.Time) mono.Time {
 				continue
 			}
 			probe.lost = true
-			probe.Path.miss(probe, now)
+			probe.Path.miss(probe, ps.usual, now)
 		}
 		if i == ps.judged {
 			ps.judged++

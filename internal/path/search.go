@@ -9,8 +9,9 @@ import (
 // Search times the rounds of probes that look for a path that works. Width and timeout double together,
 // so a silent peer is sent a constant rate, and then far less. Its zero value has not begun.
 type Search struct {
-	// Began is when the first round left, and Next when another is due.
+	// Began is when the first round left, and Next when another is due if the peer seems no slower than it did.
 	Began, Next mono.Time
+	last        mono.Time
 	Rounds      int
 }
 
@@ -25,7 +26,7 @@ type Round struct {
 
 // Step returns a round if one is due.
 func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
-	if now < s.Next {
+	if now < s.Due(pto) {
 		return Round{}, false
 	}
 	if s.Rounds == 0 {
@@ -38,9 +39,17 @@ func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
 	if r.Overdue {
 		r.Priority = Handshake
 	}
-	s.Next = now.Add(roundGap(s.Rounds, pto))
+	s.last, s.Next = now, now.Add(roundGap(s.Rounds, pto))
 	s.Rounds++
 	return r, true
+}
+
+// Due returns when the next round is, by what is now known of the peer's timeout.
+func (s *Search) Due(pto time.Duration) mono.Time {
+	if s.Rounds == 0 {
+		return 0
+	}
+	return s.last.Add(roundGap(s.Rounds-1, pto))
 }
 
 // Exhausted reports whether the wide rounds are over.

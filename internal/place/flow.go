@@ -69,8 +69,7 @@ type member struct {
 	chatty               bool
 	listed               bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
-	ended   mono.Time
-	lasting bool
+	ended mono.Time
 }
 
 // measure folds what f has sent since its last review into the rates.

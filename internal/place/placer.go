@@ -21,9 +21,6 @@ const (
 	newFlowBytes = 4 << 10
 	// fullWeightShare is the share of the fastest flow's rate from which a flow counts whole.
 	fullWeightShare = 0.25
-	// Delay costs a lane up to delayCost of a flow, and half of that at halfDelay.
-	delayCost = 0.4
-	halfDelay = 2 * time.Millisecond
 )
 
 // Lane is what the control plane knows of a lane.
@@ -34,8 +31,8 @@ type Lane struct {
 	Full bool
 	// Slow says that the lane has more delay than the base.
 	Slow bool
-	// Behind is how much more delay the lane had than the quickest, at the last glance.
-	Behind time.Duration
+	// Penalty is how much worse than the best its path is for a new transfer, in flows.
+	Penalty float64
 	// Light says that the lane should take a share of the light flows, which are too many for the base.
 	Light bool
 }
@@ -44,8 +41,6 @@ type Lane struct {
 type Load struct {
 	// Bulk counts transfers, and Chatty streams of small packets.
 	Bulk, Chatty int
-	// Lasting counts the transfers that have gone on long enough to be worth a path search.
-	Lasting int
 	// Weight counts transfers too, but the slow ones as fractions.
 	Weight float64
 }
@@ -60,8 +55,6 @@ type Placer struct {
 	// rushed counts the flows begun since rushStart. Races only blur the count.
 	rushStart, rushAt atomic.Int64
 	rushed            atomic.Int32
-	// endedAt is when a transfer last ended, and bornAt when a flow began that may become the next.
-	endedAt, bornAt atomic.Int64
 
 	mu      sync.Mutex
 	lanes   []Lane // by number
@@ -144,11 +137,10 @@ func (p *Placer) rush(now mono.Time) bool {
 // Rushed reports whether several flows have just begun together.
 func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
 
-// Place returns f's lane, and whether f has just turned heavy, made a rush or set off Expecting.
+// Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if turned = f.heavy == nil && f.passedMark(); turned {
 		f.heavy = &member{born: now}
-		p.bornAt.Store(0)
 	}
 	period := lightReview
 	if f.heavy != nil {
@@ -161,8 +153,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 			p.lightBytes.Add(newFlowBytes)
 			// TCP sizes its super-packets by the shortest round trip that it has
 			// seen, so a handshake takes the base even in a crowd.
-			rushed, expected := p.rush(now), p.expect(now)
-			turned, period = rushed || expected, firstReview
+			turned, period = p.rush(now), firstReview
 		} else {
 			lane = p.placeLight(f)
 		}
@@ -197,10 +188,20 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	case m.chatty:
 		m.lane = p.quietest(m)
 	default:
-		m.lane = p.roomiest(m, p.Brisk(now))
+		m.lane = p.roomiest(m)
 	}
 	p.charge(m, 1)
 	return m.lane
+}
+
+// End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.
+func (p *Placer) End(f *Flow, now mono.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m := f.heavy; m.listed {
+		p.charge(m, -1)
+		m.ended = now
+	}
 }
 
 func (p *Placer) usable(lane int) bool {
@@ -208,15 +209,9 @@ func (p *Placer) usable(lane int) bool {
 }
 
 // roomiest returns the lane for a transfer, whose own weight is not in the loads.
-func (p *Placer) roomiest(m *member, brisk bool) int {
+func (p *Placer) roomiest(m *member) int {
 	cost := func(lane int) float64 {
-		c := p.loads[lane].Weight + 0.01*float64(min(p.loads[lane].Chatty, 10))
-		if behind := p.lanes[lane].Behind; brisk {
-			c += delayCost * float64(behind) / float64(behind+halfDelay)
-		} else if p.lanes[lane].Slow {
-			c += delayCost / 2
-		}
-		return c
+		return p.loads[lane].Weight + 0.01*float64(min(p.loads[lane].Chatty, 10)) + p.lanes[lane].Penalty
 	}
 	best := Base
 	for lane := range p.lanes {
@@ -257,9 +252,7 @@ func (p *Placer) charge(m *member, sign int) {
 		load.Chatty += sign
 		return
 	}
-	if load.Bulk += sign; m.lasting {
-		load.Lasting += sign
-	}
+	load.Bulk += sign
 	load.Weight += float64(sign) * m.weight
 }
 
@@ -281,7 +274,7 @@ func (p *Placer) tally(now mono.Time) {
 	})
 	clear(p.loads)
 	for _, m := range p.members {
-		m.weight, m.lasting = min(1, m.byteRate/(fastest*fullWeightShare)), m.seen.Sub(m.born) >= lastingAge
+		m.weight = min(1, m.byteRate/(fastest*fullWeightShare))
 		if now.Sub(m.born) < heavyGrace || p.usable(m.lane) && p.lanes[m.lane].Full {
 			m.weight = 1
 		}

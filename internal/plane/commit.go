@@ -37,6 +37,7 @@ type receiver struct {
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
+	longest  atomic.Uint32 // see Lane.TakeLongest
 	hold     atomic.Int64
 	used     instant
 }
@@ -86,6 +87,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 	defer in.unlock(r, now)
 	var heard, long bool
 	var packets, size uint64
+	var longest uint32
 	for i := range batch {
 		d := &batch[i]
 		seq := d.seq()
@@ -101,7 +103,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		heard = true
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
-			packets++
+			packets, longest = packets+1, max(longest, uint32(len(d.body)))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
 			size += uint64(len(d.body) + wire.Overhead)
 		}
@@ -118,6 +120,9 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 	}
 	if long {
 		t.long.Add(1)
+	}
+	if longest > r.longest.Load() {
+		r.longest.Store(longest)
 	}
 	if packets > 0 {
 		r.lane.traffic.rxPackets.Add(packets)

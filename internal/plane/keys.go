@@ -6,6 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -17,14 +18,21 @@ type secret = [32]byte
 
 // The labels under which keys are derived, each with a use of its own.
 const (
-	labelBaseLane = "laneway v1 base lane"
-	labelControl  = "laneway v1 control"
-	labelLeg      = "laneway v1 leg "
-	labelLanePSK  = "laneway v1 lane psk"
+	labelBaseLane = "laneway v2 base lane"
+	labelControl  = "laneway v2 control"
+	labelLeg      = "laneway v2 leg "
+	labelLanePSK  = "laneway v2 lane psk"
 )
 
 func derive(from []byte, label string) secret {
 	return secret(must(hkdf.Expand(sha256.New, from, label, len(secret{}))))
+}
+
+// laneRoot returns the secret from which a direction's lane keys are derived: Noise's REKEY of Nebula's key, so
+// that this serves only the cipher. No message ever takes that nonce.
+func laneRoot(c config.Cipher, s secret) []byte {
+	k := newKey(c, s)
+	return k.Seal(nil, new(nonce).of(&k, math.MaxUint64), make([]byte, len(s)), nil)[:len(s)]
 }
 
 func legSecret(lane *secret, leg uint16) secret {

@@ -35,10 +35,14 @@ type Lane struct {
 	tx      atomic.Pointer[sender] // nil until the first Steer
 	traffic traffic
 	shed    atomic.Int64 // see Shed
+	// txLast is the leg before tx, which may still send markers, and txEnded counts the datagrams of those before that.
+	txLast  *sender
+	txEnded uint64
 
 	rx      atomic.Pointer[[]*receiver] // ascending by leg; copied on change
 	mu      sync.Mutex                  // orders changes of rx
 	rxFloor int                         // legs below this are over, unless still in rx
+	rxEnded uint32                      // counts the datagrams of legs that are over
 }
 
 // LaneSpec is the outcome of a lane handshake.
@@ -111,6 +115,7 @@ func (l *Lane) Steer(path Path, drain time.Duration) bool {
 	}
 	s := newSender(l, legSecret(&l.send, leg), 0, wire.MaxSequence)
 	s.leg, s.path = leg, path
+	l.txEnded, l.txLast = l.txEnded+l.txLast.sent(), old
 	l.tx.Store(s)
 	old.retire(drain)
 	return true
@@ -136,21 +141,44 @@ func (l *Lane) sheds(it *item, now mono.Time) bool {
 // Path returns the current leg's path.
 func (l *Lane) Path() Path { return l.tx.Load().path }
 
-// Sent returns the current leg, and the datagrams and bytes sent on it.
-func (l *Lane) Sent() (leg uint16, datagrams, bytes uint64) {
-	s := l.tx.Load()
-	return s.leg, s.next.Load(), s.bytes.Load()
+// Sent is what a lane has sent.
+type Sent struct {
+	// Leg is the current one, which has had so many Datagrams and Bytes.
+	Leg              uint16
+	Datagrams, Bytes uint64
+	// Before counts the datagrams of all earlier legs.
+	Before uint64
 }
 
-// Received reports on the peer's newest leg, if it has used one.
-func (l *Lane) Received() (wire.Progress, bool) {
-	legs := l.legs()
-	if len(legs) == 0 {
-		return wire.Progress{}, false
+// Sent is for a lane that has been steered.
+func (l *Lane) Sent() Sent {
+	s := l.tx.Load()
+	return Sent{s.leg, s.sent(), s.bytes.Load(), l.txEnded + l.txLast.sent()}
+}
+
+func (s *sender) sent() uint64 {
+	if s == nil {
+		return 0
 	}
-	r := legs[len(legs)-1]
-	both := r.progress.Load()
-	return wire.Progress{Lane: uint8(l.number), Leg: r.leg, Reached: uint32(both >> 32), Count: uint32(both)}, true
+	return s.next.Load()
+}
+
+// Received reports on the peer's legs, if it has used one. It leaves Longest to TakeLongest.
+func (l *Lane) Received() (wire.Progress, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded}
+	for _, r := range l.legs() {
+		both := r.progress.Load()
+		p.Leg, p.Reached, p.Count = r.leg, uint32(both>>32), p.Count+uint32(both)
+	}
+	return p, len(l.legs()) > 0
+}
+
+// TakeLongest returns the longest body that the peer's newest leg has brought since the last call.
+func (l *Lane) TakeLongest() uint16 {
+	legs := l.legs()
+	return uint16(legs[len(legs)-1].longest.Swap(0))
 }
 
 // Traffic returns the totals over all legs.
@@ -209,8 +237,8 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 
 // keep ends the first n of legs for good, as their replay windows go with them.
 func (l *Lane) keep(legs []*receiver, n int) {
-	if n > 0 {
-		l.rxFloor = int(legs[n-1].leg) + 1
+	for _, r := range legs[:n] {
+		l.rxFloor, l.rxEnded = int(r.leg)+1, l.rxEnded+uint32(r.progress.Load())
 	}
 	legs = slices.Clone(legs[n:])
 	l.rx.Store(&legs)

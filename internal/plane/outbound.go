@@ -236,7 +236,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		f.place.Forget()
 	}
 	lane, turned := t.placer.Place(&f.place, now)
-	if turned && t.Laneway() && (t.lanes[1].Load() == nil || t.placer.Expecting(now)) {
+	if turned && t.Laneway() {
 		t.Sleep()
 	}
 	leg := t.legOf(lane)

@@ -89,12 +89,18 @@ func TestRemovedTunnelTakesItsLanes(t *testing.T) {
 
 // The functions below follow docs/protocol.md, and share no code with the plane.
 
+// root is Noise's REKEY with AES-GCM.
+func root(key []byte) []byte {
+	nonce := slices.Concat(make([]byte, 4), slices.Repeat([]byte{0xff}, 8))
+	return must(cipher.NewGCM(must(aes.NewCipher(key)))).Seal(nil, nonce, make([]byte, 32), nil)[:32]
+}
+
 func expand(secret []byte, label string) []byte {
 	return must(hkdf.Expand(sha256.New, secret, label, 32))
 }
 
 func baseLegKey(key []byte, leg uint16) []byte {
-	return expand(expand(key, "laneway v1 base lane"), string(binary.BigEndian.AppendUint16([]byte("laneway v1 leg "), leg)))
+	return expand(expand(root(key), "laneway v2 base lane"), string(binary.BigEndian.AppendUint16([]byte("laneway v2 leg "), leg)))
 }
 
 func seal(key []byte, h wire.Header, body []byte) []byte {
@@ -125,14 +131,14 @@ func TestKeyVectors(t *testing.T) {
 		got, derived []byte
 		want         string
 	}{
-		{psk[:], expand(slices.Concat(spec.Send[:], spec.Recv[:]), "laneway v1 lane psk"), "b0d2a46b8062caf6da54ca6282ccc87fcb343dd21d1012a155f120a189681172"},
+		{psk[:], expand(slices.Concat(root(spec.Send[:]), root(spec.Recv[:])), "laneway v2 lane psk"), "c3c48457e51a38ec0e98a5c3f93ce3e9c62906d0719b64236814ddd765e1f3b5"},
 		{
 			w.wire[0].data, seal(baseLegKey(spec.Send[:], 0), wire.Header{Type: 7, Subtype: 3, Index: 2}, declared),
-			"170300000000000200000000000000008ae685a9f0eebf1addddcc16e553ae8af04b5eecd5703b78",
+			"170300000000000200000000000000000fdad2711295e4989ada5b94f7b66df8520227d7250d8d3d",
 		},
 		{
-			w.wire[2].data, seal(expand(spec.Send[:], "laneway v1 control"), wire.Header{Type: 8, Reserved: 1, Index: 2}, append(declared, probe...)),
-			"18000001000000020000000000000000607192a92c51fce9d91c34a3bb070dbf405fd9b9a25d1e272c591ad0e384",
+			w.wire[2].data, seal(expand(root(spec.Send[:]), "laneway v2 control"), wire.Header{Type: 8, Reserved: 1, Index: 2}, append(declared, probe...)),
+			"18000001000000020000000000000000a9d47eb371658a95bbdde635f2d46b99b5760aa2ad0a3641474b44ca1a99",
 		},
 	} {
 		if hex.EncodeToString(v.got) != v.want || !slices.Equal(v.got, v.derived) {

@@ -124,17 +124,18 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 }
 
 func (t *Tunnel) prepareLanes(spec *TunnelSpec, now mono.Time) {
-	t.controlTx = newSender(t.base, derive(spec.Send[:], labelControl), 0, stockLimit)
-	t.controlRx = newReceiver(t.base, derive(spec.Recv[:], labelControl))
-	t.base.send, t.base.recv = derive(spec.Send[:], labelBaseLane), derive(spec.Recv[:], labelBaseLane)
+	send, recv := laneRoot(t.plane.cfg.Cipher, spec.Send), laneRoot(t.plane.cfg.Cipher, spec.Recv)
+	t.controlTx = newSender(t.base, derive(send, labelControl), 0, stockLimit)
+	t.controlRx = newReceiver(t.base, derive(recv, labelControl))
+	t.base.send, t.base.recv = derive(send, labelBaseLane), derive(recv, labelBaseLane)
 	t.base.Steer(spec.Path, 0)
 	t.lanes[0].Store(t.base)
 	if !spec.Initiator {
-		t.lanePSK = derive(slices.Concat(spec.Recv[:], spec.Send[:]), labelLanePSK)
+		t.lanePSK = derive(slices.Concat(recv, send), labelLanePSK)
 		t.epoch = t.plane.epochs.get(spec.Offer.Epoch)
 		return
 	}
-	t.lanePSK = derive(slices.Concat(spec.Send[:], spec.Recv[:]), labelLanePSK)
+	t.lanePSK = derive(slices.Concat(send, recv), labelLanePSK)
 	t.epoch = t.plane.epochs.get(0)
 	t.laneway.Store(true)
 	t.learnEpoch(spec.Offer.Epoch, now)

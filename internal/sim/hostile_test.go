@@ -89,7 +89,8 @@ func TestUrgentProbesAreNotMultipliedForLong(t *testing.T) {
 		r.say(wire.TypeLaneControl, 0, (&wire.Probe{ID: 1 + id, Urgent: true}).Append(nil))
 		r.run(ms / 10)
 	}
-	r.want(*answers >= probes-10 && *answers <= 2*probes, "%d probes drew %d datagrams", probes, *answers)
+	// One report answers all that came within a millisecond.
+	r.want(*answers >= probes/10 && *answers <= 2*probes, "%d probes drew %d datagrams", probes, *answers)
 }
 
 // Whoever has seen a certificate on the wire can make such messages, from any address.
@@ -147,7 +148,7 @@ func FuzzHostilePeer(f *testing.F) {
 		echoes = append(echoes, wire.Echo{ID: 1 + id, Arrived: int64(id) << 20})
 	}
 	f.Add(slices.Concat(
-		record(openLanes, []byte{1, 1, 2, 3}), control(&wire.Hello{Serial: 1, Heard: 9, Want: true, Lanes: 8, Opened: 1}),
+		record(openLanes, []byte{1, 1, 2, 3}), control(&wire.Hello{Serial: 1, Heard: 9, Want: 8, Lanes: 8, Opened: 1}),
 		control(&wire.Report{Progress: []wire.Progress{{Reached: 1, Count: 1}}, Echoes: echoes}), record(openLanes, []byte{2, 2}),
 		control(&wire.Probe{ID: 1, Urgent: true}), control(&wire.Punch{Ports: []uint16{1}}), record(reconnect, nil)))
 	f.Add(slices.Concat(

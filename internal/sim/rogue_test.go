@@ -32,6 +32,12 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// root is Noise's REKEY with AES-GCM.
+func root(key []byte) []byte {
+	nonce := slices.Concat(make([]byte, 4), slices.Repeat([]byte{0xff}, 8))
+	return must(cipher.NewGCM(must(aes.NewCipher(key)))).Seal(nil, nonce, make([]byte, 32), nil)[:32]
+}
+
 func (s scene) newRogue(self, target *sim.Host) *rogue {
 	return &rogue{scene: s, self: self, target: target, random: rand.NewChaCha8([32]byte{byte(s.Rand.Uint32())})}
 }
@@ -68,7 +74,7 @@ func (r *rogue) connect() {
 func (r *rogue) say(typ wire.Type, sub wire.Subtype, body []byte) {
 	key := r.tunnel.Keys.Send[:]
 	if typ == wire.TypeLaneControl {
-		key = must(hkdf.Expand(sha256.New, key, "laneway v1 control", 32))
+		key = must(hkdf.Expand(sha256.New, root(key), "laneway v2 control", 32))
 		body = append(binary.BigEndian.AppendUint64(nil, 1), body...)
 	}
 	header := wire.Header{Type: typ, Subtype: sub, Reserved: wire.FlagLaneway, Index: r.tunnel.PeerIndex, Counter: r.counter}.Append(nil)
@@ -99,7 +105,7 @@ func (r *rogue) askLanes(attempt uint32, lanes []byte) {
 	keys := r.tunnel.Keys
 	params := handshake.LaneParams{
 		Cipher: r.self.Config.Cipher, Attempt: attempt, InitiatorIndex: r.tunnel.LocalIndex, ResponderIndex: r.tunnel.PeerIndex,
-		Secret: [32]byte(must(hkdf.Expand(sha256.New, slices.Concat(keys.Send[:], keys.Recv[:]), "laneway v1 lane psk", 32))),
+		Secret: [32]byte(must(hkdf.Expand(sha256.New, slices.Concat(root(keys.Send[:]), root(keys.Recv[:])), "laneway v2 lane psk", 32))),
 	}
 	request := &wire.LaneHandshake{Attempt: attempt}
 	for _, lane := range lanes {

@@ -12,10 +12,16 @@ import (
 
 // These bytes are in docs/protocol.md, and released hosts depend on them.
 var laneMessages = map[string]LaneMessage{
-	"010000000200000001030810920000000500000004": &Hello{Serial: 2, Heard: 1, Ask: true, Want: true, Lanes: 8, Port: 4242, Opened: 5, Closed: 4},
-	"020000000701": &Probe{ID: 7, Urgent: true},
-	"03010200030000006400000063010000000700000000000003e8": &Report{
-		Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
+	"010000000200000001010840109200000005000000040176": &Hello{
+		Serial: 2, Heard: 1, Ask: true, Want: 8, Lanes: 64, Port: 4242, Opened: 5, Closed: 4, Version: "v",
+	},
+	"020000000701":                     &Probe{ID: 7, Urgent: true},
+	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
+	"0300000000000007d001020003000000640000006305a0010000000700000000000003e8": &Report{
+		Sent: 2000, Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99, Longest: 1440}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
+	},
+	"06000000010200000000000000670183006400000067": &Summary{
+		Condition: 1, Bottlenecks: 2, Lost: 103, Lanes: []LaneSummary{{Full: true, Flows: 3, Loss: 100, Lost: 103}},
 	},
 	"0401000000050201aa02bbcc": &LaneHandshake{Step: LaneReply, Attempt: 5, Messages: [][]byte{{0xaa}, {0xbb, 0xcc}}},
 	"0502ee48ee49":             &Punch{Ports: []uint16{61000, 61001}},
@@ -23,7 +29,7 @@ var laneMessages = map[string]LaneMessage{
 
 const (
 	headerVector = "17810003010203040000000140000009"
-	offerVector  = "01011122334455667788081092"
+	offerVector  = "02021122334455667788081092"
 	markerVector = "0000000000000006" + "00000000000000000000ffff0a000001" + "00000000000000000000ffff0a000002" + "03e807d01100"
 )
 
@@ -66,9 +72,10 @@ func TestLaneVectors(t *testing.T) {
 func TestOfferVersions(t *testing.T) {
 	for text, want := range map[string]error{
 		"0109" + offerVector[4:]:     nil,
-		"0209" + offerVector[4:]:     ErrOffer,
+		"0309" + offerVector[4:]:     ErrOffer,
+		"0101" + offerVector[4:]:     ErrOffer,
 		"0000" + offerVector[4:]:     ErrOffer,
-		"01010000000000000000081092": ErrOffer,
+		"02020000000000000000081092": ErrOffer,
 	} {
 		if _, err := ParseOffer(fromHex(text)); !errors.Is(err, want) {
 			t.Errorf("%s: %v, want %v", text, err, want)

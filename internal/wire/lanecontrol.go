@@ -17,6 +17,7 @@ const (
 	kindReport
 	kindLaneHandshake
 	kindPunch
+	kindSummary
 )
 
 // ErrLaneKind reports a lane control message of a kind that this version lacks.
@@ -30,27 +31,36 @@ type Hello struct {
 	Heard uint32
 	// Ask requests a Hello in return.
 	Ask bool
-	// Want says that the sender has use for lanes.
-	Want  bool
-	Lanes uint8
-	Port  uint16
+	// Want is how many lanes the sender has use for, and Lanes the most that it allows.
+	Want, Lanes uint8
+	Port        uint16
 	// Opened and Closed are the last attempts whose lanes the initiator has installed, and removed.
 	Opened, Closed uint32
+	// Version names the sender's software, in any bytes.
+	Version string
 }
+
+// MaxVersionLen bounds Hello.Version.
+const MaxVersionLen = 64
 
 // Probe tests the port pair that it travels on, and is answered in a Report.
 type Probe struct {
 	ID uint32
-	// Urgent says that the sender hears nothing, so the answer should take many port pairs.
+	// Urgent says that the sender hears nothing, so the fault may be in the way back.
 	Urgent bool
+	// Report is set by a sender that is missing reports, and asks for one of every lane in return.
+	Report *Report
 }
 
 // Progress is how far a lane's newest leg has got at its receiver.
 type Progress struct {
 	Lane uint8
 	Leg  uint16
-	// Reached is one more than the highest sequence number received, and Count how many were.
+	// Reached is one more than the highest sequence number received on Leg. Count is how many
+	// datagrams the lane has received on all its legs, modulo 2^32.
 	Reached, Count uint32
+	// Longest is the longest body received since the last Report.
+	Longest uint16
 }
 
 // Echo says that a Probe arrived, and when: in nanoseconds, on any one clock.
@@ -59,11 +69,13 @@ type Echo struct {
 	Arrived int64
 }
 
-// MaxEchoes keeps a Report of echoes inside the narrowest path.
+// MaxEchoes, counting Progress too, keeps a Report inside the narrowest path.
 const MaxEchoes = 32
 
 // Report is what a receiver has seen.
 type Report struct {
+	// Sent is on the clock of Echo.Arrived.
+	Sent     int64
 	Progress []Progress
 	Echoes   []Echo
 }
@@ -93,25 +105,65 @@ type Punch struct {
 	Ports []uint16
 }
 
+// Summary is how the sender's own direction is doing, for the other host's operator.
+type Summary struct {
+	// Condition is flags that describe the sender's machine.
+	Condition   uint32
+	Bottlenecks uint8
+	// Lost counts the datagrams that the sender has found lost, on all lanes of the tunnel.
+	Lost  uint64
+	Lanes []LaneSummary // by number, from the base
+}
+
+// LaneSummary is one lane's part of a Summary.
+type LaneSummary struct {
+	Full bool
+	// Flows is at most 127, and Loss is a share of LossScale.
+	Flows uint8
+	Loss  uint16
+	Lost  uint32
+}
+
+// LossScale is the LaneSummary.Loss of a lane that loses everything.
+const LossScale = 10000
+
+// Append adds the message to b. There may be 255 lanes.
+func (m *Summary) Append(b []byte) []byte {
+	b = append(binary.BigEndian.AppendUint32(append(b, kindSummary), m.Condition), m.Bottlenecks)
+	b = append(binary.BigEndian.AppendUint64(b, m.Lost), uint8(len(m.Lanes)))
+	for _, l := range m.Lanes {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(b, flag(l.Full)<<7|l.Flows), l.Loss), l.Lost)
+	}
+	return b
+}
+
 // Append adds the message to b.
 func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(append(b, kindHello), m.Serial)
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
-	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Want)<<1, m.Lanes), m.Port)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
+	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask), m.Want, m.Lanes), m.Port)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
+	return append(append(b, uint8(len(m.Version))), m.Version...)
 }
 
 // Append adds the message to b.
 func (m *Probe) Append(b []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(b, kindProbe), m.ID), flag(m.Urgent))
+	b = append(binary.BigEndian.AppendUint32(append(b, kindProbe), m.ID), flag(m.Urgent)|flag(m.Report != nil)<<1)
+	if m.Report != nil {
+		b = m.Report.appendFields(b)
+	}
+	return b
 }
 
 // Append adds the message to b. Each list may have 255 entries.
-func (m *Report) Append(b []byte) []byte {
-	b = append(b, kindReport, uint8(len(m.Progress)))
+func (m *Report) Append(b []byte) []byte { return m.appendFields(append(b, kindReport)) }
+
+func (m *Report) appendFields(b []byte) []byte {
+	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Sent)), uint8(len(m.Progress)))
 	for _, p := range m.Progress {
 		b = binary.BigEndian.AppendUint16(append(b, p.Lane), p.Leg)
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, p.Reached), p.Count)
+		b = binary.BigEndian.AppendUint16(b, p.Longest)
 	}
 	b = append(b, uint8(len(m.Echoes)))
 	for _, e := range m.Echoes {
@@ -145,18 +197,23 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	var m LaneMessage
 	switch c.u8() {
 	case kindHello:
-		h := &Hello{Serial: c.u32(), Heard: c.u32()}
-		flags := c.u8()
-		h.Ask, h.Want, h.Lanes, h.Port = flags&1 != 0, flags&2 != 0, min(c.u8(), MaxLanes), c.u16()
-		h.Opened, h.Closed = c.u32(), c.u32()
+		h := &Hello{c.u32(), c.u32(), c.u8()&1 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), ""}
+		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
 		m = h
 	case kindProbe:
-		m = &Probe{ID: c.u32(), Urgent: c.u8()&1 != 0}
-	case kindReport:
-		m = &Report{
-			Progress: list(&c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32()} }),
-			Echoes:   list(&c, func() Echo { return Echo{c.u32(), int64(binary.BigEndian.Uint64(c.take(8)))} }),
+		id, flags := c.u32(), c.u8()
+		p := &Probe{ID: id, Urgent: flags&1 != 0}
+		if flags&2 != 0 {
+			p.Report = c.report()
 		}
+		m = p
+	case kindReport:
+		m = c.report()
+	case kindSummary:
+		m = &Summary{c.u32(), c.u8(), c.u64(), list(&c, func() LaneSummary {
+			b := c.u8()
+			return LaneSummary{b>>7 != 0, b & 0x7f, min(c.u16(), LossScale), c.u32()}
+		})}
 	case kindLaneHandshake:
 		m = &LaneHandshake{LaneStep(c.u8()), c.u32(), list(&c, func() []byte { return c.take(int(c.u8())) })}
 	case kindPunch:
@@ -168,6 +225,14 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 		return nil, ErrShortLaneMessage
 	}
 	return m, nil
+}
+
+func (c *cursor) report() *Report {
+	return &Report{
+		Sent:     int64(c.u64()),
+		Progress: list(c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32(), c.u16()} }),
+		Echoes:   list(c, func() Echo { return Echo{c.u32(), int64(c.u64())} }),
+	}
 }
 
 // cursor reads fixed-width fields, and yields zeros past the end.
@@ -189,6 +254,7 @@ func (c *cursor) take(n int) []byte {
 func (c *cursor) u8() uint8   { return c.take(1)[0] }
 func (c *cursor) u16() uint16 { return binary.BigEndian.Uint16(c.take(2)) }
 func (c *cursor) u32() uint32 { return binary.BigEndian.Uint32(c.take(4)) }
+func (c *cursor) u64() uint64 { return binary.BigEndian.Uint64(c.take(8)) }
 
 func list[T any](c *cursor, entry func() T) []T {
 	var entries []T

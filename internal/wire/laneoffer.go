@@ -8,8 +8,8 @@ import (
 // MaxLanes is the most lanes that a tunnel has beside its base.
 const MaxLanes = 64
 
-// laneVersion is the only version of the lane protocol so far.
-const laneVersion = 1
+// laneVersion is the one version of the lane protocol that is spoken. A host with another gets a plain base tunnel.
+const laneVersion = 2
 
 // Offer is what a responder adds to handshake message 2 for an initiator that
 // bore the mark.
@@ -17,7 +17,7 @@ type Offer struct {
 	// Epoch names the run of generations that the responder stamps packets
 	// with. It is never zero.
 	Epoch uint64
-	// Lanes is the responder's lanes.count.
+	// Lanes is the most that the responder allows.
 	Lanes uint8
 	// Port is the responder's listen.port.
 	Port uint16

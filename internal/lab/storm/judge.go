@@ -134,7 +134,7 @@ func (c census) casualties(before census, host string, born births) (found []str
 	}
 	for _, is := range c[host].Peers {
 		for _, move := range is.Moves {
-			failed := move.Reason == lanes.ReasonDead || move.Reason == lanes.ReasonDeaf
+			failed := move.Reason == lanes.ReasonDead
 			if born.live(c[host], is) && failed && move.Time.After(before[host].Host.Time) {
 				found = append(found, fmt.Sprintf("%s moved lane %d to %s from %s to %s: %s", host, move.Lane, is.Name, move.From, move.To, move.Reason))
 			}

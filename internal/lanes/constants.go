@@ -1,0 +1,59 @@
+package lanes
+
+import "time"
+
+// Opening and closing lanes.
+const (
+	// idleClose is how long lanes stay open after the last heavy flow.
+	idleClose = 30 * time.Second
+	// spareClose is how long a replaced tunnel keeps its lanes, for the packets and markers still on them.
+	spareClose = time.Second
+	// batchLanes is how many lanes one attempt opens, so that it fits a narrow path.
+	batchLanes = 8
+	// maxRetry bounds the wait before a message is sent again, and deafTries unanswered ones put the base's path in doubt.
+	maxRetry  = 5 * time.Second
+	deafTries = 3
+)
+
+// Bounds on what a link remembers.
+const (
+	maxKnownPaths = 512
+	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
+	maxLearnt     = 96
+	maxUnanswered = 1024
+	maxMoves      = 16
+)
+
+// Rates and loss.
+const (
+	// rateMemory is the time constant of a lane's rates and loss.
+	rateMemory = 100 * time.Millisecond
+	// fullLoss is the loss at which a lane is taken to be pushing against a limit.
+	fullLoss = 0.002
+	// Light flows are spread over the lanes once together they pass spreadRate, in bit/s, and until they fall to half of it.
+	spreadRate = 10e6
+	// farMargin is how much longer than the base's a path may be and still take light flows.
+	farMargin = 2 * time.Millisecond
+)
+
+const (
+	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
+	// markers will come, so the wait is long enough for a busy host.
+	cleanDrain = 200 * time.Millisecond
+	// giveUp is how long after the last data a search that finds nothing goes on.
+	giveUp = 5 * time.Second
+	// slowInterval spaces out what need not be prompt: summaries, punches and checks at full size.
+	slowInterval = time.Second
+	// probeEchoes is how many of the latest echoes ride on each probe of a search.
+	probeEchoes = 4
+)
+
+// Path MTU discovery.
+const (
+	// minMTU is the narrowest path that is looked for: IPv4's 576, less headers.
+	minMTU = 512
+	// mtuSteps sizes are tried at once, and then as many between the best two.
+	mtuSteps = 16
+	// raiseInterval is how often a narrow path is tried at full size again.
+	raiseInterval = 30 * time.Second
+)

@@ -1,0 +1,56 @@
+package lanes
+
+import (
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// echoes is the answers that a link owes to its peer's probes.
+type echoes struct {
+	// heard ends with those not yet answered. Up to wire.MaxEchoes before them are kept, to be repeated.
+	heard []wire.Echo
+	owed  int
+	due   mono.Time
+	// back is the path of an urgent probe among those owed, if there is one.
+	back   plane.Path
+	urgent bool
+	// asked says that some are a search's, whose sender is missing reports.
+	asked bool
+}
+
+func (e *echoes) add(probe *wire.Probe, from plane.Path, arrived, now mono.Time) {
+	if probe.ID == 0 || e.owed == maxUnanswered {
+		return
+	}
+	if e.owed == 0 {
+		e.due = now.Add(path.Granularity / 2) // so that one report answers a whole train
+	}
+	e.heard, e.owed = append(e.heard, wire.Echo{ID: probe.ID, Arrived: int64(arrived)}), e.owed+1
+	if probe.Urgent {
+		e.back, e.urgent = from, true
+	}
+}
+
+func (e *echoes) deadline() mono.Time {
+	if e.owed == 0 {
+		return mono.Never
+	}
+	return e.due
+}
+
+// latest returns up to n of the newest.
+func (e *echoes) latest(n int) []wire.Echo { return e.heard[max(0, len(e.heard)-n):] }
+
+// take returns what to send now. A peer that hears nothing is told again what it may have missed, and also by the way back.
+func (e *echoes) take() (answers []wire.Echo, back []plane.Path) {
+	answers = e.latest(e.owed)
+	if e.urgent {
+		answers, back = e.latest(max(e.owed, wire.MaxEchoes)), []plane.Path{e.back}
+	}
+	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes))}
+	return answers, back
+}

@@ -1,0 +1,71 @@
+package lanes
+
+import (
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// summary is the exchange in which each host tells the other how its own direction is doing, for status and metrics.
+type summary struct {
+	// told is when we last sent one, and repeats how many more should follow, as the last may be lost.
+	told     mono.Time
+	toldLost uint64
+	repeats  int
+	// closedLost is what lanes since closed had lost.
+	closedLost uint64
+
+	peer  wire.Summary
+	heard mono.Time
+}
+
+// lost returns how many of our datagrams have not reached the peer.
+func (k *link) lost() uint64 {
+	lost := k.summary.closedLost
+	for _, l := range k.lanes {
+		lost += l.lost
+	}
+	return lost
+}
+
+// summarise sends a Summary now and then, while there are heavy flows or new losses.
+func (k *link) summarise(now mono.Time) mono.Time {
+	s, lost := &k.summary, k.lost()
+	if lost != s.toldLost || k.demand.heavy {
+		k.host.stats.TxLost += lost - s.toldLost
+		s.toldLost, s.repeats = lost, 2
+	}
+	if s.repeats == 0 {
+		return mono.Never
+	}
+	if due := s.told.Add(slowInterval); now < due {
+		return due
+	}
+	s.told, s.repeats = now, s.repeats-1
+	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks()), Lost: lost}
+	for _, l := range k.lanes {
+		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
+			Full: l.full(), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
+		})
+	}
+	k.tell(&msg, now)
+	return now.Add(slowInterval)
+}
+
+func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
+	s := &k.summary
+	if msg.Lost < s.peer.Lost {
+		return
+	}
+	k.host.stats.RxLost += msg.Lost - s.peer.Lost
+	s.peer, s.heard = *msg, now
+}
+
+func (k *link) bottlenecks() int {
+	if k.scheduler == nil {
+		return 0
+	}
+	return k.scheduler.Bottlenecks(k.scheduled())
+}
+
+// fresh reports whether the peer's Summary still describes the present.
+func (s *summary) fresh(now mono.Time) bool { return now.Sub(s.heard) < giveUp }

@@ -1,0 +1,48 @@
+package schedule
+
+import "time"
+
+// Probe trains.
+const (
+	// A train covers pathsPerFlow candidates for each flow, which misses one of as many equal paths 3 times in 1,000.
+	pathsPerFlow = 8
+	minPaths     = 16
+	// MaxPaths bounds the candidates, and so a train.
+	MaxPaths = 128
+	// Each train waits for another 1/trainGrowth of the bytes, and of the time, since the last change.
+	// So slow start meets a few in each round trip, however long that is.
+	trainGrowth = 4
+	maxTrainGap = 100 * time.Millisecond
+	// maxTrains are remembered while their echoes come in.
+	maxTrains = 32
+)
+
+// The evidence that two paths share a queue.
+const (
+	// Being delayed together scores 1. Arriving out of order, or further apart, scores these.
+	overtakenScore = -3
+	lateScore      = -1
+	// sharedScore is certainty. Scores stay within minScore and maxScore, so that a change of route soon shows.
+	sharedScore = 3
+	minScore    = -6
+	maxScore    = 8
+)
+
+// Moves.
+const (
+	// A move must multiply a flow's worth by price, and by 1 more for each priceRTT of round trip, up to maxPrice:
+	// the longer the path, the longer TCP takes to mend a bad one.
+	price    = 1.3
+	priceRTT = 100 * time.Millisecond
+	maxPrice = 2.5
+	// A path's capacity is measured once its lanes have been unchanged for settleRTTs, and at least minSettle.
+	settleRTTs = 12
+	minSettle  = 200 * time.Millisecond
+	// capacityMemory is how long that measure is believed.
+	capacityMemory = 30 * time.Second
+	// A lane may move moveBurst times, and then once every moveGap.
+	moveBurst = 4
+	moveGap   = 12 * time.Second
+	// distanceWeight is the power of the round trip by which a path's worth falls, all else equal.
+	distanceWeight = 0.125
+)

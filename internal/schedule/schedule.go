@@ -1,0 +1,315 @@
+// Package schedule chooses the paths of a tunnel's lanes.
+//
+// Nothing tells a host which of the network's paths a port pair takes, so trains of probes find out
+// which candidates wait in one queue: shared-bottleneck detection, as in RFC 8382, but from the
+// order of arrivals. One figure then ranks every path, its worth to one more flow. It places new flows,
+// moves lanes, and calls for more of them.
+//
+// A Scheduler is given measurements and the time, and returns what to do.
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// Lane is what a Scheduler needs to know of a lane that has a path.
+type Lane struct {
+	Path *path.Path
+	// Flows counts its transfers, the slow ones as fractions.
+	Flows float64
+	// Goodput is in bit/s. Full says that the path limits it, by a queue or by loss.
+	Goodput float64
+	Full    bool
+}
+
+// Plan is what to do. Lanes are named by their place in the list that was given.
+type Plan struct {
+	Moves []Move
+	// Validate is paths that a lane may soon want, which first need a full-size probe.
+	Validate []*path.Path
+	// Grow says that more lanes would fill more paths.
+	Grow bool
+}
+
+// Move puts a lane on another path.
+type Move struct {
+	Lane   int
+	To     *path.Path
+	Reason Reason
+}
+
+// Reason is why a lane moves, in words for the operator.
+type Reason string
+
+// The reasons.
+const (
+	Shared  Reason = "shared a bottleneck"
+	Slow    Reason = "trying another path"
+	Quicker Reason = "found a quicker path"
+)
+
+// Scheduler serves one direction of one tunnel. Its zero value has no candidates.
+type Scheduler struct {
+	candidates []*candidate
+	byPath     map[*path.Path]*candidate
+	trains     []train
+	order      []*path.Path // of the last train, if the next is to reverse it
+	rtt        time.Duration
+
+	changed, trained                mono.Time
+	sent, sentAtChange, sentAtTrain uint64
+
+	// moved and baseMoved are the times up to which moves have been paid for.
+	moved, baseMoved mono.Time
+	// filled says that every spare candidate shares a lane's queue, so that trains need only watch for a change of route.
+	filled bool
+	// grewAt is the total goodput when lanes were last added.
+	grewAt float64
+}
+
+// load is what lanes put on a candidate's bottleneck.
+type load struct{ flows, goodput float64 }
+
+// model is the paths as they are believed to be at one time.
+type model struct {
+	lanes []Lane
+	on    []*candidate // by lane
+	loads []load       // by slot
+	// prior is the capacity of a path that has not been measured: that of the best lane.
+	prior float64
+	// nearest is the least base delay, and calmest the least queue.
+	nearest, calmest, rtt time.Duration
+	now                   mono.Time
+}
+
+func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
+	for _, l := range lanes {
+		s.Add(l.Path)
+	}
+	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, nearest: math.MaxInt64, calmest: math.MaxInt64, rtt: path.MaxQueue, now: now}
+	for _, l := range lanes {
+		m.on, m.prior = append(m.on, s.byPath[l.Path]), max(m.prior, l.Goodput)
+		s.charge(m, l, 1)
+	}
+	for _, c := range s.candidates {
+		if c.Delay.Known {
+			m.nearest, m.calmest, m.rtt = min(m.nearest, c.Delay.Base()), min(m.calmest, c.queue()), min(m.rtt, c.RTT.Min)
+		}
+	}
+	m.rtt = max(m.rtt, path.Granularity)
+	s.rtt = m.rtt
+	return m
+}
+
+func (s *Scheduler) charge(m *model, l Lane, sign float64) {
+	if l.Flows == 0 {
+		return
+	}
+	on := s.byPath[l.Path]
+	for _, c := range s.candidates {
+		share := sign * c.shares(on)
+		m.loads[c.slot].flows += share * l.Flows
+		m.loads[c.slot].goodput += share * l.Goodput
+	}
+}
+
+func (m *model) free(c *candidate) bool { return m.loads[c.slot].flows <= 1.0/sharedScore }
+
+// queue leaves out one that has just drained.
+func (c *candidate) queue() time.Duration { return min(c.Delay.Queue(), c.Delay.Latest-c.Delay.Base()) }
+
+// worth returns the rate that a path adds for some flows that join others on it, in the sense of proportional
+// fairness (Kelly, 1997): all of its capacity if they are alone, and a quarter if they halve as many others.
+func (m *model) worth(c *candidate, flows, others float64) float64 {
+	on, capacity := m.loads[c.slot], m.prior
+	if m.now.Sub(c.measured) < capacityMemory {
+		capacity = c.capacity
+	} else if c.Delay.Known {
+		// A queue that our own lanes do not explain is other hosts' flows.
+		queue := float64(c.queue() - m.calmest)
+		others += max(0, 1-on.flows) * queue / (queue + float64(m.rtt))
+		capacity *= math.Pow(float64(m.rtt)/float64(m.rtt+c.Delay.Base()-m.nearest), distanceWeight)
+	}
+	n := max(0, others) / flows
+	return max(capacity, on.goodput) * math.Pow(n/(n+1), n) / (n + 1)
+}
+
+// Penalties returns how much worse than the best each lane is for a new flow, from 0 to 1. It leaves out
+// the lane's own flows, which whoever places the flow knows better.
+func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
+	m, penalties, best := s.model(lanes, now), make([]float64, len(lanes)), 1.0
+	for i, c := range m.on {
+		penalties[i] = m.worth(c, 1, m.loads[c.slot].flows-lanes[i].Flows)
+		best = max(best, penalties[i])
+	}
+	for i, worth := range penalties {
+		penalties[i] = 1 - worth/best
+	}
+	return penalties
+}
+
+// Rebalance plans the moves that are worth their price. The first lane is the base, which carries light flows.
+// Validations from before a time are stale.
+func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
+	m := s.model(slices.Clone(lanes), now)
+	settled := now.Sub(s.changed) > max(minSettle, settleRTTs*m.rtt)
+	if settled {
+		s.measure(m)
+	}
+	var spare, ready []*candidate
+	for _, c := range s.candidates {
+		if c.InUse || !c.Sound(now) || !c.Delay.Known {
+			continue
+		}
+		if spare = append(spare, c); c.Validated > stale {
+			ready = append(ready, c)
+		}
+	}
+	loaded := 0
+	for _, l := range lanes {
+		if l.Flows > 0 {
+			loaded++
+		}
+	}
+	for range loaded {
+		move, ok := s.bestMove(m, ready, loaded)
+		if !ok {
+			break
+		}
+		plan.Moves = append(plan.Moves, move)
+		s.apply(m, move)
+		taken := func(c *candidate) bool { return c.Path == move.To }
+		ready, spare = slices.DeleteFunc(ready, taken), slices.DeleteFunc(spare, taken)
+	}
+
+	worths := make([]float64, len(s.candidates))
+	for _, c := range spare {
+		worths[c.slot] = m.worth(c, 1, m.loads[c.slot].flows)
+	}
+	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
+	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
+	s.filled = len(spare) > 0 && !slices.ContainsFunc(spare, m.free)
+	plan.Grow = len(spare) > 0 && s.grow(m, spare[0], settled)
+	if c := s.quickest(m.on[0], spare, now); c != nil && c.Validated > stale {
+		s.baseMoved = pay(s.baseMoved, moveGap, now)
+		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
+	} else if c != nil {
+		wanted = append(wanted, c)
+	}
+	for _, c := range wanted {
+		if c.Validated <= stale {
+			plan.Validate = append(plan.Validate, c.Path)
+		}
+	}
+	return plan
+}
+
+// measure takes what full lanes carry for the capacity of every candidate in their queues.
+func (s *Scheduler) measure(m *model) {
+	for i, l := range m.lanes {
+		for _, c := range s.candidates {
+			if l.Flows > 0 && l.Full && c.shares(m.on[i]) == 1 {
+				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
+			}
+		}
+	}
+}
+
+func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Move, ok bool) {
+	gain := min(price+float64(m.rtt)/float64(priceRTT), maxPrice)
+	for i, l := range m.lanes {
+		from := m.on[i]
+		others, why, credit := m.loads[from.slot].flows-l.Flows, Slow, time.Duration(0)
+		if others > l.Flows/sharedScore {
+			// Trials must not use up the moves that sharing calls for.
+			why, credit = Shared, moveBurst*moveGap
+		} else if m.now.Sub(from.measured) > maxTrainGap {
+			continue
+		}
+		// A move by choice off a path that may have died would wait for markers that never come.
+		if i == 0 || l.Flows == 0 || s.moved > m.now.Add(credit) || from.Unsure(m.now) {
+			continue
+		}
+		staying := m.worth(from, l.Flows, others)
+		for _, c := range ready {
+			share := c.shares(from)
+			if g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying; g > gain && share < 1.0/sharedScore {
+				best, gain, ok = Move{i, c.Path, why}, g, true
+			}
+		}
+	}
+	if ok {
+		s.moved = pay(s.moved, moveGap/time.Duration(loaded), m.now)
+	}
+	return best, ok
+}
+
+// pay is a token bucket, kept as the time up to which it is empty.
+func pay(empty mono.Time, cost time.Duration, now mono.Time) mono.Time {
+	return max(empty, now.Add(-moveBurst*moveGap)).Add(cost)
+}
+
+// apply changes the model as a move will. What the other lanes carry may change with it, so they are measured again.
+func (s *Scheduler) apply(m *model, move Move) {
+	l := &m.lanes[move.Lane]
+	s.charge(m, *l, -1)
+	for _, c := range s.candidates {
+		if !m.free(c) {
+			c.measured = 0
+		}
+	}
+	l.Path, m.on[move.Lane] = move.To, s.byPath[move.To]
+	s.charge(m, *l, 1)
+	s.Changed(m.now)
+}
+
+// grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is
+// another, the last lanes to be added must have gained.
+func (s *Scheduler) grow(m *model, best *candidate, settled bool) bool {
+	crowded, full, apart, total := false, true, true, 0.0
+	for i, l := range m.lanes[1:] {
+		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
+		apart = apart && l.Flows > 0 && best.scores[m.on[i+1].slot] < 0 && m.on[i+1].queue() > best.queue()+2*path.Resolution
+	}
+	if !crowded || !m.free(best) || !apart && !(settled && full && total > price*s.grewAt) {
+		return false
+	}
+	s.grewAt = total
+	return true
+}
+
+// quickest returns a path for the base that has less delay by more than the noise, if there is one.
+func (s *Scheduler) quickest(base *candidate, spare []*candidate, now mono.Time) *candidate {
+	if len(spare) == 0 || s.baseMoved > now || !base.Delay.Known || base.Unsure(now) {
+		return nil
+	}
+	worst := func(c *candidate) time.Duration { return c.Delay.Smoothed + 2*c.Delay.Variation }
+	c := slices.MinFunc(spare, func(a, b *candidate) int { return cmp.Compare(worst(a), worst(b)) })
+	if worst(c)+path.Granularity/2 > base.Delay.Smoothed || c.shares(base) == 1 {
+		return nil
+	}
+	return c
+}
+
+// Bottlenecks returns how many separate queues the lanes that are full wait in.
+func (s *Scheduler) Bottlenecks(lanes []Lane) int {
+	var seen []*candidate
+	for _, l := range lanes {
+		c := s.byPath[l.Path]
+		if c != nil && l.Full && l.Flows > 0 && !slices.ContainsFunc(seen, func(o *candidate) bool { return c.shares(o) == 1 }) {
+			seen = append(seen, c)
+		}
+	}
+	return len(seen)
+}
+
+// Shares reports whether two paths are known to wait in one queue.
+func (s *Scheduler) Shares(a, b *path.Path) bool {
+	return s.Has(a) && s.Has(b) && s.byPath[a].shares(s.byPath[b]) == 1
+}

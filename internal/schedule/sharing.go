@@ -1,0 +1,172 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// candidate is a path that trains probe.
+type candidate struct {
+	*path.Path
+	slot int
+	// scores is the evidence that it shares a queue with the candidate in each other slot.
+	scores [MaxPaths]int8
+
+	// capacity is the goodput that lanes got from it when it was last seen full, in bit/s.
+	capacity float64
+	measured mono.Time
+}
+
+// shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
+func (c *candidate) shares(other *candidate) float64 {
+	if c == other {
+		return 1
+	}
+	score := float64(c.scores[other.slot])
+	// The second term only breaks ties, in favour of paths that are proved to be apart.
+	return min(1, max(score/sharedScore, (score-minScore)/2000))
+}
+
+// train is the arrivals of probes that left back to back.
+type train struct {
+	sent     mono.Time
+	arrivals []arrival
+}
+
+type arrival struct {
+	*candidate
+	id            uint32
+	left, arrived mono.Time
+	queued        time.Duration
+}
+
+// Wanted returns how many more candidates would be of use to so many flows.
+func (s *Scheduler) Wanted(flows int) int { return trainLength(flows) - len(s.candidates) }
+
+func trainLength(flows int) int { return min(max(pathsPerFlow*flows, minPaths), MaxPaths) }
+
+// Has reports whether p is a candidate.
+func (s *Scheduler) Has(p *path.Path) bool { return s.byPath[p] != nil }
+
+// Add makes p a candidate. If there is no room it takes the place of one that is not in use.
+func (s *Scheduler) Add(p *path.Path) {
+	if s.Has(p) {
+		return
+	}
+	c := &candidate{Path: p, slot: len(s.candidates)}
+	if s.byPath == nil {
+		s.byPath = map[*path.Path]*candidate{}
+	}
+	if c.slot == MaxPaths {
+		s.remove(s.candidates[slices.IndexFunc(s.candidates, func(c *candidate) bool { return !c.InUse })])
+		c.slot--
+	}
+	s.candidates, s.byPath[p] = append(s.candidates, c), c
+}
+
+// Prune removes the candidates that are not in use and meet a condition.
+func (s *Scheduler) Prune(unwanted func(*path.Path) bool) {
+	for _, c := range slices.Backward(s.candidates) {
+		if !c.InUse && unwanted(c.Path) {
+			s.remove(c)
+		}
+	}
+}
+
+// remove gives c's slot to the last candidate.
+func (s *Scheduler) remove(c *candidate) {
+	last := s.candidates[len(s.candidates)-1]
+	for _, other := range s.candidates {
+		other.scores[c.slot], other.scores[last.slot] = other.scores[last.slot], 0
+	}
+	s.candidates[c.slot], last.slot = last, c.slot
+	s.candidates, s.trains, s.order = s.candidates[:len(s.candidates)-1], nil, nil
+	delete(s.byPath, c.Path)
+}
+
+// Changed says that a flow has begun or moved, so that trains should come thick again.
+func (s *Scheduler) Changed(now mono.Time) { s.changed, s.sentAtChange = now, s.sent }
+
+// TrainDue reports whether to send a train now. It is given the bytes of data sent so far,
+// because a train shows most when it follows a burst of those.
+func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
+	s.sent = sent
+	cost := float64(trainLength(flows) * path.ProbeOverhead)
+	spacing := 2 * cost / path.ProbeShare
+	if !s.filled {
+		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*cost))
+	}
+	if now < s.NextTrain() || float64(sent-s.sentAtTrain) < spacing {
+		return false
+	}
+	s.trained, s.sentAtTrain = now, sent
+	return true
+}
+
+// Train returns the paths to probe, in order.
+func (s *Scheduler) Train(flows int, random *rand.Rand) []*path.Path {
+	// Of two paths, only the one that is probed later can be seen to overtake. So each order is followed by its reverse.
+	if order := s.order; order != nil {
+		s.order = nil
+		slices.Reverse(order)
+		return order
+	}
+	for _, c := range s.candidates {
+		if c.InUse || c.slot < trainLength(flows) {
+			s.order = append(s.order, c.Path)
+		}
+	}
+	random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
+	return s.order
+}
+
+// NextTrain returns the earliest time for another train.
+func (s *Scheduler) NextTrain() mono.Time {
+	age := s.trained.Sub(s.changed) - settleRTTs*s.rtt
+	return s.trained.Add(min(max(age/trainGrowth, path.Granularity), maxTrainGap))
+}
+
+// Arrived takes the time at which a probe reached the peer, on its clock. Probes of one train share Sent, and their IDs rise.
+func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
+	c := s.byPath[probe.Path]
+	if c == nil {
+		return
+	}
+	i := slices.IndexFunc(s.trains, func(t train) bool { return t.sent == probe.Sent })
+	if i < 0 {
+		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
+		i = len(s.trains) - 1
+	}
+	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, c.Delay.Latest - c.Delay.Base()}
+	for _, b := range t.arrivals {
+		if b.candidate == c || len(t.arrivals) > MaxPaths {
+			continue
+		}
+		score := min(max(c.scores[b.slot]+compare(a, b), minScore), maxScore)
+		c.scores[b.slot], b.scores[c.slot] = score, score
+	}
+	t.arrivals = append(t.arrivals, a)
+}
+
+// compare scores two probes of one train. A queue is first in, first out, whatever its jitter, so a probe
+// that overtakes another has taken another path. Two that were held up, and came out no further apart than
+// they went in, have probably taken the same.
+func compare(a, b arrival) int8 {
+	if int32(a.id-b.id) > 0 {
+		a, b = b, a
+	}
+	queued, gap := min(a.queued, b.queued), b.arrived.Sub(a.arrived)
+	switch {
+	case gap < -path.Resolution:
+		return overtakenScore
+	case gap > b.left.Sub(a.left)+path.Resolution: // which a burst of data between them can also cause
+		return lateScore
+	case queued > 2*path.Resolution:
+		return 1
+	}
+	return 0
+}
