@@ -138,7 +138,15 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	running, finish := context.WithCancel(running)
 	defer finish()
 	defer context.AfterFunc(running, func() { halt(nil) })()
-	group.Go(func() error { defer finish(); p.control.run(ctx, p.mesh); return nil })
+	group.Go(func() error {
+		defer finish()
+		if p.heir != nil {
+			p.heir.Resume(mono.Now())
+			p.heir = nil
+		}
+		p.control.run(ctx, p.mesh)
+		return nil
+	})
 	p.start(running, group, current.cfg.Routines)
 
 	upgrades := make(upgradeRequests)

@@ -15,7 +15,6 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/handover"
-	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/upgrade"
@@ -24,8 +23,12 @@ import (
 // HandoverFlag is the hidden flag that sets Options.Handover.
 const HandoverFlag = "handover"
 
-// probation is how long a successor moves packets before it lets the old process go.
-const probation = 200 * time.Millisecond
+const (
+	// probation is how long a successor moves packets before it lets the old process go.
+	probation = 200 * time.Millisecond
+	// batchAge covers the time from a thread's reading of the clock to its last packet under that reading.
+	batchAge = time.Second
+)
 
 var errHandingOver = errors.New("handing over")
 
@@ -52,6 +55,7 @@ func (u upgradeRequests) request(ctx context.Context) (*api.Upgrade, error) {
 type succession struct {
 	*upgrade.Successor
 	current *inForce
+	began   mono.Time
 	answer  chan<- upgraded
 }
 
@@ -102,8 +106,9 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	if err == nil {
 		err = p.control.call(ctx, func(mono.Time) { setup.Certs = p.mesh.Certs() })
 	}
-	next := &succession{current: current, answer: answer}
+	next := &succession{current: current, began: mono.Now(), answer: answer}
 	if err == nil {
+		setup.Conntrack = p.firewall.Save(0, next.began)
 		d.log.Info("Upgrading", "program", program)
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
 	}
@@ -126,7 +131,7 @@ func (d *process) carryOn(answer chan<- upgraded, why error) {
 // handOver gives the state of parts that have stopped to the successor. If that fails, it returns new parts to carry on with.
 func (d *process) handOver(ctx context.Context, stopped *parts, next *succession) (*parts, error) {
 	state := stopped.mesh.Save(mono.Now())
-	state.Conntrack = stopped.firewall.Save(mono.Now())
+	state.Conntrack = stopped.firewall.Save(next.began.Add(-batchAge), mono.Now())
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
@@ -134,18 +139,17 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 		if err != nil {
 			return nil, err
 		}
-		heir := p.mesh.Expect(nil)
-		if err := p.inherit(heir, state); err != nil {
+		state.Conntrack = stopped.firewall.Save(0, mono.Now())
+		p.heir, d.edge.stale = p.mesh.Expect(nil), true
+		if err := p.inherit(state); err != nil {
 			return nil, err
 		}
-		heir.Resume(mono.Now())
-		d.edge.stale = true
 		return p, nil
 	}
 	d.socket.shared, d.edge.shared = true, true
 	d.notify(fmt.Sprintf("MAINPID=%d", next.Process.Pid))
 	next.answer <- upgraded{reply: &api.Upgrade{PID: next.Process.Pid, Version: next.Release, Peers: peers}}
-	d.log.Info("Handed over", "pid", next.Process.Pid, "version", next.Release)
+	d.log.Info("Handed over", "pid", next.Process.Pid, "version", next.Release, "peers", peers)
 	// Signals that came meanwhile were meant for the daemon, whichever process that is.
 	if len(d.hangups) > 0 {
 		_ = next.Process.Signal(syscall.SIGHUP)
@@ -158,16 +162,20 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 
 // takeOver fills new parts with the old process's state. It returns what to call once they have started.
 func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce) (began func(context.Context), err error) {
-	heir := p.mesh.Expect(old.Certs)
+	p.heir = p.mesh.Expect(old.Certs)
+	p.firewall.Inherit(old.Conntrack, mono.Now())
+	old.Setup = handover.Setup{} // which frees it
 	paused := mono.Now()
-	if err := old.TakeOver(d.Version, func(state *handover.State) error { return p.inherit(heir, state) }); err != nil {
+	if err := old.TakeOver(d.Version, p.inherit); err != nil {
 		return nil, err
 	}
-	peers := heir.Resume(mono.Now())
 	return func(running context.Context) {
-		d.log.Info("Took over", "peers", peers, "pause", mono.Now().Sub(paused).Round(100*time.Microsecond))
+		d.log.Info("Took over", "pause", mono.Now().Sub(paused).Round(100*time.Microsecond))
 		select {
 		case <-time.After(probation):
+			if p.control.call(running, func(mono.Time) {}) != nil { // the control plane works too
+				return
+			}
 			d.socket.shared, d.edge.shared = false, false
 			d.announce(current)
 			old.Carrying()
@@ -176,9 +184,9 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	}, nil
 }
 
-func (p *parts) inherit(heir *mesh.Heir, state *handover.State) error {
+func (p *parts) inherit(state *handover.State) error {
 	p.firewall.Inherit(state.Conntrack, mono.Now())
-	return heir.Inherit(state, mono.Now())
+	return p.heir.Inherit(state, mono.Now())
 }
 
 // descriptors lists what a successor takes of the edge.

@@ -5,18 +5,19 @@ import (
 	"laneway/internal/mono"
 )
 
-// Save lists the live flows, for the process that replaces this one.
-func (f *Firewall) Save(now mono.Time) []handover.Conn {
-	saved := make([]handover.Conn, 0, f.Stats().Conntrack)
+// Save lists the live flows, for the process that replaces this one. It leaves
+// out those that have not been opened, answered or renewed since a time, which may be 0.
+func (f *Firewall) Save(since, now mono.Time) (saved []handover.Conn) {
+	p := f.policy.Load()
 	for i := range f.flows.shards {
 		shard := &f.flows.shards[i]
 		shard.Lock()
 		t := f.flows.tables[i].Load()
 		for slot := 0; t != nil && slot < len(t.entries); slot++ {
-			if s := t.entries[slot].state(); t.used(slot) && s.expires > now {
-				saved = append(saved, handover.Conn{
-					Key: t.entries[slot].loadKey(), Outbound: s.opener == Outbound, Answered: s.answered, Left: s.expires.Sub(now),
-				})
+			k, s := t.entries[slot].loadKey(), t.entries[slot].state()
+			written := s.expires.Add(-p.timeout(k.proto())) // or a little earlier
+			if t.used(slot) && s.expires > now && (since == 0 || written >= since) {
+				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Left: s.expires.Sub(now)})
 			}
 		}
 		shard.Unlock()
@@ -36,3 +37,5 @@ func (f *Firewall) Inherit(saved []handover.Conn, now mono.Time) {
 		shard.Unlock()
 	}
 }
+
+func (k *key) proto() uint8 { return uint8(k[4] >> 48) }

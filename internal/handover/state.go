@@ -19,6 +19,8 @@ type Setup struct {
 	Descriptors Descriptors
 	// Certs are the peers', so that their signatures can be checked in advance.
 	Certs []Cert
+	// Conntrack is the firewall's flows. State then adds those that have changed.
+	Conntrack []Conn
 }
 
 // Descriptors gives the numbers of the inherited descriptors, in the successor.

@@ -171,7 +171,9 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 	if saved.Unconfirmed {
 		h.responder.inherit(t, now)
 	} else {
-		t.stage = live
+		if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
+			l.plane.SetPrimary(pt, now)
+		}
 	}
 	for _, r := range saved.Relays {
 		e := h.relays.add(t, r.Far, r.Middle, wire.Index(r.LocalIndex), now)
@@ -187,8 +189,8 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 	return nil
 }
 
-// Resume puts the tunnels to work, and returns how many peers they reach.
-func (h *Heir) Resume(now mono.Time) int {
+// Resume puts the tunnels under control. Their data need not wait for it.
+func (h *Heir) Resume(now mono.Time) {
 	renewal := now
 	for _, t := range h.tunnels {
 		if t.stage != live {
@@ -220,7 +222,6 @@ func (h *Heir) Resume(now mono.Time) int {
 			h.keeper.trusted(t.tunnel, now)
 		}
 	}
-	return len(h.table.peers)
 }
 
 // inherit goes on waiting for the first sealed packet of a tunnel that another process answered.

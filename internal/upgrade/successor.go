@@ -33,7 +33,7 @@ const (
 	// readyTimeout passes while the old process carries the traffic, and stepTimeout while nobody does.
 	readyTimeout = 20 * time.Second
 	stepTimeout  = time.Second
-	// perConn adds to stepTimeout for each flow that the firewall tracks.
+	// perConn adds to stepTimeout for each of the firewall's flows that is passed.
 	perConn = 5 * time.Microsecond
 )
 
@@ -86,13 +86,13 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 }
 
 // Transfer hands over the sessions, and waits until the successor carries the traffic. After an
-// error the successor is dead, and state has lost any sessions that it may have used.
+// error the successor is dead, and state is empty if it may have used them.
 func (s *Successor) Transfer(state *handover.State) error {
 	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
 	if _, err := s.ask(handover.Message{Step: handover.StepState, State: state}, limit); err != nil {
 		return err
 	}
-	*state = handover.State{Conntrack: state.Conntrack}
+	*state = handover.State{}
 	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {
 		return err
 	}
