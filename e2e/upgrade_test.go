@@ -13,6 +13,7 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
+	"laneway/internal/lab/traffic"
 	"laneway/internal/wire"
 )
 
@@ -258,4 +259,21 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 			nonces()
 		})
 	}
+}
+
+func TestUpgradeKeepsGatewaysFromTheSystemsRoutes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	gateway, behind := s.addGateway("gateway", ours, lab.DaemonOptions{})
+	a := s.add("a", ours, configured(lab.Settings{"tun.use_system_route_table": true}))
+	a.run(fmt.Sprint("ip route add ", gateway.Host.LAN(), " via ", gateway.Host.Overlay))
+	if !answers(t, a.v4(), behind.Addr, patience) {
+		t.Fatal("no answer from behind the gateway")
+	}
+	running := startLoad(t, a.v4(), behind.At(behind.Addr), traffic.BulkOptions{}, traffic.UDPOptions{Rate: 5000, Flows: 1})
+	time.Sleep(100 * time.Millisecond)
+	a.upgrade()
+	gateway.upgrade()
+	running.finish().onceInOrder().losesAtMost(0)
 }

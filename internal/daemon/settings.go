@@ -57,6 +57,7 @@ func newSettings(path string, p *parts, current *inForce) *settings {
 func (s *settings) begin(ctx context.Context) {
 	e, c := s.parts.edge, s.current.Load()
 	e.logFallbacks(s.parts.log.Logger, c.cfg)
+	_ = s.parts.control.call(ctx, func(mono.Time) {}) // so that DNS knows any inherited peers before it answers
 	refused := e.refused
 	if e.stale {
 		refused = e.reconfigure(c.cfg, c.id)

@@ -17,6 +17,7 @@ import (
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
+	"laneway/internal/route"
 	"laneway/internal/upgrade"
 )
 
@@ -165,6 +166,7 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	p.heir = p.mesh.Expect(old.Certs)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
 	old.Setup = handover.Setup{} // which frees it
+	p.readSystemRoutes(current)
 	paused := mono.Now()
 	if err := old.TakeOver(d.Version, p.inherit); err != nil {
 		return nil, err
@@ -182,6 +184,19 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 		case <-running.Done():
 		}
 	}, nil
+}
+
+// readSystemRoutes spares inherited flows the wait for the watcher's first look. That reports any error.
+func (p *parts) readSystemRoutes(c *inForce) {
+	if !c.cfg.Tun.UseSystemRouteTable || p.edge.device == nil {
+		return
+	}
+	once, stop := context.WithCancel(context.Background())
+	defer stop()
+	_ = p.edge.device.WatchRoutes(once, 0, func(routes []config.UnsafeRoute) {
+		p.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, routes))
+		stop()
+	})
 }
 
 func (p *parts) inherit(state *handover.State) error {
