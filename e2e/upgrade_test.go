@@ -15,6 +15,7 @@ import (
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/wire"
+	"laneway/internal/wire/wiretest"
 )
 
 // hiccup bounds the silence around an upgrade, on a machine that other tests share. A new handshake after a restart may take as long, so tests also count those.
@@ -65,12 +66,7 @@ func (n node) watchNonces() func() {
 			if err != nil || !d.Outgoing || h.Type == wire.TypeHandshake || h.Type == wire.TypeRecvError {
 				continue
 			}
-			use := wire.Header{Index: h.Index, Counter: h.Counter} // Nebula's types share a key
-			if h.Type == wire.TypeLaneData {
-				use.Type, use.Reserved = h.Type, h.Reserved
-			} else if h.Type == wire.TypeLaneControl {
-				use.Type = h.Type
-			}
+			use := wiretest.Nonce(h)
 			if before, ok := seen[use]; ok && !bytes.Equal(before, d.Payload) {
 				n.t.Fatalf("%s used a nonce twice: %+v", n.Host.Name, h)
 			}
@@ -112,11 +108,12 @@ func TestUpgradeUnderLoad(t *testing.T) {
 		}
 		if version == ours {
 			a.awaitLanes(b)
-		} else if handshakes := a.counter("handshakes_completed") + a.counter("handshakes_answered"); handshakes > 0 {
-			t.Errorf("Nebula's tunnel did not last: %d handshakes", handshakes)
+		}
+		if handshakes := a.counter("handshakes_completed") + a.counter("handshakes_answered"); handshakes > 0 {
+			t.Errorf("the tunnel did not last: %d handshakes", handshakes)
 		}
 		for _, load := range running.finish() {
-			load.onceInOrder().losesAtMost(0.02).stallsAtMost(hiccup)
+			load.onceInOrder().losesAtMost(0.01).stallsAtMost(hiccup)
 		}
 		nonces()
 		if after := device(); after != before {
@@ -172,9 +169,8 @@ func TestUpgradeOfARelayALighthouseAndARelayedHost(t *testing.T) {
 			n.upgrade()
 		}
 		late.reach(b, failoverLimit) // needs the lighthouse to know b's relay before b's next update
-		time.Sleep(7 * time.Second)  // until the inherited tunnels have gone
 		for _, load := range running.finish() {
-			load.onceInOrder().losesAtMost(0.02).stallsAtMost(hiccup)
+			load.onceInOrder().losesAtMost(0.01).stallsAtMost(hiccup)
 		}
 	})
 }

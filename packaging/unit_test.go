@@ -62,7 +62,7 @@ func TestPackageUpgrade(t *testing.T) {
 		env         []string
 		calls, says string
 	}{
-		"not running":      {[]string{"PID=0"}, "", ""},
+		"not running":               {[]string{"PID=0"}, "", ""},
 		"a handover":                {[]string{running, "UPGRADE=0"}, "upgrade\n", ""},
 		"a binary that fails":       {[]string{running, "UPGRADE=1", "TEST=0"}, "upgrade\n", "still running"},
 		"a restart":                 {[]string{running, "UPGRADE=4", "TEST=0"}, "upgrade\ntest\nrestart\n", ""},

@@ -1,6 +1,6 @@
 // Package handover is the format in which a daemon passes its work to the binary
-// that replaces it. It holds only what the protocol fixes: keys, counters, indexes
-// and stamps. Whatever a host can measure or negotiate again is left out.
+// that replaces it. It holds what the protocol fixes: keys, counters, indexes and
+// stamps. Of what a host has measured, it holds only the paths in use and their round trips.
 //
 // Every later release must read it. Fields go by name, so one may be added, and is
 // zero from an older release, but none may be renamed or change its meaning.
@@ -135,18 +135,29 @@ type Session struct {
 	Control   Counters
 	Epoch     Epoch
 	PeerEpoch uint64
-	MTU       int
-	// NextLeg is the first unused leg of lane 0, which was last sent on LegPath.
-	NextLeg int
-	LegPath Path
-	// Lanes only receive. Lane 0 comes first.
+	// Lanes are by number, from lane 0.
 	Lanes []Lane
+	// Agreement is set once the peer is known to run Laneway.
+	Agreement *Agreement
+}
+
+// Agreement is what two hosts have told each other about a tunnel's lanes.
+type Agreement struct {
+	// Own and Peer are the latest Hellos, and Reply a responder's last lane handshake, all as on the wire.
+	Own, Peer, Reply []byte
+	// Acked is the last of our serials that the peer has heard, and WantedSince the first of those that, unbroken, want lanes.
+	Acked, WantedSince      uint32
+	Attempt, Opened, Closed uint32
+	// MTU is the longest packet that the paths carry, or 0 for any.
+	MTU int
 }
 
 // Counters are the first that one key has not yet sealed, and the first that the other may accept.
 type Counters struct {
 	Send uint64
-	Recv Window
+	// Bytes is how much the sending key has sealed.
+	Bytes uint64
+	Recv  Window
 }
 
 // Window stands for a replay window that refuses all below Next. Accepted is the count for reports.
@@ -155,13 +166,24 @@ type Window struct {
 	Accepted uint32
 }
 
-// Lane is the receiving half of a lane.
+// Lane is a lane's secrets, and how far each direction has got.
 type Lane struct {
-	Number     int
-	LocalIndex uint32
-	Recv       [32]byte
-	// Legs below FirstLeg have ended, unless they are listed.
+	LocalIndex, RemoteIndex uint32
+	Send, Recv              [32]byte
+	Attempt                 uint32
+
+	// NextLeg is our first unused leg. If Steered, the one before it was in use, on Path.
+	NextLeg int
+	Steered bool
+	Path    Path
+	RTT     time.Duration
+	// Sent counts the datagrams of all our legs. Reached and Count are from the peer's last report of them.
+	Sent           uint64
+	Reached, Count uint32
+
+	// The peer's legs below FirstLeg have ended, unless they are listed. Ended counts their datagrams.
 	FirstLeg int
+	Ended    uint32
 	Legs     []Leg
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -15,9 +14,6 @@ import (
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
-
-// renewalGap spaces the handshakes that replace inherited tunnels to idle Laneway peers.
-const renewalGap = 2 * time.Millisecond
 
 // Certs lists the certificates that Save would hand over now.
 func (m *Mesh) Certs() []handover.Cert {
@@ -66,6 +62,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.rtt.expected(now),
 		Session: saver.Session(t.Tunnel), RelaySalt: t.relays.salt, RelayLapsed: slices.Contains(m.relays.lapsed, t),
 	}
+	m.lanes.Save(t.Tunnel, &saved.Session)
 	// The event that confirms a tunnel may still have been waiting its turn.
 	saved.Session.Confirmed = saved.Session.Confirmed && !saved.Unconfirmed
 	for _, far := range sortedAddrs(t.relays.byFar) {
@@ -123,7 +120,7 @@ func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
 		p, before := &state.Peers[i], len(h.tunnels)
 		for j := range p.Tunnels {
 			if err := h.install(&p.Tunnels[j], p, now); err != nil {
-				return err
+				return fmt.Errorf("inherit the tunnel with index %d: %w", p.Tunnels[j].Session.LocalIndex, err)
 			}
 		}
 		if len(h.tunnels) > before {
@@ -150,17 +147,14 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 	if errors.Is(err, plane.ErrNoWay) {
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("the tunnel to %s: %w", peer.Addrs[0], err)
+		return err
 	}
-	// The keeper replaces a tunnel whose own certificate is not the present one. Lanes are agreed
-	// once for each tunnel, so one to a Laneway peer must be replaced too, and is marked likewise.
+	// The keeper replaces the tunnel if the certificate that it was made with is not the present one.
 	own := *l.id.Initiating()
 	if held := l.id.Credential(cert.Version(saved.OwnVersion)); held != nil {
 		own = *held
 	}
-	if own.Fingerprint = saved.OwnFingerprint; saved.Session.Laneway {
-		own.Fingerprint = ""
-	}
+	own.Fingerprint = saved.OwnFingerprint
 	t := &tunnel{Tunnel: pt, cert: peer, own: &own, created: now.Add(-saved.Age)}
 	t.rtt.set(saved.RTT, now)
 	if t.relays.salt = saved.RelaySalt; saved.RelayLapsed {
@@ -168,17 +162,10 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 	}
 	h.table.insert(t)
 	h.tunnels = append(h.tunnels, inherited{t, saved, of})
-	if saved.Unconfirmed {
-		h.responder.inherit(t, now)
-	} else {
-		if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
-			l.plane.SetPrimary(pt, now)
-		}
-	}
 	for _, r := range saved.Relays {
 		e := h.relays.add(t, r.Far, r.Middle, wire.Index(r.LocalIndex), now)
 		if e == nil {
-			return fmt.Errorf("the tunnel to %s: relay index %d is in use", peer.Addrs[0], r.LocalIndex)
+			return fmt.Errorf("relay index %d is in use", r.LocalIndex)
 		}
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm
@@ -186,19 +173,26 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 			e.form = wire.OldForm
 		}
 	}
+	if saved.Unconfirmed {
+		h.responder.inherit(t, now)
+		return nil
+	}
+	if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
+		l.plane.SetPrimary(pt, now)
+	}
+	if t.Laneway() {
+		return h.lanes.Inherit(pt, &saved.Session, peer.Name, now)
+	}
 	return nil
 }
 
 // Resume puts the tunnels under control. Their data need not wait for it.
 func (h *Heir) Resume(now mono.Time) {
-	renewal := now
 	for _, t := range h.tunnels {
 		if t.stage != live {
 			continue
 		}
-		if t.confirmed = now; t.Laneway() { // which also spares it the test that a new tunnel gets
-			h.lanes.Add(t.Tunnel, nil, t.cert.Name, now)
-		}
+		t.confirmed = now // which spares it the test that a new tunnel gets
 		switch {
 		case t.peer.primary != nil:
 			if h.roster.retire(t.tunnel, now); t.saved.Closing {
@@ -209,12 +203,6 @@ func (h *Heir) Resume(now mono.Time) {
 		default:
 			h.roster.promote(t.tunnel, now)
 			h.discovery.Inherit(t.cert, t.of.Addrs, t.of.Relays)
-			if len(t.saved.Session.Lanes) > 1 {
-				h.keeper.renew(t.tunnel, now)
-			} else if t.Laneway() {
-				renewal = renewal.Add(renewalGap)
-				t.pulse.check.Set(renewal)
-			}
 		}
 	}
 	for _, t := range h.tunnels {

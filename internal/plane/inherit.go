@@ -2,6 +2,7 @@ package plane
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/netip"
 
@@ -53,16 +54,14 @@ func (*Saver) Session(t *Tunnel) format.Session {
 		return s
 	}
 	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.controlTx, t.controlRx)
-	s.Epoch, s.PeerEpoch, s.MTU = t.epoch.save(), t.PeerEpoch(), int(t.mtu.Load())
-	leg := t.base.tx.Load()
-	s.NextLeg, s.LegPath = int(leg.leg)+1, leg.path.save()
+	s.Epoch, s.PeerEpoch = t.epoch.save(), t.PeerEpoch()
 	s.Lanes = []format.Lane{t.base.save()}
 	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, l.save()) })
 	return s
 }
 
 func saveCounters(tx *sender, rx *receiver) format.Counters {
-	return format.Counters{Send: tx.next.Swap(tx.limit), Recv: rx.save()}
+	return format.Counters{Send: tx.next.Swap(tx.limit), Bytes: tx.bytes.Load(), Recv: rx.save()}
 }
 
 func (r *receiver) save() format.Window {
@@ -70,7 +69,13 @@ func (r *receiver) save() format.Window {
 }
 
 func (l *Lane) save() format.Lane {
-	saved := format.Lane{Number: l.number, LocalIndex: uint32(l.local), Recv: l.recv, FirstLeg: l.rxFloor}
+	saved := format.Lane{
+		LocalIndex: uint32(l.local), RemoteIndex: uint32(l.remote), Send: l.send, Recv: l.recv, FirstLeg: l.rxFloor, Ended: l.rxEnded,
+	}
+	if leg := l.tx.Load(); leg != nil {
+		sent := l.Sent()
+		saved.NextLeg, saved.Steered, saved.Path, saved.Sent = int(leg.leg)+1, !leg.retired.Load(), leg.path.save(), sent.Before+sent.Datagrams
+	}
 	for _, r := range l.legs() {
 		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
 	}
@@ -111,7 +116,7 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 	}
 	offer, err := wire.ParseOffer(s.Offer)
 	if s.Nebula.Send < wire.FirstCounter || s.Laneway && s.Offer == nil ||
-		s.Offer != nil && (err != nil || s.NextLeg < 1 || s.NextLeg > math.MaxUint16 || len(s.Lanes) == 0) {
+		s.Offer != nil && (err != nil || len(s.Lanes) == 0 || len(s.Lanes) > 1+wire.MaxLanes || !s.Lanes[0].Steered) {
 		return nil, errors.New("its session is incomplete")
 	}
 	// With the offer, AddTunnel would declare our epoch on a leg that has been used.
@@ -124,7 +129,7 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 		return nil, err
 	}
 	t.serial, p.added = s.Serial, max(p.added, s.Serial)
-	t.stockTx.inherit(s.Nebula.Send)
+	t.stockTx.inherit(s.Nebula)
 	t.stockRx.inherit(s.Nebula.Recv, now)
 	if s.Offer != nil {
 		t.offer, spec.Offer = offer, offer
@@ -142,42 +147,56 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 }
 
 func (t *Tunnel) inheritLanes(s *format.Session, ports int, now mono.Time) error {
-	t.controlTx.inherit(s.Control.Send)
+	t.controlTx.inherit(s.Control)
 	t.controlRx.inherit(s.Control.Recv, now)
-	t.SetMTU(s.MTU)
 	if e := &t.plane.epochs; s.Epoch.ID != e.current.id && (e.previous == nil || e.previous.id != s.Epoch.ID) {
 		e.previous = inheritEpoch(s.Epoch)
 	}
 	t.epoch = t.plane.epochs.get(s.Epoch.ID)
-
-	// Lane 0 goes on with a new leg, and so a new key.
-	path, ok := t.plane.inheritPath(s.LegPath, ports)
-	if !ok {
-		path = t.Path()
-	}
-	t.base.tx.Load().leg = uint16(s.NextLeg - 1)
-	t.base.Steer(path, 0)
-
-	for i, saved := range s.Lanes {
-		l := t.base
-		if i > 0 {
-			if saved.Number < 1 || saved.Number > wire.MaxLanes {
-				return errors.New("a lane's number is out of range")
-			}
-			var err error
-			if l, err = t.OpenLane(LaneSpec{Number: saved.Number, LocalIndex: wire.Index(saved.LocalIndex), Recv: saved.Recv}); err != nil {
-				return err
-			}
+	for number, saved := range s.Lanes {
+		l, err := t.base, error(nil)
+		if number > 0 {
+			l, err = t.OpenLane(LaneSpec{
+				Number: number, LocalIndex: wire.Index(saved.LocalIndex), RemoteIndex: wire.Index(saved.RemoteIndex), Send: saved.Send, Recv: saved.Recv,
+			})
 		}
-		for _, leg := range saved.Legs {
-			if r := l.adopt(l.candidate(leg.Number), now); r != nil {
-				r.inherit(leg.Window, now)
-			}
+		if err == nil {
+			err = l.inherit(&saved, ports, now)
 		}
-		l.rxFloor = saved.FirstLeg
+		if err != nil {
+			return fmt.Errorf("lane %d: %w", number, err)
+		}
 	}
 	return nil
 }
+
+// inherit goes on sending with a new leg, and so with a new key.
+func (l *Lane) inherit(saved *format.Lane, ports int, now mono.Time) error {
+	if saved.NextLeg < 0 || saved.NextLeg > math.MaxUint16 || saved.NextLeg == 0 && saved.Steered {
+		return errors.New("its leg is out of range")
+	}
+	if saved.NextLeg > 0 {
+		used := newSender(l, secret{}, 0, 0) // stands for the last leg, and can seal nothing
+		used.leg = uint16(saved.NextLeg - 1)
+		used.retire(0)
+		l.tx.Store(used)
+	}
+	if path, ok := l.tunnel.plane.inheritPath(saved.Path, ports); saved.Steered && ok {
+		l.Steer(path, 0)
+	} else if saved.Steered {
+		l.Steer(l.tunnel.Path(), 0)
+	}
+	for _, leg := range saved.Legs {
+		if r := l.adopt(l.candidate(leg.Number), now); r != nil {
+			r.inherit(leg.Window, now)
+		}
+	}
+	l.txEnded, l.rxFloor, l.rxEnded = saved.Sent, saved.FirstLeg, saved.Ended
+	return nil
+}
+
+// Lane returns the lane with a number, or nil.
+func (t *Tunnel) Lane(number int) *Lane { return t.lanes[number].Load() }
 
 func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {
@@ -187,8 +206,9 @@ func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Port >= 0 && saved.Port < ports
 }
 
-func (s *sender) inherit(next uint64) {
-	next = min(next, s.limit)
+func (s *sender) inherit(saved format.Counters) {
+	next := min(saved.Send, s.limit)
+	s.bytes.Store(saved.Bytes)
 	s.line.Start(next)
 	s.next.Store(next)
 }

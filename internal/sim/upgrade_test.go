@@ -11,6 +11,7 @@ import (
 	"laneway/internal/handover"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
+	"laneway/internal/wire/wiretest"
 )
 
 func encode(t testing.TB, state *handover.State) []byte {
@@ -40,12 +41,7 @@ func (s scene) watchNonces() *[]sim.Datagram {
 		if err != nil || h.Type == wire.TypeHandshake || h.Type == wire.TypeRecvError || len(d.Data) < wire.Overhead {
 			return true
 		}
-		u := use{d.From.Addr(), d.To.Addr(), wire.Header{Index: h.Index, Counter: h.Counter}} // Nebula's types share a key
-		if h.Type == wire.TypeLaneData {
-			u.Type, u.Reserved = h.Type, h.Reserved
-		} else if h.Type == wire.TypeLaneControl {
-			u.Type = h.Type
-		}
+		u := use{d.From.Addr(), d.To.Addr(), wiretest.Nonce(h)}
 		if before, ok := seen[u]; ok {
 			s.want(bytes.Equal(before, d.Data), "a nonce was used twice: %+v", u)
 		} else if d.Data = bytes.Clone(d.Data); h.Type == wire.TypeData || h.Type == wire.TypeLaneData {
@@ -61,16 +57,20 @@ func TestUpgradeLosesNothing(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
 		s.watchNonces()
 		flows := s.talk(a, b)
+		lanes := a.LanesUp(b)
 		for _, f := range flows {
 			f.Stall()
 		}
 		for _, after := range []time.Duration{3 * second, 10 * ms, 15 * second} {
 			s.upgrade(a)
-			s.run(after)
+			if s.run(after); !b.Stock {
+				s.upgrade(b)
+				s.run(after)
+			}
 		}
 		s.stallsAtMost(30*ms, flows)
 		s.check(sim.Agree(a, b))
-		s.want(b.Stock && handshakes(a) == 0 || a.LanesUp(b) > 0, "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
+		s.want(handshakes(a) == 0 && (b.Stock || a.LanesUp(b) == lanes), "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
 		s.nothingLost(flows)
 	})
 }

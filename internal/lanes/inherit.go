@@ -1,0 +1,80 @@
+package lanes
+
+import (
+	"errors"
+
+	"laneway/internal/handover"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Save adds to a tunnel's saved session what the two hosts have agreed about its lanes.
+func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
+	k := m.links[t]
+	if k == nil {
+		return
+	}
+	g := &k.greeting
+	s.Agreement = &handover.Agreement{
+		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
+		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit,
+	}
+	// An initiator drops its open attempt. A responder must answer a repeat of its last with the same keys.
+	if reply := k.opener.sent; reply != nil && !t.Initiator() {
+		s.Agreement.Reply = reply.Append(nil)
+	}
+	for i, l := range k.lanes {
+		saved := &s.Lanes[i]
+		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
+			saved.RTT = l.path.RTT.Smoothed
+		}
+	}
+}
+
+// Inherit is Add for a tunnel that another process saved. It sends nothing before the next Tick or Wake.
+func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now mono.Time) error {
+	a := s.Agreement
+	if a == nil {
+		return errors.New("its agreement on lanes is missing")
+	}
+	own, peer := parse[*wire.Hello](a.Own), parse[*wire.Hello](a.Peer)
+	if own == nil || peer == nil {
+		return errors.New("its agreement on lanes is malformed")
+	}
+	k := newLink(&m.host, t, name, now)
+	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
+	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
+	k.paths.home, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
+	t.SetMTU(k.mtu.limit)
+	if peer.Serial > 0 {
+		k.paths.listenPort = peer.Port
+	}
+	if own.Want > 0 {
+		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
+	}
+	k.lanes = nil
+	for i, saved := range s.Lanes {
+		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
+		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
+			l.path = k.paths.get(l.Path(), &path.RTT{})
+			if l.path.InUse = true; saved.RTT > 0 {
+				l.path.RTT.Sample(saved.RTT)
+			}
+		}
+	}
+	k.publish(now)
+	k.stir(now)
+	m.added++
+	k.serial, k.timer, m.links[t] = m.added, m.timers.New(k.run), k
+	k.wake(now)
+	return nil
+}
+
+// parse returns nil unless b is a message of the kind M.
+func parse[M wire.LaneMessage](b []byte) M {
+	msg, _ := wire.ParseLaneMessage(b)
+	m, _ := msg.(M)
+	return m
+}
