@@ -88,17 +88,20 @@ func (d *direction) count(is func(laneView) bool) (n int) {
 func (d *direction) busyLanes() int { return d.count(func(laneView) bool { return true }) }
 func (d *direction) fullLanes() int { return d.count(func(l laneView) bool { return l.full }) }
 
-// pathLoss is the worst loss that no full link, path or socket explains. With a sample, only lanes in use count.
-func (d *direction) pathLoss() (worst float64) {
-	if d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops {
-		return 0
-	}
+// pathLoss is the typical loss of the lanes that lose notably, where no full link, path or socket explains it.
+// With a sample, only lanes in use count.
+func (d *direction) pathLoss() float64 {
+	var losses []float64
 	for _, l := range d.lanes {
-		if !l.full && (len(d.flows) == 0 || d.carries(l)) {
-			worst = max(worst, l.loss)
+		if !l.full && l.loss >= notableLoss && (len(d.flows) == 0 || d.carries(l)) {
+			losses = append(losses, l.loss)
 		}
 	}
-	return worst
+	if len(losses) == 0 || d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops {
+		return 0
+	}
+	slices.Sort(losses)
+	return losses[len(losses)/2]
 }
 
 // link names the full interface, if this end is ours.

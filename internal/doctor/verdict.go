@@ -139,7 +139,7 @@ func (d *direction) limits() []api.Finding {
 			"%d lanes queue at one shared link in the network, and no path around it has been found.", full)
 		return found
 	}
-	if loss := d.pathLoss(); loss >= notableLoss {
+	if loss := d.pathLoss(); loss > 0 {
 		why := " without being full"
 		if d.peer.Software == api.Stock {
 			why = " (it is faulty or full, and Nebula does not say which)"
