@@ -42,7 +42,7 @@ type parts struct {
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine.
-func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Logger) (*parts, error) {
+func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, log *logging.Logger) (*parts, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // it never fails
 	random := rand.New(rand.NewChaCha8(seed))
@@ -68,16 +68,18 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, log *logging.Log
 	})
 	p.tables = bound.NewWatch(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
-		Config:   cfg,
-		Identity: id,
-		Plane:    p.plane,
-		Ports:    edge.ports.Numbers(),
-		Wall:     time.Now,
-		Rand:     random,
-		Entropy:  crand.Reader,
-		Log:      log.Logger,
-		Start:    func(job mesh.Job) { p.control.jobs <- job },
-		Jobs:     cap(p.control.jobs),
+		Config:    cfg,
+		Identity:  id,
+		Plane:     p.plane,
+		Ports:     edge.ports.Numbers(),
+		Wall:      time.Now,
+		Rand:      random,
+		Entropy:   crand.Reader,
+		Log:       log.Logger,
+		Start:     func(job mesh.Job) { p.control.jobs <- job },
+		Jobs:      cap(p.control.jobs),
+		Version:   version,
+		Condition: func() uint32 { return p.gauge.Load().Pack() },
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)

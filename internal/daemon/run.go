@@ -71,7 +71,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	current := &inForce{cfg: first.file.Config, id: first.id}
-	p, err := assemble(current.cfg, current.id, d.edge, d.log)
+	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
 		return err
 	}

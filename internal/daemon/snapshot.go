@@ -178,6 +178,7 @@ func addMesh(s *api.Status, stats mesh.Stats) {
 	s.Counters["failovers"] = l.Failovers
 	s.Counters["path_searches"] = l.Searches
 	s.Counters["rekeys"] = l.Rekeys
+	s.Counters["tx_lost_packets"], s.Counters["rx_lost_packets"] = l.TxLost, l.RxLost
 	s.Counters["probe_bytes"] = l.ProbeBytes
 	addMessages(s.Counters, "rx", c.Rx, c.LighthouseRx[:])
 	addMessages(s.Counters, "tx", c.Tx, c.LighthouseTx[:])

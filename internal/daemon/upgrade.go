@@ -136,7 +136,7 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
-		p, err := assemble(next.current.cfg, next.current.id, d.edge, d.log)
+		p, err := assemble(next.current.cfg, next.current.id, d.edge, d.Version, d.log)
 		if err != nil {
 			return nil, err
 		}
