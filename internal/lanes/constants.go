@@ -20,8 +20,15 @@ const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
 	maxLearnt     = 96
+	maxPairs      = 32
 	maxUnanswered = 1024
 	maxMoves      = 16
+)
+
+// A pair of addresses that is wanted but does not answer is tried on pairTrials ports, and at last every pairRetry.
+const (
+	pairTrials = 4
+	pairRetry  = 2 * time.Second
 )
 
 // Rates and loss.

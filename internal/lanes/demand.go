@@ -80,7 +80,7 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 	want, next := k.want(now)
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(k.host.Limit), Port: k.host.Ports[0], Version: k.host.Version,
-		Opened: k.opener.opened, Closed: k.opener.closed,
+		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.host.offer,
 	}
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.lead(now))
@@ -95,7 +95,7 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 
 func (k *link) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
 	if k.greeting.heard(msg) {
-		k.paths.listenPort = msg.Port
+		k.paths.declare(msg.Port, msg.Addresses)
 		if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
 			k.closeLanes()
 		}

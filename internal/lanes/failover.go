@@ -172,8 +172,8 @@ func (k *link) repairRound(lanes []*lane, round path.Round, now mono.Time) {
 			}
 		}
 	}
-	others := k.candidates(round.Others+len(lanes)-1, now)
-	if home := k.paths.get(k.paths.home, &k.base().RTT); !home.InUse {
+	others := k.candidates(round.Others+len(lanes)+len(k.openPairs(now))-2, now)
+	if home := k.paths.get(k.paths.home, &k.base().RTT); !home.InUse && k.affordable(home, now) {
 		others = append(others, home) // which also shows the peer our address
 	}
 	k.try(others, msg, 0, round.Priority, now)
@@ -187,9 +187,10 @@ func (k *link) repairRound(lanes []*lane, round path.Round, now mono.Time) {
 
 // candidates returns paths to try. Those that are held down come only if there are no others.
 func (k *link) candidates(n int, now mono.Time) []*path.Path {
-	found := k.paths.next(n, &k.base().RTT, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	pairs := k.openPairs(now)
+	found := k.paths.next(pairs, n, &k.base().RTT, func(p *path.Path) bool { return p.State(now) != path.Failed })
 	if len(found) == 0 {
-		found = k.paths.next(n, &k.base().RTT, func(p *path.Path) bool { p.Reset(); return true })
+		found = k.paths.next(pairs, n, &k.base().RTT, func(p *path.Path) bool { p.Reset(); return true })
 	}
 	return found
 }
@@ -246,15 +247,16 @@ func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
 		}
 		route := k.paths.home
 		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
-		k.send(route, &wire.Probe{}, 0, now) // ID 0 is not echoed
-		k.send(k.paths.nextPoolRoute(), &wire.Probe{}, 0, now)
+		probe := &wire.Probe{Cost: uint8(k.host.Links.Cost(route.Local))} // ID 0 is not echoed
+		k.send(route, probe, 0, now)
+		k.send(k.paths.nextPoolRoute(), probe, 0, now)
 	}
 }
 
 // spares returns the paths that a search has tried and found free and validated since a time.
 func (k *link) spares(since mono.Time, now mono.Time) (found []*path.Path) {
 	for _, p := range k.failover.tried {
-		if !p.InUse && p.Validated >= since && p.State(now) == path.Active {
+		if !p.InUse && p.Validated >= since && p.State(now) == path.Active && k.affordable(p, now) {
 			found = append(found, p)
 		}
 	}
@@ -266,7 +268,7 @@ func (k *link) prospect(n int, since mono.Time, why path.Priority, now mono.Time
 	var untried []*path.Path
 	for _, p := range k.failover.tried {
 		switch {
-		case p.InUse || p.Answered < since || p.State(now) != path.Active:
+		case p.InUse || p.Answered < since || p.State(now) != path.Active || !k.affordable(p, now):
 		case p.Validated >= since || p.Validating(now):
 			n, awaited = n-1, awaited || p.Validating(now)
 		case p.LongSent < since:

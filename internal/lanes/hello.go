@@ -29,7 +29,7 @@ func (g *greeting) wantHeard() bool { return g.own.Want > 0 && g.acked >= g.want
 
 // declare states what this host has to say. A change is sent at once.
 func (g *greeting) declare(hello wire.Hello) {
-	if hello.Serial = g.own.Serial; hello == g.own {
+	if hello.Serial = g.own.Serial; hello.Equal(&g.own) {
 		return
 	}
 	if hello.Serial++; hello.Want > 0 && g.own.Want == 0 {

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type link struct {
 	summary  summary
 
 	paths  pathSet
+	drawn  []*pair // that the scheduler's candidates come from
 	probes path.Probes
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
 	inbound  path.Delay
@@ -49,7 +51,8 @@ type link struct {
 func newLink(h *host, t *plane.Tunnel, name string, now mono.Time) *link {
 	base := &lane{Lane: t.Base(), sampled: now}
 	k := &link{host: h, tunnel: t, name: name, lanes: []*lane{base}, nextTick: mono.Never}
-	k.paths = pathSet{home: base.Path(), ports: len(h.Ports), known: map[plane.Path]*path.Path{}, poolCursor: h.Rand.IntN(len(h.Ports))}
+	k.paths = pathSet{host: h, known: map[plane.Path]*path.Path{}, allow: func(a netip.Addr) bool { return h.AllowRemote(t, a) }}
+	k.paths.setHome(base.Path())
 	base.path = k.paths.get(base.Path(), &path.RTT{})
 	base.path.InUse = true
 	k.mtu.full = h.MTU(t)
@@ -70,6 +73,7 @@ func (k *link) inherit(old *link, now mono.Time) {
 	if old.tunnel.PeerEpoch() != k.tunnel.PeerEpoch() && k.tunnel.PeerEpoch() != 0 {
 		return // a restarted peer may have other ports
 	}
+	k.paths.declare(old.paths.listenPort, old.paths.offer)
 	if base := old.base(); base.Route != k.base().Route && base.Sound(now) {
 		k.steer(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
@@ -126,6 +130,7 @@ func (k *link) step(now mono.Time) mono.Time {
 	if now >= k.nextTick {
 		k.tick(now)
 	}
+	k.reviewPairs(now)
 	next := min(k.probes.Expire(now), k.endPings(now), k.negotiate(now), k.mend(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
@@ -221,7 +226,7 @@ func (k *link) receive(e plane.Event, now mono.Time) {
 }
 
 func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
-	if e.From.Relay == nil && k.host.AllowRemote(k.tunnel, e.From.Addr.Addr()) && k.paths.learn(e.From) && k.paths.walled() {
+	if k.paths.learn(e.From, int(msg.Cost)) {
 		k.failover.furnish.Rounds = min(k.failover.furnish.Rounds, 1)
 	}
 	k.echoes.add(msg, e.From, e.Stamp, now)
@@ -263,7 +268,8 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 
 // probe sends one, padded as an inner packet of size bytes would be.
 func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
-	msg.ID = k.probes.NextID()
+	msg.ID, msg.Cost = k.probes.NextID(), uint8(k.host.Links.Cost(p.Route.Local))
+	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
 	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size()})
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
@@ -304,11 +310,11 @@ func (k *link) followHome(now mono.Time) {
 	if home == old {
 		return
 	}
-	k.paths.home, k.paths.learnt = home, nil
+	k.paths.setHome(home)
 	for _, l := range k.lanes {
 		switch {
 		case l.path == nil || l.path.Route == home && l.number == 0:
-		case l.path.Route != old && home.Relay == nil && l.path.Route.Addr.Addr() == home.Addr.Addr() && l.path.Route != home:
+		case l.path.Route != old && l.path.Route != home && home.Relay == nil && (samePair(l.path.Route, home) || !samePair(l.path.Route, old)):
 		case l.number == 0:
 			k.steer(l, k.paths.get(home, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
 		default:

@@ -23,6 +23,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -70,6 +71,8 @@ type Options struct {
 	Suspect func(*plane.Tunnel, mono.Time)
 	// PathFailed is told of each path that has proved dead.
 	PathFailed func(mono.Time)
+	// Rehome is called to make a route that works the tunnel's home.
+	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
 	// AllowRemote says whether a peer may be sent to at an underlay address.
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
@@ -77,6 +80,8 @@ type Options struct {
 // host is what all of a Manager's links share.
 type host struct {
 	Options
+	Links *uplink.Set
+	offer []wire.Address
 	stats Stats
 	buf   []byte
 }
@@ -98,8 +103,11 @@ func New(p *plane.Plane, opts Options) *Manager {
 	if opts.Condition == nil {
 		opts.Condition = func() uint32 { return 0 }
 	}
+	if opts.Rehome == nil {
+		opts.Rehome = func(*plane.Tunnel, plane.Path, mono.Time) {}
+	}
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
-	return &Manager{plane: p, host: host{Options: opts}, links: map[*plane.Tunnel]*link{}}
+	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set)}, links: map[*plane.Tunnel]*link{}}
 }
 
 // Offer returns what to add to the reply to a marked handshake.
@@ -174,6 +182,14 @@ func (m *Manager) Configure(s Settings, now mono.Time) {
 	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) }) {
 		k.mtu.full = m.host.MTU(k.tunnel)
 		k.wake(now)
+	}
+}
+
+// SetLinks takes the host's links, which have changed or whose routes have.
+func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
+	old := m.host.offer
+	if m.host.Links, m.host.offer = links, links.Offer(); !slices.Equal(old, m.host.offer) {
+		m.Configure(m.host.Settings, now)
 	}
 }
 

@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"laneway/internal/mono"
@@ -11,9 +12,10 @@ import (
 // Reasons for a move, beside a path.Fault and a schedule.Reason.
 const (
 	// ReasonDead replaces path.Silent once the path has stayed silent for longer than any queue explains.
-	ReasonDead   = "path dead"
-	reasonRoamed = "peer moved"
-	reasonRekey  = "rekey"
+	ReasonDead    = "path dead"
+	reasonRoamed  = "peer moved"
+	reasonRekey   = "rekey"
+	reasonCheaper = "a better link works"
 )
 
 // Move is a lane's change of path.
@@ -62,6 +64,8 @@ func (k *link) describe(p *path.Path) string {
 		return "none"
 	case p.Route.Relay != nil:
 		return "relay"
+	case p.Route.Link != 0:
+		return fmt.Sprintf("%s->%s", netip.AddrPortFrom(p.Route.Local, k.host.Ports[p.Route.Port]), p.Route.Addr)
 	}
 	return fmt.Sprintf(":%d->%s", k.host.Ports[p.Route.Port], p.Route.Addr)
 }

@@ -29,6 +29,7 @@ type Status struct {
 	PathMTU int
 	Base    LaneStatus
 	Lanes   []LaneStatus
+	Pairs   []PairStatus
 	// Moves are the latest, oldest first.
 	Moves []Move
 	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used.
@@ -44,6 +45,7 @@ type Status struct {
 type LaneStatus struct {
 	Number    int
 	State     string
+	Local     netip.Addr
 	LocalPort uint16
 	Remote    netip.AddrPort
 	// TxRate and RxRate are in bits a second.
@@ -107,7 +109,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	for _, move := range k.moves {
 		s.Moves = append(s.Moves, *move)
 	}
-	s.RTT = s.Base.RTT
+	s.RTT, s.Pairs = s.Base.RTT, k.pairStatus(now)
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))
 	}
@@ -135,7 +137,7 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {
-		s.LocalPort, s.Remote, s.RTT = k.host.Ports[p.Route.Port], p.Route.Addr, p.RTT.Latest
+		s.Local, s.LocalPort, s.Remote, s.RTT = p.Route.Local, k.host.Ports[p.Route.Port], p.Route.Addr, p.RTT.Latest
 		if p.Delay.Standing() {
 			s.Queue = p.Delay.Queue()
 		}

@@ -60,7 +60,7 @@ func (k *link) train(flows int, now mono.Time) {
 			s.Add(l.path)
 		}
 	}
-	for _, p := range k.paths.next(s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
+	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
 		s.Add(p)
 	}
 	if train := s.Train(flows, k.host.Rand); k.host.Budget.Spend(path.Optimise, len(train), 0, now) {

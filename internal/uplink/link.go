@@ -80,6 +80,9 @@ type Link struct {
 	offered []netip.Addr
 }
 
+// Listed reports whether an operator would want to know of the link.
+func (l *Link) Listed() bool { return l.Kind < Virtual || l.Kind != Overlay && len(l.Addrs) > 0 }
+
 // judge gives each interface its role. host is the address that the sockets are bound to.
 func judge(interfaces []Interface, cfg *config.Config, host netip.Addr) []Link {
 	links := make([]Link, len(interfaces))
@@ -116,7 +119,7 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 		role, cost, why = Never, Gone, "it is the overlay's own device"
 	case matches(marks.Never, l.Name):
 		role, cost, why = Never, Gone, "it is in lanes.links.never"
-	case !l.Carrier:
+	case !l.Carrier && (l.Kind < Virtual || matches(marks.Use, l.Name) || matches(marks.Backup, l.Name)):
 		role, cost, why = Down, Gone, "it is down, or has no carrier"
 	case len(l.Addrs) == 0:
 		role, cost, why = Down, Gone, "it has no address"

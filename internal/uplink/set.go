@@ -28,16 +28,18 @@ type Set struct {
 	owners    map[netip.Addr]*Link
 	preferred []netip.Prefix
 	router    Router
+	// host is the address that the sockets are bound to.
+	host netip.Addr
 	// several says that more than one interface has an address. Only then does a route name its link.
 	several bool
 	routes  map[netip.Addr][]plane.Path
 	reaches map[[2]netip.Addr]bool
 }
 
-// New judges a host's interfaces. host is the address that its sockets are bound to.
+// New judges a host's interfaces.
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
-		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router,
+		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, host: host.WithZone(""),
 		owners: map[netip.Addr]*Link{}, routes: map[netip.Addr][]plane.Path{}, reaches: map[[2]netip.Addr]bool{},
 	}
 	addressed := 0
@@ -55,9 +57,6 @@ func New(interfaces []Interface, router Router, cfg *config.Config, host netip.A
 
 // Links returns every interface. The caller must not change them.
 func (s *Set) Links() []Link { return s.links }
-
-// Several reports whether the host has a choice of links.
-func (s *Set) Several() bool { return s.several }
 
 // Barred reports whether an address is on a link that must carry nothing.
 func (s *Set) Barred(addr netip.Addr) bool {
@@ -141,6 +140,9 @@ func (s *Set) lookUp(to netip.Addr) (routes []plane.Path) {
 	if i := slices.IndexFunc(s.links, func(l Link) bool { return l.Index == index }); i >= 0 {
 		// The source may be another interface's, such as a loopback device's.
 		l := &s.links[i]
+		if !s.host.IsUnspecified() && l.Kind != Overlay {
+			return []plane.Path{{Local: s.host}}
+		}
 		if l.Role != Never && l.Carrier && s.Cost(chosen) != Gone {
 			add(chosen, index)
 		}

@@ -14,3 +14,17 @@ const (
 	MaxAddresses = 16
 	MaxCost      = 63
 )
+
+func appendAddresses(b []byte, addresses []Address) []byte {
+	b = append(b, uint8(len(addresses)))
+	for _, a := range addresses {
+		addr := a.Addr.As16()
+		b = append(append(b, addr[:]...), a.Cost)
+	}
+	return b
+}
+
+func (c *cursor) addresses() []Address {
+	all := list(c, func() Address { return Address{netip.AddrFrom16([16]byte(c.take(16))).Unmap(), min(c.u8(), MaxCost)} })
+	return all[:min(len(all), MaxAddresses)]
+}

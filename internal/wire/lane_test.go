@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"reflect"
 	"testing"
 	"time"
@@ -12,10 +13,11 @@ import (
 
 // These bytes are in docs/protocol.md, and released hosts depend on them.
 var laneMessages = map[string]LaneMessage{
-	"010000000200000001010840109200000005000000040176": &Hello{
+	"010000000200000001010840109200000005000000040176" + "01" + "00000000000000000000ffff0a00000114": &Hello{
 		Serial: 2, Heard: 1, Ask: true, Want: 8, Lanes: 64, Port: 4242, Opened: 5, Closed: 4, Version: "v",
+		Addresses: []Address{{netip.MustParseAddr("10.0.0.1"), 20}},
 	},
-	"020000000701":                     &Probe{ID: 7, Urgent: true},
+	"020000000751":                     &Probe{ID: 7, Urgent: true, Cost: 20},
 	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
 	"0300000000000007d001020003000000640000006305a0010000000700000000000003e8": &Report{
 		Sent: 2000, Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99, Longest: 1440}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // LaneMessage is the body of a TypeLaneControl datagram: one byte for its kind,
@@ -38,6 +39,14 @@ type Hello struct {
 	Opened, Closed uint32
 	// Version names the sender's software, in any bytes.
 	Version string
+	// Addresses are where else the sender may be reached.
+	Addresses []Address
+}
+
+// Equal reports whether two say the same.
+func (m *Hello) Equal(o *Hello) bool {
+	return m.Serial == o.Serial && m.Heard == o.Heard && m.Ask == o.Ask && m.Want == o.Want && m.Lanes == o.Lanes && m.Port == o.Port &&
+		m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version && slices.Equal(m.Addresses, o.Addresses)
 }
 
 // MaxVersionLen bounds Hello.Version.
@@ -48,6 +57,8 @@ type Probe struct {
 	ID uint32
 	// Urgent says that the sender hears nothing, so the fault may be in the way back.
 	Urgent bool
+	// Cost is that of the address that it was sent from, which a NAT may hide.
+	Cost uint8
 	// Report is set by a sender that is missing reports, and asks for one of every lane in return.
 	Report *Report
 }
@@ -143,12 +154,12 @@ func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
 	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask), m.Want, m.Lanes), m.Port)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
-	return append(append(b, uint8(len(m.Version))), m.Version...)
+	return appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
 }
 
 // Append adds the message to b.
 func (m *Probe) Append(b []byte) []byte {
-	b = append(binary.BigEndian.AppendUint32(append(b, kindProbe), m.ID), flag(m.Urgent)|flag(m.Report != nil)<<1)
+	b = append(binary.BigEndian.AppendUint32(append(b, kindProbe), m.ID), flag(m.Urgent)|flag(m.Report != nil)<<1|m.Cost<<2)
 	if m.Report != nil {
 		b = m.Report.appendFields(b)
 	}
@@ -197,12 +208,13 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	var m LaneMessage
 	switch c.u8() {
 	case kindHello:
-		h := &Hello{c.u32(), c.u32(), c.u8()&1 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), ""}
+		h := &Hello{c.u32(), c.u32(), c.u8()&1 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil}
 		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
+		h.Addresses = c.addresses()
 		m = h
 	case kindProbe:
 		id, flags := c.u32(), c.u8()
-		p := &Probe{ID: id, Urgent: flags&1 != 0}
+		p := &Probe{ID: id, Urgent: flags&1 != 0, Cost: flags >> 2}
 		if flags&2 != 0 {
 			p.Report = c.report()
 		}

@@ -1,0 +1,82 @@
+package lanes
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+)
+
+// pair is one of our addresses and one of the peer's, and the routes between them. Those are our pool ports to the peer's
+// listen.port, and the reverse of paths that the peer has probed, which are the only ones open when it is behind a NAT or firewall.
+type pair struct {
+	// route is the one between the listen ports.
+	route plane.Path
+	// theirCost is what the peer says that its end costs. offered says that its Hello has the address.
+	theirCost int
+	offered   bool
+
+	learnt []plane.Path
+	// poolCursor and learntCursor run on from call to call.
+	poolCursor, learntCursor int
+	// poolLost counts the pool routes handed out since one of them last answered.
+	poolLost int
+
+	// asked is when the first probe left that none has been answered since, or 0.
+	asked mono.Time
+	// retry spaces out the trials of a pair that is not in use. The last of them left at tried.
+	retry  path.Backoff
+	trials []*path.Path
+	tried  mono.Time
+}
+
+func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }
+
+// silent reports whether no port has answered for longer than any timeout.
+func (pr *pair) silent(now mono.Time) bool { return pr.asked != 0 && now.Sub(pr.asked) > path.MaxPTO }
+
+// walled reports whether our pool does not seem to get through.
+func (pr *pair) walled() bool { return pr.poolLost > batchLanes }
+
+// learn notes the reverse of a path that an authentic probe came on, and reports whether it was new.
+func (pr *pair) learn(from plane.Path, limit int) bool {
+	if slices.Contains(pr.learnt, from) {
+		return false
+	}
+	pr.learnt = append(pr.learnt[max(0, len(pr.learnt)-limit+1):], from)
+	return true
+}
+
+// draw passes routes to take, different ones each time, until it has taken n.
+func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool) {
+	learnt := func(leave int) {
+		for i := 0; i < len(pr.learnt) && n > leave; i++ {
+			if pr.learntCursor++; take(pr.learnt[pr.learntCursor%len(pr.learnt)]) {
+				n--
+			}
+		}
+	}
+	if pr.walled() {
+		learnt(n / 4)
+	}
+	for i := 0; i < ports && n > 0; i++ {
+		if take(pr.nextPoolRoute(ports, listenPort)) {
+			n, pr.poolLost = n-1, pr.poolLost+1
+		}
+	}
+	learnt(0)
+}
+
+// nextPoolRoute returns the next route from our pool. The peer's home is its listen.port as we
+// see it, unless it answered from another port; so if that differs from what it declares, both are tried.
+func (pr *pair) nextPoolRoute(ports int, listenPort uint16) plane.Path {
+	pr.poolCursor++
+	route := pr.route
+	route.Port = pr.poolCursor % ports
+	if listenPort != 0 && (pr.poolCursor+pr.poolCursor/ports)%4 == 0 {
+		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), listenPort)
+	}
+	return route
+}

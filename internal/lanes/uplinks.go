@@ -1,0 +1,129 @@
+package lanes
+
+import (
+	"math"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// costLimit returns what a lane's path may cost, which is as much as the base's. A search
+// that has not mended the base in one round may take any.
+func (k *link) costLimit(now mono.Time) int {
+	if k.failover.repair.Rounds > 1 && k.base().Unsure(now) {
+		return math.MaxInt
+	}
+	return k.paths.costOf(k.base().Route)
+}
+
+func (k *link) affordable(p *path.Path, now mono.Time) bool {
+	return k.paths.costOf(p.Route) <= k.costLimit(now)
+}
+
+// openPairs returns the pairs of addresses that new paths are drawn from.
+func (k *link) openPairs(now mono.Time) []*pair {
+	k.paths.refresh()
+	return k.paths.open(k.costLimit(now), now)
+}
+
+// reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
+// dead link like any other path. This finds the way back, and needs no timer: it matters only while data moves.
+func (k *link) reviewPairs(now mono.Time) {
+	ps, moving := &k.paths, k.nextTick != mono.Never
+	if moving {
+		ps.refresh()
+	}
+	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().Unsure(now) || !k.tunnel.Primary() {
+		return
+	}
+	if moving {
+		k.retryPairs(now)
+	}
+	for _, l := range k.lanes[1:] {
+		if l.working(now) && !k.affordable(l.path, now) {
+			k.steer(l, nil, reasonCheaper, l.drain(), now)
+			k.failover.furnish = path.Search{}
+		}
+	}
+	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.
+	if open := ps.open(k.costLimit(now), now); !slices.Equal(open, k.drawn) {
+		grew := slices.ContainsFunc(open, func(pr *pair) bool { return !slices.Contains(k.drawn, pr) })
+		if k.drawn = open; k.scheduler != nil {
+			k.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.pairOf(p.Route)) })
+			k.scheduler.Changed(now)
+		}
+	}
+	// The home is what a lighthouse hands out, and what keeps a NAT open.
+	home, used := ps.pairs[0], ps.pairOf(k.base().Route)
+	if used != nil && used != home && used.asked == 0 && used.poolLost == 0 && (home.silent(now) || ps.cost(home) > ps.cost(used)) {
+		k.host.Rehome(k.tunnel, used.route, now)
+	}
+}
+
+// retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper.
+func (k *link) retryPairs(now mono.Time) {
+	ps, base := &k.paths, k.lanes[0]
+	for _, pr := range ps.pairs {
+		gain := ps.costOf(base.path.Route) - ps.cost(pr)
+		if wanted := gain > 0 || gain == 0 && pr.silent(now) && k.demand.heavy; !wanted {
+			pr.trials = nil
+			continue
+		}
+		if i := slices.IndexFunc(pr.trials, func(p *path.Path) bool { return p.Sound(now) && !p.InUse }); i >= 0 && gain > 0 {
+			if p := pr.trials[i]; p.Validated < pr.tried {
+				k.validate(p, path.Handshake, now)
+			} else {
+				k.steer(base, p, reasonCheaper, base.drain(), now)
+				k.host.stats.Searches++
+				continue
+			}
+		}
+		if now < pr.retry.At {
+			continue
+		}
+		pr.retry.Forgive(maxRetry, now)
+		pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
+		pr.tried = now
+		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return true })
+		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {
+			for _, p := range pr.trials {
+				k.probe(p, wire.Probe{}, 0, now)
+			}
+		}
+	}
+}
+
+// The values of PairStatus.State.
+const (
+	PairUsed   = "in use"
+	PairSpare  = "spare"
+	PairBackup = "backup"
+	PairSilent = "no answer"
+)
+
+// PairStatus describes one of our addresses and one of the peer's.
+type PairStatus struct {
+	Route plane.Path
+	State string
+}
+
+func (k *link) pairStatus(now mono.Time) (pairs []PairStatus) {
+	for _, pr := range k.paths.pairs {
+		state := PairSpare
+		switch {
+		case k.relayed():
+			return nil
+		case slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.working(now) && samePair(l.path.Route, pr.route) }):
+			state = PairUsed
+		case pr.silent(now):
+			state = PairSilent
+		case k.paths.cost(pr) > k.costLimit(now):
+			state = PairBackup
+		}
+		pairs = append(pairs, PairStatus{pr.route, state})
+	}
+	return pairs
+}
