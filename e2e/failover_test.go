@@ -325,6 +325,7 @@ func watchLanes(a, b node, period time.Duration) {
 	ends := [][2]node{{a, b}, {b, a}}
 	indexes := []uint32{a.peer(b).LocalIndex, b.peer(a).LocalIndex}
 	failovers := []uint64{a.counter("failovers"), b.counter("failovers")}
+	wasUp := []int{8, 8} // the highest lane
 	for start := time.Now(); time.Since(start) < period; time.Sleep(50 * time.Millisecond) {
 		for i, end := range ends {
 			name, p := end[0].Host.Name, end[0].peer(end[1])
@@ -335,6 +336,12 @@ func watchLanes(a, b node, period time.Duration) {
 				a.t.Fatalf("%s failed over %d times: %+v", name, n, end[0].peer(end[1]).Moves)
 			}
 			for _, lane := range append(p.Lanes, p.Base) {
+				if lane.State == api.LaneOpening && lane.Number > wasUp[i] {
+					continue // demand has just added it
+				}
+				if lane.Number == wasUp[i]+1 {
+					wasUp[i]++
+				}
 				if lane.State != api.LaneUp || lane.Remote.Addr() != end[1].Host.Underlay() {
 					a.t.Fatalf("%s has lane %d %s, to %v; its moves: %+v", name, lane.Number, lane.State, lane.Remote, p.Moves)
 				}

@@ -60,7 +60,7 @@ const (
 	// minMTU is the narrowest path that is looked for: IPv4's 576, less headers.
 	minMTU = 512
 	// mtuSteps sizes are tried at once, and then as many between the best two.
-	mtuSteps = 16
+	mtuSteps = 10
 	// raiseInterval is how often a narrow path is tried at full size again.
 	raiseInterval = 30 * time.Second
 )

@@ -15,7 +15,7 @@ type echoes struct {
 	heard []wire.Echo
 	owed  int
 	due   mono.Time
-	// back is the path of an urgent probe among those owed, if there is one.
+	// back is the path of the newest of those owed, and urgent says that any is.
 	back   plane.Path
 	urgent bool
 	// asked says that some are a search's, whose sender is missing reports.
@@ -30,9 +30,7 @@ func (e *echoes) add(probe *wire.Probe, from plane.Path, arrived, now mono.Time)
 		e.due = now.Add(path.Granularity / 2) // so that one report answers a whole train
 	}
 	e.heard, e.owed = append(e.heard, wire.Echo{ID: probe.ID, Arrived: int64(arrived)}), e.owed+1
-	if probe.Urgent {
-		e.back, e.urgent = from, true
-	}
+	e.back, e.urgent = from, e.urgent || probe.Urgent
 }
 
 func (e *echoes) deadline() mono.Time {
@@ -45,10 +43,11 @@ func (e *echoes) deadline() mono.Time {
 // latest returns up to n of the newest.
 func (e *echoes) latest(n int) []wire.Echo { return e.heard[max(0, len(e.heard)-n):] }
 
-// take returns what to send now. A peer that hears nothing is told again what it may have missed, and also by the way back.
-func (e *echoes) take() (answers []wire.Echo, back []plane.Path) {
+// take returns what to send now. If the peer hears nothing, or our own path is in doubt,
+// it is told again what it may have missed, and also by the way back.
+func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 	answers = e.latest(e.owed)
-	if e.urgent {
+	if e.urgent || doubt && e.owed > 0 {
 		answers, back = e.latest(max(e.owed, wire.MaxEchoes)), []plane.Path{e.back}
 	}
 	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes))}

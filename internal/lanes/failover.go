@@ -65,7 +65,7 @@ func (k *link) check(l *lane, now mono.Time) {
 	if p.Unsure(now) || !k.tunnel.Primary() {
 		return
 	}
-	if long = long && k.validate(p, path.Failover, now); long || p.Suspected() && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+	if long = long && k.validate(p, path.Handshake, now); long || p.Suspected() && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		k.probe(p, wire.Probe{}, 0, now)
 	}
 }
@@ -263,13 +263,21 @@ func (k *link) spares(since mono.Time, now mono.Time) (found []*path.Path) {
 	return found
 }
 
-// prospect validates paths that have answered since a time, until n are spare or about to be. It reports whether any is awaited.
-func (k *link) prospect(n int, since mono.Time, why path.Priority, now mono.Time) (awaited bool) {
+// prospect validates paths that have answered during a search, until n are spare or about to be. Each round
+// tries one more than the last. It reports whether any is awaited.
+func (k *link) prospect(n int, search *path.Search, now mono.Time) (awaited bool) {
+	since, why := search.Began, path.Handshake
+	if search.Rounds == 0 {
+		return false
+	} else if search == &k.failover.repair && search.Narrow() {
+		why = path.Failover
+	}
+	n += search.Rounds - 1
 	var untried []*path.Path
 	for _, p := range k.failover.tried {
 		switch {
 		case p.InUse || p.Answered < since || p.State(now) != path.Active || !k.affordable(p, now):
-		case p.Validated >= since || p.Validating(now):
+		case p.Validated >= since || p.LongSent >= search.Last:
 			n, awaited = n-1, awaited || p.Validating(now)
 		case p.LongSent < since:
 			untried = append(untried, p)
@@ -288,7 +296,7 @@ func (k *link) replaceFailed(now mono.Time) {
 	if len(failed) == 0 {
 		return
 	}
-	awaited := k.prospect(len(failed), f.repair.Began, path.Failover, now)
+	awaited := k.prospect(len(failed), &f.repair, now)
 	for _, l := range failed {
 		spares := slices.DeleteFunc(k.spares(f.repair.Began, now), func(p *path.Path) bool { return p.Route == k.paths.home && l.number != 0 })
 		switch fault, _ := l.path.Fault(); {
@@ -387,7 +395,7 @@ func (k *link) furnish(now mono.Time) mono.Time {
 		*search = path.Search{}
 		return mono.Never
 	}
-	k.prospect(need, max(search.Began, 1), path.Handshake, now)
+	k.prospect(need, search, now)
 	if need -= len(k.spares(max(search.Began, 1), now)); need <= 0 && search.Rounds > 0 {
 		return mono.Never
 	}
@@ -445,9 +453,11 @@ func (k *link) sizeMTU(now mono.Time) mono.Time {
 
 func (k *link) probeSizes(p *path.Path, sizes []int, now mono.Time) {
 	k.failover.sized = p
+	if len(sizes) > 0 && !k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
+		k.mtu.step = 0 // half a round would give a wrong answer
+		return
+	}
 	for _, size := range sizes {
-		if k.host.Budget.Spend(path.Failover, 1, size, now) {
-			k.probe(p, wire.Probe{}, size, now)
-		}
+		k.probe(p, wire.Probe{}, size, now)
 	}
 }

@@ -57,8 +57,10 @@ type legState struct {
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
 
+func (l *lane) queued() bool { return l.path != nil && l.path.Delay.Standing() }
+
 // full reports whether the lane's path is queueing or dropping.
-func (l *lane) full() bool { return l.path != nil && (l.path.Delay.Standing() || l.loss() > fullLoss) }
+func (l *lane) full() bool { return l.queued() || l.loss() > fullLoss }
 
 func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsure(now) }
 

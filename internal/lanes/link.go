@@ -186,7 +186,7 @@ func (k *link) settleExchange(now mono.Time) {
 // answer to probes has every lane's, since they may have been sent because a report was lost.
 func (k *link) report(now mono.Time) {
 	asked := k.echoes.asked
-	answers, back := k.echoes.take()
+	answers, back := k.echoes.take(k.base().Unsure(now))
 	report := wire.Report{Sent: int64(now)}
 	for _, l := range k.lanes {
 		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || asked) {
@@ -283,9 +283,9 @@ func (k *link) send(route plane.Path, msg wire.LaneMessage, size int, now mono.T
 	return k.tunnel.SendControl(route, b, now)
 }
 
-// tell sends on the base's path, and on some others in case that is dead.
+// tell sends on the path of the first lane that works, and on some others in case that is dead.
 func (k *link) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
-	base := k.base().Route
+	base := k.lanes[max(0, slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }))].path.Route
 	for _, route := range slices.Compact(append([]plane.Path{base}, also...)) {
 		k.send(route, msg, 0, now)
 	}

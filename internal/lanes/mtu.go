@@ -12,9 +12,9 @@ type pathMTU struct {
 	full, limit int
 	searched    mono.Time
 
-	// The round under way tries sizes step apart, until due. widest is the longest of them that has been answered.
-	step, widest int
-	due          mono.Time
+	// The round under way tries sizes step apart up to high, until due. widest is the longest of them that has been answered.
+	step, high, widest int
+	due                mono.Time
 }
 
 // size returns the size at which a path must be validated.
@@ -39,7 +39,7 @@ func (m *pathMTU) begin(pto time.Duration, now mono.Time) []int {
 }
 
 func (m *pathMTU) round(low, high int, pto time.Duration, now mono.Time) (sizes []int) {
-	m.step, m.due = max(1, (high-low+mtuSteps-1)/mtuSteps), now.Add(pto)
+	m.step, m.high, m.due = max(1, (high-low+mtuSteps-1)/mtuSteps), high, now.Add(pto)
 	for size := low; size < high+m.step; size += m.step {
 		sizes = append(sizes, min(size, high))
 	}
@@ -61,8 +61,10 @@ func (m *pathMTU) finish(pto time.Duration, now mono.Time) []int {
 	case m.widest >= m.full:
 		m.limit = 0
 	case m.widest > 0:
-		if m.limit = m.widest; step > 1 {
-			return m.round(m.widest, min(m.widest+step-1, m.full), pto, now)
+		if m.limit = m.widest; m.widest >= m.high { // the last round's probe of that size was lost by chance
+			return m.round(m.widest, m.full, pto, now)
+		} else if step > 1 {
+			return m.round(m.widest, min(m.widest+step, m.full), pto, now)
 		}
 	}
 	return nil

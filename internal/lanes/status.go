@@ -55,7 +55,7 @@ type LaneStatus struct {
 	Loss             float64
 	// Flows counts the heavy ones.
 	Flows int
-	// Full says that the path is queueing or dropping.
+	// Full says that the path has a standing queue.
 	Full bool
 	// TxLost counts lost datagrams, through all of the lane's moves.
 	TxLost uint64
@@ -133,7 +133,7 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.full(), TxLost: l.lost,
+		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.queued(), TxLost: l.lost,
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {

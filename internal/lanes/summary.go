@@ -1,7 +1,10 @@
 package lanes
 
 import (
+	"slices"
+
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/wire"
 )
 
@@ -44,7 +47,7 @@ func (k *link) summarise(now mono.Time) mono.Time {
 	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks()), Lost: lost}
 	for _, l := range k.lanes {
 		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
-			Full: l.full(), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
+			Full: l.queued(), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
 		})
 	}
 	k.tell(&msg, now)
@@ -60,11 +63,18 @@ func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
 	s.peer, s.heard = *msg, now
 }
 
+// bottlenecks returns how many separate queues the transfers wait in.
 func (k *link) bottlenecks() int {
 	if k.scheduler == nil {
 		return 0
 	}
-	return k.scheduler.Bottlenecks(k.scheduled())
+	var seen []*path.Path
+	for _, l := range k.lanes {
+		if l.queued() && l.load.Bulk > 0 && !slices.ContainsFunc(seen, func(p *path.Path) bool { return k.scheduler.Shares(p, l.path) }) {
+			seen = append(seen, l.path)
+		}
+	}
+	return len(seen)
 }
 
 // fresh reports whether the peer's Summary still describes the present.

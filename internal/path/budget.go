@@ -32,19 +32,21 @@ func (b *Budget) Spend(why Priority, probes, size int, now mono.Time) bool {
 		b.refill(income)
 		b.spent, b.filled = max(0, b.spent-income/8), now
 	}
-	cost := float64(probes * (size + ProbeOverhead))
-	if budgetDepth-b.spent-cost < reserves[why] {
+	total := float64(probes) * cost(size)
+	if budgetDepth-b.spent-total < reserves[why] {
 		return false
 	}
-	b.spent += cost
+	b.spent += total
 	return true
 }
 
 // Answered credits the answer to a probe of some size. It pays for a lost one too, but only into the reserves.
-func (b *Budget) Answered(size int) { b.refill(2 * float64(size+ProbeOverhead)) }
+func (b *Budget) Answered(size int) { b.refill(2 * cost(size)) }
 
 // Delivered credits data that a peer has acknowledged.
 func (b *Budget) Delivered(bytes uint64) { b.spent = max(0, b.spent-ProbeShare*float64(bytes)) }
+
+func cost(size int) float64 { return float64(min(size+ProbeOverhead, maxProbeCost)) }
 
 func (b *Budget) refill(income float64) {
 	b.spent = min(b.spent, max(b.spent-income, budgetDepth-optimiseReserve))

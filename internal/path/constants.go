@@ -49,10 +49,12 @@ const (
 const (
 	// ProbeOverhead is what a probe and its answer cost beyond any padding.
 	ProbeOverhead = 110
-	budgetDepth   = 384 << 10
+	// maxProbeCost spares jumbo probes, as hosts and routers are loaded more by datagrams than by their bytes.
+	maxProbeCost = 1500
+	budgetDepth  = 416 << 10
 	// Each priority leaves a reserve for those above it.
-	handshakeReserve = 32 << 10
-	optimiseReserve  = 128 << 10
+	handshakeReserve = 64 << 10
+	optimiseReserve  = 160 << 10
 	// budgetFloor is the income a second of a host that nothing answers. Above the reserves it is an eighth of that.
 	budgetFloor = 16 << 10
 	// ProbeShare is what acknowledged data earns.

@@ -9,10 +9,9 @@ import (
 // Search times the rounds of probes that look for a path that works. Width and timeout double together,
 // so a silent peer is sent a constant rate, and then far less. Its zero value has not begun.
 type Search struct {
-	// Began is when the first round left, and Next when another is due if the peer seems no slower than it did.
-	Began, Next mono.Time
-	last        mono.Time
-	Rounds      int
+	// Began is when the first round left, Last when the latest did, and Next when another is due if the peer seems no slower than it did.
+	Began, Last, Next mono.Time
+	Rounds            int
 }
 
 // Round is what to send now.
@@ -39,7 +38,7 @@ func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
 	if r.Overdue {
 		r.Priority = Handshake
 	}
-	s.last, s.Next = now, now.Add(roundGap(s.Rounds, pto))
+	s.Last, s.Next = now, now.Add(roundGap(s.Rounds, pto))
 	s.Rounds++
 	return r, true
 }
@@ -49,8 +48,11 @@ func (s *Search) Due(pto time.Duration) mono.Time {
 	if s.Rounds == 0 {
 		return 0
 	}
-	return s.last.Add(roundGap(s.Rounds-1, pto))
+	return s.Last.Add(roundGap(s.Rounds-1, pto))
 }
+
+// Narrow reports whether the search has yet to become wide.
+func (s *Search) Narrow() bool { return s.Rounds <= narrowRounds }
 
 // Exhausted reports whether the wide rounds are over.
 func (s *Search) Exhausted() bool { return s.Rounds >= wideRounds }

@@ -275,6 +275,9 @@ func (s *Scheduler) grow(m *model, best *candidate, settled bool) bool {
 	crowded, full, apart, total := false, true, true, 0.0
 	for i, l := range m.lanes[1:] {
 		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
+		if m.loads[m.on[i+1].slot].flows > l.Flows*(1+1.0/sharedScore) {
+			return false // that lane can take the path
+		}
 		apart = apart && l.Flows > 0 && best.scores[m.on[i+1].slot] < 0 && m.on[i+1].queue() > best.queue()+2*path.Resolution
 	}
 	if !crowded || !m.free(best) || !apart && !(settled && full && total > price*s.grewAt) {
@@ -295,18 +298,6 @@ func (s *Scheduler) quickest(base *candidate, spare []*candidate, now mono.Time)
 		return nil
 	}
 	return c
-}
-
-// Bottlenecks returns how many separate queues the lanes that are full wait in.
-func (s *Scheduler) Bottlenecks(lanes []Lane) int {
-	var seen []*candidate
-	for _, l := range lanes {
-		c := s.byPath[l.Path]
-		if c != nil && l.Full && l.Flows > 0 && !slices.ContainsFunc(seen, func(o *candidate) bool { return c.shares(o) == 1 }) {
-			seen = append(seen, c)
-		}
-	}
-	return len(seen)
 }
 
 // Shares reports whether two paths are known to wait in one queue.
