@@ -22,11 +22,9 @@ type failover struct {
 	left []leftPath
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
-	// sized is the path whose MTU is being searched for.
-	sized *path.Path
 
-	// failed is when a path last failed, which made all validations stale. long is when the newest full-size probe to be answered left.
-	failed, long     mono.Time
+	// failed is when a path last failed, which made all validations stale.
+	failed           mono.Time
 	punched, obliged mono.Time // when we last sent a Punch, and acted on one
 }
 
@@ -35,12 +33,6 @@ type leftPath struct {
 	move *Move
 	// silent is since when it has not answered. It is probed once more at ask, and judged at judge.
 	silent, ask, judge mono.Time
-}
-
-func (f *failover) answered(probe *path.Probe) {
-	if probe.Long {
-		f.long = max(f.long, probe.Sent)
-	}
 }
 
 func (f *failover) forget() { f.repair, f.furnish, f.tried = path.Search{}, path.Search{}, nil }
@@ -59,7 +51,7 @@ func (k *link) check(l *lane, now mono.Time) {
 		f.suspicions.Fail(k.host.Rand, path.ReportInterval, slowInterval, now)
 		p.Suspect()
 	}
-	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > slowInterval
+	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > slowInterval
 	l.dropped = false
 	k.busy = k.busy || l.outstanding() > 0 || long || p.Suspected()
 	if p.Unsure(now) || !k.tunnel.Primary() {
@@ -178,7 +170,7 @@ func (k *link) repairRound(lanes []*lane, round path.Round, now mono.Time) {
 	}
 	k.try(others, msg, 0, round.Priority, now)
 	if search.Rounds > 1 {
-		k.widen(search, round, lanes[0].path, now)
+		k.widen(search, round, now)
 	}
 	if round.Overdue && silent {
 		k.host.Suspect(k.tunnel, now)
@@ -208,10 +200,10 @@ func (k *link) try(paths []*path.Path, msg wire.Probe, size int, why path.Priori
 }
 
 // widen goes with each round after a search's first. It allows for what other ports alone cannot mend: a NAT or firewall, and a narrow network.
-func (k *link) widen(search *path.Search, round path.Round, sample *path.Path, now mono.Time) {
+func (k *link) widen(search *path.Search, round path.Round, now mono.Time) {
 	f := &k.failover
 	// A lane that works shows whether the peer is answering at all, and at full size.
-	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }); i >= 0 && f.long < search.Began {
+	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }); i >= 0 && k.mtu.passed < search.Began {
 		if k.probe(k.lanes[i].path, wire.Probe{}, 0, now); k.probes.Answered >= search.Began {
 			k.validate(k.lanes[i].path, round.Priority, now)
 		}
@@ -219,8 +211,8 @@ func (k *link) widen(search *path.Search, round path.Round, sample *path.Path, n
 	if k.probes.Answered < search.Began {
 		return
 	}
-	if f.long < search.Began && round.Overdue && !k.mtu.searching() {
-		k.probeSizes(sample, k.mtu.begin(k.pto(), now), now)
+	if k.mtu.passed < search.Began && round.Overdue {
+		k.searchMTU(k.base(), now)
 	}
 	if !k.paths.walled() || now.Sub(f.punched) < slowInterval/2 {
 		return
@@ -264,11 +256,11 @@ func (k *link) spares(since mono.Time, now mono.Time) (found []*path.Path) {
 }
 
 // prospect validates paths that have answered during a search, until n are spare or about to be. Each round
-// tries one more than the last. It reports whether any is awaited.
-func (k *link) prospect(n int, search *path.Search, now mono.Time) (awaited bool) {
+// tries one more than the last.
+func (k *link) prospect(n int, search *path.Search, now mono.Time) {
 	since, why := search.Began, path.Handshake
 	if search.Rounds == 0 {
-		return false
+		return
 	} else if search == &k.failover.repair && search.Narrow() {
 		why = path.Failover
 	}
@@ -278,15 +270,14 @@ func (k *link) prospect(n int, search *path.Search, now mono.Time) (awaited bool
 		switch {
 		case p.InUse || p.Answered < since || p.State(now) != path.Active || !k.affordable(p, now):
 		case p.Validated >= since || p.LongSent >= search.Last:
-			n, awaited = n-1, awaited || p.Validating(now)
+			n--
 		case p.LongSent < since:
 			untried = append(untried, p)
 		}
 	}
 	for _, p := range untried[:min(max(n, 0), len(untried))] {
-		awaited = k.validate(p, why, now) || awaited
+		k.validate(p, why, now)
 	}
-	return awaited
 }
 
 // replaceFailed moves lanes off failed paths, the base first. With no spare, a lane leaves its flows to those that work.
@@ -296,16 +287,17 @@ func (k *link) replaceFailed(now mono.Time) {
 	if len(failed) == 0 {
 		return
 	}
-	awaited := k.prospect(len(failed), &f.repair, now)
+	k.prospect(len(failed), &f.repair, now)
 	for _, l := range failed {
 		spares := slices.DeleteFunc(k.spares(f.repair.Began, now), func(p *path.Path) bool { return p.Route == k.paths.home && l.number != 0 })
 		switch fault, _ := l.path.Fault(); {
 		case len(spares) > 0:
 			k.leave(l, spares[0], now)
-		case awaited:
-		case l.number != 0 && fault == path.Silent && k.lanes[0].working(now):
+		case fault == path.Narrow:
+			k.searchMTU(l.path, now)
+		case l.number != 0 && fault == path.Silent && k.lanes[0].working(now) && now.Sub(l.probed) > path.MaxPTO:
 			k.leave(l, nil, now)
-		case fault == path.Lossy && f.repair.Exhausted() || k.relayed() && fault != path.Narrow:
+		case fault == path.Lossy && f.repair.Exhausted() || k.relayed():
 			l.path.Reset()
 		}
 	}
@@ -411,7 +403,7 @@ func (k *link) furnish(now mono.Time) mono.Time {
 		k.try(append(paths, k.candidates(max(need, 0)+1-len(paths), now)...), wire.Probe{}, k.mtu.size(), path.Handshake, now)
 	default:
 		k.try(k.candidates(round.Others+need, now), wire.Probe{}, 0, path.Handshake, now)
-		k.widen(search, round, k.base(), now)
+		k.widen(search, round, now)
 	}
 	return search.Due(k.openingPatience())
 }
@@ -422,42 +414,4 @@ func (k *link) openingPatience() time.Duration {
 		return k.patience()
 	}
 	return max(k.patience(), path.MaxPTO/2)
-}
-
-// sizeMTU runs the search for the path MTU, and returns when it is next due.
-func (k *link) sizeMTU(now mono.Time) mono.Time {
-	m := &k.mtu
-	if m.stale(now) && k.busy && !m.searching() {
-		k.probeSizes(k.base(), m.begin(k.pto(), now), now)
-	}
-	if m.searching() && now >= m.due {
-		before := m.limit
-		sizes := m.finish(k.pto(), now)
-		if m.limit != before {
-			k.tunnel.SetMTU(m.limit)
-			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
-			for _, l := range k.lanes {
-				if l.path != nil {
-					l.path.Reset()
-				}
-			}
-			k.forgetPaths()
-		}
-		k.probeSizes(k.failover.sized, sizes, now)
-	}
-	if m.searching() {
-		return m.due
-	}
-	return mono.Never
-}
-
-func (k *link) probeSizes(p *path.Path, sizes []int, now mono.Time) {
-	k.failover.sized = p
-	if len(sizes) > 0 && !k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
-		k.mtu.step = 0 // half a round would give a wrong answer
-		return
-	}
-	for _, size := range sizes {
-		k.probe(p, wire.Probe{}, size, now)
-	}
 }

@@ -245,6 +245,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 	for _, p := range msg.Progress {
 		if int(p.Lane) < len(k.lanes) && k.lanes[p.Lane].path != nil {
 			n := k.lanes[p.Lane].progress(p, k.mtu.size(), now)
+			k.mtu.passed = max(k.mtu.passed, k.lanes[p.Lane].path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 		}
 	}
@@ -256,8 +257,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		}
 		k.host.Budget.Answered(probe.Size)
 		k.paths.answered(probe.Path.Route)
-		k.mtu.answered(probe.Size, probe.Sent)
-		k.failover.answered(&probe)
+		k.mtu.answered(&probe)
 		probe.Path.Delay.Sample(mono.Time(echo.Arrived).Sub(probe.Left), now)
 		if k.scheduler != nil {
 			k.scheduler.Arrived(&probe, echo.ID, mono.Time(echo.Arrived))

@@ -1,20 +1,23 @@
 package lanes
 
 import (
-	"time"
-
 	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
 )
 
 // pathMTU finds how long a packet the paths carry by probing (RFC 8899), as ICMP and fragments may both be dropped.
 type pathMTU struct {
 	// full is the longest packet that the device may yield for the peer, and limit the longest that passes, or 0 for any.
 	full, limit int
-	searched    mono.Time
+	// passed is when something of the size in force last got through, on any path.
+	passed mono.Time
 
-	// The round under way tries sizes step apart up to high, until due. widest is the longest of them that has been answered.
+	// searched is when the last search began. While one is under way, on is the path that it probes, with sizes
+	// step apart up to high, until due. widest is the longest that has been answered.
+	searched, due      mono.Time
+	on                 *path.Path
 	step, high, widest int
-	due                mono.Time
 }
 
 // size returns the size at which a path must be validated.
@@ -25,47 +28,85 @@ func (m *pathMTU) size() int {
 	return m.full
 }
 
-func (m *pathMTU) searching() bool { return m.step != 0 }
-
-// stale reports whether a narrow path is due to be tried again.
-func (m *pathMTU) stale(now mono.Time) bool {
-	return m.limit != 0 && now.Sub(m.searched) > raiseInterval
-}
-
 // begin returns the sizes of a search's first round.
-func (m *pathMTU) begin(pto time.Duration, now mono.Time) []int {
-	m.searched, m.widest = now, 0
-	return m.round(minMTU, m.full, pto, now)
+func (m *pathMTU) begin(on *path.Path, now mono.Time) []int {
+	m.on, m.searched, m.widest = on, now, 0
+	return m.round(minMTU, m.full)
 }
 
-func (m *pathMTU) round(low, high int, pto time.Duration, now mono.Time) (sizes []int) {
-	m.step, m.high, m.due = max(1, (high-low+mtuSteps-1)/mtuSteps), high, now.Add(pto)
+func (m *pathMTU) round(low, high int) (sizes []int) {
+	m.step, m.high = max(1, (high-low+mtuSteps-1)/mtuSteps), high
 	for size := low; size < high+m.step; size += m.step {
 		sizes = append(sizes, min(size, high))
 	}
 	return sizes
 }
 
-// answered takes the answer to a padded probe.
-func (m *pathMTU) answered(size int, sent mono.Time) {
-	if m.searching() && sent >= m.searched {
-		m.widest = max(m.widest, size)
+func (m *pathMTU) answered(probe *path.Probe) {
+	if probe.Long {
+		m.passed = max(m.passed, probe.Sent)
+	}
+	if probe.Path == m.on && probe.Sent >= m.searched {
+		m.widest = max(m.widest, probe.Size)
 	}
 }
 
-// finish ends a round that is due. It sets the limit from what has been answered, and returns the sizes of the next round, if any.
-func (m *pathMTU) finish(pto time.Duration, now mono.Time) []int {
-	step := m.step
-	m.step = 0
+// next ends a round. It returns the sizes of another, or else ends the search and sets the limit.
+// That is not lowered while some other path still carries the present size.
+func (m *pathMTU) next() []int {
 	switch {
 	case m.widest >= m.full:
 		m.limit = 0
-	case m.widest > 0:
-		if m.limit = m.widest; m.widest >= m.high { // the last round's probe of that size was lost by chance
-			return m.round(m.widest, m.full, pto, now)
-		} else if step > 1 {
-			return m.round(m.widest, min(m.widest+step, m.full), pto, now)
+	case m.widest == 0 || m.widest <= m.size() && m.passed >= m.searched:
+	case m.widest >= m.high: // the last round's probe of that size was lost by chance
+		return m.round(m.widest, m.full)
+	case m.step > 1:
+		return m.round(m.widest, min(m.widest+m.step, m.full))
+	default:
+		m.limit = m.widest
+	}
+	m.on = nil
+	return nil
+}
+
+// searchMTU begins a search on a path, unless one has only just begun.
+func (k *link) searchMTU(p *path.Path, now mono.Time) {
+	if k.mtu.on == nil && now.Sub(k.mtu.searched) > slowInterval/4 {
+		k.probeSizes(k.mtu.begin(p, now), now)
+	}
+}
+
+// sizeMTU runs the search, and returns when it is next due.
+func (k *link) sizeMTU(now mono.Time) mono.Time {
+	m := &k.mtu
+	if m.limit != 0 && k.busy && now.Sub(m.searched) > raiseInterval {
+		k.searchMTU(k.base(), now)
+	}
+	if before := m.limit; m.on != nil && now >= m.due {
+		if k.probeSizes(m.next(), now); m.limit != before {
+			k.tunnel.SetMTU(m.limit)
+			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
+			for _, l := range k.lanes {
+				if l.path != nil {
+					l.path.Reset()
+				}
+			}
+			k.forgetPaths()
 		}
 	}
-	return nil
+	if m.on == nil {
+		return mono.Never
+	}
+	return m.due
+}
+
+func (k *link) probeSizes(sizes []int, now mono.Time) {
+	if len(sizes) == 0 || !k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
+		k.mtu.on = nil // half a round would give a wrong answer
+		return
+	}
+	for _, size := range sizes {
+		k.probe(k.mtu.on, wire.Probe{}, size, now)
+	}
+	k.mtu.due = now.Add(k.mtu.on.RTT.PTO())
 }

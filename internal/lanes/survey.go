@@ -77,7 +77,9 @@ func (k *link) scheduled() (lanes []schedule.Lane) {
 			continue
 		}
 		flows := l.load.Weight
-		if l.light && l.number != 0 {
+		if l.number == 0 {
+			flows += baseFlows
+		} else if l.light {
 			flows = max(flows, 1)
 		}
 		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: l.full()})

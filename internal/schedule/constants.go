@@ -38,7 +38,8 @@ const (
 	// A path's capacity is measured once its lanes have been unchanged for settleRTTs, and at least minSettle.
 	settleRTTs = 12
 	minSettle  = 200 * time.Millisecond
-	// capacityMemory is how long that measure is believed.
+	// peakMemory is the time constant of that measure, and capacityMemory how long it is then believed.
+	peakMemory     = 2 * time.Second
 	capacityMemory = 30 * time.Second
 	// A lane may move moveBurst times, and then once every moveGap.
 	moveBurst = 4

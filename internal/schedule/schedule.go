@@ -172,7 +172,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 		}
 	}
 	loaded := 0
-	for _, l := range lanes {
+	for _, l := range lanes[1:] {
 		if l.Flows > 0 {
 			loaded++
 		}
@@ -196,7 +196,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
 	s.filled = len(spare) > 0 && !slices.ContainsFunc(spare, m.free)
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0], settled)
-	if c := s.quickest(m.on[0], spare, now); c != nil && c.Validated > stale {
+	if c := s.quickest(m, spare); c != nil && c.Validated > stale {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
 		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
 	} else if c != nil {
@@ -214,8 +214,10 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 func (s *Scheduler) measure(m *model) {
 	for i, l := range m.lanes {
 		for _, c := range s.candidates {
-			if l.Flows > 0 && l.Full && c.shares(m.on[i]) == 1 {
-				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
+			if i > 0 && l.Flows > 0 && l.Full && c.shares(m.on[i]) == 1 {
+				// TCP's rate dips after each loss, so the measure is a peak that fades.
+				faded := c.capacity * (1 - path.Gain(m.now.Sub(c.measured), peakMemory))
+				c.capacity, c.measured = max(faded, m.loads[c.slot].goodput), m.now
 			}
 		}
 	}
@@ -225,15 +227,14 @@ func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Mov
 	gain := min(price+float64(m.rtt)/float64(priceRTT), maxPrice)
 	for i, l := range m.lanes {
 		from := m.on[i]
-		others, why, credit := m.loads[from.slot].flows-l.Flows, Slow, time.Duration(0)
+		others, why := m.loads[from.slot].flows-l.Flows, Slow
 		if others > l.Flows/sharedScore {
-			// Trials must not use up the moves that sharing calls for.
-			why, credit = Shared, moveBurst*moveGap
+			why = Shared
 		} else if m.now.Sub(from.measured) > maxTrainGap {
 			continue
 		}
 		// A move by choice off a path that may have died would wait for markers that never come.
-		if i == 0 || l.Flows == 0 || s.moved > m.now.Add(credit) || from.Unsure(m.now) {
+		if i == 0 || l.Flows == 0 || !affords(s.moved, why == Shared, m.now) || from.Unsure(m.now) {
 			continue
 		}
 		staying := m.worth(from, l.Flows, others)
@@ -248,6 +249,11 @@ func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Mov
 		s.moved = pay(s.moved, moveGap/time.Duration(loaded), m.now)
 	}
 	return best, ok
+}
+
+// affords reports whether the bucket allows a move. One that parts flows may overdraw it, or guesses would use up what those need.
+func affords(empty mono.Time, parts bool, now mono.Time) bool {
+	return empty <= now || parts && empty <= now.Add(moveBurst*moveGap)
 }
 
 // pay is a token bucket, kept as the time up to which it is empty.
@@ -288,13 +294,14 @@ func (s *Scheduler) grow(m *model, best *candidate, settled bool) bool {
 }
 
 // quickest returns a path for the base that has less delay by more than the noise, if there is one.
-func (s *Scheduler) quickest(base *candidate, spare []*candidate, now mono.Time) *candidate {
-	if len(spare) == 0 || s.baseMoved > now || !base.Delay.Known || base.Unsure(now) {
+func (s *Scheduler) quickest(m *model, spare []*candidate) *candidate {
+	base := m.on[0]
+	if len(spare) == 0 || !base.Delay.Known || base.Unsure(m.now) {
 		return nil
 	}
 	worst := func(c *candidate) time.Duration { return c.Delay.Smoothed + 2*c.Delay.Variation }
 	c := slices.MinFunc(spare, func(a, b *candidate) int { return cmp.Compare(worst(a), worst(b)) })
-	if worst(c)+path.Granularity/2 > base.Delay.Smoothed || c.shares(base) == 1 {
+	if worst(c)+path.Granularity/2 > base.Delay.Smoothed || c.shares(base) == 1 || !affords(s.baseMoved, !m.free(base) && m.free(c), m.now) {
 		return nil
 	}
 	return c
