@@ -26,6 +26,8 @@ const (
 	sharedScore = 3
 	minScore    = -6
 	maxScore    = 8
+	// maxProbeTime is the longest that a path is taken to need for one probe: that of 30 Mbit/s.
+	maxProbeTime = 30 * time.Microsecond
 )
 
 // Moves.

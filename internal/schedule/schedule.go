@@ -60,7 +60,9 @@ type Scheduler struct {
 	byPath     map[*path.Path]*candidate
 	trains     []train
 	order      []*path.Path // of the last train, if the next is to reverse it
-	rtt        time.Duration
+	// rtt and fastest are the rtt and prior of the last model.
+	rtt     time.Duration
+	fastest float64
 
 	changed, trained                mono.Time
 	sent, sentAtChange, sentAtTrain uint64
@@ -103,7 +105,7 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 		}
 	}
 	m.rtt = max(m.rtt, path.Granularity)
-	s.rtt = m.rtt
+	s.rtt, s.fastest = m.rtt, m.prior
 	return m
 }
 

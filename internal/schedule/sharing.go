@@ -142,11 +142,13 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 		i = len(s.trains) - 1
 	}
 	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, c.Delay.Latest - c.Delay.Base()}
-	for _, b := range t.arrivals {
+	// Echoes come in order of arrival, and a slow path takes a while to send each probe that came between.
+	each := time.Duration(min(float64(maxProbeTime), 8*path.ProbeOverhead*float64(time.Second)/s.fastest))
+	for i, b := range t.arrivals {
 		if b.candidate == c || len(t.arrivals) > MaxPaths {
 			continue
 		}
-		score := min(max(c.scores[b.slot]+compare(a, b), minScore), maxScore)
+		score := min(max(c.scores[b.slot]+compare(a, b, each*time.Duration(len(t.arrivals)-i)), minScore), maxScore)
 		c.scores[b.slot], b.scores[c.slot] = score, score
 	}
 	t.arrivals = append(t.arrivals, a)
@@ -155,7 +157,7 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 // compare scores two probes of one train. A queue is first in, first out, whatever its jitter, so a probe
 // that overtakes another has taken another path. Two that were held up, and came out no further apart than
 // they went in, have probably taken the same.
-func compare(a, b arrival) int8 {
+func compare(a, b arrival, spread time.Duration) int8 {
 	if int32(a.id-b.id) > 0 {
 		a, b = b, a
 	}
@@ -163,7 +165,7 @@ func compare(a, b arrival) int8 {
 	switch {
 	case gap < -path.Resolution:
 		return overtakenScore
-	case gap > b.left.Sub(a.left)+path.Resolution: // which a burst of data between them can also cause
+	case gap > b.left.Sub(a.left)+spread+path.Resolution: // which a burst of data between them can also cause
 		return lateScore
 	case queued > 2*path.Resolution:
 		return 1
