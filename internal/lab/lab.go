@@ -43,8 +43,8 @@ type Options struct {
 	FlowCap Rate // shapes each 5-tuple, after its path; 0 is no cap
 	Split   bool // super-packets are cut up on the wire and rejoined by GRO
 	// Plain makes every path a plain link: it queues, drops and delays datagrams
-	// one by one, behind a bucket of two, and hosts rejoin them by GRO. It suits
-	// rates up to about 2 Gbit/s in all. Otherwise super-packets pass whole.
+	// one by one, behind a bucket of two, and hosts rejoin them by GRO.
+	// Otherwise super-packets pass whole.
 	Plain bool
 
 	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
