@@ -16,7 +16,7 @@ import (
 	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
-	"laneway/internal/mesh/failover"
+	paths "laneway/internal/path"
 )
 
 const (
@@ -237,7 +237,7 @@ func TestStockPeerIsLedOffALossyPath(t *testing.T) {
 		if a.pathBack(l, b) == lossy {
 			return errors.New("the tunnel is still on the lossy path")
 		}
-		if moves := a.peer(b).Moves; len(moves) == 0 || moves[0].Reason != string(failover.Lossy) {
+		if moves := a.peer(b).Moves; len(moves) == 0 || moves[0].Reason != string(paths.Lossy) {
 			return fmt.Errorf("the moves were %+v", moves)
 		}
 		return nil

@@ -49,6 +49,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		Lanes:       []api.Lane{},
 		Moves:       []api.Move{},
 	}
+	peer.RxLost, peer.Base.RxLost, peer.Base.RxLoss, peer.Base.Loss = p.Lost, p.Lost, p.Loss.In, p.Loss.Out
 	moves := p.Moves
 	if l := p.Lanes; l != nil {
 		peer.LanesWanted, peer.WhyNoLanes, peer.PathMTU = l.Wanted, l.WhyNoLanes, l.PathMTU

@@ -15,12 +15,15 @@ import (
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
 const (
 	maxDials = 4096
+	// More than fewHandshakes under way suggest an overload rather than a dead path.
+	fewHandshakes = 8
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
@@ -31,12 +34,6 @@ const (
 	kickGap = 50 * time.Millisecond
 	// detourRemotes is how many of a host's addresses are tried from pool ports.
 	detourRemotes = 4
-	// frugalDetours bounds an attempt's pool ports to a host that stays silent, when
-	// over manyDials are under way or answers have lately come late.
-	frugalDetours = 1
-	manyDials     = 16
-	// frugalRequery is then the one attempt that asks the lighthouses again. A dead path to them has usually been left by then.
-	frugalRequery = 7
 )
 
 // How many pool ports each retry to a known address also leaves from, in case the listen port's
@@ -197,17 +194,17 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	if dl.attempts == 1 {
 		return
 	}
-	// Hosts that stay away must not make a crowd.
-	share := d.finding.For(dl.addr)
-	if !dl.again {
-		share.NoteSilence(now)
+	// Hosts that stay away must not use up the budget of those that are only hard to reach.
+	priority := path.Handshake
+	if dl.again {
+		priority = path.Optimise
 	}
-	frugal := share.Frugal(now)
 	if len(dl.tried) > 0 {
-		d.detour(dl, (frugal || dl.again) && (len(d.byAddr) > manyDials || d.finding.Wary(now)), now)
+		d.detour(dl, priority, now)
 	}
-	overdue := dl.attempts == 5 || len(dl.tried) == 0 && (dl.attempts%2 == 1 || dl.attempts > frugalRequery)
-	if overdue && !frugal || frugal && dl.attempts == frugalRequery {
+	// Nebula too asks again at the fifth.
+	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts%2 == 1
+	if overdue && (dl.attempts == 5 || d.budget.Spend(priority, 1, 0, now)) {
 		d.query(dl.addr, now)
 	}
 	if overdue && dl.purpose == forData {
@@ -216,18 +213,23 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 }
 
 // detour sends message 1 from pool ports too.
-func (d *dialer) detour(dl *dial, frugal bool, now mono.Time) {
+func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 	schedule := patientDetours
-	if dl.purpose == forData {
+	switch dl.purpose {
+	case forData:
 		schedule = urgentDetours
+	case forDoubt: // the tunnel's own search is trying the ports
+		schedule = []int{0, 0, 0, 1}
+	case forRenewal, forControl:
 	}
 	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.ports)-1)
 	dl.rounds++
-	if frugal {
-		n = min(n, frugalDetours)
-	}
 	for range n {
-		for _, remote := range dl.tried[:min(len(dl.tried), detourRemotes)] {
+		remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
+		if !d.budget.Spend(priority, len(remotes), 0, now) {
+			return
+		}
+		for _, remote := range remotes {
 			d.send(dl, plane.Path{Port: 1 + (dl.firstPort+dl.detours)%(len(d.ports)-1), Addr: remote}, now)
 		}
 		dl.detours++
@@ -283,9 +285,9 @@ func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 }
 
 // relayReady sends message 1 through a relay that has just said yes.
-func (d *dialer) relayReady(addr netip.Addr, path plane.Path, now mono.Time) {
+func (d *dialer) relayReady(addr netip.Addr, via plane.Path, now mono.Time) {
 	if dl := d.sending(addr); dl != nil {
-		d.send(dl, path, now)
+		d.send(dl, via, now)
 	}
 }
 

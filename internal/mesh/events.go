@@ -48,7 +48,7 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 	case t.Laneway():
 		m.lanes.Handle(e, now)
 	case e.Kind == plane.EventActive:
-		m.pilot.active(t, now)
+		m.watcher.wake(t, now)
 	}
 }
 
@@ -74,9 +74,8 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
-		t.rtt.answered(now)
 		t.endPings(now)
 		m.keeper.answered(t, now)
-		m.pilot.answered(t, e.From, now)
+		m.watcher.replied(t, e.From, now)
 	}
 }

@@ -59,7 +59,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
 	saved := handover.Tunnel{
 		Cert: saveCert(t.cert.Cert), OwnVersion: uint8(t.own.Cert.Version()), OwnFingerprint: t.own.Fingerprint,
-		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.rtt.expected(now),
+		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.roundTrip(),
 		Session: saver.Session(t.Tunnel), RelaySalt: t.relays.salt, RelayLapsed: slices.Contains(m.relays.lapsed, t),
 	}
 	m.lanes.Save(t.Tunnel, &saved.Session)
@@ -155,8 +155,7 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 		own = *held
 	}
 	own.Fingerprint = saved.OwnFingerprint
-	t := &tunnel{Tunnel: pt, cert: peer, own: &own, created: now.Add(-saved.Age)}
-	t.rtt.set(saved.RTT, now)
+	t := &tunnel{Tunnel: pt, cert: peer, own: &own, created: now.Add(-saved.Age), rtt: saved.RTT}
 	if t.relays.salt = saved.RelaySalt; saved.RelayLapsed {
 		h.relays.lapsed = append(h.relays.lapsed, t)
 	}

@@ -44,6 +44,8 @@ type pulse struct {
 	seen    plane.Activity
 	renewed mono.Time
 	hinted  mono.Time
+	// checked is when a query that this lighthouse left unanswered last had its path checked.
+	checked mono.Time
 
 	doubt cause
 	ask   *timer.Timer
@@ -143,14 +145,14 @@ func (k *keeper) punch(t *tunnel, now mono.Time) {
 	}
 	if k.cfg.Punchy.TargetAllRemotes {
 		for _, remote := range discovery.Candidates(t.peer.addr) {
-			if path := (plane.Path{Addr: remote}); path != t.Path() {
-				paths = append(paths, path)
+			if remote != t.Path().Addr || t.Path().Port != 0 {
+				paths = append(paths, plane.Path{Addr: remote})
 			}
 		}
 	}
-	for _, path := range paths {
+	for _, to := range paths {
 		k.count.Punches++
-		k.plane.SendRaw(path, []byte{1}, now)
+		k.plane.SendRaw(to, []byte{1}, now)
 	}
 }
 
@@ -175,11 +177,11 @@ func (k *keeper) renew(t *tunnel, now mono.Time) {
 // hint takes a recv_error. Anyone can send one, and Nebula 1.9.6 and older do for
 // every duplicate, so all it earns is a test.
 func (k *keeper) hint(t *tunnel, from plane.Path, now mono.Time) {
-	if !t.primary() {
+	if !t.primary() || now.Sub(t.Activity().Heard) < quickGap {
 		return
 	}
 	if !t.relayed() {
-		k.dialer.kick(k.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Addr: t.Path().Addr}, now)
+		k.dialer.kick(k.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Local: from.Local, Addr: t.Path().Addr}, now)
 	}
 	if now.Sub(t.pulse.hinted) < hintGap {
 		return
@@ -232,10 +234,15 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 	switch {
 	case p.doubt == unheard:
 		// A busy peer is slow to answer, and a second handshake would only add to its load.
-		gap = min(slowGap, (quickGap*4+t.rtt.last)<<min(p.tests, quickTests))
-	case p.doubt == unreachable && k.share(t).Frugal(now):
+		gap = min(slowGap, (quickGap*4+t.roundTrip())<<min(p.tests, quickTests))
+	// A search has failed already, so there are no quick tests.
+	case p.doubt == unreachable:
+		dial = dial || p.tests > 0 && len(k.dialer.byAddr) < fewHandshakes
+		if p.tests == 0 {
+			gap = quickGap * quickTests
+		}
 	case !dial:
-		gap = min(slowGap, quickGap+t.rtt.last/2)
+		gap = min(slowGap, quickGap+t.roundTrip()/2)
 	}
 	if dial {
 		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)

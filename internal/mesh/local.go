@@ -4,16 +4,15 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"laneway/internal/config"
 	"laneway/internal/handshake"
-	"laneway/internal/mesh/ration"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -39,16 +38,7 @@ type local struct {
 	// complaints paces the log lines that a stranger can cause.
 	complaints *rate.Limiter
 	lastTime   uint64
-	// Hosts that cannot be found are common, so they have a ration apart from the tunnels that carry data.
-	finding, carrying ration.Ration
-}
-
-// share returns the ration that governs a tunnel's searches. A lighthouse's tunnel serves to find hosts.
-func (l *local) share(t *tunnel) ration.Share {
-	if slices.Contains(l.cfg.Lighthouse.Hosts, t.peer.addr) {
-		return l.finding.For(t.peer.addr)
-	}
-	return l.carrying.For(t.peer.addr)
+	budget     path.Budget
 }
 
 // nextTime is a handshake's Time field. It rises even when the clock steps back.
@@ -88,14 +78,15 @@ func (l *local) sendHandshake(to plane.Path, h wire.Header, body []byte, now mon
 // Nebula releases crash on a long one.
 func (l *local) test(t *tunnel, now mono.Time) {
 	l.count.Tx.TestRequest++
-	t.rtt.asked(now)
+	if watch := t.watched.watch; watch != nil {
+		watch.Asked(now)
+	}
 	t.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 }
 
-func (l *local) testOn(t *tunnel, path plane.Path, now mono.Time) {
+func (l *local) testOn(t *tunnel, to plane.Path, now mono.Time) {
 	l.count.Tx.TestRequest++
-	t.rtt.asked(now)
-	t.SendOn(path, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
+	t.SendOn(to, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 }
 
 // onGrid puts a routine timer off a little, so that many tunnels share one wake-up.

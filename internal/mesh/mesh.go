@@ -4,7 +4,7 @@
 // A Mesh belongs to one goroutine, and owns no socket, goroutine or clock. Its
 // driver passes it the plane's events, calls Tick at Deadline, and runs its Jobs.
 // Given the same calls and randomness, it does the same things. Apart from
-// Reload, Close, a roll call and the listings, no call's cost grows with the number of peers.
+// Reload, Close, a revalidation and the listings, no call's cost grows with the number of peers.
 //
 // The work is shared by small machines, and New is where they are joined:
 //
@@ -12,8 +12,8 @@
 //	responder   handshakes that others begin
 //	roster      which of a peer's tunnels is primary, and how each ends
 //	keeper      liveness, trust and renewal
-//	pilot       roaming, and failover toward stock peers
-//	rollCall    a check of idle stock peers, when a path has died
+//	pilot       roaming, and the search for a better address
+//	watcher     the driver of compat.Watch, which keeps stock peers on paths that work
 //	relays      relay set-up, in all three roles
 //	finder      the driver of lighthouse.Discovery
 //	recvErrors  the unauthenticated hint, in both directions
@@ -34,7 +34,6 @@ import (
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mono"
-	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/route"
@@ -54,7 +53,7 @@ type Mesh struct {
 	responder  responder
 	keeper     keeper
 	pilot      pilot
-	rollCall   rollCall
+	watcher    watcher
 	relays     relays
 	finder     finder
 	recvErrors recvErrors
@@ -86,7 +85,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
-		Budget: new(path.Budget), PathFailed: l.carrying.Found,
+		Budget: &l.budget, PathFailed: m.watcher.pathFailed,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
 				m.keeper.doubt(t, unreachable, now)
@@ -113,21 +112,20 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.dialer.failures.expiry = l.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
 		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
-		budget: rate.NewLimiter(detourRate, detourBurst),
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
-	m.pilot = pilot{
-		local: l, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, knocks: map[wire.Index]*tunnel{},
-		lost: func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
+	m.pilot = pilot{local: l, lanes: m.lanes, discovery: m.discovery, query: m.finder.query}
+	m.watcher = watcher{
+		local: l, table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{},
+		overdue:      func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
+		revalidation: l.timers.New(m.watcher.revalidate),
 	}
-	m.rollCall = rollCall{local: l, table: m.table, pilot: &m.pilot, timer: l.timers.New(m.rollCall.next)}
-	l.carrying.PathDied = m.rollCall.want
 	m.relays = relays{
 		local: l, roster: &m.roster, ready: m.dialer.relayReady,
 		dial: m.dialer.startForRelay, byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
-		local: l, table: m.table, dialer: &m.dialer, keeper: &m.keeper, pilot: &m.pilot,
+		local: l, table: m.table, dialer: &m.dialer, keeper: &m.keeper, watcher: &m.watcher,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	return m, nil
@@ -137,9 +135,11 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	if old != nil {
 		m.keeper.release(old)
 		m.pilot.release(old)
+		m.watcher.release(old)
 		m.relays.migrate(old, now)
 	}
 	m.pilot.adopt(t, now)
+	m.watcher.adopt(t, now)
 	m.keeper.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)
@@ -152,6 +152,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.keeper.release(t)
 	m.pilot.release(t)
+	m.watcher.release(t)
 	m.responder.forget(t)
 	m.relays.forget(t, now)
 	t.endPings(0)
@@ -167,10 +168,26 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 // They carry no data, so nothing else would notice a dead one in time.
 func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 	for _, addr := range m.local.cfg.Lighthouse.Hosts {
-		if t := m.table.primaries[addr]; t != nil && t.Activity().Heard < asked {
-			m.pilot.insist(t, now)
+		t := m.table.primaries[addr]
+		if t == nil || t.Activity().Heard >= asked || now.Sub(t.pulse.checked) < slowGap {
+			continue
+		}
+		if t.pulse.checked = now; t.Laneway() {
+			m.lanes.Check(t.Tunnel, now)
+		} else {
+			m.watcher.check(t, now)
 		}
 	}
+}
+
+// pairs lists the pairs of addresses that may reach a tunnel's peer.
+func (m *Mesh) pairs(t *tunnel) (pairs []plane.Path) {
+	for _, remote := range m.discovery.Candidates(t.peer.addr) {
+		if remote.Addr() != t.Path().Addr.Addr() {
+			pairs = append(pairs, plane.Path{Addr: remote})
+		}
+	}
+	return pairs
 }
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.

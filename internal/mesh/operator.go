@@ -44,9 +44,13 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.rtt.last,
+		LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
 		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
 		Activity: t.Activity(), Moves: slices.Clone(t.course.moves),
+	}
+	if watch := t.watched.watch; watch != nil {
+		_, lost := t.Gaps()
+		s.Loss, s.Lost = watch.Loss(now), uint64(lost)
 	}
 	if e := m.relays.byLink[path.Relay]; e != nil {
 		s.Relay = e.hop.peer.addr
@@ -189,7 +193,7 @@ func (m *Mesh) Stats() Stats {
 		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
 		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.local.timers.Len(),
 		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
-			len(m.table.byUnderlay) + len(m.pilot.knocks) + len(m.relays.byIndex) + found.Tunnels,
+			len(m.table.byUnderlay) + len(m.watcher.byPrefix) + len(m.relays.byIndex) + found.Tunnels,
 		Hints: found.Hints,
 	}}
 	s.Tables.LanewayPeers = m.table.laneway

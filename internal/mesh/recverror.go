@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -13,9 +14,6 @@ import (
 const (
 	// recvErrorRate bounds what strangers can make us send.
 	recvErrorRate = 4000
-	// Nebula 1.9.6 and older drop a tunnel only at the fourth recv_error, and keep an idle one
-	// for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
-	stockCopies = 4
 	// maxTold is how many indexes are answered once, outside the budget, within youthTime of
 	// a start. Otherwise the tests of the first peers told use it up, and the rest wait.
 	maxTold   = 16384
@@ -27,10 +25,10 @@ const (
 // recvErrors sends and takes the message that says "I do not know this index".
 type recvErrors struct {
 	*local
-	table  *table
-	dialer *dialer
-	keeper *keeper
-	pilot  *pilot
+	table   *table
+	dialer  *dialer
+	keeper  *keeper
+	watcher *watcher
 
 	started mono.Time
 	budget  *rate.Limiter
@@ -50,8 +48,9 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 		return
 	}
 	copies := 1
-	if h.Type < wire.TypeLaneData && h.Reserved == 0 {
-		copies = stockCopies
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.stock {
+		// Nebula keeps an idle tunnel for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
+		copies = compat.RecvErrors
 		r.outbid(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
@@ -96,15 +95,16 @@ func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	r.count.Rx.RecvError++
-	if !r.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) || r.pilot.knocked(index, from, now) {
+	if !r.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
+	r.watcher.knocked(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
 			r.keeper.hint(t, from, now)
 			if t.stage == closing { // our close has arrived, so there is nothing left to call
-				t.course.astray = false
+				t.watched.spare.Settled()
 			}
 		}
 	}

@@ -89,18 +89,11 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		d.restartWithout(dl, path, now)
 		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
 	}
-	if r.detour || path.Port != 0 {
-		d.finding.Found(now)
-	} else if dl.detours > 0 {
-		d.finding.Late(now.Sub(dl.sent), now)
-	}
-	if dl.detours > 0 && d.finding.For(dl.addr).Frugal(now) {
-		d.share(t).Spare(now)
-	}
+	d.budget.Answered(0)
 	d.count.Completed++
 	d.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
-	t.rtt.set(now.Sub(dl.sent), now)
+	t.rtt = now.Sub(dl.sent)
 	t.created = dl.began
 	d.end(dl)
 	d.roster.accept(t, now)

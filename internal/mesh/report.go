@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"laneway/internal/compat"
 	"laneway/internal/lanes"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
@@ -39,6 +40,9 @@ type PeerStatus struct {
 	// Suspect says that a test request is overdue.
 	Suspect  bool
 	Activity plane.Activity
+	// Loss and Lost are of a stock peer's paths. Lost counts its datagrams that never came.
+	Loss compat.Loss
+	Lost uint64
 	// Lanes is nil for a stock peer.
 	Lanes *lanes.Status
 	// Moves are the latest changes of the tunnel's own path, oldest first. Lane is 0.

@@ -8,13 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"laneway/internal/bound"
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -33,9 +32,6 @@ const (
 	detourAfter = 250 * time.Millisecond
 	copyDetours = 8
 	maxDetours  = 96
-	// The copies may be forged, with a third party's address, so all detours share one budget.
-	detourRate  = 200
-	detourBurst = 2000
 )
 
 var (
@@ -56,7 +52,6 @@ type responder struct {
 	answers map[[sha256.Size]byte]*answer
 	// waiting lists the unconfirmed tunnels, oldest first.
 	waiting list.List
-	budget  *rate.Limiter // of detours
 }
 
 // answer is one message 1 and what became of it.
@@ -200,11 +195,12 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
-	if r.carrying.Crowded(now) {
+	if r.waiting.Len() > fewHandshakes {
 		detours = min(detours, a.copies/3, 1)
 	}
 	for range min(detours, maxDetours-a.detours) {
-		if !allow(r.budget, now) {
+		// The copies may be forged, with a third party's address.
+		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
 		from.Port = 1 + a.detours%(len(r.ports)-1)

@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"laneway/internal/compat"
 	"laneway/internal/mono"
 )
 
@@ -12,9 +13,6 @@ const (
 	drainTime = 2 * time.Second
 	// followTime is how long we wait for a peer whose turn it is to close.
 	followTime = 3 * drainTime
-	// Stock never closes a spare, and goes back to it at its next check. Data that changes tunnel twice in a second
-	// is taken for stragglers, so its spare is closed after stockDrain, and receives until followTime.
-	stockDrain = 250 * time.Millisecond
 	// maxRepeats bounds how often a close is repeated.
 	maxRepeats = 3
 )
@@ -33,12 +31,12 @@ type retirement struct {
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
 func (r *roster) retire(t *tunnel, now mono.Time) {
-	// Relayed pairs need the usual time to move.
+	// A stock peer's spare is closed soon, and receives until followTime. Relayed pairs need the usual time to move.
 	toStock := !t.Laneway() && !t.peer.primary.Laneway() && !r.stock && len(t.relays.byFar) == 0
 	d := &retirement{roster: r, spare: t, since: now, toStock: toStock}
 	t.retirement = r.timers.New(d.step)
 	if d.toStock {
-		t.retirement.Set(now.Add(stockDrain))
+		t.retirement.Set(now.Add(compat.CloseAfter))
 	} else {
 		t.retirement.Set(now.Add(drainTime))
 	}

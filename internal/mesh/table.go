@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
@@ -38,13 +39,15 @@ type tunnel struct {
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
 	peerTime uint64
-	rtt      roundTrip
+	// rtt is the round trip of the handshake, or 0 if unknown.
+	rtt time.Duration
 
 	// retirement runs while the tunnel is neither primary nor unconfirmed.
 	retirement *timer.Timer
 	answer     *answer
 	pulse      pulse
 	course     course
+	watched    watched
 	relays     relayHop
 	pings      []*ping
 }
@@ -52,13 +55,36 @@ type tunnel struct {
 func (t *tunnel) primary() bool { return t.peer.primary == t }
 func (t *tunnel) relayed() bool { return t.Path().Relay != nil }
 
-// SetPath hides the plane's, so that no move can leave the table behind.
+// flowing reports whether data has passed within some time.
+func (t *tunnel) flowing(within time.Duration, now mono.Time) bool {
+	act := t.Activity()
+	last := max(act.DataHeard, act.DataSpoke)
+	return last != 0 && now.Sub(last) < within
+}
+
+// roundTrip returns the latest that was measured, or 0.
+func (t *tunnel) roundTrip() time.Duration {
+	if watch := t.watched.watch; watch != nil && watch.RTT().Known {
+		return watch.RTT().Latest
+	}
+	return t.rtt
+}
+
+// SetPath hides the plane's, so that no move can leave the table or the watch behind.
 func (t *tunnel) SetPath(to plane.Path) {
+	t.relist(to)
+	t.Tunnel.SetPath(to)
+	if watch := t.watched.watch; watch != nil {
+		watch.Roamed(to)
+	}
+}
+
+// relist must precede a change of path.
+func (t *tunnel) relist(to plane.Path) {
 	if t.primary() && to.Addr != t.Path().Addr {
 		t.table.byUnderlay.remove(t.Path().Addr, t)
 		t.table.byUnderlay.add(to.Addr, t)
 	}
-	t.Tunnel.SetPath(to)
 }
 
 // guide returns the tunnel whose path t had best take. Only a primary is kept on

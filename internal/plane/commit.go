@@ -16,9 +16,6 @@ import (
 // roamGap spaces out one tunnel's EventRoamed.
 const roamGap = 20 * time.Millisecond
 
-// longPacket is the least that counts as long in Signs.
-const longPacket = 1000
-
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
 type receiver struct {
 	lane *Lane

@@ -96,12 +96,16 @@ func (t *Tunnel) SetPath(to Path) {
 	t.home.Store(&to)
 }
 
-// ExpectRoam says that a stock peer is about to send to another of our ports. For a
-// while its datagrams then wait at a gap, which those still on the old path will fill.
-func (t *Tunnel) ExpectRoam(drain time.Duration, until mono.Time) {
+// Drain holds a stock peer's datagrams back until its path is empty, because the next may take a faster one and make the
+// peer roam. For a while the peer's own datagrams then wait at a gap, which those still on the old path will fill.
+func (t *Tunnel) Drain(wait time.Duration, now mono.Time) {
+	pc := &t.peer.pacer
+	pc.mu.Lock()
+	pc.handover.begin(t.serial, t.Path(), wait, false)
+	pc.mu.Unlock()
 	t.stockRx.mu.Lock()
 	defer t.stockRx.mu.Unlock()
-	t.stockRx.sequence.ExpectReordering(drain, until)
+	t.stockRx.sequence.ExpectReordering(wait, now.Add(4*wait))
 }
 
 // FailOver moves a stock peer's tunnel off a path that cannot be trusted to drain. The tails

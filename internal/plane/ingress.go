@@ -39,8 +39,7 @@ type flow struct {
 	version uint32 // of the directory, when tunnel was looked up
 	leg     *sender
 	place   place.Flow
-	resends resends // followed only toward a stock peer
-	frail   int     // how many more of its packets leave a tail
+	frail   int // how many more of its packets leave a tail
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

@@ -176,9 +176,6 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	f.planTail(it, now)
 	f.seen = now
-	if f.leg == t.stockTx {
-		f.noteResends(it)
-	}
 	f.place.Count(len(it.Data), it.Segments())
 	if w := o.plane.watch.Load(); w != nil {
 		w.count(&key, true, f.leg.lane, it.Segments(), len(it.Data))

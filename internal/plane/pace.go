@@ -20,10 +20,9 @@ const (
 // than two super-packets. Whatever must wait is copied and left for Expire, so no
 // thread waits with it. It serves all of a peer's tunnels, to keep order across a rekey.
 type pacer struct {
-	resent atomic.Int64 // TCP segments, since the governor's last review
-
 	mu       sync.Mutex // held while sending, to keep order
-	governor governor
+	bucket   bucket
+	long     longSent
 	handover handover
 	queue    []*parcel
 	listed   bool // in pacers.waiting
@@ -38,19 +37,6 @@ type pacers struct {
 	waiting turn.Waitlist[*pacer]
 }
 
-// noteResends tells the pacer that carries f of the segments that it has sent before.
-func (f *flow) noteResends(it *item) {
-	n := f.resends.count(&it.Super)
-	if n == 0 {
-		return
-	}
-	t := f.tunnel
-	if relay := t.Path().Relay; relay != nil {
-		t = relay.hop
-	}
-	t.peer.pacer.resent.Add(int64(n))
-}
-
 // pace sends c, or a copy of it later.
 func (w *writer) pace(c *parcel, now mono.Time) {
 	if len(c.data) == 0 { // skipped counters
@@ -59,7 +45,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	pc := c.pacer
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	pc.advance(now)
+	pc.bucket.refill(len(pc.queue) > 0, now)
 	queue := &pc.queue
 	switch pc.handover.fate(c) {
 	case parcelDropped:
@@ -68,7 +54,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	case parcelHeld:
 		queue = &pc.handover.held
 	case parcelSent:
-		if len(pc.queue) == 0 && c.cost() <= pc.governor.credit && pc.governor.spend(c) {
+		if len(pc.queue) == 0 && c.cost() <= pc.bucket.credit && pc.bucket.spend(c) {
 			w.sendPaced(pc, c, now)
 			return
 		}
@@ -77,7 +63,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	for _, d := range w.inner {
 		if !pc.keep(queue, d, c, &w.plane.pacers) {
 			w.plane.drop(DropPacing, 1)
-			pc.governor.excuse(now)
+			pc.bucket.Dropped++
 		}
 	}
 	clear(w.inner)
@@ -92,15 +78,8 @@ func (w *writer) sendPaced(pc *pacer, c *parcel, now mono.Time) {
 	if len(c.data) > c.count*wire.Overhead { // more than test messages
 		pc.handover.sent = max(pc.handover.sent, now)
 	}
+	pc.long.note(c, now)
 	w.emit(c, now)
-}
-
-func (pc *pacer) advance(now mono.Time) {
-	g := &pc.governor
-	g.refill(len(pc.queue) > 0, now)
-	if now.Sub(g.since) >= ratePeriod {
-		g.review(int(pc.resent.Swap(0)), now)
-	}
 }
 
 // keep adds one datagram of a parcel to a queue, if there is room.
@@ -110,8 +89,8 @@ func (pc *pacer) keep(queue *[]*parcel, datagram []byte, of *parcel, all *pacers
 		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path || b.spread != of.spread ||
-		b.cost()+float64(len(datagram)) > pc.governor.burst() || len(b.data)+len(datagram) > wire.MaxTrainBytes {
-		if n := len(*queue); n >= pc.governor.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
+		b.cost()+float64(len(datagram)) > pc.bucket.burst() || len(b.data)+len(datagram) > wire.MaxTrainBytes {
+		if n := len(*queue); n >= pc.bucket.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}
 		b, _ = bursts.Get().(*parcel)
@@ -128,8 +107,8 @@ func (pc *pacer) keep(queue *[]*parcel, datagram []byte, of *parcel, all *pacers
 func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	for len(pc.queue) > 0 {
 		b := pc.queue[0]
-		if !pc.governor.spend(b) {
-			return pc.governor.due(b)
+		if !pc.bucket.spend(b) {
+			return pc.bucket.due(b)
 		}
 		w.sendPaced(pc, b, now)
 		pc.queue = slices.Delete(pc.queue, 0, 1)
@@ -153,7 +132,7 @@ func (all *pacers) expire(w *writer, now mono.Time) mono.Time {
 	return all.waiting.Expire(func(pc *pacer) mono.Time {
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
-		pc.advance(now)
+		pc.bucket.refill(len(pc.queue) > 0, now)
 		due := w.drain(pc, now)
 		pc.listed = due != mono.Never
 		return due

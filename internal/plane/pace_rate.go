@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/offload"
-	"laneway/internal/packet"
 )
 
 // A stock receiver pays by the datagram, in time and in socket buffer, so pacing
@@ -13,27 +11,9 @@ import (
 const (
 	datagramCost = 1000
 	fullCost     = 1500 + datagramCost
-)
 
-const (
-	// Rates are in cost a second. A Nebula sender reaches about firstRate. Loss on the
-	// path looks like the receiver's, so leastRate limits the harm that it can do.
-	firstRate = 60e3 * fullCost
-	leastRate = 40e3 * fullCost
-	mostRate  = 4e6 * fullCost
-
-	// The rate is reviewed once a period. It rises only while it holds traffic back,
-	// by firstRise until the first loss.
-	ratePeriod = 10 * time.Millisecond
-	firstRise  = 1.05
-	laterRise  = 1.01
-	// It falls by fallPerLoss times the share resent, and at most by mostFall, so it
-	// settles where about 0.1% is lost.
-	fallPerLoss = 10
-	mostFall    = 0.15
-	// excuseTime is how long TCP may take to resend what the pacer itself dropped.
-	excuseTime = time.Second
-
+	// firstRate is about what a Nebula sender reaches, in full datagrams a second.
+	firstRate = 60e3
 	// A burst is burstTime at the rate, and never less than leastBurst.
 	leastBurst = 12 * fullCost
 	burstTime  = 200 * time.Microsecond
@@ -41,106 +21,66 @@ const (
 	queueTime = 60 * time.Millisecond
 )
 
-// governor is a token bucket whose rate finds what a stock peer can take. Nebula
-// reports no loss, so the evidence is what the inner TCP resends. Its zero value is ready.
-type governor struct {
-	rate, credit float64
-	filled       mono.Time
-	fallen       bool
-
-	// These cover the period so far.
-	since  mono.Time
-	waited time.Duration
-	sent   int
-
-	excused   int // our own drops, not yet resent
-	excusedAt mono.Time
+// Pacing is a pacer's rate and running totals.
+type Pacing struct {
+	// Rate is in full datagrams a second.
+	Rate float64
+	// Waited is for how long some datagram has been held back, and Dropped counts those that found no room.
+	Waited  time.Duration
+	Dropped uint64
 }
 
+// bucket is a token bucket of cost. Its zero value is ready.
+type bucket struct {
+	Pacing
+	credit float64
+	filled mono.Time
+}
+
+// SetRate sets how many full datagrams a second a stock peer is sent at most.
+func (t *Tunnel) SetRate(rate float64) {
+	pc := &t.peer.pacer
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	pc.bucket.Rate = rate
+}
+
+// earns returns the credit for a time.
+func (b *bucket) earns(d time.Duration) float64 { return b.Rate * fullCost * d.Seconds() }
+
 // burst returns the cost to send in one go.
-func (g *governor) burst() float64 { return max(leastBurst, g.rate*burstTime.Seconds()) }
+func (b *bucket) burst() float64 { return max(leastBurst, b.earns(burstTime)) }
 
 // room returns how many bursts may wait: never more than queueTime / burstTime.
-func (g *governor) room() int { return int(g.rate * queueTime.Seconds() / g.burst()) }
+func (b *bucket) room() int { return int(b.earns(queueTime) / b.burst()) }
 
 // refill brings the credit up to now. It is told whether datagrams have waited since the last call.
-func (g *governor) refill(waiting bool, now mono.Time) {
-	if g.rate == 0 {
-		g.rate, g.since = firstRate, now
+func (b *bucket) refill(waiting bool, now mono.Time) {
+	if b.Rate == 0 {
+		b.Rate = firstRate
 	}
-	elapsed := max(0, now.Sub(g.filled)) // threads' readings of the clock arrive out of order
-	g.filled = g.filled.Add(elapsed)
+	elapsed := max(0, now.Sub(b.filled)) // threads' readings of the clock arrive out of order
+	b.filled = b.filled.Add(elapsed)
 	// Room for a second burst makes up for a late alarm.
-	g.credit = min(g.credit+g.rate*elapsed.Seconds(), 2*g.burst())
+	b.credit = min(b.credit+b.earns(elapsed), 2*b.burst())
 	if waiting {
-		g.waited += elapsed
+		b.Waited += elapsed
 	}
 }
 
 // spend takes the credit for a parcel, if there is enough.
-func (g *governor) spend(c *parcel) bool {
+func (b *bucket) spend(c *parcel) bool {
 	// A burst that was gathered at a higher rate must not wait for ever.
-	if g.credit < min(c.cost(), 2*g.burst()) {
+	if b.credit < min(c.cost(), 2*b.burst()) {
 		return false
 	}
-	g.credit -= c.cost()
-	g.sent += c.count
+	b.credit -= c.cost()
 	return true
 }
 
 // due returns when spend will succeed.
-func (g *governor) due(c *parcel) mono.Time {
-	return g.filled.Add(time.Duration((min(c.cost(), 2*g.burst())-g.credit)/g.rate*float64(time.Second)) + time.Microsecond)
-}
-
-// excuse keeps a drop of our own from being blamed on the peer.
-func (g *governor) excuse(now mono.Time) { g.excused, g.excusedAt = g.excused+1, now }
-
-// review ends a period in which TCP resent so many segments.
-func (g *governor) review(resent int, now mono.Time) {
-	if now.Sub(g.excusedAt) > excuseTime {
-		g.excused = 0
-	}
-	ours := min(resent, g.excused)
-	g.excused -= ours
-	if resent -= ours; resent > 0 {
-		g.rate *= 1 - min(mostFall, fallPerLoss*float64(resent)/float64(g.sent+1))
-		g.fallen = true
-	}
-	if 2*g.waited > now.Sub(g.since) {
-		if g.fallen {
-			g.rate *= laterRise
-		} else {
-			g.rate *= firstRise
-		}
-	}
-	g.rate = min(max(g.rate, leastRate), mostRate)
-	g.since, g.waited, g.sent = now, 0, 0
+func (b *bucket) due(c *parcel) mono.Time {
+	return b.filled.Add(time.Duration((min(c.cost(), 2*b.burst())-b.credit)/b.earns(time.Second)*float64(time.Second)) + time.Microsecond)
 }
 
 func (c *parcel) cost() float64 { return float64(len(c.data) + c.count*datagramCost) }
-
-// resends spots the segments that a TCP flow sends again.
-type resends struct {
-	end   uint32 // of the highest sequence number sent
-	begun bool
-}
-
-// count returns how many of the segments in s the flow has sent before.
-func (r *resends) count(s *offload.Super) int {
-	tcp, ok := packet.ParseSegment(s.Data[s.Info.L4:])
-	if s.Info.Proto != packet.TCP || s.Info.LaterFragment || !ok {
-		return 0
-	}
-	if tcp.Flags&packet.SYN != 0 { // the ports may have served another connection
-		r.begun = false
-	}
-	if tcp.Length == 0 {
-		return 0
-	}
-	if end := tcp.Seq + uint32(tcp.Length); !r.begun || int32(end-r.end) > 0 {
-		r.end, r.begun = end, true
-		return 0
-	}
-	return s.Segments()
-}

@@ -233,21 +233,6 @@ func (t *Tunnel) Activity() Activity {
 	return a
 }
 
-// Signs is running totals that show what a path to a stock peer does to data.
-type Signs struct {
-	// Lost counts the peer's datagrams that never came. Long rises when long ones do.
-	Lost, Long uint32
-}
-
-// Signs may be called from any goroutine.
-func (t *Tunnel) Signs() Signs {
-	both := t.stockRx.progress.Load()
-	return Signs{Lost: uint32(both>>32) - uint32(both), Long: t.long.Load()}
-}
-
-// Came counts a stock peer's datagrams of every type that were accepted. It may be called from any goroutine.
-func (t *Tunnel) Came() uint32 { return uint32(t.stockRx.progress.Load()) }
-
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.
 func (t *Tunnel) Worn() bool {
 	if !t.Laneway() {

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/sim"
@@ -27,5 +28,129 @@ func TestRecvErrorThatIsNotAcceptedMovesNoTunnel(t *testing.T) {
 		s.run(45 * second)
 		s.want(a.Peer(b).LocalPort == sim.ListenPort && b.Peer(a).Remote == a.Listen(), "the tunnel has not come back")
 		s.stallsAtMost(100*ms, flows)
+	})
+}
+
+// manyPaths makes it unlikely that a move leads onto the same path, after which all the waits begin again.
+func (s scene) manyPaths(delay time.Duration) {
+	s.Net.Links = make([]sim.Link, 256)
+	s.Net.SetAll(sim.Link{Delay: delay})
+}
+
+// blink takes a link down for 30 to 100 ms and up for 50 to 200, again and again.
+func (s scene) blink(l *sim.Link) {
+	down := 30*ms + s.upTo(70*ms)
+	l.Dead = true
+	s.After(down, func() { l.Dead = false })
+	s.After(down+50*ms+s.upTo(150*ms), func() { s.blink(l) })
+}
+
+func TestStockPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
+	faults := map[string]func(scene, *sim.Link){
+		"flapping": func(s scene, l *sim.Link) { s.flap(l) },
+		"blinking": scene.blink,
+		"narrow":   func(_ scene, l *sim.Link) { l.MaxSize = 1000 },
+		"lossy":    func(_ scene, l *sim.Link) { l.Loss = 0.3 },
+	}
+	loads := map[string]func(s scene, from, to *sim.Host) (stall func() time.Duration){
+		"UDP": func(s scene, from, to *sim.Host) func() time.Duration { return s.AddFlow(from, to, 10*ms, 1200).Stall },
+		"TCP": func(s scene, from, to *sim.Host) func() time.Duration {
+			return s.AddStream(from, to, 5*ms, rto).Acks().Stall
+		},
+	}
+	for fault, spoil := range faults {
+		for load, start := range loads {
+			for _, way := range []string{"there", "back"} {
+				t.Run(fault+"/"+load+"/"+way, func(t *testing.T) {
+					withPair(t, true, func(s scene, a, b *sim.Host) {
+						s.manyPaths(ms/2 + s.upTo(12*ms))
+						s.WatchStock()
+						s.startAll()
+						from, to := a, b
+						taken := func() *sim.Link { out, _ := s.links(a, b); return out }
+						if way == "back" {
+							from, to = b, a
+							taken = func() *sim.Link { _, back := s.links(a, b); return back }
+						}
+						stall := start(s, from, to)
+						s.run(2*second + s.upTo(second))
+						sick := taken()
+						spoil(s, sick)
+						took, ok := s.Until(promise, 10*ms, func() bool { return taken() != sick })
+						s.want(ok, "the tunnel is still on the sick path")
+						s.run(4 * second)
+						first := stall()
+						s.want(first <= promise, "a stall of %v", first)
+						s.run(20 * second)
+						s.want(stall() < 100*ms, "the tunnel went back to it: %+v", a.Peer(b).Moves)
+						s.Logf("left in %v, with a stall of %v", took, first)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestDeadPathToAStockPeerCostsAFlow400ms(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms / 2)
+		flows := s.talk(a, b)
+		s.run(s.upTo(second))
+		out, back := s.links(a, b)
+		[]*sim.Link{out, back}[s.Rand.IntN(2)].Dead = true
+		s.run(2 * second)
+		s.stallsAtMost(400*ms, flows)
+	})
+}
+
+// A write to a filtered port is such a flow.
+func TestUnansweredFlowMovesNoStockTunnel(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		s.AddFlow(a, b, 700*ms, 1200)
+		s.run(time.Minute)
+		s.want(a.Stats().Counters.PortMoves+b.Stats().Counters.Roams == 0, "the moves were %+v", a.Peer(b).Moves)
+	})
+}
+
+func TestLossFromAStockPeerIsCountedAcrossAMove(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.talk(a, b)
+		dropped, listen := uint64(0), a.Listen()
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			if d.To != listen || h.Type == wire.TypeRecvError || s.Rand.IntN(3) > 0 {
+				return true
+			}
+			dropped++
+			return false
+		}
+		_, moved := s.Until(promise, 10*ms, func() bool { return a.Stats().Counters.PortMoves > 0 })
+		s.run(second)
+		p := a.Peer(b)
+		s.want(moved && p.Lost == dropped, "%d of %d were counted, after the moves %+v", p.Lost, dropped, p.Moves)
+		s.want(p.Loss.In > 0.03 && p.Loss.Tests > 0, "the loss reads %+v", p.Loss)
+	})
+}
+
+func TestPingsToAStockPeerCostLittleMoreThanThemselves(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		const pings = 100
+		ping := func(n int) {
+			for range n {
+				s.AddPull(a, b, 1, second)
+				s.run(second)
+			}
+		}
+		ping(5)
+		before := s.Net.Sent
+		ping(pings)
+		s.want(s.Net.Sent-before <= 2*pings*11/10, "%d pings took %d datagrams", pings, s.Net.Sent-before)
+		out, _ := s.links(a, b)
+		out.Dead = true
+		p := s.AddPull(a, b, 1, second)
+		s.run(second + 10*ms)
+		s.want(p.Done, "the ping's first repeat was lost too")
 	})
 }

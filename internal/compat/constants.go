@@ -1,0 +1,58 @@
+package compat
+
+import "time"
+
+// What Nebula does.
+const (
+	// RoamBack is how long it ignores a return to its peer's previous address.
+	RoamBack = 2 * time.Second
+	// RecvErrors is how many recv_errors 1.9.6 and older need before they drop a tunnel.
+	RecvErrors = 4
+	// CloseAfter is how soon a replaced tunnel is closed. Nebula never closes one, and may go back to it at its next check.
+	CloseAfter = 250 * time.Millisecond
+)
+
+// Tests of the path in use.
+const (
+	// Interval is the least time between two trains, and busyDatagrams the least data that calls for one so soon.
+	// Lighter traffic has one each lightInterval.
+	Interval      = 150 * time.Millisecond
+	busyDatagrams = 4
+	lightInterval = time.Second
+	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
+	maxStandIns = 20
+	// A full train has trainLength tests, spread over three probe timeouts (RFC 9002, section 7.6) or minPatience.
+	// That is how long a path may be silent before a search begins.
+	trainLength = 12
+	minPatience = 180 * time.Millisecond
+	maxPatience = time.Second
+	// Once another path has answered, a silent one is given some more tests, chanceGap apart.
+	chanceGap = 4 * time.Millisecond
+)
+
+// Evidence against a path that still answers.
+const (
+	// A path is lossy once its trains have lost lossyExcess tests beyond fairLoss, a share of the round
+	// trips. One train counts for trainExcess at most, so that one short outage moves nothing.
+	fairLoss    = 0.075
+	lossyExcess = 5
+	trainExcess = 3
+	// It is narrow once the peer's datagrams have been lost in narrowStrikes intervals with no long one between.
+	narrowStrikes = 3
+	// Loss is the tunnel's own doing if a queue of standingQueue stands, and it runs at nearPeak of its highest rate.
+	standingQueue = 5 * time.Millisecond
+	nearPeak      = 0.75
+	// memory is how long a sign is remembered, and peakMemory how long the highest rate is.
+	memory     = 10 * time.Second
+	peakMemory = 2 * time.Minute
+)
+
+// The return to the listen port.
+const (
+	// failbackGap outlasts RoamBack.
+	failbackGap = 2500 * time.Millisecond
+	// Knocks cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for shunTime.
+	shunTime = 5 * time.Minute
+	// maxBackoff bounds every back-off.
+	maxBackoff = 30 * time.Second
+)

@@ -1,0 +1,215 @@
+package compat
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// train is the test requests on the path in use whose replies are counted together, since
+// they cannot be told apart. It is one test, unless that is overdue or the train is full.
+type train struct {
+	sent, answered        int
+	first, last           mono.Time
+	firstReply, lastReply mono.Time
+	// watched says that the Watch repeats its tests, and next is when. A train that only the caller has added to is not.
+	watched, full, dense bool
+	next                 mono.Time
+	// searched says that it was silent for so long that a search began.
+	searched bool
+}
+
+func (t *train) add(now mono.Time) {
+	if t.sent++; t.sent == 1 {
+		t.first = now
+	}
+	t.last = now
+}
+
+func (t *train) answer(now mono.Time) {
+	if t.answered == t.sent {
+		return
+	}
+	if t.answered++; t.answered == 1 {
+		t.firstReply = now
+	}
+	t.lastReply = now
+}
+
+func (t *train) silent() bool { return t.sent > 0 && t.answered == 0 }
+
+func (t *train) stale(p *path.Path, now mono.Time) bool {
+	return !t.watched && now.Sub(t.last) > p.RTT.PTO()
+}
+
+// over returns when no more replies can be expected. If they are only late, they come as far apart as the tests left.
+func (t *train) over(pto time.Duration) mono.Time {
+	if t.answered == t.sent {
+		return 0
+	}
+	late := min(t.firstReply.Sub(t.first), t.last.Sub(t.first), path.MaxPTO)
+	return max(t.last.Add(pto), t.lastReply.Add(late+path.MaxAckDelay))
+}
+
+// timeout returns how long a reply may take. Unlike the probe timeout, it outlasts a deep queue.
+func (w *Watch) timeout() time.Duration {
+	rtt := &w.current.RTT
+	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest), 2*path.MaxPTO))
+}
+
+func patience(pto time.Duration) time.Duration { return min(max(3*pto, minPatience), maxPatience) }
+
+// usage decides from the data when the path needs a test.
+type usage struct {
+	// covered is the count of data datagrams when the last train began, at tested, or when data last stood in for one.
+	covered  uint64
+	tested   mono.Time
+	standIns int
+	// next is the earliest time for another train, and busy is when one last covered more than light traffic.
+	next, busy mono.Time
+	// needed asks for one with no data. lingering asks for one more after the last data, since the peer may have lost some.
+	needed, lingering bool
+}
+
+// test runs the trains, and returns when it is next due.
+func (w *Watch) test(v View, now mono.Time) mono.Time {
+	t, pto := &w.train, w.current.RTT.PTO()
+	if t.answered > 0 && (!t.full || t.sent >= trainLength) {
+		if over := t.over(w.timeout()); now < over {
+			return over
+		}
+		w.settle(v, now)
+	}
+	if !t.watched {
+		if next := w.due(v, now); next > now {
+			return next
+		}
+		w.depart(v, now)
+	}
+	if now < t.next {
+		return t.next
+	}
+	gap := w.jitter(patience(pto) / trainLength)
+	switch {
+	case t.dense && t.sent < trainLength:
+		gap = path.Granularity
+	case t.answered > 0:
+	case w.search.fault == path.Silent && w.search.Exhausted() && !flowing(v, lightInterval, now):
+		*t, w.search = train{}, search{cursor: w.search.cursor}
+		w.usage.lingering, w.usage.covered = false, v.Datagrams
+		return mono.Never
+	case w.search.fault == path.Silent:
+		// The search has its own tests. These only notice sooner that an outage is over.
+		if t.next = now.Add(w.jitter(min(now.Sub(t.first), 3*Interval))); v.Budget.Spend(path.Optimise, 1, 0, now) {
+			w.ask(now)
+		}
+		return t.next
+	// A pause of this host is no silence of the peer, so time alone is not enough.
+	case t.sent >= 2 && now.Sub(t.first) >= patience(pto) || t.sent > 0 && now.Sub(t.first) >= w.timeout() && w.prober.mayHaveStranded(now):
+		w.search.begin(path.Silent, now)
+		t.searched = true
+	case t.full:
+	case t.sent == 0:
+		gap = pto
+	case !w.gauge.congested: // the timeout doubles, since the peer may be overloaded
+		gap = max(gap, min(pto<<t.sent, t.first.Add(patience(pto)).Sub(now)))
+	}
+	w.ask(now)
+	t.next = now.Add(gap)
+	return t.next
+}
+
+func (w *Watch) ask(now mono.Time) {
+	w.train.add(now)
+	w.current.Sent(now)
+	w.do(Action{Kind: Test, Route: w.current.Route})
+}
+
+// depart begins a train.
+func (w *Watch) depart(v View, now mono.Time) {
+	t, u := &w.train, &w.usage
+	if t.stale(w.current, now) {
+		*t = train{}
+	}
+	if rtt := &w.current.RTT; now.Sub(u.tested) > memory && u.tested != 0 && u.standIns == 0 || rtt.Latest > path.MaxPTO/2 && u.tested == 0 {
+		// A queue that was seen long ago, or by a handshake in a storm, must not slow a failover.
+		var calm path.RTT
+		calm.Sample(min(rtt.Min, path.InitialRTT))
+		*rtt = calm.Guess()
+	}
+	t.watched, t.dense = true, w.pace.binds(v.Pacing, now)
+	t.full = t.dense || w.gauge.suspects(now)
+	if t.sent > 0 && !t.full {
+		t.next = t.last.Add(w.current.RTT.PTO())
+	}
+	if v.Datagrams-u.covered >= busyDatagrams {
+		u.busy = now
+	}
+	*u = usage{covered: v.Datagrams, tested: now, busy: u.busy, lingering: v.Datagrams != u.covered}
+}
+
+// due returns when to look again for a reason to begin a train, or now if there is one.
+func (w *Watch) due(v View, now mono.Time) mono.Time {
+	u := &w.usage
+	if u.needed || w.gauge.suspects(now) || w.pace.binds(v.Pacing, now) {
+		return now
+	}
+	if u.next == 0 { // data has just begun, and has had no time to be answered
+		u.next = now.Add(w.jitter(Interval))
+	}
+	if now < u.next {
+		return u.next
+	}
+	fresh, pto, wait := v.Datagrams-u.covered, w.current.RTT.PTO(), v.DataHeard.Sub(v.DataSpoke)
+	switch {
+	// Data that stops may have been stopped by the path.
+	case fresh >= busyDatagrams || now.Sub(u.busy) < lightInterval*3/2 || w.gauge.strikes > 0:
+		return now
+	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && u.standIns < maxStandIns:
+		// Data that comes within a round trip of ours, and not otherwise, is almost surely its answer.
+		u.covered, u.lingering, w.proven = v.Datagrams, false, v.DataSpoke
+		u.standIns++
+	case fresh > 0 && wait <= 0 && now.Sub(v.DataSpoke) < pto:
+	case (fresh > 0 || u.lingering) && now.Sub(u.tested) >= lightInterval:
+		return now
+	case fresh == 0 && !u.lingering && !flowing(v, 2*lightInterval, now):
+		u.next = 0
+		return mono.Never
+	}
+	// Tunnels with light traffic share one wake-up.
+	u.next = now.Add(Interval - time.Duration(now)%Interval)
+	return u.next
+}
+
+func flowing(v View, within time.Duration, now mono.Time) bool {
+	return now.Sub(max(v.DataSpoke, v.DataHeard)) < within
+}
+
+// settle draws the conclusions from a train that is over.
+func (w *Watch) settle(v View, now mono.Time) {
+	t, rtt := w.train, &w.current.RTT
+	w.train, w.usage.next = train{}, now.Add(w.jitter(Interval))
+	least, most := t.lastReply.Sub(t.last), t.firstReply.Sub(t.first)
+	if t.answered == t.sent {
+		if least < rtt.Smoothed/8 && rtt.Smoothed > path.InitialRTT { // a long queue has gone
+			rtt.Smoothed, rtt.Variation = least, least/2
+		}
+		rtt.Sample(least)
+		w.proven, most = t.last, least
+	} else {
+		rtt.Bound(least, most)
+		w.proven = t.first
+	}
+	if t.dense {
+		w.do(Action{Kind: Pace, Rate: w.pace.review(v.Pacing, t.sent-t.answered, now)})
+	}
+	w.do(Action{Kind: Proved})
+	queued := rtt.Known && min(max(rtt.Smoothed, least), most)-rtt.Min >= standingQueue
+	if t.searched { // and found nothing sooner, so the peer was silent on every path
+		t.sent = t.answered
+	}
+	if fault := w.gauge.judge(v.Signs, t.sent, t.sent-t.answered, queued, now); fault != "" {
+		w.leave(fault, now)
+	}
+}

@@ -1,0 +1,203 @@
+package mesh
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"laneway/internal/compat"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+const (
+	// When some path has failed, idle tunnels are tested revalidationGap apart, and not again for revalidationRest.
+	revalidationGap  = 2 * time.Millisecond
+	revalidationRest = 2 * time.Second
+	// That leaves out those idle for revalidationMemory, since a test keeps either end from dropping them as inactive.
+	revalidationMemory = 10 * time.Minute
+)
+
+// watched is the watcher's part of a tunnel.
+type watched struct {
+	// watch is nil unless the tunnel is the primary to a stock peer.
+	watch  *compat.Watch
+	step   *timer.Timer
+	prefix wire.Index
+	spare  compat.Spare
+}
+
+// watcher gives each primary tunnel to a stock peer a compat.Watch, and carries out its plans.
+type watcher struct {
+	*local
+	table *table
+	// pairs lists the pairs of addresses that may reach a tunnel's peer.
+	pairs func(*tunnel) []plane.Path
+	// moved is told of each move that the peer has followed, and overdue of each search that finds nothing.
+	moved   func(t *tunnel, from plane.Path, why string, now mono.Time)
+	overdue func(*tunnel, mono.Time)
+
+	byPrefix     map[wire.Index]*tunnel
+	revalidation *timer.Timer
+	rested       mono.Time
+}
+
+func (w *watcher) adopt(t *tunnel, now mono.Time) {
+	if t.Laneway() || w.stock {
+		return
+	}
+	s := &t.watched
+	s.prefix = compat.KnockPrefix(w.freeIndex(func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
+	s.watch, w.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, w.rand), t
+	s.step = w.timers.New(func(now mono.Time) { w.step(t, now) })
+	w.step(t, now)
+}
+
+func (w *watcher) release(t *tunnel) {
+	s := &t.watched
+	if s.watch == nil {
+		return
+	}
+	if s.watch.Unproven() {
+		s.spare.Moved()
+	}
+	s.step.Stop()
+	delete(w.byPrefix, s.prefix)
+	s.watch = nil
+}
+
+// wake starts a watch that waits for data.
+func (w *watcher) wake(t *tunnel, now mono.Time) {
+	if s := &t.watched; s.watch != nil {
+		w.step(t, now)
+	}
+}
+
+// check tests the path of a tunnel that carries no data.
+func (w *watcher) check(t *tunnel, at mono.Time) {
+	if s := &t.watched; s.watch != nil {
+		s.watch.Need()
+		s.step.Set(at)
+	}
+}
+
+func (w *watcher) step(t *tunnel, now mono.Time) {
+	s := &t.watched
+	view := compat.View{
+		Signs: t.Signs(), Ports: len(w.ports), Pairs: func() []plane.Path { return w.pairs(t) },
+		Knocks: w.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: &w.budget,
+	}
+	plan := s.watch.Step(view, now)
+	for _, a := range plan.Actions {
+		w.act(t, a, now)
+	}
+	if s.step.Set(plan.Next); plan.Sleep {
+		// A datagram that came before this has raised no event.
+		if t.Sleep(); t.Signs().Datagrams != view.Datagrams {
+			s.step.Set(now)
+		}
+	}
+}
+
+func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
+	switch a.Kind {
+	case compat.Test:
+		w.testOn(t, a.Route, now)
+	case compat.Knock:
+		w.knock(a, now)
+	case compat.Drain:
+		t.Drain(a.Wait, now)
+	case compat.Move, compat.FailOver:
+		if old := t.Path().Addr; old != a.Route.Addr {
+			t.course.left, t.course.leftAt = old, now
+		}
+		t.relist(a.Route)
+		if t.SetDrain(a.Wait); a.Kind == compat.Move {
+			t.Tunnel.SetPath(a.Route)
+		} else {
+			t.FailOver(a.Route, a.Since, now)
+		}
+	case compat.Moved:
+		w.count.PortMoves++
+		w.moved(t, a.Route, cmp.Or(string(a.Fault), "the listen port works again"), now)
+		if a.Fault == path.Silent {
+			w.pathFailed(now)
+		}
+	case compat.Overdue:
+		w.overdue(t, now)
+	case compat.Proved:
+		t.SetDrain(a.Wait)
+		w.callSpares(t, now)
+	case compat.Pace:
+		t.SetRate(a.Rate)
+	}
+}
+
+// knock sends what looks like a sealed message for a tunnel that the peer has lost. Of
+// the types that may be long, lighthouse messages are the ones that no release acts on unread.
+func (w *watcher) knock(a compat.Action, now mono.Time) {
+	datagram := wire.Header{Type: wire.TypeLighthouse, Index: a.Index, Counter: wire.FirstCounter}.Append(make([]byte, 0, a.Size+8))
+	for len(datagram) < a.Size {
+		datagram = binary.BigEndian.AppendUint64(datagram, w.rand.Uint64())
+	}
+	w.plane.SendRaw(a.Route, datagram[:a.Size], now)
+}
+
+// knocked takes a recv_error, which may answer a knock.
+func (w *watcher) knocked(index wire.Index, now mono.Time) {
+	if t := w.byPrefix[compat.KnockPrefix(index)]; t != nil {
+		t.watched.watch.Knocked(index, now)
+		w.step(t, now)
+	}
+}
+
+// replied takes a test reply.
+func (w *watcher) replied(t *tunnel, from plane.Path, now mono.Time) {
+	if s := &t.watched; s.watch != nil {
+		s.watch.Replied(from, now)
+		w.step(t, now)
+	} else if from.Port == t.Path().Port {
+		s.spare.Settled()
+	}
+}
+
+// callSpares brings the peer's other tunnels to a primary's path, which has just been proved.
+func (w *watcher) callSpares(t *tunnel, now mono.Time) {
+	for _, spare := range t.peer.tunnels {
+		if spare == t || spare.stage == unconfirmed || spare.Laneway() || spare.relayed() || t.relayed() {
+			continue
+		}
+		if spare.Path() != t.Path() {
+			spare.FailOver(t.Path(), now, now)
+			spare.watched.spare.Moved()
+		}
+		for _, route := range spare.watched.spare.Call(t.Path(), len(w.ports)) {
+			w.testOn(spare, route, now)
+		}
+	}
+}
+
+// pathFailed takes the news that some path has failed, which makes what is known of the idle tunnels stale.
+// A stock peer cannot leave a dead path by itself, and if it spoke first there we would not hear it.
+func (w *watcher) pathFailed(now mono.Time) {
+	if !w.revalidation.Armed() && len(w.byPrefix) > 0 {
+		w.revalidation.Set(max(now, w.rested))
+	}
+}
+
+func (w *watcher) revalidate(now mono.Time) {
+	memory, at := revalidationMemory, now
+	if w.cfg.Tunnels.DropInactive {
+		memory = min(memory, w.cfg.Tunnels.InactivityTimeout)
+	}
+	for _, t := range w.table.all() {
+		if t.watched.watch != nil && !t.relayed() && !t.flowing(time.Second, now) && t.flowing(memory, now) {
+			w.check(t, at)
+			at = at.Add(revalidationGap)
+		}
+	}
+	w.rested = at.Add(revalidationRest)
+}

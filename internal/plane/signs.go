@@ -1,0 +1,63 @@
+package plane
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// longPacket is the least length that a narrow path is expected to drop.
+const longPacket = 900
+
+// Signs is the running totals that show what the paths to a stock peer do to data.
+type Signs struct {
+	// Datagrams counts the data of both directions, and the times are as in Activity.
+	Datagrams            uint64
+	DataSpoke, DataHeard mono.Time
+	// Came counts the peer's datagrams of every type, and Lost the gaps in their counters. LongCame rises when long ones come.
+	Came, Lost, LongCame uint32
+	// LongSent rises when long datagrams leave, and Longest is the longest of late.
+	LongSent uint32
+	Longest  int
+	Pacing   Pacing
+}
+
+// longSent follows the long datagrams that leave a pacer.
+type longSent struct {
+	count   uint32
+	longest int
+	at      mono.Time
+}
+
+func (l *longSent) note(c *parcel, now mono.Time) {
+	for _, train := range c.cuts {
+		if train.segment < longPacket {
+			continue
+		}
+		if l.count++; train.segment >= l.longest || now.Sub(l.at) > time.Second {
+			l.longest, l.at = train.segment, now
+		}
+	}
+}
+
+// Gaps returns Came and Lost, as in Signs.
+func (t *Tunnel) Gaps() (came, lost uint32) {
+	if both := t.stockRx.progress.Load(); both != 0 {
+		return uint32(both), uint32(both>>32) - uint32(both) - wire.FirstCounter
+	}
+	return 0, 0
+}
+
+// Signs may be called from any goroutine.
+func (t *Tunnel) Signs() Signs {
+	traffic, pc := t.base.Traffic(), &t.peer.pacer
+	s := Signs{
+		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.Load(),
+	}
+	s.Came, s.Lost = t.Gaps()
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	s.LongSent, s.Longest, s.Pacing = pc.long.count, pc.long.longest, pc.bucket.Pacing
+	return s
+}
