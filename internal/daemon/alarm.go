@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,9 @@ import (
 // alarm is a timer that keeps time below a millisecond. Go's own do not in a
 // process with nothing else to do, because the runtime then sleeps in
 // epoll_wait, which counts in milliseconds. A timerfd ends that sleep on time.
+//
+// Its system calls never block, and are raw: an ordinary one wakes the runtime's monitor
+// thread, which costs an idle daemon as much again as the wake-up itself.
 type alarm struct {
 	file *os.File
 	fd   int
@@ -48,7 +52,8 @@ func (a *alarm) ringBy(at mono.Time) {
 	a.due.Store(int64(at))
 	wait := max(at.Sub(mono.Now()), 1) // zero would disarm it
 	// This fails only for a bad descriptor or a negative time.
-	_ = unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil)
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
 // run calls ring each time the alarm goes off, until ctx ends. Ringing forgets
@@ -56,8 +61,12 @@ func (a *alarm) ringBy(at mono.Time) {
 func (a *alarm) run(ctx context.Context, ring func()) error {
 	_ = a.file.SetReadDeadline(time.Time{}) // an earlier run ended by setting one
 	defer context.AfterFunc(ctx, func() { _ = a.file.SetReadDeadline(time.Now()) })()
-	for expirations := make([]byte, 8); ; {
-		if _, err := a.file.Read(expirations); err != nil {
+	conn, err := a.file.SyscallConn()
+	if err != nil {
+		return fmt.Errorf("waiting for a timer: %w", err)
+	}
+	for {
+		if err := conn.Read(expired); err != nil {
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -68,6 +77,13 @@ func (a *alarm) run(ctx context.Context, ring func()) error {
 		a.mu.Unlock()
 		ring()
 	}
+}
+
+// expired reports whether a timerfd has gone off since the last call.
+func expired(fd uintptr) bool {
+	var expirations uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expirations)), unsafe.Sizeof(expirations))
+	return errno == 0
 }
 
 // Close must follow the last call of ringBy.
