@@ -90,8 +90,10 @@ func (k *link) mend(now mono.Time) mono.Time {
 			next = min(next, l.path.Deadline())
 		}
 	}
-	if f := &k.failover; f.repair.Rounds+f.furnish.Rounds == 0 {
+	if f := &k.failover; f.repair.Rounds+f.furnish.Rounds == 0 && f.tried != nil {
 		f.tried = nil
+		// Behind a NAT most of what a search tries is closed, and a hub would keep that for every peer.
+		k.paths.forget(func(p *path.Path) bool { return k.scheduler == nil && p.Answered == 0 && p.Route != k.paths.home })
 	}
 	return next
 }

@@ -44,8 +44,11 @@ func (ps *pathSet) get(route plane.Path, guess *path.RTT) *path.Path {
 }
 
 // prune forgets the paths that are not in use.
-func (ps *pathSet) prune() {
-	maps.DeleteFunc(ps.known, func(_ plane.Path, p *path.Path) bool { return !p.InUse })
+func (ps *pathSet) prune() { ps.forget(func(*path.Path) bool { return true }) }
+
+// forget is prune for the paths that useless picks.
+func (ps *pathSet) forget(useless func(*path.Path) bool) {
+	maps.DeleteFunc(ps.known, func(_ plane.Path, p *path.Path) bool { return !p.InUse && useless(p) })
 	ps.known = maps.Clone(ps.known) // which gives back the room
 }
 
