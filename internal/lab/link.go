@@ -194,7 +194,7 @@ func (k *Link) Restore() error {
 	k.failure = 0
 	switch f {
 	case NoCarrier:
-		return cmp.Or(k.port.Router.Reopen(), k.routeHere())
+		return cmp.Or(k.port.Router.Reopen(), k.port.Router.AwaitCarrier(), k.port.Edge.AwaitCarrier(), k.routeHere())
 	case NoAddress:
 		return cmp.Or(k.port.SetDead(false), k.publish(), k.Host.routeOut())
 	default:

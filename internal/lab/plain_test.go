@@ -50,7 +50,9 @@ func TestNarrowRouterAnswersWithICMP(t *testing.T) {
 		l := lab.ForTest(t, lab.Options{Hosts: 2, Paths: 1, IPv6: ipv6, Plain: true})
 		from, to := l.Hosts[0], l.Hosts[1]
 		check(to.Links[0].SetRouterMTU(1400))
-		conn := must(from.Dial(t.Context(), netip.AddrPortFrom(to.Underlay(), must(to.Listen(0)).Addr().(*net.TCPAddr).AddrPort().Port())))
+		listener := must(to.Listen(80))
+		defer listener.Close()
+		conn := must(from.Dial(t.Context(), netip.AddrPortFrom(to.Underlay(), 80)))
 		defer conn.Close()
 		must(conn.Write(make([]byte, 10_000)))
 		var mtu uint32

@@ -53,7 +53,7 @@ func TestBadNamesAreExplained(t *testing.T) {
 
 // Each workload runs on slow paths, to keep the test light.
 func TestWorkloadsReportFiguresForEachSubject(t *testing.T) {
-	cases, err := Select([]string{"main", "both-ways", "cold", "path-death", "rpc-bulk", "stall", "reroute", "nic-address"})
+	cases, err := Select([]string{"main", "both-ways", "cold", "path-death", "rpc-bulk", "stall", "reroute", "nic-silent"})
 	if err != nil {
 		t.Fatal(err)
 	}

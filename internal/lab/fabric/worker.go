@@ -62,7 +62,7 @@ func (w *worker) change(edit func()) {
 
 func (w *worker) run() {
 	defer close(w.done)
-	runtime.LockOSThread() // the thread ends with the goroutine, and takes its timer slack with it
+	runtime.LockOSThread()                             // the thread ends with the goroutine, and takes its timer slack with it
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // without it, delays are up to 50 µs longer
 
 	var lines []*line

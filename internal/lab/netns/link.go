@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -135,7 +137,32 @@ func (d Device) AddAddrs(addrs ...netip.Addr) error {
 
 // AddPrefixes gives the device addresses in subnets, and no routes to those.
 func (d Device) AddPrefixes(prefixes ...netip.Prefix) error {
-	return d.eachAddr(netlink.AddrAdd, prefixes)
+	if err := d.eachAddr(netlink.AddrAdd, prefixes); err != nil {
+		return err
+	}
+	// Even without duplicate detection, a kernel worker makes an IPv6 address local some time later.
+	return d.await("its addresses", func(netlink.Link) bool {
+		return !slices.ContainsFunc(prefixes, func(p netip.Prefix) bool {
+			routes, err := netlink.RouteGet(p.Addr().AsSlice())
+			return err != nil || routes[0].Type != unix.RTN_LOCAL
+		})
+	})
+}
+
+// AwaitCarrier waits until the kernel has noticed that the device's wire works.
+// Until then it drops what the device is given.
+func (d Device) AwaitCarrier() error {
+	return d.await("a carrier", func(link netlink.Link) bool { return link.Attrs().OperState == netlink.OperUp })
+}
+
+func (d Device) await(what string, ready func(netlink.Link) bool) error {
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		var done bool
+		if err := d.Do(func(link netlink.Link) error { done = ready(link); return nil }); err != nil || done {
+			return err
+		}
+	}
+	return fmt.Errorf("%s waited a minute for %s", d.Name, what)
 }
 
 // RemovePrefixes undoes AddPrefixes.
