@@ -55,6 +55,7 @@ type Host struct {
 	LaneCount    int            `json:"lane_count"`
 	LaneOpen     string         `json:"lane_open"`
 	Cipher       string         `json:"cipher"`
+	Links        []Uplink       `json:"links"`
 	Offloads     []Offload      `json:"offloads"`
 	ReadBuffer   int            `json:"read_buffer"` // bytes that the kernel granted each socket
 	WriteBuffer  int            `json:"write_buffer"`
@@ -147,6 +148,7 @@ type Peer struct {
 	WhyNoLanes  string  `json:"why_no_lanes,omitempty"`
 	Base        Lane    `json:"base"`
 	Lanes       []Lane  `json:"lanes"` // beside the base
+	Pairs       []Pair  `json:"pairs"`
 	Moves       []Move  `json:"moves"` // oldest first
 
 	TxPackets uint64 `json:"tx_packets"`
@@ -206,6 +208,7 @@ const (
 type Lane struct {
 	Number    int            `json:"number"`
 	State     LaneState      `json:"state"`
+	Local     netip.Addr     `json:"local,omitzero"`
 	LocalPort uint16         `json:"local_port"`
 	Remote    netip.AddrPort `json:"remote"`
 	Traffic

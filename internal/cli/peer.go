@@ -30,6 +30,7 @@ func drawPeers(p *page, s *api.Status) {
 			p.line()
 		}
 		drawLanes(p, peer)
+		drawPairs(p, peer)
 		drawMoves(p, peer.Moves, s.Host.Time)
 	}
 }

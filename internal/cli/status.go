@@ -67,6 +67,7 @@ host sent, and IN of what the peer sent.`,
 func drawStatus(p *page, s *api.Status, peers []api.Peer) {
 	drawHost(p, s)
 	p.line()
+	drawLinks(p, s.Host.Links)
 	drawHealth(p, s.Health)
 	p.line()
 	var troubled, others [][]span

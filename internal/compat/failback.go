@@ -6,7 +6,7 @@ import (
 	"laneway/internal/plane"
 )
 
-// failback brings a tunnel back to the listen port, which firewalls keep open and lighthouses hand out.
+// failback brings a tunnel back to the listen port, which firewalls keep open and lighthouses hand out, and off a backup link.
 //
 // A test from there makes the peer roam even if nothing can come back. So where knocks are answered, the test
 // waits for a whole train of them, which a flapping path does not pass. Only the test's reply moves the tunnel.
@@ -46,7 +46,7 @@ func (f *failback) found(p *path.Path, sealed bool) bool {
 // failBack returns when it is next due.
 func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 	f, pr := &w.failback, &w.prober
-	if w.current.Route == f.home {
+	if f.home = v.Cheaper(f.home); w.current.Route == f.home {
 		return mono.Never
 	}
 	home := pr.path(f.home, w.current)

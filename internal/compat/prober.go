@@ -2,7 +2,6 @@ package compat
 
 import (
 	"maps"
-	"net/netip"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -48,13 +47,17 @@ func (pr *prober) path(route plane.Path, like *path.Path) *path.Path {
 	return pr.paths[route]
 }
 
-// find returns the path on which something arrived, whose local address may have been left to the kernel.
+// find returns the path on which something arrived. The network chooses the link that it comes in by.
 func (pr *prober) find(from plane.Path) *path.Path {
 	if p := pr.paths[from]; p != nil {
 		return p
 	}
-	from.Local = netip.Addr{}
-	return pr.paths[from]
+	for route, p := range pr.paths {
+		if route.Link = from.Link; route == from {
+			return p
+		}
+	}
+	return nil
 }
 
 // forget drops the records that say nothing any longer.

@@ -152,7 +152,7 @@ func (w *Watch) others(v View, n int, now mono.Time) (others []*path.Path) {
 	}
 	own := w.current.Route
 	own.Port = 0
-	pairs := v.Pairs()
+	pairs := v.Pairs(w.search.Rounds > 1)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}

@@ -9,6 +9,7 @@
 package compat
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -22,8 +23,10 @@ import (
 type View struct {
 	plane.Signs
 	// Ports is how many local ports there are. Pairs returns the pairs of addresses that may reach the peer, on slot 0.
-	Ports int
-	Pairs func() []plane.Path
+	// It adds those on backup links if costly is set. Cheaper returns a route, or its like on a better link.
+	Ports   int
+	Pairs   func(costly bool) []plane.Path
+	Cheaper func(plane.Path) plane.Path
 	// Knocks says that the peer's recv_errors are accepted.
 	Knocks bool
 	Budget *path.Budget
@@ -149,7 +152,7 @@ func (w *Watch) Replied(from plane.Path, now mono.Time) {
 	p, own := w.prober.find(from), w.current.Route
 	switch {
 	// A peer with several addresses may answer from another.
-	case p == w.current || p == nil && from.Port == own.Port && from.Relay == own.Relay:
+	case p == w.current || p == nil && from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay:
 		w.train.answer(now)
 		w.answered()
 	case p != nil: // the peer has roamed there, so the path works both ways

@@ -200,6 +200,7 @@ func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
 		return nil, err
 	}
 	findings := append(doctor.Examine(status, nics), doctor.Kernel(status.Host))
+	findings = append(findings, doctor.Arrivals(status, mark)...)
 	if status.Host.Device != "" {
 		findings = append(findings, doctor.Routes(status, mark))
 	}

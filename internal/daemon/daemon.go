@@ -88,6 +88,9 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 			}
 		},
 	}, mono.Now())
+	if err == nil {
+		p.mesh.SetLinks(p.findLinks(cfg), mono.Now())
+	}
 	return p, err
 }
 

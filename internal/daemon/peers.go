@@ -45,8 +45,9 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		RxPackets:   p.Activity.RxPackets,
 		RTTMillis:   api.Millis(p.RTT),
 		WhyNoLanes:  "the peer runs Nebula, which has one tunnel to each host",
-		Base:        api.Lane{State: api.LaneUp, LocalPort: p.LocalPort, Remote: p.Remote, Traffic: traffic, RTTMillis: api.Millis(p.RTT)},
+		Base:        api.Lane{State: api.LaneUp, Local: p.Local, LocalPort: p.LocalPort, Remote: p.Remote, Traffic: traffic, RTTMillis: api.Millis(p.RTT)},
 		Lanes:       []api.Lane{},
+		Pairs:       []api.Pair{},
 		Moves:       []api.Move{},
 	}
 	peer.RxLost, peer.Base.RxLost, peer.Base.RxLoss, peer.Base.Loss = p.Lost, p.Lost, p.Loss.In, p.Loss.Out
@@ -61,8 +62,13 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 			peer.Lanes = append(peer.Lanes, describeLane(lane))
 			peer.TxRate, peer.RxRate = peer.TxRate+lane.TxRate, peer.RxRate+lane.RxRate
 		}
+		for _, pair := range l.Pairs {
+			peer.Pairs = append(peer.Pairs, api.Pair{Local: pair.Route.Local, Remote: pair.Route.Addr.Addr(), State: api.PairState(pair.State)})
+		}
 		moves = slices.Concat(moves, l.Moves)
 		slices.SortStableFunc(moves, func(a, b lanes.Move) int { return cmp.Compare(a.At, b.At) })
+	} else if p.Remote.IsValid() {
+		peer.Pairs = append(peer.Pairs, api.Pair{Local: p.Local, Remote: p.Remote.Addr(), State: api.PairUsed})
 	}
 	for _, m := range moves {
 		peer.Moves = append(peer.Moves, api.Move{Time: wall.Add(m.At.Sub(now)), Lane: m.Lane, From: m.From, To: m.To, Reason: m.Reason})
@@ -81,6 +87,7 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 	return api.Lane{
 		Number:      l.Number,
 		State:       api.LaneState(l.State),
+		Local:       l.Local,
 		LocalPort:   l.LocalPort,
 		Remote:      l.Remote,
 		Traffic:     api.Traffic{TxBytes: l.TxBytes, RxBytes: l.RxBytes, TxRate: l.TxRate, RxRate: l.RxRate},

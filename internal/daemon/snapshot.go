@@ -17,6 +17,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -41,11 +42,13 @@ func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.Pe
 		peers   []mesh.PeerStatus
 		pending []mesh.PendingStatus
 		stats   mesh.Stats
+		links   []uplink.Link
 		now     mono.Time
 	)
 	p := b.parts
 	if err := p.control.call(ctx, func(at mono.Time) {
 		now, peers, pending, stats = at, list(at), p.mesh.Pending(), p.mesh.Stats()
+		links = p.mesh.Links()
 	}); err != nil {
 		return nil, err
 	}
@@ -57,6 +60,7 @@ func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.Pe
 		s.Pending = append(s.Pending, describePending(h, now))
 	}
 	s.Host = b.describeHost(s.Peers, now, wall)
+	s.Host.Links = describeLinks(links, s.Peers)
 	addMesh(s, stats)
 	addPlane(s, p.plane.Stats())
 

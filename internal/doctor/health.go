@@ -38,7 +38,7 @@ func rank(f api.Finding) int {
 }
 
 func health(s *api.Status) []api.Finding {
-	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, peers(s))
+	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, links(s.Host), peers(s))
 }
 
 func tables(s *api.Status) api.Finding {

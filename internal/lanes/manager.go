@@ -103,9 +103,6 @@ func New(p *plane.Plane, opts Options) *Manager {
 	if opts.Condition == nil {
 		opts.Condition = func() uint32 { return 0 }
 	}
-	if opts.Rehome == nil {
-		opts.Rehome = func(*plane.Tunnel, plane.Path, mono.Time) {}
-	}
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
 	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set)}, links: map[*plane.Tunnel]*link{}}
 }

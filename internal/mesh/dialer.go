@@ -230,7 +230,11 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 			return
 		}
 		for _, remote := range remotes {
-			d.send(dl, plane.Path{Port: 1 + (dl.firstPort+dl.detours)%(len(d.ports)-1), Addr: remote}, now)
+			if routes := d.routes(remote, dl.attempts); len(routes) > 0 {
+				route := routes[dl.detours%len(routes)]
+				route.Port = 1 + (dl.firstPort+dl.detours)%(len(d.ports)-1)
+				d.send(dl, route, now)
+			}
 		}
 		dl.detours++
 		d.cursor++
@@ -251,7 +255,9 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	for _, remote := range remotes {
 		if !slices.Contains(dl.tried, remote) {
 			dl.tried = append(dl.tried, remote)
-			d.send(dl, plane.Path{Addr: remote}, now)
+			for _, route := range d.routes(remote, dl.attempts) {
+				d.send(dl, route, now)
+			}
 		}
 	}
 	if !d.cfg.Relay.UseRelays || direct && dl.purpose == forRenewal {

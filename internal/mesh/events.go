@@ -8,6 +8,10 @@ import (
 
 // Handle takes one event from the plane.
 func (m *Mesh) Handle(e plane.Event, now mono.Time) {
+	if e.Tunnel == nil && m.local.links.Barred(e.From.Local) {
+		return
+	}
+	e.From = m.local.links.Answer(e.From)
 	switch e.Kind {
 	case plane.EventHandshake:
 		m.local.count.Rx.Handshake++

@@ -5,7 +5,6 @@ import (
 
 	"laneway/internal/lighthouse"
 	"laneway/internal/mono"
-	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -39,7 +38,9 @@ func (f *finder) apply(out lighthouse.Output, now mono.Time) {
 	}
 	for _, remote := range out.Punches {
 		f.count.HolePunches++
-		f.plane.SendRaw(plane.Path{Addr: remote}, []byte{0}, now)
+		for _, route := range f.links.Routes(remote) { // the caller may know any of our addresses
+			f.plane.SendRaw(route, []byte{0}, now)
+		}
 	}
 	for _, host := range out.Reach {
 		f.dialer.reach(host, forControl, func(t *tunnel, now mono.Time) {

@@ -146,7 +146,7 @@ func (k *keeper) punch(t *tunnel, now mono.Time) {
 	if k.cfg.Punchy.TargetAllRemotes {
 		for _, remote := range discovery.Candidates(t.peer.addr) {
 			if remote != t.Path().Addr || t.Path().Port != 0 {
-				paths = append(paths, plane.Path{Addr: remote})
+				paths = append(paths, k.routes(remote, 1)...)
 			}
 		}
 	}
@@ -181,7 +181,7 @@ func (k *keeper) hint(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	if !t.relayed() {
-		k.dialer.kick(k.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Local: from.Local, Addr: t.Path().Addr}, now)
+		k.dialer.kick(k.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
 	}
 	if now.Sub(t.pulse.hinted) < hintGap {
 		return

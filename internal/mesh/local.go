@@ -15,6 +15,7 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type local struct {
 	host  *handshake.Host
 	plane *plane.Plane
 	ports []uint16
+	links *uplink.Set
 	stock bool
 
 	wall    func() time.Time

@@ -37,6 +37,7 @@ import (
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/route"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		return nil, fmt.Errorf("preparing handshakes: %w", err)
 	}
 	l := &local{
-		cfg: o.Config, id: o.Identity, host: host, plane: o.Plane, ports: o.Ports, stock: o.Stock,
+		cfg: o.Config, id: o.Identity, host: host, plane: o.Plane, ports: o.Ports, links: new(uplink.Set), stock: o.Stock,
 		wall: o.Wall, rand: o.Rand, entropy: o.Entropy, log: o.Log, complaints: rate.NewLimiter(1, 10),
 	}
 	m := &Mesh{
@@ -97,9 +98,14 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			}
 			return l.cfg.Tun.MTU
 		},
+		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
+			if t := m.table.find(pt); t != nil {
+				m.pilot.rehome(t, to, "its lanes have left that link", now)
+			}
+		},
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
-			return t != nil && l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote)
+			return t != nil && l.reachable(t, remote)
 		},
 	})
 	m.roster = roster{local: l, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
@@ -180,16 +186,6 @@ func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 	}
 }
 
-// pairs lists the pairs of addresses that may reach a tunnel's peer.
-func (m *Mesh) pairs(t *tunnel) (pairs []plane.Path) {
-	for _, remote := range m.discovery.Candidates(t.peer.addr) {
-		if remote.Addr() != t.Path().Addr.Addr() {
-			pairs = append(pairs, plane.Path{Addr: remote})
-		}
-	}
-	return pairs
-}
-
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
 func (m *Mesh) Deadline() mono.Time {
 	return min(m.local.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
@@ -214,7 +210,7 @@ func (m *Mesh) Tick(now mono.Time) {
 func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	lost := slices.ContainsFunc(m.localAddrs, func(a netip.Addr) bool { return !slices.Contains(s.Local, a) })
 	m.localAddrs = s.Local
-	m.finder.apply(m.discovery.Observe(now, s), now)
+	m.advertise(s.Names, now)
 	if lost {
 		for _, t := range m.table.all() {
 			if t.primary() {

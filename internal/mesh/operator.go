@@ -44,7 +44,7 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
+		Local: path.Local, LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
 		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
 		Activity: t.Activity(), Moves: slices.Clone(t.course.moves),
 	}

@@ -74,15 +74,17 @@ func (p *pilot) moved(t *tunnel, from plane.Path, why string, now mono.Time) {
 func (p *pilot) name(path plane.Path) string {
 	if path.Relay != nil {
 		return "relay"
+	} else if path.Link != 0 {
+		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, p.ports[path.Port]), path.Addr)
 	}
 	return fmt.Sprintf(":%d to %s", p.ports[path.Port], path.Addr)
 }
 
-// roam follows an authentic packet that came straight from a new address.
+// roam follows an authentic packet that came straight from a new address, or to another of ours.
 func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 	c, old, watch := &t.course, t.Path(), t.watched.watch
-	if old.Relay == nil && old.Addr == from.Addr || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
-		watch != nil && watch.Expects(from, now) || !p.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, from.Addr.Addr()) {
+	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
+		watch != nil && watch.Expects(from, now) || p.links.Barred(from.Local) || !p.reachable(t, from.Addr.Addr()) {
 		return
 	}
 	why := "a direct path works"
@@ -116,7 +118,9 @@ func (p *pilot) scout(t *tunnel, now mono.Time) {
 	if c.scoutGap < lastScout || t.flowing(lastScout, now) {
 		for _, remote := range p.discovery.Candidates(t.peer.addr) {
 			if t.relayed() || p.discovery.Preferred(remote.Addr()) {
-				p.testOn(t, plane.Path{Addr: remote}, now)
+				for _, route := range p.routes(remote, 1) {
+					p.testOn(t, route, now)
+				}
 			}
 		}
 		if now.Sub(c.queried) >= p.cfg.Timers.RequeryWait {

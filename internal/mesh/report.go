@@ -31,6 +31,7 @@ type PeerStatus struct {
 	LocalIndex, RemoteIndex wire.Index
 	// Tunnels counts base tunnels, and is above 1 while one replaces another.
 	Tunnels   int
+	Local     netip.Addr
 	LocalPort uint16
 	// Remote is invalid, and Relay is the relay's overlay address, when relayed.
 	Remote netip.AddrPort

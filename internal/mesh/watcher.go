@@ -35,7 +35,7 @@ type watcher struct {
 	*local
 	table *table
 	// pairs lists the pairs of addresses that may reach a tunnel's peer.
-	pairs func(*tunnel) []plane.Path
+	pairs func(t *tunnel, costly bool) []plane.Path
 	// moved is told of each move that the peer has followed, and overdue of each search that finds nothing.
 	moved   func(t *tunnel, from plane.Path, why string, now mono.Time)
 	overdue func(*tunnel, mono.Time)
@@ -87,7 +87,7 @@ func (w *watcher) check(t *tunnel, at mono.Time) {
 func (w *watcher) step(t *tunnel, now mono.Time) {
 	s := &t.watched
 	view := compat.View{
-		Signs: t.Signs(), Ports: len(w.ports), Pairs: func() []plane.Path { return w.pairs(t) },
+		Signs: t.Signs(), Ports: len(w.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.cheaper,
 		Knocks: w.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: &w.budget,
 	}
 	plan := s.watch.Step(view, now)

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"laneway/internal/api"
+	"laneway/internal/units"
+)
+
+// drawLinks draws nothing for a host with one.
+func drawLinks(p *page, links []api.Uplink) {
+	if len(links) < 2 {
+		return
+	}
+	rows := make([][]span, len(links))
+	for i, l := range links {
+		role, why := text(dim, string(l.Role)), text(dim, l.Why)
+		if l.Role == api.LinkUsed {
+			role = text(good, string(l.Role))
+		}
+		if l.SilentPeers > 0 {
+			why = textf(iffy, "no answer from %s", units.Count(l.SilentPeers, "peer"))
+		}
+		rows[i] = []span{text(bold, l.Name), text(plain, list(l.Addrs)), rate(float64(l.Mbit) * 1e6), role, textf(plain, "%d", l.Peers), why}
+	}
+	p.table([]string{"LINK", "ADDRESSES", ">SPEED", "ROLE", ">PEERS", ""}, rows)
+	p.line()
+}
+
+// drawPairs draws nothing for a peer with one.
+func drawPairs(p *page, peer api.Peer) {
+	if len(peer.Pairs) < 2 {
+		return
+	}
+	rows := make([][]span, len(peer.Pairs))
+	for i, pair := range peer.Pairs {
+		var lanes int
+		var sending float64
+		for _, l := range append([]api.Lane{peer.Base}, peer.Lanes...) {
+			if l.Local == pair.Local && l.Remote.Addr() == pair.Remote {
+				lanes, sending = lanes+1, sending+l.TxRate
+			}
+		}
+		state := text(plain, string(pair.State))
+		if pair.State == api.PairSilent {
+			state = text(iffy, string(pair.State))
+		}
+		rows[i] = []span{text(plain, pair.Local.String()), text(plain, pair.Remote.String()), state, textf(plain, "%d", lanes), rate(sending)}
+	}
+	p.line()
+	p.table([]string{"FROM", "TO", "STATE", ">LANES", ">SENDING"}, rows)
+}

@@ -1,0 +1,57 @@
+package daemon
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/nic"
+	"laneway/internal/uplink"
+)
+
+// findLinks leaves every choice to the kernel if the interfaces cannot be listed.
+func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
+	interfaces, err := nic.List(p.edge.deviceName())
+	if err != nil {
+		p.log.Warn("Cannot choose among the links", "error", err)
+		return new(uplink.Set)
+	}
+	return uplink.New(interfaces, nic.Router{Mark: cfg.Listen.SoMark}, cfg, p.edge.listen.Addr())
+}
+
+// followLinks keeps the mesh told of the interfaces and routes until ctx ends.
+func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
+	err := nic.Watch(ctx, func() {
+		links := p.findLinks(cfg)
+		_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) }) // it fails only once ctx has ended
+	})
+	if err != nil {
+		p.log.Error("Stopped following the links until the next reload", "error", err)
+	}
+}
+
+// describeLinks also sums up what the peers show of each link.
+func describeLinks(links []uplink.Link, peers []api.Peer) []api.Uplink {
+	all := []api.Uplink{}
+	for _, l := range links {
+		if !l.Listed() {
+			continue
+		}
+		link := api.Uplink{Name: l.Name, Addrs: append([]netip.Addr{}, l.Addrs...), Mbit: l.Mbit, Role: api.LinkRole(l.Role), Why: l.Why}
+		for _, p := range peers {
+			has := func(state api.PairState) bool {
+				return slices.ContainsFunc(p.Pairs, func(pair api.Pair) bool { return pair.State == state && slices.Contains(l.Addrs, pair.Local) })
+			}
+			if has(api.PairUsed) {
+				link.Peers++
+			} else if has(api.PairSilent) && !has(api.PairSpare) && !p.Silent {
+				link.SilentPeers++
+			}
+		}
+		all = append(all, link)
+	}
+	return all
+}

@@ -1,0 +1,93 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/lighthouse"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/uplink"
+)
+
+// SetLinks takes the host's links whenever they or the routes have changed. A tunnel
+// whose own address is gone takes another at once, and a test shows that to the peer.
+func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
+	for _, l := range links.Links() {
+		same := func(old uplink.Link) bool { return old.Name == l.Name && old.Role == l.Role }
+		if old := m.local.links.Links(); old != nil && l.Listed() && !slices.ContainsFunc(old, same) {
+			m.local.log.Info("Link changed", "link", l.Name, "role", l.Role, "why", l.Why)
+		}
+	}
+	m.local.links = links
+	m.lanes.SetLinks(links, now)
+	m.advertise(nil, now)
+	for _, t := range m.table.all() {
+		if home := t.Path(); t.primary() && links.Cost(home.Local) == uplink.Gone {
+			if routes := links.Routes(home.Addr); len(routes) > 0 {
+				m.pilot.rehome(t, routes[0], "its link is gone", now)
+				m.lanes.Wake(t.Tunnel, now)
+			}
+		}
+	}
+}
+
+// advertise tells discovery of some names, and of our addresses but for those that would not answer.
+func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
+	local := slices.DeleteFunc(slices.Clone(m.localAddrs), m.local.links.Barred)
+	m.finder.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
+}
+
+// Links returns the host's links, which never change.
+func (m *Mesh) Links() []uplink.Link { return m.local.links.Links() }
+
+// rehome puts a tunnel's home on another pair of addresses, and has the peer follow.
+func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
+	old := t.Path()
+	t.course.left, t.course.leftAt = old.Addr, now
+	t.SetPath(to)
+	p.moved(t, old, why, now)
+	p.testOn(t, to, now)
+}
+
+// routes returns the ways to an address for a message that is tried again and again: at first
+// only the best, then by all the links that cost as little, and from the third try by any.
+func (l *local) routes(to netip.AddrPort, try int) []plane.Path {
+	routes := l.links.Routes(to)
+	switch {
+	case try >= 3 || len(routes) == 0:
+		return routes
+	case try == 2:
+		least := l.links.Cost(routes[0].Local)
+		return slices.DeleteFunc(routes, func(r plane.Path) bool { return l.links.Cost(r.Local) > least })
+	}
+	return routes[:1]
+}
+
+// pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than the home.
+func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
+	links, home := m.local.links, t.Path()
+	pairs = links.Routes(home.Addr)
+	for _, remote := range m.discovery.Candidates(t.peer.addr) {
+		if remote.Addr() != home.Addr.Addr() {
+			pairs = append(pairs, links.Routes(remote)...)
+		}
+	}
+	return slices.DeleteFunc(pairs, func(p plane.Path) bool { return !costly && links.PairCost(p, 0) > links.PairCost(home, 0) })
+}
+
+// cheaper returns a route to the same address from a link that costs less, or else the one given.
+func (l *local) cheaper(route plane.Path) plane.Path {
+	if cost := l.links.Cost(route.Local); cost > 0 {
+		if best := l.routes(route.Addr, 1); len(best) > 0 && l.links.Cost(best[0].Local) < cost {
+			return best[0]
+		}
+	}
+	return route
+}
+
+// reachable reports whether a peer may be sent to at an underlay address, by a route that stays outside the overlay.
+func (l *local) reachable(t *tunnel, remote netip.Addr) bool {
+	return l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote) && !l.id.InOverlay(remote) &&
+		len(l.links.Routes(netip.AddrPortFrom(remote, 0))) > 0
+}
