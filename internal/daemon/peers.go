@@ -54,6 +54,8 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 	moves := p.Moves
 	if l := p.Lanes; l != nil {
 		peer.LanesWanted, peer.WhyNoLanes, peer.PathMTU = l.Wanted, l.WhyNoLanes, l.PathMTU
+		peer.Version, peer.Condition = l.PeerVersion, api.UnpackCondition(l.PeerCondition)
+		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
 		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))
 		peer.Base = describeLane(l.Base)
 		peer.Base.RTTMillis = cmp.Or(peer.Base.RTTMillis, peer.RTTMillis)
@@ -95,6 +97,11 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 		QueueMillis: api.Millis(l.Queue),
 		Loss:        l.Loss,
 		Flows:       l.Flows,
+		Full:        l.Full,
+		RxFull:      l.RxFull,
+		RxLoss:      l.RxLoss,
+		TxLost:      l.TxLost,
+		RxLost:      l.RxLost,
 	}
 }
 
