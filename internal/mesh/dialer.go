@@ -27,6 +27,9 @@ const (
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
+	// Up to eagerDials make message 1 while the lighthouse is being asked. Any more wait for an
+	// address, since so many at once are often a scan of hosts that do not exist.
+	eagerDials = 16
 	// hushTime is how long a dial that is no longer needed still takes its reply.
 	// The peer may have answered, and then stock sends on that tunnel.
 	hushTime = 3 * time.Second
@@ -92,7 +95,7 @@ type dial struct {
 	// again says that the last dial to addr has just failed.
 	again bool
 
-	// attempt is nil while its job is queued.
+	// attempt is nil while its job is queued, or, with the timer armed, while there is nowhere to send it.
 	attempt  *handshake.Attempt
 	attempts int
 	// rounds counts the retries that had an address, and detours the pool ports that they left from.
@@ -135,7 +138,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
 	d.count.Initiated++
-	d.write(dl)
+	d.try(dl, now)
 	d.query(addr, now)
 	// The peer may have just reached us, and had nothing to send since.
 	for _, t := range d.roster.table.tunnelsTo(addr) {
@@ -170,6 +173,7 @@ func (d *dialer) write(dl *dial) {
 				d.write(dl)
 			default:
 				dl.attempt, d.byIndex[attempt.Index] = attempt, dl
+				d.plane.Expect(attempt.Index)
 				d.try(dl, now)
 			}
 		}
@@ -186,11 +190,20 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		d.fail(dl, now)
 		return
 	}
+	if dl.attempt == nil && (len(d.byAddr) <= eagerDials || d.located(dl.addr)) {
+		d.write(dl)
+		return
+	}
 	dl.attempts++
-	dl.timer.Set(now.Add(d.jitter(time.Duration(dl.attempts) * d.cfg.Handshakes.TryInterval)))
-
-	dl.tried = nil
-	d.spread(dl, now)
+	interval := d.cfg.Handshakes.TryInterval
+	if wait := time.Duration(dl.attempts) * interval; dl.attempt == nil {
+		// Dials with nothing to send share their wake-ups.
+		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
+	} else {
+		dl.timer.Set(now.Add(d.jitter(wait)))
+		dl.tried = nil
+		d.spread(dl, now)
+	}
 	if dl.attempts == 1 {
 		return
 	}
@@ -210,6 +223,11 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	if overdue && dl.purpose == forData {
 		d.unanswered(dl.began, now)
 	}
+}
+
+// located reports whether there is anywhere to send a message 1 for addr.
+func (d *dialer) located(addr netip.Addr) bool {
+	return d.roster.table.primaries[addr] != nil || len(d.discovery.Candidates(addr))+len(d.discovery.Relays(addr)) > 0
 }
 
 // detour sends message 1 from pool ports too.
@@ -287,6 +305,9 @@ func (d *dialer) sending(addr netip.Addr) *dial {
 func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 	if dl := d.sending(addr); dl != nil {
 		d.spread(dl, now)
+	} else if dl := d.byAddr[addr]; dl != nil && dl.attempt == nil && dl.timer.Armed() && d.located(addr) {
+		dl.attempts-- // the last one sent nothing
+		d.write(dl)
 	}
 }
 
@@ -355,6 +376,7 @@ func (d *dialer) end(dl *dial) {
 func (d *dialer) dropAttempt(dl *dial) {
 	if dl.attempt != nil {
 		delete(d.byIndex, dl.attempt.Index)
+		d.plane.Unexpect(dl.attempt.Index)
 	}
 	dl.timer.Stop()
 	dl.attempt, dl.replies = nil, nil

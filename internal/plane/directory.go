@@ -2,6 +2,7 @@ package plane
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ const (
 	maxWaitingAddrs   = 8192
 	maxWaitingBytes   = 32 << 20
 
+	// wantedAgain is when EventWanted is repeated, in case its handshake ended without a word. The gap then grows with the wait.
 	wantedAgain = time.Second
 )
 
@@ -46,7 +48,8 @@ type directory struct {
 
 type waitList struct {
 	packets [][]byte // each with its virtio header
-	asked   mono.Time
+	// asked is when EventWanted was first raised, and again when it may be repeated.
+	asked, again mono.Time
 }
 
 func (d *directory) init() {
@@ -168,8 +171,9 @@ func (p *Plane) await(addr netip.Addr, b []byte, now mono.Time) *Tunnel {
 		w = &waitList{}
 		d.waiting[addr] = w
 	}
-	if now.Sub(w.asked) >= wantedAgain && p.notify(Event{Kind: EventWanted, Addr: addr}) {
-		w.asked = now
+	if now >= w.again && p.notify(Event{Kind: EventWanted, Addr: addr}) {
+		w.asked = cmp.Or(w.asked, now)
+		w.again = now.Add(max(wantedAgain, 8*now.Sub(w.asked)))
 	}
 	switch {
 	case w.asked == 0: // nobody knows of this entry, so nobody would remove it

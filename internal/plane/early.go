@@ -15,10 +15,12 @@ const (
 	maxStockDatagram = 9001
 )
 
-// early keeps the latest data for unknown indexes. A stock responder sends on a
+// early keeps the latest data for the indexes of handshakes under way. A stock responder sends on a
 // new tunnel straight after its reply, and that data is here before the reply
 // has been read.
 type early struct {
+	expected indexTable[wire.Index]
+
 	mu   sync.Mutex
 	kept []earlyDatagram
 	in   *Inbound
@@ -30,9 +32,20 @@ type earlyDatagram struct {
 	from  Path
 }
 
+// Expect says that a handshake with this local index awaits its reply.
+func (p *Plane) Expect(index wire.Index) { _ = p.early.expected.put(index, &index) } // an index that is there stays
+
+// Unexpect undoes Expect. If the handshake has made a tunnel, that must have been added first.
+func (p *Plane) Unexpect(index wire.Index) {
+	p.early.expected.remove(index, p.early.expected.get(index))
+}
+
 // keepEarly returns false if the index has just become known.
 func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
 	e := &p.early
+	if e.expected.get(index) == nil {
+		return p.sessions.get(index) == nil
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if p.sessions.get(index) != nil {
