@@ -24,7 +24,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki}/**"]
+          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki,handover}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/bound
@@ -40,6 +40,7 @@ linters:
             - laneway/internal/handshake
             - laneway/internal/config
             - laneway/internal/pki
+            - laneway/internal/handover
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
@@ -61,6 +62,7 @@ linters:
             - laneway/internal/handshake
             - laneway/internal/config
             - laneway/internal/pki
+            - laneway/internal/handover
             - laneway/internal/plane
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
@@ -83,6 +85,7 @@ linters:
             - laneway/internal/handshake
             - laneway/internal/config
             - laneway/internal/pki
+            - laneway/internal/handover
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule
@@ -95,7 +98,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/{tun,udp,pump,dns}/**"]
+          files: ["!$test", "**/internal/{tun,udp,upgrade,pump,dns}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/bound
@@ -111,6 +114,7 @@ linters:
             - laneway/internal/handshake
             - laneway/internal/config
             - laneway/internal/pki
+            - laneway/internal/handover
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule

@@ -38,6 +38,9 @@ func TestNebulaRunsAgainOnAPersistentDevice(t *testing.T) {
 				check(t, err)
 				a, b := startNode(t, l.Hosts[0], o), startNode(t, l.Hosts[1], software(t, ours))
 				a.reach(b, patience)
+				if a.upgrade(); !strings.Contains(a.run("ethtool -k "+lab.TUN), "tx-checksumming: on") {
+					t.Error("the old process took the offloads with it")
+				}
 				if end == "stop" {
 					check(t, a.Stop())
 				} else {

@@ -12,7 +12,7 @@ import (
 	"laneway/internal/handover"
 )
 
-// interruptEnv turns the test binary into a go-between of an upgrade. It holds "old" or "new", a step, and the real binary.
+// interruptEnv turns the test binary into a go-between of an upgrade. It holds "old", "new" or "hang", a step, and the real binary.
 const interruptEnv = "LANEWAY_TEST_INTERRUPT"
 
 func init() {
@@ -25,7 +25,7 @@ func init() {
 }
 
 // interrupt passes messages between the old process and a real new one, and kills
-// one of them once a step has been sent, but before it arrives.
+// one of them once a step has been sent, but before it arrives. Or it hangs there.
 func interrupt(victim string, last handover.Step, binary string) error {
 	const line = 3
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -53,6 +53,9 @@ func interrupt(victim string, last handover.Step, binary string) error {
 				return err
 			}
 			continue
+		}
+		if victim == "hang" {
+			time.Sleep(time.Hour)
 		}
 		err = syscall.Kill(pids[victim], syscall.SIGKILL)
 		if victim == "old" {

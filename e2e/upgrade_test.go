@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/handover"
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
@@ -225,12 +226,14 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 			_, n := newFleet(t, lab.Options{}, replaceable(t), o, roomyIfStock(t, stock.Latest))
 			a := n[0]
 			nonces := a.watchNonces()
+			// Over six crashes in a row, one connection's timeout would double to 13 s. So then each step has its own.
+			tcp := map[string]traffic.BulkOptions{"new": modestTCP}[victim]
 			var running loads
 			for _, peer := range n[1:] {
 				a.reach(peer, patience)
-				running = append(running, startLoad(t, peer.v4(), a.v4(), modestTCP, modestUDP))
+				running = append(running, startLoad(t, peer.v4(), a.v4(), tcp, modestUDP))
 			}
-			running = append(running, startLoad(t, a.v4(), n[1].v4(), modestTCP, modestUDP))
+			running = append(running, startLoad(t, a.v4(), n[1].v4(), tcp, modestUDP))
 			for step := 1; step <= 6; step++ {
 				a.install(fmt.Sprintf(`%s="%s %d %s" exec %s "$@"`, interruptEnv, victim, step, o.Binary, self))
 				old, tunnel := a.Process(), a.peer(n[2]).LocalIndex
@@ -242,8 +245,10 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 				} else if kept := a.peer(n[2]).LocalIndex == tunnel; kept != (step < 5) {
 					t.Errorf("step %d: the old process kept its session: %v", step, kept)
 				}
-				a.reach(n[1], patience)
-				a.reach(n[2], patience)
+				for _, peer := range n[1:] {
+					a.reach(peer, patience)
+					converse(t, a.v4(), peer.v4())
+				}
 			}
 			a.upgrade()
 			running.finish()
@@ -272,4 +277,19 @@ func TestUpgradeKeepsGatewaysFromTheSystemsRoutes(t *testing.T) {
 	a.upgrade()
 	gateway.upgrade()
 	running.finish().onceInOrder().losesAtMost(0)
+}
+
+func TestUpgradeGivesUpOnASuccessorThatHangs(t *testing.T) {
+	t.Parallel()
+	self, err := os.Executable()
+	check(t, err)
+	_, n := newFleet(t, lab.Options{}, replaceable(t), software(t, ours))
+	a, b := n[0], n[1]
+	a.reach(b, patience)
+	running := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200})
+	a.install(fmt.Sprintf(`%s="hang %d %s" exec %s "$@"`, interruptEnv, handover.StepRestored, software(t, ours).Binary, self))
+	if _, err := a.Upgrade(t.Context()); err == nil || !strings.Contains(err.Error(), "did not answer") {
+		t.Errorf("got %v", err)
+	}
+	running.finish().onceInOrder().losesAtMost(0.01)
 }

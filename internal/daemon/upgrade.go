@@ -136,16 +136,12 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
-		p, err := assemble(next.current.cfg, next.current.id, d.edge, d.Version, d.log)
-		if err != nil {
-			return nil, err
+		conntrack := stopped.firewall.Save(0, mono.Now())
+		p, err := d.rebuild(next.current, state, conntrack)
+		if err != nil { // the state itself may be what the successor refused
+			p, err = d.rebuild(next.current, &handover.State{}, conntrack)
 		}
-		state.Conntrack = stopped.firewall.Save(0, mono.Now())
-		p.heir, d.edge.stale = p.mesh.Expect(nil), true
-		if err := p.inherit(state); err != nil {
-			return nil, err
-		}
-		return p, nil
+		return p, err
 	}
 	d.socket.shared, d.edge.shared = true, true
 	d.notify(fmt.Sprintf("MAINPID=%d", next.Process.Pid))
@@ -159,6 +155,19 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 		_ = next.Process.Signal(syscall.SIGTERM)
 	}
 	return nil, nil
+}
+
+// rebuild makes new parts in this process, from its own saved state.
+func (d *process) rebuild(current *inForce, state *handover.State, conntrack []handover.Conn) (*parts, error) {
+	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
+	if err != nil {
+		return nil, err
+	}
+	p.heir, state.Conntrack, d.edge.stale = p.mesh.Expect(nil), conntrack, true
+	if err := p.inherit(state); err != nil {
+		return nil, err
+	}
+	return p, nil
 }
 
 // takeOver fills new parts with the old process's state. It returns what to call once they have started.

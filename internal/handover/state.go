@@ -152,7 +152,7 @@ type Agreement struct {
 	MTU int
 }
 
-// Counters are the first that one key has not yet sealed, and the first that the other may accept.
+// Counters are the first that one key has not yet sealed, and what the other has opened.
 type Counters struct {
 	Send uint64
 	// Bytes is how much the sending key has sealed.
@@ -160,9 +160,13 @@ type Counters struct {
 	Recv  Window
 }
 
-// Window stands for a replay window that refuses all below Next. Accepted is the count for reports.
+// Window is a replay window.
 type Window struct {
-	Next     uint64
+	// Next is above every sequence number that has been accepted.
+	Next uint64
+	// Missing has a bit for each below it that may yet come. Word i is for the 64 from ((Next-1)/64 - i) * 64.
+	Missing []uint64
+	// Accepted is the count for reports.
 	Accepted uint32
 }
 

@@ -6,24 +6,38 @@ import (
 	"laneway/internal/packet"
 )
 
-// Next returns the sequence number above all that w has accepted.
-func (w *Window) Next() uint64 {
+// Save returns the sequence number above all that w has accepted, and the gaps below it as in handover.Window.
+func (w *Window) Save() (next uint64, missing []uint64) {
 	if w.highest == 0 {
-		return w.ring[0] & 1
+		return w.ring[0] & 1, nil
 	}
-	return w.highest + 1
+	top, unused := w.highest/64, 63-w.highest%64
+	for i := range min(top+1, windowWords) {
+		gaps := ^w.ring[(top-i)%windowWords]
+		if i == 0 {
+			gaps = gaps << unused >> unused
+		}
+		if gaps != 0 {
+			missing = append(append(missing, make([]uint64, int(i)-len(missing))...), gaps)
+		}
+	}
+	return w.highest + 1, missing
 }
 
-// StartAt makes w refuse every sequence number below next.
-func (w *Window) StartAt(next uint64) {
+// Inherit makes a new Window refuse what the one that was saved would.
+func (w *Window) Inherit(next uint64, missing []uint64) {
 	if next == 0 {
 		return
 	}
 	w.highest = next - 1
-	for i := range w.ring {
-		w.ring[i] = ^uint64(0)
+	top := w.highest / 64
+	for i := range uint64(windowWords) {
+		word := &w.ring[(top-i)%windowWords]
+		if *word = ^uint64(0); i < uint64(len(missing)) {
+			*word = ^missing[i]
+		}
 	}
-	w.ring[w.highest/64%windowWords] >>= 63 - w.highest%64
+	w.ring[top%windowWords] &= ^uint64(0) >> (63 - w.highest%64)
 }
 
 // Save returns the flows of each sender. Nothing else may be using the Guard.

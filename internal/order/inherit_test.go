@@ -8,19 +8,18 @@ import (
 	"laneway/internal/order"
 )
 
-func TestInheritedWindowTakesExactlyWhatIsNew(t *testing.T) {
+func TestInheritedWindowJudgesAsTheOldOneWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seqs := rapid.SliceOfDistinct(rapid.OneOf(rapid.Uint64Range(0, 130), rapid.Uint64Range(0, 3*order.WindowSize)), rapid.ID)
+		seqs := rapid.SliceOf(rapid.OneOf(rapid.Uint64Range(0, 130), rapid.Uint64Range(0, 3*order.WindowSize)))
 		var old, next order.Window
-		var limit uint64
-		for _, seq := range seqs.Draw(t, "before") {
+		before := seqs.Draw(t, "before")
+		for _, seq := range before {
 			old.Accept(seq)
-			limit = max(limit, seq+1)
 		}
-		next.StartAt(old.Next())
-		for _, seq := range seqs.Draw(t, "after") {
-			if got := next.Accept(seq); got != order.TooOld && (got == order.Fresh) != (seq >= limit) {
-				t.Fatalf("%d is %v, after all below %d", seq, got, limit)
+		next.Inherit(old.Save())
+		for _, seq := range append(seqs.Draw(t, "after"), before...) {
+			if got, want := next.Accept(seq), old.Accept(seq); got != want {
+				t.Fatalf("%d is %v, want %v", seq, got, want)
 			}
 		}
 	})

@@ -65,7 +65,8 @@ func saveCounters(tx *sender, rx *receiver) format.Counters {
 }
 
 func (r *receiver) save() format.Window {
-	return format.Window{Next: r.window.Next(), Accepted: r.accepted}
+	next, missing := r.window.Save()
+	return format.Window{Next: next, Missing: missing, Accepted: r.accepted}
 }
 
 func (l *Lane) save() format.Lane {
@@ -203,7 +204,7 @@ func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 		relay := p.relays.get(wire.Index(saved.Relay))
 		return Path{Relay: relay}, relay != nil
 	}
-	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Port >= 0 && saved.Port < ports
+	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Addr.IsValid() && saved.Port >= 0 && saved.Port < ports
 }
 
 func (s *sender) inherit(saved format.Counters) {
@@ -214,7 +215,7 @@ func (s *sender) inherit(saved format.Counters) {
 }
 
 func (r *receiver) inherit(saved format.Window, now mono.Time) {
-	r.window.StartAt(saved.Next)
+	r.window.Inherit(saved.Next, saved.Missing)
 	r.sequence.Start(saved.Next, 0, now)
 	r.accepted = saved.Accepted
 	r.progress.Store(saved.Next<<32 | uint64(saved.Accepted))

@@ -32,7 +32,7 @@ const (
 	lineFD = 3
 	// readyTimeout passes while the old process carries the traffic, and stepTimeout while nobody does.
 	readyTimeout = 20 * time.Second
-	stepTimeout  = time.Second
+	stepTimeout  = 2 * time.Second
 	// perConn adds to stepTimeout for each of the firewall's flows that is passed.
 	perConn = 5 * time.Microsecond
 )
