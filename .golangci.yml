@@ -69,7 +69,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         state-machines:
           list-mode: lax
-          files: ["!$test", "**/internal/{path,schedule,compat,lanes,lighthouse,mesh}/**"]
+          files: ["!$test", "**/internal/{uplink,path,schedule,compat,lanes,lighthouse,mesh}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/bound
@@ -91,6 +91,7 @@ linters:
             - laneway/internal/schedule
             - laneway/internal/compat
             - laneway/internal/lanes
+            - laneway/internal/uplink
             - laneway/internal/lighthouse
             - laneway/internal/mesh
           deny:
@@ -98,7 +99,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/{tun,udp,upgrade,pump,dns}/**"]
+          files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/bound
@@ -120,6 +121,7 @@ linters:
             - laneway/internal/schedule
             - laneway/internal/compat
             - laneway/internal/lanes
+            - laneway/internal/uplink
             - laneway/internal/lighthouse
             - laneway/internal/mesh
             - laneway/internal/tun

@@ -185,6 +185,9 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDataPath, err)
 	}
+	if d.edge.device != nil && !d.edge.shared {
+		_ = d.edge.device.Remove() // otherwise it goes with its last queue
+	}
 	d.log.Info("Laneway has stopped")
 	return nil, nil
 }

@@ -34,6 +34,15 @@ func (d *Device) Restore() error {
 	return nil
 }
 
+// Remove deletes the device, unless it is persistent. That is one step for the
+// kernel, where closing the queues takes one for each, and each holds up all of the machine's network configuration.
+func (d *Device) Remove() error {
+	if d.Persistent() {
+		return nil
+	}
+	return d.netlink.LinkDel(d.link)
+}
+
 // RestoreQueue is Restore for the device of a queue that another process opened. It closes the queue.
 func RestoreQueue(fd int) error {
 	d, err := newDevice(Options{}, fd)
