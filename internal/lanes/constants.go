@@ -8,7 +8,7 @@ const (
 	idleClose = 30 * time.Second
 	// spareClose is how long a replaced tunnel keeps its lanes, for the packets and markers still on them.
 	spareClose = time.Second
-	// batchLanes is how many lanes one attempt opens, so that it fits a narrow path.
+	// batchLanes is how many lanes one attempt opens in a datagram of minMTU.
 	batchLanes = 8
 	// maxRetry bounds the wait before a message is sent again, and deafTries unanswered ones put the base's path in doubt.
 	maxRetry  = 5 * time.Second

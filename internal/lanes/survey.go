@@ -106,7 +106,7 @@ func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 		k.validate(p, path.Optimise, now)
 	}
 	if open := len(k.lanes) - 1; plan.Grow && open == k.greeting.wanted() {
-		k.demand.extra = max(k.demand.extra, min(k.demand.transfers, 4*open)-k.host.Count)
+		k.demand.extra = max(k.demand.extra, k.demand.transfers-k.host.Count)
 		k.survey.news = true
 	}
 }

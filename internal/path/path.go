@@ -180,7 +180,8 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	if probe.Size == 0 && probe.Sent > p.Answered {
 		p.misses++
 	}
-	if probe.Size == 0 && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
+	// Trains follow bursts of the path's own data, so they are no fair sample of one in use.
+	if probe.Size == 0 && (p.suspected || !p.InUse) && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
 		// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2).
 		p.excess, p.missed = p.excess+1-FairLoss, probe.Sent
 	}

@@ -12,20 +12,20 @@ import (
 )
 
 const (
-	// A light flow turns heavy when it passes either mark within lightReview.
-	lightReview  = 100 * time.Millisecond
-	heavyBytes   = 48 << 10
-	heavyPackets = 200
+	// A light flow turns heavy once it is a burst ahead of either rate, in bytes or packets a second. It turns
+	// light again below a quarter of both, but not in its first heavyGrace: a long path takes that to get going.
+	heavyBytes, heavyByteRate     = 24 << 10, 480e3
+	heavyPackets, heavyPacketRate = 200, 2000
+	heavyGrace                    = 500 * time.Millisecond
+	// Where paths are full or long, a flow may want far more than it gets, so the byte rate is this much lower.
+	heldBack = 16
+
+	lightReview = 100 * time.Millisecond
 
 	firstReview = 2 * time.Millisecond
 	heavyReview = 10 * time.Millisecond
 	// rateMemory is the time constant of a heavy flow's rates.
 	rateMemory = 50 * time.Millisecond
-	// A heavy flow turns light again below both rates, a quarter of the marks,
-	// but not in its first heavyGrace: a long path takes that to get going.
-	lightByteRate   = heavyBytes / 4 * float64(time.Second/lightReview)
-	lightPacketRate = heavyPackets / 4 * float64(time.Second/lightReview)
-	heavyGrace      = 500 * time.Millisecond
 
 	// Small packets below this many bytes a second load a core, not a path.
 	smallPacket  = 300
@@ -35,11 +35,13 @@ const (
 // Flow is one flow's placement. Its zero value is a new, light flow. It belongs
 // to whichever thread is reading that flow's queue.
 type Flow struct {
-	bytes, packets int
-	since, due     mono.Time
-	version        uint32
-	share          uint32  // its number among the light flows that have been dealt out
-	heavy          *member // nil while light
+	bytes, packets int // since the last review
+	// ahead is how far a light flow was then ahead of heavyByteRate, in bytes.
+	ahead      int
+	since, due mono.Time
+	version    uint32
+	share      uint32  // its number among the light flows that have been dealt out
+	heavy      *member // nil while light
 }
 
 // Count adds what the flow has just sent.
@@ -58,7 +60,7 @@ func (f *Flow) Forget() {
 	}
 }
 
-func (f *Flow) passedMark() bool { return f.bytes >= heavyBytes || f.packets >= heavyPackets }
+func (f *Flow) passedMark() bool { return f.ahead+f.bytes >= heavyBytes || f.packets >= heavyPackets }
 
 // member is a heavy flow, as the Placer sees it under its lock.
 type member struct {
@@ -84,8 +86,8 @@ func (m *member) measure(f *Flow, now mono.Time) {
 	m.seen = now
 }
 
-func (m *member) faded(now mono.Time) bool {
-	return m.byteRate < lightByteRate && m.packetRate < lightPacketRate && now.Sub(m.born) > heavyGrace
+func (m *member) faded(heavyRate float64, now mono.Time) bool {
+	return m.byteRate < heavyRate/4 && m.packetRate < heavyPacketRate/4 && now.Sub(m.born) > heavyGrace
 }
 
 // isChatty tells a stream of acknowledgements or calls from a transfer.

@@ -13,7 +13,7 @@ const (
 	// Base is the number of the base tunnel's own lane.
 	Base = 0
 	// absent is how long a silent heavy flow keeps its place.
-	absent = 120 * time.Millisecond
+	absent = 250 * time.Millisecond
 	// rushFlows begun within rushSpan are taken for parallel transfers, so that lanes
 	// are open before their slow start overruns the base's path.
 	rushFlows    = 4
@@ -47,9 +47,10 @@ type Load struct {
 
 // Placer places one tunnel's flows. Its zero value has only the base.
 type Placer struct {
-	version atomic.Uint32         // rises when lanes come or go
-	light   atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
-	births  atomic.Uint32
+	version  atomic.Uint32         // rises when lanes come or go
+	light    atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
+	births   atomic.Uint32
+	heldBack atomic.Bool
 	// lightBytes is added to as each light flow is reviewed.
 	lightBytes atomic.Uint64
 	// rushed counts the flows begun since rushStart. Races only blur the count.
@@ -89,6 +90,16 @@ func (p *Placer) SetLanes(lanes []Lane) {
 		}
 	}
 	p.light.Store(&shares)
+}
+
+// SetHeldBack says whether the paths are so full or so long that flows send much less than they would like.
+func (p *Placer) SetHeldBack(held bool) { p.heldBack.Store(held) }
+
+func (p *Placer) heavyRate() float64 {
+	if p.heldBack.Load() {
+		return heavyByteRate / heldBack
+	}
+	return heavyByteRate
 }
 
 // placeLight deals light flows out in turn, if they are too many for the base.
@@ -139,6 +150,9 @@ func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.
 
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
+	if f.heavy == nil {
+		f.ahead = max(-f.bytes, f.ahead-int(p.heavyRate()*min(now.Sub(f.since), time.Second).Seconds()))
+	}
 	if turned = f.heavy == nil && f.passedMark(); turned {
 		f.heavy = &member{born: now}
 	}
@@ -149,6 +163,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		// A flow's first bytes are never counted if it ends before its next review,
 		// so each new one is taken to bring what a small exchange would.
 		p.lightBytes.Add(uint64(f.bytes))
+		f.ahead += f.bytes
 		if f.since == 0 {
 			p.lightBytes.Add(newFlowBytes)
 			// TCP sizes its super-packets by the shortest round trip that it has
@@ -182,8 +197,8 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 		m.ended = 0 // it is still sending, so its ports serve another connection
 	}
 	switch {
-	case m.faded(now):
-		m.lane, m.seen, f.heavy = Base, 0, nil // the next tally drops it
+	case m.faded(p.heavyRate(), now):
+		m.lane, m.seen, f.heavy, f.ahead = Base, 0, nil, 0 // the next tally drops it
 	case m.ended != 0 && p.usable(m.lane):
 	case m.chatty:
 		m.lane = p.quietest(m)

@@ -280,13 +280,10 @@ func (s *Scheduler) apply(m *model, move Move) {
 // grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is
 // another, the last lanes to be added must have gained.
 func (s *Scheduler) grow(m *model, best *candidate, settled bool) bool {
-	crowded, full, apart, total := false, true, true, 0.0
+	crowded, full, apart, total := false, true, !best.Delay.Standing(), 0.0
 	for i, l := range m.lanes[1:] {
 		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
-		if m.loads[m.on[i+1].slot].flows > l.Flows*(1+1.0/sharedScore) {
-			return false // that lane can take the path
-		}
-		apart = apart && l.Flows > 0 && best.scores[m.on[i+1].slot] < 0 && m.on[i+1].queue() > best.queue()+2*path.Resolution
+		apart = apart && best.scores[m.on[i+1].slot] <= overtakenScore
 	}
 	if !crowded || !m.free(best) || !apart && !(settled && full && total > price*s.grewAt) {
 		return false

@@ -41,7 +41,8 @@ type arrival struct {
 	*candidate
 	id            uint32
 	left, arrived mono.Time
-	queued        time.Duration
+	// marked says that its delay sets it apart from most paths, by a queue or by distance.
+	marked bool
 }
 
 // Wanted returns how many more candidates would be of use to so many flows.
@@ -141,7 +142,7 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
 		i = len(s.trains) - 1
 	}
-	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, c.Delay.Latest - c.Delay.Base()}
+	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, s.marked(c)}
 	// Echoes come in order of arrival, and a slow path takes a while to send each probe that came between.
 	each := time.Duration(min(float64(maxProbeTime), 8*path.ProbeOverhead*float64(time.Second)/s.fastest))
 	for i, b := range t.arrivals {
@@ -154,20 +155,29 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 	t.arrivals = append(t.arrivals, a)
 }
 
+func (s *Scheduler) marked(c *candidate) bool {
+	alike := 0
+	for _, other := range s.candidates {
+		if !other.Delay.Known || (other.Delay.Base()-c.Delay.Base()).Abs() < 2*path.Resolution {
+			alike++
+		}
+	}
+	return c.Delay.Latest-c.Delay.Base() > 2*path.Resolution || alike <= len(s.candidates)/4
+}
+
 // compare scores two probes of one train. A queue is first in, first out, whatever its jitter, so a probe
-// that overtakes another has taken another path. Two that were held up, and came out no further apart than
+// that overtakes another has taken another path. Two whose delays stand out, and came out no further apart than
 // they went in, have probably taken the same.
 func compare(a, b arrival, spread time.Duration) int8 {
 	if int32(a.id-b.id) > 0 {
 		a, b = b, a
 	}
-	queued, gap := min(a.queued, b.queued), b.arrived.Sub(a.arrived)
-	switch {
+	switch gap := b.arrived.Sub(a.arrived); {
 	case gap < -path.Resolution:
 		return overtakenScore
 	case gap > b.left.Sub(a.left)+spread+path.Resolution: // which a burst of data between them can also cause
 		return lateScore
-	case queued > 2*path.Resolution:
+	case a.marked && b.marked:
 		return 1
 	}
 	return 0
