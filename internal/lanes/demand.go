@@ -114,7 +114,7 @@ func (k *link) ready(l *lane) bool {
 
 // publish tells the sending threads which lanes they may use.
 func (k *link) publish(now mono.Time) {
-	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, (*lane).full))
+	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
 	if len(k.lanes) == 1 {
 		return
 	}
@@ -131,9 +131,9 @@ func (k *link) publish(now mono.Time) {
 			continue
 		}
 		delay := &l.path.Delay
-		l.light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (l.light || k.lanes[0].full() || delay.Base() < base.Base()+farMargin)
+		l.light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (l.light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l), Full: l.full(), Light: l.light, Penalty: l.penalty,
+			Usable: mayUse && k.ready(l), Full: l.isFull(now), Light: l.light, Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
 		if l.unsure(now) {

@@ -48,7 +48,7 @@ func (k *link) check(l *lane, now mono.Time) {
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	if f := &k.failover; l.dropped && l.loss() > path.FairLoss && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
 		f.suspicions.Forgive(slowInterval, now)
-		f.suspicions.Fail(k.host.Rand, path.ReportInterval, slowInterval, now)
+		f.suspicions.Fail(k.host.Rand, path.ReportInterval, slowInterval/2, now)
 		p.Suspect()
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > slowInterval
@@ -103,9 +103,6 @@ func (k *link) troubled(now mono.Time) (lanes []*lane, fresh bool) {
 	for _, l := range k.lanes {
 		if l.path == nil {
 			continue
-		}
-		if fault, _ := l.path.Fault(); l.path.State(now) == path.Failed && fault != path.Silent && now < l.rest.At {
-			l.path.Reset()
 		}
 		switch {
 		case l.unsure(now):
@@ -320,9 +317,7 @@ func (k *link) leave(l *lane, to *path.Path, now mono.Time) {
 		f.left = append(f.left, leftPath{from, move, silent, now.Add(path.MaxPTO / 2), now.Add(path.MaxPTO)})
 	} else {
 		k.host.stats.Searches++
-		f.suspicions = path.Backoff{}
-		l.rest.Forgive(maxRetry, now)
-		l.rest.Fail(k.host.Rand, path.ReportInterval, maxRetry, now)
+		f.suspicions.At = now
 		if to != nil && fault == path.Lossy {
 			to.Suspect()
 		}

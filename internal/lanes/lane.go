@@ -22,8 +22,8 @@ type lane struct {
 	light   bool
 	penalty float64
 	movedAt mono.Time
-	// rest spaces out moves off lossy or narrow paths, as every path may be as bad.
-	rest path.Backoff
+	// queued is when its path last had a standing queue, and full when it last had that or dropped data.
+	queued, full mono.Time
 	// probed is when its path's present trouble was first probed, or 0.
 	probed mono.Time
 
@@ -57,10 +57,9 @@ type legState struct {
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
 
-func (l *lane) queued() bool { return l.path != nil && l.path.Delay.Standing() }
-
-// full reports whether the lane's path is queueing or dropping.
-func (l *lane) full() bool { return l.queued() || l.loss() > fullLoss }
+// isQueued and isFull outlast the lull that follows each of TCP's losses.
+func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowInterval }
+func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInterval }
 
 func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsure(now) }
 
@@ -138,6 +137,12 @@ func (l *lane) sample(now mono.Time) (moved uint64) {
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost = keep*l.recentSent, keep*l.recentLost
 	l.sampled, l.traffic = now, t
+	if l.path != nil && l.path.Delay.Standing() {
+		l.queued = now
+	}
+	if l.queued == now || l.loss() > fullLoss {
+		l.full = now
+	}
 	return moved
 }
 

@@ -35,6 +35,9 @@ func (k *link) steer(l *lane, to *path.Path, why string, drain time.Duration, no
 	}
 	from := l.path
 	l.path, l.movedAt, l.probed, l.legState = to, now, 0, legState{}
+	if to != from {
+		l.queued, l.full = 0, 0
+	}
 	if from != nil {
 		from.Leave()
 	}

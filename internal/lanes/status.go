@@ -101,7 +101,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	k.readLoads(now)
 	s := Status{
 		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.limit, Base: k.laneStatus(k.lanes[0], now),
-		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(), PeerVersion: k.greeting.peer.Version,
+		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
@@ -133,7 +133,7 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.queued(), TxLost: l.lost,
+		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), TxLost: l.lost,
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {

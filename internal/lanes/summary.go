@@ -33,7 +33,7 @@ func (k *link) lost() uint64 {
 // summarise sends a Summary now and then, while there are heavy flows or new losses.
 func (k *link) summarise(now mono.Time) mono.Time {
 	s, lost := &k.summary, k.lost()
-	if lost != s.toldLost || k.demand.heavy {
+	if lost != s.toldLost || k.demand.heavy || k.busy && s.fresh(now) && slices.ContainsFunc(s.peer.Lanes, func(l wire.LaneSummary) bool { return l.Flows > 0 }) {
 		k.host.stats.TxLost += lost - s.toldLost
 		s.toldLost, s.repeats = lost, 2
 	}
@@ -44,10 +44,10 @@ func (k *link) summarise(now mono.Time) mono.Time {
 		return due
 	}
 	s.told, s.repeats = now, s.repeats-1
-	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks()), Lost: lost}
+	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks(now)), Lost: lost}
 	for _, l := range k.lanes {
 		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
-			Full: l.queued(), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
+			Full: l.isQueued(now), Flows: uint8(min(l.load.Bulk+l.load.Chatty, 0x7f)), Loss: uint16(l.loss() * wire.LossScale), Lost: uint32(l.lost),
 		})
 	}
 	k.tell(&msg, now)
@@ -64,13 +64,13 @@ func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
 }
 
 // bottlenecks returns how many separate queues the transfers wait in.
-func (k *link) bottlenecks() int {
+func (k *link) bottlenecks(now mono.Time) int {
 	if k.scheduler == nil {
 		return 0
 	}
 	var seen []*path.Path
 	for _, l := range k.lanes {
-		if l.queued() && l.load.Bulk > 0 && !slices.ContainsFunc(seen, func(p *path.Path) bool { return k.scheduler.Shares(p, l.path) }) {
+		if l.isQueued(now) && l.load.Bulk > 0 && !slices.ContainsFunc(seen, func(p *path.Path) bool { return k.scheduler.Shares(p, l.path) }) {
 			seen = append(seen, l.path)
 		}
 	}

@@ -13,6 +13,8 @@ type survey struct {
 	news    bool
 	planned mono.Time
 	gaveWay mono.Time
+	// sent is the bytes of data at the last look.
+	sent uint64
 }
 
 // optimise sends the scheduler's trains and carries out its plans, while there are heavy flows. It returns when it is next due.
@@ -21,30 +23,40 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		k.scheduler = nil
 		return mono.Never
 	}
-	if !k.demand.heavy || !k.tunnel.Primary() {
+	// Several flows that begin together are taken for transfers, so that trains meet their first bursts.
+	rushed := k.tunnel.Placer().Rushed(now)
+	if !k.demand.heavy && !rushed || !k.tunnel.Primary() {
 		return mono.Never
 	}
 	if k.scheduler == nil {
-		k.scheduler = new(schedule.Scheduler)
-		k.scheduler.Changed(now)
+		k.scheduler = schedule.New(k.base().RTT.Min, k.tunnel.Activity().TxBytes, now)
 	}
-	s, lanes, numbers := k.scheduler, k.scheduled(), k.numbers()
+	s, lanes, numbers := k.scheduler, k.scheduled(now), k.numbers()
 	flows := k.demand.transfers
-	if k.demand.spread {
-		flows = max(flows, len(k.lanes)-1)
+	if k.demand.spread || rushed {
+		flows = max(flows, k.greeting.wanted())
 	}
 	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) {
 		k.survey.news, k.survey.planned = false, now
 		k.follow(s.Rebalance(lanes, k.failover.failed, now), numbers, now)
-		for i, penalty := range s.Penalties(k.scheduled(), now) {
+		for i, penalty := range s.Penalties(k.scheduled(now), now) {
 			k.lanes[numbers[i]].penalty = penalty
 		}
 		k.giveWay(now)
 	}
-	if s.TrainDue(k.tunnel.Activity().TxBytes, flows, now) {
+	sent := k.tunnel.Activity().TxBytes
+	if s.TrainDue(sent, flows, now) {
 		k.train(flows, now)
 	}
-	next := max(s.NextTrain(), now.Add(max(path.Granularity, now.Sub(s.NextTrain())/8)))
+	next := s.NextTrain()
+	if next <= now { // it waits for data
+		if next = mono.Never; s.Eager(now) && sent == k.survey.sent {
+			k.tunnel.Sleep()
+		} else if s.Eager(now) {
+			next = now.Add(path.Granularity / 2)
+		}
+	}
+	k.survey.sent = sent
 	if k.survey.news {
 		next = min(next, k.survey.planned.Add(path.Granularity))
 	}
@@ -71,7 +83,7 @@ func (k *link) train(flows int, now mono.Time) {
 }
 
 // scheduled describes the lanes that have paths, and numbers returns their numbers.
-func (k *link) scheduled() (lanes []schedule.Lane) {
+func (k *link) scheduled(now mono.Time) (lanes []schedule.Lane) {
 	for _, l := range k.lanes {
 		if l.path == nil {
 			continue
@@ -82,7 +94,7 @@ func (k *link) scheduled() (lanes []schedule.Lane) {
 		} else if l.light {
 			flows = max(flows, 1)
 		}
-		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: l.full()})
+		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: l.isFull(now)})
 	}
 	return lanes
 }

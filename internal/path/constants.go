@@ -31,6 +31,8 @@ const (
 	suspectExcess = 0.5
 	// usualLossMemory is how many probes the usual loss is averaged over.
 	usualLossMemory = 128
+	// soundAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.
+	soundAfter = time.Second
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second
 	maxHoldDown   = 16 * time.Second

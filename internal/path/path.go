@@ -130,7 +130,9 @@ func (p *Path) Suspected() bool { return p.suspected && p.state != Failed }
 func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
 
 // Sound reports whether the path has been answering every probe of late, and so may be moved to by choice.
-func (p *Path) Sound(now mono.Time) bool { return p.State(now) == Active && p.excess < suspectExcess }
+func (p *Path) Sound(now mono.Time) bool {
+	return p.State(now) == Active && now.Sub(p.missed) > soundAfter
+}
 
 // Validating reports whether a full-size probe is on its way.
 func (p *Path) Validating(now mono.Time) bool {
@@ -180,10 +182,12 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	if probe.Size == 0 && probe.Sent > p.Answered {
 		p.misses++
 	}
-	// Trains follow bursts of the path's own data, so they are no fair sample of one in use.
-	if probe.Size == 0 && (p.suspected || !p.InUse) && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
-		// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2).
-		p.excess, p.missed = p.excess+1-FairLoss, probe.Sent
+	// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2). Unless
+	// a path in use is suspected, its probes are trains that follow its own bursts, and no fair sample.
+	if probe.Size == 0 && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
+		if p.missed = probe.Sent; p.suspected || !p.InUse {
+			p.excess += 1 - FairLoss
+		}
 	}
 	rounds := 1 + min(int(usual/FairLoss), narrowRounds-1) // a full queue can take a whole round
 	switch {

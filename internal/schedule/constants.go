@@ -19,9 +19,9 @@ const (
 
 // The evidence that two paths share a queue.
 const (
-	// Being delayed together scores 1. Arriving out of order, or further apart, scores these.
-	overtakenScore = -3
-	lateScore      = -1
+	// Being delayed together scores 1, or 2 in a queue clearQueue times as long as the gap. Being overtaken scores less.
+	overtakenScore = -4
+	clearQueue     = 6
 	// sharedScore is certainty. Scores stay within minScore and maxScore, so that a change of route soon shows.
 	sharedScore = 3
 	minScore    = -6

@@ -54,7 +54,12 @@ const (
 	Quicker Reason = "found a quicker path"
 )
 
-// Scheduler serves one direction of one tunnel. Its zero value has no candidates.
+// New returns a Scheduler with no candidates, for paths of about some round trip, on a tunnel that has sent so many bytes.
+func New(rtt time.Duration, sent uint64, now mono.Time) *Scheduler {
+	return &Scheduler{byPath: map[*path.Path]*candidate{}, rtt: rtt, began: now, changed: now, sent: sent, sentAtChange: sent, sentAtTrain: sent}
+}
+
+// Scheduler serves one direction of one tunnel.
 type Scheduler struct {
 	candidates []*candidate
 	byPath     map[*path.Path]*candidate
@@ -64,7 +69,7 @@ type Scheduler struct {
 	rtt     time.Duration
 	fastest float64
 
-	changed, trained                mono.Time
+	began, changed, trained         mono.Time
 	sent, sentAtChange, sentAtTrain uint64
 
 	// moved and baseMoved are the times up to which moves have been paid for.
@@ -87,7 +92,9 @@ type model struct {
 	prior float64
 	// nearest is the least base delay, and calmest the least queue.
 	nearest, calmest, rtt time.Duration
-	now                   mono.Time
+	// settled says that rates have had time to show the last change.
+	settled bool
+	now     mono.Time
 }
 
 func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
@@ -160,8 +167,7 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 // Validations from before a time are stale.
 func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
-	settled := now.Sub(s.changed) > max(minSettle, settleRTTs*m.rtt)
-	if settled {
+	if m.settled = now.Sub(s.changed) > max(minSettle, settleRTTs*m.rtt); m.settled {
 		s.measure(m)
 	}
 	var spare, ready []*candidate
@@ -197,7 +203,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
 	s.filled = len(spare) > 0 && !slices.ContainsFunc(spare, m.free)
-	plan.Grow = len(spare) > 0 && s.grow(m, spare[0], settled)
+	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && c.Validated > stale {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
 		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
@@ -230,9 +236,9 @@ func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Mov
 	for i, l := range m.lanes {
 		from := m.on[i]
 		others, why := m.loads[from.slot].flows-l.Flows, Slow
-		if others > l.Flows/sharedScore {
+		if others > l.Flows/sharedScore && s.sharing(m, i) {
 			why = Shared
-		} else if m.now.Sub(from.measured) > maxTrainGap {
+		} else if others = 0; m.now.Sub(from.measured) > maxTrainGap {
 			continue
 		}
 		// A move by choice off a path that may have died would wait for markers that never come.
@@ -251,6 +257,15 @@ func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Mov
 		s.moved = pay(s.moved, moveGap/time.Duration(loaded), m.now)
 	}
 	return best, ok
+}
+
+// sharing reports whether the evidence that a lane shares its queue is enough to move it. Transfers that began
+// together can keep separate queues equally long, so after slow start it takes more for a lane that is as fast as any.
+func (s *Scheduler) sharing(m *model, lane int) bool {
+	if m.now.Sub(s.began) < settleRTTs*m.rtt || m.lanes[lane].Goodput < m.prior/price {
+		return true
+	}
+	return slices.ContainsFunc(m.on[1:], func(c *candidate) bool { return c.scores[m.on[lane].slot] == maxScore })
 }
 
 // affords reports whether the bucket allows a move. One that parts flows may overdraw it, or guesses would use up what those need.
@@ -274,18 +289,18 @@ func (s *Scheduler) apply(m *model, move Move) {
 	}
 	l.Path, m.on[move.Lane] = move.To, s.byPath[move.To]
 	s.charge(m, *l, 1)
-	s.Changed(m.now)
+	s.changed, s.sentAtChange = m.now, s.sent
 }
 
 // grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is
 // another, the last lanes to be added must have gained.
-func (s *Scheduler) grow(m *model, best *candidate, settled bool) bool {
+func (s *Scheduler) grow(m *model, best *candidate) bool {
 	crowded, full, apart, total := false, true, !best.Delay.Standing(), 0.0
 	for i, l := range m.lanes[1:] {
 		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
 		apart = apart && best.scores[m.on[i+1].slot] <= overtakenScore
 	}
-	if !crowded || !m.free(best) || !apart && !(settled && full && total > price*s.grewAt) {
+	if !crowded || !m.free(best) || !apart && !(m.settled && full && total > price*s.grewAt) {
 		return false
 	}
 	s.grewAt = total

@@ -43,6 +43,7 @@ type arrival struct {
 	left, arrived mono.Time
 	// marked says that its delay sets it apart from most paths, by a queue or by distance.
 	marked bool
+	queued time.Duration
 }
 
 // Wanted returns how many more candidates would be of use to so many flows.
@@ -59,9 +60,6 @@ func (s *Scheduler) Add(p *path.Path) {
 		return
 	}
 	c := &candidate{Path: p, slot: len(s.candidates)}
-	if s.byPath == nil {
-		s.byPath = map[*path.Path]*candidate{}
-	}
 	if c.slot == MaxPaths {
 		s.remove(s.candidates[slices.IndexFunc(s.candidates, func(c *candidate) bool { return !c.InUse })])
 		c.slot--
@@ -89,8 +87,8 @@ func (s *Scheduler) remove(c *candidate) {
 	delete(s.byPath, c.Path)
 }
 
-// Changed says that a flow has begun or moved, so that trains should come thick again.
-func (s *Scheduler) Changed(now mono.Time) { s.changed, s.sentAtChange = now, s.sent }
+// Changed says that a flow has begun or lost its path, so that trains should come thick again.
+func (s *Scheduler) Changed(now mono.Time) { s.began, s.changed, s.sentAtChange = now, now, s.sent }
 
 // TrainDue reports whether to send a train now. It is given the bytes of data sent so far,
 // because a train shows most when it follows a burst of those.
@@ -125,10 +123,15 @@ func (s *Scheduler) Train(flows int, random *rand.Rand) []*path.Path {
 	return s.order
 }
 
+// Eager reports whether flows may be in slow start, whose bursts a train must follow closely.
+func (s *Scheduler) Eager(now mono.Time) bool {
+	return !s.filled && now.Sub(s.changed) < settleRTTs*s.rtt
+}
+
 // NextTrain returns the earliest time for another train.
 func (s *Scheduler) NextTrain() mono.Time {
 	age := s.trained.Sub(s.changed) - settleRTTs*s.rtt
-	return s.trained.Add(min(max(age/trainGrowth, path.Granularity), maxTrainGap))
+	return s.trained.Add(min(max(age/4, path.Granularity), maxTrainGap))
 }
 
 // Arrived takes the time at which a probe reached the peer, on its clock. Probes of one train share Sent, and their IDs rise.
@@ -142,7 +145,7 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
 		i = len(s.trains) - 1
 	}
-	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, s.marked(c)}
+	t, a := &s.trains[i], arrival{c, id, probe.Left, arrived, s.marked(c), c.Delay.Latest - c.Delay.Base()}
 	// Echoes come in order of arrival, and a slow path takes a while to send each probe that came between.
 	each := time.Duration(min(float64(maxProbeTime), 8*path.ProbeOverhead*float64(time.Second)/s.fastest))
 	for i, b := range t.arrivals {
@@ -175,8 +178,9 @@ func compare(a, b arrival, spread time.Duration) int8 {
 	switch gap := b.arrived.Sub(a.arrived); {
 	case gap < -path.Resolution:
 		return overtakenScore
-	case gap > b.left.Sub(a.left)+spread+path.Resolution: // which a burst of data between them can also cause
-		return lateScore
+	case gap > b.left.Sub(a.left)+spread+path.Resolution: // a burst of data may have come between them
+	case min(a.queued, b.queued) > clearQueue*(max(gap, 0)+path.Resolution):
+		return 2
 	case a.marked && b.marked:
 		return 1
 	}
