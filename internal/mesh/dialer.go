@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -66,7 +67,12 @@ type waiter func(t *tunnel, now mono.Time)
 
 // dialer runs the handshakes that this host begins.
 type dialer struct {
-	*local
+	self      *self
+	out       *outbox
+	plane     *plane.Plane
+	timers    *timer.Queue
+	rand      *rand.Rand
+	budget    *path.Budget
 	roster    *roster
 	gate      *admit.Gate
 	relays    *relays
@@ -128,7 +134,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	} else if dl != nil {
 		d.end(dl)
 	}
-	if d.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
+	if d.self.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
 		return nil
 	}
 	if addr.Is6() {
@@ -137,13 +143,13 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), firstPort: d.cursor}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
-	d.count.Initiated++
+	d.out.count.Initiated++
 	d.try(dl, now)
 	d.query(addr, now)
 	// The peer may have just reached us, and had nothing to send since.
 	for _, t := range d.roster.table.tunnelsTo(addr) {
 		if t.stage == unconfirmed && !t.answer.offered {
-			d.test(t, now)
+			d.out.test(t, now)
 		}
 	}
 	return dl
@@ -159,8 +165,8 @@ func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
 // write makes a new message 1, and sends it as soon as it is ready.
 func (d *dialer) write(dl *dial) {
 	d.dropAttempt(dl)
-	host, entropy := d.host, d.entropy
-	params := handshake.StartParams{Time: d.nextTime(), Version: dl.version, Unmarked: d.stock}
+	host, entropy := d.self.host, d.self.entropy
+	params := handshake.StartParams{Time: d.out.nextTime(d.self.wall()), Version: dl.version, Unmarked: d.self.stock}
 	d.gate.Own(func() func(mono.Time) {
 		attempt, err := host.Start(params, entropy)
 		return func(now mono.Time) {
@@ -186,7 +192,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		d.end(dl)
 		return
 	}
-	if dl.attempts >= max(1, d.cfg.Handshakes.Retries) {
+	if dl.attempts >= max(1, d.self.cfg.Handshakes.Retries) {
 		d.fail(dl, now)
 		return
 	}
@@ -195,12 +201,12 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		return
 	}
 	dl.attempts++
-	interval := d.cfg.Handshakes.TryInterval
+	interval := d.self.cfg.Handshakes.TryInterval
 	if wait := time.Duration(dl.attempts) * interval; dl.attempt == nil {
 		// Dials with nothing to send share their wake-ups.
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
-		dl.timer.Set(now.Add(d.jitter(wait)))
+		dl.timer.Set(now.Add(path.Jitter(d.rand, wait)))
 		dl.tried = nil
 		d.spread(dl, now)
 	}
@@ -240,7 +246,7 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 		schedule = []int{0, 0, 0, 1}
 	case forRenewal, forControl:
 	}
-	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.ports)-1)
+	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.self.ports)-1)
 	dl.rounds++
 	for range n {
 		remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
@@ -248,9 +254,9 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 			return
 		}
 		for _, remote := range remotes {
-			if routes := d.routes(remote, dl.attempts); len(routes) > 0 {
+			if routes := d.self.routes(remote, dl.attempts); len(routes) > 0 {
 				route := routes[dl.detours%len(routes)]
-				route.Port = 1 + (dl.firstPort+dl.detours)%(len(d.ports)-1)
+				route.Port = 1 + (dl.firstPort+dl.detours)%(len(d.self.ports)-1)
 				d.send(dl, route, now)
 			}
 		}
@@ -273,12 +279,12 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	for _, remote := range remotes {
 		if !slices.Contains(dl.tried, remote) {
 			dl.tried = append(dl.tried, remote)
-			for _, route := range d.routes(remote, dl.attempts) {
+			for _, route := range d.self.routes(remote, dl.attempts) {
 				d.send(dl, route, now)
 			}
 		}
 	}
-	if !d.cfg.Relay.UseRelays || direct && dl.purpose == forRenewal {
+	if !d.self.cfg.Relay.UseRelays || direct && dl.purpose == forRenewal {
 		return
 	}
 	for _, relay := range d.discovery.Relays(dl.addr) {
@@ -290,7 +296,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 
 func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 	dl.sent = now
-	d.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
+	d.out.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }
 
 // sending returns the dial to addr if it has a message 1 and still wants a reply.
@@ -353,9 +359,9 @@ func (d *dialer) hush(dl *dial, now mono.Time) {
 }
 
 func (d *dialer) fail(dl *dial, now mono.Time) {
-	d.count.TimedOut++
-	if allow(d.complaints, now) {
-		d.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
+	d.out.count.TimedOut++
+	if allow(d.out.complaints, now) {
+		d.out.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
 	d.failures.add(d.status(dl), now)
 	d.abort(dl, now)

@@ -8,13 +8,13 @@ import (
 
 // Handle takes one event from the plane.
 func (m *Mesh) Handle(e plane.Event, now mono.Time) {
-	if e.Tunnel == nil && m.local.links.Barred(e.From.Local) {
+	if e.Tunnel == nil && m.self.links.Barred(e.From.Local) {
 		return
 	}
-	e.From = m.local.links.Answer(e.From)
+	e.From = m.self.links.Answer(e.From)
 	switch e.Kind {
 	case plane.EventHandshake:
-		m.local.count.Rx.Handshake++
+		m.out.count.Rx.Handshake++
 		if e.Header.Counter == 1 {
 			m.responder.handle(e.From, e.Body, now)
 		} else {
@@ -29,7 +29,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		m.recvErrors.unknown(e.Header, e.From, now)
 	case plane.EventWanted:
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
-			m.local.plane.Abandon(e.Addr)
+			m.plane.Abandon(e.Addr)
 		}
 	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive:
 		if t := m.table.find(e.Tunnel); t != nil {
@@ -57,7 +57,7 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 }
 
 func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
-	count := &m.local.count
+	count := &m.out.count
 	switch h := e.Header; {
 	case h.Type == wire.TypeLighthouse:
 		count.Rx.Lighthouse++

@@ -5,12 +5,15 @@ import (
 
 	"laneway/internal/lighthouse"
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
 // finder carries out what lighthouse.Discovery asks for.
 type finder struct {
-	*local
+	self      *self
+	out       *outbox
+	plane     *plane.Plane
 	discovery *lighthouse.Discovery
 	dialer    *dialer
 }
@@ -19,8 +22,8 @@ func (f *finder) query(host netip.Addr, now mono.Time) { f.apply(f.discovery.Que
 
 func (f *finder) handle(t *tunnel, body []byte, now mono.Time) {
 	out, err := f.discovery.Handle(now, t.cert, body)
-	if err != nil && allow(f.complaints, now) {
-		f.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
+	if err != nil && allow(f.out.complaints, now) {
+		f.out.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
 	}
 	f.apply(out, now)
 }
@@ -37,15 +40,15 @@ func (f *finder) apply(out lighthouse.Output, now mono.Time) {
 		f.dialer.learned(host, now)
 	}
 	for _, remote := range out.Punches {
-		f.count.HolePunches++
-		for _, route := range f.links.Routes(remote) { // the caller may know any of our addresses
+		f.out.count.HolePunches++
+		for _, route := range f.self.links.Routes(remote) { // the caller may know any of our addresses
 			f.plane.SendRaw(route, []byte{0}, now)
 		}
 	}
 	for _, host := range out.Reach {
 		f.dialer.reach(host, forControl, func(t *tunnel, now mono.Time) {
 			if t != nil {
-				f.test(t, now)
+				f.out.test(t, now)
 			}
 		}, now)
 	}

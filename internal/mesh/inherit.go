@@ -31,7 +31,7 @@ func saveCert(c cert.Certificate) handover.Cert {
 
 // Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
 func (m *Mesh) Save(now mono.Time) *handover.State {
-	saver := m.local.plane.Save(now)
+	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch}
 	var relayed []handover.Peer
 	for _, addr := range sortedAddrs(m.table.peers) {
@@ -105,8 +105,8 @@ func (m *Mesh) Expect(certs []handover.Cert) *Heir {
 func (h *Heir) verify(saved handover.Cert) *pki.Peer {
 	peer, known := h.verified[saved]
 	if !known {
-		if c, err := h.local.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
-			peer, _ = h.local.id.VerifyCert(c, c.NotBefore())
+		if c, err := h.self.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
+			peer, _ = h.self.id.VerifyCert(c, c.NotBefore())
 		}
 		h.verified[saved] = peer
 	}
@@ -115,7 +115,7 @@ func (h *Heir) verify(saved handover.Cert) *pki.Peer {
 
 // Inherit installs the tunnels. It leaves out those whose certificate or relay the present configuration refuses.
 func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
-	h.local.plane.InheritEpoch(state.Epoch)
+	h.plane.InheritEpoch(state.Epoch)
 	for i := range state.Peers {
 		p, before := &state.Peers[i], len(h.tunnels)
 		for j := range p.Tunnels {
@@ -130,7 +130,7 @@ func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
 	for _, t := range h.tunnels {
 		for _, saved := range t.saved.Relays {
 			e, other := h.relays.byIndex[wire.Index(saved.LocalIndex)], h.relays.byIndex[wire.Index(saved.Other)]
-			if e.other = other; other != nil && saved.Forwards && h.local.cfg.Relay.AmRelay {
+			if e.other = other; other != nil && saved.Forwards && h.self.cfg.Relay.AmRelay {
 				e.link.ForwardTo(other.link)
 			}
 		}
@@ -139,11 +139,11 @@ func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
 }
 
 func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
-	peer, l := h.verify(saved.Cert), h.local
+	peer, l := h.verify(saved.Cert), h.self
 	if peer == nil {
 		return nil
 	}
-	pt, err := l.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.ports), now)
+	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.ports), now)
 	if errors.Is(err, plane.ErrNoWay) {
 		return nil
 	} else if err != nil {
@@ -177,7 +177,7 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 		return nil
 	}
 	if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
-		l.plane.SetPrimary(pt, now)
+		h.plane.SetPrimary(pt, now)
 	}
 	if t.Laneway() {
 		return h.lanes.Inherit(pt, &saved.Session, peer.Name, now)

@@ -60,7 +60,10 @@ type pulse struct {
 // keeper watches primary tunnels: it tests the doubtful, ends the dead and the
 // untrusted, and renews the old.
 type keeper struct {
-	*local
+	self   *self
+	out    *outbox
+	plane  *plane.Plane
+	timers *timer.Queue
 	roster *roster
 	dialer *dialer
 }
@@ -82,8 +85,14 @@ func (k *keeper) release(t *tunnel) {
 	t.pulse.doubt = noDoubt
 }
 
+// onGrid puts a routine timer off a little, so that many tunnels share one wake-up.
+func onGrid(at mono.Time) mono.Time {
+	const grid = mono.Time(500 * time.Millisecond)
+	return at - at%grid + grid
+}
+
 func (k *keeper) schedule(t *tunnel, now mono.Time) {
-	t.pulse.check.Set(onGrid(now.Add(k.cfg.Timers.ConnectionAlive)))
+	t.pulse.check.Set(onGrid(now.Add(k.self.cfg.Timers.ConnectionAlive)))
 }
 
 // check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.
@@ -95,7 +104,7 @@ func (k *keeper) check(t *tunnel, now mono.Time) {
 	heard, spoke := act.Heard != t.pulse.seen.Heard, act.Spoke != t.pulse.seen.Spoke
 	t.pulse.seen = act
 	idle := now.Sub(max(act.Heard, act.Spoke, t.created))
-	if k.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= k.cfg.Tunnels.InactivityTimeout {
+	if k.self.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= k.self.cfg.Tunnels.InactivityTimeout {
 		k.roster.closePeer(t.peer, "inactive", now)
 		return
 	}
@@ -114,14 +123,14 @@ func (k *keeper) check(t *tunnel, now mono.Time) {
 
 // superseded reports whether t was made with a certificate that this host no longer holds.
 func (k *keeper) superseded(t *tunnel) bool {
-	current := k.id.Credential(t.own.Cert.Version())
+	current := k.self.id.Credential(t.own.Cert.Version())
 	return current == nil || current.Fingerprint != t.own.Fingerprint
 }
 
 // trusted closes a tunnel whose peer's certificate no longer passes.
 func (k *keeper) trusted(t *tunnel, now mono.Time) bool {
-	err := k.id.Recheck(t.cert, k.wall())
-	if err == nil || t.stage != unconfirmed && !k.cfg.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
+	err := k.self.id.Recheck(t.cert, k.self.wall())
+	if err == nil || t.stage != unconfirmed && !k.self.cfg.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
 		return true
 	}
 	for _, other := range k.roster.table.tunnelsTo(t.peer.addr) {
@@ -136,22 +145,22 @@ func (k *keeper) trusted(t *tunnel, now mono.Time) bool {
 // punch keeps a NAT's mapping alive.
 func (k *keeper) punch(t *tunnel, now mono.Time) {
 	discovery := k.dialer.discovery
-	if !k.cfg.Punchy.Punch || discovery.IsLighthouse(t.peer.addr) {
+	if !k.self.cfg.Punchy.Punch || discovery.IsLighthouse(t.peer.addr) {
 		return
 	}
 	var paths []plane.Path
 	if !t.relayed() {
 		paths = append(paths, t.Path())
 	}
-	if k.cfg.Punchy.TargetAllRemotes {
+	if k.self.cfg.Punchy.TargetAllRemotes {
 		for _, remote := range discovery.Candidates(t.peer.addr) {
 			if remote != t.Path().Addr || t.Path().Port != 0 {
-				paths = append(paths, k.routes(remote, 1)...)
+				paths = append(paths, k.self.routes(remote, 1)...)
 			}
 		}
 	}
 	for _, to := range paths {
-		k.count.Punches++
+		k.out.count.Punches++
 		k.plane.SendRaw(to, []byte{1}, now)
 	}
 }
@@ -161,8 +170,8 @@ func (k *keeper) renew(t *tunnel, now mono.Time) {
 	version := t.own.Cert.Version()
 	stale := k.superseded(t) || t.Worn()
 	// A peer that fails to take the higher version is asked only once.
-	higher := k.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
-	if higher && version == cert.Version1 && k.id.Credential(cert.Version2) != nil && t.pulse.renewed == 0 {
+	higher := k.self.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
+	if higher && version == cert.Version1 && k.self.id.Credential(cert.Version2) != nil && t.pulse.renewed == 0 {
 		version, stale = cert.Version2, true
 	}
 	if stale && now.Sub(t.pulse.renewed) >= renewGap {
@@ -211,13 +220,13 @@ func (k *keeper) doubt(t *tunnel, why cause, now mono.Time) {
 func (k *keeper) ask(t *tunnel, now mono.Time) {
 	p := &t.pulse
 	if heard := t.Activity().Heard; heard != p.heard {
-		if p.doubt != unreachable || p.waited >= k.cfg.Timers.PendingDeletion {
+		if p.doubt != unreachable || p.waited >= k.self.cfg.Timers.PendingDeletion {
 			k.answered(t, now)
 			return
 		}
 		p.heard, p.silent = heard, 0
 	}
-	if p.silent >= k.cfg.Timers.PendingDeletion {
+	if p.silent >= k.self.cfg.Timers.PendingDeletion {
 		k.roster.remove(t, "no answer", now)
 		return
 	}
@@ -247,10 +256,10 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 	if dial {
 		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
 	}
-	k.test(t, now)
+	k.out.test(t, now)
 	if t.Laneway() && p.doubt == unreachable {
 		// Only a packet on the home pair tells the peer that our address has changed.
-		k.testOn(t, t.Path(), now)
+		k.out.testOn(t, t.Path(), now)
 	}
 	p.tests++
 	p.waited += gap

@@ -15,11 +15,11 @@ import (
 func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 	for _, l := range links.Links() {
 		same := func(old uplink.Link) bool { return old.Name == l.Name && old.Role == l.Role }
-		if old := m.local.links.Links(); old != nil && l.Listed() && !slices.ContainsFunc(old, same) {
-			m.local.log.Info("Link changed", "link", l.Name, "role", l.Role, "why", l.Why)
+		if old := m.self.links.Links(); old != nil && l.Listed() && !slices.ContainsFunc(old, same) {
+			m.out.log.Info("Link changed", "link", l.Name, "role", l.Role, "why", l.Why)
 		}
 	}
-	m.local.links = links
+	m.self.links = links
 	m.lanes.SetLinks(links, now)
 	m.advertise(nil, now)
 	for _, t := range m.table.all() {
@@ -34,12 +34,12 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 
 // advertise tells discovery of some names, and of our addresses but for those that would not answer.
 func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
-	local := slices.DeleteFunc(slices.Clone(m.localAddrs), m.local.links.Barred)
+	local := slices.DeleteFunc(slices.Clone(m.localAddrs), m.self.links.Barred)
 	m.finder.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
 }
 
 // Links returns the host's links, which never change.
-func (m *Mesh) Links() []uplink.Link { return m.local.links.Links() }
+func (m *Mesh) Links() []uplink.Link { return m.self.links.Links() }
 
 // rehome puts a tunnel's home on another pair of addresses, and has the peer follow.
 func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
@@ -47,12 +47,12 @@ func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
 	t.course.left, t.course.leftAt = old.Addr, now
 	t.SetPath(to)
 	p.moved(t, old, why, now)
-	p.testOn(t, to, now)
+	p.out.testOn(t, to, now)
 }
 
 // routes returns the ways to an address for a message that is tried again and again: at first
 // only the best, then by all the links that cost as little, and from the third try by any.
-func (l *local) routes(to netip.AddrPort, try int) []plane.Path {
+func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
 	routes := l.links.Routes(to)
 	switch {
 	case try >= 3 || len(routes) == 0:
@@ -66,7 +66,7 @@ func (l *local) routes(to netip.AddrPort, try int) []plane.Path {
 
 // pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than the home.
 func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
-	links, home := m.local.links, t.Path()
+	links, home := m.self.links, t.Path()
 	pairs = links.Routes(home.Addr)
 	for _, remote := range m.discovery.Candidates(t.peer.addr) {
 		if remote.Addr() != home.Addr.Addr() {
@@ -77,7 +77,7 @@ func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
 }
 
 // cheaper returns a route to the same address from a link that costs less, or else the one given.
-func (l *local) cheaper(route plane.Path) plane.Path {
+func (l *self) cheaper(route plane.Path) plane.Path {
 	if cost := l.links.Cost(route.Local); cost > 0 {
 		if best := l.routes(route.Addr, 1); len(best) > 0 && l.links.Cost(best[0].Local) < cost {
 			return best[0]
@@ -87,7 +87,7 @@ func (l *local) cheaper(route plane.Path) plane.Path {
 }
 
 // reachable reports whether a peer may be sent to at an underlay address, by a route that stays outside the overlay.
-func (l *local) reachable(t *tunnel, remote netip.Addr) bool {
+func (l *self) reachable(t *tunnel, remote netip.Addr) bool {
 	return l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote) && !l.id.InOverlay(remote) &&
 		len(l.links.Routes(netip.AddrPortFrom(remote, 0))) > 0
 }

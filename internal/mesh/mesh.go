@@ -33,7 +33,9 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/route"
@@ -43,7 +45,10 @@ import (
 
 // Mesh routes events to the machines. It decides nothing itself.
 type Mesh struct {
-	local     *local
+	self      *self
+	out       *outbox
+	plane     *plane.Plane
+	timers    timer.Queue
 	table     *table
 	gate      *admit.Gate
 	lanes     *lanes.Manager
@@ -72,12 +77,11 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("preparing handshakes: %w", err)
 	}
-	l := &local{
-		cfg: o.Config, id: o.Identity, host: host, plane: o.Plane, ports: o.Ports, links: new(uplink.Set), stock: o.Stock,
-		wall: o.Wall, rand: o.Rand, entropy: o.Entropy, log: o.Log, complaints: rate.NewLimiter(1, 10),
-	}
+	budget := new(path.Budget)
 	m := &Mesh{
-		local: l, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged,
+		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), stock: o.Stock, wall: o.Wall, entropy: o.Entropy},
+		out:   &outbox{plane: o.Plane, log: o.Log, complaints: rate.NewLimiter(1, 10)},
+		plane: o.Plane, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {
@@ -86,7 +90,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
-		Budget: &l.budget, PathFailed: m.watcher.pathFailed,
+		Budget: budget, PathFailed: m.watcher.pathFailed,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
 				m.keeper.doubt(t, unreachable, now)
@@ -94,9 +98,9 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 		MTU: func(pt *plane.Tunnel) int {
 			if t := m.table.find(pt); t != nil {
-				return max(l.cfg.Tun.MTU, route.LargestMTU(l.cfg.Tun, t.cert.Addrs))
+				return max(m.self.cfg.Tun.MTU, route.LargestMTU(m.self.cfg.Tun, t.cert.Addrs))
 			}
-			return l.cfg.Tun.MTU
+			return m.self.cfg.Tun.MTU
 		},
 		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
@@ -105,33 +109,38 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
-			return t != nil && l.reachable(t, remote)
+			return t != nil && m.self.reachable(t, remote)
 		},
 	})
-	m.roster = roster{local: l, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
-	m.finder = finder{local: l, discovery: m.discovery, dialer: &m.dialer}
-	m.keeper = keeper{local: l, roster: &m.roster, dialer: &m.dialer}
+	m.roster = roster{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
+	m.finder = finder{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer}
+	m.keeper = keeper{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, roster: &m.roster, dialer: &m.dialer}
 	m.dialer = dialer{
-		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
+		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
+		roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
 		unanswered: m.checkLighthouses, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
 	}
-	m.dialer.failures.expiry = l.timers.New(m.dialer.failures.expire)
+	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
-		local: l, roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
+		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
+		roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
-	m.pilot = pilot{local: l, lanes: m.lanes, discovery: m.discovery, query: m.finder.query}
+	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query}
 	m.watcher = watcher{
-		local: l, table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{},
+		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
+		table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{},
 		overdue:      func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
-		revalidation: l.timers.New(m.watcher.revalidate),
+		revalidation: m.timers.New(m.watcher.revalidate),
 	}
 	m.relays = relays{
-		local: l, roster: &m.roster, ready: m.dialer.relayReady,
+		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
+		roster: &m.roster, ready: m.dialer.relayReady,
 		dial: m.dialer.startForRelay, byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
-		local: l, table: m.table, dialer: &m.dialer, keeper: &m.keeper, watcher: &m.watcher,
+		self: m.self, out: m.out, plane: m.plane,
+		table: m.table, dialer: &m.dialer, keeper: &m.keeper, watcher: &m.watcher,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	return m, nil
@@ -173,7 +182,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 // checkLighthouses tests the paths to those that have been silent since a query.
 // They carry no data, so nothing else would notice a dead one in time.
 func (m *Mesh) checkLighthouses(asked, now mono.Time) {
-	for _, addr := range m.local.cfg.Lighthouse.Hosts {
+	for _, addr := range m.self.cfg.Lighthouse.Hosts {
 		t := m.table.primaries[addr]
 		if t == nil || t.Activity().Heard >= asked || now.Sub(t.pulse.checked) < slowGap {
 			continue
@@ -188,7 +197,7 @@ func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
 func (m *Mesh) Deadline() mono.Time {
-	return min(m.local.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
+	return min(m.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
 }
 
 // Tick does whatever is due.
@@ -199,7 +208,7 @@ func (m *Mesh) Tick(now mono.Time) {
 	if m.gate.Deadline() <= now {
 		m.gate.Tick(now)
 	}
-	m.local.timers.Run(now)
+	m.timers.Run(now)
 	if m.discovery.Deadline() <= now {
 		m.finder.apply(m.discovery.Tick(now), now)
 	}
@@ -214,7 +223,7 @@ func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	if lost {
 		for _, t := range m.table.all() {
 			if t.primary() {
-				m.local.testOn(t, t.Path(), now)
+				m.out.testOn(t, t.Path(), now)
 			}
 		}
 	}
@@ -227,7 +236,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	if err != nil {
 		return fmt.Errorf("preparing handshakes: %w", err)
 	}
-	m.local.cfg, m.local.id, m.local.host = cfg, id, host
+	m.self.cfg, m.self.id, m.self.host = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
 	if !cfg.Relay.AmRelay {

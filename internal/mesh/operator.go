@@ -44,7 +44,7 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		Local: path.Local, LocalPort: m.local.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
+		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
 		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
 		Activity: t.Activity(), Moves: slices.Clone(t.course.moves),
 	}
@@ -128,7 +128,7 @@ func (f *failures) expire(now mono.Time) {
 
 // Connect starts a handshake with addr, unless there is a tunnel already.
 func (m *Mesh) Connect(addr netip.Addr, now mono.Time) error {
-	if m.local.id.IsOwn(addr) {
+	if m.self.id.IsOwn(addr) {
 		return ErrOwnAddress
 	}
 	if m.table.primaries[addr] == nil && m.dialer.start(addr, forData, 0, now) == nil {
@@ -157,7 +157,7 @@ type ping struct {
 // Ping measures the round trip on each lane to addr, or on a stock peer's one
 // tunnel, after a handshake if need be. It calls done exactly once.
 func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult, error)) {
-	if m.local.id.IsOwn(addr) {
+	if m.self.id.IsOwn(addr) {
 		done(nil, ErrOwnAddress)
 		return
 	}
@@ -168,10 +168,10 @@ func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult
 		case t.Laneway():
 			m.lanes.Ping(t.Tunnel, now, func(results []lanes.PingResult) { done(results, nil) })
 		default:
-			p := &ping{sent: now, done: done, timeout: m.local.timers.New(func(mono.Time) { t.endPings(0) })}
+			p := &ping{sent: now, done: done, timeout: m.timers.New(func(mono.Time) { t.endPings(0) })}
 			p.timeout.Set(now.Add(pingTimeout))
 			t.pings = append(t.pings, p)
-			m.local.test(t, now)
+			m.out.test(t, now)
 		}
 	}, now)
 }
@@ -189,9 +189,9 @@ func (t *tunnel) endPings(answered mono.Time) {
 // Stats returns the tables' sizes and the counters.
 func (m *Mesh) Stats() Stats {
 	found := m.discovery.Stats()
-	s := Stats{Counters: m.local.count, Lanes: m.lanes.Stats(), Tables: Tables{
+	s := Stats{Counters: m.out.count, Lanes: m.lanes.Stats(), Tables: Tables{
 		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
-		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.local.timers.Len(),
+		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.timers.Len(),
 		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
 			len(m.table.byUnderlay) + len(m.watcher.byPrefix) + len(m.relays.byIndex) + found.Tunnels,
 		Hints: found.Hints,

@@ -33,7 +33,9 @@ type course struct {
 
 // pilot follows a peer that roams, and looks for a direct or preferred address.
 type pilot struct {
-	*local
+	self      *self
+	out       *outbox
+	timers    *timer.Queue
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 	query     func(netip.Addr, mono.Time)
@@ -64,7 +66,7 @@ func (p *pilot) moved(t *tunnel, from plane.Path, why string, now mono.Time) {
 	c := &t.course
 	m := lanes.Move{At: now, From: p.name(from), To: p.name(t.Path()), Reason: why}
 	c.moves = append(c.moves[max(0, len(c.moves)-maxMoves+1):], m)
-	p.log.Info("Tunnel moved", "peer", t.cert.Name, "addr", t.peer.addr, "from", m.From, "to", m.To, "reason", why)
+	p.out.log.Info("Tunnel moved", "peer", t.cert.Name, "addr", t.peer.addr, "from", m.From, "to", m.To, "reason", why)
 	if t.primary() {
 		p.arm(t, now)
 		p.discovery.Roamed(t.cert, t.Path().Addr)
@@ -75,16 +77,16 @@ func (p *pilot) name(path plane.Path) string {
 	if path.Relay != nil {
 		return "relay"
 	} else if path.Link != 0 {
-		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, p.ports[path.Port]), path.Addr)
+		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, p.self.ports[path.Port]), path.Addr)
 	}
-	return fmt.Sprintf(":%d to %s", p.ports[path.Port], path.Addr)
+	return fmt.Sprintf(":%d to %s", p.self.ports[path.Port], path.Addr)
 }
 
 // roam follows an authentic packet that came straight from a new address, or to another of ours.
 func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 	c, old, watch := &t.course, t.Path(), t.watched.watch
 	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
-		watch != nil && watch.Expects(from, now) || p.links.Barred(from.Local) || !p.reachable(t, from.Addr.Addr()) {
+		watch != nil && watch.Expects(from, now) || p.self.links.Barred(from.Local) || !p.self.reachable(t, from.Addr.Addr()) {
 		return
 	}
 	why := "a direct path works"
@@ -94,7 +96,7 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 			from.Port = old.Port
 		}
 	}
-	p.count.Roams++
+	p.out.count.Roams++
 	c.left, c.leftAt = old.Addr, now
 	t.SetPath(from)
 	p.moved(t, old, why, now)
@@ -104,7 +106,7 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 }
 
 func (p *pilot) couldBeBetter(t *tunnel) bool {
-	return t.relayed() || len(p.cfg.PreferredRanges) > 0 && !p.cfg.Lighthouse.AmLighthouse &&
+	return t.relayed() || len(p.self.cfg.PreferredRanges) > 0 && !p.self.cfg.Lighthouse.AmLighthouse &&
 		!p.discovery.Preferred(t.Path().Addr.Addr())
 }
 
@@ -118,12 +120,12 @@ func (p *pilot) scout(t *tunnel, now mono.Time) {
 	if c.scoutGap < lastScout || t.flowing(lastScout, now) {
 		for _, remote := range p.discovery.Candidates(t.peer.addr) {
 			if t.relayed() || p.discovery.Preferred(remote.Addr()) {
-				for _, route := range p.routes(remote, 1) {
-					p.testOn(t, route, now)
+				for _, route := range p.self.routes(remote, 1) {
+					p.out.testOn(t, route, now)
 				}
 			}
 		}
-		if now.Sub(c.queried) >= p.cfg.Timers.RequeryWait {
+		if now.Sub(c.queried) >= p.self.cfg.Timers.RequeryWait {
 			c.queried = now
 			p.query(t.peer.addr, now)
 		}

@@ -24,7 +24,9 @@ const (
 
 // recvErrors sends and takes the message that says "I do not know this index".
 type recvErrors struct {
-	*local
+	self    *self
+	out     *outbox
+	plane   *plane.Plane
 	table   *table
 	dialer  *dialer
 	keeper  *keeper
@@ -39,22 +41,22 @@ type recvErrors struct {
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	if dl := r.dialer.byIndex[h.Index]; dl != nil {
 		// The peer has answered, and its reply is lost or still being read.
-		if len(dl.replies) == 0 && r.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
+		if len(dl.replies) == 0 && r.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
 			r.dialer.kick(dl, from, now)
 		}
 		return
 	}
-	if !r.plane.IndexFree(h.Index) || !r.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
+	if !r.plane.IndexFree(h.Index) || !r.self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
 	copies := 1
-	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.stock {
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.self.stock {
 		// Nebula keeps an idle tunnel for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
 		copies = compat.RecvErrors
 		r.outbid(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
-		r.count.Tx.RecvError++
+		r.out.count.Tx.RecvError++
 		r.plane.SendRaw(from, wire.Header{Type: wire.TypeRecvError, Index: h.Index}.Append(nil), now)
 	}
 }
@@ -94,8 +96,8 @@ func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
 }
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
-	r.count.Rx.RecvError++
-	if !r.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
+	r.out.count.Rx.RecvError++
+	if !r.self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
 	r.watcher.knocked(index, now)

@@ -89,7 +89,7 @@ func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) 
 	}
 	index := h.indexFor(far)
 	if !r.plane.RelayIndexFree(index) {
-		index = r.freeIndex(r.plane.RelayIndexFree)
+		index = freeIndex(r.rand, r.plane.RelayIndexFree)
 	}
 	return r.add(hop, far, middle, index, now)
 }
@@ -185,7 +185,7 @@ func (r *relays) revive(index wire.Index, from plane.Path, message1 []byte, now 
 		if hop.Path().Addr.Addr() != from.Addr.Addr() {
 			continue
 		}
-		for _, network := range r.host.ClaimedNetworks(message1) {
+		for _, network := range r.self.host.ClaimedNetworks(message1) {
 			if hop.relays.indexFor(network.Addr()) == index {
 				r.requestOn(hop, network.Addr(), now)
 				return

@@ -2,12 +2,14 @@ package mesh
 
 import (
 	"container/list"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -21,7 +23,11 @@ const (
 
 // relays sets up relaying in all three roles: asking, being asked, and in between.
 type relays struct {
-	*local
+	self   *self
+	out    *outbox
+	plane  *plane.Plane
+	timers *timer.Queue
+	rand   *rand.Rand
 	roster *roster
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
 	dial func(netip.Addr, mono.Time)
@@ -60,7 +66,7 @@ func (r *relays) request(relay, far netip.Addr, now mono.Time) {
 }
 
 func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
-	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.id.Addrs()[0], To: far}
+	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.self.id.Addrs()[0], To: far}
 	if hop.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
@@ -72,7 +78,7 @@ func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 
 func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
-		r.count.Tx.Relay++
+		r.out.count.Tx.Relay++
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
 	}
 }
@@ -81,14 +87,14 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 	msg, err := wire.ParseRelayControl(body)
 	switch {
 	case err != nil:
-		r.log.Debug("Ignored a relay message", "peer", hop.cert.Name, "error", err)
+		r.out.log.Debug("Ignored a relay message", "peer", hop.cert.Name, "error", err)
 	case hop.relayed() || msg.InitiatorIndex == 0:
 	case msg.Type == wire.RelayResponse && msg.ResponderIndex != 0:
 		r.granted(hop, msg, now)
-	case msg.Type != wire.RelayRequest || r.id.IsOwn(msg.From):
-	case r.id.IsOwn(msg.To):
+	case msg.Type != wire.RelayRequest || r.self.id.IsOwn(msg.From):
+	case r.self.id.IsOwn(msg.To):
 		r.accept(hop, msg, now)
-	case r.cfg.Relay.AmRelay:
+	case r.self.cfg.Relay.AmRelay:
 		r.passOn(hop, msg, now)
 	}
 }
@@ -142,7 +148,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if !e.middle {
 		r.board(e, now)
 		r.ready(e.far, plane.Path{Relay: e.link}, now)
-	} else if in := e.other; r.holds(in) && in.remote != 0 && r.cfg.Relay.AmRelay {
+	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		in.link.ForwardTo(e.link)
 		e.link.ForwardTo(in.link)
 		r.send(in.hop, wire.RelayControl{
@@ -182,7 +188,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 // replay passes on the request of e's opposite hop again, if it has one.
 func (r *relays) replay(e *relayEntry, now mono.Time) bool {
 	in := e.other
-	if in == nil || in.other != e || !r.cfg.Relay.AmRelay {
+	if in == nil || in.other != e || !r.self.cfg.Relay.AmRelay {
 		return false
 	}
 	r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: e.far, To: in.far, InitiatorIndex: in.remote}, now)

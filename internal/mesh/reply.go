@@ -29,11 +29,11 @@ func (d *dialer) handleReply(e plane.Event, now mono.Time) {
 	dl := d.byIndex[e.Header.Index]
 	switch {
 	case dl == nil:
-	case e.From.Relay == nil && !d.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
-		d.refuse(e.From, errBarred, now)
+	case e.From.Relay == nil && !d.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
+		d.out.refuse(e.From, errBarred, now)
 	case slices.ContainsFunc(dl.replies, func(r reply) bool { return bytes.Equal(r.body, e.Body) }):
 	case len(dl.replies) >= maxReplies:
-		d.count.Shed++
+		d.out.count.Shed++
 	default:
 		dl.replies = append(dl.replies, reply{e.From, e.Header.Reserved&wire.FlagAway != 0, e.Body})
 		if len(dl.replies) == 1 {
@@ -43,7 +43,7 @@ func (d *dialer) handleReply(e plane.Event, now mono.Time) {
 }
 
 func (d *dialer) read(dl *dial) {
-	host, attempt, r, wall := d.host, dl.attempt, dl.replies[0], d.wall()
+	host, attempt, r, wall := d.self.host, dl.attempt, dl.replies[0], d.self.wall()
 	d.gate.Own(func() func(mono.Time) {
 		res, err := host.Finish(attempt, r.body, wall)
 		return func(now mono.Time) {
@@ -55,7 +55,7 @@ func (d *dialer) read(dl *dial) {
 			}
 			if err != nil {
 				dl.lastErr = err
-				d.refuse(r.from, err, now)
+				d.out.refuse(r.from, err, now)
 			}
 			if dl.attempt == attempt {
 				if dl.replies = dl.replies[1:]; len(dl.replies) > 0 {
@@ -67,7 +67,7 @@ func (d *dialer) read(dl *dial) {
 }
 
 func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time) error {
-	if err := d.id.Recheck(res.Peer, d.wall()); err != nil {
+	if err := d.self.id.Recheck(res.Peer, d.self.wall()); err != nil {
 		return err
 	}
 	path := r.from
@@ -90,15 +90,15 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
 	}
 	d.budget.Answered(0)
-	d.count.Completed++
-	d.count.HandshakeTime += now.Sub(dl.began)
+	d.out.count.Completed++
+	d.out.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
 	t.rtt = now.Sub(dl.sent)
 	t.created = dl.began
 	d.end(dl)
 	d.roster.accept(t, now)
 	if !t.primary() {
-		d.test(t, now)
+		d.out.test(t, now)
 	}
 	dl.release(t.peer.primary, now)
 	return nil

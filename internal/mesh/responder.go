@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -41,7 +42,12 @@ var (
 
 // responder answers message 1. Its tunnels disturb nothing until they are confirmed.
 type responder struct {
-	*local
+	self   *self
+	out    *outbox
+	plane  *plane.Plane
+	timers *timer.Queue
+	rand   *rand.Rand
+	budget *path.Budget
 	roster *roster
 	gate   *admit.Gate
 	relays *relays
@@ -77,8 +83,8 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			return
 		}
 		source = entry.hop.peer.addr
-	} else if !r.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
-		r.refuse(from, errBarred, now)
+	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
+		r.out.refuse(from, errBarred, now)
 		return
 	}
 	digest := sha256.Sum256(body)
@@ -87,23 +93,23 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		return
 	}
 	if !r.gate.HasRoom(source) {
-		r.count.Shed++
+		r.out.count.Shed++
 		return
 	}
-	hello, err := r.host.Peek(body)
+	hello, err := r.self.host.Peek(body)
 	if err != nil {
-		r.refuse(from, err, now)
+		r.out.refuse(from, err, now)
 		return
 	}
 	a := &answer{digest: digest, asked: now, askers: []plane.Path{from}}
 	r.answers[digest] = a
-	params := handshake.AnswerParams{Index: r.freeIndex(r.plane.IndexFree), Time: r.nextTime(), Wall: r.wall()}
-	if hello.Marked && !r.stock {
+	params := handshake.AnswerParams{Index: freeIndex(r.rand, r.plane.IndexFree), Time: r.out.nextTime(r.self.wall()), Wall: r.self.wall()}
+	if hello.Marked && !r.self.stock {
 		if offer := r.roster.lanes.Offer(); offer != nil {
 			params.Offer = offer.Append(nil)
 		}
 	}
-	host, entropy := r.host, r.entropy
+	host, entropy := r.self.host, r.self.entropy
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
 		return func(now mono.Time) {
@@ -112,7 +118,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			}
 			if err != nil {
 				delete(r.answers, digest)
-				r.refuse(from, err, now)
+				r.out.refuse(from, err, now)
 			}
 		}
 	})
@@ -120,7 +126,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 
 func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono.Time) error {
 	// The trust may have been reloaded while the job waited.
-	if err := r.id.Recheck(res.Peer, r.wall()); err != nil {
+	if err := r.self.id.Recheck(res.Peer, r.self.wall()); err != nil {
 		return err
 	}
 	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
@@ -130,7 +136,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	if err != nil {
 		return err
 	}
-	r.count.Answered++
+	r.out.count.Answered++
 	t.answer, a.tunnel, a.reply, a.offered = a, t, reply, res.Offer != nil
 	a.place = r.waiting.PushBack(t)
 	a.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
@@ -141,7 +147,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	a.askers = nil
 	// A Laneway initiator confirms at once. Stock does only when it has something to send.
 	if !res.Marked && r.wanted(t) {
-		r.test(t, now)
+		r.out.test(t, now)
 	}
 	r.evict(t, now)
 	return nil
@@ -152,7 +158,7 @@ func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 		if entry := r.relays.byLink[from.Relay]; entry == nil || !slices.Contains(addrs, entry.far) {
 			return errWrongRelay
 		}
-	} else if !r.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
+	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
 		return errBarred
 	}
 	return nil
@@ -178,7 +184,7 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 
 // repeat answers a copy of a message 1, with no public-key work.
 func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
-	r.count.Duplicates++
+	r.out.count.Duplicates++
 	if a.tunnel == nil && len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
 		a.askers = append(a.askers, from)
 	}
@@ -186,7 +192,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 		return
 	}
 	r.send(a, from, 0, now)
-	if a.copies++; from.Relay != nil || len(r.ports) < 2 || now.Sub(a.tunnel.created) < detourAfter {
+	if a.copies++; from.Relay != nil || len(r.self.ports) < 2 || now.Sub(a.tunnel.created) < detourAfter {
 		return
 	}
 	// Stock takes the reply's source for our address, and a firewall may keep it
@@ -203,7 +209,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
-		from.Port = 1 + a.detours%(len(r.ports)-1)
+		from.Port = 1 + a.detours%(len(r.self.ports)-1)
 		a.detours++
 		r.send(a, from, flags, now)
 	}
@@ -211,7 +217,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 
 func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) {
 	if r.permits(a.tunnel.cert.Addrs, to) == nil {
-		r.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
+		r.out.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
 	}
 }
 

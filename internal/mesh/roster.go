@@ -7,6 +7,7 @@ import (
 	"laneway/internal/firewall"
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
+	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -17,9 +18,12 @@ const maxLivePerPeer = 5
 
 // roster makes and ends tunnels, and chooses each peer's primary.
 type roster struct {
-	*local
-	table *table
-	lanes *lanes.Manager
+	self   *self
+	out    *outbox
+	plane  *plane.Plane
+	timers *timer.Queue
+	table  *table
+	lanes  *lanes.Manager
 
 	// promoted is told of each new primary, and of the one before it, if any.
 	promoted func(t, old *tunnel, now mono.Time)
@@ -89,7 +93,7 @@ func (r *roster) outranks(old, t *tunnel) bool {
 
 // leads reports whether it falls to this host to close a spare tunnel first. If
 // both did at once, each might close the one that the other sends on.
-func (r *roster) leads(t *tunnel) bool { return r.id.Addrs()[0].Less(t.peer.addr) }
+func (r *roster) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.peer.addr) }
 
 func restarted(old, t *tunnel) bool {
 	return old.PeerEpoch() != 0 && t.PeerEpoch() != 0 && old.PeerEpoch() != t.PeerEpoch()
@@ -106,13 +110,13 @@ func (r *roster) promote(t *tunnel, now mono.Time) {
 	if old != nil && old.stage == live {
 		r.retire(old, now)
 	}
-	r.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
+	r.out.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
 		"laneway", t.Laneway(), "initiator", t.Initiator(), "replaces", old != nil)
 	r.promoted(t, old, now)
 }
 
 func (r *roster) sendClose(t *tunnel, now mono.Time) {
-	r.count.Tx.Close++
+	r.out.count.Tx.Close++
 	t.SendAlong(t.guide().Tunnel, wire.TypeClose, 0, nil, now)
 }
 
@@ -147,7 +151,7 @@ func (r *roster) remove(t *tunnel, why string, now mono.Time) {
 	r.table.delete(t)
 	last := t.primary() && !r.succeed(t, now)
 	if last {
-		r.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
+		r.out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
 	}
 	r.removed(t, last, now)
 	if hadLanes {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -228,6 +229,15 @@ func (l lookup[K]) remove(key K, t *tunnel) {
 
 func without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(list, func(v T) bool { return v == item })
+}
+
+// freeIndex draws an index that free accepts.
+func freeIndex(rng *rand.Rand, free func(wire.Index) bool) wire.Index {
+	for {
+		if index := wire.Index(rng.Uint32()); index != 0 && free(index) {
+			return index
+		}
+	}
 }
 
 // sortedAddrs keeps Go's map order out of everything that a Mesh does.

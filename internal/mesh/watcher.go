@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"laneway/internal/compat"
@@ -32,8 +33,13 @@ type watched struct {
 
 // watcher gives each primary tunnel to a stock peer a compat.Watch, and carries out its plans.
 type watcher struct {
-	*local
-	table *table
+	self   *self
+	out    *outbox
+	plane  *plane.Plane
+	timers *timer.Queue
+	rand   *rand.Rand
+	budget *path.Budget
+	table  *table
 	// pairs lists the pairs of addresses that may reach a tunnel's peer.
 	pairs func(t *tunnel, costly bool) []plane.Path
 	// moved is told of each move that the peer has followed, and overdue of each search that finds nothing.
@@ -46,11 +52,11 @@ type watcher struct {
 }
 
 func (w *watcher) adopt(t *tunnel, now mono.Time) {
-	if t.Laneway() || w.stock {
+	if t.Laneway() || w.self.stock {
 		return
 	}
 	s := &t.watched
-	s.prefix = compat.KnockPrefix(w.freeIndex(func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
+	s.prefix = compat.KnockPrefix(freeIndex(w.rand, func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
 	s.watch, w.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, w.rand), t
 	s.step = w.timers.New(func(now mono.Time) { w.step(t, now) })
 	w.step(t, now)
@@ -87,8 +93,8 @@ func (w *watcher) check(t *tunnel, at mono.Time) {
 func (w *watcher) step(t *tunnel, now mono.Time) {
 	s := &t.watched
 	view := compat.View{
-		Signs: t.Signs(), Ports: len(w.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.cheaper,
-		Knocks: w.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: &w.budget,
+		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
+		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,
 	}
 	plan := s.watch.Step(view, now)
 	for _, a := range plan.Actions {
@@ -105,7 +111,7 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
 	switch a.Kind {
 	case compat.Test:
-		w.testOn(t, a.Route, now)
+		w.out.testOn(t, a.Route, now)
 	case compat.Knock:
 		w.knock(a, now)
 	case compat.Drain:
@@ -121,7 +127,7 @@ func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
 			t.FailOver(a.Route, a.Since, now)
 		}
 	case compat.Moved:
-		w.count.PortMoves++
+		w.out.count.PortMoves++
 		w.moved(t, a.Route, cmp.Or(string(a.Fault), "the listen port works again"), now)
 		if a.Fault == path.Silent {
 			w.pathFailed(now)
@@ -174,8 +180,8 @@ func (w *watcher) callSpares(t *tunnel, now mono.Time) {
 			spare.FailOver(t.Path(), now, now)
 			spare.watched.spare.Moved()
 		}
-		for _, route := range spare.watched.spare.Call(t.Path(), len(w.ports)) {
-			w.testOn(spare, route, now)
+		for _, route := range spare.watched.spare.Call(t.Path(), len(w.self.ports)) {
+			w.out.testOn(spare, route, now)
 		}
 	}
 }
@@ -190,8 +196,8 @@ func (w *watcher) pathFailed(now mono.Time) {
 
 func (w *watcher) revalidate(now mono.Time) {
 	memory, at := revalidationMemory, now
-	if w.cfg.Tunnels.DropInactive {
-		memory = min(memory, w.cfg.Tunnels.InactivityTimeout)
+	if w.self.cfg.Tunnels.DropInactive {
+		memory = min(memory, w.self.cfg.Tunnels.InactivityTimeout)
 	}
 	for _, t := range w.table.all() {
 		if t.watched.watch != nil && !t.relayed() && !t.flowing(time.Second, now) && t.flowing(memory, now) {

@@ -32,5 +32,10 @@ func (b *Backoff) Forgive(after time.Duration, now mono.Time) {
 	}
 }
 
+// Jitter shortens d by up to a quarter, so that a timer does not stay in step with other hosts' timers or with a periodic sender.
+func Jitter(rng *rand.Rand, d time.Duration) time.Duration {
+	return d - time.Duration(rng.Int64N(int64(d)/4+1))
+}
+
 // Gain returns the weight of a sample that covers span, in an average whose time constant is memory.
 func Gain(span, memory time.Duration) float64 { return 1 - math.Exp(-float64(span)/float64(memory)) }

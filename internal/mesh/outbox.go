@@ -1,0 +1,67 @@
+package mesh
+
+import (
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// outbox sends the messages that several machines need, and counts and logs. No machine decides anything by it.
+type outbox struct {
+	plane *plane.Plane
+	count Counters
+	log   *slog.Logger
+	// complaints paces the log lines that a stranger can cause.
+	complaints *rate.Limiter
+	lastTime   uint64
+}
+
+// nextTime is a handshake's Time field. It rises even when the clock steps back.
+func (o *outbox) nextTime(wall time.Time) uint64 {
+	o.lastTime = max(o.lastTime+1, uint64(max(0, wall.UnixNano())))
+	return o.lastTime
+}
+
+// refuse counts a handshake message that was turned away, and now and then says why.
+func (o *outbox) refuse(from plane.Path, err error, now mono.Time) {
+	o.count.Refused++
+	if allow(o.complaints, now) {
+		o.log.Info("Refused a handshake", "from", describe(from), "error", err, "total", o.count.Refused)
+	}
+}
+
+func (o *outbox) sendHandshake(to plane.Path, h wire.Header, body []byte, now mono.Time) {
+	o.count.Tx.Handshake++
+	o.plane.SendRaw(to, append(h.Append(make([]byte, 0, wire.HeaderLen+len(body))), body...), now)
+}
+
+// test sends a test request by whichever way works. It is empty, because older
+// Nebula releases crash on a long one.
+func (o *outbox) test(t *tunnel, now mono.Time) {
+	o.count.Tx.TestRequest++
+	if watch := t.watched.watch; watch != nil {
+		watch.Asked(now)
+	}
+	t.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, now)
+}
+
+func (o *outbox) testOn(t *tunnel, to plane.Path, now mono.Time) {
+	o.count.Tx.TestRequest++
+	t.SendOn(to, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
+}
+
+func allow(limiter *rate.Limiter, now mono.Time) bool {
+	return limiter.AllowN(time.Unix(0, int64(now)), 1)
+}
+
+func describe(p plane.Path) string {
+	if p.Relay != nil {
+		return "a relay"
+	}
+	return p.Addr.String()
+}
