@@ -25,7 +25,7 @@ const (
 	// That is how long a path may be silent before a search begins.
 	trainLength = 12
 	minPatience = 180 * time.Millisecond
-	maxPatience = time.Second
+	maxPatience = 800 * time.Millisecond
 	// Once another path has answered, a silent one is given some more tests, chanceGap apart.
 	chanceGap = 4 * time.Millisecond
 )
@@ -45,6 +45,19 @@ const (
 	// memory is how long a sign is remembered, and peakMemory how long the highest rate is.
 	memory     = 10 * time.Second
 	peakMemory = 2 * time.Minute
+)
+
+// The pace, in full datagrams a second.
+const (
+	// Loss on the path, or at a peer that is short of CPU, yields to no rate. So the pace is never below a Nebula sender's.
+	minRate = 60e3
+	maxRate = 4e6
+	// While data waits, the rate's logarithm rises by firstRise a second until a test is lost, and then by laterRise.
+	firstRise = 5
+	laterRise = 0.5
+	// A train that loses any takes the share fall off the rate, or off headroom times what was really sent.
+	fall     = 0.05
+	headroom = 1.1
 )
 
 // The return to the listen port.

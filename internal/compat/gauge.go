@@ -22,8 +22,9 @@ type gauge struct {
 	judged mono.Time
 	// peak is the highest recent rate at which the two ends have sent data.
 	peak float64
-	// congested says that the last train met a queue that the tunnel itself may be filling. It would fill any other.
-	congested bool
+	// filling says that the last train met a queue that the tunnel itself may be filling, as it would any
+	// other. congested says that this or the one before did, since one estimate may be far out.
+	filling, congested bool
 	// excess is Page's cumulative sum of the tests lost beyond fairLoss, and cleared when a full train last brought it to 0.
 	excess  float64
 	cleared mono.Time
@@ -72,7 +73,8 @@ func (g *gauge) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time
 	longCame := s.LongCame != g.last.LongCame
 	g.count(came, missed, tests, lost, 1-path.Gain(span, memory/2))
 	g.peak = max(rate, g.peak*(1-path.Gain(span, peakMemory)))
-	g.last, g.judged, g.congested = s, now, queued && rate >= nearPeak*g.peak
+	filling := queued && rate >= nearPeak*g.peak
+	g.last, g.judged, g.congested, g.filling = s, now, filling || g.filling, filling
 	if g.moved {
 		g.moved, missed = false, 0
 	}

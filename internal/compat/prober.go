@@ -98,7 +98,7 @@ func (pr *prober) tested(p *path.Path, now mono.Time) {
 // validate proves about once a second that the path passes datagrams as long as the data's (RFC 8899).
 // A long test would crash Nebula 1.10 and older, so the probe is a knock. It returns when it is next due.
 func (w *Watch) validate(v View, now mono.Time) mono.Time {
-	pr, p, pto := &w.prober, w.current, w.current.RTT.PTO()
+	pr, p, pto := &w.prober, w.current, w.timeout()
 	b := &pr.validation
 	if fault, _ := p.Fault(); p.State(now) == path.Failed {
 		if p.Reset(); fault == path.Narrow && !w.gauge.congested {
@@ -113,8 +113,10 @@ func (w *Watch) validate(v View, now mono.Time) mono.Time {
 		*b = path.Backoff{}
 		return mono.Never
 	case b.At == 0:
-		b.At = now.Add(w.jitter(lightInterval))
+		b.At = now.Add(path.Jitter(w.rand, lightInterval))
 	case now < b.At:
+	case w.train.silent() && now.Sub(w.train.first) > w.current.RTT.PTO(): // nothing passes, or the peer is overloaded
+		b.At = now.Add(pto)
 	case b.Tries >= trainLength && v.LongSent == pr.longSent:
 		*b = path.Backoff{}
 		return mono.Never

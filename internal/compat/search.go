@@ -64,6 +64,8 @@ func (w *Watch) found(p *path.Path, sealed bool, now mono.Time) {
 	}
 	if s.fault != "" && s.candidate == nil {
 		s.candidate, s.verdict, s.chances = p, 0, 0
+	} else if s.fault != "" && sealed { // which is where the peer is now
+		s.candidate = p
 	}
 }
 
@@ -85,7 +87,7 @@ func (w *Watch) look(v View, now mono.Time) mono.Time {
 	case s.fault == path.Silent && s.chances < w.chances(v, now):
 		// The peer is answering now, so a few more tests show whether the path is at fault.
 		w.ask(now)
-		s.verdict, s.Rounds = now.Add(w.jitter(chanceGap)), max(s.Rounds, 1)
+		s.verdict, s.Rounds = now.Add(path.Jitter(w.rand, chanceGap)), max(s.Rounds, 1)
 		if s.chances++; s.chances == w.chances(v, now) {
 			s.verdict = now.Add(w.timeout())
 		}

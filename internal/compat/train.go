@@ -55,7 +55,7 @@ func (t *train) over(pto time.Duration) mono.Time {
 // timeout returns how long a reply may take. Unlike the probe timeout, it outlasts a deep queue.
 func (w *Watch) timeout() time.Duration {
 	rtt := &w.current.RTT
-	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest), 2*path.MaxPTO))
+	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest)-rtt.Min, 3*path.MaxPTO))
 }
 
 func patience(pto time.Duration) time.Duration { return min(max(3*pto, minPatience), maxPatience) }
@@ -82,6 +82,7 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 		w.settle(v, now)
 	}
 	if !t.watched {
+		w.pace.observe(v.Pacing, now)
 		if next := w.due(v, now); next > now {
 			return next
 		}
@@ -90,7 +91,7 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	if now < t.next {
 		return t.next
 	}
-	gap := w.jitter(patience(pto) / trainLength)
+	gap := path.Jitter(w.rand, patience(pto)/trainLength)
 	switch {
 	case t.dense && t.sent < trainLength:
 		gap = path.Granularity
@@ -101,12 +102,12 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 		return mono.Never
 	case w.search.fault == path.Silent:
 		// The search has its own tests. These only notice sooner that an outage is over.
-		if t.next = now.Add(w.jitter(min(now.Sub(t.first), 3*Interval))); v.Budget.Spend(path.Optimise, 1, 0, now) {
+		if t.next = now.Add(path.Jitter(w.rand, min(now.Sub(t.first), 3*Interval))); v.Budget.Spend(path.Optimise, 1, 0, now) {
 			w.ask(now)
 		}
 		return t.next
 	// A pause of this host is no silence of the peer, so time alone is not enough.
-	case t.sent >= 2 && now.Sub(t.first) >= patience(pto) || t.sent > 0 && now.Sub(t.first) >= w.timeout() && w.prober.mayHaveStranded(now):
+	case t.sent >= 2 && now.Sub(t.first) >= max(patience(pto), w.timeout()) || t.sent > 0 && now.Sub(t.first) >= w.timeout() && w.prober.mayHaveStranded(now):
 		w.search.begin(path.Silent, now)
 		t.searched = true
 	case t.full:
@@ -138,7 +139,7 @@ func (w *Watch) depart(v View, now mono.Time) {
 		calm.Sample(min(rtt.Min, path.InitialRTT))
 		*rtt = calm.Guess()
 	}
-	t.watched, t.dense = true, w.pace.binds(v.Pacing, now)
+	t.watched, t.dense = true, w.pace.fast
 	t.full = t.dense || w.gauge.suspects(now)
 	if t.sent > 0 && !t.full {
 		t.next = t.last.Add(w.current.RTT.PTO())
@@ -152,11 +153,11 @@ func (w *Watch) depart(v View, now mono.Time) {
 // due returns when to look again for a reason to begin a train, or now if there is one.
 func (w *Watch) due(v View, now mono.Time) mono.Time {
 	u := &w.usage
-	if u.needed || w.gauge.suspects(now) || w.pace.binds(v.Pacing, now) {
+	if w.pace.fast || u.needed || w.gauge.suspects(now) {
 		return now
 	}
 	if u.next == 0 { // data has just begun, and has had no time to be answered
-		u.next = now.Add(w.jitter(Interval))
+		u.next = now.Add(path.Jitter(w.rand, Interval))
 	}
 	if now < u.next {
 		return u.next
@@ -189,24 +190,25 @@ func flowing(v View, within time.Duration, now mono.Time) bool {
 // settle draws the conclusions from a train that is over.
 func (w *Watch) settle(v View, now mono.Time) {
 	t, rtt := w.train, &w.current.RTT
-	w.train, w.usage.next = train{}, now.Add(w.jitter(Interval))
+	w.train, w.usage.next = train{}, t.last.Add(path.Jitter(w.rand, Interval))
 	least, most := t.lastReply.Sub(t.last), t.firstReply.Sub(t.first)
-	if t.answered == t.sent {
-		if least < rtt.Smoothed/8 && rtt.Smoothed > path.InitialRTT { // a long queue has gone
-			rtt.Smoothed, rtt.Variation = least, least/2
-		}
-		rtt.Sample(least)
+	if w.proven = t.first; t.answered == t.sent {
 		w.proven, most = t.last, least
+	}
+	if most < rtt.Smoothed/8 && rtt.Smoothed > path.InitialRTT { // a long queue has gone
+		rtt.Smoothed, rtt.Variation = most, most/2
+	}
+	if least == most || least > rtt.Smoothed {
+		rtt.Sample(least)
 	} else {
 		rtt.Bound(least, most)
-		w.proven = t.first
 	}
 	if t.dense {
 		w.do(Action{Kind: Pace, Rate: w.pace.review(v.Pacing, t.sent-t.answered, now)})
 	}
 	w.do(Action{Kind: Proved})
 	queued := rtt.Known && min(max(rtt.Smoothed, least), most)-rtt.Min >= standingQueue
-	if t.searched { // and found nothing sooner, so the peer was silent on every path
+	if t.searched && t.firstReply.Sub(t.first) > 2*minPatience { // and no other path did better, so it was the peer
 		t.sent = t.answered
 	}
 	if fault := w.gauge.judge(v.Signs, t.sent, t.sent-t.answered, queued, now); fault != "" {

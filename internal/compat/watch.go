@@ -163,7 +163,12 @@ func (w *Watch) Replied(from plane.Path, now mono.Time) {
 
 // Knocked takes a recv_error with the Watch's prefix.
 func (w *Watch) Knocked(index wire.Index, now mono.Time) {
-	if probe, ok := w.prober.knocked(index, now); ok && probe.Path != w.current && probe.Sent >= w.search.Began {
+	switch probe, ok := w.prober.knocked(index, now); {
+	case !ok || probe.Path == w.current:
+	case w.train.searched && w.train.answered > 0:
+		// The path in use has answered first, so the whole peer was late. Unlike a test reply, this shows how late.
+		w.current.RTT.Sample(now.Sub(probe.Left))
+	case probe.Sent >= w.search.Began:
 		w.found(probe.Path, false, now)
 	}
 }
@@ -193,13 +198,10 @@ func (w *Watch) do(a Action) {
 	w.actions = append(w.actions, a)
 }
 
-// jitter shortens d by up to a quarter. In step with a periodic sender, every test would meet the queue at its fullest.
-func (w *Watch) jitter(d time.Duration) time.Duration {
-	return d - time.Duration(w.rand.Int64N(int64(d)/4+1))
-}
-
-// WorstFailover returns the longest time from the death of a busy tunnel's path until its data takes
-// another, if some round of the search up to the one given, counted from 0, finds one that works.
+// WorstFailover returns the longest time from the death of a busy tunnel's path, which had no queue, until its
+// data takes another, if some round of the search up to the one given, counted from 0, finds one that works. The
+// terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and the last chances.
 func WorstFailover(pto time.Duration, round int) time.Duration {
-	return Interval + patience(pto) + path.WorstFailover(pto, round) - pto - path.ReportInterval - path.MaxAckDelay
+	failed := path.WorstFailover(pto, round) - path.WorstFailover(pto, 0)
+	return max(Interval, pto) + patience(pto) + failed + pto + trainLength*chanceGap + pto
 }

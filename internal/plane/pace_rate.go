@@ -23,8 +23,8 @@ const (
 
 // Pacing is a pacer's rate and running totals.
 type Pacing struct {
-	// Rate is in full datagrams a second.
-	Rate float64
+	// Sent is in full datagrams, and Rate in those a second.
+	Rate, Sent float64
 	// Waited is for how long some datagram has been held back, and Dropped counts those that found no room.
 	Waited  time.Duration
 	Dropped uint64
@@ -75,6 +75,7 @@ func (b *bucket) spend(c *parcel) bool {
 		return false
 	}
 	b.credit -= c.cost()
+	b.Sent += c.cost() / fullCost
 	return true
 }
 
