@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/net/icmp"
+	"golang.org/x/net/ipv4"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
@@ -64,29 +67,44 @@ func (t *trial) meterCost(label string, daemons []*lab.Daemon) (record func()) {
 	}
 }
 
-// slowPings has the second host ping all later ones, spread evenly over each second.
+// slowPings has the second host ping all later ones in turn. It uses one socket, since the kernel
+// copies each reply to every raw socket, and charges that to the daemon.
 func slowPings(ctx context.Context, t *trial) error {
 	// settle outlasts the handshakes, and the tests that punchy.respond makes 5 s later.
 	const settle = 7 * time.Second
-	peers := t.net.Hosts[2:]
-	var g errgroup.Group
-	for i, peer := range peers {
-		g.Go(func() error {
-			traffic.Sleep(ctx, time.Second*time.Duration(i)/time.Duration(len(peers)))
-			count := int((settle + t.duration) / time.Second)
-			r, err := traffic.Ping(ctx, t.end(1), peer.Overlay, traffic.PingOptions{Interval: time.Second, Count: count + 1})
-			if err == nil && r.Received < count {
-				t.check(fmt.Errorf("%s answered %d of %d pings", peer.Name, r.Received, count+1))
-			}
-			return err
-		})
+	var conn *icmp.PacketConn
+	if err := t.net.Hosts[1].Do(func() (err error) { conn, err = icmp.ListenPacket("ip4:1", "0.0.0.0"); return err }); err != nil {
+		return err
 	}
-	traffic.Sleep(ctx, settle)
+	defer conn.Close()
+	var answered atomic.Int64
+	go func() {
+		for b := make([]byte, 256); ; {
+			if _, _, err := conn.ReadFrom(b); err != nil {
+				return
+			} else if ipv4.ICMPType(b[0]) == ipv4.ICMPTypeEchoReply {
+				answered.Add(1)
+			}
+		}
+	}()
+	request, err := (&icmp.Message{Type: ipv4.ICMPTypeEcho, Body: &icmp.Echo{Data: make([]byte, 56)}}).Marshal(nil)
+	peers, sent := t.net.Hosts[2:], 0
+	ping := func(d time.Duration) {
+		for gap, start := time.Second/time.Duration(len(peers)), time.Now(); err == nil && time.Since(start) < d; sent++ {
+			_, err = conn.WriteTo(request, &net.IPAddr{IP: peers[sent%len(peers)].Overlay.AsSlice()})
+			traffic.Sleep(ctx, gap-time.Since(start)%gap)
+			err = cmp.Or(err, ctx.Err())
+		}
+	}
+	ping(settle)
 	hub, each := t.meterCost("", t.daemons[1:2]), t.meterCost(", a peer", t.daemons[2:])
-	traffic.Sleep(ctx, t.duration)
+	ping(t.duration)
 	hub()
 	each()
-	return g.Wait()
+	if traffic.Sleep(ctx, settleTime); int(answered.Load()) != sent {
+		t.check(fmt.Errorf("%d of %d pings were answered", answered.Load(), sent))
+	}
+	return err
 }
 
 // toAbsent has the second host send UDP to overlay addresses that nobody holds, in turn.
