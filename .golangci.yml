@@ -125,6 +125,7 @@ linters:
             - laneway/internal/lighthouse
             - laneway/internal/mesh
             - laneway/internal/tun
+            - laneway/internal/nic
             - laneway/internal/udp
             - laneway/internal/pump
             - laneway/internal/dns

@@ -33,7 +33,7 @@ A repair only adds: `RTM_NEWADDR` and `RTM_NEWROUTE` with `NLM_F_EXCL`. "It exis
 and both are left alone, so the table is never listed, which matters on a host with a full BGP feed. One `RTM_F_FIB_MATCH` lookup tells the
 two apart for the report. Addresses have `IFA_F_NOPREFIXROUTE`, or the kernel would put back its own route, with the wrong MTU, before ours.
 
-Any netlink event is only a prompt, and the socket is opened afresh for each look, 300 ms apart. So a flood of events costs three looks a second and
+Any netlink event is only a prompt, and the socket is opened afresh for each look, 200 ms apart. So a flood of events costs five looks a second and
 an idle host none. A program that undoes each repair gets 12, and then one every 20 s. A device that is down stays down: that is an instruction.
 
 Our routes carry protocol 76, so that a later process can remove those that its config no longer has. Guessing from the MTU attribute would have

@@ -174,7 +174,7 @@ func TestKeepUpDoesNotFight(t *testing.T) {
 		}
 		if len(r.Faults) > 0 {
 			slowed = true
-			time.AfterFunc(3*settle, cancel)
+			time.AfterFunc(time.Second, cancel)
 		}
 	})
 	if !slowed || repairs != repairBurst+1 {

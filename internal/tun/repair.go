@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"laneway/internal/nic"
 )
 
 const (
-	// settle lets another program finish a series of changes, and bounds the work on a host whose routes never rest.
-	settle = 300 * time.Millisecond
 	// After repairBurst repairs in quick succession there is one every repairGap, so that a
 	// program that undoes each of them does not draw us into a loop.
 	repairBurst = 12
@@ -38,17 +37,10 @@ type Repair struct {
 func (d *Device) KeepUp(ctx context.Context, report func(Repair)) error {
 	budget := rate.NewLimiter(rate.Every(repairGap), repairBurst)
 	var faults []string
-	for ctx.Err() == nil {
-		// Any event is only a prompt to look, so a fresh socket for each look loses nothing.
-		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK,
-			unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE)
-		if err != nil {
-			return fmt.Errorf("watch %s: %w", d.name, err)
-		}
-		r, pause := d.repair(), settle
+	return nic.Watch(ctx, func() {
+		r, pause := d.repair(), time.Duration(0)
 		if len(r.Restored) > 0 {
-			if wait := budget.Reserve().Delay(); wait > pause {
-				pause = wait
+			if pause = budget.Reserve().Delay(); pause > 0 {
 				r.Faults = append(r.Faults, "another program keeps removing the addresses or routes of "+d.name+", so repairs are slowed")
 			}
 		}
@@ -56,16 +48,11 @@ func (d *Device) KeepUp(ctx context.Context, report func(Repair)) error {
 			faults = r.Faults
 			report(r)
 		}
-		stop := context.AfterFunc(ctx, events.Close)
-		_, _, _ = events.Receive() // an overflow is a prompt too
-		stop()
-		events.Close()
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
 		}
-	}
-	return nil
+	})
 }
 
 func (d *Device) repair() (r Repair) {
