@@ -4,13 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 // awaitVerdict waits until `status PEER` gives the cause with a fix, and no other. It may add
@@ -31,6 +36,112 @@ func (n node) awaitVerdict(other node, cause, says string) (found api.Finding) {
 	})
 	n.t.Logf("%s: %s", n.Host.Name, found.Message)
 	return found
+}
+
+func TestVerdictNamesEachPlantedCauseAtBothEnds(t *testing.T) {
+	t.Parallel()
+	for cause, c := range map[string]struct {
+		options            lab.Options
+		plant              func(l *lab.Lab, server node) error
+		streams            int
+		atServer, atClient string
+	}{
+		"host_link": {
+			plant: func(_ *lab.Lab, server node) error {
+				return server.shell("tc qdisc replace dev eth0 root tbf rate 80mbit burst 64kb latency 10ms")
+			},
+			streams: 8, atServer: `^Sending .* the link of this host is full \(eth0 sends`, atClient: "^Receiving .* the link of host0 is full",
+		},
+		"shared_link": {
+			options: lab.Options{Paths: 1, Plain: true, Path: lab.Path{Rate: 80 * lab.Mbit, Queue: 20 * time.Millisecond}},
+			streams: 8, atServer: "^Sending .* one shared link", atClient: "^Receiving .* one shared link",
+		},
+		"path_loss": {
+			options: lab.Options{Path: lab.Path{Delay: 2 * time.Millisecond}},
+			plant: func(l *lab.Lab, _ node) (err error) {
+				for path := range l.Options.Paths { // on one path alone, the lanes would leave it
+					err = errors.Join(err, l.ChangePath(path, lab.Forward, func(p *lab.Path) { p.Loss = 0.08 }))
+				}
+				return err
+			},
+			streams: 8, atServer: `^Sending .* loses ([5-9]|1[0-2])%`, atClient: `^Receiving .* loses ([5-9]|1[0-2])%`,
+		},
+		"one_connection": {
+			options: lab.Options{Path: lab.Path{Rate: 40 * lab.Mbit, Queue: 20 * time.Millisecond}},
+			streams: 1, atServer: "^Sending .* one connection is all", atClient: "^Receiving .* one connection is all",
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			l, server, client := newPair(t, c.options, ours, ours)
+			server.reach(client, patience)
+			wantOutput(t, server.command(0, "status", "host1"), "^host1 .* runs laneway \\S+$", "^ok +No transfer is running")
+			if c.plant != nil {
+				check(t, c.plant(l, server))
+			}
+			bulk := traffic.BulkOptions{Streams: c.streams, Congestion: "cubic", Grace: time.Minute}
+			defer startLoad(t, server.v4(), client.v4(), bulk, traffic.UDPOptions{}).finish()
+			server.awaitVerdict(client, cause, c.atServer)
+			client.awaitVerdict(server, cause, c.atClient)
+			for _, n := range []node{server, client} {
+				eventually(t, patience, func() error {
+					if n.hasProblem("lane_loss") != (cause == "path_loss") {
+						return fmt.Errorf("%s reports %+v", n.Host.Name, n.status().Health)
+					}
+					return nil
+				})
+			}
+		})
+	}
+}
+
+// This one runs alone, since it takes a core.
+func TestVerdictOnADaemonShortOfCPU(t *testing.T) {
+	var allowed unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &allowed))
+	starved := software(t, ours)
+	for cpu := 0; len(starved.Limits.CPUs) == 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			starved.Limits.CPUs = []int{cpu}
+		}
+	}
+	_, nodes := newFleet(t, lab.Options{Path: lab.Path{Rate: 50 * lab.Mbit}}, software(t, ours), starved)
+	server, client := nodes[0], nodes[1]
+	for range 3 { // render jobs on the daemon's one core
+		_, err := client.Host.Spawn(exec.Command("sha256sum", "/dev/zero"), starved.Limits)
+		check(t, err)
+	}
+	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 8, Congestion: "cubic", Grace: time.Minute}, traffic.UDPOptions{}).finish()
+	server.reach(client, patience)
+	server.awaitVerdict(client, "cpu", "on host1 is short of CPU")
+	client.awaitVerdict(server, "cpu", "on this host is short of CPU")
+}
+
+// The buffers are made smaller than the kernel's, so that the transfer is light.
+func TestVerdictOnTCPBuffersAndTheRecipeForThem(t *testing.T) {
+	t.Parallel()
+	_, server, client := newPair(t, lab.Options{Path: lab.Path{Delay: 40 * time.Millisecond}}, ours, ours)
+	check(t, server.Host.Sysctl("net.ipv4.tcp_wmem=4096 16384 262144"))
+	const ceiling = 8 * 262144 / 0.08
+	bulk := traffic.BulkOptions{Streams: 1, Congestion: "cubic", Rate: 4 * ceiling}
+	slow := startLoad(t, server.v4(), client.v4(), bulk, traffic.UDPOptions{})
+	server.reach(client, patience)
+	server.awaitVerdict(client, "tcp_buffers", "^Sending .* too small for the round trip of 8")
+	fix := client.awaitVerdict(server, "tcp_buffers", "^Receiving .* too small for the round trip of 8").Fix
+	slow.finish()
+
+	script := recipe(t, "tuning.md", "TCP buffers between sites")[0]
+	if !strings.HasSuffix(fix+"\n", script) {
+		t.Errorf("the fix is %q, but the manual has %q", fix, script)
+	}
+	check(t, errors.Join(server.shell(script), client.shell(script)))
+	defer startLoad(t, server.v4(), client.v4(), bulk, traffic.UDPOptions{}).finish()
+	eventually(t, 2*patience, func() error {
+		if flows := commandJSON[api.Sample](client, "flows").Flows; len(flows) == 0 || flows[0].Rate < 1.5*ceiling {
+			return fmt.Errorf("after the recipe: %+v", flows)
+		}
+		return nil
+	})
 }
 
 func TestARefusedPortIsExplainedAtBothEndsAndLogged(t *testing.T) {

@@ -35,6 +35,33 @@ A wrong guess: that the buffer rule could stand alone. Eight transfers over a li
 made wholly of waiting for a core, and so each had 0.6 of a buffer in flight. The verdict advised larger buffers, which would only have lengthened that queue.
 It now gives that advice beside "short of CPU" only from 20 ms.
 
+## Asked once
+
+The tests poll until the verdict is right, but an operator asks once. So we counted 24 single answers (12 at each end) for each network,
+with 8 transfers, from 3 s after they began. The machine was busy, and "short of CPU" is left out.
+
+| Network | Right answer | First version, CUBIC / BBR | Now |
+|---|---|---|---|
+| One link of 80 Mbit/s | shared link | 0 / 21 | 24 / 24 |
+| One plain link of 200 Mbit/s, with jitter | shared link | 24 / 24 | 24 / 24 |
+| One plain link of 1 Gbit/s | shared link | not run | 24 / 20 |
+| One link of 1 Gbit/s that carries super-packets whole | shared link | 0 / 0 | 12 / 21, and 0 / 11 in another run |
+| 8 paths of 20 Mbit/s | paths full | 23 / 24 | 24 / 24 |
+| 8 paths of 200 Mbit/s that carry super-packets whole | paths full | 23 / 0 | 24 / 0 |
+| 8 plain paths of 100 Mbit/s | paths full | not run | 24 / 24 |
+| 8% loss on every path | path loss | 24 / 24 | 24 / 24 |
+
+Three changes made the difference, and were not measured apart but for the last. A lane counts as full for 2 s after its queue was seen, since
+CUBIC drains it at each loss. Lanes that share with a third count as one bottleneck, since the score of any one pair comes and goes. That let a stray
+pause turn 8% loss into a "full" answer 2 times in 24, so most of the busy lanes must now be full, which brought it back to 0.
+
+A starved daemon showed 5 to 35% on one lane or another while TCP resent 0.3% in all, so the verdict often blamed a path beside the CPU. Beside "short of CPU", loss
+now counts only if most lanes have it.
+
+Two rows are still wrong, both on links that no wire resembles. On the single link, a quarter of the probes overtook one another, which one queue should not allow;
+we did not find why. On the 8 paths, BBR lost 10 to 20% with no lasting queue, probably because a queue of 5 ms holds only two super-packets. The verdict calls that
+a lossy path, and its fix names small buffers.
+
 ## Counting flows only while someone looks
 
 The sending side has a table of flows and the receiving side has another, in the order guard, but neither counts bytes, and the guard does not know lanes.

@@ -72,8 +72,9 @@ func (d *direction) addFlows(sample *api.Sample) {
 
 func (d *direction) transferring() bool { return d.rate >= leastRate }
 
+// carries reports whether a transfer uses the lane. Without a sample, any may.
 func (d *direction) carries(l laneView) bool {
-	return slices.ContainsFunc(d.flows, func(f api.Flow) bool { return f.Lane == l.number })
+	return len(d.flows) == 0 || slices.ContainsFunc(d.flows, func(f api.Flow) bool { return f.Lane == l.number })
 }
 
 func (d *direction) count(is func(laneView) bool) (n int) {
@@ -89,15 +90,18 @@ func (d *direction) busyLanes() int { return d.count(func(laneView) bool { retur
 func (d *direction) fullLanes() int { return d.count(func(l laneView) bool { return l.full }) }
 
 // pathLoss is the typical loss of the lanes that lose notably, where no full link, path or socket explains it.
-// With a sample, only lanes in use count.
 func (d *direction) pathLoss() float64 {
 	var losses []float64
 	for _, l := range d.lanes {
-		if !l.full && l.loss >= notableLoss && (len(d.flows) == 0 || d.carries(l)) {
+		if !l.full && l.loss >= notableLoss && d.carries(l) {
 			losses = append(losses, l.loss)
 		}
 	}
 	if len(losses) == 0 || d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops {
+		return 0
+	}
+	// A starved daemon sends and answers in bursts, which cost some lane a few packets now and then.
+	if (d.from.ShortOfCPU || d.to.ShortOfCPU) && 2*len(losses) <= d.busyLanes() {
 		return 0
 	}
 	slices.Sort(losses)

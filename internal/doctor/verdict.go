@@ -126,7 +126,11 @@ func (d *direction) limits() []api.Finding {
 		found = append(found, c.is(severity, fix, "%s at %s: %s", d.label, units.Rate(d.rate), fmt.Sprintf(format, args...)))
 	}
 	const upgradeLink = "more lanes or connections will not help: give that host a faster or a second link, or move its other traffic"
+	// A stray burst or pause can make a lane look full, so it counts only if most do.
 	full := d.fullLanes()
+	if 2*full <= d.busyLanes() {
+		full = 0
+	}
 	switch {
 	case d.from.SendLinkFull:
 		say("host_link", api.Warning, upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
@@ -140,12 +144,12 @@ func (d *direction) limits() []api.Finding {
 		return found
 	}
 	if loss := d.pathLoss(); loss > 0 {
-		why := " without being full"
+		why := " with no lasting queue"
 		if d.peer.Software == api.Stock {
 			why = " (it is faulty or full, and Nebula does not say which)"
 		}
-		say("path_loss", api.Warning, "look for a faulty cable, port or policer in that direction; BBR (sysctl net.ipv4.tcp_congestion_control=bbr at the sender) suffers less from it",
-			"a path loses %.0f%% of the packets%s, and TCP slows down for each loss.", 100*loss, why)
+		say("path_loss", api.Warning, "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
+			"a path loses %.0f%% of the packets%s, and TCP must send each again.", 100*loss, why)
 		return found
 	}
 	if rtt, limit, ok := d.windowBound(); ok {

@@ -66,6 +66,9 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 		{"cpu", transfer{connections: 4, rate: 1e9, lane: api.Lane{Loss: 0.06}, client: api.Condition{ShortOfCPU: true, SocketDrops: true}}},
 		{"cpu", transfer{connections: 4, rate: 1e9, server: api.Condition{ShortOfCPU: true}}},
 		{"cpu", transfer{connections: 4, rate: 3e9, lane: api.Lane{RTTMillis: 6.5}, server: api.Condition{ShortOfCPU: true}}},
+		{"cpu", transfer{connections: 4, rate: 1e8, server: api.Condition{ShortOfCPU: true}, change: func(p *api.Peer) {
+			p.Lanes[0].Loss, p.Lanes[0].RxLoss = 0.2, 0.2
+		}}},
 		{"path_loss", transfer{connections: 4, rate: 1e6, lane: api.Lane{Loss: 0.08}}},
 		{"one_connection", transfer{connections: 1, rate: 2e9, lane: congested, bottlenecks: 1}},
 		{"nebula", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Software = api.Stock }}},
