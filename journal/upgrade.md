@@ -53,7 +53,7 @@ from that write on the old process treats the sessions as spent. If the successo
 same code. If it dies later, within 200 ms of probation, the old one starts with no sessions on the same descriptors.
 
 Letting the old process skip its counters ahead and keep the sessions would be safe for nonces, but not for replay: it cannot know what the successor
-delivered. Saving also swaps each counter for its limit, so a thread that had somehow survived could seal nothing. Lanes go on with a new leg, and so a new key.
+delivered. Saving also swaps each counter for its limit, so a thread that had somehow survived could seal nothing.
 
 The tests put a go-between in the line, which kills one side at each step, and compare every captured datagram. Leaving out the Nebula counter, the
 control counter, the leg, the generation, the guard, or the guard with the windows, each fails the simulation's tests.
@@ -75,6 +75,8 @@ is to hold off the collector, and to derive keys in advance.
 
 - **That a window could be saved as one number.** Nebula's tests share a counter with its data, come on another socket, and overtake a backlog.
   A daemon slowed by the race detector lost 15 to 24% of a run's datagrams from Nebula. With the gaps saved too it lost under 1%, and mostly none.
+- **That the sender could forget its flows, and start a new leg.** They then began on the base with no marker, and overtook their own backlog. On two
+  starved cores 11% of a run's datagrams were dropped as late, and in the simulation, with paths of 1 to 22 ms, up to 17 of a flow's. With each flow left on its leg, none.
 - **That a floor for each peer could stand in for the order guard.** A flow that has just moved keeps its generation for 1.5 s, and would be refused for as long.
 - **That stopped parts could simply be started again.** The alarms kept the deadline that had ended them, so the fallback shut the daemon down. Only the test that kills at step 3 showed it.
 
@@ -85,7 +87,6 @@ streams. Protobuf by hand would have been several hundred lines. A stored messag
 
 ## Left as it is
 
-- Flows are placed afresh and leave no marker, so where a lane is slower than the base by more than the pause, that difference is lost once.
 - The new process has new sending sockets, which may take other transmit rings. A ring with a backlog longer than the pause could reorder at a Nebula receiver.
 - The DNS and metrics listeners close for about the length of the pause.
 - systemd holds one queue, which is enough to keep the device. It is told to drop it at a clean stop, so `systemctl restart` still removes the device.

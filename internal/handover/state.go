@@ -10,6 +10,8 @@ package handover
 import (
 	"net/netip"
 	"time"
+
+	"laneway/internal/packet"
 )
 
 // Setup is what a successor can work on while the old process still carries the traffic.
@@ -84,13 +86,22 @@ type Stamp struct{ Rank, Counter uint64 }
 
 // Flow is one inbound flow's place in that order.
 type Flow struct {
-	Src, Dst         [16]byte
-	SrcPort, DstPort uint16
-	Proto            uint8
-	V6               bool
+	ID packet.Flow
 	// Last is the last stamp delivered or, if Fresh, the floor. Open is the highest generation that need not wait.
 	Last, Open Stamp
 	Fresh      bool
+}
+
+// SentFlow is an outbound flow that is on a lane's last leg.
+type SentFlow struct {
+	ID packet.Flow
+	// Queue is the number of the device's queue that it comes from.
+	Queue      uint8
+	Heavy      bool
+	Generation uint64
+	// Wait is as on the wire, since a move so long ago.
+	Wait  uint8
+	Moved time.Duration
 }
 
 // Tunnel is one base tunnel.
@@ -176,13 +187,15 @@ type Lane struct {
 	Send, Recv              [32]byte
 	Attempt                 uint32
 
-	// NextLeg is our first unused leg. If Steered, the one before it was in use, on Path.
-	NextLeg int
-	Steered bool
-	Path    Path
-	RTT     time.Duration
-	// Sent counts the datagrams of all our legs. Reached and Count are from the peer's last report of them.
-	Sent           uint64
+	// NextLeg is our first unused leg. The one before it has sealed so many Datagrams and Bytes, and is still in use if Steered.
+	NextLeg          int
+	Datagrams, Bytes uint64
+	Steered          bool
+	Path             Path
+	RTT              time.Duration
+	Flows            []SentFlow
+	// Before counts the datagrams of our earlier legs. Reached and Count are from the peer's last report.
+	Before         uint64
 	Reached, Count uint32
 
 	// The peer's legs below FirstLeg have ended, unless they are listed. Ended counts their datagrams.

@@ -3,7 +3,6 @@ package order
 import (
 	"laneway/internal/handover"
 	"laneway/internal/mono"
-	"laneway/internal/packet"
 )
 
 // Save returns the sequence number above all that w has accepted, and the gaps below it as in handover.Window.
@@ -45,10 +44,8 @@ func (g *Guard) Save() map[*Sender][]handover.Flow {
 	saved := map[*Sender][]handover.Flow{}
 	for i := range g.shards {
 		for key, f := range g.shards[i].flows {
-			id := &key.flow
 			saved[key.sender] = append(saved[key.sender], handover.Flow{
-				Src: id.Src, Dst: id.Dst, SrcPort: id.SrcPort, DstPort: id.DstPort, Proto: id.Proto, V6: id.V6,
-				Last: handover.Stamp(f.last), Open: handover.Stamp(f.open), Fresh: f.fresh,
+				ID: key.flow, Last: handover.Stamp(f.last), Open: handover.Stamp(f.open), Fresh: f.fresh,
 			})
 		}
 	}
@@ -66,9 +63,7 @@ func (s *Sender) Floor() handover.Stamp {
 func (g *Guard) Inherit(s *Sender, floor handover.Stamp, flows []handover.Flow, now mono.Time) {
 	s.floor = Stamp(floor)
 	for _, saved := range flows {
-		f := g.lock(flowKey{s, packet.Flow{
-			Src: saved.Src, Dst: saved.Dst, SrcPort: saved.SrcPort, DstPort: saved.DstPort, Proto: saved.Proto, V6: saved.V6,
-		}})
+		f := g.lock(flowKey{s, saved.ID})
 		f.last, f.open, f.fresh, f.seen = Stamp(saved.Last), Stamp(saved.Open), saved.Fresh, now
 		f.mu.Unlock()
 	}

@@ -20,6 +20,7 @@ const maxFlushes = 1000
 type Saver struct {
 	Epoch format.Epoch
 	flows map[*order.Sender][]format.Flow
+	sent  map[*sender][]format.SentFlow
 	now   mono.Time
 }
 
@@ -28,7 +29,17 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
 		due = p.Expire(due)
 	}
-	return &Saver{Epoch: p.epochs.current.save(), flows: p.guard.Save(), now: now}
+	sv := &Saver{Epoch: p.epochs.current.save(), flows: p.guard.Save(), sent: map[*sender][]format.SentFlow{}, now: now}
+	for queue, q := range p.allIngresses() {
+		for id, f := range q.flows {
+			if f.leg != nil && now.Sub(f.seen) < drained {
+				sv.sent[f.leg] = append(sv.sent[f.leg], format.SentFlow{
+					ID: id, Queue: uint8(queue), Heavy: f.place.Heavy(), Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
+				})
+			}
+		}
+	}
+	return sv
 }
 
 func (e *epoch) save() format.Epoch {
@@ -36,15 +47,15 @@ func (e *epoch) save() format.Epoch {
 }
 
 // Order returns what has been delivered from t's peer.
-func (s *Saver) Order(t *Tunnel) format.Order {
+func (sv *Saver) Order(t *Tunnel) format.Order {
 	r := &t.peer.ranking
 	return format.Order{
-		Rank: r.top.Load(), Epoch: r.epoch, Serial: r.serial, Since: s.now.Sub(r.raised), Floor: r.Floor(), Flows: s.flows[&r.Sender],
+		Rank: r.top.Load(), Epoch: r.epoch, Serial: r.serial, Since: sv.now.Sub(r.raised), Floor: r.Floor(), Flows: sv.flows[&r.Sender],
 	}
 }
 
 // Session returns t's keys and counters. It uses the counters up, so that this process can seal nothing more with them.
-func (*Saver) Session(t *Tunnel) format.Session {
+func (sv *Saver) Session(t *Tunnel) format.Session {
 	s := format.Session{
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
@@ -55,8 +66,8 @@ func (*Saver) Session(t *Tunnel) format.Session {
 	}
 	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.controlTx, t.controlRx)
 	s.Epoch, s.PeerEpoch = t.epoch.save(), t.PeerEpoch()
-	s.Lanes = []format.Lane{t.base.save()}
-	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, l.save()) })
+	s.Lanes = []format.Lane{sv.lane(t.base)}
+	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, sv.lane(l)) })
 	return s
 }
 
@@ -69,13 +80,13 @@ func (r *receiver) save() format.Window {
 	return format.Window{Next: next, Missing: missing, Accepted: r.accepted}
 }
 
-func (l *Lane) save() format.Lane {
+func (sv *Saver) lane(l *Lane) format.Lane {
 	saved := format.Lane{
 		LocalIndex: uint32(l.local), RemoteIndex: uint32(l.remote), Send: l.send, Recv: l.recv, FirstLeg: l.rxFloor, Ended: l.rxEnded,
 	}
 	if leg := l.tx.Load(); leg != nil {
-		sent := l.Sent()
-		saved.NextLeg, saved.Steered, saved.Path, saved.Sent = int(leg.leg)+1, !leg.retired.Load(), leg.path.save(), sent.Before+sent.Datagrams
+		saved.NextLeg, saved.Before, saved.Bytes = int(leg.leg)+1, l.Sent().Before, leg.bytes.Load()
+		saved.Datagrams, saved.Steered, saved.Path, saved.Flows = leg.next.Swap(leg.limit), !leg.retired.Load(), leg.path.save(), sv.sent[leg]
 	}
 	for _, r := range l.legs() {
 		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
@@ -171,29 +182,49 @@ func (t *Tunnel) inheritLanes(s *format.Session, ports int, now mono.Time) error
 	return nil
 }
 
-// inherit goes on sending with a new leg, and so with a new key.
 func (l *Lane) inherit(saved *format.Lane, ports int, now mono.Time) error {
-	if saved.NextLeg < 0 || saved.NextLeg > math.MaxUint16 || saved.NextLeg == 0 && saved.Steered {
+	if saved.NextLeg < 0 || saved.NextLeg > math.MaxUint16+1 || saved.NextLeg == 0 && saved.Steered {
 		return errors.New("its leg is out of range")
 	}
 	if saved.NextLeg > 0 {
-		used := newSender(l, secret{}, 0, 0) // stands for the last leg, and can seal nothing
-		used.leg = uint16(saved.NextLeg - 1)
-		used.retire(0)
-		l.tx.Store(used)
-	}
-	if path, ok := l.tunnel.plane.inheritPath(saved.Path, ports); saved.Steered && ok {
-		l.Steer(path, 0)
-	} else if saved.Steered {
-		l.Steer(l.tunnel.Path(), 0)
+		l.inheritLeg(saved, ports, now)
 	}
 	for _, leg := range saved.Legs {
 		if r := l.adopt(l.candidate(leg.Number), now); r != nil {
 			r.inherit(leg.Window, now)
 		}
 	}
-	l.txEnded, l.rxFloor, l.rxEnded = saved.Sent, saved.FirstLeg, saved.Ended
+	l.txEnded, l.rxFloor, l.rxEnded = saved.Before, saved.FirstLeg, saved.Ended
 	return nil
+}
+
+// inheritLeg goes on with the last leg and its flows. On a new leg they could overtake what is still on its way.
+func (l *Lane) inheritLeg(saved *format.Lane, ports int, now mono.Time) {
+	t, number := l.tunnel, uint16(saved.NextLeg-1)
+	leg := newSender(l, legSecret(&l.send, number), 0, wire.MaxSequence)
+	leg.inherit(format.Counters{Send: saved.Datagrams, Bytes: saved.Bytes})
+	path, ok := t.plane.inheritPath(saved.Path, ports)
+	if leg.leg, leg.path = number, path; !ok {
+		leg.path = t.Path()
+	}
+	if l.tx.Store(leg); !saved.Steered {
+		leg.retire(0)
+	}
+	for _, sent := range saved.Flows {
+		f := t.plane.Ingress(int(sent.Queue)).flowOf(&sent.ID)
+		*f = flow{tunnel: t, leg: leg, generation: sent.Generation, wait: wire.Wait(sent.Wait), moved: now.Add(-sent.Moved), seen: now}
+		if sent.Heavy {
+			f.place.Inherit(l.number, now)
+		}
+	}
+}
+
+// Ingress returns the state for a queue of the device, with any flows that it has inherited. One goroutine at a time may call it.
+func (p *Plane) Ingress(queue int) *Ingress {
+	for len(p.allIngresses()) <= queue {
+		p.NewIngress()
+	}
+	return p.allIngresses()[queue]
 }
 
 // Lane returns the lane with a number, or nil.

@@ -60,8 +60,8 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports,
 	pm := &pump{plane: p, dev: dev, ports: ports, fail: fail, cores: cores()}
 	var queues, sockets []*source
 	if dev != nil {
-		for _, q := range dev.Queues() {
-			queues = append(queues, &source{fd: q.FD(), queue: q, ingress: p.NewIngress()})
+		for i, q := range dev.Queues() {
+			queues = append(queues, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i)})
 		}
 	}
 	for _, s := range ports.Sockets() {

@@ -55,20 +55,27 @@ func (s scene) watchNonces() *[]sim.Datagram {
 
 func TestUpgradeLosesNothing(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
+		for i := range s.Net.Links { // so that a flow that changed path with no marker would overtake itself
+			s.Net.Links[i].Delay = time.Duration(1+3*i) * ms
+		}
 		s.watchNonces()
 		flows := s.talk(a, b)
+		for range 4 {
+			flows = append(flows, s.AddFlow(a, b, ms, 1000))
+		}
+		s.run(second)
 		lanes := a.LanesUp(b)
 		for _, f := range flows {
 			f.Stall()
 		}
-		for _, after := range []time.Duration{3 * second, 10 * ms, 15 * second} {
+		for _, after := range []time.Duration{3 * second, 10 * ms, second} {
 			s.upgrade(a)
 			if s.run(after); !b.Stock {
 				s.upgrade(b)
 				s.run(after)
 			}
 		}
-		s.stallsAtMost(30*ms, flows)
+		s.stallsAtMost(50*ms, flows)
 		s.check(sim.Agree(a, b))
 		s.want(handshakes(a) == 0 && (b.Stock || a.LanesUp(b) == lanes), "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
 		s.nothingLost(flows)
