@@ -92,8 +92,13 @@ func (k *link) mend(now mono.Time) mono.Time {
 	}
 	if f := &k.failover; f.repair.Rounds+f.furnish.Rounds == 0 && f.tried != nil {
 		f.tried = nil
-		// Behind a NAT most of what a search tries is closed, and a hub would keep that for every peer.
-		k.paths.forget(func(p *path.Path) bool { return k.scheduler == nil && p.Answered == 0 && p.Route != k.paths.home })
+		// A hub would otherwise keep all that a search has tried, for every peer. Only hold-downs are worth that.
+		if k.scheduler == nil {
+			k.paths.forget(func(p *path.Path) bool {
+				_, failed := p.Fault()
+				return p.Route != k.paths.home && (failed == 0 || p.Answered == 0)
+			})
+		}
 	}
 	return next
 }
