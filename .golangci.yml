@@ -24,7 +24,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,turn,firewall,route,handshake,config,pki,handover}/**"]
+          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/bound
@@ -34,6 +34,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
             - laneway/internal/route
@@ -56,6 +57,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
             - laneway/internal/route
@@ -79,6 +81,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
             - laneway/internal/route
@@ -109,6 +112,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
             - laneway/internal/route

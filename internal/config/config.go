@@ -101,6 +101,9 @@ type Listen struct {
 	AcceptRecvError RecvErrorPolicy
 	SoMark          uint32
 	GSO, GRO        bool // listen.udp_offloads is folded in
+	ECN             bool
+	DSCP            DSCP
+	RateCaps        []RateCap
 }
 
 // RecvErrorPolicy says with whom recv_error messages are exchanged.
@@ -269,7 +272,7 @@ func Default() *Config {
 		PKI:        PKI{DisconnectInvalid: true},
 		StaticMap:  StaticMap{Cadence: 30 * time.Second, LookupTimeout: 250 * time.Millisecond, Network: "ip4"},
 		Lighthouse: Lighthouse{Interval: 10 * time.Second, DNS: HostPort{Port: 53}},
-		Listen:     Listen{Host: "0.0.0.0", GSO: true, GRO: true},
+		Listen:     Listen{Host: "0.0.0.0", GSO: true, GRO: true, ECN: true},
 		Punchy:     Punchy{Delay: time.Second, RespondDelay: 5 * time.Second},
 		Cipher:     CipherAES,
 		Relay:      Relay{UseRelays: true},

@@ -79,7 +79,12 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 			AdvertiseAddrs:    []HostPort{{"198.51.100.1", 0}},
 			CalculatedRemotes: []CalculatedRemote{{cidr("10.0.0.0/24"), cidr("192.0.2.0/24"), 4242}},
 		},
-		Listen:   Listen{"::", 4242, 1000, 2000, RecvErrorPrivate, RecvErrorNever, 0x10, false, false},
+		Listen: Listen{
+			"::", 4242, 1000, 2000, RecvErrorPrivate, RecvErrorNever, 0x10, false, false,
+			false,
+			DSCP{Fixed: 34},
+			[]RateCap{{[]netip.Prefix{cidr("198.51.100.0/24")}, 200e6}},
+		},
 		Routines: 4, Cipher: CipherChaChaPoly, PreferredRanges: []netip.Prefix{cidr("192.0.2.0/24")},
 		Punchy: Punchy{true, true, 2 * time.Second, 3 * time.Second, true},
 		Relay:  Relay{Relays: []netip.Addr{ip("10.0.0.2")}},
@@ -126,6 +131,12 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 	}{
 		{"\ufefflisten:\r\n  port: '4242'\r\n", func(c *Config) { c.Listen.Port = 4242 }, ""},
 		{"punchy: {punch: on, respond: 'YES'}", func(c *Config) { c.Punchy.Punch, c.Punchy.Respond = true, true }, ""},
+		{"listen: {dscp: EF}", func(c *Config) { c.Listen.DSCP.Fixed = 46 }, ""},
+		{"listen: {dscp: 0x0a}", func(c *Config) { c.Listen.DSCP.Fixed = 10 }, ""},
+		{"listen: {dscp: inherit}", func(c *Config) { c.Listen.DSCP.Inherit = true }, ""},
+		{"listen: {rate_caps: {range: [192.0.2.1/24, '::/0'], rate: 1.5gbps}}", func(c *Config) {
+			c.Listen.RateCaps = []RateCap{{[]netip.Prefix{cidr("192.0.2.0/24"), cidr("::/0")}, 1.5e9}}
+		}, ""},
 		{"lanes: {count: 8}", func(c *Config) { c.Lanes.CountSet = true }, ""},
 		{"punchy: true\npunch_back: y", func(c *Config) { c.Punchy.Punch, c.Punchy.Respond = true, true }, ""},
 		{"punchy: {respond: false}\npunch_back: true", same, ""},
@@ -172,7 +183,16 @@ func TestConfigAsPeopleWriteIt(t *testing.T) {
 }
 
 func TestErrorsNameThePlaceAndCause(t *testing.T) {
+	const caps = "listen:\n  rate_caps:\n  - "
 	for text, want := range map[string]string{
+		"listen: {dscp: 184}": "listen.dscp: expected inherit, a name such as ef",
+
+		caps + "{range: '::/0', rate: 200}":              "c.yml:3: listen.rate_caps[0].rate: expected a rate in bits",
+		caps + "{range: '::/0', rate: 20 MB/s}":          "expected a rate in bits",
+		caps + "{range: '::/0', rate: 0 Mbit}":           "from 100 kbit/s",
+		caps + "{rate: 1 Mbit}":                          "range is missing",
+		caps + "{range: ['::/0', '::1/0'], rate: 1Mbit}": "::/0 has a cap already",
+
 		"\ncipher: rot13":             `c.yml:2: cipher: expected one of aes, chachapoly, got "rot13"`,
 		"lanes:\n  count: 65":         `c.yml:2: lanes.count: expected a whole number from 0 to 64, got "65"`,
 		"lanes: {ports: 9-1}":         "lanes.ports: expected a rising range",

@@ -75,6 +75,9 @@ func settings(c *Config) []setting {
 		live("listen.so_mark", &c.Listen.SoMark, soft(integer[uint32](0, math.MaxUint32))),
 		fixed("listen.gso", &c.Listen.GSO, boolean),
 		fixed("listen.gro", &c.Listen.GRO, boolean),
+		fixed("listen.ecn", &c.Listen.ECN, boolean),
+		fixed("listen.dscp", &c.Listen.DSCP, dscp),
+		live("listen.rate_caps", &c.Listen.RateCaps, rateCaps),
 
 		fixed("routines", &c.Routines, routines),
 		fixed("cipher", &c.Cipher, oneOf(CipherAES, CipherChaChaPoly)),

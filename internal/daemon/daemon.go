@@ -65,7 +65,12 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),
 		Notify:    p.control.inbox.post,
 		Alarm:     edge.planeAlarm.ringBy,
+
+		NoECN:       !cfg.Listen.ECN,
+		DSCP:        cfg.Listen.DSCP.Fixed,
+		InheritDSCP: cfg.Listen.DSCP.Inherit,
 	})
+	p.plane.SetCaps(cfg.Listen.RateCaps)
 	p.tables = bound.NewWatch(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
 		Config:    cfg,

@@ -131,6 +131,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		if refusal = p.mesh.Reload(next.cfg, next.id, now); refusal == nil {
 			s.current.Store(next)
 			s.publishRoutes()
+			p.plane.SetCaps(next.cfg.Listen.RateCaps)
 		}
 	}); err != nil {
 		return nil, err

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/packet"
 )
 
 // captureLimit bounds the bytes that a capture keeps.
@@ -27,6 +29,7 @@ type Datagram struct {
 	Time     time.Time // when the capture read it
 	Outgoing bool
 	Src, Dst netip.AddrPort
+	TOS      uint8 // the IP header's byte of DSCP and ECN
 	Payload  []byte
 }
 
@@ -158,6 +161,7 @@ func parseFrame(frame []byte) (d Datagram, segment int) {
 	return Datagram{
 		Src:     netip.AddrPortFrom(src, binary.BigEndian.Uint16(udp)),
 		Dst:     netip.AddrPortFrom(dst, binary.BigEndian.Uint16(udp[2:])),
+		TOS:     packet.TOS(ip),
 		Payload: udp[8:],
 	}, int(binary.NativeEndian.Uint16(frame[4:]))
 }

@@ -22,7 +22,7 @@ type lane struct {
 	light   bool
 	penalty float64
 	movedAt mono.Time
-	// queued is when its path last had a standing queue, and full when it last had that or dropped data.
+	// queued is when its path last had a standing queue, and full when it last had that, or dropped or marked data.
 	queued, full mono.Time
 	// probed is when its path's present trouble was first probed, or 0.
 	probed mono.Time
@@ -30,10 +30,11 @@ type lane struct {
 	legState
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
 	reached, count uint32
+	marked         uint16 // as last reported
 	// lost never falls, though a datagram that was missing may yet come. missing is the last report's figure.
 	lost, missing uint64
-	// recentSent and recentLost fade with rateMemory.
-	recentSent, recentLost float64
+	// These fade with rateMemory.
+	recentSent, recentLost, recentMarked float64
 
 	sampled        mono.Time
 	traffic        plane.Traffic // at sampled
@@ -102,6 +103,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
 	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
 		l.recentLost += float64(covered - arrived)
+		l.recentMarked += float64(min(uint32(p.Marked-l.marked), covered))
 		l.dropped = l.dropped || arrived < covered
 	}
 	missing := uint64(max(0, int64(int32(reached-p.Count-uint32(l.lost))))) + l.lost
@@ -111,7 +113,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		}
 		l.lost = max(l.lost, missing)
 	}
-	l.acked, l.reached, l.count = p.Reached, reached, p.Count
+	l.acked, l.reached, l.count, l.marked = p.Reached, reached, p.Count, p.Marked
 
 	if l.markedAt != 0 && uint64(p.Reached) >= l.mark {
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
@@ -135,12 +137,12 @@ func (l *lane) sample(now mono.Time) (moved uint64) {
 	moved = t.TxPackets + t.RxPackets - l.traffic.TxPackets - l.traffic.RxPackets
 	l.txRate, l.rxRate = l.rates(t, span)
 	keep := 1 - path.Gain(span, 2*l.memory())
-	l.recentSent, l.recentLost = keep*l.recentSent, keep*l.recentLost
+	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
 	l.sampled, l.traffic = now, t
 	if l.path != nil && l.path.Delay.Standing() {
 		l.queued = now
 	}
-	if l.queued == now || l.loss() > fullLoss {
+	if l.queued == now || l.loss()+l.recentMarked/max(1, l.recentSent) > fullLoss {
 		l.full = now
 	}
 	return moved

@@ -19,6 +19,7 @@ type spanning struct {
 
 	whole  offload.Whole
 	pieces []byte
+	ecn    uint8 // the highest among the pieces, so that a mark on any counts (RFC 3168, 5.3)
 }
 
 type spanState uint8
@@ -78,7 +79,7 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	}
 	segment, first := int(binary.BigEndian.Uint16(d.body)), d.body[wire.HeadLen:]
 	if segment == 0 {
-		s.state, s.pieces = spanPieces, s.pieces[:0]
+		s.state, s.pieces, s.ecn = spanPieces, s.pieces[:0], 0
 		in.piece(d, first, now)
 		return
 	}
@@ -90,7 +91,9 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	s.state, s.opening = spanRefused, len(payload)
 	if in.allow(d, first, &s.whole.Info, now) {
 		s.state = spanSlices
-		in.startSlice(d, 0, payload, now)
+		if in.decapsulate(d, first) {
+			in.startSlice(d, 0, payload, now)
+		}
 	}
 }
 
@@ -105,7 +108,10 @@ func (in *Inbound) slice(d *datagram, now mono.Time) {
 	case s.state == spanPieces && follows:
 		in.piece(d, d.body, now)
 	case s.state == spanSlices && len(d.body) <= s.stride && s.whole.Holds(offset, len(d.body)):
-		if r := in.latest; follows && r != nil && r.continues(d) && r.Last.Counter+1 == d.Counter &&
+		if !in.decapsulate(d, s.whole.Header()) {
+			return
+		}
+		if r := in.latest; follows && r != nil && r.continues(d) && r.ecn == d.ecn && r.Last.Counter+1 == d.Counter &&
 			r.ExtendSlice(&s.whole, offset, d.body) {
 			r.added(d)
 			return
@@ -121,16 +127,19 @@ func (in *Inbound) startSlice(d *datagram, offset int, payload []byte, now mono.
 	w := &d.rx.spanning.whole
 	if r := in.startRun(in.runOf(&w.Info.Flow), d, &w.Info.Flow, now); r != nil {
 		r.StartSlice(w, offset, payload)
+		if r.ecn = d.ecn; d.ecn != 0 {
+			packet.SetECN(r.Header(), d.ecn)
+		}
 	}
 }
 
 func (in *Inbound) piece(d *datagram, b []byte, now mono.Time) {
 	s := &d.rx.spanning
-	s.pieces = append(s.pieces, b...)
+	s.pieces, s.ecn = append(s.pieces, b...), max(s.ecn, d.ecn)
 	if len(s.pieces) < offload.Length(s.pieces, s.pieces[0]>>4 == 6) {
 		return
 	}
-	s.state = spanNone
+	s.state, d.ecn = spanNone, s.ecn
 	in.packet(d, s.pieces, false, now)
 	in.flush(now) // before the buffer is used again
 }

@@ -212,7 +212,7 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 
 // forward passes on the frames gathered for one relay entry.
 func (in *Inbound) forward(now mono.Time) {
-	if len(in.frames) > 0 {
+	if caps := in.plane.caps.Load(); len(in.frames) > 0 && (caps == nil || !in.plane.holdsFrames(*caps, in.onward, in.frames, now)) {
 		in.frame(in.onward, in.frames, now)
 		in.awaitRoom(in.onward.hop.stockTx, now)
 	}

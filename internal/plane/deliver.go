@@ -34,6 +34,7 @@ type run struct {
 	lane    *Lane
 	flow    packet.Flow
 	subtype wire.Subtype
+	ecn     uint8
 	packets int
 }
 
@@ -49,6 +50,12 @@ func (r *run) added(d *datagram) {
 
 // packet takes one inner packet, which came in d.
 func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
+	if !in.decapsulate(d, b) {
+		return
+	}
+	if d.ecn != 0 {
+		packet.SetECN(b, d.ecn)
+	}
 	// A packet that extends a run has its headers, and so its verdict.
 	if r := in.latest; r != nil && r.continues(d) && r.Extend(b, bare) {
 		r.added(d)

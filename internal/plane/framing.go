@@ -66,6 +66,7 @@ func (it *item) slices(size int) int { return (wire.HeadLen + size + it.slice - 
 func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
+	c.tos = s.class | o.outerECN(it)
 	switch it.framing {
 	case asStock:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}

@@ -22,10 +22,12 @@ func holdCopy(d *datagram) *held {
 	return h
 }
 
-// holdTimers is the receivers that are waiting at a gap.
+// holdTimers is the receivers that are waiting at a gap, and the caps that have packets waiting.
 type holdTimers struct {
-	expiring sync.Mutex // guards in
+	expiring sync.Mutex // guards in and out
 	in       *Inbound
+	out      *Outbound
+	caps     turn.Waitlist[*rateCap]
 	waiting  turn.Waitlist[*receiver]
 }
 
@@ -84,7 +86,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 		r.listed = r.sequence.Waiting() > 0
 		return r.sequence.Deadline()
 	})
-	return min(next, p.guard.Expire((*device)(t.in), now), p.pacers.expire(&t.in.writer, now))
+	return min(next, p.guard.Expire((*device)(t.in), now), t.out.release(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

@@ -40,6 +40,7 @@ type flow struct {
 	leg     *sender
 	place   place.Flow
 	frail   int // how many more of its packets leave a tail
+	backlog *backlog
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining
@@ -83,7 +84,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	defer q.mu.Unlock()
 	q.last = nil
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
-		return now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load()
+		return f.backlog.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})
 	if len(q.flows) == 0 {
 		q.flows, q.fragments = nil, fragments{}

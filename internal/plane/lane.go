@@ -14,11 +14,11 @@ import (
 
 const (
 	// maxLegs is how many of a lane's legs can be draining at a receiver.
-	maxLegs = 8
+	maxLegs = 2 * wire.LegClasses
 	// legIdle is how long a replaced leg is kept after its last packet.
 	legIdle = 5 * time.Second
 	// wornLeg leaves enough leg numbers for the time that a new base tunnel takes.
-	wornLeg = math.MaxUint16 - 4096
+	wornLeg = math.MaxUint16 - 1024*wire.LegClasses
 	// usualDrain is how long a receiver may wait for a leg that nothing is known to be wrong with.
 	usualDrain = 250 * time.Millisecond
 )
@@ -35,6 +35,7 @@ type Lane struct {
 	tx      atomic.Pointer[sender] // nil until the first Steer
 	traffic traffic
 	shed    atomic.Int64 // see Shed
+	class   mainClass
 	// txLast is the leg before tx, which may still send markers, and txEnded counts the datagrams of those before that.
 	txLast  *sender
 	txEnded uint64
@@ -42,6 +43,7 @@ type Lane struct {
 	rx      atomic.Pointer[[]*receiver] // ascending by leg; copied on change
 	mu      sync.Mutex                  // orders changes of rx
 	rxFloor int                         // legs below this are over, unless still in rx
+	marked  atomic.Uint32               // as in wire.Progress
 	rxEnded uint32                      // counts the datagrams of legs that are over
 }
 
@@ -109,16 +111,20 @@ func (t *Tunnel) SetMTU(mtu int) { t.mtu.Store(int32(mtu)) }
 func (l *Lane) Steer(path Path, drain time.Duration) bool {
 	old, leg := l.tx.Load(), uint16(0)
 	if old != nil {
-		if leg = old.leg + 1; leg == 0 {
+		if leg = wire.MainLeg(old.leg) + wire.LegClasses; leg == 0 {
 			return false
 		}
 	}
-	s := newSender(l, legSecret(&l.send, leg), 0, wire.MaxSequence)
-	s.leg, s.path = leg, path
 	l.txEnded, l.txLast = l.txEnded+l.txLast.sent(), old
-	l.tx.Store(s)
+	l.tx.Store(l.newLeg(leg, path))
 	old.retire(drain)
 	return true
+}
+
+func (l *Lane) newLeg(leg uint16, path Path) *sender {
+	s := newSender(l, legSecret(&l.send, leg), 0, wire.MaxSequence)
+	s.leg, s.path = leg, path
+	return s
 }
 
 // Retire makes flows leave the current leg. The receiver waits up to drain for
@@ -143,7 +149,7 @@ func (l *Lane) Path() Path { return l.tx.Load().path }
 
 // Sent is what a lane has sent.
 type Sent struct {
-	// Leg is the current one, which has had so many Datagrams and Bytes.
+	// Leg is the current one, which with its classes has had so many Datagrams and Bytes.
 	Leg              uint16
 	Datagrams, Bytes uint64
 	// Before counts the datagrams of all earlier legs.
@@ -153,32 +159,51 @@ type Sent struct {
 // Sent is for a lane that has been steered.
 func (l *Lane) Sent() Sent {
 	s := l.tx.Load()
-	return Sent{s.leg, s.sent(), s.bytes.Load(), l.txEnded + l.txLast.sent()}
+	sent := Sent{s.leg, s.sent(), s.bytes.Load(), l.txEnded + l.txLast.sent()}
+	for _, leg := range s.others() {
+		sent.Bytes += leg.bytes.Load()
+	}
+	return sent
 }
 
 func (s *sender) sent() uint64 {
 	if s == nil {
 		return 0
 	}
-	return s.next.Load()
+	n := s.next.Load()
+	for _, leg := range s.others() {
+		n += leg.next.Load()
+	}
+	return n
 }
 
 // Received reports on the peer's legs, if it has used one. It leaves Longest to TakeLongest.
 func (l *Lane) Received() (wire.Progress, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded}
+	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded, Marked: uint16(l.marked.Load())}
 	for _, r := range l.legs() {
 		both := r.progress.Load()
-		p.Leg, p.Reached, p.Count = r.leg, uint32(both>>32), p.Count+uint32(both)
+		if main := wire.MainLeg(r.leg); main != p.Leg {
+			p.Leg, p.Reached = main, 0
+		}
+		p.Reached, p.Count = p.Reached+uint32(both>>32), p.Count+uint32(both)
 	}
 	return p, len(l.legs()) > 0
 }
 
 // TakeLongest returns the longest body that the peer's newest leg has brought since the last call.
-func (l *Lane) TakeLongest() uint16 {
+func (l *Lane) TakeLongest() (longest uint16) {
 	legs := l.legs()
-	return uint16(legs[len(legs)-1].longest.Swap(0))
+	for _, r := range legs[replaced(legs):] {
+		longest = max(longest, uint16(r.longest.Swap(0)))
+	}
+	return longest
+}
+
+// replaced returns how many legs come before the newest and its classes.
+func replaced(legs []*receiver) int {
+	return slices.IndexFunc(legs, func(r *receiver) bool { return r.leg >= wire.MainLeg(legs[len(legs)-1].leg) })
 }
 
 // Traffic returns the totals over all legs.
@@ -251,7 +276,7 @@ func (l *Lane) sweep(now mono.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	legs, n := l.legs(), 0
-	for n < len(legs)-1 && now.Sub(legs[n].used.get()) > legIdle {
+	for n < replaced(legs) && now.Sub(legs[n].used.get()) > legIdle {
 		n++
 	}
 	l.keep(legs, n)

@@ -310,7 +310,7 @@ func TestLegNumbersNeverWrap(t *testing.T) {
 			warning++
 		}
 	}
-	if leg := l.Sent().Leg; leg != 1<<16-1 || warning < 1000 {
+	if leg := l.Sent().Leg; leg != 1<<16-wire.LegClasses || warning < 1000 {
 		t.Errorf("stopped at leg %d, %d legs after asking for a new tunnel", leg, warning)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
 
@@ -38,6 +39,7 @@ type datagram struct {
 	relay *Relay // the entry that a frame named
 	from  Path
 	stamp mono.Time
+	ecn   uint8 // of the outer header, for lane data; see decapsulate
 }
 
 // NewInbound returns the state for one thread.
@@ -55,18 +57,22 @@ func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 		p.guard.NoteLag(now.Sub(stamp))
 	}
 	in.packer.begin(train.Data)
+	ecn := train.TOS & packet.CE
+	if p.cfg.NoECN {
+		ecn = packet.NotECT
+	}
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
 	for b := train.Data; len(b) > 0; {
 		n := min(len(b), train.Segment)
 		if n <= 0 {
 			n = len(b)
 		}
-		in.unseal(b[:n], &from, stamp, now)
+		in.unseal(b[:n], ecn, &from, stamp, now)
 		b = b[n:]
 	}
 }
 
-func (in *Inbound) unseal(b []byte, from *Path, stamp, now mono.Time) {
+func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time) {
 	p := in.plane
 	h, err := wire.ParseHeader(b)
 	switch {
@@ -89,6 +95,9 @@ func (in *Inbound) unseal(b []byte, from *Path, stamp, now mono.Time) {
 	}
 
 	d := datagram{Header: h, from: *from, stamp: stamp}
+	if h.Type == wire.TypeLaneData {
+		d.ecn = ecn
+	}
 	fresh := in.find(&d)
 	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxStockDatagram && !p.keepEarly(h.Index, b, from) {
 		in.find(&d)

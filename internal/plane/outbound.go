@@ -37,7 +37,8 @@ type Outbound struct {
 	items         []item
 	groups        []group
 	cutter        offload.Cutter
-	body          []byte // scratch, for a marker or a head
+	body          []byte   // scratch, for a marker or a head
+	releasing     *backlog // set if the packets come out of a rate cap
 }
 
 // item is a packet of the batch, or a marker.
@@ -150,6 +151,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	key := q.fragments.flowOf(&it.Info)
 	f := q.flowOf(&key)
+	if caps := o.plane.caps.Load(); caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
+		return
+	}
 	t, version := f.tunnel, o.plane.peers.version.Load()
 	// A datagram's fragments keep to one leg, where the receiver can relate them.
 	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
@@ -236,7 +240,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if turned && t.Laneway() {
 		t.Sleep()
 	}
-	leg := t.legOf(lane)
+	leg := t.legOf(lane).classOf(it, f.place.Heavy(), now)
 	if leg == f.leg {
 		f.stay(now)
 		return it

@@ -63,6 +63,9 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 		return now
 	}
 	h.Index, h.Counter = t.base.remote, c.first
+	if s == t.controlTx {
+		c.tos = t.controlClass(path)
+	}
 	w.seal(s, c, h, body)
 	left := w.io.Now()
 	w.submit(s, c, now)
@@ -87,7 +90,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 		w.frame(path.Relay, [][]byte{datagram}, now)
 		return
 	}
-	p.drop(DropSendFailed, w.io.Send(path, []Train{{datagram, len(datagram)}}))
+	w.transmit(&path, []Train{{Data: datagram, Segment: len(datagram)}}, now)
 }
 
 // sendWaiting sends the packets that waited for t, each with its virtio header.

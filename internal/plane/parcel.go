@@ -13,6 +13,7 @@ type parcel struct {
 	count  int
 	path   Path
 	spread uint32 // as in IO.Send
+	tos    uint8  // of the datagrams that are added next
 	pacer  *pacer // nil for a Laneway peer
 	leg    *sender
 	tails  []tailNote
@@ -23,7 +24,10 @@ type parcel struct {
 }
 
 // cut is a train, as offsets that survive data growing.
-type cut struct{ start, end, segment int }
+type cut struct {
+	start, end, segment int
+	tos                 uint8
+}
 
 // maxGrowth bounds the doubling of a parcel. Append's smaller steps would leave five times its size as garbage.
 const maxGrowth = 64 << 10
@@ -37,10 +41,10 @@ func (c *parcel) extend(n int) []byte {
 		c.data = slices.Grow(c.data, n+min(start, maxGrowth))
 	}
 	c.data = c.data[:start+n]
-	if last := len(c.cuts) - 1; last >= 0 && c.cuts[last].takes(n) {
+	if last := len(c.cuts) - 1; last >= 0 && c.cuts[last].tos == c.tos && c.cuts[last].takes(n) {
 		c.cuts[last].end += n
 	} else {
-		c.cuts = append(c.cuts, cut{start, start + n, n})
+		c.cuts = append(c.cuts, cut{start, start + n, n, c.tos})
 	}
 	return c.data[start : start : start+n]
 }
@@ -53,7 +57,7 @@ func (t *cut) takes(n int) bool {
 func (c *parcel) finish() []Train {
 	c.trains = c.trains[:0]
 	for _, t := range c.cuts {
-		c.trains = append(c.trains, Train{c.data[t.start:t.end], t.segment})
+		c.trains = append(c.trains, Train{c.data[t.start:t.end], t.segment, t.tos})
 	}
 	return c.trains
 }
@@ -70,5 +74,5 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 func (c *parcel) reset() {
 	clear(c.trains) // or they would keep an array that data has outgrown
 	c.data, c.cuts, c.tails, c.trains = c.data[:0], c.cuts[:0], c.tails[:0], c.trains[:0]
-	c.path, c.pacer, c.leg = Path{}, nil, nil
+	c.path, c.pacer, c.leg, c.tos = Path{}, nil, nil, 0
 }

@@ -40,6 +40,8 @@ type Path struct {
 type Train struct {
 	Data    []byte
 	Segment int
+	// TOS is the outer IP header's byte of DSCP and ECN.
+	TOS uint8
 }
 
 // IO is one thread's way out. It is never used by two threads at once.
@@ -65,6 +67,11 @@ type Config struct {
 	Device bool
 	// USO says that the device takes joined UDP datagrams.
 	USO bool
+	// NoECN neither sets nor reads the outer ECN field.
+	NoECN bool
+	// DSCP is that of every datagram. With InheritDSCP it must be 0, and a Laneway peer's data has its flow's.
+	DSCP        uint8
+	InheritDSCP bool
 	// Epoch is random, and tells this run of the daemon from the last.
 	Epoch uint64
 	NewIO func() IO
@@ -84,6 +91,7 @@ type Plane struct {
 	routes atomic.Pointer[route.Table]
 	guard  *order.Guard
 	watch  atomic.Pointer[watch]
+	caps   atomic.Pointer[caps]
 
 	newClerk func() Clerk // nil but on a lighthouse
 
@@ -117,6 +125,7 @@ func New(cfg Config) *Plane {
 	p.strays = make([]instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
+	p.timers.out = p.NewOutbound(p.timers.in.io)
 	p.early.in = p.NewInbound(cfg.NewIO())
 	return p
 }

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"laneway/internal/mono"
@@ -18,6 +19,9 @@ type Relay struct {
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
 	used     instant
+
+	capping sync.Mutex // guards backlog
+	backlog *backlog
 }
 
 // AddRelay makes an entry for frames that arrive on hop under the local index.

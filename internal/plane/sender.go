@@ -20,6 +20,9 @@ type sender struct {
 	// leg and path are a leg's. Other senders are given a path with each parcel.
 	leg  uint16
 	path Path
+	// class is the leg's DSCP, placed as in the TOS byte. Only a leg of class 0 has classes.
+	class   uint8
+	classes classes
 
 	retired atomic.Bool
 	drain   atomic.Uint32 // the wire.Wait of flows that leave
@@ -47,6 +50,9 @@ func (s *sender) retire(drain time.Duration) {
 	}
 	s.drain.Store(uint32(wait))
 	s.retired.Store(true)
+	for _, leg := range s.others() {
+		leg.retire(drain)
+	}
 }
 
 // dataPath returns where inner packets sealed with s go.
@@ -131,11 +137,17 @@ func (w *writer) emit(c *parcel, now mono.Time) {
 		clear(inner)
 		return
 	}
-	w.transmit(c)
+	w.transmit(&c.path, c.finish(), now)
 }
 
-func (w *writer) transmit(c *parcel) {
-	if dropped := w.io.Send(c.path, c.finish()); dropped > 0 {
+func (w *writer) transmit(path *Path, trains []Train, now mono.Time) {
+	for i := range trains {
+		trains[i].TOS |= w.plane.cfg.DSCP << 2
+	}
+	if caps := w.plane.caps.Load(); caps != nil {
+		caps.charge(path, trains, now)
+	}
+	if dropped := w.io.Send(*path, trains); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)
 	}
 }

@@ -18,6 +18,7 @@ const (
 	DropOutRemoteAddr
 	DropOutNoRule
 	DropKeyExhausted
+	DropRateCap
 	DropPacing
 	DropGaveWay
 	DropSendFailed
@@ -35,6 +36,7 @@ const (
 	DropInRemoteAddr
 	DropInNoRule
 	DropLostHead
+	DropCongestionMark
 	DropLate
 	DropDevice
 	DropControlBusy
@@ -51,6 +53,7 @@ var dropNames = [NumDrops]string{
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
+	DropRateCap: "rate_cap", DropCongestionMark: "congestion_mark",
 }
 
 // String returns the reason's name in status and metrics.

@@ -130,19 +130,20 @@ func (ts *tails) sweep(now mono.Time) {
 }
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
+// With classes, one number cannot tell, so it sends them all.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
 	own, ts, leg := &l.tunnel.plane.own, &l.tunnel.peer.tails, l.tx.Load()
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	own.out.repeat(leg, path, ts.of(leg, now, func(k *tail) bool { return k.seq >= from }), now)
+	own.out.repeat(leg, path, ts.of(leg, now, func(k *tail) bool { return k.seq >= from || len(leg.others()) > 0 }), now)
 }
 
 // of returns those of a leg's tails that are doubted, in sequence. The caller holds the lock.
 func (ts *tails) of(leg *sender, now mono.Time, doubted func(*tail) bool) (due []*tail) {
 	for i := range ts.kept {
-		if k := &ts.kept[i]; k.leg == leg && now.Sub(k.sent) <= tailLife && doubted(k) {
+		if k := &ts.kept[i]; (k.leg == leg || slices.Contains(leg.others(), k.leg)) && now.Sub(k.sent) <= tailLife && doubted(k) {
 			due = append(due, k)
 		}
 	}

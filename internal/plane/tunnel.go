@@ -65,6 +65,7 @@ type Tunnel struct {
 	epoch     *epoch
 	lanes     [1 + wire.MaxLanes]atomic.Pointer[Lane]
 	placer    place.Placer
+	class     mainClass
 	mtu       atomic.Int32 // the longest body that the paths carry, or 0 for any
 
 	confirming                  sync.Mutex

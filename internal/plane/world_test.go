@@ -46,6 +46,7 @@ type datagram struct {
 	from, to *host
 	port     int // the sender's slot, which stands for the path
 	data     []byte
+	tos      uint8
 }
 
 type host struct {
@@ -122,7 +123,7 @@ func (h *host) Send(path plane.Path, trains []plane.Train) int {
 				h.w.Errorf("nonce used twice: %+v", nonce)
 			}
 			h.w.nonces[nonce] = tag
-			h.w.wire = append(h.w.wire, datagram{h, h.w.hosts[to], port, slices.Clone(b)})
+			h.w.wire = append(h.w.wire, datagram{h, h.w.hosts[to], port, slices.Clone(b), train.TOS})
 		}
 	}
 	return 0
@@ -197,7 +198,7 @@ func (w *world) take(ports ...int) (taken []datagram) {
 // arrive gives datagrams to their hosts, in as few batches as it can.
 func (w *world) arrive(all ...datagram) {
 	for i, d := range all {
-		d.to.in.Open(plane.Train{Data: slices.Clone(d.data)}, d.from.via(0), w.now, w.now)
+		d.to.in.Open(plane.Train{Data: slices.Clone(d.data), TOS: d.tos}, d.from.via(0), w.now, w.now)
 		if i+1 == len(all) || all[i+1].to != d.to {
 			d.to.in.Commit(w.now)
 		}

@@ -54,21 +54,25 @@ type kernelIO struct {
 }
 
 // Send lets only Nebula's datagrams be fragmented. Lanes fit theirs to the path.
-func (io *kernelIO) Send(path plane.Path, trains []plane.Train) int {
+func (io *kernelIO) Send(path plane.Path, trains []plane.Train) (dropped int) {
 	if len(trains) == 0 {
 		return 0
 	}
-	io.trains = io.trains[:0]
-	for _, t := range trains {
-		io.trains = append(io.trains, udp.Train(t))
-	}
-	defer clear(io.trains)
 	route := udp.Route{Slot: path.Port, Local: path.Local, Link: path.Link, To: path.Addr}
 	if first := trains[0].Data; len(first) >= wire.HeaderLen {
 		h, _ := wire.ParseHeader(first) // we made it
 		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
 	}
-	return io.writer.Write(route, io.trains)
+	for i, t := range trains {
+		io.trains = append(io.trains, udp.Train{Data: t.Data, Segment: t.Segment})
+		if i+1 == len(trains) || trains[i+1].TOS != t.TOS {
+			route.TOS = t.TOS
+			dropped += io.writer.Write(route, io.trains)
+			clear(io.trains)
+			io.trains = io.trains[:0]
+		}
+	}
+	return dropped
 }
 
 // Deliver does the work of any offload that is switched off, or that the kernel refuses.

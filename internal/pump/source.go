@@ -89,7 +89,7 @@ func (w *worker) receive(s *source) bool {
 	now := mono.Now()
 	for i := range messages {
 		m := &messages[i]
-		b.in.Open(plane.Train{Data: m.Data, Segment: m.Segment}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
+		b.in.Open(plane.Train{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
 	}
 	w.note(len(messages), b.in.OnlyTransfers())
 	w.batch = nil

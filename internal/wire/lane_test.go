@@ -19,8 +19,8 @@ var laneMessages = map[string]LaneMessage{
 	},
 	"020000000751":                     &Probe{ID: 7, Urgent: true, Cost: 20},
 	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
-	"0300000000000007d001020003000000640000006305a0010000000700000000000003e8": &Report{
-		Sent: 2000, Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99, Longest: 1440}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
+	"0300000000000007d001020003000000640000006305a00005010000000700000000000003e8": &Report{
+		Sent: 2000, Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99, Longest: 1440, Marked: 5}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
 	},
 	"06000000010200000000000000670183006400000067": &Summary{
 		Condition: 1, Bottlenecks: 2, Lost: 103, Lanes: []LaneSummary{{Full: true, Flows: 3, Loss: 100, Lost: 103}},

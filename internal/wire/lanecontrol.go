@@ -67,11 +67,13 @@ type Probe struct {
 type Progress struct {
 	Lane uint8
 	Leg  uint16
-	// Reached is one more than the highest sequence number received on Leg. Count is how many
+	// Reached is one more than the highest sequence number received on Leg, summed over its classes. Count is how many
 	// datagrams the lane has received on all its legs, modulo 2^32.
 	Reached, Count uint32
 	// Longest is the longest body received since the last Report.
 	Longest uint16
+	// Marked counts the lane's datagrams that a router has marked with CE, modulo 2^16.
+	Marked uint16
 }
 
 // Echo says that a Probe arrived, and when: in nanoseconds, on any one clock.
@@ -174,7 +176,7 @@ func (m *Report) appendFields(b []byte) []byte {
 	for _, p := range m.Progress {
 		b = binary.BigEndian.AppendUint16(append(b, p.Lane), p.Leg)
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, p.Reached), p.Count)
-		b = binary.BigEndian.AppendUint16(b, p.Longest)
+		b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, p.Longest), p.Marked)
 	}
 	b = append(b, uint8(len(m.Echoes)))
 	for _, e := range m.Echoes {
@@ -242,7 +244,7 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 func (c *cursor) report() *Report {
 	return &Report{
 		Sent:     int64(c.u64()),
-		Progress: list(c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32(), c.u16()} }),
+		Progress: list(c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32(), c.u16(), c.u16()} }),
 		Echoes:   list(c, func() Echo { return Echo{c.u32(), int64(c.u64())} }),
 	}
 }

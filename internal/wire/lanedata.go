@@ -18,6 +18,13 @@ const (
 	MaxGeneration = 1<<(64-SequenceBits) - 1
 )
 
+// LegClasses is how far apart the numbers of a lane's successive legs are. Those between are for legs
+// that run beside one, on its path, with other DSCPs.
+const LegClasses = 8
+
+// MainLeg returns the leg that another runs beside, or itself.
+func MainLeg(leg uint16) uint16 { return leg &^ (LegClasses - 1) }
+
 // Cargo is what a TypeLaneData datagram carries: the low half of its subtype.
 type Cargo uint8
 

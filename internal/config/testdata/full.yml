@@ -40,6 +40,9 @@ listen:
   send_recv_error: private
   accept_recv_error: never
   so_mark: 0x10
+  ecn: false
+  dscp: af41
+  rate_caps: [{range: 198.51.100.0/24, rate: 200 Mbit/s}]
   gso: false
   gro: false
 routines: 4
