@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -42,11 +43,19 @@ type linked struct {
 	ipv6                 bool
 	settingsA, settingsB lab.Settings
 	stock                bool
+	// narrow names a link of a that has too small an MTU for the tunnel's packets.
+	narrow string
 }
 
 func (c linked) start(t *testing.T) (a, b node) {
 	l := lab.ForTest(t, lab.Options{IPv6: c.ipv6})
 	hostA, hostB := addHost(t, l, c.a), addHost(t, l, c.b)
+	for _, k := range hostA.Links {
+		if k.Name == c.narrow {
+			_, err := hostA.Run(t.Context(), "ip", "link", "set", k.Name, "mtu", "1400")
+			check(t, cmp.Or(err, k.SetRouterMTU(1400)))
+		}
+	}
 	optionsA, optionsB := software(t, ours), software(t, ours)
 	if c.stock {
 		optionsB = roomyIfStock(t, stock.Latest)
@@ -170,6 +179,23 @@ func TestLinksThatAreLeftOut(t *testing.T) {
 	}
 }
 
+func TestReloadTakesALinkOutOfUseAndBack(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: twoLinks, b: oneLink}.start(t)
+	running := bothWays(a, b, fullTCP)
+	for _, step := range []struct {
+		never       []string
+		least, most float64
+	}{{[]string{}, 0.3, 0.7}, {[]string{"eth0"}, 0.999, 1}, {[]string{}, 0.3, 0.7}} {
+		check(t, a.Configure(lab.Settings{"lanes.links.never": step.never}))
+		check(t, a.Reload())
+		a.awaitShare(step.least, step.most)
+	}
+	for _, load := range running.finish() {
+		load.onceInOrder().stallsAtMost(failoverLimit)
+	}
+}
+
 // A gateway offers its address in the network behind it, which the peer reaches only through the overlay.
 func TestLanesStayOutOfTheOverlay(t *testing.T) {
 	t.Parallel()
@@ -197,7 +223,8 @@ func TestALinkComesAndGoes(t *testing.T) {
 		{"one of two", lab.Silent, linked{b: twoLinks}},
 		{"one of two", lab.NoCarrier, linked{b: oneLink, ipv6: true}},
 		{"one of two", lab.NoAddress, linked{b: twoLinks}},
-		{"with a backup", lab.Silent, linked{b: oneLink, settingsA: backup}},
+		{"with a narrow backup", lab.Silent, linked{b: oneLink, settingsA: backup, narrow: "eth1"}},
+		{"with a wider backup", lab.NoCarrier, linked{b: oneLink, settingsA: backup, narrow: "eth0"}},
 		{"with a backup and a NAT", lab.NoAddress, linked{b: lab.HostOptions{NAT: lab.PortPreserving}, settingsA: backup}},
 		{"to Nebula", lab.Silent, linked{b: oneLink, settingsA: backup, stock: true}},
 		{"to Nebula", lab.NoAddress, linked{b: oneLink, settingsA: backup, stock: true}},
@@ -272,6 +299,6 @@ func TestStatusAndDoctorShowLinks(t *testing.T) {
 		`eth2 .* backup +0 +it is in lanes.links.backup`, `eth3 .* down +0 +it is down, or has no carrier`)
 	wantOutput(t, a.command(0, "status", b.Host.Name), `10\.0\.0\.1 +10\.0\.0\.2 +in use`, `10\.0\.64\.1 +10\.0\.0\.2 +no answer`, `10\.0\.128\.1 +10\.0\.0\.2 +backup`)
 	wantOutput(t, a.command(0, "doctor"), `eth0 is in use for 1 peer`, `Nothing sent from eth1 is answered`, `eth2 has the role "backup"`,
-		`eth3 is not in use`, `conf/eth1/rp_filter=2`, `arp_ignore=1`)
+		`eth3\s+is\s+not\s+in\s+use`, `conf/eth1/rp_filter=2`, `arp_ignore=1`)
 	running.finish()
 }

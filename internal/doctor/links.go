@@ -15,23 +15,26 @@ import (
 	"laneway/internal/units"
 )
 
-// links has a finding for each link, if there is more than one.
+// links has a finding for each link, if there is more than one. Those in trouble share one, as a problem's name is its key.
 func links(h api.Host) (found []api.Finding) {
 	const c check = "link"
+	var faults []string
 	for _, l := range h.Links {
-		never := fmt.Sprintf("if it is not meant for tunnels, add %s to lanes.links.never", l.Name)
 		switch {
 		case len(h.Links) == 1:
 		case l.Role == api.LinkDown && len(l.Addrs) > 0:
-			found = append(found, c.is(api.Warning, "check its cable and port; "+never, "%s is not in use: %s.", l.Name, l.Why))
+			faults = append(faults, fmt.Sprintf("%s is not in use: %s.", l.Name, l.Why))
 		case l.SilentPeers > 0 && l.Peers == 0:
-			found = append(found, c.is(api.Warning, "check its gateway, and the firewalls on its way; "+never,
-				"Nothing sent from %s is answered, though other links reach the same %s.", l.Name, units.Count(l.SilentPeers, "peer")))
+			faults = append(faults, fmt.Sprintf("Nothing sent from %s is answered, though other links reach the same %s.", l.Name, units.Count(l.SilentPeers, "peer")))
 		case l.Role == api.LinkUsed:
 			found = append(found, c.ok("%s is in use for %s.", l.Name, units.Count(l.Peers, "peer")))
 		default:
 			found = append(found, c.ok("%s has the role %q: %s.", l.Name, l.Role, l.Why))
 		}
+	}
+	if faults != nil {
+		const fix = "check its cable, its gateway and the firewalls on its way, or add it to lanes.links.never"
+		found = append(found, c.is(api.Warning, fix, "%s", strings.Join(faults, " ")))
 	}
 	return found
 }

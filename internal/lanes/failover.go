@@ -291,6 +291,11 @@ func (k *link) replaceFailed(now mono.Time) {
 	if len(failed) == 0 {
 		return
 	}
+	// The only link that still answers may be a narrow one.
+	narrow := func(p *path.Path) bool { return min(p.Answered, p.LongSent) >= f.repair.Began && !p.Validating(now) }
+	if i := slices.IndexFunc(f.tried, narrow); i >= 0 && k.mtu.passed < f.repair.Began {
+		k.searchMTU(f.tried[i], now)
+	}
 	k.prospect(len(failed), &f.repair, now)
 	for _, l := range failed {
 		spares := slices.DeleteFunc(k.spares(f.repair.Began, now), func(p *path.Path) bool { return p.Route == k.paths.home && l.number != 0 })

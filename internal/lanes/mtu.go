@@ -52,12 +52,12 @@ func (m *pathMTU) answered(probe *path.Probe) {
 }
 
 // next ends a round. It returns the sizes of another, or else ends the search and sets the limit.
-// That is not lowered while some other path still carries the present size.
-func (m *pathMTU) next() []int {
+// That is not lowered while some other path still carries the present size, unless this one is cheaper.
+func (m *pathMTU) next(cheaper bool) []int {
 	switch {
 	case m.widest >= m.full:
 		m.limit = 0
-	case m.widest == 0 || m.widest <= m.size() && m.passed >= m.searched:
+	case m.widest == 0 || m.widest <= m.size() && m.passed >= m.searched && !cheaper:
 	case m.widest >= m.high: // the last round's probe of that size was lost by chance
 		return m.round(m.widest, m.full)
 	case m.step > 1:
@@ -83,11 +83,11 @@ func (k *link) sizeMTU(now mono.Time) mono.Time {
 		k.searchMTU(k.base(), now)
 	}
 	if before := m.limit; m.on != nil && now >= m.due {
-		if k.probeSizes(m.next(), now); m.limit != before {
+		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route)), now); m.limit != before {
 			k.tunnel.SetMTU(m.limit)
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
-				if l.path != nil {
+				if l.path != nil && l.path.Answered >= l.probed { // a silent path is no better for shorter packets
 					l.path.Reset()
 				}
 			}

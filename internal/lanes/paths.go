@@ -12,6 +12,9 @@ import (
 	"laneway/internal/wire"
 )
 
+// freeRefreshes of the pairs may come one after another with no wait.
+const freeRefreshes = 4
+
 // pathSet is the paths to one peer, and the source of new ones. It draws them from each pair of addresses in turn.
 type pathSet struct {
 	host *host
@@ -25,7 +28,9 @@ type pathSet struct {
 	// pairs begins with the home's. The rest follow from the offer and from links, which is nil if they are out of date.
 	pairs []*pair
 	links *uplink.Set
-	turn  int
+	// refreshes spaces out the work that a peer can cause by changing its offer.
+	refreshes path.Backoff
+	turn      int
 
 	known map[plane.Path]*path.Path
 }
@@ -49,7 +54,7 @@ func (ps *pathSet) prune() { ps.forget(func(*path.Path) bool { return true }) }
 // forget is prune for the paths that useless picks.
 func (ps *pathSet) forget(useless func(*path.Path) bool) {
 	maps.DeleteFunc(ps.known, func(_ plane.Path, p *path.Path) bool { return !p.InUse && useless(p) })
-	ps.known = maps.Clone(ps.known) // which gives back the room
+	ps.known = maps.Collect(maps.All(ps.known)) // which gives back the room
 }
 
 // pairOf returns nil for a route whose addresses are no longer a pair.
@@ -65,7 +70,8 @@ func (ps *pathSet) add(route plane.Path) *pair {
 	pr := ps.pairOf(route)
 	if pr == nil && len(ps.pairs) < maxPairs {
 		route.Port = 0
-		pr = &pair{route: route, poolCursor: ps.host.Rand.IntN(len(ps.host.Ports))}
+		// It is taken to be behind a NAT until our pool is answered, as a failover has no time to find that out.
+		pr = &pair{route: route, poolCursor: ps.host.Rand.IntN(len(ps.host.Ports)), poolLost: batchLanes + 1}
 		ps.pairs = append(ps.pairs, pr)
 	}
 	return pr
@@ -90,11 +96,13 @@ func (ps *pathSet) declare(listenPort uint16, offer []wire.Address) {
 }
 
 // refresh brings the pairs up to date. It may ask the kernel for routes, so it waits until they are needed.
-func (ps *pathSet) refresh() {
+func (ps *pathSet) refresh(now mono.Time) {
 	links, home := ps.host.Links, ps.home.Addr.Addr()
-	if ps.links == links || ps.home.Relay != nil {
+	if ps.links == links || ps.home.Relay != nil || now < ps.refreshes.At && ps.refreshes.Tries > freeRefreshes {
 		return
 	}
+	ps.refreshes.Forgive(slowInterval, now)
+	ps.refreshes.Fail(nil, path.Granularity, slowInterval/4, now)
 	ps.links = links
 	for _, pr := range ps.pairs {
 		i := slices.IndexFunc(ps.offer, func(a wire.Address) bool { return a.Addr == pr.route.Addr.Addr() })
@@ -125,7 +133,7 @@ func (ps *pathSet) refresh() {
 		others = ps.offer
 	}
 	for _, a := range others {
-		if a.Addr == home || !ps.allow(a.Addr) {
+		if a.Addr == home || !a.Addr.IsGlobalUnicast() || !ps.allow(a.Addr) {
 			continue
 		}
 		for _, route := range links.Routes(netip.AddrPortFrom(a.Addr, ps.listenPort)) {
@@ -146,11 +154,17 @@ func (ps *pathSet) cost(pr *pair) int {
 func (ps *pathSet) costOf(route plane.Path) int { return ps.cost(ps.pairOf(route)) }
 
 // learn notes the path that an authentic probe came on, and reports whether it is new and of use.
-func (ps *pathSet) learn(from plane.Path, theirCost int) bool {
-	pr := ps.pairOf(from)
+func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 	if from.Relay != nil {
 		return false
-	} else if pr == nil && ps.host.Links.Cost(from.Local) != uplink.Gone && ps.allow(from.Addr.Addr()) {
+	}
+	pr := ps.pairOf(from)
+	if pr == nil { // a NAT may have taken back the addresses that earlier probes came from
+		ps.pairs = slices.DeleteFunc(ps.pairs, func(old *pair) bool {
+			return old != ps.pairs[0] && len(old.learnt) > 0 && !old.offered && old.silent(now.Add(-idleClose))
+		})
+	}
+	if pr == nil && len(ps.pairs) < maxPairs && ps.host.Links.Cost(from.Local) != uplink.Gone && ps.allow(from.Addr.Addr()) {
 		listening := from
 		listening.Addr = netip.AddrPortFrom(from.Addr.Addr(), ps.listenPort)
 		pr = ps.add(listening)

@@ -11,9 +11,9 @@ import (
 )
 
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
-// that has not mended the base in one round may take any.
+// that has not mended the base within a timeout may take any.
 func (k *link) costLimit(now mono.Time) int {
-	if k.failover.repair.Rounds > 1 && k.base().Unsure(now) {
+	if base := k.lanes[0]; base.probed != 0 && base.unsure(now) && now.Sub(base.probed) >= k.patience() {
 		return math.MaxInt
 	}
 	return k.paths.costOf(k.base().Route)
@@ -25,7 +25,7 @@ func (k *link) affordable(p *path.Path, now mono.Time) bool {
 
 // openPairs returns the pairs of addresses that new paths are drawn from.
 func (k *link) openPairs(now mono.Time) []*pair {
-	k.paths.refresh()
+	k.paths.refresh(now)
 	return k.paths.open(k.costLimit(now), now)
 }
 
@@ -34,7 +34,7 @@ func (k *link) openPairs(now mono.Time) []*pair {
 func (k *link) reviewPairs(now mono.Time) {
 	ps, moving := &k.paths, k.nextTick != mono.Never
 	if moving {
-		ps.refresh()
+		ps.refresh(now)
 	}
 	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().Unsure(now) || !k.tunnel.Primary() {
 		return
@@ -73,7 +73,10 @@ func (k *link) retryPairs(now mono.Time) {
 			continue
 		}
 		if i := slices.IndexFunc(pr.trials, func(p *path.Path) bool { return p.Sound(now) && !p.InUse }); i >= 0 && gain > 0 {
-			if p := pr.trials[i]; p.Validated < pr.tried {
+			if p := pr.trials[i]; p.LosingLong() {
+				k.searchMTU(p, now)
+				pr.trials = nil
+			} else if p.Validated < pr.tried {
 				k.validate(p, path.Handshake, now)
 			} else {
 				k.steer(base, p, reasonCheaper, base.drain(), now)

@@ -35,6 +35,8 @@ func linkCases() []Case {
 		linkCase("nics-both", "the same, between two such hosts", two, two, eight),
 		linkCase("nics-unequal", "nics-both, with links of 400 and 40 Mbit/s; the faster alone is 91% of capacity", nics(nicRate, nicRate/10), nics(nicRate, nicRate/10), eight),
 		linkCase("nics-slow-first", "nics-unequal, with the slower link first", nics(nicRate/10, nicRate), nics(nicRate/10, nicRate), eight),
+		linkCase("nics-few", "nics-both, with 2 transfers", two, two, bulk(2)),
+		linkCase("nics-lone", "nics-slow-first, with 1 transfer", nics(nicRate/10, nicRate), nics(nicRate/10, nicRate), bulk(1)),
 		linkCase("nic-one", "nics-both, with one link each", nics(nicRate), nics(nicRate), eight),
 		linkCase("nic-silent", "longest stall in nics-both when the sender's first link fails silently", two, two, stall(firstLink(lab.Silent))),
 		linkCase("nic-carrier", "the same when it loses its carrier", two, two, stall(firstLink(lab.NoCarrier))),
