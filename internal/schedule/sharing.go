@@ -19,6 +19,8 @@ type candidate struct {
 	// capacity is the goodput that lanes got from it when it was last seen full, in bit/s.
 	capacity float64
 	measured mono.Time
+	// burst says that it has been sent one.
+	burst bool
 }
 
 // shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
@@ -99,7 +101,7 @@ func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
 	if !s.filled {
 		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*cost))
 	}
-	if now < s.NextTrain() || float64(sent-s.sentAtTrain) < spacing {
+	if now < s.NextTrain() || s.bursts.left > 0 && s.bursts.length > 0 || float64(sent-s.sentAtTrain) < spacing {
 		return false
 	}
 	s.trained, s.sentAtTrain = now, sent
@@ -140,6 +142,7 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 	if c == nil {
 		return
 	}
+	s.bursts.arrived(c, probe.Sent)
 	i := slices.IndexFunc(s.trains, func(t train) bool { return t.sent == probe.Sent })
 	if i < 0 {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
@@ -181,7 +184,7 @@ func compare(a, b arrival, spread time.Duration) int8 {
 	case gap > b.left.Sub(a.left)+spread+path.Resolution: // a burst of data may have come between them
 	case min(a.queued, b.queued) > clearQueue*(max(gap, 0)+path.Resolution):
 		return 2
-	case a.marked && b.marked:
+	case a.marked && b.marked || a.scores[b.slot] >= sharedScore-1: // or a receiver's noise would wear down what a queue once showed
 		return 1
 	}
 	return 0
