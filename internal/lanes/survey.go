@@ -28,8 +28,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 	if !k.demand.heavy && !rushed || !k.tunnel.Primary() {
 		return mono.Never
 	}
-	fresh := k.scheduler == nil
-	if fresh {
+	if k.scheduler == nil {
 		k.scheduler = schedule.New(k.base().RTT.Min, k.tunnel.Activity().TxBytes, now)
 	}
 	s, lanes, numbers := k.scheduler, k.scheduled(now), k.numbers()
@@ -46,22 +45,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		k.giveWay(now)
 	}
 	sent := k.tunnel.Activity().TxBytes
-	if fresh {
-		s.Explore(flows)
-	}
-	if fresh {
-		k.train(flows, now)
-		s.Wait(now)
-	} else if now >= s.NextBurst() {
-		if on, n := s.Burst(flows, now); n > 0 && k.host.Budget.Spend(path.Optimise, n, k.mtu.size(), now) {
-			for range n - 1 {
-				k.send(on.Route, &wire.Probe{Cost: uint8(k.host.Links.Cost(on.Route.Local))}, k.mtu.size(), now)
-			}
-			k.probe(on, wire.Probe{}, k.mtu.size(), now)
-			k.host.stats.ProbeBytes += uint64((n - 1) * (k.mtu.size() + path.ProbeOverhead))
-			k.train(flows, now)
-		}
-	} else if s.TrainDue(sent, flows, now) {
+	if s.TrainDue(sent, flows, now) {
 		k.train(flows, now)
 	}
 	next := s.NextTrain()
@@ -72,7 +56,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 			next = now.Add(path.Granularity / 2)
 		}
 	}
-	k.survey.sent, next = sent, min(next, s.NextBurst())
+	k.survey.sent = sent
 	if k.survey.news {
 		next = min(next, k.survey.planned.Add(path.Granularity))
 	}

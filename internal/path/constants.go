@@ -53,7 +53,7 @@ const (
 	ProbeOverhead = 110
 	// maxProbeCost spares jumbo probes, as hosts and routers are loaded more by datagrams than by their bytes.
 	maxProbeCost = 1500
-	budgetDepth  = 1200 << 10
+	budgetDepth  = 416 << 10
 	// Each priority leaves a reserve for those above it.
 	handshakeReserve = 64 << 10
 	optimiseReserve  = 160 << 10

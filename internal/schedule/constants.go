@@ -17,17 +17,6 @@ const (
 	maxTrains = 32
 )
 
-// Bursts that make a queue on purpose.
-const (
-	// They are sent where the round trip is longRTT or more, burstsPerFlow at most.
-	longRTT       = 10 * time.Millisecond
-	burstsPerFlow = 2
-	// The first has firstBurst datagrams. The others have enough for a queue of burstQueue, which outlasts a train, up to maxBurst.
-	firstBurst = 10
-	burstQueue = 2 * time.Millisecond
-	maxBurst   = 40
-)
-
 // The evidence that two paths share a queue.
 const (
 	// Being delayed together scores 1, or 2 in a queue clearQueue times as long as the gap. Being overtaken scores less.

@@ -64,7 +64,6 @@ type Scheduler struct {
 	candidates []*candidate
 	byPath     map[*path.Path]*candidate
 	trains     []train
-	bursts     bursts
 	order      []*path.Path // of the last train, if the next is to reverse it
 	// rtt and fastest are the rtt and prior of the last model.
 	rtt     time.Duration

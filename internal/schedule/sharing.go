@@ -19,8 +19,6 @@ type candidate struct {
 	// capacity is the goodput that lanes got from it when it was last seen full, in bit/s.
 	capacity float64
 	measured mono.Time
-	// burst says that it has been sent one.
-	burst bool
 }
 
 // shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
@@ -101,7 +99,7 @@ func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
 	if !s.filled {
 		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*cost))
 	}
-	if now < s.NextTrain() || s.bursts.left > 0 && s.bursts.length > 0 || float64(sent-s.sentAtTrain) < spacing {
+	if now < s.NextTrain() || float64(sent-s.sentAtTrain) < spacing {
 		return false
 	}
 	s.trained, s.sentAtTrain = now, sent
@@ -142,7 +140,6 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 	if c == nil {
 		return
 	}
-	s.bursts.arrived(c, probe.Sent)
 	i := slices.IndexFunc(s.trains, func(t train) bool { return t.sent == probe.Sent })
 	if i < 0 {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
