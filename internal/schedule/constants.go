@@ -19,7 +19,8 @@ const (
 
 // The evidence that two paths share a queue.
 const (
-	// Being delayed together scores 1, or 2 in a queue clearQueue times as long as the gap. Being overtaken scores less.
+	// Being delayed together scores 1, or 2 in a queue clearQueue times as long as the gap, unless they were apart.
+	// Being overtaken scores less.
 	overtakenScore = -4
 	clearQueue     = 6
 	// sharedScore is certainty. Scores stay within minScore and maxScore, so that a change of route soon shows.

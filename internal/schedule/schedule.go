@@ -68,13 +68,15 @@ type Scheduler struct {
 	// rtt and fastest are the rtt and prior of the last model.
 	rtt     time.Duration
 	fastest float64
+	// deepest is the longest queue that a lane was in.
+	deepest time.Duration
 
 	began, changed, trained         mono.Time
 	sent, sentAtChange, sentAtTrain uint64
 
 	// moved and baseMoved are the times up to which moves have been paid for.
 	moved, baseMoved mono.Time
-	// filled says that every spare candidate shares a lane's queue, so that trains need only watch for a change of route.
+	// filled says that every candidate shares a lane's queue, so that trains need only watch for a change of route.
 	filled bool
 	// grewAt is the total goodput when lanes were last added.
 	grewAt float64
@@ -102,7 +104,9 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 		s.Add(l.Path)
 	}
 	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, nearest: math.MaxInt64, calmest: math.MaxInt64, rtt: path.MaxQueue, now: now}
+	s.deepest = 0
 	for _, l := range lanes {
+		s.deepest = max(s.deepest, s.byPath[l.Path].queue())
 		m.on, m.prior = append(m.on, s.byPath[l.Path]), max(m.prior, l.Goodput)
 		s.charge(m, l, 1)
 	}
@@ -202,7 +206,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	}
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
-	s.filled = len(spare) > 0 && !slices.ContainsFunc(spare, m.free)
+	s.filled = loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Delay.Known && m.free(c) })
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && c.Validated > stale {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)

@@ -128,10 +128,10 @@ func (s *Scheduler) Eager(now mono.Time) bool {
 	return !s.filled && now.Sub(s.changed) < settleRTTs*s.rtt
 }
 
-// NextTrain returns the earliest time for another train.
+// NextTrain returns the earliest time for another train. One that meets the same packets in a queue as the last tells nothing new.
 func (s *Scheduler) NextTrain() mono.Time {
 	age := s.trained.Sub(s.changed) - settleRTTs*s.rtt
-	return s.trained.Add(min(max(age/4, path.Granularity), maxTrainGap))
+	return s.trained.Add(min(max(age/trainGrowth, s.deepest, path.Granularity), maxTrainGap))
 }
 
 // Arrived takes the time at which a probe reached the peer, on its clock. Probes of one train share Sent, and their IDs rise.
@@ -179,7 +179,7 @@ func compare(a, b arrival, spread time.Duration) int8 {
 	case gap < -path.Resolution:
 		return overtakenScore
 	case gap > b.left.Sub(a.left)+spread+path.Resolution: // a burst of data may have come between them
-	case min(a.queued, b.queued) > clearQueue*(max(gap, 0)+path.Resolution):
+	case a.scores[b.slot] >= 0 && min(a.queued, b.queued) > clearQueue*(max(gap, 0)+path.Resolution):
 		return 2
 	case a.marked && b.marked || a.scores[b.slot] >= sharedScore-1: // or a receiver's noise would wear down what a queue once showed
 		return 1
