@@ -255,27 +255,32 @@ func TestALinkComesAndGoes(t *testing.T) {
 	}
 }
 
-// With its first link dead, a host still reports to its lighthouse, asks it, and makes new tunnels.
-func TestNewTunnelsAfterALinkFails(t *testing.T) {
+// With its first link dead, a host still asks its lighthouse, and so makes new tunnels and reopens a NAT for an old one.
+func TestLighthouseAfterALinkFails(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{ours, stock.Latest} {
-		t.Run(version, func(t *testing.T) {
+	for _, c := range []struct {
+		version string
+		nat     lab.NAT
+	}{{ours, lab.NoNAT}, {stock.Latest, lab.NoNAT}, {stock.Latest, lab.PortPreserving}} {
+		t.Run(fmt.Sprintf("%s/nat=%v", c.version, c.nat != lab.NoNAT), func(t *testing.T) {
 			t.Parallel()
-			l := lab.ForTest(t, lab.Options{Hosts: 2})
+			l := lab.ForTest(t, lab.Options{Hosts: 1})
 			start := func(h *lab.Host, version string) node {
 				o := software(t, version)
-				o.Lighthouses = l.Hosts[:1]
+				o.Lighthouses, o.Settings = l.Hosts[:1], promptPunches
 				return startNode(t, h, o)
 			}
-			lighthouse, b, a := start(l.Hosts[0], version), start(l.Hosts[1], version), start(addHost(t, l, twoLinks), ours)
-			b.reach(lighthouse, patience)
-			eventually(t, patience, func() error {
-				if all := a.status().Host.Lighthouses; !all[0].Connected {
-					return fmt.Errorf("not connected: %v", all)
-				}
-				return nil
-			})
-			check(t, a.Host.Links[0].Fail(lab.Silent))
+			lighthouse := start(l.Hosts[0], c.version)
+			a, b := start(addHost(t, l, twoLinks), ours), start(addHost(t, l, lab.HostOptions{NAT: c.nat}), c.version)
+			a.reach(lighthouse, patience)
+			if b.reach(lighthouse, patience); c.nat != lab.NoNAT {
+				b.reach(a, patience)
+			}
+			used := a.Host.Links[0]
+			if other := a.Host.Links[1]; a.peer(b).Base.Local == other.Addr() {
+				used = other
+			}
+			check(t, used.Fail(lab.Silent))
 			t.Logf("reached in %v", a.reach(b, failoverLimit))
 		})
 	}

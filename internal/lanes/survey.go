@@ -47,6 +47,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 	sent := k.tunnel.Activity().TxBytes
 	if s.TrainDue(sent, flows, now) {
 		k.train(flows, now)
+		k.gaugePair(now)
 	}
 	next := s.NextTrain()
 	if next <= now { // it waits for data

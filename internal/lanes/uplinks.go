@@ -3,12 +3,17 @@ package lanes
 import (
 	"math"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/schedule"
 	"laneway/internal/wire"
 )
+
+// maxGaugeGap bounds the wait between bursts on one pair of addresses. They begin closer, as a busy host spoils some.
+const maxGaugeGap = 30 * time.Second
 
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
 // that has not mended the base within a timeout may take any.
@@ -96,6 +101,29 @@ func (k *link) retryPairs(now mono.Time) {
 				k.probe(p, wire.Probe{}, 0, now)
 			}
 		}
+	}
+}
+
+// gaugePair shows the scheduler how fast one pair of addresses is that has no transfer, while a transfer elsewhere is held back.
+func (k *link) gaugePair(now mono.Time) {
+	if len(k.drawn) < 2 || !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.load.Bulk > 0 && l.isFull(now) }) {
+		return
+	}
+	for _, pr := range k.drawn {
+		loaded := func(l *lane) bool { return l.load.Bulk > 0 && l.path != nil && samePair(l.path.Route, pr.route) }
+		if now < pr.gauge.At || slices.ContainsFunc(k.lanes, loaded) {
+			continue
+		}
+		for _, p := range k.paths.next([]*pair{pr}, 1, &k.base().RTT, func(p *path.Path) bool { return !p.Unsure(now) }) {
+			if k.host.Budget.Spend(path.Optimise, schedule.BurstLength, k.mtu.size(), now) {
+				k.scheduler.Add(p)
+				for range schedule.BurstLength {
+					k.probe(p, wire.Probe{}, k.mtu.size(), now)
+				}
+				pr.gauge.Fail(nil, slowInterval/2, maxGaugeGap, now)
+			}
+		}
+		return
 	}
 }
 

@@ -144,6 +144,7 @@ func (m *model) worth(c *candidate, flows, others float64) float64 {
 	if m.now.Sub(c.measured) < capacityMemory {
 		capacity = c.capacity
 	} else if c.Delay.Known {
+		capacity = max(capacity, c.burst.least(m.now))
 		// A queue that our own lanes do not explain is other hosts' flows.
 		queue := float64(c.queue() - m.calmest)
 		others += max(0, 1-on.flows) * queue / (queue + float64(m.rtt))

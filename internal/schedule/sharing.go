@@ -19,6 +19,7 @@ type candidate struct {
 	// capacity is the goodput that lanes got from it when it was last seen full, in bit/s.
 	capacity float64
 	measured mono.Time
+	burst    burst
 }
 
 // shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
@@ -140,6 +141,7 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 	if c == nil {
 		return
 	}
+	c.burst.add(probe, arrived)
 	i := slices.IndexFunc(s.trains, func(t train) bool { return t.sent == probe.Sent })
 	if i < 0 {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
