@@ -196,6 +196,7 @@ func TestARateCapHoldsThroughReloadUpgradeAndRestart(t *testing.T) {
 	if p := a.peer(b); p.TxLost != 0 || a.drops("rate_cap") == 0 {
 		t.Errorf("the cap dropped %d packets, and the paths are blamed for %d", a.drops("rate_cap"), p.TxLost)
 	}
+	a.awaitVerdict(b, "rate_cap", "^Sending .* cap of 20.0 Mbit/s")
 	a.upgrade()
 	holds("after an upgrade", wanRate)
 	check(t, a.Restart())

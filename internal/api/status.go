@@ -144,6 +144,7 @@ type Peer struct {
 	Traffic
 	RTTMillis   float64 `json:"rtt_ms"`             // 0 until measured
 	PathMTU     int     `json:"path_mtu,omitempty"` // only if narrower than the device's
+	FullCap     float64 `json:"full_cap,omitempty"` // bit/s of a rate cap that is holding up what we send
 	LanesWanted int     `json:"lanes_wanted"`       // the number that both hosts agree on, open or not
 	WhyNoLanes  string  `json:"why_no_lanes,omitempty"`
 	Base        Lane    `json:"base"`

@@ -132,6 +132,9 @@ func (d *direction) limits() []api.Finding {
 		full = 0
 	}
 	switch {
+	case d.outbound && d.peer.FullCap > 0:
+		say("rate_cap", api.Warning, "raise it in listen.rate_caps, then run: laneway reload", "the rate cap of %s on the peer's range is full.", units.Rate(d.peer.FullCap))
+		return found
 	case d.from.SendLinkFull:
 		say("host_link", api.Warning, upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
 		return found

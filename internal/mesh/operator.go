@@ -46,7 +46,7 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
 		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
 		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
-		Activity: t.Activity(), Moves: slices.Clone(t.course.moves),
+		Activity: t.Activity(), Moves: slices.Clone(t.course.moves), FullCap: t.FullCap(now),
 	}
 	if watch := t.watched.watch; watch != nil {
 		_, lost := t.Gaps()

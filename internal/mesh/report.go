@@ -25,6 +25,7 @@ type PeerStatus struct {
 	Laneway    bool
 	Lighthouse bool
 	Initiator  bool
+	FullCap    float64 // see plane.Tunnel.FullCap
 	// Confirmed is false until the peer's first sealed packet.
 	Confirmed               bool
 	Since                   mono.Time

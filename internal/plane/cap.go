@@ -72,6 +72,16 @@ func (p *Plane) SetCaps(wanted []config.RateCap) {
 	p.caps.Store(&next)
 }
 
+// FullCap returns the rate of the cap on t's path, in bits a second, if that is holding packets up. Otherwise it returns 0.
+func (t *Tunnel) FullCap(now mono.Time) float64 {
+	if all := t.plane.caps.Load(); all != nil {
+		if c := all.on(t.route()); c != nil && c.Full(now) {
+			return c.Rate
+		}
+	}
+	return 0
+}
+
 // on returns the cap with the narrowest range that holds a path's first hop, or nil.
 func (all caps) on(path *Path) (found *rateCap) {
 	if path.Relay != nil {

@@ -33,20 +33,24 @@ type Queue[B any] struct {
 
 	mu sync.Mutex
 	// free is when all that has been charged will have passed.
-	free        mono.Time
-	turns       turns[*peer[B]]
-	peers       map[netip.Addr]*peer[B] // that have sent since the queue was last empty
-	held, flows int
+	free mono.Time
+	// full is until when the queue counts as Full.
+	full  mono.Time
+	turns turns[*peer[B]]
+	peers map[netip.Addr]*peer[B] // that have sent since the queue was last empty
+	held  int
 }
 
 type peer[B any] struct {
 	turns turns[*Flow[B]]
+	held  int
 	ended int64
 }
 
 // Flow is batches that must stay in order. Its zero value is ready, for use with one Queue.
 type Flow[B any] struct {
 	batches []batch[B]
+	peer    *peer[B]
 	held    int
 	ended   int64
 	codel   codel
@@ -68,36 +72,41 @@ func New[B any](bits float64) *Queue[B] {
 func (q *Queue[B]) Quantum() int { return int(q.rate * quantum.Seconds()) }
 
 // Push adds a batch of size bytes for a peer, and returns when Pop is due. It returns
-// mono.Never, and keeps nothing, if the queue is full and f has its share of it.
+// mono.Never, and keeps nothing, if the queue is out of room and the peer and f have their shares of it.
 func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.Time) mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.held >= 2*q.room || q.held >= q.room && f.held*q.flows >= q.room {
+	if len(f.batches) == 0 {
+		if f.peer = q.peers[to]; f.peer == nil {
+			f.peer = new(peer[B])
+			q.peers[to] = f.peer
+		}
+	}
+	p, share := f.peer, q.room/max(1, len(q.turns.waiting))
+	if q.held >= 3*q.room || q.held >= q.room && p.held >= share && (f.held+size)*len(p.turns.waiting) >= share {
 		return mono.Never
 	}
 	if len(f.batches) == 0 {
-		p := q.peers[to]
-		if p == nil {
-			p = new(peer[B])
-			q.peers[to] = p
-		}
 		if len(p.turns.waiting) == 0 {
-			q.turns.add(p, p.ended)
+			q.turns.add(p, p.ended-advance)
 		}
 		// The flow's last turn may have been on another clock.
-		p.turns.add(f, min(f.ended, p.turns.clock+int64(size)))
-		q.flows++
+		p.turns.add(f, min(f.ended-advance, p.turns.clock+int64(size)))
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now})
-	f.held, q.held = f.held+size+batchOverhead, q.held+size+batchOverhead
+	q.hold(f, size+batchOverhead)
 	return max(q.free, now)
+}
+
+func (q *Queue[B]) hold(f *Flow[B], bytes int) {
+	f.held, f.peer.held, q.held = f.held+bytes, f.peer.held+bytes, q.held+bytes
 }
 
 // Due returns when Pop may next be called, or mono.Never if nothing waits.
 func (q *Queue[B]) Due() mono.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.flows == 0 {
+	if q.held == 0 {
 		return mono.Never
 	}
 	return q.free
@@ -108,26 +117,36 @@ func (q *Queue[B]) Due() mono.Time {
 func (q *Queue[B]) Pop(now mono.Time, signal func(B) (rest B, dropped int)) B {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	p, peerStart := q.turns.next()
-	f, flowStart := p.turns.next()
+	p := q.turns.next()
+	f := p.turns.next()
 	b := f.batches[0]
 	f.batches[0] = batch[B]{}
 	f.batches = f.batches[1:]
-	f.held, q.held = f.held-b.size-batchOverhead, q.held-b.size-batchOverhead
-	dropped := 0
-	if f.codel.signal(now.Sub(b.arrived) > target && len(f.batches) > 1, now) {
+	q.hold(f, -b.size-batchOverhead)
+	long, dropped := now.Sub(b.arrived) > target, 0
+	if long {
+		q.full = now.Add(time.Second)
+	}
+	if f.codel.signal(long && len(f.batches) > 1, now) {
 		b.value, dropped = signal(b.value)
 	}
-	p.ended, f.ended = peerStart+int64(b.size-dropped), flowStart+int64(b.size-dropped)
+	p.ended, f.ended = q.turns.end(p.ended, b.size-dropped), p.turns.end(f.ended, b.size-dropped)
 	if len(f.batches) > 0 {
 		p.turns.add(f, f.ended)
-	} else if q.flows--; q.flows == 0 {
+	} else if q.held == 0 {
 		clear(q.peers)
 	}
 	if len(p.turns.waiting) > 0 {
 		q.turns.add(p, p.ended)
 	}
 	return b.value
+}
+
+// Full reports whether the rate has held packets up in the last second.
+func (q *Queue[B]) Full(now mono.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now < q.full
 }
 
 // Charge counts bytes that have been sent, whether or not they were queued.

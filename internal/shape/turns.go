@@ -5,6 +5,10 @@ import (
 	"sort"
 )
 
+// advance is how many bytes beyond its share a member with no queue may send at once. The clock
+// can stand still for a whole round, in which a light flow may have several packets.
+const advance = 3000
+
 // turns is start-time fair queueing (Goyal, Vin and Cheng, 1996). Members that have something
 // to send get equal numbers of bytes, and one that has had less than its share goes next.
 type turns[M any] struct {
@@ -25,10 +29,15 @@ func (t *turns[M]) add(member M, ended int64) {
 	t.waiting = slices.Insert(t.waiting, at, turn[M]{member, start})
 }
 
-// next removes the member whose turn has come. The turn ends as many bytes after its start as the member sends.
-func (t *turns[M]) next() (member M, start int64) {
+// next removes the member whose turn has come.
+func (t *turns[M]) next() M {
 	first := t.waiting[0]
 	t.waiting[0] = turn[M]{}
 	t.waiting, t.clock = t.waiting[1:], max(t.clock, first.start)
-	return first.member, t.clock
+	return first.member
+}
+
+// end returns where the turn in progress ends, given where its member's last did.
+func (t *turns[M]) end(last int64, sent int) int64 {
+	return min(max(last, t.clock), t.clock+advance) + int64(sent)
 }

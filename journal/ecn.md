@@ -1,0 +1,31 @@
+# ECN across the tunnel
+
+## The problem
+
+The outer header was always Not-ECT, so a router that would rather mark had to let its queue fill and then drop.
+
+## The design
+
+RFC 6040's normal mode, applied to each datagram.
+
+- **Sending.** A GSO train has one TOS byte, so a train ends where the field changes. Linux sends bare acknowledgements and retransmissions as Not-ECT, so that happens only in traffic that uses ECN.
+- **Slices.** Every slice carries its super-packet's field. A mark ends the receiver's joined write and starts another, so only the marked bytes get CE. Marking the whole super-packet would have been less code,
+  but would turn one mark into fifty for a sender that counts them, as DCTCP does.
+- **Nebula and relays** get Not-ECT. Nebula would discard the mark, and the relay may be Nebula. We also ignore the outer field of Nebula's datagrams, which can only have been mangled.
+- **The path model** is told only of marks that changed a packet. Normal mode copies an inner CE outward, and our own rate cap sets CE, so counting every outer CE would have blamed the path for the cap.
+  Marks count toward `full` with loss, but not toward loss itself: a marking path is not sick.
+- The count is 16 bits, since with 32 a full Report no longer fits the narrowest path.
+- `listen.ecn: false` exists because the RFC's drop, CE around a Not-ECT packet, would cut off a host behind a box that rewrites the whole TOS byte.
+
+ECT(1) does not get a sequence of its own, although an L4S router queues it apart. The receiver's resequencing covers that, at some cost in delay. It was not measured, as the lab has no such queue.
+
+## Figures
+
+Four CUBIC transfers with `tcp_ecn=1` for 15 s, on one plain link of 20 Mbit/s with a 300 ms queue that marks above 5 ms. One run each, on a busy machine. The idle ping was 3.7 ms.
+
+| | Ping, median and p99 | Datagrams lost | Retransmits | Goodput |
+|---|---|---|---|---|
+| `listen.ecn: false` | 262 and 302 ms | 46 | 67 | 18.1 Mbit/s |
+| Default | 6.8 and 15 ms | 0 | 0 | 17.3 Mbit/s |
+
+ECN, DSCP and caps together, all unused, left `unshaped8` at 2.63 Gbit per CPU-second against 2.62 before (medians of 6 seeds). The rates, 13.6 (10.9–15.1) against 14.2 (8.9–16.5) Gbit/s, were within the noise of the machine's other load.
