@@ -24,9 +24,10 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/gcm
             - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
@@ -50,6 +51,7 @@ linters:
           files: ["!$test", "**/internal/plane/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/gcm
             - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
@@ -74,6 +76,7 @@ linters:
           files: ["!$test", "**/internal/{uplink,path,schedule,compat,lanes,lighthouse,mesh}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/gcm
             - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire
@@ -105,6 +108,7 @@ linters:
           files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns}/**"]
           allow:
             - laneway/internal/mono
+            - laneway/internal/gcm
             - laneway/internal/bound
             - laneway/internal/units
             - laneway/internal/wire

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,9 +28,9 @@ func shell(t *testing.T, m lab.Machine, script string) string {
 func addCard(t *testing.T, a, b node, mbit int) {
 	t.Helper()
 	const rings = 8
-	script := fmt.Sprintf(`ip link add card numtxqueues %d type veth peer name card netns %d
+	script := fmt.Sprintf(`ip link add card address 2:0:0:0:0:1 numtxqueues %d type veth peer name card address 2:0:0:0:0:1 netns %d
 		tc qdisc add dev card root handle 1: mq
-		ip link set card up; ip route add %s dev card src %s`, rings, b.Process().Pid(), b.Host.Underlay(), a.Host.Underlay())
+		ip link set card arp off up; ip route add %s dev card src %s`, rings, b.Process().Pid(), b.Host.Underlay(), a.Host.Underlay())
 	for ring := range rings {
 		var cpus []int
 		for cpu := ring; cpu < runtime.NumCPU(); cpu += rings {
@@ -40,7 +42,7 @@ func addCard(t *testing.T, a, b node, mbit int) {
 		}
 	}
 	shell(t, a.Host.Machine, script)
-	shell(t, b.Host.Machine, fmt.Sprintf(`ip link set card up; ip route add %s dev card src %s
+	shell(t, b.Host.Machine, fmt.Sprintf(`ip link set card arp off up; ip route add %s dev card src %s
 		echo %s >/sys/class/net/card/queues/rx-0/rps_cpus`, a.Host.Underlay(), b.Host.Underlay(), netns.CPUMask(netns.CPUs()[:1])))
 }
 
@@ -107,5 +109,34 @@ func TestNarrowRouterWithICMP(t *testing.T) {
 				t.Errorf("status gives a path MTU of %d, want %d", got, c.fits)
 			}
 		})
+	}
+}
+
+func TestForwardedTrafficKeepsItsOffloads(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{}, ours, ours)
+	container, err := a.Host.AddLANHost()
+	check(t, err)
+	_, err = a.Host.Run(t.Context(), "nft", "table ip containers { chain out { type nat hook postrouting priority 100; oifname "+lab.TUN+" masquerade; }; }")
+	check(t, err)
+	a.reach(b, patience)
+	startLoad(t, container.At(container.Addr), b.v4(), traffic.BulkOptions{Streams: 1, Congestion: "cubic"}, traffic.UDPOptions{}).finish()
+	if c := deviceCounters(a); c.TxBytes < 4*1440*c.TxPackets {
+		t.Errorf("%d reads carried %d bytes", c.TxPackets, c.TxBytes)
+	}
+}
+
+func TestSizesFollowGOMAXPROCS(t *testing.T) {
+	t.Parallel()
+	small := software(t, ours)
+	small.Env = []string{"GOMAXPROCS=2"}
+	_, nodes := newFleet(t, lab.Options{}, small, software(t, ours))
+	a, b := nodes[0], nodes[1]
+	a.reach(b, patience)
+	startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 8, Rate: 100e6}, modestUDP).finish().onceInOrder()
+	queues := strings.Count(shell(t, a.Host.Machine, "ls /sys/class/net/"+lab.TUN+"/queues"), "tx-")
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", a.Process().Pid()))
+	if check(t, err); queues > 8 || len(threads) > 16 {
+		t.Errorf("the daemon has %d queues and %d threads", queues, len(threads))
 	}
 }

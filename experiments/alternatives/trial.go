@@ -101,10 +101,6 @@ func (t *trial) connect(l *lab.Lab) error {
 			return fmt.Errorf("no source port reaches path %d", path)
 		}
 		t.routes[path] = route{out: udp.Route{Slot: slot, To: to}, in: in.Sockets()[0]}
-		// A sending socket is opened at its first use, which must be inside the host.
-		if err := a.Do(func() error { out.NewWriter().Write(t.routes[path].out, nil); return nil }); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -100,8 +100,8 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 }
 
 // start runs the data path, the timers and the workers until ctx ends.
-func (p *parts) start(ctx context.Context, group *errgroup.Group, routines int) {
-	group.Go(func() error { return pump.Run(ctx, p.plane, p.edge.device, p.edge.ports, routines) })
+func (p *parts) start(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error { return pump.Run(ctx, p.plane, p.edge.device, p.edge.ports) })
 	group.Go(func() error { return p.edge.controlAlarm.run(ctx, p.control.ring) })
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })

@@ -76,7 +76,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	e.refused = append(e.refused, e.ports.SetMark(cfg.Listen.SoMark))
 
 	if !cfg.Tun.Disabled {
-		if err := e.openDevice(deviceOptions(cfg, id, queues), old); err != nil {
+		if err := e.openDevice(tun.OptionsFrom(cfg.Tun, id.Networks(), queues), old); err != nil {
 			return nil, fmt.Errorf("tun.dev: %w", err)
 		}
 		e.opened = append(e.opened, e.device)
@@ -116,17 +116,11 @@ func (e *edge) Close() error {
 	return errors.Join(errs...)
 }
 
-func deviceOptions(cfg *config.Config, id *pki.Identity, queues int) tun.Options {
-	opts := tun.OptionsFrom(cfg.Tun, id.Networks(), queues)
-	opts.Forwards = len(id.UnsafeNetworks()) > 0
-	return opts
-}
-
 // reconfigure applies what the kernel can change in place. One failure does not hold back the rest.
 func (e *edge) reconfigure(cfg *config.Config, id *pki.Identity) []error {
 	errs := []error{e.ports.SetBuffers(cfg.Listen.ReadBuffer, cfg.Listen.WriteBuffer), e.ports.SetMark(cfg.Listen.SoMark)}
 	if e.device != nil {
-		errs = append(errs, e.device.Reconfigure(deviceOptions(cfg, id, len(e.device.Queues()))))
+		errs = append(errs, e.device.Reconfigure(tun.OptionsFrom(cfg.Tun, id.Networks(), len(e.device.Queues()))))
 	}
 	return errs
 }

@@ -12,6 +12,7 @@ import (
 	"laneway/internal/firewall"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
+	"laneway/internal/tun"
 )
 
 // loaded is a configuration and its certificates, checked against each other.
@@ -39,7 +40,7 @@ func load(path string) (*loaded, error) {
 	if _, err := firewall.New(file.Config.Firewall, id.Newest()); err != nil {
 		return nil, file.Locate(err)
 	}
-	if _, err := deviceOptions(file.Config, id, 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
+	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
 		return nil, file.Locate(err)
 	}
 	l := &loaded{file: file, id: id, warnings: []string{}}

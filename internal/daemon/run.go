@@ -147,7 +147,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 		p.control.run(ctx, p.mesh)
 		return nil
 	})
-	p.start(running, group, current.cfg.Routines)
+	p.start(running, group)
 
 	upgrades := make(upgradeRequests)
 	group.Go(func() error { return d.socket.serve(running, api.WithUpgrade(api.Handler(backend), upgrades.request)) })

@@ -75,12 +75,6 @@ func (s *Super) TCPSegment() int {
 	return s.segment
 }
 
-// IsAck reports whether s is a TCP acknowledgement and nothing more.
-func (s *Super) IsAck() bool {
-	n := headersLen(s.Data, &s.Info)
-	return s.Info.Proto == packet.TCP && n != 0 && n == len(s.Data) && s.Data[s.Info.L4+tcpFlags] == packet.ACK
-}
-
 // IsFin reports whether this ends one direction of a TCP connection.
 func (s *Super) IsFin() bool {
 	return s.Info.Proto == packet.TCP && headersLen(s.Data, &s.Info) != 0 && s.Data[s.Info.L4+tcpFlags]&packet.FIN != 0

@@ -87,3 +87,12 @@ type Info struct {
 	// other IPv4 protocol but ICMP as ports too, and rules for SCTP rely on it.
 	FilterSrcPort, FilterDstPort uint16
 }
+
+// IsAck reports whether b is a TCP acknowledgement and nothing more, with no IP options or extension headers.
+func IsAck(b []byte) bool {
+	l4, proto := IPv4HeaderLen, 9
+	if len(b) > 0 && b[0]>>4 == 6 {
+		l4, proto = IPv6HeaderLen, 6
+	}
+	return len(b) >= l4+TCPHeaderLen && b[proto] == TCP && b[l4+13] == ACK && len(b) == l4+int(b[l4+12]>>4)*4
+}

@@ -3,13 +3,13 @@ package plane
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
 
@@ -40,7 +40,7 @@ type receiver struct {
 }
 
 func newReceiver(l *Lane, s secret) *receiver {
-	return &receiver{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s)}
+	return &receiver{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0)}
 }
 
 // seq returns a datagram's place in its receiver's sequence.
@@ -51,12 +51,14 @@ func (d *datagram) seq() uint64 {
 	return d.Counter
 }
 
-// OnlyTransfers reports whether all that Open has unsealed is slices of TCP super-packets.
-func (in *Inbound) OnlyTransfers() bool {
-	return !slices.ContainsFunc(in.opened, func(d datagram) bool {
-		return d.Type != wire.TypeLaneData || d.Subtype.Cargo() != wire.CargoSlice && d.Subtype.Cargo() != wire.CargoHead ||
-			d.rx.lane.tunnel.hurried.Load()
-	})
+// OnlyAcks reports whether all that Open has unsealed looks like bare TCP acknowledgements.
+func (in *Inbound) OnlyAcks() bool {
+	for i := range in.opened {
+		if !packet.IsAck(in.opened[i].body) {
+			return false
+		}
+	}
+	return len(in.opened) > 0
 }
 
 // Commit acts on what Open has unsealed. For the datagrams of one socket it

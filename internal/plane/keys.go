@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"laneway/internal/config"
+	"laneway/internal/gcm"
 )
 
 // secret is a key, or what keys are derived from.
@@ -31,7 +31,7 @@ func derive(from []byte, label string) secret {
 // laneRoot returns the secret from which a direction's lane keys are derived: Noise's REKEY of Nebula's key, so
 // that this serves only the cipher. No message ever takes that nonce.
 func laneRoot(c config.Cipher, s secret) []byte {
-	k := newKey(c, s)
+	k := newKey(c, s, false)
 	return k.Seal(nil, new(nonce).of(&k, math.MaxUint64), make([]byte, len(s)), nil)[:len(s)]
 }
 
@@ -53,11 +53,11 @@ type key struct {
 	littleEndian bool
 }
 
-func newKey(c config.Cipher, s secret) key {
+func newKey(c config.Cipher, s secret, bulk bool) key {
 	if c == config.CipherChaChaPoly {
 		return key{must(chacha20poly1305.New(s[:])), true}
 	}
-	return key{must(cipher.NewGCM(must(aes.NewCipher(s[:])))), false}
+	return key{gcm.New(&s, bulk), false}
 }
 
 // nonce is scratch space, kept by each thread so that it is not allocated per packet.

@@ -1,9 +1,6 @@
 package plane
 
 import (
-	"slices"
-	"time"
-
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -13,7 +10,7 @@ import (
 
 const (
 	// A batch ends at either size: four super-packets, which still stay in cache.
-	batchPackets = 64
+	batchPackets = 256
 	batchBytes   = 230 << 10
 	maxRead      = offload.HeaderLen + offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
@@ -27,9 +24,6 @@ type Queue interface {
 
 // Outbound is one thread's state for carrying packets from the device to the network.
 type Outbound struct {
-	// Spin is how long Flush may busy-wait to send its own datagrams, before it leaves them to the thread ahead.
-	Spin time.Duration
-
 	writer
 	buf           []byte
 	used, packets int // of buf
@@ -66,15 +60,18 @@ func (p *Plane) NewOutbound(io IO) *Outbound { return &Outbound{writer: writer{p
 // Take reads a batch and gives it its place in the order. Flush must follow if
 // n is not 0. It reports more if it stopped with the queue not yet empty.
 func (o *Outbound) Take(q *Ingress, from Queue, now mono.Time) (n int, more bool, err error) {
-	more, err = o.Gather(q, from, now)
-	n = o.packets
+	read, err := o.Gather(q, from, now)
+	more = o.Full()
 	o.Stamp()
-	return n, more, err
+	return read.Packets, more, err
 }
+
+// Gathered counts what came from one queue. Acks are the bare TCP acknowledgements among the packets.
+type Gathered struct{ Packets, Acks, Bytes int }
 
 // Gather adds a queue's packets to the batch until that is Full. The queue stays
 // locked until Stamp, so threads that gather from several must not share any.
-func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (more bool, err error) {
+func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered, err error) {
 	if o.buf == nil {
 		o.buf = make([]byte, batchBytes+maxRead)
 	}
@@ -83,17 +80,18 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (more bool, err
 	for !o.Full() {
 		size, err := from.Read(o.buf[o.used : o.used+maxRead])
 		if size == 0 || err != nil {
-			return false, err
+			return read, err
+		}
+		read.Packets, read.Bytes = read.Packets+1, read.Bytes+size
+		if size > offload.HeaderLen && packet.IsAck(o.buf[o.used+offload.HeaderLen:o.used+size]) {
+			read.Acks++
 		}
 		o.admit(q, o.buf[o.used:o.used+size], now)
 		o.used += size
 		o.packets++
 	}
-	return true, nil
+	return read, nil
 }
-
-// Empty reports whether nothing has been gathered since the last Stamp.
-func (o *Outbound) Empty() bool { return o.packets == 0 }
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
 func (o *Outbound) Full() bool { return o.packets >= batchPackets || o.used > batchBytes }
@@ -105,16 +103,6 @@ func (o *Outbound) Stamp() {
 		q.mu.Unlock()
 	}
 	o.locked, o.used, o.packets = o.locked[:0], 0, 0
-}
-
-// OnlyAcks reports whether all that Take read is bare TCP acknowledgements, of tunnels that are not hurried.
-func (o *Outbound) OnlyAcks() bool {
-	for i := range o.items {
-		if !o.items[i].IsAck() {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(o.groups, func(g group) bool { return g.sender.lane.tunnel.hurried.Load() })
 }
 
 // Flush seals and sends what Take read.
@@ -296,7 +284,6 @@ func (o *Outbound) send(now mono.Time) {
 			}
 		}
 		g.sender.lane.noteSent(g.parcel, now)
-		g.sender.line.Spin(g.parcel.first, o.Spin, o.io.Now)
 		o.submit(g.sender, g.parcel, now)
 	}
 	o.items, o.groups = o.items[:0], o.groups[:0]

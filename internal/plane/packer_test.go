@@ -12,7 +12,7 @@ import (
 
 // GRO can put datagrams of any kind in one train.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
-	k, iv := newKey(config.CipherAES, secret{}), new(nonce)[:]
+	k, iv := newKey(config.CipherAES, secret{}, true), new(nonce)[:]
 	cargoes := []wire.Cargo{wire.CargoHead, wire.CargoSlice, wire.CargoSlice, wire.CargoBare}
 	rapid.Check(t, func(t *rapid.T) {
 		var p packer

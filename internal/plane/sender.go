@@ -33,7 +33,7 @@ type sender struct {
 }
 
 func newSender(l *Lane, s secret, first, limit uint64) *sender {
-	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s), limit: limit}
+	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0), limit: limit}
 	snd.line.Start(first)
 	snd.next.Store(first)
 	snd.drain.Store(uint32(wire.WaitFor(usualDrain)))

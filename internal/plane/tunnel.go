@@ -70,7 +70,7 @@ type Tunnel struct {
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
-	primary, asleep, hurried    atomic.Bool
+	primary, asleep             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
 	long                        atomic.Uint32 // as in Signs
 
@@ -181,9 +181,6 @@ func (t *Tunnel) stir() {
 		t.Sleep()
 	}
 }
-
-// SetHurried says whether what t receives, and the acknowledgements of it, must not be left to gather.
-func (t *Tunnel) SetHurried(hurried bool) { t.hurried.Store(hurried) }
 
 // Path returns the tunnel's home: the one address that Nebula knows a peer by, or a relay.
 func (t *Tunnel) Path() Path { return *t.home.Load() }

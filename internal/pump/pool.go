@@ -2,73 +2,88 @@ package pump
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// pool is the workers of the queues, or of the sockets.
+// pool is an epoll set of sources, and the workers that serve it. At least one of
+// them is active, and the rest are parked or not yet started.
 type pool struct {
 	*pump
-	epoll   int
-	sources []*source
-	census  census
+	epoll int
+	idle  *idleWait
 
-	wg sync.WaitGroup
-	// workers counts all, and sleeping those that have no source.
-	workers, sleeping atomic.Int32
-	maxWorkers        int32
-
-	helpers chan *source
-	helping atomic.Int32 // helper goroutines started
-
-	// spare batches are never dropped, as their buffers are not the collector's. The lines bound their number.
-	spareMu sync.Mutex
-	spare   []*batch
+	active  atomic.Int32
+	workers sync.WaitGroup
+	mu      sync.Mutex
+	// parked is a stack, so that the same few workers, with their warm buffers, do the work.
+	parked []chan struct{}
 }
 
-// startPool serves sources until the pump is stopped and stop becomes readable.
-func startPool(pm *pump, sources []*source, workers, stop int) (*pool, error) {
+func (pm *pump) newPool() (*pool, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	pl := &pool{pump: pm, epoll: epoll, sources: sources, maxWorkers: int32(workers), helpers: make(chan *source)}
-	pl.census.limit = int32(max(minCrowd, pm.cores*3/2))
-	err = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, stop, &unix.EpollEvent{Events: unix.EPOLLIN})
-	for i, s := range sources {
-		s.id = int32(i)
-		err = errors.Join(err, pl.watch(s, unix.EPOLL_CTL_ADD))
-	}
+	idle, err := newIdleWait(epoll)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
-	pl.spawn()
-	pl.spawn()
-	return pl, nil
+	return &pool{pump: pm, epoll: epoll, idle: idle}, nil
 }
 
-// watch puts s in the epoll set, to wake one worker once.
-func (pl *pool) watch(s *source, op int) error {
-	return unix.EpollCtl(pl.epoll, op, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: s.id})
+func (pl *pool) control(op int, s *source) {
+	if err := unix.EpollCtl(pl.epoll, op, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: s.id}); err != nil {
+		pl.fail(fmt.Errorf("watch a descriptor: %w", err))
+	}
 }
 
-// spawn starts a worker, unless there are as many as there may be.
-func (pl *pool) spawn() {
-	if pl.workers.Add(1) > pl.maxWorkers {
-		pl.workers.Add(-1)
+// call sets one more worker going, unless there is no core for it. Each pool's
+// first worker is mostly asleep while the other pool is busy, so the two count as one.
+func (pl *pool) call() {
+	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > cores() {
 		return
 	}
-	pl.sleeping.Add(1)
-	pl.wg.Go(func() { pl.newWorker().run() })
+	pl.mu.Lock()
+	defer pl.mu.Unlock()
+	if pl.stopped.Load() {
+		return
+	}
+	pl.active.Add(1)
+	if last := len(pl.parked) - 1; last >= 0 {
+		pl.parked[last] <- struct{}{}
+		pl.parked = pl.parked[:last]
+		return
+	}
+	pl.workers.Go(pl.work)
 }
 
-// wait returns when the workers, and then their helpers, have ended.
-func (pl *pool) wait() {
-	pl.wg.Wait()
-	for range pl.helping.Load() {
-		pl.helpers <- nil
+// sleep waits for a call on wake, which has room for one. The last active worker waits for a packet instead.
+func (pl *pool) sleep(wake chan struct{}) {
+	pl.mu.Lock()
+	parks := pl.active.Load() > 1 && !pl.stopped.Load()
+	if parks {
+		pl.active.Add(-1)
+		pl.parked = append(pl.parked, wake)
 	}
-	_ = unix.Close(pl.epoll) // nothing is written through it
+	pl.mu.Unlock()
+	if parks {
+		<-wake
+	} else if err := pl.idle.wait(); err != nil && !pl.stopped.Load() {
+		pl.fail(fmt.Errorf("wait for packets: %w", err))
+	}
+}
+
+// end waits for the workers of a pump that has been stopped.
+func (pl *pool) end() {
+	_ = pl.idle.outer.Close() // nothing is written through it
+	pl.mu.Lock()
+	for _, wake := range pl.parked {
+		close(wake)
+	}
+	pl.mu.Unlock()
+	pl.workers.Wait()
 }

@@ -35,7 +35,7 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- Run(ctx, p, nil, ports, 1) }()
+	go func() { ended <- Run(ctx, p, nil, ports) }()
 	defer func() {
 		if stop(); <-ended != nil {
 			t.Error("Run failed")

@@ -3,7 +3,8 @@ package pump
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
@@ -15,23 +16,31 @@ const (
 	readSlots = 32
 	// readBytes is how much to read at once: enough to stay in cache until it is written.
 	readBytes = 400 << 10
+	// denseBatch is the number of packets from which a queue leaves its epoll set while it is served.
+	denseBatch = 16
+	// A batch is bulk if it has bulkBytes, or only TCP acknowledgements. A source
+	// is bulk from a score of bulkScore: such batches add one, and others take one off.
+	bulkBytes = 8 << 10
+	bulkScore = 8
 )
 
 // source is a TUN queue or a socket.
 type source struct {
 	id int32
 	fd int
-	// served is when its owner last emptied it.
-	served  atomic.Int64
-	helpers atomic.Int32
-	counted atomic.Int64 // the last period of the census that it was busy in
+	// taken is held from when a worker reads the source until it puts it back. The epoll set
+	// already keeps others away, but Go's memory model does not know that.
+	taken  sync.Mutex
+	listed *pool // whose epoll set has it, if any
+	score  int
+	shared bool // it was put back with a backlog
 
 	queue   plane.Queue
 	ingress *plane.Ingress
+	lone    bool // queue is the device's only one
+	packets int  // in its last batch
 
-	socket *udp.Socket
-	// reading is held for a read and the ticket that goes with it.
-	reading sync.Mutex
+	socket  *udp.Socket
 	limit   int // how many messages to read at once
 	tickets uint64
 	line    turn.Line[*batch]
@@ -45,58 +54,117 @@ type batch struct {
 	in     *plane.Inbound
 }
 
-// step moves one batch from s, and reports whether more may be waiting.
-func (w *worker) step(s *source) bool {
-	if s.queue == nil {
-		return w.receive(s)
+func (s *source) note(bulk bool) {
+	if bulk {
+		s.score = min(s.score+1, 2*bulkScore)
+	} else {
+		s.score = max(s.score-1, 0)
 	}
-	now := mono.Now()
-	n, more, err := w.out.Take(s.ingress, s.queue, now)
-	if n > 0 {
-		w.note(n, w.out.OnlyAcks())
-		w.out.Spin = w.spin(s)
-		w.out.Flush(now)
+}
+
+func (pm *pump) take(s *source) {
+	if s.taken.Lock(); s.shared {
+		pm.reading.Add(1)
 	}
+	if s.packets >= denseBatch {
+		s.unlist() // even a disarmed entry makes whoever queues a packet take the set's one lock
+	}
+}
+
+// release puts s back in the pool that suits it, for one worker to take, and returns that pool.
+func (pm *pump) release(s *source, shared bool) *pool {
+	to, op := pm.light, unix.EPOLL_CTL_MOD
+	if s.score >= bulkScore {
+		to = pm.bulk
+	}
+	if s.listed != to {
+		s.unlist()
+		s.listed, op = to, unix.EPOLL_CTL_ADD
+	}
+	if s.shared {
+		defer pm.reading.Add(-1)
+	}
+	s.shared = shared
+	s.taken.Unlock()
+	to.control(op, s)
+	return to
+}
+
+func (s *source) unlist() {
+	if s.listed != nil {
+		s.listed.control(unix.EPOLL_CTL_DEL, s)
+		s.listed = nil
+	}
+}
+
+// gather reads a queue, and leaves its packets in w.out unless that is full.
+func (w *worker) gather(s *source, now mono.Time) {
+	read, err := w.out.Gather(s.ingress, s.queue, now)
 	if err != nil {
 		w.fail(fmt.Errorf("read from the device: %w", err))
 	}
-	return more
+	s.packets = read.Packets
+	s.note(read.Bytes >= bulkBytes || read.Acks == read.Packets)
+	backlog := w.out.Full()
+	if !backlog && !s.lone {
+		w.gathered = append(w.gathered, s)
+		return
+	}
+	w.out.Stamp()
+	if len(w.gathered) > 0 || !w.share(s, backlog) {
+		w.gathered = append(w.gathered, s)
+	}
+	w.flush(now)
 }
 
-func (w *worker) receive(s *source) bool {
+// flush sends what has been gathered and stamped.
+func (w *worker) flush(now mono.Time) {
+	w.out.Flush(now)
+	for _, s := range w.gathered {
+		w.release(s, false)
+	}
+	w.gathered = w.gathered[:0]
+}
+
+func (w *worker) receive(s *source) {
 	if w.batch == nil {
 		w.batch = w.takeBatch()
 	}
 	b := w.batch
-	s.reading.Lock()
 	messages, err := b.reader.Read(s.socket, s.limit)
+	if err != nil {
+		w.fail(fmt.Errorf("read from a socket: %w", err))
+	}
 	if len(messages) == 0 {
-		s.reading.Unlock()
-		if err != nil {
-			w.fail(fmt.Errorf("read from a socket: %w", err))
-		}
-		return false
+		w.release(s, false)
+		return
 	}
 	size := 1
 	for i := range messages {
 		size += len(messages[i].Data)
 	}
-	more, ticket := len(messages) == s.limit, s.tickets
+	backlog, ticket := len(messages) == s.limit, s.tickets
 	s.limit = max(2, min(readSlots, readBytes*len(messages)/size))
 	s.tickets++
-	s.reading.Unlock()
+	if size >= bulkBytes {
+		s.note(true)
+	}
+	shared := w.share(s, backlog)
 
 	now := mono.Now()
 	for i := range messages {
 		m := &messages[i]
 		b.in.Open(plane.Train{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
 	}
-	w.note(len(messages), b.in.OnlyTransfers())
+	if !shared && size < bulkBytes {
+		s.note(b.in.OnlyAcks())
+	}
 	w.batch = nil
-	s.line.Spin(ticket, w.spin(s), mono.Now)
 	s.line.Add(ticket, 1, b, w)
 	s.line.AwaitRoom(w)
-	return more
+	if !shared {
+		w.release(s, false)
+	}
 }
 
 // Serve finishes a batch whose turn has come.
@@ -111,14 +179,14 @@ func (w *worker) Serve(b *batch) {
 	w.spare = append(w.spare, b)
 }
 
-func (pl *pool) takeBatch() *batch {
-	pl.spareMu.Lock()
-	defer pl.spareMu.Unlock()
-	last := len(pl.spare) - 1
+func (pm *pump) takeBatch() *batch {
+	pm.spareMu.Lock()
+	defer pm.spareMu.Unlock()
+	last := len(pm.spare) - 1
 	if last < 0 {
-		return &batch{reader: udp.NewReader(readSlots), in: pl.plane.NewInbound(pl.newIO())}
+		return &batch{reader: udp.NewReader(readSlots), in: pm.plane.NewInbound(pm.plane.NewIO())}
 	}
-	b := pl.spare[last]
-	pl.spare = pl.spare[:last]
+	b := pm.spare[last]
+	pm.spare = pm.spare[:last]
 	return b
 }

@@ -1,11 +1,7 @@
 package pump
 
 import (
-	"errors"
-	"fmt"
-	"runtime"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -14,132 +10,99 @@ import (
 )
 
 const (
-	// linger is how long a worker keeps a source that has gone quiet.
-	linger = 5 * time.Millisecond
-	// fairShare is how many batches a source gets while others may be waiting for a worker.
-	fairShare = 8
-
-	// A source that has yielded steady packets of transfers, and little else, is
-	// left to fill for a nap. One timer then stands for several wake-ups, and
-	// the peer's, and its application's.
-	steady = 64
-	nap    = 1000 * time.Microsecond
-	// warmUp has no naps, which would mislead TCP's slow start and the first path search.
-	warmUp = 300 * time.Millisecond
+	// maxRound is the most sources that a worker takes at once, and roundTime how long it aims to keep them.
+	maxRound  = 32
+	roundTime = 60 * time.Microsecond
+	// saturated is how long a worker must find work without a break before it calls another.
+	saturated = time.Millisecond
+	// A source with a backlog gets more workers while fewer than few are active.
+	few = 4
+	// maxRead is about the longest that reading one batch takes.
+	maxRead = 200 * time.Microsecond
 )
 
-// worker is one thread's buffers.
+// worker is one goroutine's buffers.
 type worker struct {
 	*pool
 	out   *plane.Outbound
 	batch *batch
-	// found says that the last drain moved packets, and patient counts those lately that could have waited.
-	found   bool
-	patient int
+	// gathered is the queues whose packets are in out, and that have yet to be put back.
+	gathered []*source
+	wake     chan struct{}
+	events   [maxRound]unix.EpollEvent
 }
 
-func (pl *pool) newWorker() *worker { return &worker{pool: pl, out: pl.plane.NewOutbound(pl.newIO())} }
-
-func (w *worker) note(n int, patient bool) {
-	w.found = true
-	if w.patient = min(w.patient+n, 4*steady); !patient {
-		w.patient /= 2
-	}
-}
-
-func (w *worker) run() {
-	var events [sweepSources]unix.EpollEvent
+func (pl *pool) work() {
+	w := &worker{pool: pl, wake: make(chan struct{}, 1), out: pl.plane.NewOutbound(pl.plane.NewIO())}
+	width, busySince := 1, mono.Now()
 	for !w.stopped.Load() {
-		crowded := w.census.isCrowded(mono.Now())
-		ready, timeout := events[:1], -1
-		if crowded {
-			ready, timeout = events[:], 0 // nobody waits on the set, so packets wake nobody
+		ready, start := w.next(w.events[:width]), mono.Now()
+		if len(ready) == 0 {
+			w.sleep(w.wake)
+			busySince = mono.Now()
+			continue
 		}
-		n, err := unix.EpollWait(w.epoll, ready, timeout)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			w.fail(fmt.Errorf("wait for packets: %w", err))
-			return
-		}
-		if n > 0 && !w.stopped.Load() {
-			if w.sleeping.Add(-1) == 0 {
-				w.spawn()
+		if start.Sub(busySince) > saturated {
+			if !w.awaited.Load() {
+				w.call()
 			}
-			if crowded {
-				w.sweep(ready[:n])
-			} else {
-				w.own(w.sources[ready[0].Fd])
-			}
-			w.sleeping.Add(1)
+			busySince = start
+			// The runtime's monitor sleeps through raw system calls. An ordinary one has it watch timers and descriptors again.
+			_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 		}
-		if crowded && n < sweepSources/4 {
-			w.census.nap()
-		}
-	}
-}
-
-// rewatch changes the epoll set's entry for s, and ends the pump if it cannot.
-func (w *worker) rewatch(s *source, op int) {
-	if err := w.watch(s, op); err != nil {
-		w.fail(fmt.Errorf("watch descriptor: %w", err))
-	}
-}
-
-// own serves s until it goes quiet, or other sources need this worker.
-func (w *worker) own(s *source) {
-	taken := mono.Now()
-	hot := taken.Sub(mono.Time(s.served.Load())) < linger
-	release := unix.EPOLL_CTL_MOD
-	if hot {
-		// Even a disarmed entry makes whoever queues a packet take the set's one lock.
-		w.rewatch(s, unix.EPOLL_CTL_DEL)
-		release = unix.EPOLL_CTL_ADD
-	}
-	defer w.rewatch(s, release)
-	for w.patient = 0; ; {
-		w.found = false
-		emptied := w.drain(s)
-		now := mono.Now()
-		s.served.Store(int64(now))
-		w.census.count(s, now)
-		if w.census.isCrowded(now) || !emptied || !hot || w.sleeping.Load() == 0 || w.stopped.Load() {
-			return
-		}
-		if w.found && w.patient >= steady && now.Sub(taken) > warmUp {
-			await(noFD, nap)
-		} else if !await(s.fd, linger) {
-			return
+		w.round(ready, start)
+		// Sources with little each are taken many at a time, to share system calls and sends.
+		if took := mono.Now().Sub(start); took > roundTime {
+			width = max(1, width/2)
+		} else if len(ready) == width && took < roundTime/2 {
+			width = min(maxRound, 2*width)
 		}
 	}
 }
 
-// noFD is never ready.
-const noFD = -1
-
-// await waits for fd to be readable, and returns false if it timed out. The
-// call is raw: the worker keeps its P, so the runtime has nothing to hand over
-// or watch, and a signal from the collector ends the wait.
-func await(fd int, timeout time.Duration) bool {
-	poll, ts := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&ts)), 0, 0, 0)
-	return n > 0 || errno == unix.EINTR
+// next returns the ready sources. If the only work is a shared source that another
+// worker is reading, one worker polls for it, since it is back sooner than a sleeper could be.
+func (w *worker) next(events []unix.EpollEvent) []unix.EpollEvent {
+	ready := poll(w.epoll, events)
+	if len(ready) > 0 || w.pool != w.bulk || w.reading.Load() == 0 || w.awaited.Swap(true) {
+		return ready
+	}
+	defer w.awaited.Store(false)
+	for end, reading := mono.Now().Add(maxRead), true; len(ready) == 0 && reading && mono.Now() < end; {
+		reading = w.reading.Load() > 0
+		ready = poll(w.epoll, events)
+	}
+	return ready
 }
 
-// drain reports whether it emptied s, rather than stopped to let others have a turn.
-func (w *worker) drain(s *source) bool {
-	w.running.Add(1)
-	defer w.running.Add(-1)
-	for batches := 1; w.step(s); batches++ {
-		if batches%fairShare == 0 && (w.sleeping.Load() == 0 || w.stopped.Load()) {
-			return false
+// round gives each ready source one batch. The queues' packets share their sends.
+func (w *worker) round(ready []unix.EpollEvent, now mono.Time) {
+	for _, e := range ready {
+		if s := w.sources[e.Fd]; s.queue != nil {
+			w.take(s)
+			w.gather(s, now)
 		}
-		if batches == backlog {
-			// The runtime preempts a busy goroutine every 10 ms, and could resume it on a cold core.
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
+	}
+	w.out.Stamp()
+	w.flush(now)
+	for _, e := range ready {
+		if s := w.sources[e.Fd]; s.queue == nil {
+			w.take(s)
+			w.receive(s)
 		}
-		if batches%backlog == 0 {
-			w.callHelper(s)
-		}
+	}
+}
+
+// share may put back a source that has been read, for another worker to read while
+// this one runs the cipher. That costs more CPU for each byte, so it is only for the
+// few flows, or the lone queue, that could not otherwise use the machine.
+func (w *worker) share(s *source, backlog bool) bool {
+	active := w.active.Load()
+	if !s.lone && (!backlog || active > few) {
+		return false
+	}
+	if pl := w.release(s, backlog); backlog && (s.lone || active < few) && !w.awaited.Load() {
+		pl.call()
 	}
 	return true
 }

@@ -47,8 +47,6 @@ type Options struct {
 	// TSO, USO and Steering allow each feature, where the kernel has it. The
 	// kernel leaves checksums to the reader when either offload is on.
 	TSO, USO, Steering bool
-	// Forwards says that other machines' packets are routed into the device.
-	Forwards bool
 
 	Routes       []config.Route
 	UnsafeRoutes []config.UnsafeRoute

@@ -8,9 +8,6 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"laneway/internal/offload"
-	"laneway/internal/wire"
 )
 
 const (
@@ -37,7 +34,7 @@ func (d *Device) bringUp(opts Options) error {
 	if err != nil {
 		return err
 	}
-	tune("set the packet sizes", d.setSizes(mtu, opts))
+	tune("set the MTU", d.setMTU(mtu))
 	if err := d.netlink.LinkSetUp(d.link); err != nil {
 		return fmt.Errorf("bring the link up: %w", err)
 	}
@@ -104,7 +101,7 @@ func (d *Device) Reconfigure(opts Options) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.setSizes(mtu, opts), d.setRoutes(opts))
+	return errors.Join(d.setMTU(mtu), d.setRoutes(opts))
 }
 
 // DeviceMTU returns the largest of MTU and the routes' MTUs, or an error if Networks need more.
@@ -122,21 +119,10 @@ func (o Options) DeviceMTU() (int, error) {
 	return mtu, nil
 }
 
-func (d *Device) setSizes(mtu int, opts Options) error {
+func (d *Device) setMTU(mtu int) error {
 	d.mtu.Store(int64(mtu))
 	if err := d.netlink.LinkSetMTU(d.link, mtu); err != nil {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
-	}
-	// A super-packet that seals into one segmented send crosses the network as one buffer.
-	// The limit is on bytes, since one on segments would cut up super-packets of small datagrams.
-	size := opts.MTU * max(1, min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(opts.MTU+wire.Overhead)))
-	if opts.Forwards {
-		// Only local sockets size their super-packets to the limit. The kernel
-		// would cut a longer forwarded one into single segments.
-		size = offload.MaxPacket + 1
-	}
-	if err := d.netlink.LinkSetGSOMaxSize(d.link, size); err != nil {
-		return fmt.Errorf("set the super-packet size: %w", err)
 	}
 	return nil
 }

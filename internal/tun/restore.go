@@ -7,9 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// defaultGSOSize is a new device's gso_max_size.
-const defaultGSOSize = 1 << 16
-
 // Persistent reports whether the device outlives its queues, as one made by "ip tuntap add" does.
 func (d *Device) Persistent() bool { return d.flags&unix.IFF_PERSIST != 0 }
 
@@ -27,7 +24,6 @@ func (d *Device) Restore() error {
 	if q := d.chosenQdisc(); q != nil && q.Type() == noQdisc {
 		_ = d.netlink.QdiscDel(q)
 	}
-	_ = d.netlink.LinkSetGSOMaxSize(d.link, defaultGSOSize)
 	if err != nil {
 		return fmt.Errorf("turn off the offloads of %s: %w", d.name, err)
 	}

@@ -6,10 +6,6 @@ package turn
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
-
-	"laneway/internal/mono"
 )
 
 const (
@@ -30,7 +26,7 @@ type Server[T any] interface{ Serve(item T) }
 type Line[T any] struct {
 	mu      sync.Mutex
 	room    sync.Cond
-	next    atomic.Uint64 // written under mu
+	next    uint64
 	serving bool
 	waiters int
 	parked  []entry[T]
@@ -42,18 +38,7 @@ type entry[T any] struct {
 }
 
 // Start sets the first number, which is otherwise 0.
-func (l *Line[T]) Start(first uint64) { l.next.Store(first) }
-
-// Spin busy-waits for the turn of the item numbered first, for no longer than limit.
-// It is for a thread with a core to spare: an item that it then adds is served from
-// its own cache, and sooner than another thread could.
-func (l *Line[T]) Spin(first uint64, limit time.Duration, clock func() mono.Time) {
-	if limit <= 0 || l.next.Load() == first {
-		return
-	}
-	for end := clock().Add(limit); l.next.Load() != first && clock() < end; {
-	}
-}
+func (l *Line[T]) Start(first uint64) { l.next = first }
 
 // Add puts in an item that stands for count numbers from first.
 func (l *Line[T]) Add(first, count uint64, item T, s Server[T]) {
@@ -81,7 +66,7 @@ func (l *Line[T]) AwaitRoom(s Server[T]) {
 // serve is called with l locked.
 func (l *Line[T]) serve(s Server[T]) {
 	for served := 0; !l.serving; served++ {
-		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return e.first == l.next.Load() })
+		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return e.first == l.next })
 		if i < 0 {
 			return
 		}
@@ -99,7 +84,7 @@ func (l *Line[T]) serve(s Server[T]) {
 		s.Serve(e.item)
 		l.mu.Lock()
 		l.serving = false
-		l.next.Add(e.count)
+		l.next += e.count
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"laneway/internal/mono"
 )
 
 type checker struct {
@@ -51,22 +49,5 @@ func TestItemsAreServedOnceInOrderFromABoundedLine(t *testing.T) {
 	wg.Wait()
 	if c.next != numbers.Load() {
 		t.Errorf("served up to %d of %d", c.next, numbers.Load())
-	}
-}
-
-func TestSpinEndsAtItsTurnOrItsLimit(t *testing.T) {
-	var line Line[[2]uint64]
-	now := mono.Start
-	clock := func() mono.Time {
-		if now++; now == mono.Start+50 {
-			line.Add(0, 1, [2]uint64{0, 1}, &checker{t: t})
-		}
-		return now
-	}
-	if line.Spin(1, 10, clock); now != mono.Start+11 {
-		t.Errorf("a limit of 10 took %d readings of the clock", now-mono.Start)
-	}
-	if line.Spin(1, 1000, clock); now != mono.Start+50 {
-		t.Errorf("the turn came at reading 50, and the spin ended at %d", now-mono.Start)
 	}
 }

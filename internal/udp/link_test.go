@@ -38,6 +38,7 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 	opts.Host = netip.IPv6Unspecified()
 	p := listen(t, opts)
 	const size = 1000
+	opened := len(p.outlets.open)
 	for redial := range 3 {
 		index := addLink(t, 2)
 		for i, pair := range [][2]string{{"192.0.2.2", "198.51.100.1:9"}, {"fd00::2", "[fd01::1]:9"}} {
@@ -52,8 +53,8 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 				t.Errorf("the outlet for %s is not connected, or not bound to eth2", r.Local)
 			}
 		}
-		if len(p.outlets.open) != 2 {
-			t.Errorf("%d outlets after %d redials, want one for each family", len(p.outlets.open), redial)
+		if len(p.outlets.open) != opened+1 {
+			t.Errorf("%d more outlets after %d redials, want one for the link", len(p.outlets.open)-opened, redial)
 		}
 		nstest.Run(t, "ip link delete eth2")
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // listenOutlets is how many outlets of each kind share the listen port's destinations.
-const listenOutlets = 32
+const listenOutlets = 16
 
 // anchor4 is the loopback address of IPv4 outlets. Nobody is likely to listen on it.
 var anchor4 = netip.AddrFrom4([4]byte{127, 76, 87, 1})
@@ -39,7 +39,7 @@ type outlet struct {
 	cpu     atomic.Int32 // whose ring is in use
 }
 
-// outlets opens each outlet at its first use.
+// outlets is all the sockets that send.
 type outlets struct {
 	seed maphash.Seed
 	// table has the listen port's rows, then one for each pool port. A row is
@@ -54,11 +54,33 @@ type outlets struct {
 
 // outlet returns the one socket that sends on r, whose family the ports must have.
 func (p *Ports) outlet(r *Route) *outlet {
-	o, to := &p.outlets, r.To.Addr()
-	row, family, whole := listenOutlets+r.Slot-1, 0, 0
 	if r.Slot == 0 {
-		row = int(maphash.Comparable(o.seed, r.To) % listenOutlets)
+		return p.outletIn(int(maphash.Comparable(p.outlets.seed, r.To)%listenOutlets), r)
 	}
+	return p.outletIn(listenOutlets+r.Slot-1, r)
+}
+
+// openOutlets opens them ahead of use, so that the number of descriptors does not depend on the traffic.
+func (p *Ports) openOutlets() {
+	for row := range p.outlets.table {
+		for _, to := range []netip.Addr{anchor4, netip.IPv6Loopback()} {
+			if p.reaches(to) {
+				r := Route{Slot: max(0, row-listenOutlets+1), To: netip.AddrPortFrom(to, discardPort)}
+				p.outletIn(row, &r)
+				r.DontFragment = true
+				p.outletIn(row, &r)
+			}
+		}
+	}
+}
+
+// reaches reports whether the ports have the family of an address.
+func (p *Ports) reaches(to netip.Addr) bool {
+	return to.IsValid() && (to.Is4() == p.host.Is4() || p.host == netip.IPv6Unspecified())
+}
+
+func (p *Ports) outletIn(row int, r *Route) *outlet {
+	o, to, family, whole := &p.outlets, r.To.Addr(), 0, 0
 	if to.Is6() {
 		family = 1
 	}

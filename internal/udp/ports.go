@@ -138,6 +138,7 @@ func (p *Ports) open(opts Options) error {
 	if err := p.askForControl(); err != nil {
 		p.log.Warn("The kernel will not give the time or address of each arrival", "error", err)
 	}
+	p.openOutlets()
 	return p.SetMark(opts.Mark)
 }
 

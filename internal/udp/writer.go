@@ -110,7 +110,7 @@ func (w *Writer) Err() error { return w.err }
 // setRoute completes r with a source address, where it needs one.
 func (w *Writer) setRoute(r Route, now mono.Time) error {
 	host, to := w.ports.host, r.To.Addr().Unmap()
-	if !to.IsValid() || to.Is4() != host.Is4() && host != netip.IPv6Unspecified() {
+	if !w.ports.reaches(to) {
 		return unix.EAFNOSUPPORT
 	}
 	if r.To = netip.AddrPortFrom(to, r.To.Port()); !host.IsUnspecified() {

@@ -177,7 +177,6 @@ func TestFullBuffersDropAndCount(t *testing.T) {
 	p := listen(t, options())
 	to, w := p.receiver(2), p.NewWriter()
 	destination := netip.AddrPortFrom(loopback4, p.Numbers()[2])
-	send(t, p, 1, destination, Train{}) // opens the outlet
 	if err := errors.Join(p.setAll(unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<10), p.setAll(unix.SOL_SOCKET, unix.SO_SNDBUF, 16<<10)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,51 @@
+package gcm
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// With the tag ipsecmb, this holds the library to Go's bytes, at every length up to a jumbo frame.
+func TestAgreesWithTheStandardLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	draw := func(n int) []byte {
+		b := make([]byte, n)
+		_, _ = random.Read(b)
+		return b
+	}
+	for n := range 9100 {
+		key, nonce, plain, ad := (*[32]byte)(draw(32)), draw(12), draw(n), draw([]int{16, 0, n}[n%3])
+		ours := New(key, true)
+		sealed := ours.Seal(nil, nonce, plain, ad)
+		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
+			t.Fatalf("%d bytes are sealed differently", n)
+		}
+		forged := bytes.Clone(sealed)
+		forged[random.Uint64()%uint64(len(forged))] ^= 1 << (n % 8)
+		for _, bad := range [][]byte{forged, sealed[:len(sealed)-1]} {
+			if _, err := ours.Open(nil, nonce, bad, ad); err == nil {
+				t.Fatalf("a forgery of %d bytes was opened", n)
+			}
+		}
+		if got, err := ours.Open(sealed[:0], nonce, sealed, ad); err != nil || !bytes.Equal(got, plain) {
+			t.Fatalf("%d bytes were not opened in place: %v", n, err)
+		}
+	}
+}
+
+func BenchmarkSeal(b *testing.B) {
+	for name, aead := range map[string]cipher.AEAD{"standard": New(new([32]byte), false), "bulk": New(new([32]byte), true)} {
+		for _, size := range []int{0, 64, 256, 1440, 8 * 1440, 44 * 1440} {
+			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
+				in, out := make([]byte, size+16), make([]byte, 0, size+16)
+				b.SetBytes(int64(size))
+				for b.Loop() {
+					aead.Seal(out, in[:12], in[:size], in[:16])
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package pump
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// idleWait waits for an epoll set in the runtime's own poller. Blocking in a system call would
+// wake the runtime's monitor thread at each return, which doubles the cost of light traffic.
+// An outer set stands between the two, so that the runtime hears of the inner only while someone waits.
+type idleWait struct {
+	outer *os.File // closing it ends the wait
+	conn  syscall.RawConn
+	ready func(outer uintptr) bool
+}
+
+func newIdleWait(inner int) (*idleWait, error) {
+	outer, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(unix.SetNonblock(outer, true), unix.EpollCtl(outer, unix.EPOLL_CTL_ADD, inner, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	w := &idleWait{outer: os.NewFile(uintptr(outer), "epoll")}
+	if err != nil {
+		return nil, errors.Join(err, w.outer.Close())
+	}
+	w.ready = func(outer uintptr) bool {
+		// Taking the event disarms the inner set, and finding none arms it.
+		var event [1]unix.EpollEvent
+		return len(poll(int(outer), event[:])) > 0 ||
+			unix.EpollCtl(int(outer), unix.EPOLL_CTL_MOD, inner, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) != nil
+	}
+	w.conn, err = w.outer.SyscallConn()
+	return w, err
+}
+
+// wait returns when the inner set may have an event. Only one goroutine may wait at a time.
+func (w *idleWait) wait() error { return w.conn.Read(w.ready) }
+
+// poll takes the events that an epoll set has now.
+func poll(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return events[:n]
+}
