@@ -21,13 +21,16 @@ const (
 	lightInterval = time.Second
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
 	maxStandIns = 20
-	// A full train has trainLength tests, spread over three probe timeouts (RFC 9002, section 7.6) or minPatience.
+	// A full train has trainLength tests, spread over two probe timeouts or minPatience.
 	// That is how long a path may be silent before a search begins.
 	trainLength = 12
 	minPatience = 180 * time.Millisecond
 	maxPatience = 800 * time.Millisecond
-	// Once another path has answered, a silent one is given some more tests, chanceGap apart.
-	chanceGap = 4 * time.Millisecond
+	// Once another path has answered, a silent one is given lastChances more tests, chanceGap apart.
+	// Meanwhile so many finalists are compared, since the first to answer may be lossy.
+	lastChances = 8
+	finalists   = 3
+	chanceGap   = 4 * time.Millisecond
 )
 
 // Evidence against a path that still answers.
@@ -37,7 +40,7 @@ const (
 	fairLoss    = 0.075
 	lossyExcess = 5
 	trainExcess = 3
-	// It is narrow once the peer's datagrams have been lost in narrowStrikes intervals with no long one between.
+	// It is narrow once the peer's datagrams have been lost narrowStrikes times with no long one between, or as many of our long knocks.
 	narrowStrikes = 3
 	// Loss is the tunnel's own doing if a queue of standingQueue stands, and it runs at nearPeak of its highest rate.
 	standingQueue = 5 * time.Millisecond

@@ -73,7 +73,7 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 	case f.knocks < trainLength && (knocks || v.Knocks && f.knocks == 0):
 		if v.Budget.Spend(path.Handshake, 1, 0, now) {
 			if !knocks { // its answer shows that the peer answers knocks at all
-				w.do(pr.knock(w.current, 0, now))
+				w.do(pr.knock(&path.Path{Route: w.current.Route}, 0, now))
 				f.answers++
 			}
 			w.do(pr.knock(home, 0, now))

@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"time"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -15,96 +17,68 @@ type Loss struct {
 	Tests uint64
 }
 
-// gauge finds a path that answers tests but does not carry data well.
+// gauge finds a path that loses too much, and counts what is lost.
 type gauge struct {
 	// last is the signs when the last train was over, at judged.
 	last   plane.Signs
 	judged mono.Time
-	// peak is the highest recent rate at which the two ends have sent data.
-	peak float64
+	// rate is how fast the two ends send data. peak is its recent highest, and calmPeak that of the times when no queue stood.
+	rate, peak, calmPeak float64
 	// filling says that the last train met a queue that the tunnel itself may be filling, as it would any
 	// other. congested says that this or the one before did, since one estimate may be far out.
 	filling, congested bool
 	// excess is Page's cumulative sum of the tests lost beyond fairLoss, and cleared when a full train last brought it to 0.
 	excess  float64
 	cleared mono.Time
-	// moved says that no train has ended since a move, whose own losses are no evidence against the new path.
-	moved bool
-	// strikes counts the intervals that lost the peer's datagrams since its last long one, which was seen at lastLong.
-	strikes          int
-	struck, lastLong mono.Time
-	long             uint32
 
 	// These are fading sums.
 	came, missed, tests, unanswered float64
 	lostTests                       uint64
 }
 
-// restart takes a move. The new path may be the old one by another name, so it starts under the same suspicion.
-func (g *gauge) restart(why path.Fault, now mono.Time) {
-	g.excess, g.cleared, g.strikes, g.moved = 0, 0, 0, true
-	switch why {
-	case path.Narrow:
-		g.strikes, g.struck = narrowStrikes-1, now
-	case path.Lossy:
+// restart takes a move. The new path may be the old one by another name, so it starts under suspicion.
+func (g *gauge) restart(why path.Fault) {
+	if g.excess, g.cleared = 0, 0; why != "" {
 		g.excess = trainExcess / 2.0
-	case path.Silent:
 	}
 }
 
-// suspects reports whether a full train is needed. On a path that loses a little all the time, one lost test is no cause.
-func (g *gauge) suspects(now mono.Time) bool {
-	return g.excess > 1 || g.excess > 0 && now.Sub(g.cleared) > memory
+// suspects reports whether a full train is needed. On a path that loses a little all the time, one lost
+// test is no cause. Nor is any while moves for loss are resting, since every path may be as bad.
+func (w *Watch) suspects(now mono.Time) bool {
+	g := &w.gauge
+	return (g.excess > 1 || g.excess > 0 && now.Sub(g.cleared) > memory) && now >= w.rests[0].At
 }
 
-func (g *gauge) observe(s plane.Signs, now mono.Time) {
-	if s.LongCame != g.long {
-		g.long, g.lastLong, g.strikes = s.LongCame, now, 0
-	}
-	if now.Sub(g.struck) > lightInterval*3/2 {
-		g.strikes = 0
-	}
-}
-
-// judge takes a train that is over, and returns the fault for which to leave the path, if any.
-func (g *gauge) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time) path.Fault {
+// judge takes a train that is over, and reports whether the path is lossy.
+func (g *gauge) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time) bool {
 	span, came, missed := now.Sub(g.judged), float64(s.Came-g.last.Came), float64(max(0, int32(s.Lost-g.last.Lost)))
-	rate := (float64(s.Datagrams-g.last.Datagrams) + missed) / max(span, Interval).Seconds()
-	longCame := s.LongCame != g.last.LongCame
 	g.count(came, missed, tests, lost, 1-path.Gain(span, memory/2))
-	g.peak = max(rate, g.peak*(1-path.Gain(span, peakMemory)))
-	filling := queued && rate >= nearPeak*g.peak
-	g.last, g.judged, g.congested, g.filling = s, now, filling || g.filling, filling
-	if g.moved {
-		g.moved, missed = false, 0
-	}
-	if g.congested {
-		g.excess, g.strikes = 0, 0
-		return ""
-	}
+	g.weigh(float64(s.Datagrams-g.last.Datagrams)+missed, span, queued)
+	g.last, g.judged = s, now
+
 	g.excess = max(0, g.excess+min(float64(lost)-fairLoss*float64(tests), trainExcess))
 	if g.excess == 0 && tests >= trainLength {
 		g.cleared = now
 	}
-	unfair := missed - fairLoss*(came+missed-float64(tests))
-	if unfair >= trainExcess { // a full train tells whether the path is at fault
+	if missed-fairLoss*(came+missed-float64(tests)) >= trainExcess { // a full train tells whether the path is at fault
 		g.excess = max(g.excess, fairLoss*trainLength)
 	}
-	switch {
-	case lost > 0 || missed == 0:
-	case longCame: // the loss may have followed it
-		g.strikes, g.struck = 1, now
-	// A transfer that has stalled loses little, so after long datagrams any loss counts.
-	case unfair > 0 || now.Sub(g.lastLong) < memory:
-		g.strikes, g.struck = g.strikes+int(min(missed, float64(max(1, span/Interval)), narrowStrikes-1)), now
+	if g.congested {
+		g.excess = 0
 	}
-	switch {
-	case g.strikes >= narrowStrikes:
-		return path.Narrow
-	case g.excess >= lossyExcess:
-		return path.Lossy
+	return g.excess >= lossyExcess
+}
+
+// weigh decides whether the tunnel is the cause of a queue. A delay that comes with no rise in its rate is others' queue, or a longer route.
+func (g *gauge) weigh(datagrams float64, span time.Duration, queued bool) {
+	g.rate += path.Gain(span, lightInterval/2) * (datagrams/max(span, time.Millisecond).Seconds() - g.rate)
+	rate, fade := g.rate, 1-path.Gain(span, peakMemory)
+	if g.peak, g.calmPeak = max(rate, g.peak*fade), g.calmPeak*fade; !queued {
+		g.calmPeak = max(rate, g.calmPeak)
 	}
-	return ""
+	filling := queued && rate >= nearPeak*g.peak && rate*nearPeak > g.calmPeak
+	g.congested, g.filling = filling || g.filling, filling
 }
 
 func (g *gauge) count(came, missed float64, tests, lost int, fade float64) {

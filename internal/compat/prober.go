@@ -26,11 +26,6 @@ type prober struct {
 	answers bool
 	// roamed is when a test last left on another path than the one in use.
 	roamed mono.Time
-
-	// validation is when the next long knock is due, if long data has left since the last.
-	validation path.Backoff
-	longSent   uint32
-	longAt     mono.Time
 }
 
 // path returns the record of a route. A new one takes its round trip from like, which may be nil.
@@ -93,42 +88,4 @@ func (pr *prober) tested(p *path.Path, now mono.Time) {
 		pr.ledger.Answer(id, 0, now, now)
 		delete(pr.tests, p)
 	}
-}
-
-// validate proves about once a second that the path passes datagrams as long as the data's (RFC 8899).
-// A long test would crash Nebula 1.10 and older, so the probe is a knock. It returns when it is next due.
-func (w *Watch) validate(v View, now mono.Time) mono.Time {
-	pr, p, pto := &w.prober, w.current, w.timeout()
-	b := &pr.validation
-	if fault, _ := p.Fault(); p.State(now) == path.Failed {
-		if p.Reset(); fault == path.Narrow && !w.gauge.congested {
-			w.leave(path.Narrow, now)
-		}
-	}
-	if b.Tries > 0 && p.Validated > 0 && now.Sub(p.Validated) <= path.MaxQueue && pr.ledger.Answered == p.Validated {
-		*b = path.Backoff{}
-	}
-	switch {
-	case !v.Knocks || p.Route.Relay != nil || w.search.fault != "" || v.Longest == 0 || v.LongSent == pr.longSent && b.At == 0:
-		*b = path.Backoff{}
-		return mono.Never
-	case b.At == 0:
-		b.At = now.Add(path.Jitter(w.rand, lightInterval))
-	case now < b.At:
-	case w.train.silent() && now.Sub(w.train.first) > w.current.RTT.PTO(): // nothing passes, or the peer is overloaded
-		b.At = now.Add(pto)
-	case b.Tries >= trainLength && v.LongSent == pr.longSent:
-		*b = path.Backoff{}
-		return mono.Never
-	default:
-		if b.Tries > 0 { // the short one's answer shows that the long one was lost for its length
-			w.do(pr.knock(p, 0, now))
-		}
-		w.do(pr.knock(p, v.Longest, now))
-		pr.longSent, pr.longAt, p.Validated = v.LongSent, now, 0
-		if b.Fail(nil, pto, maxBackoff, now); p.LosingLong() || pr.answers && b.Tries < 3 {
-			b.At = now.Add(pto)
-		}
-	}
-	return b.At
 }

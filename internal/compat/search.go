@@ -13,10 +13,11 @@ type search struct {
 	path.Search
 	// fault is why it began, or empty if there is no search.
 	fault path.Fault
-	// candidate has answered. The tunnel moves there at verdict, unless a silent path has answered by then.
-	candidate *path.Path
-	verdict   mono.Time
+	// Once some path has answered, it and a few more are finalists. Each of the last chances of the path in use is
+	// one for them too, and at verdict the tunnel moves to the one with most answers, unless a silent path has answered.
+	finalists []finalist
 	chances   int
+	verdict   mono.Time
 	// origin is the last path that the peer is known to have used, after a move for a reason that it has yet to follow.
 	origin *plane.Path
 	reason path.Fault
@@ -24,16 +25,20 @@ type search struct {
 	cursor int
 }
 
+type finalist struct {
+	*path.Path
+	answers int
+}
+
 func (s *search) begin(fault path.Fault, now mono.Time) {
-	s.Search, s.fault, s.candidate = path.Search{Began: now, Next: now}, fault, nil
+	s.Search, s.fault, s.finalists, s.chances, s.verdict = path.Search{Began: now, Next: now}, fault, nil, 0, 0
 }
 
 // due reports whether a search has begun that has had no round.
-func (s *search) due() bool { return s.fault != "" && s.Rounds == 0 }
+func (s *search) due() bool { return s.fault != "" && s.Rounds == 0 && s.finalists == nil }
 
 // leave begins a search for a path that still answers. Every other may be as bad, so those for one fault grow rarer.
 func (w *Watch) leave(fault path.Fault, now mono.Time) {
-	w.gauge.excess, w.gauge.strikes = 0, 0
 	rest := &w.rests[0]
 	if fault == path.Narrow {
 		rest = &w.rests[1]
@@ -62,10 +67,15 @@ func (w *Watch) found(p *path.Path, sealed bool, now mono.Time) {
 	if sealed && s.fault == "" && w.train.silent() {
 		s.begin(path.Silent, now)
 	}
-	if s.fault != "" && s.candidate == nil {
-		s.candidate, s.verdict, s.chances = p, 0, 0
-	} else if s.fault != "" && sealed { // which is where the peer is now
-		s.candidate = p
+	switch i := slices.IndexFunc(s.finalists, func(f finalist) bool { return f.Path == p }); {
+	case s.fault == "":
+	case sealed || s.finalists == nil: // after a test, that is where the peer is
+		s.finalists = []finalist{{Path: p}}
+		if s.fault == path.Narrow { // whose way back has no queue, and so is likely to answer first
+			s.finalists[0].answers--
+		}
+	case i >= 0:
+		s.finalists[i].answers++
 	}
 }
 
@@ -81,49 +91,64 @@ func (w *Watch) look(v View, now mono.Time) mono.Time {
 	switch {
 	case s.fault == "":
 		return mono.Never
-	case s.candidate == nil:
+	case s.finalists == nil:
 	case now < s.verdict:
 		return s.verdict
-	case s.fault == path.Silent && s.chances < w.chances(v, now):
-		// The peer is answering now, so a few more tests show whether the path is at fault.
-		w.ask(now)
-		s.verdict, s.Rounds = now.Add(path.Jitter(w.rand, chanceGap)), max(s.Rounds, 1)
-		if s.chances++; s.chances == w.chances(v, now) {
-			s.verdict = now.Add(w.timeout())
-		}
+	case s.chances < lastChances:
+		w.chance(v, now)
 		return s.verdict
 	default:
 		w.current.Fail(s.fault, now)
 		w.failback.left(w.current, s.fault, now)
-		w.move(s.candidate, s.fault, now)
+		w.move(slices.MaxFunc(s.finalists, func(a, b finalist) int { return a.answers - b.answers }).Path, s.fault, now)
 		return mono.Never
 	}
 	round, ok := s.Step(pto, now)
-	if ok && round.Overdue && s.fault != path.Silent {
+	switch {
+	case !ok:
+	case round.Overdue && s.fault != path.Silent:
 		s.fault = ""
 		return mono.Never
-	}
-	if ok {
+	case s.Exhausted() && !flowing(v, lightInterval, now):
+		s.fault, w.train, w.usage = "", train{}, usage{covered: v.Datagrams, tested: now}
+		return mono.Never
+	default:
 		w.probe(v, round, now)
 	}
 	return s.Due(pto)
 }
 
-// chances returns how many more tests a silent path gets once another has answered. A queue that the
-// tunnel keeps full drops many, but lets the peer's data through.
-func (w *Watch) chances(v View, now mono.Time) int {
-	if w.gauge.congested && now.Sub(v.DataHeard) < Interval {
-		return 2 * trainLength
+// chance probes the path in use and the finalists. The peer is answering now, so it can bear that.
+func (w *Watch) chance(v View, now mono.Time) {
+	s := &w.search
+	if s.fault == path.Silent {
+		w.ask(now)
 	}
-	return trainLength * 2 / 3
+	if v.Knocks && w.prober.answers && s.chances%2 == 0 {
+		for _, p := range w.others(v, finalists-len(s.finalists), now) {
+			s.finalists = append(s.finalists, finalist{Path: p})
+		}
+		for _, f := range s.finalists {
+			w.do(w.prober.knock(f.Path, w.knockSize(v, now), now))
+		}
+	}
+	s.verdict = now.Add(path.Jitter(w.rand, chanceGap))
+	if s.chances++; s.chances == lastChances {
+		s.verdict = now.Add(w.timeout())
+	}
+}
+
+// knockSize returns the padding of a search's knocks.
+func (w *Watch) knockSize(v View, now mono.Time) int {
+	if w.search.fault == path.Narrow && now.Sub(w.validation.knocked) < memory {
+		return v.Longest
+	}
+	return 0
 }
 
 // probe sends one round.
 func (w *Watch) probe(v View, round path.Round, now mono.Time) {
-	pr, size := &w.prober, 0
-	if w.search.fault == path.Narrow && now.Sub(w.prober.longAt) < memory {
-		size = v.Longest
-	}
+	pr, size := &w.prober, w.knockSize(v, now)
 	sealed := !v.Knocks || !pr.answers && (w.search.Rounds > 2 || pr.mayHaveStranded(now))
 	if sealed { // each makes the peer roam
 		round.Others, size = min(round.Others, 2), 0
@@ -149,7 +174,7 @@ func (w *Watch) probe(v View, round path.Round, now mono.Time) {
 
 // others returns up to n paths that are not held down. It takes every pair of addresses in turn, and each time with the next port.
 func (w *Watch) others(v View, n int, now mono.Time) (others []*path.Path) {
-	if w.current.Route.Relay != nil {
+	if w.current.Route.Relay != nil || n <= 0 {
 		return nil
 	}
 	own := w.current.Route
@@ -178,20 +203,14 @@ func (w *Watch) move(to *path.Path, why path.Fault, now mono.Time) {
 	if s.fault, s.reason = "", why; s.origin == nil {
 		s.origin = &from
 	}
-	if why == path.Silent || why == path.Narrow {
-		w.do(Action{Kind: FailOver, Route: to.Route, Since: w.lostSince(why)})
-	} else {
+	switch why {
+	case "":
 		w.do(Action{Kind: Move, Route: to.Route})
+	case path.Silent:
+		w.do(Action{Kind: FailOver, Route: to.Route, Since: w.proven})
+	default: // the tests have proved nothing of the data
+		w.do(Action{Kind: FailOver, Route: to.Route, Delivers: true})
 	}
-	w.use(to)
-	w.gauge.restart(why, now)
-	w.usage.needed, w.prober.validation = true, path.Backoff{At: now}
-}
-
-// lostSince returns the time after which data may have been lost to a fault.
-func (w *Watch) lostSince(why path.Fault) mono.Time {
-	if why == path.Narrow { // short tests have proved nothing
-		return 0
-	}
-	return w.proven
+	w.use(to, why, now)
+	w.usage.needed, w.validation.next, w.validation.balance = true, path.Backoff{At: now}, 0
 }

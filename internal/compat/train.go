@@ -58,19 +58,7 @@ func (w *Watch) timeout() time.Duration {
 	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest)-rtt.Min, 3*path.MaxPTO))
 }
 
-func patience(pto time.Duration) time.Duration { return min(max(3*pto, minPatience), maxPatience) }
-
-// usage decides from the data when the path needs a test.
-type usage struct {
-	// covered is the count of data datagrams when the last train began, at tested, or when data last stood in for one.
-	covered  uint64
-	tested   mono.Time
-	standIns int
-	// next is the earliest time for another train, and busy is when one last covered more than light traffic.
-	next, busy mono.Time
-	// needed asks for one with no data. lingering asks for one more after the last data, since the peer may have lost some.
-	needed, lingering bool
-}
+func patience(pto time.Duration) time.Duration { return min(max(2*pto, minPatience), maxPatience) }
 
 // test runs the trains, and returns when it is next due.
 func (w *Watch) test(v View, now mono.Time) mono.Time {
@@ -91,23 +79,15 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	if now < t.next {
 		return t.next
 	}
-	gap := path.Jitter(w.rand, patience(pto)/trainLength)
+	gap, silence := path.Jitter(w.rand, patience(pto)/trainLength), now.Sub(t.first)
 	switch {
 	case t.dense && t.sent < trainLength:
 		gap = path.Granularity
 	case t.answered > 0:
-	case w.search.fault == path.Silent && w.search.Exhausted() && !flowing(v, lightInterval, now):
-		*t, w.search = train{}, search{cursor: w.search.cursor}
-		w.usage.lingering, w.usage.covered = false, v.Datagrams
+	case w.search.fault == path.Silent: // which has its own tests
 		return mono.Never
-	case w.search.fault == path.Silent:
-		// The search has its own tests. These only notice sooner that an outage is over.
-		if t.next = now.Add(path.Jitter(w.rand, min(now.Sub(t.first), 3*Interval))); v.Budget.Spend(path.Optimise, 1, 0, now) {
-			w.ask(now)
-		}
-		return t.next
-	// A pause of this host is no silence of the peer, so time alone is not enough.
-	case t.sent >= 2 && now.Sub(t.first) >= max(patience(pto), w.timeout()) || t.sent > 0 && now.Sub(t.first) >= w.timeout() && w.prober.mayHaveStranded(now):
+	// A pause of this host is no silence of the peer, so time alone is not enough. But a peer that our own test has stranded cannot wait.
+	case t.sent > 0 && silence >= w.timeout() && (t.sent > 1 && silence >= patience(pto) || w.prober.mayHaveStranded(now)):
 		w.search.begin(path.Silent, now)
 		t.searched = true
 	case t.full:
@@ -140,7 +120,7 @@ func (w *Watch) depart(v View, now mono.Time) {
 		*rtt = calm.Guess()
 	}
 	t.watched, t.dense = true, w.pace.fast
-	t.full = t.dense || w.gauge.suspects(now)
+	t.full = t.dense || w.suspects(now)
 	if t.sent > 0 && !t.full {
 		t.next = t.last.Add(w.current.RTT.PTO())
 	}
@@ -148,43 +128,6 @@ func (w *Watch) depart(v View, now mono.Time) {
 		u.busy = now
 	}
 	*u = usage{covered: v.Datagrams, tested: now, busy: u.busy, lingering: v.Datagrams != u.covered}
-}
-
-// due returns when to look again for a reason to begin a train, or now if there is one.
-func (w *Watch) due(v View, now mono.Time) mono.Time {
-	u := &w.usage
-	if w.pace.fast || u.needed || w.gauge.suspects(now) {
-		return now
-	}
-	if u.next == 0 { // data has just begun, and has had no time to be answered
-		u.next = now.Add(path.Jitter(w.rand, Interval))
-	}
-	if now < u.next {
-		return u.next
-	}
-	fresh, pto, wait := v.Datagrams-u.covered, w.current.RTT.PTO(), v.DataHeard.Sub(v.DataSpoke)
-	switch {
-	// Data that stops may have been stopped by the path.
-	case fresh >= busyDatagrams || now.Sub(u.busy) < lightInterval*3/2 || w.gauge.strikes > 0:
-		return now
-	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && u.standIns < maxStandIns:
-		// Data that comes within a round trip of ours, and not otherwise, is almost surely its answer.
-		u.covered, u.lingering, w.proven = v.Datagrams, false, v.DataSpoke
-		u.standIns++
-	case fresh > 0 && wait <= 0 && now.Sub(v.DataSpoke) < pto:
-	case (fresh > 0 || u.lingering) && now.Sub(u.tested) >= lightInterval:
-		return now
-	case fresh == 0 && !u.lingering && !flowing(v, 2*lightInterval, now):
-		u.next = 0
-		return mono.Never
-	}
-	// Tunnels with light traffic share one wake-up.
-	u.next = now.Add(Interval - time.Duration(now)%Interval)
-	return u.next
-}
-
-func flowing(v View, within time.Duration, now mono.Time) bool {
-	return now.Sub(max(v.DataSpoke, v.DataHeard)) < within
 }
 
 // settle draws the conclusions from a train that is over.
@@ -208,10 +151,8 @@ func (w *Watch) settle(v View, now mono.Time) {
 	}
 	w.do(Action{Kind: Proved})
 	queued := rtt.Known && min(max(rtt.Smoothed, least), most)-rtt.Min >= standingQueue
-	if t.searched && t.firstReply.Sub(t.first) > 2*minPatience { // and no other path did better, so it was the peer
-		t.sent = t.answered
-	}
-	if fault := w.gauge.judge(v.Signs, t.sent, t.sent-t.answered, queued, now); fault != "" {
-		w.leave(fault, now)
+	if w.gauge.judge(v.Signs, t.sent, t.sent-t.answered, queued, now) {
+		w.gauge.excess = 0
+		w.leave(path.Lossy, now)
 	}
 }

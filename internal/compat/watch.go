@@ -45,7 +45,7 @@ const (
 	Drain
 	// Move sends the data on Route once the old path has drained.
 	Move
-	// FailOver sends the data on Route at once. What left after Since may be lost.
+	// FailOver does so at once, unless the old path still Delivers, and refuses stragglers. What left after Since may be lost.
 	FailOver
 	// Moved says that the peer has followed a move from Route. Fault is why, or empty for a return to the listen port.
 	Moved
@@ -59,11 +59,12 @@ const (
 
 // Action is one thing to do.
 type Action struct {
-	Kind  Kind
-	Route plane.Path
-	Index wire.Index
-	Size  int
-	Since mono.Time
+	Kind     Kind
+	Route    plane.Path
+	Index    wire.Index
+	Size     int
+	Since    mono.Time
+	Delivers bool
 	// Wait is the longest that a datagram is expected to take on the path in use, before any move.
 	Wait  time.Duration
 	Rate  float64
@@ -85,14 +86,16 @@ type Watch struct {
 
 	current *path.Path
 	// proven is when the last thing left that is known to have arrived.
-	proven   mono.Time
-	usage    usage
-	train    train
-	gauge    gauge
-	pace     pace
-	prober   prober
-	search   search
-	failback failback
+	proven     mono.Time
+	usage      usage
+	train      train
+	gauge      gauge
+	gaps       gaps
+	pace       pace
+	prober     prober
+	validation validation
+	search     search
+	failback   failback
 	// rests space out the searches for loss, and those for length.
 	rests [2]path.Backoff
 }
@@ -108,20 +111,21 @@ func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.
 
 // Roamed puts the tunnel on a route that the peer has chosen.
 func (w *Watch) Roamed(route plane.Path) {
-	w.use(w.prober.path(route, w.current))
-	w.gauge.restart("", 0)
+	w.use(w.prober.path(route, w.current), "", 0)
 	w.search = search{cursor: w.search.cursor}
 	route.Port = 0
 	w.failback = failback{home: route}
 }
 
-func (w *Watch) use(p *path.Path) {
+func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
 	if w.current != nil {
 		w.current.Leave()
 	}
 	w.current, p.InUse = p, true
 	p.Reset()
 	w.train = train{}
+	w.gauge.restart(why)
+	w.gaps.restart(why, now)
 }
 
 // Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, or our tests may have drawn it there.
@@ -164,7 +168,9 @@ func (w *Watch) Replied(from plane.Path, now mono.Time) {
 // Knocked takes a recv_error with the Watch's prefix.
 func (w *Watch) Knocked(index wire.Index, now mono.Time) {
 	switch probe, ok := w.prober.knocked(index, now); {
-	case !ok || probe.Path == w.current:
+	case !ok:
+	case probe.Path.Route == w.current.Route:
+		w.validation.answered(probe.Long)
 	case w.train.searched && w.train.answered > 0:
 		// The path in use has answered first, so the whole peer was late. Unlike a test reply, this shows how late.
 		w.current.RTT.Sample(now.Sub(probe.Left))
@@ -176,8 +182,7 @@ func (w *Watch) Knocked(index wire.Index, now mono.Time) {
 // Step returns what is due. The Actions are good until the next call.
 func (w *Watch) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
-	w.gauge.observe(v.Signs, now)
-	next := w.prober.ledger.Expire(now)
+	next := min(w.prober.ledger.Expire(now), w.watchGaps(v, now))
 	next = min(next, w.look(v, now)) // first, since a move begins a train
 	next = min(next, w.failBack(v, now))
 	tests := w.test(v, now)
@@ -188,7 +193,7 @@ func (w *Watch) Step(v View, now mono.Time) Plan {
 	if next == mono.Never {
 		w.prober.forget(w.current, now)
 	}
-	return Plan{Actions: w.actions, Next: next, Sleep: tests == mono.Never}
+	return Plan{Actions: w.actions, Next: next, Sleep: tests == mono.Never && !w.train.watched}
 }
 
 func (w *Watch) do(a Action) {
@@ -203,5 +208,5 @@ func (w *Watch) do(a Action) {
 // terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and the last chances.
 func WorstFailover(pto time.Duration, round int) time.Duration {
 	failed := path.WorstFailover(pto, round) - path.WorstFailover(pto, 0)
-	return max(Interval, pto) + patience(pto) + failed + pto + trainLength*chanceGap + pto
+	return max(Interval, pto) + patience(pto) + failed + pto + lastChances*chanceGap + pto
 }

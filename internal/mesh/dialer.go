@@ -109,6 +109,8 @@ type dial struct {
 	rounds, detours, firstPort int
 	sent                       mono.Time
 	tried                      []netip.AddrPort
+	// wrong is the last address at which another host answered.
+	wrong netip.AddrPort
 
 	// replies holds messages 2. A job is reading the first.
 	replies []reply
@@ -215,7 +217,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	}
 	// Hosts that stay away must not use up the budget of those that are only hard to reach.
 	priority := path.Handshake
-	if dl.again {
+	if dl.again || dl.attempt == nil {
 		priority = path.Optimise
 	}
 	if len(dl.tried) > 0 {
@@ -239,12 +241,8 @@ func (d *dialer) located(addr netip.Addr) bool {
 // detour sends message 1 from pool ports too.
 func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 	schedule := patientDetours
-	switch dl.purpose {
-	case forData:
+	if dl.purpose == forData {
 		schedule = urgentDetours
-	case forDoubt: // the tunnel's own search is trying the ports
-		schedule = []int{0, 0, 0, 1}
-	case forRenewal, forControl:
 	}
 	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.self.ports)-1)
 	dl.rounds++
@@ -272,7 +270,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	direct := current != nil && !current.relayed()
 	if direct {
 		// A renewal must work wherever the old tunnel does.
-		if home := current.Path(); home.Port != 0 || !slices.Contains(remotes, home.Addr) {
+		if home := current.Path(); home.Addr != dl.wrong && (home.Port != 0 || !slices.Contains(remotes, home.Addr)) {
 			d.send(dl, home, now)
 		}
 	}
@@ -326,7 +324,7 @@ func (d *dialer) relayReady(addr netip.Addr, via plane.Path, now mono.Time) {
 
 // kick repeats message 1 toward a sign of life.
 func (d *dialer) kick(dl *dial, to plane.Path, now mono.Time) {
-	if dl != nil && now.Sub(dl.sent) >= kickGap {
+	if dl != nil && now.Sub(dl.sent) >= kickGap && (to.Relay != nil || to.Addr != dl.wrong) {
 		d.send(dl, to, now)
 	}
 }

@@ -209,6 +209,7 @@ func (m *Mesh) Tick(now mono.Time) {
 		m.gate.Tick(now)
 	}
 	m.timers.Run(now)
+	m.recvErrors.sweep(now)
 	if m.discovery.Deadline() <= now {
 		m.finder.apply(m.discovery.Tick(now), now)
 	}

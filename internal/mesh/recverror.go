@@ -63,11 +63,7 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 
 // first reports whether this is the first word of an index since a recent start.
 func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
-	if now.Sub(r.started) >= youthTime {
-		r.told = nil
-		return false
-	}
-	if r.told[index] || len(r.told) == maxTold {
+	if now.Sub(r.started) >= youthTime || r.told[index] || len(r.told) == maxTold {
 		return false
 	}
 	if r.told == nil {
@@ -75,6 +71,13 @@ func (r *recvErrors) first(index wire.Index, now mono.Time) bool {
 	}
 	r.told[index] = true
 	return true
+}
+
+// sweep frees what only a recent start needs.
+func (r *recvErrors) sweep(now mono.Time) {
+	if now.Sub(r.started) >= youthTime {
+		r.told = nil
+	}
 }
 
 // outbid makes one more tunnel to a stock peer that has gone back to one that our restart

@@ -111,6 +111,7 @@ func (d *dialer) restartWithout(dl *dial, wrong plane.Path, now mono.Time) {
 		return
 	}
 	if wrong.Relay == nil {
+		dl.wrong = wrong.Addr
 		d.discovery.Bar(now, dl.addr, wrong.Addr)
 	}
 	d.write(dl)

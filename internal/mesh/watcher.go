@@ -124,7 +124,7 @@ func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
 		if t.SetDrain(a.Wait); a.Kind == compat.Move {
 			t.Tunnel.SetPath(a.Route)
 		} else {
-			t.FailOver(a.Route, a.Since, now)
+			t.FailOver(a.Route, a.Delivers, a.Since, now)
 		}
 	case compat.Moved:
 		w.out.count.PortMoves++
@@ -177,7 +177,7 @@ func (w *watcher) callSpares(t *tunnel, now mono.Time) {
 			continue
 		}
 		if spare.Path() != t.Path() {
-			spare.FailOver(t.Path(), now, now)
+			spare.FailOver(t.Path(), false, now, now)
 			spare.watched.spare.Moved()
 		}
 		for _, route := range spare.watched.spare.Call(t.Path(), len(w.self.ports)) {

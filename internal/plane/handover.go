@@ -108,9 +108,9 @@ func (t *Tunnel) Drain(wait time.Duration, now mono.Time) {
 	t.stockRx.sequence.ExpectReordering(wait, now.Add(4*wait))
 }
 
-// FailOver moves a stock peer's tunnel off a path that cannot be trusted to drain. The tails
-// that left after since go first on the new path, as the skip puts them out of the peer's window.
-func (t *Tunnel) FailOver(to Path, since, now mono.Time) {
+// FailOver moves a stock peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
+// delivers. The tails that left after since go first on the new path, as the skip puts them out of the peer's window.
+func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	own, ts, pc := &t.plane.own, &t.peer.tails, &t.peer.pacer
 	own.mu.Lock()
 	defer own.mu.Unlock()
@@ -119,8 +119,11 @@ func (t *Tunnel) FailOver(to Path, since, now mono.Time) {
 	if t.Primary() {
 		due = ts.of(t.stockTx, now, func(k *tail) bool { return k.sent >= since })
 		pc.mu.Lock()
-		// A tail must not pass the packets before it, which may yet arrive.
-		pc.handover.begin(t.serial, to, pc.handover.drain*time.Duration(min(len(due), 1)), true)
+		wait := pc.handover.drain
+		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
+			wait = 0
+		}
+		pc.handover.begin(t.serial, to, wait, !delivers)
 		pc.mu.Unlock()
 	}
 	own.out.repeat(t.stockTx, to, due, now)

@@ -59,7 +59,7 @@ func TestForcedMovePutsStragglersOutOfStocksWindow(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
 	s.send(1)
-	p.ab.FailOver(p.b.via(1), 0, w.now)
+	p.ab.FailOver(p.b.via(1), false, 0, w.now)
 	s.send(1)
 	old, moved := must(wire.ParseHeader(w.take(0)[0].data)), must(wire.ParseHeader(w.take(1)[0].data))
 	if moved.Counter <= old.Counter+8192 {

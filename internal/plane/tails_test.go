@@ -35,7 +35,7 @@ func (p *pair) failOver() {
 	if p.ab.Laneway() {
 		p.ab.Base().Resend(p.b.via(1), 0, p.w.now)
 	} else {
-		p.ab.FailOver(p.b.via(1), 0, p.w.now)
+		p.ab.FailOver(p.b.via(1), false, 0, p.w.now)
 	}
 	p.w.pass(10 * ms)
 	p.w.arrive(p.w.take(1)...)

@@ -47,10 +47,11 @@ func (s scene) blink(l *sim.Link) {
 
 func TestStockPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
 	faults := map[string]func(scene, *sim.Link){
-		"flapping": func(s scene, l *sim.Link) { s.flap(l) },
-		"blinking": scene.blink,
-		"narrow":   func(_ scene, l *sim.Link) { l.MaxSize = 1000 },
-		"lossy":    func(_ scene, l *sim.Link) { l.Loss = 0.3 },
+		"flapping":            func(s scene, l *sim.Link) { s.flap(l) },
+		"blinking":            scene.blink,
+		"narrow":              func(_ scene, l *sim.Link) { l.MaxSize = 1000 },
+		"longer and blinking": func(s scene, l *sim.Link) { l.Delay += 25 * ms; s.blink(l) },
+		"lossy":               func(_ scene, l *sim.Link) { l.Loss = 0.3 },
 	}
 	loads := map[string]func(s scene, from, to *sim.Host) (stall func() time.Duration){
 		"UDP": func(s scene, from, to *sim.Host) func() time.Duration { return s.AddFlow(from, to, 10*ms, 1200).Stall },
@@ -152,5 +153,61 @@ func TestPingsToAStockPeerCostLittleMoreThanThemselves(t *testing.T) {
 		p := s.AddPull(a, b, 1, second)
 		s.run(second + 10*ms)
 		s.want(p.Done, "the ping's first repeat was lost too")
+	})
+}
+
+func TestLossOnEveryPathDrawsFewTestsAndMoves(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.talk(a, b)
+		s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.1})
+		s.run(time.Minute)
+		before := a.Stats().Counters
+		s.run(time.Minute)
+		tests, moves := a.Stats().Counters.Tx.TestRequest-before.Tx.TestRequest, a.Stats().Counters.PortMoves-before.PortMoves
+		s.want(tests < 20*60 && moves <= 4, "%d tests and %d moves in the second minute", tests, moves)
+	})
+}
+
+func TestHostThatTookACrashedPeersAddressIsAskedOnceForEachDial(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		other := s.AddHost("other")
+		s.talk(a, b)
+		b.Kill()
+		address := b.Public
+		b.Move(other.Public.Next())
+		other.Move(address)
+		s.run(8 * second)
+		answered, dials := other.Stats().Counters.Answered, a.Stats().Counters.Initiated-1
+		s.want(answered <= dials, "%d dials drew %d answers from the wrong host", dials, answered)
+	})
+}
+
+func TestNarrowWayThereIsLeftWhileTheWayBackIsFull(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		s.startAll()
+		s.resume(second, []*sim.Flow{s.AddFlow(a, b, time.Hour, 100)})
+		out, back := s.links(a, b)
+		back.Rate, back.Queue = 10e6, 20*ms
+		s.AddTransfer(b, a, sim.TransferOptions{})
+		ours := []*sim.Flow{s.AddFlow(a, b, 20*ms, 1200)}
+		s.run(3 * second)
+		out.MaxSize = 1000
+		s.run(4 * second)
+		s.stallsAtMost(promise, ours)
+	})
+}
+
+func TestFailoverFromAStockPeerPassesOverALossyPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.talk(a, b)
+		out, _ := s.links(a, b)
+		out.Dead = true
+		const firstPoolPort = 61000
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return d.From.Port() != firstPoolPort && d.To.Port() != firstPoolPort || s.Rand.Float64() > 0.4
+		}
+		s.Until(second, ms, func() bool { return a.Stats().Counters.PortMoves > 0 })
+		s.want(a.Peer(b).LocalPort > firstPoolPort, "the moves were %+v", a.Peer(b).Moves)
 	})
 }
