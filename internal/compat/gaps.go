@@ -6,8 +6,8 @@ import (
 	"laneway/internal/plane"
 )
 
-// gaps finds a way back that drops long datagrams. Nothing can make the peer send a long probe,
-// so the sign is that its datagrams keep going missing while only short ones come.
+// gaps judges the way back by the peer's counter. Nothing can make the peer send a long probe, so
+// the sign of a narrow path is that its datagrams keep going missing while only short ones come.
 type gaps struct {
 	// last and lostTests are as they were when it last looked, at looked.
 	last      plane.Signs
@@ -30,15 +30,15 @@ func (g *gaps) restart(why path.Fault, now mono.Time) {
 // watchGaps looks once an interval, and returns when it is next due.
 func (w *Watch) watchGaps(v View, now mono.Time) mono.Time {
 	g, span := &w.gaps, now.Sub(w.gaps.looked)
-	if span >= Interval {
+	if span >= Interval*3/4 { // which the tests are apart at least
 		// Each test that went unanswered may account for a gap.
 		lostTests := w.gauge.lostTests + uint64(w.train.sent-w.train.answered)
 		if w.train.sent > w.train.answered && now.Sub(w.train.last) < w.timeout() {
 			lostTests--
 		}
 		replies := max(0, int(lostTests-g.lostTests))
-		lost, came := int(int32(v.Lost-g.last.Lost))-replies, float64(v.Datagrams-g.last.Datagrams)
-		longCame := v.LongCame != g.last.LongCame
+		lost, came := int(int32(v.Lost-g.last.Lost))-replies, float64(v.Came-g.last.Came)
+		unfair, longCame := float64(lost)-fairLoss*(came+float64(lost)), v.LongCame != g.last.LongCame
 		if longCame {
 			g.lastLong = now
 		}
@@ -50,8 +50,11 @@ func (w *Watch) watchGaps(v View, now mono.Time) mono.Time {
 		case longCame: // the loss may have followed it
 			g.strikes, g.struck = 1, now
 		// A transfer that has stalled loses little, so just after long datagrams any loss counts. No queue drops all of them.
-		case g.strikes > 0 || now.Sub(g.lastLong) < lightInterval || float64(lost) > fairLoss*came && !w.gauge.congested:
+		case g.strikes > 0 || now.Sub(g.lastLong) < lightInterval || unfair > 1 && !w.gauge.congested:
 			g.strikes, g.struck = g.strikes+min(lost, narrowStrikes-1), now
+		}
+		if unfair > 1 && !g.moved { // one interval counts for little, as a slow start overflows any queue
+			w.suffer(min(unfair, trainExcess-1), now)
 		}
 		g.last, g.lostTests, g.looked = v.Signs, lostTests, now
 		g.moved = g.moved && w.search.origin != nil

@@ -27,7 +27,7 @@ type gauge struct {
 	// filling says that the last train met a queue that the tunnel itself may be filling, as it would any
 	// other. congested says that this or the one before did, since one estimate may be far out.
 	filling, congested bool
-	// excess is Page's cumulative sum of the tests lost beyond fairLoss, and cleared when a full train last brought it to 0.
+	// excess is Page's cumulative sum of what was lost beyond fairLoss, and cleared when a full train last brought it to 0.
 	excess  float64
 	cleared mono.Time
 
@@ -50,24 +50,28 @@ func (w *Watch) suspects(now mono.Time) bool {
 	return (g.excess > 1 || g.excess > 0 && now.Sub(g.cleared) > memory) && now >= w.rests[0].At
 }
 
-// judge takes a train that is over, and reports whether the path is lossy.
-func (g *gauge) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time) bool {
+// judge takes a train that is over.
+func (w *Watch) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time) {
+	g := &w.gauge
 	span, came, missed := now.Sub(g.judged), float64(s.Came-g.last.Came), float64(max(0, int32(s.Lost-g.last.Lost)))
 	g.count(came, missed, tests, lost, 1-path.Gain(span, memory/2))
 	g.weigh(float64(s.Datagrams-g.last.Datagrams)+missed, span, queued)
 	g.last, g.judged = s, now
-
-	g.excess = max(0, g.excess+min(float64(lost)-fairLoss*float64(tests), trainExcess))
+	w.suffer(min(float64(lost)-fairLoss*float64(tests), trainExcess), now)
 	if g.excess == 0 && tests >= trainLength {
 		g.cleared = now
 	}
-	if missed-fairLoss*(came+missed-float64(tests)) >= trainExcess { // a full train tells whether the path is at fault
-		g.excess = max(g.excess, fairLoss*trainLength)
+}
+
+// suffer adds to the evidence that the path in use is lossy.
+func (w *Watch) suffer(excess float64, now mono.Time) {
+	g := &w.gauge
+	if g.excess = max(0, g.excess+excess); g.excess >= lossyExcess && !g.congested {
+		w.leave(path.Lossy, now)
 	}
-	if g.congested {
+	if g.excess >= lossyExcess || g.congested {
 		g.excess = 0
 	}
-	return g.excess >= lossyExcess
 }
 
 // weigh decides whether the tunnel is the cause of a queue. A delay that comes with no rise in its rate is others' queue, or a longer route.

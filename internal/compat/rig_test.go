@@ -25,6 +25,7 @@ var remote = netip.MustParseAddrPort("192.0.2.1:4242")
 type way struct {
 	loss    float64
 	maxSize int
+	queue   time.Duration
 }
 
 // rig joins a Watch to a model of Nebula, which answers, roams and refuses to roam back as the real one does.
@@ -49,6 +50,8 @@ type rig struct {
 	deaf             bool
 	overflow         float64
 
+	// moves counts those that the peer has followed.
+	moves int
 	lines []line
 }
 
@@ -85,7 +88,7 @@ func (r *rig) after(d time.Duration, do func()) {
 
 func (r *rig) cross(w way, size int, arrive func()) {
 	if r.rand.Float64() >= w.loss && (w.maxSize == 0 || size <= w.maxSize) {
-		r.after(r.rtt/2, arrive)
+		r.after(r.rtt/2+w.queue, arrive)
 	}
 }
 
@@ -167,6 +170,7 @@ func (r *rig) act() {
 			r.port = port
 			r.note("FAIL OVER to port %d", port)
 		case compat.Moved:
+			r.moves++
 			r.note("MOVED from port %d: %q", port, a.Fault)
 		case compat.Overdue:
 			r.note("OVERDUE")

@@ -134,7 +134,7 @@ func (w *Watch) chance(v View, now mono.Time) {
 	}
 	s.verdict = now.Add(path.Jitter(w.rand, chanceGap))
 	if s.chances++; s.chances == lastChances {
-		s.verdict = now.Add(w.timeout())
+		s.verdict = now.Add(w.timeout() - path.MaxAckDelay*2/3) // Nebula delays no reply on purpose
 	}
 }
 
@@ -150,8 +150,12 @@ func (w *Watch) knockSize(v View, now mono.Time) int {
 func (w *Watch) probe(v View, round path.Round, now mono.Time) {
 	pr, size := &w.prober, w.knockSize(v, now)
 	sealed := !v.Knocks || !pr.answers && (w.search.Rounds > 2 || pr.mayHaveStranded(now))
-	if sealed { // each makes the peer roam
-		round.Others, size = min(round.Others, 2), 0
+	if sealed {
+		size = 0
+	}
+	// The budget is too deep to save a host whose own queue is what silences its peers.
+	if v.Crowded {
+		round.Others = 2
 	}
 	for _, p := range w.others(v, round.Others, now) {
 		switch {

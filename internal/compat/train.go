@@ -151,8 +151,5 @@ func (w *Watch) settle(v View, now mono.Time) {
 	}
 	w.do(Action{Kind: Proved})
 	queued := rtt.Known && min(max(rtt.Smoothed, least), most)-rtt.Min >= standingQueue
-	if w.gauge.judge(v.Signs, t.sent, t.sent-t.answered, queued, now) {
-		w.gauge.excess = 0
-		w.leave(path.Lossy, now)
-	}
+	w.judge(v.Signs, t.sent, t.sent-t.answered, queued, now)
 }

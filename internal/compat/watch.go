@@ -29,7 +29,9 @@ type View struct {
 	Cheaper func(plane.Path) plane.Path
 	// Knocks says that the peer's recv_errors are accepted.
 	Knocks bool
-	Budget *path.Budget
+	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.
+	Crowded bool
+	Budget  *path.Budget
 }
 
 // Kind is what an Action does.
@@ -136,6 +138,9 @@ func (w *Watch) Expects(from plane.Path, now mono.Time) bool {
 
 // RTT returns the estimate for the path in use.
 func (w *Watch) RTT() path.RTT { return w.current.RTT }
+
+// Silent reports whether the peer has not answered for so long that a search is under way.
+func (w *Watch) Silent() bool { return w.search.fault == path.Silent }
 
 // Unproven reports whether the peer may know another port than the one in use.
 func (w *Watch) Unproven() bool { return w.train.silent() || w.search.origin != nil }

@@ -23,8 +23,8 @@ import (
 
 const (
 	maxDials = 4096
-	// More than fewHandshakes under way suggest an overload rather than a dead path.
-	fewHandshakes = 8
+	// More than a few handshakes or searches under way suggest an overload rather than a dead path.
+	few = 8
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024

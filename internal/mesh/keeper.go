@@ -246,7 +246,7 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 		gap = min(slowGap, (quickGap*4+t.roundTrip())<<min(p.tests, quickTests))
 	// A search has failed already, so there are no quick tests.
 	case p.doubt == unreachable:
-		dial = dial || p.tests > 0 && len(k.dialer.byAddr) < fewHandshakes
+		dial = dial || p.tests > 0 && len(k.dialer.byAddr) < few
 		if p.tests == 0 {
 			gap = quickGap * quickTests
 		}

@@ -129,7 +129,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query}
 	m.watcher = watcher{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{},
+		table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
 		overdue:      func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
 		revalidation: m.timers.New(m.watcher.revalidate),
 	}

@@ -201,7 +201,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
-	if r.waiting.Len() > fewHandshakes {
+	if r.waiting.Len() > few {
 		detours = min(detours, a.copies/3, 1)
 	}
 	for range min(detours, maxDetours-a.detours) {

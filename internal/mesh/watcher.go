@@ -49,6 +49,9 @@ type watcher struct {
 	byPrefix     map[wire.Index]*tunnel
 	revalidation *timer.Timer
 	rested       mono.Time
+	// silent holds the tunnels whose peers have stopped answering, and failed is when a path was last found dead.
+	silent map[*tunnel]bool
+	failed mono.Time
 }
 
 func (w *watcher) adopt(t *tunnel, now mono.Time) {
@@ -72,6 +75,7 @@ func (w *watcher) release(t *tunnel) {
 	}
 	s.step.Stop()
 	delete(w.byPrefix, s.prefix)
+	delete(w.silent, t)
 	s.watch = nil
 }
 
@@ -95,8 +99,12 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 	view := compat.View{
 		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
 		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,
+		Crowded: len(w.silent) > few && now.Sub(w.failed) > revalidationRest,
 	}
 	plan := s.watch.Step(view, now)
+	if delete(w.silent, t); s.watch.Silent() {
+		w.silent[t] = true
+	}
 	for _, a := range plan.Actions {
 		w.act(t, a, now)
 	}
@@ -189,6 +197,7 @@ func (w *watcher) callSpares(t *tunnel, now mono.Time) {
 // pathFailed takes the news that some path has failed, which makes what is known of the idle tunnels stale.
 // A stock peer cannot leave a dead path by itself, and if it spoke first there we would not hear it.
 func (w *watcher) pathFailed(now mono.Time) {
+	w.failed = now
 	if !w.revalidation.Armed() && len(w.byPrefix) > 0 {
 		w.revalidation.Set(max(now, w.rested))
 	}

@@ -1,0 +1,100 @@
+package compat_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// talk has both ends send a datagram every 10 ms, and returns how long either's could not get through.
+func (r *rig) talk(d time.Duration, size int) (outage time.Duration) {
+	for range d / (10 * ms) {
+		r.send(size, false)
+		r.receive(size)
+		if r.run(10 * ms); r.out[r.port].loss == 1 || r.back[r.remote].loss == 1 {
+			outage += 10 * ms
+		}
+	}
+	return outage
+}
+
+// outages hashes each port and direction onto one of 8 paths, kills some with the listen port's among them, and returns the outages in order.
+func outages(seeds uint64, rtt time.Duration, queues []time.Duration, deadOut, deadBack int, deaf bool) (all []time.Duration) {
+	for seed := range seeds {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(rtt)
+		var paths [8]way
+		for i := range paths {
+			paths[i].queue = queues[rng.IntN(len(queues))]
+		}
+		r.deaf, r.out[0] = deaf, paths[0]
+		r.talk(time.Second+time.Duration(rng.IntN(30))*10*ms, 100)
+		for port := range ports {
+			out, back := rng.IntN(len(paths))*min(port, 1), rng.IntN(len(paths))*min(port, 1)
+			r.out[port] = paths[out]
+			if out < deadOut {
+				r.out[port] = way{loss: 1}
+			}
+			if back < deadBack {
+				r.back[port] = way{loss: 1}
+			}
+		}
+		all = append(all, r.talk(3100*ms, 100))
+	}
+	slices.Sort(all)
+	return all
+}
+
+func TestOutage(t *testing.T) {
+	const promise = 3 * time.Second
+	for _, c := range []struct {
+		rtt       time.Duration
+		out, back int
+		limit     time.Duration
+	}{
+		{2 * ms, 1, 1, 1200 * ms}, {2 * ms, 1, 0, 1400 * ms}, {2 * ms, 0, 1, 1200 * ms},
+		{2 * ms, 4, 4, promise}, {2 * ms, 7, 0, promise}, {2 * ms, 0, 7, promise}, {150 * ms, 1, 1, promise},
+	} {
+		for _, deaf := range []bool{false, true} {
+			all := outages(100, c.rtt, []time.Duration{0}, c.out, c.back, deaf)
+			t.Logf("%d paths out and %d back are dead, round trip %v, deaf %t: median %v, worst %v", c.out, c.back, c.rtt, deaf, all[50], all[99])
+			if all[99] > c.limit {
+				t.Errorf("the worst outage is over %v", c.limit)
+			}
+		}
+	}
+}
+
+func TestOutageOverUnequalPaths(t *testing.T) {
+	all := outages(1000, 2*ms, []time.Duration{0, 0, 5 * ms, 15 * ms, 40 * ms}, 0, 2, false)
+	if t.Logf("median %v, 99th percentile %v", all[500], all[990]); all[990] > 600*ms {
+		t.Errorf("the 99th percentile is %v, and TCP's second retry is at 0.6 s", all[990])
+	}
+}
+
+func TestMovesThatDoNotHelpDieDown(t *testing.T) {
+	for name, others := range map[string]way{"every path is as narrow": {maxSize: 1000}, "the peer is behind a NAT": {loss: 1}} {
+		r := newRig(2 * ms)
+		for port := range ports {
+			r.out[port], r.back[port] = others, others
+		}
+		r.out[0], r.back[0] = way{maxSize: 1000}, way{maxSize: 1000}
+		if outage := r.talk(5*time.Minute, 1200); r.moves > 20 || outage > 0 {
+			t.Errorf("%s: %d moves in 5 minutes, and an outage of %v", name, r.moves, outage)
+		}
+	}
+}
+
+func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
+	r := newRig(2 * ms)
+	r.talk(time.Second, 100)
+	r.watch.Need()
+	r.act()
+	r.now, r.lines = r.now.Add(time.Minute), nil
+	r.act() // before the reply is read
+	if r.run(time.Second); r.transcript(mono.Start, "knock") != "" || r.port != 0 {
+		t.Errorf("a search began, and ended on port %d", r.port)
+	}
+}
