@@ -44,6 +44,11 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		}
 		k.giveWay(now)
 	}
+	for _, p := range s.Probation(now) {
+		if k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+			k.probe(p, wire.Probe{}, 0, now)
+		}
+	}
 	sent := k.tunnel.Activity().TxBytes
 	if s.TrainDue(sent, flows, now) {
 		k.train(flows, now)
@@ -76,8 +81,8 @@ func (k *link) train(flows int, now mono.Time) {
 	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
 		s.Add(p)
 	}
-	if train := s.Train(flows, k.host.Rand); k.host.Budget.Spend(path.Optimise, len(train), 0, now) {
-		for _, p := range train {
+	if k.host.Budget.Spend(path.Optimise, s.TrainLength(flows), 0, now) {
+		for _, p := range s.Train(flows, k.host.Rand) {
 			k.probe(p, wire.Probe{}, 0, now)
 		}
 	}
@@ -120,7 +125,6 @@ func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	}
 	if open := len(k.lanes) - 1; plan.Grow && open == k.greeting.wanted() {
 		k.demand.extra = max(k.demand.extra, k.demand.transfers-k.host.Count)
-		k.survey.news = true
 	}
 }
 

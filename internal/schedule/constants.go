@@ -47,6 +47,10 @@ const (
 	// A lane may move moveBurst times, and then once every moveGap.
 	moveBurst = 4
 	moveGap   = 12 * time.Second
+	// For probationMemory after a failure, a path must answer in probation report intervals, and lose nothing.
+	// That outlasts the good spells of one that flaps, and one that loses 30% passes once in 5,000 tries.
+	probation       = 24
+	probationMemory = time.Minute
 	// distanceWeight is the power of the round trip by which a path's worth falls, all else equal.
 	distanceWeight = 0.125
 )

@@ -74,6 +74,9 @@ type Scheduler struct {
 	began, changed, trained         mono.Time
 	sent, sentAtChange, sentAtTrain uint64
 
+	// failed is when the candidates' probation began. wanted is those that a lane may soon move to, and asked when they were last probed for it.
+	failed, asked mono.Time
+	wanted        []*candidate
 	// moved and baseMoved are the times up to which moves have been paid for.
 	moved, baseMoved mono.Time
 	// filled says that every candidate shares a lane's queue, so that trains need only watch for a change of route.
@@ -169,18 +172,27 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 }
 
 // Rebalance plans the moves that are worth their price. The first lane is the base, which carries light flows.
-// Validations from before a time are stale.
+// A lane's path last failed at a time, which made all that was known before it stale.
 func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
 	if m.settled = now.Sub(s.changed) > max(minSettle, settleRTTs*m.rtt); m.settled {
 		s.measure(m)
 	}
+	if stale.Sub(s.failed) > 2*probation*path.ReportInterval { // a run of failures must leave time to earn a record
+		s.failed = stale
+		for _, c := range s.candidates {
+			c.clean = 0
+		}
+	}
 	var spare, ready []*candidate
 	for _, c := range s.candidates {
+		if !c.Sound(now) {
+			c.clean = 0
+		}
 		if c.InUse || !c.Sound(now) || !c.Delay.Known {
 			continue
 		}
-		if spare = append(spare, c); c.Validated > stale {
+		if spare = append(spare, c); c.Validated > stale && c.trusted(s.failed, now) {
 			ready = append(ready, c)
 		}
 	}
@@ -209,12 +221,13 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
 	s.filled = loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Delay.Known && m.free(c) })
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
-	if c := s.quickest(m, spare); c != nil && c.Validated > stale {
+	if c := s.quickest(m, spare); c != nil && slices.Contains(ready, c) {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
 		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
 	} else if c != nil {
 		wanted = append(wanted, c)
 	}
+	s.wanted = wanted
 	for _, c := range wanted {
 		if c.Validated <= stale {
 			plan.Validate = append(plan.Validate, c.Path)

@@ -20,6 +20,9 @@ type candidate struct {
 	capacity float64
 	measured mono.Time
 	burst    burst
+	// clean counts the report intervals in which it has answered, up to cleanAt, since it lost a probe or a lane's path failed.
+	clean   int
+	cleanAt mono.Time
 }
 
 // shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
@@ -30,6 +33,25 @@ func (c *candidate) shares(other *candidate) float64 {
 	score := float64(c.scores[other.slot])
 	// The second term only breaks ties, in favour of paths that are proved to be apart.
 	return min(1, max(score/sharedScore, (score-minScore)/2000))
+}
+
+// trusted reports whether c may be moved to by choice. A sick path is empty, and so looks the best of all,
+// and nothing says which other candidates are on it. So after a failure each must earn a record.
+func (c *candidate) trusted(failed, now mono.Time) bool {
+	return now.Sub(failed) > probationMemory || c.clean >= probation
+}
+
+// Probation returns the paths to probe now, so that those that are wanted earn their record sooner than by trains.
+func (s *Scheduler) Probation(now mono.Time) (paths []*path.Path) {
+	if now.Sub(s.asked) < path.ReportInterval {
+		return nil
+	}
+	for _, c := range s.wanted {
+		if !c.trusted(s.failed, now) {
+			paths, s.asked = append(paths, c.Path), now
+		}
+	}
+	return paths
 }
 
 // train is the arrivals of probes that left back to back.
@@ -107,7 +129,10 @@ func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
 	return true
 }
 
-// Train returns the paths to probe, in order.
+// TrainLength returns about how many probes the next train will have.
+func (s *Scheduler) TrainLength(flows int) int { return min(trainLength(flows), len(s.candidates)) }
+
+// Train returns the paths to probe now, in order.
 func (s *Scheduler) Train(flows int, random *rand.Rand) []*path.Path {
 	// Of two paths, only the one that is probed later can be seen to overtake. So each order is followed by its reverse.
 	if order := s.order; order != nil {
@@ -142,6 +167,9 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 		return
 	}
 	c.burst.add(probe, arrived)
+	if probe.Sent.Sub(max(c.cleanAt, s.failed)) >= path.ReportInterval {
+		c.clean, c.cleanAt = c.clean+1, probe.Sent
+	}
 	i := slices.IndexFunc(s.trains, func(t train) bool { return t.sent == probe.Sent })
 	if i < 0 {
 		s.trains = append(s.trains[max(0, len(s.trains)-maxTrains+1):], train{sent: probe.Sent})
@@ -177,11 +205,11 @@ func compare(a, b arrival, spread time.Duration) int8 {
 	if int32(a.id-b.id) > 0 {
 		a, b = b, a
 	}
-	switch gap := b.arrived.Sub(a.arrived); {
+	switch gap, queued := b.arrived.Sub(a.arrived), min(a.queued, b.queued); {
 	case gap < -path.Resolution:
 		return overtakenScore
 	case gap > b.left.Sub(a.left)+spread+path.Resolution: // a burst of data may have come between them
-	case a.scores[b.slot] >= 0 && min(a.queued, b.queued) > clearQueue*(max(gap, 0)+path.Resolution):
+	case a.scores[b.slot] >= 0 && queued > clearQueue*(max(gap, 0)+path.Resolution):
 		return 2
 	case a.marked && b.marked || a.scores[b.slot] >= sharedScore-1: // or a receiver's noise would wear down what a queue once showed
 		return 1
