@@ -50,7 +50,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		}
 	}
 	sent := k.tunnel.Activity().TxBytes
-	if s.TrainDue(sent, flows, now) {
+	if s.TrainDue(sent, now) {
 		k.train(flows, now)
 		k.gaugePair(now)
 	}
@@ -81,8 +81,8 @@ func (k *link) train(flows int, now mono.Time) {
 	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
 		s.Add(p)
 	}
-	if k.host.Budget.Spend(path.Optimise, s.TrainLength(flows), 0, now) {
-		for _, p := range s.Train(flows, k.host.Rand) {
+	if k.host.Budget.Spend(path.Optimise, s.TrainLength(), 0, now) {
+		for _, p := range s.Train(k.host.Rand) {
 			k.probe(p, wire.Probe{}, 0, now)
 		}
 	}

@@ -62,9 +62,11 @@ func New(rtt time.Duration, sent uint64, now mono.Time) *Scheduler {
 // Scheduler serves one direction of one tunnel.
 type Scheduler struct {
 	candidates []*candidate
-	byPath     map[*path.Path]*candidate
-	trains     []train
-	order      []*path.Path // of the last train, if the next is to reverse it
+	// length is how many candidates the most flows so far have called for.
+	length int
+	byPath map[*path.Path]*candidate
+	trains []train
+	order  []*path.Path // of the last train, if the next is to reverse it
 	// rtt and fastest are the rtt and prior of the last model.
 	rtt     time.Duration
 	fastest float64
@@ -79,7 +81,7 @@ type Scheduler struct {
 	wanted        []*candidate
 	// moved and baseMoved are the times up to which moves have been paid for.
 	moved, baseMoved mono.Time
-	// filled says that every candidate shares a lane's queue, so that trains need only watch for a change of route.
+	// filled says that every sound candidate shares a lane's queue, so that trains need only watch for a change of route.
 	filled bool
 	// grewAt is the total goodput when lanes were last added.
 	grewAt float64
@@ -219,7 +221,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	}
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
-	s.filled = loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Delay.Known && m.free(c) })
+	s.filled = loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Sound(now) && m.free(c) })
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && slices.Contains(ready, c) {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)

@@ -70,9 +70,12 @@ type arrival struct {
 }
 
 // Wanted returns how many more candidates would be of use to so many flows.
-func (s *Scheduler) Wanted(flows int) int { return trainLength(flows) - len(s.candidates) }
-
-func trainLength(flows int) int { return min(max(pathsPerFlow*flows, minPaths), MaxPaths) }
+func (s *Scheduler) Wanted(flows int) int {
+	s.length = min(max(s.length, pathsPerFlow*flows, minPaths), MaxPaths)
+	// Failovers bring paths of their own.
+	s.Prune(func(*path.Path) bool { return len(s.candidates) > s.length+minPaths })
+	return s.length - len(s.candidates)
+}
 
 // Has reports whether p is a candidate.
 func (s *Scheduler) Has(p *path.Path) bool { return s.byPath[p] != nil }
@@ -115,9 +118,9 @@ func (s *Scheduler) Changed(now mono.Time) { s.began, s.changed, s.sentAtChange 
 
 // TrainDue reports whether to send a train now. It is given the bytes of data sent so far,
 // because a train shows most when it follows a burst of those.
-func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
+func (s *Scheduler) TrainDue(sent uint64, now mono.Time) bool {
 	s.sent = sent
-	cost := float64(trainLength(flows) * path.ProbeOverhead)
+	cost := float64(max(len(s.candidates), minPaths) * path.ProbeOverhead)
 	spacing := 2 * cost / path.ProbeShare
 	if !s.filled {
 		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*cost))
@@ -129,11 +132,11 @@ func (s *Scheduler) TrainDue(sent uint64, flows int, now mono.Time) bool {
 	return true
 }
 
-// TrainLength returns about how many probes the next train will have.
-func (s *Scheduler) TrainLength(flows int) int { return min(trainLength(flows), len(s.candidates)) }
+// TrainLength returns how many probes a train has.
+func (s *Scheduler) TrainLength() int { return len(s.candidates) }
 
 // Train returns the paths to probe now, in order.
-func (s *Scheduler) Train(flows int, random *rand.Rand) []*path.Path {
+func (s *Scheduler) Train(random *rand.Rand) []*path.Path {
 	// Of two paths, only the one that is probed later can be seen to overtake. So each order is followed by its reverse.
 	if order := s.order; order != nil {
 		s.order = nil
@@ -141,9 +144,7 @@ func (s *Scheduler) Train(flows int, random *rand.Rand) []*path.Path {
 		return order
 	}
 	for _, c := range s.candidates {
-		if c.InUse || c.slot < trainLength(flows) {
-			s.order = append(s.order, c.Path)
-		}
+		s.order = append(s.order, c.Path)
 	}
 	random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
 	return s.order
