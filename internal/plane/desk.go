@@ -21,6 +21,9 @@ type desk struct {
 	say     func(netip.Addr, []byte)
 	letters []letter
 	bodies  []byte
+	// asker sent the message in hand, at now.
+	asker *Tunnel
+	now   mono.Time
 }
 
 // letter is a message whose body is part of desk.bodies. It has no tunnel once it is sent.
@@ -30,7 +33,7 @@ type letter struct {
 }
 
 // consult offers a message to the Clerk, and reports whether that was the end of it.
-func (in *Inbound) consult(d *datagram) bool {
+func (in *Inbound) consult(d *datagram, now mono.Time) bool {
 	p, t, k := in.plane, d.rx.lane.tunnel, &in.desk
 	if d.Type != wire.TypeLighthouse || p.newClerk == nil {
 		return false
@@ -41,16 +44,31 @@ func (in *Inbound) consult(d *datagram) bool {
 	}
 	if k.clerk == nil {
 		k.clerk = p.newClerk()
-		k.say = func(to netip.Addr, body []byte) {
-			k.letters = append(k.letters, letter{p.peers.primary(to), len(k.bodies), len(k.bodies) + len(body)})
-			k.bodies = append(k.bodies, body...)
-		}
+		k.say = in.say
 	}
+	k.asker, k.now = t, now
 	return k.clerk(t.addrs[0], d.body, k.say)
 }
 
-// post sends the letters, those for one host as one parcel. There are at most
-// two for each datagram of one read.
+// say takes one of the Clerk's messages: a reply to the asker, or a notice for another host.
+func (in *Inbound) say(to netip.Addr, body []byte) {
+	k, t := &in.desk, in.plane.peers.primary(to)
+	if t == nil || t != k.asker && in.plane.postpone(t, body, k.now) {
+		return
+	}
+	b := &t.peer.outbox
+	b.mu.Lock()
+	b.moveTo(k)
+	b.mu.Unlock()
+	k.add(t, body)
+}
+
+func (k *desk) add(to *Tunnel, body []byte) {
+	k.letters = append(k.letters, letter{to, len(k.bodies), len(k.bodies) + len(body)})
+	k.bodies = append(k.bodies, body...)
+}
+
+// post sends the letters, those for one host as one parcel.
 func (in *Inbound) post(now mono.Time) {
 	k := &in.desk
 	for i := range k.letters {

@@ -28,6 +28,7 @@ type peer struct {
 	ranking ranking
 	pacer   pacer
 	tails   tails
+	outbox  outbox
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel

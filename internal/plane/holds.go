@@ -86,6 +86,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 		r.listed = r.sequence.Waiting() > 0
 		return r.sequence.Deadline()
 	})
+	t.in.postOutboxes(now)
 	return min(next, p.guard.Expire((*device)(t.in), now), t.out.release(now), p.pacers.expire(&t.in.writer, now))
 }
 

@@ -22,6 +22,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/route"
+	"laneway/internal/turn"
 )
 
 // Path is a way to reach a peer.
@@ -94,6 +95,7 @@ type Plane struct {
 	caps   atomic.Pointer[caps]
 
 	newClerk func() Clerk // nil but on a lighthouse
+	outboxes turn.Waitlist[*outbox]
 
 	sessions indexTable[Lane]
 	relays   indexTable[Relay]
