@@ -215,7 +215,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	if dl.attempts == 1 {
 		return
 	}
-	// Hosts that stay away must not use up the budget of those that are only hard to reach.
+	// Hosts that stay away, and scans, must not use up the budget of those that are only hard to reach.
 	priority := path.Handshake
 	if dl.again || dl.attempt == nil {
 		priority = path.Optimise
