@@ -108,6 +108,7 @@ func TestAnInheritedDSCPPassesTheQueueAndKeepsOrder(t *testing.T) {
 	a.reach(b, patience)
 	running := startLoad(t, a.v4(), b.v4(), wanTCP, traffic.UDPOptions{})
 	a.awaitLanes(b)
+	defer a.watchNonces()()
 	capture, err := a.Host.Capture()
 	check(t, err)
 	from, err := a.Host.ListenUDP(0)
@@ -116,7 +117,7 @@ func TestAnInheritedDSCPPassesTheQueueAndKeepsOrder(t *testing.T) {
 	sink, err := b.Host.ListenUDP(7)
 	check(t, err)
 
-	// Each datagram holds when it was sent. The flow is expedited in odd phases.
+	// Each datagram holds when it was sent. The flow is expedited in odd phases, and both hosts are upgraded in the first of those.
 	start := time.Now()
 	var sentAt []time.Duration
 	var delays [2][]time.Duration
@@ -133,6 +134,10 @@ func TestAnInheritedDSCPPassesTheQueueAndKeepsOrder(t *testing.T) {
 	}()
 	for i := range phases * perPhase {
 		odd := i / perPhase % 2
+		if i == perPhase*3/2 {
+			b.upgrade()
+			a.upgrade()
+		}
 		check(t, ipv4.NewConn(from).SetTOS(odd*expedited))
 		_, err := from.WriteToUDPAddrPort(append(binary.BigEndian.AppendUint64(nil, uint64(time.Since(start))), byte(odd)), netip.AddrPortFrom(b.Host.Overlay, 7))
 		check(t, err)
@@ -141,6 +146,9 @@ func TestAnInheritedDSCPPassesTheQueueAndKeepsOrder(t *testing.T) {
 	running.finish()
 	check(t, sink.Close())
 	<-done
+	if replays := b.drops("replay"); replays > phases*perPhase/20 { // a few are last datagrams, sent again
+		t.Errorf("%d datagrams were taken for replays", replays)
+	}
 	plain, quick := traffic.Summarise(delays[0]), traffic.Summarise(delays[1])
 	t.Logf("best effort %+v, expedited %+v", plain, quick)
 	if !slices.IsSorted(sentAt) || len(sentAt) < phases*perPhase*8/10 || quick.P50 > plain.P50/2 {

@@ -23,6 +23,8 @@ So legs are numbered in eights, and the seven between are handed to DSCPs as the
 - The class is read only when a flow's placement is reviewed, every 10 or 100 ms. That keeps it off the path of each packet, and stops a flow that alternates DSCPs from sending a marker with each.
 - With a sum, the sender cannot tell which flows' last datagrams were lost, so a failover resends them all. The replay window drops the spare ones.
 - A probe takes the class of its lane's latest heavy flow. If a network drops just one of the other classes, the lane shows loss but its probes pass.
+- An upgrade continues each lane's leg, but does not save its classes. At first the successor began them again at sequence 0 under the same keys, which the receiver dropped as replays (71 of 600 in the test below) and which risked a nonce.
+  Now a lane with classes takes a new leg as it is saved. Saving them would also spare the packets in flight.
 
 Nebula has one window for everything, so it gets one class.
 

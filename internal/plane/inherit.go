@@ -81,6 +81,10 @@ func (r *receiver) save() format.Window {
 }
 
 func (sv *Saver) lane(l *Lane) format.Lane {
+	// Classes' counters are not saved, so the successor must not go on with their keys.
+	if leg := l.tx.Load(); leg != nil && len(leg.others()) > 0 && !leg.retired.Load() && !l.Steer(leg.path, 0) {
+		l.Retire(0)
+	}
 	saved := format.Lane{
 		LocalIndex: uint32(l.local), RemoteIndex: uint32(l.remote), Send: l.send, Recv: l.recv, FirstLeg: l.rxFloor, Ended: l.rxEnded,
 	}
