@@ -161,6 +161,8 @@ type Agreement struct {
 	Attempt, Opened, Closed uint32
 	// MTU is the longest packet that the paths carry, or 0 for any.
 	MTU int
+	// ClosedLost is how many datagrams were lost on lanes that have closed.
+	ClosedLost uint64
 }
 
 // Counters are the first that one key has not yet sealed, and what the other has opened.

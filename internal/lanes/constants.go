@@ -53,7 +53,7 @@ const (
 	giveUp = 5 * time.Second
 	// slowInterval spaces out what need not be prompt: summaries, punches and checks at full size.
 	slowInterval = time.Second
-	// probeEchoes is how many of the latest echoes ride on each probe of a search.
+	// probeEchoes is how many of the latest echoes are repeated in each answer, and ride on each probe of a search.
 	probeEchoes = 4
 )
 

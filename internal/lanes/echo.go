@@ -13,8 +13,9 @@ import (
 type echoes struct {
 	// heard ends with those not yet answered. Up to wire.MaxEchoes before them are kept, to be repeated.
 	heard []wire.Echo
-	owed  int
-	due   mono.Time
+	// owed counts the unanswered, and repeat those before them that go with the next answer.
+	owed, repeat int
+	due          mono.Time
 	// back is the path of the newest of those owed, and urgent says that any is.
 	back   plane.Path
 	urgent bool
@@ -43,13 +44,21 @@ func (e *echoes) deadline() mono.Time {
 // latest returns up to n of the newest.
 func (e *echoes) latest(n int) []wire.Echo { return e.heard[max(0, len(e.heard)-n):] }
 
-// take returns what to send now. If the peer hears nothing, or our own path is in doubt,
-// it is told again what it may have missed, and also by the way back.
+// take returns what to send now. Some are repeats, or the peer would blame its own paths for an answer that was lost on ours.
+// If it hears nothing, or our own path is in doubt, all that are kept are repeated, and also by the way back.
 func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
-	answers = e.latest(e.owed)
-	if e.urgent || doubt && e.owed > 0 {
-		answers, back = e.latest(max(e.owed, wire.MaxEchoes)), []plane.Path{e.back}
+	if e.owed == 0 {
+		e.asked = false
+		return nil, nil
 	}
-	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes))}
+	if e.urgent || doubt {
+		e.repeat, back = wire.MaxEchoes, []plane.Path{e.back}
+	}
+	answers = e.latest(max(e.owed, min(e.owed+e.repeat, wire.MaxEchoes)))
+	repeat := probeEchoes
+	if e.asked {
+		repeat += e.owed
+	}
+	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes)), repeat: repeat}
 	return answers, back
 }

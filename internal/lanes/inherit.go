@@ -19,7 +19,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	g := &k.greeting
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
-		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit,
+		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
 	}
 	// An initiator drops its open attempt. A responder must answer a repeat of its last with the same keys.
 	if reply := k.opener.sent; reply != nil && !t.Initiator() {
@@ -48,6 +48,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
 	k.paths.home, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
 	t.SetMTU(k.mtu.limit)
+	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
 		k.paths.listenPort = peer.Port
 	}

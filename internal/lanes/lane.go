@@ -33,6 +33,9 @@ type lane struct {
 	marked         uint16 // as last reported
 	// lost never falls, though a datagram that was missing may yet come. missing is the last report's figure.
 	lost, missing uint64
+	// unreported is how many datagrams have been neither reported nor counted as lost, which has not changed since unchanged.
+	unreported int32
+	unchanged  mono.Time
 	// These fade with rateMemory.
 	recentSent, recentLost, recentMarked float64
 
@@ -52,6 +55,9 @@ type legState struct {
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
 	mark     uint64
 	markedAt mono.Time
+	// took is the last round trip that was timed so, and timed when it ended.
+	took  time.Duration
+	timed mono.Time
 	// dropped says that data was lost since the last tick.
 	dropped bool
 }
@@ -61,6 +67,9 @@ func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent))
 // isQueued and isFull outlast the lull that follows each of TCP's losses.
 func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowInterval }
 func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInterval }
+
+// steered reports whether the lane has ever had a path.
+func (l *lane) steered() bool { return l.path != nil || l.movedAt != 0 }
 
 func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsure(now) }
 
@@ -91,10 +100,32 @@ func (l *lane) settle(n uint64) {
 	l.path.Acked()
 }
 
+// giveUp ends a search for a lane's path, until its next packet raises another.
+func (l *lane) giveUp() {
+	l.path.Reset()
+	l.settle(l.Sent().Datagrams)
+}
+
+// countTail counts as lost what no later datagram will show to be missing, once it has had time to arrive. It reports whether it is waiting for that.
+func (l *lane) countTail(now mono.Time) bool {
+	sent := l.Sent()
+	unreported := int32(uint32(sent.Before+sent.Datagrams-l.lost) - l.count)
+	if unreported != l.unreported || l.outstanding() > 0 {
+		l.unreported, l.unchanged = unreported, now
+	}
+	if unreported > 0 && now.Sub(l.unchanged) > path.MaxPTO {
+		l.lost, l.unreported = l.lost+uint64(unreported), 0
+	}
+	return l.unreported > 0 || l.outstanding() > 0
+}
+
 // progress takes a report, and returns how many more datagrams it shows to have arrived.
 func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived uint32) {
 	sent := l.Sent()
-	if sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
+	if l.path == nil || sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
+		if late := int32(p.Count - l.count); late > 0 {
+			l.count, l.recentLost = p.Count, max(0, l.recentLost-float64(late))
+		}
 		return 0
 	}
 	reached := uint32(sent.Before) + p.Reached
@@ -102,11 +133,12 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 	arrived = min(p.Count-l.count, covered)
 	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
 	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
-		l.recentLost += float64(covered - arrived)
+		// What was only late makes up for having been missed.
+		l.recentLost = max(0, l.recentLost+float64(covered)-float64(int32(p.Count-l.count)))
 		l.recentMarked += float64(min(uint32(p.Marked-l.marked), covered))
 		l.dropped = l.dropped || arrived < covered
 	}
-	missing := uint64(max(0, int64(int32(reached-p.Count-uint32(l.lost))))) + l.lost
+	missing := l.lost + uint64(max(0, int32(reached-p.Count-uint32(l.lost))))
 	if quiet := uint64(p.Reached) == sent.Datagrams; now.Sub(l.movedAt) > cleanDrain+l.path.RTT.Smoothed {
 		if !quiet { // the next report will show which were only late
 			missing, l.missing = min(missing, l.missing), missing
@@ -117,8 +149,9 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 
 	if l.markedAt != 0 && uint64(p.Reached) >= l.mark {
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
-		if took := now.Sub(l.markedAt); !l.path.Unsure(now) {
-			l.path.RTT.Bound(took-path.MaxAckDelay, took+path.MaxAckDelay)
+		if !l.path.Unsure(now) {
+			l.took, l.timed = now.Sub(l.markedAt), now
+			l.path.RTT.Bound(l.took-path.MaxAckDelay, l.took+path.MaxAckDelay)
 		}
 		l.markedAt = 0
 	}
@@ -132,14 +165,15 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 }
 
 // sample brings the rates up to now, and returns how many datagrams have gone either way since the last call.
-func (l *lane) sample(now mono.Time) (moved uint64) {
+// Only the trains that go with heavy flows keep a path's delay up to date.
+func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	span, t := max(now.Sub(l.sampled), 1), l.Traffic()
 	moved = t.TxPackets + t.RxPackets - l.traffic.TxPackets - l.traffic.RxPackets
 	l.txRate, l.rxRate = l.rates(t, span)
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
 	l.sampled, l.traffic = now, t
-	if l.path != nil && l.path.Delay.Standing() {
+	if heavy && l.path != nil && l.path.Delay.Standing() {
 		l.queued = now
 	}
 	if l.queued == now || l.loss()+l.recentMarked/max(1, l.recentSent) > fullLoss {

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -37,8 +38,13 @@ type link struct {
 	paths  pathSet
 	drawn  []*pair // that the scheduler's candidates come from
 	probes path.Probes
+	// delivered is when a report last showed that more data had arrived.
+	delivered mono.Time
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
-	inbound  path.Delay
+	inbound path.Delay
+	// late is the round trip that the last report showed, at lateAt. It is forgotten once any queue would have drained.
+	late     time.Duration
+	lateAt   mono.Time
 	failover failover
 	mtu      pathMTU
 	// scheduler is nil while no lanes are wanted.
@@ -98,10 +104,8 @@ func (k *link) base() *path.Path { return k.lanes[0].path }
 
 func (k *link) pto() time.Duration { return k.base().RTT.PTO() }
 
-// patience returns how long to leave the peer before asking again.
-func (k *link) patience() time.Duration {
-	return max(k.base().RTT.Patience(), min(2*(k.inbound.Latest-k.inbound.Base()), path.MaxQueue))
-}
+// patience returns how long to leave the peer before asking again. Unlike a timeout, it outlasts any queue that the last report met.
+func (k *link) patience() time.Duration { return max(k.pto(), k.late) }
 
 func (k *link) relayed() bool { return k.paths.home.Relay != nil }
 
@@ -122,6 +126,9 @@ func (k *link) wake(due mono.Time) {
 
 // step does all that is due, and returns when to call it again.
 func (k *link) step(now mono.Time) mono.Time {
+	if now.Sub(k.lateAt) > path.MaxQueue {
+		k.late = 0
+	}
 	k.followHome(now)
 	k.readLoads(now)
 	if now >= k.echoes.deadline() {
@@ -156,9 +163,12 @@ func (k *link) tick(now mono.Time) {
 	var moved uint64
 	k.busy = false
 	for _, l := range k.lanes {
-		moved += l.sample(now)
+		moved += l.sample(k.demand.heavy, now)
 		if l.path != nil {
 			k.check(l, now)
+		}
+		if l.steered() && l.countTail(now) {
+			k.busy = true
 		}
 	}
 	k.busy = k.busy || moved > 2
@@ -177,7 +187,7 @@ func (k *link) settleExchange(now mono.Time) {
 		return
 	}
 	if p, ok := l.Received(); ok && p.Leg == l.reported.Leg && p.Reached == l.reported.Reached+1 && p.Count == l.reported.Count+1 {
-		l.reported = p
+		l.reported, l.reached, l.count = p, l.reached+1, l.count+1
 		l.settle(l.settled + 1)
 	}
 }
@@ -234,18 +244,22 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		k.echoes.asked = true
 		k.heardReport(msg.Report, e.Stamp, now)
 	}
-	// The peer hears nothing from us, so the fault may be in our direction.
-	if base := k.base(); msg.Urgent && now.Sub(base.Answered) > k.pto() {
-		base.Doubt()
+	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
+	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {
+		base.settled = uint64(base.acked)
+		base.path.Doubt()
 	}
 }
 
 func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 	k.inbound.Sample(arrived.Sub(mono.Time(msg.Sent)), now)
 	for _, p := range msg.Progress {
-		if int(p.Lane) < len(k.lanes) && k.lanes[p.Lane].path != nil {
-			n := k.lanes[p.Lane].progress(p, k.mtu.size(), now)
-			k.mtu.passed = max(k.mtu.passed, k.lanes[p.Lane].path.Validated)
+		if int(p.Lane) >= len(k.lanes) || !k.lanes[p.Lane].steered() {
+			continue
+		}
+		l := k.lanes[p.Lane]
+		if n := l.progress(p, k.mtu.size(), now); n > 0 {
+			k.delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 		}
 	}
@@ -264,6 +278,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			k.survey.news = true
 		}
 	}
+	k.late, k.lateAt = max(k.base().RTT.Latest, min(2*(k.inbound.Latest-k.inbound.Base()), path.MaxQueue)), now
 }
 
 // probe sends one, padded as an inner packet of size bytes would be.
@@ -285,10 +300,18 @@ func (k *link) send(route plane.Path, msg wire.LaneMessage, size int, now mono.T
 
 // tell sends on the path of the first lane that works, and on some others in case that is dead.
 func (k *link) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
-	base := k.lanes[max(0, slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }))].path.Route
-	for _, route := range slices.Compact(append([]plane.Path{base}, also...)) {
+	first := cmp.Or(k.firstWorking(now), k.lanes[0]).path.Route
+	for _, route := range slices.Compact(append([]plane.Path{first}, also...)) {
 		k.send(route, msg, 0, now)
 	}
+}
+
+// firstWorking returns nil if no lane works.
+func (k *link) firstWorking(now mono.Time) *lane {
+	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }); i >= 0 {
+		return k.lanes[i]
+	}
+	return nil
 }
 
 // retell sends a message that has been tried so many times. A repeat takes another path too, as the
@@ -311,7 +334,7 @@ func (k *link) followHome(now mono.Time) {
 		return
 	}
 	k.paths.setHome(home)
-	for _, l := range k.lanes {
+	for _, l := range slices.Backward(k.lanes) { // the base last, as another lane may be on the new home
 		switch {
 		case l.path == nil || l.path.Route == home && l.number == 0:
 		case l.path.Route != old && l.path.Route != home && home.Relay == nil && (samePair(l.path.Route, home) || !samePair(l.path.Route, old)):

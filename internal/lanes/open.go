@@ -87,20 +87,12 @@ func (k *link) lead(now mono.Time) mono.Time {
 	case o.sent != nil:
 		o.retry.Fail(k.host.Rand, 2*k.openingPatience(), maxRetry, now)
 		k.retell(o.sent, o.retry.Tries, now)
-	case k.request(have+1, min(k.batch(have), wanted-have)):
+	case k.request(have+1, min(batchLanes, wanted-have)):
 		return mono.Never
 	default:
 		o.retry.Fail(k.host.Rand, k.pto(), maxRetry, now)
 	}
 	return o.retry.At
-}
-
-// batch returns how many lanes one attempt may open. Those that are open have proved the path's MTU.
-func (k *link) batch(have int) int {
-	if have == 0 {
-		return batchLanes
-	}
-	return batchLanes * k.mtu.size() / minMTU
 }
 
 func (k *link) request(first, n int) bool {

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math"
 	"slices"
 
 	"laneway/internal/mono"
@@ -59,7 +60,7 @@ func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
 	if msg.Lost < s.peer.Lost {
 		return
 	}
-	k.host.stats.RxLost += msg.Lost - s.peer.Lost
+	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	s.peer, s.heard = *msg, now
 }
 

@@ -24,8 +24,12 @@ const (
 	handOverTime = 2 * time.Millisecond
 )
 
-// maxLag bounds what NoteLag adds to a wait, so that a lost marker still costs under 3 s.
-const maxLag = 1500 * time.Millisecond
+// maxLag bounds what NoteLag adds to a wait, so that a lost marker still costs under 3 s. lagFactor
+// bounds it by the wait itself, which is short if the sender has left a dead path and expects no marker to arrive.
+const (
+	maxLag    = 1500 * time.Millisecond
+	lagFactor = 16
+)
 
 var latest = Stamp{math.MaxUint64, math.MaxUint64}
 
@@ -117,7 +121,7 @@ func (g *Guard) due(f *flow) mono.Time {
 	if !f.open.before(h.First.generation()) {
 		return h.until
 	}
-	return h.until.Add(time.Duration(g.lag.Load()))
+	return h.until.Add(min(time.Duration(g.lag.Load()), lagFactor*h.Wait))
 }
 
 // Expire stops waiting for overdue markers, and returns when it is next due.

@@ -1,6 +1,9 @@
 package order_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLongBacklogIsLeftToTheNewLegOrTheTimer(t *testing.T) {
 	const backlog = 1000
@@ -55,4 +58,12 @@ func TestWaitOutlastsTheHostsOwnBacklog(t *testing.T) {
 	r.offer(data(0, 2, 3, 0, wait))
 	r.pass(wait)
 	r.expect(t, 0, 0, 1, 2)
+}
+
+func TestPauseDoesNotLengthenAShortWaitByMuch(t *testing.T) {
+	r := newReceiver()
+	r.NoteLag(time.Second)
+	r.offer(data(0, 1, 2, 0, time.Millisecond))
+	r.pass(20 * time.Millisecond)
+	r.expect(t, 0, 1)
 }

@@ -25,10 +25,12 @@ const (
 	// maxLongProbes full-size probes lost in a row show a path that is too narrow.
 	maxLongProbes = 4
 	// A path is lossy once it has lost lossyExcess more probes than the share FairLoss allows: Page's
-	// cumulative sum test. Suspicion starts the sum at suspectExcess.
+	// cumulative sum test. Suspicion starts the sum between suspectExcess and half way.
 	FairLoss      = 0.05
 	lossyExcess   = 3
 	suspectExcess = 0.5
+	// A path that loses 30% answers more than CleanRun probes in a row once in 100 tries.
+	CleanRun = 12
 	// usualLossMemory is how many probes the usual loss is averaged over.
 	usualLossMemory = 128
 	// soundAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.

@@ -52,11 +52,16 @@ type Path struct {
 	Answered, Validated mono.Time
 	// LongSent is when the last full-size probe left.
 	LongSent mono.Time
+	// Run, if set after that, is how many probes before it must be answered too, for it to validate the path.
+	Run int
 
 	state State
 	// waiting is since when data has been out with no acknowledgement, or 0.
 	waiting mono.Time
 
+	// probes counts those sent. The last to be answered had the number newest, and ended a run of that many answers.
+	probes, newest uint32
+	run            int
 	// misses counts the probes lost in a row, and longMisses the full-size ones.
 	misses, longMisses int
 	// excess is the cumulative sum of lost probes beyond FairLoss, and missed when the last of them left.
@@ -120,8 +125,10 @@ func (p *Path) Doubt() {
 	}
 }
 
-// Suspect notes a sign of loss, which may be only the data's own congestion. Small probes tell which.
-func (p *Path) Suspect() { p.excess, p.suspected = max(p.excess, suspectExcess), true }
+// Suspect notes that a share of the data was lost, which may be only its own congestion. Small probes tell which.
+func (p *Path) Suspect(loss float64) {
+	p.excess, p.suspected = max(p.excess, suspectExcess, loss*lossyExcess/2), true
+}
 
 // Suspected reports whether more probes are needed to tell whether the path is lossy.
 func (p *Path) Suspected() bool { return p.suspected && p.state != Failed }
@@ -134,9 +141,13 @@ func (p *Path) Sound(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > soundAfter
 }
 
-// Validating reports whether a full-size probe is on its way.
+// Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.
 func (p *Path) Validating(now mono.Time) bool {
-	return p.LongSent > p.Validated && now.Sub(p.LongSent) < p.RTT.PTO()
+	gap := p.RTT.PTO()
+	if p.longMisses > 0 {
+		gap /= maxLongProbes
+	}
+	return p.LongSent > p.Validated && now.Sub(p.LongSent) < gap
 }
 
 // Validate notes that something of full size, sent no earlier than a time, has arrived.
@@ -157,9 +168,16 @@ func (p *Path) Reset() {
 // answer takes the answer to a probe. Paths to this peer usually lose a share of them.
 func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	p.RTT.Sample(rtt)
-	p.Answered, p.misses, p.excess = max(p.Answered, probe.Sent), 0, max(0, p.excess-FairLoss-2*usual)
+	if p.run++; probe.number != p.newest+1 {
+		p.run = 1
+	}
+	p.newest = probe.number
+	p.Answered, p.misses = max(p.Answered, probe.Sent), 0
+	if !p.inLossEvent(probe) {
+		p.excess = max(0, p.excess-tolerance(usual))
+	}
 	p.suspected = p.suspected && p.excess > 0
-	if probe.Long {
+	if probe.Long && p.run > p.Run {
 		p.Validate(probe.Sent)
 	}
 	if probe.lost { // it was only late
@@ -174,6 +192,13 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	}
 }
 
+// inLossEvent reports whether a probe left within a round trip of one that was lost. One overflow of a
+// queue lasts about that long, so together they count as a single sample (RFC 5348, section 5.2).
+func (p *Path) inLossEvent(probe *Probe) bool { return probe.Sent.Sub(p.missed) < p.RTT.Smoothed }
+
+// tolerance returns the share of its probes that a path may lose, if those to the same peer usually lose some.
+func tolerance(usual float64) float64 { return FairLoss + 2*usual }
+
 // miss takes the loss of a probe.
 func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	if probe.Long && probe.Sent > p.Validated {
@@ -182,9 +207,8 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	if probe.Size == 0 && probe.Sent > p.Answered {
 		p.misses++
 	}
-	// One overflow of a queue lasts about a round trip, and counts once (RFC 5348, section 5.2). Unless
-	// a path in use is suspected, its probes are trains that follow its own bursts, and no fair sample.
-	if probe.Size == 0 && probe.Sent.Sub(p.missed) >= p.RTT.Smoothed {
+	// Unless a path in use is suspected, its probes are trains that follow its own bursts, and no fair sample.
+	if probe.Size == 0 && !p.inLossEvent(probe) {
 		if p.missed = probe.Sent; p.suspected || !p.InUse {
 			p.excess += 1 - FairLoss
 		}

@@ -18,6 +18,8 @@ type Probe struct {
 	Size int
 	Long bool
 
+	// number counts the probes on its path.
+	number         uint32
 	answered, lost bool
 }
 
@@ -39,6 +41,12 @@ type Probes struct {
 	usual float64
 }
 
+// Tolerance returns the loss above which a path to this peer is worse than the others.
+func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
+
+// Carried notes what one path has lately lost of some data. The usual loss is no more than that may be by chance.
+func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, (lost+lossyExcess)/sent) }
+
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
 func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
 
@@ -47,8 +55,11 @@ func (ps *Probes) Add(probe Probe) {
 	if len(ps.sent) == maxProbes {
 		ps.forget(1)
 	}
-	if ps.sent = append(ps.sent, probe); probe.Long {
-		probe.Path.LongSent = probe.Sent
+	probe.Path.probes++
+	probe.number = probe.Path.probes
+	ps.sent, ps.due = append(ps.sent, probe), min(ps.due, probe.Sent.Add(MaxQueue))
+	if probe.Long {
+		probe.Path.LongSent, probe.Path.Run = probe.Sent, 0
 	}
 }
 
@@ -69,8 +80,8 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 	}
 	probe := &ps.sent[i]
 	probe.answered = true
-	if p := probe.Path; !p.InUse && p.state != Failed {
-		lost := float64(p.misses)
+	// A path that was losing probes before its latest misses is left out, or a few lossy ones would excuse each other.
+	if p, lost := probe.Path, float64(probe.Path.misses); !p.InUse && p.state != Failed && p.excess <= lost {
 		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
 	}
 	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
@@ -80,7 +91,7 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 	return *probe, true
 }
 
-// Expire tells paths of the probes that are now lost, and returns when to call it again.
+// Expire tells paths of the probes that are now lost, forgets the old ones, and returns when to call it again.
 func (ps *Probes) Expire(now mono.Time) mono.Time {
 	if now < ps.due {
 		return ps.due
@@ -105,9 +116,11 @@ func (ps *Probes) Expire(now mono.Time) mono.Time {
 		}
 	}
 	old := 0
-	for old < len(ps.sent) && (ps.sent[old].answered || now.Sub(ps.sent[old].Sent) > MaxQueue) {
+	for old < len(ps.sent) && (ps.sent[old].answered || now.Sub(ps.sent[old].Sent) >= MaxQueue) {
 		old++
 	}
-	ps.forget(old)
+	if ps.forget(old); len(ps.sent) > 0 {
+		ps.due = min(ps.due, ps.sent[0].Sent.Add(MaxQueue))
+	}
 	return ps.due
 }

@@ -38,6 +38,7 @@ func (r *RTT) Sample(rtt time.Duration) {
 func (r *RTT) Bound(least, most time.Duration) {
 	if r.Known {
 		r.add(min(max(r.Smoothed, least), most, MaxQueue))
+		r.Latest = min(r.Latest, most)
 	}
 }
 
@@ -52,9 +53,6 @@ func (r *RTT) PTO() time.Duration {
 	}
 	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, MaxPTO)
 }
-
-// Patience returns how long to leave a peer before asking again. Unlike PTO it outlasts any queue that the last answer met.
-func (r *RTT) Patience() time.Duration { return max(r.PTO(), r.Latest) }
 
 // Delay estimates a one-way delay. It includes the offset between two hosts' clocks, so only
 // differences mean anything. Its zero value has no sample.

@@ -31,16 +31,12 @@ func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
 	if s.Rounds == 0 {
 		s.Began = now
 	}
-	r := Round{Others: firstRoundWidth << s.Rounds, Overdue: s.Rounds >= narrowRounds}
-	if s.Rounds >= wideRounds {
-		r.Others = firstRoundWidth << (narrowRounds - 1)
+	others := firstRoundWidth << s.Rounds
+	if s.Exhausted() {
+		others = firstRoundWidth << (narrowRounds - 1)
 	}
-	if r.Overdue {
-		r.Priority = Handshake
-	}
-	s.Last, s.Next = now, now.Add(roundGap(s.Rounds, pto))
-	s.Rounds++
-	return r, true
+	s.Last, s.Rounds = now, s.Rounds+1
+	return Round{Others: others, Priority: s.Priority(), Overdue: s.Rounds > narrowRounds}, true
 }
 
 // Due returns when the next round is, by what is now known of the peer's timeout.
@@ -51,8 +47,13 @@ func (s *Search) Due(pto time.Duration) mono.Time {
 	return s.Last.Add(roundGap(s.Rounds-1, pto))
 }
 
-// Narrow reports whether the search has yet to become wide.
-func (s *Search) Narrow() bool { return s.Rounds <= narrowRounds }
+// Priority returns that of the latest round.
+func (s *Search) Priority() Priority {
+	if s.Rounds <= narrowRounds {
+		return Failover
+	}
+	return Handshake
+}
 
 // Exhausted reports whether the wide rounds are over.
 func (s *Search) Exhausted() bool { return s.Rounds >= wideRounds }

@@ -1,0 +1,42 @@
+package lanes
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
+)
+
+// punch asks the peer to open its NAT or firewall for the paths that have not answered. Our probes have just opened our side for them.
+func (k *link) punch(now mono.Time) {
+	f, msg := &k.failover, &wire.Punch{}
+	if now.Sub(f.punchSent) < slowInterval/2 {
+		return
+	}
+	for _, p := range slices.Backward(f.tried) {
+		if p.Answered == 0 && p.Route.Port != 0 && len(msg.Ports) < maxLearnt/2 {
+			msg.Ports = append(msg.Ports, k.host.Ports[p.Route.Port])
+		}
+	}
+	f.punchSent = now
+	k.tell(msg, now)
+}
+
+func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
+	if k.relayed() || now.Sub(k.failover.punchHeard) < slowInterval/4 {
+		return
+	}
+	k.failover.punchHeard = now
+	for _, port := range msg.Ports[:min(len(msg.Ports), maxLearnt/2)] {
+		if !k.host.Budget.Spend(path.Handshake, 2, 0, now) {
+			return
+		}
+		route := k.paths.home
+		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
+		probe := &wire.Probe{Cost: uint8(k.host.Links.Cost(route.Local))} // ID 0 is not echoed
+		k.send(route, probe, 0, now)
+		k.send(k.paths.nextPoolRoute(), probe, 0, now)
+	}
+}
