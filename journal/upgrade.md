@@ -44,7 +44,8 @@ The first three rows are six alternating runs of `BenchmarkUpgradeAtFullLoad` in
 kernel's default buffers. The hub's are three of `BenchmarkUpgradeOfAHubWith900Peers`. The machine had 32 cores and a load of 30 to 130 from other work.
 The renewal's last three rows date from before path control was rewritten. It also reused attempt numbers on the old tunnel, which logged a failed lane handshake each time.
 
-The data path is stopped for 5 to 9 ms of the main job's gap. Packets wait in the rings and sockets, and the rest is the time to drain them.
+With flows also left on their legs (see the wrong guesses), six more runs had gaps of 13 to 21 ms, of which the pause was 3 to 8, against 7 to 18 ms with no
+upgrade. Packets wait in the rings and sockets. At a load of 144 the gaps were 28 to 126 ms. No run lost a datagram or had a timeout.
 
 ## One owner at a time
 
@@ -76,7 +77,8 @@ is to hold off the collector, and to derive keys in advance.
 - **That a window could be saved as one number.** Nebula's tests share a counter with its data, come on another socket, and overtake a backlog.
   A daemon slowed by the race detector lost 15 to 24% of a run's datagrams from Nebula. With the gaps saved too it lost under 1%, and mostly none.
 - **That the sender could forget its flows, and start a new leg.** They then began on the base with no marker, and overtook their own backlog. On two
-  starved cores 11% of a run's datagrams were dropped as late, and in the simulation, with paths of 1 to 22 ms, up to 17 of a flow's. With each flow left on its leg, none.
+  starved cores 11% of a run's datagrams were dropped as late, and in the simulation, with paths of 1 to 22 ms, up to 17 of a flow's. With each flow left on its leg the simulation
+  loses none, and those cores up to 3%, as they do with no upgrade.
 - **That a floor for each peer could stand in for the order guard.** A flow that has just moved keeps its generation for 1.5 s, and would be refused for as long.
 - **That stopped parts could simply be started again.** The alarms kept the deadline that had ended them, so the fallback shut the daemon down. Only the test that kills at step 3 showed it.
 
@@ -88,5 +90,6 @@ streams. Protobuf by hand would have been several hundred lines. A stored messag
 ## Left as it is
 
 - The new process has new sending sockets, which may take other transmit rings. A ring with a backlog longer than the pause could reorder at a Nebula receiver.
+- Packets that the receiver holds for a marker are delivered before it stops, so a flow that is moving at that moment may lose its stragglers.
 - The DNS and metrics listeners close for about the length of the pause.
 - systemd holds one queue, which is enough to keep the device. It is told to drop it at a clean stop, so `systemctl restart` still removes the device.
