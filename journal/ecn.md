@@ -13,7 +13,8 @@ RFC 6040's normal mode, applied to each datagram.
   but would turn one mark into fifty for a sender that counts them, as DCTCP does.
 - **Nebula and relays** get Not-ECT. Nebula would discard the mark, and the relay may be Nebula. We also ignore the outer field of Nebula's datagrams, which can only have been mangled.
 - **The path model** is told only of marks that changed a packet. Normal mode copies an inner CE outward, and our own rate cap sets CE, so counting every outer CE would have blamed the path for the cap.
-  Marks count toward `full` with loss, but not toward loss itself: a marking path is not sick.
+  Marks count as a standing queue, and so as `full`, but not as loss: a marking path is not sick. At first they were added to loss in the scheduler's `full` alone,
+  and `status` then showed no full lane on a saturated link, since marking keeps the delay too short to stand out.
 - The count is 16 bits, since with 32 a full Report no longer fits the narrowest path.
 - `listen.ecn: false` exists because the RFC's drop, CE around a Not-ECT packet, would cut off a host behind a box that rewrites the whole TOS byte.
 

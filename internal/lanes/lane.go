@@ -22,7 +22,7 @@ type lane struct {
 	light   bool
 	penalty float64
 	movedAt mono.Time
-	// queued is when its path last had a standing queue, and full when it last had that, or dropped or marked data.
+	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
 	// probed is when its path's present trouble was first probed, or 0.
 	probed mono.Time
@@ -176,7 +176,7 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	if heavy && l.path != nil && l.path.Delay.Standing() {
 		l.queued = now
 	}
-	if l.queued == now || l.loss()+l.recentMarked/max(1, l.recentSent) > fullLoss {
+	if l.queued == now || l.loss() > fullLoss {
 		l.full = now
 	}
 	return moved
