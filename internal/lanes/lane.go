@@ -173,7 +173,7 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
 	l.sampled, l.traffic = now, t
-	if heavy && l.path != nil && l.path.Delay.Standing() {
+	if heavy && l.path != nil && l.path.Delay.Standing() || l.recentMarked > fullLoss*max(1, l.recentSent) {
 		l.queued = now
 	}
 	if l.queued == now || l.loss() > fullLoss {
