@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -233,12 +234,10 @@ func TestALinkComesAndGoes(t *testing.T) {
 			t.Parallel()
 			c.a = twoLinks
 			a, b := c.start(t)
+			// Equal links are shared only once they are full. A backup is left whatever the load.
 			tcp, least, most := fullTCP, 0.3, 0.7
 			if c.settingsA != nil {
-				least, most = 0, 0.01
-			}
-			if c.stock {
-				tcp.Rate = 1e6
+				tcp.Rate, least, most = 2e6, 0, 0.01
 			}
 			running := bothWays(a, b, tcp)
 			a.awaitShare(least, most)
@@ -305,5 +304,9 @@ func TestStatusAndDoctorShowLinks(t *testing.T) {
 	wantOutput(t, a.command(0, "status", b.Host.Name), `10\.0\.0\.1 +10\.0\.0\.2 +in use`, `10\.0\.64\.1 +10\.0\.0\.2 +no answer`, `10\.0\.128\.1 +10\.0\.0\.2 +backup`)
 	wantOutput(t, a.command(0, "doctor"), `eth0 is in use for 1 peer`, `Nothing sent from eth1 is answered`, `eth2 has the role "backup"`,
 		`eth3\s+is\s+not\s+in\s+use`, `conf/eth1/rp_filter=2`, `arp_ignore=1`)
+	check(t, a.shell(recipe(t, "tuning.md", "Two NICs")[0]))
+	if out := a.command(0, "doctor"); strings.Contains(out, "sysctl -w net") {
+		t.Errorf("after the manual's recipe:\n%s", out)
+	}
 	running.finish()
 }

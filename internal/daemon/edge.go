@@ -16,6 +16,7 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/handover"
+	"laneway/internal/nic"
 	"laneway/internal/pki"
 	"laneway/internal/pump"
 	"laneway/internal/tun"
@@ -26,6 +27,7 @@ import (
 type edge struct {
 	ports    *udp.Ports
 	listen   netip.AddrPort
+	router   nic.Router
 	device   *tun.Device // nil under tun.disabled
 	restorer *restorer   // nil unless the device is persistent
 	// refused is the tuning that the kernel turned down at the start, and faults what is wrong with the device now.
@@ -81,6 +83,10 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 		}
 		e.opened = append(e.opened, e.device)
 	}
+	if e.router, err = nic.OpenRouter(); err != nil {
+		return nil, err
+	}
+	e.opened = append(e.opened, e.router)
 	for _, timer := range []**alarm{&e.controlAlarm, &e.planeAlarm} {
 		if *timer, err = newAlarm(); err != nil {
 			return nil, err

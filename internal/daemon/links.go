@@ -19,7 +19,9 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 		p.log.Warn("Cannot choose among the links", "error", err)
 		return new(uplink.Set)
 	}
-	return uplink.New(interfaces, nic.Router{Mark: cfg.Listen.SoMark}, cfg, p.edge.listen.Addr())
+	router := p.edge.router
+	router.Mark = cfg.Listen.SoMark
+	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
 }
 
 // followLinks keeps the mesh told of the interfaces and routes until ctx ends.

@@ -25,7 +25,7 @@ type Plan struct {
 
 // Machine makes the checks that need neither a daemon nor its configuration.
 func Machine() []api.Finding {
-	nics, _ := findNICs(nil, "", 0) // without them there are only fewer findings
+	nics, _ := findNICs(routedLinks(nil, 0), "") // without them there are only fewer findings
 	found := []api.Finding{tunDevice(), kernel(release(), true)}
 	for _, nic := range nics {
 		found = append(found, hashing(nic))
@@ -35,7 +35,7 @@ func Machine() []api.Finding {
 
 // Preflight checks that a daemon could start on this machine, and run well. It changes nothing.
 func Preflight(p Plan) ([]api.Finding, error) {
-	nics, err := findNICs(p.Remotes, p.Host.Device, p.Mark)
+	nics, err := findNICs(routedLinks(p.Remotes, p.Mark), p.Host.Device)
 	if err != nil {
 		return nil, err
 	}

@@ -41,10 +41,17 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 			remotes = append(remotes, remote.Addr())
 		}
 	}
-	return findNICs(remotes, s.Host.Device, mark)
+	ipv6 := routedLinks(remotes, mark)
+	for _, l := range s.Host.Links { // lanes also take links that the kernel would not choose
+		if link, err := net.InterfaceByName(l.Name); err == nil && l.Peers > 0 && l.Role == api.LinkUsed {
+			ipv6[link.Index] = ipv6[link.Index] || slices.ContainsFunc(remotes, netip.Addr.Is6)
+		}
+	}
+	return findNICs(ipv6, s.Host.Device)
 }
 
-func findNICs(remotes []netip.Addr, device string, mark uint32) ([]NIC, error) {
+// routedLinks returns the index of each interface that leads to one of some addresses, and whether by IPv6.
+func routedLinks(remotes []netip.Addr, mark uint32) map[int]bool {
 	if len(remotes) == 0 {
 		remotes = append(remotes, netip.AddrFrom4([4]byte{192, 0, 2, 1})) // only looked up, never sent to
 	}
@@ -55,7 +62,10 @@ func findNICs(remotes []netip.Addr, device string, mark uint32) ([]NIC, error) {
 			ipv6[index] = ipv6[index] || remote.Is6()
 		}
 	}
+	return ipv6
+}
 
+func findNICs(ipv6 map[int]bool, device string) ([]NIC, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("opening a socket to ask drivers: %w", err)

@@ -122,12 +122,31 @@ func hardware(a *netlink.LinkAttrs) (kind uplink.Kind, mbit int) {
 	return uplink.Wired, max(mbit, 0)
 }
 
-// Router looks up the routes of datagrams that have a firewall mark, as 'ip route get' does.
-type Router struct{ Mark uint32 }
+// Router looks up routes, as 'ip route get' does.
+type Router struct {
+	// Mark is the firewall mark of the datagrams.
+	Mark   uint32
+	handle *netlink.Handle
+}
+
+// OpenRouter returns one with a socket of its own, which its copies share.
+func OpenRouter() (Router, error) {
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return Router{}, fmt.Errorf("open a socket to look up routes: %w", err)
+	}
+	return Router{handle: handle}, nil
+}
+
+// Close never fails.
+func (r Router) Close() error {
+	r.handle.Close()
+	return nil
+}
 
 func (r Router) get(to netip.Addr, o netlink.RouteGetOptions) (netlink.Route, bool) {
 	o.Mark = r.Mark
-	routes, err := netlink.RouteGetWithOptions(to.AsSlice(), &o)
+	routes, err := r.handle.RouteGetWithOptions(to.AsSlice(), &o)
 	if err != nil || len(routes) == 0 {
 		return netlink.Route{}, false
 	}

@@ -45,6 +45,11 @@ func TestInterfacesAndRoutes(t *testing.T) {
 	if !eth1.Carrier || byName["eth2"].Carrier || len(eth1.Addrs) != 2 {
 		t.Fatalf("eth1 is %+v and eth2 %+v, want two addresses on the first and no carrier on the second", eth1, byName["eth2"])
 	}
+	router, err := OpenRouter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer router.Close()
 	for to, want := range map[string]bool{
 		"198.51.100.1": true, "fd51::1": true, // by a higher metric
 		"203.0.113.1": true, "fd13::1": true, // by a rule
@@ -54,10 +59,10 @@ func TestInterfacesAndRoutes(t *testing.T) {
 		if to.Is6() {
 			family = 1
 		}
-		if link, source := (Router{}).Choice(to); link != eth0.Index || source != eth0.Addrs[family] {
+		if link, source := router.Choice(to); link != eth0.Index || source != eth0.Addrs[family] {
 			t.Errorf("the kernel's choice for %s is %s on link %d, want eth0", to, source, link)
 		}
-		if got := (Router{}).Reaches(eth1.Index, eth1.Addrs[family], to); got != want {
+		if got := router.Reaches(eth1.Index, eth1.Addrs[family], to); got != want {
 			t.Errorf("eth1 reaches %s: %v, want %v", to, got, want)
 		}
 	}
