@@ -22,7 +22,7 @@ contents:
   - {src: dist/stage/completion.fish, dst: /usr/share/fish/vendor_completions.d/laneway.fish}
   - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/vendor-completions/_laneway, packager: deb}
   - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/site-functions/_laneway, packager: rpm}
-  - {src: LICENSE, dst: /usr/share/doc/laneway/copyright}
+  - {src: dist/stage/copyright, dst: /usr/share/doc/laneway/copyright}
   - {src: docs/*.md, dst: /usr/share/doc/laneway/docs/}
   - {src: examples/config.yml, dst: /usr/share/doc/laneway/examples/config.yml}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/laneway/examples/alerts.yml}

@@ -18,6 +18,7 @@ func TestAgreesWithTheStandardLibrary(t *testing.T) {
 	}
 	for n := range 9100 {
 		key, nonce, plain, ad := (*[32]byte)(draw(32)), draw(12), draw(n), draw([]int{16, 0, n}[n%3])
+		checkBatch(t, key, draw(HeaderLen), plain)
 		ours := New(key, true)
 		sealed := ours.Seal(nil, nonce, plain, ad)
 		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
@@ -33,6 +34,22 @@ func TestAgreesWithTheStandardLibrary(t *testing.T) {
 		if got, err := ours.Open(sealed[:0], nonce, sealed, ad); err != nil || !bytes.Equal(got, plain) {
 			t.Fatalf("%d bytes were not opened in place: %v", n, err)
 		}
+	}
+}
+
+func checkBatch(t *testing.T, key *[32]byte, header, plain []byte) {
+	batcher, ok := New(key, true).(Batcher)
+	if !ok {
+		return
+	}
+	want := New(key, false).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:]...), plain, header)
+	got := append(bytes.Clone(header), make([]byte, len(plain)+tagLen)...)
+	batcher.SealAll([]Op{SealOp(got, plain)})
+	forged, body := bytes.Clone(got), bytes.Repeat([]byte{0}, len(plain))
+	forged[len(plain)*7%len(forged)] ^= 1
+	ops := []Op{OpenOp(forged, body), OpenOp(got, body)}
+	if batcher.OpenAll(ops); !bytes.Equal(got, want) || ops[0].Authentic() || !ops[1].Authentic() || !bytes.Equal(body, plain) || bytes.Equal(forged, got) {
+		t.Fatalf("a batch goes wrong at %d bytes", len(plain))
 	}
 }
 

@@ -8,6 +8,8 @@ package gcm
 #cgo nocallback gcm_seal
 #cgo noescape gcm_open
 #cgo nocallback gcm_open
+#cgo noescape gcm_batch
+#cgo nocallback gcm_batch
 #include <string.h>
 #include <intel-ipsec-mb.h>
 
@@ -29,6 +31,19 @@ static int gcm_open(const uint8_t *schedule, uint8_t *out, const uint8_t *in, si
 	aes_gcm_dec_256_vaes_avx512((const void *)schedule, &context, out, in, n, nonce, ad, ad_n, (uint8_t *)want, 16);
 	return ((got[0] ^ want[0]) | (got[1] ^ want[1])) == 0;
 }
+
+struct op { uintptr_t out, in, ad, n, ok; };
+
+static void gcm_batch(const uint8_t *schedule, struct op *ops, size_t count, int open) {
+	uint8_t nonce[12] = {0};
+	for (struct op *op = ops; op < ops + count; op++) {
+		memcpy(nonce + 4, (uint8_t *)op->ad + 8, 8);
+		if (open)
+			op->ok = gcm_open(schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+		else
+			gcm_seal(schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+	}
+}
 */
 import "C"
 
@@ -43,7 +58,6 @@ import (
 
 const (
 	nonceLen = 12
-	tagLen   = 16
 	// scheduleAlign is the alignment that the library needs of a key schedule.
 	scheduleAlign = 64
 )
@@ -86,4 +100,11 @@ func (w wide) Open(dst, nonce, sealed, ad []byte) ([]byte, error) {
 		return nil, errOpen
 	}
 	return all, nil
+}
+
+func (w wide) SealAll(ops []Op) { w.run(ops, 0) }
+func (w wide) OpenAll(ops []Op) { w.run(ops, 1) }
+
+func (w wide) run(ops []Op, open C.int) {
+	C.gcm_batch(w.schedule, (*C.struct_op)(unsafe.Pointer(unsafe.SliceData(ops))), C.size_t(len(ops)), open)
 }

@@ -104,7 +104,10 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
 	if len(reply) > offload.HeaderLen {
-		p.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
+		if in.replies == nil {
+			in.replies = p.NewOutbound(in.io)
+		}
+		in.replies.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
 	}
 	return false
 }

@@ -137,7 +137,12 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	t.peer.pacer.handOver(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
-		// Sent under the lock, so that no later packet can find the tunnel first.
+		if backlog := d.take(addr); len(backlog) > 0 {
+			d.mu.Unlock()
+			p.sendWaiting(t, backlog, now)
+			d.mu.Lock()
+		}
+		// The few that came meanwhile are sent under the lock, so that no later packet can find the tunnel first.
 		p.sendWaiting(t, d.take(addr), now)
 		d.primaries[addr] = t
 	}

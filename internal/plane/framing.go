@@ -2,7 +2,9 @@ package plane
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"laneway/internal/gcm"
 	"laneway/internal/wire"
 )
 
@@ -113,10 +115,24 @@ func (o *Outbound) sealSlices(it *item, s *sender, c *parcel, h wire.Header, b [
 	h.Subtype = wire.LaneSubtype(wire.CargoHead, it.wait)
 	o.seal(s, c, h, o.body)
 	h.Subtype = wire.LaneSubtype(wire.CargoSlice, it.wait)
-	for b = b[n:]; len(b) > 0; b = b[n:] {
-		n = min(len(b), it.slice)
-		h.Counter++
-		o.seal(s, c, h, b[:n])
+	return h.Counter + 1 + o.sealCut(s, c, h, b[n:], it.slice) - start
+}
+
+// sealCut adds b to c, cut into bodies of the given size, with the counters after h's. It returns their number.
+func (w *writer) sealCut(s *sender, c *parcel, h wire.Header, b []byte, size int) uint64 {
+	start, n := h.Counter, (len(b)+size-1)/size
+	batcher, batches := s.key.AEAD.(gcm.Batcher)
+	c.data = slices.Grow(c.data, len(b)+n*wire.Overhead) // so that it stays where the batch points
+	for body := range slices.Chunk(b, size) {
+		if h.Counter++; batches {
+			w.ops = append(w.ops, gcm.SealOp(h.Append(c.extend(len(body)+wire.Overhead)), body))
+		} else {
+			w.seal(s, c, h, body)
+		}
 	}
-	return h.Counter + 1 - start
+	if batches {
+		batcher.SealAll(w.ops)
+		w.ops = w.ops[:0]
+	}
+	return h.Counter - start
 }

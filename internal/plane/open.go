@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/gcm"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
@@ -25,6 +26,8 @@ type Inbound struct {
 	packer packer
 	delivery
 	desk desk
+	// replies sends the firewall's rejects, and the answers to pings that there is no device for.
+	replies *Outbound
 	// relayed takes the datagrams that arrive inside relay frames.
 	relayed *Inbound
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.
@@ -61,6 +64,7 @@ func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 	if p.cfg.NoECN {
 		ecn = packet.NotECT
 	}
+	defer in.openBatch()
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
 	for b := train.Data; len(b) > 0; {
 		n := min(len(b), train.Segment)
@@ -106,6 +110,16 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		p.stray(h, b, from, now)
 		return
 	}
+	if _, ok := d.rx.key.AEAD.(gcm.Batcher); ok && !fresh && d.relay == nil {
+		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
+			in.openBatch()
+		}
+		d.body = in.packer.place(h, b)[:len(b)-wire.Overhead]
+		in.ops = append(in.ops, gcm.OpenOp(b, d.body))
+		in.opened = append(in.opened, d)
+		return
+	}
+	in.openBatch()
 	k, nonce := &d.rx.key, in.nonce.of(&d.rx.key, h.Counter)
 	if d.relay != nil {
 		end := len(b) - wire.TagLen
@@ -126,6 +140,23 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		}
 	}
 	in.opened = append(in.opened, d)
+}
+
+// openBatch unseals the datagrams at the end of opened that have ops, and takes out the forged.
+func (in *Inbound) openBatch() {
+	if len(in.ops) == 0 {
+		return
+	}
+	first := len(in.opened) - len(in.ops)
+	batcher, _ := in.opened[first].rx.key.AEAD.(gcm.Batcher)
+	batcher.OpenAll(in.ops)
+	for i, op := range slices.Backward(in.ops) {
+		if !op.Authentic() {
+			in.plane.drop(DropBadTag, 1)
+			in.opened = slices.Delete(in.opened, first+i, first+i+1)
+		}
+	}
+	in.ops = in.ops[:0]
 }
 
 // known reports whether h has a type and subtype that mean something.

@@ -95,17 +95,15 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 
 // sendWaiting sends the packets that waited for t, each with its virtio header.
 func (p *Plane) sendWaiting(t *Tunnel, packets [][]byte, now mono.Time) {
-	p.inject(t, packets, true, now)
+	if len(packets) > 0 {
+		p.own.mu.Lock()
+		defer p.own.mu.Unlock()
+		p.own.out.inject(t, packets, true, now)
+	}
 }
 
 // inject sends packets on t's base, outside any queue's flows.
-func (p *Plane) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Time) {
-	if len(packets) == 0 {
-		return
-	}
-	p.own.mu.Lock()
-	defer p.own.mu.Unlock()
-	o := p.own.out
+func (o *Outbound) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Time) {
 	var f flow
 	f.moveTo(t, t.legOf(0), 0, now)
 	for _, b := range packets {

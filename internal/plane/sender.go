@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"laneway/internal/gcm"
 	"laneway/internal/mono"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
@@ -70,6 +71,7 @@ type writer struct {
 	plane *Plane
 	io    IO
 	nonce nonce
+	ops   []gcm.Op  // datagrams that wait for one call of the cipher
 	now   mono.Time // of the call that is sending
 	spare []*parcel
 	inner [][]byte // scratch, for the datagrams of a relayed or paced parcel

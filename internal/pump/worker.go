@@ -14,7 +14,7 @@ const (
 	maxRound  = 32
 	roundTime = 60 * time.Microsecond
 	// saturated is how long a worker must find work without a break before it calls another.
-	saturated = time.Millisecond
+	saturated = 1500 * time.Microsecond
 	// A source with a backlog gets more workers while fewer than few are active.
 	few = 4
 	// maxRead is about the longest that reading one batch takes.
