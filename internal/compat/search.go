@@ -31,7 +31,7 @@ type finalist struct {
 }
 
 func (s *search) begin(fault path.Fault, now mono.Time) {
-	s.Search, s.fault, s.finalists, s.chances, s.verdict = path.Search{Began: now, Next: now}, fault, nil, 0, 0
+	s.Search, s.fault, s.finalists, s.chances, s.verdict = path.Search{Began: now}, fault, nil, 0, 0
 }
 
 // due reports whether a search has begun that has had no round.

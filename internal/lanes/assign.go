@@ -10,7 +10,7 @@ import (
 
 // assignPaths finds paths for the lanes that have none, and for those still being opened. It returns when it is next due.
 func (k *link) assignPaths(now mono.Time) mono.Time {
-	search, need := &k.failover.furnish, k.greeting.wanted()
+	search, need := &k.failover.assign, k.greeting.wanted()
 	var spares []*path.Path
 	if search.Rounds > 0 {
 		spares = k.spares(false, search.Began, now)
@@ -51,9 +51,9 @@ func (k *link) assignPaths(now mono.Time) mono.Time {
 
 func (k *link) assignRound(need int, round path.Round, now mono.Time) {
 	f := &k.failover
-	if f.furnish.Rounds > 1 {
+	if f.assign.Rounds > 1 {
 		k.try(k.candidates(round.Others+need, now), wire.Probe{}, 0, path.Handshake, now)
-		k.escalate(&f.furnish, round, now)
+		k.escalate(&f.assign, round, now)
 		return
 	}
 	// Nothing is known against the first, so they skip the small probe.

@@ -11,7 +11,7 @@ import (
 
 // failover is a link's search for paths: in place of those in trouble, and for lanes that have none.
 type failover struct {
-	repair, furnish path.Search
+	repair, assign path.Search
 	// tried is the paths that those searches have probed.
 	tried []*path.Path
 	// resume is the routes that the lanes had when they were last closed. Which share a path changes only with routing.
@@ -21,13 +21,13 @@ type failover struct {
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 
-	// failed is when a path last failed, which made all validations stale, and sick when one did that still answered.
-	failed, sick mono.Time
+	// failed is when a path last failed, which made all validations stale.
+	failed mono.Time
 	// These are when we last sent a Punch, and acted on one.
 	punchSent, punchHeard mono.Time
 }
 
-func (f *failover) forget() { f.repair, f.furnish, f.tried = path.Search{}, path.Search{}, nil }
+func (f *failover) forget() { f.repair, f.assign, f.tried = path.Search{}, path.Search{}, nil }
 
 // check looks at a lane once a tick. Its own data may be what fills the path, so loss only calls for probes, which tell.
 func (k *link) check(l *lane, now mono.Time) {
@@ -58,9 +58,8 @@ func (k *link) check(l *lane, now mono.Time) {
 }
 
 // validate sends a full-size probe, unless one is on its way, and reports whether it did.
-// While some path is known to be sick, one that may be moved to by choice must also show that it is not.
 func (k *link) validate(p *path.Path, why path.Priority, now mono.Time) bool {
-	return k.validateAfter(why == path.Optimise && now.Sub(k.failover.sick) < idleClose, p, why, now)
+	return k.validateAfter(false, p, why, now)
 }
 
 // validateAfter is validate. With run, the path passes only if it also answers a run of small probes.
@@ -98,7 +97,7 @@ func (k *link) mend(now mono.Time) mono.Time {
 			next = min(next, l.path.Deadline())
 		}
 	}
-	if f := &k.failover; f.repair.Rounds+f.furnish.Rounds == 0 && f.tried != nil {
+	if f := &k.failover; f.repair.Rounds+f.assign.Rounds == 0 && f.tried != nil {
 		f.tried = nil
 		// A hub would otherwise keep all that a search has tried, for every peer. Only hold-downs are worth that.
 		if k.scheduler == nil {
@@ -146,7 +145,7 @@ func (k *link) escalate(search *path.Search, round path.Round, now mono.Time) {
 	if answering && narrow && round.Overdue {
 		k.searchMTU(k.base(), now)
 	}
-	if answering && k.paths.walled() {
+	if answering && k.paths.filtered() {
 		k.punch(now)
 	}
 }

@@ -237,7 +237,7 @@ func (k *link) receive(e plane.Event, now mono.Time) {
 
 func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.learn(e.From, int(msg.Cost), now) {
-		k.failover.furnish.Rounds = min(k.failover.furnish.Rounds, 1)
+		k.failover.assign.Rounds = min(k.failover.assign.Rounds, 1)
 	}
 	k.echoes.add(msg, e.From, e.Stamp, now)
 	if msg.Report != nil {

@@ -39,8 +39,8 @@ func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr()
 // silent reports whether no port has answered for longer than any timeout.
 func (pr *pair) silent(now mono.Time) bool { return pr.asked != 0 && now.Sub(pr.asked) > path.MaxPTO }
 
-// walled reports whether our pool does not seem to get through.
-func (pr *pair) walled() bool { return pr.poolLost > batchLanes }
+// filtered reports whether our pool does not seem to get through.
+func (pr *pair) filtered() bool { return pr.poolLost > batchLanes }
 
 // learn notes the reverse of a path that an authentic probe came on, and reports whether it was new.
 func (pr *pair) learn(from plane.Path, limit int) bool {
@@ -60,7 +60,7 @@ func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool
 			}
 		}
 	}
-	if pr.walled() {
+	if pr.filtered() {
 		learnt(n / 4)
 	}
 	for i := 0; i < ports && n > 0; i++ {

@@ -173,7 +173,7 @@ func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 		return false
 	}
 	pr.theirCost = theirCost
-	return pr.learn(from, max(maxLearnt/len(ps.pairs), 2*batchLanes)) && pr.walled()
+	return pr.learn(from, max(maxLearnt/len(ps.pairs), 2*batchLanes)) && pr.filtered()
 }
 
 // asked notes a probe on a route.
@@ -192,8 +192,8 @@ func (ps *pathSet) answered(route plane.Path) {
 	}
 }
 
-// walled reports whether our pool does not seem to get through to the peer's home.
-func (ps *pathSet) walled() bool { return ps.pairs[0].walled() }
+// filtered reports whether our pool does not seem to get through to the peer's home.
+func (ps *pathSet) filtered() bool { return ps.pairs[0].filtered() }
 
 // open returns the pairs that cost no more than a limit. The silent ones are left out, unless all are silent.
 func (ps *pathSet) open(limit int, now mono.Time) []*pair {

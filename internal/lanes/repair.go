@@ -166,7 +166,6 @@ func (k *link) leave(l *lane, to *path.Path, now mono.Time) {
 	// A path that still answers may be flapping, and the new one may be the same, in a good spell.
 	if fault != path.Narrow && to != nil && from.Answered >= silent {
 		to.Suspect(1)
-		f.sick = now
 	}
 	// Idle lanes may be on the same path, and a flow that is backing off would pay for each with a doubled wait.
 	for _, other := range k.lanes {
@@ -174,7 +173,7 @@ func (k *link) leave(l *lane, to *path.Path, now mono.Time) {
 			other.path.Doubt()
 		}
 	}
-	if f.failed, f.furnish = now, (path.Search{}); k.scheduler != nil {
+	if f.failed, f.assign = now, (path.Search{}); k.scheduler != nil {
 		k.scheduler.Changed(now)
 	}
 }

@@ -50,7 +50,7 @@ func (k *link) reviewPairs(now mono.Time) {
 	for _, l := range k.lanes[1:] {
 		if l.working(now) && !k.affordable(l.path, now) {
 			k.steer(l, nil, reasonCheaper, l.drain(), now)
-			k.failover.furnish = path.Search{}
+			k.failover.assign = path.Search{}
 		}
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.

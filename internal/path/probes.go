@@ -37,7 +37,7 @@ type Probes struct {
 	// heard is when Answered last rose.
 	heard mono.Time
 	due   mono.Time
-	// usual is the share of probes lost on spare paths that work. A path is judged against that.
+	// usual is the share of probes lost on spare paths that work, and fades with time. A path is judged against that.
 	usual float64
 }
 
@@ -45,7 +45,7 @@ type Probes struct {
 func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
 
 // Carried notes what one path has lately lost of some data. The usual loss is no more than that may be by chance.
-func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, (lost+lossyExcess)/sent) }
+func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
 func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
@@ -80,12 +80,14 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 	}
 	probe := &ps.sent[i]
 	probe.answered = true
-	// A path that was losing probes before its latest misses is left out, or a few lossy ones would excuse each other.
-	if p, lost := probe.Path, float64(probe.Path.misses); !p.InUse && p.state != Failed && p.excess <= lost {
+	if p := probe.Path; !p.InUse && p.state != Failed {
+		// A longer gap is an outage, or one overflow.
+		lost := float64(min(max(int32(probe.number-p.newest)-1, 0), OwnProbes))
 		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
 	}
 	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
 	if probe.Sent > ps.Answered {
+		ps.usual *= 1 - Gain(now.Sub(ps.heard), maxHoldDown)
 		ps.Answered, ps.heard, ps.due = probe.Sent, now, now
 	}
 	return *probe, true

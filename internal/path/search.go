@@ -9,9 +9,9 @@ import (
 // Search times the rounds of probes that look for a path that works. Width and timeout double together,
 // so a silent peer is sent a constant rate, and then far less. Its zero value has not begun.
 type Search struct {
-	// Began is when the first round left, Last when the latest did, and Next when another is due if the peer seems no slower than it did.
-	Began, Last, Next mono.Time
-	Rounds            int
+	// Began is when the first round left, and Last when the latest did.
+	Began, Last mono.Time
+	Rounds      int
 }
 
 // Round is what to send now.
