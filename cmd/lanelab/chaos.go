@@ -17,6 +17,7 @@ import (
 
 type chaosFlags struct {
 	options       chaos.Options
+	faults        []string
 	mbit          float64
 	clients, json bool
 	record, check string
@@ -27,13 +28,18 @@ func newChaosCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Break paths and hosts under load, and check every promise",
-		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths and hosts fail
+		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths or hosts fail
 at random. Record what clients sent and received, and check the record against each
-of Laneway's five promises. The exit status is 0 only if all were tested and held.
+of Laneway's promises. The exit status is 0 only if all were tested and held.
+
+No flow may stall for more than 3 s. Only after an outage, with --faults hosts, does a
+wait count from the fault's end. It is judged beside a second fleet of Nebulas alone.
+With --binary and --nebula, the run needs no Go toolchain and no source.
 
 A seed repeats the faults, the load and the hashing of paths, but not the timing.`,
 		Example: `  lanelab chaos
   lanelab chaos --duration 30m --real-clients --record run.json
+  lanelab chaos --faults hosts,links,upgrades --binary ./laneway --nebula ./nebula-1.9.5 --nebula ./nebula-1.11.1
   lanelab chaos --check run.json`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
@@ -42,8 +48,12 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the faults, load and paths (default fresh)")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long load and faults go on")
 	flags.IntVar(&f.options.Hosts, "hosts", 6, "size of the fleet")
-	flags.Float64Var(&f.mbit, "path-mbit", 200, "rate of each of the 8 paths, which also scales the load")
+	flags.Float64Var(&f.mbit, "path-mbit", 50, "rate of each of the 8 paths, which also scales the load")
 	flags.StringVar(&f.options.Binary, "binary", "", "`path` of the daemon to test (default built from this tree)")
+	flags.StringArrayVar(&f.options.Nebula, "nebula", nil, "`path` of a Nebula binary; repeat it to mix releases (default the lab's four)")
+	flags.StringSliceVar(&f.faults, "faults", []string{string(chaos.Paths)}, "`list` of what happens: paths, hosts, links, upgrades")
+	flags.DurationVar(&f.options.RoundTrip, "round-trip", 2*time.Millisecond, "of each plain link, before jitter; 0 makes the paths clean")
+	flags.StringVar(&f.options.Logs, "logs", "", "keep the daemons' logs in this `directory`")
 	flags.BoolVar(&f.clients, "real-clients", false, "also run those of curl, rsync and iperf3 that are installed")
 	flags.StringVar(&f.record, "record", "", "save the record in this JSON `file`")
 	flags.StringVar(&f.check, "check", "", "run nothing, and check the record in this `file`")
@@ -90,6 +100,9 @@ func (f *chaosFlags) readRecord(*cobra.Command) (*chaos.Record, error) {
 func (f *chaosFlags) makeRecord(cmd *cobra.Command) (record *chaos.Record, err error) {
 	o, progress := f.options, cmd.ErrOrStderr()
 	o.PathRate = lab.Rate(f.mbit) * lab.Mbit
+	for _, name := range f.faults {
+		o.Faults = append(o.Faults, chaos.Group(name))
+	}
 	o.Progress = func(at time.Duration, what string) { fmt.Fprintf(progress, "%7.1fs  %s\n", at.Seconds(), what) }
 	if o.Binary == "" {
 		if o.Binary, err = stock.Laneway(); err != nil {
@@ -125,10 +138,7 @@ func printVerdicts(w io.Writer, verdicts []chaos.Verdict) {
 		}
 		fmt.Fprintf(w, "%-9s %s (%d %s)\n", word, v.Promise, v.Checked, v.Unit)
 		printSome(w, v.Violations)
-		if len(v.Notes) > 0 {
-			fmt.Fprintf(w, "          not counted, as TCP was waiting out a long timeout after an outage or a lost SYN: %d\n", len(v.Notes))
-			printSome(w, v.Notes)
-		}
+		printSome(w, v.Notes)
 	}
 }
 

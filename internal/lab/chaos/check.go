@@ -5,23 +5,10 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"laneway/internal/lab/traffic"
 )
 
-const (
-	// failoverLimit is the promise.
-	failoverLimit = 3 * time.Second
-	// recoveryLimit bounds the wait after a host's own fault, for which no time
-	// is promised. Stock takes up to 27 s to give up a tunnel, and TCP, backing
-	// off, may take as long again to notice the new one.
-	recoveryLimit = 60 * time.Second
-	// slack covers data still in flight or buffered when a fault ends.
-	slack = time.Second
-	// handover is how long data may alternate between an old tunnel and the
-	// one replacing it.
-	handover = time.Second
-)
+// handover is how long data may alternate between an old tunnel and the one replacing it.
+const handover = time.Second
 
 // StockBacklog is the most packets that stock queues for a peer during a handshake.
 const StockBacklog = 100
@@ -33,7 +20,7 @@ type Verdict struct {
 	Checked    uint64   `json:"checked"`
 	Unit       string   `json:"unit"`
 	Violations []string `json:"violations"`
-	// Notes lists what went past a limit, and was shown not to be the tunnel's doing.
+	// Notes gives the figures behind the verdict.
 	Notes []string `json:"notes,omitempty"`
 }
 
@@ -44,20 +31,29 @@ func (v *Verdict) violate(format string, args ...any) {
 	v.Violations = append(v.Violations, fmt.Sprintf(format, args...))
 }
 
-// Check judges a record against the five promises.
+// Check judges a record against the five promises, and that the tunnel is transparent.
 func Check(r *Record) []Verdict {
-	return []Verdict{r.once(), r.inOrder(), r.stockPeers(), r.failover(), r.noOrphans()}
+	return []Verdict{r.once(), r.inOrder(), r.stockPeers(), r.failover(), r.noOrphans(), r.Ledger.transparent()}
 }
 
 func (r *Record) laneway(name string) bool {
 	return slices.ContainsFunc(r.Hosts, func(h Host) bool { return h.Name == name && h.Laneway })
 }
 
-// once holds wherever the receiver is Laneway, whoever sends.
+// lanewayEnds counts a pair's Laneway hosts. A pair with none is not judged.
+func (r *Record) lanewayEnds(p Pair) (n int) {
+	for _, name := range []string{p.From, p.To} {
+		if r.laneway(name) {
+			n++
+		}
+	}
+	return n
+}
+
 func (r *Record) once() Verdict {
 	v := Verdict{Promise: "Nothing is delivered twice, or from the wrong peer", Unit: "datagrams"}
 	for _, d := range r.Datagrams {
-		if !r.laneway(d.To) {
+		if r.lanewayEnds(d.Pair) == 0 {
 			continue
 		}
 		v.Checked += d.Received
@@ -68,18 +64,26 @@ func (r *Record) once() Verdict {
 	return v
 }
 
-// inOrder also holds wherever the receiver is Laneway. A stock receiver
-// delivers in whatever order the path chose.
+// inOrder holds at a Laneway receiver whatever the network does. A stock receiver delivers
+// what the wire brings, so there it holds for a Laneway sender while the network keeps order.
 func (r *Record) inOrder() Verdict {
 	v := Verdict{Promise: "A flow's packets arrive in the order sent", Unit: "datagrams"}
 	for _, d := range r.Datagrams {
-		if !r.laneway(d.To) {
+		switch {
+		case r.laneway(d.To):
+			if d.Reordered > 0 && !r.stockBacklog(d) {
+				v.violate("%v: %d of %d out of order, from %v", d.Pair, d.Reordered, d.Received, d.ReorderedAt[:min(len(d.ReorderedAt), 8)])
+			}
+		case r.laneway(d.From) && r.OrderedNetwork:
+			for _, at := range d.ReorderedAt {
+				if !slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.reorders(d.At + at) }) {
+					v.violate("%v: out of order on the wire at %v", d.Pair, round(d.At+at))
+				}
+			}
+		default:
 			continue
 		}
 		v.Checked += d.Received
-		if d.Reordered > 0 && !r.stockBacklog(d) {
-			v.violate("%v: %d of %d out of order", d.Pair, d.Reordered, d.Received)
-		}
 	}
 	return v
 }
@@ -133,61 +137,34 @@ func (w Wire) Violations() []string {
 	return v.Violations
 }
 
-// failover holds for every pair with a Laneway host in it.
 func (r *Record) failover() Verdict {
 	v := Verdict{Promise: "Flows resume within 3 s, and TCP is byte-exact", Unit: "flows"}
-	inScope := func(p Pair) bool { return r.laneway(p.From) || r.laneway(p.To) }
+	r.judgeWaits(&v)
 	for _, d := range r.Datagrams {
-		if !inScope(d.Pair) {
-			continue
-		}
-		v.Checked++
-		for _, s := range r.stalls(d.Pair, d.At, d.Gaps) {
-			v.violate("%v: UDP %s", d.Pair, stalled(s))
+		if r.lanewayEnds(d.Pair) > 0 {
+			v.Checked++
+			r.judgeLosses(&v, &d)
 		}
 	}
 	for _, t := range r.Transfers {
-		if !inScope(t.Pair) {
+		if r.lanewayEnds(t.Pair) == 0 {
 			continue
 		}
 		v.Checked++
-		for _, s := range r.stalls(t.Pair, t.At, t.Gaps) {
-			text, trace := fmt.Sprintf("%v: %s %s", t.Pair, t.Client, stalled(s)), r.traceOf(&t, s.First, s.Last)
-			if trace != nil {
-				text += fmt.Sprintf(", with losses over %v and a TCP timeout of %v", round(trace.lossSpan()), round(trace.timeout()))
-			}
-			if r.tcpsOwn(trace) {
-				v.Notes = append(v.Notes, text)
-			} else {
-				v.violate("%s", text)
-			}
-		}
 		// A host whose daemon is down has no address to connect from or to.
-		refused := t.Received == 0 && r.down(t.Pair, t.At, t.At+t.Elapsed)
+		refused := t.Received == 0 && slices.ContainsFunc(r.Faults, func(f Fault) bool {
+			return f.Kind == Kill && f.parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
+		})
 		if err := t.Err(); err != nil && !refused {
 			v.violate("%v: %s started at %v: %v", t.Pair, t.Client, round(t.At), err)
 		}
 	}
 	for _, p := range r.Unreachable {
-		if inScope(p) {
+		if r.lanewayEnds(p) > 0 {
 			v.violate("%v: still no answer %v after the last fault", p, recoveryLimit)
 		}
 	}
 	return v
-}
-
-// stalls returns a flow's gaps that pass the limit, and that no fault excuses.
-func (r *Record) stalls(p Pair, start time.Duration, gaps traffic.Gaps) (found []Span) {
-	for _, g := range gaps.Long {
-		if from := start + g.At; g.Length > failoverLimit && !r.excused(p, from, from+g.Length) {
-			found = append(found, Span{from, from + g.Length})
-		}
-	}
-	return found
-}
-
-func stalled(s Span) string {
-	return fmt.Sprintf("stalled for %v at %v", round(s.Last-s.First), round(s.First))
 }
 
 func (r *Record) noOrphans() Verdict {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,19 +12,20 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-const sec = time.Second
+const sec, ms = time.Second, time.Millisecond
 
 // clean has flows 0: between Laneway hosts, 1: to stock, 2: from stock, and
 // 3: between stock hosts.
 func clean() *Record {
 	r := &Record{
+		Duration: 100 * sec, OrderedNetwork: true, Ledger: Ledger{Delivered: 1},
 		Hosts:      []Host{{Name: "l1", Laneway: true}, {Name: "l2", Laneway: true}, {Name: "s1"}, {Name: "s2"}},
 		Wire:       []Wire{{Datagrams: 9, Tunnels: []Tunnel{{1, 0, 10 * sec}, {2, 9500 * time.Millisecond, 20 * sec}}}},
 		Remainders: []Remainder{{Host: "l1", Tables: map[string]int{"lanes": 0}}},
 	}
 	for _, p := range []Pair{{"l1", "l2"}, {"l1", "s1"}, {"s1", "l1"}, {"s1", "s2"}} {
 		d := Datagrams{Pair: p}
-		d.Sent, d.Received, d.Lost = 100, 90, 10
+		d.Sent, d.Received, d.Lost = 10000, 9990, 10
 		r.Datagrams = append(r.Datagrams, d)
 		r.Transfers = append(r.Transfers, Transfer{Pair: p, StreamResult: traffic.StreamResult{Sent: 5, Received: 5}})
 	}
@@ -36,11 +38,31 @@ func stall(flow int, at, length time.Duration, faults ...Fault) func(*Record) {
 	}
 }
 
-// onPath has the pair with a stock host use a path until some time.
-func onPath(path int, until time.Duration, plant func(*Record)) func(*Record) {
+// beside adds a control, whose first UDP flow and first transfer each waited so long after the same faults.
+func beside(length time.Duration, plant func(*Record)) func(*Record) {
 	return func(r *Record) {
 		plant(r)
-		r.Wire[0].Pair, r.Wire[0].Paths = Pair{"l1", "s1"}, map[int][]Span{path: {{0, until}}}
+		r.Control = clean()
+		stall(0, r.Faults[0].end(), length, r.Faults...)(r.Control)
+		r.Control.IsControl, r.Control.Transfers[0].Gaps = true, r.Control.Datagrams[0].Gaps
+	}
+}
+
+func tcpStall(flow int, at, length time.Duration, faults ...Fault) func(*Record) {
+	return func(r *Record) {
+		r.Transfers[flow].Long, r.Faults = []traffic.Gap{{At: at, Length: length}}, faults
+	}
+}
+
+func loses(flow int, at time.Duration, count uint64, faults ...Fault) func(*Record) {
+	return func(r *Record) { r.Datagrams[flow].LostAt, r.Faults = []traffic.Loss{{At: at, Count: count}}, faults }
+}
+
+// riding has the data to the stock host take one path throughout.
+func riding(path int, plant func(*Record)) func(*Record) {
+	return func(r *Record) {
+		plant(r)
+		r.Wire[0].Pair, r.Wire[0].There = Pair{"l1", "s1"}, []Ride{{path, Span{0, r.Duration}}}
 	}
 }
 
@@ -54,45 +76,62 @@ func reordered(flow int, at ...time.Duration) func(*Record) {
 }
 
 func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
-	const none, once, order, stock, failover, orphans = -1, 0, 1, 2, 3, 4
+	const none, once, order, stock, failover, orphans, madeUp = -1, 0, 1, 2, 3, 4, 5
 	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
+	kill0 := Fault{Kind: Kill, Host: "l1", At: 10 * sec, For: 2 * sec}
 	lossy := Fault{Kind: Lossy, At: 10 * sec, For: 6 * sec}
+	scramble := Fault{Kind: Scramble, At: 10 * sec, For: 6 * sec}
 	for name, c := range map[string]struct {
 		plant  func(*Record)
 		broken int
 	}{
-		"nothing":                         {func(*Record) {}, none},
-		"duplicate":                       {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
-		"wrong sender":                    {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
-		"reordered from stock":            {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
-		"stock's backlog":                 {reordered(2, 10*sec), none},
-		"reordered after stock's backlog": {reordered(2, 10*sec, 12*sec), order},
-		"more than stock's backlog":       {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = StockBacklog + 1 }, order},
-		"reordered at our handshake":      {reordered(0, 10*sec), order},
-		"reordered at stock":              {func(r *Record) { r.Datagrams[1].Reordered++ }, none},
-		"foreign type":                    {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
-		"two tunnels":                     {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
-		"nothing captured":                {func(r *Record) { r.Wire = nil }, stock},
-		"short stall":                     {stall(0, 10*sec, 3*sec), none},
-		"long stall":                      {stall(0, 10*sec, 3*sec+1), failover},
-		"long stall with stock":           {stall(1, 10*sec, 4*sec), failover},
-		"long stall between stock":        {stall(3, 10*sec, 20*sec), none},
-		"stall while killed":              {stall(0, 10*sec, 9*sec, kill), none},
-		"stall before the kill":           {stall(0, 5*sec, 9*sec, kill), failover},
-		"stall after the kill":            {stall(0, 20*sec, 4*sec, kill), failover},
-		"no recovery from the kill":       {stall(0, 10*sec, 90*sec, kill), failover},
-		"another host killed":             {stall(1, 10*sec, 4*sec, kill), failover},
-		"lossy path":                      {stall(0, 10*sec, 4*sec, lossy), failover},
-		"lossy path with stock":           {onPath(0, 11*sec, stall(1, 10*sec, 4*sec, lossy)), none},
-		"lossy path from stock":           {onPath(0, 11*sec, stall(2, 10*sec, 4*sec, lossy)), none},
-		"another path lossy with stock":   {onPath(1, 11*sec, stall(1, 10*sec, 4*sec, lossy)), failover},
-		"lossy path that stock had left":  {onPath(0, 8*sec, stall(1, 10*sec, 4*sec, lossy)), failover},
-		"wrong byte":                      {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
-		"short transfer":                  {func(r *Record) { r.Transfers[0].Received-- }, failover},
-		"connection lost in a kill":       {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
-		"no connection while killed":      {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
-		"never reachable again":           {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
-		"orphan":                          {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
+		"nothing":                           {func(*Record) {}, none},
+		"duplicate":                         {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
+		"wrong sender":                      {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
+		"reordered from stock":              {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
+		"stock's backlog":                   {reordered(2, 10*sec), none},
+		"reordered after stock's backlog":   {reordered(2, 10*sec, 12*sec), order},
+		"more than stock's backlog":         {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = StockBacklog + 1 }, order},
+		"reordered at our handshake":        {reordered(0, 10*sec), order},
+		"duplicate at stock":                {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
+		"reordered at stock":                {reordered(1, 11*sec), order},
+		"reordered at stock by the path":    {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
+		"reordered between stock":           {reordered(3, 11*sec), none},
+		"foreign type":                      {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
+		"two tunnels":                       {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
+		"nothing captured":                  {func(r *Record) { r.Wire = nil }, stock},
+		"short stall":                       {stall(0, 10*sec, 3*sec), none},
+		"long stall":                        {stall(0, 10*sec, 3*sec+1), failover},
+		"long stall with stock":             {stall(1, 10*sec, 4*sec), failover},
+		"long stall between stock":          {stall(3, 10*sec, 20*sec), none},
+		"stall while killed":                {stall(0, 10*sec, 9*sec, kill), none},
+		"stall before the kill":             {stall(0, 5*sec, 9*sec, kill), failover},
+		"stall after the kill":              {stall(0, 20*sec, 4*sec, kill), failover},
+		"no recovery from the kill":         {stall(0, 10*sec, 90*sec, kill), failover},
+		"another host killed":               {stall(1, 10*sec, 4*sec, kill), failover},
+		"lossy path":                        {stall(0, 10*sec, 4*sec, lossy), failover},
+		"lossy path with stock":             {stall(1, 10*sec, 4*sec, lossy), failover},
+		"lossy path with stock, in TCP":     {tcpStall(2, 10*sec, 4*sec, lossy), failover},
+		"back within 3 s of the kill's end": {beside(0, stall(0, 10*sec, 5*sec, kill)), none},
+		"slower than the control":           {beside(4*sec, stall(0, 10*sec, 7*sec, kill)), failover},
+		"as slow as the control":            {beside(5*sec, stall(0, 10*sec, 7*sec, kill)), none},
+		"one retry after the control":       {beside(4*sec, tcpStall(1, 10*sec, 10*sec, kill0)), none},
+		"two retries after the control":     {beside(4*sec, tcpStall(1, 10*sec, 18*sec, kill0)), failover},
+		"slow long after the kill":          {beside(9*sec, stall(0, 30*sec, 4*sec, kill)), failover},
+		"left a sick path in time":          {loses(1, 12*sec, 80, lossy), none},
+		"stayed on a sick path":             {loses(1, 14*sec, 80, lossy), failover},
+		"a little loss beside a sick path":  {loses(1, 14*sec, 20, lossy), none},
+		"loss to the next fault":            {loses(1, 15*sec, 80, lossy, Fault{Kind: Blackhole, At: 14 * sec, For: 6 * sec}), none},
+		"loss with stock on the sick path":  {riding(0, loses(1, 14*sec, 80, lossy)), failover},
+		"loss with stock on another path":   {riding(1, loses(1, 14*sec, 80, lossy)), none},
+		"made up":                           {func(r *Record) { r.Ledger.Entries = []Entry{{Balance: -1}} }, madeUp},
+		"a recorder that fell behind":       {func(r *Record) { r.Ledger.Missed = true }, madeUp},
+		"wrong byte":                        {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
+		"short transfer":                    {func(r *Record) { r.Transfers[0].Received-- }, failover},
+		"connection lost in a kill":         {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
+		"no connection while killed":        {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
+		"never reachable again":             {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
+		"orphan":                            {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
 	} {
 		r := clean()
 		c.plant(r)
@@ -168,20 +207,26 @@ func FuzzWatcher(f *testing.F) {
 func TestScheduleIsSeededAndLeavesAPath(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed, paths := rapid.Uint64().Draw(t, "seed"), rapid.IntRange(3, 16).Draw(t, "paths")
-		faults := Schedule(seed, time.Minute, clean().Hosts, paths)
-		if !slices.Equal(faults, Schedule(seed, time.Minute, clean().Hosts, paths)) {
+		all := []Group{Paths, Hosts, Links, Upgrades}
+		faults := Schedule(seed, all, 100*sec, 5, paths)
+		if !slices.Equal(faults, Schedule(seed, all, 100*sec, 5, paths)) {
 			t.Fatal("one seed gave two schedules")
+		}
+		for _, g := range all {
+			if slices.ContainsFunc(Schedule(seed, []Group{g}, time.Minute, 5, paths), func(f Fault) bool { return !f.Kind.in(g) }) {
+				t.Fatalf("%s has a fault of another group", g)
+			}
 		}
 		kinds := map[Kind]bool{}
 		for i, f := range faults {
 			kinds[f.Kind] = true
 			active := slices.DeleteFunc(slices.Clone(faults[:i]), func(g Fault) bool { return g.Host != f.Host || g.end() < f.At })
-			if f.end() > time.Minute || len(active) > 1 || len(active) == 1 && active[0].Path == f.Path {
+			if f.end() > 100*sec || len(active) > 1 || len(active) == 1 && active[0].Path == f.Path {
 				t.Fatalf("%v during %v", f, active)
 			}
 		}
-		if len(kinds) != len(pathKinds)+len(hostKinds) {
-			t.Fatalf("a minute has only %v", kinds)
+		if len(kinds) != len(slices.Concat(slices.Collect(maps.Values(kindsOf))...)) {
+			t.Fatalf("100 s has only %v", kinds)
 		}
 	})
 }

@@ -35,6 +35,19 @@ const clientFileSize = 4 << 20
 
 var clientPorts = map[Client]uint16{Curl: 8000, Rsync: 8100, Iperf3: 8200}
 
+// clientEnds lists each real client's servers and clients: from Laneway to stock,
+// from stock to Laneway, and between Laneway hosts. Each takes the next port.
+var clientEnds = [][2]int{{0, 1}, {1, 2}, {2, 0}}
+
+func servesRealClient(port uint16) bool {
+	for _, first := range clientPorts {
+		if port-first < uint16(len(clientEnds)) {
+			return true
+		}
+	}
+	return false
+}
+
 // InstalledClients sorts the real clients by whether this machine has them.
 func InstalledClients() (found, missing []Client) {
 	for _, c := range []Client{Curl, Rsync, Iperf3} {
@@ -47,11 +60,10 @@ func InstalledClients() (found, missing []Client) {
 	return found, missing
 }
 
-// realClients runs c again and again from Laneway to stock, from stock to
-// Laneway, and between Laneway hosts.
+// realClients runs c again and again between each of clientEnds.
 func (r *run) realClients(ctx context.Context, c Client) error {
 	var group errgroup.Group
-	for i, ends := range [][2]int{{0, 1}, {1, 2}, {2, 0}} {
+	for i, ends := range clientEnds {
 		group.Go(func() error {
 			f := fetcher{client: c, server: r.lab.Hosts[ends[0]], port: clientPorts[c] + uint16(i), want: traffic.Expected(r.record.Seed, clientFileSize)}
 			if err := f.prepare(r.lab.Dir); err != nil {
@@ -66,7 +78,7 @@ func (r *run) realClients(ctx context.Context, c Client) error {
 			for traffic.Sleep(ctx, time.Second) {
 				at := r.Now()
 				result := f.fetch(context.WithoutCancel(ctx), to)
-				result.Elapsed = r.Now() - at
+				result.Elapsed, result.Port = r.Now()-at, f.port
 				r.addTransfer(Transfer{Pair: Pair{f.server.Name, to.Name}, Client: string(c), At: at, StreamResult: result})
 				// iperf3 refuses clients until it has the last one's goodbye, which a fault can hold up.
 				if c == Iperf3 {

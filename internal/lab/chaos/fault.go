@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"laneway/internal/lab/traffic"
 )
 
 // Kind is a kind of fault.
 type Kind string
 
-// Faults of one path, then faults of one host.
+// The kinds, by Group.
 const (
 	Blackhole Kind = "blackhole"
 	OneWay    Kind = "blackhole forward"
@@ -19,54 +21,112 @@ const (
 	Lossy     Kind = "30% loss"
 	SmallOnly Kind = "large packets dropped"
 	Flap      Kind = "flapping"
+	Flutter   Kind = "quick flapping"
 	Scramble  Kind = "reordering and duplication"
 	Slow      Kind = "40 ms delay"
+	Reroute   Kind = "routes change"
 
 	Kill      Kind = "kill and restart"
 	Pause     Kind = "pause"
 	Partition Kind = "partition"
+
+	SilentLink Kind = "silent link"
+	NoCarrier  Kind = "lost carrier"
+	NoAddress  Kind = "removed address"
+
+	Upgrade Kind = "upgrade"
 )
 
-var (
-	pathKinds = []Kind{Blackhole, OneWay, OtherWay, Lossy, SmallOnly, Flap, Scramble, Slow}
-	hostKinds = []Kind{Kill, Pause, Partition}
+// Group is the kinds of fault that a run has or lacks together.
+type Group string
+
+// The groups. Hosts holds the outages, which leave a host with no way to talk, so that waits
+// count from their end. Links and Upgrades befall only Laneway hosts, and excuse nothing.
+const (
+	Paths    Group = "paths"
+	Hosts    Group = "hosts"
+	Links    Group = "links"
+	Upgrades Group = "upgrades"
 )
+
+var kindsOf = map[Group][]Kind{
+	Paths:    {Blackhole, OneWay, OtherWay, Lossy, SmallOnly, Flap, Flutter, Scramble, Slow, Reroute},
+	Hosts:    {Kill, Pause, Partition},
+	Links:    {SilentLink, NoCarrier, NoAddress},
+	Upgrades: {Upgrade},
+}
+
+func (k Kind) in(g Group) bool { return slices.Contains(kindsOf[g], k) }
 
 // Fault is one thing that goes wrong for a while.
 type Fault struct {
 	Kind Kind          `json:"kind"`
 	Host string        `json:"host,omitempty"` // empty for a fault of a path
 	Path int           `json:"path"`
+	Link int           `json:"link,omitempty"`
 	At   time.Duration `json:"at_ns"`
 	For  time.Duration `json:"for_ns"`
 }
 
 func (f Fault) end() time.Duration { return f.At + f.For }
 
-func (f Fault) String() string {
-	return fmt.Sprintf("%s: %s for %v", cmp.Or(f.Host, fmt.Sprint("path ", f.Path)), f.Kind, f.For.Round(100*time.Millisecond))
+// parts reports whether f is an outage of either host of a pair.
+func (f Fault) parts(p Pair) bool { return f.Kind.in(Hosts) && (f.Host == p.From || f.Host == p.To) }
+
+// reorders reports whether f had the network itself reorder packets in the tick that starts at a time.
+func (f Fault) reorders(at time.Duration) bool {
+	until, ok := map[Kind]time.Duration{Scramble: f.end(), Reroute: f.At + slack}[f.Kind]
+	return ok && at+traffic.Tick > f.At && at < until+traffic.Tick
 }
 
-// Schedule draws the faults of a run, in order of their start. Faults of paths
-// outlast the promised 3 s, so that healing cannot pass for failover, and start
-// more than 3 s apart, so that a stall has one cause. Two may overlap, on
-// different paths. Every kind is dealt before any is repeated.
-func Schedule(seed uint64, duration time.Duration, hosts []Host, paths int) []Fault {
+func byStart(a, b Fault) int { return cmp.Compare(a.At, b.At) }
+
+func (f Fault) String() string {
+	where := cmp.Or(f.Host, fmt.Sprint("path ", f.Path))
+	switch {
+	case f.Kind == Reroute:
+		return string(f.Kind)
+	case f.Kind == Upgrade:
+		return f.Host + ": upgrade"
+	case f.Kind.in(Links):
+		where += fmt.Sprint(" link ", f.Link)
+	}
+	return fmt.Sprintf("%s: %s for %v", where, f.Kind, f.For.Round(100*time.Millisecond))
+}
+
+// Schedule draws the faults of a run, in order of their start. Faults of paths and links
+// outlast the promised 3 s, so that healing cannot pass for failover. Those of paths start
+// more than 3 s apart, so that a stall has one cause, and two may overlap, on different paths.
+// The other faults come one at a time. Every kind is dealt before any is repeated.
+func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths int) []Fault {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	between := func(low, high float64) time.Duration {
 		return time.Duration((low + rng.Float64()*(high-low)) * float64(time.Second))
 	}
 	var faults []Fault
-	draw, path := deck(rng, pathKinds), 0
-	for at := between(1, 2); at < duration-failoverLimit; at += between(4, 5) {
+	draw, path := deck(rng, kindsOf[Paths]), 0
+	for at := between(1, 2); slices.Contains(groups, Paths) && at < duration-failoverLimit; at += between(4, 5) {
 		path = (path + 1 + rng.IntN(paths-1)) % paths
 		faults = append(faults, Fault{Kind: draw(), Path: path, At: at, For: min(between(5, 7.5), duration-at)})
 	}
-	draw = deck(rng, hostKinds)
-	for at := between(5, 10); at < duration-5*time.Second; at += between(10, 16) {
-		faults = append(faults, Fault{Kind: draw(), Host: hosts[rng.IntN(len(hosts))].Name, At: at, For: between(0.5, 4)})
+	var kinds []Kind
+	for _, g := range []Group{Hosts, Links, Upgrades} {
+		if slices.Contains(groups, g) {
+			kinds = append(kinds, kindsOf[g]...)
+		}
 	}
-	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	draw = deck(rng, kinds)
+	for at := between(3, 5); len(kinds) > 0 && at < duration-5*time.Second; {
+		f, rest := Fault{Kind: draw(), Host: hostName(rng.IntN(hosts) &^ 1), At: at}, between(2, 4)
+		switch {
+		case f.Kind.in(Hosts):
+			f.Host, f.For, rest = hostName(rng.IntN(hosts)), between(0.5, 4), between(6, 12)
+		case f.Kind.in(Links):
+			f.Link, f.For = rng.IntN(linksEach), min(between(5, 7.5), duration-at)
+		}
+		faults, at = append(faults, f), f.end()+rest
+	}
+	slices.SortStableFunc(faults, byStart)
 	return faults
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,15 +12,24 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-const (
-	flapDown = 700 * time.Millisecond
-	flapUp   = 300 * time.Millisecond
-)
+// flutterDelay is the one-way delay of a path that flaps quickly, which then always has packets on their way.
+const flutterDelay = 25 * time.Millisecond
+
+// flapTimes returns how long a flapping path stays down, and then up.
+func (f Fault) flapTimes(rng *rand.Rand) (down, up time.Duration) {
+	if f.Kind == Flap {
+		return 700 * time.Millisecond, 300 * time.Millisecond
+	}
+	return time.Duration(30+rng.IntN(71)) * time.Millisecond, time.Duration(50+rng.IntN(151)) * time.Millisecond
+}
 
 // Inflict applies a fault at once, and undoes it after f.For or when ctx ends.
 func (f Fault) Inflict(ctx context.Context, l *lab.Lab) error {
-	ctx, cancel := context.WithTimeout(ctx, f.For)
-	defer cancel()
+	if f.Kind != Upgrade { // which takes as long as it takes
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.For)
+		defer cancel()
+	}
 	inflict := f.onPath
 	if f.Host != "" {
 		inflict = f.onHost
@@ -36,6 +46,8 @@ func (f Fault) onPath(ctx context.Context, l *lab.Lab) error {
 	switch f.Kind {
 	case Blackhole, Flap:
 		bad.Blackhole = true
+	case Flutter:
+		bad.Blackhole, bad.Delay = true, flutterDelay
 	case OneWay:
 		bad.Blackhole, direction = true, lab.Forward
 	case OtherWay:
@@ -48,13 +60,20 @@ func (f Fault) onPath(ctx context.Context, l *lab.Lab) error {
 		bad.Reorder, bad.Duplicate = 0.05, 0.05
 	case Slow:
 		bad.Delay += 40 * time.Millisecond
+	case Reroute:
+		err := l.Rehash()
+		<-ctx.Done()
+		return err
 	default:
 		return errors.New("no such fault of a path")
 	}
 	err := l.SetPath(f.Path, direction, bad)
-	for f.Kind == Flap && err == nil && traffic.Sleep(ctx, flapDown) {
-		if err = l.SetPath(f.Path, direction, healthy); err == nil && traffic.Sleep(ctx, flapUp) {
-			err = l.SetPath(f.Path, direction, bad)
+	rng := rand.New(rand.NewPCG(l.Options.Seed, uint64(f.Path)))
+	for (f.Kind == Flap || f.Kind == Flutter) && err == nil && ctx.Err() == nil {
+		down, up := f.flapTimes(rng)
+		traffic.Sleep(ctx, down)
+		if err = l.Blackhole(f.Path, direction, false); err == nil && traffic.Sleep(ctx, up) {
+			err = l.Blackhole(f.Path, direction, true)
 		}
 	}
 	if err != nil {
@@ -85,6 +104,12 @@ func (f Fault) onHost(ctx context.Context, l *lab.Lab) error {
 	case Partition:
 		others := slices.DeleteFunc(slices.Clone(l.Hosts), func(h *lab.Host) bool { return h == d.Host })
 		err, undo = l.Partition([]*lab.Host{d.Host}, others), l.Heal
+	case SilentLink, NoCarrier, NoAddress:
+		link := d.Host.Links[f.Link]
+		err, undo = link.Fail(map[Kind]lab.Failure{SilentLink: lab.Silent, NoCarrier: lab.NoCarrier, NoAddress: lab.NoAddress}[f.Kind]), link.Restore
+	case Upgrade:
+		_, err = d.Upgrade(ctx)
+		return err
 	default:
 		return errors.New("no such fault of a host")
 	}

@@ -17,6 +17,9 @@ import (
 // whole datagrams among fragmented ones.
 var sizeMixes = [][]int{{64}, {1300}, {200, 900, 64, 3000}}
 
+// underTest reports whether a host runs Laneway, or in the control stands in for one that does.
+func underTest(h *lab.Host) bool { return h.Index%2 == 0 }
+
 // startLoad gives pairs steady UDP and TCP at very different rates, and has
 // every host pull files in bursts. The Laneway pairs without the first host get
 // only the bursts, so they idle and wake.
@@ -25,7 +28,7 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	hosts := r.lab.Hosts
 	for _, from := range hosts {
 		for _, to := range hosts {
-			ours := r.record.laneway(from.Name) && r.record.laneway(to.Name)
+			ours := underTest(from) && underTest(to)
 			if from == to || ours && from != hosts[0] && to != hosts[0] {
 				continue
 			}
@@ -41,6 +44,10 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 				group.Go(func() error { return r.steadyUDP(ctx, from, to, o) })
 			}
 		}
+	}
+	// Paths whose delays differ let a move reorder a quick flow on the wire, and a stock host does not mend that.
+	if quick := (traffic.UDPOptions{Rate: 1000, Sizes: []int{64}, Seed: r.Seed}); r.RoundTrip > 0 {
+		group.Go(func() error { return r.steadyUDP(ctx, hosts[2], hosts[1], quick) })
 	}
 	group.Go(func() error { return r.bursts(ctx) })
 	for _, c := range r.Clients {

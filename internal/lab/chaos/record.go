@@ -15,18 +15,24 @@ import (
 // Record is everything that a run observed. Times count from its start.
 type Record struct {
 	Seed      uint64        `json:"seed"`
+	Start     time.Time     `json:"start"`
 	Duration  time.Duration `json:"duration_ns"`
 	Hosts     []Host        `json:"hosts"`
 	Faults    []Fault       `json:"faults"`
 	Datagrams []Datagrams   `json:"datagrams"`
 	Transfers []Transfer    `json:"transfers"`
-	Stalls    []Stall       `json:"stalls"`
+	Ledger    Ledger        `json:"ledger"`
 	Wire      []Wire        `json:"wire"`
 	// Overflows explains losses on paths with no fault. No verdict depends on it.
 	Overflows []Overflow `json:"overflows"`
 	// Unreachable lists the pairs that could not ping once the faults were over.
 	Unreachable []Pair      `json:"unreachable"`
 	Remainders  []Remainder `json:"remainders"`
+	// OrderedNetwork says that the network reorders no 5-tuple, except by a fault.
+	OrderedNetwork bool `json:"ordered_network,omitempty"`
+	// Control is the record of a fleet of Nebulas alone, under the same load and outages at the same time.
+	Control   *Record `json:"control,omitempty"`
+	IsControl bool    `json:"is_control,omitempty"`
 }
 
 // Host is one daemon of the fleet.
@@ -57,20 +63,8 @@ type Transfer struct {
 	Client string        `json:"client"`
 	At     time.Duration `json:"at_ns"`
 	traffic.StreamResult
-}
-
-// Stall is a long wait for TCP data, as the two hosts' kernels saw it.
-type Stall struct {
-	Pair
-	Port uint16 `json:"port"` // the receiver's
-	Span
-	// Offered is every segment that either end gave to its tunnel meanwhile.
-	Offered []Offer `json:"offered"`
-	// Timers is each end's TCP_INFO, some way into the stall.
-	Timers []Timer `json:"timers"`
-	// Upset is the first long wait for an acknowledgement since the connection was
-	// last calm. TCP lengthens its timeouts by such waits. It may be the stall itself.
-	Upset *Upset `json:"upset,omitempty"`
+	// LostAt holds the times at which the tunnel lost its segments, if it ever stalled. It only explains.
+	LostAt []time.Duration `json:"lost_at_ns,omitempty"`
 }
 
 // Span is a stretch of time.
@@ -93,32 +87,6 @@ type Overflow struct {
 	Drops uint32 `json:"drops"`
 }
 
-// Offer is a segment that a kernel gave to its tunnel.
-type Offer struct {
-	At     time.Duration `json:"at_ns"`
-	Back   bool          `json:"back,omitempty"` // from the stall's receiver
-	Length int           `json:"length"`
-	// Lost says that the other kernel did not have all of it within 200 ms.
-	Lost bool `json:"lost,omitempty"`
-}
-
-// Timer is the state of one end's retransmission timer.
-type Timer struct {
-	Host    string        `json:"host"`
-	At      time.Duration `json:"at_ns"`
-	Timeout time.Duration `json:"rto_ns"` // with its back-off
-	Backoff int           `json:"backoff"`
-	RTT     time.Duration `json:"rtt_ns"`
-	Unacked int           `json:"unacked"`
-}
-
-// Upset is a long wait for an acknowledgement.
-type Upset struct {
-	Span
-	// Opening says that it was for that of a SYN, which is sent again only after 1 s.
-	Opening bool `json:"opening,omitempty"`
-}
-
 // Wire is what a stock host was sent by one Laneway host.
 type Wire struct {
 	Pair
@@ -129,10 +97,17 @@ type Wire struct {
 	Foreign map[string]int `json:"foreign,omitempty"`
 	// Tunnels lists the stock host's indexes that data was sent to, in order.
 	Tunnels []Tunnel `json:"tunnels"`
-	// Paths holds the times at which each path carried the pair's data, in either direction.
-	Paths map[int][]Span `json:"paths"`
+	// There and Back hold the times at which each path brought data to the stock host, and was given its data.
+	There []Ride `json:"there"`
+	Back  []Ride `json:"back"`
 	// Sprayed is set if the source port changed more than moves off dead paths can explain.
 	Sprayed bool `json:"sprayed,omitempty"`
+}
+
+// Ride is a time in which one direction's data took one path.
+type Ride struct {
+	Path int `json:"path"`
+	Span
 }
 
 // Tunnel is the time over which one index carried data.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -26,12 +26,21 @@ const (
 
 // Options describes a run.
 type Options struct {
-	Binary   string // the daemon under test
-	Hosts    int    // every second one runs a stock release
-	Seed     uint64
-	Duration time.Duration
-	PathRate lab.Rate // also scales the load
-	Clients  []Client // real programs to run beside the built-in traffic
+	Binary string // the daemon under test
+	Hosts  int    // every second one runs a stock release
+	// Nebula holds binaries for the stock hosts to take in turn. If it is empty, they take the lab's releases.
+	Nebula []string
+	Faults []Group
+	// NoControl saves the CPU of a second fleet. A wait after an outage may then last a minute.
+	NoControl bool
+	// RoundTrip makes the paths plain links of that length, with jitter and other hosts' traffic.
+	// If it is 0 they are clean, which takes far less CPU.
+	RoundTrip time.Duration
+	Logs      string // a directory in which to keep the daemons' logs, if any
+	Seed      uint64
+	Duration  time.Duration
+	PathRate  lab.Rate // also scales the load
+	Clients   []Client // real programs to run beside the built-in traffic
 	// Progress is told of each stage and fault, one call at a time.
 	Progress func(at time.Duration, what string)
 }
@@ -40,6 +49,8 @@ func (o Options) validate() error {
 	switch {
 	case o.Hosts < 3 || o.Hosts > 32:
 		return fmt.Errorf("a run needs 3 to 32 hosts, not %d", o.Hosts)
+	case len(o.Faults) == 0 || slices.ContainsFunc(o.Faults, func(g Group) bool { return kindsOf[g] == nil }):
+		return fmt.Errorf("the faults must be some of %s, %s, %s and %s, not %q", Paths, Hosts, Links, Upgrades, o.Faults)
 	case o.Duration < MinDuration:
 		return fmt.Errorf("a run needs at least %v, not %v", MinDuration, o.Duration)
 	case o.PathRate < 10*lab.Mbit:
@@ -64,19 +75,37 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	l, err := lab.New(lab.Options{Paths: paths, Seed: o.Seed, Path: lab.Path{Rate: o.PathRate}})
-	if err != nil {
-		return nil, err
+	controls := []bool{false, true}
+	if o.NoControl || !slices.Contains(o.Faults, Hosts) {
+		controls = controls[:1]
 	}
-	defer func() { err = errors.Join(err, l.Close()) }()
-	r := &run{Options: o, lab: l, record: Record{Seed: l.Options.Seed, Duration: o.Duration}}
-	if err := r.startFleet(); err != nil {
-		return nil, err
+	var runs []*run
+	for _, control := range controls {
+		l, labErr := lab.New(o.network())
+		if labErr != nil {
+			return nil, labErr
+		}
+		defer func() { err = errors.Join(err, l.Close()) }()
+		o.Seed = l.Options.Seed
+		r := &run{Options: o, lab: l, record: Record{Seed: o.Seed, Duration: o.Duration, OrderedNetwork: true, IsControl: control}}
+		if err := r.startFleet(); err != nil {
+			return nil, err
+		}
+		runs, o.Progress = append(runs, r), nil
 	}
-	err = r.observe(ctx)
-	var record Record
-	r.Locked(func() { record = r.record }) // abandoned transfers may still be adding to it
-	return &record, err
+	group, ctx := errgroup.WithContext(ctx)
+	records := make([]Record, len(runs))
+	for i, r := range runs {
+		group.Go(func() error {
+			defer r.Locked(func() { records[i] = r.record }) // abandoned transfers may still be adding to it
+			return r.observe(ctx)
+		})
+	}
+	err = errors.Join(group.Wait(), runs[0].keepLogs())
+	if len(records) > 1 {
+		records[0].Control = &records[1]
+	}
+	return &records[0], err
 }
 
 func (r *run) observe(ctx context.Context) error {
@@ -85,12 +114,16 @@ func (r *run) observe(ctx context.Context) error {
 		return err
 	}
 	defer stopWatching()
-	stopTracing, err := r.traceTCP()
+	var machines []lab.Machine
+	for _, h := range r.lab.Hosts {
+		machines = append(machines, h.Machine)
+	}
+	recorder, err := StartRecorder(r.start, machines, 1)
 	if err != nil {
 		return err
 	}
 	err = r.loadAndBreak(ctx)
-	if stopTracing(); err != nil {
+	if r.readRecorder(recorder); err != nil || r.record.IsControl {
 		return err
 	}
 	r.Say("checking that every pair can talk")
@@ -106,40 +139,44 @@ func (r *run) observe(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (r *run) startFleet() error {
-	versions := stock.Versions()
-	var binaries []string
-	for i := range r.Hosts {
-		host, binary := Host{Name: fmt.Sprint("laneway", i/2), Laneway: true}, r.Binary
-		if i%2 == 1 {
-			host = Host{Name: fmt.Sprint("stock", i/2), Version: versions[(r.record.Seed+uint64(i/2))%uint64(len(versions))]}
-			var err error
-			if binary, err = stock.Binary(host.Version); err != nil {
-				return err
+// readRecorder stops the recorder, and takes from it the ledger, the real clients' gaps, and the losses that explain a stall.
+func (r *run) readRecorder(recorder *Recorder) {
+	ledger, overlay := recorder.Stop(), map[string]netip.Addr{}
+	for _, h := range r.lab.Hosts {
+		overlay[h.Name] = h.Overlay
+	}
+	lost := map[netip.AddrPort][]time.Duration{}
+	for _, e := range ledger.Entries {
+		if e.Balance > 0 && e.Proto == unix.IPPROTO_TCP {
+			lost[e.Src], lost[e.Dst] = append(lost[e.Src], e.At), append(lost[e.Dst], e.At)
+		}
+	}
+	ledger.forgetLosses()
+	r.Locked(func() {
+		r.record.Ledger = ledger
+		for i := range r.record.Transfers {
+			t := &r.record.Transfers[i]
+			end := netip.AddrPortFrom(overlay[t.To], t.Port)
+			if _, isReal := clientPorts[Client(t.Client)]; isReal {
+				end = netip.AddrPortFrom(overlay[t.From], t.Port)
+				t.Gaps = recorder.gaps(end, Span{t.At, t.At + t.Elapsed})
+			}
+			if t.Longest.Length > failoverLimit/2 {
+				t.LostAt = slices.DeleteFunc(slices.Sorted(slices.Values(lost[end])), func(at time.Duration) bool {
+					return !slices.ContainsFunc(t.Long, func(g traffic.Gap) bool {
+						return g.Length > failoverLimit/2 && at > t.At+g.At-slack && at < t.At+g.At+g.Length
+					})
+				})
 			}
 		}
-		if _, err := r.lab.AddHost(lab.HostOptions{Name: host.Name}); err != nil {
-			return err
-		}
-		r.record.Hosts, binaries = append(r.record.Hosts, host), append(binaries, binary)
-	}
-	for i, h := range r.lab.Hosts {
-		d, err := h.Start(lab.DaemonOptions{Binary: binaries[i]})
-		if err != nil {
-			return err
-		}
-		r.daemons = append(r.daemons, d)
-	}
-	r.Diary = NewDiary(time.Now(), r.Progress)
-	r.Say(fmt.Sprintf("seed %d: %d hosts on %d paths of %v", r.record.Seed, r.Hosts, paths, r.PathRate))
-	return nil
+	})
 }
 
 // loadAndBreak returns when the faults are over and the traffic has finished.
 func (r *run) loadAndBreak(ctx context.Context) error {
 	// Stock hosts meet their peers first: a stock host's first handshake has
 	// only one path, and no peer can help it. Laneway pairs start cold.
-	silent, err := r.unreachable(ctx, func(p Pair) bool { return !r.record.laneway(p.From) || !r.record.laneway(p.To) })
+	silent, err := r.unreachable(ctx, func(p Pair) bool { return r.record.lanewayEnds(p) < 2 })
 	if err != nil {
 		return err
 	}
@@ -152,10 +189,15 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	defer stopLoad()
 	r.startLoad(load, group)
 	group.Go(func() error { return r.watchQueues(load) })
-	for _, f := range Schedule(r.record.Seed, r.Duration, r.record.Hosts, paths) {
+	var oneHost sync.Mutex // a fault that overruns holds up the next
+	for _, f := range Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths) {
 		group.Go(func() error {
-			if !traffic.Sleep(ctx, f.At) {
+			if r.record.IsControl && (f.Kind.in(Links) || f.Kind.in(Upgrades)) || !traffic.Sleep(ctx, f.At) {
 				return nil
+			}
+			if f.Host != "" {
+				oneHost.Lock()
+				defer oneHost.Unlock()
 			}
 			r.Say(f.String())
 			f.At = r.Now()
@@ -228,8 +270,7 @@ func (r *run) watchWire() (stop func(), err error) {
 				datagrams := c.Take()
 				for i, sender := range senders {
 					watchers[i].Pair = Pair{sender.Name, h.Name}
-					watchers[i].Read(r.start, sender.Underlay(), datagrams)
-					watchers[i].ReadPaths(r.start, sender.Underlay(), datagrams, r.lab.PathOf)
+					watchers[i].readHost(r.start, sender, datagrams, r.lab.PathOf)
 				}
 			}
 			for _, w := range watchers {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 // Nebula's datagram, as far as an onlooker can read it.
@@ -53,20 +54,28 @@ func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagr
 	}
 }
 
-// ReadPaths notes the paths that data between the sender and the stock host took.
-func (w *Watcher) ReadPaths(start time.Time, sender netip.Addr, captured []lab.Datagram, pathOf func(src, dst netip.AddrPort) int) {
-	if w.Paths == nil {
-		w.Paths = map[int][]Span{}
+// readHost is Read for all of a sender's links. It also notes the paths that the pair's data took.
+func (w *Watcher) readHost(start time.Time, sender *lab.Host, captured []lab.Datagram, pathOf func(src, dst netip.AddrPort) int) {
+	var addrs []netip.Addr
+	for _, link := range sender.Links {
+		addrs = append(addrs, link.Addr4(), link.Addr6())
 	}
-	for _, d := range captured {
-		if d.Src.Addr() != sender && d.Dst.Addr() != sender || len(d.Payload) < headerLen || d.Payload[0]&0x0f != typeData {
+	for i, d := range captured {
+		if !slices.Contains(addrs, d.Src.Addr()) && !slices.Contains(addrs, d.Dst.Addr()) {
 			continue
 		}
-		at, path := d.Time.Sub(start), pathOf(d.Src, d.Dst)
-		if spans := w.Paths[path]; len(spans) > 0 && at-spans[len(spans)-1].Last < slack {
-			spans[len(spans)-1].Last = at
+		if w.Read(start, d.Src.Addr(), captured[i:i+1]); len(d.Payload) < headerLen || d.Payload[0]&0x0f != typeData {
+			continue
+		}
+		at, path, rides := d.Time.Sub(start), pathOf(d.Src, d.Dst), &w.There
+		if d.Outgoing {
+			rides = &w.Back
+		}
+		recent := (*rides)[max(len(*rides)-2, 0):] // a move interleaves two paths for a moment
+		if j := slices.IndexFunc(recent, func(r Ride) bool { return r.Path == path && at-r.Last < 2*traffic.Tick }); j >= 0 {
+			recent[j].Last = at
 		} else {
-			w.Paths[path] = append(spans, Span{at, at})
+			*rides = append(*rides, Ride{path, Span{at, at}})
 		}
 	}
 }

@@ -46,6 +46,9 @@ func Check(plan *Plan, records []*Record) (*Result, error) {
 		verdicts[i].Checked += v.Checked
 		verdicts[i].Violations = append(verdicts[i].Violations, v.Violations...)
 	}
+	for i := range verdicts {
+		verdicts[i].Notes = nil // they would cover only the pairs within a site
+	}
 	return &Result{Verdicts: verdicts, Summary: summary}, nil
 }
 
@@ -98,6 +101,7 @@ func merge(plan *Plan, records []*Record) (*Record, error) {
 		delete(missing, r.Machine)
 		all.Datagrams = append(all.Datagrams, r.Datagrams...)
 		all.Transfers = append(all.Transfers, r.Transfers...)
+		all.Ledger.Add(r.Ledger)
 		all.Wire = append(all.Wire, r.Wire...)
 		all.Remainders = append(all.Remainders, r.Remainders...)
 		all.Meetings = append(all.Meetings, r.Meetings...)

@@ -111,3 +111,22 @@ func TestCheckExcusesOnlyWhatAFaultExplains(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckMatchesPacketsAcrossMachines(t *testing.T) {
+	p := testPlan(t)
+	for sent, broken := range map[int64]bool{1: true, 2: false} {
+		var records []*Record
+		for _, m := range p.Machines {
+			records = append(records, &Record{Machine: m.Addr, Record: chaos.Record{Seed: p.Seed}})
+		}
+		records[0].Ledger.Entries = []chaos.Entry{{Balance: sent}}
+		records[1].Ledger = chaos.Ledger{Delivered: 2, Entries: []chaos.Entry{{Balance: -2}}}
+		result, err := Check(p, records)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if v := result.Verdicts[len(result.Verdicts)-1]; v.Held() == broken {
+			t.Errorf("%d sent and 2 delivered: %+v", sent, v)
+		}
+	}
+}

@@ -10,7 +10,6 @@ import (
 // Record is what one machine's hosts saw. Times count from the drill's start.
 type Record struct {
 	Machine netip.Addr `json:"machine"`
-	Start   time.Time  `json:"start"`
 	chaos.Record
 	Outages  []Outage  `json:"outages"`
 	Meetings []Meeting `json:"meetings"`

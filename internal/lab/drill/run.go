@@ -12,12 +12,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/api"
+	"laneway/internal/lab"
 	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/traffic"
 )
 
 // cleanupLimit is how long a closed tunnel's state may take to go.
 const cleanupLimit = 30 * time.Second
+
+// exactEvery keeps records small, since a packet's two ends are in different ones. One TCP connection
+// in so many is matched by its whole header, and the others by flags and sequence numbers.
+const exactEvery = 32
 
 // outlivesTunnels names the tables that need not empty. The last four serve a
 // host's calls to its lighthouses, which it goes on making.
@@ -55,8 +60,8 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 	case time.Now().After(part.Start):
 		return nil, fmt.Errorf("the start, %v, has passed", part.Start.Format(time.RFC3339))
 	}
-	r := &run{Part: part, Diary: chaos.NewDiary(part.Start, part.Progress), plan: plan, record: Record{Machine: part.Addr, Start: part.Start}}
-	r.record.Seed = plan.Seed
+	r := &run{Part: part, Diary: chaos.NewDiary(part.Start, part.Progress), plan: plan, record: Record{Machine: part.Addr}}
+	r.record.Seed, r.record.Start = plan.Seed, part.Start
 	if r.gateway, err = newGateway(part.Addr); err != nil {
 		return nil, err
 	}
@@ -73,6 +78,15 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 		return nil, err
 	}
 	defer stopWatching()
+	var machines []lab.Machine
+	for _, h := range r.hosts {
+		machines = append(machines, h.machine)
+	}
+	recorder, err := chaos.StartRecorder(part.Start, machines, exactEvery)
+	if err != nil {
+		return nil, err
+	}
+	defer recorder.Stop()
 	if err := r.eachHost(func(h *host) error { return h.start(ctx) }); err != nil {
 		return nil, err
 	}
@@ -84,8 +98,10 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 		return nil, err
 	}
 	stopWatching()
+	recorder.EndDeliveries()
 	r.Say("closing every tunnel")
 	err = r.eachHost(func(h *host) error { r.tearDown(ctx, h); return ctx.Err() })
+	r.record.Ledger = recorder.Stop()
 	return &r.record, err
 }
 
