@@ -22,27 +22,38 @@ import (
 // any inner packet.
 type mockPeer struct {
 	t      *testing.T
+	host   *handshake.Host
 	conn   *net.UDPConn
 	to     netip.AddrPort
 	aead   cipher.AEAD
 	header wire.Header
 }
 
-// dialMock makes a base tunnel to a host, with clock as its handshake's time.
-func dialMock(t *testing.T, as *lab.Daemon, to *lab.Host, clock time.Time) *mockPeer {
+func newMock(t *testing.T, as *lab.Daemon, to *lab.Host) *mockPeer {
 	file, err := config.Load(as.ConfigPath())
 	check(t, err)
 	id, err := pki.Load(file.Config.PKI, time.Now())
 	check(t, err)
-	host, err := handshake.NewHost(id, file.Config.Cipher)
-	check(t, err)
-	attempt, err := host.Start(handshake.StartParams{Time: uint64(clock.UnixNano()), Unmarked: true}, rand.Reader)
-	check(t, err)
-
 	m := &mockPeer{t: t, to: to.Endpoint()}
+	m.host, err = handshake.NewHost(id, file.Config.Cipher)
+	check(t, err)
 	m.conn, err = as.Host.ListenUDP(lab.Port)
 	check(t, err)
 	t.Cleanup(m.close)
+	return m
+}
+
+// dialMock makes a base tunnel to a host, with clock as its handshake's time.
+func dialMock(t *testing.T, as *lab.Daemon, to *lab.Host, clock time.Time) *mockPeer {
+	m := newMock(t, as, to)
+	m.dial(handshake.StartParams{Time: uint64(clock.UnixNano()), Unmarked: true})
+	return m
+}
+
+func (m *mockPeer) dial(params handshake.StartParams) handshake.Result {
+	t, host := m.t, m.host
+	attempt, err := host.Start(params, rand.Reader)
+	check(t, err)
 	var tunnel handshake.Result
 	eventually(t, patience, func() error {
 		m.write(append(wire.Header{Counter: 1}.Append(nil), attempt.Message...))
@@ -54,12 +65,18 @@ func dialMock(t *testing.T, as *lab.Daemon, to *lab.Host, clock time.Time) *mock
 		}
 		return err
 	})
+	m.use(tunnel)
+	return tunnel
+}
+
+// use takes a tunnel's key and index for sending.
+func (m *mockPeer) use(tunnel handshake.Result) {
+	t := m.t
 	block, err := aes.NewCipher(tunnel.Keys.Send[:])
 	check(t, err)
 	m.aead, err = cipher.NewGCM(block)
 	check(t, err)
 	m.header = wire.Header{Type: wire.TypeData, Index: tunnel.PeerIndex, Counter: wire.FirstCounter}
-	return m
 }
 
 func (m *mockPeer) write(datagram []byte) {
