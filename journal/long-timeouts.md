@@ -1,5 +1,7 @@
 # TCP's long timeouts
 
+The checker no longer has the excuse that this entry describes: see [its successor](strict-chaos.md).
+
 ## The problem
 
 The [closing check](closing-check.md) found eight TCP stalls of 3.5 to 4.6 s in 30 minutes, while UDP beside them was back in 0.4 s.
