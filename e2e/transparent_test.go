@@ -123,3 +123,21 @@ func TestMovesKeepOrderAtAStockReceiver(t *testing.T) {
 		})
 	}
 }
+
+// Every release must answer a long knock, since only that shows a path that drops our long datagrams.
+func TestStockPeerIsLedOffANarrowWayThere(t *testing.T) {
+	t.Parallel()
+	for _, version := range stock.Versions() {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, version))
+			a, b := n[0], n[1]
+			a.reach(b, patience)
+			load := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{1200}})
+			check(t, l.SetPath(basePaths(l, a, b)[0], lab.Forward, lab.Path{MaxSize: 1000}))
+			a.awaitPort(b, false)
+			time.Sleep(200 * time.Millisecond)
+			load.finish().onceInOrder().stallsAtMost(failoverLimit)
+		})
+	}
+}

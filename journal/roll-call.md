@@ -1,5 +1,7 @@
 # Idle tunnels to stock peers
 
+This design has been replaced: see [one path model for Nebula peers](stock-watch.md).
+
 ## The problem
 
 A stock peer knows one address for us, and cannot leave a dead path. If it speaks first on an idle tunnel, we hear nothing. In the 900-host drill about 150

@@ -1,5 +1,7 @@
 # Stepping around a dead path to a stock peer
 
+This design has been replaced: see [one path model for Nebula peers](stock-watch.md).
+
 ## The problem
 
 With half the fleet on Nebula, three pairs in four have no lanes, and the 3 s promise covers them too. Stock gives

@@ -1,5 +1,7 @@
 # Pacing toward stock peers
 
+This design has been replaced: see [one path model for Nebula peers](stock-watch.md).
+
 ## The problem
 
 An untuned Nebula has one reader and a 208 KiB socket buffer, which holds about 92 full datagrams: two of our super-packets, or

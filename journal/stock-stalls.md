@@ -1,5 +1,7 @@
 # Why a stock sender's TCP stalled for 3 s
 
+This design has been replaced: see [one path model for Nebula peers](stock-watch.md).
+
 ## The problem
 
 About every other chaos run of 30 minutes [broke promise 4](closing-check.md), always for TCP with a stock peer. Laneway cannot send a stock host's lost

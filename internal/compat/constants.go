@@ -17,7 +17,7 @@ const (
 	// Interval is the least time between two trains, and busyDatagrams the least data that calls for one so soon.
 	// Lighter traffic has one each lightInterval.
 	Interval      = 150 * time.Millisecond
-	busyDatagrams = 4
+	busyDatagrams = 5
 	lightInterval = time.Second
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
 	maxStandIns = 20

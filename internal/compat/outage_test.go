@@ -54,8 +54,13 @@ func TestOutage(t *testing.T) {
 		out, back int
 		limit     time.Duration
 	}{
-		{2 * ms, 1, 1, 1200 * ms}, {2 * ms, 1, 0, 1400 * ms}, {2 * ms, 0, 1, 1200 * ms},
-		{2 * ms, 4, 4, promise}, {2 * ms, 7, 0, promise}, {2 * ms, 0, 7, promise}, {150 * ms, 1, 1, promise},
+		{2 * ms, 1, 1, 1200 * ms},
+		{2 * ms, 1, 0, 1400 * ms},
+		{2 * ms, 0, 1, 1200 * ms},
+		{2 * ms, 4, 4, promise},
+		{2 * ms, 7, 0, promise},
+		{2 * ms, 0, 7, promise},
+		{150 * ms, 1, 1, promise},
 	} {
 		for _, deaf := range []bool{false, true} {
 			all := outages(100, c.rtt, []time.Duration{0}, c.out, c.back, deaf)

@@ -1,7 +1,6 @@
 package plane_test
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,14 +50,13 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 			offloadtest.Super(packettest.UDP(src, dst, noise(9000)), 1300),
 			offloadtest.Super(tcp(src, dst, 1, noise(60000)), 1300),
 		}, new(queue)
-		seq := reads[2][len(reads[2])-60000-16:]
 		round := func() {
-			binary.BigEndian.PutUint32(seq, binary.BigEndian.Uint32(seq)+60000) // a resend would slow the pace
 			*q, w.now = reads, w.now.Add(ms)
 			_, _, _ = out.Take(p.a.ingress, q, w.now)
 			out.Flush(w.now)
 		}
-		for range 1000 { // a stock peer's pace takes that long to rise to the load
+		p.ab.SetRate(1e6) // to which a stock peer's pace would rise under this load
+		for range 1000 {
 			round()
 		}
 		written = 0
