@@ -1,5 +1,7 @@
 # Failing over before TCP gives up on us
 
+This design has been replaced: see [one model for paths](path-model.md).
+
 ## The problem
 
 Lanes left a dead path in about 150 ms, and yet `lanelab chaos` broke the 3 s promise in four runs of four. TCP stalled for 3.0 to

@@ -38,3 +38,9 @@ BBR ignores the drops, so they thin out after six.
 Acknowledgements of transfers in the other direction at first passed for calls. `both-ways` was then 6 to 11 points lower on three seeds, but a run of five seeds showed no
 difference (70.0% with, 68.3% without). They no longer count by themselves, and it measured 74.7% against 72.5%, though two seeds of three still dropped a few super-packets.
 All these runs were short of CPU. The price is that a stream of over 2,000 calls a second looks the same, and is not given way to.
+
+## Now a switch, off by default
+
+A tunnel should not drop its users' packets unasked. BBR ignores the drops, and against another host's transfers they only give the path away. So this is now `lanes.give_way`.
+The 85% guard and the thinning went with the old search: it drops one super-packet in each probe timeout, on a lane that the [scheduler](shared-bottlenecks.md) finds in the base's queue.
+The figures above are the old code's.

@@ -1,5 +1,7 @@
 # When looking for a path is what blocks it
 
+This design has been replaced: see [one model for paths](path-model.md).
+
 ## The problem
 
 The first drill with 900 hosts on 90 machines broke promise 4 in 531 places. The 60-host drill and every storm on one machine had passed.

@@ -1,5 +1,7 @@
 # Placing flows and finding paths
 
+This design has been replaced: see [finding which lanes share a queue](shared-bottlenecks.md).
+
 ## The problem
 
 Flows collide on lanes and lanes collide on paths. In the first run beside the rival it filled 4 of 8 paths, 50% of capacity. Nothing tells a host which path a

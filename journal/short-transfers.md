@@ -1,5 +1,7 @@
 # Many short transfers
 
+This design has been replaced: see [finding which lanes share a queue](shared-bottlenecks.md).
+
 Figures are from `lanelab bench zipf` (16 hosts pulling from one), in percent of capacity, on a 32-vCPU VM with other tests keeping about a fifth of it busy.
 Compare only within a row.
 

@@ -1,5 +1,7 @@
 # A queue that looks like a dead path
 
+This design has been replaced: see [one model for paths](path-model.md).
+
 ## The problem
 
 `TestHealthyLanesStayUp/saturated_and_deep` had passed many times, and then failed: a lane was declared dead 270 ms after its tunnel

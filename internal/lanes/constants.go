@@ -39,8 +39,6 @@ const (
 	fullLoss = 0.002
 	// Light flows are spread over the lanes once together they pass spreadRate, in bit/s, and until they fall to half of it.
 	spreadRate = 10e6
-	// baseFlows is what the base's light flows count for, so that transfers take its path last.
-	baseFlows = 0.05
 	// farMargin is how much longer than the base's a path may be and still take light flows.
 	farMargin = 2 * time.Millisecond
 )

@@ -95,9 +95,7 @@ func (k *link) scheduled(now mono.Time) (lanes []schedule.Lane) {
 			continue
 		}
 		flows := l.load.Weight
-		if l.number == 0 {
-			flows += baseFlows
-		} else if l.light {
+		if l.number != 0 && l.light {
 			flows = max(flows, 1)
 		}
 		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: l.isFull(now)})

@@ -33,16 +33,12 @@ const (
 
 // Moves.
 const (
-	// A move must multiply a flow's worth by price, and by 1 more for each priceRTT of round trip, up to maxPrice:
-	// the longer the path, the longer TCP takes to mend a bad one.
-	price    = 1.3
-	priceRTT = 100 * time.Millisecond
-	maxPrice = 2.5
+	// price is the factor by which a move must raise a flow's worth.
+	price = 1.3
 	// A path's capacity is measured once its lanes have been unchanged for settleRTTs, and at least minSettle.
 	settleRTTs = 12
 	minSettle  = 200 * time.Millisecond
-	// peakMemory is the time constant of that measure, and capacityMemory how long it is then believed.
-	peakMemory     = 2 * time.Second
+	// capacityMemory is how long that measure is believed.
 	capacityMemory = 30 * time.Second
 	// A lane may move moveBurst times, and then once every moveGap.
 	moveBurst = 4
@@ -51,6 +47,4 @@ const (
 	// That outlasts the good spells of one that flaps, and one that loses 30% passes once in 5,000 tries.
 	probation       = 24
 	probationMemory = time.Minute
-	// distanceWeight is the power of the round trip by which a path's worth falls, all else equal.
-	distanceWeight = 0.125
 )

@@ -66,7 +66,6 @@ type Scheduler struct {
 	length int
 	byPath map[*path.Path]*candidate
 	trains []train
-	order  []*path.Path // of the last train, if the next is to reverse it
 	// rtt and fastest are the rtt and prior of the last model.
 	rtt     time.Duration
 	fastest float64
@@ -97,8 +96,8 @@ type model struct {
 	loads []load       // by slot
 	// prior is the capacity of a path that has not been measured: that of the best lane.
 	prior float64
-	// nearest is the least base delay, and calmest the least queue.
-	nearest, calmest, rtt time.Duration
+	// calmest is the least queue.
+	calmest, rtt time.Duration
 	// settled says that rates have had time to show the last change.
 	settled bool
 	now     mono.Time
@@ -108,7 +107,7 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 	for _, l := range lanes {
 		s.Add(l.Path)
 	}
-	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, nearest: math.MaxInt64, calmest: math.MaxInt64, rtt: path.MaxQueue, now: now}
+	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, calmest: math.MaxInt64, rtt: path.MaxQueue, now: now}
 	s.deepest = 0
 	for _, l := range lanes {
 		s.deepest = max(s.deepest, s.byPath[l.Path].queue())
@@ -117,7 +116,7 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 	}
 	for _, c := range s.candidates {
 		if c.Delay.Known {
-			m.nearest, m.calmest, m.rtt = min(m.nearest, c.Delay.Base()), min(m.calmest, c.queue()), min(m.rtt, c.RTT.Min)
+			m.calmest, m.rtt = min(m.calmest, c.queue()), min(m.rtt, c.RTT.Min)
 		}
 	}
 	m.rtt = max(m.rtt, path.Granularity)
@@ -153,7 +152,6 @@ func (m *model) worth(c *candidate, flows, others float64) float64 {
 		// A queue that our own lanes do not explain is other hosts' flows.
 		queue := float64(c.queue() - m.calmest)
 		others += max(0, 1-on.flows) * queue / (queue + float64(m.rtt))
-		capacity *= math.Pow(float64(m.rtt)/float64(m.rtt+c.Delay.Base()-m.nearest), distanceWeight)
 	}
 	n := max(0, others) / flows
 	return max(capacity, on.goodput) * math.Pow(n/(n+1), n) / (n + 1)
@@ -243,16 +241,14 @@ func (s *Scheduler) measure(m *model) {
 	for i, l := range m.lanes {
 		for _, c := range s.candidates {
 			if i > 0 && l.Flows > 0 && l.Full && c.shares(m.on[i]) == 1 {
-				// TCP's rate dips after each loss, so the measure is a peak that fades.
-				faded := c.capacity * (1 - path.Gain(m.now.Sub(c.measured), peakMemory))
-				c.capacity, c.measured = max(faded, m.loads[c.slot].goodput), m.now
+				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
 			}
 		}
 	}
 }
 
 func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Move, ok bool) {
-	gain := min(price+float64(m.rtt)/float64(priceRTT), maxPrice)
+	gain := price
 	for i, l := range m.lanes {
 		from := m.on[i]
 		others, why := m.loads[from.slot].flows-l.Flows, Slow

@@ -109,7 +109,7 @@ func (s *Scheduler) remove(c *candidate) {
 		other.scores[c.slot], other.scores[last.slot] = other.scores[last.slot], 0
 	}
 	s.candidates[c.slot], last.slot = last, c.slot
-	s.candidates, s.trains, s.order = s.candidates[:len(s.candidates)-1], nil, nil
+	s.candidates, s.trains = s.candidates[:len(s.candidates)-1], nil
 	delete(s.byPath, c.Path)
 }
 
@@ -136,18 +136,12 @@ func (s *Scheduler) TrainDue(sent uint64, now mono.Time) bool {
 func (s *Scheduler) TrainLength() int { return len(s.candidates) }
 
 // Train returns the paths to probe now, in order.
-func (s *Scheduler) Train(random *rand.Rand) []*path.Path {
-	// Of two paths, only the one that is probed later can be seen to overtake. So each order is followed by its reverse.
-	if order := s.order; order != nil {
-		s.order = nil
-		slices.Reverse(order)
-		return order
+func (s *Scheduler) Train(random *rand.Rand) (order []*path.Path) {
+	// Of two paths, only the one that is probed later can be seen to overtake.
+	for _, i := range random.Perm(len(s.candidates)) {
+		order = append(order, s.candidates[i].Path)
 	}
-	for _, c := range s.candidates {
-		s.order = append(s.order, c.Path)
-	}
-	random.Shuffle(len(s.order), func(i, j int) { s.order[i], s.order[j] = s.order[j], s.order[i] })
-	return s.order
+	return order
 }
 
 // Eager reports whether flows may be in slow start, whose bursts a train must follow closely.

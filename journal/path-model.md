@@ -1,0 +1,57 @@
+# One model for paths
+
+This replaces the designs in [failover](failover.md), [surges](surges.md) and [overload](overload.md). Choosing among paths that work is in
+[shared bottlenecks](shared-bottlenecks.md), and Nebula peers are in [the stock watch](stock-watch.md).
+
+## The problem
+
+Commit 70a696f had two failover machines, one for lanes and one for Nebula peers, each with its own timers, and a rule for every row of our table.
+It had 314 constants in 12,394 lines. Once [the lab had plain links](realistic-lab.md), it stayed on flapping paths, and 16 clients on one full
+link spent 15 to 26% of it on probes, since each took its own loss for a fault. Each rule that we might have added would have needed a guard against the others.
+
+## The design
+
+Package `path` takes its parts from standards, which have met more networks than our lab has.
+
+| Question | Answer | From |
+|---|---|---|
+| Is the path in doubt? | Data has been unacknowledged for one probe timeout | RFC 7829, RFC 9002 |
+| Is it dead, or is the peer slow? | A probe is lost only when a *later* one to the same peer, on any path, has been answered | RACK, RFC 8985 |
+| Is it lossy, or flapping? | A cumulative sum of lost probes, beyond what this peer's paths usually lose. Losses within a round trip count once | Page's test, RFC 5348 |
+| Is it narrow? | Four full-size probes lost in a row | RFC 8899 |
+| How hard may we search? | Width and wait double together, so a silent peer gets a constant rate | |
+| How much may a host probe? | One bucket with three priorities. Answers and acknowledged data fill it | gRPC's retry throttling |
+
+The second row removed the most. A surge into a deep queue, an overloaded peer and a paused VM all delay every path alike, so no probe is ever
+found lost, and nothing fails. The surge grace, the count of silent peers and the rationing went with it. The last row does the same for overload:
+a host that is not answered earns nothing, and falls to 16 kB/s.
+
+| Option | Verdict |
+|---|---|
+| Mend the old rules case by case | That had doubled the constants in one round |
+| A heartbeat on each lane, as in BFD | 900 peers × 8 lanes × 20 a second, and it says nothing of full-size packets. Not built |
+| Timeouts alone | The first draft. It is what made a deep queue look like death |
+| Keep protocol version 1 beside 2 | Twice the code to test, for one release's benefit. Those peers get a base tunnel instead |
+
+## What went wrong
+
+- **A fixed loss threshold.** At 5%, 16 clients on one link made 950 moves in the simulation, since every path there loses more. The verdict is now relative to the peer's other paths.
+- **Counting each lost probe.** One overflow of a queue takes a whole train, and failed every candidate at once. Hence one sample for each round trip.
+- **Round trips alone as the measure of patience.** In a burst on an overloaded network the first answer takes seconds to come, and the search had widened by then.
+  The peer's reports carry a timestamp, and their one-way delay shows the queue in half the time. That mended `TestBurstLeavesNoLastingQueue`.
+- **A sick path is empty, so it looks the best.** Lanes went back to flapping paths on other ports. After a failure every candidate is now on probation.
+  Counting answered probes did not do, as a train's fit inside one good spell: they must be spread over 24 report intervals.
+  Probation at first also held up new lanes, and three random networks with one lossy path fell to 26–32% of the ideal.
+- **Both bases dead.** Each host's answers took its own dead path, so neither search ever heard anything. A search's probes now carry the latest echoes.
+- **The budget cut an MTU search short**, and the sizes that were never sent were taken as lost.
+- **A report for every ping** would have doubled the packets of an idle fleet. One datagram each way now stands as each other's acknowledgement.
+
+## Results
+
+| Case | 70a696f | The model | Where |
+|---|---|---|---|
+| `dead`, the longest gap in UDP | 92–121 ms | 74 ms | Lab; simulation |
+| `clients`, share of the link that is not data | 15–26% | 1.3–1.5% | Lab |
+| The same | up to 68% | 4–10% | Simulation, whose queues drop small probes as readily as data |
+
+`clients` misses its target of 1%. What remains in the lab is mostly reports, 50 a second for each tunnel. The next idea is to space them by bytes received as well as by time.
