@@ -212,6 +212,5 @@ func (w *Watch) do(a Action) {
 // data takes another, if some round of the search up to the one given, counted from 0, finds one that works. The
 // terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and the last chances.
 func WorstFailover(pto time.Duration, round int) time.Duration {
-	failed := path.WorstFailover(pto, round) - path.WorstFailover(pto, 0)
-	return max(Interval, pto) + patience(pto) + failed + pto + lastChances*chanceGap + pto
+	return max(Interval, pto) + patience(pto) + path.SearchTime(pto, round) + pto + lastChances*chanceGap + pto
 }

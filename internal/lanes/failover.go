@@ -40,11 +40,11 @@ func (k *link) check(l *lane, now mono.Time) {
 	k.probes.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	if f := &k.failover; l.dropped && l.loss() > k.probes.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
-		f.suspicions.Forgive(slowInterval, now)
-		f.suspicions.Fail(k.host.Rand, path.ReportInterval, slowInterval/2, now)
+		f.suspicions.Forgive(path.RetestInterval, now)
+		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval/2, now)
 		p.Suspect(l.loss())
 	}
-	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > slowInterval
+	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
 	l.dropped = false
 	if p.Unsure(now) || !k.tunnel.Primary() || !long && !p.Suspected() {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/lanes"
+	"laneway/internal/path"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -75,6 +76,64 @@ func TestSilentPortIsLeft(t *testing.T) {
 		}
 		if moves := s.status().Moves; len(moves) == 0 || moves[0].Reason != lanes.ReasonDead {
 			s.Errorf("moves: %+v", moves)
+		}
+	})
+}
+
+func TestFailoverTakesNoLongerThanTheWorst(t *testing.T) {
+	for fault, drop := range map[path.Fault]func(scene, sim.Datagram) bool{
+		path.Silent: func(scene, sim.Datagram) bool { return true },
+		path.Narrow: func(_ scene, d sim.Datagram) bool { return len(d.Data) > 500 },
+		path.Lossy:  func(s scene, _ sim.Datagram) bool { return s.w.Rand.IntN(10) < 3 },
+	} {
+		for _, rtt := range []time.Duration{2 * ms, 40 * ms, 160 * ms} {
+			eachSeed(t, 8, sim.Link{Delay: rtt / 2}, func(s scene) {
+				s.start()
+				s.w.Run(second)
+				s.w.AddFlow(s.a, s.b, 20*ms, 500)
+				s.w.Run(3*second + time.Duration(s.w.Rand.Int64N(int64(second))))
+				s.w.Net.Tap = func(d sim.Datagram) bool { return d.From != s.a.Listen() || d.To != s.b.Listen() || !drop(s, d) }
+				worst := path.WorstFailover(fault, rtt+path.Granularity+path.MaxAckDelay, 0)
+				if s.w.Run(worst); len(s.status().Moves) == 0 {
+					s.Errorf("%s, and at a round trip of %v the flow is still there after %v", fault, rtt, worst)
+				}
+			})
+		}
+	}
+}
+
+func TestAnswerThatWasOnceLateDoesNotSlowASearch(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.start()
+		s.w.Run(second)
+		s.w.Net.SetAll(sim.Link{Delay: second})
+		s.w.AddFlow(s.a, s.b, time.Hour, 100)
+		s.w.Run(60 * ms)
+		s.w.Net.SetAll(sim.Link{Dead: true})
+		s.w.Run(900 * ms)
+		s.w.Net.SetAll(sim.Link{Delay: second})
+		s.w.Run(200 * ms)
+		s.w.Net.SetAll(sound)
+		s.w.Run(time.Minute)
+		base, start := s.status().Base, s.w.Now()
+		s.w.Net.Tap = func(d sim.Datagram) bool { // the first round is lost too
+			return d.From.Addr() != s.a.Public || d.From.Port() != base.LocalPort && s.w.Now().Sub(start) > second
+		}
+		flow := s.w.AddFlow(s.a, s.b, 20*ms, 100)
+		if s.w.Run(3 * second); flow.Received == 0 {
+			s.Error("the flow has not resumed")
+		}
+	})
+}
+
+// Such a queue drops whole rounds of probes, and on every path alike.
+func TestFullLinkCausesFewMovesAndNoHandshake(t *testing.T) {
+	eachSeed(t, 1, slowPath, func(s scene) {
+		s.start()
+		s.transfers(32)
+		s.w.Run(3 * second)
+		if moves, handshakes := s.measure(7*second, nil).moves, s.a.Stats().Counters.Initiated; moves > 10 || handshakes != 1 {
+			s.Errorf("%d moves and %d handshakes", moves, handshakes)
 		}
 	})
 }

@@ -62,13 +62,25 @@ func roundGap(round int, pto time.Duration) time.Duration {
 	return max(pto, firstRoundGap<<min(round, wideRounds-1))
 }
 
-// WorstFailover returns the longest time from a path's death until its data takes another, if some round
-// up to the one given, counted from 0, probes a path that works. The terms are: seeing that data is
-// outstanding, its timeout, the rounds that fail, the answer to the last, and validation at full size.
-func WorstFailover(pto time.Duration, round int) time.Duration {
-	worst := ReportInterval + pto + (pto + MaxAckDelay) + pto
-	for failed := range round {
-		worst += roundGap(failed, pto)
+// SearchTime returns how long after a search's first round another leaves, counted from 0.
+func SearchTime(pto time.Duration, round int) (wait time.Duration) {
+	for before := range round {
+		wait += roundGap(before, pto)
+	}
+	return wait
+}
+
+// WorstFailover returns the longest time from a fault on a path that carries data until the data takes another, if a round
+// of the search up to the one given finds a path that works, and the Budget allows. pto is the timeout of the slowest path in use.
+// Where paths usually lose probes, a verdict of Silent needs up to round 2. Loss is chance, so one Lossy verdict in 50 is later.
+func WorstFailover(fault Fault, pto time.Duration, round int) time.Duration {
+	// Data is looked at, and the probes that test a path are sent, once in each ReportInterval.
+	timeout := ReportInterval + pto
+	// The terms are: the data's timeout, the rounds that fail, the answers to the last, and validation at full size.
+	worst := timeout + SearchTime(pto, round) + (pto + MaxAckDelay) + pto
+	if fault != Silent {
+		// The path answers a first search. Its test may have to wait, and then needs some probes lost, each a timeout apart at most.
+		worst += pto + RetestInterval + (max(maxLongProbes, lossyExcess+1)+1)*timeout
 	}
 	return worst
 }

@@ -157,3 +157,15 @@ func TestCrowdOfLightFlowsIsDealtOutAndStaysPut(t *testing.T) {
 		t.Errorf("losing one lane moved %d flows, and left %v", moves, tn.spread(4))
 	}
 }
+
+// 100 KB/s is a trickle on an empty path, but may be all that a transfer gets of a full one.
+func TestSlowTransfersLeaveABaseThatHoldsThemBack(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		slow, calls := light(), &flow{packets: 1, size: 10}
+		tn := newTunnel(usable(4), slow, calls)
+		tn.SetHeldBack(held)
+		if tn.run(2 * time.Second); (slow.lane != place.Base) != held || calls.lane != place.Base {
+			t.Errorf("held back is %v, and the transfer is on lane %d and the calls on %d", held, slow.lane, calls.lane)
+		}
+	}
+}
