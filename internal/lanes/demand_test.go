@@ -40,7 +40,7 @@ func TestLanesFollowDemand(t *testing.T) {
 		leastLanes, mostLanes, fills int
 	}{
 		{"many paths", 32, 0, 24, 32, 20},
-		{"one bottleneck", 1, 0, 8, 20, 0},
+		{"one bottleneck", 1, 0, 8, 8, 0},
 		{"lanes.count is set", 32, 4, 4, 4, 3},
 	} {
 		t.Run(c.name, func(t *testing.T) {

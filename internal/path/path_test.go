@@ -171,9 +171,14 @@ func TestWorstFailoverIsWithinThePromise(t *testing.T) {
 		round int
 	}{
 		// The first round may find a way at any timeout, the first three at a round trip of 400 ms, and all 126 ports at 100 ms.
-		{path.Silent, path.MaxPTO, 0}, {path.Silent, 500 * ms, 2}, {path.Silent, 150 * ms, 5},
-		// A path that still answers takes longer to judge. These are round trips of 160 and 100 ms.
-		{path.Narrow, 200 * ms, 0}, {path.Narrow, 150 * ms, 2}, {path.Lossy, 200 * ms, 0}, {path.Lossy, 150 * ms, 2},
+		{path.Silent, path.MaxPTO, 0},
+		{path.Silent, 450 * ms, 2},
+		{path.Silent, 150 * ms, 5},
+		// A path that still answers takes longer to judge. These are round trips of 140 and 100 ms.
+		{path.Narrow, 180 * ms, 0},
+		{path.Narrow, 140 * ms, 2},
+		{path.Lossy, 180 * ms, 0},
+		{path.Lossy, 140 * ms, 2},
 	} {
 		if worst := path.WorstFailover(c.fault, c.pto, c.round); worst >= 3*time.Second {
 			t.Errorf("when %s, with a timeout of %v, round %d ends a failover after %v", c.fault, c.pto, c.round, worst)

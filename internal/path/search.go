@@ -76,8 +76,8 @@ func SearchTime(pto time.Duration, round int) (wait time.Duration) {
 func WorstFailover(fault Fault, pto time.Duration, round int) time.Duration {
 	// Data is looked at, and the probes that test a path are sent, once in each ReportInterval.
 	timeout := ReportInterval + pto
-	// The terms are: the data's timeout, the rounds that fail, the answers to the last, and validation at full size.
-	worst := timeout + SearchTime(pto, round) + (pto + MaxAckDelay) + pto
+	// The terms are: the last report of earlier data, the timeout, the rounds that fail, the answers to the last, and validation at full size.
+	worst := pto + timeout + SearchTime(pto, round) + (pto + MaxAckDelay) + pto
 	if fault != Silent {
 		// The path answers a first search. Its test may have to wait, and then needs some probes lost, each a timeout apart at most.
 		worst += pto + RetestInterval + (max(maxLongProbes, lossyExcess+1)+1)*timeout

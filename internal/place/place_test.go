@@ -158,10 +158,10 @@ func TestCrowdOfLightFlowsIsDealtOutAndStaysPut(t *testing.T) {
 	}
 }
 
-// 100 KB/s is a trickle on an empty path, but may be all that a transfer gets of a full one.
+// 400 KB/s is light on an empty path, but may be all that a transfer gets of a full one.
 func TestSlowTransfersLeaveABaseThatHoldsThemBack(t *testing.T) {
 	for _, held := range []bool{false, true} {
-		slow, calls := light(), &flow{packets: 1, size: 10}
+		slow, calls := &flow{packets: 1, size: 400}, &flow{packets: 1, size: 10}
 		tn := newTunnel(usable(4), slow, calls)
 		tn.SetHeldBack(held)
 		if tn.run(2 * time.Second); (slow.lane != place.Base) != held || calls.lane != place.Base {

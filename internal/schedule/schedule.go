@@ -309,14 +309,15 @@ func (s *Scheduler) apply(m *model, move Move) {
 }
 
 // grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is
-// another, the last lanes to be added must have gained.
+// another, it must not be as delayed as the lanes are, and the last lanes to be added must have gained.
 func (s *Scheduler) grow(m *model, best *candidate) bool {
 	crowded, full, apart, total := false, true, !best.Delay.Standing(), 0.0
 	for i, l := range m.lanes[1:] {
 		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
 		apart = apart && best.scores[m.on[i+1].slot] <= overtakenScore
 	}
-	if !crowded || !m.free(best) || !apart && !(m.settled && full && total > price*s.grewAt) {
+	delayed := s.deepest > path.Granularity && best.Delay.Smoothed-m.nearest > s.deepest/2
+	if !crowded || !m.free(best) || !apart && !(m.settled && full && !delayed && total > price*s.grewAt) {
 		return false
 	}
 	s.grewAt = total
