@@ -163,6 +163,9 @@ func (k *link) leave(l *lane, to *path.Path, now mono.Time) {
 		k.host.stats.Searches++
 		f.suspicions.At = now
 	}
+	if fault == path.Lossy {
+		k.probes.LeftLossy()
+	}
 	// A path that still answers may be flapping, and the new one may be the same, in a good spell.
 	if fault != path.Narrow && to != nil && from.Answered >= silent {
 		to.Suspect(1)

@@ -47,6 +47,9 @@ func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
 // Carried notes what one path has lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
+// LeftLossy notes a move off a lossy path. If such moves go on, the loss is on every path.
+func (ps *Probes) LeftLossy() { ps.usual += FairLoss / 2 }
+
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
 func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
 

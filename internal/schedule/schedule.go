@@ -316,7 +316,7 @@ func (s *Scheduler) grow(m *model, best *candidate) bool {
 		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
 		apart = apart && best.scores[m.on[i+1].slot] <= overtakenScore
 	}
-	delayed := s.deepest > path.Granularity && best.Delay.Smoothed-m.nearest > s.deepest/2
+	delayed := s.deepest > path.Granularity && best.RTT.Smoothed-m.rtt > s.deepest/2
 	if !crowded || !m.free(best) || !apart && !(m.settled && full && !delayed && total > price*s.grewAt) {
 		return false
 	}

@@ -1,0 +1,175 @@
+package schedule_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/schedule"
+)
+
+const (
+	ms   = time.Millisecond
+	rate = 100e6
+)
+
+// network is links of one rate, and a Scheduler's candidates, which take them in turn. A link that has a transfer has a queue.
+type network struct {
+	*schedule.Scheduler
+	random *rand.Rand
+	now    mono.Time
+	delays []time.Duration // by link
+	linkOf map[*path.Path]int
+	lanes  []schedule.Lane
+	probes path.Probes
+	sent   uint64
+}
+
+func newNetwork(delays []time.Duration) *network {
+	n := &network{random: rand.New(rand.NewPCG(1, 2)), now: mono.Start, delays: delays, linkOf: map[*path.Path]int{}}
+	n.Scheduler = schedule.New(2*delays[0], 0, n.now)
+	for i := range 4 * len(delays) {
+		n.add(i % len(delays))
+	}
+	return n
+}
+
+func (n *network) add(link int) *path.Path {
+	p := new(path.Path)
+	n.linkOf[p] = link
+	n.Add(p)
+	return p
+}
+
+// flows returns how many transfers each link has.
+func (n *network) flows() []float64 {
+	flows := make([]float64, len(n.delays))
+	for _, l := range n.lanes {
+		flows[n.linkOf[l.Path]] += l.Flows
+	}
+	return flows
+}
+
+// train sends one, and gives the Scheduler its echoes in order of arrival.
+func (n *network) train() {
+	delays := slices.Clone(n.delays)
+	for link, flows := range n.flows() {
+		if flows >= 1 {
+			delays[link] += 10*ms + time.Duration(n.random.Int64N(int64(5*ms)))
+		}
+	}
+	var echoes []uint32
+	arrived := map[uint32]mono.Time{}
+	for i, p := range n.Train(n.random) {
+		id, left := n.probes.NextID(), n.now.Add(time.Duration(i)*time.Microsecond)
+		echoes, arrived[id] = append(echoes, id), left.Add(delays[n.linkOf[p]])
+		n.probes.Add(path.Probe{Path: p, Sent: n.now, Left: left})
+	}
+	slices.SortFunc(echoes, func(a, b uint32) int { return cmp.Compare(arrived[a], arrived[b]) })
+	for _, id := range echoes {
+		probe, _ := n.probes.Answer(id, 0, arrived[id].Add(n.delays[0]), n.now)
+		probe.Path.Delay.Sample(arrived[id].Sub(probe.Left), n.now)
+		n.Arrived(&probe, id, arrived[id])
+	}
+}
+
+// run follows the Scheduler's plans. It tells what came of them, and not when, as that is tuned.
+func (n *network) run(span time.Duration) string {
+	events := map[string]bool{}
+	for end := n.now.Add(span); n.now < end; n.now = n.now.Add(ms) {
+		flows := n.flows()
+		for i := range n.lanes {
+			l := &n.lanes[i]
+			if l.Full = l.Flows >= 1; l.Full {
+				l.Goodput = rate * l.Flows / flows[n.linkOf[l.Path]]
+				n.sent += uint64(l.Goodput / 8 * ms.Seconds())
+			}
+		}
+		if n.TrainDue(n.sent, n.now) {
+			n.train()
+		}
+		plan := n.Rebalance(n.lanes, 0, n.now)
+		for _, p := range plan.Validate {
+			p.Validate(n.now)
+		}
+		for _, move := range plan.Moves {
+			n.lanes[move.Lane].Path.Leave()
+			n.lanes[move.Lane].Path, move.To.InUse = move.To, true
+			events[fmt.Sprintf("%s moves: %s\n", []string{"the base", "a lane"}[min(move.Lane, 1)], move.Reason)] = true
+		}
+		if plan.Grow {
+			events["more lanes are called for\n"] = true
+		}
+	}
+	var loads []int
+	for _, flows := range n.flows() {
+		loads = append(loads, int(flows))
+	}
+	base := "a link with no transfer"
+	if loads[n.linkOf[n.lanes[0].Path]] > 0 {
+		base = "a full link"
+	}
+	return strings.Join(slices.Sorted(maps.Keys(events)), "") + fmt.Sprintf("the links carry %v, and the base is on %s\n", slices.Sorted(slices.Values(loads)), base)
+}
+
+// TestTranscripts plays the files in testdata. Rewrite them with -rewrite, and read the difference. The commands are:
+//
+//	links delays=(1ms,1ms)
+//	lanes links=(0,1) flows=N, of which the first is the base
+//	run for=1s
+//	penalties
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, file string) {
+		var n *network
+		datadriven.RunTest(t, file, func(t *testing.T, d *datadriven.TestData) string {
+			switch d.Cmd {
+			case "links":
+				var delays []time.Duration
+				for _, value := range d.CmdArgs[0].Vals {
+					delay, err := time.ParseDuration(value)
+					if err != nil {
+						t.Fatal(err)
+					}
+					delays = append(delays, delay)
+				}
+				n = newNetwork(delays)
+			case "lanes":
+				var links []int
+				var flows int
+				d.ScanArgs(t, "links", &links)
+				d.ScanArgs(t, "flows", &flows)
+				for _, link := range links {
+					n.lanes = append(n.lanes, schedule.Lane{Path: n.add(link)})
+					n.lanes[len(n.lanes)-1].Path.InUse = true
+				}
+				n.train() // while the queues are empty
+				for i := range flows {
+					n.lanes[1+i%(len(links)-1)].Flows++
+				}
+				n.now = n.now.Add(ms)
+			case "run":
+				var span time.Duration
+				d.ScanArgs(t, "for", &span)
+				return n.run(span)
+			case "penalties":
+				penalties := n.Penalties(n.lanes, n.now)[1:]
+				for i, l := range n.lanes[1:] {
+					penalties[i] += l.Flows
+				}
+				return fmt.Sprintf("a new flow takes lane %d\n", 1+slices.Index(penalties, slices.Min(penalties)))
+			default:
+				d.Fatalf(t, "unknown command")
+			}
+			return ""
+		})
+	})
+}
