@@ -94,3 +94,28 @@ rate and the code. A turn now serves 32 of each: 900 handshakes took 923 turns, 
   machine five Laneway daemons used 33% of a core, and five Nebulas 23% with a server among them. On another, seven used 56% and three 14%, with a Laneway server. A light flow costs a report and a timer every 20 ms.
   Next: agree a slower beat for light links in the Hello.
 - In the simulation, 90 hosts on machines of 2,500 datagrams a second still collapse. Queues at both ends add up to more than the 5 s that can be learnt.
+
+## Drills 6 and 7 in full
+
+These ran before the one path model replaced the ration.
+
+900 hosts on 90 VMs in three sites, 2 to 40 ms apart, at MTU 1500, with `--lanes-always` and Nebula 1.6.1, 1.9.5 and 1.11.1. The network was itself
+tunnelled, on the VMs' own cores, and their processors may differ by a factor of 2. Both runs are of commit f3b037d, with one plan.
+
+| Cores for each 10 hosts | Files | Promises 1, 2, 3 and 5 | Promise 4 |
+|---|---|---|---|
+| 4 | 38,757 | Held, over 3.15 million numbered datagrams | Held, over 31,120 flows |
+| 2 | 37,411 | Held | **Broken**: 26 of 30,053 flows stalled for 3.0 to 7.0 s |
+
+None of those 26 met a dead path. In all but two, one end's machine was at most 15% idle. In each run about 280 connections
+were not judged, and those on the dead path waited up to 12.4 s, as between two Nebulas. That commit did not check idle tunnels when a path died.
+
+| Worst case, with 4 cores | Laneway pairs | Mixed pairs | Stock pairs |
+|---|---|---|---|
+| UDP silence, with a path dead for 10 s | 0.56 s | 0.70 s | 10.6 s |
+| UDP silence, with a site cut off for 15 s | 15.9 s | 16.0 s | 16.2 s |
+| UDP silence, with a site down for 5 s | 6.19 s | 6.19 s | 6.01 s |
+| First answer after that restart | 1.44 s | 1.38 s | 1.11 s |
+| First answer, when 27,747 pairs meet at once | 2.74 s | 5.17 s | 5.04 s |
+
+The busiest hosts ended with 899 peers and 3,592 lanes, one of them in 83 MB.

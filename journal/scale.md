@@ -106,3 +106,46 @@ pair must cost what it does under Nebula. We judged the check wrong, and it now 
 that is already running, and any connection that Laneway opens, must still resume in 3 s.
 
 It then held on 6 machines. On 90 it [collapsed](overload.md), for the reason that the overloaded lighthouse above had hinted at.
+
+## On a quiet machine, at f3b037d
+
+Medians and ranges of six runs, but three of an earlier commit for the last two rows. The hub takes no part when a lighthouse restarts.
+
+| Storm | Last base | Last lane | Hub's memory | Transfer's worst second | Worst ping, ms | Pings lost, in all |
+|---|---|---|---|---|---|---|
+| Peers arrive, default settings | 0.58 s | | 78 MB | 67% (57–75) | 9.4 (7.3–17) | 0 |
+| Peers arrive, `lanes.open: always` | 0.67 s | 3.70 s (up to 5.46) | 108 MB | 58% (51–63) | 11 (8.0–16) | 0 |
+| The peers restart, always | 0.72 s | 3.62 s | 122 MB | 65% (60–69) | 11 (8.0–19) | 0 |
+| The hub restarts, always | 1.10 s | 3.70 s | 87 MB | | | |
+| A lighthouse restarts, always | 1.08 s | 3.73 s | 87 MB (its own) | 91% (87–95) | 8.0 (5.8–8.1) | 0 |
+| Peers arrive, `lanes.count: 0` | 0.70 s | | 75 MB | 57% (49–73) | 31 (26–38) | 1 of 487 |
+| Peers arrive, all Nebula 1.11.1 | 1.83 s | | 41 MB | 36% (29–38) | 95 (95–110) | 68 of 822 |
+
+## After the one path model and the worker pools
+
+All of these shared the machine with other work, at load averages of 25 to 130.
+
+**Behind one NAT.** `--nat` puts all 900 peers behind one. With `lanes.open: always`, all 7,200 lanes came up in both finished runs, in 5.3 s with random
+ports and 6.8 s with preserved ones, and none was declared dead. One earlier run, at a load of several hundred, had not settled after 90 s, and was stopped without a report.
+
+**Memory.** A third of the hub's heap was paths that a finished search had tried, 90 to 200 for each peer.
+
+| Change | Paths' share of the live heap | Resident |
+|---|---|---|
+| None, behind a NAT, with the status being polled | 25 MB | 150 MB |
+| Forget those that never answered | 27 MB, without a NAT. `maps.Clone` keeps a map's room, which was 13 MB of that | 133 MB |
+| Keep only the held-down, and build the map afresh | About 4 MB, or 17 behind a NAT | 113 MB, or 142 |
+
+Behind a NAT, searches are still under way when the last lane opens. They also make a `Path` for each candidate before the budget refuses its probe: 45 MB of garbage.
+
+**The running transfer** missed its 80% in every run, and the machine hid any cause in the hub. That used under 2 of its 4 cores throughout.
+
+| Run | Worst second, as peers arrive | Worst ping, ms | The same when only a lighthouse restarts |
+|---|---|---|---|
+| Two handshake workers | 57% | 34 | 66%, 9 ms |
+| One | 29% | 21 | 31%, 57 ms |
+
+The control column falls with the other, so neither one worker nor pacing the bases could be judged, and neither was kept. The kernel's autogroups share
+one weight among the hub and all 900 peers, so other sessions' work takes the hub's cores just when the peers wake. Next: measure on an idle machine, with the transfer's ends in a process of their own.
+
+When the hub took 1 to 2 s to answer, the peers' copies of message 1 from pool ports overflowed its handshake queue 14,000 to 34,000 times, and bases took 2.1 to 2.7 s. Each peer's own budget was full, so nothing damped that.
