@@ -156,7 +156,7 @@ func (w *writer) transmit(path *Path, trains []Train, now mono.Time) {
 
 func (w *writer) recycle(c *parcel) {
 	c.reset()
-	if len(w.spare) < 2 {
+	if len(w.spare) == 0 {
 		w.spare = append(w.spare, c)
 		return
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	readSlots = 32
+	readSlots = 16
 	// readBytes is how much to read at once: enough to stay in cache until it is written.
 	readBytes = 400 << 10
 	// denseBatch is the number of packets from which a queue leaves its epoll set while it is served.
@@ -144,7 +144,10 @@ func (w *worker) receive(s *source) {
 		size += len(messages[i].Data)
 	}
 	backlog, ticket := len(messages) == s.limit, s.tickets
-	s.limit = max(2, min(readSlots, readBytes*len(messages)/size))
+	if backlog {
+		s.limit *= 2 // and no more, as short messages may be followed by long ones, and touched slots stay resident
+	}
+	s.limit = max(2, min(s.limit, readSlots, readBytes*len(messages)/size))
 	s.tickets++
 	if size >= bulkBytes {
 		s.note(true)
