@@ -161,9 +161,13 @@ func (k *link) tick(now mono.Time) {
 	}
 	k.settleExchange(now)
 	var moved uint64
+	var clean float64 // the datagrams of the last slowInterval, on lanes that have had no loss or queue in it
 	k.busy = false
 	for _, l := range k.lanes {
 		moved += l.sample(k.demand.heavy, now)
+		if !l.isFull(now) {
+			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
+		}
 		if l.path != nil {
 			k.check(l, now)
 		}
@@ -171,6 +175,7 @@ func (k *link) tick(now mono.Time) {
 			k.busy = true
 		}
 	}
+	k.probes.Carried(clean, 0)
 	k.busy = k.busy || moved > 2
 	k.report(now)
 	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)

@@ -137,3 +137,27 @@ func TestFullLinkCausesFewMovesAndNoHandshake(t *testing.T) {
 		}
 	})
 }
+
+// flutter takes a link down for 30 to 100 ms and up for 50 to 200, for ever.
+func (s scene) flutter(l *sim.Link) {
+	least, more := 50, 150
+	if l.Dead = !l.Dead; l.Dead {
+		least, more = 30, 70
+	}
+	s.w.After(time.Duration(least+s.w.Rand.IntN(more))*ms, func() { s.flutter(l) })
+}
+
+// The path is never down for two round trips, and each flow is too slow to show much by itself.
+func TestSlowFlowsLeaveALongPathThatFlapsQuickly(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 25 * ms}, func(s scene) {
+		s.start()
+		s.w.Run(second)
+		flows := s.steady(s.a, s.b, 8, 10*ms)
+		s.w.Run(2 * second)
+		s.flutter(&s.w.Net.Links[flows[0].Link])
+		s.w.Run(3 * second)
+		if got := s.measure(3*second, flows); got.received < got.sent-30 {
+			s.Errorf("%d datagrams were lost over 3 s into the fault", got.sent-got.received)
+		}
+	})
+}

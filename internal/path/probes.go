@@ -44,7 +44,7 @@ type Probes struct {
 // Tolerance returns the loss above which a path to this peer is worse than the others.
 func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
 
-// Carried notes what one path has lately lost of some data. The usual loss is no more than that may be by chance.
+// Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
 // LeftLossy notes a move off a lossy path. If such moves go on, the loss is on every path.
