@@ -35,8 +35,8 @@ These are the median and the worst of 200 seeds, in seconds, for a light flow on
 
 | Round trip | Dead | Narrow | 30% loss |
 |---|---|---|---|
-| 2 ms | 0.09, 0.16 | 0.19, 0.24 | 0.33, 1.0 |
-| 100 ms | 0.48, 0.91 | 0.90, 1.1 | 1.1, 2.1 |
+| 2 ms | 0.09, 0.16 | 0.19, 0.24 | 0.33, 1.4 |
+| 100 ms | 0.48, 0.91 | 0.90, 1.1 | 1.1, 2.5 |
 | 200 ms | 0.88, 1.7 | 1.6, 1.9 | 1.8, 3.4 |
 | 500 ms | 2.2, 3.9 | 4.0, 4.5 | 4.0, 9.6 |
 

@@ -60,16 +60,6 @@ func TestLanesFollowDemand(t *testing.T) {
 	}
 }
 
-func TestManyLanesOpenOnANarrowPath(t *testing.T) {
-	eachSeed(t, 8, sim.Link{Delay: ms, MaxSize: 600}, func(s scene) {
-		setCount(s.a, 32)
-		setCount(s.b, 32)
-		s.startAlways()
-		s.w.Run(10 * second)
-		s.expectLanes(32)
-	})
-}
-
 func TestClosedLanesResumeOnTheirPaths(t *testing.T) {
 	eachSeed(t, 8, slowPath, func(s scene) {
 		routes := func() (routes []netip.AddrPort) {

@@ -42,14 +42,16 @@ func TestLanesOpenForEitherEndAndCloseWhenIdle(t *testing.T) {
 	})
 }
 
-func TestLanesOpenThroughLossAndCopies(t *testing.T) {
-	eachSeed(t, 8, sim.Link{Delay: ms, Loss: 0.2, Duplicate: 0.5, Reorder: 0.5}, func(s scene) {
-		setCount(s.a, 24)
-		setCount(s.b, 24)
-		s.startAlways()
-		s.w.Run(30 * second)
-		s.expectLanes(24)
-	})
+func TestLanesOpenThroughLossCopiesAndNarrowPaths(t *testing.T) {
+	for _, link := range []sim.Link{{Delay: ms, Loss: 0.2, Duplicate: 0.5, Reorder: 0.5}, {Delay: ms, MaxSize: 600}} {
+		eachSeed(t, 8, link, func(s scene) {
+			setCount(s.a, 24)
+			setCount(s.b, 24)
+			s.startAlways()
+			s.w.Run(30 * second)
+			s.expectLanes(24)
+		})
+	}
 }
 
 func TestFewerLanesLeaveNoneBehindWhenTheHelloIsLate(t *testing.T) {

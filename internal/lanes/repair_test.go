@@ -116,11 +116,11 @@ func TestAnswerThatWasOnceLateDoesNotSlowASearch(t *testing.T) {
 		s.w.Net.SetAll(sound)
 		s.w.Run(time.Minute)
 		base, start := s.status().Base, s.w.Now()
-		s.w.Net.Tap = func(d sim.Datagram) bool { // the first round is lost too
+		s.w.Net.Tap = func(d sim.Datagram) bool { // the first rounds are lost too
 			return d.From.Addr() != s.a.Public || d.From.Port() != base.LocalPort && s.w.Now().Sub(start) > second
 		}
 		flow := s.w.AddFlow(s.a, s.b, 20*ms, 100)
-		if s.w.Run(3 * second); flow.Received == 0 {
+		if s.w.Run(1500 * ms); flow.Received == 0 {
 			s.Error("the flow has not resumed")
 		}
 	})
