@@ -131,3 +131,11 @@ measure than every resent segment was, and the floor is higher. `c2ccb39` has th
 - A blinking path passes a dozen knocks about once in 100 tries, and is then left again.
 - A saturated 400 ms queue is left, needlessly, in about 3 seeds of 100.
 - The loss of our own datagrams is an estimate from tests. Only the peer's is counted exactly.
+
+## A rest that outlasted the promise
+
+Moves for loss rested, for up to 30 s, so that a network that is lossy everywhere drew few. Each simulated case had one fault, and passed. In `lanelab chaos` with real clients, congestion
+and earlier faults had nearly always used the rest up, and the tunnel then stayed on a 30% path for the whole fault: 70 findings in 16 minutes, with TCP stalls of up to 11.5 s.
+
+A cap on the rest would have moved such a tunnel every 2 s for ever. Instead the rest now raises the tolerance by twice the loss of the last 10 s, as the lanes' does, and a path that is far worse is still left.
+`TestSickPathIsLeftWhileMovesForLossRest` failed on 20 seeds of 20 before, and on none of 40 after. Counting only lost tests as the usual loss gave 563 moves in 5 minutes where every path is narrow, so counter gaps count too.

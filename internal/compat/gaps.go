@@ -38,7 +38,7 @@ func (w *Watch) watchGaps(v View, now mono.Time) mono.Time {
 		}
 		replies := max(0, int(lostTests-g.lostTests))
 		lost, came := int(int32(v.Lost-g.last.Lost))-replies, float64(v.Came-g.last.Came)
-		unfair, longCame := float64(lost)-fairLoss*(came+float64(lost)), v.LongCame != g.last.LongCame
+		unfair, longCame := float64(lost)-w.tolerance(now)*(came+float64(lost)), v.LongCame != g.last.LongCame
 		if longCame {
 			g.lastLong = now
 		}

@@ -30,6 +30,8 @@ type gauge struct {
 	// excess is Page's cumulative sum of what was lost beyond fairLoss, and cleared when a full train last brought it to 0.
 	excess  float64
 	cleared mono.Time
+	// usual is the share of tests, or of the peer's datagrams, lost over the last memory or so, on whichever paths.
+	usual float64
 
 	// These are fading sums.
 	came, missed, tests, unanswered float64
@@ -43,11 +45,19 @@ func (g *gauge) restart(why path.Fault) {
 	}
 }
 
-// suspects reports whether a full train is needed. On a path that loses a little all the time, one lost
-// test is no cause. Nor is any while moves for loss are resting, since every path may be as bad.
+// suspects reports whether a full train is needed. On a path that loses a little all the time, one lost test is no cause.
 func (w *Watch) suspects(now mono.Time) bool {
 	g := &w.gauge
-	return (g.excess > 1 || g.excess > 0 && now.Sub(g.cleared) > memory) && now >= w.rests[0].At
+	return g.excess > 1 || g.excess > 0 && now.Sub(g.cleared) > memory && now >= w.rests[0].At
+}
+
+// tolerance returns the share that a path may lose. While moves for loss are resting, every path
+// may be as bad, so only one that is far worse than they have been is left.
+func (w *Watch) tolerance(now mono.Time) float64 {
+	if now < w.rests[0].At {
+		return fairLoss + 2*w.gauge.usual
+	}
+	return fairLoss
 }
 
 // judge takes a train that is over.
@@ -57,7 +67,8 @@ func (w *Watch) judge(s plane.Signs, tests, lost int, queued bool, now mono.Time
 	g.count(came, missed, tests, lost, 1-path.Gain(span, memory/2))
 	g.weigh(float64(s.Datagrams-g.last.Datagrams)+missed, span, queued)
 	g.last, g.judged = s, now
-	w.suffer(min(float64(lost)-fairLoss*float64(tests), trainExcess), now)
+	w.suffer(min(float64(lost)-w.tolerance(now)*float64(tests), trainExcess), now)
+	g.usual += path.Gain(min(span, lightInterval), memory) * (max(float64(lost)/float64(tests), missed/max(1, came+missed)) - g.usual)
 	if g.excess == 0 && tests >= trainLength {
 		g.cleared = now
 	}

@@ -43,7 +43,7 @@ func (w *Watch) leave(fault path.Fault, now mono.Time) {
 	if fault == path.Narrow {
 		rest = &w.rests[1]
 	}
-	if w.search.fault == "" && now >= rest.At {
+	if w.search.fault == "" && (now >= rest.At || fault == path.Lossy) {
 		rest.Forgive(memory, now)
 		rest.Fail(nil, Interval, maxBackoff, now)
 		w.search.begin(fault, now)

@@ -168,6 +168,25 @@ func TestLossOnEveryPathDrawsFewTestsAndMoves(t *testing.T) {
 	})
 }
 
+// Faults that follow each other make moves for loss rest, for longer than the promise.
+func TestSickPathIsLeftWhileMovesForLossRest(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		s.startAll()
+		s.AddFlow(a, b, 10*ms, 1200)
+		s.AddFlow(b, a, 10*ms, 1200)
+		s.run(2 * second)
+		for fault := range 8 {
+			out, back := s.links(a, b)
+			out.Loss, back.Loss = 0.3, 0.3
+			_, ok := s.Until(promise, 10*ms, func() bool { now, _ := s.links(a, b); return now != out })
+			s.want(ok, "fault %d was not left", fault)
+			out.Loss, back.Loss = 0, 0
+			s.run(5 * second)
+		}
+	})
+}
+
 func TestHostThatTookACrashedPeersAddressIsAskedOnceForEachDial(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
 		other := s.AddHost("other")
