@@ -104,16 +104,15 @@ func TestFailoverTakesNoLongerThanTheWorst(t *testing.T) {
 
 func TestAnswerThatWasOnceLateDoesNotSlowASearch(t *testing.T) {
 	eachSeed(t, 8, sound, func(s scene) {
+		s.w.Net.Tap = func(d sim.Datagram) bool { // which delays a's first probe
+			if h, _ := wire.ParseHeader(d.Data); h.Type != wire.TypeLaneControl || d.From.Addr() != s.a.Public {
+				return true
+			}
+			s.w.Net.Tap = nil
+			s.w.After(2*second, func() { s.w.Net.Send(d) })
+			return false
+		}
 		s.start()
-		s.w.Run(second)
-		s.w.Net.SetAll(sim.Link{Delay: second})
-		s.w.AddFlow(s.a, s.b, time.Hour, 100)
-		s.w.Run(60 * ms)
-		s.w.Net.SetAll(sim.Link{Dead: true})
-		s.w.Run(900 * ms)
-		s.w.Net.SetAll(sim.Link{Delay: second})
-		s.w.Run(200 * ms)
-		s.w.Net.SetAll(sound)
 		s.w.Run(time.Minute)
 		base, start := s.status().Base, s.w.Now()
 		s.w.Net.Tap = func(d sim.Datagram) bool { // the first rounds are lost too
