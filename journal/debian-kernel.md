@@ -35,3 +35,9 @@ every loss of one would have stalled its flow for that second.
 | With the lag, and with workers that take all sockets in turn | 0 in four runs |
 
 The workers alone also dropped none in one run, but five waits still ran out early in it. The machine was overloaded throughout.
+
+## A second cause, on two cores
+
+With two virtual CPUs, 0.1 to 2.3% were still late, and now within their own leg. Each time one datagram came just ahead of up to 150 that were sealed before it.
+That was a flow's tail. It was recorded before its batch was sent, the sending thread lost its core, and the control goroutine, which had seen a probe get through,
+sent the tail again. A tail for a Laneway peer is now recorded after its batch has left. Five guests, each held to two cores, then had none late in 330,000.

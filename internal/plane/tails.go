@@ -86,20 +86,22 @@ func (c *parcel) noteTail(it *item, start int, first, next uint64) {
 	c.tails = append(c.tails, n)
 }
 
-// writeTailed is write for a parcel that has tails.
+// writeTailed is write for a parcel that has tails. A resend that passed the parcel would make all of it late.
 func (w *writer) writeTailed(c *parcel, now mono.Time) {
+	// A Laneway peer's order guard refuses an older tail that follows c, so its lanes need not share the lock while they send.
+	guarded := c.pacer == nil
+	if guarded {
+		w.write(c, now)
+	}
 	ts := &c.leg.lane.tunnel.peer.tails
 	ts.mu.Lock()
+	defer ts.mu.Unlock()
 	for i := range c.tails {
 		ts.keep(&c.tails[i], c, now)
 	}
-	// A stock peer has no order guard, so a resend must not pass c.
-	if c.pacer != nil {
-		defer ts.mu.Unlock()
-	} else {
-		ts.mu.Unlock()
+	if !guarded {
+		w.write(c, now)
 	}
-	w.write(c, now)
 }
 
 func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {

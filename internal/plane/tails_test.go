@@ -10,6 +10,7 @@ import (
 
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
 )
 
 // connection is the sending half of a TCP flow from a to b.
@@ -91,5 +92,23 @@ func TestSteadyAndOldFlowsHaveNoTail(t *testing.T) {
 		if p.failOver(); len(p.b.packets()) > 0 {
 			t.Errorf("%s: a packet was sent again", name)
 		}
+	}
+}
+
+func TestResendCannotPassADatagramThatIsStillBeingSent(t *testing.T) {
+	w, p := newPair(t, true)
+	sends := 0
+	out := p.a.NewOutbound(funcIO{send: func(int, []plane.Train) {
+		sends++
+		p.ab.Base().Resend(p.b.via(1), 0, w.now) // as if the sending thread had lost its core
+	}})
+	segment := packettest.TCP(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), packettest.Segment{Payload: make([]byte, 5000)})
+	_, _, _ = out.Take(p.a.ingress, &queue{offloadtest.Super(segment, 1000)}, w.now)
+	out.Flush(w.now)
+	if early := len(w.take(1)); sends != 1 || early != 0 {
+		t.Errorf("%d tails left ahead of %d sends", early, sends)
+	}
+	if p.ab.Base().Resend(p.b.via(1), 0, w.now); len(w.take(1)) != 1 {
+		t.Error("the tail was not kept")
 	}
 }
