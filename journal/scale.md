@@ -125,8 +125,8 @@ Medians and ranges of six runs, but three of an earlier commit for the last two 
 
 All of these shared the machine with other work, at load averages of 25 to 130.
 
-**Behind one NAT.** `--nat` puts all 900 peers behind one. With `lanes.open: always`, all 7,200 lanes came up in both finished runs, in 5.3 s with random
-ports and 6.8 s with preserved ones, and none was declared dead. One earlier run, at a load of several hundred, had not settled after 90 s, and was stopped without a report.
+**Behind one NAT.** `--nat` puts all 900 peers behind one. With `lanes.open: always`, all 7,200 lanes came up in all three finished runs, in 5.3 and 10.4 s with random
+ports and 6.8 s with preserved ones, and none was declared dead. In the slowest a ping beside the tunnel took 558 ms, and the hub refused 137 handshakes for a reason that was not recorded. One earlier run, at a load of several hundred, had not settled after 90 s, and was stopped without a report.
 
 **Memory.** A third of the hub's heap was paths that a finished search had tried, 90 to 200 for each peer.
 
