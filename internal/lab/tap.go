@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -15,13 +16,19 @@ const (
 	tapLength = 120
 	// loadDeviceType is SKF_AD_OFF + SKF_AD_HATYPE, where a socket filter finds the device's type.
 	loadDeviceType = 0xfffff000 + 28
+	// The ring holds about 15 s of a busy host's packets, for a reader that is short of CPU.
+	frameSize, blockSize, ringSize = 256, 64 << 10, 32 << 20
 )
 
 // Tap reads the headers of what crosses a machine's TUN devices, even one
 // made later. It is for one goroutine.
-type Tap struct{ fd int }
+type Tap struct {
+	fd   int
+	ring []byte
+	next int // the offset of the frame to read
+}
 
-// Tap starts a Tap, which ends with the lab.
+// Tap starts a Tap, which must not be read once the lab has closed.
 func (m Machine) Tap() (*Tap, error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: loadDeviceType},
@@ -36,10 +43,15 @@ func (m Machine) Tap() (*Tap, error) {
 		}
 		if err := cmp.Or(
 			unix.SetsockoptSockFprog(t.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
-			unix.SetsockoptInt(t.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-			unix.SetsockoptInt(t.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 256<<20),
+			unix.SetsockoptInt(t.fd, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
+			unix.SetsockoptTpacketReq(t.fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq{
+				Block_size: blockSize, Block_nr: ringSize / blockSize, Frame_size: frameSize, Frame_nr: ringSize / frameSize,
+			}),
 			unix.Bind(t.fd, &unix.SockaddrLinklayer{Protocol: everyProtocol}),
 		); err != nil {
+			return errors.Join(err, unix.Close(t.fd))
+		}
+		if t.ring, err = unix.Mmap(t.fd, 0, ringSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 			return errors.Join(err, unix.Close(t.fd))
 		}
 		return nil
@@ -47,22 +59,22 @@ func (m Machine) Tap() (*Tap, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tap the TUN devices: %w", err)
 	}
-	m.lab.onClose(func() error { return unix.Close(t.fd) })
+	m.lab.onClose(func() error { return errors.Join(unix.Munmap(t.ring), unix.Close(t.fd)) })
 	return t, nil
 }
 
 // Read gives see the start of each packet or super-packet since the last call, and reports
 // whether that is all of them. A packet was sent by the kernel, or else delivered by a daemon.
 func (t *Tap) Read(see func(at time.Time, sent bool, headers []byte)) (whole bool) {
-	b, control := make([]byte, tapLength), make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))))
-	for {
-		n, _, _, from, err := unix.Recvmsg(t.fd, b, control, 0)
-		if err != nil {
-			stats, statsErr := unix.GetsockoptTpacketStats(t.fd, unix.SOL_PACKET, unix.PACKET_STATISTICS)
-			return errors.Is(err, unix.EAGAIN) && statsErr == nil && stats.Drops == 0
+	for ; ; t.next = (t.next + frameSize) % ringSize {
+		frame := t.ring[t.next:]
+		h := (*unix.Tpacket2Hdr)(unsafe.Pointer(&frame[0]))
+		if atomic.LoadUint32(&h.Status)&unix.TP_STATUS_USER == 0 {
+			stats, err := unix.GetsockoptTpacketStats(t.fd, unix.SOL_PACKET, unix.PACKET_STATISTICS)
+			return err == nil && stats.Drops == 0
 		}
-		link, _ := from.(*unix.SockaddrLinklayer)
-		at := time.Unix((*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)])).Unix())
-		see(at, link != nil && link.Pkttype == unix.PACKET_OUTGOING, b[:n])
+		link := (*unix.RawSockaddrLinklayer)(unsafe.Pointer(&frame[unix.SizeofTpacket2Hdr]))
+		see(time.Unix(int64(h.Sec), int64(h.Nsec)), link.Pkttype == unix.PACKET_OUTGOING, frame[h.Net:][:h.Snaplen])
+		atomic.StoreUint32(&h.Status, unix.TP_STATUS_KERNEL)
 	}
 }
