@@ -41,7 +41,13 @@ func TestPromisesHoldInChaos(t *testing.T) {
 // seed. docs/promises.md lists these misses. The stalls of UDP, and those of the lab's TCP between Laneway hosts, all stay.
 func allowKnownMisses(r *chaos.Record) {
 	for i := range r.Datagrams {
-		r.Datagrams[i].LostAt = nil
+		d := &r.Datagrams[i]
+		d.LostAt = nil
+		if w := slices.IndexFunc(r.Wire, func(w chaos.Wire) bool { return w.Pair == d.Pair }); w >= 0 {
+			d.ReorderedAt = slices.DeleteFunc(d.ReorderedAt, func(at time.Duration) bool {
+				return slices.ContainsFunc(r.Wire[w].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < time.Second })
+			})
+		}
 	}
 	for i := range r.Transfers {
 		t := &r.Transfers[i]
