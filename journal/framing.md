@@ -19,7 +19,7 @@ All three are in the code, since a stock peer needs the first and small packets 
 Slices also carry 52 more bytes of payload in each datagram, which is why the main job settles at 19.0 Gbit/s, 104% of a capacity that is reckoned with full headers.
 With one transfer the three are within each other's range.
 
-Sealing a whole super-packet once would save about a quarter of the cipher's time, and was not built: one lost datagram would lose 64 kB.
+Sealing a whole super-packet once would save about a quarter of the cipher's time, and was not built: one lost datagram would lose 64 kB. [Smaller groups](cipher.md#sealing-several-datagrams-as-one) were weighed later.
 
 ## Under loss
 

@@ -99,7 +99,7 @@ ranges cover six runs: two each with trains of 1, 8 and 64 datagrams of 124 byte
 - The shared IP ident counter was expected to hurt with 8 threads. `IP_PMTUDISC_DO`, which avoids it for single
   datagrams, gained at most 16% and was not always ahead. It would also refuse datagrams that need fragmenting, so the
   default stays.
-- Connected sockets gained about 10%, at the price of a socket per peer and lane. Not taken.
+- Connected sockets gained about 10%, at the price of a socket per peer and lane. Not taken. Sends now go through [outlets](transmit-rings.md).
 - Sharing a socket among 8 threads cost about 20%, which is why `Ports.Sender` spreads them over the listen port's group.
 
 ## Found on the way

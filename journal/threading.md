@@ -1,5 +1,7 @@
 # The threading model
 
+The model below was replaced by [two pools of workers](workers.md).
+
 Figures are medians from `lanelab bench` on a 32-vCPU EPYC VM, in runs of 1.3 to 2 s with two or three seeds, unless said otherwise.
 Runs on different days or machines differ by up to a third, so compare only within a table. "Per CPU" is Gbit for each CPU-second, both ends together.
 
