@@ -3,18 +3,13 @@ package main
 
 import (
 	"os"
-	"runtime/debug"
-	"strings"
 
 	"laneway/internal/cli"
 )
 
-// version is set by release builds, with -ldflags "-X main.version=...".
-var version string
+// version is the changelog's latest. scripts/release sets another with -ldflags "-X main.version=...".
+var version = "0.1.0"
 
 func main() {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = strings.TrimPrefix(info.Main.Version, "v")
-	}
 	os.Exit(cli.Main(version, os.Args[1:], os.Stdout, os.Stderr))
 }
