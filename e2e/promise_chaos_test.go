@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +17,9 @@ func TestPromisesHoldInChaos(t *testing.T) {
 	clients, _ := chaos.InstalledClients()
 	for _, faults := range [][]chaos.Group{{chaos.Paths}, {chaos.Hosts, chaos.Links, chaos.Upgrades}} {
 		t.Run(string(faults[0]), func(t *testing.T) {
-			t.Parallel()
+			if runtime.NumCPU() >= 8 { // a fleet takes two cores
+				t.Parallel()
+			}
 			record, err := chaos.Run(t.Context(), chaos.Options{
 				Binary: software(t, ours).Binary, Hosts: 6, Faults: faults, NoControl: true, Duration: 50 * time.Second, PathRate: 50 * lab.Mbit, Clients: clients,
 				Progress: func(at time.Duration, what string) { t.Logf("%5.1fs %s", at.Seconds(), what) },
