@@ -3,6 +3,7 @@ package lab
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -41,7 +42,7 @@ func (l *Lab) newMachine() (Machine, error) {
 	if l.Options.LargeBuffers {
 		buffers = largeBuffers
 	}
-	return Machine{l, ns}, ns.Sysctl(buffers...)
+	return Machine{l, ns}, errors.Join(ns.Sysctl(buffers...), ns.AgeRoutes())
 }
 
 // Do runs f on a thread inside the machine. Sockets that f opens stay there and

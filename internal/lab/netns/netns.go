@@ -71,6 +71,22 @@ func (ns *NS) Sysctl(settings ...string) error {
 	})
 }
 
+// AgeRoutes advances the generation of the namespace's IPv4 routes well past the root namespace's.
+// When a device is deleted, Linux can check a socket's old route against the root's generation. If the two
+// happen to be equal, that socket sends into a blackhole for good, even once a daemon has restarted.
+func (ns *NS) AgeRoutes() error {
+	return ns.Do(func() error {
+		flush, err := os.OpenFile("/proc/sys/net/ipv4/route/flush", os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < 1024 && err == nil; i++ {
+			_, err = flush.WriteAt([]byte("1"), 0)
+		}
+		return errors.Join(err, flush.Close())
+	})
+}
+
 // Forward makes the namespace a router for IPv4 and IPv6.
 func (ns *NS) Forward() error {
 	return ns.Sysctl("net.ipv4.ip_forward=1", "net.ipv6.conf.all.forwarding=1")
