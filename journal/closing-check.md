@@ -1,5 +1,7 @@
 # Closing check: the promises, from a record
 
+[The second closing check](closing-check-2.md) succeeds this one.
+
 Records of `lanelab chaos` and `lanelab drill`, each judged by a model that wrote none of the code or the checker, with scripts that share
 nothing with the checker. They agreed with its verdicts on the four chaos runs and four drills that are set out in full below.
 

@@ -57,4 +57,5 @@ Every made-up packet was an empty segment from a Laneway host to a Nebula. One m
 - **Loss beside a sick path is not always the path's.** An untuned Nebula's socket dropped a fifth of a flow for a second, and a tunnel's own transfers made a healthy
   path drop 17% of another. So a pair with Nebula, whose one path the wire shows, is judged by its loss only while that path has a fault. Its stalls always count.
 - **A real client's wait must start at its first SYN.** On an overloaded machine curl once took 15 s to start.
+- **A packet socket's queue was too dear.** On starved machines the recorder fell behind, even with 256 MiB, so it now reads a ring.
 - Plain links cost about 6 cores for one fleet, so CI keeps clean paths.
