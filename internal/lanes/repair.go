@@ -70,8 +70,9 @@ func (k *link) silentSince(t mono.Time) bool { return max(k.probes.Answered, k.d
 // repairRound sends one round. silent says that the one before it brought nothing.
 func (k *link) repairRound(lanes []*lane, round path.Round, silent bool, now mono.Time) {
 	search := &k.failover.repair
-	if silent { // one answer is enough to start from
-		lanes = lanes[:1]
+	if silent { // one answer is enough to start from, and an idle base must not keep backup links closed
+		k.base().Doubt()
+		lanes = k.lanes[:1]
 	}
 	// Each probe also repeats what we have heard, in case the peer too is looking for a path.
 	msg := wire.Probe{Urgent: silent, Report: &wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}}
