@@ -37,6 +37,9 @@ interleaving of two tunnels. The peer's own datagrams overtake each other too wh
 
 A tail has an old counter, so it must go before the skip. It could then pass an earlier packet of its flow on the slow path, so a forced move that has tails waits to drain first.
 
+Chaos on hosts with two links found one more case, in two runs. Crossed handshakes ended on different links 6 ms apart, before any test had measured
+the first path, so the hold was zero and the second tunnel overtook the packets that had waited for the first. An unmeasured path is now given 50 ms.
+
 ## Tails stay, and the chase goes
 
 [The chase](long-timeouts.md#chasing-the-tail) sent a flow's last datagram again with no failover. It unsealed our own ciphertext to read TCP's numbers, kept the last

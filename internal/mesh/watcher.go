@@ -20,6 +20,8 @@ const (
 	revalidationRest = 2 * time.Second
 	// That leaves out those idle for revalidationMemory, since a test keeps either end from dropping them as inactive.
 	revalidationMemory = 10 * time.Minute
+	// firstDrain allows for the packets that waited for a handshake, until a test has measured their path.
+	firstDrain = 50 * time.Millisecond
 )
 
 // watched is the watcher's part of a tunnel.
@@ -62,6 +64,7 @@ func (w *watcher) adopt(t *tunnel, now mono.Time) {
 	s.prefix = compat.KnockPrefix(freeIndex(w.rand, func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
 	s.watch, w.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, w.rand), t
 	s.step = w.timers.New(func(now mono.Time) { w.step(t, now) })
+	t.SetDrain(t.rtt + firstDrain)
 	w.step(t, now)
 }
 
