@@ -2,7 +2,31 @@
 
 A model that wrote none of the product listed what the project and its manual promise, wrote [the recorder and checker](strict-chaos.md), and judged the records.
 
-The runs on the final code are still to be added.
+**Promises 1, 2, 3 and 5 held, and no packet was made up. Promise 4 held for UDP's silences, and for every stall between Laneway hosts. It did not hold without exception:**
+TCP with Nebula stalled for over 3 s 21 times in 30 minutes of path faults, and twice in 30 of host faults. And 22 of 160 sick paths drew some finding.
+
+An author started the runs, once each on fresh seeds, on VMs of 8 cores, with three Laneway hosts, three Nebulas and the real clients. The code was `04b1c7a` with a first form
+of `11573ae`'s drain. **They were not repeated after `b680a93` and `11573ae`.**
+
+| | Paths: 5 runs of 6 minutes | Hosts, links and upgrades: 4 runs of 7.5 minutes |
+|---|---|---|
+| Seeds | 811557553, 483662828, 624594840, 407608287, 894875946 | 906308604, 119926975, 306989745, 839911285 |
+| Faults | 398 | 83 outages, 83 of links, 26 upgrades |
+| Datagrams doubled, damaged or out of order | 0 of 10.9 million | 0 of 9.6 million |
+| Foreign datagrams to Nebula | 0 of 15.4 million | 0 of 14.9 million |
+| Packets made up or doubled | 0 of 45.3 million | 0 of 39.4 million |
+| Wrong bytes | 0 in 37 GB | 0 in 39 GB |
+| Tables not empty | 0 of 375 | 0 of 300 |
+| Longest wait of UDP: Laneway pair, with Nebula | 1.01 s, 1.41 s | 0.39 s, 1.02 s; the control 0.34 s |
+| Longest wait of TCP with no outage: Laneway pair, with Nebula | 1.61 s, **5.53 s** | 1.41 s, **3.64 s**; the control 5.15 s |
+| Longest wait of TCP after an outage: Laneway pair, with Nebula | | 8.97 s, **17.45 s**; the control 12.71 s |
+| TCP stalls beyond the limit, all with Nebula | **21** of 29,785 flows | **2** of 30,530 flows |
+| UDP flows still losing over 15% after 3 s | **37**, of which 5 between Laneway hosts | 0 |
+
+- 19 of the 21 stalls met a lossy, flapping or narrow path. All were in the two pairs whose one path the real clients keep full.
+- The other two, and the 3.64 s after a silent link, followed a plain death. UDP was back in 0.34 and 0.43 s, but TCP went on to lose its retries up to 1.7 s, probably to full queues.
+- The 17.45 s was curl from Nebula, just after a partition, where twice the control's longest allowed 8.65 s. It lost one segment, 5.9 s in, which fits a timeout that the outage had left.
+- The old check would have passed over nearly all of this: it excused Nebula pairs on sick paths, and judged neither the real clients' stalls nor loss.
 
 ## What is promised, and what the record can show
 
@@ -33,8 +57,8 @@ Runs of 50 s to 4 minutes on fresh seeds, while the new path control was being f
 | `fde7d88` | 103 lost datagrams moved no metric | The count was not passed on to the status | Mended |
 | `15f52dc` | A tunnel with Nebula stayed 6.5 s on a path that dropped large packets | A queue in the other direction excused it | Mended |
 | `15f52dc`, `54777b5` | It stayed 2.8 to 5 s on a flapping path, or failed over to a lossy one | A longer route passed for a queue, gaps in Nebula's counter were only a hint, and one answer chose a path | Mended |
-| `988f69e` | 63 of 70 findings were one pair, with a quick UDP flow beside real clients | Moves for loss were resting after those that congestion had caused | Mended in `f24c81e` |
-| `54777b5`, `988f69e` | Twice, a few datagrams were reordered at Nebula as the tunnel changed | The two tunnels took different paths, and the old one's delay was unknown or had just risen | **Open**, and in the manual |
+| `988f69e` | 63 of 70 findings were one pair, with a quick UDP flow beside real clients | Moves for loss were resting after those that congestion had caused | Fewer since `f24c81e`, but that pair still has most |
+| `54777b5`, `988f69e`, `04b1c7a` | Three times, a few datagrams were reordered at Nebula as the tunnel changed | The two tunnels took different paths, and the old one's delay was unknown or had just risen | An unmeasured path now drains for 50 ms, and 28 restarts showed none. A delay that has just risen is **open**, and in the manual |
 | `988f69e`, and probably `54777b5` | After a restart, 7 connections stalled for good and 7 for 13 s | The kernel: see below | The lab avoids it |
 
 ### Sockets that outlive their device
