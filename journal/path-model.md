@@ -45,6 +45,8 @@ a host that is not answered earns nothing, and falls to 16 kB/s.
 - **Both bases dead.** Each host's answers took its own dead path, so neither search ever heard anything. A search's probes now carry the latest echoes.
 - **An idle base kept backup links closed.** Only the base's failure opens costlier links, and with every flow on a lane nothing doubted it, unless the peer's probes got through.
   Behind a NAT they do not, and 10 labs of 21 stayed down. A round that nothing answers now doubts the base: 0 of 12.
+- **Old news ended a search.** A ping needs no report, so the first report of it came with the answer to a later search, and passed for proof that the dead path worked.
+  One lab in five then never reached its lighthouse. Only a report of unsettled data counts now.
 - **The budget cut an MTU search short**, and the sizes that were never sent were taken as lost.
 - **A report for every ping** would have doubled the packets of an idle fleet. One datagram each way now stands as each other's acknowledgement.
 

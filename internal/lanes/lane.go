@@ -158,8 +158,10 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 	if int(p.Longest) >= fullSize {
 		l.path.Validate(now)
 	}
-	l.settled = max(l.settled, uint64(p.Reached))
-	l.path.Acked()
+	if uint64(p.Reached) > l.settled { // an exchange that was settled long ago says nothing of the path now
+		l.settled = uint64(p.Reached)
+		l.path.Acked()
+	}
 	l.await(now)
 	return arrived
 }
