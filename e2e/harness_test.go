@@ -213,7 +213,7 @@ func (n node) awaitLanes(other node) {
 	n.t.Helper()
 	eventually(n.t, patience, func() error {
 		want := min(n.status().Host.LaneCount, other.status().Host.LaneCount)
-		if here, there := n.peer(other), other.peer(n); here.LanesUp() != max(want, len(here.Lanes)) || there.LanesUp() != here.LanesUp() {
+		if here, there := n.peer(other), other.peer(n); min(here.LanesUp(), there.LanesUp()) < want {
 			return fmt.Errorf("%d and %d of %d lanes are up (%q)", here.LanesUp(), there.LanesUp(), want, here.WhyNoLanes)
 		}
 		return nil

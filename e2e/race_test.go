@@ -3,6 +3,7 @@ package e2e
 import (
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,13 @@ func TestNoDataRaceUnderLoad(t *testing.T) {
 	})
 	a.reach(b, patience)
 	a.reach(old, patience)
-	busy := append(loadBothWays(a, b), loadBothWays(a, old)...)
+	// The steady load must leave the slowed daemons some time to spare, or TCP never finishes.
+	tcp, udp, share := modestTCP, modestUDP, min(1, float64(runtime.NumCPU())/8)
+	tcp.Rate, udp.Rate = share*tcp.Rate, share*udp.Rate
+	var busy loads
+	for _, pair := range [][2]node{{a, b}, {b, a}, {a, old}, {old, a}} {
+		busy = append(busy, startLoad(t, pair[0].v4(), pair[1].v4(), tcp, udp))
+	}
 	a.awaitLanes(b)
 
 	// A stream with no rate fills the device's queue, which sets several threads to work on one lane.
