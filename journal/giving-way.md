@@ -43,4 +43,4 @@ All these runs were short of CPU. The price is that a stream of over 2,000 calls
 
 A tunnel should not drop its users' packets unasked. BBR ignores the drops, and against another host's transfers they only give the path away. So this is now `lanes.give_way`.
 The 85% guard and the thinning went with the old search: it drops one super-packet in each probe timeout, on a lane that the [scheduler](shared-bottlenecks.md) finds in the base's queue.
-The figures above are the old code's.
+The figures above are the old code's. With the switch on, `settling` now has calls 3 to 4 ms over idle at the 90th percentile, against 19, for 0.8% of the transfers' rate.

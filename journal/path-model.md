@@ -59,3 +59,24 @@ a host that is not answered earns nothing, and falls to 16 kB/s.
 | The same | up to 68% | 4–10% | Simulation, whose queues drop small probes as readily as data |
 
 `clients` misses its target of 1%. What remains in the lab is mostly reports, 50 a second for each tunnel. The next idea is to space them by bytes received as well as by time.
+
+## The drill
+
+900 hosts on 225 VMs of 2 cores, twice, on different VMs. The second run was for the commits between, and not a retry on the same code.
+
+| Commit | Stalls over 3 s | Pairs that had not met after 20 s | Notes |
+|---|---|---|---|
+| 988f69e | 137 of 29,891 flows | 347 | 130 were at one Nebula server, whose VM lost 38% of its CPU and had none idle |
+| 11573ae | 2 of 31,280 | 576 | One VM lost half its CPU |
+
+70a696f passed this drill, on other VMs, so this is a miss. Dead paths cost less than they did: 0.32 s against 0.56 between Laneway hosts, and 0.52 against 0.70 with Nebula.
+
+The second column is the greater worry. In both runs only pairs with a Laneway host were affected, and the counts would fit one overloaded Laneway server, though the records were not read to confirm that.
+In storms on one machine, a hub that takes 1 to 2 s to answer is sent so many copies of message 1 from pool ports that its queue overflows 14,000 to 34,000 times. The budget does not stop that,
+since each peer has its own and sends only a few. The next step is to read those records, and to hold back a handshake's copies until the lighthouse's own round trip says that the network is not the cause.
+The drill with 2 cores for 10 hosts was not run.
+
+## Size
+
+`lanes`, `mesh`, `plane`, `place`, `path`, `schedule` and `compat` have 14,868 lines and 235 numeric constants, against 12,394 and 314. The aim was 9,500 and 150.
+Several links, the upgrade, ECN, DSCP, rate caps and the verdict's summaries all went into these packages, and their share was not counted apart. `compat` still has its own evidence against a path in use, which is the next thing to merge.

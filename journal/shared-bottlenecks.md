@@ -97,3 +97,27 @@ round-trip bursts as one, which overflows a 12 ms queue or ends HyStart early, a
 twice its last round trip's rate during slow start, with `internal/shape`.
 
 `lossy`, one path that loses 0.5% and reorders 1%, is about 8% behind Nebula, where it was 11 to 36%. Promise 2 makes the receiver hold a flow at each gap, or drop what is late, and Nebula does neither.
+Later runs had it 14% behind.
+
+## What got worse
+
+On 32 vCPUs, beside 70a696f in the same runs.
+
+| Case | 70a696f | Now | Reason |
+|---|---|---|---|
+| `main-policer`, % of capacity, 3 seeds of 5 s | 74–91 | 55–64 | See below |
+| `rpc-full`, p99 in ms | 2.8, 3.6 | 4.9, 5.0 | [Giving way](giving-way.md) is now off by default |
+| `rpc-bulk` | 1.6, 2.1 | 3.8, 3.9 | Not found. [Fewer workers](workers.md) also raised the median |
+
+At 100 Mbit/s policers are filled to 86–99%, against 78–91% before. At 2.5 Gbit/s a trace shows one trial every 200 ms, and a total that stops rising at 12 Gbit/s with every lane between 0.8 and 1.7.
+So a trial onto a free path seems to gain too little to be told from the noise. Three attempts did not mend it:
+
+| Attempt | % of capacity | Cost |
+|---|---|---|
+| Capacity as a fading peak | 51–68 | |
+| Trials every 70 ms | 54–61 | The move budget runs out |
+| Call another worker after 0.25 ms, not 1.5 | 64–68 | A sixth less for each CPU-second on the main job. Not kept |
+
+The last points at the bursts that a few busy workers send. The next idea is to pace a lane that is losing without a queue.
+
+In the same runs `both-ways` rose from 83–87% to 93–96%, `pauses` from 87–92% to 94–95%, `skew` from 87–90% to 94–96%, and `zipf` from 90–94% to 95–98%. `main` was 101% for both, and for the baseline.

@@ -128,7 +128,7 @@ func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 
 // giveWay drops one TCP super-packet of a transfer that keeps a long queue on the base's path, so that it slows down early.
 //
-// With every path full, that halved the 99th percentile of small calls beside CUBIC transfers. It is off by default because it
+// With every path full, that cut the 90th percentile of small calls beside CUBIC transfers from 19 ms to 3.5. It is off by default because it
 // drops users' packets on purpose, BBR ignores it, and it yields the path to other hosts' transfers. Turn on lanes.give_way
 // where calls matter more than a few percent of bulk, on paths that are the host's alone. See journal/giving-way.md.
 func (k *link) giveWay(now mono.Time) {
