@@ -6,7 +6,7 @@ A model that wrote none of the product listed what the project and its manual pr
 TCP with Nebula stalled for over 3 s 21 times in 30 minutes of path faults, and twice in 30 of host faults. And 22 of 160 sick paths drew some finding.
 
 An author started the runs, once each on fresh seeds, on VMs of 8 cores, with three Laneway hosts, three Nebulas and the real clients. The code was `04b1c7a` with a first form
-of `11573ae`'s drain. **They were not repeated after `b680a93` and `11573ae`.**
+of `11573ae`'s drain. [A later repeat](#repeated-on-the-final-code) covers the fixes since.
 
 | | Paths: 5 runs of 6 minutes | Hosts, links and upgrades: 4 runs of 7.5 minutes |
 |---|---|---|
@@ -88,3 +88,20 @@ Every change to a test of `70a696f` in `e2e` and in the packages that carry traf
 | `TestUpgradeIsInterruptedAtEachStep` keeps no connection through six crashes | Yes: its timeout doubled to 13 s | Looser. `TestTrafficResumesAfterAHostFault` covers one crash |
 | `TestALinkComesAndGoes` paces its TCP where there is a backup link | No reason was recorded | Looser, but it hides nothing: the unpaced form passed 9 of 9 |
 | `TestPromisesHoldInChaos` runs paths and hosts apart | It excused too much | Stricter on made-up packets, order at Nebula and UDP. It no longer mixes the two, and its allowance for TCP's timers reads losses, not `TCP_INFO`. **Its author is the auditor** |
+
+## Repeated on the final code
+
+An author ran the same checker on `a613272`, on fresh seeds, and wrote this section. The independent model did not read these records.
+
+| | Paths: 5 runs of 6 minutes | Hosts, links and upgrades: 4 runs of 7.5 minutes |
+|---|---|---|
+| Seeds | 943695883, 900967015, 396103347, 257064811, 755578216 | 288547761, 894216767, 390256811, 45739896 |
+| Promises 1, 3 and 5, and no made-up packet | Held | Held |
+| Promise 2 | Held at Laneway receivers. **Reordered once at a Nebula** | Held |
+| Longest UDP silence outside an outage's aftermath | 1.5 s | 0.61 s |
+| TCP stalls over the limit | **19**, all with Nebula, worst 11.6 s | **5**, 2 of them between Laneway hosts |
+| UDP flows still losing after 3 s | **24** | 0 |
+
+The reordering came with a return to the listen port, just as the lab gave a path 40 ms more delay. The hold is by time, so a delay that rises at that moment outlasts it, as [foreseen](stock-order.md#order).
+
+On two dedicated cores, `TestPromisesHoldInChaos/paths` failed 4 runs of 6. In one the recorder fell behind, and the other three were not read. It passes on 32.
