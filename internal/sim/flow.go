@@ -62,7 +62,7 @@ func (f *Flow) Send() {
 	in := inner{flow: f, number: f.Sent}
 	if f.Route.Direct {
 		f.Link = f.Route.link(f.From.world.Net, f.From.Port(f.port()), f.To.Port(9))
-		f.From.sendDirect(&in, f.Link, payloadAt+f.size+f.Route.Overhead)
+		f.From.sendDirect(&in, f.To, f.Link, payloadAt+f.size+f.Route.Overhead)
 	} else if p := f.From.proc; p != nil {
 		p.write(&in)
 		p.run(p.readDevice)

@@ -33,7 +33,12 @@ const (
 )
 
 // Site is a place that has one queue into each link.
-type Site struct{ queues []queue }
+type Site struct {
+	// Spine, if set, has a second queue on each link, of the same rate, in which all that is sent to this site waits.
+	Spine *Site
+
+	queues []queue
+}
 
 // Usage counts what a site has offered to one link.
 type Usage struct {
@@ -70,19 +75,11 @@ func (n *Network) cross(from *Site, link, size int) []mono.Time {
 	if l.Dead || n.chance(l.Loss) {
 		return nil
 	}
-	at := now.Add(l.Delay)
-	if l.Rate > 0 {
-		queued := max(0, q.busy.Sub(now))
-		if queued > l.Queue {
-			q.Dropped += size
-			return nil
-		}
-		queued += l.timeFor(size)
-		if q.busy = now.Add(queued); !l.Policer {
-			at = at.Add(queued)
-		}
+	wait, ok := q.admit(l, size, now)
+	if !ok {
+		return nil
 	}
-	q.Carried += size
+	at := now.Add(l.Delay + wait)
 	if l.Jitter > 0 {
 		at = max(at.Add(n.upTo(l.Jitter)), q.latest)
 		q.latest = at
@@ -97,6 +94,23 @@ func (n *Network) cross(from *Site, link, size int) []mono.Time {
 		n.arrivals = append(n.arrivals, at.Add(n.upTo(reorderDelay)))
 	}
 	return n.arrivals
+}
+
+// admit returns how long size bytes take to get through the queue, or false if it has no room.
+func (q *queue) admit(l *Link, size int, now mono.Time) (wait time.Duration, ok bool) {
+	if l.Rate > 0 {
+		queued := max(0, q.busy.Sub(now))
+		if queued > l.Queue {
+			q.Dropped += size
+			return 0, false
+		}
+		queued += l.timeFor(size)
+		if q.busy = now.Add(queued); !l.Policer {
+			wait = queued
+		}
+	}
+	q.Carried += size
+	return wait, true
 }
 
 func (l *Link) timeFor(size int) time.Duration {
@@ -131,9 +145,9 @@ func (r Route) link(n *Network, from, to netip.AddrPort) int {
 }
 
 // sendDirect sends an IP packet of size bytes with no tunnel.
-func (h *Host) sendDirect(in *inner, link, size int) {
+func (h *Host) sendDirect(in *inner, to *Host, link, size int) {
 	n := h.world.Net
 	for _, at := range n.cross(h.Site, link, size+EthernetLen) {
-		n.fly(at).inner = *in
+		n.fly(at, hop{to.Site.Spine, link, size + EthernetLen}).inner = *in
 	}
 }

@@ -105,9 +105,13 @@ func (n *Network) Send(d Datagram) {
 	if h, err := wire.ParseHeader(d.Data); err != nil || h.Type != wire.TypeData && h.Type != wire.TypeLaneData {
 		site.queue(n.last).Control += size
 	}
-	far := distance(from, n.byAddr[d.To.Addr()])
+	to, next := n.byAddr[d.To.Addr()], hop{link: n.last, size: size}
+	if to != nil {
+		next.spine = to.Site.Spine
+	}
+	far := distance(from, to)
 	for _, at := range n.cross(site, n.last, size) {
-		f := n.fly(at.Add(far))
+		f := n.fly(at.Add(far), next)
 		f.datagram = Datagram{d.From, d.To, append(f.datagram.Data[:0], d.Data...)}
 	}
 }
@@ -117,6 +121,13 @@ type flight struct {
 	timer    *timer.Timer
 	datagram Datagram
 	inner    inner
+	next     hop
+}
+
+// hop is the second queue that a flight has yet to pass, if it has a spine.
+type hop struct {
+	spine      *Site
+	link, size int
 }
 
 // inner is a packet of an application: the numbered one of a flow, or a segment from a socket.
@@ -128,7 +139,7 @@ type inner struct {
 }
 
 // fly returns a flight for the caller to fill. It is used again after it has landed.
-func (n *Network) fly(until mono.Time) *flight {
+func (n *Network) fly(until mono.Time, next hop) *flight {
 	var f *flight
 	if last := len(n.spare) - 1; last >= 0 {
 		f, n.spare = n.spare[last], n.spare[:last]
@@ -136,12 +147,19 @@ func (n *Network) fly(until mono.Time) *flight {
 		f = &flight{}
 		f.timer = n.world.timers.New(func(mono.Time) { n.land(f) })
 	}
+	f.next = next
 	f.timer.Set(until)
 	return f
 }
 
 func (n *Network) land(f *flight) {
-	switch in := &f.inner; {
+	switch in, next := &f.inner, f.next; {
+	case next.spine != nil:
+		if wait, ok := next.spine.queue(next.link).admit(&n.Links[next.link], next.size, n.world.now); ok {
+			f.next.spine = nil
+			f.timer.Set(n.world.now.Add(wait))
+			return
+		}
 	case in.socket != nil:
 		in.socket.peer.receive(&in.segment, in.socket.peer.host.Coalesce)
 	case in.flow != nil:

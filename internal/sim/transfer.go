@@ -85,6 +85,9 @@ func (w *World) AddTransfer(from, to *Host, o TransferOptions) *Transfer {
 // Links returns the links that the latest data and the latest acknowledgement took.
 func (t *Transfer) Links() (out, back int) { return t.client.link, t.far.link }
 
+// Pin moves the data of a transfer whose Route is Pinned to another link. Packets on the old one may be overtaken.
+func (t *Transfer) Pin(link int) { t.client.route.Link = link }
+
 // Stall returns the longest time in which the application read nothing, since the last call.
 func (t *Transfer) Stall() time.Duration {
 	stall := t.stall
@@ -158,7 +161,7 @@ func (s *socket) send(segment tcp.Segment) {
 		if left -= piece.Length; left > 0 {
 			piece.Flags &^= packet.FIN
 		}
-		if s.host.sendDirect(&in, s.link, headersLen(piece)+piece.Length+route.Overhead); left == 0 {
+		if s.host.sendDirect(&in, s.peer.host, s.link, headersLen(piece)+piece.Length+route.Overhead); left == 0 {
 			return
 		}
 	}

@@ -39,6 +39,12 @@ func TestEveryCaseCarriesTrafficAndKeepsThePromises(t *testing.T) {
 			s := c.Scenario(1, "")
 			s.From, s.End, s.Rehash = 0, 2*timelineStep, min(s.Rehash, timelineStep)
 			s.Paths = edited(s.Paths, func(_ int, p *Path) { p.Rate = min(p.Rate, 10*mbit) })
+			if s.Farm != nil { // begin at once, with no more than a few hosts
+				s.Farm.Connections = s.Farm.Connections[:min(len(s.Farm.Connections), 8)]
+				for _, c := range s.Farm.Connections {
+					c.Files[0].Pause = 0
+				}
+			}
 			var timeline strings.Builder
 			o := s.Run(Laneway, 1, &timeline)
 			if o.Err != nil || o.Goodput == 0 || !strings.Contains(timeline.String(), "0.50s flows") {

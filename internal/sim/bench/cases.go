@@ -1,11 +1,12 @@
 package bench
 
 import (
-	"math"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"laneway/internal/lab/farm"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
@@ -27,11 +28,9 @@ type Figure struct {
 // Scenario returns the case's scenario for a seed. An empty algorithm leaves the choice to the case.
 func (c *Case) Scenario(seed uint64, algorithm tcp.Algorithm) *Scenario {
 	s := c.draw(rand.New(rand.NewPCG(seed, forScenario<<32)))
-	s.Paths = slices.Clone(s.Paths)
-	if algorithm != "" {
-		s.Algorithm = algorithm
-	} else if s.Algorithm == "" {
-		s.Algorithm = tcp.CUBIC
+	s.Paths, s.Algorithm = slices.Clone(s.Paths), cmp.Or(algorithm, s.Algorithm, tcp.CUBIC)
+	if s.Farm != nil {
+		s.Farm.Algorithm = string(s.Algorithm)
 	}
 	if s.End == 0 {
 		s.From, s.End = 3*second, 12*second
@@ -57,7 +56,9 @@ var (
 )
 
 // Cases lists every case.
-var Cases = []Case{
+var Cases = slices.Concat(pairCases, farmCases)
+
+var pairCases = []Case{
 	{"clean", "8 transfers on 8 x 100 Mbit/s, round trip 0.2 ms", Figure{}, fixed(Scenario{Paths: equal(8, 100, ms/5, 5*ms), Transfers: 8})},
 	{"jitter", "the same with 1 ms and 0 to 3 ms of jitter each way", Figure{}, fixed(Scenario{
 		Paths: edited(equal(8, 100, 2*ms, 12*ms), func(_ int, p *Path) { p.Jitter = 3 * ms }), Transfers: 8,
@@ -91,6 +92,7 @@ var Cases = []Case{
 	{"calls", "4 flows of calls beside 6 transfers on 8 x 100 Mbit/s, round trip 1 ms, 20 ms queues", callFigure, fixed(Scenario{
 		Paths: equal(8, 100, ms, 20*ms), Transfers: 6, Calls: 4,
 	})},
+	{"callers", "the same with 8 flows of calls", callFigure, fixed(Scenario{Paths: equal(8, 100, ms, 20*ms), Transfers: 6, Calls: 8})},
 	{"settling", "the same for 10 s after the first 3", settleFigure, fixed(Scenario{
 		Paths: equal(8, 100, ms, 20*ms), Transfers: 6, Calls: 4, From: 3 * second, End: 13 * second,
 	})},
@@ -160,11 +162,8 @@ func skewed(paths []Path, least, most time.Duration) []Path {
 
 // drawNetwork keeps the summed rate under about 1 Gbit/s, so that a run takes seconds.
 func drawNetwork(r *rand.Rand) Scenario {
-	// between draws evenly on a logarithmic scale.
-	between := func(least, most float64) float64 { return least * math.Pow(most/least, r.Float64()) }
-	lasting := func(least, most time.Duration) time.Duration {
-		return time.Duration(between(float64(least), float64(most)))
-	}
+	between := func(least, most float64) float64 { return farm.Between(r, least, most) }
+	lasting := func(least, most time.Duration) time.Duration { return farm.Between(r, least, most) }
 	oneIn := func(n int) bool { return r.IntN(n) == 0 }
 
 	n := int(between(2, 33))

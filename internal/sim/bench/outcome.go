@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -32,10 +33,15 @@ type Outcome struct {
 	Probes float64
 	// Control is all datagrams but data over the whole run, as a share of the path where that is largest.
 	Control float64
+	// Files has the time that each of a farm's files took, and Ended is when the last had come, if all did.
+	Files []time.Duration
+	Ended time.Duration
 	// Err is a broken promise.
 	Err error
 
 	scenario *Scenario
+	// earlyHops is the Hops before From.
+	earlyHops int
 	// total is the bytes that had arrived at each tick, and each the same for every endless transfer.
 	total []int64
 	each  [][]int64
@@ -83,15 +89,15 @@ func (t *trial) heavyFlows() (flows []heavyFlow) {
 }
 
 func (t *trial) measure(out io.Writer) *Outcome {
-	o := &Outcome{scenario: t.Scenario, total: []int64{0}, each: make([][]int64, t.Transfers+t.Reverse)}
+	o := &Outcome{scenario: t.Scenario, total: []int64{0}, each: make([][]int64, t.Transfers+t.Reverse+t.work.endless)}
 	view := newTimeline(t, out)
 	first := t.count()
 	var settled counters
 	var before []heavyFlow
 	var sent, lost int
-	for at := time.Duration(0); at < t.End; at += tick {
+	for at := time.Duration(0); at < t.End && t.work.ended == 0; at += tick {
 		if at == t.From {
-			settled = t.count()
+			settled, o.earlyHops = t.count(), o.Hops
 			sent, lost = t.streamTotals()
 			for _, c := range t.calls {
 				c.Times = nil
@@ -103,7 +109,8 @@ func (t *trial) measure(out io.Writer) *Outcome {
 		before = flows
 		view.show(at+tick, flows)
 	}
-	o.Goodput = rate(o.total, t.From, t.End)
+	o.Files, o.Ended = t.work.took, t.work.ended
+	o.Goodput = rate(o.total, t.From, time.Duration(len(o.total)-1)*tick)
 	o.noteCounters(first, settled, t.count())
 	for _, h := range t.daemons() {
 		if h.Site == t.near {
@@ -154,12 +161,12 @@ func (o *Outcome) sample(flows, before []heavyFlow, pulls []*sim.Transfer) {
 }
 
 func (o *Outcome) noteCounters(first, settled, last counters) {
-	s := o.scenario
+	s, span := o.scenario, cmp.Or(o.Ended, o.scenario.End).Seconds()
 	o.Moves, o.LateMoves = last.moves-first.moves, last.moves-settled.moves
 	for site := range last.probes {
-		o.Probes = max(o.Probes, 8*float64(last.probes[site]-first.probes[site])/s.End.Seconds()/s.capacity())
+		o.Probes = max(o.Probes, 8*float64(last.probes[site]-first.probes[site])/span/s.capacity())
 		for i, p := range s.Paths {
-			o.Control = max(o.Control, 8*float64(last.control[site][i]-first.control[site][i])/s.End.Seconds()/p.Rate)
+			o.Control = max(o.Control, 8*float64(last.control[site][i]-first.control[site][i])/span/p.Rate)
 		}
 	}
 }

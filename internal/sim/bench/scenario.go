@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"laneway/internal/lab/farm"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
@@ -14,6 +15,8 @@ import (
 // Scenario is two sites, the paths between them, and the traffic. Times count from the traffic's start.
 type Scenario struct {
 	Paths []Path
+	// Farm, if set, has the hosts and their transfers. If they all come to an end, so does the run.
+	Farm *farm.Farm
 	// Senders and Receivers are the hosts at each site, and default to 1. Flows are dealt to them in turn.
 	Senders, Receivers int
 	Algorithm          tcp.Algorithm
@@ -75,6 +78,9 @@ func (s *Scenario) capacity() (rate float64) {
 
 // String describes the scenario in one line, and then each path in one.
 func (s *Scenario) String() string {
+	if s.Farm != nil {
+		return s.Farm.String()
+	}
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d paths, %.0f Mbit/s in all; %s: %d transfers, %d reverse, %d pulls a host; %d UDP streams, %d calls",
 		len(s.Paths), s.capacity()/mbit, s.Algorithm, s.Transfers, s.Reverse, s.Pulls, s.Streams, s.Calls)

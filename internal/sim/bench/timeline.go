@@ -38,6 +38,11 @@ func (v *timeline) show(at time.Duration, flows []heavyFlow) {
 		fmt.Fprintf(v.out, " %2d:%-4.0f", f.link, 8*float64(f.arrived-v.arrived[i])/timelineStep.Seconds()/mbit)
 		v.arrived[i] = f.arrived
 	}
+	for _, p := range v.pulls {
+		if link, _ := p.Links(); !p.Receiver.Done() {
+			fmt.Fprintf(v.out, " %s>%s@%d", p.From.Name, p.To.Name, link)
+		}
+	}
 	for _, c := range v.calls {
 		fmt.Fprintf(v.out, " call:%d/%d", c.Requests.Link, c.Answers.Link)
 	}
@@ -45,7 +50,7 @@ func (v *timeline) show(at time.Duration, flows []heavyFlow) {
 	if v.Reverse > 0 {
 		v.showPaths("back ", v.far)
 	}
-	if v.subject == Laneway {
+	if v.subject == Laneway && v.Farm == nil {
 		v.showLanes()
 	}
 	fmt.Fprintln(v.out)

@@ -41,6 +41,7 @@ type trial struct {
 	transfers, pulls []*sim.Transfer
 	streams          []*sim.Flow
 	calls            []*sim.Calls
+	work             farmWork
 }
 
 // Run runs the scenario. If timeline is not nil, it is given the state of every
@@ -78,12 +79,13 @@ func (t *trial) build() {
 		t.Net.Links[i] = p.Link
 	}
 	clocks := t.random(forClocks, 0)
+	if t.Farm != nil {
+		t.buildFarm(clocks)
+		return
+	}
 	add := func(name string, n int, site *sim.Site) (hosts []*sim.Host) {
 		for i := range max(n, 1) {
-			h := t.AddHost(fmt.Sprint(name, i))
-			h.Site, h.Coalesce, h.Config.Tun.MTU = site, coalesce, tunnelMTU
-			h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
-			hosts = append(hosts, h)
+			hosts = append(hosts, t.addHost(fmt.Sprint(name, i), site, clocks))
 		}
 		return hosts
 	}
@@ -95,7 +97,21 @@ func (t *trial) build() {
 	})
 }
 
+func (t *trial) addHost(name string, site *sim.Site, clocks *rand.Rand) *sim.Host {
+	h := t.AddHost(name)
+	h.Site, h.Coalesce, h.Config.Tun.MTU = site, coalesce, tunnelMTU
+	h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
+	return h
+}
+
+// eachPair visits the pairs that may have traffic.
 func (t *trial) eachPair(do func(a, b *sim.Host)) {
+	if t.Farm != nil {
+		for _, pair := range t.Farm.Pairs() {
+			do(t.work.hosts[pair.Server], t.work.hosts[pair.Client])
+		}
+		return
+	}
 	for _, a := range t.senders {
 		for _, b := range t.receivers {
 			do(a, b)
@@ -107,7 +123,7 @@ func (t *trial) daemons() []*sim.Host {
 	if t.subject != Laneway {
 		return nil
 	}
-	return slices.Concat(t.senders, t.receivers)
+	return slices.Concat(t.senders, t.receivers, t.work.hosts)
 }
 
 func (t *trial) pair(flow int) (a, b *sim.Host) {
@@ -164,6 +180,10 @@ func (t *trial) disturb() {
 
 // load starts the traffic. Flows that begin together do so within a millisecond.
 func (t *trial) load() {
+	if t.Farm != nil {
+		t.loadFarm()
+		return
+	}
 	quiet := slices.Clone(t.Paths)
 	for i := range quiet {
 		quiet[i].Bursts, quiet[i].Rivals = 0, 0

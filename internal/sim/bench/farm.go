@@ -1,0 +1,159 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"laneway/internal/lab/farm"
+	"laneway/internal/sim"
+	"laneway/internal/sim/tcp"
+)
+
+var (
+	fastFigure = Figure{"ms on a slow path", func(o, ideal *Outcome) float64 {
+		return millis(o.reaches(ideal.Goodput/2, 0, 250*ms))
+	}}
+	nightFigure = Figure{"% of the ideal's time for the slowest 1% of files", func(o, ideal *Outcome) float64 {
+		return 100 * float64(Quantile(o.Files, 0.99)) / float64(Quantile(ideal.Files, 0.99))
+	}}
+)
+
+var farmCases = []Case{
+	{"trunk", "8 pairs, one transfer each, on 8 x 50 Mbit/s, round trip 1 to 10 ms", Figure{}, onFarm(func(r *rand.Rand) *farm.Farm {
+		return farm.Trunk(8, 1, farm.Between(r, ms, 10*ms))
+	})},
+	{"trunk40", "the same at 40 ms", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.Trunk(8, 1, 40*ms) })},
+	{"trunk40x2", "4 pairs with two each at 40 ms", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.Trunk(4, 2, 40*ms) })},
+	{"settled", "6 pairs on that trunk at 5 ms, in the minute after the first 10 s", Figure{"moves a transfer in 30 s", func(o, _ *Outcome) float64 {
+		return float64(o.Hops-o.earlyHops) / 6 / 2
+	}}, func(*rand.Rand) Scenario { return farmScenario(farm.Trunk(6, 1, 5*ms), 10*second, 70*second) }},
+	{"slow", "one transfer on that trunk, where six paths have a quarter of the rate", fastFigure, onFarm(func(r *rand.Rand) *farm.Farm {
+		return farm.MostlySlow(farm.Between(r, ms, 10*ms))
+	})},
+	{"leaf-up", "8 pairs on a leaf and spine fabric, whose servers share one leaf", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.LeafAndSpine(1, 4) })},
+	{"leaf-down", "the same where the clients do", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.LeafAndSpine(4, 1) })},
+	{"farm", "a whole farm, drawn from the seed", Figure{}, onFarm(farm.Draw)},
+	{"night", "900 hosts in three sites fetch a file each", nightFigure, night(900, 0)},
+	{"night-half", "the same with half of them on Nebula", nightFigure, night(900, 0.5)},
+	{"night60", "the night of 60 hosts, which the lab can run too", nightFigure, night(60, 0)},
+}
+
+func onFarm(draw func(*rand.Rand) *farm.Farm) func(*rand.Rand) Scenario {
+	return func(r *rand.Rand) Scenario { return farmScenario(draw(r), 4*second, 12*second) }
+}
+
+func night(hosts int, nebulas float64) func(*rand.Rand) Scenario {
+	return func(r *rand.Rand) Scenario { return farmScenario(farm.Night(r, hosts, nebulas), 0, time.Hour) }
+}
+
+func farmScenario(f *farm.Farm, from, end time.Duration) Scenario {
+	s := Scenario{Farm: f, Algorithm: tcp.Algorithm(f.Algorithm), From: from, End: end}
+	for _, rate := range f.Rates {
+		s.Paths = append(s.Paths, Path{Link: sim.Link{Rate: rate, Delay: f.RoundTrip / 2, Jitter: f.Jitter, Queue: f.Queue}})
+	}
+	return s
+}
+
+// farmWork is the state of a farm's transfers.
+type farmWork struct {
+	hosts   []*sim.Host
+	planner farm.Planner
+	placed  []placed
+	// busy counts the connections that have files left, and endless those that always will.
+	busy, endless int
+	took          []time.Duration
+	ended         time.Duration
+}
+
+// placed is a transfer of the ideal's.
+type placed struct {
+	*farm.Flow
+	*sim.Transfer
+}
+
+func (t *trial) buildFarm(clocks *rand.Rand) {
+	leaves := []*sim.Site{t.near, t.far}
+	for len(leaves) < t.Farm.Leaves() {
+		leaves = append(leaves, &sim.Site{})
+	}
+	for i, host := range t.Farm.Hosts {
+		h := t.addHost(fmt.Sprint("h", i), leaves[host.Leaf], clocks)
+		if h.Stock = host.Nebula; t.Farm.Spine && h.Site.Spine == nil {
+			h.Site.Spine = &sim.Site{}
+		}
+		t.work.hosts = append(t.work.hosts, h)
+	}
+	t.eachPair(func(a, b *sim.Host) {
+		a.Knows(b)
+		b.Knows(a)
+	})
+}
+
+func (t *trial) loadFarm() {
+	r := t.random(forStarts, 0)
+	t.work.planner.Farm, t.work.busy = t.Farm, len(t.Farm.Connections)
+	for _, c := range t.Farm.Connections {
+		if c.Files[0].Size == 0 {
+			t.work.endless++
+		}
+		t.After(time.Duration(r.Int64N(int64(ms))), func() { t.fetch(c.Client, c.Files) })
+	}
+}
+
+// fetch takes a connection's files in turn.
+func (t *trial) fetch(client int, files []farm.File) {
+	w := &t.work
+	if len(files) == 0 {
+		if w.busy--; w.busy == 0 {
+			w.ended = t.Elapsed() - t.began
+		}
+		return
+	}
+	t.After(files[0].Pause, func() {
+		flow, began := &farm.Flow{Pair: farm.Pair{Server: files[0].Server, Client: client}}, t.Elapsed()
+		transfer := t.AddTransfer(w.hosts[flow.Server], w.hosts[client], sim.TransferOptions{
+			Size: files[0].Size, Algorithm: t.Algorithm, Route: t.farmRoute(flow),
+			Done: func() {
+				w.took = append(w.took, t.Elapsed()-began)
+				w.release(flow)
+				t.fetch(client, files[1:])
+			},
+		})
+		if t.subject == Ideal {
+			w.placed = append(w.placed, placed{flow, transfer})
+			w.rebalance()
+		}
+		if files[0].Size == 0 {
+			t.transfers = append(t.transfers, transfer)
+		} else {
+			t.pulls = append(t.pulls, transfer)
+		}
+	})
+}
+
+// farmRoute leaves a pair with a Nebula host on the path of its one tunnel, for every subject.
+func (t *trial) farmRoute(flow *farm.Flow) sim.Route {
+	if t.subject == Laneway || t.subject == Bare && !t.Farm.Fixed(flow.Pair) {
+		return sim.Route{Direct: t.subject == Bare}
+	}
+	server, client := t.work.hosts[flow.Server].Listen(), t.work.hosts[flow.Client].Listen()
+	if flow.Path = t.Net.LinkOf(server, client); t.subject == Ideal {
+		t.work.planner.Add(flow)
+	}
+	return sim.Route{Direct: true, Pinned: true, Link: flow.Path, Back: t.Net.LinkOf(client, server), Overhead: tunnelOverhead}
+}
+
+func (w *farmWork) release(flow *farm.Flow) {
+	w.planner.Remove(flow)
+	w.placed = slices.DeleteFunc(w.placed, func(p placed) bool { return p.Flow == flow })
+	w.rebalance()
+}
+
+func (w *farmWork) rebalance() {
+	w.planner.Rebalance()
+	for _, p := range w.placed {
+		p.Pin(p.Path)
+	}
+}
