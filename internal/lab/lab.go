@@ -46,6 +46,9 @@ type Options struct {
 	// one by one, behind a bucket of two, and hosts rejoin them by GRO.
 	// Otherwise super-packets pass whole.
 	Plain bool
+	// Leaves, if set, has each host's leaf in a plain fabric. A path is then a spine,
+	// with a queue from each leaf and a queue to each, both of the path's rate.
+	Leaves []int
 
 	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
 	// receiving, in place of the kernel's 4 and 32.
@@ -93,7 +96,7 @@ func FreshSeed() uint64 { return 1 + rand.Uint64N(1e9) }
 
 func (l *Lab) build() (err error) {
 	o := l.Options
-	l.fabric, err = fabric.New(fabric.Options{Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split, Plain: o.Plain})
+	l.fabric, err = fabric.New(fabric.Options{Paths: o.Paths, Seed: o.Seed, MTU: o.MTU, FlowCap: o.FlowCap, Split: o.Split, Plain: o.Plain, Leaves: o.Leaves})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/farm"
 	"laneway/internal/lab/stock"
 )
 
@@ -23,12 +24,13 @@ type Case struct {
 	stolen    float64              // the share of each CPU that is taken away
 	path      func(i int) lab.Path // in place of lab.Path
 	settings  lab.Settings
-	lanes     int    // if not the default of 8
-	cores     int    // for each daemon; 0 is all
-	oldPeer   string // the Nebula release that the receiver runs, if any
-	untuned   bool   // no Nebula is tuned
-	strangers bool   // the workload starts with no tunnel, not an idle one
-	role      role   // that the first host plays, if any
+	lanes     int        // if not the default of 8
+	cores     int        // for each daemon; 0 is all
+	oldPeer   string     // the Nebula release that the receiver runs, if any
+	untuned   bool       // no Nebula is tuned
+	strangers bool       // the workload starts with no tunnel, not an idle one
+	role      role       // that the first host plays, if any
+	farm      *farm.Farm // if any, which says who runs Nebula and who meets whom
 	workload  workload
 
 	draw       func(c *Case, seed uint64) (about string) // completes the case for a seed
@@ -128,7 +130,7 @@ func Cases() []Case {
 		},
 		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Both))},
 		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Forward))},
-	}, fabricCases(), linkCases(), roleCases())
+	}, fabricCases(), farmCases(), linkCases(), roleCases())
 }
 
 // Select returns the named cases. The name "all" stands for every one,

@@ -78,6 +78,10 @@ func fabricCases() []Case {
 			Name: "calls", About: "small calls beside 6 transfers on 8 × 100 Mbit/s, round trip 1 ms, 20 ms queues", duration: 13 * s, warmUp: warmUp,
 			lab: plain(8, 100*mbit, ms, 20*ms), workload: withCalls(6),
 		},
+		{
+			Name: "callers", About: "calls, from 8 connections that never pause", duration: 13 * s, warmUp: warmUp,
+			lab: plain(8, 100*mbit, ms, 20*ms), workload: callers{count: 8}.beside(6),
+		},
 		{Name: "settling", About: "calls, beside 8 transfers", duration: 13 * s, warmUp: warmUp, lab: plain(8, 100*mbit, ms, 20*ms), workload: withCalls(8)},
 		{Name: "fairness", About: "plain, with 20 transfers", duration: full, warmUp: warmUp, lab: metro, workload: bulk(20)},
 		{Name: "clients", About: "16 clients with 4 transfers each fill one link of 100 Mbit/s, round trip 5 ms", duration: full, warmUp: warmUp, lab: clients, workload: transfers{in: 4}.run},

@@ -76,7 +76,7 @@ type placer struct {
 
 	mu      sync.Mutex
 	out, in *assignment // of flows from the first host, and to it
-	taken   map[uint16]bool
+	taken   sourcePorts
 }
 
 // sourcePorts returns a host's traffic.Endpoint.SourcePort. A flow's acknowledgements
@@ -96,13 +96,20 @@ func (p *placer) sourcePorts(h *lab.Host, light bool) func(uint8, netip.AddrPort
 		if !light {
 			a.take()
 		}
-		// These are below the ports that the kernel hands out. With 32 paths, 30 of them fit.
-		for port := uint16(1024); port < 32768; port++ {
-			if from := netip.AddrPortFrom(h.Underlay(), port); !p.taken[port] && pathOf(from, to) == path && pathOf(to, from) == path {
-				p.taken[port] = true
-				return port
-			}
-		}
-		return 0
+		return p.taken.take(h, func(from netip.AddrPort) bool { return pathOf(from, to) == path && pathOf(to, from) == path })
 	}
+}
+
+// sourcePorts is those that flows have been given.
+type sourcePorts map[uint16]bool
+
+// take returns a new port of a host's that fits, or 0. It is below those that the kernel hands out. With 32 paths, 30 of them fit both ways.
+func (taken sourcePorts) take(h *lab.Host, fits func(netip.AddrPort) bool) uint16 {
+	for port := uint16(1024); port < 32768; port++ {
+		if !taken[port] && fits(netip.AddrPortFrom(h.Underlay(), port)) {
+			taken[port] = true
+			return port
+		}
+	}
+	return 0
 }

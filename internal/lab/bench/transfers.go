@@ -222,14 +222,24 @@ func reroute(ctx context.Context, t *trial) error {
 }
 
 // withCalls times small calls on an idle network, and then beside some transfers.
-func withCalls(streams int) workload {
+func withCalls(streams int) workload { return fewCalls.beside(streams) }
+
+// callers is some connections that each make one call after another, with a pause between.
+type callers struct {
+	count int
+	pause time.Duration
+}
+
+var fewCalls = callers{4, 2 * ms}
+
+func (c callers) beside(streams int) workload {
 	return func(ctx context.Context, t *trial) error {
-		idle, err := t.call(ctx, t.duration/10)
+		idle, err := t.call(ctx, c, t.duration/10)
 		if err != nil {
 			return err
 		}
 		return transfers{out: streams, beside: func(ctx context.Context, t *trial) error {
-			busy, err := t.call(ctx, t.duration-t.warmUp)
+			busy, err := t.call(ctx, c, t.duration-t.warmUp)
 			t.recordCalls(busy)
 			t.recordTime("p90 ms over idle", busy.P90-idle.P90)
 			return err
@@ -238,7 +248,7 @@ func withCalls(streams int) workload {
 }
 
 func idleCalls(ctx context.Context, t *trial) error {
-	times, err := t.call(ctx, t.duration)
+	times, err := t.call(ctx, fewCalls, t.duration)
 	t.recordCalls(times)
 	return err
 }
@@ -250,17 +260,17 @@ func (t *trial) recordCalls(times traffic.Percentiles) {
 
 // call returns the worst of several connections' round trips, since one alone
 // measures only the luck of its hash.
-func (t *trial) call(ctx context.Context, d time.Duration) (worst traffic.Percentiles, err error) {
+func (t *trial) call(ctx context.Context, c callers, d time.Duration) (worst traffic.Percentiles, err error) {
 	server, err := traffic.Serve(t.end(1), 0, t.net.Options.Congestion)
 	if err != nil {
 		return worst, err
 	}
 	defer server.Close()
 	var g errgroup.Group
-	results := make([]*traffic.LatencyResult, 4)
+	results := make([]*traffic.LatencyResult, c.count)
 	for i := range results {
 		g.Go(func() (err error) {
-			results[i], err = traffic.Latency(ctx, t.endFor(0, true), server.Addr, traffic.LatencyOptions{Interval: 2 * ms, Duration: d})
+			results[i], err = traffic.Latency(ctx, t.endFor(0, true), server.Addr, traffic.LatencyOptions{Interval: c.pause, Duration: d})
 			return err
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/farm"
 	"laneway/internal/lab/netns"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
@@ -74,7 +75,7 @@ func (t *trial) run(ctx context.Context) (err error) {
 		}
 	}
 	if t.subject.Ideal {
-		t.placer = &placer{net: t.net, out: t.newAssignment(), in: t.newAssignment(), taken: map[uint16]bool{}}
+		t.placer = &placer{net: t.net, out: t.newAssignment(), in: t.newAssignment(), taken: sourcePorts{}}
 	}
 	if err := t.startDaemons(); err != nil {
 		return err
@@ -110,7 +111,7 @@ func (t *trial) startDaemons() error {
 	cpus := netns.CPUs()
 	for i, h := range t.net.Hosts {
 		subject := t.subject
-		if t.oldPeer != "" && i > 0 {
+		if t.runsNebula(i) {
 			binary, err := t.nebula()
 			if err != nil {
 				return err
@@ -151,6 +152,24 @@ func (t *trial) startDaemons() error {
 	return starts.Wait()
 }
 
+func (t *trial) runsNebula(host int) bool {
+	if t.farm != nil {
+		return t.farm.Hosts[host].Nebula
+	}
+	return t.oldPeer != "" && host > 0
+}
+
+// pairs returns the hosts that exchange traffic.
+func (t *trial) pairs() (pairs []farm.Pair) {
+	if t.farm != nil {
+		return t.farm.Pairs()
+	}
+	for i := 1; i < len(t.net.Hosts); i++ {
+		pairs = append(pairs, farm.Pair{Client: i})
+	}
+	return pairs
+}
+
 func (t *trial) nebula() (string, error) {
 	if t.options.Nebula != "" {
 		return t.options.Nebula, nil
@@ -165,7 +184,7 @@ func (t *trial) end(host int) traffic.Endpoint { return t.endFor(host, false) }
 func (t *trial) endFor(host int, light bool) traffic.Endpoint {
 	h := t.net.Hosts[host]
 	switch {
-	case t.subject.Ideal:
+	case t.subject.Ideal && t.farm == nil:
 		e := h.Bare()
 		e.SourcePort = t.placer.sourcePorts(h, light)
 		return e
@@ -177,15 +196,15 @@ func (t *trial) endFor(host int, light bool) traffic.Endpoint {
 	return h.Tunnelled()
 }
 
-// meet leaves the first host with an idle tunnel to every other. A daemon that
+// meet leaves each pair with an idle tunnel. A daemon that
 // opens its lanes with the tunnel gets time to do so, because flows that start
 // before then can stay on its base for good.
 func (t *trial) meet(ctx context.Context) error {
 	if t.strangers || len(t.daemons) == 0 {
 		return nil
 	}
-	for i := 1; i < len(t.daemons); i++ {
-		r, err := traffic.Ping(ctx, t.end(i), t.end(0).Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
+	for _, pair := range t.pairs() {
+		r, err := traffic.Ping(ctx, t.end(pair.Client), t.end(pair.Server).Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
 		if err != nil {
 			return err
 		}

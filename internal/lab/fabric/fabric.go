@@ -50,6 +50,8 @@ type Options struct {
 	FlowCap Rate // shapes each 5-tuple; 0 is no cap
 	Split   bool // super-packets reach hosts as segments, for GRO to rejoin
 	Plain   bool // Split, and rates apply to each segment
+	// Leaves, if set, has each host's leaf, and makes each path of a plain fabric a spine.
+	Leaves []int
 }
 
 // Fabric is a running router. It is safe for concurrent use.
@@ -77,6 +79,9 @@ type slot struct {
 func New(o Options) (*Fabric, error) {
 	if o.Paths < 1 || o.Paths > MaxPaths {
 		return nil, fmt.Errorf("a fabric has 1 to %d paths, not %d", MaxPaths, o.Paths)
+	}
+	if o.Leaves != nil && !o.Plain {
+		return nil, errors.New("only a plain fabric can have leaves")
 	}
 	router, err := netns.New()
 	if err != nil {

@@ -31,11 +31,12 @@ type line struct {
 	released, overdue atomic.Uint64 // frames, and those of them that this process was too slow for
 
 	random     *rand.Rand
-	bottleneck *bottleneck // nil unless the fabric is plain
-	queues     [classes + 1][]run
-	lastDue    [classes + 1]mono.Time // of what each queue has released
-	held       int                    // bytes
-	spare      [18][]*copied          // by the logarithm of their size
+	bottleneck *bottleneck   // nil unless the fabric is plain
+	spine      *spine        // nil unless it has leaves
+	queues     [][]run       // by class
+	lastDue    []mono.Time   // of what each queue has released
+	held       int           // bytes
+	spare      [18][]*copied // by the logarithm of their size
 	scratch    []byte
 }
 
@@ -60,6 +61,12 @@ func newLine(o Options, slot int) *line {
 	if o.Plain {
 		l.bottleneck = &bottleneck{random: rand.New(rand.NewPCG(^o.Seed, uint64(slot)))}
 	}
+	queues := lateQueue + 1
+	if o.Leaves != nil {
+		l.spine = newSpine(o.Leaves, *l.bottleneck)
+		queues = l.spine.downQueue(len(l.spine.down))
+	}
+	l.queues, l.lastDue = make([][]run, queues), make([]mono.Time, queues)
 	l.path.Store(&Path{})
 	return l
 }
@@ -75,6 +82,11 @@ func (l *line) admit(frame []byte, arrived mono.Time) {
 	if p.Classes && f.trafficClass()>>2 != 0 {
 		c = priority
 	}
+	first, queue := l.bottleneck, c
+	if l.spine != nil {
+		from, _ := l.spine.leaves(f)
+		first, queue = &l.spine.up[from], l.spine.upQueue(from)
+	}
 	delay := l.drawDelay(p)
 	if l.bottleneck == nil && !p.perSegment() {
 		l.push(c, run{frame: f, to: f.count(), due: arrived.Add(delay)})
@@ -87,16 +99,15 @@ func (l *line) admit(frame []byte, arrived mono.Time) {
 		}
 		r := run{frame: f, from: i, to: i + 1, due: arrived.Add(delay)}
 		if l.bottleneck != nil {
-			sent, ok := l.bottleneck.accept(p, arrived, size+frameOverhead-vnetLen, c)
+			sent, ok := l.cross(first, p, arrived, size, c)
 			if !ok {
-				l.drops.Add(1)
 				continue
 			}
 			r.due = sent.Add(l.drawDelay(p))
 			r.marked = p.Mark > 0 && sent.Sub(arrived) > p.Mark && f.trafficClass()&ecnBits != 0
 		}
 		if l.chance(p.Duplicate) {
-			l.push(c, r)
+			l.push(queue, r)
 		}
 		if l.chance(p.Late) {
 			r.due = r.due.Add(p.LateBy)
@@ -104,7 +115,7 @@ func (l *line) admit(frame []byte, arrived mono.Time) {
 			continue
 		}
 		r.waiting = l.chance(p.Reorder)
-		l.push(c, r)
+		l.push(queue, r)
 	}
 }
 
@@ -162,6 +173,12 @@ func (l *line) release(now mono.Time, write func([]byte)) mono.Time {
 			return due
 		}
 		r, q := l.queues[c][0], l.queues[c][1:]
+		if l.spine != nil && l.spine.climbing(c) {
+			l.queues[c] = q
+			l.descend(r)
+			l.letGo(r.frame)
+			continue
+		}
 		for len(q) > 0 && q[0].due <= now && r.continuedBy(q[0]) {
 			r.to, q = q[0].to, q[1:]
 			r.frame.runs--

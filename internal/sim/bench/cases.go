@@ -27,7 +27,7 @@ type Figure struct {
 
 // Scenario returns the case's scenario for a seed. An empty algorithm leaves the choice to the case.
 func (c *Case) Scenario(seed uint64, algorithm tcp.Algorithm) *Scenario {
-	s := c.draw(rand.New(rand.NewPCG(seed, forScenario<<32)))
+	s := c.draw(rand.New(rand.NewPCG(seed, farm.Stream)))
 	s.Paths, s.Algorithm = slices.Clone(s.Paths), cmp.Or(algorithm, s.Algorithm, tcp.CUBIC)
 	if s.Farm != nil {
 		s.Farm.Algorithm = string(s.Algorithm)
@@ -56,7 +56,7 @@ var (
 )
 
 // Cases lists every case.
-var Cases = slices.Concat(pairCases, farmCases)
+var Cases = slices.Concat(pairCases, farmCases())
 
 var pairCases = []Case{
 	{"clean", "8 transfers on 8 x 100 Mbit/s, round trip 0.2 ms", Figure{}, fixed(Scenario{Paths: equal(8, 100, ms/5, 5*ms), Transfers: 8})},

@@ -15,37 +15,22 @@ var (
 	fastFigure = Figure{"ms on a slow path", func(o, ideal *Outcome) float64 {
 		return millis(o.reaches(ideal.Goodput/2, 0, 250*ms))
 	}}
+	hopsFigure = Figure{"moves a transfer in 30 s", func(o, _ *Outcome) float64 {
+		return float64(o.Hops-o.earlyHops) / float64(len(o.each)) * float64(30*second) / float64(o.scenario.End-o.scenario.From)
+	}}
 	nightFigure = Figure{"% of the ideal's time for the slowest 1% of files", func(o, ideal *Outcome) float64 {
 		return 100 * float64(Quantile(o.Files, 0.99)) / float64(Quantile(ideal.Files, 0.99))
 	}}
 )
 
-var farmCases = []Case{
-	{"trunk", "8 pairs, one transfer each, on 8 x 50 Mbit/s, round trip 1 to 10 ms", Figure{}, onFarm(func(r *rand.Rand) *farm.Farm {
-		return farm.Trunk(8, 1, farm.Between(r, ms, 10*ms))
-	})},
-	{"trunk40", "the same at 40 ms", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.Trunk(8, 1, 40*ms) })},
-	{"trunk40x2", "4 pairs with two each at 40 ms", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.Trunk(4, 2, 40*ms) })},
-	{"settled", "6 pairs on that trunk at 5 ms, in the minute after the first 10 s", Figure{"moves a transfer in 30 s", func(o, _ *Outcome) float64 {
-		return float64(o.Hops-o.earlyHops) / 6 / 2
-	}}, func(*rand.Rand) Scenario { return farmScenario(farm.Trunk(6, 1, 5*ms), 10*second, 70*second) }},
-	{"slow", "one transfer on that trunk, where six paths have a quarter of the rate", fastFigure, onFarm(func(r *rand.Rand) *farm.Farm {
-		return farm.MostlySlow(farm.Between(r, ms, 10*ms))
-	})},
-	{"leaf-up", "8 pairs on a leaf and spine fabric, whose servers share one leaf", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.LeafAndSpine(1, 4) })},
-	{"leaf-down", "the same where the clients do", Figure{}, onFarm(func(*rand.Rand) *farm.Farm { return farm.LeafAndSpine(4, 1) })},
-	{"farm", "a whole farm, drawn from the seed", Figure{}, onFarm(farm.Draw)},
-	{"night", "900 hosts in three sites fetch a file each", nightFigure, night(900, 0)},
-	{"night-half", "the same with half of them on Nebula", nightFigure, night(900, 0.5)},
-	{"night60", "the night of 60 hosts, which the lab can run too", nightFigure, night(60, 0)},
-}
-
-func onFarm(draw func(*rand.Rand) *farm.Farm) func(*rand.Rand) Scenario {
-	return func(r *rand.Rand) Scenario { return farmScenario(draw(r), 4*second, 12*second) }
-}
-
-func night(hosts int, nebulas float64) func(*rand.Rand) Scenario {
-	return func(r *rand.Rand) Scenario { return farmScenario(farm.Night(r, hosts, nebulas), 0, time.Hour) }
+func farmCases() (cases []Case) {
+	figures := map[string]Figure{"slow-paths": fastFigure, "night60": nightFigure, "night": nightFigure, "night-half": nightFigure}
+	for _, k := range farm.Kinds {
+		cases = append(cases, Case{k.Name, k.About, figures[k.Name], func(r *rand.Rand) Scenario { return farmScenario(k.Draw(r), k.From, k.End) }})
+	}
+	return append(cases, Case{"settled", "6 pairs on the trunk at 5 ms, in the minute after the first 10 s", hopsFigure, func(*rand.Rand) Scenario {
+		return farmScenario(farm.Trunk(6, 1, 5*ms), 10*second, 70*second)
+	}})
 }
 
 func farmScenario(f *farm.Farm, from, end time.Duration) Scenario {

@@ -66,8 +66,7 @@ func (t *trial) random(purpose, n int) *rand.Rand {
 
 // The purposes of random streams.
 const (
-	forScenario = iota + 1
-	forClocks
+	forClocks = iota + 2 // after farm.Stream, which scenarios are drawn from
 	forNeighbours
 	forStarts
 	forPulls
