@@ -270,7 +270,8 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 	}
 	for _, echo := range msg.Echoes {
 		held := min(max(time.Duration(msg.Sent-echo.Arrived), 0), path.MaxQueue)
-		probe, ok := k.probes.Answer(echo.ID, held, arrived, now)
+		id := k.probes.IDOf(echo.ID)
+		probe, ok := k.probes.Answer(id, held, arrived, now)
 		if !ok {
 			continue
 		}
@@ -279,7 +280,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		k.mtu.answered(&probe)
 		probe.Path.Delay.Sample(mono.Time(echo.Arrived).Sub(probe.Left), now)
 		if k.scheduler != nil {
-			k.scheduler.Arrived(&probe, echo.ID, mono.Time(echo.Arrived))
+			k.scheduler.Arrived(&probe, id, mono.Time(echo.Arrived))
 			k.survey.news = true
 		}
 	}
@@ -288,10 +289,10 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 
 // probe sends one, padded as an inner packet of size bytes would be.
 func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
-	msg.ID, msg.Cost = k.probes.NextID(), uint8(k.host.Links.Cost(p.Route.Local))
+	msg.ID, msg.Cost = k.probes.NewNonce(k.host.nonces), uint8(k.host.Links.Cost(p.Route.Local))
 	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
-	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size()})
+	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID})
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
 }
 

@@ -84,6 +84,8 @@ type host struct {
 	offer []wire.Address
 	stats Stats
 	buf   []byte
+	// nonces draws the IDs that probes carry, which peers must not be able to predict.
+	nonces *rand.Rand
 }
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
@@ -104,7 +106,9 @@ func New(p *plane.Plane, opts Options) *Manager {
 		opts.Condition = func() uint32 { return 0 }
 	}
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
-	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set)}, links: map[*plane.Tunnel]*link{}}
+	var seed [32]byte
+	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
+	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed))}, links: map[*plane.Tunnel]*link{}}
 }
 
 // Offer returns what to add to the reply to a marked handshake.

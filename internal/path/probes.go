@@ -1,6 +1,7 @@
 package path
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"laneway/internal/mono"
@@ -17,6 +18,8 @@ type Probe struct {
 	// Size is its padding, and Long says that this is as much as data needs.
 	Size int
 	Long bool
+	// Nonce, if set, is what the peer must echo.
+	Nonce uint32
 
 	// number counts the probes on its path.
 	number         uint32
@@ -32,6 +35,8 @@ type Probes struct {
 
 	sent  []Probe // in order
 	first uint32  // one less than the ID of sent[0]
+	// ids has the ID of each probe in sent that has a nonce.
+	ids map[uint32]uint32
 	// judged counts those at the start of sent that are answered or lost.
 	judged int
 	// heard is when Answered last rose.
@@ -53,10 +58,29 @@ func (ps *Probes) LeftLossy() { ps.usual += FairLoss / 2 }
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
 func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
 
-// Add records a probe that was sent with NextID.
+// NewNonce draws one that is not 0 and not in use. IDs count up, so a peer could echo that of a probe which
+// never reached it, and so have data sent to another's address (RFC 9000, 8.2.1). secret must be unpredictable.
+func (ps *Probes) NewNonce(secret *rand.Rand) uint32 {
+	for {
+		if nonce := secret.Uint32(); nonce != 0 && ps.ids[nonce] == 0 {
+			return nonce
+		}
+	}
+}
+
+// IDOf returns the ID of the probe that has a nonce, or 0.
+func (ps *Probes) IDOf(nonce uint32) uint32 { return ps.ids[nonce] }
+
+// Add records a probe, which gets NextID.
 func (ps *Probes) Add(probe Probe) {
 	if len(ps.sent) == maxProbes {
 		ps.forget(1)
+	}
+	if probe.Nonce != 0 {
+		if ps.ids == nil {
+			ps.ids = map[uint32]uint32{}
+		}
+		ps.ids[probe.Nonce] = ps.NextID()
 	}
 	probe.Path.probes++
 	probe.number = probe.Path.probes
@@ -67,10 +91,13 @@ func (ps *Probes) Add(probe Probe) {
 }
 
 func (ps *Probes) forget(n int) {
+	for _, probe := range ps.sent[:n] {
+		delete(ps.ids, probe.Nonce)
+	}
 	clear(ps.sent[:n])
 	ps.sent, ps.first, ps.judged = ps.sent[n:], ps.first+uint32(n), max(0, ps.judged-n)
 	if len(ps.sent) == 0 {
-		ps.sent = nil
+		ps.sent, ps.ids = nil, nil
 	}
 }
 
