@@ -53,8 +53,28 @@ func findFiles(path string) ([]string, error) {
 	if len(w.files) == 0 {
 		return nil, fmt.Errorf("%s: the directory holds no .yml or .yaml file", path)
 	}
-	slices.Sort(w.files)
-	return w.files, nil
+	return distinct(w.files)
+}
+
+// distinct sorts paths, and keeps one for each file that links give several names: the last, whose values win the merge.
+func distinct(paths []string) ([]string, error) {
+	slices.Sort(paths)
+	var kept []string
+	seen := map[string]bool{}
+	for _, path := range slices.Backward(paths) {
+		target, err := filepath.Abs(path)
+		if err == nil {
+			target, err = filepath.EvalSymlinks(target)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !seen[target] {
+			seen[target], kept = true, append(kept, path)
+		}
+	}
+	slices.Reverse(kept)
+	return kept, nil
 }
 
 // walker follows symbolic links, which filepath.WalkDir does not.
@@ -76,6 +96,8 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 		info, err := os.Stat(path)
 		isYAML := filepath.Ext(path) == ".yml" || filepath.Ext(path) == ".yaml"
 		switch {
+		// A Kubernetes volume keeps its versions under such names, and has a link to each current file beside them.
+		case strings.HasPrefix(entry.Name(), ".."):
 		case errors.Is(err, fs.ErrNotExist) && isYAML && !strings.HasPrefix(entry.Name(), "."):
 			return fmt.Errorf("%s: the link leads nowhere, and its file may hold a blocklist: mend it or remove it", path)
 		case errors.Is(err, fs.ErrNotExist): // another dangling link, such as an editor's lock

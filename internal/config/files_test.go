@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,5 +122,33 @@ func TestExampleLoadsCleanly(t *testing.T) {
 			t.Fatal(err)
 		}
 		wantWarning(t, f.Warnings, "")
+	}
+}
+
+func TestEachFileIsReadOnce(t *testing.T) {
+	const base = "pki: {ca: a, cert: b, key: c}\nfirewall: {inbound: [{proto: icmp, host: %s}]}"
+	for name, c := range map[string]struct{ files, links map[string]string }{
+		"a Kubernetes volume, during an update": {
+			map[string]string{"..2026_01/config.yml": fmt.Sprintf(base, "old"), "..2026_02/config.yml": fmt.Sprintf(base, "new")},
+			map[string]string{"..data": "..2026_02", "config.yml": "..data/config.yml"},
+		},
+		"links beside their targets": {
+			map[string]string{"v2/config.yml": fmt.Sprintf(base, "new")},
+			map[string]string{"current": "v2", "config.yml": "v2/config.yml"},
+		},
+	} {
+		dir := writeTree(t, c.files)
+		for link, target := range c.links {
+			if err := os.Symlink(target, filepath.Join(dir, link)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f, err := Load(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if in := f.Config.Firewall.Inbound; len(in) != 1 || in[0].Host != "new" {
+			t.Errorf("%s: the rules are %v", name, in)
+		}
 	}
 }
