@@ -130,7 +130,7 @@ func TestLossFromAStockPeerIsCountedAcrossAMove(t *testing.T) {
 		s.run(second)
 		p := a.Peer(b)
 		s.want(moved && p.Lost == dropped, "%d of %d were counted, after the moves %+v", p.Lost, dropped, p.Moves)
-		s.want(p.Loss.In > 0.01, "the loss reads %+v", p.Loss)
+		s.want(p.Loss.In > 0.03 && p.Loss.Tests > 0, "the loss reads %+v", p.Loss)
 	})
 }
 
