@@ -47,6 +47,36 @@ at 347,000 to 386,000 without (20 seeds).
 | Refused packet, 1 rule and 200 single-port rules | 60 and 87 ns |
 | New flow that evicts another from a full table | 1.2 µs |
 
+## Ended connections
+
+That last claim held only for a flood that nobody answers. A peer's ordinary short connections are answered, keep their entries for 12 minutes, and so
+evicted its UDP flows, which keep theirs for 3. In a test, connections that had ended pushed out 500 live UDP flows of 500, and 1,153 idle TCP connections of 1,500.
+
+| Option | |
+|---|---|
+| Delete an entry at FIN or RST, or shorten its timeout | Changes verdicts from Nebula's, and a stray reset would cut a live connection |
+| Evict the least recently used | Loses the quiet flows, such as an idle ssh, to connections that ended a moment ago |
+| **Note a FIN each way, or a reset, and evict those first** | 0 and 0 lost. Verdicts are unchanged, and such an eviction is no overflow |
+| **Then charge the protocol that the peer has most of** | For connections whose end is never seen: 100 UDP flows of 100 lost without it, and 0 with it |
+
+SYN, FIN and RST now take the shard's lock. Other packets of a known flow still write nothing.
+
+## Many rules
+
+Rules were indexed by single port alone, so a refused packet was compared with every rule for its port, and every range. A cache of refusals would
+not help against a port scan, and one more index, by host, would leave groups, networks and CAs as they were. The rules are now a tree, with a level for each field.
+
+| A refused packet, with 10,000 rules that differ in | Scan | Tree | Tree, with 1 rule |
+|---|---|---|---|
+| `host` | 57 µs | 0.27 µs | 0.27 µs |
+| `groups` | 107 | 0.28 | 0.29 |
+| `cidr` | 59 | 0.38 | 0.31 |
+| `local_cidr` | 109 | 0.33 | 0.35 |
+| `ca_name` | 24 | 0.22 | 0.18 |
+| A range of ports | 22 | 0.32 | 0.28 |
+
+The tree's figures (`BenchmarkRefused`) are from a busier moment than the scan's, when a known flow took 43 ns instead of 23.
+
 ## Where it differs from Nebula 1.11, on purpose
 
 - An entry belongs to one peer, known by its name and first address. A reply may return through another gateway to the same

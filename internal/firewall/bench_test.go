@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // benchRig has the given number of inbound rules, of which only the last
@@ -64,5 +65,59 @@ func BenchmarkThreads(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// manyRules are kinds of rule of which a fleet may generate thousands. None covers web's packet to port 80.
+var manyRules = map[string]func(i int) string{
+	"host":   func(i int) string { return fmt.Sprintf("port: 80, host: h%d", i) },
+	"groups": func(i int) string { return fmt.Sprintf("port: any, groups: [prod, g%d]", i) },
+	"cidr":   func(i int) string { return fmt.Sprintf("port: 80, cidr: 10.9.%d.%d/32", i>>8, i&255) },
+	"local":  func(i int) string { return fmt.Sprintf("port: 80, host: web, local_cidr: 10.9.%d.%d/32", i>>8, i&255) },
+	"ca":     func(i int) string { return fmt.Sprintf("port: 80, ca_name: ca%d", i) },
+	"ranges": func(i int) string { return fmt.Sprintf("port: %d-%d, host: web", 100+3*i, 101+3*i) },
+}
+
+func refuser(tb testing.TB, rule func(int) string, rules int) func() {
+	var list strings.Builder
+	for i := range rules {
+		fmt.Fprintf(&list, "{proto: tcp, %s}, ", rule(i))
+	}
+	r, info := newRig(tb, plainHost, "inbound: ["+list.String()+"]"), build(tb, "tcp 10.0.0.2:999 10.0.0.1:80")
+	return func() {
+		if r.Check(Inbound, info, web, r.now) != NoRule {
+			tb.Fatal("the packet was not refused")
+		}
+	}
+}
+
+func BenchmarkRefused(b *testing.B) {
+	for name, rule := range manyRules {
+		for _, rules := range []int{1, 10_000} {
+			b.Run(fmt.Sprintf("%s/rules=%d", name, rules), func(b *testing.B) {
+				for refuse := refuser(b, rule, rules); b.Loop(); {
+					refuse()
+				}
+			})
+		}
+	}
+}
+
+// The best of many short runs does not depend on the machine's load. A scan of the rules takes hundreds of times as long.
+func TestRefusalCostsNoMoreAsRulesGrow(t *testing.T) {
+	for name, rule := range manyRules {
+		best := [2]time.Duration{time.Hour, time.Hour}
+		for i, refuse := range []func(){refuser(t, rule, 1), refuser(t, rule, 10_000)} {
+			for range 200 {
+				began := time.Now()
+				for range 20 {
+					refuse()
+				}
+				best[i] = min(best[i], time.Since(began))
+			}
+		}
+		if best[1] > 10*best[0] {
+			t.Errorf("%s: 20 refusals take %v with one rule, and %v with 10,000", name, best[0], best[1])
+		}
 	}
 }

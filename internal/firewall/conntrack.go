@@ -11,8 +11,7 @@ import (
 )
 
 // MaxFlows bounds the flows that a firewall tracks, at 64 bytes each. Near the
-// bound, a new flow replaces one of the peer that holds the most: unanswered
-// flows first, then the nearest to expiry.
+// bound, a new flow replaces another, as table.victim says.
 const MaxFlows = shardCount * maxBuckets * ways
 
 const (
@@ -108,8 +107,8 @@ func (c *conntrack) makeRoom(hash uint64, k *key, now mono.Time) int {
 		shard.count++
 		return slot
 	}
-	slot = t.victim(hash, k[keyHost], now)
-	if t.entries[slot].state().expires > now {
+	slot = t.victim(hash, k, now)
+	if !t.entries[slot].state().over(now) {
 		c.overflows.Overflow(bound.Conntrack)
 	}
 	return slot

@@ -269,3 +269,65 @@ func TestSizes(t *testing.T) {
 		t.Errorf("an idle firewall takes %d bytes", size)
 	}
 }
+
+// closeTCP plays the end of connections: a FIN each way and the last acknowledgement, or a reset.
+func (r *rig) closeTCP(info packet.Info, from, to int) {
+	for n := from; n < to; n++ {
+		flags := []uint8{packet.SYN, packet.SYN | packet.ACK, packet.FIN | packet.ACK, packet.FIN | packet.ACK, packet.ACK}
+		if n%2 == 0 {
+			flags = append(flags[:2], packet.RST)
+		}
+		for i, f := range flags {
+			info.TCPFlags = f
+			if dir, p := Outbound, renumber(&info, n); i%2 == 0 {
+				r.Check(dir, p, web, r.now)
+			} else {
+				r.Check(dir.opposite(), reversed(p), web, r.now)
+			}
+		}
+	}
+}
+
+func TestEndedConnectionsEvictNoLiveFlow(t *testing.T) {
+	const buckets, bound, live = 32, shardCount * 32 * ways, 500
+	r := newRig(t, plainHost, outboundOnly)
+	r.flows.limit = buckets
+	udp, tcp := build(t, "udp 10.0.0.1:1 10.0.0.2:2"), build(t, "tcp 10.0.0.1:1 10.0.0.2:2")
+	r.open(web, udp, 0, live, true)
+	r.open(twin, build(t, "udp 10.0.0.1:1 10.0.0.3:2"), 0, live, false)
+	// Of the connections that live, some reuse the ports of ended ones, some are half closed, and some have ignored a stray reset.
+	r.closeTCP(*tcp, 0, 2*live)
+	for i, flags := range []uint8{packet.SYN, packet.ACK, packet.FIN | packet.ACK} {
+		tcp.TCPFlags = flags
+		r.open(web, tcp, i*live, (i+1)*live, false)
+		tcp.TCPFlags = packet.ACK
+		r.now = r.now.Add(time.Duration(2*i) * time.Second)
+		r.lost(web, tcp, i*live, (i+1)*live)
+	}
+	r.closeTCP(*tcp, 3*live, 3*bound)
+
+	next := newRig(t, plainHost, outboundOnly)
+	next.flows.limit, next.now = buckets, r.now
+	next.Inherit(r.Save(0, r.now), r.now)
+	next.open(web, udp, live, 2*live, true)
+	for _, r := range []*rig{r, next} {
+		if udps, tcps, s := r.lost(web, udp, 0, live), r.lost(web, tcp, 0, 3*live), r.Stats(); udps+tcps != 0 || s.Evicted != 0 {
+			t.Errorf("%d UDP and %d TCP flows were lost, and %d counted", udps, tcps, s.Evicted)
+		}
+	}
+}
+
+// Connections whose end is never seen outlast any UDP flow, and UDP flows can be as many.
+func TestFloodOfOneProtocolSparesTheOthers(t *testing.T) {
+	const buckets, bound, quiet = 32, shardCount * 32 * ways, 100
+	for _, kinds := range [][2]string{{"udp", "tcp"}, {"tcp", "udp"}} {
+		r := newRig(t, plainHost, outboundOnly)
+		r.flows.limit = buckets
+		few, many := build(t, kinds[0]+" 10.0.0.1:1 10.0.0.2:2"), build(t, kinds[1]+" 10.0.0.1:1 10.0.0.2:2")
+		r.open(web, few, 0, quiet, true)
+		r.open(web, many, 0, 3*bound, true)
+		if lost := r.lost(web, few, 0, quiet); lost != 0 {
+			t.Errorf("%s evicted %d flows of %s", kinds[1], lost, kinds[0])
+		}
+	}
+}

@@ -32,10 +32,10 @@ func (k *key) set(dir Direction, info *packet.Info, peer *Peer) {
 }
 
 // grant stands for the rules and certificates that a flow was judged under. Its
-// two low bits are zero.
+// four low bits are zero.
 type grant uint64
 
-func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << 2 }
+func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << 4 }
 
 // state is what is remembered about a flow.
 type state struct {
@@ -43,7 +43,30 @@ type state struct {
 	expires  mono.Time
 	opener   Direction // whose rules allowed it
 	answered bool      // a packet has gone the other way
+	closed   uint8     // a bit for each Direction of a TCP connection that has ended
 }
+
+const (
+	bothClosed = 1<<Inbound | 1<<Outbound
+	// edgeFlags mark the TCP segments that begin or end a connection.
+	edgeFlags = packet.SYN | packet.FIN | packet.RST
+)
+
+// follow notes the flags of a segment that has passed. They decide only what is evicted first.
+func (s *state) follow(dir Direction, flags uint8) {
+	switch {
+	case flags&packet.RST != 0:
+		s.closed = bothClosed
+	case flags&packet.FIN != 0:
+		s.closed |= 1 << dir
+	// A last acknowledgement comes too soon to be written down. Later traffic shows that the hosts ignored a stray reset.
+	case flags&packet.SYN != 0 || s.closed == bothClosed:
+		s.closed = 0
+	}
+}
+
+// over reports whether the flow has expired or ended, so that no one will miss its entry.
+func (s state) over(now mono.Time) bool { return s.expires <= now || s.closed == bothClosed }
 
 // covers reports whether a packet passes with nothing to check or record, when
 // it would keep its flow alive until the given time.
@@ -58,7 +81,7 @@ func slack(timeout time.Duration) time.Duration { return min(timeout/16, time.Se
 // entry holds a key and its state in one cache line.
 type entry struct {
 	key     [len(key{})]atomic.Uint64
-	flags   atomic.Uint64 // grant, answered, opener
+	flags   atomic.Uint64 // grant, closed, answered, opener
 	expires atomic.Int64
 }
 
@@ -76,14 +99,14 @@ func (e *entry) loadKey() (k key) {
 
 func (e *entry) state() state {
 	flags := e.flags.Load()
-	return state{grant(flags &^ 3), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0}
+	return state{grant(flags &^ 15), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed)}
 }
 
 func (e *entry) store(k *key, s state) {
 	for i := range k {
 		e.key[i].Store(k[i])
 	}
-	e.flags.Store(uint64(s.grant) | bit(s.answered)<<1 | uint64(s.opener))
+	e.flags.Store(uint64(s.grant) | uint64(s.closed)<<2 | bit(s.answered)<<1 | uint64(s.opener))
 	e.expires.Store(int64(s.expires))
 }
 

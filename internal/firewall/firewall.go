@@ -95,7 +95,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 
 	// An entry with this grant proves that these very addresses and ports have
 	// passed every check below, under these rules and both certificates.
-	if s, ok := f.flows.peek(hash, &k); ok && s.covers(grant, dir, now.Add(timeout)) {
+	if s, ok := f.flows.peek(hash, &k); ok && info.TCPFlags&edgeFlags == 0 && s.covers(grant, dir, now.Add(timeout)) {
 		return Allow
 	}
 
@@ -129,6 +129,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		return f.refusals.note(NoRule, dir, info, peer, now)
 	}
 	s.grant, s.expires = grant, now.Add(timeout+slack(timeout))
+	s.follow(dir, info.TCPFlags)
 	f.flows.put(hash, &k, s, now)
 	shard.Unlock()
 	if forwarded {

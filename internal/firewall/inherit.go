@@ -17,7 +17,7 @@ func (f *Firewall) Save(since, now mono.Time) (saved []handover.Conn) {
 			k, s := t.entries[slot].loadKey(), t.entries[slot].state()
 			written := s.expires.Add(-p.timeout(k.proto())) // or a little earlier
 			if t.used(slot) && s.expires > now && (since == 0 || written >= since) {
-				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Left: s.expires.Sub(now)})
+				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed, Left: s.expires.Sub(now)})
 			}
 		}
 		shard.Unlock()
@@ -33,7 +33,7 @@ func (f *Firewall) Inherit(saved []handover.Conn, now mono.Time) {
 		hash := f.flows.hash(&k)
 		shard := f.flows.shard(hash)
 		shard.Lock()
-		f.flows.put(hash, &k, state{opener: Direction(bit(conn.Outbound)), answered: conn.Answered, expires: now.Add(conn.Left)}, now)
+		f.flows.put(hash, &k, state{opener: Direction(bit(conn.Outbound)), answered: conn.Answered, closed: conn.Closed & bothClosed, expires: now.Add(conn.Left)}, now)
 		shard.Unlock()
 	}
 }

@@ -21,7 +21,7 @@ type Peer struct {
 	version uint64
 
 	name          string
-	groups        []string
+	groups        []string // sorted
 	addrs         []netip.Addr
 	unsafe        []netip.Prefix
 	caName, caSha string
@@ -32,7 +32,7 @@ func PeerOf(c *pki.Peer) *Peer {
 	return &Peer{
 		host:    digest(fmt.Sprintf("%q %v", c.Name, c.Addrs[:1])),
 		version: digest(fmt.Sprintf("%q %q", c.Fingerprint, c.CAName)),
-		name:    c.Name, groups: c.Groups, addrs: c.Addrs, unsafe: c.UnsafeNetworks, caName: c.CAName, caSha: c.CASha,
+		name:    c.Name, groups: sortedSet(c.Groups), addrs: c.Addrs, unsafe: c.UnsafeNetworks, caName: c.CAName, caSha: c.CASha,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/gaissmai/bart"
+
 	"laneway/internal/config"
 	"laneway/internal/packet"
 )
@@ -34,83 +36,152 @@ func newConn(dir Direction, info *packet.Info) conn {
 	return c
 }
 
-// ruleSet is the rules of one direction. Most rules name a single port, and
-// indexing those keeps a new flow's cost nearly the same however many there are.
-type ruleSet struct {
-	byPort map[uint16][]rule
-	others []rule
+// ruleSet is the rules of one direction, as a tree with a level for each thing that a rule may ask: the CA, the peer,
+// the local address and the service. A search follows only the branches that fit, so its cost does not grow with the rules.
+type ruleSet map[issuer]*remotes
+
+// issuer has one field set, or none for any CA.
+type issuer struct{ name, sha string }
+
+// remotes branches by the peer. A rule that names a host, groups and a network is under each, as any of them will do.
+type remotes struct {
+	hosts    map[string]*locals
+	groups   groupTrie
+	networks networks[locals]
 }
 
-type rule struct {
-	config.Rule
-	local []netip.Prefix // empty means any
+// groupTrie holds a rule at the end of the path that its sorted groups spell. Those for any peer are at the root.
+type groupTrie struct {
+	locals
+	next map[string]*groupTrie
 }
 
-func (s *ruleSet) add(cfg config.Rule, defaultLocal []netip.Prefix) error {
-	if cfg.Ports.First > cfg.Ports.Last {
-		return fmt.Errorf("port range %d-%d runs backwards", cfg.Ports.First, cfg.Ports.Last)
+// locals branches by the local address.
+type locals struct {
+	any      services
+	networks networks[services]
+}
+
+func (s *ruleSet) add(r config.Rule, defaultLocal []netip.Prefix) error {
+	if r.Ports.First > r.Ports.Last {
+		return fmt.Errorf("port range %d-%d runs backwards", r.Ports.First, r.Ports.Last)
 	}
-	r := rule{Rule: cfg}
+	var local []netip.Prefix // empty means any
 	switch {
-	case cfg.LocalCIDR.IsValid():
-		r.local = []netip.Prefix{cfg.LocalCIDR}
-	case !cfg.AnyLocal:
-		r.local = defaultLocal
+	case r.LocalCIDR.IsValid():
+		local = []netip.Prefix{r.LocalCIDR}
+	case !r.AnyLocal:
+		local = defaultLocal
 	}
-	if port := cfg.Ports.First; port != 0 && port == cfg.Ports.Last {
-		if s.byPort == nil {
-			s.byPort = make(map[uint16][]rule)
+	issuers := []issuer{{r.CAName, r.CASha}}
+	if r.CAName != "" && r.CASha != "" {
+		issuers = []issuer{{name: r.CAName}, {sha: r.CASha}}
+	}
+	for _, ca := range issuers {
+		for _, l := range branch(s, ca).branches(&r) {
+			if len(local) == 0 {
+				l.any.add(&r)
+			}
+			for _, network := range local {
+				l.networks.branch(network).add(&r)
+			}
 		}
-		s.byPort[port] = append(s.byPort[port], r)
-	} else {
-		s.others = append(s.others, r)
 	}
 	return nil
 }
 
+func (m *remotes) branches(r *config.Rule) (found []*locals) {
+	if r.Host != "" {
+		found = append(found, branch(&m.hosts, r.Host))
+	}
+	if r.CIDR.IsValid() {
+		found = append(found, m.networks.branch(r.CIDR))
+	}
+	if len(r.Groups) > 0 || found == nil {
+		node := &m.groups
+		for _, group := range sortedSet(r.Groups) {
+			node = branch(&node.next, group)
+		}
+		found = append(found, &node.locals)
+	}
+	return found
+}
+
 // match reports whether any rule covers c, opened towards port.
-func (s *ruleSet) match(c *conn, port uint16, peer *Peer) bool {
-	for _, rules := range [...][]rule{s.byPort[port], s.others} {
-		for i := range rules {
-			if r := &rules[i]; r.coversService(c, port) && r.coversCA(peer) && r.coversRemote(c, peer) && r.coversLocal(c) {
-				return true
-			}
+func (s ruleSet) match(c *conn, port uint16, peer *Peer) bool {
+	q := query{c.local, c.proto, uint32(port)}
+	if c.fragment {
+		q.port = fragmentPort
+	}
+	for _, ca := range [...]issuer{{}, {name: peer.caName}, {sha: peer.caSha}} {
+		m := s[ca]
+		if m != nil && (m.groups.match(q, peer.groups) || m.hosts[peer.name].match(q) || m.networks.match(c.remote, q, (*locals).match)) {
+			return true
 		}
 	}
 	return false
 }
 
-func (r *rule) coversService(c *conn, port uint16) bool {
-	switch {
-	case r.Proto != config.ProtoAny && r.Proto != c.proto:
-		return false
-	case r.Fragment:
-		return c.fragment
-	}
-	return r.Ports.First == 0 || r.Ports.First <= port && port <= r.Ports.Last
+// query is what is left to match below the peer.
+type query struct {
+	local netip.Addr
+	proto config.Proto
+	port  uint32
 }
 
-func (r *rule) coversCA(peer *Peer) bool {
-	return r.CASha == "" && r.CAName == "" || names(r.CASha, peer.caSha) || names(r.CAName, peer.caName)
-}
-
-func (r *rule) coversRemote(c *conn, peer *Peer) bool {
-	if r.Host == "" && len(r.Groups) == 0 && !r.CIDR.IsValid() {
+// match visits the paths that are made of the peer's groups, which are sorted.
+func (t *groupTrie) match(q query, groups []string) bool {
+	if t.locals.match(q) {
 		return true
 	}
-	if names(r.Host, peer.name) || r.CIDR.Contains(c.remote) {
-		return true
-	}
-	for _, g := range r.Groups {
-		if !slices.Contains(peer.groups, g) {
-			return false
+	for i, group := range groups {
+		if next := t.next[group]; next != nil && next.match(q, groups[i+1:]) {
+			return true
 		}
 	}
-	return len(r.Groups) > 0
+	return false
 }
 
-func (r *rule) coversLocal(c *conn) bool { return len(r.local) == 0 || contains(r.local, c.local) }
+func (l *locals) match(q query) bool {
+	return l != nil && (l.any.match(q) || l.networks.match(q.local, q, (*services).match))
+}
 
-// names reports whether a rule's field is set to value. An unset field must not
-// match a certificate's empty name.
-func names(field, value string) bool { return field != "" && field == value }
+func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// branch returns the value of a key, which it adds if need be.
+func branch[M ~map[K]*V, K comparable, V any](m *M, key K) *V {
+	if *m == nil {
+		*m = M{}
+	}
+	if (*m)[key] == nil {
+		(*m)[key] = new(V)
+	}
+	return (*m)[key]
+}
+
+// networks branches by address.
+type networks[V any] struct{ table *bart.Table[*V] }
+
+func (n *networks[V]) branch(network netip.Prefix) *V {
+	if n.table == nil {
+		n.table = new(bart.Table[*V])
+	}
+	v, ok := n.table.Get(network.Masked())
+	if !ok {
+		v = new(V)
+		n.table.Insert(network, v)
+	}
+	return v
+}
+
+// match tries the branch of each network that holds addr.
+func (n networks[V]) match(addr netip.Addr, q query, match func(*V, query) bool) bool {
+	for bits := addr.BitLen(); n.table != nil && bits >= 0; {
+		network, v, ok := n.table.LookupPrefixLPM(netip.PrefixFrom(addr, bits))
+		if !ok || match(v, q) {
+			return ok
+		}
+		bits = network.Bits() - 1
+	}
+	return false
+}

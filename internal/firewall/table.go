@@ -1,6 +1,7 @@
 package firewall
 
 import (
+	"cmp"
 	"math/bits"
 	"sync/atomic"
 
@@ -76,45 +77,56 @@ func (t *table) vacancy(hash uint64) (slot int, ok bool) {
 	return slot, most > 0
 }
 
-// victim chooses whom a new flow of host replaces when both its buckets are
-// full. An expired entry goes first. Otherwise the host that holds most of the
-// two buckets pays, so a flood evicts its own flows and hardly anyone else's.
-// It loses an unanswered flow if it has one, and the nearest to expiry.
-func (t *table) victim(hash, host uint64, now mono.Time) int {
-	var (
-		slots [2 * ways]int
-		hosts [2 * ways]uint64
-	)
+// victim chooses whom a new flow replaces when both its buckets are full. An
+// entry that has expired or ended goes first. Otherwise the host that holds most
+// of the two buckets pays, so a flood evicts its own flows and hardly anyone
+// else's. It loses an unanswered flow if it has one, of the protocol that it has
+// most of, and the nearest to expiry.
+func (t *table) victim(hash uint64, k *key, now mono.Time) int {
+	var all [2 * ways]occupant
 	choices := t.choices(hash)
-	for i := range slots {
-		slots[i] = choices[i/ways]*ways + i%ways
-		hosts[i] = t.entries[slots[i]].key[keyHost].Load()
-	}
-	var (
-		worst      state
-		slot, most int
-	)
-	for i, h := range hosts {
-		s := t.entries[slots[i]].state()
-		if s.expires <= now {
-			return slots[i]
-		}
-		share := int(bit(h == host))
-		for _, other := range hosts {
-			share += int(bit(other == h))
-		}
-		if share > most || share == most && worthLess(s, worst) {
-			worst, slot, most = s, slots[i], share
+	for i := range all {
+		slot := choices[i/ways]*ways + i%ways
+		held := t.entries[slot].loadKey()
+		all[i] = occupant{state: t.entries[slot].state(), slot: slot, host: held[keyHost], proto: held.proto()}
+		if all[i].over(now) {
+			return slot
 		}
 	}
-	return slot
+	worst := &all[0]
+	for i := range all {
+		o := &all[i]
+		o.count(k[keyHost], k.proto())
+		for j := range all {
+			o.count(all[j].host, all[j].proto)
+		}
+		if o.worthLess(worst) {
+			worst = o
+		}
+	}
+	return worst.slot
 }
 
-func worthLess(a, b state) bool {
-	if a.answered != b.answered {
-		return b.answered
-	}
-	return a.expires < b.expires
+// occupant is an entry that may be evicted.
+type occupant struct {
+	state
+	slot  int
+	host  uint64
+	proto uint8
+	// These count the flows of the two buckets that have its host, and its protocol too.
+	ofHost, ofProto uint64
+}
+
+func (o *occupant) count(host uint64, proto uint8) {
+	o.ofHost += bit(host == o.host)
+	o.ofProto += bit(host == o.host && proto == o.proto)
+}
+
+func (o *occupant) worthLess(other *occupant) bool {
+	return cmp.Or(
+		cmp.Compare(other.ofHost, o.ofHost), cmp.Compare(bit(o.answered), bit(other.answered)),
+		cmp.Compare(other.ofProto, o.ofProto), cmp.Compare(o.expires, other.expires),
+	) < 0
 }
 
 func (t *table) used(slot int) bool {

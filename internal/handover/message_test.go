@@ -65,7 +65,7 @@ func TestTheReleasedFormatIsRead(t *testing.T) {
 	}
 	data, _ := os.ReadFile(released)
 	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
-	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Conn{}, "Closed"), cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
 		t.Errorf("%v\n%s", err, diff)
 	}
 }

@@ -60,6 +60,8 @@ type Conn struct {
 	Key                [6]uint64
 	Outbound, Answered bool
 	Left               time.Duration
+	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound.
+	Closed uint8
 }
 
 // Peer is one overlay host.

@@ -79,6 +79,8 @@ type Info struct {
 	FragID uint32
 	// FirstFragment and LaterFragment are both false in a whole datagram.
 	FirstFragment, LaterFragment bool
+	// TCPFlags is 0 for another protocol, and for a header that is cut off before them.
+	TCPFlags uint8
 	// EchoID is the ICMP identifier. As in Nebula, it is read from every IPv4
 	// ICMP message, but only from ICMPv6 echoes.
 	EchoID uint16

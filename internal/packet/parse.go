@@ -145,6 +145,9 @@ func (info *Info) readPorts(l4 []byte) error {
 	if info.Proto == TCP || info.Proto == UDP {
 		info.SrcPort, info.DstPort = src, dst
 	}
+	if info.Proto == TCP && len(l4) > 13 {
+		info.TCPFlags = l4[13]
+	}
 	return nil
 }
 

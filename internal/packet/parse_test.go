@@ -90,6 +90,9 @@ func TestParse(t *testing.T) {
 			if w.ports {
 				want.SrcPort, want.DstPort = src.Port(), dst.Port()
 			}
+			if w.ports && w.proto == packet.TCP && len(c.b) > w.l4+13 {
+				want.TCPFlags = c.b[w.l4+13]
+			}
 			if w.ports || w.filterPorts {
 				want.FilterSrcPort, want.FilterDstPort = src.Port(), dst.Port()
 			}
