@@ -98,11 +98,14 @@ groups:
         annotations:
           summary: A path of {{ $labels.instance }} loses 5% or more without being full.
 
+      # The longest blocklist and the newest CAs are taken to be right, however few hosts have them.
       - alert: LanewayMissedPush
         expr: >
-          max by (job, instance) (laneway_host_info
-          unless on (job, blocklist, authorities) topk by (job) (1, count by (job, blocklist, authorities) (laneway_host_info)))
+          max by (job, instance) (
+          (laneway_host_info unless on (job, blocklist) topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_blocklist_entries))
+          or (laneway_host_info unless on (job, authorities)
+          topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_authorities_issued_timestamp_seconds or laneway_host_info)))
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: The blocklist or the CAs of {{ $labels.instance }} differ from those of most hosts.
+          summary: "{{ $labels.instance }} lacks the longest blocklist or the newest CAs of its fleet."

@@ -153,13 +153,32 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'laneway_host_info{job="farm",instance="bad",blocklist="old",authorities="a"}', values: 1x35}
-      - {series: 'laneway_host_info{job="farm",instance="good",blocklist="new",authorities="a",version="1"}', values: 1x35}
-      - {series: 'laneway_host_info{job="farm",instance="newer",blocklist="new",authorities="a",version="2"}', values: 1x35}
-      - {series: 'laneway_host_info{job="office",instance="apart",blocklist="none",authorities="b"}', values: 1x35}
+      - {series: 'laneway_host_info{job="farm",instance="good",blocklist="new",authorities="b"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="good"}', values: 2x35}
+      - {series: 'laneway_authorities_issued_timestamp_seconds{job="farm",instance="good"}', values: 200x35}
+      - {series: 'laneway_host_info{job="farm",instance="bad1",blocklist="old",authorities="b"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="bad1"}', values: 1x35}
+      - {series: 'laneway_authorities_issued_timestamp_seconds{job="farm",instance="bad1"}', values: 200x35}
+      - {series: 'laneway_host_info{job="farm",instance="bad2",blocklist="old",authorities="b"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="bad2"}', values: 1x35}
+      - {series: 'laneway_authorities_issued_timestamp_seconds{job="farm",instance="bad2"}', values: 200x35}
+      - {series: 'laneway_host_info{job="farm",instance="bad3",blocklist="new",authorities="a"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="bad3"}', values: 2x35}
+      - {series: 'laneway_authorities_issued_timestamp_seconds{job="farm",instance="bad3"}', values: 100x35}
+      - {series: 'laneway_host_info{job="farm",instance="bad4",blocklist="old",authorities="a"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="bad4"}', values: 1x35}
+      - {series: 'laneway_authorities_issued_timestamp_seconds{job="farm",instance="bad4"}', values: 100x35}
+      - {series: 'laneway_host_info{job="office",instance="apart",blocklist="none",authorities="c"}', values: 1x35}
+      - {series: 'laneway_blocklist_entries{job="office",instance="apart"}', values: 0x35}
     alert_rule_test:
       - alertname: LanewayMissedPush
         eval_time: 31m
         exp_alerts:
-          - exp_labels: {instance: bad, severity: warning, job: farm}
-            exp_annotations: {summary: "The blocklist or the CAs of bad differ from those of most hosts."}
+          - exp_labels: {instance: bad1, severity: warning, job: farm}
+            exp_annotations: {summary: "bad1 lacks the longest blocklist or the newest CAs of its fleet."}
+          - exp_labels: {instance: bad2, severity: warning, job: farm}
+            exp_annotations: {summary: "bad2 lacks the longest blocklist or the newest CAs of its fleet."}
+          - exp_labels: {instance: bad3, severity: warning, job: farm}
+            exp_annotations: {summary: "bad3 lacks the longest blocklist or the newest CAs of its fleet."}
+          - exp_labels: {instance: bad4, severity: warning, job: farm}
+            exp_annotations: {summary: "bad4 lacks the longest blocklist or the newest CAs of its fleet."}

@@ -1,4 +1,4 @@
-# Read by scripts/release, which sets the variables and fills dist/stage.
+# Read by scripts/release, which sets the variables and fills STAGE.
 name: laneway
 version: ${VERSION}
 arch: ${ARCH}
@@ -13,16 +13,16 @@ description: |-
 umask: 0o022
 
 contents:
-  - {src: dist/stage/laneway, dst: /usr/bin/laneway, file_info: {mode: 0755}}
+  - {src: "${STAGE}/laneway", expand: true, dst: /usr/bin/laneway, file_info: {mode: 0755}}
   - {src: packaging/laneway.service, dst: /usr/lib/systemd/system/laneway.service}
   - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}
   - {dst: /etc/laneway, type: dir, file_info: {mode: 0755}}
-  - {src: dist/stage/laneway.8.gz, dst: /usr/share/man/man8/laneway.8.gz}
-  - {src: dist/stage/completion.bash, dst: /usr/share/bash-completion/completions/laneway}
-  - {src: dist/stage/completion.fish, dst: /usr/share/fish/vendor_completions.d/laneway.fish}
-  - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/vendor-completions/_laneway, packager: deb}
-  - {src: dist/stage/completion.zsh, dst: /usr/share/zsh/site-functions/_laneway, packager: rpm}
-  - {src: dist/stage/copyright, dst: /usr/share/doc/laneway/copyright}
+  - {src: "${STAGE}/laneway.8.gz", expand: true, dst: /usr/share/man/man8/laneway.8.gz}
+  - {src: "${STAGE}/completion.bash", expand: true, dst: /usr/share/bash-completion/completions/laneway}
+  - {src: "${STAGE}/completion.fish", expand: true, dst: /usr/share/fish/vendor_completions.d/laneway.fish}
+  - {src: "${STAGE}/completion.zsh", expand: true, dst: /usr/share/zsh/vendor-completions/_laneway, packager: deb}
+  - {src: "${STAGE}/completion.zsh", expand: true, dst: /usr/share/zsh/site-functions/_laneway, packager: rpm}
+  - {src: "${STAGE}/copyright", expand: true, dst: /usr/share/doc/laneway/copyright}
   - {src: docs/*.md, dst: /usr/share/doc/laneway/docs/}
   - {src: examples/config.yml, dst: /usr/share/doc/laneway/examples/config.yml}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/laneway/examples/alerts.yml}
@@ -36,7 +36,7 @@ overrides:
   deb:
     depends: [passwd]
   rpm:
-    depends: [shadow-utils, util-linux, findutils]
+    depends: [shadow-utils, util-linux]
 
 rpm:
   buildhost: localhost

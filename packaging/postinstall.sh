@@ -5,24 +5,43 @@ getent group laneway >/dev/null || groupadd --system laneway
 getent passwd laneway >/dev/null ||
 	useradd --system --gid laneway --no-create-home --home-dir /nonexistent --shell /usr/sbin/nologin laneway
 
+unit() { systemctl show --property "$1" --value laneway.service; }
+
 # A first install starts nothing, since there is no configuration yet.
 [ -d /run/systemd/system ] || exit 0
 systemctl daemon-reload
-pid=$(systemctl show --property MainPID --value laneway.service)
+pid=$(unit MainPID)
 [ "${pid:-0}" != 0 ] || exit 0
 
-program=$(head -z -n 1 "/proc/$pid/cmdline" | tr -d '\0')
-user=$(systemctl show --property User --value laneway.service)
+# This runs outside the unit's sandbox, so the program and its arguments come only from files of root's.
+# A daemon can rewrite its own command line. Its user finds only the unit's daemon.
 cd /
+user=$(unit User)
+laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 
-# Its own user finds only the unit's daemon. Status 4 asks for a restart, and 3 says that its socket is elsewhere.
+config=$(unit ExecStart | sed -n 's/.* --\?config[ =]\([^ ]*\).*/\1/p')
+if [ "$config" = '${LANEWAY_CONFIG}' ]; then
+	config=$({ unit Environment | tr ' ' '\n'; cat /etc/default/laneway 2>/dev/null; } | tr -d "\"'" |
+		sed -n 's/^[[:space:]]*LANEWAY_CONFIG=//p' | tail -n 1)
+fi
+# A handover keeps the path, so a daemon that was started with another needs a restart, or it would miss a blocklist.
+moved=
+tr '\0=' '\n\n' <"/proc/$pid/cmdline" | grep -qxF -- "$config" || moved=${config:+yes}
+
+# Status 4 asks for a restart, and 3 says that the daemon's socket is elsewhere.
 status=0
-runuser -u "${user:-root}" -- "$program" upgrade || status=$?
+laneway upgrade || status=$?
 if [ "$status" = 0 ]; then
-	exit 0
-elif [ "$status" -ge 3 ] && tail -z -n +2 "/proc/$pid/cmdline" | xargs -0 runuser -u "${user:-root}" -- "$program" -test >/dev/null; then
+	# The successor of 0.1.0 is systemd's child only once the old process has gone, and this makes systemd notice.
+	timeout 10 tail --pid "$pid" --sleep-interval 0.05 -f /dev/null || true
+	systemctl daemon-reload
+	[ -n "$moved" ] || exit 0
+fi
+if [ "$status" != 1 ] && laneway -config "$config" -test >/dev/null; then
 	systemctl try-restart laneway.service || echo "laneway did not restart: see journalctl -u laneway" >&2
+elif [ "$status" = 1 ]; then
+	echo "The old laneway is still running. Remove the cause, then run: laneway upgrade" >&2
 else
 	# A daemon that could not start again is better left running.
-	echo "The old laneway is still running. Remove the cause, then run: laneway upgrade" >&2
+	echo "laneway is still running as it was started. Remove the cause, then run: systemctl restart laneway" >&2
 fi

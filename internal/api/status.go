@@ -76,6 +76,8 @@ type Host struct {
 	NotInForce []string `json:"not_in_force,omitempty"`
 	// AuthoritiesEnd is when the last of the CAs in pki.ca expires.
 	AuthoritiesEnd time.Time `json:"authorities_end"`
+	// AuthoritiesIssued is the mean of their starts, so it rises when a new CA is added, and again when the old one goes.
+	AuthoritiesIssued time.Time `json:"authorities_issued"`
 	// The digests are equal on hosts that have the same blocklist, and the same CAs.
 	BlocklistDigest   string `json:"blocklist_digest"`
 	AuthoritiesDigest string `json:"authorities_digest"`

@@ -113,7 +113,10 @@ func describeIdentity(id *pki.Identity) api.Host {
 		Certificate: describeCertificate(own.Cert, own.Fingerprint), NewestVersion: int(id.Newest().Version()),
 		BlocklistDigest: trust.BlocklistDigest, BlocklistEntries: trust.BlocklistEntries, AuthoritiesDigest: trust.AuthoritiesDigest,
 	}
-	for _, ca := range id.CAs() {
+	var starts int64
+	for i, ca := range id.CAs() {
+		starts += ca.NotBefore().Unix()
+		h.AuthoritiesIssued = time.Unix(starts/int64(i+1), 0)
 		if ca.NotAfter().After(h.AuthoritiesEnd) {
 			h.AuthoritiesEnd = ca.NotAfter()
 		}

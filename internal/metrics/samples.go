@@ -72,6 +72,7 @@ func own(s *api.Status) []sample {
 	gauge("host_info", "The daemon's version, and digests of whom it trusts.", 1, label{"host", labelValue(s.Host.Name)},
 		label{"version", s.Host.Version}, label{"blocklist", s.Host.BlocklistDigest}, label{"authorities", s.Host.AuthoritiesDigest})
 	gauge("blocklist_entries", "Fingerprints in pki.blocklist.", float64(s.Host.BlocklistEntries))
+	gauge("authorities_issued_timestamp_seconds", "The mean of the trusted CAs' starts.", float64(s.Host.AuthoritiesIssued.Unix()))
 	gauge("cpu_wait_ratio", "Seconds a second that the daemon's threads waited for a CPU.", s.Host.Load.CPUWait)
 	gauge("link_full", "1 if a network interface is at its limit.", one(s.Host.Load.SendLinkFull), tx)
 	gauge("link_full", "1 if a network interface is at its limit.", one(s.Host.Load.ReceiveLinkFull), rx)

@@ -43,6 +43,7 @@ type Successor struct {
 	Release string
 	Process *os.Process
 
+	pidFD  int
 	line   *os.File
 	stream *handover.Stream
 }
@@ -67,8 +68,14 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 	if d.Restorer != 0 {
 		d.Restorer = pass(d.Restorer)[0]
 	}
+	// systemd waits for a main process to stop only if that was its child when it was named. Any
+	// other gets SIGKILL straight after SIGTERM. So under systemd the successor is our sibling.
+	sys := &syscall.SysProcAttr{PidFD: &s.pidFD}
+	if supervised() {
+		sys.Cloneflags = unix.CLONE_PARENT
+	}
 	// os/exec would make the descriptors blocking, for this process too.
-	pid, err := syscall.ForkExec(command[0], command, &syscall.ProcAttr{Env: os.Environ(), Files: files})
+	pid, err := syscall.ForkExec(command[0], command, &syscall.ProcAttr{Env: os.Environ(), Files: files, Sys: sys})
 	_ = unix.Close(ends[1])
 	if err != nil {
 		_ = s.line.Close()
@@ -121,7 +128,16 @@ func (s *Successor) ask(m handover.Message, limit time.Duration) (handover.Messa
 // Abort kills the successor, waits until it has gone, and says how it ended.
 func (s *Successor) Abort() string {
 	_ = s.Process.Kill()
-	end, _ := s.Process.Wait()
-	_ = s.line.Close()
-	return end.String()
+	defer s.line.Close()
+	defer unix.Close(s.pidFD)
+	if end, err := s.Process.Wait(); err == nil {
+		return end.String()
+	}
+	// Only its parent learns how a sibling ended.
+	for gone := []unix.PollFd{{Fd: int32(s.pidFD), Events: unix.POLLIN}}; s.pidFD >= 0; {
+		if _, err := unix.Poll(gone, -1); !errors.Is(err, unix.EINTR) {
+			break
+		}
+	}
+	return "see the daemon's log"
 }

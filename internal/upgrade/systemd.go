@@ -16,6 +16,7 @@ const (
 	storeName = "tun"
 	// firstStoredFD is SD_LISTEN_FDS_START.
 	firstStoredFD = 3
+	notifySocket  = "NOTIFY_SOCKET"
 )
 
 // StoredQueue returns the queue that systemd has kept since a crash, if there is one.
@@ -39,9 +40,12 @@ const DropQueue = "FDSTOREREMOVE=1\nFDNAME=" + storeName
 // Notify sends a state to systemd, if that started the daemon.
 func Notify(state string) error { return notify(state, nil) }
 
+// supervised reports whether systemd, or something that speaks its protocol, started the daemon.
+func supervised() bool { return os.Getenv(notifySocket) != "" }
+
 // notify is sd_pid_notify_with_fds.
 func notify(state string, rights []byte) error {
-	path := os.Getenv("NOTIFY_SOCKET")
+	path := os.Getenv(notifySocket)
 	if path == "" {
 		return nil
 	}

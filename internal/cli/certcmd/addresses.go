@@ -42,9 +42,12 @@ func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []nei
 		return nil, fmt.Errorf("--network: the hosts in %s already use %s", o.dir, book.network)
 	}
 	book.last = book.network.Addr()
-	for _, host := range networks {
-		if book.network.Contains(host.Addr()) && book.last.Less(host.Addr()) {
-			book.last = host.Addr()
+	// A revoked host is not renewed, so after a change of CA its certificate is the old one's. Firewall rules may still name its address.
+	for _, c := range certs {
+		for _, host := range c.Networks() {
+			if book.network.Contains(host.Addr()) && book.last.Less(host.Addr()) {
+				book.last = host.Addr()
+			}
 		}
 	}
 	return book, nil

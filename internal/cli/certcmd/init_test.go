@@ -1,6 +1,7 @@
 package certcmd
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"strings"
@@ -109,6 +110,20 @@ func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
 		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.42.0.1"]`) {
 			t.Errorf("beside %s, want %s and the first lighthouse: %v\n%.200s", signed, want, err, text)
 		}
+	}
+}
+
+func TestInitDoesNotReuseTheAddressOfAHostThatWasNotRenewed(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ours(Init).must(t, "--lighthouse 192.0.2.1 alpha lost")
+	if err := errors.Join(os.Rename("ca.crt", "old.pem"), os.Remove("ca.key")); err != nil {
+		t.Fatal(err)
+	}
+	ours(Cert).must(t, "ca --name Next")
+	ours(Cert).must(t, "renew --old-ca old.pem alpha.crt")
+	ours(Init).must(t, "--lighthouse 192.0.2.1 gamma")
+	if text, err := os.ReadFile("gamma.yml"); err != nil || !strings.Contains(string(text), "10.42.0.3/16") {
+		t.Errorf("want the address after the lost host's: %v\n%.100s", err, text)
 	}
 }
 
