@@ -57,7 +57,7 @@ const (
 	maxRate = 4e6
 	// While data waits, the rate's logarithm rises by firstRise a second until a test is lost, and then by laterRise.
 	firstRise = 5
-	laterRise = 0.5
+	laterRise = 0.1
 	// A train that loses any takes the share fall off the rate, or off headroom times what was really sent.
 	fall     = 0.05
 	headroom = 1.1

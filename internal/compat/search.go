@@ -21,6 +21,8 @@ type search struct {
 	// origin is the last path that the peer is known to have used, after a move for a reason that it has yet to follow.
 	origin *plane.Path
 	reason path.Fault
+	// unproven is the paths between other addresses on which a knock has been answered, perhaps by another host.
+	unproven []*path.Path
 	// cursor counts the routes tried.
 	cursor int
 }
@@ -69,6 +71,8 @@ func (w *Watch) found(p *path.Path, sealed bool, now mono.Time) {
 	}
 	switch i := slices.IndexFunc(s.finalists, func(f finalist) bool { return f.Path == p }); {
 	case s.fault == "":
+	case !sealed && i < 0 && !w.reachesPeer(p.Route):
+		s.unproven = append(s.unproven, p)
 	case sealed || s.finalists == nil: // after a test, that is where the peer is
 		s.finalists = []finalist{{Path: p}}
 		if s.fault == path.Narrow { // whose way back has no queue, and so is likely to answer first
@@ -77,6 +81,13 @@ func (w *Watch) found(p *path.Path, sealed bool, now mono.Time) {
 	case i >= 0:
 		s.finalists[i].answers++
 	}
+}
+
+// reachesPeer reports whether a route differs from the one in use by our port alone. Any Nebula answers
+// a knock, and private addresses overlap, so on any other only a sealed reply shows who is there.
+func (w *Watch) reachesPeer(route plane.Path) bool {
+	own := w.current.Route
+	return route.Addr == own.Addr && route.Local == own.Local && route.Link == own.Link
 }
 
 // look runs the search, and returns when it is next due.
@@ -88,7 +99,12 @@ func (w *Watch) look(v View, now mono.Time) mono.Time {
 		}
 		s.origin = nil
 	}
-	switch {
+	if s.fault != "" && s.finalists == nil {
+		for _, p := range s.unproven {
+			w.do(w.prober.test(p, now))
+		}
+	}
+	switch s.unproven = nil; {
 	case s.fault == "":
 		return mono.Never
 	case s.finalists == nil:
@@ -126,7 +142,9 @@ func (w *Watch) chance(v View, now mono.Time) {
 	}
 	if v.Knocks && w.prober.answers && s.chances%2 == 0 {
 		for _, p := range w.others(v, finalists-len(s.finalists), now) {
-			s.finalists = append(s.finalists, finalist{Path: p})
+			if w.reachesPeer(p.Route) {
+				s.finalists = append(s.finalists, finalist{Path: p})
+			}
 		}
 		for _, f := range s.finalists {
 			w.do(w.prober.knock(f.Path, w.knockSize(v, now), now))

@@ -148,6 +148,9 @@ func (w *Watch) Unproven() bool { return w.train.silent() || w.search.origin != 
 // Need asks for a test of the path, though no data has used it.
 func (w *Watch) Need() { w.usage.needed = true }
 
+// Resume says that the tunnel's datagrams have been held back, so that the silence of late was our own.
+func (w *Watch) Resume() { w.train, w.usage.needed = train{}, true }
+
 // Asked notes a test request that the caller has sent on the path in use.
 func (w *Watch) Asked(now mono.Time) {
 	if w.train.stale(w.current, now) {

@@ -109,7 +109,7 @@ func TestFailoverTakesNoLongerThanTheWorst(t *testing.T) {
 
 // The sender always has data waiting, and the peer's socket drops whatever exceeds its rate.
 func TestPaceFindsWhatThePeerCanRead(t *testing.T) {
-	for _, reads := range []float64{70e3, 200e3} {
+	for _, reads := range []float64{70e3, 150e3, 200e3} {
 		r := newRig(ms)
 		pacing := &r.view.Pacing
 		pacing.Rate = 60e3
@@ -123,8 +123,8 @@ func TestPaceFindsWhatThePeerCanRead(t *testing.T) {
 			}
 			return taken, lost
 		}
-		carry(time.Second)
-		if taken, lost := carry(10 * time.Second); taken < 10*reads*9/10 || lost > taken/50 {
+		carry(300 * ms)
+		if taken, lost := carry(10 * time.Second); taken < 10*reads*9/10 || lost > taken/200 {
 			t.Errorf("a peer that reads %.0f a second took %.0f in 10 s, and lost %.0f", reads, taken, lost)
 		}
 	}

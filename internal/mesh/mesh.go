@@ -112,7 +112,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			return t != nil && m.self.reachable(t, remote)
 		},
 	})
-	m.roster = roster{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
+	m.roster = roster{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.watcher.drain, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
 	m.finder = finder{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer}
 	m.keeper = keeper{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, roster: &m.roster, dialer: &m.dialer}
 	m.dialer = dialer{
@@ -126,7 +126,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
-	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query}
+	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, drain: m.watcher.drain}
 	m.watcher = watcher{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
@@ -151,6 +151,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 		m.keeper.release(old)
 		m.pilot.release(old)
 		m.watcher.release(old)
+		m.watcher.replaced(old, now)
 		m.relays.migrate(old, now)
 	}
 	m.pilot.adopt(t, now)
@@ -168,6 +169,9 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.keeper.release(t)
 	m.pilot.release(t)
 	m.watcher.release(t)
+	if t.peer.drain.tunnel == t {
+		m.watcher.drained(t.peer, now)
+	}
 	m.responder.forget(t)
 	m.relays.forget(t, now)
 	t.endPings(0)

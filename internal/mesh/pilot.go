@@ -39,6 +39,7 @@ type pilot struct {
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 	query     func(netip.Addr, mono.Time)
+	drain     func(*tunnel, mono.Time)
 }
 
 func (p *pilot) adopt(t *tunnel, now mono.Time) {
@@ -98,7 +99,10 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 	}
 	p.out.count.Roams++
 	c.left, c.leftAt = old.Addr, now
-	t.SetPath(from)
+	if old.Relay != nil || p.discovery.Preferred(from.Addr.Addr()) && !p.discovery.Preferred(old.Addr.Addr()) { // which our scouts have found
+		p.drain(t, now)
+	}
+	t.move(from, now)
 	p.moved(t, old, why, now)
 	if t.Laneway() {
 		p.lanes.Wake(t.Tunnel, now)

@@ -162,7 +162,8 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 func (r *relays) board(e *relayEntry, now mono.Time) {
 	for _, t := range r.roster.table.tunnelsTo(e.far) {
 		if old := r.byLink[t.Path().Relay]; old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
-			if t.SetPath(plane.Path{Relay: e.link}); t.Laneway() {
+			r.roster.drain(t, now)
+			if t.move(plane.Path{Relay: e.link}, now); t.Laneway() {
 				r.roster.lanes.Wake(t.Tunnel, now)
 			}
 		}

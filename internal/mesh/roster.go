@@ -25,6 +25,8 @@ type roster struct {
 	table  *table
 	lanes  *lanes.Manager
 
+	// drain precedes a move by choice, to another path or to a tunnel on one.
+	drain func(*tunnel, mono.Time)
 	// promoted is told of each new primary, and of the one before it, if any.
 	promoted func(t, old *tunnel, now mono.Time)
 	// removed is told of each tunnel that ends, while it is still in the plane.
@@ -102,6 +104,9 @@ func restarted(old, t *tunnel) bool {
 func (r *roster) promote(t *tunnel, now mono.Time) {
 	old := t.peer.primary
 	t.retirement.Stop()
+	if old != nil && old.stage == live && old.Path() != t.Path() && !t.Laneway() {
+		r.drain(old, now)
+	}
 	r.table.setPrimary(t.peer, t)
 	r.plane.SetPrimary(t.Tunnel, now)
 	if t.Laneway() {

@@ -112,6 +112,7 @@ type peer struct {
 	time uint64
 	// outbid says that an unknown index has caused a handshake, which it may do once.
 	outbid bool
+	drain  drain
 }
 
 // table finds tunnels. Only the roster adds and removes them.

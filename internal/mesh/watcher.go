@@ -20,8 +20,6 @@ const (
 	revalidationRest = 2 * time.Second
 	// That leaves out those idle for revalidationMemory, since a test keeps either end from dropping them as inactive.
 	revalidationMemory = 10 * time.Minute
-	// firstDrain allows for the packets that waited for a handshake, until a test has measured their path.
-	firstDrain = 50 * time.Millisecond
 )
 
 // watched is the watcher's part of a tunnel.
@@ -64,7 +62,7 @@ func (w *watcher) adopt(t *tunnel, now mono.Time) {
 	s.prefix = compat.KnockPrefix(freeIndex(w.rand, func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
 	s.watch, w.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, w.rand), t
 	s.step = w.timers.New(func(now mono.Time) { w.step(t, now) })
-	t.SetDrain(t.rtt + firstDrain)
+	t.SetDrain(t.rtt)
 	w.step(t, now)
 }
 
@@ -99,6 +97,9 @@ func (w *watcher) check(t *tunnel, at mono.Time) {
 
 func (w *watcher) step(t *tunnel, now mono.Time) {
 	s := &t.watched
+	if t.peer.drain.tunnel != nil { // tests would be held too
+		return
+	}
 	view := compat.View{
 		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
 		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,
@@ -126,13 +127,14 @@ func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
 	case compat.Knock:
 		w.knock(a, now)
 	case compat.Drain:
-		t.Drain(a.Wait, now)
+		w.drain(t, now)
 	case compat.Move, compat.FailOver:
 		if old := t.Path().Addr; old != a.Route.Addr {
 			t.course.left, t.course.leftAt = old, now
 		}
 		t.relist(a.Route)
 		if t.SetDrain(a.Wait); a.Kind == compat.Move {
+			w.drain(t, now)
 			t.Tunnel.SetPath(a.Route)
 		} else {
 			t.FailOver(a.Route, a.Delivers, a.Since, now)
@@ -169,11 +171,20 @@ func (w *watcher) knocked(index wire.Index, now mono.Time) {
 		t.watched.watch.Knocked(index, now)
 		w.step(t, now)
 	}
+	for _, t := range w.table.byRemote[index] {
+		if t == t.peer.drain.tunnel && !t.primary() { // the peer has dropped it, and refuses its stragglers
+			w.drained(t.peer, now)
+		}
+	}
 }
 
 // replied takes a test reply.
-func (w *watcher) replied(t *tunnel, from plane.Path, now mono.Time) {
-	if s := &t.watched; s.watch != nil {
+func (w *watcher) replied(t *tunnel, label wire.Label, from plane.Path, now mono.Time) {
+	if s, d := &t.watched, &t.peer.drain; label >= firstDrainLabel {
+		if d.tunnel == t && d.label == label {
+			w.drained(t.peer, now)
+		}
+	} else if s.watch != nil {
 		s.watch.Replied(from, now)
 		w.step(t, now)
 	} else if from.Port == t.Path().Port {

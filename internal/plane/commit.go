@@ -31,6 +31,7 @@ type receiver struct {
 	fragments fragments
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
+	frameFrom Path   // where the newest relay frame came from
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
@@ -108,6 +109,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)
+			r.noteFrame(d, now)
 		}
 		in.sequence(r, d, now)
 	}
@@ -142,6 +144,17 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	}
 }
 
+// noteFrame allows for a Laneway hop's change of path. Frames have no legs, and the host beyond a relay may keep no order.
+func (r *receiver) noteFrame(d *datagram, now mono.Time) {
+	if d.relay == nil || d.from == r.frameFrom || !r.lane.tunnel.Laneway() {
+		return
+	}
+	if r.frameFrom.Addr.IsValid() {
+		r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
+	}
+	r.frameFrom = d.from
+}
+
 func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 	if d.Type == wire.TypeLaneControl { // takes any path, so has no order
 		in.laneControl(d, now)
@@ -151,6 +164,10 @@ func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 	case order.InTurn:
 		in.dispatch(d, now)
 	case order.Early:
+		if d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestReply { // which is timed, and needs no order
+			in.dispatch(d, now)
+			d = &datagram{Header: d.Header}
+		}
 		r.sequence.Keep(d.seq(), holdCopy(d), now)
 	case order.Late:
 		in.flush(now)
@@ -204,6 +221,10 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 	onward := d.relay.onward.Load()
 	if onward == nil {
 		in.plane.drop(DropNoRelay, 1)
+		return
+	}
+	if in.late && d.rx.lane.tunnel.Laneway() && !onward.hop.Laneway() { // which would deliver it out of order
+		in.dropLate(1)
 		return
 	}
 	if onward != in.onward {

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -12,13 +14,18 @@ const (
 	stockWindow = 8192
 	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
 	threadDrain = 5 * time.Millisecond
+	// A drain sends up to drainTests, each drainTestGap after the last was due to be answered.
+	drainTests   = 4
+	drainTestGap = 25 * time.Millisecond
+	// rerouteDelay is how much longer the old way back may become while the peer is leaving it.
+	rerouteDelay = 100 * time.Millisecond
 )
 
 // handover keeps a stock peer's data in order when it changes path or tunnel. Nebula
 // delivers whatever its replay window admits, so the sender has to see to that.
 //
-// A move by choice holds the new way's datagrams until the old path has drained, and loses
-// nothing. A forced move skips a whole window of counters, so that Nebula refuses the stragglers.
+// A move by choice holds the new way's datagrams until a test behind the old way's last is answered,
+// and loses nothing. A forced move skips a whole window of counters, so that Nebula refuses the stragglers.
 type handover struct {
 	// tunnel is the serial of the tunnel that carries the data, or 0, and path is where it goes.
 	tunnel uint64
@@ -32,40 +39,78 @@ type handover struct {
 	holding, forced bool
 	wait            time.Duration
 	held            []*parcel
+
+	// While draining, only Drained or a forced move ends the hold. The tests are sealed ahead of all
+	// that is held, so that none can push it out of the peer's window. tested is when the first left, and cut
+	// says that they have had their turn: after that, an earlier tunnel's data waits in former.
+	draining, cut    bool
+	tests, former    []*parcel
+	tested, nextTest mono.Time
 }
 
-// fate is what becomes of a parcel for a stock peer.
-type fate uint8
-
-const (
-	parcelSent fate = iota
-	parcelHeld
-	parcelDropped
-)
-
-func (h *handover) fate(c *parcel) fate {
+// route returns the queue that a parcel waits in, or nil if it is too late for it.
+func (pc *pacer) route(c *parcel) *[]*parcel {
+	h := &pc.handover
 	current := c.leg.lane.tunnel.serial == h.tunnel
 	// A relay frame belongs to its tunnel, whichever is primary.
 	ordered := c.isData() && h.tunnel != 0 && (current || wire.Subtype(c.data[1]) != wire.SubtypeRelayFrame)
-	switch former := ordered && (!current || c.path != h.path); {
+	former := ordered && (!current || c.path != h.path)
+	switch {
+	case former && h.cut:
+		if c.path = h.path; !current {
+			return &h.former
+		}
+		return &h.held
 	case former && (!h.holding || h.forced):
-		return parcelDropped
+		return nil
 	case !former && current && h.holding: // messages too, or their counters would push the held data out of the window
-		return parcelHeld
+		return &h.held
 	}
-	return parcelSent
+	return &pc.queue
 }
 
 func (c *parcel) isData() bool { return wire.Type(c.data[0]&0x0f) == wire.TypeData }
 
 // begin starts a move. What an unfinished one holds has never left, so it can take the newest path.
 func (h *handover) begin(tunnel uint64, to Path, wait time.Duration, forced bool) {
-	for _, b := range h.held {
+	if tunnel != h.tunnel {
+		h.former, h.held = append(h.former, h.held...), nil
+	}
+	for _, b := range slices.Concat(h.former, h.held) {
 		if b.path == h.path {
 			b.path = to
 		}
 	}
 	h.tunnel, h.path, h.holding, h.forced, h.wait = tunnel, to, true, forced, wait
+}
+
+// keepTests takes the parcel of a drain's tests, which divides the old way's datagrams from the new way's.
+func (h *handover) keepTests(c *parcel, datagrams [][]byte) {
+	if !h.draining {
+		return
+	}
+	h.holding, h.cut, h.tests = true, true, nil
+	for _, d := range datagrams {
+		test := &parcel{count: 1, path: c.path, spread: c.spread}
+		copy(test.extend(len(d))[:len(d)], d)
+		h.tests = append(h.tests, test)
+	}
+}
+
+// sendTest is called while nothing for the old way is queued, and returns when the next test is due.
+func (w *writer) sendTest(h *handover, now mono.Time) mono.Time {
+	if len(h.tests) > 0 && now >= h.nextTest {
+		w.emit(h.tests[0], now)
+		h.tests, h.tested, h.nextTest = h.tests[1:], cmp.Or(h.tested, now), now.Add(h.drain+drainTestGap)
+	}
+	if len(h.tests) == 0 {
+		return mono.Never
+	}
+	return h.nextTest
+}
+
+func (h *handover) endDrain() {
+	h.draining, h.cut, h.tests, h.tested, h.nextTest, h.wait = false, false, nil, 0, 0, 0
 }
 
 // handOver gives the peer's data to the tunnel with a serial, or with 0 to none.
@@ -88,7 +133,7 @@ func (t *Tunnel) SetDrain(d time.Duration) {
 	pc.handover.drain = d
 }
 
-// SetPath changes the tunnel's home by choice. Everything for a stock peer goes there, once the old path has drained.
+// SetPath changes the tunnel's home. While data flows to a stock peer, only a Drain before it keeps the order for certain.
 func (t *Tunnel) SetPath(to Path) {
 	if t.Primary() && to != t.Path() {
 		t.peer.pacer.handOver(t.serial, to)
@@ -96,16 +141,41 @@ func (t *Tunnel) SetPath(to Path) {
 	t.home.Store(&to)
 }
 
-// Drain holds a stock peer's datagrams back until its path is empty, because the next may take a faster one and make the
-// peer roam. For a while the peer's own datagrams then wait at a gap, which those still on the old path will fill.
-func (t *Tunnel) Drain(wait time.Duration, now mono.Time) {
-	pc := &t.peer.pacer
+// Drain sends tests with a label behind the last datagram for a stock peer, and holds back all that follow. The
+// caller may then change the path or the primary, and must end the hold: by Drained, or by FailOver.
+func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
+	own, pc := &t.plane.own, &t.peer.pacer
+	own.mu.Lock()
+	defer own.mu.Unlock()
 	pc.mu.Lock()
-	pc.handover.begin(t.serial, t.Path(), wait, false)
+	pc.handover.draining = true
 	pc.mu.Unlock()
+	c := own.out.begin(t.stockTx, drainTests, t.home.Load())
+	if c == nil {
+		return
+	}
+	for i := range uint64(drainTests) {
+		own.out.seal(t.stockTx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
+	}
+	c.drains = true
+	own.out.submit(t.stockTx, c, now)
+}
+
+// Drained sends what Drain has held. The peer may now roam to a faster path,
+// so for a while its own datagrams wait at a gap, which those still on the old path will fill.
+func (t *Tunnel) Drained(now mono.Time) {
+	own, pc := &t.plane.own, &t.peer.pacer
+	own.mu.Lock()
+	pc.mu.Lock()
+	took := now.Sub(cmp.Or(pc.handover.tested, now)) + rerouteDelay
+	pc.handover.endDrain()
+	pc.bucket.refill(len(pc.queue) > 0, now)
+	own.out.drainOrWait(pc, now)
+	pc.mu.Unlock()
+	own.mu.Unlock()
 	t.stockRx.mu.Lock()
 	defer t.stockRx.mu.Unlock()
-	t.stockRx.sequence.ExpectReordering(wait, now.Add(4*wait))
+	t.stockRx.sequence.ExpectReordering(took, now.Add(2*took))
 }
 
 // FailOver moves a stock peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
@@ -122,6 +192,11 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 		wait := pc.handover.drain
 		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
 			wait = 0
+		}
+		if h := &pc.handover; h.draining { // what it holds was sealed before the skip, and would pass the stragglers
+			t.plane.discard(slices.Concat(h.former, h.held))
+			h.former, h.held = nil, nil
+			h.endDrain()
 		}
 		pc.handover.begin(t.serial, to, wait, !delivers)
 		pc.mu.Unlock()

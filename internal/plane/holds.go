@@ -39,7 +39,9 @@ func (in *Inbound) release(r *receiver, now mono.Time) {
 			return
 		}
 		in.borrowed = append(in.borrowed, h)
-		in.dispatch(&h.datagram, now)
+		if h.rx != nil { // or it only kept the place of one that has been dispatched
+			in.dispatch(&h.datagram, now)
+		}
 	}
 }
 

@@ -63,6 +63,9 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 		return now
 	}
 	h.Index, h.Counter = t.base.remote, c.first
+	if h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest { // every request is sealed here or by Drain
+		body = body[:min(len(body), int(wire.MaxLabel))]
+	}
 	if s == t.controlTx {
 		c.tos = t.controlClass(path)
 	}

@@ -46,36 +46,55 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	pc.bucket.refill(len(pc.queue) > 0, now)
-	queue := &pc.queue
-	switch pc.handover.fate(c) {
-	case parcelDropped:
+	queue := pc.route(c)
+	switch {
+	case c.drains:
+		w.inner = c.datagrams(w.inner[:0])
+		pc.handover.keepTests(c, w.inner)
+	case queue == nil:
 		w.plane.drop(DropLate, c.count)
 		return
-	case parcelHeld:
-		queue = &pc.handover.held
-	case parcelSent:
-		if len(pc.queue) == 0 && c.cost() <= pc.bucket.credit && pc.bucket.spend(c) {
-			w.sendPaced(pc, c, now)
-			return
-		}
-	}
-	w.inner = c.datagrams(w.inner[:0])
-	for _, d := range w.inner {
-		if !pc.keep(queue, d, c, &w.plane.pacers) {
-			w.plane.drop(DropPacing, 1)
-			pc.bucket.Dropped++
+	case queue == &pc.queue && len(pc.queue) == 0 && c.cost() <= pc.bucket.credit && pc.bucket.spend(c):
+		w.sendPaced(pc, c, now)
+		return
+	default:
+		w.inner = c.datagrams(w.inner[:0])
+		for _, d := range w.inner {
+			if !pc.keep(queue, d, c, &w.plane.pacers) {
+				w.plane.drop(DropPacing, 1)
+				pc.bucket.Dropped++
+			}
 		}
 	}
 	clear(w.inner)
+	w.drainOrWait(pc, now)
+}
+
+// drainOrWait sends what may leave now, and leaves the rest for Expire.
+func (w *writer) drainOrWait(pc *pacer, now mono.Time) {
 	if next := w.drain(pc, now); next != mono.Never {
 		w.plane.pacers.waiting.Add(pc, &pc.listed)
 		w.plane.cfg.Alarm(next)
 	}
 }
 
+// discard drops parcels that were waiting.
+func (p *Plane) discard(waiting []*parcel) {
+	for _, b := range waiting {
+		p.drop(DropLate, b.count)
+		p.pacers.recycle(b)
+	}
+}
+
+func (all *pacers) recycle(b *parcel) {
+	all.bursts.Add(-1)
+	b.reset()
+	bursts.Put(b)
+}
+
 // sendPaced sends a parcel whose wait is over.
 func (w *writer) sendPaced(pc *pacer, c *parcel, now mono.Time) {
-	if len(c.data) > c.count*wire.Overhead { // more than test messages
+	if len(c.data) > c.count*(wire.Overhead+int(wire.MaxLabel)) { // more than test messages
 		pc.handover.sent = max(pc.handover.sent, now)
 	}
 	pc.long.note(c, now)
@@ -112,18 +131,19 @@ func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 		}
 		w.sendPaced(pc, b, now)
 		pc.queue = slices.Delete(pc.queue, 0, 1)
-		w.plane.pacers.bursts.Add(-1)
-		b.reset()
-		bursts.Put(b)
+		w.plane.pacers.recycle(b)
 	}
 	h := &pc.handover
-	if len(h.held) == 0 {
+	if h.draining {
+		return w.sendTest(h, now)
+	}
+	if len(h.former)+len(h.held) == 0 {
 		return mono.Never
 	}
 	if opens := h.sent.Add(h.wait); now < opens {
 		return opens
 	}
-	pc.queue, h.held, h.holding = h.held, nil, false
+	pc.queue, h.former, h.held, h.holding = append(h.former, h.held...), nil, nil, false
 	return w.drain(pc, now)
 }
 

@@ -17,6 +17,7 @@ type parcel struct {
 	pacer  *pacer // nil for a Laneway peer
 	leg    *sender
 	tails  []tailNote
+	drains bool // it holds the tests of Tunnel.Drain
 
 	data   []byte
 	cuts   []cut
@@ -74,5 +75,5 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 func (c *parcel) reset() {
 	clear(c.trains) // or they would keep an array that data has outgrown
 	c.data, c.cuts, c.tails, c.trains = c.data[:0], c.cuts[:0], c.tails[:0], c.trains[:0]
-	c.path, c.pacer, c.leg, c.tos = Path{}, nil, nil, 0
+	c.path, c.pacer, c.leg, c.tos, c.drains = Path{}, nil, nil, 0, false
 }

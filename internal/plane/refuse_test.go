@@ -253,7 +253,7 @@ func TestLongDatagramsAreNotQueuedForControl(t *testing.T) {
 	p.b.events = nil
 	long := make([]byte, 60000)
 	p.a.SendRaw(p.b.via(0), append(wire.Header{Counter: 1}.Append(nil), long...), w.now)
-	p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, long, w.now)
+	p.ab.Send(wire.TypeTest, wire.SubtypeTestReply, long, w.now)
 	p.ab.SendControl(p.b.via(0), append((&wire.Probe{ID: 1}).Append(nil), long...), w.now)
 	w.flow()
 	p.b.expectDrops(drops{plane.DropBadHeader: 2})

@@ -58,6 +58,9 @@ func (r *Relay) ForwardTo(onward *Relay) {
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
+// Framed returns when a relay frame last left on t, or 0.
+func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
+
 // framedMessage1 returns a copy of the message 1 in a datagram with header h, or nil if it is no relay frame around one.
 func framedMessage1(h wire.Header, b []byte) []byte {
 	if h.Type != wire.TypeData || h.Subtype != wire.SubtypeRelayFrame || len(b) > maxStockDatagram {
@@ -90,6 +93,7 @@ func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
 		s.key.Seal(b[len(b):], w.nonce.of(&s.key, h.Counter), nil, b)
 	}
 	r.used.touch(now)
+	hop.framed.touch(now)
 	hop.base.noteSent(c, now)
 	w.submit(s, c, now)
 }

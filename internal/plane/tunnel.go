@@ -74,9 +74,9 @@ type Tunnel struct {
 	peerEpoch, rank             atomic.Uint64
 	long                        atomic.Uint32 // as in Signs
 
-	heard, spoke, dataHeard, dataSpoke, roamed instant
-	retired                                    traffic  // of lanes since closed
-	relays                                     []*Relay // belongs to the control goroutine
+	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
+	retired                                            traffic  // of lanes since closed
+	relays                                             []*Relay // belongs to the control goroutine
 }
 
 // instant is a time that many threads keep fresh without all writing it.

@@ -37,8 +37,8 @@ func stockCouldSend(datagram []byte) error {
 		return nil
 	case h.Reserved != 0:
 		return fmt.Errorf("type %d with reserved bits %#x", h.Type, h.Reserved)
-	case h.Type == wire.TypeTest && len(datagram) != wire.Overhead:
-		return errors.New("a test message that is not empty")
+	case h.Type == wire.TypeTest && len(datagram) > wire.Overhead+8:
+		return errors.New("a test message with a body of over 8 bytes")
 	case h.Type == wire.TypeHandshake && h.Counter == 1:
 		const keys = 2 * 32
 		if payload, err := wire.ParseHandshakePayload(datagram[wire.HeaderLen+keys:]); err != nil || payload.Offer != nil {

@@ -1,0 +1,89 @@
+package mesh
+
+import (
+	"time"
+
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Nebula delivers whatever its replay window admits, so it falls to the sender to keep order across a move.
+// See journal/stock-order.md.
+
+const (
+	// drainLimit is how much longer than its round trip an old path may take to answer, before it is taken for dead.
+	drainLimit = 400 * time.Millisecond
+	// Drains take the two highest labels in turn, since the answer to one's last test may come during the next.
+	firstDrainLabel = wire.MaxLabel - 1
+)
+
+// drain is a wait for the answer to a test that has followed the last data on some tunnel and path. Meanwhile the peer is sent nothing.
+type drain struct {
+	// tunnel is nil unless a drain is under way.
+	tunnel *tunnel
+	path   plane.Path
+	label  wire.Label
+	limit  *timer.Timer
+}
+
+// drain begins one on a primary's path, if there may be data on it and it can be expected to answer.
+func (w *watcher) drain(t *tunnel, now mono.Time) {
+	d, watch := &t.peer.drain, t.watched.watch
+	if watch == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || watch.Silent() || t.pulse.doubt >= hinted {
+		return
+	}
+	*d = drain{tunnel: t, path: t.Path(), label: firstDrainLabel + d.label%2}
+	d.limit = w.timers.New(func(now mono.Time) { w.undrained(t.peer, now) })
+	d.limit.Set(now.Add(t.roundTrip() + drainLimit))
+	t.Drain(d.label, now)
+}
+
+// drained ends a drain, and lets what it has held take the primary's path.
+func (w *watcher) drained(p *peer, now mono.Time) {
+	p.drain.limit.Stop()
+	p.drain.tunnel.Drained(now)
+	p.drain.tunnel = nil
+	if t := p.primary; t != nil && t.watched.watch != nil {
+		t.watched.watch.Resume()
+		t.watched.step.Set(now)
+	}
+}
+
+// undrained ends a drain that was never answered. Its move is then a forced one.
+func (w *watcher) undrained(p *peer, now mono.Time) {
+	if t := p.drain.tunnel; !t.primary() {
+		w.refuseStragglers(t, now)
+	} else if t.Path() != p.drain.path {
+		t.FailOver(t.Path(), false, 0, now)
+	}
+	w.drained(p, now)
+}
+
+// replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
+func (w *watcher) replaced(old *tunnel, now mono.Time) {
+	t := old.peer.primary
+	if old.stage == live && old.peer.drain.tunnel == nil && old.Path() != t.Path() && !old.Laneway() && !t.Laneway() && !w.self.stock {
+		w.refuseStragglers(old, now)
+	}
+}
+
+// refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
+func (w *watcher) refuseStragglers(old *tunnel, now mono.Time) {
+	if old.flowing(path.MaxQueue, now) {
+		to := old.peer.primary.Path()
+		old.FailOver(to, false, now, now)
+		w.out.testOn(old, to, now)
+	}
+}
+
+// move is SetPath for a tunnel that may carry data. Unless a drain has begun, a Nebula peer will refuse what comes late on the old path.
+func (t *tunnel) move(to plane.Path, now mono.Time) {
+	if t.watched.watch != nil && t.peer.drain.tunnel == nil && to != t.Path() {
+		t.relist(to)
+		t.FailOver(to, true, now, now)
+	}
+	t.SetPath(to)
+}
