@@ -25,11 +25,16 @@ var promptPunches = lab.Settings{"punchy.delay": "100ms", "punchy.respond_delay"
 
 func (s *site) addBehind(what shelter, name, version string) node {
 	s.t.Helper()
+	return s.addPunching(what, name, version, promptPunches)
+}
+
+func (s *site) addPunching(what shelter, name, version string, punchy lab.Settings) node {
+	s.t.Helper()
 	h := s.host(name, map[shelter]lab.NAT{behindPreserving: lab.PortPreserving, behindRandom: lab.RandomPorts}[what])
 	if what == behindFirewall {
 		check(s.t, h.SetFirewall(lab.Firewall{Stateful: true}))
 	}
-	n := s.start(h, version, configured(promptPunches))
+	n := s.start(h, version, configured(punchy))
 	for _, known := range append(s.lighthouses[:1:1], s.relays...) {
 		if !answers(s.t, n.v4(), known.Overlay, patience) {
 			s.t.Fatalf("%s cannot reach %s", name, known.Name)
@@ -240,7 +245,9 @@ func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(ours, lab.DaemonOptions{})
 		r := s.addRelay(ours)
-		a, b := s.addBehind(inTheOpen, "a", version), s.addBehind(behindRandom, "b", version)
+		// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later, whatever the relay. So neither calls back.
+		silent := promptPunches.With(lab.Settings{"punchy.respond": false})
+		a, b := s.addPunching(inTheOpen, "a", version, silent), s.addPunching(behindRandom, "b", version, silent)
 		check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
 		a.reach(b, patience)
 		time.Sleep(11 * time.Second) // two of Nebula's checks
