@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -66,7 +67,7 @@ func (b *treeBuilder) parse(file string, data []byte) (*node, error) {
 	if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
 		return empty, nil
 	} else if err != nil {
-		return nil, syntaxProblem(file, err)
+		return nil, syntaxProblem(file, err).withPasteHint(data)
 	}
 	root, err := b.document(&doc)
 	if err == nil {
@@ -126,6 +127,21 @@ func syntaxProblem(file string, err error) Problem {
 		cause += ` (an address such as "[::]" needs its quotes)`
 	}
 	p.Cause = "invalid YAML: " + cause
+	return p
+}
+
+// pasted finds what a copy from a web page or a chat leaves in the place of YAML's own syntax, outside comments.
+var pasted = regexp.MustCompile("(?m)^```|^[^#\n]*\u00a0")
+
+// withPasteHint names the likely cause of a syntax error that cannot be seen, or that the parser gives no line for.
+func (p Problem) withPasteHint(data []byte) Problem {
+	if at := pasted.FindIndex(data); at != nil {
+		what := "a no-break space (U+00A0): replace it with a plain one"
+		if data[at[1]-1] == '`' {
+			what = "a Markdown fence: remove it"
+		}
+		p.Cause += fmt.Sprintf("; line %d has %s", 1+bytes.Count(data[:at[0]], []byte("\n")), what)
+	}
 	return p
 }
 
