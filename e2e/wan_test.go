@@ -76,8 +76,11 @@ func TestECNKeepsAMarkingQueueShortWithoutLoss(t *testing.T) {
 			if rtt := a.medianPing(b); rtt > wanQueue/6 {
 				t.Errorf("a ping takes %v", rtt)
 			}
+			if p := a.peer(b); slices.ContainsFunc(append(p.Lanes, p.Base), func(l api.Lane) bool { return l.ECNFault != "" }) {
+				t.Errorf("congestion was taken for a faulty path: %+v", p)
+			}
 			running.finish()
-			if lost := a.peer(b).TxLost + b.drops("congestion_mark"); lost != 0 {
+			if lost := a.peer(b).TxLost; lost != 0 {
 				t.Errorf("%d datagrams were lost", lost)
 			}
 		})

@@ -16,7 +16,7 @@ RFC 6040's normal mode, applied to each datagram.
   Marks count as a standing queue, and so as `full`, but not as loss: a marking path is not sick. At first they were added to loss in the scheduler's `full` alone,
   and `status` then showed no full lane on a saturated link, since marking keeps the delay too short to stand out.
 - The count is 16 bits, since with 32 a full Report no longer fits the narrowest path.
-- `listen.ecn: false` exists because the RFC's drop, CE around a Not-ECT packet, would cut off a host behind a box that rewrites the whole TOS byte.
+- At first `listen.ecn: false` was the only answer to a box that rewrites the TOS byte. [Validation](#validation) replaced that.
 
 ECT(1) does not get a sequence of its own, although an L4S router queues it apart. The receiver's resequencing covers that, at some cost in delay. It was not measured, as the lab has no such queue.
 
@@ -30,3 +30,31 @@ Four CUBIC transfers with `tcp_ecn=1` for 15 s, on one plain link of 20 Mbit/s w
 | Default | 6.8 and 15 ms | 0 | 0 | 17.3 Mbit/s |
 
 ECN, DSCP and caps together, all unused, left `unshaped8` at 2.63 Gbit per CPU-second against 2.62 before (medians of 6 seeds). The rates, 13.6 (10.9–15.1) against 14.2 (8.9–16.5) Gbit/s, were within the noise of the machine's other load.
+
+## Validation
+
+A router that set CE on everything stopped all traffic, since RFC 6040 drops CE around a Not-ECT packet, and `status` said "No problems".
+
+**The receiver knows what was sent**: the outer field is a copy of the sealed one, or Not-ECT. So it needs no state to see that CE around Not-ECT, or ECT(1) around ECT(0), is a middlebox's work,
+and delivers the packet unchanged. The RFC's drop serves a box that sets ECT ahead of a queue that marks; that queue now fills and drops instead. The receiver also stops
+believing marks after a second of nothing else, because a box that marks everything goes on when the sender has fallen back.
+
+**The sender has one rule for every fault**: if two rounds of three or more ECT datagrams do not raise the receiver's count of intact ones, the rest of the leg is Not-ECT.
+The receiver's word on the latest datagram only names the fault. A leg is one path, so a move validates afresh.
+
+| Option | Why not |
+|---|---|
+| The receiver alone ignores the field | It cannot see datagrams that are dropped, and a queue that marks would then face a sender that never slows |
+| Test each path with ECT probes first | Misses a box that appears later, and the data would still need a rule |
+| Fail when ten in a row are marked, as RFC 9000 suggests for a new path | A queue that marks above a threshold does that in every slow start. Hence the second |
+| A flag in the data header for "sent Not-ECT" | 0.1.0 ignores cargo that it does not know. Feedback at the end of a Report reads as padding there |
+| Try again after some minutes | A stall each time on a path that drops ECT, to regain what only shortens queues |
+
+Two CUBIC transfers of 8 Mbit/s over a 10 ms round trip, with nftables as the box, three runs each on a busy machine:
+
+| The box | Longest stall | Retransmits |
+|---|---|---|
+| Marks everything, marks all ECT, bleaches, or remarks | 23 to 27 ms | 0 |
+| Drops ECT, from the start or later | 273 to 288 ms | 56 to 144 |
+
+A wrong guess: a path that dropped ECT was reported as bleaching. A flow's last datagram was being repeated with no ECN field, and was the only one to arrive. It now keeps its field.

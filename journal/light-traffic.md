@@ -30,6 +30,24 @@ The datagrams fell from 400 to 200 with the lanes' rule that one datagram each w
 
 A wrong turn: the first benchmark pinged from 100 raw sockets. The kernel copies each reply to all of them inside the daemon's write, which added a fifth to the daemon's CPU.
 
+## When an exchange stands for a report
+
+With 50 datagrams a second each way on a lossless path, `status` showed up to 100% loss. Each host decides alone whether two datagrams were an exchange, and they often disagreed. There were three faults:
+
+1. A host advanced the counts that a report would have, so the peer's real report seemed to run backwards. An exchange now only ends the wait, and loss is reckoned from reports alone. That left 12 to 16%.
+2. Any end of a doubt counted what was still unreported as lost, though a late report ends it too, with data in flight. Only an answered probe shows that now. That left 0.
+3. Each disagreement cost a timeout and a round of probes. An exchange now counts only after 700 ms of quiet.
+
+Control datagrams a second and bytes of probes a second, for two unrelated flows in the simulation (10 seeds, round trips of 2, 20 and 70 ms):
+
+| One datagram each way every | No exchanges | At any rate | After quiet only |
+|---|---|---|---|
+| 20 ms | 92 to 100; 22 | 98 to 100; up to 3,700 | 92 to 100; up to 50 |
+| 50 ms | 40; 22 | 7 to 43; up to 1,300 | 40; up to 44 |
+| 300 ms | 7; 22 | 4 to 5; 22 | 7; up to 35 |
+
+Deleting the mechanism would also have cured the first. It stays because a ping a second still costs two datagrams and not four, as under Nebula (`TestPingCostsNoReport`).
+
 ## Absent hosts
 
 Each cost a key, 10 timers of its own, 6 events from the plane and 5 queries in 5.5 s. Now, beyond 16 handshakes at once, one with no address makes no key,

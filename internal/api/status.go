@@ -159,6 +159,9 @@ type Peer struct {
 	// TxLost and RxLost count the datagrams lost on all the paths that the tunnel has used. Nebula does not report TxLost.
 	TxLost uint64 `json:"tx_lost"`
 	RxLost uint64 `json:"rx_lost"`
+	// TxLoss and RxLoss are the shares, from 0 to 1, that were lost in a typical second of the last few.
+	TxLoss float64 `json:"tx_loss"`
+	RxLoss float64 `json:"rx_loss"`
 	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`
@@ -224,6 +227,8 @@ type Lane struct {
 	RxLoss      float64 `json:"rx_loss"` // of what the peer sent
 	TxLost      uint64  `json:"tx_lost"` // datagrams, since the lane opened
 	RxLost      uint64  `json:"rx_lost"`
+	// ECNFault is why ECN is off on the path that we send on: marked, bleached, remarked or unconfirmed.
+	ECNFault string `json:"ecn_fault,omitempty"`
 }
 
 // Move records a lane's change of port pair, or flows' change of lane.

@@ -17,6 +17,14 @@ const (
 	notableLoss = 0.01
 )
 
+// ecnFaults explains each api.Lane.ECNFault.
+var ecnFaults = []struct{ name, text string }{
+	{"marked", "the path marks every datagram as congested"},
+	{"bleached", "the path clears the field, or the peer has listen.ecn: false"},
+	{"remarked", "the path rewrites the field"},
+	{"unconfirmed", "the path drops datagrams that use it, or the peer runs 0.1.0"},
+}
+
 // drawPeers details each peer in s. Several can share a name.
 func drawPeers(p *page, s *api.Status) {
 	for i, peer := range s.Peers {
@@ -63,6 +71,17 @@ func drawPeer(p *page, peer api.Peer, now time.Time) {
 	field("received", textf(plain, "%s, now %s", units.Bytes(peer.RxBytes), units.Rate(peer.RxRate)))
 	if peer.PathMTU > 0 {
 		field("path MTU", textf(iffy, "%d, less than the device's", peer.PathMTU))
+	}
+	for _, fault := range ecnFaults {
+		var names []string
+		for _, lane := range append([]api.Lane{peer.Base}, peer.Lanes...) {
+			if lane.ECNFault == fault.name {
+				names = append(names, laneName(lane.Number))
+			}
+		}
+		if len(names) > 0 {
+			field("ECN", textf(iffy, "off on lane %s: %s", strings.Join(names, ", "), fault.text))
+		}
 	}
 	if peer.WhyNoLanes != "" {
 		field("no lanes", text(plain, peer.WhyNoLanes))

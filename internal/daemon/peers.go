@@ -52,11 +52,13 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		Moves:       []api.Move{},
 	}
 	peer.RxLost, peer.Base.RxLost, peer.Base.RxLoss, peer.Base.Loss = p.Lost, p.Lost, p.Loss.In, p.Loss.Out
+	peer.TxLoss, peer.RxLoss = p.Loss.Out, p.Loss.In
 	moves := p.Moves
 	if l := p.Lanes; l != nil {
 		peer.LanesWanted, peer.WhyNoLanes, peer.PathMTU = l.Wanted, l.WhyNoLanes, l.PathMTU
 		peer.Version, peer.Condition = l.PeerVersion, api.UnpackCondition(l.PeerCondition)
 		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
+		peer.TxLoss, peer.RxLoss = l.TxLoss, l.RxLoss
 		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))
 		peer.Base = describeLane(l.Base)
 		peer.Base.RTTMillis = cmp.Or(peer.Base.RTTMillis, peer.RTTMillis)
@@ -103,6 +105,7 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 		RxLoss:      l.RxLoss,
 		TxLost:      l.TxLost,
 		RxLost:      l.RxLost,
+		ECNFault:    string(l.ECNFault),
 	}
 }
 

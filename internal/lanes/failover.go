@@ -37,6 +37,9 @@ func (k *link) check(l *lane, now mono.Time) {
 		k.host.stats.Rekeys++
 	}
 	l.await(now)
+	if l.validateECN(now) {
+		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
+	}
 	k.probes.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	if f := &k.failover; l.dropped && l.loss() > k.probes.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {

@@ -60,6 +60,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
 		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
 			l.path, l.settled = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams
+			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise
 			if l.path.InUse = true; saved.RTT > 0 {
 				l.path.RTT.Sample(saved.RTT)
 			}

@@ -31,6 +31,8 @@ type lane struct {
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
 	reached, count uint32
 	marked         uint16 // as last reported
+	// presumed is how many more are taken to have arrived, though no report has covered them.
+	presumed uint32
 	// lost never falls, though a datagram that was missing may yet come. missing is the last report's figure.
 	lost, missing uint64
 	// unreported is how many datagrams have been neither reported nor counted as lost, which has not changed since unchanged.
@@ -43,8 +45,9 @@ type lane struct {
 	traffic        plane.Traffic // at sampled
 	txRate, rxRate float64       // bit/s
 
-	// reported is what the peer was last told of its own direction.
-	reported wire.Progress
+	// reported is what the peer was last told of its own direction, at reportedAt.
+	reported   wire.Progress
+	reportedAt mono.Time
 }
 
 // legState starts afresh with each leg.
@@ -60,6 +63,7 @@ type legState struct {
 	timed mono.Time
 	// dropped says that data was lost since the last tick.
 	dropped bool
+	ecn     ecnCheck
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
@@ -109,7 +113,7 @@ func (l *lane) giveUp() {
 // countTail counts as lost what no later datagram will show to be missing, once it has had time to arrive. It reports whether it is waiting for that.
 func (l *lane) countTail(now mono.Time) bool {
 	sent := l.Sent()
-	unreported := int32(uint32(sent.Before+sent.Datagrams-l.lost) - l.count)
+	unreported := int32(uint32(sent.Before+sent.Datagrams-l.lost) - l.count - l.presumed)
 	if unreported != l.unreported || l.outstanding() > 0 {
 		l.unreported, l.unchanged = unreported, now
 	}
@@ -119,12 +123,14 @@ func (l *lane) countTail(now mono.Time) bool {
 	return l.unreported > 0 || l.outstanding() > 0
 }
 
-// progress takes a report, and returns how many more datagrams it shows to have arrived.
+// progress takes a report, and returns how many more datagrams it shows to have arrived than was known or presumed.
 func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived uint32) {
 	sent := l.Sent()
+	l.ecn.report(p)
 	if l.path == nil || sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
 		if late := int32(p.Count - l.count); late > 0 {
 			l.count, l.recentLost = p.Count, max(0, l.recentLost-float64(late))
+			l.presumed -= min(l.presumed, uint32(late))
 		}
 		return 0
 	}
@@ -146,6 +152,8 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		l.lost = max(l.lost, missing)
 	}
 	l.acked, l.reached, l.count, l.marked = p.Reached, reached, p.Count, p.Marked
+	confirmed := l.presumed - uint32(min(uint64(l.presumed), l.settled-min(l.settled, uint64(p.Reached))))
+	l.presumed -= confirmed
 
 	if l.markedAt != 0 && uint64(p.Reached) >= l.mark {
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
@@ -163,7 +171,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		l.path.Acked()
 	}
 	l.await(now)
-	return arrived
+	return arrived - min(arrived, confirmed)
 }
 
 // sample brings the rates up to now, and returns how many datagrams have gone either way since the last call.

@@ -186,13 +186,16 @@ func (k *link) tick(now mono.Time) {
 
 // settleExchange lets one datagram each way stand as each other's acknowledgement, so that a ping costs no report.
 // Had either been lost, the host that missed it would be waiting, and its urgent probes would tell the other.
+// The peer may see no exchange, and report all the same, so loss is reckoned from reports alone.
 func (k *link) settleExchange(now mono.Time) {
 	l := k.lanes[0]
-	if l.outstanding() != 1 || l.unsure(now) {
+	// Datagrams that are closer than a timeout would cross, and one host would wait for a report that the other thinks needless.
+	if l.outstanding() != 1 || l.unsure(now) || now.Sub(l.reportedAt) < path.MaxPTO {
 		return
 	}
 	if p, ok := l.Received(); ok && p.Leg == l.reported.Leg && p.Reached == l.reported.Reached+1 && p.Count == l.reported.Count+1 {
-		l.reported, l.reached, l.count = p, l.reached+1, l.count+1
+		l.reported.Reached, l.reported.Count, l.reportedAt = p.Reached, p.Count, now
+		l.presumed++
 		l.settle(l.settled + 1)
 	}
 }
@@ -204,15 +207,15 @@ func (k *link) report(now mono.Time) {
 	answers, back := k.echoes.take(k.base().Unsure(now))
 	report := wire.Report{Sent: int64(now)}
 	for _, l := range k.lanes {
-		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || asked) {
+		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || p.Intact != l.reported.Intact || asked) {
 			p.Longest = l.TakeLongest()
-			report.Progress, l.reported = append(report.Progress, p), p
+			report.Progress, l.reported, l.reportedAt = append(report.Progress, p), p, now
 		}
 	}
 	for len(report.Progress)+len(answers) > 0 {
-		// Each datagram fits the narrowest path.
-		part := wire.Report{Sent: report.Sent, Progress: report.Progress[:min(len(report.Progress), wire.MaxEchoes)]}
-		part.Echoes = answers[:min(len(answers), wire.MaxEchoes-len(part.Progress))]
+		room := report.Room()
+		part := wire.Report{Sent: report.Sent, Progress: report.Progress[:min(len(report.Progress), room)]}
+		part.Echoes = answers[:min(len(answers), room-len(part.Progress))]
 		report.Progress, answers = report.Progress[len(part.Progress):], answers[len(part.Echoes):]
 		k.tell(&part, now, back...)
 	}

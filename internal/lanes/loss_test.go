@@ -1,6 +1,7 @@
 package lanes_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -118,4 +119,83 @@ func TestLatePacketsAreNotShownAsLoss(t *testing.T) {
 			s.Errorf("the loss is shown as %.2f%%", 100*loss)
 		}
 	})
+}
+
+// Datagrams that cross stand for each other's reports at one host or both, as their timing falls.
+func TestLightTrafficBothWaysShowsNoLoss(t *testing.T) {
+	for _, gap := range []time.Duration{15 * ms, 20 * ms, 21 * ms, 50 * ms, 300 * ms} {
+		for _, delay := range []time.Duration{ms, 10 * ms, 35 * ms} {
+			t.Run(fmt.Sprint(gap, delay), func(t *testing.T) {
+				eachSeed(t, 4, sim.Link{Delay: delay, Jitter: 2 * ms}, func(s scene) {
+					s.start()
+					s.w.Run(second)
+					flows := []*sim.Flow{s.w.AddFlow(s.a, s.b, gap, 100)}
+					s.w.Run(time.Duration(s.w.Rand.Int64N(int64(gap))))
+					flows = append(flows, s.w.AddFlow(s.b, s.a, gap, 100))
+					var worst float64
+					for i := range 1500 {
+						switch s.w.Run(10 * ms); i {
+						case 500:
+							s.check(s.a.Inherit(s.a.Save(), 0))
+						case 1000:
+							stop(flows)
+						}
+						worst = max(worst, s.status().Base.Loss, s.b.Peer(s.a).Lanes.Base.Loss)
+					}
+					if a, b := s.a.Stats().Lanes, s.b.Stats().Lanes; worst > 0 || a.TxLost+b.TxLost+a.Failovers+b.Failovers > 0 || flows[0].Lost()+flows[1].Lost() > 0 {
+						s.Errorf("%d were lost, but up to %.0f%% was shown, with %+v and %+v", flows[0].Lost()+flows[1].Lost(), 100*worst, a, b)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestLossAmongPingsIsCountedOnce(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.start()
+		s.w.Run(second)
+		s.w.AddCalls(s.a, s.b, second, sim.Route{})
+		s.w.Run(5 * second)
+		s.check(s.a.Inherit(s.a.Save(), 0))
+		s.w.Run(5 * second)
+		lost := s.dropData(func(d sim.Datagram) bool { return len(d.Data) > size })
+		s.w.AddFlow(s.a, s.b, time.Hour, size)
+		s.w.Run(ms)
+		s.w.Net.Tap = nil
+		s.w.Run(5 * second)
+		s.expectLost(*lost)
+	})
+}
+
+func TestLateReportShowsNoLoss(t *testing.T) {
+	eachSeed(t, 4, sim.Link{Delay: 30 * ms}, func(s scene) {
+		s.start()
+		s.w.AddFlow(s.a, s.b, 10*ms, 100)
+		s.w.Run(3 * second)
+		s.b.Pause(130 * ms)
+		for range 100 {
+			if s.w.Run(10 * ms); s.status().Base.Loss > 0 {
+				s.Fatalf("a loss of %.2f is shown", s.status().Base.Loss)
+			}
+		}
+	})
+}
+
+func TestOnlyLossThatGoesOnIsSteady(t *testing.T) {
+	for _, loss := range []float64{0, 0.002} {
+		eachSeed(t, 4, sim.Link{Delay: 20 * ms, Loss: loss}, func(s scene) {
+			s.start()
+			s.w.Run(second)
+			s.steady(s.a, s.b, 4, ms)
+			s.w.Run(5 * second)
+			s.dropData(func(sim.Datagram) bool { return true })
+			s.w.Run(50 * ms)
+			s.w.Net.Tap = nil
+			s.w.Run(2 * second)
+			if tx, rx := s.status().TxLoss, s.b.Peer(s.a).Lanes.RxLoss; min(tx, rx) < loss/2 || max(tx, rx) > 2*loss {
+				s.Errorf("a loss of %v reads %v at the sender and %v at the receiver", loss, tx, rx)
+			}
+		})
+	}
 }

@@ -28,13 +28,16 @@ func (k *link) troubled(now mono.Time) (lanes []*lane, fresh bool) {
 		case l.unsure(now):
 			lanes, fresh = append(lanes, l), fresh || l.probed == 0
 		case l.probed != 0:
-			// A probe has got through, so what was out before it and is still unreported was lost.
-			if l.probed = 0; l.settled < l.doubted {
+			// If a probe has got through, what was out before it and is still unreported was lost. After a late report it may yet arrive.
+			if l.settled < l.doubted {
 				l.Resend(l.path.Route, l.settled, now)
-				l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
+				if l.path.Answered >= l.probed {
+					l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
+				}
 				l.settled, l.markedAt, l.dropped = l.doubted, 0, true
 				k.stir(now)
 			}
+			l.probed = 0
 		}
 	}
 	return lanes, fresh

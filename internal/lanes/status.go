@@ -34,6 +34,8 @@ type Status struct {
 	Moves []Move
 	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used.
 	TxLost, RxLost uint64
+	// TxLoss and RxLoss are the shares that are being lost second after second.
+	TxLoss, RxLoss float64
 	// Bottlenecks is how many separate queues the full lanes wait in, and RxBottlenecks the same of the peer's.
 	Bottlenecks, RxBottlenecks int
 	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
@@ -57,6 +59,8 @@ type LaneStatus struct {
 	Flows int
 	// Full says that the path has a standing queue.
 	Full bool
+	// ECNFault is empty unless the path has failed ECN validation.
+	ECNFault ECNFault
 	// TxLost counts lost datagrams, through all of the lane's moves.
 	TxLost uint64
 	// These are the peer's figures for the other direction.
@@ -103,6 +107,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.limit, Base: k.laneStatus(k.lanes[0], now),
 		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
+	s.TxLoss, s.RxLoss = k.summary.txLoss.steady(now), k.summary.rxLoss.steady(now)
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}
@@ -133,7 +138,7 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), TxLost: l.lost,
+		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {

@@ -20,6 +20,36 @@ type summary struct {
 
 	peer  wire.Summary
 	heard mono.Time
+
+	txLoss, rxLoss lossHistory
+}
+
+// lossHistory is the share of one direction's datagrams that was lost between each of the last Summaries. A lane's own
+// figure covers a fraction of a second, in which loss that is enough to slow TCP on a long path seldom shows.
+type lossHistory struct {
+	shares     [5]float32 // newest first
+	sent, lost uint64     // the totals at the time at
+	at         mono.Time
+}
+
+func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
+	if now.Sub(h.at) >= giveUp {
+		clear(h.shares[:])
+	} else if sent > h.sent {
+		copy(h.shares[1:], h.shares[:])
+		h.shares[0] = min(1, float32(lost-h.lost)/float32(sent-h.sent))
+	}
+	h.sent, h.lost, h.at = sent, lost, now
+}
+
+// steady returns the median, which leaves out the burst of a slow start or a failover.
+func (h *lossHistory) steady(now mono.Time) float64 {
+	if now.Sub(h.at) >= giveUp {
+		return 0
+	}
+	shares := h.shares
+	slices.Sort(shares[:])
+	return float64(shares[len(shares)/2])
 }
 
 // lost returns how many of our datagrams have not reached the peer.
@@ -45,6 +75,7 @@ func (k *link) summarise(now mono.Time) mono.Time {
 		return due
 	}
 	s.told, s.repeats = now, s.repeats-1
+	s.txLoss.add(k.tunnel.Activity().TxPackets, lost, now)
 	msg := wire.Summary{Condition: k.host.Condition(), Bottlenecks: uint8(k.bottlenecks(now)), Lost: lost}
 	for _, l := range k.lanes {
 		msg.Lanes = append(msg.Lanes, wire.LaneSummary{
@@ -62,6 +93,7 @@ func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
 	}
 	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	s.peer, s.heard = *msg, now
+	s.rxLoss.add(k.tunnel.Activity().RxPackets+msg.Lost, msg.Lost, now)
 }
 
 // bottlenecks returns how many separate queues the transfers wait in. The evidence for any one pair

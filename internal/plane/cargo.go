@@ -91,9 +91,8 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	s.state, s.opening = spanRefused, len(payload)
 	if in.allow(d, first, &s.whole.Info, now) {
 		s.state = spanSlices
-		if in.decapsulate(d, first) {
-			in.startSlice(d, 0, payload, now)
-		}
+		d.decapsulate(first, now)
+		in.startSlice(d, 0, payload, now)
 	}
 }
 
@@ -108,9 +107,7 @@ func (in *Inbound) slice(d *datagram, now mono.Time) {
 	case s.state == spanPieces && follows:
 		in.piece(d, d.body, now)
 	case s.state == spanSlices && len(d.body) <= s.stride && s.whole.Holds(offset, len(d.body)):
-		if !in.decapsulate(d, s.whole.Header()) {
-			return
-		}
+		d.decapsulate(s.whole.Header(), now)
 		if r := in.latest; follows && r != nil && r.continues(d) && r.ecn == d.ecn && r.Last.Counter+1 == d.Counter &&
 			r.ExtendSlice(&s.whole, offset, d.body) {
 			r.added(d)

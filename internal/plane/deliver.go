@@ -50,9 +50,7 @@ func (r *run) added(d *datagram) {
 
 // packet takes one inner packet, which came in d.
 func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
-	if !in.decapsulate(d, b) {
-		return
-	}
+	d.decapsulate(b, now)
 	if d.ecn != 0 {
 		packet.SetECN(b, d.ecn)
 	}

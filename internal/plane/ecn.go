@@ -1,32 +1,83 @@
 package plane
 
-import "laneway/internal/packet"
+import (
+	"sync/atomic"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+// ecnSender is the use of ECN on a lane's current leg.
+type ecnSender struct {
+	stopped atomic.Bool
+	sent    atomic.Uint64 // as Sent.ECT
+}
+
+// ecnReceiver is what the path has done to the ECN fields of a lane's datagrams.
+type ecnReceiver struct {
+	// These are as in wire.Progress.
+	marked, intact, latest atomic.Uint32
+	// trustUntil is when marks stop being believed, unless an unmarked datagram comes. It is 0 after one.
+	trustUntil atomic.Int64
+}
+
+// StopECN makes the current leg's datagrams Not-ECT.
+func (l *Lane) StopECN() { l.txECN.stopped.Store(true) }
 
 // outerECN returns the ECN field for the datagrams of an item on a lane: a copy of the packet's, as in
 // RFC 6040's normal mode. Nebula would discard a mark, so its datagrams and relay frames have none.
-func (o *Outbound) outerECN(it *item) uint8 {
-	if it.framing == asStock || it.framing == asMarker || o.plane.cfg.NoECN {
+func (o *Outbound) outerECN(it *item, s *sender) uint8 {
+	if it.framing == asStock || it.framing == asMarker || s.path.Relay != nil || o.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
 		return packet.NotECT
 	}
 	return packet.ECN(it.Data)
 }
 
-// decapsulate follows RFC 6040, 4.2, for a packet with the given IP header. It leaves
-// in d.ecn what the packet's ECN field must become, or 0, and returns false for a drop.
-func (in *Inbound) decapsulate(d *datagram, header []byte) bool {
-	if d.ecn == packet.NotECT || len(header) < packet.IPv4HeaderLen {
-		d.ecn = 0
-		return true
+// note counts datagrams that were sealed with a TOS byte.
+func (e *ecnSender) note(tos uint8, datagrams uint64) {
+	if ecn := tos & packet.CE; ecn == packet.ECT0 || ecn == packet.ECT1 {
+		e.sent.Add(datagrams)
 	}
-	switch inner := packet.ECN(header); {
-	case d.ecn == packet.CE && inner != packet.CE: // one that was marked before it entered says nothing of this path
-		d.rx.lane.marked.Add(1)
-		if inner == packet.NotECT {
-			in.plane.drop(DropCongestionMark, 1)
-			return false
+}
+
+// decapsulate leaves in d.ecn what the ECN field of a packet with the given IP header must become: CE, or 0 for no change.
+//
+// The sender made the outer field a copy of the inner one, or Not-ECT, and a router may only turn ECT into CE. So
+// where RFC 6040, 4.2 drops a packet or passes on ECT(1), a middlebox is at fault, and the packet is delivered as it was sent.
+func (d *datagram) decapsulate(header []byte, now mono.Time) {
+	outer := d.ecn
+	if d.ecn = 0; d.Type != wire.TypeLaneData || d.from.Relay != nil || len(header) < packet.IPv4HeaderLen {
+		return
+	}
+	e, inner := &d.rx.lane.rxECN, packet.ECN(header)
+	if outer != packet.CE && e.trustUntil.Load() != 0 {
+		e.trustUntil.Store(0)
+	}
+	change := wire.ECNIntact
+	switch {
+	case inner == packet.NotECT:
+		if outer == packet.CE {
+			e.trustUntil.Store(int64(now))
 		}
-	case d.ecn != packet.ECT1 || inner != packet.ECT0:
-		d.ecn = 0
+		return
+	case inner == packet.CE: // one that was marked before it entered says nothing of this path
+		return
+	case outer == inner:
+		e.intact.Add(1)
+	case outer == packet.NotECT:
+		change = wire.ECNBleached
+	case outer != packet.CE:
+		change = wire.ECNRemarked
+	default:
+		change = wire.ECNMarked
+		e.trustUntil.CompareAndSwap(0, int64(now.Add(wire.MaxMarking)))
+		if int64(now) < e.trustUntil.Load() {
+			d.ecn = packet.CE
+			e.marked.Add(1)
+		}
 	}
-	return true
+	if e.latest.Load() != uint32(change) {
+		e.latest.Store(uint32(change))
+	}
 }

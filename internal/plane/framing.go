@@ -68,7 +68,7 @@ func (it *item) slices(size int) int { return (wire.HeadLen + size + it.slice - 
 func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
-	c.tos = s.class | o.outerECN(it)
+	c.tos = s.class | o.outerECN(it, s)
 	switch it.framing {
 	case asStock:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
@@ -95,6 +95,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 			h.Counter++
 		}
 	}
+	s.lane.txECN.note(c.tos, h.Counter-start)
 	return seq + h.Counter - start
 }
 

@@ -36,6 +36,7 @@ type Lane struct {
 	traffic traffic
 	shed    atomic.Int64 // see Shed
 	class   mainClass
+	txECN   ecnSender
 	// txLast is the leg before tx, which may still send markers, and txEnded counts the datagrams of those before that.
 	txLast  *sender
 	txEnded uint64
@@ -43,8 +44,8 @@ type Lane struct {
 	rx      atomic.Pointer[[]*receiver] // ascending by leg; copied on change
 	mu      sync.Mutex                  // orders changes of rx
 	rxFloor int                         // legs below this are over, unless still in rx
-	marked  atomic.Uint32               // as in wire.Progress
 	rxEnded uint32                      // counts the datagrams of legs that are over
+	rxECN   ecnReceiver
 }
 
 // LaneSpec is the outcome of a lane handshake.
@@ -116,6 +117,8 @@ func (l *Lane) Steer(path Path, drain time.Duration) bool {
 		}
 	}
 	l.txEnded, l.txLast = l.txEnded+l.txLast.sent(), old
+	l.txECN.stopped.Store(false)
+	l.txECN.sent.Store(0)
 	l.tx.Store(l.newLeg(leg, path))
 	old.retire(drain)
 	return true
@@ -154,12 +157,14 @@ type Sent struct {
 	Datagrams, Bytes uint64
 	// Before counts the datagrams of all earlier legs.
 	Before uint64
+	// ECT counts the current leg's that were ECN-capable.
+	ECT uint64
 }
 
 // Sent is for a lane that has been steered.
 func (l *Lane) Sent() Sent {
 	s := l.tx.Load()
-	sent := Sent{s.leg, s.sent(), s.bytes.Load(), l.txEnded + l.txLast.sent()}
+	sent := Sent{s.leg, s.sent(), s.bytes.Load(), l.txEnded + l.txLast.sent(), l.txECN.sent.Load()}
 	for _, leg := range s.others() {
 		sent.Bytes += leg.bytes.Load()
 	}
@@ -181,7 +186,8 @@ func (s *sender) sent() uint64 {
 func (l *Lane) Received() (wire.Progress, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded, Marked: uint16(l.marked.Load())}
+	p := wire.Progress{Lane: uint8(l.number), Count: l.rxEnded, Marked: uint16(l.rxECN.marked.Load())}
+	p.Intact, p.Latest = uint16(l.rxECN.intact.Load()), wire.ECNChange(l.rxECN.latest.Load())
 	for _, r := range l.legs() {
 		both := r.progress.Load()
 		if main := wire.MainLeg(r.leg); main != p.Leg {
@@ -253,6 +259,7 @@ func (l *Lane) adopt(r *receiver, now mono.Time) *receiver {
 		hold = time.Duration(legs[len(legs)-1].hold.Load())
 	}
 	r.sequence.Start(0, hold, now)
+	l.rxECN.latest.Store(uint32(wire.ECNIntact))
 	r.used.touch(now)
 	legs = append(slices.Clone(legs), r)
 	slices.SortFunc(legs, func(a, b *receiver) int { return int(a.leg) - int(b.leg) })

@@ -36,7 +36,6 @@ const (
 	DropInRemoteAddr
 	DropInNoRule
 	DropLostHead
-	DropCongestionMark
 	DropLate
 	DropDevice
 	DropControlBusy
@@ -53,7 +52,7 @@ var dropNames = [NumDrops]string{
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
-	DropRateCap: "rate_cap", DropCongestionMark: "congestion_mark",
+	DropRateCap: "rate_cap",
 }
 
 // String returns the reason's name in status and metrics.

@@ -37,6 +37,7 @@ type tail struct {
 	seq      uint64
 	sent     mono.Time
 	datagram []byte
+	ecn      uint8 // or the receiver would take it that the path had cleared the field
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -53,6 +54,7 @@ type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
 	start, end int
+	ecn        uint8
 }
 
 // planTail must be called before f.seen is brought up to date.
@@ -72,7 +74,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 
 // noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
 func (c *parcel) noteTail(it *item, start int, first, next uint64) {
-	n := tailNote{flow: it.Info.Flow}
+	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
 	case it.framing == asSlices: // of which only the head stands alone, and not if it comes late
@@ -120,7 +122,7 @@ func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...)})
+	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.ecn})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -163,6 +165,7 @@ func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {
+		c.tos = k.ecn
 		copy(c.extend(len(k.datagram))[:len(k.datagram)], k.datagram)
 	}
 	w.write(c, now)

@@ -113,3 +113,18 @@ func FuzzLaneMessage(f *testing.F) {
 	}
 	fuzzRoundTrip(f, seeds, ParseLaneMessage)
 }
+
+func TestECNFeedbackFollowsAReport(t *testing.T) {
+	const plain, feedback = "0300000000000007d001020000000000640000006305a0000500", "005e01"
+	want := &Report{Sent: 2000, Progress: []Progress{{2, 0, 100, 99, 1440, 5, ECNFeedback{94, ECNMarked}}}}
+	b := want.Append(nil)
+	if got, err := ParseLaneMessage(b); !bytes.Equal(b, fromHex(plain+feedback)) || err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("%x is %+v (%v)", b, got, err)
+	}
+	for len(want.Progress) < want.Room() {
+		want.Progress = append(want.Progress, Progress{})
+	}
+	if len(want.Append(nil)) > 512-8 {
+		t.Errorf("a full report takes %d bytes, and does not fit the narrowest path behind an epoch", len(want.Append(nil)))
+	}
+}

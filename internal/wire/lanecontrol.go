@@ -74,6 +74,7 @@ type Progress struct {
 	Longest uint16
 	// Marked counts the lane's datagrams that a router has marked with CE, modulo 2^16.
 	Marked uint16
+	ECNFeedback
 }
 
 // Echo says that a Probe arrived, and when: in nanoseconds, on any one clock.
@@ -182,7 +183,7 @@ func (m *Report) appendFields(b []byte) []byte {
 	for _, e := range m.Echoes {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, e.ID), uint64(e.Arrived))
 	}
-	return b
+	return m.appendFeedback(b)
 }
 
 // Append adds the message to b. There may be 255 messages of 255 bytes.
@@ -242,11 +243,13 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 }
 
 func (c *cursor) report() *Report {
-	return &Report{
+	m := &Report{
 		Sent:     int64(c.u64()),
-		Progress: list(c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32(), c.u16(), c.u16()} }),
+		Progress: list(c, func() Progress { return Progress{c.u8(), c.u16(), c.u32(), c.u32(), c.u16(), c.u16(), ECNFeedback{}} }),
 		Echoes:   list(c, func() Echo { return Echo{c.u32(), int64(c.u64())} }),
 	}
+	c.feedback(m.Progress)
+	return m
 }
 
 // cursor reads fixed-width fields, and yields zeros past the end.

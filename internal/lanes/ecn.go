@@ -1,0 +1,90 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
+)
+
+// ECNFault is why a path is sent no ECN-capable datagrams.
+type ECNFault string
+
+// The faults.
+const (
+	ECNMarked   ECNFault = "marked"
+	ECNBleached ECNFault = "bleached"
+	ECNRemarked ECNFault = "remarked"
+	// ECNUnconfirmed is a path that drops them, or a peer of release 0.1.0, which does not count them.
+	ECNUnconfirmed ECNFault = "unconfirmed"
+)
+
+// A path fails validation when none arrives intact in ecnRounds rounds of ecnRoundSize datagrams or more.
+// Each begins when the last is known to be over, so one outage spoils only one.
+const (
+	ecnRounds    = 2
+	ecnRoundSize = 3
+)
+
+// ecnCheck validates ECN on one leg, and so on one path, for as long as it lasts (RFC 9000, section 13.4.2).
+type ecnCheck struct {
+	fault ECNFault
+	// heard is the last report's feedback, and passed says that its count has risen on this leg.
+	heard         wire.ECNFeedback
+	known, passed bool
+	// fresh says that it has risen since the last tick.
+	fresh bool
+
+	// failed counts the rounds since then, of which the first was sent by since.
+	failed int
+	since  mono.Time
+	// before is how many ECN-capable datagrams the leg had sent when this round began.
+	before uint64
+	// Once the round is sent, end is how many datagrams of all kinds the leg had sent by the time ended.
+	end   uint64
+	ended mono.Time
+}
+
+func (e *ecnCheck) report(p wire.Progress) {
+	// The count is the lane's, so a leg's first report may hold only what earlier paths delivered.
+	if p.Intact != e.heard.Intact {
+		e.fresh, e.passed = true, e.known
+	}
+	e.heard, e.known = p.ECNFeedback, true
+}
+
+// validateECN looks once a tick, and reports whether it has just turned ECN off.
+func (l *lane) validateECN(now mono.Time) bool {
+	e, sent := &l.ecn, l.Sent()
+	switch {
+	case e.fault != "":
+	case e.fresh:
+		e.fresh, e.failed, e.before, e.ended = false, 0, sent.ECT, 0
+	case e.ended == 0:
+		if sent.ECT-e.before >= ecnRoundSize {
+			if e.end, e.ended = sent.Datagrams, now; e.failed == 0 {
+				e.since = now
+			}
+		}
+	// A report has covered the round, or a later probe has been answered, which is not ECN-capable.
+	case uint64(l.acked) >= e.end || l.path.Answered.Sub(e.ended) >= path.MaxAckDelay:
+		e.failed, e.before, e.ended = e.failed+1, sent.ECT, 0
+		if e.failed >= ecnRounds && now.Sub(e.since) >= e.patience() {
+			e.fault = [...]ECNFault{
+				wire.ECNIntact: ECNUnconfirmed, wire.ECNMarked: ECNMarked, wire.ECNBleached: ECNBleached, wire.ECNRemarked: ECNRemarked,
+			}[e.heard.Latest]
+			l.StopECN()
+			return true
+		}
+	}
+	return false
+}
+
+// patience gives a full queue, which marks or drops everything for a while, the time to drain.
+func (e *ecnCheck) patience() time.Duration {
+	if e.passed || e.heard.Latest == wire.ECNMarked {
+		return wire.MaxMarking
+	}
+	return 0
+}
