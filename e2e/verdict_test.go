@@ -95,6 +95,32 @@ func TestVerdictNamesEachPlantedCauseAtBothEnds(t *testing.T) {
 	}
 }
 
+func TestVerdictOnLightLossOverALongPath(t *testing.T) {
+	t.Parallel()
+	_, server, client := newPair(t, lab.Options{Plain: true, Path: lab.Path{Delay: 20 * time.Millisecond, Loss: 0.002}}, ours, ours)
+	server.reach(client, patience)
+	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 8, Congestion: "cubic"}, traffic.UDPOptions{}).finish()
+	server.awaitVerdict(client, "path_loss", `^Sending .* loses 0\.[0-4]\d*%`)
+	client.awaitVerdict(server, "path_loss", `^Receiving .* loses 0\.[0-4]\d*%`)
+}
+
+// The writer keeps to a rate, as one that reads a slow disk does.
+func TestVerdictNamesNoCauseForASlowProgram(t *testing.T) {
+	t.Parallel()
+	_, server, client := newPair(t, lab.Options{}, ours, ours)
+	server.reach(client, patience)
+	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 1, Rate: 20e6}, traffic.UDPOptions{}).finish()
+	for _, pair := range [][2]node{{server, client}, {client, server}} {
+		eventually(t, 2*patience, func() error {
+			verdict := commandJSON[api.Status](pair[0], "status", pair[1].Host.Name).Peers[0].Verdict
+			if len(verdict) != 1 || !strings.Contains(verdict[0].Message, "the limit is not known") {
+				return fmt.Errorf("%s says %+v", pair[0].Host.Name, verdict)
+			}
+			return nil
+		})
+	}
+}
+
 // This one runs alone, since it takes a core.
 func TestVerdictOnADaemonShortOfCPU(t *testing.T) {
 	var allowed unix.CPUSet

@@ -75,3 +75,18 @@ Refusals are recorded where the firewall has already decided to drop, under a lo
 
 The first parallel rsync recipe was `split --number=r/8 --filter='rsync --files-from=-'`. It starts eight copies and looks right, and its test showed one
 busy lane: rsync waits for the end of its list, and `split` closes and awaits its filters one at a time. The recipes in the manual are read and run by tests for this reason.
+
+## A cause must account for the rate
+
+Three answers were wrong in the same way: each rule fired on a fact that was true, but was not the limit.
+
+| Case | It said | Why | Now |
+|---|---|---|---|
+| 0.2% loss at 40 ms, 8 CUBIC transfers | "Nothing is lost" | Loss counted from 2%, and a lane's figure covers 0.2 s, in which it loses a packet one time in four | `path_loss`, 32 answers of 32 |
+| A writer held to 80 Mbit/s | `one_connection` | It needed only that there was one | "Not known", 16 of 16. The path must be full |
+| Small buffers on idle cores | `cpu` | Waking an idle core counts as waiting for it, and "short of CPU" silenced the buffer rule | The cores must be 80% busy, or the quota spent |
+
+Loss is named when the typical flow's rate is within 2.5 times of what TCP's equations give for that loss and round trip. The loss is the median of the last five seconds', over all lanes.
+A fading mean was the obvious choice, but it would carry a slow start's or a failover's burst through the range that matches any rate. `cpu` is now given only when nothing else accounts for the rate.
+
+What this gives up: one connection that is held by one core, on a path that is not full, gets "not known". The daemon's CPU time does not tell that from a fast disk.

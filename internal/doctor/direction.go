@@ -16,6 +16,7 @@ type direction struct {
 	from, to    end
 	lanes       []laneView // the base too
 	bottlenecks int
+	steadyLoss  float64 // of all lanes together, over some seconds
 
 	// These come from a sample.
 	flows []api.Flow // busiest first
@@ -50,14 +51,14 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 
 func sending(h api.Host, p api.Peer) *direction {
 	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.Loss, l.Full })
-	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
+	d.label, d.outbound, d.bottlenecks, d.steadyLoss = "Sending", true, p.Bottlenecks, p.TxLoss
 	d.from, d.to = ends(h, p)
 	return &d
 }
 
 func receiving(h api.Host, p api.Peer) *direction {
 	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.RxLoss, l.RxFull })
-	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
+	d.label, d.bottlenecks, d.steadyLoss = "Receiving", p.RxBottlenecks, p.RxLoss
 	d.to, d.from = ends(h, p)
 	return &d
 }

@@ -47,6 +47,8 @@ func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
 
 func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 	congested, far := api.Lane{Full: true, Loss: 0.06, RTTMillis: 10}, api.Lane{RTTMillis: 80}
+	wan, overrun := api.Lane{RTTMillis: 40}, api.Condition{SocketDrops: true}
+	lossy := func(p *api.Peer) { p.TxLoss, p.RxLoss = 0.002, 0.002 }
 	large := api.Condition{TCPSendBuffer: 64 << 20, TCPReceiveBuffer: 64 << 20}
 	for _, c := range []struct {
 		want string
@@ -70,6 +72,14 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 			p.Lanes[0].Loss, p.Lanes[0].RxLoss = 0.2, 0.2
 		}}},
 		{"path_loss", transfer{connections: 4, rate: 1e6, lane: api.Lane{Loss: 0.08}}},
+		{"path_loss", transfer{connections: 8, rate: 7e6, lane: wan, change: lossy}},
+		{"unlimited", transfer{connections: 8, rate: 1e6, lane: wan, change: lossy}},
+		{"unlimited", transfer{connections: 8, rate: 1e8, lane: wan, change: lossy}},
+		{"unlimited", transfer{connections: 8, rate: 7e6, lane: wan, change: lossy, client: overrun, server: overrun}},
+		{"paths_full", transfer{connections: 8, rate: 7e6, lane: api.Lane{Full: true, RTTMillis: 40}, bottlenecks: 4, change: lossy}},
+		{"unlimited", transfer{connections: 1, rate: 1e8}},
+		{"tcp_buffers", transfer{connections: 4, rate: 3e8, lane: far, server: api.Condition{ShortOfCPU: true}}},
+		{"paths_full", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 4, server: api.Condition{ShortOfCPU: true}}},
 		{"one_connection", transfer{connections: 1, rate: 2e9, lane: congested, bottlenecks: 1}},
 		{"nebula", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Software = api.Stock }}},
 		{"relayed", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Relay = p.Addrs[0].Next() }}},
@@ -81,7 +91,7 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 			if len(got) != 1 || got[0].Check != c.want || (got[0].Fix == "") != (got[0].Severity == api.OK) || strings.Contains(got[0].Message+got[0].Fix, "%!") {
 				t.Errorf("%s, at the server %v: got %+v", c.want, server, got)
 			}
-			if blamed := Trouble(h, p) == "lane_loss"; blamed != (c.want == "path_loss") {
+			if blamed := Trouble(h, p) == "lane_loss"; blamed != (c.want == "path_loss" && c.lane.Loss >= heavyLoss) {
 				t.Errorf("%s, at the server %v: a path is blamed: %v", c.want, server, blamed)
 			}
 		}

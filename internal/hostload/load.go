@@ -19,9 +19,11 @@ const (
 	// idleCPU is the CPU time in a period below which the daemon carries too little to be worth measuring.
 	idleCPU = 5 * time.Millisecond
 	// The daemon is short of CPU when its threads together wait this many seconds a second for one,
-	// and at least starvedShare of the time that they run.
+	// and at least starvedShare of the time that they run. Waking an idle core counts as
+	// waiting too, so its cores must also be idle for under spareShare of the time, or its quota spent.
 	starvedWait  = 0.3
 	starvedShare = 0.5
+	spareShare   = 0.2
 )
 
 // Gauge holds the latest measurement. Its zero value is an idle host.
@@ -53,7 +55,7 @@ func (g *Gauge) Run(ctx context.Context, device string, socketDrops func() uint6
 			g.latest.Store(nil)
 			continue
 		}
-		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(device)}
+		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(device), cores: readCores()}
 		if before != nil {
 			g.latest.Store(now.since(before))
 		}
@@ -67,12 +69,13 @@ type reading struct {
 	used, waited time.Duration
 	socketDrops  uint64
 	links        []link
+	cores        cores
 }
 
 func (r *reading) since(before *reading) *api.Load {
 	seconds := r.at.Sub(before.at).Seconds()
 	l := &api.Load{CPUs: (r.used - before.used).Seconds() / seconds, CPUWait: max(r.waited-before.waited, 0).Seconds() / seconds}
-	l.ShortOfCPU = l.CPUWait >= max(starvedWait, starvedShare*l.CPUs)
+	l.ShortOfCPU = l.CPUWait >= max(starvedWait, starvedShare*l.CPUs) && r.cores.scarceSince(before.cores, seconds)
 	l.SocketDrops = r.socketDrops > before.socketDrops
 	l.TCPSendBuffer, l.TCPReceiveBuffer = tcpLimit("net.ipv4.tcp_wmem"), tcpLimit("net.ipv4.tcp_rmem")
 	l.Links = busyLinks(before.links, r.links, seconds, hardwareSpeed)

@@ -1,0 +1,157 @@
+package doctor
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"laneway/internal/api"
+	"laneway/internal/units"
+)
+
+const (
+	// loneShare of a direction's rate makes its busiest flow the only one that matters.
+	loneShare = 0.8
+	// TCP's overhead leaves data only part of a buffer. A connection that keeps between these shares
+	// of the limit in flight is held by it.
+	windowLow, windowHigh = 0.3, 1.2
+	// starvedRTT is the round trip, in milliseconds, that a daemon's wait for a core can make by itself.
+	starvedRTT = 20
+	// defaultTCPBuffer is Linux's limit for sending, assumed of a peer that does not say.
+	defaultTCPBuffer = 4 << 20
+	// Loss accounts for a rate within a factor of lossMargin of what TCP's equations give.
+	lossMargin = 2.5
+	// leastRTO is Linux's shortest retransmission timeout, in seconds.
+	leastRTO = 0.2
+)
+
+func (d *direction) say(c check, severity api.Severity, fix, format string, args ...any) api.Finding {
+	return c.is(severity, fix, "%s at %s: %s", d.label, units.Rate(d.rate), fmt.Sprintf(format, args...))
+}
+
+// cause returns what accounts for a direction's rate, if anything does. A full link or path
+// comes first, since it causes loss and makes the other remedies useless.
+func (d *direction) cause() (api.Finding, bool) {
+	const upgradeLink = "more lanes or connections will not help: give that host a faster or a second link, or move its other traffic"
+	warn := func(c check, fix, format string, args ...any) (api.Finding, bool) {
+		return d.say(c, api.Warning, fix, format, args...), true
+	}
+	// A stray burst or pause can make a lane look full, so it counts only if most do.
+	full := d.fullLanes()
+	if 2*full <= d.busyLanes() {
+		full = 0
+	}
+	loss, lossy := d.lossBound(full > 0)
+	rtt, limit, windowed := d.windowBound()
+	switch {
+	case d.outbound && d.peer.FullCap > 0:
+		return warn("rate_cap", "raise it in listen.rate_caps, then run: laneway reload", "the rate cap of %s on the peer's range is full.", units.Rate(d.peer.FullCap))
+	case d.from.SendLinkFull:
+		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.from.name, d.from.link(true))
+	case d.to.ReceiveLinkFull:
+		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.to.name, d.to.link(false))
+	case full > 1 && d.bottlenecks == 1:
+		return warn("shared_link", "more lanes or connections will not help: look for a single uplink, WAN circuit or rate limit between the hosts",
+			"%d lanes queue at one shared link in the network, and no path around it has been found.", full)
+	case lossy && (loss >= notableLoss || !windowed):
+		why := " with no lasting queue"
+		if d.peer.Software == api.Stock {
+			why = " (it is faulty or full, and Nebula does not say which)"
+		}
+		return warn("path_loss", "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
+			"a path loses %s of the packets%s, and each loss slows TCP down.", percent(loss), why)
+	case windowed:
+		return warn("tcp_buffers", fmt.Sprintf(`on both hosts: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
+			"TCP's buffers are too small for the round trip of %s. They hold each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
+	case full == 0:
+		return api.Finding{}, false
+	}
+	if c, fix, why := d.onePath(); c != "" {
+		return warn(c, fix, "%s, which is full.", why)
+	}
+	if d.peer.LanesUp() == 0 {
+		return warn("no_lanes", "remove that cause", "all connections share one full path, because there are no lanes: %s.", d.peer.WhyNoLanes)
+	}
+	return d.say("paths_full", api.OK, "", "%s in use, with %d full. More connections would take any paths that are free.", units.Count(d.busyLanes(), "lane"), full), true
+}
+
+// onePath says why the traffic cannot spread, if it cannot.
+func (d *direction) onePath() (c check, fix, why string) {
+	switch {
+	case d.peer.Relay.IsValid():
+		return "relayed", "open UDP to listen.port at either host, or set punchy.punch and punchy.respond at both",
+			fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
+	case d.peer.Software == api.Stock:
+		return "nebula", "run Laneway on the peer", "the peer runs Nebula, so all connections share one receive queue and one path"
+	case d.flows[0].Rate >= loneShare*d.rate:
+		return "one_connection", "use several connections, or MPTCP: see docs/tuning.md", "one connection is all there is, and it keeps to one path"
+	}
+	return "", "", ""
+}
+
+// unknown is the finding for a direction that has no cause.
+func (d *direction) unknown() api.Finding {
+	if c, fix, why := d.onePath(); c == "relayed" || c == "nebula" {
+		return d.say(c, api.Warning, fix, "the limit is not known, but %s, and this host cannot tell whether that is full.", why)
+	}
+	loss := ""
+	if d.steadyLoss > 0 {
+		loss = fmt.Sprintf(", nor does the loss of %s", percent(d.steadyLoss))
+	}
+	return d.say("unlimited", api.OK, "", "the limit is not known. No path, link, CPU or TCP buffer is seen to account for the rate%s. "+
+		"Look at the programs at the ends and their disks, or try more connections.", loss)
+}
+
+func percent(share float64) string {
+	if share >= notableLoss {
+		return fmt.Sprintf("%.0f%%", 100*share)
+	}
+	return fmt.Sprintf("%.2g%%", 100*share)
+}
+
+// typicalFlow returns the median flow, by bytes.
+func (d *direction) typicalFlow() api.Flow {
+	var sum float64
+	return d.flows[slices.IndexFunc(d.flows, func(f api.Flow) bool { sum += f.Rate; return sum >= d.rate/2 })]
+}
+
+func (d *direction) rttMillis(f api.Flow) float64 {
+	if i := slices.IndexFunc(d.lanes, func(l laneView) bool { return l.number == f.Lane }); i >= 0 && d.lanes[i].rttMillis > 0 {
+		return d.lanes[i].rttMillis
+	}
+	return d.peer.RTTMillis
+}
+
+// lossBound returns the loss that no queue or socket explains, and reports whether it accounts for the rate.
+func (d *direction) lossBound(full bool) (loss float64, ok bool) {
+	if loss = d.pathLoss(); loss == 0 && !full && !d.to.SocketDrops {
+		loss = d.steadyLoss
+	}
+	flow := d.typicalFlow()
+	if loss == 0 || flow.Proto != "tcp" {
+		return loss, loss >= notableLoss
+	}
+	// In packets a second: Reno with its timeouts (RFC 5348, section 3.1), and CUBIC without them (RFC 9438, section 5.1).
+	rtt := d.rttMillis(flow) / 1000
+	least := 1 / (rtt*math.Sqrt(2*loss/3) + (leastRTO+rtt)*3*math.Sqrt(3*loss/8)*loss*(1+32*loss*loss))
+	most := max(math.Sqrt(1.5/loss), 1.054*math.Pow(rtt/loss, 0.75)) / rtt
+	// BBR runs faster than either, but heavy loss slows it too.
+	return loss, flow.PacketRate >= least/lossMargin && (flow.PacketRate <= most*lossMargin || loss >= notableLoss)
+}
+
+// windowBound reports whether the busiest connection has about as much in flight as the hosts' TCP buffers allow.
+func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
+	flow := d.flows[0]
+	i := slices.IndexFunc(d.lanes, func(l laneView) bool { return l.number == flow.Lane })
+	if flow.Proto != "tcp" || i < 0 || d.lanes[i].full {
+		return 0, 0, false
+	}
+	rttMillis = d.rttMillis(flow)
+	if (d.from.ShortOfCPU || d.to.ShortOfCPU) && rttMillis < starvedRTT {
+		return 0, 0, false // larger buffers would only lengthen the daemon's queue
+	}
+	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
+	share := flow.Rate / 8 * rttMillis / 1000 / float64(limit)
+	return rttMillis, limit, windowLow <= share && share <= windowHigh
+}

@@ -1,0 +1,61 @@
+package hostload
+
+import (
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// cores is the running totals of the CPUs that the daemon may use.
+type cores struct {
+	idle      float64 // seconds, on average
+	throttled uint64  // periods in which its cgroup, or one above that, ran out of quota
+}
+
+func (c cores) scarceSince(before cores, seconds float64) bool {
+	return c.idle-before.idle < spareShare*seconds || c.throttled > before.throttled
+}
+
+func readCores() (c cores) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(os.Getpid(), &allowed) // with none, no core is known to be idle
+	fs, _ := procfs.NewDefaultFS()
+	stat, _ := fs.Stat()
+	for n, cpu := range stat.CPU {
+		if allowed.IsSet(int(n)) {
+			c.idle += (cpu.Idle + cpu.Iowait) / float64(allowed.Count())
+		}
+	}
+	if self, err := fs.Self(); err == nil {
+		groups, _ := self.Cgroups()
+		c.throttled = throttled("/sys/fs/cgroup", groups)
+	}
+	return c
+}
+
+var throttledLine = regexp.MustCompile(`(?m)^nr_throttled (\d+)$`)
+
+// throttled reads cgroups of either version. In a container, the root of the mount may be its own.
+func throttled(mount string, groups []procfs.Cgroup) (periods uint64) {
+	for _, g := range groups {
+		root := mount
+		if slices.Contains(g.Controllers, "cpu") {
+			root = path.Join(mount, "cpu")
+		} else if g.HierarchyID != 0 {
+			continue
+		}
+		for dir := path.Join(root, g.Path); len(dir) >= len(root); dir = path.Dir(dir) {
+			text, _ := os.ReadFile(path.Join(dir, "cpu.stat"))
+			if m := throttledLine.FindSubmatch(text); m != nil {
+				n, _ := strconv.ParseUint(string(m[1]), 10, 64)
+				periods += n
+			}
+		}
+	}
+	return periods
+}
