@@ -22,6 +22,7 @@ type stormFlags struct {
 	nat      string
 	hubCores int
 	mbit     float64
+	pullMbit float64
 	profiles string
 	json     bool
 }
@@ -37,14 +38,17 @@ same instant. Then go through --events:
   peers       kill and restart every peer, and send them all to the hub again
   hub         kill and restart the hub
   lighthouse  kill and restart a lighthouse, and send every peer there
+  pause       stop the hub for --pause-for, while every peer pings it
+  pull        have every peer pull a transfer from the hub, for 15 s
   idle        count the hub's packets and CPU while nobody speaks
 
-A witness pings the hub and pulls a checked transfer from it throughout. The exit
+A witness pings the hub and pulls a checked transfer from it during each storm. The exit
 status is 0 only if no live tunnel was dropped, no lane was declared dead, both ends
 agree on every tunnel and lane, and the hub keeps nothing of peers that have left.`,
 		Example: `  lanelab storm --peers 900 --open always
   lanelab storm --peers 900 --open always --nat random
   lanelab storm --stock 0.5 --events peers --flood-sources 50
+  lanelab storm --peers 300 --hub-quota 0.1 --silent 20 --events pause,pull
   lanelab storm --stock-hub --stock 1 --events idle`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
@@ -58,6 +62,10 @@ agree on every tunnel and lane, and the hub keeps nothing of peers that have lef
 	flags.StringVar(&f.open, "open", "on-demand", "lanes.open: on-demand or always")
 	flags.StringVar(&f.nat, "nat", "none", "put all the peers behind one NAT: none, preserving (it keeps their ports where it can) or random")
 	flags.IntVar(&f.hubCores, "hub-cores", 4, "how many processors the hub is held to")
+	flags.Float64Var(&o.HubQuota, "hub-quota", 0, "hold the hub to this `share` of one core during each storm, and have no witness")
+	flags.IntVar(&o.Silent, "silent", 0, "how many hosts that never answer each peer also calls")
+	flags.DurationVar(&o.PauseFor, "pause-for", 3*time.Second, "how long the pause event stops the hub")
+	flags.Float64Var(&f.pullMbit, "pull-mbit", 2000, "what the peers ask for together in the pull event; 0 is all they can get")
 	flags.Float64Var(&f.mbit, "transfer-mbit", 0, "pace the witness's transfer (default as fast as it goes)")
 	flags.DurationVar(&o.IdleFor, "idle-for", 20*time.Second, "how long the idle event watches")
 	flags.IntVar(&o.FloodSources, "flood-sources", 0, "how many hosts of the lab send junk handshakes during each storm")
@@ -112,6 +120,7 @@ func (f *stormFlags) resolve() (o storm.Options, err error) {
 		return o, fmt.Errorf("--hub-cores must be at least 1, not %d", f.hubCores)
 	}
 	o.Always, o.TransferRate, o.Cores = f.open == "always", lab.Rate(f.mbit)*lab.Mbit, storm.Divide(netns.CPUs(), f.hubCores)
+	o.PullRate = lab.Rate(f.pullMbit) * lab.Mbit
 	for _, e := range f.events {
 		o.Events = append(o.Events, storm.Event(e))
 	}

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -18,11 +19,12 @@ type crowd struct {
 	gate     chan struct{}
 	disperse context.CancelFunc
 	group    errgroup.Group
+	silent   int
 	answered []time.Duration // by peer; 0 is never
 }
 
 func (f *fleet) gather(ctx context.Context, target node) *crowd {
-	c := &crowd{gate: make(chan struct{}), answered: make([]time.Duration, len(f.peers))}
+	c := &crowd{silent: f.Silent, gate: make(chan struct{}), answered: make([]time.Duration, len(f.peers))}
 	ctx, c.disperse = context.WithCancel(ctx)
 	var ready sync.WaitGroup
 	for i, p := range f.peers {
@@ -41,10 +43,19 @@ func (c *crowd) ping(ctx context.Context, p, target node, ready func()) (time.Du
 	var late time.Duration
 	from := p.Host.Tunnelled()
 	from.Enter = func(open func() error) error {
-		err := p.Host.Do(open)
+		socket, err := p.Host.ListenUDP(0)
+		if err != nil {
+			ready()
+			return err
+		}
+		defer socket.Close()
+		err = p.Host.Do(open)
 		ready()
 		select {
 		case <-c.gate:
+			for i := range c.silent {
+				_, _ = socket.WriteToUDPAddrPort(nil, netip.AddrPortFrom(silentAddr(i), 9)) // no answer is expected
+			}
 			late = time.Since(c.start)
 		case <-ctx.Done():
 		}

@@ -52,7 +52,7 @@ func (f *fleet) storm(ctx context.Context, e Event) (Storm, error) {
 	defer crowd.disperse()
 
 	var w *witnessing
-	if e != HubRestart {
+	if e != HubRestart && f.HubQuota == 0 {
 		if w, err = f.startWitness(ctx); err != nil {
 			return s, err
 		}
@@ -90,16 +90,38 @@ func (f *fleet) release(ctx context.Context, c *crowd, target node, s *Storm) er
 	var profiling, timing errgroup.Group
 	profiling.Go(func() error { return f.profile(ctx, s.Event, target, "cpu", profileTime) })
 	stopFlood := f.flood.start(ctx, target.Host)
-	start := c.release()
-	timing.Go(func() (err error) { s.Bases, err = c.wait(); return err })
-	timing.Go(func() (err error) { s.Lanes, err = lanes.wait(ctx, start); return err })
-	err = timing.Wait()
+	if f.HubQuota == 0 {
+		start := c.release()
+		timing.Go(func() (err error) { s.Bases, err = c.wait(); return err })
+		timing.Go(func() (err error) { s.Lanes, err = lanes.wait(ctx, start); return err })
+		err = timing.Wait()
+	} else {
+		err = f.releaseThrottled(ctx, c, lanes, s)
+	}
 	s.Junk = stopFlood()
 	spent, cpuErr := target.Process().CPUTime()
 	s.CPU, s.LogLines = spent-cpu, strings.Count(target.Log(), "\n")-logged
 	var rssErr error
 	s.RSS, rssErr = target.Process().RSS()
 	return cmp.Or(err, cpuErr, rssErr, profiling.Wait(), f.profile(ctx, s.Event, target, "heap", 0))
+}
+
+// releaseThrottled asks the target about lanes only once every peer has been answered, since asking takes from its quota.
+func (f *fleet) releaseThrottled(ctx context.Context, c *crowd, lanes *laneCounter, s *Storm) error {
+	lift, err := lanes.target.Throttle(f.HubQuota)
+	if err != nil {
+		return err
+	}
+	capture, err := lanes.target.Host.Capture()
+	if err != nil {
+		return err
+	}
+	start := c.release()
+	s.Bases, err = c.wait()
+	s.Heard = f.count(capture.Stop())
+	var lanesErr error
+	s.Lanes, lanesErr = lanes.wait(ctx, start)
+	return cmp.Or(err, lanesErr, lift())
 }
 
 func (f *fleet) profile(ctx context.Context, e Event, target node, kind string, length time.Duration) error {

@@ -3,6 +3,7 @@ package storm
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -70,12 +71,23 @@ func newFleet(ctx context.Context, l *lab.Lab, o Options) (*fleet, error) {
 	if o.Always {
 		settings["lanes.open"] = "always"
 	}
+	// The silent hosts are closed ports of a lighthouse.
+	known := map[string][]string{}
+	for _, h := range l.Hosts[2:fixedHosts] {
+		known[h.Overlay.String()] = []string{h.Endpoint().String()}
+	}
+	for i := range o.Silent {
+		known[silentAddr(i).String()] = []string{netip.AddrPortFrom(l.Hosts[2].Underlay(), uint16(1+i)).String()}
+	}
 	nodes := make([]node, len(names))
 	for i, h := range l.Hosts {
 		ours, cpus := o.role(i)
 		d := lab.DaemonOptions{Binary: o.Nebula, Lighthouses: l.Hosts[2:fixedHosts], Limits: lab.Limits{CPUs: cpus}}
 		if ours {
 			d.Binary, d.Settings = o.Laneway, settings
+		}
+		if i >= fixedHosts {
+			d.Settings = d.Settings.With(lab.Settings{"static_host_map": known})
 		}
 		daemon, err := h.Prepare(d)
 		if err != nil {

@@ -76,8 +76,11 @@ func (f *fleet) judge(ctx context.Context, before census, restarted []node, targ
 	for _, n := range f.all() {
 		name := n.Host.Name
 		s.Violations = append(s.Violations, after.casualties(before, name, f.born)...)
-		s.TimedOut += after[name].Counters["handshakes_timed_out"] - before[name].Counters["handshakes_timed_out"]
-		s.ProbeBytes += after[name].Counters["probe_bytes"] - before[name].Counters["probe_bytes"]
+		rise := func(counter string) uint64 { return after[name].Counters[counter] - before[name].Counters[counter] }
+		s.Begun += rise("handshakes_initiated")
+		s.TimedOut += rise("handshakes_timed_out")
+		s.Moves += rise("failovers") + rise("port_moves")
+		s.ProbeBytes += rise("probe_bytes")
 	}
 	was, is := before[target.Host.Name].Drops, after[target.Host.Name].Drops
 	s.Refused, s.Shed = is["handshake_refused"]-was["handshake_refused"], is["handshake_shed"]-was["handshake_shed"]

@@ -33,6 +33,13 @@ type Storm struct {
 	// Early counts the peers that a Laneway target had reached before the clock started.
 	Early int `json:"early"`
 
+	// Heard is counted until every peer is answered by a target with a quota, or while the hub is paused.
+	Heard Heard `json:"heard_per_peer"`
+	// Begun and Moves count the handshakes that all Laneway hosts began, and the paths that they left as faulty.
+	Begun      uint64  `json:"handshakes_begun"`
+	Moves      uint64  `json:"moves"`
+	PulledGbit float64 `json:"pulled_gbit,omitempty"`
+
 	// TimedOut counts failed handshakes on every Laneway host. Refused and Shed
 	// count those that the target found bad, or had no room for.
 	TimedOut uint64 `json:"handshakes_timed_out"`
@@ -48,7 +55,7 @@ type Storm struct {
 	RSS      int           `json:"rss_bytes"`
 	LogLines int           `json:"log_lines"`
 
-	Witness    *Witness `json:"witness,omitempty"` // absent when the hub itself restarts
+	Witness    *Witness `json:"witness,omitempty"` // absent when the hub restarts or is under strain
 	Violations []string `json:"violations"`
 }
 
@@ -110,6 +117,13 @@ func (r *Report) Print(w io.Writer) error {
 	row("bases: median, p99, worst (s)", func(s Storm) string { return spread(s.Bases) })
 	row("lanes: median, p99, worst (s)", func(s Storm) string { return spread(s.Lanes) })
 	row("lanes up", func(s Storm) string { return fmt.Sprintf("%d of %d", s.Lanes.Count, s.LanesWanted) })
+	row("from each peer: handshakes, tests, other", func(s Storm) string {
+		if s.Heard.Total() == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%.1f, %.1f, %.1f", s.Heard.Handshakes, s.Heard.Tests, s.Heard.Other)
+	})
+	row("handshakes begun, moves, Gbit/s pulled", func(s Storm) string { return fmt.Sprintf("%d, %d, %.2f", s.Begun, s.Moves, s.PulledGbit) })
 	row("handshakes timed out, refused, shed", func(s Storm) string { return fmt.Sprintf("%d, %d, %d", s.TimedOut, s.Refused, s.Shed) })
 	row("overflow, probes", func(s Storm) string { return fmt.Sprintf("%d, %s", s.Overflow, megabytes(int(s.ProbeBytes))) })
 	row("junk sent, lines logged", func(s Storm) string { return fmt.Sprintf("%d, %d", s.Junk, s.LogLines) })

@@ -27,16 +27,21 @@ const (
 	PeersRestart      Event = "peers"
 	HubRestart        Event = "hub"
 	LighthouseRestart Event = "lighthouse"
+	HubPause          Event = "pause"
+	Pull              Event = "pull"
 	Idle              Event = "idle"
 )
 
 // Events lists what may follow Arrive.
-func Events() []Event { return []Event{PeersRestart, HubRestart, LighthouseRestart, Idle} }
+func Events() []Event {
+	return []Event{PeersRestart, HubRestart, LighthouseRestart, HubPause, Pull, Idle}
+}
 
 const (
 	lighthouses = 2
 	// fixedHosts counts the hub, the witness and the lighthouses.
 	fixedHosts = 2 + lighthouses
+	maxSilent  = 250
 	// patience bounds every wait. Stock takes up to 27 s to give up a tunnel.
 	patience = time.Minute
 )
@@ -54,6 +59,13 @@ type Options struct {
 	Cores           Cores
 	Seed            uint64
 
+	// HubQuota, if set, is the share of one core that the target has during each storm, which then has no witness.
+	HubQuota float64
+	// Silent is how many hosts that never answer each peer calls as a storm begins.
+	Silent int
+
+	PauseFor     time.Duration // how long HubPause lasts
+	PullRate     lab.Rate      // of all the peers together, in Pull; 0 is as fast as it goes
 	TransferRate lab.Rate      // of the witness's transfer; 0 is as fast as it goes
 	IdleFor      time.Duration // how long Idle watches; 20 s if 0
 	// FloodSources hosts send FloodRate junk handshakes a second between them, during every storm.
@@ -75,8 +87,12 @@ func (o Options) validate() error {
 		return fmt.Errorf("the stock share must be from 0 to 1, not %v", o.StockShare)
 	case o.FloodSources > 0 && o.FloodRate < 1:
 		return fmt.Errorf("a flood needs a rate above 0, not %d", o.FloodRate)
-	case o.TransferRate < 0 || o.IdleFor < 0:
-		return errors.New("the transfer's rate and the idle time must not be negative")
+	case o.TransferRate < 0 || o.PullRate < 0 || o.IdleFor < 0 || o.PauseFor < 0:
+		return errors.New("rates and times must not be negative")
+	case o.HubQuota != 0 && !(o.HubQuota >= 0.01):
+		return fmt.Errorf("the hub's quota must be at least 0.01 of a core, not %v", o.HubQuota)
+	case o.Silent < 0 || o.Silent > maxSilent:
+		return fmt.Errorf("there can be 0 to %d silent hosts, not %d", maxSilent, o.Silent)
 	}
 	for _, e := range o.Events {
 		if !slices.Contains(Events(), e) {
@@ -111,14 +127,18 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 		return nil, err
 	}
 	for _, e := range append([]Event{Arrive}, o.Events...) {
-		if e == Idle {
+		var s Storm
+		switch e {
+		case Idle:
 			o.Progress("watching the idle hub")
 			watch := cmp.Or(o.IdleFor, 20*time.Second)
 			if report.Idle, err = watchIdle(ctx, f.hub, watch); err == nil {
 				err = f.profile(ctx, e, f.hub, "cpu", watch) // afterwards, since profiling has its own cost
 			}
-		} else {
-			var s Storm
+		case HubPause, Pull:
+			s, err = f.strain(ctx, e)
+			report.Storms = append(report.Storms, s)
+		default:
 			s, err = f.storm(ctx, e)
 			report.Storms = append(report.Storms, s)
 		}
