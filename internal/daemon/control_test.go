@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/netip"
 	"slices"
@@ -61,7 +62,7 @@ func drive(t *testing.T, deadline mono.Time, fill func(*inbox)) (c *control, r *
 }
 
 func from(kind plane.EventKind, source int) plane.Event {
-	return plane.Event{Kind: kind, From: plane.Path{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(source >> 8), byte(source)}), 1)}}
+	return plane.Event{Kind: kind, Body: []byte(rand.Text()), From: plane.Path{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(source >> 8), byte(source)}), 1)}}
 }
 
 func TestFloodNeitherCrowdsOutNorDelaysLiveEvents(t *testing.T) {
@@ -127,7 +128,7 @@ func TestOneSourceGetsOnlyItsShare(t *testing.T) {
 	in := newInbox()
 	flood := from(plane.EventHandshake, 0)
 	for range 3 * classes[classHandshake].limit {
-		in.post(flood)
+		in.post(from(plane.EventHandshake, 0))
 	}
 	if queued := len(in.queues[classHandshake]); queued != sourceShare {
 		t.Errorf("one source queued %d handshakes", queued)
@@ -140,6 +141,23 @@ func TestOneSourceGetsOnlyItsShare(t *testing.T) {
 	in.release(<-in.queues[classHandshake])
 	if !in.post(flood) {
 		t.Error("the flooding source did not get its place back")
+	}
+}
+
+func TestCopiesOfAHandshakeAreDroppedBeforeTheQueue(t *testing.T) {
+	in := newInbox()
+	hello := from(plane.EventHandshake, 0)
+	for range 2 * sourceShare {
+		in.post(hello)
+	}
+	if in.post(from(plane.EventHandshake, 0)); len(in.queues[classHandshake]) > copyShare+1 {
+		t.Errorf("copies of one message took %d places", len(in.queues[classHandshake])-1)
+	}
+	for len(in.queues[classHandshake]) > 0 {
+		in.release(<-in.queues[classHandshake])
+	}
+	if in.post(hello); len(in.queues[classHandshake]) != 1 {
+		t.Error("a copy that came later was dropped")
 	}
 }
 

@@ -41,6 +41,10 @@ const (
 	sourceShare = 1024
 	// sourceBuckets is the number of counts that addresses, and tunnels, are hashed onto.
 	sourceBuckets = 256
+	// copyShare is the most copies of one handshake message that can wait. Those that come by other paths are
+	// needed, to be answered there. copyBuckets is so many that different messages seldom count as copies.
+	copyShare   = 4
+	copyBuckets = 16384
 )
 
 // inbox carries events from the data path's threads to the control goroutine.
@@ -50,6 +54,7 @@ type inbox struct {
 
 	seed    maphash.Seed
 	waiting [sourceBuckets]atomic.Int32 // handshakes, by source
+	copies  [copyBuckets]atomic.Int32   // handshakes, by their bytes
 	live    [sourceBuckets]atomic.Int32 // authentic events, by tunnel
 }
 
@@ -77,7 +82,12 @@ func classOf(kind plane.EventKind) class {
 // post queues an event without blocking, and reports whether there was room.
 func (in *inbox) post(e plane.Event) bool {
 	c := classOf(e.Kind)
-	if held := in.source(e); held == nil || held.Add(1) <= sourceShare {
+	copies, held := in.hold(e, 1)
+	if copies > copyShare {
+		in.release(e)
+		return true
+	}
+	if held <= sourceShare {
 		select {
 		case in.queues[c] <- e:
 			return true
@@ -92,10 +102,19 @@ func (in *inbox) post(e plane.Event) bool {
 // release gives an event's place back to its source, and returns the event. It must follow each
 // receive from the live and handshake queues.
 func (in *inbox) release(e plane.Event) plane.Event {
-	if held := in.source(e); held != nil {
-		held.Add(-1)
-	}
+	in.hold(e, -1)
 	return e
+}
+
+// hold adds n to the counts that e is charged to, and returns them.
+func (in *inbox) hold(e plane.Event, n int32) (copies, held int32) {
+	if e.Kind == plane.EventHandshake {
+		copies = in.copies[maphash.Bytes(in.seed, e.Body)%copyBuckets].Add(n)
+	}
+	if source := in.source(e); source != nil {
+		held = source.Add(n)
+	}
+	return copies, held
 }
 
 // source returns the count that e is charged to, or nil if its queue has no shares.

@@ -11,6 +11,10 @@ import (
 // assignPaths finds paths for the lanes that have none, and for those still being opened. It returns when it is next due.
 func (k *link) assignPaths(now mono.Time) mono.Time {
 	search, need := &k.failover.assign, k.greeting.wanted()
+	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
+	if now.Sub(k.demand.lastHeavy) > slowInterval {
+		need = min(need, len(k.lanes)-1)
+	}
 	var spares []*path.Path
 	if search.Rounds > 0 {
 		spares = k.spares(false, search.Began, now)

@@ -25,6 +25,8 @@ const (
 	maxDials = 4096
 	// More than a few handshakes or searches under way suggest an overload rather than a dead path.
 	few = 8
+	// While more than crowdDials hosts are silent, none is sent a wide round.
+	crowdDials = 16
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
@@ -40,12 +42,12 @@ const (
 	detourRemotes = 4
 )
 
-// How many pool ports each retry to a known address also leaves from, in case the listen port's
-// path is dead. The last figure repeats. With data waiting, the default pool is
-// covered by 2.1 s; a host that answers within 300 ms never sees any of it.
+// How many pool ports each retry to a known address also leaves from, in case the listen port's path is dead. After
+// these it is one. A slow host is as silent as a dead path, and Nebula makes a key exchange for each copy, so the wide
+// rounds come as late as the 3 s allow. With 7 of 8 paths dead, 1 dial in 500 takes longer.
 var (
-	urgentDetours  = []int{0, 1, 3, 12, 48, 64, 4}
-	patientDetours = []int{0, 0, 0, 1, 2, 4}
+	urgentDetours  = []int{0, 0, 1, 1, 2, 16, 44}
+	patientDetours = []int{0, 0, 0}
 )
 
 var errNoReply = errors.New("no reply came")
@@ -54,8 +56,10 @@ var errNoReply = errors.New("no reply came")
 type purpose uint8
 
 const (
-	// forDoubt: the primary has stopped answering.
-	forDoubt purpose = iota
+	// forSilence: the primary has stopped answering, and the peer may have moved. It may as well be slow, so it is not called where it was.
+	forSilence purpose = iota
+	// forDoubt: the peer seems to have lost the primary.
+	forDoubt
 	// forRenewal: the primary works, but its keys or certificate are old.
 	forRenewal
 	forControl
@@ -85,6 +89,8 @@ type dialer struct {
 	byAddr   map[netip.Addr]*dial
 	byIndex  map[wire.Index]*dial
 	failures failures
+	// silent counts the dials that have had to repeat a message 1.
+	silent int
 	// cursor runs on from dial to dial, so that the next tries other pool ports.
 	cursor int
 }
@@ -100,6 +106,11 @@ type dial struct {
 	hushed  bool
 	// again says that the last dial to addr has just failed.
 	again bool
+	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
+	crowded, queued bool
+	// host made the attempt. timedOut says that the dial is hushed because no reply came in time.
+	host     *handshake.Host
+	timedOut bool
 
 	// attempt is nil while its job is queued, or, with the timer armed, while there is nowhere to send it.
 	attempt  *handshake.Attempt
@@ -130,22 +141,37 @@ func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time)
 
 // start returns the dial to addr, new or under way, or nil if there can be none.
 func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
-	if dl := d.byAddr[addr]; dl != nil && !dl.hushed {
-		dl.purpose = max(dl.purpose, why)
-		return dl
-	} else if dl != nil {
-		d.end(dl)
-	}
-	if d.self.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
-		return nil
+	last := d.byAddr[addr]
+	if last != nil && !last.hushed {
+		spared := last.purpose == forSilence
+		if last.purpose = max(last.purpose, why); spared && why != forSilence && last.attempt != nil {
+			last.tried = nil
+			d.spread(last, now)
+		}
+		return last
 	}
 	if addr.Is6() {
 		version = cert.Version2
+	}
+	var kept *handshake.Attempt
+	if last != nil {
+		// A slow peer may have the last message 1 in its queue, and another would double its work.
+		if last.timedOut && last.lastErr == nil && last.host == d.self.host && last.version == version {
+			kept = last.attempt
+		}
+		d.end(last)
+	}
+	if d.self.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
+		return nil
 	}
 	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), firstPort: d.cursor}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
+	if kept != nil {
+		dl.crowded = last.crowded
+		d.expect(dl, kept, last.host)
+	}
 	d.try(dl, now)
 	d.query(addr, now)
 	// The peer may have just reached us, and had nothing to send since.
@@ -180,12 +206,16 @@ func (d *dialer) write(dl *dial) {
 			case d.byIndex[attempt.Index] != nil || !d.plane.IndexFree(attempt.Index):
 				d.write(dl)
 			default:
-				dl.attempt, d.byIndex[attempt.Index] = attempt, dl
-				d.plane.Expect(attempt.Index)
+				d.expect(dl, attempt, host)
 				d.try(dl, now)
 			}
 		}
 	})
+}
+
+func (d *dialer) expect(dl *dial, attempt *handshake.Attempt, host *handshake.Host) {
+	dl.attempt, dl.host, d.byIndex[attempt.Index] = attempt, host, dl
+	d.plane.Expect(attempt.Index)
 }
 
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
@@ -212,7 +242,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		dl.tried = nil
 		d.spread(dl, now)
 	}
-	if dl.attempts == 1 {
+	if dl.attempts == 1 || dl.queued {
 		return
 	}
 	// Hosts that stay away, and scans, must not use up the budget of those that are only hard to reach.
@@ -224,7 +254,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		d.detour(dl, priority, now)
 	}
 	// Nebula too asks again at the fifth.
-	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.attempts%2 == 1
+	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.purpose != forSilence && dl.attempts%2 == 1
 	if overdue && (dl.attempts == 5 || d.budget.Spend(priority, 1, 0, now)) {
 		d.query(dl.addr, now)
 	}
@@ -244,9 +274,18 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 	if dl.purpose == forData {
 		schedule = urgentDetours
 	}
-	n := min(schedule[min(dl.rounds, len(schedule)-1)], len(d.self.ports)-1)
+	if dl.rounds == 0 {
+		d.silent++
+	}
+	n := 1
+	if dl.rounds < len(schedule) {
+		n = schedule[dl.rounds]
+	}
 	dl.rounds++
-	for range n {
+	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded {
+		n = min(n, 1)
+	}
+	for range min(n, len(d.self.ports)-1) {
 		remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
 		if !d.budget.Spend(priority, len(remotes), 0, now) {
 			return
@@ -268,7 +307,9 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	remotes := d.discovery.Candidates(dl.addr)
 	current := d.roster.table.primaries[dl.addr]
 	direct := current != nil && !current.relayed()
-	if direct {
+	if direct && dl.purpose == forSilence {
+		remotes = slices.DeleteFunc(slices.Clone(remotes), func(remote netip.AddrPort) bool { return remote == current.Path().Addr })
+	} else if direct {
 		// A renewal must work wherever the old tunnel does.
 		if home := current.Path(); home.Addr != dl.wrong && (home.Port != 0 || !slices.Contains(remotes, home.Addr)) {
 			d.send(dl, home, now)
@@ -322,6 +363,13 @@ func (d *dialer) relayReady(addr netip.Addr, via plane.Path, now mono.Time) {
 	}
 }
 
+// later takes a recv_error, by which a Laneway responder says that a message 1 waits in its queue.
+func (d *dialer) later(index wire.Index, from plane.Path) {
+	if dl := d.byIndex[index]; dl != nil {
+		dl.crowded, dl.queued = true, dl.queued || from.Port == 0
+	}
+}
+
 // kick repeats message 1 toward a sign of life.
 func (d *dialer) kick(dl *dial, to plane.Path, now mono.Time) {
 	if dl != nil && now.Sub(dl.sent) >= kickGap && (to.Relay != nil || to.Addr != dl.wrong) {
@@ -334,6 +382,7 @@ func (d *dialer) satisfy(t *tunnel, now mono.Time) {
 	for _, addr := range t.cert.Addrs {
 		d.failures.forget(addr)
 		if dl := d.byAddr[addr]; dl != nil {
+			dl.timedOut = false
 			d.hush(dl, now)
 			dl.release(t, now)
 		}
@@ -341,8 +390,12 @@ func (d *dialer) satisfy(t *tunnel, now mono.Time) {
 }
 
 // reassure calls off a dial that only doubt began.
-func (d *dialer) reassure(addr netip.Addr, now mono.Time) {
-	if dl := d.byAddr[addr]; dl != nil && dl.purpose == forDoubt {
+func (d *dialer) reassure(t *tunnel, now mono.Time) {
+	switch dl := d.byAddr[t.peer.addr]; {
+	case dl == nil || dl.purpose > forDoubt:
+	case t.Laneway(): // which uses no tunnel that we have not confirmed
+		d.end(dl)
+	default:
 		d.hush(dl, now)
 	}
 }
@@ -362,7 +415,10 @@ func (d *dialer) fail(dl *dial, now mono.Time) {
 		d.out.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
 	d.failures.add(d.status(dl), now)
-	d.abort(dl, now)
+	dl.timedOut = true
+	d.hush(dl, now)
+	d.plane.Abandon(dl.addr)
+	dl.release(nil, now)
 }
 
 func (d *dialer) abort(dl *dial, now mono.Time) {
@@ -372,6 +428,9 @@ func (d *dialer) abort(dl *dial, now mono.Time) {
 }
 
 func (d *dialer) end(dl *dial) {
+	if dl.rounds > 0 {
+		d.silent--
+	}
 	d.dropAttempt(dl)
 	delete(d.byAddr, dl.addr)
 	d.discovery.Unbar(dl.addr)

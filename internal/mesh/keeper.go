@@ -8,6 +8,7 @@ import (
 
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 )
@@ -253,7 +254,9 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 	case !dial:
 		gap = min(slowGap, quickGap+t.roundTrip()/2)
 	}
-	if dial {
+	if dial && p.doubt != hinted && p.waited < path.MaxQueue {
+		k.dialer.start(t.peer.addr, forSilence, t.own.Cert.Version(), now)
+	} else if dial {
 		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
 	}
 	k.out.test(t, now)
@@ -272,6 +275,6 @@ func (k *keeper) answered(t *tunnel, now mono.Time) {
 	if t.pulse.doubt != noDoubt {
 		t.pulse.doubt = noDoubt
 		t.pulse.ask.Stop()
-		k.dialer.reassure(t.peer.addr, now)
+		k.dialer.reassure(t, now)
 	}
 }

@@ -40,6 +40,11 @@ func (o *outbox) sendHandshake(to plane.Path, h wire.Header, body []byte, now mo
 	o.plane.SendRaw(to, append(h.Append(make([]byte, 0, wire.HeaderLen+len(body))), body...), now)
 }
 
+func (o *outbox) recvError(to plane.Path, index wire.Index, now mono.Time) {
+	o.count.Tx.RecvError++
+	o.plane.SendRaw(to, wire.Header{Type: wire.TypeRecvError, Index: index}.Append(nil), now)
+}
+
 // test sends a test request by whichever way works. It is empty, because older
 // Nebula releases crash on a long one.
 func (o *outbox) test(t *tunnel, now mono.Time) {

@@ -56,8 +56,7 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 		r.outbid(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
-		r.out.count.Tx.RecvError++
-		r.plane.SendRaw(from, wire.Header{Type: wire.TypeRecvError, Index: h.Index}.Append(nil), now)
+		r.out.recvError(from, h.Index, now)
 	}
 }
 
@@ -103,6 +102,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	if !r.self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
+	r.dialer.later(index, from)
 	r.watcher.knocked(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.

@@ -27,11 +27,14 @@ const (
 	maxUnconfirmedPerPeer = 8
 	// maxAskers bounds the sources remembered for copies that come while we work.
 	maxAskers = 16
+	// Once it has waited for laterAfter, maxLaters of those are answered with "later".
+	laterAfter = 50 * time.Millisecond
+	maxLaters  = 2
 
-	// When copies still come after detourAfter, our reply's path may be dead, so
-	// it also leaves from pool ports: copyDetours times for one copy, and maxDetours in all.
+	// When copies still come after detourAfter, our reply's path may be dead, so it also leaves from
+	// pool ports: copyDetours times for one copy, and maxDetours in all.
 	detourAfter = 250 * time.Millisecond
-	copyDetours = 8
+	copyDetours = 32
 	maxDetours  = 96
 )
 
@@ -63,13 +66,16 @@ type responder struct {
 // answer is one message 1 and what became of it.
 type answer struct {
 	digest [sha256.Size]byte
-	asked  mono.Time // when the first copy came
+	asked  mono.Time        // when the first copy came
+	hello  *handshake.Hello // until the job is done
 	askers []plane.Path
 	tunnel *tunnel
 	// reply is nil while the job is queued, and once the tunnel is confirmed.
 	reply   []byte
+	replied mono.Time
 	offered bool
 	copies  int
+	laters  int
 	detours int
 	place   *list.Element
 	expiry  *timer.Timer
@@ -101,7 +107,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		r.out.refuse(from, err, now)
 		return
 	}
-	a := &answer{digest: digest, asked: now, askers: []plane.Path{from}}
+	a := &answer{digest: digest, hello: hello, asked: now, askers: []plane.Path{from}}
 	r.answers[digest] = a
 	params := handshake.AnswerParams{Index: freeIndex(r.rand, r.plane.IndexFree), Time: r.out.nextTime(r.self.wall()), Wall: r.self.wall()}
 	if hello.Marked && !r.self.stock {
@@ -142,9 +148,9 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	a.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
 	a.expiry.Set(now.Add(confirmTime))
 	for _, asker := range a.askers {
-		r.send(a, asker, 0, now)
+		r.reply(a, asker, now)
 	}
-	a.askers = nil
+	a.hello, a.askers = nil, nil
 	// A Laneway initiator confirms at once. Stock does only when it has something to send.
 	if !res.Marked && r.wanted(t) {
 		r.out.test(t, now)
@@ -185,23 +191,47 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 // repeat answers a copy of a message 1, with no public-key work.
 func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	r.out.count.Duplicates++
-	if a.tunnel == nil && len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
+	if a.reply != nil {
+		r.reply(a, from, now)
+	} else if a.tunnel == nil {
+		r.putOff(a, from, now)
+	}
+}
+
+// putOff notes where else a queued message 1 has come from. A Laneway initiator is told "later", or it would try many more paths.
+func (r *responder) putOff(a *answer, from plane.Path, now mono.Time) {
+	if len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
 		a.askers = append(a.askers, from)
 	}
-	if a.reply == nil {
+	due := a.laters < maxLaters && now.Sub(a.asked) >= laterAfter
+	if due && a.hello.Marked && !r.self.stock && from.Relay == nil && r.self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
+		a.laters++
+		r.out.recvError(from, a.hello.Index, now)
+	}
+}
+
+// reply sends message 2 to where a copy of message 1 came from, and by other paths too if the first seem to be dead.
+func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
+	// While many wait, a copy more likely means that this host is slow than that a path is dead.
+	crowded := r.waiting.Len() > few || a.laters > 0
+	if crowded && now.Sub(a.replied) < laterAfter {
 		return
 	}
+	a.replied = now
 	r.send(a, from, 0, now)
-	if a.copies++; from.Relay != nil || len(r.self.ports) < 2 || now.Sub(a.tunnel.created) < detourAfter {
+	// A Laneway initiator leaves its first port only after some tries.
+	searching := a.offered && from.Addr.Port() != a.tunnel.Path().Addr.Port()
+	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < detourAfter {
 		return
 	}
+	a.copies++
 	// Stock takes the reply's source for our address, and a firewall may keep it
 	// out there, so it gets a detour later and more rarely.
-	detours, flags := min(2*a.copies, copyDetours), uint16(wire.FlagAway)
+	detours, flags := copyDetours, uint16(wire.FlagAway)
 	if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
-	if r.waiting.Len() > few {
+	if crowded {
 		detours = min(detours, a.copies/3, 1)
 	}
 	for range min(detours, maxDetours-a.detours) {

@@ -1,0 +1,147 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// crowd is a hub and its callers, whose lighthouse answers throughout.
+type crowd struct {
+	scene
+	hub   *sim.Host
+	peers []*sim.Host
+}
+
+// crowd starts the hosts, after edit has seen each but the lighthouse.
+func (s scene) crowd(n int, edit func(h *sim.Host, isHub bool)) crowd {
+	beacon, c := s.AddHost("lighthouse"), crowd{scene: s, hub: s.AddHost("hub")}
+	for i := range n {
+		c.peers = append(c.peers, s.AddHost(fmt.Sprint("h", i)))
+	}
+	for _, h := range append(c.peers, c.hub) {
+		h.UseLighthouse(beacon)
+		edit(h, h == c.hub)
+	}
+	s.startAll()
+	s.run(second)
+	return c
+}
+
+// heard counts the datagrams sent to a host from now on, by type.
+func (s scene) heard(by *sim.Host) map[wire.Type]int {
+	counts := map[wire.Type]int{}
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if h, err := wire.ParseHeader(d.Data); err == nil && d.To.Addr() == by.Public {
+			counts[h.Type]++
+		}
+		return true
+	}
+	return counts
+}
+
+// meet has every peer ping the hub, and returns how long the last waited for an answer.
+func (c crowd) meet() time.Duration {
+	c.Helper()
+	var pulls []*sim.Pull
+	for _, h := range c.peers {
+		pulls = append(pulls, c.AddPull(h, c.hub, 1, second))
+	}
+	took, ok := c.Until(30*second, 100*ms, func() bool { return !slices.ContainsFunc(pulls, func(p *sim.Pull) bool { return !p.Done }) })
+	c.want(ok, "some peers have had no answer")
+	return took
+}
+
+// The hub needs 4.5 s for the key exchanges alone.
+func TestCrowdDoesNotSlowASlowHub(t *testing.T) {
+	for name, open := range map[string]config.LaneOpen{"always": config.OpenAlways, "on demand": config.OpenOnDemand} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				const peers = 300
+				c := s.crowd(peers, func(h *sim.Host, _ bool) { h.Config.Lanes.Open = open })
+				c.hub.Workers, c.hub.JobTime, c.hub.Machine = 1, 15*ms, &sim.Machine{Cost: 150 * time.Microsecond, Queue: second}
+				c.hub.Start()
+				s.run(second)
+				heard := s.heard(c.hub)
+				took := c.meet()
+				each := (heard[wire.TypeHandshake] + heard[wire.TypeTest]) / peers
+				s.want(took <= 5500*ms && each <= 15, "all met in %v, with %d handshake messages and tests each", took, each)
+				s.want(c.hub.Stats().Counters.Answered == peers, "the hub made %d key exchanges", c.hub.Stats().Counters.Answered)
+				s.Logf("all met in %v; the hub heard %v", took, heard)
+			})
+		})
+	}
+}
+
+// The first handshake times out before the hub has come to it.
+func TestLongWaitWastesNoKeyExchange(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		b.Pause(8 * second)
+		s.resume(8100*ms, []*sim.Flow{s.AddFlow(a, b, 100*ms, 100)})
+		s.run(second)
+		s.want(b.Stats().Counters.Answered == 1, "%d key exchanges", b.Stats().Counters.Answered)
+	})
+}
+
+func TestNoLaneIsProbedForBeforeItIsOpen(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		b.JobTime = second
+		s.startAll()
+		s.AddFlow(a, b, time.Hour, 100)
+		s.run(1900 * ms)
+		probed := a.Stats().Lanes.ProbeBytes + b.Stats().Lanes.ProbeBytes
+		s.want(a.Peer(b).Peer != nil && probed < 1000, "%d bytes of probes came before the lanes", probed)
+		s.run(2 * second)
+		s.want(a.LanesUp(b) == 8 && b.LanesUp(a) == 8, "%d and %d lanes are up", a.LanesUp(b), b.LanesUp(a))
+	})
+}
+
+// A host that finds many peers silent is more likely in an overload than behind dead paths.
+func TestCrowdOfSilentPeersIsSpared(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	caller := s.AddHost("caller")
+	var absent []*sim.Host
+	for i := range 40 {
+		absent = append(absent, s.AddHost(fmt.Sprint("absent", i)))
+		caller.Knows(absent[i])
+	}
+	caller.Start()
+	// call dials some hosts a gap apart, and returns how many copies the last was sent.
+	call := func(hosts []*sim.Host, gap time.Duration) int {
+		heard := s.heard(hosts[len(hosts)-1])
+		for _, h := range hosts {
+			s.run(gap)
+			dial(s, caller, h.Addr)
+		}
+		for _, h := range hosts[:len(hosts)-1] {
+			s.After(500*ms, h.Start)
+		}
+		s.run(2 * time.Minute)
+		for _, h := range hosts {
+			h.Stop()
+		}
+		s.run(second)
+		return heard[wire.TypeHandshake]
+	}
+	alone := call(absent[:1], 0)
+	s.want(alone > 40 && alone < 80, "a lone silent host was sent %d copies", alone)
+	s.want(call(absent[:8], 0) == alone, "a few silent hosts were taken for a crowd")
+	s.want(call(absent, second) == alone, "hosts that were silent far apart were taken for a crowd")
+	last := call(absent, 0)
+	s.want(last <= 20, "the last of a crowd was sent %d copies", last)
+	s.want(call(absent[:1], 0) == alone, "the crowd is spared for ever")
+}
+
+func dial(s scene, from *sim.Host, to netip.Addr) {
+	from.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.Connect(to, now)) })
+}
