@@ -213,7 +213,9 @@ func (n node) awaitLanes(other node) {
 	n.t.Helper()
 	eventually(n.t, patience, func() error {
 		want := min(n.status().Host.LaneCount, other.status().Host.LaneCount)
-		if here, there := n.peer(other), other.peer(n); min(here.LanesUp(), there.LanesUp()) < want {
+		here, there := n.peer(other), other.peer(n)
+		want = max(want, len(here.Lanes), len(there.Lanes)) // demand may have added some
+		if here.LanesUp() != want || there.LanesUp() != want {
 			return fmt.Errorf("%d and %d of %d lanes are up (%q)", here.LanesUp(), there.LanesUp(), want, here.WhyNoLanes)
 		}
 		return nil
