@@ -12,6 +12,8 @@ linters:
     - misspell
     - nolintlint
   settings:
+    misspell:
+      ignore-rules: [ect] # ECN-capable transport
     depguard:
       rules:
         nebula:
