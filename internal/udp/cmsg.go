@@ -3,6 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -27,6 +28,21 @@ func appendControl[T unix.Inet4Pktinfo | unix.Inet6Pktinfo | int32 | uint16](b [
 	hdr.SetLen(unix.CmsgLen(size))
 	*(*T)(unsafe.Pointer(&b[start+unix.CmsgLen(0)])) = value
 	return b
+}
+
+// ipv6FlowInfo is IPV6_FLOWINFO, which package unix lacks.
+const ipv6FlowInfo = 11
+
+// flowLabel returns the IPv6 flow label from one of our ports to a peer's, in network order. Routers hash it, often in place of the
+// ports. The kernel would give each connected socket its own, so that one port pair would have two routes, and others in the next process.
+func flowLabel(port uint16, to netip.AddrPort) int32 {
+	addr := to.Addr().As16()
+	high, low := binary.BigEndian.Uint64(addr[:]), binary.BigEndian.Uint64(addr[8:])
+	hash := rand.NewPCG(high^uint64(port)<<16^uint64(to.Port()), low).Uint64()
+	const stateless = 1 << 19 // the half that Linux keeps for labels that are not leased
+	var label [4]byte
+	binary.BigEndian.PutUint32(label[:], uint32(stateless|hash%stateless))
+	return int32(binary.NativeEndian.Uint32(label[:]))
 }
 
 // appendControl adds the source, the link and the TOS byte.

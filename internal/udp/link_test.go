@@ -1,12 +1,15 @@
 package udp
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/netip"
 	"testing"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/nstest"
 )
@@ -57,5 +60,66 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 			t.Errorf("%d more outlets after %d redials, want one for the link", len(p.outlets.open)-opened, redial)
 		}
 		nstest.Run(t, "ip link delete eth2")
+	}
+}
+
+// labelSeen sends a datagram on a route, and returns the flow label that a socket of IPV6_FLOWINFO sees.
+func labelSeen(t *testing.T, p *Ports, r Route, sink *net.UDPConn) uint32 {
+	t.Helper()
+	if w := p.NewWriter(); w.Write(r, []Train{{Data: make([]byte, 200), Segment: 100}}) != 0 {
+		t.Fatal(w.Err())
+	}
+	var labels [2]uint32
+	for i := range labels {
+		control := make([]byte, unix.CmsgSpace(4))
+		if _, _, _, _, err := sink.ReadMsgUDP(make([]byte, 100), control); err != nil {
+			t.Fatal(err)
+		}
+		labels[i] = binary.BigEndian.Uint32(control[unix.CmsgLen(0):])
+	}
+	if labels[0] != labels[1] {
+		t.Errorf("one send had the labels %x", labels)
+	}
+	return labels[0]
+}
+
+func TestAPortPairHasOneFlowLabel(t *testing.T) {
+	nstest.Enter(t)
+	sink, err := net.ListenUDP("udp6", &net.UDPAddr{IP: net.IPv6loopback})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sink.Close()
+	set := func(option int, value []byte) {
+		raw, err := sink.SyscallConn()
+		if err == nil {
+			err = cmp.Or(raw.Control(func(fd uintptr) { err = unix.SetsockoptString(int(fd), unix.IPPROTO_IPV6, option, string(value)) }), err)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	set(ipv6FlowInfo, binary.NativeEndian.AppendUint32(nil, 1))
+	opts, to := options(), sink.LocalAddr().(*net.UDPAddr).AddrPort()
+	opts.Host, opts.Port, opts.PoolSeed = netip.IPv6Unspecified(), 4242, []byte("host")
+	labels := map[uint32]int{}
+	for range 2 { // as two processes
+		p := listen(t, opts)
+		for slot := range p.Numbers() {
+			labels[labelSeen(t, p, Route{Slot: slot, To: to}, sink)]++
+			labels[labelSeen(t, p, Route{Slot: slot, To: to, DontFragment: true}, sink)]++
+		}
+		_ = p.Close()
+	}
+	if len(labels) != 1+opts.PoolSize || labels[0] > 0 {
+		t.Errorf("%d port pairs had the labels %x", 1+opts.PoolSize, labels)
+	}
+
+	// An exclusive lease, such as 'ping -F' takes, has the kernel refuse ours. This is a struct in6_flowlabel_req.
+	const flowLabelManager, exclusive, create = 32, 1, 1
+	lease := binary.NativeEndian.AppendUint16(append(loopback6.AsSlice(), 0, 0, 0, 7, 0, exclusive), create)
+	set(flowLabelManager, append(lease, make([]byte, 8)...))
+	if label := labelSeen(t, listen(t, opts), Route{To: to}, sink); labels[label] > 0 {
+		t.Errorf("the kernel took the label %x beside an exclusive lease, so the fallback is untested", label)
 	}
 }

@@ -28,6 +28,8 @@ type outlet struct {
 	ipv6 bool
 	// connected is false on a host whose loopback device is down.
 	connected bool
+	// labels is false for IPv4, and where net.ipv6.auto_flowlabels is off.
+	labels bool
 	// link is the interface that the socket is bound to, or 0, and next the entry's outlet for another.
 	// Given a source address, IPv6 takes the interface that a send names only as a hint.
 	link atomic.Int32
@@ -157,6 +159,8 @@ func (p *Ports) openOutlet(r *Route) (*outlet, error) {
 	} else if r.DontFragment {
 		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	}
+	auto, _ := unix.GetsockoptInt(out.fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL)
+	out.labels = auto != 0
 	peer := anchor
 	if link := r.boundLink(); link != 0 {
 		set(unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, int(link))

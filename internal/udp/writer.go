@@ -54,6 +54,7 @@ type Writer struct {
 	headers [writeBatch]mmsghdr
 	slots   [writeBatch]writeSlot
 	route   Route
+	label   int32 // of IPv6, or 0 for the kernel's
 	to      sockaddr
 	toLen   uint32
 	err     error
@@ -99,6 +100,9 @@ func (w *Writer) Write(r Route, trains []Train) (dropped int) {
 	}
 	out := w.ports.outlet(&w.route)
 	w.toLen = w.to.set(w.route.To, out.ipv6)
+	if w.label = 0; out.labels {
+		w.label = flowLabel(w.ports.numbers[r.Slot], w.route.To)
+	}
 	defer w.release()
 	return w.send(out, trains, now)
 }
@@ -156,6 +160,11 @@ func (w *Writer) send(out *outlet, trains []Train, now mono.Time) (dropped int) 
 				}
 				at = cursor{train: slot.from.train, split: true}
 				break batch
+			case errno == unix.EINVAL && w.label != 0:
+				// While any program holds an exclusive lease on a label, the kernel refuses all that are not leased.
+				w.label, at = 0, slot.from
+				at.split = at.offset > 0
+				break batch
 			default:
 				if errno == unix.EINVAL {
 					clear(w.sources[:]) // the source address may have been removed
@@ -190,6 +199,9 @@ func (w *Writer) fill(trains []Train, at cursor, gso bool) (count int, next curs
 		slot.iov.SetLen(len(data))
 		hdr.Namelen = w.toLen
 		control := w.route.appendControl(slot.control.bytes()[:0])
+		if w.label != 0 {
+			control = appendControl(control, unix.IPPROTO_IPV6, ipv6FlowInfo, w.label)
+		}
 		if slot.datagrams > 1 {
 			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(train.Segment))
 		}
