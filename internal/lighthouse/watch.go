@@ -3,7 +3,7 @@ package lighthouse
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/config"
@@ -147,19 +148,20 @@ func LocalAddrs(allow config.LocalAllowList) ([]netip.Addr, error) {
 	if err != nil {
 		return nil, err
 	}
-	var local []netip.Addr
+	// Interface.Addrs would list all the host's addresses again for each interface. A listing that a change interrupts is soon repeated.
+	addrs, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, err
+	}
+	names := map[int]string{}
 	for _, ifc := range interfaces {
-		if !allow.AllowInterface(ifc.Name) {
-			continue
-		}
-		addrs, err := ifc.Addrs()
-		if err != nil {
-			return nil, fmt.Errorf("interface %s: %w", ifc.Name, err)
-		}
-		for _, a := range addrs {
-			if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() && allow.Allow(p.Addr()) {
-				local = append(local, p.Addr())
-			}
+		names[ifc.Index] = ifc.Name
+	}
+	var local []netip.Addr
+	for _, a := range addrs {
+		addr, _ := netip.AddrFromSlice(a.IP)
+		if addr = addr.Unmap(); addr.IsGlobalUnicast() && allow.Allow(addr) && allow.AllowInterface(names[a.LinkIndex]) {
+			local = append(local, addr)
 		}
 	}
 	return local, nil
