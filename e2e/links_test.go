@@ -19,7 +19,8 @@ const linkRate = 40 * lab.Mbit
 
 var (
 	// twoLinks has providers that drop a packet that leaves by the wrong link for its address.
-	twoLinks = lab.HostOptions{Links: []lab.LinkOptions{{Rate: linkRate, Filtered: true}, {Rate: linkRate, Filtered: true}}}
+	twoLinks = lab.HostOptions{Links: []lab.LinkOptions{{Rate: linkRate, Filtered: true}, {Rate: linkRate, Filtered: true}}, EqualMetrics: true}
+	ranked   = lab.HostOptions{Links: twoLinks.Links}
 	oneLink  = lab.HostOptions{}
 
 	fullTCP  = traffic.BulkOptions{Streams: 8, Congestion: "cubic"}
@@ -29,6 +30,12 @@ var (
 
 func routed(h lab.HostOptions, routing lab.Routing, oneSubnet bool) lab.HostOptions {
 	h.Routing, h.OneSubnet = routing, oneSubnet
+	return h
+}
+
+// onOwnSubnets has the metrics that NetworkManager gives, which rank only the default routes.
+func onOwnSubnets(h lab.HostOptions) lab.HostOptions {
+	h.OwnSubnets, h.EqualMetrics = true, false
 	return h
 }
 
@@ -104,7 +111,7 @@ func TestAnswerFromTheCalledAddress(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/ipv6=%v", version, ipv6), func(t *testing.T) {
 				t.Parallel()
 				l := lab.ForTest(t, lab.Options{IPv6: ipv6})
-				server, client := addHost(t, l, twoLinks), addHost(t, l, oneLink)
+				server, client := addHost(t, l, ranked), addHost(t, l, oneLink)
 				check(t, client.SetFirewall(lab.Firewall{Stateful: true}))
 				o := software(t, version)
 				o.Settings = lab.Settings{"static_host_map": map[string][]string{server.Overlay.String(): {server.Links[1].Endpoint().String()}}}
@@ -121,12 +128,14 @@ func TestAnswerFromTheCalledAddress(t *testing.T) {
 func TestLanesUseBothLinks(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]linked{
-		"one end, by metrics":              {a: twoLinks, b: oneLink},
-		"one end, by metrics, dual stack":  {a: twoLinks, b: oneLink, ipv6: true},
-		"one end, to a host behind a NAT":  {a: twoLinks, b: lab.HostOptions{NAT: lab.RandomPorts}},
-		"both, in one subnet":              {a: routed(twoLinks, lab.Metrics, true), b: routed(twoLinks, lab.Metrics, true)},
-		"both, by source rules":            {a: routed(twoLinks, lab.SourceRules, false), b: routed(twoLinks, lab.SourceRules, false)},
-		"both, by ECMP routes, dual stack": {a: routed(twoLinks, lab.ECMP, false), b: routed(twoLinks, lab.ECMP, false), ipv6: true},
+		"one end, by equal metrics":             {a: twoLinks, b: oneLink},
+		"one end, by equal metrics, dual stack": {a: twoLinks, b: oneLink, ipv6: true},
+		"one end, to a host behind a NAT":       {a: twoLinks, b: lab.HostOptions{NAT: lab.RandomPorts}},
+		"both, on two subnets":                  {a: onOwnSubnets(twoLinks), b: onOwnSubnets(twoLinks)},
+		"one end, with a backup promoted":       {a: ranked, b: oneLink, settingsA: lab.Settings{"lanes.links.use": "eth1"}},
+		"both, in one subnet":                   {a: routed(twoLinks, lab.Metrics, true), b: routed(twoLinks, lab.Metrics, true)},
+		"both, by source rules":                 {a: routed(twoLinks, lab.SourceRules, false), b: routed(twoLinks, lab.SourceRules, false)},
+		"both, by ECMP routes, dual stack":      {a: routed(twoLinks, lab.ECMP, false), b: routed(twoLinks, lab.ECMP, false), ipv6: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +233,8 @@ func TestALinkComesAndGoes(t *testing.T) {
 		{"one of two", lab.Silent, linked{b: twoLinks}},
 		{"one of two", lab.NoCarrier, linked{b: oneLink, ipv6: true}},
 		{"one of two", lab.NoAddress, linked{b: twoLinks}},
+		{"with a worse metric", lab.Silent, linked{a: ranked, b: oneLink}},
+		{"with a worse metric", lab.NoAddress, linked{a: ranked, b: oneLink, ipv6: true}},
 		{"with a narrow backup", lab.Silent, linked{b: oneLink, settingsA: backup, narrow: "eth1"}},
 		{"with a wider backup", lab.NoCarrier, linked{b: oneLink, settingsA: backup, narrow: "eth0"}},
 		{"with a backup and a NAT", lab.NoAddress, linked{b: lab.HostOptions{NAT: lab.PortPreserving}, settingsA: backup}},
@@ -232,12 +243,16 @@ func TestALinkComesAndGoes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%s/%s", c.name, c.failure), func(t *testing.T) {
 			t.Parallel()
-			c.a = twoLinks
+			if c.a.Links == nil {
+				c.a = twoLinks
+			}
 			a, b := c.start(t)
-			// Equal links are shared only once they are full. A backup is left whatever the load.
 			tcp, least, most := fullTCP, 0.3, 0.7
-			if c.settingsA != nil {
-				tcp.Rate, least, most = 2e6, 0, 0.01
+			if c.settingsA != nil || !c.a.EqualMetrics {
+				least, most = 0, 0.01
+			}
+			if c.stock { // with no fault at all, unpaced transfers with Nebula starve each other for seconds in so short a queue
+				tcp = pacedTCP
 			}
 			running := bothWays(a, b, tcp)
 			a.awaitShare(least, most)
@@ -287,7 +302,7 @@ func TestLighthouseAfterALinkFails(t *testing.T) {
 
 func TestStatusAndDoctorShowLinks(t *testing.T) {
 	t.Parallel()
-	four := lab.HostOptions{Links: make([]lab.LinkOptions, 4), OneSubnet: true}
+	four := lab.HostOptions{Links: make([]lab.LinkOptions, 4), OneSubnet: true, EqualMetrics: true}
 	a, b := linked{a: four, b: oneLink, settingsA: lab.Settings{"lanes.links.backup": "eth2"}}.start(t)
 	check(t, a.Host.Links[1].Fail(lab.Silent))
 	check(t, a.Host.Links[3].Fail(lab.NoCarrier))
@@ -300,7 +315,7 @@ func TestStatusAndDoctorShowLinks(t *testing.T) {
 		return nil
 	})
 	wantOutput(t, a.command(0, "status"), `eth0 +10\.0\.0\.1.* used +1`, `eth1 .* used +0 +no answer from 1 peer`,
-		`eth2 .* backup +0 +it is in lanes.links.backup`, `eth3 .* down +0 +it is down, or has no carrier`)
+		`eth2 .* backup +0 +it is in lanes.links.backup`, `eth3 .* down +0 +it is down, or has no carrier`, `name it in lanes.links.use`)
 	wantOutput(t, a.command(0, "status", b.Host.Name), `10\.0\.0\.1 +10\.0\.0\.2 +in use`, `10\.0\.64\.1 +10\.0\.0\.2 +no answer`, `10\.0\.128\.1 +10\.0\.0\.2 +backup`)
 	wantOutput(t, a.command(0, "doctor"), `eth0 is in use for 1 peer`, `Nothing sent from eth1 is answered`, `eth2 has the role "backup"`,
 		`eth3\s+is\s+not\s+in\s+use`, `conf/eth1/rp_filter=2`, `arp_ignore=1`)

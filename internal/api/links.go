@@ -19,8 +19,9 @@ type LinkRole string
 
 // Some of the roles.
 const (
-	LinkUsed LinkRole = "used"
-	LinkDown LinkRole = "down"
+	LinkUsed   LinkRole = "used"
+	LinkBackup LinkRole = "backup"
+	LinkDown   LinkRole = "down"
 )
 
 // Pair is one of the host's addresses and one of a peer's.

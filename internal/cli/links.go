@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+
 	"laneway/internal/api"
 	"laneway/internal/units"
 )
@@ -22,6 +24,9 @@ func drawLinks(p *page, links []api.Uplink) {
 		rows[i] = []span{text(bold, l.Name), text(plain, list(l.Addrs)), rate(float64(l.Mbit) * 1e6), role, textf(plain, "%d", l.Peers), why}
 	}
 	p.table([]string{"LINK", "ADDRESSES", ">SPEED", "ROLE", ">PEERS", ""}, rows)
+	if slices.ContainsFunc(links, func(l api.Uplink) bool { return l.Role == api.LinkBackup }) {
+		p.line(text(dim, "To use a backup like the others, name it in lanes.links.use and not in lanes.links.backup, and run 'laneway reload'."))
+	}
 	p.line()
 }
 

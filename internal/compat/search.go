@@ -194,6 +194,9 @@ func (w *Watch) probe(v View, round path.Round, now mono.Time) {
 	}
 }
 
+// strangerPorts of ours are tried toward another address than the one in use. It may not be the peer's, and more would look like a scan.
+const strangerPorts = 4
+
 // others returns up to n paths that are not held down. It takes every pair of addresses in turn, and each time with the next port.
 func (w *Watch) others(v View, n int, now mono.Time) (others []*path.Path) {
 	if w.current.Route.Relay != nil || n <= 0 {
@@ -201,15 +204,18 @@ func (w *Watch) others(v View, n int, now mono.Time) (others []*path.Path) {
 	}
 	own := w.current.Route
 	own.Port = 0
-	pairs := v.Pairs(w.search.Rounds > 1)
+	pairs := v.Pairs(w.search.Rounds > 1 && w.search.fault != path.Lossy) // a backup is not for a link that still answers
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}
 	for tries := len(pairs) * v.Ports; tries > 0 && len(others) < n+len(pairs)-1; tries-- {
 		route := pairs[w.search.cursor%len(pairs)]
 		route.Port = w.search.cursor / len(pairs) % v.Ports
+		if route.Addr.Addr() != own.Addr.Addr() {
+			route.Port %= strangerPorts
+		}
 		w.search.cursor++
-		if p := w.prober.path(route, w.current); p != w.current && p.State(now) != path.Failed {
+		if p := w.prober.path(route, w.current); p != w.current && p.State(now) != path.Failed && !slices.Contains(others, p) {
 			others = append(others, p)
 		}
 	}

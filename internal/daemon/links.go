@@ -20,7 +20,7 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 		return new(uplink.Set)
 	}
 	router := p.edge.router
-	router.Mark = cfg.Listen.SoMark
+	router.Mark, router.Port = cfg.Listen.SoMark, p.edge.listen.Port()
 	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
 }
 
@@ -43,6 +43,7 @@ func describeLinks(links []uplink.Link, peers []api.Peer) []api.Uplink {
 			continue
 		}
 		link := api.Uplink{Name: l.Name, Addrs: append([]netip.Addr{}, l.Addrs...), Mbit: l.Mbit, Role: api.LinkRole(l.Role), Why: l.Why}
+		spared := false
 		for _, p := range peers {
 			has := func(state api.PairState) bool {
 				return slices.ContainsFunc(p.Pairs, func(pair api.Pair) bool { return pair.State == state && slices.Contains(l.Addrs, pair.Local) })
@@ -52,6 +53,10 @@ func describeLinks(links []uplink.Link, peers []api.Peer) []api.Uplink {
 			} else if has(api.PairSilent) && !has(api.PairSpare) && !p.Silent {
 				link.SilentPeers++
 			}
+			spared = spared || has(api.PairBackup)
+		}
+		if l.Role == uplink.Used && link.Peers == 0 && spared && !slices.ContainsFunc(l.Addrs, netip.Addr.IsPrivate) {
+			link.Role, link.Why = api.LinkBackup, "it is public, and a better link reaches its peers"
 		}
 		all = append(all, link)
 	}

@@ -44,7 +44,7 @@ func Arrivals(s *api.Status, mark uint32) (found []api.Finding) {
 	subnets := map[string]string{}
 	for _, l := range s.Host.Links {
 		link, err := net.InterfaceByName(l.Name)
-		if err != nil || l.Role != api.LinkUsed {
+		if err != nil || l.Role != api.LinkUsed && l.Role != api.LinkBackup {
 			continue
 		}
 		if ipv4Setting(l.Name, "rp_filter") == 1 && slices.ContainsFunc(s.Peers, func(p api.Peer) bool { return routedApart(p, l, link.Index, mark) }) {

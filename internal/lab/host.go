@@ -31,10 +31,12 @@ type HostOptions struct {
 	// Links are its network cards, up to 4; one of unlimited rate if empty.
 	// A host behind a NAT has only one.
 	Links []LinkOptions
-	// OneSubnet puts all the links in the first one's subnet. Otherwise each has
-	// its own, which it shares with the link of that number on other hosts.
-	OneSubnet bool
-	Routing   Routing
+	// OneSubnet puts all the links in the first one's subnet. OwnSubnets gives each its own, which it shares
+	// with the link of that number on other hosts. With neither, only default routes lead to other hosts.
+	OneSubnet, OwnSubnets bool
+	Routing               Routing
+	// EqualMetrics gives all the links' routes one metric.
+	EqualMetrics bool
 }
 
 // Host is a machine on the fabric. Its first link is called eth0.

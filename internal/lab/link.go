@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/lab/fabric"
@@ -24,8 +25,8 @@ type Routing int
 
 // The kinds of Routing.
 const (
-	// Metrics gives each link a route to its subnet and a default route. An earlier
-	// link's have the lower metric. The source address plays no part.
+	// Metrics gives each link a route to any subnet and a default route. Unless the metrics
+	// are equal, an earlier link's have the lower. The source address plays no part.
 	Metrics Routing = iota
 	// SourceRules adds a rule for each link, so that what comes from its address leaves by it.
 	SourceRules
@@ -101,7 +102,7 @@ func (k *Link) Endpoint() netip.AddrPort { return netip.AddrPortFrom(k.Addr(), P
 
 // prefixes returns the link's addresses as its device has them.
 func (k *Link) prefixes() []netip.Prefix {
-	if h := k.Host; len(h.Links) == 1 || h.options.Routing == ECMP {
+	if h := k.Host; len(h.Links) == 1 || h.options.Routing == ECMP || !h.options.OneSubnet && !h.options.OwnSubnets {
 		return []netip.Prefix{netns.Single(k.Addr4()), netns.Single(k.Addr6())}
 	}
 	return []netip.Prefix{netip.PrefixFrom(k.Addr4(), subnetBits4), netip.PrefixFrom(k.Addr6(), subnetBits6)}
@@ -149,6 +150,10 @@ func (h *Host) routeOut() (err error) {
 			continue
 		}
 		main := netns.RouteOptions{Metric: firstMetric + k.Index}
+		if h.options.EqualMetrics {
+			main = netns.RouteOptions{Metric: firstMetric, Beside: true}
+		}
+		subnets = slices.DeleteFunc(subnets, netip.Prefix.IsSingleIP)
 		err = cmp.Or(err, edge.RouteWith(main, subnets...), edge.RouteWith(main, netns.Defaults()...))
 		if h.options.Routing == SourceRules {
 			err = cmp.Or(err, edge.RouteWith(netns.RouteOptions{Table: firstTable + k.Index}, netns.Defaults()...))

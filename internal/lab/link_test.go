@@ -47,7 +47,7 @@ func TestRoutingChoosesTheLink(t *testing.T) {
 			{lab.SourceRules, false, [2]int{1, 1}},
 		} {
 			l := lab.ForTest(t, lab.Options{IPv6: ipv6})
-			o := lab.HostOptions{Links: make([]lab.LinkOptions, 2), Routing: c.routing, OneSubnet: c.oneSubnet}
+			o := lab.HostOptions{Links: make([]lab.LinkOptions, 2), Routing: c.routing, OneSubnet: c.oneSubnet, OwnSubnets: !c.oneSubnet}
 			a, b := must(l.AddHost(o)), must(l.AddHost(o))
 			conn, sink := listenOn(t, a.Links[1]), listen(t, b.Machine, lab.Port)
 			for i, k := range b.Links {

@@ -26,9 +26,11 @@ const (
 )
 
 // A pair of addresses that is wanted but does not answer is tried on pairTrials ports, and at last every pairRetry.
+// One that has never answered may be a stranger's, so its trials begin that far apart, and slow to unprovedRetry.
 const (
-	pairTrials = 4
-	pairRetry  = 2 * time.Second
+	pairTrials    = 4
+	pairRetry     = 2 * time.Second
+	unprovedRetry = 30 * time.Second
 )
 
 // Rates and loss.

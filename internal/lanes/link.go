@@ -227,6 +227,7 @@ func (k *link) receive(e plane.Event, now mono.Time) {
 		k.host.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
 		return
 	}
+	e.From = k.paths.wayBack(e.From)
 	switch msg := msg.(type) {
 	case *wire.Hello:
 		k.heardHello(msg, e.From, now)
@@ -292,7 +293,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 
 // probe sends one, padded as an inner packet of size bytes would be.
 func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
-	msg.ID, msg.Cost = k.probes.NewNonce(k.host.nonces), uint8(k.host.Links.Cost(p.Route.Local))
+	msg.ID, msg.Cost = k.probes.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
 	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
 	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID})

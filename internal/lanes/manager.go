@@ -73,6 +73,8 @@ type Options struct {
 	PathFailed func(mono.Time)
 	// Rehome is called to make a route that works the tunnel's home.
 	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
+	// Remotes returns the addresses that others give for a tunnel's peer.
+	Remotes func(*plane.Tunnel) []netip.AddrPort
 	// AllowRemote says whether a peer may be sent to at an underlay address.
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
@@ -180,17 +182,26 @@ func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 // Configure changes the settings of all tunnels.
 func (m *Manager) Configure(s Settings, now mono.Time) {
 	m.host.Settings = s
-	for _, k := range slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, k := range m.inOrder() {
 		k.mtu.full = m.host.MTU(k.tunnel)
 		k.wake(now)
 	}
 }
 
+func (m *Manager) inOrder() []*link {
+	return slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) })
+}
+
 // SetLinks takes the host's links, which have changed or whose routes have.
 func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
-	old := m.host.offer
-	if m.host.Links, m.host.offer = links, links.Offer(); !slices.Equal(old, m.host.offer) {
-		m.Configure(m.host.Settings, now)
+	changed := !slices.Equal(m.host.Links.Offer(nil), links.Offer(nil))
+	m.host.Links, m.host.offer = links, links.Offer(nil)
+	for _, k := range m.inOrder() {
+		if k.obeyRoutes(now) || changed {
+			k.paths.refreshes = path.Backoff{}
+			k.refreshPairs(now)
+			k.wake(now)
+		}
 	}
 }
 

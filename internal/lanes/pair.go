@@ -17,6 +17,8 @@ type pair struct {
 	// theirCost is what the peer says that its end costs. offered says that its Hello has the address.
 	theirCost int
 	offered   bool
+	// proved says that it is the home, or that a probe on it has been echoed.
+	proved bool
 
 	learnt []plane.Path
 	// poolCursor and learntCursor run on from call to call.

@@ -24,6 +24,8 @@ type pathSet struct {
 	// listenPort and offer are what the peer has declared.
 	listenPort uint16
 	offer      []wire.Address
+	// ownOffer is what we declare.
+	ownOffer []wire.Address
 
 	// pairs begins with the home's. The rest follow from the offer and from links, which is nil if they are out of date.
 	pairs []*pair
@@ -84,7 +86,7 @@ func (ps *pathSet) setHome(home plane.Path) {
 		pr = &pair{poolCursor: ps.host.Rand.IntN(len(ps.host.Ports))}
 	}
 	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || home.Relay != nil })
-	pr.route = home
+	pr.route, pr.proved = home, true
 	ps.home, ps.pairs, ps.links = home, slices.Insert(others, 0, pr), nil
 }
 
@@ -95,15 +97,19 @@ func (ps *pathSet) declare(listenPort uint16, offer []wire.Address) {
 	}
 }
 
-// refresh brings the pairs up to date. It may ask the kernel for routes, so it waits until they are needed.
-func (ps *pathSet) refresh(now mono.Time) {
-	links, home := ps.host.Links, ps.home.Addr.Addr()
-	if ps.links == links || ps.home.Relay != nil || now < ps.refreshes.At && ps.refreshes.Tries > freeRefreshes {
+// refresh brings the pairs and our offer up to date. It may ask the kernel for routes, so it waits until they are needed.
+// remotes returns the addresses that others give for the peer.
+func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
+	links := ps.host.Links
+	if ps.links == links || now < ps.refreshes.At && ps.refreshes.Tries > freeRefreshes {
 		return
 	}
 	ps.refreshes.Forgive(slowInterval, now)
 	ps.refreshes.Fail(nil, path.Granularity, slowInterval/4, now)
-	ps.links = links
+	if ps.links = links; ps.home.Relay != nil {
+		ps.ownOffer = links.Offer(nil)
+		return
+	}
 	for _, pr := range ps.pairs {
 		i := slices.IndexFunc(ps.offer, func(a wire.Address) bool { return a.Addr == pr.route.Addr.Addr() })
 		if i >= 0 {
@@ -113,40 +119,92 @@ func (ps *pathSet) refresh(now mono.Time) {
 		}
 		pr.offered = i >= 0
 	}
+	home := ps.pairs[0]
 	ps.pairs = slices.DeleteFunc(ps.pairs, func(pr *pair) bool {
-		return pr != ps.pairs[0] && (ps.cost(pr) >= uplink.Gone || !ps.allow(pr.route.Addr.Addr()))
+		return pr != home && (pr.theirCost == uplink.Gone || !links.Chosen(pr.route) || !ps.allow(pr.route.Addr.Addr()))
 	})
 	add := func(route plane.Path, theirCost int, offered bool) {
-		if pr := ps.add(route); pr != nil && pr != ps.pairs[0] && theirCost < uplink.Gone {
+		if theirCost == uplink.Gone {
+			return
+		}
+		if pr := ps.add(route); pr != nil && pr != home {
 			pr.route, pr.theirCost, pr.offered = route, theirCost, offered
 		}
 	}
 	for _, route := range links.Routes(ps.home.Addr) {
 		// Another address on the home's link would add nothing.
-		if route.Link != ps.home.Link || links.Cost(ps.home.Local) == uplink.Gone {
-			add(route, ps.pairs[0].theirCost, ps.pairs[0].offered)
+		if route.Link != ps.home.Link || links.Cost(ps.home) == uplink.Gone {
+			add(route, home.theirCost, home.offered)
 		}
 	}
-	// A peer's only address of the home's family is the home, before any NAT.
-	others := slices.DeleteFunc(slices.Clone(ps.offer), func(a wire.Address) bool { return a.Addr.Is4() == home.Is4() })
-	if len(ps.offer)-len(others) > 1 || ps.pairs[0].theirCost == uplink.Gone {
-		others = ps.offer
-	}
-	for _, a := range others {
-		if a.Addr == home || !a.Addr.IsGlobalUnicast() || !ps.allow(a.Addr) {
-			continue
+	theirs := []netip.AddrPort{ps.home.Addr}
+	addRemote := func(to netip.AddrPort, theirCost int, offered bool) {
+		if !to.Addr().IsGlobalUnicast() || !ps.allow(to.Addr()) || slices.ContainsFunc(theirs, func(a netip.AddrPort) bool { return a.Addr() == to.Addr() }) {
+			return
 		}
-		for _, route := range links.Routes(netip.AddrPortFrom(a.Addr, ps.listenPort)) {
+		theirs = append(theirs, to)
+		for _, route := range links.Routes(to) {
 			if links.Offered(route.Local) {
-				add(route, int(a.Cost), true)
+				add(route, theirCost, offered)
 			}
 		}
 	}
+	// A home that goes through a VPN says nothing of where the peer is outside it.
+	tunnelled := !links.Offered(ps.home.Local)
+	for _, a := range ps.offer {
+		if tunnelled || !ps.behindHome(a) {
+			addRemote(netip.AddrPortFrom(a.Addr, ps.listenPort), int(a.Cost), true)
+		}
+	}
+	if tunnelled {
+		for _, to := range remotes() {
+			addRemote(to, 0, false)
+		}
+	}
+	ps.ownOffer = links.Offer(theirs)
+}
+
+// behindHome reports whether an offered address is taken to be the home, before a
+// NAT: the peer has no other of that family, and has not said that the home costs more.
+func (ps *pathSet) behindHome(a wire.Address) bool {
+	another := func(b wire.Address) bool { return b != a && b.Addr.Is4() == a.Addr.Is4() }
+	return a.Addr.Is4() == ps.home.Addr.Addr().Is4() && !slices.ContainsFunc(ps.offer, another) && int(a.Cost) >= ps.pairs[0].theirCost
+}
+
+// listening returns a route with the port that the peer listens on at that address.
+// Routing rules that name a port mean that one, so all of a pair's paths are routed as it is.
+func (ps *pathSet) listening(route plane.Path) plane.Path {
+	if route.Addr.Addr() == ps.home.Addr.Addr() {
+		route.Addr = ps.home.Addr
+	} else {
+		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), ps.listenPort)
+	}
+	return route
+}
+
+// wayBack returns the route of an answer to a message that came on a path.
+func (ps *pathSet) wayBack(from plane.Path) plane.Path {
+	back := ps.host.Links.Answer(ps.listening(from))
+	back.Addr = from.Addr
+	return back
+}
+
+// ownCost returns what our end of a route costs, for a probe to tell the peer.
+func (ps *pathSet) ownCost(route plane.Path) uint8 {
+	return uint8(ps.host.Links.Cost(ps.listening(route)))
+}
+
+// forbidden reports whether the routing table rules a route out. The home's addresses may be ones that only the peer has chosen.
+func (ps *pathSet) forbidden(route plane.Path) bool {
+	if samePair(route, ps.home) {
+		return route != ps.home && ps.ownCost(route) == uplink.Gone
+	}
+	return !ps.host.Links.Chosen(ps.listening(route))
 }
 
 func (ps *pathSet) cost(pr *pair) int {
 	if pr == nil {
-		return uplink.Gone
+		return uplink.Unusable
 	}
 	return ps.host.Links.PairCost(pr.route, pr.theirCost)
 }
@@ -164,15 +222,19 @@ func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 			return old != ps.pairs[0] && len(old.learnt) > 0 && !old.offered && old.silent(now.Add(-idleClose))
 		})
 	}
-	if pr == nil && len(ps.pairs) < maxPairs && ps.host.Links.Cost(from.Local) != uplink.Gone && ps.allow(from.Addr.Addr()) {
-		listening := from
-		listening.Addr = netip.AddrPortFrom(from.Addr.Addr(), ps.listenPort)
-		pr = ps.add(listening)
+	if pr == nil && len(ps.pairs) < maxPairs && !ps.forbidden(from) && ps.allow(from.Addr.Addr()) {
+		pr = ps.add(ps.listening(from))
 	}
 	if pr == nil {
 		return false
 	}
+	if pr == ps.pairs[0] && !pr.offered && pr.theirCost != theirCost {
+		ps.links = nil // the home may not be the address that it was taken for
+	}
 	pr.theirCost = theirCost
+	if !pr.proved && len(pr.learnt) == 0 {
+		pr.retry = path.Backoff{} // the peer has just opened its firewall to us
+	}
 	return pr.learn(from, max(maxLearnt/len(ps.pairs), 2*batchLanes)) && pr.filtered()
 }
 
@@ -186,6 +248,9 @@ func (ps *pathSet) asked(route plane.Path, now mono.Time) {
 // answered notes that a route works.
 func (ps *pathSet) answered(route plane.Path) {
 	if pr := ps.pairOf(route); pr != nil {
+		if !pr.proved {
+			pr.proved, pr.retry = true, path.Backoff{At: pr.retry.At}
+		}
 		if pr.asked = 0; route.Port != 0 {
 			pr.poolLost = 0
 		}
@@ -195,9 +260,12 @@ func (ps *pathSet) answered(route plane.Path) {
 // filtered reports whether our pool does not seem to get through to the peer's home.
 func (ps *pathSet) filtered() bool { return ps.pairs[0].filtered() }
 
-// open returns the pairs that cost no more than a limit. The silent ones are left out, unless all are silent.
+// open returns the pairs that cost no more than a limit. The silent ones are left out, unless all are
+// silent. While the limit shows that the base works, so is one that has been asked and has never answered.
 func (ps *pathSet) open(limit int, now mono.Time) []*pair {
-	open := slices.DeleteFunc(slices.Clone(ps.pairs), func(pr *pair) bool { return ps.cost(pr) > limit })
+	open := slices.DeleteFunc(slices.Clone(ps.pairs), func(pr *pair) bool {
+		return ps.cost(pr) > limit || limit != anyCost && !pr.proved && pr.asked != 0
+	})
 	if slices.ContainsFunc(open, func(pr *pair) bool { return !pr.silent(now) }) {
 		open = slices.DeleteFunc(open, func(pr *pair) bool { return pr.silent(now) })
 	}
@@ -219,8 +287,11 @@ func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.P
 	}
 	first := ps.turn
 	for i := range pairs {
-		left := len(pairs) - i
-		pairs[(first+i)%len(pairs)].draw((n-len(found)+left-1)/left, len(ps.host.Ports), ps.listenPort, take)
+		pr, left, ports := pairs[(first+i)%len(pairs)], len(pairs)-i, len(ps.host.Ports)
+		if !pr.proved || pr != ps.pairs[0] && pr.asked != 0 && pr.asked <= pr.tried { // from many ports, unanswered probes look like a scan
+			ports = min(ports, pairTrials)
+		}
+		pr.draw((n-len(found)+left-1)/left, ports, ps.listenPort, take)
 	}
 	ps.turn += len(found)
 	return found

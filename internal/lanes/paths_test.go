@@ -37,7 +37,7 @@ func TestWhichOfferedAddressesMakePairs(t *testing.T) {
 			offer = append(offer, wire.Address{Addr: netip.MustParseAddr(a)})
 		}
 		ps.declare(4242, offer)
-		if ps.refresh(mono.Start); len(ps.pairs) != c.pairs {
+		if ps.refresh(nil, mono.Start); len(ps.pairs) != c.pairs {
 			t.Errorf("%s: %d pairs, want %d", c.name, len(ps.pairs), c.pairs)
 		}
 	}

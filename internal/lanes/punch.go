@@ -35,7 +35,7 @@ func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
 		}
 		route := k.paths.home
 		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
-		probe := &wire.Probe{Cost: uint8(k.host.Links.Cost(route.Local))} // ID 0 is not echoed
+		probe := &wire.Probe{Cost: k.paths.ownCost(route)} // ID 0 is not echoed
 		k.send(route, probe, 0, now)
 		k.send(k.paths.nextPoolRoute(), probe, 0, now)
 	}

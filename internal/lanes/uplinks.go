@@ -1,7 +1,7 @@
 package lanes
 
 import (
-	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -9,28 +9,61 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/schedule"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
 // maxGaugeGap bounds the wait between bursts on one pair of addresses. They begin closer, as a busy host spoils some.
 const maxGaugeGap = 30 * time.Second
 
+// anyCost is the limit that admits every pair that can be used.
+const anyCost = uplink.Unusable - 1
+
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
 // that has not mended the base within a timeout may take any.
 func (k *link) costLimit(now mono.Time) int {
 	if base := k.lanes[0]; base.probed != 0 && base.unsure(now) && now.Sub(base.probed) >= k.patience() {
-		return math.MaxInt
+		return anyCost
 	}
-	return k.paths.costOf(k.base().Route)
+	return min(k.paths.costOf(k.base().Route), anyCost)
 }
 
 func (k *link) affordable(p *path.Path, now mono.Time) bool {
 	return k.paths.costOf(p.Route) <= k.costLimit(now)
 }
 
+func (k *link) refreshPairs(now mono.Time) {
+	k.paths.refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
+	k.greeting.addresses = k.paths.ownOffer
+}
+
+// obeyRoutes takes the lanes off the paths that the routing table no longer allows, and reports whether any has moved.
+func (k *link) obeyRoutes(now mono.Time) bool {
+	ps, moved := &k.paths, k.paths.home != k.tunnel.Path()
+	k.followHome(now)
+	k.failover.resume = slices.DeleteFunc(k.failover.resume, ps.forbidden)
+	for _, l := range slices.Backward(k.lanes) {
+		if l.path == nil || !ps.forbidden(l.path.Route) {
+			continue
+		}
+		var to *path.Path
+		if l.number == 0 {
+			to = ps.get(ps.home, &l.path.RTT)
+		}
+		k.steer(l, to, reasonRerouted, l.path.RTT.PTO(), now)
+		moved = true
+	}
+	if moved {
+		k.forgetPaths()
+	}
+	return moved
+}
+
+const reasonRerouted = "the links or routes changed"
+
 // openPairs returns the pairs of addresses that new paths are drawn from.
 func (k *link) openPairs(now mono.Time) []*pair {
-	k.paths.refresh(now)
+	k.refreshPairs(now)
 	return k.paths.open(k.costLimit(now), now)
 }
 
@@ -38,8 +71,8 @@ func (k *link) openPairs(now mono.Time) []*pair {
 // dead link like any other path. This finds the way back, and needs no timer: it matters only while data moves.
 func (k *link) reviewPairs(now mono.Time) {
 	ps, moving := &k.paths, k.nextTick != mono.Never
-	if moving {
-		ps.refresh(now)
+	if moving || ps.ownOffer == nil {
+		k.refreshPairs(now)
 	}
 	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().Unsure(now) || !k.tunnel.Primary() {
 		return
@@ -92,8 +125,12 @@ func (k *link) retryPairs(now mono.Time) {
 		if now < pr.retry.At {
 			continue
 		}
-		pr.retry.Forgive(maxRetry, now)
-		pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
+		if pr.proved {
+			pr.retry.Forgive(maxRetry, now)
+			pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
+		} else {
+			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
+		}
 		pr.tried = now
 		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return true })
 		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {

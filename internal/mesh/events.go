@@ -11,7 +11,9 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 	if e.Tunnel == nil && m.self.links.Barred(e.From.Local) {
 		return
 	}
-	e.From = m.self.links.Answer(e.From)
+	if e.Kind != plane.EventLaneControl { // which comes from any of the peer's ports, so package lanes finds the way back
+		e.From = m.self.links.Answer(e.From)
+	}
 	switch e.Kind {
 	case plane.EventHandshake:
 		m.out.count.Rx.Handshake++

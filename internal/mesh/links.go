@@ -10,8 +10,7 @@ import (
 	"laneway/internal/uplink"
 )
 
-// SetLinks takes the host's links whenever they or the routes have changed. A tunnel
-// whose own address is gone takes another at once, and a test shows that to the peer.
+// SetLinks takes the host's links whenever they or the routes have changed, and applies that to the tunnels.
 func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 	for _, l := range links.Links() {
 		same := func(old uplink.Link) bool { return old.Name == l.Name && old.Role == l.Role }
@@ -19,15 +18,38 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 			m.out.log.Info("Link changed", "link", l.Name, "role", l.Role, "why", l.Why)
 		}
 	}
+	old := m.self.links
 	m.self.links = links
-	m.lanes.SetLinks(links, now)
 	m.advertise(nil, now)
 	for _, t := range m.table.all() {
-		if home := t.Path(); t.primary() && links.Cost(home.Local) == uplink.Gone {
-			if routes := links.Routes(home.Addr); len(routes) > 0 {
-				m.pilot.rehome(t, routes[0], "its link is gone", now)
-				m.lanes.Wake(t.Tunnel, now)
-			}
+		m.reroute(t, old, now)
+	}
+	m.lanes.SetLinks(links, now)
+}
+
+// reroute moves a tunnel whose route is no longer allowed, or has become worse than another.
+// Lanes find a better route among those allowed by themselves, and prove it first.
+func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
+	links, home := m.self.links, t.Path()
+	cost := links.Cost(home)
+	if cost != uplink.Gone && (t.Laneway() && links.Chosen(home) || cost <= old.Cost(home)) {
+		return
+	}
+	switch to := m.self.cheaper(home); {
+	case to == home:
+	case t.primary():
+		m.pilot.rehome(t, to, "the links or routes changed", now)
+	default:
+		t.SetPath(to)
+	}
+}
+
+// obeyRoutes takes a tunnel off a path that its search had found before the routes changed.
+func (w *watcher) obeyRoutes(t *tunnel) {
+	if home := t.Path(); w.self.links.Cost(home) == uplink.Gone {
+		if to := w.self.cheaper(home); to != home {
+			t.SetPath(to)
+			t.watched.watch.Need()
 		}
 	}
 }
@@ -58,8 +80,8 @@ func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
 	case try >= 3 || len(routes) == 0:
 		return routes
 	case try == 2:
-		least := l.links.Cost(routes[0].Local)
-		return slices.DeleteFunc(routes, func(r plane.Path) bool { return l.links.Cost(r.Local) > least })
+		least := l.links.Cost(routes[0])
+		return slices.DeleteFunc(routes, func(r plane.Path) bool { return l.links.Cost(r) > least })
 	}
 	return routes[:1]
 }
@@ -76,11 +98,21 @@ func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
 	return slices.DeleteFunc(pairs, func(p plane.Path) bool { return !costly && links.PairCost(p, 0) > links.PairCost(home, 0) })
 }
 
-// cheaper returns a route to the same address from a link that costs less, or else the one given.
+// remotes returns the addresses that the configuration and the lighthouses give for a tunnel's peer.
+func (m *Mesh) remotes(pt *plane.Tunnel) []netip.AddrPort {
+	if t := m.table.find(pt); t != nil {
+		return m.discovery.Candidates(t.peer.addr)
+	}
+	return nil
+}
+
+// cheaper returns a route to the same address from a link that costs less, or else the one given, held to no link if that is not allowed.
 func (l *self) cheaper(route plane.Path) plane.Path {
-	if cost := l.links.Cost(route.Local); cost > 0 {
-		if best := l.routes(route.Addr, 1); len(best) > 0 && l.links.Cost(best[0].Local) < cost {
+	if cost := l.links.Cost(route); cost > 0 {
+		if best := l.routes(route.Addr, 1); len(best) > 0 && l.links.Cost(best[0]) < cost {
 			return best[0]
+		} else if cost == uplink.Gone {
+			route.Link = 0 // which leaves the kernel to refuse it
 		}
 	}
 	return route
@@ -89,5 +121,5 @@ func (l *self) cheaper(route plane.Path) plane.Path {
 // reachable reports whether a peer may be sent to at an underlay address, by a route that stays outside the overlay.
 func (l *self) reachable(t *tunnel, remote netip.Addr) bool {
 	return l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote) && !l.id.InOverlay(remote) &&
-		len(l.links.Routes(netip.AddrPortFrom(remote, 0))) > 0
+		len(l.links.Routes(netip.AddrPortFrom(remote, t.Path().Addr.Port()))) > 0
 }

@@ -107,6 +107,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 				m.pilot.rehome(t, to, "its lanes have left that link", now)
 			}
 		},
+		Remotes: m.remotes,
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
 			return t != nil && m.self.reachable(t, remote)

@@ -100,6 +100,7 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 	if t.peer.drain.tunnel != nil { // tests would be held too
 		return
 	}
+	w.obeyRoutes(t)
 	view := compat.View{
 		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
 		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,

@@ -22,8 +22,12 @@ import (
 	"laneway/internal/uplink"
 )
 
-// settle lets a burst of changes end before the next look.
-const settle = 200 * time.Millisecond
+// The wait before the next look lets a burst of changes end. It is restRatio times as long as the last
+// look took, within bounds, so that a host whose many containers come and go spends little on them.
+const (
+	minSettle, maxSettle = 200 * time.Millisecond, time.Second
+	restRatio            = 100
+)
 
 // Watch calls changed at once, and then after each change of an interface, address, route or rule, until ctx ends.
 func Watch(ctx context.Context, changed func()) error {
@@ -34,13 +38,15 @@ func Watch(ctx context.Context, changed func()) error {
 		if err != nil {
 			return fmt.Errorf("watch the interfaces: %w", err)
 		}
+		began := time.Now()
 		changed()
+		rested := time.Now().Add(min(restRatio*time.Since(began), maxSettle))
 		stop := context.AfterFunc(ctx, events.Close)
 		_, _, _ = events.Receive() // an overflow is a prompt too
 		stop()
 		events.Close()
 		select {
-		case <-time.After(settle):
+		case <-time.After(max(minSettle, time.Until(rested))):
 		case <-ctx.Done():
 		}
 	}
@@ -120,57 +126,6 @@ func hardware(a *netlink.LinkAttrs) (kind uplink.Kind, mbit int) {
 	}
 	mbit, _ = strconv.Atoi(read("speed"))
 	return uplink.Wired, max(mbit, 0)
-}
-
-// Router looks up routes, as 'ip route get' does.
-type Router struct {
-	// Mark is the firewall mark of the datagrams.
-	Mark   uint32
-	handle *netlink.Handle
-}
-
-// OpenRouter returns one with a socket of its own, which its copies share.
-func OpenRouter() (Router, error) {
-	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	if err != nil {
-		return Router{}, fmt.Errorf("open a socket to look up routes: %w", err)
-	}
-	return Router{handle: handle}, nil
-}
-
-// Close never fails.
-func (r Router) Close() error {
-	r.handle.Close()
-	return nil
-}
-
-func (r Router) get(to netip.Addr, o netlink.RouteGetOptions) (netlink.Route, bool) {
-	o.Mark = r.Mark
-	routes, err := r.handle.RouteGetWithOptions(to.AsSlice(), &o)
-	if err != nil || len(routes) == 0 {
-		return netlink.Route{}, false
-	}
-	return routes[0], true
-}
-
-// Choice is that of uplink.Router.
-func (r Router) Choice(to netip.Addr) (link int, source netip.Addr) {
-	route, _ := r.get(to, netlink.RouteGetOptions{})
-	return route.LinkIndex, toAddr(route.Src)
-}
-
-// Reaches is that of uplink.Router.
-func (r Router) Reaches(link int, source, to netip.Addr) bool {
-	if to.Is4() {
-		// Given an interface with no route, IPv4 assumes that the address is on its wire. Asking for the table's entry shows that up.
-		_, ok := r.get(to, netlink.RouteGetOptions{OifIndex: link, SrcAddr: source.AsSlice(), FIBMatch: true})
-		return ok
-	}
-	// IPv6 keeps to the interface only if it is given no source, but rules may need one.
-	return slices.ContainsFunc([]net.IP{source.AsSlice(), nil}, func(source net.IP) bool {
-		route, _ := r.get(to, netlink.RouteGetOptions{OifIndex: link, SrcAddr: source})
-		return route.LinkIndex == link
-	})
 }
 
 func toAddr(ip net.IP) netip.Addr {

@@ -1,14 +1,23 @@
 package nic
 
 import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
 	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/config"
 	"laneway/internal/nstest"
 	"laneway/internal/uplink"
 )
 
-func TestInterfacesAndRoutes(t *testing.T) {
+func TestInterfaces(t *testing.T) {
 	nstest.Enter(t)
 	for _, command := range []string{
 		"ip link add eth0 up type veth peer name far0", "ip link add eth1 up type veth peer name far1",
@@ -18,11 +27,6 @@ func TestInterfacesAndRoutes(t *testing.T) {
 		"ip address add 10.0.0.1/24 dev eth0", "ip address add fd00::1/64 dev eth0 nodad",
 		"ip address add 10.1.0.1/24 dev eth1", "ip address add fd01::1/64 dev eth1 nodad",
 		"ip address add 10.2.0.1/24 dev eth2", "ip address add 172.17.0.1/16 dev docker0", "ip address add 10.50.0.1/24 dev tun0",
-		"ip route add default via 10.0.0.254 metric 1", "ip route add default via fd00::fe metric 1",
-		"ip route add 198.51.100.0/24 via 10.0.0.254 metric 1", "ip route add fd51::/64 via fd00::fe metric 1",
-		"ip route add 198.51.100.0/24 via 10.1.0.254 metric 2", "ip route add fd51::/64 via fd01::fe metric 2",
-		"ip route add 203.0.113.0/24 via 10.1.0.254 table 7", "ip route add fd13::/64 via fd01::fe table 7",
-		"ip rule add from 10.1.0.1 table 7", "ip -6 rule add from fd01::1 table 7",
 	} {
 		nstest.Run(t, command)
 	}
@@ -41,29 +45,85 @@ func TestInterfacesAndRoutes(t *testing.T) {
 			t.Errorf("%s is %+v, want kind %d", name, got, want)
 		}
 	}
-	eth0, eth1 := byName["eth0"], byName["eth1"]
+	eth1 := byName["eth1"]
 	if !eth1.Carrier || byName["eth2"].Carrier || len(eth1.Addrs) != 2 {
 		t.Fatalf("eth1 is %+v and eth2 %+v, want two addresses on the first and no carrier on the second", eth1, byName["eth2"])
 	}
+}
+
+// Each case adds to a host whose eth0 has the default routes. It expects the links that lead to a peer, with their costs.
+func TestWhatTheRoutingTableAllows(t *testing.T) {
+	const second, ownTable = "route append default via GW1 ", "route add default via GW1 table 7; "
+	for name, c := range map[string]struct{ commands, want string }{
+		"no route":                       {"", "eth0 0"},
+		"an equal metric":                {second + "metric 100", "eth0 0, eth1 0"},
+		"next hops":                      {"route add default metric 1 nexthop via GW0 nexthop via GW1", "eth0 0, eth1 0"},
+		"next hops on one link":          {"route add default metric 1 nexthop via GW0 nexthop via GW0a", "any 0"},
+		"a worse metric":                 {second + "metric 20000", "eth0 0, eth1 21"},
+		"a source rule":                  {ownTable + "rule add from SRC1 table 7", "eth0 0, eth1 0"},
+		"a source rule and a metric":     {ownTable + "rule add from SRC1 table 7; " + second + "metric 200", "eth0 0, eth1 21"},
+		"only a source rule":             {ownTable + "rule add from SRC1 table 7; route delete default", "eth1 0"},
+		"a source rule that refuses":     {second + "metric 100; rule add from SRC1 prohibit", "eth0 0"},
+		"a longer prefix":                {"route add PEER via GW1 metric 500", "eth1 0"},
+		"a longer prefix, a source rule": {ownTable + "rule add from SRC1 table 7; route add PEER via GW0", "eth0 0"},
+		"a route that refuses":           {ownTable + "rule add from SRC1 table 7; route add unreachable PEER", ""},
+		"a black hole":                   {"route add blackhole PEER", ""},
+		"a rule for the mark":            {ownTable + "rule add fwmark 5 table 7", "eth1 0"},
+		"a rule for the ports":           {ownTable + "rule add ipproto udp sport 4242 dport 4243 table 7", "eth1 0"},
+		"a rule for TCP":                 {ownTable + "rule add ipproto tcp table 7", "eth0 0"},
+	} {
+		for family, words := range map[string]*strings.Replacer{
+			"-4": strings.NewReplacer("GW0a", "10.0.0.253", "GW0", "10.0.0.254", "GW1", "10.1.0.254", "SRC1", "10.1.0.1", "PEER", "203.0.113.1"),
+			"-6": strings.NewReplacer("GW0a", "fd00::fd", "GW0", "fd00::fe", "GW1", "fd01::fe", "SRC1", "fd01::1", "PEER", "2001:db8::1"),
+		} {
+			t.Run(name+family, func(t *testing.T) {
+				nstest.Enter(t)
+				for i := range 2 {
+					for _, command := range []string{
+						"ip link add eth%[1]d up type veth peer name far%[1]d", "ip link set far%[1]d up",
+						"ip address add 10.%[1]d.0.1/24 dev eth%[1]d", "ip address add fd0%[1]d::1/64 dev eth%[1]d nodad",
+					} {
+						nstest.Run(t, fmt.Sprintf(command, i))
+					}
+				}
+				for command := range strings.SplitSeq(strings.TrimSuffix("route add default via GW0 metric 100; "+c.commands, "; "), "; ") {
+					nstest.Run(t, "ip "+family+" "+words.Replace(command))
+				}
+				links := look(t)
+				var got []string
+				for _, r := range links.Routes(netip.AddrPortFrom(netip.MustParseAddr(words.Replace("PEER")), 4243)) {
+					name := "any"
+					if i := slices.IndexFunc(links.Links(), func(l uplink.Link) bool { return l.Index == r.Link }); i >= 0 {
+						name = links.Links()[i].Name
+					}
+					got = append(got, fmt.Sprint(name, " ", links.Cost(r)))
+				}
+				if slices.Sort(got); strings.Join(got, ", ") != c.want {
+					t.Errorf("the ways are %q, want %q", got, c.want)
+				}
+			})
+		}
+	}
+}
+
+func look(t *testing.T) *uplink.Set {
+	interfaces, listErr := List("")
 	router, err := OpenRouter()
-	if err != nil {
+	if err := cmp.Or(listErr, err); err != nil {
 		t.Fatal(err)
 	}
-	defer router.Close()
-	for to, want := range map[string]bool{
-		"198.51.100.1": true, "fd51::1": true, // by a higher metric
-		"203.0.113.1": true, "fd13::1": true, // by a rule
-		"192.0.2.1": false, "fd02::1": false,
-	} {
-		to, family := netip.MustParseAddr(to), 0
-		if to.Is6() {
-			family = 1
+	t.Cleanup(func() { _ = router.Close() })
+	router.Mark, router.Port = 5, 4242
+	return uplink.New(interfaces, router, &config.Config{}, netip.IPv6Unspecified())
+}
+
+func FuzzParseRoute(f *testing.F) {
+	header := make([]byte, unix.SizeofNlMsghdr+unix.SizeofRtMsg)
+	binary.NativeEndian.PutUint16(header[4:], unix.RTM_NEWROUTE)
+	f.Add(append(header, nl.NewRtAttr(unix.RTA_MULTIPATH, make([]byte, 2*unix.SizeofRtNexthop)).Serialize()...))
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		if route, err := parseRoute(reply); err != nil && route.Links != nil {
+			t.Errorf("a reply that is refused gave the route %+v", route)
 		}
-		if link, source := router.Choice(to); link != eth0.Index || source != eth0.Addrs[family] {
-			t.Errorf("the kernel's choice for %s is %s on link %d, want eth0", to, source, link)
-		}
-		if got := router.Reaches(eth1.Index, eth1.Addrs[family], to); got != want {
-			t.Errorf("eth1 reaches %s: %v, want %v", to, got, want)
-		}
-	}
+	})
 }

@@ -64,7 +64,13 @@ const (
 	unusedCost             = 4
 	// notPreferredCost is added for a remote address outside preferred_ranges.
 	notPreferredCost = 10
-	backupCost       = 20
+	mobileCost       = 20
+	// metricCost is that of the first link that the routing table ranks below another, and so outweighs every guess.
+	metricCost = 21
+	// backupCost is that of lanes.links.backup.
+	backupCost = 26
+	// strayCost is that of an address whose link does not lead to the destination. It only answers calls.
+	strayCost = 36
 	// Gone is the cost of a source address that cannot be used at all.
 	Gone = wire.MaxCost
 )
@@ -78,6 +84,8 @@ type Link struct {
 	Cost int
 	// offered is the addresses that pairs are made from.
 	offered []netip.Addr
+	// promoted says that it is in lanes.links.use.
+	promoted bool
 }
 
 // Listed reports whether an operator would want to know of the link.
@@ -102,7 +110,7 @@ func judge(interfaces []Interface, cfg *config.Config, host netip.Addr) []Link {
 		if head = cmp.Or(head, l); l.Mbit*slowRatio < head.Mbit {
 			head, steps = l, min(steps+1, maxSlowCost)
 		}
-		if steps > 0 && !matches(cfg.Lanes.Links.Use, l.Name) {
+		if steps > 0 && !l.promoted {
 			l.Role, l.Cost, l.Why = Backup, steps, fmt.Sprintf("its port, at %d Mbit/s, has under a quarter of another's speed", l.Mbit)
 		}
 	}
@@ -130,12 +138,13 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 	case matches(marks.Backup, l.Name):
 		role, cost, why = Backup, backupCost, "it is in lanes.links.backup"
 	case matches(marks.Use, l.Name):
+		l.promoted = true
 	case l.Kind == Loopback:
 		role, why = Unused, "it is a loopback or dummy device"
 	case l.Kind == Virtual:
 		role, cost, why = Unused, unusedCost, "it is a tunnel, or a bridge for guests"
 	case l.Kind == Mobile:
-		role, cost, why = Backup, backupCost, "it is a mobile link"
+		role, cost, why = Backup, mobileCost, "it is a mobile link"
 	case l.Kind == Wireless:
 		role, cost, why = Backup, wirelessCost, "it is wireless"
 	}

@@ -10,49 +10,89 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxRemembered bounds the remote addresses whose routes are kept.
-const maxRemembered = 4096
-
-// Router answers for the kernel's routing tables and rules.
-type Router interface {
-	// Choice returns the interface and the source address that the kernel would choose, or zeros if it has no route.
-	Choice(to netip.Addr) (link int, source netip.Addr)
-	// Reaches reports whether any route for that source leads out of that interface.
-	Reaches(link int, source, to netip.Addr) bool
-}
-
 // Set is a host's links, until they or the routes change. It belongs to one goroutine.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
-	links     []Link
-	owners    map[netip.Addr]*Link
+	links   []Link
+	byIndex map[int]*Link
+	owners  map[netip.Addr]*Link
+	// offer is the addresses that pairs are made from, and offering their links.
+	offer     []wire.Address
+	offering  []*Link
 	preferred []netip.Prefix
 	router    Router
 	// host is the address that the sockets are bound to.
 	host netip.Addr
 	// several says that more than one interface has an address. Only then does a route name its link.
-	several bool
-	routes  map[netip.Addr][]plane.Path
-	reaches map[[2]netip.Addr]bool
+	several  bool
+	routes   map[Query]Route
+	egresses map[Query]egress
 }
 
 // New judges a host's interfaces.
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, host: host.WithZone(""),
-		owners: map[netip.Addr]*Link{}, routes: map[netip.Addr][]plane.Path{}, reaches: map[[2]netip.Addr]bool{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]Route{}, egresses: map[Query]egress{},
 	}
 	addressed := 0
-	for i, l := range s.links {
+	for i := range s.links {
+		l := &s.links[i]
+		s.byIndex[l.Index] = l
 		for _, a := range l.Addrs {
-			s.owners[a] = &s.links[i]
+			s.owners[a] = l
 		}
 		if len(l.Addrs) > 0 && l.Kind < Loopback {
 			addressed++
 		}
 	}
 	s.several = addressed > 1
+	s.makeOffer()
+	s.rankDefaults()
 	return s
+}
+
+// makeOffer puts the cheapest first. A link's aliases would add pairs but no capacity,
+// so it offers one address of each family, or a private and a public one.
+func (s *Set) makeOffer() {
+	for _, l := range s.links {
+		for i, a := range l.offered {
+			if !slices.ContainsFunc(l.offered[:i], func(b netip.Addr) bool { return alike(a, b) }) {
+				s.offer = append(s.offer, wire.Address{Addr: a, Cost: uint8(l.Cost)})
+			}
+		}
+	}
+	slices.SortStableFunc(s.offer, func(a, b wire.Address) int { return cmp.Compare(a.Cost, b.Cost) })
+	s.offer = s.offer[:min(len(s.offer), wire.MaxAddresses)]
+	for _, a := range s.offer {
+		if l := s.owners[a.Addr]; !slices.Contains(s.offering, l) {
+			s.offering = append(s.offering, l)
+		}
+	}
+}
+
+func alike(a, b netip.Addr) bool { return a.Is4() == b.Is4() && a.IsPrivate() == b.IsPrivate() }
+
+// elsewhere stands for any address that only a default route leads to. Nothing is sent there (RFC 5737, RFC 3849).
+var elsewhere = []netip.AddrPort{netip.MustParseAddrPort("192.0.2.255:4242"), netip.MustParseAddrPort("[2001:db8:ffff::1]:4242")}
+
+// rankDefaults makes the roles, which are only shown, agree with the order of the default routes.
+func (s *Set) rankDefaults() {
+	best, worse := map[*Link]bool{}, map[*Link]bool{}
+	for _, to := range elsewhere {
+		routes := s.Routes(to)
+		for _, r := range routes {
+			l, cost := s.owners[r.Local], s.Cost(r)
+			best[l], worse[l] = best[l] || cost == s.Cost(routes[0]), worse[l] || l != nil && cost > l.Cost
+		}
+	}
+	for _, l := range s.offering {
+		if best[l] && l.Cost < backupCost {
+			l.Role, l.Why = Used, ""
+		} else if worse[l] {
+			l.Role, l.Why = Backup, "its default route has a worse metric than another link's"
+		}
+	}
 }
 
 // Links returns every interface. The caller must not change them.
@@ -64,122 +104,47 @@ func (s *Set) Barred(addr netip.Addr) bool {
 	return l != nil && l.Role == Never
 }
 
-// Cost returns that of our end of a route.
-func (s *Set) Cost(source netip.Addr) int {
-	if l := s.owners[source]; l != nil {
-		return l.Cost
-	} else if s.router != nil && source.IsGlobalUnicast() {
-		return Gone
-	}
-	return 0
-}
-
-// PairCost returns that of a route, given what the peer says that its end costs.
-func (s *Set) PairCost(route plane.Path, theirs int) int {
-	cost := s.Cost(route.Local) + theirs
-	if len(s.preferred) > 0 && !slices.ContainsFunc(s.preferred, func(p netip.Prefix) bool { return p.Contains(route.Addr.Addr()) }) {
-		cost += notPreferredCost
-	}
-	return cost
-}
-
-// Offer returns the addresses to tell Laneway peers, the cheapest first. A link's aliases would
-// add pairs but no capacity, so it offers one address of each family, or a private and a public one.
-func (s *Set) Offer() (offer []wire.Address) {
-	for _, l := range s.links {
-		for i, a := range l.offered {
-			if !slices.ContainsFunc(l.offered[:i], func(b netip.Addr) bool { return alike(a, b) }) {
-				offer = append(offer, wire.Address{Addr: a, Cost: uint8(l.Cost)})
-			}
-		}
-	}
-	slices.SortStableFunc(offer, func(a, b wire.Address) int { return cmp.Compare(a.Cost, b.Cost) })
-	return offer[:min(len(offer), wire.MaxAddresses)]
-}
-
-func alike(a, b netip.Addr) bool { return a.Is4() == b.Is4() && a.IsPrivate() == b.IsPrivate() }
-
-// Answer returns the way back for a datagram that arrived, which is from the address that it called. If it came
-// in by that address's own link, and that has a route back, the answer leaves by it too. Otherwise the kernel chooses.
-func (s *Set) Answer(from plane.Path) plane.Path {
-	if l := s.owners[from.Local]; !s.several || l == nil || l.Index != from.Link || !s.reach(l, from.Local, from.Addr.Addr()) {
-		from.Link = 0
-	}
-	return from
-}
-
-func (s *Set) reach(l *Link, source, to netip.Addr) bool {
-	return remember(s.reaches, [2]netip.Addr{source, to}, func() bool { return s.router.Reaches(l.Index, source, to) })
-}
-
-// Routes returns our ways to an address from the listen port, the cheapest first: one for each link
-// that leads there, and the kernel's own choice. Where that is a tunnel it is the only one, so as not to
-// go around a VPN, and where it is the overlay there is none.
-func (s *Set) Routes(to netip.AddrPort) []plane.Path {
-	if s.router == nil {
-		return []plane.Path{{Addr: to}}
-	}
-	routes := slices.Clone(remember(s.routes, to.Addr(), func() []plane.Path { return s.lookUp(to.Addr()) }))
-	for i := range routes {
-		routes[i].Addr = to
-	}
-	return routes
-}
-
 // Offered reports whether a source address is one that this host has chosen to use, and not only the kernel.
 func (s *Set) Offered(source netip.Addr) bool {
 	l := s.owners[source]
 	return s.router == nil || l != nil && slices.Contains(l.offered, source)
 }
 
-func (s *Set) lookUp(to netip.Addr) (routes []plane.Path) {
-	add := func(source netip.Addr, link int) {
-		routes = append(routes, s.Answer(plane.Path{Local: source, Link: link, Addr: netip.AddrPortFrom(to, 0)}))
-	}
-	index, chosen := s.router.Choice(to)
-	if i := slices.IndexFunc(s.links, func(l Link) bool { return l.Index == index }); i >= 0 {
-		// The source may be another interface's, such as a loopback device's.
-		l := &s.links[i]
-		if !s.host.IsUnspecified() && l.Kind != Overlay {
-			return []plane.Path{{Local: s.host}}
+// Offer returns the addresses to tell a Laneway peer. Each has the cost of its best way to any
+// of the peer's, so that the peer keeps what it sends off the links that our routing table keeps us off.
+func (s *Set) Offer(peer []netip.AddrPort) []wire.Address {
+	offer := slices.Clone(s.offer)
+	for i, a := range offer {
+		least := Gone + 1
+		for _, to := range peer {
+			if to.Addr().Is4() == a.Addr.Is4() {
+				least = min(least, s.egress(a.Addr, to).cost)
+			}
 		}
-		if l.Role != Never && l.Carrier && s.Cost(chosen) != Gone {
-			add(chosen, index)
-		}
-		if l.Kind >= Virtual {
-			return routes
+		// With no way there it is still named, or two hosts would each wait for the other to name its private address.
+		if least <= Gone {
+			offer[i].Cost = uint8(min(least, strayCost))
 		}
 	}
-	for i := range s.links {
-		l := &s.links[i]
-		if source := l.sourceFor(to); source.IsValid() && (routes == nil || !slices.Contains(l.offered, routes[0].Local)) && s.reach(l, source, to) {
-			add(source, l.Index)
-		}
-	}
-	slices.SortStableFunc(routes, func(a, b plane.Path) int { return cmp.Compare(s.Cost(a.Local), s.Cost(b.Local)) })
-	return routes
+	return offer
 }
 
-// sourceFor returns the offered address that suits a destination best, if any is of its family.
-func (l *Link) sourceFor(to netip.Addr) (best netip.Addr) {
-	for _, a := range l.offered {
-		if alike(a, to) {
-			return a
-		} else if a.Is4() == to.Is4() {
-			best = cmp.Or(best, a)
-		}
-	}
-	return best
-}
+// Unusable is the PairCost of a route with an end that is Gone. It is above every other.
+const Unusable = 1 << 10
 
-func remember[K comparable, V any](known map[K]V, key K, ask func() V) V {
-	value, ok := known[key]
-	if !ok {
-		if len(known) == maxRemembered {
-			clear(known)
-		}
-		value = ask()
-		known[key] = value
+// PairCost returns that of a route, given what the peer says that its end costs.
+// Of two that are otherwise equal, one between private addresses costs less.
+func (s *Set) PairCost(route plane.Path, theirs int) int {
+	ours, to := s.Cost(route), route.Addr.Addr()
+	if max(ours, theirs) >= Gone {
+		return Unusable
 	}
-	return value
+	cost := ours + theirs
+	if len(s.preferred) > 0 && !slices.ContainsFunc(s.preferred, func(p netip.Prefix) bool { return p.Contains(to) }) {
+		cost += notPreferredCost
+	}
+	if l := s.owners[route.Local]; l != nil && !l.promoted && !(route.Local.IsPrivate() && to.IsPrivate()) {
+		return 2*cost + 1
+	}
+	return 2 * cost
 }

@@ -10,6 +10,7 @@ import (
 const nicRate = 400 * lab.Mbit
 
 func nics(rates ...lab.Rate) (h lab.HostOptions) {
+	h.EqualMetrics = true
 	for _, rate := range rates {
 		h.Links = append(h.Links, lab.LinkOptions{Rate: rate})
 	}

@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -13,6 +14,8 @@ import (
 type RouteOptions struct {
 	Metric, Table int
 	MTU           int // also holds for forwarded packets
+	// Beside adds the route beside any others of its metric, which it would otherwise replace.
+	Beside bool
 }
 
 // Defaults returns the prefixes of both families' default routes.
@@ -68,7 +71,13 @@ func replaceRoute(devices []Device, o RouteOptions, p netip.Prefix) error {
 	} else {
 		route.LinkIndex, route.Gw, route.Flags = hops[0].LinkIndex, gateway, hops[0].Flags
 	}
-	return netlink.RouteReplace(&route)
+	if !o.Beside {
+		return netlink.RouteReplace(&route)
+	}
+	if err := netlink.RouteAppend(&route); !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return nil
 }
 
 // FlushRoutes removes the device's IPv6 routes through a gateway, in every table.

@@ -1,0 +1,135 @@
+package nic
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"syscall"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/uplink"
+)
+
+// Router looks up routes, as 'ip route get' does. Package netlink cannot name a protocol or a port, which rules may match.
+type Router struct {
+	// Mark is the firewall mark of the datagrams, and Port their source port.
+	Mark   uint32
+	Port   uint16
+	socket *routeSocket
+}
+
+type routeSocket struct {
+	mu    sync.Mutex
+	fd    int
+	reply [32 << 10]byte
+}
+
+// OpenRouter returns one with a socket of its own, which its copies share.
+func OpenRouter() (Router, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return Router{}, fmt.Errorf("open a socket to look up routes: %w", err)
+	}
+	return Router{socket: &routeSocket{fd: fd}}, nil
+}
+
+// Close must follow the last look-up.
+func (r Router) Close() error { return unix.Close(r.socket.fd) }
+
+// LookUp is that of uplink.Router.
+func (r Router) LookUp(q uplink.Query) uplink.Route {
+	// Given an interface with no route, IPv4 assumes that the address is on its wire. Asking for the table's entry shows that up.
+	route, err := r.get(q, unix.RTM_F_FIB_MATCH)
+	if err != nil {
+		return uplink.Route{Missing: errors.Is(err, unix.ENETUNREACH)}
+	}
+	// The entry lacks the source that the kernel would choose, and with a next-hop object it may lack the interface.
+	if route.Source = q.Source; q.Link == 0 && (!q.Source.IsValid() || route.Links == nil) {
+		chosen, _ := r.get(q, 0)
+		if !q.Source.IsValid() {
+			route.Source = chosen.Source
+		}
+		if route.Links == nil {
+			route.Links = chosen.Links
+		}
+	}
+	return route
+}
+
+func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {
+	to := q.To.Addr()
+	msg := &nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET6, Dst_len: uint8(to.BitLen()), Src_len: uint8(q.Source.BitLen()), Flags: flags}}
+	if to.Is4() {
+		msg.Family, msg.Flags = unix.AF_INET, flags|unix.RTM_F_LOOKUP_TABLE
+	}
+	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
+	request.AddData(msg)
+	add := func(kind int, value []byte) { request.AddData(nl.NewRtAttr(kind, value)) }
+	add(unix.RTA_DST, to.AsSlice())
+	add(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_UDP})
+	add(unix.RTA_SPORT, nl.BEUint16Attr(r.Port))
+	add(unix.RTA_DPORT, nl.BEUint16Attr(q.To.Port()))
+	add(unix.RTA_MARK, nl.Uint32Attr(r.Mark))
+	add(unix.RTA_OIF, nl.Uint32Attr(uint32(q.Link)))
+	if q.Source.IsValid() {
+		add(unix.RTA_SRC, q.Source.AsSlice())
+	}
+
+	s := r.socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// The kernel has queued its one reply by the time that the write returns.
+	if _, err := unix.Write(s.fd, request.Serialize()); err != nil {
+		return uplink.Route{}, err
+	}
+	n, err := unix.Read(s.fd, s.reply[:])
+	if err != nil {
+		return uplink.Route{}, err
+	}
+	return parseRoute(s.reply[:n])
+}
+
+// parseRoute reads the kernel's reply to RTM_GETROUTE.
+func parseRoute(reply []byte) (route uplink.Route, err error) {
+	order := binary.NativeEndian
+	if len(reply) < unix.SizeofNlMsghdr+unix.SizeofRtMsg {
+		return route, unix.EBADMSG
+	}
+	kind, body := order.Uint16(reply[4:]), reply[unix.SizeofNlMsghdr:]
+	if kind == unix.NLMSG_ERROR {
+		return route, unix.Errno(-int32(order.Uint32(body)))
+	}
+	// The parser slices to aligned lengths, so it is given only whole words.
+	attrs, err := syscall.ParseNetlinkRouteAttr(&syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: kind}, Data: body[:len(body)&^3]})
+	if err != nil {
+		return route, err
+	}
+	header := nl.DeserializeRtMsg(body)
+	route.Bits, route.Local = int(header.Dst_len), header.Type == unix.RTN_LOCAL
+	for _, a := range attrs {
+		var word [4]byte
+		copy(word[:], a.Value)
+		switch value := order.Uint32(word[:]); a.Attr.Type {
+		case unix.RTA_TABLE:
+			route.Table = value
+		case unix.RTA_PRIORITY:
+			route.Metric += 4 * int64(value)
+		case unix.RTA_PREF: // RFC 4191's two signed bits, which rank IPv6 routes of one metric
+			route.Metric -= int64(int8(word[0]<<6) >> 6)
+		case unix.RTA_PREFSRC:
+			route.Source, _ = netip.AddrFromSlice(a.Value)
+		case unix.RTA_OIF:
+			route.Links = append(route.Links, int(value))
+		case unix.RTA_MULTIPATH:
+			for hops := a.Value; len(hops) >= unix.SizeofRtNexthop; {
+				route.Links = append(route.Links, int(order.Uint32(hops[4:])))
+				hops = hops[min(max(int(order.Uint16(hops)), unix.SizeofRtNexthop), len(hops)):]
+			}
+		}
+	}
+	return route, nil
+}
