@@ -37,7 +37,7 @@ A router that set CE on everything stopped all traffic, since RFC 6040 drops CE 
 
 **The receiver knows what was sent**: the outer field is a copy of the sealed one, or Not-ECT. So it needs no state to see that CE around Not-ECT, or ECT(1) around ECT(0), is a middlebox's work,
 and delivers the packet unchanged. The RFC's drop serves a box that sets ECT ahead of a queue that marks; that queue now fills and drops instead. The receiver also stops
-believing marks after a second of nothing else, because a box that marks everything goes on when the sender has fallen back.
+believing marks after 2 s of nothing else, because a box that marks everything goes on when the sender has fallen back.
 
 **The sender has one rule for every fault**: if two rounds of three or more ECT datagrams do not raise the receiver's count of intact ones, the rest of the leg is Not-ECT.
 The receiver's word on the latest datagram only names the fault. A leg is one path, so a move validates afresh.
@@ -46,7 +46,7 @@ The receiver's word on the latest datagram only names the fault. A leg is one pa
 |---|---|
 | The receiver alone ignores the field | It cannot see datagrams that are dropped, and a queue that marks would then face a sender that never slows |
 | Test each path with ECT probes first | Misses a box that appears later, and the data would still need a rule |
-| Fail when ten in a row are marked, as RFC 9000 suggests for a new path | A queue that marks above a threshold does that in every slow start. Hence the second |
+| Fail when ten in a row are marked, as RFC 9000 suggests for a new path | A queue that marks above a threshold does that in every slow start. Hence the 2 s |
 | A flag in the data header for "sent Not-ECT" | 0.1.0 ignores cargo that it does not know. Feedback at the end of a Report reads as padding there |
 | Try again after some minutes | A stall each time on a path that drops ECT, to regain what only shortens queues |
 
@@ -58,3 +58,9 @@ Two CUBIC transfers of 8 Mbit/s over a 10 ms round trip, with nftables as the bo
 | Drops ECT, from the start or later | 273 to 288 ms | 56 to 144 |
 
 A wrong guess: a path that dropped ECT was reported as bleaching. A flow's last datagram was being repeated with no ECN field, and was the only one to arrive. It now keeps its field.
+
+At first marks failed a path after two rounds and 1 s. With the daemons and the network paused at random for 30 to 300 ms, a base on an honest queue was judged faulty in 1 run of 44. Ten rounds left 1 in 88, where
+the queue really had stood for a second. Hence 2 s. A queue that marks everything for longer still turns ECN off on that leg, and then drops instead.
+
+`TestECNKeepsAMarkingQueueShortWithoutLoss` had been seen to fail on two cores. On the code of 0.1.0 it passed 200 runs of 200 there: alone, beside other labs, and beside busy loops of higher priority.
+With those random pauses it failed once in 44, on a median ping of 54 ms against the limit of 50, which measures the pauses and not the queue. No other cause was found, and the limit stands.

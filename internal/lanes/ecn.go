@@ -1,8 +1,6 @@
 package lanes
 
 import (
-	"time"
-
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/wire"
@@ -21,10 +19,12 @@ const (
 )
 
 // A path fails validation when none arrives intact in ecnRounds rounds of ecnRoundSize datagrams or more.
-// Each begins when the last is known to be over, so one outage spoils only one.
+// Each begins when the last is known to be over, so one outage spoils only one. Marks take ecnMarkedRounds,
+// since a lane that sends a burst now and then may find a queue each time.
 const (
-	ecnRounds    = 2
-	ecnRoundSize = 3
+	ecnRounds       = 2
+	ecnRoundSize    = 3
+	ecnMarkedRounds = 10
 )
 
 // ecnCheck validates ECN on one leg, and so on one path, for as long as it lasts (RFC 9000, section 13.4.2).
@@ -70,7 +70,7 @@ func (l *lane) validateECN(now mono.Time) bool {
 	// A report has covered the round, or a later probe has been answered, which is not ECN-capable.
 	case uint64(l.acked) >= e.end || l.path.Answered.Sub(e.ended) >= path.MaxAckDelay:
 		e.failed, e.before, e.ended = e.failed+1, sent.ECT, 0
-		if e.failed >= ecnRounds && now.Sub(e.since) >= e.patience() {
+		if e.hasFailed(now) {
 			e.fault = [...]ECNFault{
 				wire.ECNIntact: ECNUnconfirmed, wire.ECNMarked: ECNMarked, wire.ECNBleached: ECNBleached, wire.ECNRemarked: ECNRemarked,
 			}[e.heard.Latest]
@@ -81,10 +81,11 @@ func (l *lane) validateECN(now mono.Time) bool {
 	return false
 }
 
-// patience gives a full queue, which marks or drops everything for a while, the time to drain.
-func (e *ecnCheck) patience() time.Duration {
-	if e.passed || e.heard.Latest == wire.ECNMarked {
-		return wire.MaxMarking
+// hasFailed gives a full queue, which marks or drops everything for a while, the time to drain.
+func (e *ecnCheck) hasFailed(now mono.Time) bool {
+	lasted := now.Sub(e.since)
+	if e.heard.Latest == wire.ECNMarked {
+		return e.failed >= ecnMarkedRounds && lasted >= wire.MaxMarking
 	}
-	return 0
+	return e.failed >= ecnRounds && (lasted >= slowInterval || !e.passed)
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // MaxMarking is how long congestion may have every datagram marked. Senders that heed marks have drained a queue by then.
-const MaxMarking = time.Second
+const MaxMarking = 2 * time.Second
 
 const (
 	feedbackLen = 3
