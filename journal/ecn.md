@@ -59,8 +59,9 @@ Two CUBIC transfers of 8 Mbit/s over a 10 ms round trip, with nftables as the bo
 
 A wrong guess: a path that dropped ECT was reported as bleaching. A flow's last datagram was being repeated with no ECN field, and was the only one to arrive. It now keeps its field.
 
-At first marks failed a path after two rounds and 1 s. With the daemons and the network paused at random for 30 to 300 ms, a base on an honest queue was judged faulty in 1 run of 44. Ten rounds left 1 in 88, where
-the queue really had stood for a second. Hence 2 s. A queue that marks everything for longer still turns ECN off on that leg, and then drops instead.
+At first marks failed a path after two rounds and 1 s. With the daemons and the network paused at random for 30 to 300 ms, a base on an honest queue was judged faulty in 1 run of 44. Ten rounds left 1 in 88, and
+so did ten rounds with 2 s, so the longer time has no measured gain. In both a queue of 30 ms was standing. Why it lasted was not traced; a guess is that the pauses use up the
+receiver's time, and a flow whose marks are ignored then keeps the queue full. That leg has no ECN until it moves, and its queue drops instead. With no pauses it was not seen.
 
-`TestECNKeepsAMarkingQueueShortWithoutLoss` had been seen to fail on two cores. On the code of 0.1.0 it passed 200 runs of 200 there: alone, beside other labs, and beside busy loops of higher priority.
+`TestECNKeepsAMarkingQueueShortWithoutLoss` had been seen to fail on two cores. On the code of 0.1.0 it passed 200 labs of 200 there: beside other tests, beside other labs, and beside busy loops of higher priority.
 With those random pauses it failed once in 44, on a median ping of 54 ms against the limit of 50, which measures the pauses and not the queue. No other cause was found, and the limit stands.
