@@ -3,6 +3,7 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/netns"
@@ -37,6 +38,25 @@ func TestStormOfAHundredDaemons(t *testing.T) {
 		if s.Bases.Count != 100 || s.Lanes.Count != 75*8 {
 			t.Errorf("%s: %d bases and %d lanes came up", s.Event, s.Bases.Count, s.Lanes.Count)
 		}
+	}
+}
+
+func TestCrowdDoesNotSlowAHubWithACPUQuota(t *testing.T) {
+	for name, silent := range map[string]int{"alone": 0, "beside silent hosts": 20} {
+		t.Run(name, func(t *testing.T) {
+			s := runStorm(t, storm.Options{Peers: 60, Always: true, HubQuota: 0.05, Silent: silent}).Storms[0]
+			// Nebula's own retries come to 10 in each handshake's 5.5 s, which a slow machine may outlast.
+			if sent, most := s.Heard.Handshakes+s.Heard.Tests, 15*max(1, s.Bases.P50.Seconds()/3); sent > most {
+				t.Errorf("each peer sent %.0f handshake messages and tests, want at most %.0f", sent, most)
+			}
+		})
+	}
+}
+
+func TestPausedHubKeepsItsTunnels(t *testing.T) {
+	s := runStorm(t, storm.Options{Peers: 30, Always: true, Events: []storm.Event{storm.HubPause}, PauseFor: 3 * time.Second}).Storms[1]
+	if s.Heard.Handshakes > 0 || s.Heard.Total() > 60 {
+		t.Errorf("each peer sent the paused hub %+v", s.Heard)
 	}
 }
 

@@ -21,6 +21,8 @@ type failover struct {
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 
+	// urged is when the peer last said that it hears nothing from us.
+	urged mono.Time
 	// failed is when a path last failed, which made all validations stale.
 	failed mono.Time
 	// These are when we last sent a Punch, and acted on one.
@@ -43,8 +45,8 @@ func (k *link) check(l *lane, now mono.Time) {
 	k.probes.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	if f := &k.failover; l.dropped && l.loss() > k.probes.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
-		f.suspicions.Forgive(path.RetestInterval, now)
-		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval/2, now)
+		f.suspicions.Forgive(slowInterval, now)
+		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.Suspect(l.loss())
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
@@ -78,7 +80,6 @@ func (k *link) validateAfter(run bool, p *path.Path, why path.Priority, now mono
 		k.probe(p, wire.Probe{}, 0, now)
 	}
 	k.probe(p, wire.Probe{}, k.mtu.size(), now)
-	p.Run = small
 	return true
 }
 

@@ -253,6 +253,9 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		k.echoes.asked = true
 		k.heardReport(msg.Report, e.Stamp, now)
 	}
+	if msg.Urgent {
+		k.failover.urged = now
+	}
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
 	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {
 		base.settled = uint64(base.acked)

@@ -79,12 +79,17 @@ func (k *link) repairRound(lanes []*lane, round path.Round, silent bool, now mon
 	}
 	// Each probe also repeats what we have heard, in case the peer too is looking for a path.
 	msg := wire.Probe{Urgent: silent, Report: &wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}}
-	if k.host.Budget.Spend(path.Failover, path.OwnProbes*len(lanes), 0, now) {
+	own := k.probes.OwnProbes()
+	alive := !k.silentSince(search.Began) || k.failover.urged >= search.Began.Add(-k.pto())
+	if search.Rounds > 1 && !alive {
+		own, round.Others = 1, search.SilentWidth()
+	}
+	if k.host.Budget.Spend(path.Failover, own*len(lanes), 0, now) {
 		for _, l := range lanes {
 			if l.probed == 0 {
 				l.probed, l.doubted = now, l.Sent().Datagrams
 			}
-			for range path.OwnProbes {
+			for range own {
 				k.probe(l.path, msg, 0, now)
 			}
 		}
@@ -94,7 +99,7 @@ func (k *link) repairRound(lanes []*lane, round path.Round, silent bool, now mon
 		others = append(others, home) // which also shows the peer our address
 	}
 	k.try(others, msg, 0, round.Priority, now)
-	if search.Rounds > 1 {
+	if search.Rounds > 1 && alive {
 		k.escalate(search, round, now)
 	}
 	if round.Overdue && k.silentSince(search.Began) {
@@ -118,11 +123,12 @@ func (k *link) replaceFailed(now mono.Time) {
 	since := slices.MaxFunc(failed, func(a, b *lane) int { return cmp.Compare(a.probed, b.probed) }).probed
 	// A lossy path is left only for one that is shown to be better. Any that answers is better than a dead one.
 	strict := !slices.ContainsFunc(failed, func(l *lane) bool { fault, _ := l.path.Fault(); return fault != path.Lossy })
-	for _, p := range toValidate(k.available(failed[0].number == 0, since, now), len(failed), since, &f.repair) {
+	unclean := func(p *path.Path) bool { return strict && p.Validated >= since && !p.Clean() }
+	for _, p := range toValidate(slices.DeleteFunc(k.available(failed[0].number == 0, since, now), unclean), len(failed), since, &f.repair) {
 		k.validateAfter(strict, p, f.repair.Priority(), now)
 	}
 	for _, l := range failed {
-		spares := k.spares(l.number == 0, l.probed, now)
+		spares := slices.DeleteFunc(k.spares(l.number == 0, l.probed, now), func(p *path.Path) bool { return strict && !p.Clean() })
 		switch fault, _ := l.path.Fault(); {
 		case fault == path.Silent && now.Sub(l.probed) < k.slowest(now): // it may be in the same queue
 		case len(spares) > 0:
@@ -162,7 +168,7 @@ func (k *link) leave(l *lane, to *path.Path, now mono.Time) {
 	// The path may only have a sudden queue. The more its delay has varied, the longer its last packets are waited for.
 	move := k.steer(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
 	if fault == path.Silent && move != nil {
-		f.left = append(f.left, leftPath{from, move, silent, now.Add(path.MaxPTO / 2), now.Add(path.MaxPTO)})
+		f.left = append(f.left, leftPath{from, move, silent, now.Add(path.MaxPTO / 2), now.Add(path.MaxPTO/2 + max(path.MaxPTO/2, k.patience()))})
 	} else {
 		k.host.stats.Searches++
 		f.suspicions.At = now
@@ -191,8 +197,10 @@ func (k *link) confirm(now mono.Time) mono.Time {
 	for i := range f.left {
 		if p := &f.left[i]; now >= p.ask {
 			p.ask = mono.Never
-			if p.Answered < p.silent && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
-				k.probe(p.Path, wire.Probe{}, 0, now)
+			if p.Answered < p.silent && k.host.Budget.Spend(path.Handshake, 2*path.OwnProbes, 0, now) {
+				for range 2 * path.OwnProbes {
+					k.probe(p.Path, wire.Probe{}, 0, now)
+				}
 			}
 		}
 	}

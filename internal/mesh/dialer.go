@@ -38,6 +38,8 @@ const (
 	hushTime = 3 * time.Second
 	// kickGap spaces the copies of message 1 that hints can cause.
 	kickGap = 50 * time.Millisecond
+	// seekGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
+	seekGap = 3 * time.Second
 	// detourRemotes is how many of a host's addresses are tried from pool ports.
 	detourRemotes = 4
 )
@@ -183,6 +185,21 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	return dl
 }
 
+// seek looks for a peer that has stopped answering, and calls it once it may be somewhere else.
+func (d *dialer) seek(t *tunnel, now mono.Time) {
+	if len(d.elsewhere(t))+len(d.discovery.Relays(t.peer.addr)) > 0 {
+		d.start(t.peer.addr, forSilence, t.own.Cert.Version(), now)
+	} else if t.pulse.sought == 0 || now.Sub(t.pulse.sought) >= seekGap {
+		t.pulse.sought = now
+		d.query(t.peer.addr, now)
+	}
+}
+
+// elsewhere returns a peer's addresses but for the one that a tunnel uses.
+func (d *dialer) elsewhere(t *tunnel) []netip.AddrPort {
+	return slices.DeleteFunc(d.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return remote == t.Path().Addr })
+}
+
 // startForRelay leaves half the table free, since any peer can ask a relay for any address.
 func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
 	if !d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials/2) {
@@ -308,7 +325,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	current := d.roster.table.primaries[dl.addr]
 	direct := current != nil && !current.relayed()
 	if direct && dl.purpose == forSilence {
-		remotes = slices.DeleteFunc(slices.Clone(remotes), func(remote netip.AddrPort) bool { return remote == current.Path().Addr })
+		remotes = d.elsewhere(current)
 	} else if direct {
 		// A renewal must work wherever the old tunnel does.
 		if home := current.Path(); home.Addr != dl.wrong && (home.Port != 0 || !slices.Contains(remotes, home.Addr)) {
@@ -353,6 +370,8 @@ func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 	} else if dl := d.byAddr[addr]; dl != nil && dl.attempt == nil && dl.timer.Armed() && d.located(addr) {
 		dl.attempts-- // the last one sent nothing
 		d.write(dl)
+	} else if t := d.roster.table.primaries[addr]; t != nil && t.pulse.sought != 0 {
+		d.seek(t, now)
 	}
 }
 

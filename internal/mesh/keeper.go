@@ -49,7 +49,9 @@ type pulse struct {
 	checked mono.Time
 
 	doubt cause
-	ask   *timer.Timer
+	// sought is when the lighthouses were last asked where the peer is, during this doubt, or 0.
+	sought mono.Time
+	ask    *timer.Timer
 	// heard is Activity.Heard as it was when we last looked, during a doubt.
 	heard mono.Time
 	tests int
@@ -255,14 +257,15 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 		gap = min(slowGap, quickGap+t.roundTrip()/2)
 	}
 	if dial && p.doubt != hinted && p.waited < path.MaxQueue {
-		k.dialer.start(t.peer.addr, forSilence, t.own.Cert.Version(), now)
+		k.dialer.seek(t, now)
 	} else if dial {
 		k.dialer.start(t.peer.addr, forDoubt, t.own.Cert.Version(), now)
 	}
-	k.out.test(t, now)
-	if t.Laneway() && p.doubt == unreachable {
+	if t.Laneway() && p.doubt == unreachable && p.tests%2 == 0 {
 		// Only a packet on the home pair tells the peer that our address has changed.
 		k.out.testOn(t, t.Path(), now)
+	} else {
+		k.out.test(t, now)
 	}
 	p.tests++
 	p.waited += gap
@@ -273,7 +276,7 @@ func (k *keeper) probe(t *tunnel, now mono.Time) {
 // answered ends a doubt.
 func (k *keeper) answered(t *tunnel, now mono.Time) {
 	if t.pulse.doubt != noDoubt {
-		t.pulse.doubt = noDoubt
+		t.pulse.doubt, t.pulse.sought = noDoubt, 0
 		t.pulse.ask.Stop()
 		k.dialer.reassure(t, now)
 	}

@@ -52,8 +52,6 @@ type Path struct {
 	Answered, Validated mono.Time
 	// LongSent is when the last full-size probe left.
 	LongSent mono.Time
-	// Run, if set after that, is how many probes before it must be answered too, for it to validate the path.
-	Run int
 
 	state State
 	// waiting is since when data has been out with no acknowledgement, or 0.
@@ -141,6 +139,9 @@ func (p *Path) Sound(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > soundAfter
 }
 
+// Clean reports whether the path has answered so many probes in a row that it is not a lossy one.
+func (p *Path) Clean() bool { return p.run > CleanRun }
+
 // Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.
 func (p *Path) Validating(now mono.Time) bool {
 	gap := p.RTT.PTO()
@@ -177,7 +178,7 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 		p.excess = max(0, p.excess-tolerance(usual))
 	}
 	p.suspected = p.suspected && p.excess > 0
-	if probe.Long && p.run > p.Run {
+	if probe.Long {
 		p.Validate(probe.Sent)
 	}
 	if probe.lost { // it was only late
@@ -199,6 +200,9 @@ func (p *Path) inLossEvent(probe *Probe) bool { return probe.Sent.Sub(p.missed) 
 // tolerance returns the share of its probes that a path may lose, if those to the same peer usually lose some.
 func tolerance(usual float64) float64 { return FairLoss + 2*usual }
 
+// ownProbes returns the size of a round on one path. The more is usually lost, the more may be lost in a row by chance.
+func ownProbes(usual float64) int { return OwnProbes * (1 + min(int(usual/(2*FairLoss)), 2)) }
+
 // miss takes the loss of a probe.
 func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	if probe.Long && probe.Sent > p.Validated {
@@ -216,7 +220,7 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 	rounds := 1 + min(int(usual/FairLoss), narrowRounds-1) // a full queue can take a whole round
 	switch {
 	case p.state == Failed:
-	case p.misses >= OwnProbes*rounds && (p.state != Active || !p.InUse):
+	case p.misses >= ownProbes(usual)*rounds && (p.state != Active || !p.InUse):
 		p.Fail(Silent, now)
 	case p.longMisses >= maxLongProbes*rounds:
 		p.Fail(Narrow, now)

@@ -49,6 +49,9 @@ type Probes struct {
 // Tolerance returns the loss above which a path to this peer is worse than the others.
 func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
 
+// OwnProbes returns how many probes go on a potentially failed path in each round.
+func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }
+
 // Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
@@ -86,7 +89,7 @@ func (ps *Probes) Add(probe Probe) {
 	probe.number = probe.Path.probes
 	ps.sent, ps.due = append(ps.sent, probe), min(ps.due, probe.Sent.Add(MaxQueue))
 	if probe.Long {
-		probe.Path.LongSent, probe.Path.Run = probe.Sent, 0
+		probe.Path.LongSent = probe.Sent
 	}
 }
 

@@ -23,6 +23,13 @@ type Round struct {
 	Overdue bool
 }
 
+// silentWidths are the rounds for a peer that has shown no sign of life. It may be slow, and have hundreds of others searching too.
+// With 7 of 8 paths dead, they miss a way to it once in 300 searches, unless it is searching too. The last figure repeats.
+var silentWidths = [...]int{2, 4, 4, 6, 10, 16, 2}
+
+// SilentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
+func (s *Search) SilentWidth() int { return silentWidths[min(s.Rounds, len(silentWidths))-1] }
+
 // Step returns a round if one is due.
 func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
 	if now < s.Due(pto) {
@@ -76,8 +83,10 @@ func SearchTime(pto time.Duration, round int) (wait time.Duration) {
 func WorstFailover(fault Fault, pto time.Duration, round int) time.Duration {
 	// Data is looked at, and the probes that test a path are sent, once in each ReportInterval.
 	timeout := ReportInterval + pto
+	// A timeout allows for a report's delay, and a probe is answered with next to none.
+	echo := pto - MaxAckDelay + Granularity
 	// The terms are: the last report of earlier data, the timeout, the rounds that fail, the answers to the last, and validation at full size.
-	worst := pto + timeout + SearchTime(pto, round) + (pto + MaxAckDelay) + pto
+	worst := pto + timeout + SearchTime(pto, round) + (echo + MaxAckDelay) + echo
 	if fault != Silent {
 		// The path answers a first search. Its test may have to wait, and then needs some probes lost, each a timeout apart at most.
 		worst += pto + RetestInterval + (max(maxLongProbes, lossyExcess+1)+1)*timeout

@@ -145,3 +145,65 @@ func TestCrowdOfSilentPeersIsSpared(t *testing.T) {
 func dial(s scene, from *sim.Host, to netip.Addr) {
 	from.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.Connect(to, now)) })
 }
+
+// rebuilt counts the handshakes that the peers have begun, and the paths that they and the hub have left as faulty.
+func (c crowd) rebuilt() (n uint64) {
+	for _, h := range append(c.peers, c.hub) {
+		stats := h.Stats()
+		n += stats.Counters.Initiated + stats.Counters.PortMoves + stats.Lanes.Failovers
+	}
+	return n
+}
+
+func TestPausedHubIsLeftInPeace(t *testing.T) {
+	for _, pause := range []time.Duration{second, 3 * second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				const peers = 100
+				c := s.crowd(peers, func(h *sim.Host, _ bool) { h.Config.Lanes.Open = config.OpenAlways })
+				c.meet()
+				s.run(8 * second)
+				for _, h := range c.peers {
+					s.AddCalls(h, c.hub, 250*ms, sim.Route{})
+					s.run(250 * ms / peers)
+				}
+				s.run(2 * second)
+				before, heard := c.rebuilt(), s.heard(c.hub)
+				c.hub.Pause(pause)
+				s.run(pause)
+				sent := 0
+				for typ, n := range heard {
+					if typ != wire.TypeLaneData {
+						sent += n
+					}
+				}
+				s.want(sent <= 60*peers, "each peer sent %d datagrams beside its pings: %v", sent/peers, heard)
+				s.Logf("the hub heard %v", heard)
+				s.run(5 * second)
+				s.want(c.rebuilt() == before, "%d handshakes and failovers", c.rebuilt()-before)
+			})
+		})
+	}
+}
+
+// The server's machine can carry about half of what its clients ask for, and drops the rest.
+func TestOverloadedServerIsNoFault(t *testing.T) {
+	for name, stock := range map[string]bool{"laneway": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Stock = stock && !isHub })
+				c.meet()
+				s.run(8 * second)
+				before := c.rebuilt()
+				c.hub.Machine = &sim.Machine{Cost: 100 * time.Microsecond, Queue: 300 * ms}
+				for _, h := range c.peers {
+					s.AddFlow(c.hub, h, 5*ms, 1200)
+					s.AddFlow(h, c.hub, 10*ms, 100)
+					s.run(ms)
+				}
+				s.run(8 * second)
+				s.want(c.rebuilt()-before <= 1, "%d handshakes and failovers", c.rebuilt()-before)
+			})
+		})
+	}
+}
