@@ -197,7 +197,7 @@ func (d *dialer) seek(t *tunnel, now mono.Time) {
 
 // elsewhere returns a peer's addresses but for the one that a tunnel uses.
 func (d *dialer) elsewhere(t *tunnel) []netip.AddrPort {
-	return slices.DeleteFunc(d.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return remote == t.Path().Addr })
+	return slices.DeleteFunc(d.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return remote == t.Path().Addr || len(d.self.routes(remote, 1)) == 0 })
 }
 
 // startForRelay leaves half the table free, since any peer can ask a relay for any address.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ const (
 	pullTime = 15 * time.Second
 )
 
-// Heard is what reached the target from the network, as an average for each peer.
+// Heard is what reached the target from each peer, on average.
 type Heard struct {
 	Handshakes float64 `json:"handshakes"`
 	Tests      float64 `json:"tests"`
@@ -36,8 +37,9 @@ func (h Heard) Total() float64 { return h.Handshakes + h.Tests + h.Other }
 func (f *fleet) count(datagrams []lab.Datagram) (heard Heard) {
 	each := 1 / float64(len(f.peers))
 	for _, d := range datagrams {
+		fixed := func(n node) bool { return n.Host.Underlay() == d.Src.Addr() }
 		switch h, err := wire.ParseHeader(d.Payload); {
-		case d.Outgoing || h.Type == wire.TypeData || h.Type == wire.TypeLaneData:
+		case d.Outgoing || fixed(f.witness) || slices.ContainsFunc(f.lighthouses, fixed) || h.Type == wire.TypeData || h.Type == wire.TypeLaneData:
 		case err == nil && h.Type == wire.TypeHandshake:
 			heard.Handshakes += each
 		case h.Type == wire.TypeTest:
