@@ -85,7 +85,7 @@ func (f *stormFlags) run(cmd *cobra.Command, _ []string) error {
 	}
 	start := time.Now()
 	o.Progress = func(what string) { fmt.Fprintf(cmd.ErrOrStderr(), "%7.1fs  %s\n", time.Since(start).Seconds(), what) }
-	if err := o.Cores.ConfineLab(); err != nil {
+	if err := netns.Confine(o.Cores.Lab); err != nil {
 		return err
 	}
 	report, err := storm.Run(cmd.Context(), o)

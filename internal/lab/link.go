@@ -209,3 +209,6 @@ func (k *Link) Restore() error {
 
 // Carried returns the bytes that the link's device has sent and received.
 func (k *Link) Carried() (sent, received uint64, err error) { return k.port.Edge.Bytes() }
+
+// ReceiveOn has the given CPUs take the link's packets, as a network card's interrupts would.
+func (k *Link) ReceiveOn(cpus []int) error { return k.port.Edge.ReceiveOn(cpus) }

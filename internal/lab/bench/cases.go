@@ -26,6 +26,9 @@ type Case struct {
 	settings  lab.Settings
 	lanes     int        // if not the default of 8
 	cores     int        // for each daemon; 0 is all
+	apart     bool       // those cores also take the host's receive softirq, and the rest of the lab keeps off them
+	loops     int        // busy loops on each of those cores
+	quota     float64    // of CPU for each daemon, in cores; 0 is none
 	oldPeer   string     // the Nebula release that the receiver runs, if any
 	untuned   bool       // no Nebula is tuned
 	strangers bool       // the workload starts with no tunnel, not an idle one
@@ -116,6 +119,21 @@ func Cases() []Case {
 		{Name: "chacha", About: "unshaped8, ChaChaPoly", duration: short, settings: lab.Settings{"cipher": "chachapoly"}, workload: eight},
 		{Name: "ipv6", About: "unshaped8, IPv6 inside and outside", duration: short, lab: lab.Options{IPv6: true}, workload: eight},
 		{Name: "cores2", About: "unshaped8, each daemon held to 2 cores", duration: short, cores: 2, workload: eight},
+		{Name: "two-core", About: "main, on hosts that have 2 cores for the daemon and their receive softirq", duration: long, lab: shaped, cores: 2, apart: true, workload: eight},
+		{
+			Name: "two-core-split", About: "two-core, with super-packets split on the wire", duration: long,
+			lab: lab.Options{Path: shaped.Path, Split: true}, cores: 2, apart: true, workload: eight,
+		},
+		{
+			Name: "two-core-ipv6", About: "two-core, IPv6 inside and outside", duration: long,
+			lab: lab.Options{Path: shaped.Path, IPv6: true}, cores: 2, apart: true, workload: eight,
+		},
+		{Name: "busy-cores", About: "unshaped8, each daemon on 4 cores that each run two busy loops", duration: short, cores: 4, apart: true, loops: 2, workload: eight},
+		{Name: "quota", About: "single, each daemon under a CPU quota of one core", duration: short, quota: 1, workload: bulk(1)},
+		{
+			Name: "window", About: "8 transfers that their send buffers limit, on main's paths with a round trip of 16 ms", duration: short, warmUp: time.Second,
+			lab: shapedWith(lab.Path{Delay: 8 * ms, Queue: 20 * ms}), workload: eight,
+		},
 		{Name: "stock-peer", About: "unshaped8, to a tuned stock Nebula", duration: short, oldPeer: stock.Latest, workload: eight},
 		floodCase("untuned-peer", stock.Latest, 8, "cubic", 0),
 		{Name: "rules200", About: "unshaped8, behind 200 firewall rules", duration: short, settings: manyRules(200), workload: eight},

@@ -203,7 +203,7 @@ func afterIdling(idle time.Duration) workload {
 			}
 			t.review(r)
 			traffic.Sleep(ctx, idle)
-			t.startCPU = t.cpuTime()
+			t.meterCPU()
 		}
 		return fromRest(ctx, t)
 	}

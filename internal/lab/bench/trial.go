@@ -14,7 +14,6 @@ import (
 
 	"laneway/internal/lab"
 	"laneway/internal/lab/farm"
-	"laneway/internal/lab/netns"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
@@ -30,8 +29,9 @@ type trial struct {
 	daemons  []*lab.Daemon
 	laneways []*lab.Daemon // those with an API
 
-	placer   *placer // for the ideal
-	startCPU time.Duration
+	placer *placer // for the ideal
+	cpus   []int   // all that the trial may use
+	start  cpuReading
 
 	mu      sync.Mutex // guards what workloads add to as they run
 	figures []figure
@@ -58,6 +58,11 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if d := t.options.Duration; d > 0 {
 		t.warmUp, t.duration = time.Duration(float64(t.warmUp)*float64(d)/float64(max(t.duration, 1))).Truncate(traffic.Tick), d
 	}
+	release, err := t.divideCPUs()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, release()) }()
 	o := t.lab
 	o.Seed, o.Hosts = t.seed, cmp.Or(o.Hosts, 2-len(t.hosts))
 	if t.net, err = lab.New(o); err != nil {
@@ -83,7 +88,10 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if err := t.meet(ctx); err != nil {
 		return err
 	}
-	t.startCPU = t.cpuTime()
+	if err := t.loadCPUs(); err != nil {
+		return err
+	}
+	t.meterCPU()
 	var work errgroup.Group
 	t.profile(ctx, &work)
 	stopStealing := t.steal(ctx)
@@ -108,7 +116,6 @@ func (t *trial) startDaemons() error {
 	if t.subject.Binary == "" {
 		return nil
 	}
-	cpus := netns.CPUs()
 	for i, h := range t.net.Hosts {
 		subject := t.subject
 		if t.runsNebula(i) {
@@ -119,17 +126,12 @@ func (t *trial) startDaemons() error {
 			subject = Subject{Binary: binary}
 		}
 		o := lab.DaemonOptions{Binary: subject.Binary, Cert: lab.CertOptions{IPv6: t.lab.IPv6}}
-		// Each host's share of the CPUs starts at its own place in the list.
-		routines := cmp.Or(t.cores, t.lanes, 8)
-		share := make([]int, routines)
-		for j := range share {
-			share[j] = cpus[(i*max(routines, len(cpus)/len(t.net.Hosts))+j)%len(cpus)]
-		}
+		share := t.share(i, len(t.net.Hosts))
 		if t.cores > 0 {
 			o.Limits.CPUs = share
 		}
 		if !subject.Laneway && !t.untuned {
-			o.Settings = tuning(routines, share)
+			o.Settings = tuning(len(share), share)
 		} else if subject.Laneway && t.lanes > 0 {
 			o.Settings = lab.Settings{"lanes.count": t.lanes}
 		}
@@ -248,18 +250,6 @@ func (t *trial) capacity() float64 {
 	return float64(t.wireRate()/lab.Gbit) * payload / fullFrame
 }
 
-// cpuTime is what all the daemons have used. One that has died is a failure.
-func (t *trial) cpuTime() (sum time.Duration) {
-	for _, d := range t.daemons {
-		used, err := d.Process().CPUTime()
-		if err != nil {
-			t.check(fmt.Errorf("the daemon of %s died", d.Host.Name))
-		}
-		sum += used
-	}
-	return sum
-}
-
 func (t *trial) record(name string, value float64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -278,9 +268,7 @@ func (t *trial) recordGoodput(gbit, capacity float64, bytes int64) {
 	if capacity > 0 {
 		t.record("% of capacity", 100*gbit/capacity)
 	}
-	if used := t.cpuTime() - t.startCPU; used > 0 {
-		t.record("Gbit/CPU-s", float64(bytes)*8/1e9/used.Seconds())
-	}
+	t.recordCPU(bytes)
 }
 
 func (t *trial) check(err error) {

@@ -63,13 +63,13 @@ func (w Wire) Connect() error {
 	if err := w.A.NS.Do(func() error { return netlink.LinkAdd(veth) }); err != nil {
 		return fmt.Errorf("make veth %s: %w", w.A.Name, err)
 	}
-	if err := cmp.Or(w.A.Do(w.addQueues), w.A.Up(), w.B.Up(), w.A.steerByHash()); err != nil {
+	if err := cmp.Or(w.A.Do(w.addQueues), w.A.Up(), w.B.Up(), w.A.ReceiveOn(CPUs())); err != nil {
 		return err
 	}
 	if w.Split {
 		return cmp.Or(w.A.Do(segment), w.B.Do(rejoin))
 	}
-	return w.B.steerByHash()
+	return w.B.ReceiveOn(CPUs())
 }
 
 func (w Wire) addQueues(link netlink.Link) error {

@@ -2,8 +2,10 @@ package netns
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -11,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// steerByHash turns on RPS. Without it a veth hands each packet to the CPU that
+// ReceiveOn turns on RPS, over the given CPUs. Without it a veth hands each packet to the CPU that
 // happened to send or dequeue it, and two CPUs can pass each other.
-func (d Device) steerByHash() error {
+func (d Device) ReceiveOn(cpus []int) error {
 	return d.Do(func(netlink.Link) error {
 		// sysfs shows the devices of whoever mounted it. This mount is attached
 		// nowhere, and ends with its descriptor.
@@ -31,7 +33,7 @@ func (d Device) steerByHash() error {
 		}
 		defer unix.Close(root)
 		path := fmt.Sprintf("/proc/self/fd/%d/class/net/%s/queues/rx-0/rps_cpus", root, d.Name)
-		return os.WriteFile(path, []byte(CPUMask(CPUs())), 0)
+		return os.WriteFile(path, []byte(CPUMask(cpus)), 0)
 	})
 }
 
@@ -46,6 +48,25 @@ func CPUs() []int {
 		}
 	}
 	return cpus
+}
+
+// Confine moves this whole process to some processors. A lab built after that does its routing there too.
+func Confine(cpus []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		return err
+	}
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name()) // the kernel names them by number
+		if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("confine the lab to CPUs %v: %w", cpus, err)
+		}
+	}
+	return nil
 }
 
 // CPUMask formats ascending CPU numbers as sysfs wants: 32-bit words, highest first.

@@ -1,14 +1,5 @@
 package storm
 
-import (
-	"errors"
-	"fmt"
-	"os"
-	"strconv"
-
-	"golang.org/x/sys/unix"
-)
-
 // peerCores is how many processors each peer sees. A daemon sizes its queues and
 // threads by that, and 900 that each saw the whole machine would not fit on it.
 const peerCores = 2
@@ -41,24 +32,4 @@ func (c Cores) ofPeer(i int) []int {
 		cpus = append(cpus, c.Peers[(i+n)%len(c.Peers)])
 	}
 	return cpus
-}
-
-// ConfineLab moves this whole process to the Lab processors. A lab built after
-// that does its routing there too.
-func (c Cores) ConfineLab() error {
-	var set unix.CPUSet
-	for _, cpu := range c.Lab {
-		set.Set(cpu)
-	}
-	threads, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name()) // the kernel names them by number
-		if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("confine the lab to CPUs %v: %w", c.Lab, err)
-		}
-	}
-	return nil
 }
