@@ -26,8 +26,12 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 
 // followLinks keeps the mesh told of the interfaces and routes until ctx ends.
 func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
-	err := nic.Watch(ctx, func() {
-		links := p.findLinks(cfg)
+	var links *uplink.Set
+	addressed := func(index int) bool {
+		return slices.ContainsFunc(links.Links(), func(l uplink.Link) bool { return l.Index == index && len(l.Addrs) > 0 })
+	}
+	err := nic.Watch(ctx, addressed, func() {
+		links = p.findLinks(cfg)
 		_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) }) // it fails only once ctx has ended
 	})
 	if err != nil {

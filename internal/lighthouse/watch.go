@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -144,23 +144,22 @@ func (l *lookup) refresh(ctx context.Context, now time.Time, c config.StaticMap,
 // LocalAddrs lists the interface addresses that allow admits, leaving out loopback
 // and link-local ones.
 func LocalAddrs(allow config.LocalAllowList) ([]netip.Addr, error) {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return nil, err
-	}
-	// Interface.Addrs would list all the host's addresses again for each interface. A listing that a change interrupts is soon repeated.
+	// A host may have hundreds of veths, so only interfaces with such addresses are asked for. A listing that a change interrupts is soon repeated.
 	addrs, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, err
 	}
-	names := map[int]string{}
-	for _, ifc := range interfaces {
-		names[ifc.Index] = ifc.Name
-	}
 	var local []netip.Addr
 	for _, a := range addrs {
 		addr, _ := netip.AddrFromSlice(a.IP)
-		if addr = addr.Unmap(); addr.IsGlobalUnicast() && allow.Allow(addr) && allow.AllowInterface(names[a.LinkIndex]) {
+		if addr = addr.Unmap(); !addr.IsGlobalUnicast() || !allow.Allow(addr) {
+			continue
+		}
+		link, err := netlink.LinkByIndex(a.LinkIndex)
+		if err != nil {
+			return nil, fmt.Errorf("the interface of %s: %w", addr, err)
+		}
+		if allow.AllowInterface(link.Attrs().Name) {
 			local = append(local, addr)
 		}
 	}

@@ -3,7 +3,6 @@ package nic
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -13,45 +12,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/uplink"
 )
-
-// The wait before the next look lets a burst of changes end. It is restRatio times as long as the last
-// look took, within bounds, so that a host whose many containers come and go spends little on them.
-const (
-	minSettle, maxSettle = 200 * time.Millisecond, time.Second
-	restRatio            = 100
-)
-
-// Watch calls changed at once, and then after each change of an interface, address, route or rule, until ctx ends.
-func Watch(ctx context.Context, changed func()) error {
-	for ctx.Err() == nil {
-		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
-		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
-			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
-		if err != nil {
-			return fmt.Errorf("watch the interfaces: %w", err)
-		}
-		began := time.Now()
-		changed()
-		rested := time.Now().Add(min(restRatio*time.Since(began), maxSettle))
-		stop := context.AfterFunc(ctx, events.Close)
-		_, _, _ = events.Receive() // an overflow is a prompt too
-		stop()
-		events.Close()
-		select {
-		case <-time.After(max(minSettle, time.Until(rested))):
-		case <-ctx.Done():
-		}
-	}
-	return nil
-}
 
 // List returns the host's interfaces. overlay names the daemon's own device.
 func List(overlay string) ([]uplink.Interface, error) {

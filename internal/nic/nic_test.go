@@ -2,12 +2,15 @@ package nic
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -115,6 +118,43 @@ func look(t *testing.T) *uplink.Set {
 	t.Cleanup(func() { _ = router.Close() })
 	router.Mark, router.Port = 5, 4242
 	return uplink.New(interfaces, router, &config.Config{}, netip.IPv6Unspecified())
+}
+
+func TestContainersPromptNoLook(t *testing.T) {
+	nstest.Enter(t)
+	nstest.Run(t, "ip link add eth0 up type veth peer name far0")
+	nstest.Run(t, "ip link set far0 up")
+	eth0, err := net.InterfaceByName("eth0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		commands string
+		want     bool
+	}{
+		{"link add veth0 up type veth peer name guest0; link set guest0 up; address add fe80::7/64 dev veth0 nodad; link delete veth0", false},
+		{"link set eth0 down", true},
+		{"rule add prohibit", true},
+		{"-6 route add blackhole default", true},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		looks := 0
+		err := Watch(ctx, func(link int) bool { return link == eth0.Index }, func() {
+			if looks++; looks > 1 {
+				cancel()
+				return
+			}
+			for command := range strings.SplitSeq(c.commands, "; ") {
+				nstest.Run(t, "ip "+command)
+			}
+			if time.AfterFunc(time.Minute, cancel); !c.want {
+				time.AfterFunc(2*maxSettle, cancel)
+			}
+		})
+		if cancel(); err != nil || looks > 1 != c.want {
+			t.Errorf("%q: %d looks, error %v", c.commands, looks, err)
+		}
+	}
 }
 
 func FuzzParseRoute(f *testing.F) {

@@ -37,7 +37,7 @@ type Repair struct {
 func (d *Device) KeepUp(ctx context.Context, report func(Repair)) error {
 	budget := rate.NewLimiter(rate.Every(repairGap), repairBurst)
 	var faults []string
-	return nic.Watch(ctx, func() {
+	return nic.Watch(ctx, func(int) bool { return false }, func() {
 		r, pause := d.repair(), time.Duration(0)
 		if len(r.Restored) > 0 {
 			if pause = budget.Reserve().Delay(); pause > 0 {
