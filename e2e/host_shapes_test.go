@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -224,49 +225,90 @@ func TestAnUnreachablePrivateAddressIsRarelyTried(t *testing.T) {
 	}
 }
 
-// The hosts also share a VPN, by another link, that is for emergencies.
-func TestAStandbyVPNIsLeftAgain(t *testing.T) {
+// vpnCase is two hosts that also know each other in a VPN, and whose main link is cut for a while.
+type vpnCase struct {
+	// under is what the VPN runs over, and marks is for the Laneway hosts.
+	under string
+	marks lab.Settings
+	cut   time.Duration
+	// cold says that the tunnel is first made during the cut, and taken that it must be on the VPN by the cut's end.
+	cold, taken bool
+}
+
+func TestATunnelLeavesAVPNAfterACut(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{ours, stock.Latest} {
-		for _, cut := range []time.Duration{time.Second, 6 * time.Second} {
-			t.Run(fmt.Sprintf("%s/cut of %v", version, cut), func(t *testing.T) {
+	const standby, overlay = "group 239.1.1.1 dev wire0", "remote 100.64.0.$2"
+	for name, c := range map[string]vpnCase{
+		"a standby":            {under: standby, cut: time.Second},
+		"a standby, from cold": {under: standby, cut: time.Second, cold: true, taken: true},
+		"a standby, for long":  {under: standby, cut: 30 * time.Second, taken: true},
+		"a marked standby":     {under: standby, cut: failoverLimit, marks: lab.Settings{"lanes.links.backup": "vpn0"}, taken: true},
+		"over ours":            {under: overlay, cut: time.Second},
+		"over ours, for long":  {under: overlay, cut: 6 * time.Second},
+	} {
+		for _, version := range []string{ours, stock.Latest} {
+			t.Run(name+"/"+version, func(t *testing.T) {
 				t.Parallel()
-				l := lab.ForTest(t, lab.Options{Hosts: 2})
-				start := func(own, other int, version string) node {
-					o, peer := roomyIfStock(t, version), l.Hosts[other]
-					known := []string{peer.Endpoint().String(), fmt.Sprintf("10.99.0.%d:4242", other+1)}
-					o.Settings = o.Settings.With(lab.Settings{"tun.mtu": 1300, "static_host_map": map[string][]string{peer.Overlay.String(): known}})
-					return startNode(t, l.Hosts[own], o)
-				}
-				a, b := start(0, 1, ours), start(1, 0, version)
-				a.reach(b, patience)
-				a.script(`ip link add wire0 up type veth peer name wire0 netns $B
-					vpn() {
-						ip link set wire0 up; ip link add vpn0 up type vxlan id 1 dstport 4789 group 239.1.1.1 dev wire0
-						ip address add 169.254.7.$1/24 dev wire0; ip address add 10.99.0.$1/24 dev vpn0
-					}
-					vpn 1; nsenter -n -t $B bash -ec "$(declare -f vpn); vpn 2"`, b)
-				running := bothWays(a, b, pacedTCP)
-				time.Sleep(time.Second)
-				check(t, a.Host.Links[0].Fail(lab.Silent))
-				time.Sleep(cut)
-				t.Logf("in the cut the tunnel is at %v", a.peer(b).Base.Remote)
-				check(t, a.Host.Links[0].Restore())
-				read, restored := a.countDatagrams("oifname vpn0", "iifname vpn0"), time.Now()
-				eventually(t, patience, func() error {
-					before, _ := read()
-					time.Sleep(time.Second / 2)
-					if after, _ := read(); after > before {
-						return fmt.Errorf("the VPN still carries %d datagrams a second", 2*(after-before))
-					}
-					return nil
-				})
-				t.Logf("off the VPN after %v", time.Since(restored))
-				a.reach(b, time.Second)
-				running.finish()
+				c.run(t, version)
 			})
 		}
 	}
+}
+
+func (c vpnCase) run(t *testing.T, version string) {
+	l := lab.ForTest(t, lab.Options{Hosts: 2})
+	start := func(own, other int, version string) node {
+		o, peer := roomyIfStock(t, version), l.Hosts[other]
+		marks := c.marks
+		if version != ours {
+			marks = nil
+		}
+		known := []string{peer.Endpoint().String(), fmt.Sprintf("10.99.0.%d:4242", other+1)}
+		o.Settings = o.Settings.With(marks).With(lab.Settings{"tun.mtu": 1300, "static_host_map": map[string][]string{peer.Overlay.String(): known}})
+		return startNode(t, l.Hosts[own], o)
+	}
+	a, b := start(0, 1, ours), start(1, 0, version)
+	a.script(`ip link add wire0 up type veth peer name wire0 netns $B
+		vpn() {
+			ip link set wire0 up; ip link add vpn0 up type vxlan id 1 dstport 4789 `+c.under+`
+			ip address add 169.254.7.$1/24 dev wire0; ip address add 10.99.0.$1/24 dev vpn0
+		}
+		vpn 1 2; nsenter -n -t $B bash -ec "$(declare -f vpn); vpn 2 1"`, b)
+	time.Sleep(routesApply)
+	onVPN := func() bool { return strings.HasPrefix(a.peer(b).Base.Remote.String(), "10.99.") }
+	if c.cold {
+		check(t, a.Host.Links[0].Fail(lab.Silent))
+	}
+	a.reach(b, patience)
+	a.script("ping -c 1 10.99.0.2", b)
+	running := bothWays(a, b, traffic.BulkOptions{})
+	if !c.cold {
+		eventually(t, patience, func() error {
+			if onVPN() {
+				return errors.New("the tunnel stays on the VPN, where it began")
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+		check(t, a.Host.Links[0].Fail(lab.Silent))
+	}
+	if time.Sleep(c.cut); c.taken && !onVPN() {
+		t.Errorf("at the cut's end the tunnel is at %v", a.peer(b).Base.Remote)
+	}
+	check(t, a.Host.Links[0].Restore())
+	read, restored := a.countDatagrams("oifname vpn0", "iifname vpn0"), time.Now()
+	t.Logf("answered after %v", a.reach(b, failoverLimit))
+	eventually(t, patience+c.cut/2, func() error { // an address that has never answered is tried ever more rarely
+		before, _ := read()
+		time.Sleep(time.Second / 2)
+		if after, _ := read(); after > before {
+			return fmt.Errorf("the VPN still carries %d datagrams a second", 2*(after-before))
+		}
+		return nil
+	})
+	t.Logf("off the VPN after %v", time.Since(restored))
+	a.reach(b, time.Second)
+	running.finish()
 }
 
 // Both daemons are measured at once, so the machine's load is the same for both. The span has one of Nebula's rounds of the interfaces.

@@ -351,6 +351,9 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 }
 
 func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
+	if t := d.roster.table.primaries[dl.addr]; t != nil && d.self.links.MayLoop(to, t.Path()) {
+		return
+	}
 	dl.sent = now
 	d.out.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }

@@ -72,6 +72,19 @@ func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
 	p.out.testOn(t, to, now)
 }
 
+// onStandby reports whether a tunnel with Nebula goes through a VPN although another of the peer's addresses costs less.
+// Between Laneway hosts the lanes see to that.
+func (p *pilot) onStandby(t *tunnel) bool {
+	return !t.Laneway() && !p.self.links.Offered(t.Path().Local) &&
+		slices.ContainsFunc(p.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return p.leavesStandby(t, remote) })
+}
+
+func (p *pilot) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
+	links, home, best := p.self.links, t.Path(), p.self.routes(remote, 1)
+	return !t.Laneway() && !links.Offered(home.Local) && len(best) > 0 && links.Offered(best[0].Local) &&
+		links.Cost(best[0]) < links.Cost(home) && links.PairCost(best[0], 0) < links.PairCost(home, 0)
+}
+
 // routes returns the ways to an address for a message that is tried again and again: at first
 // only the best, then by all the links that cost as little, and from the third try by any.
 func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
@@ -95,7 +108,9 @@ func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
 			pairs = append(pairs, links.Routes(remote)...)
 		}
 	}
-	return slices.DeleteFunc(pairs, func(p plane.Path) bool { return !costly && links.PairCost(p, 0) > links.PairCost(home, 0) })
+	return slices.DeleteFunc(pairs, func(p plane.Path) bool {
+		return links.MayLoop(p, home) || !costly && links.PairCost(p, 0) > links.PairCost(home, 0)
+	})
 }
 
 // remotes returns the addresses that the configuration and the lighthouses give for a tunnel's peer.

@@ -111,7 +111,7 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 
 func (p *pilot) couldBeBetter(t *tunnel) bool {
 	return t.relayed() || len(p.self.cfg.PreferredRanges) > 0 && !p.self.cfg.Lighthouse.AmLighthouse &&
-		!p.discovery.Preferred(t.Path().Addr.Addr())
+		!p.discovery.Preferred(t.Path().Addr.Addr()) || p.onStandby(t)
 }
 
 // scout tests the better addresses of a tunnel that is new or in use. A reply
@@ -123,7 +123,7 @@ func (p *pilot) scout(t *tunnel, now mono.Time) {
 	}
 	if c.scoutGap < lastScout || t.flowing(lastScout, now) {
 		for _, remote := range p.discovery.Candidates(t.peer.addr) {
-			if t.relayed() || p.discovery.Preferred(remote.Addr()) {
+			if t.relayed() || p.discovery.Preferred(remote.Addr()) || p.leavesStandby(t, remote) {
 				for _, route := range p.self.routes(remote, 1) {
 					p.out.testOn(t, route, now)
 				}

@@ -143,7 +143,7 @@ func (s *Set) PairCost(route plane.Path, theirs int) int {
 	if len(s.preferred) > 0 && !slices.ContainsFunc(s.preferred, func(p netip.Prefix) bool { return p.Contains(to) }) {
 		cost += notPreferredCost
 	}
-	if l := s.owners[route.Local]; l != nil && !l.promoted && !(route.Local.IsPrivate() && to.IsPrivate()) {
+	if l := s.owners[route.Local]; l != nil && !l.promoted && (!route.Local.IsPrivate() || !to.IsPrivate()) {
 		return 2*cost + 1
 	}
 	return 2 * cost
