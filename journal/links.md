@@ -1,5 +1,7 @@
 # Several links
 
+Which links may be used has since been decided anew: see [the routing table](routing-table.md).
+
 ## The problem
 
 A host sent from whichever address and interface the kernel chose. Two NICs gave 49% of their sum, a silent failure of the first took the overlay
@@ -48,7 +50,7 @@ A 32-vCPU VM with a load average of 50 to 130 from other work. Links of 400 Mbit
   the limit lowered although another path carries full packets.
 - **Gaps of a second in the end-to-end test** looked like slow failover. The same test with no failure showed gaps of up to 534 ms, from the machine's load, and a case run alone had 218 ms.
 - **Eight unpaced CUBIC transfers on a narrow 40 Mbit/s backup** twice stalled over 3 s although UDP was back in 1.2 s, probably from retransmissions lost in the full queue.
-  The backup cases of that test now pace their transfers. That case unpaced has not been measured on a quiet machine.
+  The backup cases of that test now pace their transfers. That hid the case, and [has been undone](routing-table.md#what-failed-and-wrong-guesses).
 
 ## Left
 
