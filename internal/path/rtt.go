@@ -66,9 +66,9 @@ type Delay struct {
 	windowEnd        mono.Time
 }
 
-// Sample adds a measured delay.
+// Sample adds a measured delay. A change that no queue explains is a step of the peer's clock, and starts the estimate afresh.
 func (d *Delay) Sample(delay time.Duration, now mono.Time) {
-	if now >= d.windowEnd.Add(baseWindow) {
+	if now >= d.windowEnd.Add(baseWindow) || (delay-d.Latest).Abs() > MaxQueue {
 		*d = Delay{average: average{Smoothed: delay}, Known: true, least: delay}
 	}
 	if now >= d.windowEnd {
