@@ -251,7 +251,7 @@ func (ps *pathSet) answered(route plane.Path) {
 		if !pr.proved {
 			pr.proved, pr.retry = true, path.Backoff{At: pr.retry.At}
 		}
-		if pr.asked = 0; route.Port != 0 {
+		if pr.asked = 0; route.Port != 0 && !slices.Contains(pr.learnt, route) { // one that the peer has opened says nothing of the rest
 			pr.poolLost = 0
 		}
 	}
