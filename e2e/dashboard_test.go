@@ -66,9 +66,10 @@ func TestDashboardAgainstARealPrometheus(t *testing.T) {
 		targets = append(targets, l.Hosts[i].Underlay().String()+":9100")
 		o.Cert.Groups = []string{group, "bad\xff\n\"name"}
 		o.Settings = lab.Settings{"stats.type": "prometheus", "stats.listen": targets[i], "stats.path": "/metrics", "stats.peers": "host1"}
-		if i == 0 { // a push that has reached only a minority
+		switch i {
+		case 0: // a push that has reached only a minority
 			o.Settings["pki.blocklist"] = []string{strings.Repeat("ab", 32)}
-		} else if i == 2 {
+		case 2:
 			o.Cert.NotAfter = time.Now().Add(5 * time.Minute)
 			o.Settings["firewall.inbound"] = nil
 		}

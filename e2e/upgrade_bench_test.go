@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strconv"
@@ -11,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laneway/internal/api"
 	"laneway/internal/lab"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
@@ -64,15 +68,50 @@ func BenchmarkUpgradeAtFullLoad(b *testing.B) {
 	}
 }
 
+// sprayFlows sends a datagram on each of so many flows once a second, until the benchmark ends.
+func sprayFlows(b *testing.B, from, to node, flows int) {
+	const perSocket, burst = 25_000, 250 // so that no port is an ephemeral one
+	for range flows / perSocket {
+		var conn *net.UDPConn
+		check(b, from.Host.Do(func() (err error) { conn, err = net.ListenUDP("udp4", nil); return err }))
+		go func() {
+			defer conn.Close()
+			tick := time.Tick(time.Second * burst / perSocket)
+			for i := 0; b.Context().Err() == nil; i++ {
+				if _, _ = conn.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(to.Host.Overlay, uint16(1+i%perSocket))); i%burst == 0 {
+					<-tick
+				}
+			}
+		}()
+	}
+}
+
+func BenchmarkUpgradeWith100000Flows(b *testing.B) {
+	for name, out := range map[string]int{"out": 100_000, "in": 0, "both": 50_000} {
+		b.Run(name, func(b *testing.B) {
+			_, x, y := newPair(b, lab.Options{}, ours, ours)
+			x.reach(y, patience)
+			sprayFlows(b, x, y, out)
+			sprayFlows(b, y, x, 100_000-out)
+			measureUpgrade(b, &x, x, y, traffic.BulkOptions{Streams: 1, Rate: 1e6})
+		})
+	}
+}
+
 func BenchmarkUpgradeOfAHubWith900Peers(b *testing.B) {
+	b.Run("half Nebula", func(b *testing.B) { upgradeHub(b, nil, ours, stock.Latest) })
+	b.Run("all with lanes", func(b *testing.B) { upgradeHub(b, lab.Settings{"lanes.open": "always"}, ours) })
+}
+
+func upgradeHub(b *testing.B, settings lab.Settings, versions ...string) {
 	l := lab.ForTest(b, lab.Options{Hosts: 901})
 	o := software(b, ours)
-	o.Peers = l.Hosts[1:2]
+	o.Peers, o.Settings = l.Hosts[1:2], settings
 	hub, peers := startNode(b, l.Hosts[0], o), make([]node, 900)
 	var group errgroup.Group
 	group.SetLimit(32)
 	for i := range peers {
-		o := software(b, []string{ours, stock.Latest}[i%2])
+		o := software(b, versions[i%len(versions)])
 		o.Peers, o.Limits.CPUs = l.Hosts[:1], []int{i % runtime.NumCPU()}
 		if i == 0 {
 			o.Limits.CPUs = nil
@@ -86,6 +125,14 @@ func BenchmarkUpgradeOfAHubWith900Peers(b *testing.B) {
 		})
 	}
 	check(b, group.Wait())
+	if settings != nil {
+		eventually(b, 4*patience, func() error {
+			if slices.ContainsFunc(hub.status().Peers, func(p api.Peer) bool { return p.LanesUp() == 0 }) {
+				return errors.New("a peer has no lanes")
+			}
+			return nil
+		})
+	}
 	for i := range 3 {
 		b.Run(fmt.Sprint(i), func(b *testing.B) {
 			measureUpgrade(b, &hub, peers[0], hub, traffic.BulkOptions{Streams: 8, Rate: 250e6, Congestion: "cubic"})

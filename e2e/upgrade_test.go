@@ -3,16 +3,20 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"laneway/internal/api"
 	"laneway/internal/handover"
 	"laneway/internal/lab"
+	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/wire"
@@ -127,6 +131,37 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	})
 }
 
+// With most paths dead, each search takes several rounds. They once left seconds apart, as the peer took the new process's clock for a queue.
+func TestUpgradeAsPathsDie(t *testing.T) {
+	t.Parallel()
+	l, a, b := newPair(t, lab.Options{}, ours, ours)
+	a.reach(b, patience)
+	running := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100})
+	time.Sleep(2 * time.Second)
+	a.upgrade()
+	spared := (basePaths(l, a, b)[1] + 1) % l.Options.Paths
+	inflict(t, l, chaos.Blackhole, slices.Delete([]int{0, 1, 2, 3, 4, 5, 6, 7}, spared, spared+1)...)
+	time.Sleep(rand.N(300 * time.Millisecond))
+	a.upgrade()
+	time.Sleep(failoverLimit + time.Second)
+	running.finish().onceInOrder().stallsAtMost(failoverLimit)
+}
+
+func TestUpgradeRemembersThePeersOtherAddress(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: oneLink, b: twoLinks}.start(t)
+	other := func() error {
+		a.reach(b, patience)
+		if !slices.ContainsFunc(a.peer(b).Pairs, func(p api.Pair) bool { return p.Remote == b.Host.Links[1].Addr() }) {
+			return fmt.Errorf("the pairs are %+v", a.peer(b).Pairs)
+		}
+		return nil
+	}
+	eventually(t, patience, other)
+	a.upgrade()
+	eventually(t, failoverLimit, other)
+}
+
 func TestUpgradeRemembersWhatWasDeliveredAndAllowed(t *testing.T) {
 	t.Parallel()
 	closed := replaceable(t)
@@ -226,14 +261,12 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 			_, n := newFleet(t, lab.Options{}, replaceable(t), o, roomyIfStock(t, stock.Latest))
 			a := n[0]
 			nonces := a.watchNonces()
-			// Over six crashes in a row, one connection's timeout would double to 13 s. So then each step has its own.
-			tcp := map[string]traffic.BulkOptions{"new": modestTCP}[victim]
 			var running loads
 			for _, peer := range n[1:] {
 				a.reach(peer, patience)
-				running = append(running, startLoad(t, peer.v4(), a.v4(), tcp, modestUDP))
+				running = append(running, startLoad(t, peer.v4(), a.v4(), modestTCP, modestUDP))
 			}
-			running = append(running, startLoad(t, a.v4(), n[1].v4(), tcp, modestUDP))
+			running = append(running, startLoad(t, a.v4(), n[1].v4(), modestTCP, modestUDP))
 			for step := 1; step <= 6; step++ {
 				a.install(fmt.Sprintf(`%s="%s %d %s" exec %s "$@"`, interruptEnv, victim, step, o.Binary, self))
 				old, tunnel := a.Process(), a.peer(n[2]).LocalIndex

@@ -31,3 +31,19 @@ A tunnel was renewed only at a check that had heard something, as in Nebula, so 
 and an idle peer kept the old certificate until its CA was removed (`TestCertificateRenewalReachesIdlePeers`). Closing idle tunnels instead would be cheaper,
 but a peer behind a NAT could then not be reached without a lighthouse. They now handshake once. If that gets no answer the tunnel is tested, so that a peer
 that has gone is not dialled every 30 s for ever.
+
+## Scripts for real hosts
+
+The page's scripts were tested with `cp` for `scp`, as root, on daemons started by hand. With the package they left files that the unit could not read, and the unit read only `config.yml`, so a
+revocation succeeded everywhere and shut out nobody. `TestFleetPage` now runs them with OpenSSH, on the real package under systemd, with one host off.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The unit reads the directory | Scripts that rewrite `config.yml` | Hosts that followed the old page already have an unread `blocklist.yml`, and a migrated host's file is its own |
+| The package restarts a daemon whose path has changed | A handover, which keeps the path | One gap, against a later revocation that does nothing |
+| One `update`, which sends all that a host should have | A script for each step | A host that missed any number of steps catches up with one command |
+| Each host tries the files, and the script then compares digests | One check on the CA's machine | Only the host has the rest of its configuration, and only the daemon knows what it reads |
+| Chains of `&&` | `set -e` | The scripts are pasted into shells |
+
+"Missed a push" took the majority to be right, which is wrong just when a push has mostly failed. The fleet has no serial number, so the order comes from the content: blocklists grow, and the mean start of the trusted CAs
+rises at both steps of a change. The time at which a digest first appeared, or a file's, would be fooled by a host that comes back after a long time off. Shortening a blocklist still reads backwards.

@@ -30,6 +30,20 @@ Super-packets longer than half a millisecond at the cap are cut up: at 10 Mbit/s
 | Equal packets tie, so the clock stands still for a round, and a light flow got only one packet in each | At 2 Mbit/s beside 16 transfers, a ping took 39 ms more than idle | 2.2 ms more, with an advance of 3,000 bytes |
 | Room was shared by flows alone | By reading: a flood of new flows to one peer would shut out the other peers | `TestAFloodLeavesRoomAndTurnsForOthers` |
 
+## A queue that left at once
+
+Charging only where datagrams leave had a hole. A queue waits for its own cap's debt, so whatever it released without charging that cap let it empty in one go.
+It holds at least 1 MiB, which is most of a second at 10 Mbit/s, and so that second carried double. `TestACapHoldsThroughAChange` counts the 100 ms after each change, in which the cap allows 1 Mbit.
+
+| Change | Why nothing was charged | Sent before | Now |
+|---|---|---|---|
+| An upgrade | The queue was flushed on a clock that ran ahead | 7.4 Mbit | 50 ms of it is sent, and the rest dropped |
+| A lower cap, or a path under another | The other cap was charged, and nothing waited for it | 6.7 Mbit | Dropped once that cap is 50 ms in debt |
+| A tunnel with Nebula moves | The pacer held the datagrams until the old path had drained | 7.6 Mbit | The queue also keeps a clock of what it has released |
+
+Handing the queue over, or moving it to the other cap, would lose nothing. Neither was built: CoDel keeps TCP's queue near 5 ms for each flow, so what is dropped is mostly a sender's that is over the cap anyway.
+Pacing every release by its own cap was the first idea, but a flow that had moved to an uncapped path would then lose its new packets for as long as the old queue took.
+
 ## Figures
 
 One plain link of 20 Mbit/s, round trip 20 ms, 300 ms queue; the rate is in IP bytes. One run of 15 s each, on a machine with three times as many runnable threads as cores. The idle ping was 22 ms.

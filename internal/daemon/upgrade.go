@@ -7,8 +7,11 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,6 +32,8 @@ const (
 	probation = 200 * time.Millisecond
 	// batchAge covers the time from a thread's reading of the clock to its last packet under that reading.
 	batchAge = time.Second
+	// These are about what a successor allocates during the pause, in bytes.
+	flowMemory, peerMemory = 400, 40 << 10
 )
 
 var errHandingOver = errors.New("handing over")
@@ -131,8 +136,12 @@ func (d *process) carryOn(answer chan<- upgraded, why error) {
 
 // handOver gives the state of parts that have stopped to the successor. If that fails, it returns new parts to carry on with.
 func (d *process) handOver(ctx context.Context, stopped *parts, next *succession) (*parts, error) {
+	defer holdCollector()()
+	stopped.plane.Flush(mono.Now())
+	changed := make(chan []handover.Conn)
+	go func() { changed <- stopped.firewall.Save(next.began.Add(-batchAge), mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
-	state.Conntrack = stopped.firewall.Save(next.began.Add(-batchAge), mono.Now())
+	state.Conntrack = <-changed
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
@@ -174,8 +183,11 @@ func (d *process) rebuild(current *inForce, state *handover.State, conntrack []h
 func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce) (began func(context.Context), err error) {
 	p.heir = p.mesh.Expect(old.Certs)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
+	room := len(old.Conntrack)*flowMemory + len(old.Certs)*peerMemory
 	old.Setup = handover.Setup{} // which frees it
 	p.readSystemRoutes(current)
+	defer holdCollector()()
+	warmHeap(room)
 	paused := mono.Now()
 	if err := old.TakeOver(d.Version, p.inherit); err != nil {
 		return nil, err
@@ -195,6 +207,21 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	}, nil
 }
 
+// holdCollector keeps garbage collection out of the pause, until release is called.
+func holdCollector() (release func()) {
+	debug.SetGCPercent(-1)
+	return func() { debug.SetGCPercent(gcPercent) }
+}
+
+// warmHeap leaves so many bytes of the heap free, with their page faults already taken.
+func warmHeap(bytes int) {
+	room := make([]byte, bytes)
+	for i := 0; i < len(room); i += os.Getpagesize() {
+		room[i] = 1
+	}
+	runtime.GC()
+}
+
 // readSystemRoutes spares inherited flows the wait for the watcher's first look. That reports any error.
 func (p *parts) readSystemRoutes(c *inForce) {
 	if !c.cfg.Tun.UseSystemRouteTable || p.edge.device == nil {
@@ -209,7 +236,11 @@ func (p *parts) readSystemRoutes(c *inForce) {
 }
 
 func (p *parts) inherit(state *handover.State) error {
-	p.firewall.Inherit(state.Conntrack, mono.Now())
+	var conntrack sync.WaitGroup
+	defer conntrack.Wait()
+	conntrack.Go(func() {
+		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
+	})
 	return p.heir.Inherit(state, mono.Now())
 }
 

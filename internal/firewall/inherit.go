@@ -9,14 +9,18 @@ import (
 // out those that have not been opened, answered or renewed since a time, which may be 0.
 func (f *Firewall) Save(since, now mono.Time) (saved []handover.Conn) {
 	p := f.policy.Load()
+	saved = make([]handover.Conn, 0, f.flows.size())
 	for i := range f.flows.shards {
 		shard := &f.flows.shards[i]
 		shard.Lock()
 		t := f.flows.tables[i].Load()
 		for slot := 0; t != nil && slot < len(t.entries); slot++ {
+			if !t.used(slot) {
+				continue
+			}
 			k, s := t.entries[slot].loadKey(), t.entries[slot].state()
 			written := s.expires.Add(-p.timeout(k.proto())) // or a little earlier
-			if t.used(slot) && s.expires > now && (since == 0 || written >= since) {
+			if s.expires > now && (since == 0 || written >= since) {
 				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed, Left: s.expires.Sub(now)})
 			}
 		}

@@ -2,9 +2,11 @@ package handover
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/gob"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Version is the format that this release writes. It reads every one up to it.
@@ -32,23 +34,46 @@ type Message struct {
 	State   *State
 	// Release is the successor's version, with StepReady.
 	Release string
+	// ReadsPacked says that the sender can read a State that is Packed, whose lists of flows follow the message.
+	ReadsPacked, Packed bool
 }
+
+// bufferSize lets one process pack flows while the other unpacks them.
+const bufferSize = 64 << 10
 
 // Stream carries messages as a gob stream.
 type Stream struct {
-	in  *gob.Decoder
-	out *gob.Encoder
+	reader *bufio.Reader
+	writer *bufio.Writer
+	in     *gob.Decoder
+	out    *gob.Encoder
+	// pack says that the other end has set ReadsPacked.
+	pack bool
 }
 
 // NewStream returns a Stream over a connection.
 func NewStream(conn io.ReadWriter) *Stream {
-	return &Stream{in: gob.NewDecoder(bufio.NewReader(conn)), out: gob.NewEncoder(conn)}
+	s := &Stream{reader: bufio.NewReaderSize(conn, bufferSize), writer: bufio.NewWriterSize(conn, bufferSize)}
+	s.in, s.out = gob.NewDecoder(s.reader), gob.NewEncoder(s.writer)
+	return s
 }
 
 // Send writes a message.
 func (s *Stream) Send(m Message) error {
-	m.Version = Version
-	return s.out.Encode(m)
+	m.Version, m.ReadsPacked, m.Packed = Version, true, s.pack && m.State != nil
+	var lists []list
+	if m.Packed {
+		lists = slices.Collect(m.State.eachList)
+	}
+	for _, l := range lists {
+		l.detach()
+	}
+	err := s.out.Encode(m)
+	for _, l := range lists {
+		l.write(s.writer)
+		l.attach()
+	}
+	return cmp.Or(err, s.writer.Flush())
 }
 
 // Refusal is a successor's reason for not taking over.
@@ -72,6 +97,13 @@ func (s *Stream) Expect(step Step) (Message, error) {
 		return m, &Refusal{fmt.Sprintf("the running daemon hands over in format %d, and the new binary reads 1 to %d", m.Version, Version), true}
 	case m.Step != step || step == StepSetup && m.Setup == nil || step == StepState && m.State == nil:
 		return m, fmt.Errorf("step %d of the handover is missing or incomplete", step)
+	}
+	if s.pack = m.ReadsPacked; m.Packed && m.State != nil {
+		for l := range m.State.eachList {
+			if err := l.read(s.reader); err != nil {
+				return m, fmt.Errorf("the flows of the handover are incomplete: %w", err)
+			}
+		}
 	}
 	return m, nil
 }

@@ -14,8 +14,18 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 )
 
-// released is a message as it was first written, with every field set. Fields added later must be left out of the comparison.
+// released is a message as it was first written, with every field set. Fields added since go in addedLater.
 const released = "testdata/version1.gob"
+
+var addedLater = cmp.Options{
+	cmpopts.IgnoreFields(State{}, "Lag"),
+	cmpopts.IgnoreFields(Conn{}, "Closed"),
+	cmpopts.IgnoreFields(Peer{}, "Seen", "Hints"),
+	cmpopts.IgnoreFields(Order{}, "Held"),
+	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate"),
+	cmpopts.IgnoreFields(Lane{}, "MinRTT"),
+	cmpopts.IgnoreFields(SentFlow{}, "Share"),
+}
 
 var write = flag.Bool("handover.write", false, "write "+released+", which is wrong once that format has been released")
 
@@ -65,8 +75,31 @@ func TestTheReleasedFormatIsRead(t *testing.T) {
 	}
 	data, _ := os.ReadFile(released)
 	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Conn{}, "Closed"), cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
+	if diff := cmp.Diff(want, got, addedLater, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
 		t.Errorf("%v\n%s", err, diff)
+	}
+}
+
+// packed returns a message with every field of its State set, as it is sent to a successor that reads packed flows.
+func packed(t testing.TB) (Message, []byte) {
+	var b bytes.Buffer
+	m, s := Message{Version: Version, Step: StepState, ReadsPacked: true, Packed: true}, NewStream(&b)
+	fill(reflect.ValueOf(&m.State).Elem(), "State")
+	s.pack = true
+	if err := s.Send(m); err != nil {
+		t.Fatal(err)
+	}
+	return m, b.Bytes()
+}
+
+func TestPackedFlowsKeepEveryField(t *testing.T) {
+	want, data := packed(t)
+	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
+	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" || len(want.State.Conntrack) == 0 {
+		t.Errorf("%v\n%s", err, diff)
+	}
+	if _, err := NewStream(bytes.NewBuffer(data[:len(data)-1])).Expect(StepState); err == nil {
+		t.Error("a State that was cut short was taken")
 	}
 }
 
@@ -83,6 +116,8 @@ func TestALaterFormatNeedsARestart(t *testing.T) {
 
 func FuzzExpect(f *testing.F) {
 	data, _ := os.ReadFile(released)
+	f.Add(data, uint8(StepState))
+	_, data = packed(f)
 	f.Add(data, uint8(StepState))
 	f.Fuzz(func(t *testing.T, data []byte, step uint8) {
 		m, err := NewStream(bytes.NewBuffer(data)).Expect(Step(step))

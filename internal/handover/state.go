@@ -49,6 +49,8 @@ type State struct {
 	// Peers that are reached directly come first, since the others need them as relays.
 	Peers     []Peer
 	Conntrack []Conn
+	// Lag is how long datagrams have lately waited in the sockets.
+	Lag time.Duration
 }
 
 // Epoch is one of this host's runs of generations, and the last generation used.
@@ -72,6 +74,17 @@ type Peer struct {
 	// Addrs and Relays are what a lighthouse tells others of it.
 	Addrs  []netip.AddrPort
 	Relays []netip.Addr
+	// Seen is the last address of each family that it has sent from.
+	Seen []netip.AddrPort
+	// Hints are where else it may be reached, if its path fails.
+	Hints []Hint
+}
+
+// Hint is what one source, a lighthouse or the host itself, last said of an overlay address.
+type Hint struct {
+	Host, Source netip.Addr
+	Addrs        []netip.AddrPort
+	Relays       []netip.Addr
 }
 
 // Order is what has been delivered from a peer.
@@ -81,6 +94,18 @@ type Order struct {
 	Since               time.Duration
 	Floor               Stamp
 	Flows               []Flow
+	// Held has each flow's runs in order.
+	Held []Run
+}
+
+// Run is packets, with their virtio header, that wait for the marker on their flow's last leg. It is itself a marker if it Opens a generation.
+type Run struct {
+	ID          packet.Flow
+	First, Last Stamp
+	Late        bool
+	Wait        time.Duration
+	Opens       uint64
+	Data        []byte
 }
 
 // Stamp is a packet's place in its sender's order.
@@ -98,8 +123,10 @@ type Flow struct {
 type SentFlow struct {
 	ID packet.Flow
 	// Queue is the number of the device's queue that it comes from.
-	Queue      uint8
-	Heavy      bool
+	Queue uint8
+	Heavy bool
+	// Share picks a light flow's lane, while those are spread.
+	Share      uint32
 	Generation uint64
 	// Wait is as on the wire, since a move so long ago.
 	Wait  uint8
@@ -165,6 +192,16 @@ type Agreement struct {
 	MTU int
 	// ClosedLost is how many datagrams were lost on lanes that have closed.
 	ClosedLost uint64
+	// SpreadRate is the rate of the light flows, in bits a second, if they are spread over the lanes.
+	SpreadRate float64
+	// Learnt is the reverse of the paths that the peer has probed. Behind a NAT, it can be reached on no others.
+	Learnt []Learnt
+}
+
+// Learnt is a path, and what the peer says that its end of it costs.
+type Learnt struct {
+	Path Path
+	Cost int
 }
 
 // Counters are the first that one key has not yet sealed, and what the other has opened.
@@ -196,7 +233,7 @@ type Lane struct {
 	Datagrams, Bytes uint64
 	Steered          bool
 	Path             Path
-	RTT              time.Duration
+	RTT, MinRTT      time.Duration
 	Flows            []SentFlow
 	// Before counts the datagrams of our earlier legs. Reached and Count are from the peer's last report.
 	Before         uint64

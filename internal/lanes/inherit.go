@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"errors"
 
 	"laneway/internal/handover"
@@ -20,6 +21,10 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
+		Learnt: k.paths.save(),
+	}
+	if k.demand.spread {
+		s.Agreement.SpreadRate = k.demand.lightRate
 	}
 	// An initiator drops its open attempt. A responder must answer a repeat of its last with the same keys.
 	if reply := k.opener.sent; reply != nil && !t.Initiator() {
@@ -28,7 +33,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	for i, l := range k.lanes {
 		saved := &s.Lanes[i]
 		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
-			saved.RTT = l.path.RTT.Smoothed
+			saved.RTT, saved.MinRTT = l.path.RTT.Smoothed, l.path.RTT.Min
 		}
 	}
 }
@@ -50,11 +55,13 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	t.SetMTU(k.mtu.limit)
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
-		k.paths.listenPort = peer.Port
+		k.paths.declare(peer.Port, peer.Addresses)
 	}
+	k.paths.inherit(a.Learnt, now)
 	if own.Want > 0 {
 		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
 	}
+	k.demand.spread, k.demand.lightRate, k.demand.lightAt = a.SpreadRate > 0, a.SpreadRate, now
 	k.lanes = nil
 	for i, saved := range s.Lanes {
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
@@ -63,6 +70,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise
 			if l.path.InUse = true; saved.RTT > 0 {
 				l.path.RTT.Sample(saved.RTT)
+				l.path.RTT.Min = cmp.Or(saved.MinRTT, saved.RTT)
 			}
 		}
 	}
@@ -72,6 +80,29 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.serial, k.timer, m.links[t] = m.added, m.timers.New(k.run), k
 	k.wake(now)
 	return nil
+}
+
+// save returns the latest paths that the peer has opened, where our own ports do not get through.
+func (ps *pathSet) save() (saved []handover.Learnt) {
+	for _, pr := range ps.pairs {
+		for i := max(0, len(pr.learnt)-2*batchLanes); i < len(pr.learnt) && pr.filtered(); i++ {
+			saved = append(saved, handover.Learnt{Path: pr.learnt[i].Save(), Cost: pr.theirCost})
+		}
+	}
+	return saved
+}
+
+func (ps *pathSet) inherit(saved []handover.Learnt, now mono.Time) {
+	for _, l := range saved {
+		route, ok := plane.InheritDirectPath(l.Path, len(ps.host.Ports))
+		if !ok {
+			continue
+		}
+		ps.learn(route, l.Cost, now)
+		if pr := ps.pairOf(route); pr != nil {
+			pr.poolLost = batchLanes + 1
+		}
+	}
 }
 
 // parse returns nil unless b is a message of the kind M.

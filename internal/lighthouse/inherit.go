@@ -3,22 +3,36 @@ package lighthouse
 import (
 	"net/netip"
 
+	"laneway/internal/handover"
+	"laneway/internal/mono"
 	"laneway/internal/pki"
 )
 
-// Reported returns the addresses and relays of a peer's last update, which only a lighthouse has.
-func (d *Discovery) Reported(peer *pki.Peer) ([]netip.AddrPort, []netip.Addr) {
+// Save adds to a saved peer all that is known of where it can be reached.
+func (d *Discovery) Save(peer *pki.Peer, saved *handover.Peer) {
 	if t := d.tunnels.of(peer); t != nil {
-		return t.reported, t.relays
+		saved.Addrs, saved.Relays, saved.Seen = t.reported, t.relays, []netip.AddrPort{t.seen4, t.seen6}
 	}
-	return nil, nil
+	for _, host := range peer.Addrs {
+		if h := d.hints.byHost[host]; h != nil {
+			for _, r := range h.reports {
+				saved.Hints = append(saved.Hints, handover.Hint{Host: host, Source: r.source, Addrs: r.addrs, Relays: r.relays})
+			}
+		}
+	}
 }
 
-// Inherit takes what Reported gave in another process. It follows TunnelUp.
-func (d *Discovery) Inherit(peer *pki.Peer, addrs []netip.AddrPort, relays []netip.Addr) {
+// Inherit takes what Save gave in another process. It follows TunnelUp.
+func (d *Discovery) Inherit(peer *pki.Peer, saved *handover.Peer, now mono.Time) {
 	d.served.Lock()
 	defer d.served.Unlock()
 	if t := d.tunnels.of(peer); t != nil {
-		t.reported, t.relays = addrs, relays
+		t.reported, t.relays = saved.Addrs, saved.Relays
+		for _, addr := range saved.Seen {
+			t.see(addr)
+		}
+	}
+	for _, h := range saved.Hints {
+		d.touch(now, h.Host).set(h.Source, h.Addrs, h.Relays)
 	}
 }

@@ -32,14 +32,14 @@ func saveCert(c cert.Certificate) handover.Cert {
 // Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
 func (m *Mesh) Save(now mono.Time) *handover.State {
 	saver := m.plane.Save(now)
-	state := &handover.State{Epoch: saver.Epoch}
+	state := &handover.State{Epoch: saver.Epoch, Lag: saver.Lag}
 	var relayed []handover.Peer
 	for _, addr := range sortedAddrs(m.table.peers) {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
 		if t := p.primary; t != nil {
 			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
-			saved.Addrs, saved.Relays = m.discovery.Reported(t.cert)
+			m.discovery.Save(t.cert, &saved)
 		}
 		for _, t := range p.tunnels {
 			if !t.primary() {
@@ -115,7 +115,7 @@ func (h *Heir) verify(saved handover.Cert) *pki.Peer {
 
 // Inherit installs the tunnels. It leaves out those whose certificate or relay the present configuration refuses.
 func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
-	h.plane.InheritEpoch(state.Epoch)
+	h.plane.Inherit(state)
 	for i := range state.Peers {
 		p, before := &state.Peers[i], len(h.tunnels)
 		for j := range p.Tunnels {
@@ -201,7 +201,7 @@ func (h *Heir) Resume(now mono.Time) {
 			h.roster.remove(t.tunnel, "replaced", now)
 		default:
 			h.roster.promote(t.tunnel, now)
-			h.discovery.Inherit(t.cert, t.of.Addrs, t.of.Relays)
+			h.discovery.Inherit(t.cert, t.of, now)
 		}
 	}
 	for _, t := range h.tunnels {

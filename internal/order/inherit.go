@@ -1,6 +1,8 @@
 package order
 
 import (
+	"time"
+
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 )
@@ -39,18 +41,29 @@ func (w *Window) Inherit(next uint64, missing []uint64) {
 	w.ring[top%windowWords] &= ^uint64(0) >> (63 - w.highest%64)
 }
 
-// Save returns the flows of each sender. Nothing else may be using the Guard.
-func (g *Guard) Save() map[*Sender][]handover.Flow {
-	saved := map[*Sender][]handover.Flow{}
+// Save returns what has been delivered from each sender and what is held, but no ranks. Nothing else may be using the Guard.
+func (g *Guard) Save() map[*Sender]*handover.Order {
+	saved := map[*Sender]*handover.Order{}
 	for i := range g.shards {
 		for key, f := range g.shards[i].flows {
-			saved[key.sender] = append(saved[key.sender], handover.Flow{
-				ID: key.flow, Last: handover.Stamp(f.last), Open: handover.Stamp(f.open), Fresh: f.fresh,
-			})
+			o := saved[key.sender]
+			if o == nil {
+				o = &handover.Order{Flows: make([]handover.Flow, 0, key.sender.flows.Load())}
+				saved[key.sender] = o
+			}
+			o.Flows = append(o.Flows, handover.Flow{ID: key.flow, Last: handover.Stamp(f.last), Open: handover.Stamp(f.open), Fresh: f.fresh})
+			for _, h := range f.held {
+				o.Held = append(o.Held, handover.Run{
+					ID: key.flow, First: handover.Stamp(h.First), Last: handover.Stamp(h.Last), Late: h.Late, Wait: h.Wait, Opens: h.Opens, Data: h.Parts[0],
+				})
+			}
 		}
 	}
 	return saved
 }
+
+// Lag returns what NoteLag has recorded.
+func (g *Guard) Lag() time.Duration { return time.Duration(g.lag.Load()) }
 
 // Floor returns the highest stamp of the flows that have been forgotten.
 func (s *Sender) Floor() handover.Stamp {
@@ -60,11 +73,26 @@ func (s *Sender) Floor() handover.Stamp {
 }
 
 // Inherit gives a new Sender what another process had delivered from the same peer.
-func (g *Guard) Inherit(s *Sender, floor handover.Stamp, flows []handover.Flow, now mono.Time) {
-	s.floor = Stamp(floor)
-	for _, saved := range flows {
-		f := g.lock(flowKey{s, saved.ID})
-		f.last, f.open, f.fresh, f.seen = Stamp(saved.Last), Stamp(saved.Open), saved.Fresh, now
+// The runs that were held start their waits again, since their markers may be in the sockets still.
+func (g *Guard) Inherit(s *Sender, from *handover.Order, to Sink, now mono.Time) {
+	flows := from.Flows
+	s.floor = Stamp(from.Floor)
+	s.flows.Add(int32(len(flows)))
+	handover.InParts(flows, func(part []handover.Flow) {
+		for _, saved := range part { // not through add, whose lock on the Sender would have the threads take turns
+			sh := g.shardOf(&saved.ID)
+			f := &flow{sender: s, last: Stamp(saved.Last), open: Stamp(saved.Open), fresh: saved.Fresh, seen: now}
+			sh.mu.Lock()
+			if sh.flows == nil {
+				sh.flows = make(map[flowKey]*flow, len(flows)/guardShards)
+			}
+			sh.flows[flowKey{s, saved.ID}] = f
+			sh.mu.Unlock()
+		}
+	})
+	for _, r := range from.Held {
+		f := g.lock(flowKey{s, r.ID})
+		g.hold(f, &Run{First: Stamp(r.First), Last: Stamp(r.Last), Late: r.Late, Wait: r.Wait, Opens: r.Opens, Parts: [][]byte{r.Data}}, to, now)
 		f.mu.Unlock()
 	}
 }

@@ -19,6 +19,9 @@ const (
 	capEarly = 250 * time.Microsecond
 	// capTurn bounds the batches of one cap that are sent before other timers are served.
 	capTurn = 64
+	// capGrace is how far ahead of its rate a cap may be put by packets that cannot wait for it: those that
+	// waited for another cap before their path changed, and those that an upgrade finds. The rest are dropped.
+	capGrace = 50 * time.Millisecond
 )
 
 // rateCap limits what is sent to some underlay ranges. Packets wait for it before they have a lane or a
@@ -50,6 +53,15 @@ type backlog struct {
 }
 
 func (b *backlog) empty() bool { return b == nil || b.waiting.Load() == 0 }
+
+// leave reports whether bytes whose wait is over may go to a path that is now under c, which is nil for no cap.
+func (b *backlog) leave(c *rateCap, bytes int, now mono.Time) bool {
+	if c == b.cap {
+		c.Pace(bytes, now)
+		return true
+	}
+	return c == nil || c.Debt(now) < capGrace
+}
 
 // caps is nil on a host that has never had one.
 type caps []*rateCap
@@ -113,10 +125,6 @@ func (all caps) charge(path *Path, trains []Train, now mono.Time) {
 
 // holds reports whether a cap has taken the item, whose bytes with their virtio header are raw.
 func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *item, raw []byte, now mono.Time) bool {
-	if o.releasing != nil {
-		// If its flow was forgotten, later packets may have passed it.
-		return o.releasing != f.backlog && o.plane.dropCapped(it.Segments())
-	}
 	var c *rateCap
 	t := f.tunnel
 	if t != nil && !t.removed.Load() {
@@ -125,6 +133,10 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		if t = o.plane.peers.primary(via); t != nil {
 			c = all.on(t.route())
 		}
+	}
+	if o.releasing != nil {
+		// If its flow was forgotten, later packets may have passed it.
+		return (o.releasing != f.backlog || !o.releasing.leave(c, len(it.Data), now)) && o.plane.dropCapped(it.Segments())
 	}
 	if !join(&f.backlog, c) {
 		return o.plane.dropCapped(it.Segments())
@@ -216,6 +228,14 @@ func (o *Outbound) release(now mono.Time) mono.Time {
 	})
 }
 
+// emptyCaps sends what the caps would within capGrace, and drops the rest.
+func (p *Plane) emptyCaps(now mono.Time) {
+	for due := now; due <= now.Add(capGrace); {
+		due = p.timers.out.release(due)
+	}
+	p.timers.caps.Expire(func(*rateCap) mono.Time { return mono.Never })
+}
+
 // signal marks a batch's first packet, or drops it and returns its length.
 func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 	first := batch.packets[0]
@@ -230,7 +250,11 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 
 func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 	if batch.relay != nil && len(batch.packets) > 0 {
-		o.frame(batch.relay, batch.packets, now)
+		if batch.backlog.leave(o.plane.caps.Load().on(batch.relay.hop.route()), len(batch.packets[0]), now) {
+			o.frame(batch.relay, batch.packets, now)
+		} else {
+			o.plane.dropCapped(len(batch.packets))
+		}
 	} else if q := batch.queue; q != nil {
 		q.mu.Lock()
 		o.locked, o.releasing = append(o.locked, q), batch.backlog

@@ -80,6 +80,11 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t := &p.timers
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
+	return min(p.expireQueues(now), p.guard.Expire((*device)(t.in), now))
+}
+
+func (p *Plane) expireQueues(now mono.Time) mono.Time {
+	t := &p.timers
 	next := t.waiting.Expire(func(r *receiver) mono.Time {
 		r.mu.Lock()
 		defer t.in.unlock(r, now)
@@ -89,7 +94,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 		return r.sequence.Deadline()
 	})
 	t.in.postOutboxes(now)
-	return min(next, p.guard.Expire((*device)(t.in), now), t.out.release(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.release(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

@@ -1,10 +1,13 @@
 package plane
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
+	"time"
 
 	"laneway/internal/firewall"
 	format "laneway/internal/handover"
@@ -13,28 +16,42 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxFlushes bounds the rounds in which Save empties the queues that wait for a timer.
-const maxFlushes = 1000
+// Flush empties the queues that wait for a timer in up to maxFlushes rounds. Each visits every queue, so they are flushStep apart at least.
+const (
+	maxFlushes = 1000
+	flushStep  = 20 * time.Millisecond
+)
 
 // Saver copies out the sessions of a Plane that has stopped for good.
 type Saver struct {
 	Epoch format.Epoch
-	flows map[*order.Sender][]format.Flow
+	Lag   time.Duration
+	order map[*order.Sender]*format.Order
 	sent  map[*sender][]format.SentFlow
 	now   mono.Time
 }
 
-// Save first sends or delivers whatever is waiting for a timer. No other thread may use the Plane again.
-func (p *Plane) Save(now mono.Time) *Saver {
+// Flush sends or delivers whatever is waiting for a timer, but not for a marker. No other thread may use the Plane again.
+func (p *Plane) Flush(now mono.Time) {
+	p.emptyCaps(now)
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
-		due = p.Expire(due)
+		due = max(p.expireQueues(due), due.Add(flushStep))
 	}
-	sv := &Saver{Epoch: p.epochs.current.save(), flows: p.guard.Save(), sent: map[*sender][]format.SentFlow{}, now: now}
+}
+
+// Save begins with a Flush.
+func (p *Plane) Save(now mono.Time) *Saver {
+	p.Flush(now)
+	sv := &Saver{Epoch: p.epochs.current.save(), Lag: p.guard.Lag(), order: p.guard.Save(), sent: map[*sender][]format.SentFlow{}, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
 			if f.leg != nil && now.Sub(f.seen) < drained {
+				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
+					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
+				}
 				sv.sent[f.leg] = append(sv.sent[f.leg], format.SentFlow{
-					ID: id, Queue: uint8(queue), Heavy: f.place.Heavy(), Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
+					ID: id, Queue: uint8(queue), Heavy: f.place.Heavy(), Share: f.place.Share(),
+					Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
 				})
 			}
 		}
@@ -49,9 +66,9 @@ func (e *epoch) save() format.Epoch {
 // Order returns what has been delivered from t's peer.
 func (sv *Saver) Order(t *Tunnel) format.Order {
 	r := &t.peer.ranking
-	return format.Order{
-		Rank: r.top.Load(), Epoch: r.epoch, Serial: r.serial, Since: sv.now.Sub(r.raised), Floor: r.Floor(), Flows: sv.flows[&r.Sender],
-	}
+	o := *cmp.Or(sv.order[&r.Sender], &format.Order{})
+	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
+	return o
 }
 
 // Session returns t's keys and counters. It uses the counters up, so that this process can seal nothing more with them.
@@ -59,7 +76,7 @@ func (sv *Saver) Session(t *Tunnel) format.Session {
 	s := format.Session{
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
-		Home: t.Path().save(), Nebula: saveCounters(t.stockTx, t.stockRx), Rank: t.rank.Load(),
+		Home: t.Path().Save(), Nebula: saveCounters(t.stockTx, t.stockRx), Rank: t.rank.Load(),
 	}
 	if t.offer == nil {
 		return s
@@ -90,7 +107,7 @@ func (sv *Saver) lane(l *Lane) format.Lane {
 	}
 	if leg := l.tx.Load(); leg != nil {
 		saved.NextLeg, saved.Before, saved.Bytes = int(leg.leg)+1, l.Sent().Before, leg.bytes.Load()
-		saved.Datagrams, saved.Steered, saved.Path, saved.Flows = leg.next.Swap(leg.limit), !leg.retired.Load(), leg.path.save(), sv.sent[leg]
+		saved.Datagrams, saved.Steered, saved.Path, saved.Flows = leg.next.Swap(leg.limit), !leg.retired.Load(), leg.path.Save(), sv.sent[leg]
 	}
 	for _, r := range l.legs() {
 		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
@@ -98,7 +115,8 @@ func (sv *Saver) lane(l *Lane) format.Lane {
 	return saved
 }
 
-func (p Path) save() format.Path {
+// Save returns the path as it is handed over.
+func (p Path) Save() format.Path {
 	if p.Relay != nil {
 		return format.Path{Relay: uint32(p.Relay.local)}
 	}
@@ -108,10 +126,10 @@ func (p Path) save() format.Path {
 // Forwarding reports whether frames that arrive on r are passed on.
 func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
 
-// InheritEpoch continues another process's generations. It comes before any tunnel is added.
-func (p *Plane) InheritEpoch(saved format.Epoch) {
-	if saved.ID != 0 {
-		p.epochs.current = inheritEpoch(saved)
+// Inherit continues another process's generations, and allows for its backlog. It comes before any tunnel is added.
+func (p *Plane) Inherit(saved *format.State) {
+	if p.guard.NoteLag(saved.Lag); saved.Epoch.ID != 0 {
+		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 }
 
@@ -214,13 +232,26 @@ func (l *Lane) inheritLeg(saved *format.Lane, ports int, now mono.Time) {
 	if l.tx.Store(leg); !saved.Steered {
 		leg.retire(0)
 	}
-	for _, sent := range saved.Flows {
-		f := t.plane.Ingress(int(sent.Queue)).flowOf(&sent.ID)
-		*f = flow{tunnel: t, leg: leg, generation: sent.Generation, wait: wire.Wait(sent.Wait), moved: now.Add(-sent.Moved), seen: now}
-		if sent.Heavy {
-			f.place.Inherit(l.number, now)
-		}
+	var last uint8
+	for i := range saved.Flows {
+		last = max(last, saved.Flows[i].Queue)
 	}
+	t.plane.Ingress(int(last))
+	queues := t.plane.allIngresses()
+	format.InParts(saved.Flows, func(part []format.SentFlow) { // which is sorted by queue
+		for _, sent := range part {
+			q := queues[sent.Queue]
+			q.mu.Lock()
+			f := q.flowOf(&sent.ID)
+			*f = flow{tunnel: t, leg: leg, generation: sent.Generation, wait: wire.Wait(sent.Wait), moved: now.Add(-sent.Moved), seen: now}
+			if sent.Heavy {
+				f.place.Inherit(l.number, now)
+			} else {
+				f.place.InheritLight(sent.Share, now)
+			}
+			q.mu.Unlock()
+		}
+	})
 }
 
 // Ingress returns the state for a queue of the device, with any flows that it has inherited. One goroutine at a time may call it.
@@ -239,6 +270,11 @@ func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 		relay := p.relays.get(wire.Index(saved.Relay))
 		return Path{Relay: relay}, relay != nil
 	}
+	return InheritDirectPath(saved, ports)
+}
+
+// InheritDirectPath undoes Path.Save for one that has no relay, and reports whether it is valid on a host with so many port slots.
+func InheritDirectPath(saved format.Path, ports int) (Path, bool) {
 	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Addr.IsValid() && saved.Port >= 0 && saved.Port < ports
 }
 
@@ -261,5 +297,5 @@ func (t *Tunnel) InheritOrder(saved *format.Order, now mono.Time) {
 	r := &t.peer.ranking
 	r.top.Store(saved.Rank)
 	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
-	t.plane.guard.Inherit(&r.Sender, saved.Floor, saved.Flows, now)
+	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
 }

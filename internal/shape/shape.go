@@ -34,6 +34,8 @@ type Queue[B any] struct {
 	mu sync.Mutex
 	// free is when all that has been charged will have passed.
 	free mono.Time
+	// paced is the same for what has left the queue, which may be charged only later.
+	paced mono.Time
 	// full is until when the queue counts as Full.
 	full  mono.Time
 	turns turns[*peer[B]]
@@ -95,7 +97,7 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.T
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now})
 	q.hold(f, size+batchOverhead)
-	return max(q.free, now)
+	return max(q.free, q.paced, now)
 }
 
 func (q *Queue[B]) hold(f *Flow[B], bytes int) {
@@ -109,7 +111,7 @@ func (q *Queue[B]) Due() mono.Time {
 	if q.held == 0 {
 		return mono.Never
 	}
-	return q.free
+	return max(q.free, q.paced)
 }
 
 // Pop removes the batch whose turn it is. If its flow must slow down, the batch is first given
@@ -150,9 +152,21 @@ func (q *Queue[B]) Full(now mono.Time) bool {
 }
 
 // Charge counts bytes that have been sent, whether or not they were queued.
-func (q *Queue[B]) Charge(bytes int, now mono.Time) {
+func (q *Queue[B]) Charge(bytes int, now mono.Time) { q.advance(&q.free, bytes, now) }
+
+// Pace counts bytes that have left the queue. It keeps the queue to its rate while they are held up on their way to Charge.
+func (q *Queue[B]) Pace(bytes int, now mono.Time) { q.advance(&q.paced, bytes, now) }
+
+func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	took := time.Duration(float64(bytes) / q.rate * float64(time.Second))
-	q.free = min(max(q.free, now.Add(-slack)).Add(took), now.Add(maxDebt))
+	*clock = min(max(*clock, now.Add(-slack)).Add(took), now.Add(maxDebt))
+}
+
+// Debt returns how far ahead of its rate the Queue has been charged.
+func (q *Queue[B]) Debt(now mono.Time) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.free.Sub(now)
 }

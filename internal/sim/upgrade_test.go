@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func TestUpgradeLosesNothing(t *testing.T) {
 				s.run(after)
 			}
 		}
-		s.stallsAtMost(50*ms, flows)
+		s.stallsAtMost(30*ms, flows)
 		s.check(sim.Agree(a, b))
 		s.want(handshakes(a) == 0 && (b.Stock || a.LanesUp(b) == lanes), "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
 		s.nothingLost(flows)
@@ -162,5 +163,89 @@ func FuzzInherit(f *testing.F) {
 				h.Save()
 			}
 		}
+	})
+}
+
+// The new process may be given a path that has just died, in any stage of the search for another.
+func TestUpgradeAsAPathDies(t *testing.T) {
+	for name, nat := range map[string]sim.NATKind{"in the open": sim.NoNAT, "behind a NAT": sim.SymmetricNAT} {
+		t.Run(name, func(t *testing.T) {
+			eachPair(t, func(s scene, a, b *sim.Host) {
+				a.SetNAT(nat)
+				flows := s.talk(a, b)
+				for dead := range 6 {
+					s.Net.SetAll(sim.Link{Delay: time.Duration(1+s.Rand.IntN(20)) * ms / 2})
+					s.run(second)
+					out, back := s.links(a, b)
+					s.After(100*ms, func() { out.Dead, back.Dead = dead%3 != 0, dead%3 != 1 })
+					s.run(time.Duration(s.Rand.IntN(400)) * ms)
+					if s.upgrade(a); !b.Stock && dead >= 3 {
+						s.upgrade(b)
+					}
+					s.run(2 * second)
+					s.stallsAtMost(tcpRetry, flows)
+				}
+			})
+		})
+	}
+}
+
+// Release 0.1.0 starts its clock afresh at an upgrade.
+func TestAStepOfThePeersClockIsNoQueue(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Clock.Ahead = time.Hour
+		flows := s.talk(a, b)
+		a.Clock.Ahead = 0
+		s.upgrade(a)
+		s.run(100 * ms)
+		s.Net.SetAll(sim.Link{Dead: true})
+		s.Net.Links[s.Rand.IntN(len(s.Net.Links))] = sim.Link{Delay: ms}
+		s.run(6 * second)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
+func TestUpgradeRemembersWhatALighthouseSaid(t *testing.T) {
+	s := newScene(t, 1)
+	hub, a, b := s.AddHost("hub"), s.AddHost("a"), s.AddHost("b")
+	a.UseLighthouse(hub)
+	b.UseLighthouse(hub)
+	s.talk(a, b)
+	hub.Kill()
+	s.upgrade(a)
+	s.run(10 * ms)
+	hints := a.Save().Peers[1].Hints
+	s.want(len(hints) == 1 && slices.Contains(hints[0].Addrs, b.Listen()), "the new process knows %+v", hints)
+}
+
+func TestUpgradeRemembersThePathsThroughANAT(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.SetNAT(sim.SymmetricNAT)
+		s.talk(a, b)
+		s.upgrade(b)
+		s.run(10 * ms)
+		s.want(len(b.Save().Peers[0].Tunnels[0].Session.Agreement.Learnt) > 0, "the new process knows no way in")
+	})
+}
+
+// Each move of a flow risks its stragglers, on a host that is short of CPU.
+func TestUpgradeLeavesSpreadFlowsOnTheirLanes(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		var flows []*sim.Flow
+		for range 16 {
+			flows = append(flows, s.AddFlow(a, b, 5*ms, 1200))
+		}
+		generation := func() uint64 {
+			s.run(second)
+			state := a.Save()
+			s.check(a.Inherit(state, 5*ms))
+			return state.Epoch.Generation
+		}
+		s.run(2 * second)
+		before := generation()
+		moves := generation() - before
+		s.want(moves == 0, "%d moves", moves)
+		s.nothingLost(flows)
 	})
 }
