@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -117,7 +118,9 @@ func TestAnswerFromTheCalledAddress(t *testing.T) {
 				o.Settings = lab.Settings{"static_host_map": map[string][]string{server.Overlay.String(): {server.Links[1].Endpoint().String()}}}
 				a, b := startNode(t, server, software(t, ours)), startNode(t, client, o)
 				b.reach(a, failoverLimit)
-				if got := a.peer(b).Base.Local; got != server.Links[1].Addr() {
+				if called := server.Links[1].Endpoint(); version == ours { // which at once goes on to the better link
+					wantOutput(t, b.Log(), `Tunnel is up.* remote=`+regexp.QuoteMeta(called.String()))
+				} else if got := a.peer(b).Base.Local; got != called.Addr() {
 					t.Errorf("the tunnel is at %s, not at the address that was called", got)
 				}
 			})
