@@ -17,10 +17,12 @@ Release 0.1.0 failed 15 of the 17. The figures below are from that file's tests,
 | A private pair costs less: datagrams on the public link | 4,548 | 0 |
 | Look-ups name the protocol and ports: datagrams around a rule for `sport 4242` | 4,040 | 0 |
 | A pair that has never answered has four ports and backs off: 8 s toward an unreachable private address | 298 from 95 ports | 16 from 4 |
-| A home in a VPN no longer stands for the peer's only address: time on a standby VPN after a cut | Over 15 s, the test's limit | 1.0 to 2.2 s |
+| A home in a VPN no longer stands for the peer's only address: time on a standby VPN after a cut | Over 15 s, the test's limit | 1.0 to 2.2 s, and 11 s after a cut of 30 s |
 | An address on no interface is looked up as a destination | A Nebula caller is cut off | It is not |
 | Addresses are listed once, not once for each interface: idle CPU with 500 veths, as a multiple of Nebula's | 3.2 | 0.47 |
 | The same while a veth comes and goes each second. That change alone gave 1.9, ignoring such veths' events 1.0 to 1.2, and naming only addressed interfaces the rest | 4.5 to 5.2 | 0.8 |
+
+Equal links lose nothing by this: 8 transfers had 99 to 103% of two links' sum in 12 trials of 9 layouts, on that shared machine.
 
 ## The design
 
