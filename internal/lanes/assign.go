@@ -56,7 +56,11 @@ func (k *link) assignPaths(now mono.Time) mono.Time {
 func (k *link) assignRound(need int, round path.Round, now mono.Time) {
 	f := &k.failover
 	if f.assign.Rounds > 1 {
-		k.try(k.candidates(round.Others+need, now), wire.Probe{}, 0, path.Handshake, now)
+		width := round.Others + need
+		if !k.demand.heavy && k.probes.Answered < f.assign.Began { // the peer may only be slow
+			width = 1
+		}
+		k.try(k.candidates(width, now), wire.Probe{}, 0, path.Handshake, now)
 		k.escalate(&f.assign, round, now)
 		return
 	}

@@ -77,7 +77,7 @@ func (f *fleet) judge(ctx context.Context, before census, restarted []node, targ
 		name := n.Host.Name
 		s.Violations = append(s.Violations, after.casualties(before, name, f.born)...)
 		rise := func(counter string) uint64 { return after[name].Counters[counter] - before[name].Counters[counter] }
-		s.Begun += rise("handshakes_initiated")
+		s.Made += rise("handshakes_completed")
 		s.TimedOut += rise("handshakes_timed_out")
 		s.Moves += rise("failovers") + rise("port_moves")
 		s.ProbeBytes += rise("probe_bytes")

@@ -35,8 +35,8 @@ type Storm struct {
 
 	// Heard is counted until every peer is answered by a target with a quota, or while the hub is paused.
 	Heard Heard `json:"heard_per_peer"`
-	// Begun and Moves count the handshakes that all Laneway hosts began, and the paths that they left as faulty.
-	Begun      uint64  `json:"handshakes_begun"`
+	// Made and Moves count the tunnels that all Laneway hosts made, and the paths that they left as faulty.
+	Made       uint64  `json:"tunnels_made"`
 	Moves      uint64  `json:"moves"`
 	PulledGbit float64 `json:"pulled_gbit,omitempty"`
 
@@ -123,7 +123,7 @@ func (r *Report) Print(w io.Writer) error {
 		}
 		return fmt.Sprintf("%.1f, %.1f, %.1f", s.Heard.Handshakes, s.Heard.Tests, s.Heard.Other)
 	})
-	row("handshakes begun, moves, Gbit/s pulled", func(s Storm) string { return fmt.Sprintf("%d, %d, %.2f", s.Begun, s.Moves, s.PulledGbit) })
+	row("tunnels made, moves, Gbit/s pulled", func(s Storm) string { return fmt.Sprintf("%d, %d, %.2f", s.Made, s.Moves, s.PulledGbit) })
 	row("handshakes timed out, refused, shed", func(s Storm) string { return fmt.Sprintf("%d, %d, %d", s.TimedOut, s.Refused, s.Shed) })
 	row("overflow, probes", func(s Storm) string { return fmt.Sprintf("%d, %s", s.Overflow, megabytes(int(s.ProbeBytes))) })
 	row("junk sent, lines logged", func(s Storm) string { return fmt.Sprintf("%d, %d", s.Junk, s.LogLines) })
