@@ -78,5 +78,5 @@ func (k *link) openingPatience() time.Duration {
 	if k.demand.heavy {
 		return k.patience()
 	}
-	return max(k.patience(), path.MaxPTO/2)
+	return max(k.patience(), path.MaxPTO)
 }

@@ -131,7 +131,10 @@ func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono
 		}
 	case o.sent == nil || msg.Attempt != o.attempt || o.working:
 	case msg.Step == wire.LaneLater:
-		o.retry.Tries = min(o.retry.Tries, 1) // the peer is there, so waits need not grow
+		// The path works, and the peer replies unasked once it has come to the job.
+		if o.retry.Tries = 0; !k.demand.heavy {
+			o.retry.At = now.Add(path.Jitter(k.host.Rand, maxRetry))
+		}
 	case msg.Step == wire.LaneReply && len(msg.Messages) == len(o.started):
 		k.complete(msg)
 	}

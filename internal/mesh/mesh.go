@@ -114,7 +114,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 	})
 	m.roster = roster{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.watcher.drain, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
-	m.finder = finder{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer}
+	m.finder = finder{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder}
 	m.keeper = keeper{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, roster: &m.roster, dialer: &m.dialer}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
@@ -124,7 +124,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{},
+		roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
 	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, drain: m.watcher.drain}

@@ -27,15 +27,18 @@ const (
 	maxUnconfirmedPerPeer = 8
 	// maxAskers bounds the sources remembered for copies that come while we work.
 	maxAskers = 16
-	// Once it has waited for laterAfter, maxLaters of those are answered with "later".
+	// A message 1 that finds longQueue jobs before it, or has waited for laterAfter, is answered with "later", up to maxLaters times.
+	longQueue  = 64
 	laterAfter = 50 * time.Millisecond
 	maxLaters  = 2
 
 	// When copies still come after detourAfter, our reply's path may be dead, so it also leaves from
-	// pool ports: copyDetours times for one copy, and maxDetours in all.
-	detourAfter = 250 * time.Millisecond
-	copyDetours = 32
-	maxDetours  = 96
+	// pool ports: up to copyDetours times for one copy, and maxDetours in all. It is searchDetours
+	// times if no copy comes by the way of the first, since many paths must then be dead.
+	detourAfter   = 250 * time.Millisecond
+	copyDetours   = 8
+	searchDetours = 32
+	maxDetours    = 96
 )
 
 var (
@@ -59,6 +62,8 @@ type responder struct {
 
 	// answers holds the messages 1 that are queued, or whose tunnel still exists.
 	answers map[[sha256.Size]byte]*answer
+	// queued holds those whose job is not done, by where they first came from.
+	queued map[netip.AddrPort]*answer
 	// waiting lists the unconfirmed tunnels, oldest first.
 	waiting list.List
 }
@@ -67,6 +72,7 @@ type responder struct {
 type answer struct {
 	digest [sha256.Size]byte
 	asked  mono.Time        // when the first copy came
+	port   uint16           // that it came from
 	hello  *handshake.Hello // until the job is done
 	askers []plane.Path
 	tunnel *tunnel
@@ -75,6 +81,8 @@ type answer struct {
 	replied mono.Time
 	offered bool
 	copies  int
+	// steady says that a copy has come by the way of the first.
+	steady  bool
 	laters  int
 	detours int
 	place   *list.Element
@@ -107,8 +115,11 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		r.out.refuse(from, err, now)
 		return
 	}
-	a := &answer{digest: digest, hello: hello, asked: now, askers: []plane.Path{from}}
-	r.answers[digest] = a
+	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}}
+	r.answers[digest], r.queued[from.Addr] = a, a
+	if r.gate.Len() >= longQueue {
+		r.later(a, from, now)
+	}
 	params := handshake.AnswerParams{Index: freeIndex(r.rand, r.plane.IndexFree), Time: r.out.nextTime(r.self.wall()), Wall: r.self.wall()}
 	if hello.Marked && !r.self.stock {
 		if offer := r.roster.lanes.Offer(); offer != nil {
@@ -119,6 +130,9 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
 		return func(now mono.Time) {
+			if r.queued[from.Addr] == a {
+				delete(r.queued, from.Addr)
+			}
 			if err == nil {
 				err = r.open(a, res, reply, now)
 			}
@@ -191,22 +205,25 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 // repeat answers a copy of a message 1, with no public-key work.
 func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 	r.out.count.Duplicates++
-	if a.reply != nil {
+	a.steady = a.steady || from.Addr.Port() == a.port
+	switch {
+	case a.reply != nil:
 		r.reply(a, from, now)
-	} else if a.tunnel == nil {
-		r.putOff(a, from, now)
+	case a.tunnel == nil:
+		if len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
+			a.askers = append(a.askers, from)
+		}
+		if now.Sub(a.asked) >= laterAfter && (a.laters == 0 || from.Addr.Port() != a.port) { // a copy from another port shows that it was lost
+			r.later(a, from, now)
+		}
 	}
 }
 
-// putOff notes where else a queued message 1 has come from. A Laneway initiator is told "later", or it would try many more paths.
-func (r *responder) putOff(a *answer, from plane.Path, now mono.Time) {
-	if len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
-		a.askers = append(a.askers, from)
-	}
-	due := a.laters < maxLaters && now.Sub(a.asked) >= laterAfter
-	if due && a.hello.Marked && !r.self.stock && from.Relay == nil && r.self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
+// later tells a Laneway initiator that its message 1 is in the queue, or it would try many more paths.
+func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
+	if a.hello.Marked && !r.self.stock && to.Relay == nil && a.laters < maxLaters && r.self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
 		a.laters++
-		r.out.recvError(from, a.hello.Index, now)
+		r.out.recvError(to, a.hello.Index, now)
 	}
 }
 
@@ -220,15 +237,17 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	a.replied = now
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
-	searching := a.offered && from.Addr.Port() != a.tunnel.Path().Addr.Port()
+	searching := a.offered && !a.steady && from.Addr.Port() != a.port
 	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < detourAfter {
 		return
 	}
 	a.copies++
 	// Stock takes the reply's source for our address, and a firewall may keep it
 	// out there, so it gets a detour later and more rarely.
-	detours, flags := copyDetours, uint16(wire.FlagAway)
-	if !a.offered {
+	detours, flags := min(2*a.copies, copyDetours), uint16(wire.FlagAway)
+	if searching {
+		detours = searchDetours
+	} else if !a.offered {
 		detours, flags = min(a.copies/3, 1), 0
 	}
 	if crowded {
