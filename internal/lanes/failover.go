@@ -71,7 +71,7 @@ func (k *link) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 func (k *link) validateAfter(run bool, p *path.Path, why path.Priority, now mono.Time) bool {
 	small := 0
 	if run {
-		small = path.CleanRun
+		small = path.LossFreeRun
 	}
 	if p.Validating(now) || !k.host.Budget.Spend(why, 1, k.mtu.size(), now) || !k.host.Budget.Spend(why, small, 0, now) {
 		return false

@@ -123,12 +123,12 @@ func (k *link) replaceFailed(now mono.Time) {
 	since := slices.MaxFunc(failed, func(a, b *lane) int { return cmp.Compare(a.probed, b.probed) }).probed
 	// A lossy path is left only for one that is shown to be better. Any that answers is better than a dead one.
 	strict := !slices.ContainsFunc(failed, func(l *lane) bool { fault, _ := l.path.Fault(); return fault != path.Lossy })
-	unclean := func(p *path.Path) bool { return strict && p.Validated >= since && !p.Clean() }
+	unclean := func(p *path.Path) bool { return strict && p.Validated >= since && !p.LossFree() }
 	for _, p := range toValidate(slices.DeleteFunc(k.available(failed[0].number == 0, since, now), unclean), len(failed), since, &f.repair) {
 		k.validateAfter(strict, p, f.repair.Priority(), now)
 	}
 	for _, l := range failed {
-		spares := slices.DeleteFunc(k.spares(l.number == 0, l.probed, now), func(p *path.Path) bool { return strict && !p.Clean() })
+		spares := slices.DeleteFunc(k.spares(l.number == 0, l.probed, now), func(p *path.Path) bool { return strict && !p.LossFree() })
 		switch fault, _ := l.path.Fault(); {
 		case fault == path.Silent && now.Sub(l.probed) < k.slowest(now): // it may be in the same queue
 		case len(spares) > 0:

@@ -207,3 +207,21 @@ func TestOverloadedServerIsNoFault(t *testing.T) {
 		})
 	}
 }
+
+func TestLossOnEveryPathMovesNothing(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Open = config.OpenOnDemand
+		s.startAll()
+		s.AddFlow(a, b, 10*ms, 100)
+		s.run(second)
+		s.AddFlow(b, a, 10*ms, 100)
+		s.run(second)
+		s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.3})
+		s.run(5 * time.Minute)
+		var moves uint64
+		for _, stats := range []mesh.Stats{a.Stats(), b.Stats()} {
+			moves += stats.Counters.PortMoves + stats.Lanes.Failovers + stats.Lanes.Searches
+		}
+		s.want(moves == 0 && handshakes(a, b) == 1, "%d moves and %d handshakes: %v", moves, handshakes(a, b), a.Peer(b).Lanes.Moves)
+	})
+}
