@@ -79,10 +79,10 @@ That left pauses of over half a second, with many flows or with lanes to every p
 | The heap's page faults taken in advance, the firewall's flows saved beside the rest, and lists sized once | 115 | 109 |
 | Records read a word at a time, which took their transfer from 28 ms to 12 to 20 | 92 | 112 |
 | Tried and removed: inbound flows sorted by shard, to stay in the cache | 92 to 95 | 119 to 130 |
-| **Each table filled by several threads** | 71 to 114 | 82 to 150 |
-| The same on all 32 cores, still shared | 81 to 94 | 89 to 111 |
+| Each table filled by several threads | 71 to 114 | 82 to 150 |
+| **A flag on each of the firewall's flows that has gone ahead**, where all that were written in the last 2 s went again | 72 to 76 | 90 to 123 |
 
-What is left is cache misses. One insertion into the order guard takes 350 ns on that machine, with a warm heap and nothing else to do. Passing fewer flows would help, since the guard's
+So the target is met for outbound flows, and missed by up to a quarter for inbound ones. With half each way the pause is 89 to 110 ms. What is left is cache misses. One insertion into the order guard takes 350 ns on that machine, with a warm heap and nothing else to do. Passing fewer flows would help, since the guard's
 floor can stand for idle ones, but it trades the pause for dropped packets. The gap that a flow sees is 10 to 50 ms longer than the pause, while the backlog clears.
 
 A hub with 900 peers and 8 lanes to each (`BenchmarkUpgradeOfAHubWith900Peers`, 32 shared cores, three upgrades) went from 270 to 566 ms, with 8 TCP timeouts each time, to 139 to 144 ms and none.

@@ -30,8 +30,6 @@ const HandoverFlag = "handover"
 const (
 	// probation is how long a successor moves packets before it lets the old process go.
 	probation = 200 * time.Millisecond
-	// batchAge covers the time from a thread's reading of the clock to its last packet under that reading.
-	batchAge = time.Second
 	// These are about what a successor allocates during the pause, in bytes.
 	flowMemory, peerMemory = 400, 40 << 10
 )
@@ -61,7 +59,6 @@ func (u upgradeRequests) request(ctx context.Context) (*api.Upgrade, error) {
 type succession struct {
 	*upgrade.Successor
 	current *inForce
-	began   mono.Time
 	answer  chan<- upgraded
 }
 
@@ -112,9 +109,9 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 	if err == nil {
 		err = p.control.call(ctx, func(mono.Time) { setup.Certs = p.mesh.Certs() })
 	}
-	next := &succession{current: current, began: mono.Now(), answer: answer}
+	next := &succession{current: current, answer: answer}
 	if err == nil {
-		setup.Conntrack = p.firewall.Save(0, next.began)
+		setup.Conntrack = p.firewall.Save(mono.Now())
 		d.log.Info("Upgrading", "program", program)
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
 	}
@@ -139,13 +136,13 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 	defer holdCollector()()
 	stopped.plane.Flush(mono.Now())
 	changed := make(chan []handover.Conn)
-	go func() { changed <- stopped.firewall.Save(next.began.Add(-batchAge), mono.Now()) }()
+	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
 	state.Conntrack = <-changed
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
-		conntrack := stopped.firewall.Save(0, mono.Now())
+		conntrack := stopped.firewall.Save(mono.Now())
 		p, err := d.rebuild(next.current, state, conntrack)
 		if err != nil { // the state itself may be what the successor refused
 			p, err = d.rebuild(next.current, &handover.State{}, conntrack)

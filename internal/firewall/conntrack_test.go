@@ -308,7 +308,7 @@ func TestEndedConnectionsEvictNoLiveFlow(t *testing.T) {
 
 	next := newRig(t, plainHost, outboundOnly)
 	next.flows.limit, next.now = buckets, r.now
-	next.Inherit(r.Save(0, r.now), r.now)
+	next.Inherit(r.Save(r.now), r.now)
 	next.open(web, udp, live, 2*live, true)
 	for _, r := range []*rig{r, next} {
 		if udps, tcps, s := r.lost(web, udp, 0, live), r.lost(web, tcp, 0, 3*live), r.Stats(); udps+tcps != 0 || s.Evicted != 0 {

@@ -32,10 +32,12 @@ func (k *key) set(dir Direction, info *packet.Info, peer *Peer) {
 }
 
 // grant stands for the rules and certificates that a flow was judged under. Its
-// four low bits are zero.
+// low flagBits are zero.
 type grant uint64
 
-func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << 4 }
+const flagBits = 5
+
+func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << flagBits }
 
 // state is what is remembered about a flow.
 type state struct {
@@ -81,9 +83,12 @@ func slack(timeout time.Duration) time.Duration { return min(timeout/16, time.Se
 // entry holds a key and its state in one cache line.
 type entry struct {
 	key     [len(key{})]atomic.Uint64
-	flags   atomic.Uint64 // grant, closed, answered, opener
+	flags   atomic.Uint64 // grant, savedFlag, closed, answered, opener
 	expires atomic.Int64
 }
+
+// savedFlag says that an entry has not been written since Save listed it.
+const savedFlag = 1 << 4
 
 func (e *entry) holds(k *key) bool {
 	return (e.key[0].Load()^k[0])|(e.key[1].Load()^k[1])|(e.key[2].Load()^k[2])|
@@ -99,7 +104,7 @@ func (e *entry) loadKey() (k key) {
 
 func (e *entry) state() state {
 	flags := e.flags.Load()
-	return state{grant(flags &^ 15), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed)}
+	return state{grant(flags >> flagBits << flagBits), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed)}
 }
 
 func (e *entry) store(k *key, s state) {

@@ -29,4 +29,4 @@ func (c *conntrack) openedAtAnyGateway(k key, opener Direction, p *policy, now m
 	return ok && s.expires > now && s.grant == sharedGrant(p)
 }
 
-func sharedGrant(p *policy) grant { return grant(p.version) << 4 }
+func sharedGrant(p *policy) grant { return grant(p.version) << flagBits }

@@ -5,22 +5,27 @@ import (
 	"laneway/internal/mono"
 )
 
-// Save lists the live flows, for the process that replaces this one. It leaves
-// out those that have not been opened, answered or renewed since a time, which may be 0.
-func (f *Firewall) Save(since, now mono.Time) (saved []handover.Conn) {
-	p := f.policy.Load()
-	saved = make([]handover.Conn, 0, f.flows.size())
+// Save lists the live flows, for the process that replaces this one.
+func (f *Firewall) Save(now mono.Time) []handover.Conn {
+	return f.save(make([]handover.Conn, 0, f.flows.size()), 0, now)
+}
+
+// SaveChanges lists those that have been opened, answered or renewed since the last Save.
+func (f *Firewall) SaveChanges(now mono.Time) []handover.Conn { return f.save(nil, savedFlag, now) }
+
+// save appends the live flows that lack the flags in skip.
+func (f *Firewall) save(saved []handover.Conn, skip uint64, now mono.Time) []handover.Conn {
 	for i := range f.flows.shards {
 		shard := &f.flows.shards[i]
 		shard.Lock()
 		t := f.flows.tables[i].Load()
 		for slot := 0; t != nil && slot < len(t.entries); slot++ {
-			if !t.used(slot) {
+			e := &t.entries[slot]
+			if !t.used(slot) || e.flags.Load()&skip != 0 {
 				continue
 			}
-			k, s := t.entries[slot].loadKey(), t.entries[slot].state()
-			written := s.expires.Add(-p.timeout(k.proto())) // or a little earlier
-			if s.expires > now && (since == 0 || written >= since) {
+			e.flags.Or(savedFlag)
+			if k, s := e.loadKey(), e.state(); s.expires > now {
 				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed, Left: s.expires.Sub(now)})
 			}
 		}

@@ -8,7 +8,7 @@ import (
 func TestInheritedFlowsAreJudgedByTheNewRules(t *testing.T) {
 	old := newRig(t, plainHost, "outbound: ["+anyRule+"]")
 	old.expect(Allow, Outbound, web, "udp 10.0.0.1:1000 10.0.0.2:53")
-	saved := old.Save(0, old.now)
+	saved := old.Save(old.now)
 	// Every later release must find its flows under the keys that this one saves.
 	if want := ([6]uint64{0, 0x100000affff0000, 0, 0x200000affff0000, 0x110000003503e8, 0x81dc0c62b7582d7d}); len(saved) != 1 || saved[0].Key != want {
 		t.Fatalf("saved %#v", saved)
@@ -34,10 +34,11 @@ func TestASecondSaveHasOnlyWhatChanged(t *testing.T) {
 	r := newRig(t, plainHost, "outbound: ["+anyRule+"]")
 	r.expect(Allow, Outbound, web, "tcp 10.0.0.1:1 10.0.0.2:80")
 	r.expect(Allow, Outbound, web, "udp 10.0.0.1:2 10.0.0.2:53")
+	r.Save(r.now)
 	r.now = r.now.Add(2 * time.Second)
 	r.expect(Allow, Inbound, web, "udp 10.0.0.2:53 10.0.0.1:2")
 	r.expect(Allow, Outbound, web, "ping 10.0.0.1:3 10.0.0.2:0")
-	if all, changed := r.Save(0, r.now), r.Save(r.now, r.now); len(all) != 3 || len(changed) != 2 {
+	if changed, all := r.SaveChanges(r.now), r.Save(r.now); len(all) != 3 || len(changed) != 2 {
 		t.Errorf("%d flows, of which %d changed", len(all), len(changed))
 	}
 }
