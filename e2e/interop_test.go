@@ -104,7 +104,7 @@ func pingAndTransfer(t *testing.T, a, b traffic.Endpoint) {
 // wire cannot hide itself.
 func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrPort) {
 	t.Helper()
-	const handshake, data, recvError, lighthouse, emptySealed = 0x1000, 0x1100, 0x1200, 0x1300, 32
+	const handshake, data, recvError, lighthouse, longestTest = 0x1000, 0x1100, 0x1200, 0x1300, 32 + 8
 	knocks := map[string]bool{}
 	handshakes, indexes := map[string]bool{}, map[string]bool{}
 	for _, d := range seen {
@@ -122,7 +122,7 @@ func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrP
 			t.Fatalf("%s set the reserved field: %x", d.Src, d.Payload[:16])
 		case kind == handshake:
 			handshakes[string(d.Payload)] = true
-		case kind == data, isTest && len(d.Payload) == emptySealed:
+		case kind == data, isTest && len(d.Payload) <= longestTest:
 			indexes[fmt.Sprintf("%s %x", d.Src, d.Payload[4:8])] = true
 		// After about a second of long datagrams, one with an index that the peer lacks checks that the path still passes them.
 		case kind == lighthouse && d.Outgoing && d.Time.Sub(seen[0].Time) > time.Second/2 && !indexes[fmt.Sprintf("%s %x", d.Src, d.Payload[4:8])]:

@@ -1,6 +1,10 @@
 package compat
 
-import "time"
+import (
+	"time"
+
+	"laneway/internal/wire"
+)
 
 // What Nebula does.
 const (
@@ -12,42 +16,49 @@ const (
 	CloseAfter = 250 * time.Millisecond
 )
 
+// caution is the path.Path.Caution of the path in use. Its probes cross the network twice, and a move costs a skip of the counter.
+const caution = 1
+
 // Tests of the path in use.
 const (
-	// Interval is the least time between two trains, and busyDatagrams the least data that calls for one so soon.
-	// Lighter traffic has one each lightInterval.
+	// Labels is how many a Watch uses, from 1. The rest are the caller's.
+	Labels = wire.MaxLabel - 2
+	// Interval is the time between two tests if there are busyDatagrams of data between them. Lighter traffic has one each lightInterval.
 	Interval      = 150 * time.Millisecond
 	busyDatagrams = 5
 	lightInterval = time.Second
+	// A tunnel that has not lately reached lightRate datagrams a second has narrow searches.
+	lightRate = 20
+	// suspectGap is the time between them while the path may be lossy.
+	suspectGap = 10 * time.Millisecond
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
 	maxStandIns = 20
-	// A full train has trainLength tests, spread over two probe timeouts or minPatience.
-	// That is how long a path may be silent before a search begins.
-	trainLength = 12
+	// The peer may be silent for two probe timeouts, within these bounds, before other paths are probed.
 	minPatience = 180 * time.Millisecond
 	maxPatience = 800 * time.Millisecond
-	// Once another path has answered, a silent one is given lastChances more tests, chanceGap apart.
-	// Meanwhile so many finalists are compared, since the first to answer may be lossy.
-	lastChances = 8
-	finalists   = 3
-	chanceGap   = 4 * time.Millisecond
+	// knockTime is the longest that a search only knocks at a peer which has never answered that.
+	knockTime = 500 * time.Millisecond
 )
 
-// Evidence against a path that still answers.
+// A trial compares the path in use with trialPaths others, in up to maxBatches of batchLength probes each, probeGap apart.
 const (
-	// A path is lossy once its trains have lost lossyExcess tests beyond fairLoss, a share of the round
-	// trips. One train counts for trainExcess at most, so that one short outage moves nothing.
-	fairLoss    = 0.075
-	lossyExcess = 5
-	trainExcess = 3
-	// It is narrow once the peer's datagrams have been lost narrowStrikes times with no long one between, or as many of our long knocks.
-	narrowStrikes = 3
-	// Loss is the tunnel's own doing if a queue of standingQueue stands, and it runs at nearPeak of its highest rate.
+	trialPaths  = 3
+	maxBatches  = 4
+	batchLength = 8
+	probeGap    = 4 * time.Millisecond
+)
+
+// The tunnel's own load.
+const (
+	// It may be the cause of a queue of standingQueue or more, if it runs at nearPeak of its highest rate in peakMemory.
 	standingQueue = 5 * time.Millisecond
 	nearPeak      = 0.75
-	// memory is how long a sign is remembered, and peakMemory how long the highest rate is.
-	memory     = 10 * time.Second
-	peakMemory = 2 * time.Minute
+	peakMemory    = 2 * time.Minute
+	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a sick path.
+	oneWay   = 4
+	maxStray = 2
+	// memory is how long other evidence is kept.
+	memory = 10 * time.Second
 )
 
 // The pace, in full datagrams a second.
@@ -58,15 +69,19 @@ const (
 	// While data waits, the rate's logarithm rises by firstRise a second until a test is lost, and then by laterRise.
 	firstRise = 5
 	laterRise = 0.1
-	// A train that loses any takes the share fall off the rate, or off headroom times what was really sent.
+	// A lost test takes the share fall off the rate, or off headroom times what was really sent.
 	fall     = 0.05
 	headroom = 1.1
+	// paceReview is the least time over which a rate is measured.
+	paceReview = 12 * time.Millisecond
 )
 
 // The return to the listen port.
 const (
 	// failbackGap outlasts RoamBack.
 	failbackGap = 2500 * time.Millisecond
+	// A path that is down a third of the time answers failbackKnocks in a row less than once in 1,000 tries.
+	failbackKnocks = 24
 	// Knocks cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for shunTime.
 	shunTime = 5 * time.Minute
 	// maxBackoff bounds every back-off.

@@ -9,7 +9,7 @@ import (
 // failback brings a tunnel back to the listen port, which firewalls keep open and lighthouses hand out, and off a backup link.
 //
 // A test from there makes the peer roam even if nothing can come back. So where knocks are answered, the test
-// waits for a whole train of them, which a flapping path does not pass. Only the test's reply moves the tunnel.
+// waits for a clean run of them, which a flapping path does not pass. Only the test's reply moves the tunnel.
 type failback struct {
 	home plane.Path
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
@@ -61,16 +61,16 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 	if now < f.retry.At {
 		return f.retry.At
 	}
-	idle, knocks := !flowing(v, 2*memory, now), v.Knocks && pr.answers
+	idle, knocks := !flowing(v, 2*memory, now), w.knocks(v)
 	switch {
 	case f.answers < f.knocks || w.search.fault != "" || home.State(now) == path.Failed && f.knocks == 0 || now < f.shunned && !idle:
 		// Knocks are cheap, but a test that fails has cost the data a moment.
-		if f.retry.At = now.Add(failbackGap); idle || f.knocks > trainLength {
+		if f.retry.At = now.Add(failbackGap); idle || f.knocks > failbackKnocks {
 			f.retry.Fail(nil, failbackGap, maxBackoff, now)
 		}
 		f.knocks, f.answers = 0, 0
 		home.Reset()
-	case f.knocks < trainLength && (knocks || v.Knocks && f.knocks == 0):
+	case f.knocks < failbackKnocks && (knocks || v.Knocks && f.knocks == 0):
 		if v.Budget.Spend(path.Handshake, 1, 0, now) {
 			if !knocks { // its answer shows that the peer answers knocks at all
 				w.do(pr.knock(&path.Path{Route: w.current.Route}, 0, now))
@@ -79,12 +79,12 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 			w.do(pr.knock(home, 0, now))
 		}
 		f.knocks++
-		f.retry.At = now.Add(max(2*home.RTT.PTO(), Interval/2))
+		f.retry.At = now.Add(max(home.RTT.PTO(), Interval/3))
 	default:
 		w.do(Action{Kind: Drain})
-		w.do(pr.test(home, now))
-		f.knocks, f.answers, f.retry.At = trainLength+1, 0, now.Add(RoamBack)
-		w.usage.needed = true
+		w.do(pr.scout(home, now))
+		f.knocks, f.answers, f.retry.At = failbackKnocks+1, 0, now.Add(RoamBack)
+		w.tests.needed = true
 	}
 	return f.retry.At
 }

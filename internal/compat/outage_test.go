@@ -103,3 +103,13 @@ func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 		t.Errorf("a search began, and ended on port %d", r.port)
 	}
 }
+
+func TestLossIsNoReasonToMove(t *testing.T) {
+	r := newRig(2 * ms)
+	for port := range ports {
+		r.out[port], r.back[port] = way{loss: 0.3}, way{loss: 0.3}
+	}
+	if r.talk(5*time.Minute, 100); r.moves != 0 {
+		t.Errorf("%d moves", r.moves)
+	}
+}

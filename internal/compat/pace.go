@@ -2,46 +2,41 @@ package compat
 
 import (
 	"math"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 )
 
 // pace finds how fast the peer reads. An untuned Nebula's socket holds about a millisecond of data, and it
-// reports no loss. But tests wait in that socket too, so at high rates dense trains of them sample its overflow.
+// reports no loss. But tests wait in that socket too, so at high rates one each millisecond samples its overflow.
 type pace struct {
 	// fast says that data is leaving so fast that the pace may be wrong.
-	fast, fallen bool
-	last         plane.Pacing
-	reviewed     mono.Time
+	fast bool
+	last plane.Pacing
+	// reviewed is when last was read, and fell is when the rate was last lowered.
+	reviewed, fell mono.Time
 }
 
-// sent returns the rate since the last review.
-func (p *pace) sent(s plane.Pacing, now mono.Time) float64 {
-	return (s.Sent - p.last.Sent) / max(now.Sub(p.reviewed), time.Millisecond).Seconds()
-}
-
-// observe is called between trains.
-func (p *pace) observe(s plane.Pacing, now mono.Time) {
-	if now > p.reviewed {
-		p.fast = p.sent(s, now) > minRate/2
-		p.last, p.reviewed = s, now
+// review sets a new rate, if it is time.
+func (w *Watch) review(s plane.Pacing, now mono.Time) {
+	p := &w.pace
+	span := now.Sub(p.reviewed)
+	if span < paceReview || !p.fast && span < Interval/2 {
+		return
 	}
-}
-
-// review takes a dense train that is over, and returns the new rate.
-func (p *pace) review(s plane.Pacing, lost int, now mono.Time) float64 {
-	rate, span := s.Rate, min(now.Sub(p.reviewed), Interval).Seconds()
+	rate, sent := s.Rate, (s.Sent-p.last.Sent)/span.Seconds()
 	switch {
-	case lost > 0 && s.Dropped == p.last.Dropped: // or to drop here is no better than there
-		rate, p.fallen = min(rate, p.sent(s, now)*headroom)*(1-fall), true
+	case !p.fast:
+	case w.prober.lastLost > max(p.fell, p.reviewed.Add(-w.timeout())) && s.Dropped == p.last.Dropped: // or to drop here is no better than there
+		rate, p.fell = min(rate, sent*headroom)*(1-fall), now
 	case s.Waited == p.last.Waited:
-	case p.fallen:
-		rate *= math.Exp(laterRise * span)
+	case p.fell != 0:
+		rate *= math.Exp(laterRise * min(span, Interval).Seconds())
 	default:
-		rate *= math.Exp(firstRise * span)
+		rate *= math.Exp(firstRise * min(span, Interval).Seconds())
 	}
-	p.observe(s, now)
-	return min(max(rate, minRate), maxRate)
+	if rate != s.Rate {
+		w.do(Action{Kind: Pace, Rate: min(max(rate, minRate), maxRate)})
+	}
+	p.fast, p.last, p.reviewed = sent > minRate/2, s, now
 }

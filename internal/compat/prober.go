@@ -2,6 +2,7 @@ package compat
 
 import (
 	"maps"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -15,23 +16,41 @@ const knockIDs = 1<<12 - 1
 // KnockPrefix returns the part of a knock's index that names the Watch.
 func KnockPrefix(index wire.Index) wire.Index { return index &^ knockIDs }
 
-// prober keeps the probes whose answers can be matched: a knock's by its index, and
-// a test's on any other path than the one in use by the port that it comes to.
+// prober encodes probes, and matches their answers: a knock's by its index, a test's on the
+// path in use by its label, and a test's on any other path by the port that the answer comes to.
 type prober struct {
 	prefix wire.Index
 	ledger path.Probes
 	paths  map[plane.Path]*path.Path
-	tests  map[*path.Path]uint32
+	scouts map[*path.Path]uint32
+	// labels holds the latest test that had each, and next is the one to use next. The last label is not
+	// among them: it marks the tests that found no other free, whose answers cannot be timed. sent counts them all.
+	labels [Labels - 1]labelled
+	next   int
+	sent   uint64
+	// lost counts those that a later one's answer has passed, and the last of them left at lastLost.
+	lost     uint64
+	lastLost mono.Time
+	// lostThere counts those known to be lost on the way there. The last reply had counter, and answered the test with number.
+	lostThere       int
+	number, counter uint64
 	// answers says that the peer has ever answered a knock. With listen.send_recv_error it may not.
 	answers bool
 	// roamed is when a test last left on another path than the one in use.
 	roamed mono.Time
 }
 
+type labelled struct {
+	id      uint32
+	number  uint64
+	left    mono.Time
+	awaited bool
+}
+
 // path returns the record of a route. A new one takes its round trip from like, which may be nil.
 func (pr *prober) path(route plane.Path, like *path.Path) *path.Path {
 	if pr.paths == nil {
-		pr.paths, pr.tests = map[plane.Path]*path.Path{}, map[*path.Path]uint32{}
+		pr.paths, pr.scouts = map[plane.Path]*path.Path{}, map[*path.Path]uint32{}
 	}
 	if pr.paths[route] == nil {
 		pr.paths[route] = &path.Path{Route: route}
@@ -58,7 +77,7 @@ func (pr *prober) find(from plane.Path) *path.Path {
 // forget drops the records that say nothing any longer.
 func (pr *prober) forget(current *path.Path, now mono.Time) {
 	maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return p != current && p.State(now) != path.Failed })
-	clear(pr.tests)
+	clear(pr.scouts)
 }
 
 // mayHaveStranded reports whether the peer may be sending to a path that we only tested, and refusing to roam back.
@@ -70,8 +89,42 @@ func (pr *prober) knock(p *path.Path, size int, now mono.Time) Action {
 	return Action{Kind: Knock, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
 }
 
+// test returns one for the path in use.
 func (pr *prober) test(p *path.Path, now mono.Time) Action {
-	pr.tests[p], pr.roamed = pr.ledger.NextID(), now
+	label, i := Labels, pr.next
+	if old := &pr.labels[i]; !old.awaited || now.Sub(old.left) > path.MaxQueue {
+		*old, label, pr.next = labelled{id: pr.ledger.NextID(), number: pr.sent, left: now, awaited: true}, wire.Label(i+1), (i+1)%len(pr.labels)
+	}
+	pr.sent++
+	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now})
+	return Action{Kind: Test, Route: p.Route, Label: label}
+}
+
+// replied takes the answer to a test. It returns when that left, by rtt if need be, and how many later ones are awaited, since when.
+func (pr *prober) replied(label wire.Label, counter uint64, rtt time.Duration, now mono.Time) (left mono.Time, later int, since mono.Time) {
+	if left, since = now.Add(-rtt), mono.Never; label < Labels {
+		test := &pr.labels[label-1]
+		pr.ledger.Answer(test.id, 0, now, now)
+		// Each reply takes a counter. If too few lie between two, the tests between never reached the peer.
+		if counter > pr.counter && pr.counter != 0 {
+			pr.lostThere += max(0, int(test.number-pr.number)-int(counter-pr.counter))
+		}
+		pr.number, pr.counter = test.number, counter
+		left, test.awaited = test.left, false
+	}
+	for i := range pr.labels {
+		if other := &pr.labels[i]; other.awaited && (other.left < left || label < Labels && other.number < pr.number) {
+			other.awaited, pr.lost, pr.lastLost = false, pr.lost+1, max(pr.lastLost, other.left)
+		} else if other.awaited {
+			later, since = later+1, min(since, other.left)
+		}
+	}
+	return left, later, since
+}
+
+// scout returns a test for another path than the one in use, to which the peer will roam.
+func (pr *prober) scout(p *path.Path, now mono.Time) Action {
+	pr.scouts[p], pr.roamed = pr.ledger.NextID(), now
 	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now})
 	return Action{Kind: Test, Route: p.Route}
 }
@@ -83,9 +136,9 @@ func (pr *prober) knocked(index wire.Index, now mono.Time) (path.Probe, bool) {
 	return probe, ok
 }
 
-func (pr *prober) tested(p *path.Path, now mono.Time) {
-	if id, ok := pr.tests[p]; ok {
+func (pr *prober) scouted(p *path.Path, now mono.Time) {
+	if id, ok := pr.scouts[p]; ok {
 		pr.ledger.Answer(id, 0, now, now)
-		delete(pr.tests, p)
+		delete(pr.scouts, p)
 	}
 }

@@ -153,7 +153,10 @@ func (r *rig) act() {
 		switch port := a.Route.Port; a.Kind {
 		case compat.Test:
 			r.note("test from port %d", port)
-			r.seal(port, 0, func() { r.answer(0, func(from plane.Path) { r.watch.Replied(from, r.now); r.act() }) })
+			r.seal(port, 0, func() {
+				counter := uint64(r.counter) + 1
+				r.answer(0, func(from plane.Path) { r.watch.Replied(a.Label, counter, from, r.now); r.act() })
+			})
 		case compat.Knock:
 			r.note("knock of %d bytes from port %d", a.Size, port)
 			r.cross(r.out[port], a.Size, func() {

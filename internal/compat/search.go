@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -13,11 +14,12 @@ type search struct {
 	path.Search
 	// fault is why it began, or empty if there is no search.
 	fault path.Fault
-	// Once some path has answered, it and a few more are finalists. Each of the last chances of the path in use is
-	// one for them too, and at verdict the tunnel moves to the one with most answers, unless a silent path has answered.
-	finalists []finalist
-	chances   int
-	verdict   mono.Time
+	// Once some path has answered, it and a few more are on trial. steps counts the trial's probes of each, and the next is due at next.
+	// sealed says that the one on trial has answered a test, so that the peer is there.
+	trial  []candidate
+	sealed bool
+	steps  int
+	next   mono.Time
 	// origin is the last path that the peer is known to have used, after a move for a reason that it has yet to follow.
 	origin *plane.Path
 	reason path.Fault
@@ -25,39 +27,28 @@ type search struct {
 	unproven []*path.Path
 	// cursor counts the routes tried.
 	cursor int
-}
-
-type finalist struct {
-	*path.Path
-	answers int
+	// rests space out the searches that gain nothing: those for loss, and those for length.
+	rests [2]path.Backoff
 }
 
 func (s *search) begin(fault path.Fault, now mono.Time) {
-	s.Search, s.fault, s.finalists, s.chances, s.verdict = path.Search{Began: now}, fault, nil, 0, 0
+	s.Search, s.fault, s.trial = path.Search{Began: now}, fault, nil
 }
 
-// due reports whether a search has begun that has had no round.
-func (s *search) due() bool { return s.fault != "" && s.Rounds == 0 && s.finalists == nil }
-
-// leave begins a search for a path that still answers. Every other may be as bad, so those for one fault grow rarer.
-func (w *Watch) leave(fault path.Fault, now mono.Time) {
-	rest := &w.rests[0]
+// rest returns the back-off for a fault, and its bound. That for loss must not outlast the promise.
+func (s *search) rest(fault path.Fault) (*path.Backoff, time.Duration) {
 	if fault == path.Narrow {
-		rest = &w.rests[1]
+		return &s.rests[1], maxBackoff
 	}
-	if w.search.fault == "" && (now >= rest.At || fault == path.Lossy) {
-		rest.Forgive(memory, now)
-		rest.Fail(nil, Interval, maxBackoff, now)
-		w.search.begin(fault, now)
-	}
+	return &s.rests[0], lightInterval
 }
 
-// answered takes a test reply on the path in use.
-func (w *Watch) answered() {
-	s := &w.search
-	if w.current.Acked(); s.fault == path.Silent {
-		s.fault = ""
-	}
+// end ends a search that may have gained nothing.
+func (s *search) end(now mono.Time) {
+	rest, limit := s.rest(s.fault)
+	rest.Forgive(memory, now)
+	rest.Fail(nil, Interval, limit, now)
+	s.fault = ""
 }
 
 // found takes an answer on another path, which the peer has roamed to if it was sealed.
@@ -66,20 +57,21 @@ func (w *Watch) found(p *path.Path, sealed bool, now mono.Time) {
 	if p.State(now) == path.Failed || w.failback.found(p, sealed) {
 		return
 	}
-	if sealed && s.fault == "" && w.train.silent() {
+	if sealed && s.fault == "" && w.tests.unanswered > 0 {
+		w.current.Doubt()
 		s.begin(path.Silent, now)
 	}
-	switch i := slices.IndexFunc(s.finalists, func(f finalist) bool { return f.Path == p }); {
+	switch i := slices.IndexFunc(s.trial, func(c candidate) bool { return c.Path == p }); {
 	case s.fault == "":
-	case !sealed && i < 0 && !w.reachesPeer(p.Route):
+	case s.trial == nil && !sealed && !w.reachesPeer(p.Route):
 		s.unproven = append(s.unproven, p)
-	case sealed || s.finalists == nil: // after a test, that is where the peer is
-		s.finalists = []finalist{{Path: p}}
-		if s.fault == path.Narrow { // whose way back has no queue, and so is likely to answer first
-			s.finalists[0].answers--
-		}
-	case i >= 0:
-		s.finalists[i].answers++
+	case s.trial == nil:
+		s.steps, s.next = 0, 0
+		fallthrough
+	case sealed && (i < 0 || !s.sealed):
+		s.trial, s.sealed = []candidate{{Path: p}}, sealed
+	case i >= 0 && !sealed:
+		s.trial[i].answers++
 	}
 }
 
@@ -93,40 +85,30 @@ func (w *Watch) reachesPeer(route plane.Path) bool {
 // look runs the search, and returns when it is next due.
 func (w *Watch) look(v View, now mono.Time) mono.Time {
 	s, pto := &w.search, w.current.RTT.PTO()
-	if s.origin != nil && w.train.answered > 0 {
-		if *s.origin != w.current.Route {
-			w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})
-		}
-		s.origin = nil
-	}
-	if s.fault != "" && s.finalists == nil {
-		for _, p := range s.unproven {
-			w.do(w.prober.test(p, now))
+	if fault, _ := w.current.Fault(); s.fault == "" && w.current.State(now) == path.Failed && fault != path.Silent {
+		if rest, _ := s.rest(fault); now >= rest.At {
+			s.begin(fault, now)
+		} else {
+			w.current.Reset()
 		}
 	}
-	switch s.unproven = nil; {
-	case s.fault == "":
+	unproven := s.unproven
+	if s.unproven = nil; s.fault == "" {
 		return mono.Never
-	case s.finalists == nil:
-	case now < s.verdict:
-		return s.verdict
-	case s.chances < lastChances:
-		w.chance(v, now)
-		return s.verdict
-	default:
-		w.current.Fail(s.fault, now)
-		w.failback.left(w.current, s.fault, now)
-		w.move(slices.MaxFunc(s.finalists, func(a, b finalist) int { return a.answers - b.answers }).Path, s.fault, now)
-		return mono.Never
+	} else if s.trial != nil {
+		return w.try(v, now)
+	}
+	for _, p := range unproven {
+		w.do(w.prober.scout(p, now))
 	}
 	round, ok := s.Step(pto, now)
 	switch {
 	case !ok:
 	case round.Overdue && s.fault != path.Silent:
-		s.fault = ""
-		return mono.Never
-	case s.Exhausted() && !flowing(v, lightInterval, now):
-		s.fault, w.train, w.usage = "", train{}, usage{covered: v.Datagrams, tested: now}
+		w.stay(now)
+		return now
+	case s.Exhausted() && !flowing(v, 2*lightInterval, now):
+		s.fault, w.tests = "", tests{covered: v.Datagrams, last: now}
 		return mono.Never
 	default:
 		w.probe(v, round, now)
@@ -134,62 +116,57 @@ func (w *Watch) look(v View, now mono.Time) mono.Time {
 	return s.Due(pto)
 }
 
-// chance probes the path in use and the finalists. The peer is answering now, so it can bear that.
-func (w *Watch) chance(v View, now mono.Time) {
-	s := &w.search
-	if s.fault == path.Silent {
-		w.ask(now)
+// stay ends a search that has found nothing better than a path that still answers. The loss may be on every path.
+func (w *Watch) stay(now mono.Time) {
+	if w.losesLongKnocks() && w.search.trial == nil {
+		w.prober.answers = false // the peer may have stopped answering knocks
 	}
-	if v.Knocks && w.prober.answers && s.chances%2 == 0 {
-		for _, p := range w.others(v, finalists-len(s.finalists), now) {
-			if w.reachesPeer(p.Route) {
-				s.finalists = append(s.finalists, finalist{Path: p})
-			}
-		}
-		for _, f := range s.finalists {
-			w.do(w.prober.knock(f.Path, w.knockSize(v, now), now))
-		}
-	}
-	s.verdict = now.Add(path.Jitter(w.rand, chanceGap))
-	if s.chances++; s.chances == lastChances {
-		s.verdict = now.Add(w.timeout() - path.MaxAckDelay*2/3) // Nebula delays no reply on purpose
-	}
+	w.prober.ledger.LeftLossy()
+	w.search.end(now)
+	w.current.Reset()
+	w.current.LongSent = 0
 }
 
-// knockSize returns the padding of a search's knocks.
-func (w *Watch) knockSize(v View, now mono.Time) int {
-	if w.search.fault == path.Narrow && now.Sub(w.validation.knocked) < memory {
-		return v.Longest
+// losesLongKnocks reports whether the search is for a narrow way there, rather than back.
+func (w *Watch) losesLongKnocks() bool {
+	_, there := w.current.Fault()
+	_, back := w.gaps.back.Fault()
+	return w.search.fault == path.Narrow && there != back
+}
+
+// knock returns one for a search.
+func (w *Watch) knock(v View, p *path.Path, now mono.Time) Action {
+	if w.losesLongKnocks() {
+		return w.prober.knock(p, v.Longest, now)
 	}
-	return 0
+	return w.prober.knock(p, 0, now)
 }
 
 // probe sends one round.
 func (w *Watch) probe(v View, round path.Round, now mono.Time) {
-	pr, size := &w.prober, w.knockSize(v, now)
-	sealed := !v.Knocks || !pr.answers && (w.search.Rounds > 2 || pr.mayHaveStranded(now))
-	if sealed {
-		size = 0
-	}
-	// The budget is too deep to save a host whose own queue is what silences its peers.
-	if v.Crowded {
+	s, pr := &w.search, &w.prober
+	// Tests draw the peer away, so knocks come first: two rounds if it has left one unanswered while nothing was being lost.
+	unheeded := s.Rounds > 2 && w.mtu.next.Tries > 0 && now.Sub(pr.lastLost) > memory || now.Sub(s.Began) >= knockTime
+	sealed := !v.Knocks || !pr.answers && (unheeded || pr.mayHaveStranded(now))
+	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
+	if light := w.load.peak < lightRate && !v.DeadPaths; light && round.Overdue {
+		round.Others = 1
+	} else if light || v.Crowded {
 		round.Others = 2
+	}
+	if s.fault == path.Silent && s.Rounds > 1 {
+		w.ask(v, now)
+	}
+	if s.fault == path.Silent && round.Overdue && (v.DataHeard < s.Began || s.Exhausted()) {
+		w.do(Action{Kind: Overdue})
 	}
 	for _, p := range w.others(v, round.Others, now) {
 		switch {
-		case !v.Budget.Spend(round.Priority, 1, size, now):
+		case !v.Budget.Spend(round.Priority, 1, 0, now):
 		case sealed:
-			w.do(pr.test(p, now))
+			w.do(pr.scout(p, now))
 		default:
-			w.do(pr.knock(p, size, now))
-		}
-	}
-	if w.search.fault == path.Silent {
-		if w.search.Rounds > 1 {
-			w.ask(now)
-		}
-		if round.Overdue {
-			w.do(Action{Kind: Overdue})
+			w.do(w.knock(v, p, now))
 		}
 	}
 }
@@ -225,8 +202,11 @@ func (w *Watch) others(v View, n int, now mono.Time) (others []*path.Path) {
 // move puts the data on another path. Only a sealed reply there shows that the peer has followed.
 func (w *Watch) move(to *path.Path, why path.Fault, now mono.Time) {
 	s, from := &w.search, w.current.Route
-	if w.train.silent() {
-		w.gauge.count(0, 0, w.train.sent, w.train.sent, 1)
+	if why == path.Lossy && !w.prober.answers { // nothing has shown the new path to be better
+		w.prober.ledger.LeftLossy()
+	}
+	if why == path.Narrow { // nor can anything show that of its way back
+		s.end(now)
 	}
 	if s.fault, s.reason = "", why; s.origin == nil {
 		s.origin = &from
@@ -240,5 +220,5 @@ func (w *Watch) move(to *path.Path, why path.Fault, now mono.Time) {
 		w.do(Action{Kind: FailOver, Route: to.Route, Delivers: true})
 	}
 	w.use(to, why, now)
-	w.usage.needed, w.validation.next, w.validation.balance = true, path.Backoff{At: now}, 0
+	w.tests.needed, w.mtu.next.At = true, now
 }

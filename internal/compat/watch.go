@@ -1,11 +1,11 @@
-// Package compat holds what is particular to a Nebula peer. Its machines are given events and
-// the time, and return what to do.
+// Package compat is the probe transport for a Nebula peer: it feeds package path, which gives the
+// verdicts. Its machines are given events and the time, and return what to do.
 //
 // Nebula sends no reports and knows one address for us, but three things tell of a path to it.
-// It answers a test request, though with nothing to match the reply by, and it roams to the source
+// It answers a test request with a reply of the same length, and it roams to the source
 // of every packet that it accepts. It answers a knock, which is a datagram with an index that it
 // lacks, with a recv_error that copies the index, and does not roam. And the gaps in its counter
-// show what the way back has lost. A Watch turns these into the events of package path.
+// show what the way back has lost.
 package compat
 
 import (
@@ -31,7 +31,9 @@ type View struct {
 	Knocks bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.
 	Crowded bool
-	Budget  *path.Budget
+	// DeadPaths says that some of this host's paths, to any peer, have lately been found dead.
+	DeadPaths bool
+	Budget    *path.Budget
 }
 
 // Kind is what an Action does.
@@ -39,7 +41,7 @@ type Kind uint8
 
 // The kinds of Action.
 const (
-	// Test sends a sealed, empty test request on Route.
+	// Test sends a sealed test request with Label on Route.
 	Test Kind = iota
 	// Knock sends a datagram of Size bytes with Index on Route.
 	Knock
@@ -53,7 +55,7 @@ const (
 	Moved
 	// Overdue says that a few dead paths do not explain the silence.
 	Overdue
-	// Proved says that a train has been answered on the path in use.
+	// Proved says that a test has been answered on the path in use.
 	Proved
 	// Pace sets the pacer's Rate.
 	Pace
@@ -63,6 +65,7 @@ const (
 type Action struct {
 	Kind     Kind
 	Route    plane.Path
+	Label    wire.Label
 	Index    wire.Index
 	Size     int
 	Since    mono.Time
@@ -88,18 +91,21 @@ type Watch struct {
 
 	current *path.Path
 	// proven is when the last thing left that is known to have arrived.
-	proven     mono.Time
-	usage      usage
-	train      train
-	gauge      gauge
-	gaps       gaps
-	pace       pace
-	prober     prober
-	validation validation
-	search     search
-	failback   failback
-	// rests space out the searches for loss, and those for length.
-	rests [2]path.Backoff
+	proven mono.Time
+	// replied says that a test has been answered on the path in use since the last Step. judged is prober.lost as of then.
+	replied bool
+	judged  uint64
+	// excused says that lost tests are now no evidence against the path.
+	excused bool
+
+	prober   prober
+	tests    tests
+	mtu      pathMTU
+	gaps     gaps
+	load     load
+	pace     pace
+	search   search
+	failback failback
 }
 
 // NewWatch begins on a route, whose round trip is 0 if unknown. Its knocks take indexes that have the KnockPrefix of prefix.
@@ -114,20 +120,38 @@ func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.
 // Roamed puts the tunnel on a route that the peer has chosen.
 func (w *Watch) Roamed(route plane.Path) {
 	w.use(w.prober.path(route, w.current), "", 0)
-	w.search = search{cursor: w.search.cursor}
+	w.search = search{cursor: w.search.cursor, rests: w.search.rests}
 	route.Port = 0
 	w.failback = failback{home: route}
 }
 
 func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
-	if w.current != nil {
-		w.current.Leave()
+	if old := w.current; old != nil {
+		old.Leave()
+		old.Caution = 0
 	}
-	w.current, p.InUse = p, true
+	w.current, p.InUse, p.Caution, p.LongSent = p, true, caution, 0
 	p.Reset()
-	w.train = train{}
-	w.gauge.restart(why)
-	w.gaps.restart(why, now)
+	w.forgetTests()
+	w.gaps.back.Reset()
+	w.gaps.moved, w.load.stray, w.load.voided = true, 0, 0
+	// The new path may be the old one by another name, so it starts under suspicion.
+	if why != "" {
+		w.tests.alarmed = 0
+		p.Suspect(1)
+	}
+	if why == path.Narrow {
+		w.prober.ledger.LostLong(&w.gaps.back, batchLength, now)
+		w.gaps.struck = now
+	}
+}
+
+// forgetTests stops waiting for those that are out.
+func (w *Watch) forgetTests() {
+	for i := range w.prober.labels {
+		w.prober.labels[i].awaited = false
+	}
+	w.tests.unanswered, w.judged = 0, w.prober.lost
 }
 
 // Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, or our tests may have drawn it there.
@@ -136,6 +160,9 @@ func (w *Watch) Expects(from plane.Path, now mono.Time) bool {
 	return p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
 }
 
+// knocks reports whether knocks are known to be of use.
+func (w *Watch) knocks(v View) bool { return v.Knocks && w.prober.answers }
+
 // RTT returns the estimate for the path in use.
 func (w *Watch) RTT() path.RTT { return w.current.RTT }
 
@@ -143,32 +170,37 @@ func (w *Watch) RTT() path.RTT { return w.current.RTT }
 func (w *Watch) Silent() bool { return w.search.fault == path.Silent }
 
 // Unproven reports whether the peer may know another port than the one in use.
-func (w *Watch) Unproven() bool { return w.train.silent() || w.search.origin != nil }
+func (w *Watch) Unproven() bool { return w.tests.unanswered > 0 || w.search.origin != nil }
 
 // Need asks for a test of the path, though no data has used it.
-func (w *Watch) Need() { w.usage.needed = true }
+func (w *Watch) Need() { w.tests.needed = true }
 
 // Resume says that the tunnel's datagrams have been held back, so that the silence of late was our own.
-func (w *Watch) Resume() { w.train, w.usage.needed = train{}, true }
-
-// Asked notes a test request that the caller has sent on the path in use.
-func (w *Watch) Asked(now mono.Time) {
-	if w.train.stale(w.current, now) {
-		w.train = train{}
-	}
-	w.train.add(now)
+func (w *Watch) Resume() {
+	w.forgetTests()
+	w.Need()
 }
 
-// Replied takes a test reply.
-func (w *Watch) Replied(from plane.Path, now mono.Time) {
-	p, own := w.prober.find(from), w.current.Route
-	switch {
+// Replied takes a test reply, and the counter that it was sealed with.
+func (w *Watch) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
+	p, own, t := w.prober.find(from), w.current.Route, &w.tests
 	// A peer with several addresses may answer from another.
-	case p == w.current || p == nil && from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay:
-		w.train.answer(now)
-		w.answered()
-	case p != nil: // the peer has roamed there, so the path works both ways
-		w.prober.tested(p, now)
+	inUse := p == w.current || p == nil && from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
+	switch {
+	case inUse && label != 0 && label <= Labels:
+		var left mono.Time
+		left, t.unanswered, t.since = w.prober.replied(label, counter, max(w.current.RTT.Smoothed, w.current.RTT.Latest)*5/4, now)
+		if rtt := &w.current.RTT; rtt.Latest < rtt.Smoothed/8 && rtt.Smoothed > path.InitialRTT { // a long queue has gone
+			rtt.Smoothed, rtt.Variation = rtt.Latest, rtt.Latest/2
+		}
+		if w.current.Acked(); label < Labels {
+			w.proven = max(w.proven, left)
+		}
+		if w.replied, t.heard = true, now; w.Silent() {
+			w.search.fault = ""
+		}
+	case !inUse && p != nil: // the peer has roamed there, so the path works both ways
+		w.prober.scouted(p, now)
 		w.found(p, true, now)
 	}
 }
@@ -176,13 +208,11 @@ func (w *Watch) Replied(from plane.Path, now mono.Time) {
 // Knocked takes a recv_error with the Watch's prefix.
 func (w *Watch) Knocked(index wire.Index, now mono.Time) {
 	switch probe, ok := w.prober.knocked(index, now); {
-	case !ok:
-	case probe.Path.Route == w.current.Route:
-		w.validation.answered(probe.Long)
-	case w.train.searched && w.train.answered > 0:
-		// The path in use has answered first, so the whole peer was late. Unlike a test reply, this shows how late.
-		w.current.RTT.Sample(now.Sub(probe.Left))
-	case probe.Sent >= w.search.Began:
+	case !ok || probe.Path.Route == w.current.Route || probe.Sent < w.search.Began:
+	case w.search.fault == "" && probe.Sent < w.tests.heard && probe.Path.Route != w.failback.home:
+		// The path in use has answered first, so the whole peer was late. That answer may not have shown how late.
+		w.current.RTT.Sample(max(now.Sub(probe.Left), w.current.RTT.Latest))
+	default:
 		w.found(probe.Path, false, now)
 	}
 }
@@ -190,18 +220,37 @@ func (w *Watch) Knocked(index wire.Index, now mono.Time) {
 // Step returns what is due. The Actions are good until the next call.
 func (w *Watch) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
-	next := min(w.prober.ledger.Expire(now), w.watchGaps(v, now))
-	next = min(next, w.look(v, now)) // first, since a move begins a train
-	next = min(next, w.failBack(v, now))
-	tests := w.test(v, now)
-	next = min(next, tests, w.validate(v, now))
-	if w.search.due() {
-		next = now
+	next := min(w.read(v, now), w.prober.ledger.Expire(now))
+	if w.replied {
+		w.settle(now)
 	}
-	if next == mono.Never {
+	w.review(v.Pacing, now)
+	before := w.current
+	if next = min(next, w.look(v, now), w.failBack(v, now)); w.current != before { // tests wait until the caller has moved
+		return Plan{Actions: w.actions, Next: now}
+	}
+	tests := w.test(v, now)
+	if next = min(next, tests, w.checkMTU(v, now)); next == mono.Never {
 		w.prober.forget(w.current, now)
 	}
-	return Plan{Actions: w.actions, Next: next, Sleep: tests == mono.Never && !w.train.watched}
+	return Plan{Actions: w.actions, Next: next, Sleep: tests == mono.Never && !w.Silent()}
+}
+
+// settle follows a reply on the path in use. It comes after the ledger's turn, so that one outage only raises a suspicion.
+func (w *Watch) settle(now mono.Time) {
+	if t, lost := &w.tests, w.prober.lost-w.judged; lost > 0 && !w.excused {
+		// On a path that loses a little all the time, one lost test is seldom a cause.
+		if lost > 1 || now.Sub(t.lost) < lightInterval/2 || now.Sub(t.alarmed) > memory {
+			w.current.Suspect(float64(min(lost-1, 1)))
+			t.alarmed = now
+		}
+		t.lost = now
+	}
+	if s := &w.search; s.origin != nil && *s.origin != w.current.Route {
+		w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})
+	}
+	w.replied, w.judged, w.search.origin = false, w.prober.lost, nil
+	w.do(Action{Kind: Proved})
 }
 
 func (w *Watch) do(a Action) {
@@ -209,11 +258,4 @@ func (w *Watch) do(a Action) {
 		a.Wait = rtt.PTO() - path.MaxAckDelay*5/6 // Nebula delays no reply on purpose
 	}
 	w.actions = append(w.actions, a)
-}
-
-// WorstFailover returns the longest time from the death of a busy tunnel's path, which had no queue, until its
-// data takes another, if some round of the search up to the one given, counted from 0, finds one that works. The
-// terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and the last chances.
-func WorstFailover(pto time.Duration, round int) time.Duration {
-	return max(Interval, pto) + patience(pto) + path.SearchTime(pto, round) + pto + lastChances*chanceGap + pto
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"laneway/internal/compat"
 	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -17,7 +18,7 @@ const (
 	// drainLimit is how much longer than its round trip an old path may take to answer, before it is taken for dead.
 	drainLimit = 400 * time.Millisecond
 	// Drains take the two highest labels in turn, since the answer to one's last test may come during the next.
-	firstDrainLabel = wire.MaxLabel - 1
+	firstDrainLabel = compat.Labels + 1
 )
 
 // drain is a wait for the answer to a test that has followed the last data on some tunnel and path. Meanwhile the peer is sent nothing.

@@ -82,6 +82,6 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 		count.Rx.TestResponse++
 		t.endPings(now)
 		m.keeper.answered(t, now)
-		m.watcher.replied(t, wire.LabelOf(e.Body), e.From, now)
+		m.watcher.replied(t, e, now)
 	}
 }

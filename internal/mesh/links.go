@@ -38,6 +38,9 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 	switch to := m.self.cheaper(home); {
 	case to == home:
 	case t.primary():
+		if cost != uplink.Gone {
+			m.watcher.drain(t, now)
+		}
 		m.pilot.rehome(t, to, "the links or routes changed", now)
 	default:
 		t.SetPath(to)
@@ -45,10 +48,10 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 }
 
 // obeyRoutes takes a tunnel off a path that its search had found before the routes changed.
-func (w *watcher) obeyRoutes(t *tunnel) {
+func (w *watcher) obeyRoutes(t *tunnel, now mono.Time) {
 	if home := t.Path(); w.self.links.Cost(home) == uplink.Gone {
 		if to := w.self.cheaper(home); to != home {
-			t.SetPath(to)
+			t.move(to, now)
 			t.watched.watch.Need()
 		}
 	}
@@ -67,7 +70,7 @@ func (m *Mesh) Links() []uplink.Link { return m.self.links.Links() }
 func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
 	old := t.Path()
 	t.course.left, t.course.leftAt = old.Addr, now
-	t.SetPath(to)
+	t.move(to, now)
 	p.moved(t, old, why, now)
 	p.out.testOn(t, to, now)
 }

@@ -49,9 +49,6 @@ func (o *outbox) recvError(to plane.Path, index wire.Index, now mono.Time) {
 // Nebula releases crash on a long one.
 func (o *outbox) test(t *tunnel, now mono.Time) {
 	o.count.Tx.TestRequest++
-	if watch := t.watched.watch; watch != nil {
-		watch.Asked(now)
-	}
 	t.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 }
 

@@ -99,7 +99,7 @@ func (p *pilot) roam(t *tunnel, from plane.Path, now mono.Time) {
 	}
 	p.out.count.Roams++
 	c.left, c.leftAt = old.Addr, now
-	if old.Relay != nil || p.discovery.Preferred(from.Addr.Addr()) && !p.discovery.Preferred(old.Addr.Addr()) { // which our scouts have found
+	if old.Relay != nil || p.onStandby(t) || p.discovery.Preferred(from.Addr.Addr()) && !p.discovery.Preferred(old.Addr.Addr()) { // which our scouts have found
 		p.drain(t, now)
 	}
 	t.move(from, now)

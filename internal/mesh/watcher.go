@@ -100,11 +100,11 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 	if t.peer.drain.tunnel != nil { // tests would be held too
 		return
 	}
-	w.obeyRoutes(t)
+	w.obeyRoutes(t, now)
 	view := compat.View{
 		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
 		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,
-		Crowded: len(w.silent) > few && now.Sub(w.failed) > revalidationRest,
+		Crowded: len(w.silent) > few && now.Sub(w.failed) > revalidationRest, DeadPaths: w.failed != 0 && now.Sub(w.failed) < revalidationMemory,
 	}
 	plan := s.watch.Step(view, now)
 	if delete(w.silent, t); s.watch.Silent() {
@@ -124,7 +124,8 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 func (w *watcher) act(t *tunnel, a compat.Action, now mono.Time) {
 	switch a.Kind {
 	case compat.Test:
-		w.out.testOn(t, a.Route, now)
+		w.out.count.Tx.TestRequest++
+		t.SendOn(a.Route, wire.TypeTest, wire.SubtypeTestRequest, a.Label.Body(), now)
 	case compat.Knock:
 		w.knock(a, now)
 	case compat.Drain:
@@ -180,13 +181,14 @@ func (w *watcher) knocked(index wire.Index, now mono.Time) {
 }
 
 // replied takes a test reply.
-func (w *watcher) replied(t *tunnel, label wire.Label, from plane.Path, now mono.Time) {
+func (w *watcher) replied(t *tunnel, e plane.Event, now mono.Time) {
+	label, from := wire.LabelOf(e.Body), e.From
 	if s, d := &t.watched, &t.peer.drain; label >= firstDrainLabel {
 		if d.tunnel == t && d.label == label {
 			w.drained(t.peer, now)
 		}
 	} else if s.watch != nil {
-		s.watch.Replied(from, now)
+		s.watch.Replied(label, e.Header.Counter, from, now)
 		w.step(t, now)
 	} else if from.Port == t.Path().Port {
 		s.spare.Settled()

@@ -52,6 +52,8 @@ type Path struct {
 	Answered, Validated mono.Time
 	// LongSent is when the last full-size probe left.
 	LongSent mono.Time
+	// Caution is how many more times the usual evidence a verdict needs, where a move is costly.
+	Caution int
 
 	state State
 	// waiting is since when data has been out with no acknowledgement, or 0.
@@ -126,6 +128,13 @@ func (p *Path) Doubt() {
 // Suspect notes that a share of the data was lost, which may be only its own congestion. Small probes tell which.
 func (p *Path) Suspect(loss float64) {
 	p.excess, p.suspected = max(p.excess, suspectExcess, loss*lossyExcess/2), true
+}
+
+// Excuse notes that our own data is filling the path's queue, as it would any other. What that has dropped is no evidence.
+func (p *Path) Excuse(now mono.Time) {
+	if p.excess, p.suspected = 0, false; p.State(now) == Failed && p.fault == Lossy {
+		p.state = Active
+	}
 }
 
 // Suspected reports whether more probes are needed to tell whether the path is lossy.
@@ -217,14 +226,26 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 			p.excess += 1 - FairLoss
 		}
 	}
-	rounds := 1 + min(int(usual/FairLoss), narrowRounds-1) // a full queue can take a whole round
+	p.judge(usual, now)
+}
+
+// lostLong takes full-size datagrams that are missing for all that is known. One such report alone fails no path.
+func (p *Path) lostLong(n int, usual float64, now mono.Time) {
+	p.longMisses += min(n, maxLongProbes-1)
+	p.judge(usual, now)
+}
+
+// judge gives the verdicts.
+func (p *Path) judge(usual float64, now mono.Time) {
+	weight := 1 + p.Caution
+	rounds := weight * (1 + min(int(usual/FairLoss), narrowRounds-1)) // a full queue can take a whole round
 	switch {
 	case p.state == Failed:
 	case p.misses >= ownProbes(usual)*rounds && (p.state != Active || !p.InUse):
 		p.Fail(Silent, now)
 	case p.longMisses >= maxLongProbes*rounds:
 		p.Fail(Narrow, now)
-	case p.excess >= lossyExcess:
+	case p.excess >= float64(weight*lossyExcess):
 		p.Fail(Lossy, now)
 	}
 }

@@ -55,6 +55,9 @@ func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }
 // Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
+// LostLong takes some datagrams that a path has lost, which for all that is known were of full size.
+func (ps *Probes) LostLong(p *Path, n int, now mono.Time) { p.lostLong(n, ps.usual, now) }
+
 // LeftLossy notes a move off a lossy path. If such moves go on, the loss is on every path.
 func (ps *Probes) LeftLossy() { ps.usual += FairLoss / 2 }
 

@@ -15,6 +15,7 @@ type Signs struct {
 	// Datagrams counts the data of both directions, and the times are as in Activity.
 	Datagrams            uint64
 	DataSpoke, DataHeard mono.Time
+	BytesOut, BytesIn    uint64
 	// Came counts the peer's datagrams of every type, and Lost the gaps in their counters. LongCame rises when long ones come.
 	Came, Lost, LongCame uint32
 	// LongSent rises when long datagrams leave, and Longest is the longest of late.
@@ -54,6 +55,7 @@ func (t *Tunnel) Signs() Signs {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
 	s := Signs{
 		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.Load(),
+		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes,
 	}
 	s.Came, s.Lost = t.Gaps()
 	pc.mu.Lock()

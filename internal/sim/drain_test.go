@@ -27,11 +27,11 @@ func (s scene) offListenPort(a, b *sim.Host) []*sim.Flow {
 
 // onLastKnock calls do, some time after the last of the knocks that precede a's return to the listen port.
 func (s scene) onLastKnock(a *sim.Host, after time.Duration, do func()) {
-	const dozen = 12
+	const needed = 24
 	knocks := 0
 	s.Net.Tap = func(d sim.Datagram) bool {
 		if h, _ := wire.ParseHeader(d.Data); d.From == a.Listen() && h.Type == wire.TypeLighthouse {
-			if knocks++; knocks == dozen {
+			if knocks++; knocks == needed {
 				s.After(after, do)
 			}
 		}
@@ -40,7 +40,7 @@ func (s scene) onLastKnock(a *sim.Host, after time.Duration, do func()) {
 }
 
 func TestReturnToTheListenPortLosesNothingThoughTheOldPathGrowsLonger(t *testing.T) {
-	for after := 72 * ms; after < 82*ms; after += 2 * ms {
+	for after := 47 * ms; after < 57*ms; after += 2 * ms {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			withPair(t, true, func(s scene, a, b *sim.Host) {
 				flows := s.offListenPort(a, b)
@@ -56,7 +56,7 @@ func TestReturnToTheListenPortLosesNothingThoughTheOldPathGrowsLonger(t *testing
 }
 
 func TestDrainThatIsNeverAnsweredEndsAsAFailover(t *testing.T) {
-	for after := 72 * ms; after < 82*ms; after += 2 * ms {
+	for after := 47 * ms; after < 57*ms; after += 2 * ms {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			withPair(t, true, func(s scene, a, b *sim.Host) {
 				flows := s.offListenPort(a, b)

@@ -1,0 +1,14 @@
+package compat
+
+import (
+	"time"
+
+	"laneway/internal/path"
+)
+
+// WorstFailover returns the longest time from the death of a busy tunnel's path, which had no queue, until its
+// data takes another, if some round of the search up to the one given, counted from 0, finds one that works. The
+// terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and one batch of a trial.
+func WorstFailover(pto time.Duration, round int) time.Duration {
+	return max(Interval, pto) + patience(pto) + path.SearchTime(pto, round) + pto + batchLength*probeGap + pto
+}

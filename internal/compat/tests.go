@@ -1,0 +1,189 @@
+package compat
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// tests decides when the path in use is tested. Nebula acknowledges no data, so tests stand in for that.
+type tests struct {
+	// last is when one last left, and next is when to look again for a reason to send one.
+	last, next mono.Time
+	// unanswered counts those since the last reply. The first of them left at since.
+	unanswered int
+	since      mono.Time
+	// heard is when the last reply came. lost is when one last showed a loss, and alarmed when that last raised a suspicion.
+	heard, lost, alarmed mono.Time
+	// covered is the count of data datagrams at the last test, or when data last stood in for one.
+	covered  uint64
+	standIns int
+	// busy is when a test last covered more than light traffic.
+	busy mono.Time
+	// needed asks for one with no data. lingering asks for one more after the last data, since the peer may have lost some.
+	needed, lingering bool
+}
+
+// timeout returns how long a reply may take. Unlike the probe timeout, it outlasts a deep queue.
+func (w *Watch) timeout() time.Duration {
+	rtt := &w.current.RTT
+	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest)-rtt.Min, 3*path.MaxPTO))
+}
+
+func patience(pto time.Duration) time.Duration { return min(max(2*pto, minPatience), maxPatience) }
+
+// test sends what is due, and returns when to call it again.
+func (w *Watch) test(v View, now mono.Time) mono.Time {
+	t, pto := &w.tests, max(w.current.RTT.PTO(), w.current.RTT.Smoothed+path.MaxAckDelay)
+	due := mono.Never
+	switch {
+	case w.search.fault == path.Silent: // which has its own tests
+		return mono.Never
+	case t.unanswered > 0 && now >= t.since.Add(pto):
+		return w.retry(v, now)
+	case t.unanswered >= len(w.prober.labels):
+	case w.pace.fast:
+		due = t.last.Add(path.Granularity)
+	case w.current.Suspected():
+		// Where every path loses some, a verdict takes long, and seldom helps.
+		due = t.last.Add(min(Interval, time.Duration(float64(suspectGap)*w.prober.ledger.Tolerance()/path.FairLoss)))
+	// While the way back is full, only tests that leave together show what the way there loses.
+	case w.load.filling && w.load.inward && now.Sub(w.prober.lastLost) < lightInterval && (now == t.last || w.load.stray > 0.5 && t.unanswered == 0):
+		due = now
+	case t.unanswered == 0:
+		due = w.due(v, now)
+	}
+	if due <= now {
+		w.ask(v, now)
+		return w.test(v, now)
+	}
+	if t.unanswered > 0 {
+		return min(due, t.since.Add(pto))
+	}
+	return due
+}
+
+// retry repeats an overdue test ever more slowly, since the peer may be overloaded, and then begins a search.
+func (w *Watch) retry(v View, now mono.Time) mono.Time {
+	t, pto, silent := &w.tests, w.current.RTT.PTO(), max(w.tests.since, w.tests.heard)
+	limit := silent.Add(w.timeout())
+	stranded := w.prober.mayHaveStranded(now) && t.heard < w.prober.roamed // by our own test, so it cannot wait
+	if !stranded {
+		limit = max(limit, silent.Add(patience(pto)))
+	}
+	// A pause of this host is no silence of the peer, so time alone is not enough.
+	if t.unanswered > 1 || stranded {
+		gap := pto << min(t.unanswered-1, 2)
+		if w.load.filling { // and drops many
+			gap = path.Jitter(w.rand, suspectGap)
+		}
+		if due := min(max(limit, t.last.Add(suspectGap)), t.last.Add(gap)); now < due {
+			return due
+		} else if now >= limit {
+			w.current.Doubt()
+			w.search.begin(path.Silent, now)
+		}
+	}
+	w.ask(v, now)
+	return now
+}
+
+// ask sends a test on the path in use.
+func (w *Watch) ask(v View, now mono.Time) {
+	t := &w.tests
+	if rtt := &w.current.RTT; now.Sub(t.last) > memory && t.last != 0 && t.standIns == 0 {
+		// A queue that was seen long ago must not slow a failover.
+		var calm path.RTT
+		calm.Sample(min(rtt.Min, path.InitialRTT))
+		*rtt = calm.Guess()
+	}
+	if t.unanswered++; t.unanswered == 1 {
+		t.since = now
+	}
+	if v.Datagrams-t.covered >= busyDatagrams {
+		t.busy = now
+	}
+	t.lingering = v.Datagrams != t.covered || t.lingering && now.Sub(t.last) < lightInterval
+	t.last, t.next, t.covered, t.standIns, t.needed = now, now.Add(path.Jitter(w.rand, Interval)), v.Datagrams, 0, false
+	w.do(w.prober.test(w.current, now))
+}
+
+// due returns when to look again for a reason to test, or now if there is one.
+func (w *Watch) due(v View, now mono.Time) mono.Time {
+	t := &w.tests
+	if t.needed || !w.current.RTT.Known && v.Datagrams != t.covered { // before the data has built a queue
+		return now
+	}
+	if t.next == 0 { // data has just begun, and has had no time to be answered
+		t.next = now.Add(path.Jitter(w.rand, Interval))
+	}
+	if now < t.next {
+		return t.next
+	}
+	fresh, pto, wait := v.Datagrams-t.covered, w.current.RTT.PTO(), v.DataHeard.Sub(v.DataSpoke)
+	switch {
+	// Data that stops may have been stopped by the path.
+	case fresh >= busyDatagrams || now.Sub(t.busy) < lightInterval*3/2 || w.gaps.back.LosingLong():
+		return now
+	case fresh > 0 && wait > 0 && wait <= pto && w.current.RTT.Known && t.standIns < maxStandIns:
+		// Data that comes within a round trip of ours, and not otherwise, is almost surely its answer.
+		t.covered, t.lingering, w.proven = v.Datagrams, false, v.DataSpoke
+		t.standIns++
+	case fresh > 0 && wait <= 0 && now.Sub(v.DataSpoke) < pto:
+	case (fresh > 0 || t.lingering) && now.Sub(t.last) >= lightInterval:
+		return now
+	case fresh == 0 && !t.lingering && !flowing(v, 2*lightInterval, now):
+		t.next = 0
+		return mono.Never
+	}
+	// Tunnels with light traffic share one wake-up.
+	t.next = now.Add(Interval - time.Duration(now)%Interval)
+	return t.next
+}
+
+func flowing(v View, within time.Duration, now mono.Time) bool {
+	return now.Sub(max(v.DataSpoke, v.DataHeard)) < within
+}
+
+// pathMTU checks about once a second that the path in use passes datagrams as long as the data's (RFC 8899).
+// A long test would crash Nebula 1.10 and older, so the probe is a knock.
+type pathMTU struct {
+	// next is when a knock is due, or 0 until long data has left. covered is how much had when the last knock did.
+	next    path.Backoff
+	covered uint32
+}
+
+// checkMTU returns when it is next due.
+func (w *Watch) checkMTU(v View, now mono.Time) mono.Time {
+	m, p := &w.mtu, w.current
+	lost := p.LongSent > p.Validated
+	switch {
+	case !v.Knocks || p.Route.Relay != nil || w.search.fault != "" || v.Longest == 0 && w.prober.answers:
+		return mono.Never
+	case lost && w.prober.answers:
+		// The answer to a later test is what shows that a knock was lost, and for its length.
+		if due := p.LongSent.Add(w.timeout() / 2); now < due && p.LosingLong() {
+			return due
+		} else if due := p.LongSent.Add(w.timeout()); now < due && !p.LosingLong() {
+			return due
+		} else if w.tests.unanswered > 1 {
+			return mono.Never
+		}
+		w.ask(v, now)
+	case v.LongSent == m.covered && (m.next.At == 0 && w.prober.answers || !w.prober.answers && now.Sub(w.tests.busy) > lightInterval):
+		return mono.Never
+	case m.next.At == 0:
+		m.next.At = now.Add(path.Jitter(w.rand, lightInterval))
+		return m.next.At
+	case now < m.next.At:
+		return m.next.At
+	case !w.prober.answers: // with listen.send_recv_error the peer may answer none
+		w.do(w.prober.knock(&path.Path{Route: p.Route}, 0, now))
+		m.next.Fail(nil, 2*w.timeout(), maxBackoff, now)
+		return m.next.At
+	}
+	w.do(w.prober.knock(p, v.Longest, now))
+	*m = pathMTU{covered: v.LongSent}
+	return now
+}

@@ -1,0 +1,159 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// pullFromNebula fills the one path that b, a Nebula, has to a with 16 transfers, and returns their longest stall since its last call.
+func (s scene) pullFromNebula(a, b *sim.Host) (stall func() time.Duration) {
+	s.Net.Links = make([]sim.Link, 64)
+	s.Net.SetAll(sim.Link{Delay: ms, Rate: 20e6, Queue: 30 * ms, Jitter: ms})
+	s.startAll()
+	var transfers []*sim.Transfer
+	for range 16 {
+		transfers = append(transfers, s.AddTransfer(b, a, sim.TransferOptions{}))
+	}
+	s.run(10 * second) // in which those that lost their first packets catch up
+	stall = func() (worst time.Duration) {
+		for _, t := range transfers {
+			worst = max(worst, t.Stall())
+		}
+		return worst
+	}
+	stall()
+	return stall
+}
+
+func TestTransfersFromNebulaLeaveEachFaultyPathInTime(t *testing.T) {
+	for name, loss := range map[string]float64{"dead": 1, "lossy": 0.3} {
+		for _, way := range []string{"there", "back", "both"} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				withPair(t, true, func(s scene, a, b *sim.Host) {
+					stall, stalls := s.pullFromNebula(a, b), 0
+					for fault := range 12 {
+						taken := func() []*sim.Link {
+							out, back := s.links(a, b)
+							return map[string][]*sim.Link{"there": {out}, "back": {back}, "both": {out, back}}[way]
+						}
+						sick := taken()
+						for _, l := range sick {
+							l.Loss = loss
+						}
+						took, ok := s.Until(promise, 10*ms, func() bool { return taken()[0].Loss == 0 })
+						s.want(ok, "fault %d was not left", fault)
+						s.run(4*second - took)
+						for _, l := range sick {
+							l.Loss = 0
+						}
+						s.run(s.upTo(second))
+						worst := stall()
+						if worst > promise {
+							stalls++
+						}
+						s.Logf("left in %v, with a stall of %v", took, worst)
+					}
+					// The transfers refill the new path's queue at once, and that can take three retries in a row.
+					s.want(stalls <= 3, "%d faults stalled a transfer for over %v", stalls, promise)
+				})
+			})
+		}
+	}
+}
+
+// The queue that the transfers fill is no excuse for what the other direction loses.
+func TestTransfersToNebulaLeaveALossyWayBack(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		stall := s.pullFromNebula(b, a)
+		_, back := s.links(a, b)
+		back.Loss = 0.3
+		took, ok := s.Until(promise, 10*ms, func() bool { _, taken := s.links(a, b); return taken != back })
+		s.want(ok, "the tunnel is still on the lossy path")
+		s.Logf("left in %v, with a stall of %v", took, stall())
+	})
+}
+
+func TestTransfersThatFillAPathToNebulaMoveNothing(t *testing.T) {
+	for name, toNebula := range map[string]bool{"to": true, "from": false} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, true, func(s scene, a, b *sim.Host) {
+				if toNebula {
+					s.pullFromNebula(b, a)
+				} else {
+					s.pullFromNebula(a, b)
+				}
+				s.run(30 * second)
+				s.want(a.Stats().Counters.PortMoves == 0, "the moves were %+v", a.Peer(b).Moves)
+				s.Logf("%d tests", a.Stats().Counters.Tx.TestRequest)
+			})
+		})
+	}
+}
+
+func portMoves(hosts []*sim.Host) (n uint64) {
+	for _, h := range hosts {
+		n += h.Stats().Counters.PortMoves
+	}
+	return n
+}
+
+// The server's one queue overflows on every path alike, and drops most tests.
+func TestOverloadedServerMovesFewNebulaTunnels(t *testing.T) {
+	for name, nebulaServes := range map[string]bool{"Nebula serves": true, "Nebulas pull": false} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				c := s.crowd(100, func(h *sim.Host, isHub bool) { h.Stock = isHub == nebulaServes })
+				server, clients := c.hub, c.peers
+				c.meet()
+				s.run(3 * second)
+				server.Machine = &sim.Machine{Cost: 100 * time.Microsecond, Queue: 50 * ms}
+				for _, h := range clients {
+					s.AddTransfer(server, h, sim.TransferOptions{})
+				}
+				made := handshakes(s.Hosts()...)
+				s.run(15 * second)
+				moves, made := portMoves(s.Hosts()), handshakes(s.Hosts()...)-made
+				s.want(moves+made <= 10, "%d moves and %d handshakes", moves, made)
+				s.Logf("%d moves, %d handshakes, and %d datagrams", moves, made, server.Machine.Carried)
+			})
+		})
+	}
+}
+
+// The hub needs 4.5 s for the key exchanges alone, and its one queue holds up tests and data behind them.
+func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 300
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Stock = isHub })
+		c.hub.Workers, c.hub.JobTime, c.hub.Machine = 1, 15*ms, &sim.Machine{Cost: 500 * time.Microsecond, Queue: 2 * second}
+		c.hub.Start()
+		s.run(second)
+		heard := s.heard(c.hub)
+		took := c.meet()
+		s.run(3 * second)
+		each := (heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
+		s.want(each <= 50, "each peer sent %d tests and knocks", each)
+		s.Logf("all met in %v, with %d datagrams each: %v", took, each, heard)
+	})
+}
+
+func TestPausedNebulaHubIsSentLittle(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 100
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Stock = isHub })
+		for _, h := range c.peers {
+			s.AddFlow(h, c.hub, second, 100)
+			s.run(10 * ms)
+		}
+		s.run(5 * second)
+		heard := s.heard(c.hub)
+		c.hub.Pause(3 * second)
+		s.run(5 * second)
+		each := (heard[wire.TypeHandshake] + heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
+		s.want(each <= 40 && portMoves(c.peers) == 0, "%d moves, and %d handshake messages, tests and knocks each", portMoves(c.peers), each)
+		s.Logf("%d datagrams each: %v", each, heard)
+	})
+}

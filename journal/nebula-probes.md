@@ -1,0 +1,1 @@
+# Labelled probes for Nebula
