@@ -76,7 +76,7 @@ func (m *Mesh) Pending() []PendingStatus {
 		}
 	}
 	for _, f := range failed {
-		if m.dialer.byAddr[f.Addr] == nil {
+		if dl := m.dialer.byAddr[f.Addr]; dl == nil || dl.hushed {
 			pending = append(pending, f.PendingStatus)
 		}
 	}
