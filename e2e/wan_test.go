@@ -87,6 +87,22 @@ func TestECNKeepsAMarkingQueueShortWithoutLoss(t *testing.T) {
 	}
 }
 
+// Their smallest windows fill more than the queue's threshold, so every datagram is marked for good.
+func TestECNStaysOnWhileManyTransfersKeepAQueueMarking(t *testing.T) {
+	t.Parallel()
+	noLanes := oursWith(t, lab.Settings{"lanes.count": 0})
+	_, nodes := newFleet(t, wanLab(func(p *lab.Path) { p.Mark = 5 * time.Millisecond }), noLanes, noLanes)
+	a, b := nodes[0], nodes[1]
+	check(t, a.Host.Sysctl("net.ipv4.tcp_ecn=1"))
+	a.command(0, "ping", b.Host.Overlay.String(), "--interval", "50ms") // which measures the empty path
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 32, Congestion: "cubic"}, traffic.UDPOptions{})
+	time.Sleep(3 * wire.MaxMarking)
+	if rtt, fault := a.medianPing(b), a.peer(b).Base.ECNFault; rtt > wanQueue/3 || fault != "" {
+		t.Errorf("a ping takes %v, and the path's fault is %q", rtt, fault)
+	}
+	running.finish()
+}
+
 func TestAFixedDSCPIsOnEveryDatagramToNebula(t *testing.T) {
 	t.Parallel()
 	_, nodes := newFleet(t, lab.Options{}, oursWith(t, lab.Settings{"listen.dscp": "cs1"}), roomyIfStock(t, stock.Latest))

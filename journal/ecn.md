@@ -63,5 +63,17 @@ At first marks failed a path after two rounds and 1 s. With the daemons and the 
 so did ten rounds with 2 s, so the longer time has no measured gain. In both a queue of 30 ms was standing. Why it lasted was not traced; a guess is that the pauses use up the
 receiver's time, and a flow whose marks are ignored then keeps the queue full. That leg has no ECN until it moves, and its queue drops instead. With no pauses it was not seen.
 
+### An honest queue can mark for good
+
+The false alarm needs no pauses. 32 transfers at their smallest windows put 38 ms into a queue of 20 Mbit/s, so one that marks above 5 ms marks everything, always. After 2 s both
+ends gave up on ECN, and the queue filled. No time limit can tell this from a faulty box, but two other signs can.
+
+- **The sender asks the delay.** Before marks fail a path, it has the path probed. If the probe waited 2 ms more than the least, the marks stand and the count begins again.
+- **The receiver asks the probe.** Its own limit is needed only for a box that goes on marking after the sender has stopped, and that box marks control messages too. Without such a mark
+  the limit is 30 s, for senders of 0.1.0.
+
+In `TestECNStaysOnWhileManyTransfersKeepAQueueMarking` the median ping fell from 298 to 39 ms, and retransmits from 290 to 0 (one run each). The random pauses were not run again.
+What is left: a path that was first probed with its queue full, or whose queue has not emptied for 30 s, has no empty delay to compare with, and still falls back.
+
 `TestECNKeepsAMarkingQueueShortWithoutLoss` had been seen to fail on two cores. On the code of 0.1.0 it passed 200 labs of 200 there: beside other tests, beside other labs, and beside busy loops of higher priority.
 With those random pauses it failed once in 44, on a median ping of 54 ms against the limit of 50, which measures the pauses and not the queue. No other cause was found, and the limit stands.

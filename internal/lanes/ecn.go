@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"time"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/wire"
@@ -26,6 +28,9 @@ const (
 	ecnRoundSize    = 3
 	ecnMarkedRounds = 10
 )
+
+// markingQueue is the least delay that explains marks on every datagram. Queues commonly begin to mark at 5 ms.
+const markingQueue = 2 * time.Millisecond
 
 // ecnCheck validates ECN on one leg, and so on one path, for as long as it lasts (RFC 9000, section 13.4.2).
 type ecnCheck struct {
@@ -70,13 +75,28 @@ func (l *lane) validateECN(now mono.Time) bool {
 	// A report has covered the round, or a later probe has been answered, which is not ECN-capable.
 	case uint64(l.acked) >= e.end || l.path.Answered.Sub(e.ended) >= path.MaxAckDelay:
 		e.failed, e.before, e.ended = e.failed+1, sent.ECT, 0
-		if e.hasFailed(now) {
+		if e.hasFailed(now) && (e.heard.Latest != wire.ECNMarked || l.marksWithoutQueue()) {
 			e.fault = [...]ECNFault{
 				wire.ECNIntact: ECNUnconfirmed, wire.ECNMarked: ECNMarked, wire.ECNBleached: ECNBleached, wire.ECNRemarked: ECNRemarked,
 			}[e.heard.Latest]
 			l.StopECN()
 			return true
 		}
+	}
+	return false
+}
+
+// marksWithoutQueue reports whether a probe that crossed the path during a run of marks met no queue. Many flows
+// at their smallest windows keep an honest queue marking for good. The probe also shows the peer a path that marks what it must not.
+func (l *lane) marksWithoutQueue() bool {
+	e, delay := &l.ecn, &l.path.Delay
+	switch {
+	case l.path.Answered < e.since.Add(wire.MaxMarking/2):
+		l.path.Suspect(0) // which has it probed
+	case delay.Latest-delay.Base() < markingQueue:
+		return true
+	default:
+		e.failed = 0
 	}
 	return false
 }

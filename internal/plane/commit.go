@@ -204,6 +204,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 		in.plane.drop(DropInMalformed, 1)
 		return
 	}
+	t.noteControl(d.ecn)
 	t.learnEpoch(binary.BigEndian.Uint64(d.body), now)
 	body := d.body[ControlOverhead:min(len(d.body), maxStockDatagram)] // the rest can only be padding
 	in.plane.notify(Event{Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(body), From: d.from, Stamp: d.stamp})

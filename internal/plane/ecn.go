@@ -2,11 +2,16 @@ package plane
 
 import (
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
+
+// maxQueuedMarking is how long a run of marks is believed if none is known to be forged. A sender that
+// validates ECN has judged them long before, by its path's delay, but one of release 0.1.0 does not.
+const maxQueuedMarking = 30 * time.Second
 
 // ecnSender is the use of ECN on a lane's current leg.
 type ecnSender struct {
@@ -18,8 +23,10 @@ type ecnSender struct {
 type ecnReceiver struct {
 	// These are as in wire.Progress.
 	marked, intact, latest atomic.Uint32
-	// trustUntil is when marks stop being believed, unless an unmarked datagram comes. It is 0 after one.
-	trustUntil atomic.Int64
+	// markedSince is when the present run of marks began. It is 0 after an unmarked datagram.
+	markedSince atomic.Int64
+	// forged, on the base's lane, says that some path of the tunnel has marked a control message, which is never ECN-capable.
+	forged atomic.Bool
 }
 
 // StopECN makes the current leg's datagrams Not-ECT.
@@ -41,6 +48,21 @@ func (e *ecnSender) note(tos uint8, datagrams uint64) {
 	}
 }
 
+// noteControl looks at the ECN field of a lane control message.
+func (t *Tunnel) noteControl(ecn uint8) {
+	if ecn == packet.CE {
+		t.base.rxECN.forged.Store(true)
+	}
+}
+
+// maxMarking returns how long a run of marks is believed. A path that forges them goes on when the sender has stopped using ECN.
+func (t *Tunnel) maxMarking() time.Duration {
+	if t.base.rxECN.forged.Load() {
+		return wire.MaxMarking
+	}
+	return maxQueuedMarking
+}
+
 // decapsulate leaves in d.ecn what the ECN field of a packet with the given IP header must become: CE, or 0 for no change.
 //
 // The sender made the outer field a copy of the inner one, or Not-ECT, and a router may only turn ECT into CE. So
@@ -51,14 +73,14 @@ func (d *datagram) decapsulate(header []byte, now mono.Time) {
 		return
 	}
 	e, inner := &d.rx.lane.rxECN, packet.ECN(header)
-	if outer != packet.CE && e.trustUntil.Load() != 0 {
-		e.trustUntil.Store(0)
+	if outer != packet.CE && e.markedSince.Load() != 0 {
+		e.markedSince.Store(0)
 	}
 	change := wire.ECNIntact
 	switch {
 	case inner == packet.NotECT:
 		if outer == packet.CE {
-			e.trustUntil.Store(int64(now))
+			e.markedSince.Store(int64(now.Add(-maxQueuedMarking)))
 		}
 		return
 	case inner == packet.CE: // one that was marked before it entered says nothing of this path
@@ -71,8 +93,8 @@ func (d *datagram) decapsulate(header []byte, now mono.Time) {
 		change = wire.ECNRemarked
 	default:
 		change = wire.ECNMarked
-		e.trustUntil.CompareAndSwap(0, int64(now.Add(wire.MaxMarking)))
-		if int64(now) < e.trustUntil.Load() {
+		e.markedSince.CompareAndSwap(0, int64(now))
+		if now.Sub(mono.Time(e.markedSince.Load())) < d.rx.lane.tunnel.maxMarking() {
 			d.ecn = packet.CE
 			e.marked.Add(1)
 		}

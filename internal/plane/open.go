@@ -42,7 +42,7 @@ type datagram struct {
 	relay *Relay // the entry that a frame named
 	from  Path
 	stamp mono.Time
-	ecn   uint8 // of the outer header, for lane data; see decapsulate
+	ecn   uint8 // of the outer header, for lane data and control; see decapsulate
 }
 
 // NewInbound returns the state for one thread.
@@ -99,7 +99,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	}
 
 	d := datagram{Header: h, from: *from, stamp: stamp}
-	if h.Type == wire.TypeLaneData {
+	if h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl {
 		d.ecn = ecn
 	}
 	fresh := in.find(&d)

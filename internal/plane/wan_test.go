@@ -284,14 +284,23 @@ func TestACapHoldsWhatARelayPassesOn(t *testing.T) {
 }
 
 func TestMarksOnEverythingAreNotPassedOn(t *testing.T) {
+	t.Run("by a path that marks control messages too", func(t *testing.T) { marksAreBelievedFor(t, packet.CE, wire.MaxMarking) })
+	t.Run("by what may be a queue", func(t *testing.T) { marksAreBelievedFor(t, packet.NotECT, 30*time.Second) })
+}
+
+func marksAreBelievedFor(t *testing.T, control uint8, limit time.Duration) {
 	w, p := newPair(t, true)
+	p.ab.SendControl(p.ab.Path(), []byte{0}, w.now)
+	message := w.take()
+	message[0].tos = control
+	w.arrive(message...)
 	for i, step := range []struct {
 		after              time.Duration
 		inner, outer, want uint8
 	}{
 		{0, packet.ECT0, packet.CE, packet.CE},
-		{wire.MaxMarking / 2, packet.ECT0, packet.CE, packet.CE},
-		{wire.MaxMarking / 2, packet.ECT0, packet.CE, packet.ECT0},
+		{limit / 2, packet.ECT0, packet.CE, packet.CE},
+		{limit / 2, packet.ECT0, packet.CE, packet.ECT0},
 		{0, packet.ECT0, packet.ECT0, packet.ECT0},
 		{0, packet.ECT0, packet.CE, packet.CE},
 		{0, packet.NotECT, packet.CE, packet.NotECT},

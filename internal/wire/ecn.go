@@ -27,7 +27,7 @@ const (
 	ECNRemarked
 )
 
-// MaxMarking is how long congestion may have every datagram marked. Senders that heed marks have drained a queue by then.
+// MaxMarking is how long every datagram may be marked before the path is suspected. Senders that heed marks have usually drained a queue by then.
 const MaxMarking = 2 * time.Second
 
 const (
