@@ -188,7 +188,7 @@ func TestPausedHubIsLeftInPeace(t *testing.T) {
 
 // The server's machine can carry about half of what its clients ask for, and drops the rest.
 func TestOverloadedServerIsNoFault(t *testing.T) {
-	for name, stock := range map[string]bool{"laneway": false} {
+	for name, stock := range map[string]bool{"laneway": false, "stock": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Stock = stock && !isHub })
@@ -209,7 +209,7 @@ func TestOverloadedServerIsNoFault(t *testing.T) {
 }
 
 func TestLossOnEveryPathMovesNothing(t *testing.T) {
-	withPair(t, false, func(s scene, a, b *sim.Host) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
 		a.Config.Lanes.Open = config.OpenOnDemand
 		s.startAll()
 		s.AddFlow(a, b, 10*ms, 100)
@@ -222,6 +222,6 @@ func TestLossOnEveryPathMovesNothing(t *testing.T) {
 		for _, stats := range []mesh.Stats{a.Stats(), b.Stats()} {
 			moves += stats.Counters.PortMoves + stats.Lanes.Failovers + stats.Lanes.Searches
 		}
-		s.want(moves == 0 && handshakes(a, b) == 1, "%d moves and %d handshakes: %v", moves, handshakes(a, b), a.Peer(b).Lanes.Moves)
+		s.want(moves == 0 && handshakes(a, b) == 1, "%d moves and %d handshakes", moves, handshakes(a, b))
 	})
 }
