@@ -86,7 +86,7 @@ func (w *Watch) reachesPeer(route plane.Path) bool {
 func (w *Watch) look(v View, now mono.Time) mono.Time {
 	s, pto := &w.search, w.current.RTT.PTO()
 	if fault, _ := w.current.Fault(); s.fault == "" && w.current.State(now) == path.Failed && fault != path.Silent {
-		if rest, _ := s.rest(fault); now >= rest.At {
+		if rest, _ := s.rest(fault); now >= rest.At && flowing(v, lightInterval, now) {
 			s.begin(fault, now)
 		} else {
 			w.current.Reset()

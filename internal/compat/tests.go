@@ -45,7 +45,8 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	case t.unanswered >= len(w.prober.labels):
 	case w.pace.fast:
 		due = t.last.Add(path.Granularity)
-	case w.current.Suspected():
+	// With no data, a verdict on loss can wait, and the peer may be overloaded.
+	case w.current.Suspected() && flowing(v, lightInterval, now):
 		// Where every path loses some, a verdict takes long, and seldom helps.
 		due = t.last.Add(min(Interval, time.Duration(float64(suspectGap)*w.prober.ledger.Tolerance()/path.FairLoss)))
 	// While the way back is full, only tests that leave together show what the way there loses.

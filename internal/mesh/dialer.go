@@ -27,6 +27,8 @@ const (
 	few = 8
 	// While more than crowdDials hosts are silent, none is sent a wide round.
 	crowdDials = 16
+	// Nor is one while there is no sign of dead paths. Rounds of calmDetours still get around a few.
+	calmDetours = 2
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
@@ -88,13 +90,16 @@ type dialer struct {
 	// unanswered is told when a query that data waits for has had to be repeated.
 	unanswered func(asked, now mono.Time)
 
+	// calm reports whether a lighthouse has answered our listen port since a time, and no path has lately been found dead.
+	calm func(since, now mono.Time) bool
+
 	byAddr   map[netip.Addr]*dial
 	byIndex  map[wire.Index]*dial
 	failures failures
 	// silent counts the dials that have had to repeat a message 1.
 	silent int
-	// cursor runs on from dial to dial, so that the next tries other pool ports.
-	cursor int
+	// pool runs on from dial to dial, so that the next tries other ports.
+	pool path.Pool
 }
 
 // dial is one handshake, from the wish for it to its reply or time-out.
@@ -117,11 +122,11 @@ type dial struct {
 	// attempt is nil while its job is queued, or, with the timer armed, while there is nowhere to send it.
 	attempt  *handshake.Attempt
 	attempts int
-	// rounds counts the retries that had an address, and detours the pool ports that they left from.
-	// Those run on from firstPort, so that they cover the pool whatever other dials do.
-	rounds, detours, firstPort int
-	sent                       mono.Time
-	tried                      []netip.AddrPort
+	// rounds counts the retries that had an address. Their ports come from pool, so that none repeats whatever other dials do.
+	rounds int
+	pool   path.Pool
+	sent   mono.Time
+	tried  []netip.AddrPort
 	// wrong is the last address at which another host answered.
 	wrong netip.AddrPort
 
@@ -166,7 +171,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	if d.self.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
 		return nil
 	}
-	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), firstPort: d.cursor}
+	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), pool: d.pool}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
@@ -301,21 +306,23 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 	dl.rounds++
 	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded {
 		n = min(n, 1)
+	} else if d.calm(dl.began, now) {
+		n = min(n, calmDetours)
 	}
+	remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
 	for range min(n, len(d.self.ports)-1) {
-		remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
 		if !d.budget.Spend(priority, len(remotes), 0, now) {
 			return
 		}
+		port := dl.pool.Next(len(d.self.ports))
 		for _, remote := range remotes {
 			if routes := d.self.routes(remote, dl.attempts); len(routes) > 0 {
-				route := routes[dl.detours%len(routes)]
-				route.Port = 1 + (dl.firstPort+dl.detours)%(len(d.self.ports)-1)
+				route := routes[port%len(routes)]
+				route.Port = port
 				d.send(dl, route, now)
 			}
 		}
-		dl.detours++
-		d.cursor++
+		d.pool.Next(len(d.self.ports))
 	}
 }
 

@@ -119,7 +119,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
-		unanswered: m.checkLighthouses, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
+		unanswered: m.checkLighthouses, calm: m.calm, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
 	}
 	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
@@ -198,6 +198,13 @@ func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 			m.watcher.check(t, now)
 		}
 	}
+}
+
+func (m *Mesh) calm(since, now mono.Time) bool {
+	return !m.watcher.deadPaths(now) && slices.ContainsFunc(m.self.cfg.Lighthouse.Hosts, func(addr netip.Addr) bool {
+		t := m.table.primaries[addr]
+		return t != nil && t.Path().Port == 0 && t.Activity().Heard >= since
+	})
 }
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.

@@ -169,3 +169,30 @@ func TestPeerThatRestartsWithoutAWordIsCalledInTheEnd(t *testing.T) {
 	s.run(6 * second)
 	s.want(flow.Received > before, "the flow has not resumed")
 }
+
+// The peer may be a Nebula, which cannot say "later".
+func TestDialIsNarrowWhileTheLighthouseAnswersAndNoPathIsKnownDead(t *testing.T) {
+	s := newScene(t)
+	s.start()
+	s.b.Kill()
+	s.call()
+	s.run(3 * second)
+	copies := len(s.sent(s.a, wire.TypeHandshake, 1))
+	s.want(copies > 8 && copies <= 16, "%d copies in 3 s", copies)
+}
+
+func TestDialIsWideOnceAPathIsKnownDead(t *testing.T) {
+	s := newScene(t)
+	s.start()
+	s.lose = func(d sim.Datagram) bool { return d.From == s.a.Listen() && s.Elapsed() > 4*second }
+	flow := s.call()
+	s.run(3 * second)
+	flow.Stop()
+	s.b.Stop()
+	s.run(second)
+	s.seen = nil
+	s.call()
+	s.run(3 * second)
+	copies := len(s.sent(s.a, wire.TypeHandshake, 1))
+	s.want(copies > 60, "%d copies in 3 s", copies)
+}

@@ -84,7 +84,7 @@ type answer struct {
 	// steady says that a copy has come by the way of the first.
 	steady  bool
 	laters  int
-	detours int
+	detours path.Pool
 	place   *list.Element
 	expiry  *timer.Timer
 }
@@ -253,13 +253,12 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if crowded {
 		detours = min(detours, a.copies/3, 1)
 	}
-	for range min(detours, maxDetours-a.detours) {
+	for range min(detours, maxDetours-int(a.detours)) {
 		// The copies may be forged, with a third party's address.
 		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
-		from.Port = 1 + a.detours%(len(r.self.ports)-1)
-		a.detours++
+		from.Port = a.detours.Next(len(r.self.ports))
 		r.send(a, from, flags, now)
 	}
 }

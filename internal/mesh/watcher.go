@@ -104,7 +104,7 @@ func (w *watcher) step(t *tunnel, now mono.Time) {
 	view := compat.View{
 		Signs: t.Signs(), Ports: len(w.self.ports), Pairs: func(costly bool) []plane.Path { return w.pairs(t, costly) }, Cheaper: w.self.cheaper,
 		Knocks: w.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: w.budget,
-		Crowded: len(w.silent) > few && now.Sub(w.failed) > revalidationRest, DeadPaths: w.failed != 0 && now.Sub(w.failed) < revalidationMemory,
+		Crowded: len(w.silent) > few && now.Sub(w.failed) > revalidationRest, DeadPaths: w.deadPaths(now),
 	}
 	plan := s.watch.Step(view, now)
 	if delete(w.silent, t); s.watch.Silent() {
@@ -218,6 +218,11 @@ func (w *watcher) pathFailed(now mono.Time) {
 	if !w.revalidation.Armed() && len(w.byPrefix) > 0 {
 		w.revalidation.Set(max(now, w.rested))
 	}
+}
+
+// deadPaths reports whether this host has lately found one.
+func (w *watcher) deadPaths(now mono.Time) bool {
+	return w.failed != 0 && now.Sub(w.failed) < revalidationMemory
 }
 
 func (w *watcher) revalidate(now mono.Time) {
