@@ -62,6 +62,10 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 		return f.retry.At
 	}
 	idle, knocks := !flowing(v, 2*memory, now), w.knocks(v)
+	needed := failbackKnocks
+	if f.retry.Tries == 0 { // only a handshake has left it, perhaps for a slow peer
+		needed = batchLength
+	}
 	switch {
 	case f.answers < f.knocks || w.search.fault != "" || home.State(now) == path.Failed && f.knocks == 0 || now < f.shunned && !idle:
 		// Knocks are cheap, but a test that fails has cost the data a moment.
@@ -70,7 +74,7 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 		}
 		f.knocks, f.answers = 0, 0
 		home.Reset()
-	case f.knocks < failbackKnocks && (knocks || v.Knocks && f.knocks == 0):
+	case f.knocks < needed && (knocks || v.Knocks && f.knocks == 0):
 		if v.Budget.Spend(path.Handshake, 1, 0, now) {
 			if !knocks { // its answer shows that the peer answers knocks at all
 				w.do(pr.knock(&path.Path{Route: w.current.Route}, 0, now))
