@@ -25,6 +25,8 @@ type failover struct {
 	urged mono.Time
 	// failed is when a path last failed, which made all validations stale.
 	failed mono.Time
+	// framesProbed is when a probe last followed relay frames.
+	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
 	punchSent, punchHeard mono.Time
 }
@@ -38,7 +40,9 @@ func (k *link) check(l *lane, now mono.Time) {
 		k.steer(l, p, reasonRekey, l.drain(), now)
 		k.host.stats.Rekeys++
 	}
-	l.await(now)
+	if l.await(now); l.number == 0 {
+		k.probeForFrames(now)
+	}
 	if l.validateECN(now) {
 		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
 	}

@@ -1,0 +1,36 @@
+package sim_test
+
+import (
+	"testing"
+
+	"laneway/internal/sim"
+)
+
+func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
+	for fault, loss := range map[string]float64{"dead": 1, "lossy": 0.3} {
+		for _, hop := range []string{"a to hub", "hub to a", "b to hub", "hub to b"} {
+			t.Run(fault+"/"+hop, func(t *testing.T) {
+				eachTrio(t, func(s scene, a, b, hub *sim.Host) {
+					a.UseRelay(hub)
+					b.UseRelay(hub)
+					faulty := func(sim.Datagram) bool { return false }
+					s.Net.Tap = func(d sim.Datagram) bool {
+						return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && !(faulty(d) && s.Rand.Float64() < loss)
+					}
+					flows := s.meet(a, b, 20*ms)
+					s.run(5 * second)
+					ends := map[string][2]*sim.Host{"a to hub": {a, hub}, "hub to a": {hub, a}, "b to hub": {b, hub}, "hub to b": {hub, b}}[hop]
+					faulty = func(d sim.Datagram) bool { return d.From == ends[0].Listen() && d.To == ends[1].Listen() }
+					made := handshakes(a, b, hub)
+					s.run(promise)
+					s.stallsAtMost(600*ms, flows)
+					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)}
+					s.run(second)
+					s.nothingLost(later)
+					// A move toward Nebula takes long enough for the pair to doubt its own tunnel.
+					s.want(hub.Stock || handshakes(a, b, hub) == made, "%d new handshakes", handshakes(a, b, hub)-made)
+				})
+			})
+		}
+	}
+}
