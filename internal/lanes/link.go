@@ -169,6 +169,9 @@ func (k *link) tick(now mono.Time) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
 		if l.path != nil {
+			if l.isFull(now) {
+				l.RepeatTail(l.dropped, l.path.RTT.PTO(), now)
+			}
 			k.check(l, now)
 		}
 		if l.steered() && l.countTail(now) {

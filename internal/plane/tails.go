@@ -20,10 +20,12 @@ const (
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
 	tailLife = 2500 * time.Millisecond
+	// tailCopies is how often a tail is sent again through a queue that may have dropped it.
+	tailCopies = 3
 )
 
 // tails holds the last sealed datagram of each frail flow to a peer. Such a flow
-// would wait seconds to repeat what was lost, so a failover sends its tail
+// would wait seconds to repeat what was lost, so a failover or a full queue has its tail sent
 // again, and TCP's answer to that brings the rest. The bytes are the same, so the peer's
 // replay window admits only one copy, and nothing of the flow has followed, so order holds.
 type tails struct {
@@ -38,6 +40,9 @@ type tail struct {
 	sent     mono.Time
 	datagram []byte
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
+	// doubted says that its path dropped data at about the time it was sent.
+	doubted bool
+	copies  int
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -122,7 +127,7 @@ func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{n.flow, c.leg, n.seq, now, append(room, c.data[n.start:n.end]...), n.ecn})
+	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -136,12 +141,32 @@ func (ts *tails) sweep(now mono.Time) {
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
 // With classes, one number cannot tell, so it sends them all.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
+	l.resend(path, now, func(k *tail) bool { return k.seq >= from || len(l.tx.Load().others()) > 0 })
+}
+
+// RepeatTail is called at each report interval while the lane's path is full, and dropped says that it has lost data since the last.
+// A report does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. So a
+// tail that met a loss and has stood for a timeout goes again. One goes in each call, as a full queue has little room for copies.
+func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
+	taken := false
+	l.resend(l.Path(), now, func(k *tail) bool {
+		age := now.Sub(k.sent)
+		k.doubted = k.doubted || dropped && age < 2*timeout
+		if taken || !k.doubted || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
+			return false
+		}
+		k.copies, taken = k.copies+1, true
+		return true
+	})
+}
+
+func (l *Lane) resend(path Path, now mono.Time, chosen func(*tail) bool) {
 	own, ts, leg := &l.tunnel.plane.own, &l.tunnel.peer.tails, l.tx.Load()
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	own.out.repeat(leg, path, ts.of(leg, now, func(k *tail) bool { return k.seq >= from || len(leg.others()) > 0 }), now)
+	own.out.repeat(leg, path, ts.of(leg, now, chosen), now)
 }
 
 // of returns those of a leg's tails that are doubted, in sequence. The caller holds the lock.

@@ -77,6 +77,31 @@ func TestFailoverResendsOnlyTheEndOfEachFrailFlow(t *testing.T) {
 	})
 }
 
+func TestATailThatMetALossIsRepeatedAFewTimes(t *testing.T) {
+	const timeout = 50 * ms
+	for name, c := range map[string]struct {
+		dropped, answered bool
+		copies            int
+	}{"a loss": {true, false, 3}, "no loss": {false, false, 0}, "a flow that sends again": {true, true, 0}} {
+		w, p := newPair(t, true)
+		flow := &connection{pair: p, port: 1}
+		flow.send(100)
+		if p.ab.Base().RepeatTail(c.dropped, timeout, w.now); c.answered {
+			flow.send(100)
+		}
+		w.take()
+		var copies []datagram
+		for range 50 {
+			w.pass(timeout / 2)
+			p.ab.Base().RepeatTail(false, timeout, w.now)
+			copies = append(copies, w.take()...)
+		}
+		if w.arrive(copies...); len(copies) != c.copies || len(p.b.packets()) != min(c.copies, 1) {
+			t.Errorf("%s: %d copies, want %d and at most one delivered", name, len(copies), c.copies)
+		}
+	}
+}
+
 func TestSteadyAndOldFlowsHaveNoTail(t *testing.T) {
 	for name, play := range map[string]func(*connection){
 		"steady": func(c *connection) {
