@@ -25,7 +25,7 @@ On real daemons, with Nebula 1.11.1 sending 16 CUBIC transfers, on a shared mach
 | | `805f6e7` | Now |
 |---|---|---|
 | No fault: moves in a minute, and the longest stall | 8, 0.82 s | 0, 0.85 s |
-| 30% loss: not left in 3 s | 8 of 36 | 0 of 36. The slowest took 1.3 s |
+| 30% loss: not left in 3 s | 9 of 36 | 0 of 36. The slowest took 1.3 s |
 | Its longest stall in each run | 13, 19 and 36 s | 2.1, 2.2 and 3.8 s |
 | A dead path: the longest stall in each run | 2.0, 2.0 and 2.3 s | 2.4, 3.8 and 4.2 s |
 
@@ -46,7 +46,7 @@ what the counter's gaps suggest, and the trial: **a path is left only for one th
 
 ## Each mechanism alone
 
-Each row is the simulation with one thing taken out, on 3 to 10 seeds.
+Each row is the simulation with one thing taken out, on 3 to 30 seeds.
 
 | Mechanism | Case | With | Without |
 |---|---|---|---|
@@ -54,6 +54,7 @@ Each row is the simulation with one thing taken out, on 3 to 10 seeds.
 | Twice the evidence | A saturated path, and 1% loss for 5 minutes | 1 seed of 100 moves, at 1% | 8 of 20 |
 | A queue that the tunnel fills excuses loss | TCP or UDP that saturates the path | None of 12 moves | 10 |
 | Loss in the other direction voids that | 30% loss of the acknowledgements | Left in 0.4 s on the way back, and 1.4 s on the way there | Never |
+| The first data draws a test, before it has built a queue | 16 transfers from Nebula that start at once | No seed of 30 moves | 3 |
 | Light traffic searches narrowly | The paused hub; the slow hub | 33; 41 | 145; 134 |
 | Knocks get 500 ms before tests go to other paths | The overloaded servers: mean moves | 3 | 7 |
 

@@ -42,7 +42,7 @@ type handover struct {
 
 	// While draining, only Drained or a forced move ends the hold. The tests are sealed ahead of all
 	// that is held, so that none can push it out of the peer's window. tested is when the first left, and cut
-	// says that they have had their turn: after that, an earlier tunnel's data waits in former.
+	// says that they have had their turn. From then until the hold ends, the old way's data takes the new path, and waits in former if it is an earlier tunnel's.
 	draining, cut    bool
 	tests, former    []*parcel
 	tested, nextTest mono.Time
@@ -82,6 +82,7 @@ func (h *handover) begin(tunnel uint64, to Path, wait time.Duration, forced bool
 		}
 	}
 	h.tunnel, h.path, h.holding, h.forced, h.wait = tunnel, to, true, forced, wait
+	h.cut = h.cut && h.draining
 }
 
 // keepTests takes the parcel of a drain's tests, which divides the old way's datagrams from the new way's.
@@ -110,7 +111,7 @@ func (w *writer) sendTest(h *handover, now mono.Time) mono.Time {
 }
 
 func (h *handover) endDrain() {
-	h.draining, h.cut, h.tests, h.tested, h.nextTest, h.wait = false, false, nil, 0, 0, 0
+	h.draining, h.tests, h.tested, h.nextTest, h.wait = false, nil, 0, 0, 0
 }
 
 // handOver gives the peer's data to the tunnel with a serial, or with 0 to none.
@@ -148,7 +149,7 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	pc.mu.Lock()
-	pc.handover.draining = true
+	pc.handover.draining, pc.handover.cut = true, false
 	pc.mu.Unlock()
 	c := own.out.begin(t.stockTx, drainTests, t.home.Load())
 	if c == nil {

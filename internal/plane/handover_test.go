@@ -3,6 +3,7 @@ package plane_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/wire"
@@ -64,5 +65,71 @@ func TestForcedMovePutsStragglersOutOfStocksWindow(t *testing.T) {
 	old, moved := must(wire.ParseHeader(w.take(0)[0].data)), must(wire.ParseHeader(w.take(1)[0].data))
 	if moved.Counter <= old.Counter+8192 {
 		t.Errorf("counter %d followed %d", moved.Counter, old.Counter)
+	}
+}
+
+func TestDrainHoldsUntilItIsEndedAndTestsAheadOfWhatItHolds(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.send(1)
+	p.ab.Drain(wire.MaxLabel, w.now)
+	p.ab.SetPath(p.b.via(1))
+	s.send(5)
+	w.pass(time.Second)
+	var last wire.Header
+	for _, d := range w.wire[1:] {
+		if last = must(wire.ParseHeader(d.data)); d.port != 0 || last.Type != wire.TypeTest || len(d.data) != wire.Overhead+8 {
+			t.Fatalf("%x left on port %d during the drain", d.data, d.port)
+		}
+	}
+	sent := len(w.wire)
+	p.ab.Drained(w.now)
+	if first := w.wire[sent]; sent < 3 || first.port != 1 || must(wire.ParseHeader(first.data)).Counter != last.Counter+1 {
+		t.Errorf("after %d tests up to counter %d, port %d took %x", sent-1, last.Counter, first.port, first.data[:wire.HeaderLen])
+	}
+	w.flow()
+	s.expectLost(0)
+}
+
+// The thread has taken the old path and a counter behind the drain's tests, and seals only after they are answered.
+func TestSlowThreadDoesNotUseAPathThatHasDrained(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.send(1)
+	p.ab.Drain(wire.MaxLabel, w.now)
+	slow, q := p.a.NewOutbound(p.a), queue{offloadtest.Super(s.packet(100), 0)}
+	if _, _, err := slow.Take(p.a.ingress, &q, w.now); err != nil {
+		t.Fatal(err)
+	}
+	p.ab.SetPath(p.b.via(1))
+	w.flow()
+	p.ab.Drained(w.now)
+	slow.Flush(w.now)
+	if w.pass(ms); len(w.wire) != 1 || w.wire[0].port != 1 {
+		t.Errorf("its datagram did not take the new path: %+v", w.wire)
+	}
+}
+
+func TestForcedMoveDropsWhatADrainHolds(t *testing.T) {
+	w, p := newPair(t, false)
+	s := newStream(p.a, p.b)
+	s.send(1)
+	p.ab.Drain(wire.MaxLabel, w.now)
+	s.send(5)
+	p.ab.FailOver(p.b.via(1), false, w.now, w.now)
+	s.send(1)
+	w.pass(time.Second)
+	w.flow()
+	s.expectLost(5)
+}
+
+func TestNoTestRequestIsLongerThanALabel(t *testing.T) {
+	w, p := newPair(t, false)
+	p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, make([]byte, 17), w.now)
+	p.ab.SendOn(p.b.via(0), wire.TypeTest, wire.SubtypeTestRequest, wire.Label(17).Body(), w.now)
+	for _, d := range w.take() {
+		if len(d.data) != wire.Overhead+8 {
+			t.Errorf("a request has %d bytes", len(d.data)-wire.Overhead)
+		}
 	}
 }

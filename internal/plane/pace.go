@@ -143,7 +143,7 @@ func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	if opens := h.sent.Add(h.wait); now < opens {
 		return opens
 	}
-	pc.queue, h.former, h.held, h.holding = append(h.former, h.held...), nil, nil, false
+	pc.queue, h.former, h.held, h.holding, h.cut = append(h.former, h.held...), nil, nil, false, false
 	return w.drain(pc, now)
 }
 

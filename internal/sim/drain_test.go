@@ -93,15 +93,21 @@ func TestNewTunnelOnAFasterPathWaitsForTheOld(t *testing.T) {
 	})
 }
 
+// relayToNebula adds two hosts, of which b plays Nebula, and their lighthouse and relay.
+func (s scene) relayToNebula() (a, b, hub *sim.Host) {
+	a, b, hub = s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+	b.Stock = true
+	for _, h := range []*sim.Host{a, b} {
+		h.UseLighthouse(hub)
+		h.UseRelay(hub)
+	}
+	s.manyPaths(ms)
+	return a, b, hub
+}
+
 func TestTunnelThatLeavesASlowRelayLosesNothing(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
-		b.Stock = true
-		for _, h := range []*sim.Host{a, b} {
-			h.UseLighthouse(hub)
-			h.UseRelay(hub)
-		}
-		s.manyPaths(ms)
+		a, b, hub := s.relayToNebula()
 		direct := false
 		s.Net.Tap = func(d sim.Datagram) bool {
 			byHub := d.From.Addr() == hub.Public || d.To.Addr() == hub.Public
@@ -150,13 +156,7 @@ func TestFailoverTakesNoAddressWhereAnotherNebulaAnswers(t *testing.T) {
 
 func TestRelayKeepsOrderForNebulaWhileAHopMoves(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
-		b.Stock = true
-		for _, h := range []*sim.Host{a, b} {
-			h.UseLighthouse(hub)
-			h.UseRelay(hub)
-		}
-		s.manyPaths(ms)
+		a, b, hub := s.relayToNebula()
 		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Addr() == hub.Public || d.To.Addr() == hub.Public }
 		s.meet(a, b, 50*ms)
 		out, _ := s.links(a, hub)
