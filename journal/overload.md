@@ -1,6 +1,6 @@
 # When looking for a path is what blocks it
 
-This design has been replaced: see [one model for paths](path-model.md).
+This design has been replaced: see [one model for paths](path-model.md), and then [crowds](crowds.md).
 
 ## The problem
 

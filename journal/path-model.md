@@ -71,7 +71,7 @@ a host that is not answered earns nothing, and falls to 16 kB/s.
 
 70a696f passed this drill, on other VMs, so this is a miss. Dead paths cost less than they did: 0.32 s against 0.56 between Laneway hosts, and 0.52 against 0.70 with Nebula.
 
-The second column is the greater worry. In both runs only pairs with a Laneway host were affected, and the counts would fit one overloaded Laneway server, though the records were not read to confirm that.
+The second column is the greater worry, and [crowds](crowds.md) took it up. In both runs only pairs with a Laneway host were affected, and the counts would fit one overloaded Laneway server, though the records were not read to confirm that.
 In storms on one machine, a hub that takes 1 to 2 s to answer is sent so many copies of message 1 from pool ports that its queue overflows 14,000 to 34,000 times. The budget does not stop that,
 since each peer has its own and sends only a few. The next step is to read those records, and to hold back a handshake's copies until the lighthouse's own round trip says that the network is not the cause.
 The drill with 2 cores for 10 hosts was not run.

@@ -1,0 +1,66 @@
+# Clients must not make a slow server slower
+
+This follows [one model for paths](path-model.md), which had deleted the guards of [overload](overload.md) along with their tests.
+
+## The problem
+
+The drill failed with hundreds of pairs that never met. `lanelab storm` had passed, as its hub had four whole cores. With the hub in a cgroup at 10% of a core, 300 peers took 14.6 s to meet it
+and sent 258 handshake messages each, where Nebulas take 3.5 to 4.5 s and send 4. A hub that stopped for 3 s was sent 171 datagrams by each peer, and all rebuilt their tunnels.
+
+The budget could not help. It is for one host, and each of a server's clients stays within its own.
+
+The cases went in first: `--hub-quota`, `--silent` and the events `pause` and `pull` in the lab, and `crowd_test.go` in the simulation, which gave the lab's figures nearly exactly (161 messages each).
+A capture at the hub, split by type and half second, found every cause below. Profiles found none: key exchanges were 14% of the hub's time, and the rest was system calls.
+
+## The rule
+
+Silence on every path is the peer's. More is sent only on evidence about that same peer: it answered on another path, or said that it hears nothing.
+Seven dead paths of eight are just as silent, and must be passed within 3 s. So some speculation stays, as late and as little as that allows.
+
+| Change | What it gained by itself |
+|---|---|
+| A dial's wide rounds come at 2.1 and 2.8 s, with 64 ports in all, not 128 from 0.3 s | With 42 ports, 7 dead paths of 8 beat 1.5 to 3% of 600 seeds. With 64, 1 of 1,200. It had been none of 400 |
+| A Laneway responder says "later", as a recv_error with the initiator's index | Simulation, with the later rounds, the kept message and the lanes' wait: 161 messages each to 12, and 16 s to 4.6, of which 4.5 is key exchanges |
+| It says so at once behind a long queue, and not only to a copy | A hub that read the message and its copies in one batch never said it: 5 runs of 9 had 40 to 118 messages each |
+| A dial goes wide only if no lighthouse answers, or a path has lately been found dead | Nebula cannot say "later". With its tunnels' tests off, 9.9 s and 52 messages with the wide rounds, and 6.2 s and 10 without |
+| A dial that times out hands its message 1 to the next | One key exchange for a wait of 8 s, not two |
+| At most four copies of a message wait in the inbox | With the rows above, 58,877 overflows to none. Not measured alone |
+| A host with over 16 silent dials sends none a wide round | At most 20 copies to the last of 40, not 150 |
+| Lanes that no flow waits for are probed for once they are open | 25 kB of probes for each peer no longer come before the bases |
+| No punch or call back for a peer that has got through | The hub had dialled the 300 peers in its own queue after `punchy.respond_delay`, and sent 900 punches |
+| A search with no sign of life tries 42 ports in 1.3 s, and then two a round | A pause of 3 s: 164 datagrams each to 57. It misses a way past 7 dead paths of 8 once in 300, by arithmetic, unless the peer searches too |
+| Silence starts no handshake with the same address for 5 s | A pause rebuilds no tunnel. A peer that restarts and sends no recv_error waits those 5 s; Nebula's peers wait 15 |
+| A tunnel to Nebula with no data is not tested for loss | With the narrow dial, 44 tests each to 24 |
+
+## Results
+
+300 peers on five cores of a shared machine, whose load moved Nebula's own time between 3.5 and 4.5 s. Each figure is one run. The counts are for each peer, until the last was answered.
+
+| Case | Before | After | Nebula | Aim |
+|---|---|---|---|---|
+| A hub at 15%, `lanes.open: always`, each peer also calling 20 silent hosts | 22.2 s | 3.8 s | 3.3 s | 2.5 times: met |
+| A hub at 10% | 14.6 s, 268 handshake messages and tests | 6.6 s, 11 | 4.5 s, 4 | 1.5 times and 15: just met |
+| The same with `lanes.open: always` | | 7.4 s, 11 | | The count is met, and the time **missed** |
+| A Nebula hub at 10% | 17.7 s, 245 | 6.3 s, 35, and 9 knocks | 4.4 s, 4 | The time is met, and the count **missed** |
+| A hub stops for 3 s | 171 datagrams beside data; all rebuild | 56; none | None | 60: met, without the 12 pings |
+| 900 peers behind one NAT, on 32 shared cores | | Bases in 2.9 s, lanes in 7.4 | | 3 and 7: lanes **missed** |
+PULL
+
+A full Nebula socket drops 85% of what comes, on every path, and 85 of 300 tunnels still moved. That is what is left of the tests.
+
+## Loss on every path
+
+With 30% lost everywhere, a Laneway pair moved 35 times in five minutes. Thousands of spares are tried in that time, and one in 100 answered the run of 13 probes.
+A longer run changed nothing at first: a spare that had been validated with no run, while the verdict was still "silent", passed too. Now the run is a property of the spare, and is 37.
+That left a move in 4 seeds of 40. Scaling a round's own probes with the usual loss made it 2 of 100. It also cut the moves of 32 transfers on one full link from at most 13 to 6, in 30 seeds.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Knock on a silent Nebula, and take the answer for "later" | Its socket passed 12% of the knocks, and the wide rounds went out all the same |
+| Answer any late copy from 32 ports | Peers sent a slow hub 14,000 replies to its own dials. Only a copy that comes by a new port, when none comes by the first, earns so many |
+| Space a light tunnel's tests by the queue that they meet | A full socket of cheap messages is a short queue that drops most, so nothing changed |
+| Eight last probes on a silent path, before leaving it | The same 4 seeds of 40 moved |
+
+A slow hub reads its listen port later than its idle pool ports, so some peers move to one of those. The move does no harm, but was reported as a dead path.
