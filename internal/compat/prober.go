@@ -10,11 +10,8 @@ import (
 	"laneway/internal/wire"
 )
 
-// knockIDs is the part of a knock's index that names the probe.
-const knockIDs = 1<<12 - 1
-
 // KnockPrefix returns the part of a knock's index that names the Watch.
-func KnockPrefix(index wire.Index) wire.Index { return index &^ knockIDs }
+func KnockPrefix(index wire.Index) wire.Index { return index &^ plane.KnockIDs }
 
 // prober encodes probes, and matches their answers: a knock's by its index, a test's on the
 // path in use by its label, and a test's on any other path by the port that the answer comes to.
@@ -84,7 +81,7 @@ func (pr *prober) forget(current *path.Path, now mono.Time) {
 func (pr *prober) mayHaveStranded(now mono.Time) bool { return now.Sub(pr.roamed) < RoamBack }
 
 func (pr *prober) knock(p *path.Path, size int, now mono.Time) Action {
-	index := pr.prefix | wire.Index(pr.ledger.NextID()&knockIDs)
+	index := pr.prefix | wire.Index(pr.ledger.NextID()&plane.KnockIDs)
 	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0})
 	return Action{Kind: Knock, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
 }
@@ -131,7 +128,7 @@ func (pr *prober) scout(p *path.Path, now mono.Time) Action {
 
 func (pr *prober) knocked(index wire.Index, now mono.Time) (path.Probe, bool) {
 	next := pr.ledger.NextID()
-	probe, ok := pr.ledger.Answer(next-(next-uint32(index))&knockIDs, 0, now, now)
+	probe, ok := pr.ledger.Answer(next-(next-uint32(index))&plane.KnockIDs, 0, now, now)
 	pr.answers = pr.answers || ok
 	return probe, ok
 }

@@ -161,6 +161,21 @@ func TestCopiesOfAHandshakeAreDroppedBeforeTheQueue(t *testing.T) {
 	}
 }
 
+// A test reply that overtook it would show the knock to be lost.
+func TestAnswerToAKnockKeepsItsPlace(t *testing.T) {
+	tunnel := new(plane.Tunnel)
+	_, r, stop := drive(t, mono.Now(), func(in *inbox) {
+		for in.post(from(plane.EventRecvError, 1)) {
+		}
+		in.post(plane.Event{Kind: plane.EventRecvError, Tunnel: tunnel})
+		in.post(plane.Event{Kind: plane.EventMessage, Tunnel: tunnel})
+	})
+	<-r.ticked
+	if stop(); r.events[0].Kind != plane.EventRecvError || r.events[0].Tunnel != tunnel {
+		t.Errorf("the first event is %+v", r.events[0])
+	}
+}
+
 func TestEarlierDeadlineWakesASleepingLoop(t *testing.T) {
 	c, r, stop := drive(t, mono.Now().Add(time.Hour), func(*inbox) {})
 	for range 3 {

@@ -14,7 +14,7 @@ import (
 type class int
 
 const (
-	// classLive holds every authentic event, so those of one tunnel keep their order.
+	// classLive holds every authentic event and the answers to knocks, so those of one tunnel keep their order.
 	classLive class = iota
 	// classWanted holds local requests for a tunnel, which a scan of the overlay can flood.
 	classWanted
@@ -66,8 +66,11 @@ func newInbox() *inbox {
 	return in
 }
 
-func classOf(kind plane.EventKind) class {
-	switch kind {
+func classOf(e plane.Event) class {
+	if e.Tunnel != nil {
+		return classLive
+	}
+	switch e.Kind {
 	case plane.EventHandshake:
 		return classHandshake
 	case plane.EventRecvError, plane.EventUnknownIndex:
@@ -81,7 +84,7 @@ func classOf(kind plane.EventKind) class {
 
 // post queues an event without blocking, and reports whether there was room.
 func (in *inbox) post(e plane.Event) bool {
-	c := classOf(e.Kind)
+	c := classOf(e)
 	copies, held := in.hold(e, 1)
 	if copies > copyShare {
 		in.release(e)

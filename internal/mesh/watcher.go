@@ -61,6 +61,7 @@ func (w *watcher) adopt(t *tunnel, now mono.Time) {
 	s := &t.watched
 	s.prefix = compat.KnockPrefix(freeIndex(w.rand, func(i wire.Index) bool { return w.byPrefix[compat.KnockPrefix(i)] == nil }))
 	s.watch, w.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, w.rand), t
+	t.ExpectKnocks(s.prefix)
 	s.step = w.timers.New(func(now mono.Time) { w.step(t, now) })
 	t.SetDrain(t.rtt)
 	w.step(t, now)
@@ -75,6 +76,7 @@ func (w *watcher) release(t *tunnel) {
 		s.spare.Moved()
 	}
 	s.step.Stop()
+	t.UnexpectKnocks(s.prefix)
 	delete(w.byPrefix, s.prefix)
 	delete(w.silent, t)
 	s.watch = nil
