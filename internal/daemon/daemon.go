@@ -106,7 +106,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
-	group.Go(func() error { p.gauge.Run(ctx, p.edge.deviceName(), p.edge.socketDrops); return nil })
+	group.Go(func() error { p.gauge.Run(ctx, p.edge.socketDrops); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -12,9 +12,10 @@ import (
 	"laneway/internal/uplink"
 )
 
-// findLinks leaves every choice to the kernel if the interfaces cannot be listed.
+// findLinks leaves every choice to the kernel if the interfaces cannot be listed. It also tells the gauge what to measure.
 func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 	interfaces, err := nic.List(p.edge.deviceName())
+	p.gauge.SetLinks(uplink.Carriers(interfaces))
 	if err != nil {
 		p.log.Warn("Cannot choose among the links", "error", err)
 		return new(uplink.Set)

@@ -1,14 +1,12 @@
 package hostload
 
 import (
-	"net"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 
 	"laneway/internal/api"
@@ -29,22 +27,18 @@ type link struct {
 	backlog, drops   uint32
 }
 
-func readLinks(device string) []link {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil
-	}
-	counters, _ := self.NetDev()
-	interfaces, _ := net.Interfaces()
+// readLinks asks for each interface by its index, since a host may have hundreds that carry no tunnel.
+func readLinks(indexes []int) (links []link) {
 	qdiscs, _ := netlink.QdiscList(nil)
-	var links []link
-	for _, i := range interfaces {
-		if i.Name == device || i.Flags&net.FlagLoopback != 0 {
+	for _, index := range indexes {
+		ifc, err := netlink.LinkByIndex(index)
+		if err != nil || ifc.Attrs().Statistics == nil {
 			continue
 		}
-		l := link{name: i.Name, txBytes: counters[i.Name].TxBytes, rxBytes: counters[i.Name].RxBytes}
+		counters := ifc.Attrs().Statistics
+		l := link{name: ifc.Attrs().Name, txBytes: counters.TxBytes, rxBytes: counters.RxBytes}
 		for _, q := range qdiscs {
-			if a := q.Attrs(); a.LinkIndex == i.Index && a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil {
+			if a := q.Attrs(); a.LinkIndex == index && a.Parent == netlink.HANDLE_ROOT && a.Statistics != nil && a.Statistics.Queue != nil {
 				l.backlog, l.drops = a.Statistics.Queue.Backlog, a.Statistics.Queue.Drops
 			}
 		}

@@ -29,7 +29,11 @@ const (
 // Gauge holds the latest measurement. Its zero value is an idle host.
 type Gauge struct {
 	latest atomic.Pointer[api.Load]
+	links  atomic.Pointer[[]int]
 }
+
+// SetLinks names the interfaces to measure, by index. It may be called from any goroutine, and must be before Run.
+func (g *Gauge) SetLinks(indexes []int) { g.links.Store(&indexes) }
 
 // Load may be called from any goroutine.
 func (g *Gauge) Load() api.Load {
@@ -39,8 +43,8 @@ func (g *Gauge) Load() api.Load {
 	return api.Load{}
 }
 
-// Run measures until ctx ends. device is the overlay's own, and socketDrops counts what the daemon has not read in time.
-func (g *Gauge) Run(ctx context.Context, device string, socketDrops func() uint64) {
+// Run measures until ctx ends. socketDrops counts what the daemon has not read in time.
+func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64) {
 	var before *reading
 	used := cpuTime()
 	for tick := time.Tick(period); ; {
@@ -55,7 +59,7 @@ func (g *Gauge) Run(ctx context.Context, device string, socketDrops func() uint6
 			g.latest.Store(nil)
 			continue
 		}
-		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(device), cores: readCores()}
+		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(*g.links.Load()), cores: readCores()}
 		if before != nil {
 			g.latest.Store(now.since(before))
 		}

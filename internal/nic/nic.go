@@ -44,7 +44,7 @@ func List(overlay string) ([]uplink.Interface, error) {
 		if a.Name == overlay {
 			ifc.Kind = uplink.Overlay
 		} else if len(ifc.Addrs) == 0 && (a.MasterIndex != 0 || link.Type() == "veth") { // a port of something else
-			ifc.Kind = uplink.Virtual
+			ifc.Kind, ifc.Member = uplink.Virtual, ifc.Kind < uplink.Virtual && link.Type() != "veth"
 		} else if ifc.Kind == uplink.Wired {
 			ifc.Kind, ifc.Mbit = hardware(a)
 		}

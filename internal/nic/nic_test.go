@@ -27,6 +27,7 @@ func TestInterfaces(t *testing.T) {
 		"ip link add eth2 up type veth peer name far2", "ip link add docker0 up type bridge",
 		"ip tuntap add tun0 mode tun", "ip tuntap add lw0 mode tun",
 		"ip link set far0 up", "ip link set far1 up master docker0",
+		"ip link add br0 type bridge", "ip link add card0 link eth2 master br0 type macvlan",
 		"ip address add 10.0.0.1/24 dev eth0", "ip address add fd00::1/64 dev eth0 nodad",
 		"ip address add 10.1.0.1/24 dev eth1", "ip address add fd01::1/64 dev eth1 nodad",
 		"ip address add 10.2.0.1/24 dev eth2", "ip address add 172.17.0.1/16 dev docker0", "ip address add 10.50.0.1/24 dev tun0",
@@ -46,6 +47,12 @@ func TestInterfaces(t *testing.T) {
 	} {
 		if got := byName[name]; got.Kind != want || got.Index == 0 {
 			t.Errorf("%s is %+v, want kind %d", name, got, want)
+		}
+	}
+	carriers := uplink.Carriers(interfaces)
+	for name, want := range map[string]bool{"eth0": true, "card0": true, "tun0": true, "far0": false, "far1": false, "lo": false, "lw0": false} {
+		if slices.Contains(carriers, byName[name].Index) != want {
+			t.Errorf("%s is %+v, want carrier of tunnels: %t", name, byName[name], want)
 		}
 	}
 	eth1 := byName["eth1"]

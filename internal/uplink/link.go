@@ -39,6 +39,18 @@ type Interface struct {
 	Carrier bool
 	// Mbit is the speed of its port, or 0 if that is unknown.
 	Mbit int
+	// Member says that it is a card in a bridge or a bond, whose address it serves.
+	Member bool
+}
+
+// Carriers returns the indexes of the interfaces that a tunnel's packets can pass through. A container's veth is not one.
+func Carriers(interfaces []Interface) (indexes []int) {
+	for _, i := range interfaces {
+		if i.Member || i.Kind < Virtual || i.Kind == Virtual && len(i.Addrs) > 0 {
+			indexes = append(indexes, i.Index)
+		}
+	}
+	return indexes
 }
 
 // Role is how a link is used. Its values are those of the status.
