@@ -194,7 +194,7 @@ func TestAnAddressFromALocalRouteOutlastsChanges(t *testing.T) {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			const called = "10.201.0.1"
-			a, b := shape{a: rankedPair, fromB: called, onA: `ip address add 10.77.0.1/32 dev eth1; ip address delete 10.201.0.1/32 dev eth1
+			a, b := shape{a: rankedPair, fromB: called, onA: `ip address add 192.168.41.1/32 dev eth1; ip address delete 10.201.0.1/32 dev eth1
 				ip route add local 10.201.0.1 dev lo; sysctl -q net.ipv4.conf.{all,eth1}.rp_filter=0`}.start(t, ours, version)
 			check(t, b.Host.SetFirewall(lab.Firewall{Stateful: true}))
 			b.reach(a, patience)
