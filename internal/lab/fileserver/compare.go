@@ -1,0 +1,52 @@
+package fileserver
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+)
+
+// Lossy returns r at a round trip of 40 ms, with 0.2% of packets lost each way.
+func (r Trial) Lossy() Trial {
+	r.Path.Delay, r.Path.Loss = 20*time.Millisecond, 0.002
+	return r
+}
+
+// Check runs r, and requires correct copies that came over several paths at once.
+func (r Trial) Check(t *testing.T) {
+	if r.measure(t).Paths < 2 {
+		t.Error("several connections should use several paths")
+	}
+}
+
+// Compare logs r's figures with no tunnel, Nebula and Laneway, with CUBIC and BBR, as it is and Lossy.
+// Each three runs under the same conditions are a subtest, whose body is handed to wrap.
+func (r Trial) Compare(t *testing.T, nebula, laneway lab.DaemonOptions, wrap func(*testing.T, func(*testing.T))) {
+	for network, r := range map[string]Trial{"clean": r, "lossy": r.Lossy()} {
+		for _, congestion := range []string{"cubic", "bbr"} {
+			t.Run(network+"-"+congestion, func(t *testing.T) {
+				t.Parallel()
+				wrap(t, func(t *testing.T) {
+					for tunnel, daemon := range map[string]lab.DaemonOptions{"bare": {}, "nebula": nebula, "laneway": laneway} {
+						r := r
+						r.Daemon, r.Congestion = daemon, congestion
+						t.Run(tunnel, func(t *testing.T) {
+							t.Parallel()
+							r.measure(t)
+						})
+					}
+				})
+			})
+		}
+	}
+}
+
+func (r Trial) measure(t *testing.T) Result {
+	result, err := r.Run(t.Context(), t)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%s: %v", t.Name(), result)
+	return result
+}

@@ -1,0 +1,178 @@
+// Package fileserver copies a file from a real file server to real clients
+// across the lab's network, and checks every byte.
+package fileserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// fileName is the one file that is served.
+const fileName = "scene.cache"
+
+// Trial is one server, and clients that all read the same file at once.
+type Trial struct {
+	Service
+	Clients    int
+	Size       int               // of the file
+	Daemon     lab.DaemonOptions // of every host; no tunnel if it has no Binary
+	Congestion string            // TCP's algorithm on every host
+	Path       lab.Path          // each of 8 plain paths, which all hosts share
+}
+
+// Result is what a trial measured.
+type Result struct {
+	Mbit  float64 // all the copies, over the time until the last was done
+	Paths float64 // how many carried data at once, averaged over the bytes
+}
+
+func (r Result) String() string { return fmt.Sprintf("%.1f Mbit/s on %.1f paths", r.Mbit, r.Paths) }
+
+// Run builds a lab that ends with the test, and copies the file once to each client.
+func (r Trial) Run(ctx context.Context, t lab.TB) (Result, error) {
+	l := lab.ForTest(t, lab.Options{Hosts: r.Clients + 1, Plain: true, Path: r.Path})
+	clients, server := l.Hosts[:r.Clients], l.Hosts[r.Clients]
+	addr, err := r.connect(ctx, clients, server)
+	if err != nil {
+		return Result{}, err
+	}
+	want, share := make([]byte, r.Size), filepath.Join(l.Dir, "frames")
+	_, _ = rand.Read(want) // it never fails
+	if err := errors.Join(os.Mkdir(share, 0o755), os.WriteFile(filepath.Join(share, fileName), want, 0o644)); err != nil {
+		return Result{}, err
+	}
+	if err := r.serve(ctx, server, addr, l.Dir); err != nil {
+		return Result{}, err
+	}
+	dirs := make([]string, len(clients))
+	for i, h := range clients {
+		dirs[i] = filepath.Join(l.Dir, h.Name)
+		if err := os.Mkdir(dirs[i], 0o700); err != nil {
+			return Result{}, err
+		}
+		if r.mount != nil {
+			unmount, err := r.mount.attach(ctx, h, addr, dirs[i])
+			if err != nil {
+				return Result{}, err
+			}
+			defer unmount()
+		}
+	}
+
+	var copies errgroup.Group
+	start, done := time.Now(), make(chan error, 1)
+	for i, h := range clients {
+		copies.Go(func() error {
+			_, err := h.Run(ctx, "sh", shellArgs(dirs[i], addr, r.fetch)...)
+			return err
+		})
+	}
+	go func() { done <- copies.Wait() }()
+	paths, err := watchPaths(l, done)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Mbit: float64(8*r.Size*r.Clients) / 1e6 / time.Since(start).Seconds(), Paths: paths}
+	for _, dir := range dirs {
+		if got, err := os.ReadFile(filepath.Join(dir, fileName)); err != nil || !bytes.Equal(got, want) {
+			return result, errors.Join(fmt.Errorf("the copy in %s differs", dir), err)
+		}
+	}
+	return result, nil
+}
+
+// connect brings up the tunnels, if any, and returns the server's address.
+func (r Trial) connect(ctx context.Context, clients []*lab.Host, server *lab.Host) (netip.Addr, error) {
+	end := (*lab.Host).Bare
+	if r.Daemon.Binary != "" {
+		end = (*lab.Host).Tunnelled
+	}
+	addr := end(server).Addr
+	for _, h := range append([]*lab.Host{server}, clients...) {
+		if r.Daemon.Binary != "" {
+			if _, err := h.Start(r.Daemon); err != nil {
+				return addr, err
+			}
+		}
+		if h != server {
+			p, err := traffic.Ping(ctx, end(h), addr, traffic.PingOptions{UntilReply: true, Interval: 100 * time.Millisecond, Count: 600})
+			if err != nil || p.Received == 0 {
+				return addr, errors.Join(fmt.Errorf("the server does not answer %s", h.Name), err)
+			}
+		}
+		if err := h.Do(r.setCongestion); err != nil {
+			return addr, fmt.Errorf("choose %s on %s: %w", r.Congestion, h.Name, err)
+		}
+	}
+	return addr, nil
+}
+
+// setCongestion works by route, since a namespace's default can only be one of
+// the algorithms that the whole machine allows to ordinary users.
+func (r Trial) setCongestion() error {
+	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
+	for _, route := range routes {
+		route.Congctl = r.Congestion
+		err = errors.Join(err, netlink.RouteReplace(&route))
+	}
+	return err
+}
+
+// serve starts the server and waits until it listens. Its own PID and mount
+// namespaces take its children and mounts away with it.
+func (r Trial) serve(ctx context.Context, h *lab.Host, addr netip.Addr, dir string) error {
+	var log bytes.Buffer
+	cmd := exec.Command("unshare", append([]string{"--mount", "--pid", "--kill-child", "sh"}, shellArgs(dir, addr, r.server)...)...)
+	cmd.Stderr = &log
+	p, err := h.Spawn(cmd, lab.Limits{})
+	if err != nil {
+		return err
+	}
+	for ; p.Running() && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if conn, err := h.Dial(ctx, netip.AddrPortFrom(addr, r.port)); err == nil {
+			return conn.Close()
+		}
+	}
+	p.Kill()
+	return fmt.Errorf("the server never listened (has scripts/unpack-file-servers run?): %w\n%s", p.Wait(), &log)
+}
+
+// watchPaths counts, until done, the paths that each carry a sixteenth or more of the data to the clients.
+func watchPaths(l *lab.Lab, done <-chan error) (mean float64, err error) {
+	before, err := l.Counters(lab.Reverse)
+	var weighted, all uint64
+	for tick, running := time.Tick(500*time.Millisecond), true; running && err == nil; {
+		select {
+		case err = <-done:
+			running = false
+		case <-tick:
+		}
+		after, countErr := l.Counters(lab.Reverse)
+		err = errors.Join(err, countErr)
+		var sum uint64
+		for i := range after {
+			sum += after[i].Delivered - before[i].Delivered
+		}
+		for i := range after {
+			if after[i].Delivered-before[i].Delivered >= sum/16 {
+				weighted += sum
+			}
+		}
+		before, all = after, all+sum
+	}
+	return float64(weighted) / float64(all), err
+}
