@@ -164,7 +164,7 @@ func (w *Watch) checkMTU(v View, now mono.Time) mono.Time {
 		return mono.Never
 	case lost && w.prober.answers:
 		// The answer to a later test is what shows that a knock was lost, and for its length.
-		if due := p.LongSent.Add(w.timeout() / 2); now < due && p.LosingLong() {
+		if due := p.LongSent.Add(w.timeout() / 4); now < due && p.LosingLong() {
 			return due
 		} else if due := p.LongSent.Add(w.timeout()); now < due && !p.LosingLong() {
 			return due
