@@ -62,6 +62,8 @@ type Fabric struct {
 	stamp, steer *ebpf.Program
 
 	routes atomic.Uint32 // how often they have changed
+	// rehashing is apart from mu, whose holder may wait seconds for the kernel's lock on all devices.
+	rehashing sync.Mutex
 
 	mu      sync.Mutex
 	workers []*worker // each started when first needed
@@ -133,8 +135,8 @@ func (f *Fabric) PathOf(protocol uint8, src, dst netip.AddrPort) int {
 
 // Rehash gives every 5-tuple a fresh draw of the paths.
 func (f *Fabric) Rehash() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.rehashing.Lock()
+	defer f.rehashing.Unlock()
 	if err := f.tables.routes.Put(uint32(0), f.routes.Add(1)); err != nil {
 		return fmt.Errorf("change the routes: %w", err)
 	}
