@@ -13,7 +13,7 @@ import (
 func TestTransfersOnFullPathsOutliveThreeDeadOnes(t *testing.T) {
 	t.Parallel()
 	l, a, b := newPair(t, lab.Options{Plain: true, Path: lab.Path{Rate: 10 * lab.Mbit, Delay: time.Millisecond, Queue: 30 * time.Millisecond}}, ours, ours)
-	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 32, Congestion: "cubic"}, traffic.UDPOptions{})
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{Streams: 32, Congestion: "bbr"}, traffic.UDPOptions{})
 	a.awaitLanes(b)
 	keepDead := func(d time.Duration, paths ...int) {
 		for path := range l.Options.Paths {

@@ -11,55 +11,62 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-// The first run is long enough for every kind of fault of a path, and the second for most of its kinds.
+// The run is long enough for every kind of fault.
 func TestPromisesHoldInChaos(t *testing.T) {
-	t.Parallel()
 	clients, _ := chaos.InstalledClients()
-	for _, faults := range [][]chaos.Group{{chaos.Paths}, {chaos.Hosts, chaos.Links, chaos.Upgrades}} {
-		t.Run(string(faults[0]), func(t *testing.T) {
-			if runtime.NumCPU() >= 8 { // a fleet takes two cores
-				t.Parallel()
-			}
-			record, err := chaos.Run(t.Context(), chaos.Options{
-				Binary: software(t, ours).Binary, Hosts: 6, Faults: faults, NoControl: true, Duration: 50 * time.Second, PathRate: 50 * lab.Mbit, Clients: clients,
-				Progress: func(at time.Duration, what string) { t.Logf("%5.1fs %s", at.Seconds(), what) },
-			})
-			check(t, err)
-			for _, v := range chaos.Check(record) {
-				for _, text := range v.Violations {
-					t.Log("lanelab chaos would report: ", text)
-				}
-			}
-			allowKnownMisses(record)
-			for _, v := range chaos.Check(record) {
-				if !v.Held() {
-					t.Errorf("%s (%d %s): %q", v.Promise, v.Checked, v.Unit, v.Violations)
-				}
-			}
-		})
+	hosts, rate := 7, 50*lab.Mbit // which take four cores, as the rate scales the load
+	if runtime.NumCPU() < 8 {
+		hosts, rate = 5, 20*lab.Mbit // which take two, so no other test runs meanwhile
+	} else {
+		t.Parallel()
+	}
+	record, err := chaos.Run(t.Context(), chaos.Options{
+		Binary: software(t, ours).Binary, Hosts: hosts, Faults: chaos.AllGroups(), NoControl: true, Duration: 90 * time.Second, PathRate: rate, Clients: clients,
+		Progress: func(at time.Duration, what string) { t.Logf("%5.1fs %s", at.Seconds(), what) },
+	})
+	check(t, err)
+	if r := record.Routes; min(r.IPv4, r.IPv6, r.Relayed) == 0 {
+		t.Errorf("some kind of route had no pair: %+v", r)
+	}
+	for _, v := range chaos.Check(record) {
+		for _, text := range v.Violations {
+			t.Log("lanelab chaos would report: ", text)
+		}
+		for _, text := range v.Notes {
+			t.Log(text)
+		}
+	}
+	allowKnownMisses(record)
+	for _, v := range chaos.Check(record) {
+		if !v.Held() {
+			t.Errorf("%s (%d %s): %q", v.Promise, v.Checked, v.Unit, v.Violations)
+		}
 	}
 }
 
-// allowKnownMisses takes out of a record what `lanelab chaos` reports in a few runs, so that this test can have a fresh
-// seed. docs/promises.md lists these misses. The stalls of UDP, and those of the lab's TCP between Laneway hosts, all stay.
+// allowKnownMisses takes out of a record what `lanelab chaos` reports of pairs with Nebula in a few runs, so that this
+// test can have a fresh seed. docs/promises.md lists these misses. All that concerns two Laneway hosts stays.
 func allowKnownMisses(r *chaos.Record) {
-	for i := range r.Datagrams {
-		d := &r.Datagrams[i]
-		d.LostAt = nil
-		if w := slices.IndexFunc(r.Wire, func(w chaos.Wire) bool { return w.Pair == d.Pair }); w >= 0 {
+	for i := range r.Wire { // one for each pair of a Laneway host and a Nebula
+		w := &r.Wire[i]
+		isPair := func(p chaos.Pair) bool { return p == w.Pair || p == chaos.Pair{From: w.To, To: w.From} }
+		for j := range r.Datagrams {
+			d := &r.Datagrams[j]
+			if isPair(d.Pair) {
+				d.LostAt = nil
+			}
 			d.ReorderedAt = slices.DeleteFunc(d.ReorderedAt, func(at time.Duration) bool {
-				return slices.ContainsFunc(r.Wire[w].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < time.Second })
+				return d.Pair == w.Pair && slices.ContainsFunc(w.Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < time.Second })
 			})
 		}
-	}
-	for i := range r.Transfers {
-		t := &r.Transfers[i]
-		w := slices.IndexFunc(r.Wire, func(w chaos.Wire) bool { return w.Pair == t.Pair || w.Pair == chaos.Pair{From: t.To, To: t.From} })
-		t.Long = slices.DeleteFunc(t.Long, func(g traffic.Gap) bool {
-			stall := chaos.Span{First: t.At + g.At, Last: t.At + g.At + g.Length}
-			isReal := t.Client != "TCP" && t.Client != "pull"
-			return g.Length < 5*failoverLimit && (isReal || w >= 0 && (metSickPath(r, &r.Wire[w], stall) || waitedForItsTimer(r, t, stall)))
-		})
+		for j := range r.Transfers {
+			t := &r.Transfers[j]
+			t.Long = slices.DeleteFunc(t.Long, func(g traffic.Gap) bool {
+				stall := chaos.Span{First: t.At + g.At, Last: t.At + g.At + g.Length}
+				isReal := t.Client != "TCP" && t.Client != "pull"
+				return isPair(t.Pair) && g.Length < 5*failoverLimit && (isReal || metSickPath(r, w, stall) || waitedForItsTimer(r, t, stall))
+			})
+		}
 	}
 }
 

@@ -28,30 +28,32 @@ func newChaosCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Break paths and hosts under load, and check every promise",
-		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths or hosts fail
-at random. Record what clients sent and received, and check the record against each
-of Laneway's promises. The exit status is 0 only if all were tested and held.
+		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths, links and hosts
+fail and daemons upgrade at random. Record what clients sent and received, and check the
+record against each of Laneway's promises. The exit status is 0 only if all were tested
+and held. Pairs meet over IPv4 and IPv6. From five hosts up, two are behind NATs, and
+reach each other through a relay.
 
-No flow may stall for more than 3 s. Only after an outage, with --faults hosts, does a
-wait count from the fault's end. It is judged beside a second fleet of Nebulas alone.
+No flow may stall for more than 3 s. Only after a host's outage does a wait count from
+the fault's end. It is judged beside a second fleet of Nebulas alone.
 With --binary and --nebula, the run needs no Go toolchain and no source.
 
 A seed repeats the faults, the load and the hashing of paths, but not the timing.`,
 		Example: `  lanelab chaos
   lanelab chaos --duration 30m --real-clients --record run.json
-  lanelab chaos --faults hosts,links,upgrades --binary ./laneway --nebula ./nebula-1.9.5 --nebula ./nebula-1.11.1
+  lanelab chaos --faults paths --binary ./laneway --nebula ./nebula-1.9.5 --nebula ./nebula-1.11.1
   lanelab chaos --check run.json`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "seed of the faults, load and paths (default fresh)")
-	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "how long load and faults go on")
-	flags.IntVar(&f.options.Hosts, "hosts", 6, "size of the fleet")
+	flags.DurationVar(&f.options.Duration, "duration", 90*time.Second, "how long load and faults go on")
+	flags.IntVar(&f.options.Hosts, "hosts", 7, "size of the fleet")
 	flags.Float64Var(&f.mbit, "path-mbit", 50, "rate of each of the 8 paths, which also scales the load")
 	flags.StringVar(&f.options.Binary, "binary", "", "`path` of the daemon to test (default built from this tree)")
 	flags.StringArrayVar(&f.options.Nebula, "nebula", nil, "`path` of a Nebula binary; repeat it to mix releases (default the lab's four)")
-	flags.StringSliceVar(&f.faults, "faults", []string{string(chaos.Paths)}, "`list` of what happens: paths, hosts, links, upgrades")
+	flags.StringSliceVar(&f.faults, "faults", []string{"paths", "hosts", "links", "upgrades"}, "`list` of what happens: paths, hosts, links, upgrades")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", 2*time.Millisecond, "of each plain link, before jitter; 0 makes the paths clean")
 	flags.StringVar(&f.options.Logs, "logs", "", "keep the daemons' logs in this `directory`")
 	flags.BoolVar(&f.clients, "real-clients", false, "also run those of curl, rsync and iperf3 that are installed")

@@ -207,7 +207,7 @@ func FuzzWatcher(f *testing.F) {
 func TestScheduleIsSeededAndLeavesAPath(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed, paths := rapid.Uint64().Draw(t, "seed"), rapid.IntRange(3, 16).Draw(t, "paths")
-		all := []Group{Paths, Hosts, Links, Upgrades}
+		all := AllGroups()
 		faults := Schedule(seed, all, 100*sec, 5, paths)
 		if !slices.Equal(faults, Schedule(seed, all, 100*sec, 5, paths)) {
 			t.Fatal("one seed gave two schedules")

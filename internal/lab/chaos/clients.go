@@ -31,7 +31,8 @@ const (
 	Iperf3 Client = "iperf3"
 )
 
-const clientFileSize = 4 << 20
+// clientFileSize is that of a file, for paths of clientRate. It scales with them, as the rest of the load does.
+const clientFileSize, clientRate = 4 << 20, 50 * lab.Mbit
 
 var clientPorts = map[Client]uint16{Curl: 8000, Rsync: 8100, Iperf3: 8200}
 
@@ -63,9 +64,10 @@ func InstalledClients() (found, missing []Client) {
 // realClients runs c again and again between each of clientEnds.
 func (r *run) realClients(ctx context.Context, c Client) error {
 	var group errgroup.Group
+	want := traffic.Expected(r.record.Seed, int(clientFileSize*r.PathRate/clientRate))
 	for i, ends := range clientEnds {
 		group.Go(func() error {
-			f := fetcher{client: c, server: r.lab.Hosts[ends[0]], port: clientPorts[c] + uint16(i), want: traffic.Expected(r.record.Seed, clientFileSize)}
+			f := fetcher{client: c, server: r.lab.Hosts[ends[0]], port: clientPorts[c] + uint16(i), want: want}
 			if err := f.prepare(r.lab.Dir); err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
 
@@ -48,6 +49,9 @@ const (
 	Links    Group = "links"
 	Upgrades Group = "upgrades"
 )
+
+// AllGroups returns every Group.
+func AllGroups() []Group { return []Group{Paths, Hosts, Links, Upgrades} }
 
 var kindsOf = map[Group][]Kind{
 	Paths:    {Blackhole, OneWay, OtherWay, Lossy, SmallOnly, Flap, Flutter, Scramble, Slow, Reroute},
@@ -98,6 +102,7 @@ func (f Fault) String() string {
 // outlast the promised 3 s, so that healing cannot pass for failover. Those of paths start
 // more than 3 s apart, so that a stall has one cause, and two may overlap, on different paths.
 // The other faults come one at a time. Every kind is dealt before any is repeated.
+// The first host has no outage, as that of a lighthouse and relay would excuse the waits of other pairs.
 func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths int) []Fault {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	between := func(low, high float64) time.Duration {
@@ -117,12 +122,16 @@ func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths 
 	}
 	draw = deck(rng, kinds)
 	for at := between(3, 5); len(kinds) > 0 && at < duration-5*time.Second; {
-		f, rest := Fault{Kind: draw(), Host: hostName(rng.IntN(hosts) &^ 1), At: at}, between(2, 4)
+		host := rng.IntN(hosts) &^ 1
+		f, rest := Fault{Kind: draw(), Host: hostName(host), At: at}, between(2, 4)
 		switch {
 		case f.Kind.in(Hosts):
-			f.Host, f.For, rest = hostName(rng.IntN(hosts)), between(0.5, 4), between(6, 12)
+			f.Host, f.For, rest = hostName(1+rng.IntN(hosts-1)), between(0.5, 4), between(6, 12)
 		case f.Kind.in(Links):
-			f.Link, f.For = rng.IntN(linksEach), min(between(5, 7.5), duration-at)
+			for natOf(host, hosts) != lab.NoNAT { // which has one link
+				host = rng.IntN(hosts) &^ 1
+			}
+			f.Host, f.Link, f.For = hostName(host), rng.IntN(linksEach), min(between(5, 7.5), duration-at)
 		}
 		faults, at = append(faults, f), f.end()+rest
 	}

@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,18 +19,45 @@ const linksEach = 2
 
 func hostName(index int) string { return fmt.Sprint([]string{"laneway", "stock"}[index%2], index/2) }
 
+// natOf puts the last two Laneway hosts behind NATs that leave them only a relay to each other.
+// The first is that relay and the fleet's lighthouse, so a fleet with fewer than three has no NAT.
+func natOf(index, hosts int) lab.NAT {
+	last := (hosts - 1) &^ 1
+	if last < 4 {
+		return lab.NoNAT
+	}
+	return map[int]lab.NAT{last - 2: lab.PortPreserving, last: lab.RandomPorts}[index]
+}
+
+func (r *run) behindNAT(h *lab.Host) bool { return natOf(h.Index, r.Hosts) != lab.NoNAT }
+
+// staticHosts lists every link of the public hosts. Pairs take turns to know each other by IPv4 and by IPv6.
+func (r *run) staticHosts(of *lab.Host) map[string][]string {
+	known := map[string][]string{}
+	for _, h := range r.lab.Hosts {
+		if h == of || r.behindNAT(h) {
+			continue
+		}
+		for _, link := range h.Links {
+			addr := []netip.Addr{link.Addr4(), link.Addr6()}[(of.Index/2+h.Index/2)%2]
+			known[h.Overlay.String()] = append(known[h.Overlay.String()], netip.AddrPortFrom(addr, lab.Port).String())
+		}
+	}
+	return known
+}
+
 func (o Options) network() lab.Options {
 	path := lab.Path{Rate: o.PathRate}
 	if o.RoundTrip > 0 {
 		path.Queue, path.Cross, path.Delay, path.Jitter = 12*time.Millisecond, o.PathRate/10, o.RoundTrip/2, time.Millisecond
 	}
-	return lab.Options{Paths: paths, Seed: o.Seed, Plain: o.RoundTrip > 0, Path: path}
+	return lab.Options{Paths: paths, Seed: o.Seed, Plain: o.RoundTrip > 0, Path: path, IPv6: true}
 }
 
 func (r *run) startFleet() error {
 	for i := range r.Hosts {
-		o := lab.HostOptions{Name: hostName(i)}
-		if slices.Contains(r.Faults, Links) && i%2 == 0 && !r.record.IsControl {
+		o := lab.HostOptions{Name: hostName(i), NAT: natOf(i, r.Hosts)}
+		if slices.Contains(r.Faults, Links) && i%2 == 0 && o.NAT == lab.NoNAT && !r.record.IsControl {
 			routings := []lab.Routing{lab.Metrics, lab.SourceRules, lab.ECMP}
 			o.Links, o.Routing = make([]lab.LinkOptions, linksEach), routings[(r.Seed+uint64(i/2))%uint64(len(routings))]
 		}
@@ -44,9 +73,13 @@ func (r *run) startFleet() error {
 				return err
 			}
 		}
-		o := lab.DaemonOptions{Binary: binary}
+		hub := r.lab.Hosts[:1]
+		o := lab.DaemonOptions{Binary: binary, Lighthouses: hub, Settings: lab.Settings{"static_host_map": r.staticHosts(h)}}
+		if h == hub[0] || r.behindNAT(h) {
+			o.Relays = hub
+		}
 		if host.Laneway && r.Logs != "" {
-			o.Settings = lab.Settings{"logging.level": "debug"} // which has every move
+			o.Settings["logging.level"] = "debug" // which has every move
 		}
 		d, err := h.Start(o)
 		if err != nil {
@@ -69,6 +102,31 @@ func (r *run) nebula(n int) (name, binary string, err error) {
 	name = pick(stock.Versions())
 	binary, err = stock.Binary(name)
 	return name, binary, err
+}
+
+// countRoutes records how the Laneway hosts now reach their peers.
+func (r *run) countRoutes(ctx context.Context) error {
+	for _, d := range r.lanewayDaemons() {
+		status, err := d.API().Status(ctx)
+		if err != nil {
+			return fmt.Errorf("status of %s: %w", d.Host.Name, err)
+		}
+		for _, p := range status.Peers {
+			switch routes := &r.record.Routes; {
+			case p.Relay.IsValid():
+				routes.Relayed++
+			case p.Base.Remote.Addr().Is6():
+				routes.IPv6++
+			default:
+				routes.IPv4++
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) lanewayDaemons() []*lab.Daemon {
+	return slices.DeleteFunc(slices.Clone(r.daemons), func(d *lab.Daemon) bool { return !r.record.laneway(d.Host.Name) })
 }
 
 func (r *run) keepLogs() error {

@@ -21,7 +21,7 @@ var sizeMixes = [][]int{{64}, {1300}, {200, 900, 64, 3000}}
 func underTest(h *lab.Host) bool { return h.Index%2 == 0 }
 
 // startLoad gives pairs steady UDP and TCP at very different rates, and has
-// every host pull files in bursts. The Laneway pairs without the first host get
+// every host pull files in bursts. The direct Laneway pairs without the first host get
 // only the bursts, so they idle and wake.
 func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	rng := rand.New(rand.NewPCG(r.record.Seed, 1))
@@ -29,7 +29,8 @@ func (r *run) startLoad(ctx context.Context, group *errgroup.Group) {
 	for _, from := range hosts {
 		for _, to := range hosts {
 			ours := underTest(from) && underTest(to)
-			if from == to || ours && from != hosts[0] && to != hosts[0] {
+			relayed := r.behindNAT(from) && r.behindNAT(to)
+			if from == to || ours && from != hosts[0] && to != hosts[0] && !relayed {
 				continue
 			}
 			// The busiest pair, a sixteenth of a path, is the first two Laneway hosts.

@@ -27,6 +27,7 @@ type Record struct {
 	Overflows []Overflow `json:"overflows"`
 	// Unreachable lists the pairs that could not ping once the faults were over.
 	Unreachable []Pair      `json:"unreachable"`
+	Routes      Routes      `json:"routes"`
 	Remainders  []Remainder `json:"remainders"`
 	// OrderedNetwork says that the network reorders no 5-tuple, except by a fault.
 	OrderedNetwork bool `json:"ordered_network,omitempty"`
@@ -40,6 +41,13 @@ type Host struct {
 	Name    string `json:"name"`
 	Laneway bool   `json:"laneway"`
 	Version string `json:"version,omitempty"` // of a stock host
+}
+
+// Routes counts the Laneway hosts' peers by how they were reached once the faults were over.
+type Routes struct {
+	IPv4    int `json:"ipv4"`
+	IPv6    int `json:"ipv6"`
+	Relayed int `json:"relayed"`
 }
 
 // Pair names a sender and a receiver.

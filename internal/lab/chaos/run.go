@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ const (
 // Options describes a run.
 type Options struct {
 	Binary string // the daemon under test
-	Hosts  int    // every second one runs a stock release
+	Hosts  int    // every second one runs a stock release; natOf says which are behind NATs
 	// Nebula holds binaries for the stock hosts to take in turn. If it is empty, they take the lab's releases.
 	Nebula []string
 	Faults []Group
@@ -131,6 +132,9 @@ func (r *run) observe(ctx context.Context) error {
 		return err
 	}
 	stopWatching()
+	if err := r.countRoutes(ctx); err != nil {
+		return err
+	}
 	r.Say("closing every tunnel")
 	if err := r.silence(ctx); err != nil {
 		return err
@@ -281,8 +285,8 @@ func (r *run) watchWire() (stop func(), err error) {
 	return stop, nil
 }
 
-// silence keeps the hosts' kernels from sending on the overlay. A closed TCP
-// connection's last retry would otherwise open a new tunnel.
+// silence keeps the hosts' kernels from sending on the overlay, and their daemons from calling the
+// lighthouse. Either would open a new tunnel, the first with a closed TCP connection's last retry.
 func (r *run) silence(ctx context.Context) error {
 	for _, h := range r.lab.Hosts {
 		rule := netlink.NewRule()
@@ -292,6 +296,11 @@ func (r *run) silence(ctx context.Context) error {
 			return fmt.Errorf("silence %s: %w", h.Name, err)
 		}
 	}
+	for _, d := range r.lanewayDaemons() {
+		if err := cmp.Or(d.Configure(lab.Settings{"lighthouse.hosts": nil, "relay.relays": nil}), d.Reload()); err != nil {
+			return fmt.Errorf("silence %s: %w", d.Host.Name, err)
+		}
+	}
 	traffic.Sleep(ctx, slack)
 	return nil
 }
@@ -299,11 +308,9 @@ func (r *run) silence(ctx context.Context) error {
 // tearDown ends each tunnel from one end only, so that the other has to follow,
 // and records what the Laneway hosts still hold.
 func (r *run) tearDown(ctx context.Context) {
-	var ours []*lab.Daemon
+	ours := r.lanewayDaemons()
 	for _, d := range r.daemons {
-		if r.record.laneway(d.Host.Name) {
-			ours = append(ours, d)
-		} else {
+		if !slices.Contains(ours, d) {
 			_ = d.Stop() // how stock exits is not under test
 		}
 	}

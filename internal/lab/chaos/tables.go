@@ -11,9 +11,9 @@ import (
 )
 
 // outlivesTunnels names the tables in a daemon's status that do not belong to
-// a tunnel: the firewall's connections, and discovery's cache of where hosts
-// were. Every other table, including any added later, must empty.
-var outlivesTunnels = []string{"conntrack", "address_hints"}
+// a tunnel: the firewall's connections, discovery's cache of where hosts were, and a
+// lighthouse's DNS names. Every other table, including any added later, must empty.
+var outlivesTunnels = []string{"conntrack", "address_hints", "dns_names"}
 
 // reportsFailure names the table that holds the timer for a failed handshake's report.
 const reportsFailure = "timers"
