@@ -70,6 +70,9 @@ func (t *trial) describeNetwork(ctx context.Context) error {
 			return 100 * max(0, float64(c.Bytes)-float64(c.Delivered)) / float64(max(c.Bytes, 1))
 		})
 	}
+	if err := t.describeTCP(); err != nil {
+		return err
+	}
 	describeEach(t, "cores by daemon", t.daemons, len(t.daemons), func(d *lab.Daemon) float64 {
 		used, _ := d.Process().CPUTime() // a death is reported as a failure
 		return used.Seconds() / t.duration.Seconds()
@@ -91,6 +94,28 @@ func (t *trial) describeNetwork(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// describeTCP shows how the first host's slow starts ended, and what its TCP took for loss.
+func (t *trial) describeTCP() error {
+	return t.net.Hosts[0].Do(func() error {
+		text, err := os.ReadFile("/proc/thread-self/net/netstat")
+		lines := strings.Split(string(text), "\n")
+		if err != nil || len(lines) < 2 {
+			return err
+		}
+		var words []string
+		names, values := strings.Fields(lines[0]), strings.Fields(lines[1])
+		for i, name := range names[:min(len(names), len(values))] {
+			for _, kind := range []string{"Hystart", "Recovery", "Timeouts", "Reorder", "Undo"} {
+				if strings.Contains(name, kind) && values[i] != "0" {
+					words = append(words, strings.TrimPrefix(name, "TCP")+" "+values[i])
+				}
+			}
+		}
+		t.describe("the first host's TCP", strings.Join(words, ", "))
+		return nil
+	})
 }
 
 // keep writes one of a daemon's files under KeepLogs.

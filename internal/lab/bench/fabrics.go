@@ -49,6 +49,8 @@ func fabricCases() []Case {
 		},
 		{Name: "wan40", About: "8 transfers on 8 × 200 Mbit/s, round trip 40 ms, 12 ms queues", duration: full, warmUp: warmUp, lab: plain(8, 200*mbit, 40*ms, 12*ms), workload: eight},
 		{Name: "wan80", About: "wan40, with a round trip of 80 ms", duration: full, warmUp: warmUp, lab: plain(8, 200*mbit, 80*ms, 12*ms), workload: eight},
+		{Name: "fat40", About: "1 transfer on 1 Gbit/s with a round trip of 40 ms, which TCP's buffers limit", duration: 5 * s, lab: plain(8, 1000*mbit, 40*ms, 40*ms), workload: bulk(1)},
+		{Name: "files40", About: "the time to fetch a file of 3 MB over a new connection, on fat40's paths", duration: 5 * s, lab: plain(8, 1000*mbit, 40*ms, 40*ms), workload: shortFiles},
 		{Name: "random", About: "a whole network and its transfers, drawn from the seed", duration: full, warmUp: warmUp, draw: drawNetwork},
 		{
 			Name: "pauses", About: "main, with every CPU of the machine taken for 1 to 5 ms at a time, a sixth of the time", duration: 10 * s,
@@ -81,6 +83,14 @@ func fabricCases() []Case {
 		{
 			Name: "callers", About: "calls, from 8 connections that never pause", duration: 13 * s, warmUp: warmUp,
 			lab: plain(8, 100*mbit, ms, 20*ms), workload: callers{count: 8}.beside(6),
+		},
+		{
+			Name: "callers-1k", About: "callers, with calls of 1 kB every 2 ms, which are too much for the base alone", duration: 13 * s, warmUp: warmUp,
+			lab: plain(8, 100*mbit, ms, 20*ms), workload: callers{count: 8, size: 1000, pause: 2 * ms}.beside(6),
+		},
+		{
+			Name: "callers-8k", About: "the same with 8 kB", duration: 13 * s, warmUp: warmUp,
+			lab: plain(8, 100*mbit, ms, 20*ms), workload: callers{count: 8, size: 8000, pause: 2 * ms}.beside(6),
 		},
 		{Name: "settling", About: "calls, beside 8 transfers", duration: 13 * s, warmUp: warmUp, lab: plain(8, 100*mbit, ms, 20*ms), workload: withCalls(8)},
 		{Name: "fairness", About: "plain, with 20 transfers", duration: full, warmUp: warmUp, lab: metro, workload: bulk(20)},

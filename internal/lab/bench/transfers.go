@@ -226,11 +226,11 @@ func withCalls(streams int) workload { return fewCalls.beside(streams) }
 
 // callers is some connections that each make one call after another, with a pause between.
 type callers struct {
-	count int
-	pause time.Duration
+	count, size int
+	pause       time.Duration
 }
 
-var fewCalls = callers{4, 2 * ms}
+var fewCalls = callers{count: 4, pause: 2 * ms}
 
 func (c callers) beside(streams int) workload {
 	return func(ctx context.Context, t *trial) error {
@@ -270,7 +270,7 @@ func (t *trial) call(ctx context.Context, c callers, d time.Duration) (worst tra
 	results := make([]*traffic.LatencyResult, c.count)
 	for i := range results {
 		g.Go(func() (err error) {
-			results[i], err = traffic.Latency(ctx, t.endFor(0, true), server.Addr, traffic.LatencyOptions{Interval: c.pause, Duration: d})
+			results[i], err = traffic.Latency(ctx, t.endFor(0, true), server.Addr, traffic.LatencyOptions{Size: c.size, Interval: c.pause, Duration: d})
 			return err
 		})
 	}

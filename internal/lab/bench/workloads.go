@@ -167,6 +167,23 @@ func lossAfter(r *traffic.UDPResult, from time.Duration) float64 {
 	return float64(lost) / max(r.OfferedPPS*(r.Elapsed-from).Seconds(), 1)
 }
 
+// shortFiles fetches one file after another, each of which ends within slow start.
+func shortFiles(ctx context.Context, t *trial) error {
+	server, err := traffic.Serve(t.end(0), 0, t.net.Options.Congestion)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	var took []time.Duration
+	for start := time.Now(); time.Since(start) < t.duration; {
+		r := traffic.Pull(ctx, t.end(1), server.Addr, t.seed, 3e6)
+		t.check(r.Err())
+		took = append(took, r.Elapsed)
+	}
+	t.recordTime("p50 ms", traffic.Summarise(took).P50)
+	return nil
+}
+
 func zipf(ctx context.Context, t *trial) error {
 	server, err := traffic.Serve(t.end(0), 0, t.net.Options.Congestion)
 	if err != nil {

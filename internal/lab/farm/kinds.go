@@ -2,6 +2,7 @@ package farm
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -25,6 +26,11 @@ var Kinds = []Kind{
 	}),
 	timed("trunk40", "trunk, at 40 ms", func(*rand.Rand) *Farm { return Trunk(8, 1, 40*ms) }),
 	timed("trunk40x2", "trunk40, for 4 pairs with two transfers each", func(*rand.Rand) *Farm { return Trunk(4, 2, 40*ms) }),
+	timed("trunk-wide", "32 pairs on 32 × 12.5 Mbit/s at 5 ms", func(*rand.Rand) *Farm {
+		f := Trunk(32, 1, 5*ms)
+		f.Rates = slices.Repeat([]float64{12.5 * mbit}, 32)
+		return f
+	}),
 	timed("slow-paths", "one transfer on that trunk, where six paths have a quarter of the rate", func(r *rand.Rand) *Farm {
 		return MostlySlow(Between(r, ms, 10*ms))
 	}),
