@@ -82,7 +82,7 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 	want, next := k.want(now)
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(k.host.Limit), Port: k.host.Ports[0], Version: k.host.Version,
-		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.host.offer,
+		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer,
 	}
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.lead(now))
@@ -115,6 +115,7 @@ func (k *link) ready(l *lane) bool {
 // publish tells the sending threads which lanes they may use.
 func (k *link) publish(now mono.Time) {
 	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
+	k.tunnel.SetRoundTrip(k.base().RTT.Min)
 	if len(k.lanes) == 1 {
 		return
 	}

@@ -30,12 +30,14 @@ const (
 	// Small packets below this many bytes a second load a core, not a path.
 	smallPacket  = 300
 	chattyBudget = 5e6
+	// So do calls, which are a flow's if they make up callShare of its bytes.
+	callShare = 0.8
 )
 
 // Flow is one flow's placement. Its zero value is a new, light flow. It belongs
 // to whichever thread is reading that flow's queue.
 type Flow struct {
-	bytes, packets int // since the last review
+	bytes, packets, calls int // since the last review; calls is part of bytes
 	// ahead is how far a light flow was then ahead of heavyByteRate, in bytes.
 	ahead      int
 	since, due mono.Time
@@ -50,8 +52,14 @@ func (f *Flow) Count(bytes, packets int) {
 	f.packets += packets
 }
 
+// CountCall says that some bytes, which Count has been given, were a whole message in one TCP segment. A transfer has more to send than that.
+func (f *Flow) CountCall(bytes int) { f.calls += bytes }
+
 // Heavy reports whether the flow has a place of its own.
 func (f *Flow) Heavy() bool { return f.heavy != nil }
+
+// HeavyFor returns for how long a heavy flow has been so.
+func (f *Flow) HeavyFor(now mono.Time) time.Duration { return now.Sub(f.heavy.born) }
 
 // Forget prepares the flow for another tunnel's Placer, where it is still heavy if it was.
 func (f *Flow) Forget() {
@@ -64,12 +72,12 @@ func (f *Flow) passedMark() bool { return f.ahead+f.bytes >= heavyBytes || f.pac
 
 // member is a heavy flow, as the Placer sees it under its lock.
 type member struct {
-	lane                 int
-	byteRate, packetRate float64
-	born, seen           mono.Time
-	weight               float64 // its share of Load.Weight
-	chatty               bool
-	listed               bool // in Placer.members
+	lane                           int
+	byteRate, packetRate, callRate float64
+	born, seen                     mono.Time
+	weight                         float64 // its share of Load.Weight
+	chatty                         bool
+	listed                         bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
 	ended mono.Time
 }
@@ -83,6 +91,7 @@ func (m *member) measure(f *Flow, now mono.Time) {
 	}
 	m.byteRate += gain * (float64(f.bytes)/span.Seconds() - m.byteRate)
 	m.packetRate += gain * (float64(f.packets)/span.Seconds() - m.packetRate)
+	m.callRate += gain * (float64(f.calls)/span.Seconds() - m.callRate)
 	m.seen = now
 }
 
@@ -92,5 +101,5 @@ func (m *member) faded(heavyRate float64, now mono.Time) bool {
 
 // isChatty tells a stream of acknowledgements or calls from a transfer.
 func (m *member) isChatty() bool {
-	return m.byteRate < smallPacket*m.packetRate && m.byteRate < chattyBudget
+	return (m.byteRate < smallPacket*m.packetRate || m.callRate > callShare*m.byteRate) && m.byteRate < chattyBudget
 }

@@ -16,6 +16,7 @@ type flow struct {
 	place.Flow
 	packets, size int
 	lane          int
+	calls         bool
 }
 
 func bulk() *flow   { return &flow{packets: 100, size: 1400} }
@@ -46,7 +47,9 @@ func (t *tunnel) run(d time.Duration) (moves int) {
 					moves++
 				}
 			}
-			f.Count(f.packets*f.size, f.packets)
+			if f.Count(f.packets*f.size, f.packets); f.calls {
+				f.CountCall(f.packets * f.size)
+			}
 		}
 	}
 	return moves
@@ -167,5 +170,15 @@ func TestSlowTransfersLeaveABaseThatHoldsThemBack(t *testing.T) {
 		if tn.run(2 * time.Second); (slow.lane != place.Base) != held || calls.lane != place.Base {
 			t.Errorf("held back is %v, and the transfer is on lane %d and the calls on %d", held, slow.lane, calls.lane)
 		}
+	}
+}
+
+func TestLargeCallsKeepOutOfFullLanes(t *testing.T) {
+	lanes := usable(2)
+	lanes[1].Full, lanes[2].Full = true, true
+	calls := &flow{packets: 1, size: 1000, calls: true}
+	tn := newTunnel(lanes, bulk(), bulk(), calls)
+	if tn.run(time.Second); !calls.Heavy() || calls.lane != place.Base {
+		t.Errorf("the calls are on lane %d, and heavy is %t", calls.lane, calls.Heavy())
 	}
 }

@@ -173,7 +173,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 			lane = p.placeLight(f)
 		}
 	}
-	f.bytes, f.packets, f.since, f.due = 0, 0, now, now.Add(period)
+	f.bytes, f.packets, f.calls, f.since, f.due = 0, 0, 0, now, now.Add(period)
 	return lane, turned
 }
 
@@ -235,7 +235,9 @@ func (p *Placer) roomiest(m *member) int {
 		}
 	}
 	// A move must gain most of a flow's room, or flows would chase each other's noise.
-	if p.usable(m.lane) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 {
+	// A young flow also leaves a path that has turned out to be worse than it looked.
+	misplaced := func() bool { return m.seen.Sub(m.born) < heavyGrace && cost(m.lane) > cost(best)+0.4 }
+	if p.usable(m.lane) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 && !misplaced() {
 		return m.lane
 	}
 	return best

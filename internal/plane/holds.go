@@ -22,11 +22,12 @@ func holdCopy(d *datagram) *held {
 	return h
 }
 
-// holdTimers is the receivers that are waiting at a gap, and the caps that have packets waiting.
+// holdTimers is the receivers that are waiting at a gap, and the caps and flows that have packets waiting.
 type holdTimers struct {
 	expiring sync.Mutex // guards in and out
 	in       *Inbound
 	out      *Outbound
+	flows    turn.Waitlist[*flowPacer]
 	caps     turn.Waitlist[*rateCap]
 	waiting  turn.Waitlist[*receiver]
 }
@@ -94,7 +95,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return r.sequence.Deadline()
 	})
 	t.in.postOutboxes(now)
-	return min(next, t.out.release(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.releaseFlows(now), t.out.release(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

@@ -41,6 +41,7 @@ type flow struct {
 	place   place.Flow
 	frail   int // how many more of its packets leave a tail
 	backlog *backlog
+	pacer   *flowPacer // nil until it is heavy on a long path
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining
@@ -84,7 +85,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	defer q.mu.Unlock()
 	q.last = nil
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
-		return f.backlog.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
+		return f.backlog.empty() && f.pacer.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})
 	if len(q.flows) == 0 {
 		q.flows, q.fragments = nil, fragments{}

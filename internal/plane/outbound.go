@@ -33,6 +33,7 @@ type Outbound struct {
 	cutter        offload.Cutter
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
+	paced         bool     // set if they come out of their flow's pacer
 }
 
 // item is a packet of the batch, or a marker.
@@ -139,6 +140,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	key := q.fragments.flowOf(&it.Info)
 	f := q.flowOf(&key)
+	if o.paces(q, f, &key, it, b, now) {
+		return
+	}
 	if caps := o.plane.caps.Load(); caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
 		return
 	}
@@ -169,6 +173,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	f.planTail(it, now)
 	f.seen = now
 	f.place.Count(len(it.Data), it.Segments())
+	if it.Info.TCPFlags&packet.PSH != 0 && it.Segments() == 1 {
+		f.place.CountCall(len(it.Data))
+	}
 	if w := o.plane.watch.Load(); w != nil {
 		w.count(&key, true, f.leg.lane, it.Segments(), len(it.Data))
 	}
