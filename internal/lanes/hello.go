@@ -16,8 +16,6 @@ type greeting struct {
 	// wantedSince is our first serial of those that, unbroken, want lanes.
 	wantedSince uint32
 	retry       path.Backoff
-	// addresses, if set, are what this peer is offered in place of the host's.
-	addresses []wire.Address
 }
 
 // limit returns the most lanes that both hosts allow.
@@ -31,9 +29,6 @@ func (g *greeting) wantHeard() bool { return g.own.Want > 0 && g.acked >= g.want
 
 // declare states what this host has to say. A change is sent at once.
 func (g *greeting) declare(hello wire.Hello) {
-	if g.addresses != nil {
-		hello.Addresses = g.addresses
-	}
 	if hello.Serial = g.own.Serial; hello.Equal(&g.own) {
 		return
 	}

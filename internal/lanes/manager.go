@@ -23,6 +23,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/schedule"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
@@ -81,9 +82,9 @@ type Options struct {
 
 // host is what all of a Manager's links share.
 type host struct {
+	sites schedule.Sites
 	Options
 	Links *uplink.Set
-	offer []wire.Address
 	stats Stats
 	buf   []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
@@ -195,7 +196,7 @@ func (m *Manager) inOrder() []*link {
 // SetLinks takes the host's links, which have changed or whose routes have.
 func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
 	changed := !slices.Equal(m.host.Links.Offer(nil), links.Offer(nil))
-	m.host.Links, m.host.offer = links, links.Offer(nil)
+	m.host.Links = links
 	for _, k := range m.inOrder() {
 		if k.obeyRoutes(now) || changed {
 			k.paths.refreshes = path.Backoff{}

@@ -32,8 +32,6 @@ type pair struct {
 	retry  path.Backoff
 	trials []*path.Path
 	tried  mono.Time
-	// gauge spaces out the measurements of its rate.
-	gauge path.Backoff
 }
 
 func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }

@@ -6,17 +6,36 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/schedule"
 	"laneway/internal/wire"
 )
 
-// punch asks the peer to open its NAT or firewall for the paths that have not answered. Our probes have just opened our side for them.
+// punchRound is how many rounds a search for new lanes' paths waits for the peer's own probes.
+const punchRound = 3
+
+// punch opens the paths that a search has tried. The peer soon probes for its own lanes, which opens enough for ours.
 func (k *link) punch(now mono.Time) {
+	if f := &k.failover; f.repair.Rounds > 0 || f.assign.Rounds > punchRound {
+		k.askToOpen(f.tried, maxLearnt/2, now)
+	}
+}
+
+// widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
+func (k *link) widen(candidates []*path.Path, now mono.Time) {
+	width := k.scheduler.Width()
+	if ports := (width - len(k.paths.pairs[0].learnt)) / 2; ports > 0 && width > schedule.MinPaths && k.paths.filtered() {
+		k.askToOpen(candidates, min(ports, maxLearnt/2), now)
+	}
+}
+
+// askToOpen asks the peer to open its NAT or firewall for up to so many paths that have not answered. Our probes have just opened our side for them.
+func (k *link) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	f, msg := &k.failover, &wire.Punch{}
 	if now.Sub(f.punchSent) < slowInterval/2 {
 		return
 	}
-	for _, p := range slices.Backward(f.tried) {
-		if p.Answered == 0 && p.Route.Port != 0 && len(msg.Ports) < maxLearnt/2 {
+	for _, p := range slices.Backward(paths) {
+		if p.Answered == 0 && p.Route.Port != 0 && len(msg.Ports) < most {
 			msg.Ports = append(msg.Ports, k.host.Ports[p.Route.Port])
 		}
 	}

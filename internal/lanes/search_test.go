@@ -42,6 +42,20 @@ func TestSearchComesToRestWhenNoPathIsFree(t *testing.T) {
 	})
 }
 
+func TestSmallWindowGetsTheShortPath(t *testing.T) {
+	eachSeed(t, 2, queued, func(s scene) {
+		s.w.Net.Links[1].Delay = 20 * ms
+		s.start()
+		// Each path needs one of them: the long one holds 80 packets, and the short one 2.
+		flows := s.windows(120, 10)
+		s.w.Run(4 * second)
+		got := s.measure(4*second, flows)
+		if float64(got.received) < 0.9*4*2*pathPackets || got.moves > 2 {
+			s.Errorf("2 transfers filled %.2f paths, with %d moves", float64(got.received)/4/pathPackets, got.moves)
+		}
+	})
+}
+
 // police drops what exceeds pathRate on each of a's paths, and delays nothing.
 func (s scene) police() {
 	paid := make([]mono.Time, len(s.w.Net.Links))

@@ -29,16 +29,16 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	if k.scheduler == nil {
-		k.scheduler = schedule.New(k.base().RTT.Min, k.tunnel.Activity().TxBytes, now)
+		k.scheduler = schedule.New(&k.host.sites, k.host.Rand, k.base().RTT.Min, k.tunnel.Activity().TxBytes, now)
 	}
 	s, lanes, numbers := k.scheduler, k.scheduled(now), k.numbers()
 	flows := k.demand.transfers
 	if k.demand.spread || rushed {
 		flows = max(flows, k.greeting.wanted())
 	}
-	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) {
+	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) || now >= s.Deadline() {
 		k.survey.news, k.survey.planned = false, now
-		k.follow(s.Rebalance(lanes, k.failover.failed, now), numbers, now)
+		k.follow(s.Rebalance(lanes, k.mtu.size(), k.failover.failed, now), numbers, now)
 		for i, penalty := range s.Penalties(k.scheduled(now), now) {
 			k.lanes[numbers[i]].penalty = penalty
 		}
@@ -50,9 +50,8 @@ func (k *link) optimise(now mono.Time) mono.Time {
 		}
 	}
 	sent := k.tunnel.Activity().TxBytes
-	if s.TrainDue(sent, now) {
-		k.train(flows, now)
-		k.gaugePair(now)
+	if why, due := s.TrainDue(sent, now); due {
+		k.train(flows, why, now)
 	}
 	next := s.NextTrain()
 	if next <= now { // it waits for data
@@ -66,13 +65,13 @@ func (k *link) optimise(now mono.Time) mono.Time {
 	if k.survey.news {
 		next = min(next, k.survey.planned.Add(path.Granularity))
 	}
-	return next
+	return min(next, max(s.Deadline(), now.Add(path.Granularity)))
 }
 
-func (k *link) train(flows int, now mono.Time) {
+func (k *link) train(flows int, why path.Priority, now mono.Time) {
 	s := k.scheduler
 	// A path that has never answered is closed to us, where one that fails now and then must be remembered.
-	s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
+	closed := s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
 	for _, l := range k.lanes {
 		if l.path != nil {
 			s.Add(l.path)
@@ -81,9 +80,13 @@ func (k *link) train(flows int, now mono.Time) {
 	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
 		s.Add(p)
 	}
-	if k.host.Budget.Spend(path.Optimise, s.TrainLength(), 0, now) {
-		for _, p := range s.Train(k.host.Rand) {
+	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
+		train := s.Train()
+		for _, p := range train {
 			k.probe(p, wire.Probe{}, 0, now)
+		}
+		if len(closed) > 0 {
+			k.widen(train, now)
 		}
 	}
 }
@@ -98,7 +101,8 @@ func (k *link) scheduled(now mono.Time) (lanes []schedule.Lane) {
 		if l.number != 0 && l.light {
 			flows = max(flows, 1)
 		}
-		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: l.isFull(now)})
+		full := l.isFull(now)
+		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now)})
 	}
 	return lanes
 }
@@ -118,8 +122,17 @@ func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 		k.steer(l, move.To, string(move.Reason), l.drain(), now)
 		k.host.stats.Searches++
 	}
+	for _, move := range plan.Moves {
+		move.To.InUse = true // two lanes may have changed places
+	}
 	for _, p := range plan.Validate {
-		k.validate(p, path.Optimise, now)
+		k.validate(p, path.Trial, now)
+	}
+	if b := plan.Burst; b.Path != nil && k.host.Budget.Spend(path.Trial, b.Length, k.mtu.size(), now) {
+		for range b.Length {
+			k.probe(b.Path, wire.Probe{}, k.mtu.size(), now)
+		}
+		k.scheduler.Sent(b, now)
 	}
 	if open := len(k.lanes) - 1; plan.Grow && open == k.greeting.wanted() {
 		k.demand.extra = max(k.demand.extra, k.demand.transfers-k.host.Count)

@@ -3,18 +3,13 @@ package lanes
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
-	"laneway/internal/schedule"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
-
-// maxGaugeGap bounds the wait between bursts on one pair of addresses. They begin closer, as a busy host spoils some.
-const maxGaugeGap = 30 * time.Second
 
 // anyCost is the limit that admits every pair that can be used.
 const anyCost = uplink.Unusable - 1
@@ -34,7 +29,6 @@ func (k *link) affordable(p *path.Path, now mono.Time) bool {
 
 func (k *link) refreshPairs(now mono.Time) {
 	k.paths.refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
-	k.greeting.addresses = k.paths.ownOffer
 }
 
 // obeyRoutes takes the lanes off the paths that the routing table no longer allows, and reports whether any has moved.
@@ -138,29 +132,6 @@ func (k *link) retryPairs(now mono.Time) {
 				k.probe(p, wire.Probe{}, 0, now)
 			}
 		}
-	}
-}
-
-// gaugePair shows the scheduler how fast one pair of addresses is that has no transfer, while a transfer elsewhere is held back.
-func (k *link) gaugePair(now mono.Time) {
-	if len(k.drawn) < 2 || !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.load.Bulk > 0 && l.isFull(now) }) {
-		return
-	}
-	for _, pr := range k.drawn {
-		loaded := func(l *lane) bool { return l.load.Bulk > 0 && l.path != nil && samePair(l.path.Route, pr.route) }
-		if now < pr.gauge.At || slices.ContainsFunc(k.lanes, loaded) {
-			continue
-		}
-		for _, p := range k.paths.next([]*pair{pr}, 1, &k.base().RTT, func(p *path.Path) bool { return !p.Unsure(now) }) {
-			if k.host.Budget.Spend(path.Optimise, schedule.BurstLength, k.mtu.size(), now) {
-				k.scheduler.Add(p)
-				for range schedule.BurstLength {
-					k.probe(p, wire.Probe{}, k.mtu.size(), now)
-				}
-				pr.gauge.Fail(nil, slowInterval/2, maxGaugeGap, now)
-			}
-		}
-		return
 	}
 }
 

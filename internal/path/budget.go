@@ -11,11 +11,13 @@ const (
 	Failover Priority = iota
 	// Handshake is whatever opens a tunnel or a lane, and a search that has become wide.
 	Handshake
+	// Trial is what a lane needs in order to move for speed.
+	Trial
 	// Optimise is whatever could be left out with no loss but speed.
 	Optimise
 )
 
-var reserves = [...]float64{Failover: 0, Handshake: handshakeReserve, Optimise: optimiseReserve}
+var reserves = [...]float64{Failover: 0, Handshake: handshakeReserve, Trial: trialReserve, Optimise: optimiseReserve}
 
 // Budget limits all that a host sends on speculation, like gRPC's retry throttling (gRFC A6). Answers pay
 // for further searching and acknowledged data for optimisation, so a host on an overloaded network, which
@@ -49,5 +51,5 @@ func (b *Budget) Delivered(bytes uint64) { b.spent = max(0, b.spent-ProbeShare*f
 func cost(size int) float64 { return float64(min(size+ProbeOverhead, maxProbeCost)) }
 
 func (b *Budget) refill(income float64) {
-	b.spent = min(b.spent, max(b.spent-income, budgetDepth-optimiseReserve))
+	b.spent = min(b.spent, max(b.spent-income, budgetDepth-trialReserve))
 }

@@ -60,11 +60,12 @@ const (
 	budgetDepth  = 416 << 10
 	// Each priority leaves a reserve for those above it.
 	handshakeReserve = 64 << 10
-	optimiseReserve  = 160 << 10
+	trialReserve     = 160 << 10
+	optimiseReserve  = 208 << 10
 	// budgetFloor is the income a second of a host that nothing answers. Above the reserves it is an eighth of that.
 	budgetFloor = 16 << 10
 	// ProbeShare is what acknowledged data earns.
-	ProbeShare = 0.004
+	ProbeShare = 0.008
 )
 
 // One-way delay (RFC 6817).

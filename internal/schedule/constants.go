@@ -6,13 +6,17 @@ import "time"
 const (
 	// A train covers pathsPerFlow candidates for each flow, which misses one of as many equal paths 3 times in 1,000.
 	pathsPerFlow = 8
-	minPaths     = 16
+	// Beside other hosts' flows it covers pathsPerQueue for each queue that is known. It has MinPaths, and no more than that for each queue.
+	pathsPerQueue = 4
+	MinPaths      = 18
 	// MaxPaths bounds the candidates, and so a train.
 	MaxPaths = 128
 	// Each train waits for another 1/trainGrowth of the bytes, and of the time, since the last change.
 	// So slow start meets a few in each round trip, however long that is.
 	trainGrowth = 4
 	maxTrainGap = 100 * time.Millisecond
+	// At rest, trains spend one part in restingTrains of what data earns.
+	restingTrains = 4
 	// maxTrains are remembered while their echoes come in.
 	maxTrains = 32
 )
@@ -35,8 +39,10 @@ const (
 const (
 	// price is the factor by which a move must raise a flow's worth.
 	price = 1.3
-	// A path's capacity is measured once its lanes have been unchanged for settleRTTs, and at least minSettle.
+	// Slow start is over within settleRTTs.
 	settleRTTs = 12
+	// A path's capacity is measured once its lanes have been unchanged for steadyRTTs, and at least minSettle.
+	steadyRTTs = 8
 	minSettle  = 200 * time.Millisecond
 	// capacityMemory is how long that measure is believed.
 	capacityMemory = 30 * time.Second
@@ -47,4 +53,29 @@ const (
 	// That outlasts the good spells of one that flaps, and one that loses 30% passes once in 5,000 tries.
 	probation       = 24
 	probationMemory = time.Minute
+)
+
+// Other hosts' flows.
+const (
+	// A path's wait is a mean over about waitSamples probes, or else waitRTTs and at least minWaitMemory.
+	waitSamples   = 8
+	waitRTTs      = 8
+	minWaitMemory = 80 * time.Millisecond
+	// A wait of one part in busyRatio of our deepest counts as half a flow.
+	busyRatio = 7
+	// A path is worth a trial if a lane waits calmRatio times as long.
+	calmRatio = 4
+	// siteMemory is the time constant of a site's capacity.
+	siteMemory = 2 * time.Second
+	// hope is how many times faster than the best lane a path is taken to be, if no burst bounds it.
+	hope = 2
+	// Turns are turnRTTs apart on average, and at least minTurn.
+	turnRTTs = 4
+	minTurn  = 60 * time.Millisecond
+	// The pause doubles after freeMoves vain turns for each lane, or once looks for a faster path have cost freeProbes.
+	freeMoves  = 3
+	freeProbes = 100
+	// A look that may cost TCP seconds counts as costlyLook vain ones.
+	costlyLook   = 8
+	maxDoublings = 12
 )

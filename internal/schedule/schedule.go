@@ -3,14 +3,14 @@
 // Nothing tells a host which of the network's paths a port pair takes, so trains of probes find out
 // which candidates wait in one queue: shared-bottleneck detection, as in RFC 8382, but from the
 // order of arrivals. One figure then ranks every path, its worth to one more flow. It places new flows,
-// moves lanes, and calls for more of them.
+// moves lanes, and calls for more of them. Other hosts' flows show only as queues that our own lanes do not explain.
 //
 // A Scheduler is given measurements and the time, and returns what to do.
 package schedule
 
 import (
 	"cmp"
-	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,9 +23,9 @@ type Lane struct {
 	Path *path.Path
 	// Flows counts its transfers, the slow ones as fractions.
 	Flows float64
-	// Goodput is in bit/s. Full says that the path limits it, by a queue or by loss.
-	Goodput float64
-	Full    bool
+	// Goodput is in bit/s. Full says that the path limits it, by a queue or by loss, and Policed that it does so by loss alone.
+	Goodput       float64
+	Full, Policed bool
 }
 
 // Plan is what to do. Lanes are named by their place in the list that was given.
@@ -33,6 +33,8 @@ type Plan struct {
 	Moves []Move
 	// Validate is paths that a lane may soon want, which first need a full-size probe.
 	Validate []*path.Path
+	// Burst, if it has a path, prepares a move there. The caller tells Sent if it leaves.
+	Burst Burst
 	// Grow says that more lanes would fill more paths.
 	Grow bool
 }
@@ -49,28 +51,39 @@ type Reason string
 
 // The reasons.
 const (
-	Shared  Reason = "shared a bottleneck"
-	Slow    Reason = "trying another path"
-	Quicker Reason = "found a quicker path"
+	Shared    Reason = "shared a bottleneck"
+	Slow      Reason = "trying another path"
+	Exchanged Reason = "changed places with another lane"
+	Quicker   Reason = "found a quicker path"
 )
 
 // New returns a Scheduler with no candidates, for paths of about some round trip, on a tunnel that has sent so many bytes.
-func New(rtt time.Duration, sent uint64, now mono.Time) *Scheduler {
-	return &Scheduler{byPath: map[*path.Path]*candidate{}, rtt: rtt, began: now, changed: now, sent: sent, sentAtChange: sent, sentAtTrain: sent}
+func New(sites *Sites, random *rand.Rand, rtt time.Duration, sent uint64, now mono.Time) *Scheduler {
+	return &Scheduler{
+		sites: sites, random: random, byPath: map[*path.Path]*candidate{}, rtt: rtt, fastest: 1,
+		began: now, changed: now, sent: sent, sentAtChange: sent, sentAtTrain: sent,
+	}
 }
 
 // Scheduler serves one direction of one tunnel.
 type Scheduler struct {
+	sites  *Sites
+	random *rand.Rand
+
 	candidates []*candidate
 	// length is how many candidates the most flows so far have called for.
 	length int
 	byPath map[*path.Path]*candidate
 	trains []train
-	// rtt and fastest are the rtt and prior of the last model.
+	trials trials
+	// rtt and fastest are the rtt and prior of the last model, and site is the one at that round trip.
+	site    *site
 	rtt     time.Duration
 	fastest float64
 	// deepest is the longest queue that a lane was in.
 	deepest time.Duration
+	// loaded counts the lanes that have transfers.
+	loaded int
 
 	began, changed, trained         mono.Time
 	sent, sentAtChange, sentAtTrain uint64
@@ -82,79 +95,10 @@ type Scheduler struct {
 	moved, baseMoved mono.Time
 	// filled says that every sound candidate shares a lane's queue, so that trains need only watch for a change of route.
 	filled bool
+	// unequalPolicers says that lanes lose packets at different rates with no queue, which trains cannot see.
+	unequalPolicers bool
 	// grewAt is the total goodput when lanes were last added.
 	grewAt float64
-}
-
-// load is what lanes put on a candidate's bottleneck.
-type load struct{ flows, goodput float64 }
-
-// model is the paths as they are believed to be at one time.
-type model struct {
-	lanes []Lane
-	on    []*candidate // by lane
-	loads []load       // by slot
-	// prior is the capacity of a path that has not been measured: that of the best lane.
-	prior float64
-	// calmest is the least queue.
-	calmest, rtt time.Duration
-	// settled says that rates have had time to show the last change.
-	settled bool
-	now     mono.Time
-}
-
-func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
-	for _, l := range lanes {
-		s.Add(l.Path)
-	}
-	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, calmest: math.MaxInt64, rtt: path.MaxQueue, now: now}
-	s.deepest = 0
-	for _, l := range lanes {
-		s.deepest = max(s.deepest, s.byPath[l.Path].queue())
-		m.on, m.prior = append(m.on, s.byPath[l.Path]), max(m.prior, l.Goodput)
-		s.charge(m, l, 1)
-	}
-	for _, c := range s.candidates {
-		if c.Delay.Known {
-			m.calmest, m.rtt = min(m.calmest, c.queue()), min(m.rtt, c.RTT.Min)
-		}
-	}
-	m.rtt = max(m.rtt, path.Granularity)
-	s.rtt, s.fastest = m.rtt, m.prior
-	return m
-}
-
-func (s *Scheduler) charge(m *model, l Lane, sign float64) {
-	if l.Flows == 0 {
-		return
-	}
-	on := s.byPath[l.Path]
-	for _, c := range s.candidates {
-		share := sign * c.shares(on)
-		m.loads[c.slot].flows += share * l.Flows
-		m.loads[c.slot].goodput += share * l.Goodput
-	}
-}
-
-func (m *model) free(c *candidate) bool { return m.loads[c.slot].flows <= 1.0/sharedScore }
-
-// queue leaves out one that has just drained.
-func (c *candidate) queue() time.Duration { return min(c.Delay.Queue(), c.Delay.Latest-c.Delay.Base()) }
-
-// worth returns the rate that a path adds for some flows that join others on it, in the sense of proportional
-// fairness (Kelly, 1997): all of its capacity if they are alone, and a quarter if they halve as many others.
-func (m *model) worth(c *candidate, flows, others float64) float64 {
-	on, capacity := m.loads[c.slot], m.prior
-	if m.now.Sub(c.measured) < capacityMemory {
-		capacity = c.capacity
-	} else if c.Delay.Known {
-		capacity = max(capacity, c.burst.least(m.now))
-		// A queue that our own lanes do not explain is other hosts' flows.
-		queue := float64(c.queue() - m.calmest)
-		others += max(0, 1-on.flows) * queue / (queue + float64(m.rtt))
-	}
-	n := max(0, others) / flows
-	return max(capacity, on.goodput) * math.Pow(n/(n+1), n) / (n + 1)
 }
 
 // Penalties returns how much worse than the best each lane is for a new flow, from 0 to 1. It leaves out
@@ -162,7 +106,12 @@ func (m *model) worth(c *candidate, flows, others float64) float64 {
 func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 	m, penalties, best := s.model(lanes, now), make([]float64, len(lanes)), 1.0
 	for i, c := range m.on {
-		penalties[i] = m.worth(c, 1, m.loads[c.slot].flows-lanes[i].Flows)
+		others := m.loads[c.slot].flows - lanes[i].Flows
+		// A new flow was placed on old news, and soon hides other hosts' queues behind its own. The first train after it began shows what it found.
+		if lanes[i].Flows > 0 && c.sampled >= s.began && now.Sub(s.began) < s.settleTime() {
+			others += m.flowsFor(c.found - path.Granularity/2)
+		}
+		penalties[i] = m.worth(c, 1, others)
 		best = max(best, penalties[i])
 	}
 	for i, worth := range penalties {
@@ -172,10 +121,10 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 }
 
 // Rebalance plans the moves that are worth their price. The first lane is the base, which carries light flows.
-// A lane's path last failed at a time, which made all that was known before it stale.
-func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
+// Data needs probes of some size. A lane's path last failed at a time, which made all that was known before it stale.
+func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
-	if m.settled = now.Sub(s.changed) > max(minSettle, settleRTTs*m.rtt); m.settled {
+	if m.settled {
 		s.measure(m)
 	}
 	if stale.Sub(s.failed) > 2*probation*path.ReportInterval { // a run of failures must leave time to earn a record
@@ -196,21 +145,35 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 			ready = append(ready, c)
 		}
 	}
-	loaded := 0
-	for _, l := range lanes[1:] {
-		if l.Flows > 0 {
-			loaded++
+	var movable []int
+	for i, l := range lanes {
+		if i > 0 && l.Flows > 0 {
+			movable = append(movable, i)
 		}
 	}
-	for range loaded {
-		move, ok := s.bestMove(m, ready, loaded)
-		if !ok {
-			break
-		}
+	s.loaded = len(movable)
+	turn := s.takeTurn(m)
+	for move, ok := s.bestMove(m, movable, ready, turn); ok; move, ok = s.bestMove(m, movable, ready, turn) {
 		plan.Moves = append(plan.Moves, move)
 		s.apply(m, move)
 		taken := func(c *candidate) bool { return c.Path == move.To }
 		ready, spare = slices.DeleteFunc(ready, taken), slices.DeleteFunc(spare, taken)
+		movable = slices.DeleteFunc(movable, func(i int) bool { return i == move.Lane })
+		turn = false // a trial is judged by the rates that follow it, so it goes alone
+	}
+	if turn && len(plan.Moves) == 0 {
+		plan.Moves = m.exchange(movable)
+		for _, move := range plan.Moves {
+			s.apply(m, move)
+			turn = false
+		}
+	}
+	promising, rate := m.promising(spare)
+	if turn {
+		s.endTurn(now)
+	}
+	if turn && promising != nil {
+		plan.Burst = s.prepare(m, promising, rate, size)
 	}
 
 	worths := make([]float64, len(s.candidates))
@@ -218,8 +181,13 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 		worths[c.slot] = m.worth(c, 1, m.loads[c.slot].flows)
 	}
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
-	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), loaded)]), func(c *candidate) bool { return !m.free(c) })
-	s.filled = loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Sound(now) && m.free(c) })
+	// Lanes that are found to share must part at once, so paths are made ready for all but one.
+	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), max(0, s.loaded-1))]), func(c *candidate) bool { return !m.free(c) })
+	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Sound(now) && m.free(c) })
+	s.unequalPolicers = m.settled && slices.ContainsFunc(movable, func(i int) bool {
+		l := m.lanes[i]
+		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
+	})
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && slices.Contains(ready, c) {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
@@ -227,7 +195,9 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	} else if c != nil {
 		wanted = append(wanted, c)
 	}
-	s.wanted = wanted
+	if s.wanted = wanted; promising != nil {
+		s.wanted = append(wanted, promising)
+	}
 	for _, c := range wanted {
 		if c.Validated <= stale {
 			plan.Validate = append(plan.Validate, c.Path)
@@ -236,41 +206,28 @@ func (s *Scheduler) Rebalance(lanes []Lane, stale, now mono.Time) (plan Plan) {
 	return plan
 }
 
-// measure takes what full lanes carry for the capacity of every candidate in their queues.
-func (s *Scheduler) measure(m *model) {
-	for i, l := range m.lanes {
-		for _, c := range s.candidates {
-			if i > 0 && l.Flows > 0 && l.Full && c.shares(m.on[i]) == 1 {
-				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
-			}
-		}
-	}
-}
-
-func (s *Scheduler) bestMove(m *model, ready []*candidate, loaded int) (best Move, ok bool) {
+// bestMove returns the move of one of some lanes that gains most. Lanes of ours that share a queue may part at any time. Any other move waits for a turn.
+func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn bool) (best Move, ok bool) {
 	gain := price
-	for i, l := range m.lanes {
-		from := m.on[i]
-		others, why := m.loads[from.slot].flows-l.Flows, Slow
-		if others > l.Flows/sharedScore && s.sharing(m, i) {
-			why = Shared
-		} else if others = 0; m.now.Sub(from.measured) > maxTrainGap {
-			continue
-		}
+	for _, i := range lanes {
+		l, from := m.lanes[i], m.on[i]
 		// A move by choice off a path that may have died would wait for markers that never come.
-		if i == 0 || l.Flows == 0 || !affords(s.moved, why == Shared, m.now) || from.Unsure(m.now) {
+		if from.Unsure(m.now) {
 			continue
 		}
-		staying := m.worth(from, l.Flows, others)
+		why, staying := Slow, m.loads[from.slot].goodput
+		if others := m.loads[from.slot].flows - l.Flows; others > l.Flows/sharedScore && s.sharing(m, i) && affords(s.moved, true, m.now) {
+			why, staying = Shared, m.worth(from, l.Flows, others)
+		} else if !turn {
+			continue
+		}
 		for _, c := range ready {
 			share := c.shares(from)
-			if g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying; g > gain && share < 1.0/sharedScore {
+			g := m.worth(c, l.Flows, m.loads[c.slot].flows-share*l.Flows) / staying
+			if g > gain && share < 1.0/sharedScore && (why == Shared || m.holdsBack(i, c)) {
 				best, gain, ok = Move{i, c.Path, why}, g, true
 			}
 		}
-	}
-	if ok {
-		s.moved = pay(s.moved, moveGap/time.Duration(loaded), m.now)
 	}
 	return best, ok
 }
@@ -296,8 +253,14 @@ func pay(empty mono.Time, cost time.Duration, now mono.Time) mono.Time {
 
 // apply changes the model as a move will. What the other lanes carry may change with it, so they are measured again.
 func (s *Scheduler) apply(m *model, move Move) {
+	if move.Reason == Shared {
+		s.moved = pay(s.moved, moveGap/time.Duration(s.loaded), m.now)
+	} else {
+		s.trials.moved = true
+	}
 	l := &m.lanes[move.Lane]
 	s.charge(m, *l, -1)
+	m.on[move.Lane].standing = 0
 	for _, c := range s.candidates {
 		if !m.free(c) {
 			c.measured = 0
@@ -305,7 +268,12 @@ func (s *Scheduler) apply(m *model, move Move) {
 	}
 	l.Path, m.on[move.Lane] = move.To, s.byPath[move.To]
 	s.charge(m, *l, 1)
+	m.on[move.Lane].burst.count = 0 // the lane's own rate will tell more
 	s.changed, s.sentAtChange = m.now, s.sent
+	s.trials.began = 0
+	if s.trials.moved {
+		s.endTurn(m.now)
+	}
 }
 
 // grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is

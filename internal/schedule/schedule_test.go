@@ -36,7 +36,7 @@ type network struct {
 
 func newNetwork(delays []time.Duration) *network {
 	n := &network{random: rand.New(rand.NewPCG(1, 2)), now: mono.Start, delays: delays, linkOf: map[*path.Path]int{}}
-	n.Scheduler = schedule.New(2*delays[0], 0, n.now)
+	n.Scheduler = schedule.New(new(schedule.Sites), n.random, 2*delays[0], 0, n.now)
 	for i := range 4 * len(delays) {
 		n.add(i % len(delays))
 	}
@@ -69,7 +69,7 @@ func (n *network) train() {
 	}
 	var echoes []uint32
 	arrived := map[uint32]mono.Time{}
-	for i, p := range n.Train(n.random) {
+	for i, p := range n.Train() {
 		id, left := n.probes.NextID(), n.now.Add(time.Duration(i)*time.Microsecond)
 		echoes, arrived[id] = append(echoes, id), left.Add(delays[n.linkOf[p]])
 		n.probes.Add(path.Probe{Path: p, Sent: n.now, Left: left})
@@ -94,10 +94,10 @@ func (n *network) run(span time.Duration) string {
 				n.sent += uint64(l.Goodput / 8 * ms.Seconds())
 			}
 		}
-		if n.TrainDue(n.sent, n.now) {
+		if _, due := n.TrainDue(n.sent, n.now); due {
 			n.train()
 		}
-		plan := n.Rebalance(n.lanes, 0, n.now)
+		plan := n.Rebalance(n.lanes, 1440, 0, n.now)
 		for _, p := range plan.Validate {
 			p.Validate(n.now)
 		}

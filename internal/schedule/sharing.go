@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,9 +19,42 @@ type candidate struct {
 	capacity float64
 	measured mono.Time
 	burst    burst
+	// delay is the recent mean of the one-way delays of its small probes. There have been so many samples, the last at sampled.
+	delay   time.Duration
+	samples int
+	sampled mono.Time
+	// standing is a queue that it has had since it was first probed, as another candidate on its path shows.
+	standing time.Duration
+	// found is its wait as of the first probe after a flow began.
+	found time.Duration
 	// clean counts the report intervals in which it has answered, up to cleanAt, since it lost a probe or a lane's path failed.
 	clean   int
 	cleanAt mono.Time
+}
+
+// queue leaves out one that has just drained.
+func (c *candidate) queue() time.Duration { return min(c.Delay.Queue(), c.Delay.Latest-c.Delay.Base()) }
+
+// base returns the delay of the empty path.
+func (c *candidate) base() time.Duration { return c.Delay.Base() - c.standing }
+
+// wait returns the mean time for which c has lately kept a packet waiting, jitter included.
+func (c *candidate) wait() time.Duration {
+	if c.samples == 0 {
+		return 0
+	}
+	return max(0, c.delay-c.base())
+}
+
+// sample takes the delay of a small probe. Trains may be far apart, so old samples fade with time as well as with number.
+func (s *Scheduler) sample(c *candidate, sent mono.Time) {
+	c.samples++
+	gain := max(1/float64(min(c.samples, waitSamples)), path.Gain(sent.Sub(c.sampled), max(minWaitMemory, waitRTTs*s.rtt)))
+	c.delay += time.Duration(gain * float64(c.Delay.Latest-c.delay))
+	if c.sampled < s.began {
+		c.found = c.wait()
+	}
+	c.sampled = sent
 }
 
 // shares returns how sure it is that c waits in the same queue as other, from 0 to 1.
@@ -69,12 +101,32 @@ type arrival struct {
 	queued time.Duration
 }
 
-// Wanted returns how many more candidates would be of use to so many flows.
+// Wanted returns how many more candidates would be of use to so many flows. Each takes a session in any NAT or
+// firewall on the way, so there are few until they prove to lead to different queues.
 func (s *Scheduler) Wanted(flows int) int {
-	s.length = min(max(s.length, pathsPerFlow*flows, minPaths), MaxPaths)
+	queues := s.queues()
+	useful, justified := max(pathsPerFlow*flows, pathsPerQueue*queues*min(flows, 1)), MinPaths*queues
+	if s.unequalPolicers {
+		justified = MaxPaths
+	}
+	s.length = min(max(s.length, min(useful, justified), MinPaths), MaxPaths)
 	// Failovers bring paths of their own.
-	s.Prune(func(*path.Path) bool { return len(s.candidates) > s.length+minPaths })
+	s.Prune(func(*path.Path) bool { return len(s.candidates) > s.length+MinPaths })
 	return s.length - len(s.candidates)
+}
+
+// Width returns how many candidates are of use.
+func (s *Scheduler) Width() int { return s.length }
+
+// queues returns how many of the candidates are proved to be in different queues, by overtaking more than once, as far as a greedy choice finds.
+func (s *Scheduler) queues() int {
+	var apart []*candidate
+	for _, c := range s.candidates {
+		if !slices.ContainsFunc(apart, func(other *candidate) bool { return c.scores[other.slot] >= overtakenScore }) {
+			apart = append(apart, c)
+		}
+	}
+	return len(apart)
 }
 
 // Has reports whether p is a candidate.
@@ -93,13 +145,15 @@ func (s *Scheduler) Add(p *path.Path) {
 	s.candidates, s.byPath[p] = append(s.candidates, c), c
 }
 
-// Prune removes the candidates that are not in use and meet a condition.
-func (s *Scheduler) Prune(unwanted func(*path.Path) bool) {
+// Prune removes the candidates that are not in use and meet a condition, and returns them.
+func (s *Scheduler) Prune(unwanted func(*path.Path) bool) (removed []*path.Path) {
 	for _, c := range slices.Backward(s.candidates) {
 		if !c.InUse && unwanted(c.Path) {
 			s.remove(c)
+			removed = append(removed, c.Path)
 		}
 	}
+	return removed
 }
 
 // remove gives c's slot to the last candidate.
@@ -114,31 +168,43 @@ func (s *Scheduler) remove(c *candidate) {
 }
 
 // Changed says that a flow has begun or lost its path, so that trains should come thick again.
-func (s *Scheduler) Changed(now mono.Time) { s.began, s.changed, s.sentAtChange = now, now, s.sent }
+func (s *Scheduler) Changed(now mono.Time) {
+	s.began, s.changed, s.sentAtChange, s.trials = now, now, s.sent, trials{}
+}
 
-// TrainDue reports whether to send a train now. It is given the bytes of data sent so far,
+// TrainDue reports whether to send a train now, and how urgently. It is given the bytes of data sent so far,
 // because a train shows most when it follows a burst of those.
-func (s *Scheduler) TrainDue(sent uint64, now mono.Time) bool {
+func (s *Scheduler) TrainDue(sent uint64, now mono.Time) (why path.Priority, due bool) {
 	s.sent = sent
-	cost := float64(max(len(s.candidates), minPaths) * path.ProbeOverhead)
-	spacing := 2 * cost / path.ProbeShare
-	if !s.filled {
-		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*cost))
+	spacing, first := restingTrains*s.trainCost()/path.ProbeShare, s.trained < s.changed
+	// Only one train is needed to place a flow, but many to tell which lanes share a queue.
+	if !s.filled && (first || s.loaded > 1) {
+		spacing = min(spacing, max(float64(sent-s.sentAtChange)/trainGrowth, 2*s.trainCost()))
 	}
-	if now < s.NextTrain() || float64(sent-s.sentAtTrain) < spacing {
-		return false
+	if s.turnDue(now) {
+		s.trials.began, s.trials.wait = now, s.deepest+2*path.Granularity
+	} else if now < s.NextTrain() || float64(sent-s.sentAtTrain) < spacing {
+		return 0, false
 	}
 	s.trained, s.sentAtTrain = now, sent
-	return true
+	if first || s.trials.began == now {
+		return path.Trial, true
+	}
+	return path.Optimise, true
+}
+
+// trainCost is in bytes.
+func (s *Scheduler) trainCost() float64 {
+	return float64(max(len(s.candidates), MinPaths) * path.ProbeOverhead)
 }
 
 // TrainLength returns how many probes a train has.
 func (s *Scheduler) TrainLength() int { return len(s.candidates) }
 
 // Train returns the paths to probe now, in order.
-func (s *Scheduler) Train(random *rand.Rand) (order []*path.Path) {
+func (s *Scheduler) Train() (order []*path.Path) {
 	// Of two paths, only the one that is probed later can be seen to overtake.
-	for _, i := range random.Perm(len(s.candidates)) {
+	for _, i := range s.random.Perm(len(s.candidates)) {
 		order = append(order, s.candidates[i].Path)
 	}
 	return order
@@ -161,7 +227,9 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 	if c == nil {
 		return
 	}
-	c.burst.add(probe, arrived)
+	if c.burst.add(probe, arrived); probe.Size == 0 {
+		s.sample(c, probe.Sent)
+	}
 	if probe.Sent.Sub(max(c.cleanAt, s.failed)) >= path.ReportInterval {
 		c.clean, c.cleanAt = c.clean+1, probe.Sent
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"laneway/internal/lab/farm"
 	"laneway/internal/sim/tcp"
 )
 
@@ -54,5 +55,45 @@ func TestEveryCaseCarriesTrafficAndKeepsThePromises(t *testing.T) {
 				t.Error("a second run on the same seed differs")
 			}
 		})
+	}
+}
+
+// share returns the percentage of the ideal's goodput that Laneway gets from a farm, in the 2 s after the first 3.
+func share(t *testing.T, f *farm.Farm, algorithm tcp.Algorithm, seed uint64) float64 {
+	t.Helper()
+	f.Algorithm = string(algorithm)
+	s := farmScenario(f, 3*second, 5*second)
+	o := s.Run(Laneway, seed, nil)
+	if o.Err != nil {
+		t.Error(o.Err)
+	}
+	return 100 * o.Goodput / s.Run(Ideal, seed, nil).Goodput
+}
+
+func TestPairsWithOneTransferEachFillASharedFabric(t *testing.T) {
+	for name, draw := range map[string]func() *farm.Farm{
+		"trunk":      func() *farm.Farm { return farm.Trunk(8, 1, 4*ms) },
+		"leaf-up":    func() *farm.Farm { return farm.LeafAndSpine(1, 4) },
+		"leaf-down":  func() *farm.Farm { return farm.LeafAndSpine(4, 1) },
+		"slow-paths": func() *farm.Farm { return farm.MostlySlow(4 * ms) },
+		// Two that share a path see the same queue and the same idle path at the same time.
+		"twins": func() *farm.Farm {
+			f := farm.Trunk(2, 1, 4*ms)
+			f.Rates = f.Rates[:2]
+			return f
+		},
+	} {
+		for _, algorithm := range []tcp.Algorithm{tcp.CUBIC, tcp.BBR} {
+			t.Run(name+"/"+string(algorithm), func(t *testing.T) {
+				t.Parallel()
+				var shares []float64
+				for seed := range uint64(3) {
+					shares = append(shares, share(t, draw(), algorithm, seed))
+				}
+				if Quantile(shares, 0.5) < 95 || shares[0] < 85 {
+					t.Errorf("they got %.0f%% of the ideal", shares)
+				}
+			})
+		}
 	}
 }

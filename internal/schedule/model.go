@@ -1,0 +1,140 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// load is what lanes put on a candidate's bottleneck.
+type load struct{ flows, goodput float64 }
+
+// model is the paths as they are believed to be at one time.
+type model struct {
+	lanes []Lane
+	on    []*candidate // by lane
+	loads []load       // by slot
+	// noise is the least wait of any candidate, and deepest the longest of a lane that has transfers.
+	noise, deepest time.Duration
+	// nearest is the least one-way delay of any candidate.
+	nearest time.Duration
+	// prior is the capacity of a path that has not been measured: that of the best lane, of this tunnel or another to the same site.
+	prior float64
+	rtt   time.Duration
+	// settled says that rates have had time to show the last change.
+	settled bool
+	now     mono.Time
+}
+
+func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
+	for _, l := range lanes {
+		s.Add(l.Path)
+	}
+	m := &model{lanes: lanes, loads: make([]load, len(s.candidates)), prior: 1, noise: path.MaxQueue, nearest: math.MaxInt64, rtt: path.MaxQueue, now: now}
+	for _, c := range s.candidates {
+		if c.samples > 0 {
+			m.noise, m.nearest = min(m.noise, c.wait()), min(m.nearest, c.Delay.Base())
+		}
+		if c.Delay.Known {
+			m.rtt = min(m.rtt, c.RTT.Min)
+		}
+	}
+	s.deepest = 0
+	for _, l := range lanes {
+		c := s.byPath[l.Path]
+		c.standing = 0
+		for _, other := range s.candidates {
+			if other.samples > 0 && c.scores[other.slot] == maxScore {
+				c.standing = max(c.standing, c.Delay.Base()-other.Delay.Base())
+			}
+		}
+		s.deepest, m.on, m.prior = max(s.deepest, c.queue()), append(m.on, c), max(m.prior, l.Goodput)
+		if s.charge(m, l, 1); l.Flows > 0 {
+			m.deepest = max(m.deepest, c.wait())
+		}
+	}
+	m.rtt = max(m.rtt, path.Granularity)
+	s.site = s.sites.at(m.rtt, now)
+	m.prior = max(m.prior, s.site.capacity)
+	s.rtt, s.fastest = m.rtt, m.prior
+	m.settled = now.Sub(s.changed) > s.settleTime()
+	return m
+}
+
+func (s *Scheduler) settleTime() time.Duration { return max(minSettle, steadyRTTs*s.rtt) }
+
+func (s *Scheduler) charge(m *model, l Lane, sign float64) {
+	if l.Flows == 0 {
+		return
+	}
+	on := s.byPath[l.Path]
+	for _, c := range s.candidates {
+		share := sign * c.shares(on)
+		m.loads[c.slot].flows += share * l.Flows
+		m.loads[c.slot].goodput += share * l.Goodput
+	}
+}
+
+// free reports whether none of our own flows is in c's queue.
+func (m *model) free(c *candidate) bool { return m.loads[c.slot].flows <= 1.0/sharedScore }
+
+// flowsFor returns how many flows it takes to make a wait, up to 1. Only our own queues show what a full path's is like.
+func (m *model) flowsFor(wait time.Duration) float64 {
+	excess := float64(max(0, wait-m.noise))
+	return excess / (excess + float64(m.noise+path.Resolution+m.deepest/busyRatio))
+}
+
+// rivals returns how many of other hosts' flows are in c's queue. A wait that our own lanes do not explain is theirs.
+func (m *model) rivals(c *candidate) float64 {
+	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(c.wait())
+}
+
+// capacity returns what c would carry for us, in bit/s. A path that nothing bounds is hoped to be faster than any yet.
+func (m *model) capacity(c *candidate) float64 {
+	if m.now.Sub(c.measured) < capacityMemory {
+		return c.capacity
+	}
+	if most := c.burst.most(m.now); most > 0 {
+		return min(most/burstDoubt, hope*m.prior)
+	}
+	return m.prior
+}
+
+// worth returns the rate that a path adds for some flows that join others of ours on it, in the sense of proportional
+// fairness (Kelly, 1997): all of its capacity if they are alone, and a quarter if they halve as many others.
+func (m *model) worth(c *candidate, flows, others float64) float64 {
+	n := (max(0, others) + m.rivals(c)) / flows
+	return max(m.capacity(c), m.loads[c.slot].goodput) * math.Pow(n/(n+1), n) / (n + 1)
+}
+
+// holdsBack reports whether a lane's path limits it as another may not: by a far longer wait, or by loss with no queue.
+// Between paths that are both full a move adds nothing to what the fabric carries. A queue that has stood since the path
+// was first probed looks like distance, so a delay far above the nearest path's counts too.
+func (m *model) holdsBack(lane int, other *candidate) bool {
+	c := m.on[lane]
+	delay := min(c.delay, c.Delay.Latest) // less a queue that has just drained
+	longer := func(ours, theirs time.Duration) bool { return ours > calmRatio*(theirs+path.Resolution) }
+	return m.lanes[lane].Policed || other.samples > 0 && (longer(delay-c.base(), other.wait()) || longer(delay-m.nearest, other.delay-m.nearest))
+}
+
+// limited reports whether a lane's path is what limits it. BBR keeps too short a queue to count as Full.
+func (m *model) limited(lane int) bool {
+	return m.lanes[lane].Full || m.on[lane].wait() > calmRatio*(m.noise+path.Resolution)
+}
+
+// measure takes what limited lanes carry for the capacity of every candidate in their queues.
+func (s *Scheduler) measure(m *model) {
+	for i, l := range m.lanes {
+		if i == 0 || l.Flows == 0 {
+			continue
+		}
+		s.site.carried(l.Goodput, m.now)
+		for _, c := range s.candidates {
+			if m.limited(i) && c.shares(m.on[i]) == 1 {
+				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
+			}
+		}
+	}
+}
