@@ -105,7 +105,12 @@ type arrival struct {
 // firewall on the way, so there are few until they prove to lead to different queues.
 func (s *Scheduler) Wanted(flows int) int {
 	queues := s.queues()
-	useful, justified := max(pathsPerFlow*flows, pathsPerQueue*queues*min(flows, 1)), MinPaths*queues
+	useful, justified := max(pathsPerFlow*flows, pathsPerQueue*queues*min(flows, 1), MinPaths), MinPaths*queues
+	for _, c := range s.candidates {
+		if c.burst.length > 0 { // it has been looked at, so a faster path must be another
+			useful++
+		}
+	}
 	if s.unequalPolicers {
 		justified = MaxPaths
 	}
