@@ -32,6 +32,8 @@ const (
 	chattyBudget = 5e6
 	// So do calls, which are a flow's if they make up callShare of its bytes.
 	callShare = 0.8
+	// FullSegment is the least length of the packets of a transfer, on any usual MTU.
+	FullSegment = 1280
 )
 
 // Flow is one flow's placement. Its zero value is a new, light flow. It belongs
@@ -52,7 +54,7 @@ func (f *Flow) Count(bytes, packets int) {
 	f.packets += packets
 }
 
-// CountCall says that some bytes, which Count has been given, were a whole message in one TCP segment. A transfer has more to send than that.
+// CountCall says that some bytes, which Count has been given, were a TCP segment with PSH, shorter than FullSegment. A transfer has more to send than that.
 func (f *Flow) CountCall(bytes int) { f.calls += bytes }
 
 // Heavy reports whether the flow has a place of its own.

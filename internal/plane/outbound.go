@@ -5,6 +5,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
+	"laneway/internal/place"
 	"laneway/internal/wire"
 )
 
@@ -173,7 +174,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	f.planTail(it, now)
 	f.seen = now
 	f.place.Count(len(it.Data), it.Segments())
-	if it.Info.TCPFlags&packet.PSH != 0 && it.Segments() == 1 {
+	if it.Info.TCPFlags&packet.PSH != 0 && len(it.Data) < place.FullSegment {
 		f.place.CountCall(len(it.Data))
 	}
 	if w := o.plane.watch.Load(); w != nil {
