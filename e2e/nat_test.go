@@ -245,9 +245,9 @@ func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(ours, lab.DaemonOptions{})
 		r := s.addRelay(ours)
-		// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later, whatever the relay. So neither calls back.
-		silent := promptPunches.With(lab.Settings{"punchy.respond": false})
-		a, b := s.addPunching(inTheOpen, "a", version, silent), s.addPunching(behindRandom, "b", version, silent)
+		// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later, whatever the relay. So only Laneway calls back.
+		punchy := promptPunches.With(lab.Settings{"punchy.respond": version == ours})
+		a, b := s.addPunching(inTheOpen, "a", version, punchy), s.addPunching(behindRandom, "b", version, punchy)
 		check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
 		a.reach(b, patience)
 		time.Sleep(11 * time.Second) // two of Nebula's checks

@@ -93,13 +93,18 @@ func TestFleetPage(t *testing.T) {
 	for _, name := range []string{"north", "south", "render-1", "render-2"} {
 		f.must("host=" + name + "\n" + fleetScript(t, "Rollout"))
 	}
-	lost.reach(render)
+	if lost.reach(render); len(render.status().Host.Lighthouses) != 2 {
+		t.Error("an enrolled host does not have both lighthouses")
+	}
 
 	south.run(off)
 	f.fails("lost=rendre-2\n"+revocation, "rendre-2.crt")
 	f.fails("lost=render-2\n"+revocation, "Not updated: south")
 	if lost.ping(render) == nil || lost.ping(north) == nil {
 		t.Error("the revoked host is still admitted")
+	}
+	if digest := func(m *machine) string { return m.status().Host.BlocklistDigest }; digest(north) != digest(render) || digest(north) == digest(lost) {
+		t.Error("the digests do not show who has the blocklist")
 	}
 
 	good := f.file("blocklist.yml")

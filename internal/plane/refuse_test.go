@@ -253,10 +253,11 @@ func TestLongDatagramsAreNotQueuedForControl(t *testing.T) {
 	p.b.events = nil
 	long := make([]byte, 60000)
 	p.a.SendRaw(p.b.via(0), append(wire.Header{Counter: 1}.Append(nil), long...), w.now)
+	p.a.SendRaw(p.b.via(0), append(wire.Header{Type: wire.TypeTest}.Append(nil), long...), w.now) // a request, which Send would cut short
 	p.ab.Send(wire.TypeTest, wire.SubtypeTestReply, long, w.now)
 	p.ab.SendControl(p.b.via(0), append((&wire.Probe{ID: 1}).Append(nil), long...), w.now)
 	w.flow()
-	p.b.expectDrops(drops{plane.DropBadHeader: 2})
+	p.b.expectDrops(drops{plane.DropBadHeader: 3})
 	if len(p.b.events) != 1 || p.b.events[0].Kind != plane.EventLaneControl || len(p.b.events[0].Body) > 9001 {
 		t.Errorf("%d events, want only the probe, without most of its padding", len(p.b.events))
 	}
