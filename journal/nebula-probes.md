@@ -67,6 +67,8 @@ counters and a test lay between them, that one never arrived.
 - **Using a label again while its test was out.** Behind an 800 ms queue, old replies matched new tests, the round trip read 40 ms, and the tunnel moved 20 times a minute. Hence the label that cannot be timed.
 - **Then never freeing one.** Five lost tests kept the watch on that label for 5 s, blind to loss. An untimed reply now frees whatever is older than the round trip.
 - **Tests on other paths as soon as knocks went unanswered.** An overloaded peer roamed to them and refused to come back, so the search itself silenced the path in use.
+- **Taking lost acknowledgements for a narrow way back.** With 500 real Nebulas pulling from a hub on two cores, half their datagrams went missing behind a queue of a second, and no test or knock did.
+  That is the very sign of a narrow path, and 480 to 570 tunnels moved. The simulated server drops all types alike, and never showed it. Behind 50 ms of queue, such loss now counts only if long datagrams came lately, and the next run had no move.
 - **Testing as soon as bulk data paused.** It left a dead way back in 260 ms and not 320, but changed no stall (12 of 480 against 14), and was deleted.
 - **Expected to shrink, and did not.** The trains and the gauge went, but the trial, the labels and the evidence by direction came, and the package grew from about 1,170 lines to 1,300.
   Most of it was never the verdicts. It is the economy of tests on light traffic, peers that answer no knock, and the roam-back rule, and a test holds each.
@@ -74,7 +76,7 @@ counters and a test lay between them, that one never arrived.
 ## Limits
 
 - **TCP still stalls for over 3 s after 2 to 3% of dead paths, and 4% of lossy ones.** The tunnel has moved within 0.4 and 1 s, but the transfers refill the new path's queue at once, and it takes a lone retry three times running.
-  With no jitter the simulation has such stalls between two Nebulas with no fault, in 7 periods of 72. Nothing transparent is known that helps a Nebula sender. The dead path may be a little worse than before, for no reason that was found:
-  without the return to the listen port, which the old code had usually given up after a needless move, it was 15 of 720.
+  With no jitter the simulation has such stalls between two Nebulas with no fault, in 7 periods of 72. Nothing transparent is known that helps a Nebula sender. The dead path may be a little worse than before. On 50 seeds it stalled after 48 faults of 1,800, against 31.
+  Without the return to the listen port, which the old code had usually given up after a needless move, it was 35.
 - When both directions are full, loss that leaves them full is not found.
 - Light traffic gets past seven dead paths of eight within 1.4 s in only about 70% of cases, by calculation, unless the host has lately seen a path fail.

@@ -57,6 +57,8 @@ const (
 	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a sick path.
 	oneWay   = 4
 	maxStray = 2
+	// A queue of deepQueue or more, whoever fills it, explains the loss of short datagrams.
+	deepQueue = 50 * time.Millisecond
 	// memory is how long other evidence is kept.
 	memory = 10 * time.Second
 )

@@ -75,6 +75,14 @@ func (w *Watch) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	if longCame || now.Sub(g.struck) > 2*lightInterval {
 		g.back.Reset()
 	}
+	// An overloaded host drops bursts of acknowledgements, and few tests. With no long datagram of late, that would look the same.
+	if rtt := &w.current.RTT; max(rtt.Smoothed, rtt.Latest)-rtt.Min >= deepQueue && now.Sub(g.lastLong) > memory {
+		if g.back.Reset(); w.search.fault == path.Narrow && !w.losesLongKnocks() {
+			w.current.Reset()
+			w.search.fault = ""
+		}
+		return
+	}
 	// A transfer that has stalled loses little, so just after long datagrams any loss counts. No queue drops all of them.
 	if lost > 0 && !g.moved && (unfair || g.back.LosingLong() || now.Sub(g.lastLong) < lightInterval) {
 		w.prober.ledger.LostLong(&g.back, lost, now)

@@ -157,3 +157,20 @@ func TestPausedNebulaHubIsSentLittle(t *testing.T) {
 		s.Logf("%d datagrams each: %v", each, heard)
 	})
 }
+
+// That is what a server which is short of CPU does to its clients' acknowledgements.
+func TestShortDataThatIsLostInADeepQueueIsNoNarrowPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		s.AddFlow(a, b, 20*ms, 1200)
+		s.AddFlow(b, a, 20*ms, 50)
+		s.run(3 * second)
+		s.Net.SetAll(sim.Link{Delay: 60 * ms})
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			return h.Type != wire.TypeData || d.From.Addr() != b.Public || s.Rand.IntN(2) == 0
+		}
+		s.run(10 * second)
+		s.want(a.Stats().Counters.PortMoves == 0, "the moves were %+v", a.Peer(b).Moves)
+	})
+}
