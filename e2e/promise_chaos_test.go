@@ -60,13 +60,26 @@ func allowKnownMisses(r *chaos.Record) {
 			})
 		}
 		for j := range r.Transfers {
-			t := &r.Transfers[j]
-			t.Long = slices.DeleteFunc(t.Long, func(g traffic.Gap) bool {
-				stall := chaos.Span{First: t.At + g.At, Last: t.At + g.At + g.Length}
-				isReal := t.Client != "TCP" && t.Client != "pull"
-				return isPair(t.Pair) && g.Length < 5*failoverLimit && (isReal || metSickPath(r, w, stall) || waitedForItsTimer(r, t, stall))
-			})
+			if t := &r.Transfers[j]; isPair(t.Pair) {
+				for k := range t.Long {
+					allowKnownStall(r, w, t, &t.Long[k])
+				}
+			}
 		}
+	}
+}
+
+// allowKnownStall shortens a gap by a stall that is a known miss. That ends where an outage begins, and the wait after it is still judged.
+func allowKnownStall(r *chaos.Record, w *chaos.Wire, t *chaos.Transfer, g *traffic.Gap) {
+	stall := chaos.Span{First: t.At + g.At, Last: t.At + g.At + g.Length}
+	for _, f := range r.Faults {
+		if f.Parts(t.Pair) && f.At > stall.First {
+			stall.Last = min(stall.Last, f.At)
+		}
+	}
+	length, isReal := stall.Last-stall.First, t.Client != "TCP" && t.Client != "pull"
+	if length < 5*failoverLimit && (isReal || metSickPath(r, w, stall) || waitedForItsTimer(r, t, stall)) {
+		g.At, g.Length = g.At+length, g.Length-length
 	}
 }
 
@@ -89,7 +102,6 @@ func waitedForItsTimer(r *chaos.Record, t *chaos.Transfer, stall chaos.Span) boo
 		return false
 	}
 	return stall.First-t.At < 1500*time.Millisecond || slices.ContainsFunc(r.Faults, func(f chaos.Fault) bool {
-		outage := slices.Contains([]chaos.Kind{chaos.Kill, chaos.Pause, chaos.Partition}, f.Kind)
-		return outage && (f.Host == t.From || f.Host == t.To) && stall.First > f.At && stall.First < f.At+f.For+10*time.Second
+		return f.Parts(t.Pair) && stall.First > f.At && stall.First < f.At+f.For+10*time.Second
 	})
 }

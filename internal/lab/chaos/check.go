@@ -153,7 +153,7 @@ func (r *Record) failover() Verdict {
 		v.Checked++
 		// A host whose daemon is down has no address to connect from or to.
 		refused := t.Received == 0 && slices.ContainsFunc(r.Faults, func(f Fault) bool {
-			return f.Kind == Kill && f.parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
+			return f.Kind == Kill && f.Parts(t.Pair) && t.At < f.end()+slack && t.At+t.Elapsed > f.At
 		})
 		if err := t.Err(); err != nil && !refused {
 			v.violate("%v: %s started at %v: %v", t.Pair, t.Client, round(t.At), err)

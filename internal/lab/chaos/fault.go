@@ -74,8 +74,8 @@ type Fault struct {
 
 func (f Fault) end() time.Duration { return f.At + f.For }
 
-// parts reports whether f is an outage of either host of a pair.
-func (f Fault) parts(p Pair) bool { return f.Kind.in(Hosts) && (f.Host == p.From || f.Host == p.To) }
+// Parts reports whether f is an outage of either host of a pair.
+func (f Fault) Parts(p Pair) bool { return f.Kind.in(Hosts) && (f.Host == p.From || f.Host == p.To) }
 
 // reorders reports whether f had the network itself reorder packets in the tick that starts at a time.
 func (f Fault) reorders(at time.Duration) bool {

@@ -49,7 +49,7 @@ func (r *Record) waits() (all []wait) {
 			w := flow
 			w.Span = Span{start + g.At, start + g.At + g.Length}
 			for _, f := range faults {
-				if f.At >= w.Last || f.end()+reach <= w.First || !f.parts(w.Pair) {
+				if f.At >= w.Last || f.end()+reach <= w.First || !f.Parts(w.Pair) {
 					continue
 				}
 				if before := w; w.First < f.At {
@@ -162,7 +162,7 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 		}
 		calm := Span{f.At + failoverLimit, f.end()}
 		for _, g := range r.Faults {
-			if g.At > f.At || g.end() > f.At && g.parts(d.Pair) {
+			if g.At > f.At || g.end() > f.At && g.Parts(d.Pair) {
 				calm.Last = min(calm.Last, g.At)
 			}
 		}
