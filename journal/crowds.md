@@ -71,3 +71,11 @@ That left a move in 4 seeds of 40. Scaling a round's own probes with the usual l
 | Eight last probes on a silent path, before leaving it | The same 4 seeds of 40 moved |
 
 A slow hub reads its listen port later than its idle pool ports, so some peers move to one of those. The move does no harm, but was reported as a dead path.
+That verdict now waits 2.5 s if the new path ends at another port and the peer has lately been slow to read a probe.
+
+## The manager
+
+The searches of `lanes` became `path.Manager`, with no other change of behaviour, and every simulation passed unchanged. It gained named phases and transcripts, and is 280 lines longer: the actions and the view cost
+more than the duplicates saved. `compat` still has a search of its own over the same verdicts, since a move toward Nebula needs a trial first. The keeper still doubts a tunnel that is merely unheard.
+
+`WorstFailover` is under 3 s again for its first inputs. Lost long data is retested after 750 ms, not 1 s, which is a real gain. The rest is a tighter bound: a probe's answer has no report's delay.

@@ -49,7 +49,7 @@ const (
 	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
 	// markers will come, so the wait is long enough for a busy host.
 	cleanDrain = 200 * time.Millisecond
-	// giveUp is how long after the last data a search that finds nothing goes on.
+	// giveUp is how long the peer's Summary is taken to describe the present.
 	giveUp = 5 * time.Second
 	// slowInterval spaces out what need not be prompt: summaries, punches and checks at full size.
 	slowInterval = time.Second

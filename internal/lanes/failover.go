@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"slices"
 
 	"laneway/internal/mono"
@@ -9,29 +10,19 @@ import (
 	"laneway/internal/wire"
 )
 
-// failover is a link's search for paths: in place of those in trouble, and for lanes that have none.
+// failover is what a link keeps beside its path.Manager.
 type failover struct {
-	repair, assign path.Search
-	// tried is the paths that those searches have probed.
-	tried []*path.Path
 	// resume is the routes that the lanes had when they were last closed. Which share a path changes only with routing.
 	resume []plane.Path
-	// left is the silent paths that lanes have left, until each is known to be dead or only slow.
-	left []leftPath
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
-
-	// urged is when the peer last said that it hears nothing from us.
-	urged mono.Time
-	// failed is when a path last failed, which made all validations stale.
-	failed mono.Time
 	// framesProbed is when a probe last followed relay frames.
 	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
 	punchSent, punchHeard mono.Time
+	// inUse is the room for path.View.Lanes.
+	inUse []*path.Path
 }
-
-func (f *failover) forget() { f.repair, f.assign, f.tried = path.Search{}, path.Search{}, nil }
 
 // check looks at a lane once a tick. Its own data may be what fills the path, so loss only calls for probes, which tell.
 func (k *link) check(l *lane, now mono.Time) {
@@ -46,9 +37,9 @@ func (k *link) check(l *lane, now mono.Time) {
 	if l.validateECN(now) {
 		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
 	}
-	k.probes.Carried(l.recentSent, l.recentLost)
+	k.manager.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
-	if f := &k.failover; l.dropped && l.loss() > k.probes.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
+	if f := &k.failover; l.dropped && l.loss() > k.manager.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
 		f.suspicions.Forgive(slowInterval, now)
 		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.Suspect(l.loss())
@@ -68,26 +59,14 @@ func (k *link) check(l *lane, now mono.Time) {
 
 // validate sends a full-size probe, unless one is on its way, and reports whether it did.
 func (k *link) validate(p *path.Path, why path.Priority, now mono.Time) bool {
-	return k.validateAfter(false, p, why, now)
-}
-
-// validateAfter is validate. With run, the path passes only if it also answers a run of small probes.
-func (k *link) validateAfter(run bool, p *path.Path, why path.Priority, now mono.Time) bool {
-	small := 0
-	if run {
-		small = path.LossFreeRun
-	}
-	if p.Validating(now) || !k.host.Budget.Spend(why, 1, k.mtu.size(), now) || !k.host.Budget.Spend(why, small, 0, now) {
+	if p.Validating(now) || !k.host.Budget.Spend(why, 1, k.mtu.size(), now) {
 		return false
-	}
-	for range small {
-		k.probe(p, wire.Probe{}, 0, now)
 	}
 	k.probe(p, wire.Probe{}, k.mtu.size(), now)
 	return true
 }
 
-// mend keeps every lane on a path that works, and returns when it is next due.
+// mend has the path.Manager keep every lane on a path that works, and returns when it is next due.
 func (k *link) mend(now mono.Time) mono.Time {
 	// A replaced tunnel is mended only while the peer is still heard on it. The peer has often restarted, and
 	// then no path answers: when a whole site has, searching for one would starve the new tunnels.
@@ -99,90 +78,147 @@ func (k *link) mend(now mono.Time) mono.Time {
 		}
 		return mono.Never
 	}
-	next := min(k.sizeMTU(now), k.repair(now), k.assignPaths(now), k.confirm(now))
+	next, searching := mono.Never, k.manager.Tried() != nil
+	k.sizeMTU(now)
+	for moved := true; moved; {
+		var actions []path.Action
+		actions, next = k.manager.Step(k.view(now), now)
+		for _, a := range actions {
+			k.act(a, now)
+		}
+		moved = slices.ContainsFunc(actions, func(a path.Action) bool { return a.Kind == path.Move })
+	}
+	// A hub would otherwise keep all that a search has tried, for every peer. Only hold-downs are worth that.
+	if searching && k.manager.Tried() == nil && k.scheduler == nil {
+		k.paths.forget(func(p *path.Path) bool {
+			_, failed := p.Fault()
+			return p.Route != k.paths.home && (failed == 0 || p.Answered == 0)
+		})
+	}
+	return min(next, k.mtu.deadline())
+}
+
+func (k *link) view(now mono.Time) path.View {
+	v := path.View{
+		Source: k, Budget: k.host.Budget, Lanes: k.failover.inUse[:0], Wanted: k.greeting.wanted(), Hurry: k.demand.heavy, Fixed: k.relayed(),
+		Patience: k.patience(), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
+	}
+	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
+	if now.Sub(k.demand.lastHeavy) > slowInterval {
+		v.Wanted = min(v.Wanted, len(k.lanes)-1)
+	}
 	for _, l := range k.lanes {
-		if l.path != nil {
-			next = min(next, l.path.Deadline())
+		if v.Lanes = append(v.Lanes, l.path); l.working(now) {
+			v.Slowest = max(v.Slowest, min(l.reportTime(now), path.MaxPTO/2))
 		}
 	}
-	if f := &k.failover; f.repair.Rounds+f.assign.Rounds == 0 && f.tried != nil {
-		f.tried = nil
-		// A hub would otherwise keep all that a search has tried, for every peer. Only hold-downs are worth that.
-		if k.scheduler == nil {
-			k.paths.forget(func(p *path.Path) bool {
-				_, failed := p.Fault()
-				return p.Route != k.paths.home && (failed == 0 || p.Answered == 0)
-			})
-		}
-	}
-	return next
+	k.failover.inUse = v.Lanes
+	return v
 }
 
-// candidates returns paths to try. Those that are held down come only if there are no others.
-func (k *link) candidates(n int, now mono.Time) []*path.Path {
-	pairs := k.openPairs(now)
-	found := k.paths.next(pairs, n, &k.base().RTT, func(p *path.Path) bool { return p.State(now) != path.Failed })
-	if len(found) == 0 {
-		found = k.paths.next(pairs, n, &k.base().RTT, func(p *path.Path) bool { p.Reset(); return true })
+// Draw implements path.Source.
+func (k *link) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
+	f, guess, pairs := &k.failover, &k.base().RTT, k.openPairs(now)
+	switch need {
+	case path.Replace:
+		n += len(pairs) - 1
+	case path.Open:
+		for _, route := range f.resume[:min(len(f.resume), n-1)] {
+			paths = append(paths, k.paths.get(route, guess))
+		}
+		f.resume, n = f.resume[len(paths):], n-len(paths)
+	case path.Fill:
 	}
-	return found
+	fresh := k.paths.next(pairs, n, guess, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	if len(fresh) == 0 { // so those that are held down must do
+		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
+	}
+	if home := k.paths.get(k.paths.home, guess); need == path.Replace && !home.InUse && k.affordable(home, now) {
+		fresh = append(fresh, home) // which also shows the peer our address
+	}
+	return append(paths, fresh...)
 }
 
-func (k *link) try(paths []*path.Path, msg wire.Probe, size int, why path.Priority, now mono.Time) {
-	f := &k.failover
-	for _, p := range paths {
-		if !k.host.Budget.Spend(why, 1, size, now) {
-			return
+// Allows implements path.Source. Only the base takes the home.
+func (k *link) Allows(lane int, p *path.Path, now mono.Time) bool {
+	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.home)
+}
+
+func (k *link) act(a path.Action, now mono.Time) {
+	switch a.Kind {
+	case path.Send:
+		k.probe(a.Path, wire.Probe{}, a.Size, now)
+	case path.Seek: // which also repeats what we have heard, in case the peer too is looking for a path
+		k.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: &wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}}, 0, now)
+	case path.Troubled:
+		k.lanes[a.Lane].doubted = k.lanes[a.Lane].Sent().Datagrams
+	case path.Recovered:
+		k.recovered(k.lanes[a.Lane], a.Since, now)
+	case path.GiveUp:
+		k.lanes[a.Lane].giveUp()
+	case path.Move:
+		k.leave(k.lanes[a.Lane], a.Path, a.Since, now)
+	case path.Slow:
+		k.host.stats.Searches++
+	case path.Dead:
+		k.declareDead(a.Lane, a.Since, now)
+	case path.Measure:
+		k.searchMTU(a.Path, now)
+	case path.Answering: // the peer soon probes for its own new lanes, which opens enough paths for ours
+		if a.Urgent && k.paths.filtered() {
+			k.askToOpen(k.manager.Tried(), maxLearnt/2, now)
 		}
-		if k.probe(p, msg, size, now); !slices.Contains(f.tried, p) {
-			f.tried = append(f.tried[max(0, len(f.tried)-maxKnownPaths+1):], p)
-		}
+	case path.Unreachable:
+		k.host.Suspect(k.tunnel, now)
 	}
 }
 
-// escalate goes with each round after a search's first. It allows for what other ports alone cannot mend: a NAT or firewall, and a narrow network.
-func (k *link) escalate(search *path.Search, round path.Round, now mono.Time) {
-	answering, narrow := k.probes.Answered >= search.Began, k.mtu.passed < search.Began
-	// A lane that works shows whether the peer is answering at all, and at full size.
-	if l := k.firstWorking(now); l != nil && narrow {
-		k.probe(l.path, wire.Probe{}, 0, now)
-		if answering {
-			k.validate(l.path, round.Priority, now)
+// recovered takes the news that a lane's path works after all. If a probe has got through, what was out
+// before it and is still unreported was lost. After a late report it may yet arrive.
+func (k *link) recovered(l *lane, since, now mono.Time) {
+	if l.settled >= l.doubted {
+		return
+	}
+	l.Resend(l.path.Route, l.settled, now)
+	if l.path.Answered >= since {
+		l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
+	}
+	l.settled, l.markedAt, l.dropped = l.doubted, 0, true
+	k.stir(now)
+}
+
+// leave gives a lane a path, or none. Any that it had has been in trouble since a time.
+func (k *link) leave(l *lane, to *path.Path, since, now mono.Time) {
+	from := l.path
+	if from == nil {
+		k.steer(l, to, "", 0, now)
+		return
+	}
+	fault, _ := from.Fault()
+	l.Resend(cmp.Or(to, k.base()).Route, uint64(l.acked), now)
+	// The path may only have a sudden queue. The more its delay has varied, the longer its last packets are waited for.
+	k.steer(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
+	if fault != path.Silent {
+		k.host.stats.Searches++
+		k.failover.suspicions.At = now
+	}
+	// Idle lanes may be on the same path, and a flow that is backing off would pay for each with a doubled wait.
+	for _, other := range k.lanes {
+		if other.path != nil && other.outstanding() == 0 && other.path.Answered < since {
+			other.path.Doubt()
 		}
 	}
-	if answering && narrow && round.Overdue {
-		k.searchMTU(k.base(), now)
-	}
-	if answering && k.paths.filtered() {
-		k.punch(now)
+	if k.scheduler != nil {
+		k.scheduler.Changed(now)
 	}
 }
 
-// available returns the paths that a search has tried, which have answered since a time and which a lane may take. Only the base takes the home.
-func (k *link) available(base bool, since, now mono.Time) (found []*path.Path) {
-	for _, p := range k.failover.tried {
-		if !p.InUse && p.Answered >= since && p.State(now) == path.Active && k.affordable(p, now) && (base || p.Route != k.paths.home) {
-			found = append(found, p)
-		}
+// declareDead counts a lane's move off a silent path as a failover.
+func (k *link) declareDead(lane int, moved, now mono.Time) {
+	k.host.stats.Failovers++
+	if i := slices.IndexFunc(k.moves, func(m *Move) bool { return m.Lane == lane && m.At == moved }); i >= 0 {
+		k.moves[i].Reason = ReasonDead
+		k.host.Log.Info("lane moved", "peer", k.name, "lane", lane, "from", k.moves[i].From, "to", k.moves[i].To, "reason", ReasonDead)
 	}
-	return found
-}
-
-// spares returns the available paths that have been validated since a time.
-func (k *link) spares(base bool, since, now mono.Time) []*path.Path {
-	return slices.DeleteFunc(k.available(base, since, now), func(p *path.Path) bool { return p.Validated < since })
-}
-
-// toValidate picks from paths so that n will have passed since a time, or be on trial in this round. Each round tries one more than the last.
-func toValidate(paths []*path.Path, n int, since mono.Time, search *path.Search) (untried []*path.Path) {
-	n += search.Rounds - 1
-	for _, p := range paths {
-		switch {
-		case p.Validated >= since || p.LongSent >= max(since, search.Last):
-			n--
-		case p.LongSent < since:
-			untried = append(untried, p)
-		}
-	}
-	return untried[:min(max(n, 0), len(untried))]
+	k.host.PathFailed(now)
 }

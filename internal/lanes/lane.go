@@ -24,8 +24,6 @@ type lane struct {
 	movedAt mono.Time
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
-	// probed is when its path's present trouble was first probed, or 0.
-	probed mono.Time
 
 	legState
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
@@ -79,6 +77,17 @@ func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsur
 
 // working reports whether the lane's path is one that the peer can be expected to answer on.
 func (l *lane) working(now mono.Time) bool { return l.path != nil && !l.path.Unsure(now) }
+
+// reportTime returns how long its data now takes to be reported.
+func (l *lane) reportTime(now mono.Time) (took time.Duration) {
+	if l.markedAt != 0 {
+		took = now.Sub(l.markedAt)
+	}
+	if now.Sub(l.timed) < l.took {
+		took = max(took, l.took)
+	}
+	return took
+}
 
 // outstanding returns how many datagrams await a report.
 func (l *lane) outstanding() uint64 {

@@ -35,11 +35,9 @@ type link struct {
 	echoes   echoes
 	summary  summary
 
-	paths  pathSet
-	drawn  []*pair // that the scheduler's candidates come from
-	probes path.Probes
-	// delivered is when a report last showed that more data had arrived.
-	delivered mono.Time
+	paths   pathSet
+	drawn   []*pair // that the scheduler's candidates come from
+	manager path.Manager
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
 	inbound path.Delay
 	// late is the round trip that the last report showed, at lateAt. It is forgotten once any queue would have drained.
@@ -107,6 +105,14 @@ func (k *link) pto() time.Duration { return k.base().RTT.PTO() }
 // patience returns how long to leave the peer before asking again. Unlike a timeout, it outlasts any queue that the last report met.
 func (k *link) patience() time.Duration { return max(k.pto(), k.late) }
 
+// openingPatience returns how long to wait for what opens lanes. Those that no flow waits for can leave a busy peer in peace.
+func (k *link) openingPatience() time.Duration {
+	if k.demand.heavy {
+		return k.patience()
+	}
+	return max(k.patience(), path.MaxPTO)
+}
+
 func (k *link) relayed() bool { return k.paths.home.Relay != nil }
 
 func (k *link) run(now mono.Time) {
@@ -138,7 +144,7 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
-	next := min(k.probes.Expire(now), k.endPings(now), k.negotiate(now), k.mend(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.endPings(now), k.negotiate(now), k.mend(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }
@@ -178,7 +184,7 @@ func (k *link) tick(now mono.Time) {
 			k.busy = true
 		}
 	}
-	k.probes.Carried(clean, 0)
+	k.manager.Carried(clean, 0)
 	k.busy = k.busy || moved > 2
 	k.report(now)
 	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)
@@ -249,7 +255,7 @@ func (k *link) receive(e plane.Event, now mono.Time) {
 
 func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.learn(e.From, int(msg.Cost), now) {
-		k.failover.assign.Rounds = min(k.failover.assign.Rounds, 1)
+		k.manager.Hasten()
 	}
 	k.echoes.add(msg, e.From, e.Stamp, now)
 	if msg.Report != nil {
@@ -257,7 +263,7 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		k.heardReport(msg.Report, e.Stamp, now)
 	}
 	if msg.Urgent {
-		k.failover.urged = now
+		k.manager.Urged = now
 	}
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
 	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {
@@ -274,18 +280,20 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		}
 		l := k.lanes[p.Lane]
 		if n := l.progress(p, k.mtu.size(), now); n > 0 {
-			k.delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
+			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 		}
 	}
 	for _, echo := range msg.Echoes {
 		held := min(max(time.Duration(msg.Sent-echo.Arrived), 0), path.MaxQueue)
-		id := k.probes.IDOf(echo.ID)
-		probe, ok := k.probes.Answer(id, held, arrived, now)
+		id := k.manager.IDOf(echo.ID)
+		probe, ok := k.manager.Answer(id, held, arrived, now)
 		if !ok {
 			continue
 		}
-		k.host.Budget.Answered(probe.Size)
+		if k.host.Budget.Answered(probe.Size); held > path.MaxAckDelay {
+			k.manager.Held = now
+		}
 		k.paths.answered(probe.Path.Route)
 		k.mtu.answered(&probe)
 		probe.Path.Delay.Sample(mono.Time(echo.Arrived).Sub(probe.Left), now)
@@ -299,10 +307,10 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 
 // probe sends one, padded as an inner packet of size bytes would be.
 func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
-	msg.ID, msg.Cost = k.probes.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
+	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
 	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
-	k.probes.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID})
+	k.manager.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID})
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
 }
 
@@ -366,7 +374,7 @@ func (k *link) followHome(now mono.Time) {
 // forgetPaths drops all that is known of the paths that are not in use.
 func (k *link) forgetPaths() {
 	k.paths.prune()
-	k.failover.forget()
+	k.manager.Forget()
 	if k.scheduler != nil {
 		k.scheduler.Prune(func(*path.Path) bool { return true })
 	}

@@ -26,15 +26,15 @@ type Move struct {
 }
 
 // steer starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
-// for the markers on the old leg. It returns the record of the move, if it has a reason.
-func (k *link) steer(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) *Move {
+// for the markers on the old leg.
+func (k *link) steer(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
 	if to == nil {
 		l.Retire(drain)
 	} else if !l.Steer(to.Route, drain) {
-		return nil
+		return
 	}
 	from := l.path
-	l.path, l.movedAt, l.probed, l.legState = to, now, 0, legState{}
+	l.path, l.movedAt, l.legState = to, now, legState{}
 	if to != from {
 		l.queued, l.full = 0, 0
 	}
@@ -45,12 +45,11 @@ func (k *link) steer(l *lane, to *path.Path, why string, drain time.Duration, no
 		to.InUse = true
 	}
 	if why == "" {
-		return nil
+		return
 	}
 	move := &Move{At: now, Lane: l.number, From: k.describe(from), To: k.describe(to), Reason: why}
 	k.moves = append(k.moves[max(0, len(k.moves)-maxMoves+1):], move)
 	k.host.Log.Debug("lane moved", "peer", k.name, "lane", l.number, "from", move.From, "to", move.To, "reason", why)
-	return move
 }
 
 // drain returns how long the peer should wait for a leg that is left by choice.

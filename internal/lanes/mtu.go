@@ -76,8 +76,8 @@ func (k *link) searchMTU(p *path.Path, now mono.Time) {
 	}
 }
 
-// sizeMTU runs the search, and returns when it is next due.
-func (k *link) sizeMTU(now mono.Time) mono.Time {
+// sizeMTU runs the search.
+func (k *link) sizeMTU(now mono.Time) {
 	m := &k.mtu
 	if m.limit != 0 && k.busy && now.Sub(m.searched) > raiseInterval {
 		k.searchMTU(k.base(), now)
@@ -87,13 +87,16 @@ func (k *link) sizeMTU(now mono.Time) mono.Time {
 			k.tunnel.SetMTU(m.limit)
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
-				if l.path != nil && l.path.Answered >= l.probed { // a silent path is no better for shorter packets
+				if l.path != nil && l.path.Answered >= k.manager.TroubleSince(l.path) { // a silent path is no better for shorter packets
 					l.path.Reset()
 				}
 			}
 			k.forgetPaths()
 		}
 	}
+}
+
+func (m *pathMTU) deadline() mono.Time {
 	if m.on == nil {
 		return mono.Never
 	}

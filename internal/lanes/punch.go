@@ -10,16 +10,6 @@ import (
 	"laneway/internal/wire"
 )
 
-// punchRound is how many rounds a search for new lanes' paths waits for the peer's own probes.
-const punchRound = 3
-
-// punch opens the paths that a search has tried. The peer soon probes for its own lanes, which opens enough for ours.
-func (k *link) punch(now mono.Time) {
-	if f := &k.failover; f.repair.Rounds > 0 || f.assign.Rounds > punchRound {
-		k.askToOpen(f.tried, maxLearnt/2, now)
-	}
-}
-
 // widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
 func (k *link) widen(candidates []*path.Path, now mono.Time) {
 	width := k.scheduler.Width()

@@ -128,7 +128,7 @@ func (k *link) state(l *lane) string {
 	switch {
 	case l.path != nil && k.ready(l):
 		return StateUp
-	case l.path == nil && (l.movedAt != 0 || k.failover.assign.Exhausted()):
+	case l.path == nil && (l.movedAt != 0 || k.manager.Stuck()):
 		return StateDown
 	}
 	return StateOpening
@@ -164,7 +164,7 @@ func (k *link) whyNoLanes() string {
 		return "lanes.count is 0 on the peer"
 	case k.relayed():
 		return "the tunnel is relayed, and lanes need a direct path"
-	case len(k.lanes) > 1 && k.failover.assign.Exhausted():
+	case len(k.lanes) > 1 && k.manager.Stuck():
 		return "no other port pair gets through: a firewall or NAT admits only the base tunnel's"
 	case k.greeting.wanted() > 0:
 		return "lanes are being opened"

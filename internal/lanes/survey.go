@@ -38,7 +38,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 	}
 	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) || now >= s.Deadline() {
 		k.survey.news, k.survey.planned = false, now
-		k.follow(s.Rebalance(lanes, k.mtu.size(), k.failover.failed, now), numbers, now)
+		k.follow(s.Rebalance(lanes, k.mtu.size(), k.manager.LastFailure, now), numbers, now)
 		for i, penalty := range s.Penalties(k.scheduled(now), now) {
 			k.lanes[numbers[i]].penalty = penalty
 		}

@@ -17,7 +17,7 @@ const anyCost = uplink.Unusable - 1
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
 // that has not mended the base within a timeout may take any.
 func (k *link) costLimit(now mono.Time) int {
-	if base := k.lanes[0]; base.probed != 0 && base.unsure(now) && now.Sub(base.probed) >= k.patience() {
+	if since := k.manager.TroubleSince(k.base()); since != 0 && k.base().Unsure(now) && now.Sub(since) >= k.patience() {
 		return anyCost
 	}
 	return min(k.paths.costOf(k.base().Route), anyCost)
@@ -77,7 +77,7 @@ func (k *link) reviewPairs(now mono.Time) {
 	for _, l := range k.lanes[1:] {
 		if l.working(now) && !k.affordable(l.path, now) {
 			k.steer(l, nil, reasonCheaper, l.drain(), now)
-			k.failover.assign = path.Search{}
+			k.manager.Reassign()
 		}
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.

@@ -29,10 +29,8 @@ const (
 	FairLoss      = 0.05
 	lossyExcess   = 3
 	suspectExcess = 0.5
-	// A path that loses 30% answers more than CleanRun probes in a row once in 100 tries.
-	CleanRun = 12
 	// RetestInterval is the longest that lost data waits for a test of its path, if there has just been one.
-	RetestInterval = time.Second
+	RetestInterval = 750 * time.Millisecond
 	// usualLossMemory is how many probes the usual loss is averaged over.
 	usualLossMemory = 128
 	// soundAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.

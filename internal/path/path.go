@@ -148,9 +148,6 @@ func (p *Path) Sound(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > soundAfter
 }
 
-// Clean reports whether the path has answered so many probes in a row that it is not a lossy one.
-func (p *Path) Clean() bool { return p.run > CleanRun }
-
 // Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.
 func (p *Path) Validating(now mono.Time) bool {
 	gap := p.RTT.PTO()

@@ -142,7 +142,7 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) {
 
 var priorities = []string{path.Failover: "failover", path.Handshake: "handshake", path.Optimise: "optimise"}
 
-// TestTranscripts plays the files in testdata. Rewrite them with -rewrite, and read the difference. Times are in
+// TestTranscripts plays the files in testdata/paths. Rewrite them with -rewrite, and read the difference. Times are in
 // milliseconds. The first of the paths is in use. Each command may end with for=DURATION, which then passes.
 //
 //	paths NAME...
@@ -154,7 +154,7 @@ var priorities = []string{path.Failover: "failover", path.Handshake: "handshake"
 //	(answered times=N|delivered size=BYTES)
 //	wait
 func TestTranscripts(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, file string) {
+	datadriven.Walk(t, "testdata/paths", func(t *testing.T, file string) {
 		s := &story{now: mono.Start, paths: map[string]*path.Path{}, shown: map[string]string{}}
 		datadriven.RunTest(t, file, func(t *testing.T, d *datadriven.TestData) string {
 			s.out.Reset()
@@ -170,15 +170,15 @@ func TestWorstFailoverIsWithinThePromise(t *testing.T) {
 		pto   time.Duration
 		round int
 	}{
-		// The first round may find a way at any timeout, the first three at a round trip of 400 ms, and all 126 ports at 100 ms.
+		// The first round may find a way at any timeout, the first three at a round trip of 400 ms, and all six at 100 ms.
 		{path.Silent, path.MaxPTO, 0},
-		{path.Silent, 450 * ms, 2},
+		{path.Silent, 500 * ms, 2},
 		{path.Silent, 150 * ms, 5},
-		// A path that still answers takes longer to judge. These are round trips of 140 and 100 ms.
-		{path.Narrow, 180 * ms, 0},
-		{path.Narrow, 140 * ms, 2},
-		{path.Lossy, 180 * ms, 0},
-		{path.Lossy, 140 * ms, 2},
+		// A path that still answers takes longer to judge. These are round trips of 160 and 100 ms.
+		{path.Narrow, 200 * ms, 0},
+		{path.Narrow, 150 * ms, 2},
+		{path.Lossy, 200 * ms, 0},
+		{path.Lossy, 150 * ms, 2},
 	} {
 		if worst := path.WorstFailover(c.fault, c.pto, c.round); worst >= 3*time.Second {
 			t.Errorf("when %s, with a timeout of %v, round %d ends a failover after %v", c.fault, c.pto, c.round, worst)

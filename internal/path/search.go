@@ -27,8 +27,8 @@ type Round struct {
 // With 7 of 8 paths dead, they miss a way to it once in 300 searches, unless it is searching too. The last figure repeats.
 var silentWidths = [...]int{2, 4, 4, 6, 10, 16, 2}
 
-// SilentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
-func (s *Search) SilentWidth() int { return silentWidths[min(s.Rounds, len(silentWidths))-1] }
+// silentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
+func (s *Search) silentWidth() int { return silentWidths[min(s.Rounds, len(silentWidths))-1] }
 
 // Step returns a round if one is due.
 func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {

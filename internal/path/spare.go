@@ -1,8 +1,63 @@
 package path
 
-// LossFreeRun probes in a row must be answered on a path for it to replace a lossy one. Where every
-// path loses 30%, thousands of spares are tried in some minutes, and one in 400,000 passes.
-const LossFreeRun = 36
+import (
+	"slices"
 
-// LossFree reports whether the path has answered such a run.
-func (p *Path) LossFree() bool { return p.run > LossFreeRun }
+	"laneway/internal/mono"
+)
+
+// lossFreeRun probes in a row must be answered on a path for it to replace a lossy one. Where every
+// path loses 30%, thousands of spares are tried in some minutes, and one in 400,000 passes.
+const lossFreeRun = 36
+
+// answering returns the paths that a search has tried, which have answered since a time and which a lane may take.
+func (m *Manager) answering(lane int, since mono.Time) (found []*Path) {
+	for _, p := range m.tried {
+		if !p.InUse && p.Answered >= since && p.State(m.now) == Active && m.view.Allows(lane, p, m.now) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// spares returns those of them that have been validated since then, after a run of so many answers.
+func (m *Manager) spares(lane int, since mono.Time, run int) []*Path {
+	return slices.DeleteFunc(m.answering(lane, since), func(p *Path) bool { return p.Validated < since || p.run <= run })
+}
+
+// makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries one more than the last.
+func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Search, why Priority) {
+	n += search.Rounds - 1
+	var untried []*Path
+	for _, p := range m.answering(lane, since) {
+		switch {
+		case p.Validated >= since && p.run <= run:
+		case p.Validated >= since || p.LongSent >= max(since, search.Last):
+			n--
+		case p.LongSent < since:
+			untried = append(untried, p)
+		}
+	}
+	for _, p := range untried[:min(max(n, 0), len(untried))] {
+		m.validate(p, run, why)
+	}
+}
+
+// validate sends a run of small probes and then a full-size one, unless that is on its way.
+func (m *Manager) validate(p *Path, run int, why Priority) {
+	v := &m.view
+	if p.Validating(m.now) || !v.Budget.Spend(why, 1, v.Size, m.now) || !v.Budget.Spend(why, run, 0, m.now) {
+		return
+	}
+	for range run {
+		m.do(Action{Kind: Send, Path: p})
+	}
+	p.LongSent = m.now
+	m.do(Action{Kind: Send, Path: p, Size: v.Size})
+}
+
+// move gives a lane a spare, or no path.
+func (m *Manager) move(lane int, to *Path, since mono.Time) {
+	m.tried = slices.DeleteFunc(m.tried, func(p *Path) bool { return p == to })
+	m.do(Action{Kind: Move, Lane: lane, Path: to, Since: since})
+}

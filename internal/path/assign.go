@@ -1,0 +1,79 @@
+package path
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// maxAssignGap bounds the wait between rounds for lanes that no flow waits for.
+const maxAssignGap = 30 * time.Second
+
+// Stuck reports whether some lanes still have no path after a whole search.
+func (m *Manager) Stuck() bool { return m.assign.Exhausted() }
+
+// Reassign begins the search for lanes' paths afresh, as there may now be some that it could not find.
+func (m *Manager) Reassign() { m.assign = Search{} }
+
+// Hasten is Reassign for a search that should keep what it has found.
+func (m *Manager) Hasten() { m.assign.Rounds = min(m.assign.Rounds, 1) }
+
+// fill gives spares to the lanes that have no path, and reports whether it gave any.
+func (m *Manager) fill() (moved bool) {
+	if m.assign.Rounds == 0 {
+		return false
+	}
+	spares := m.spares(1, m.assign.Began, 0)
+	for lane, p := range m.view.Lanes {
+		if p == nil && len(spares) > 0 {
+			m.move(lane, spares[0], 0)
+			spares, moved = spares[1:], true
+		}
+	}
+	return moved
+}
+
+// openPaths finds spares for the lanes that have no path or are still being opened, and returns when it is next due.
+func (m *Manager) openPaths() mono.Time {
+	search, need := &m.assign, m.view.Wanted
+	for _, p := range m.view.Lanes[1:] {
+		if p != nil {
+			need--
+		}
+	}
+	if need <= 0 || m.view.Fixed {
+		*search = Search{}
+		return mono.Never
+	}
+	if search.Rounds > 0 {
+		m.makeSpares(need, 1, search.Began, 0, search, Handshake)
+		if need -= len(m.spares(1, search.Began, 0)); need <= 0 {
+			return mono.Never
+		}
+	}
+	round, ok := search.Step(m.assignGap(), m.now)
+	switch {
+	case !ok:
+	case search.Rounds == 1: // nothing is known against these, so they skip the small probe
+		m.try(m.view.Draw(need+1, Open, m.now), Action{Kind: Send, Size: m.view.Size}, Handshake)
+	default:
+		width := round.Others + need
+		if !m.view.Hurry && m.Answered < search.Began { // the peer may only be slow
+			width = 1
+		}
+		m.try(m.view.Draw(width, Fill, m.now), Action{Kind: Send}, Handshake)
+		m.escalate(search, round)
+	}
+	return search.Due(m.assignGap())
+}
+
+// assignGap leaves the peer in peace if no flow waits. A search that has found nothing then slows down as it ages.
+func (m *Manager) assignGap() time.Duration {
+	gap := m.view.Patience
+	if !m.view.Hurry {
+		if gap = max(gap, MaxPTO); m.assign.Exhausted() {
+			gap = max(gap, min(m.assign.Last.Sub(m.assign.Began)/4, maxAssignGap))
+		}
+	}
+	return gap
+}

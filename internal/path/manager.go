@@ -1,0 +1,205 @@
+package path
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// Phase is how far a failover has come.
+type Phase uint8
+
+// The phases.
+const (
+	// Idle: every path in use works, as far as is known.
+	Idle Phase = iota
+	// Probing: a path in use is potentially failed, and is probed beside others.
+	Probing
+	// Validating: it has failed, and those that answered are tried at full size.
+	Validating
+	// Moved: a silent path has been left, and has yet to prove dead or only slow.
+	Moved
+)
+
+func (p Phase) String() string { return [...]string{"idle", "probing", "validating", "moved"}[p] }
+
+// Need is what paths are drawn for.
+type Need uint8
+
+// The needs.
+const (
+	// Replace is for paths in use that are in trouble.
+	Replace Need = iota
+	// Open is the first round for lanes that have no path, and Fill any later one.
+	Open
+	Fill
+)
+
+// Source gives a Manager the paths to its peer.
+type Source interface {
+	// Draw returns about n that are not in use, and different ones each time.
+	Draw(n int, need Need, now mono.Time) []*Path
+	// Allows reports whether a lane may take a path.
+	Allows(lane int, p *Path, now mono.Time) bool
+}
+
+// View is what the caller knows of the peer.
+type View struct {
+	Source
+	Budget *Budget
+	// Lanes has the path of each lane, or nil. Lane 0 is the base, which always has one.
+	Lanes []*Path
+	// Wanted is how many lanes beside the base should have a path, and Hurry says that flows wait for them.
+	Wanted int
+	Hurry  bool
+	// Fixed says that there is no other path to be had.
+	Fixed bool
+	// Patience is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
+	Patience, Slowest time.Duration
+	// Size is that of a full-size probe, and Passed when something so long last got through.
+	Size   int
+	Passed mono.Time
+	// Spoke is when data was last sent.
+	Spoke mono.Time
+}
+
+// Kind is what an Action does.
+type Kind uint8
+
+// The kinds of Action.
+const (
+	// Send sends a probe of Size on Path, to be passed to Probes.Add.
+	Send Kind = iota
+	// Seek is Send for a search that the peer may share. It is Urgent if the last round brought nothing.
+	Seek
+	// Troubled says that Lane's path is being probed from now on.
+	Troubled
+	// Recovered says that it works after all. The trouble began at Since.
+	Recovered
+	// GiveUp ends the wait for Lane's data. Its next packet will raise another search.
+	GiveUp
+	// Move puts Lane on Path, or with nil leaves its flows to the others. If it had a path, that has been in trouble Since.
+	Move
+	// Dead and Slow are the verdicts on the silent path that Lane left at Since.
+	Dead
+	Slow
+	// Measure asks for the MTU of Path.
+	Measure
+	// Answering says that the peer answers, and yet a search goes on. A NAT or firewall may be in the way. It is Urgent in a failover, or after some rounds.
+	Answering
+	// Unreachable says, again and again, that a few dead paths do not explain the silence.
+	Unreachable
+)
+
+// Action is one thing to do.
+type Action struct {
+	Kind   Kind
+	Lane   int
+	Path   *Path
+	Size   int
+	Urgent bool
+	Since  mono.Time
+}
+
+// maxTried bounds the paths that a search remembers.
+const maxTried = 512
+
+// Manager keeps one peer's lanes on paths that work. Its caller tells each Path of its data, passes every
+// probe and answer to Probes, and then calls Step. The zero Manager is Idle.
+type Manager struct {
+	Probes
+	// Delivered is when data was last known to have arrived, and Urged when the peer last said that it hears nothing.
+	Delivered, Urged mono.Time
+	// Held is when an answer last showed that the peer had been slow to read a probe.
+	Held mono.Time
+	// LastFailure is when a lane last left a failed path, which made all validations stale.
+	LastFailure mono.Time
+
+	phase Phase
+	// repair looks for paths in place of those in trouble, and assign for lanes that have none.
+	repair, assign Search
+	// tried is the paths that those searches have probed.
+	tried []*Path
+	// troubles has, for each path in use that is being probed, since when.
+	troubles map[*Path]mono.Time
+	left     []left
+
+	// These last for one Step.
+	view    View
+	now     mono.Time
+	actions []Action
+}
+
+// Step returns what to do, in order, and when to call it again. That is now if the Actions change the View.
+func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time) {
+	m.view, m.now = v, now
+	if next = now; !m.replaceFailed() && !m.fill() {
+		next = min(m.probeTroubled(), m.openPaths(), m.confirm())
+	}
+	for _, p := range v.Lanes {
+		if p != nil {
+			next = min(next, p.Deadline())
+		}
+	}
+	switch {
+	case len(m.failed()) > 0:
+		m.phase = Validating
+	case m.repair.Rounds > 0:
+		m.phase = Probing
+	case len(m.left) > 0:
+		m.phase = Moved
+	default:
+		m.phase, m.troubles = Idle, nil
+	}
+	if m.repair.Rounds+m.assign.Rounds == 0 {
+		m.tried = nil
+	}
+	actions, m.actions, m.view = m.actions, nil, View{}
+	return actions, next
+}
+
+// Phase returns that of the last Step.
+func (m *Manager) Phase() Phase { return m.phase }
+
+// TroubleSince returns when the present trouble of a path in use was first probed, or 0.
+func (m *Manager) TroubleSince(p *Path) mono.Time { return m.troubles[p] }
+
+// Tried returns the paths that the searches under way have probed.
+func (m *Manager) Tried() []*Path { return m.tried }
+
+// Forget ends the searches, as the paths that they tried are no longer to be had.
+func (m *Manager) Forget() { m.repair, m.assign, m.tried = Search{}, Search{}, nil }
+
+func (m *Manager) do(a Action) { m.actions = append(m.actions, a) }
+
+func (m *Manager) base() *Path { return m.view.Lanes[0] }
+
+// try sends a probe on each of some paths, while the budget lasts.
+func (m *Manager) try(paths []*Path, probe Action, why Priority) {
+	for _, probe.Path = range paths {
+		if !m.view.Budget.Spend(why, 1, probe.Size, m.now) {
+			return
+		}
+		if m.do(probe); !slices.Contains(m.tried, probe.Path) {
+			m.tried = append(m.tried[max(0, len(m.tried)-maxTried+1):], probe.Path)
+		}
+	}
+}
+
+// escalate goes with each round after a search's first. It allows for what other ports alone cannot mend: a NAT or firewall, and a narrow network.
+func (m *Manager) escalate(search *Search, round Round) {
+	answering, narrow := m.Answered >= search.Began, m.view.Passed < search.Began
+	// A lane that works shows whether the peer is answering at all, and at full size.
+	if i := slices.IndexFunc(m.view.Lanes, func(p *Path) bool { return p != nil && !p.Unsure(m.now) }); i >= 0 && narrow {
+		if m.do(Action{Kind: Send, Path: m.view.Lanes[i]}); answering {
+			m.validate(m.view.Lanes[i], 0, round.Priority)
+		}
+	}
+	if answering && narrow && round.Overdue {
+		m.do(Action{Kind: Measure, Path: m.base()})
+	}
+	if answering {
+		m.do(Action{Kind: Answering, Urgent: search == &m.repair || round.Overdue})
+	}
+}

@@ -1,0 +1,210 @@
+package path
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// giveUp is how long after the last data a search that finds nothing goes on.
+	giveUp = 5 * time.Second
+	// A silent path that has been left is sent lastProbes more, before it is called dead.
+	lastProbes = 2 * OwnProbes
+)
+
+// left is a silent path that a lane has left.
+type left struct {
+	*Path
+	lane int
+	// silent is since when it has not answered. It was left at moved, is probed once more at ask, and judged at judge.
+	silent, moved, ask, judge mono.Time
+}
+
+// probeTroubled probes the paths in trouble beside others, and returns when it is next due.
+func (m *Manager) probeTroubled() mono.Time {
+	search, patience := &m.repair, m.view.Patience
+	lanes, fresh := m.troubled()
+	if len(lanes) == 0 || fresh && m.Answered >= search.Began {
+		*search = Search{}
+	}
+	if len(lanes) == 0 {
+		return mono.Never
+	}
+	if search.Exhausted() && m.now >= search.Due(patience) && m.now.Sub(m.view.Spoke) > giveUp {
+		for _, lane := range lanes {
+			m.do(Action{Kind: GiveUp, Lane: lane})
+		}
+		return m.now
+	}
+	last := search.Last
+	if round, ok := search.Step(patience, m.now); ok {
+		m.repairRound(lanes, round, m.silentSince(last))
+	}
+	return search.Due(patience)
+}
+
+// troubled returns the lanes whose paths call for a search, and whether any has yet to be probed.
+func (m *Manager) troubled() (lanes []int, fresh bool) {
+	maps.DeleteFunc(m.troubles, func(p *Path, _ mono.Time) bool { return !p.InUse })
+	for lane, p := range m.view.Lanes {
+		switch since := m.troubles[p]; {
+		case p == nil:
+		case p.Unsure(m.now):
+			lanes, fresh = append(lanes, lane), fresh || since == 0
+		case since != 0:
+			delete(m.troubles, p)
+			m.do(Action{Kind: Recovered, Lane: lane, Since: since})
+		}
+	}
+	return lanes, fresh
+}
+
+// silentSince reports whether nothing is known to have reached the peer since a time. A full queue may drop whole rounds of probes, and yet pass data.
+func (m *Manager) silentSince(t mono.Time) bool { return max(m.Answered, m.Delivered) < t }
+
+// repairRound sends one round. silent says that the one before it brought nothing.
+func (m *Manager) repairRound(lanes []int, round Round, silent bool) {
+	search, own := &m.repair, m.OwnProbes()
+	if silent { // one answer is enough to start from, and an idle base must not keep backup links closed
+		m.base().Doubt()
+		lanes = []int{0}
+	}
+	// Silence on every path is the peer's, and more probes would only add to its load.
+	alive := !m.silentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
+	if search.Rounds > 1 && !alive {
+		own, round.Others = 1, search.silentWidth()
+	}
+	if m.view.Budget.Spend(Failover, own*len(lanes), 0, m.now) {
+		for _, lane := range lanes {
+			m.probeOwn(lane, own, silent)
+		}
+	}
+	m.try(m.view.Draw(round.Others+len(lanes)-1, Replace, m.now), Action{Kind: Seek, Urgent: silent}, round.Priority)
+	if search.Rounds > 1 && alive {
+		m.escalate(search, round)
+	}
+	if round.Overdue && m.silentSince(search.Began) {
+		m.do(Action{Kind: Unreachable})
+	}
+}
+
+func (m *Manager) probeOwn(lane, probes int, urgent bool) {
+	p := m.view.Lanes[lane]
+	if m.troubles == nil {
+		m.troubles = map[*Path]mono.Time{}
+	}
+	if m.troubles[p] == 0 {
+		m.troubles[p] = m.now
+		m.do(Action{Kind: Troubled, Lane: lane})
+	}
+	for range probes {
+		m.do(Action{Kind: Seek, Path: p, Urgent: urgent})
+	}
+}
+
+// failed returns the lanes whose paths have failed, and have been probed for it.
+func (m *Manager) failed() (lanes []int) {
+	for lane, p := range m.view.Lanes {
+		if m.troubles[p] != 0 && p.State(m.now) == Failed {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
+}
+
+// replaceFailed moves lanes off failed paths, the base first, and reports whether it moved any.
+func (m *Manager) replaceFailed() (moved bool) {
+	failed, v := m.failed(), &m.view
+	if len(failed) == 0 {
+		return false
+	}
+	// The only link that still answers may be a narrow one.
+	narrow := func(p *Path) bool { return min(p.Answered, p.LongSent) >= m.repair.Began && !p.Validating(m.now) }
+	if i := slices.IndexFunc(m.tried, narrow); i >= 0 && v.Passed < m.repair.Began {
+		m.do(Action{Kind: Measure, Path: m.tried[i]})
+	}
+	// What passed before the latest of them fell silent may have died with it. A lossy path
+	// is left only for one that is shown to be better. Any that answers is better than a dead one.
+	latest, run := mono.Time(0), lossFreeRun
+	for _, lane := range failed {
+		if latest = max(latest, m.troubles[v.Lanes[lane]]); v.Lanes[lane].fault != Lossy {
+			run = 0
+		}
+	}
+	m.makeSpares(len(failed), failed[0], latest, run, &m.repair, m.repair.Priority())
+	for _, lane := range failed {
+		moved = m.replace(lane, run) || moved
+	}
+	return moved
+}
+
+// replace moves a lane off its failed path if it can. With no spare, it leaves its flows to the lanes that work.
+func (m *Manager) replace(lane, run int) (moved bool) {
+	p := m.view.Lanes[lane]
+	since := m.troubles[p]
+	switch spares := m.spares(lane, since, run); {
+	case p.fault == Silent && m.now.Sub(since) < m.view.Slowest: // it may be in the same queue
+	case len(spares) > 0:
+		m.leave(lane, spares[0])
+		return true
+	case p.fault == Narrow:
+		m.do(Action{Kind: Measure, Path: p})
+	case lane != 0 && p.fault == Silent && !m.base().Unsure(m.now) && m.now.Sub(since) > MaxPTO:
+		m.leave(lane, nil)
+		return true
+	case p.fault == Lossy && m.repair.Exhausted() || m.view.Fixed:
+		p.Reset()
+	}
+	return false
+}
+
+func (m *Manager) leave(lane int, to *Path) {
+	from := m.view.Lanes[lane]
+	since := m.troubles[from]
+	m.move(lane, to, since)
+	switch from.fault {
+	case Silent:
+		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Patience)
+		// Each of a slow peer's ports has a queue of its own.
+		if to != nil && to.Route.Addr != from.Route.Addr && m.now.Sub(m.Held) < MaxQueue {
+			wait = MaxQueue / 2
+		}
+		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait)})
+	case Lossy:
+		m.LeftLossy()
+	case Narrow:
+	}
+	// A path that still answers may be flapping, and the new one may be the same, in a good spell.
+	if from.fault != Narrow && to != nil && from.Answered >= since {
+		to.Suspect(1)
+	}
+	m.LastFailure, m.assign = m.now, Search{}
+}
+
+// confirm gives the verdicts on the paths that have been left, and returns when it is next due.
+func (m *Manager) confirm() mono.Time {
+	next := mono.Never
+	for i := range m.left {
+		if p := &m.left[i]; m.now >= p.ask {
+			if p.ask = mono.Never; p.Answered < p.silent && m.view.Budget.Spend(Handshake, lastProbes, 0, m.now) {
+				m.actions = append(m.actions, slices.Repeat([]Action{{Kind: Send, Path: p.Path}}, lastProbes)...)
+			}
+		}
+	}
+	m.left = slices.DeleteFunc(m.left, func(p left) bool {
+		switch {
+		case p.Answered >= p.silent:
+			m.do(Action{Kind: Slow, Lane: p.lane, Since: p.moved})
+		case m.now >= p.judge:
+			m.do(Action{Kind: Dead, Lane: p.lane, Since: p.moved})
+		default:
+			next = min(next, p.ask, p.judge)
+			return false
+		}
+		return true
+	})
+	return next
+}
