@@ -43,7 +43,7 @@ Seven dead paths of eight are just as silent, and must be passed within 3 s. So 
 | The same with `lanes.open: always` | | 7.4 s, 11 | | The count is met, and the time **missed** |
 | A Nebula hub at 10% | 17.7 s, 245 | 6.3 s, 35, and 9 knocks | 4.4 s, 4 | The time is met, and the count **missed** |
 | A hub stops for 3 s | 171 datagrams beside data; all rebuild | 56; none | None | 60: met, without the 12 pings |
-| 900 peers behind one NAT, on 32 shared cores | | Bases in 2.9 s, lanes in 7.4 | | 3 and 7: lanes **missed** |
+| 900 peers behind one NAT, on 32 shared cores | | Bases in 0.7 s, lanes in 5.1 | | 3 and 7: met. An earlier commit had 2.9 and 7.4 |
 | 500 peers ask a server on two cores for 2 Gbit/s | 296 new tunnels, 351 moves | None, and 1 | | 10: met |
 | The same with Nebula peers | 27 new tunnels, 628 moves | None, and 2 | | 10: met |
 
@@ -52,6 +52,8 @@ The two pulls ran on 16 shared cores, and the server carried 0.7 to 1.6 Gbit/s o
 With Nebula peers the moves at first stayed at 430 to 500, though the simulation had none. Nearly all were for "long packets". The answer to a knock is a recv_error, which waited in
 the inbox with what strangers send, while test replies went ahead of it. So the server's own priorities made the relative evidence, and the simulation has no inbox. Those answers now
 queue with their tunnel's events: 502 moves became 2, 22,219 refused events none, and 0.69 Gbit/s became 1.57.
+
+In the simulation a full queue still took a tunnel's long knocks now and then: over one move in 3 seeds of 30. The trial now knocks on the path in use too, and one answer there ends it: none in 40.
 
 A full Nebula socket drops 85% of what comes, on every path, and 85 of 300 tunnels still moved. That is what is left of the tests.
 

@@ -37,6 +37,8 @@ func (w *Watch) try(v View, now mono.Time) mono.Time {
 	}
 	if s.fault == path.Silent {
 		w.ask(v, now)
+	} else if w.losesLongKnocks() && v.Knocks {
+		w.do(w.knock(v, w.current, now))
 	}
 	for i := 0; i < len(s.trial) && v.Knocks; i++ {
 		s.trial[i].knocks++
@@ -66,6 +68,9 @@ func (w *Watch) decide(v View, now mono.Time) bool {
 		s.trial = slices.DeleteFunc(s.trial, func(c candidate) bool { return c.answers < c.knocks && c.Path != best.Path })
 	}
 	switch failed := w.current.State(now) == path.Failed; {
+	case w.losesLongKnocks() && w.current.Validated >= s.Began: // a full queue dropped them, for a narrow path passes none
+		s.end(now)
+		w.current.Reset()
 	case failed && (better || blind):
 		w.failback.left(w.current, s.fault, now)
 		w.move(best.Path, s.fault, now)
