@@ -68,7 +68,8 @@ counters and a test lay between them, that one never arrived.
 - **Then never freeing one.** Five lost tests kept the watch on that label for 5 s, blind to loss. An untimed reply now frees whatever is older than the round trip.
 - **Tests on other paths as soon as knocks went unanswered.** An overloaded peer roamed to them and refused to come back, so the search itself silenced the path in use.
 - **Taking lost acknowledgements for a narrow way back.** With 500 real Nebulas pulling from a hub on two cores, half their datagrams went missing behind a queue of a second, and no test or knock did.
-  That is the very sign of a narrow path, and 480 to 570 tunnels moved. The simulated server drops all types alike, and never showed it. Behind 50 ms of queue, such loss now counts only if long datagrams came lately, and the next run had no move.
+  That is the very sign of a narrow path, and 480 to 570 tunnels moved. The simulated server drops all types alike, and never showed it. Ignoring such loss behind 50 ms of queue, unless long datagrams came lately, gave 0 and 40 moves.
+  Ignoring it for 2 s more, and counting one loss a reading while we send the bulk, gave none in three runs. Those two were measured only together, on a shared machine.
 - **Testing as soon as bulk data paused.** It left a dead way back in 260 ms and not 320, but changed no stall (12 of 480 against 14), and was deleted.
 - **Expected to shrink, and did not.** The trains and the gauge went, but the trial, the labels and the evidence by direction came, and the package grew from about 1,170 lines to 1,300.
   Most of it was never the verdicts. It is the economy of tests on light traffic, peers that answer no knock, and the roam-back rule, and a test holds each.

@@ -27,6 +27,8 @@ type gaps struct {
 	// Nothing can make the peer send a long probe, so each datagram that goes missing while only short ones come counts as one on back.
 	back             path.Path
 	struck, lastLong mono.Time
+	// deep is when a deepQueue last stood.
+	deep mono.Time
 	// moved says that the next reading will see the losses of a move, which are no evidence against the new path.
 	moved bool
 }
@@ -76,12 +78,18 @@ func (w *Watch) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.back.Reset()
 	}
 	// An overloaded host drops bursts of acknowledgements, and few tests. With no long datagram of late, that would look the same.
-	if rtt := &w.current.RTT; max(rtt.Smoothed, rtt.Latest)-rtt.Min >= deepQueue && now.Sub(g.lastLong) > memory {
+	if rtt := &w.current.RTT; max(rtt.Smoothed, rtt.Latest)-rtt.Min >= deepQueue {
+		g.deep = now
+	}
+	if now.Sub(g.deep) < 2*lightInterval && now.Sub(g.lastLong) > memory {
 		if g.back.Reset(); w.search.fault == path.Narrow && !w.losesLongKnocks() {
 			w.current.Reset()
 			w.search.fault = ""
 		}
 		return
+	}
+	if w.load.outward && now.Sub(g.lastLong) > memory { // one burst of them, or two, is no sign
+		lost = min(lost, 1)
 	}
 	// A transfer that has stalled loses little, so just after long datagrams any loss counts. No queue drops all of them.
 	if lost > 0 && !g.moved && (unfair || g.back.LosingLong() || now.Sub(g.lastLong) < lightInterval) {
