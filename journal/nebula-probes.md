@@ -71,7 +71,7 @@ counters and a test lay between them, that one never arrived.
   That is the very sign of a narrow path, and 480 to 570 tunnels moved. The simulated server drops all types alike, and never showed it. Ignoring such loss behind 50 ms of queue, unless long datagrams came lately, gave 0 and 40 moves.
   Ignoring it for 2 s more, and counting one loss a reading while we send the bulk, gave none in three runs. Those two were measured only together, on a shared machine.
 - **Testing as soon as bulk data paused.** It left a dead way back in 260 ms and not 320, but changed no stall (12 of 480 against 14), and was deleted.
-- **Expected to shrink, and did not.** The trains and the gauge went, but the trial, the labels and the evidence by direction came, and the package grew from about 1,170 lines to 1,300.
+- **Expected to shrink, and did not.** The trains and the gauge went, but the trial, the labels and the evidence by direction came, and the package grew from 1,225 lines to 1,324.
   Most of it was never the verdicts. It is the economy of tests on light traffic, peers that answer no knock, and the roam-back rule, and a test holds each.
 
 ## Limits
