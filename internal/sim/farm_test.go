@@ -4,15 +4,17 @@ import (
 	"net/netip"
 	"testing"
 
+	"laneway/internal/config"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
 
 // download starts transfers from a server to a client behind a NAT, and returns them with the NAT's sessions.
-func (s scene) download(connections int) (transfers []*sim.Transfer, sessions map[[2]netip.AddrPort]bool) {
+func (s scene) download(connections int, open config.LaneOpen) (transfers []*sim.Transfer, sessions map[[2]netip.AddrPort]bool) {
 	server, client := s.AddHost("server"), s.AddHost("client")
 	client.Knows(server)
 	client.SetNAT(sim.SymmetricNAT)
+	client.Config.Lanes.Open, server.Config.Lanes.Open = open, open
 	sessions = map[[2]netip.AddrPort]bool{}
 	s.Net.Tap = func(d sim.Datagram) bool {
 		if d.From.Addr() == client.Public {
@@ -32,7 +34,7 @@ func (s scene) download(connections int) (transfers []*sim.Transfer, sessions ma
 func TestOnePathTakesFewNATSessions(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		s.Net.Links = []sim.Link{{Rate: 100e6, Delay: 5 * ms, Jitter: ms / 2, Queue: 20 * ms}}
-		_, sessions := s.download(4)
+		_, sessions := s.download(4, config.OpenOnDemand)
 		s.run(5 * second)
 		s.want(len(sessions) <= 24, "the download took %d of the NAT's sessions", len(sessions))
 		s.Log(len(sessions), "sessions")
@@ -42,7 +44,7 @@ func TestOnePathTakesFewNATSessions(t *testing.T) {
 func TestDownloadThroughANATFindsEveryPath(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		s.Net.SetAll(sim.Link{Rate: 20e6, Delay: 2 * ms, Queue: 20 * ms})
-		transfers, sessions := s.download(8)
+		transfers, sessions := s.download(8, config.OpenOnDemand)
 		s.run(2 * second)
 		used := map[int]bool{}
 		for _, tr := range transfers {
@@ -70,5 +72,15 @@ func TestSlowStartFillsALongPathWithAShallowQueue(t *testing.T) {
 		s.Log(got)
 		tr.Sender.Close()
 		s.finish(promise, tr)
+	})
+}
+
+func TestIdleLanesTakeANATSessionEach(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		_, sessions := s.download(0, config.OpenAlways)
+		s.run(10 * second)
+		server, client := s.Hosts()[0], s.Hosts()[1]
+		s.want(server.LanesUp(client) == 8 && len(sessions) <= 12, "%d lanes took %d of the NAT's sessions", server.LanesUp(client), len(sessions))
+		s.Log(len(sessions), "sessions")
 	})
 }

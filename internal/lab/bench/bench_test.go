@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/farm"
 	"laneway/internal/lab/traffic"
 )
 
@@ -169,5 +170,24 @@ func TestStarvationIsTheLongestSpellBelowTheFloor(t *testing.T) {
 	tr := trial{Case: Case{warmUp: time.Second, duration: 3 * time.Second}}
 	if got := tr.longestBelow(&traffic.BulkResult{Streams: []traffic.StreamResult{{Timeline: timeline}}}, lab.Mbit); got != 800*ms {
 		t.Fatalf("starved for %v, want 800 ms", got)
+	}
+}
+
+func TestIdealFillsALeafAndSpineFabric(t *testing.T) {
+	t.Parallel()
+	c := Case{Name: "spine", duration: time.Second, workload: func(ctx context.Context, tr *trial) error {
+		err := runFarm(ctx, tr)
+		counters, _ := tr.net.Counters(lab.Forward)
+		if slices.ContainsFunc(counters, func(c lab.Counters) bool { return c.Delivered < 10_000 }) {
+			t.Errorf("the paths carried %+v", counters)
+		}
+		return err
+	}}
+	f := farm.LeafAndSpine(4, 1)
+	f.Rates = slices.Repeat([]float64{5e6}, 8)
+	c.useFarm(f)
+	report, err := Run(t.Context(), Options{Cases: []Case{c}, Subjects: []Subject{{Ideal: true}}, Seeds: []uint64{lab.FreshSeed()}, Progress: t.Output()})
+	if err != nil || report.Failures() > 0 {
+		t.Fatal(err, report)
 	}
 }
