@@ -1,6 +1,6 @@
 # Finding which lanes share a queue
 
-This replaces [the search](search.md) and the [glances](short-transfers.md). Figures are shares of the *ideal*, which is plain TCP with each flow given the best path,
+[Shared fabrics](shared-fabrics.md) extends this to other hosts' flows, and [pacing](pacing.md) takes up its miss on long paths. It replaces [the search](search.md) and the [glances](short-transfers.md). Figures are shares of the *ideal*, which is plain TCP with each flow given the best path,
 unless stated. "Simulation" is `experiments/simbench`, and "lab" is `lanelab bench` on 8-core VMs with the kernel's default buffers.
 
 ## The problem
