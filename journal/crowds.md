@@ -38,10 +38,10 @@ Seven dead paths of eight are just as silent, and must be passed within 3 s. So 
 
 | Case | Before | After | Nebula | Aim |
 |---|---|---|---|---|
-| A hub at 15%, `lanes.open: always`, each peer also calling 20 silent hosts | 22.2 s | 3.8 s | 3.3 s | 2.5 times: met |
-| A hub at 10% | 14.6 s, 268 handshake messages and tests | 6.6 s, 11 | 4.5 s, 4 | 1.5 times and 15: just met |
-| The same with `lanes.open: always` | | 7.4 s, 11 | | The count is met, and the time **missed** |
-| A Nebula hub at 10% | 17.7 s, 245 | 6.3 s, 35, and 9 knocks | 4.4 s, 4 | The time is met, and the count **missed** |
+| A hub at 15%, `lanes.open: always`, each peer also calling 20 silent hosts | 22.2 s | 3.5 s | 3.3 s | 2.5 times: met |
+| A hub at 10% | 14.6 s, 268 handshake messages and tests | 4.8 s, 8 | 4.5 s, 4 | 1.5 times and 15: met. An earlier commit had 6.6 s |
+| The same with `lanes.open: always` | | 7.3 s, 15.2 | | **Missed**, at 1.6 times |
+| A Nebula hub at 10% | 17.7 s, 245 | 6.3 s, 30, and 6 knocks | 4.4 s, 4 | The time is met, and the count **missed** |
 | A hub stops for 3 s | 171 datagrams beside data; all rebuild | 56; none | None | 60: met, without the 12 pings |
 | 900 peers behind one NAT, on 32 shared cores | | Bases in 0.7 s, lanes in 5.1 | | 3 and 7: met. An earlier commit had 2.9 and 7.4 |
 | 500 peers ask a server on two cores for 2 Gbit/s | 296 new tunnels, 351 moves | None, and 1 | | 10: met |
@@ -55,7 +55,8 @@ queue with their tunnel's events: 502 moves became 2, 22,219 refused events none
 
 In the simulation a full queue still took a tunnel's long knocks now and then: over one move in 3 seeds of 30. The trial now knocks on the path in use too, and one answer there ends it: none in 40.
 
-A full Nebula socket drops 85% of what comes, on every path, and 85 of 300 tunnels still moved. That is what is left of the tests.
+A full Nebula socket drops 85% of what comes, on every path, and 16 of 300 tunnels still moved. That is what is left of the tests.
+For `always`, the next idea is that a caller which was told "later" puts off its idle lanes for as long as it waited.
 
 ## Loss on every path
 
