@@ -15,7 +15,9 @@ type load struct{ flows, goodput float64 }
 type model struct {
 	lanes []Lane
 	on    []*candidate // by lane
-	loads []load       // by slot
+	// loaded is the lanes beside the base that have transfers.
+	loaded []int
+	loads  []load // by slot
 	// noise is the least wait of any candidate, and deepest the longest of a lane that has transfers.
 	noise, deepest time.Duration
 	// nearest is the least one-way delay of any candidate.
@@ -42,7 +44,7 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 		}
 	}
 	s.deepest = 0
-	for _, l := range lanes {
+	for i, l := range lanes {
 		c := s.byPath[l.Path]
 		c.standing = 0
 		for _, other := range s.candidates {
@@ -53,6 +55,9 @@ func (s *Scheduler) model(lanes []Lane, now mono.Time) *model {
 		s.deepest, m.on, m.prior = max(s.deepest, c.queue()), append(m.on, c), max(m.prior, l.Goodput)
 		if s.charge(m, l, 1); l.Flows > 0 {
 			m.deepest = max(m.deepest, c.wait())
+		}
+		if i > 0 && l.Flows > 0 {
+			m.loaded = append(m.loaded, i)
 		}
 	}
 	m.rtt = max(m.rtt, path.Granularity)
@@ -126,11 +131,8 @@ func (m *model) limited(lane int) bool {
 
 // measure takes what limited lanes carry for the capacity of every candidate in their queues.
 func (s *Scheduler) measure(m *model) {
-	for i, l := range m.lanes {
-		if i == 0 || l.Flows == 0 {
-			continue
-		}
-		s.site.carried(l.Goodput, m.now)
+	for _, i := range m.loaded {
+		s.site.carried(m.lanes[i].Goodput, m.now)
 		for _, c := range s.candidates {
 			if m.limited(i) && c.shares(m.on[i]) == 1 {
 				c.capacity, c.measured = m.loads[c.slot].goodput, m.now

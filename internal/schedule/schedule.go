@@ -124,7 +124,7 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 // Data needs probes of some size. A lane's path last failed at a time, which made all that was known before it stale.
 func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
-	if m.settled {
+	if s.loaded = len(m.loaded); m.settled {
 		s.measure(m)
 	}
 	if stale.Sub(s.failed) > 2*probation*path.ReportInterval { // a run of failures must leave time to earn a record
@@ -133,47 +133,16 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 			c.clean = 0
 		}
 	}
-	var spare, ready []*candidate
-	for _, c := range s.candidates {
-		if !c.Sound(now) {
-			c.clean = 0
-		}
-		if c.InUse || !c.Sound(now) || !c.Delay.Known {
-			continue
-		}
-		if spare = append(spare, c); c.Validated > stale && c.trusted(s.failed, now) {
-			ready = append(ready, c)
-		}
-	}
-	var movable []int
-	for i, l := range lanes {
-		if i > 0 && l.Flows > 0 {
-			movable = append(movable, i)
-		}
-	}
-	s.loaded = len(movable)
+	spare, ready := s.spares(stale, now)
 	turn := s.takeTurn(m)
-	for move, ok := s.bestMove(m, movable, ready, turn); ok; move, ok = s.bestMove(m, movable, ready, turn) {
-		plan.Moves = append(plan.Moves, move)
-		s.apply(m, move)
-		taken := func(c *candidate) bool { return c.Path == move.To }
-		ready, spare = slices.DeleteFunc(ready, taken), slices.DeleteFunc(spare, taken)
-		movable = slices.DeleteFunc(movable, func(i int) bool { return i == move.Lane })
-		turn = false // a trial is judged by the rates that follow it, so it goes alone
-	}
-	if turn && len(plan.Moves) == 0 {
-		plan.Moves = m.exchange(movable)
-		for _, move := range plan.Moves {
-			s.apply(m, move)
-			turn = false
-		}
+	if plan.Moves = s.moves(m, ready, turn); len(plan.Moves) > 0 {
+		spare = slices.DeleteFunc(spare, func(c *candidate) bool { return slices.Contains(m.on, c) })
 	}
 	promising, rate := m.promising(spare)
-	if turn {
-		s.endTurn(now)
-	}
-	if turn && promising != nil {
-		plan.Burst = s.prepare(m, promising, rate, size)
+	if turn && len(plan.Moves) == 0 {
+		if s.endTurn(now); promising != nil {
+			plan.Burst = s.prepare(m, promising, rate, size, stale)
+		}
 	}
 
 	worths := make([]float64, len(s.candidates))
@@ -184,7 +153,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	// Lanes that are found to share must part at once, so paths are made ready for all but one.
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), max(0, s.loaded-1))]), func(c *candidate) bool { return !m.free(c) })
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Sound(now) && m.free(c) })
-	s.unequalPolicers = m.settled && slices.ContainsFunc(movable, func(i int) bool {
+	s.unequalPolicers = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
 		l := m.lanes[i]
 		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
 	})
@@ -204,6 +173,41 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		}
 	}
 	return plan
+}
+
+// spares returns the candidates that no lane has and that answer well, and those of them that a lane may move to at once.
+func (s *Scheduler) spares(stale, now mono.Time) (spare, ready []*candidate) {
+	for _, c := range s.candidates {
+		if !c.Sound(now) {
+			c.clean = 0
+		}
+		if c.InUse || !c.Sound(now) || !c.Delay.Known {
+			continue
+		}
+		if spare = append(spare, c); c.Validated > stale && c.trusted(s.failed, now) {
+			ready = append(ready, c)
+		}
+	}
+	return spare, ready
+}
+
+// moves returns those of the lanes with transfers, each at most once, and applies them to the model.
+func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move) {
+	lanes, ready := slices.Clone(m.loaded), slices.Clone(ready)
+	// A trial is judged by the rates that follow it, so it goes alone.
+	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, false) {
+		moves = append(moves, move)
+		s.apply(m, move)
+		ready = slices.DeleteFunc(ready, func(c *candidate) bool { return c.Path == move.To })
+		lanes = slices.DeleteFunc(lanes, func(i int) bool { return i == move.Lane })
+	}
+	if turn && moves == nil {
+		moves = m.exchange(lanes)
+		for _, move := range moves {
+			s.apply(m, move)
+		}
+	}
+	return moves
 }
 
 // bestMove returns the move of one of some lanes that gains most. Lanes of ours that share a queue may part at any time. Any other move waits for a turn.

@@ -71,7 +71,7 @@ func (s *Scheduler) Deadline() mono.Time {
 // takeTurn judges the last turn's moves, and reports whether it is time for the next's.
 func (s *Scheduler) takeTurn(m *model) bool {
 	t := &s.trials
-	t.wanted = slices.ContainsFunc(m.lanes[1:], func(l Lane) bool { return l.Flows > 0 && (price*l.Goodput < m.prior || s.mayLook(m.now)) })
+	t.wanted = slices.ContainsFunc(m.loaded, func(i int) bool { return price*m.lanes[i].Goodput < m.prior || s.mayLook(m.now) })
 	if !m.settled {
 		return false
 	}
@@ -96,8 +96,8 @@ func (m *model) promising(spare []*candidate) (best *candidate, rate float64) {
 			best = c
 		}
 	}
-	for i, l := range m.lanes {
-		if best != nil && i > 0 && l.Flows > 0 && m.holdsBack(i, best) && (rate == 0 || l.Goodput < rate) {
+	for _, i := range m.loaded {
+		if l := m.lanes[i]; best != nil && m.holdsBack(i, best) && (rate == 0 || l.Goodput < rate) {
 			rate = l.Goodput
 		}
 	}
@@ -108,12 +108,12 @@ func (m *model) promising(spare []*candidate) (best *candidate, rate float64) {
 }
 
 // prepare returns what must be sent on a promising path before a lane of some goodput may move there. If a lane has been
-// known to do better, that is one probe of some size. If not, it is a look at whether the path is faster than any yet.
-func (s *Scheduler) prepare(m *model, c *candidate, rate float64, size int) Burst {
-	switch {
-	case m.worth(c, 1, 0) > price*rate:
+// known to do better, that is one probe of some size, unless one has passed since stale. If not, it is a look at whether the path is faster than any yet.
+func (s *Scheduler) prepare(m *model, c *candidate, rate float64, size int, stale mono.Time) Burst {
+	switch better := m.worth(c, 1, 0) > price*rate; {
+	case better && c.Validated <= stale:
 		return Burst{c.Path, 1}
-	case s.mayLook(m.now):
+	case !better && s.mayLook(m.now):
 		return Burst{c.Path, burstLength(rate, size)}
 	}
 	return Burst{}
