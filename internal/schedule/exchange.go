@@ -1,5 +1,10 @@
 package schedule
 
+import (
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
 // rateOn returns what a lane would carry alone on another path, if it kept as much in flight as it does now (Little's law).
 func (m *model) rateOn(lane int, c *candidate) float64 {
 	roundTrip := func(c *candidate) float64 { return float64(m.rtt + c.base() - m.nearest) }
@@ -7,9 +12,14 @@ func (m *model) rateOn(lane int, c *candidate) float64 {
 	return min(m.lanes[lane].Goodput*(roundTrip(from)+float64(from.wait()))/roundTrip(c), m.capacity(c))
 }
 
-// carries reports whether a path in use is passing data of full size. A transfer that its path has stalled also has a small window.
-func (m *model) carries(c *candidate) bool {
-	return !c.Unsure(m.now) && !c.LosingLong() && m.now.Sub(c.Validated) < 2*c.RTT.PTO()
+// unproved returns the paths of some moves that have not just passed anything of full size. A transfer that a narrow path has stalled also has a small window.
+func unproved(moves []Move, now mono.Time) (paths []*path.Path) {
+	for _, move := range moves {
+		if now.Sub(move.To.Validated) > 2*move.To.RTT.PTO() {
+			paths = append(paths, move.To)
+		}
+	}
+	return paths
 }
 
 // exchange returns the moves by which two of some lanes change places, if that gains. A small window cannot fill
@@ -19,7 +29,7 @@ func (m *model) exchange(lanes []int) (moves []Move) {
 	for _, small := range lanes {
 		for _, large := range lanes {
 			long, short := m.on[small], m.on[large]
-			if m.limited(small) || !m.limited(large) || long.samples == 0 || !m.carries(long) || !m.carries(short) {
+			if m.limited(small) || !m.limited(large) || long.samples == 0 || long.Unsure(m.now) || short.Unsure(m.now) || long.LosingLong() || short.LosingLong() {
 				continue
 			}
 			if g := (m.rateOn(small, short) + m.rateOn(large, long)) / (m.lanes[small].Goodput + m.lanes[large].Goodput); g > gain {

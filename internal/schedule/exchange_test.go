@@ -17,15 +17,15 @@ func TestLanesChangePlacesOnlyOnPathsThatCarryFullSizeData(t *testing.T) {
 		c.RTT.Sample(2 * delay)
 		return c
 	}
-	for age, want := range map[time.Duration]int{path.ReportInterval: 2, 3 * time.Second: 0} {
+	for age, want := range map[time.Duration]int{path.ReportInterval: 0, 3 * time.Second: 1} {
 		m := model{
 			lanes: []Lane{{Flows: 1, Goodput: 5e6}, {Flows: 1, Goodput: 50e6, Full: true}},
 			on:    []*candidate{on(10*ms, now.Add(-age)), on(ms, now)},
 			prior: 50e6, rtt: 2 * ms, nearest: ms, now: now,
 		}
 		m.on[1].delay += 10 * ms
-		if moves := m.exchange([]int{0, 1}); len(moves) != want {
-			t.Errorf("%v after the long path last passed such data, the moves are %+v", age, moves)
+		if moves := m.exchange([]int{0, 1}); len(moves) != 2 || len(unproved(moves, now)) != want {
+			t.Errorf("%v after the long path last passed such data, the moves are %+v, and %d paths need a probe", age, moves, len(unproved(moves, now)))
 		}
 	}
 }

@@ -135,11 +135,11 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	}
 	spare, ready := s.spares(stale, now)
 	turn := s.takeTurn(m)
-	if plan.Moves = s.moves(m, ready, turn); len(plan.Moves) > 0 {
+	if plan.Moves, plan.Validate = s.moves(m, ready, turn); len(plan.Moves) > 0 {
 		spare = slices.DeleteFunc(spare, func(c *candidate) bool { return slices.Contains(m.on, c) })
 	}
 	promising, rate := m.promising(spare)
-	if turn && len(plan.Moves) == 0 {
+	if turn && len(plan.Moves)+len(plan.Validate) == 0 {
 		if s.endTurn(now); promising != nil {
 			plan.Burst = s.prepare(m, promising, rate, size, stale)
 		}
@@ -192,7 +192,8 @@ func (s *Scheduler) spares(stale, now mono.Time) (spare, ready []*candidate) {
 }
 
 // moves returns those of the lanes with transfers, each at most once, and applies them to the model.
-func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move) {
+// If an exchange must wait for probes, it returns their paths instead.
+func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move, probe []*path.Path) {
 	lanes, ready := slices.Clone(m.loaded), slices.Clone(ready)
 	// A trial is judged by the rates that follow it, so it goes alone.
 	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, false) {
@@ -203,11 +204,14 @@ func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move
 	}
 	if turn && moves == nil {
 		moves = m.exchange(lanes)
+		if probe = unproved(moves, m.now); probe != nil {
+			return nil, probe
+		}
 		for _, move := range moves {
 			s.apply(m, move)
 		}
 	}
-	return moves
+	return moves, nil
 }
 
 // bestMove returns the move of one of some lanes that gains most. Lanes of ours that share a queue may part at any time. Any other move waits for a turn.
