@@ -24,6 +24,9 @@ func (k *link) probeForFrames(now mono.Time) {
 		return
 	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+		if now.Sub(max(p.Validated, p.LongSent)) > path.RetestInterval { // nor that it has become narrow
+			k.validate(p, path.Handshake, now)
+		}
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)
 		*last = now

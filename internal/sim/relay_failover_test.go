@@ -7,7 +7,7 @@ import (
 )
 
 func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
-	for fault, loss := range map[string]float64{"dead": 1, "lossy": 0.3} {
+	for fault, loss := range map[string]float64{"dead": 1, "lossy": 0.3, "narrow": 1} {
 		for _, hop := range []string{"a to hub", "hub to a", "b to hub", "hub to b"} {
 			t.Run(fault+"/"+hop, func(t *testing.T) {
 				eachTrio(t, func(s scene, a, b, hub *sim.Host) {
@@ -20,10 +20,17 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 					flows := s.meet(a, b, 20*ms)
 					s.run(5 * second)
 					ends := map[string][2]*sim.Host{"a to hub": {a, hub}, "hub to a": {hub, a}, "b to hub": {b, hub}, "hub to b": {hub, b}}[hop]
-					faulty = func(d sim.Datagram) bool { return d.From == ends[0].Listen() && d.To == ends[1].Listen() }
+					limit, passes := 600*ms, 0
+					if fault == "narrow" { // which only a long probe finds, about once a second
+						limit, passes = 2*second, 600
+						flows = append(flows, s.AddFlow(a, b, 20*ms, 1000), s.AddFlow(b, a, 20*ms, 1000))
+					}
+					faulty = func(d sim.Datagram) bool {
+						return d.From == ends[0].Listen() && d.To == ends[1].Listen() && len(d.Data) > passes
+					}
 					made := handshakes(a, b, hub)
 					s.run(promise)
-					s.stallsAtMost(600*ms, flows)
+					s.stallsAtMost(limit, flows)
 					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)}
 					s.run(second)
 					s.nothingLost(later)
