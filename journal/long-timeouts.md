@@ -4,6 +4,8 @@ The checker no longer has the excuse that this entry describes: see [its success
 
 The chase and the keep-alive have been deleted, and tails stay: see [order and transparency](stock-order.md).
 
+Tails now also go again [through full queues](full-queues.md).
+
 ## The problem
 
 The [closing check](closing-check.md) found eight TCP stalls of 3.5 to 4.6 s in 30 minutes, while UDP beside them was back in 0.4 s.

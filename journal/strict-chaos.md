@@ -59,3 +59,29 @@ Every made-up packet was an empty segment from a Laneway host to a Nebula. One m
 - **A real client's wait must start at its first SYN.** On an overloaded machine curl once took 15 s to start.
 - **A packet socket's queue was too dear.** On starved machines the recorder fell behind, even with 256 MiB, so it now reads a ring.
 - Plain links cost about 6 cores for one fleet, so CI keeps clean paths.
+
+## One run with everything
+
+Running paths apart from hosts hid what they do together, and the fleet had no NAT, relay or IPv6. Now one run has all four groups of faults. Its first host is lighthouse and relay, and has no
+outage, which would excuse the waits of every other pair. Two Laneway hosts are behind NATs, and public pairs know each other by either family. CI requires that each kind of route was in use.
+Its known misses cover only pairs with Nebula: real clients' stalls and lasting loss between Laneway hosts now count. They could not be deleted, as most runs still have one with Nebula.
+
+Of 18 runs while these were found and mended, 12 passed. Of the 10 on two cores, 9 did. The machine was shared. Apart from the two narrow paths below, no UDP flow was silent for over 2.6 s. The last fixes
+have had too few runs to show that the test is steady.
+
+| What failed | Cause | Now |
+|---|---|---|
+| Names left in a table | A lighthouse keeps DNS names for a week, by design | The table is listed among those that outlive tunnels |
+| Reordering at Nebula, with no move | The lab. A change of a path waited 10 s for the kernel's lock on devices, and new routes waited behind it, so they came 8 s after their announced time | Routes have a lock of their own |
+| UDP to Nebula silent for 4.1 s on a narrow path | Eight long knocks must be lost, and they left a round trip apart. That the round trip had grown is inferred | Twice as close. In the simulation, with 80 ms of jitter, the median fell from 2.07 to 1.78 s and the worst of 60 from 2.71 to 2.53. That may not be enough |
+| A Laneway pair lost 200 ms of a flow, 3.5 s after a path became narrow | Two lanes changed places just then. A transfer that its path has stalled looks like a small window on a long path; that this path was the narrow one is inferred | Both paths must have just passed something of full size, or are probed first. A first version did not probe, and so never exchanged flows of shorter packets |
+| The relayed pair's large datagrams stopped for all 5.2 s of a narrow path, and its TCP for 7.4 | Only small probes followed relay frames | A full-size one goes each second. `TestRelayedPairLeavesAFaultyPathToItsRelay` has the case |
+| curl from Nebula, 6 s | A dead path met the first retry after a restart, a known miss. A partition followed, and the test's cap of 15 s counted that too | The cap is for each wait |
+
+### Two cores
+
+The fleet needs about 3.5 cores, of which the traffic and the recorder take a third. Lowering the paths' rate did not lower the load enough: the real clients' files stayed at 4 MiB, and each
+pair has a floor of 150 datagrams a second. So seven hosts on two cores at 20 Mbit/s had dozens of stalls, of up to 8.9 s between Laneway hosts, where four cores at 50 Mbit/s had none over 2 s between them.
+The files now scale with the rate. Under 8 cores the test has five hosts at 20 Mbit/s, and runs alone; no limit differs. It still keeps 1.8 cores busy.
+
+The old test passed twice of twice alone on two cores, so its four failures, and the recorder's falling behind, were not seen again. Starvation is the inferred cause.

@@ -1,0 +1,49 @@
+# An audit of the tests that changed after 0.1.0
+
+## The problem
+
+Before 0.1.0, some tests were loosened or deleted after they had failed, and some of those had guarded against a storm of handshakes. So each test or transcript that was
+changed or removed from 805f6e7 to 4b42269 was read against its predecessor, by a model that had written none of those changes. Added cases are not listed, nor edits that only follow a signature.
+
+## Put back
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestIdleRelayedPairOutlivesTheRelaysNewTunnels` | After a failure, `punchy.respond` was turned off for every version | It is on again for the Laneway pair, which passes. See below for Nebula |
+| `TestLongDatagramsAreNotQueuedForControl` | Its long test request became a reply, as a sender now cuts requests short | It sends both. The request is forged |
+| `TestFleetPage`, for `TestFleetPageEnrolsRevokesAndRenews` | The checks that a host has both lighthouses, and that digests show who has the blocklist | Both are back. The rest is stricter: real `ssh`, systemd, and a host that is off |
+| `TestDrainThatIsNeverAnsweredEndsAsAFailover` | Its trigger counts knocks, and that count has changed once. It would pass if the fault never came | It requires the fault |
+
+## Weaker, and left so
+
+| Test | Judgement |
+|---|---|
+| The idle relayed pair of two Nebulas | Their crossed handshakes lose the tunnel behind a Nebula relay too, by the commit's account, which was not measured again. Both ends are Nebula, so the test was wrong for them. Its limits are the same |
+| `TestALinkComesAndGoes` | Unpaced TCP is back between Laneway hosts. The two Nebula cases are still paced, as in 0.1.0, on the ground that they stall with no fault. That was not measured again |
+
+## As strict, or stricter
+
+| Test | Why it changed |
+|---|---|
+| `TestECNIsCarriedAsInRFC6040` | Two cells differ, by [design](ecn.md#validation): a faulty box's CE and ECT(1) change nothing. Every cell is still checked, by bytes |
+| `TestECNKeepsAMarkingQueueShortWithoutLoss` | A drop reason that no longer exists is gone from the sum. It also forbids a false alarm now |
+| The doctor's table | The new condition on `lane_loss` is true of the one old row with `path_loss` |
+| `TestAnswerFromTheCalledAddress` | A Laneway caller goes on to the better link at once, so its log is read. Its firewall admits only the called address. Nebula's case is unchanged |
+| `TestLanesUseBothLinks`, `uplink` and `nic` | They follow [the routing table's rule](routing-table.md). Ranked links moved from "shared" to "backup", where they are tested. The old routes of `nic` are among 32 cases |
+| `TestPackageUpgrade` | Real systemd in place of stand-ins. It reaches each branch of the script that the five old cases did |
+| The dashboard | The hosts that are behind are now the majority, which the old query got wrong |
+| `checkOneStockTunnel` | A test may have a body of 8 bytes, which the design now allows |
+| `TestOneSourceGetsOnlyItsShare` | Its handshakes differ, since copies are now dropped before the queue |
+| `TestTheReleasedFormatIsRead` | It leaves out only fields that 0.1.0 lacked |
+| The budget transcript | A larger reserve for handshakes, from the same 3,276 probes. It followed a change of the constants, not a failure. The share that data earns was doubled with it |
+| `TestLoneTransferMovesOnlyToAMuchFasterLink` | The same three rates and verdicts. The scheduler must now ask for the burst, and only once |
+| The transcripts of `compat` | Rewritten with the watch. Failovers come sooner, or 6 ms later. A return to the listen port takes 0.2 s longer, and a silent peer is not sent a round of 32 tests |
+| `awaitLanes`, the pacer's 0.5%, the upgrade's 30 ms, `Loss.In > 0.03`, TCP through six crashes, `TestWorstFailoverIsWithinThePromise` | Restored to their older, stricter forms |
+
+## Changed by the auditor, and so still to be checked
+
+| Test | Change |
+|---|---|
+| `TestMarksOnEverythingAreNotPassedOn` | The same steps. The limit is 2 s once a control message has come marked, and else 30 s; see [ECN](ecn.md#an-honest-queue-can-mark-for-good) |
+| `TestPromisesHoldInChaos` | One run of 90 s for two of 50; see [chaos](strict-chaos.md#one-run-with-everything). After a failure, the cap of 15 s on a known miss with Nebula became one for each wait. It had counted a later outage and its aftermath |
+| `compat`'s `sick_path` transcript | Long knocks follow each other sooner |
