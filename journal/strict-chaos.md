@@ -66,8 +66,8 @@ Running paths apart from hosts hid what they do together, and the fleet had no N
 outage, which would excuse the waits of every other pair. Two Laneway hosts are behind NATs, and public pairs know each other by either family. CI requires that each kind of route was in use.
 Its known misses cover only pairs with Nebula: real clients' stalls and lasting loss between Laneway hosts now count. They could not be deleted, as most runs still have one with Nebula.
 
-Of 18 runs while these were found and mended, 12 passed. Of the 10 on two cores, 9 did. The machine was shared. Apart from the two narrow paths below, no UDP flow was silent for over 2.6 s. The last fixes
-have had too few runs to show that the test is steady.
+Of 19 runs while these were found and mended, 12 passed. Of the 10 on two cores, 9 did. The machine was shared. Apart from the two narrow paths below, no UDP flow was silent for over 2.9 s. The last run
+failed, so the test is not yet steady.
 
 | What failed | Cause | Now |
 |---|---|---|
@@ -76,6 +76,7 @@ have had too few runs to show that the test is steady.
 | UDP to Nebula silent for 4.1 s on a narrow path | Eight long knocks must be lost, and they left a round trip apart. That the round trip had grown is inferred | Twice as close. In the simulation, with 80 ms of jitter, the median fell from 2.07 to 1.78 s and the worst of 60 from 2.71 to 2.53. That may not be enough |
 | A Laneway pair lost 200 ms of a flow, 3.5 s after a path became narrow | Two lanes changed places just then. A transfer that its path has stalled looks like a small window on a long path; that this path was the narrow one is inferred | Both paths must have just passed something of full size, or are probed first. A first version did not probe, and so never exchanged flows of shorter packets |
 | The relayed pair's large datagrams stopped for all 5.2 s of a narrow path, and its TCP for 7.4 | Only small probes followed relay frames | A full-size one goes each second. `TestRelayedPairLeavesAFaultyPathToItsRelay` has the case |
+| A Laneway pair, one end behind the random NAT, lost a quarter of a flow each way, from 3 to 4 s into a flapping path (seed 267025428) | Not traced | **Open** |
 | curl from Nebula, 6 s | A dead path met the first retry after a restart, a known miss. A partition followed, and the test's cap of 15 s counted that too | The cap is for each wait |
 
 ### Two cores
