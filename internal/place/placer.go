@@ -235,8 +235,10 @@ func (p *Placer) roomiest(m *member) int {
 		}
 	}
 	// A move must gain most of a flow's room, or flows would chase each other's noise.
-	// A young flow also leaves a path that has turned out to be worse than it looked.
-	misplaced := func() bool { return m.seen.Sub(m.born) < heavyGrace && cost(m.lane) > cost(best)+0.4 }
+	// A young flow that is alone on its lane also leaves a path that has turned out to be worse than it looked.
+	misplaced := func() bool {
+		return m.seen.Sub(m.born) < heavyGrace && p.loads[m.lane].Bulk == 0 && p.loads[best].Bulk == 0 && cost(m.lane) > cost(best)+0.4
+	}
 	if p.usable(m.lane) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 && !misplaced() {
 		return m.lane
 	}

@@ -76,6 +76,8 @@ const (
 	freeMoves  = 3
 	freeProbes = 100
 	// A look that may cost TCP seconds counts as costlyLook vain ones.
-	costlyLook   = 8
-	maxDoublings = 12
+	costlyLook = 8
+	// In one turn, one lane in lanesPerTrial may move.
+	lanesPerTrial = 8
+	maxDoublings  = 12
 )

@@ -95,8 +95,8 @@ type Scheduler struct {
 	moved, baseMoved mono.Time
 	// filled says that every sound candidate shares a lane's queue, so that trains need only watch for a change of route.
 	filled bool
-	// unequalPolicers says that lanes lose packets at different rates with no queue, which trains cannot see.
-	unequalPolicers bool
+	// policed says that a slow lane loses packets with no queue, so that trains cannot tell how many paths there are.
+	policed bool
 	// grewAt is the total goodput when lanes were last added.
 	grewAt float64
 }
@@ -153,7 +153,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	// Lanes that are found to share must part at once, so paths are made ready for all but one.
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), max(0, s.loaded-1))]), func(c *candidate) bool { return !m.free(c) })
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Sound(now) && m.free(c) })
-	s.unequalPolicers = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
+	s.policed = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
 		l := m.lanes[i]
 		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
 	})
@@ -195,8 +195,8 @@ func (s *Scheduler) spares(stale, now mono.Time) (spare, ready []*candidate) {
 // If an exchange must wait for probes, it returns their paths instead.
 func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move, probe []*path.Path) {
 	lanes, ready := slices.Clone(m.loaded), slices.Clone(ready)
-	// A trial is judged by the rates that follow it, so it goes alone.
-	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, false) {
+	// A trial is judged by the rates that follow it, so only one lane in lanesPerTrial makes one.
+	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, turn && len(moves)*lanesPerTrial < s.loaded) {
 		moves = append(moves, move)
 		s.apply(m, move)
 		ready = slices.DeleteFunc(ready, func(c *candidate) bool { return c.Path == move.To })

@@ -111,7 +111,7 @@ func (s *Scheduler) Wanted(flows int) int {
 			useful++
 		}
 	}
-	if s.unequalPolicers {
+	if s.policed {
 		justified = MaxPaths
 	}
 	s.length = min(max(s.length, min(useful, justified), MinPaths), MaxPaths)
