@@ -43,6 +43,11 @@ The smoother our output, the sooner that happened, and a file took twice as long
 We chose a sixth, with gaps of 3 ms, which keeps a short file within a few percent. Paths under 18 ms are not paced. Nor is a flow after its first 12 round trips:
 pacing for ever gained nothing (1.33 against 1.32), and would delay the end of every answer of a file server.
 
+## Policers
+
+We had guessed that bursts also explained why eight policers of 2.5 Gbit/s are filled to only 55 to 64%. They do not. One transfer behind one such policer gets 97% of its capacity unpaced
+(95 to 98 in six trials), and 97% with TCP paced. Two behind two get 88% unpaced and 78% paced. So the loss is in finding the paths, which only trials can do where nothing queues. Short paths are not paced.
+
 ## What is left
 
 `wan40` is still short of the ideal. The kernel's own pacing would close most of that, so the next idea is `fq` on the device of a host that has long paths. `trunk40`, at a quarter of the rate, gains nothing from pacing.

@@ -72,7 +72,7 @@ With so short a queue, a window that a collision has halved leaves the path part
   A turn now begins with its own train, which has a priority above the rest. That took `farm` from 93.3 / 94.7 to 95.2 / 96.3. Five times the budget had gained less than 1.
 - **Moves between full paths.** Judging a path against the calmest made a full fabric churn, with 200 moves in 12 s, and each left a path idle for a moment. A target must now be calm in itself.
 - **Capacity from the sum of lanes believed to share** was counted twice after a move, and promised 160 Mbit/s on paths of 100. The site's capacity now comes from single lanes.
-- **Several trials in one turn** could not be told apart. Policers fell from 92 to 82.
+- **Several trials in one turn** could not be told apart. Eight policers fell from 92 to 82. But one a turn was too few for 18 lanes, so one lane in eight may move.
 - **Calls were taken for transfers.** On full paths a flow of 1 kB calls passes the lowered mark for heavy, and was given a lane like any transfer: 18 ms at the 90th percentile in the lab, and a sixth less bulk.
   We first blamed the spreading of light flows, and changed that for no gain. Short segments with PSH now mark a flow as calls, and it is 1.2 ms. Calls of 8 kB still count as transfers.
   The first rule, any single segment with PSH, also caught transfers whose window had shrunk to one.
@@ -95,5 +95,7 @@ A server no longer asks a client to punch while the client's own probes are abou
   An idle path and one that is 60% used differ only in a wait of about a packet, so the next idea is to follow a burst with one probe and see how fast its queue drains.
 - **`trunk40` with CUBIC** is decided in slow start too. Halving every wait changed nothing.
 - **BBR keeps the least round trip that it has seen** for 10 s. On paths 0 to 40 ms apart a flow that began on a short one starves on a long one: `skew-tcp` is 62 with BBR, and was 74.
+- **Many policers got worse.** With 48 BBR transfers on 27 policers the simulation carries about 320 Mbit/s, where 0.1.0 had 380, and the lab 160 to 440 against 400 to 480. Each verdict of loss
+  restarts the wait for rates to settle, so lanes are not added. A search that is wide from its first train gave 372, at the price of a NAT's sessions. Widening at the first loss gave nothing.
 - Under heavy BBR loss, full paths still draw verdicts of failure, and each such move loses what was in flight.
 - The night is scaled to paths of 10 Mbit/s, where opening lanes and probing for 870 strangers takes 3% of the fabric. That cost does not grow with the rate.
