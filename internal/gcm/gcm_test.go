@@ -5,11 +5,18 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
 // With the tag ipsecmb, this holds the library to Go's bytes, at every length up to a jumbo frame.
 func TestAgreesWithTheStandardLibrary(t *testing.T) {
+	for _, newCipher := range append(slices.Clone(libraries), func(key *[32]byte) cipher.AEAD { return New(key, true) }) {
+		checkLengths(t, newCipher)
+	}
+}
+
+func checkLengths(t *testing.T, newCipher func(*[32]byte) cipher.AEAD) {
 	random := rand.NewChaCha8([32]byte{1})
 	draw := func(n int) []byte {
 		b := make([]byte, n)
@@ -18,8 +25,8 @@ func TestAgreesWithTheStandardLibrary(t *testing.T) {
 	}
 	for n := range 9100 {
 		key, nonce, plain, ad := (*[32]byte)(draw(32)), draw(12), draw(n), draw([]int{16, 0, n}[n%3])
-		checkBatch(t, key, draw(HeaderLen), plain)
-		ours := New(key, true)
+		ours := newCipher(key)
+		checkBatch(t, ours, key, draw(HeaderLen), plain)
 		sealed := ours.Seal(nil, nonce, plain, ad)
 		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
 			t.Fatalf("%d bytes are sealed differently", n)
@@ -37,8 +44,8 @@ func TestAgreesWithTheStandardLibrary(t *testing.T) {
 	}
 }
 
-func checkBatch(t *testing.T, key *[32]byte, header, plain []byte) {
-	batcher, ok := New(key, true).(Batcher)
+func checkBatch(t *testing.T, ours cipher.AEAD, key *[32]byte, header, plain []byte) {
+	batcher, ok := ours.(Batcher)
 	if !ok {
 		return
 	}
@@ -54,7 +61,11 @@ func checkBatch(t *testing.T, key *[32]byte, header, plain []byte) {
 }
 
 func BenchmarkSeal(b *testing.B) {
-	for name, aead := range map[string]cipher.AEAD{"standard": New(new([32]byte), false), "bulk": New(new([32]byte), true)} {
+	all := map[string]cipher.AEAD{"standard": New(new([32]byte), false)}
+	for i, newCipher := range libraries {
+		all[fmt.Sprint("library", i)] = newCipher(new([32]byte))
+	}
+	for name, aead := range all {
 		for _, size := range []int{0, 64, 256, 1440, 8 * 1440, 44 * 1440} {
 			b.Run(fmt.Sprint(name, "/", size), func(b *testing.B) {
 				in, out := make([]byte, size+16), make([]byte, 0, size+16)

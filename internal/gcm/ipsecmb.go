@@ -13,35 +13,61 @@ package gcm
 #include <string.h>
 #include <intel-ipsec-mb.h>
 
+// code is the library's functions for one instruction set.
+struct code {
+	__typeof__(aes_gcm_pre_256_sse) *expand;
+	__typeof__(aes_gcm_enc_256_sse) *seal, *open;
+};
+
 // The header declares these only as members of a manager, which would link every other cipher too.
-extern __typeof__(aes_gcm_pre_256_sse) aes_gcm_pre_256_vaes_avx512;
-extern __typeof__(aes_gcm_enc_256_sse) aes_gcm_enc_256_vaes_avx512, aes_gcm_dec_256_vaes_avx512;
+#define CODE(set) \
+	extern __typeof__(aes_gcm_pre_256_sse) aes_gcm_pre_256_##set; \
+	extern __typeof__(aes_gcm_enc_256_sse) aes_gcm_enc_256_##set, aes_gcm_dec_256_##set; \
+	static const struct code set = {aes_gcm_pre_256_##set, aes_gcm_enc_256_##set, aes_gcm_dec_256_##set};
+#define HAS __builtin_cpu_supports
 
-static void gcm_expand(uint8_t *schedule, const uint8_t *key) { aes_gcm_pre_256_vaes_avx512(key, (void *)schedule); }
-
-static void gcm_seal(const uint8_t *schedule, uint8_t *out, const uint8_t *in, size_t n, const uint8_t *nonce, const uint8_t *ad, size_t ad_n) {
-	struct gcm_context_data context;
-	aes_gcm_enc_256_vaes_avx512((const void *)schedule, &context, out, in, n, nonce, ad, ad_n, out + n, 16);
+// gcm_codes lists what the processor can run, fastest first, and returns how many.
+static int gcm_codes(const struct code **codes) {
+	int n = 0, vaes = HAS("vaes") && HAS("vpclmulqdq"), avx2 = HAS("avx2") && HAS("bmi2") && HAS("aes") && HAS("pclmul");
+	CODE(vaes_avx512)
+	if (vaes && avx2 && HAS("avx512bw") && HAS("avx512vl") && HAS("avx512dq"))
+		codes[n++] = &vaes_avx512;
+#if IMB_VERSION_NUM >= IMB_VERSION(2, 0, 0)
+	CODE(vaes_avx2)
+	if (vaes && avx2)
+		codes[n++] = &vaes_avx2;
+#endif
+	CODE(avx_gen4)
+	if (avx2)
+		codes[n++] = &avx_gen4;
+	return n;
 }
 
-static int gcm_open(const uint8_t *schedule, uint8_t *out, const uint8_t *in, size_t n, const uint8_t *nonce, const uint8_t *ad, size_t ad_n) {
+static void gcm_expand(const struct code *code, uint8_t *schedule, const uint8_t *key) { code->expand(key, (void *)schedule); }
+
+static void gcm_seal(const struct code *code, const uint8_t *schedule, uint8_t *out, const uint8_t *in, size_t n, const uint8_t *nonce, const uint8_t *ad, size_t ad_n) {
+	struct gcm_context_data context;
+	code->seal((const void *)schedule, &context, out, in, n, nonce, ad, ad_n, out + n, 16);
+}
+
+static int gcm_open(const struct code *code, const uint8_t *schedule, uint8_t *out, const uint8_t *in, size_t n, const uint8_t *nonce, const uint8_t *ad, size_t ad_n) {
 	struct gcm_context_data context;
 	uint64_t got[2], want[2];
 	memcpy(got, in + n, 16);
-	aes_gcm_dec_256_vaes_avx512((const void *)schedule, &context, out, in, n, nonce, ad, ad_n, (uint8_t *)want, 16);
+	code->open((const void *)schedule, &context, out, in, n, nonce, ad, ad_n, (uint8_t *)want, 16);
 	return ((got[0] ^ want[0]) | (got[1] ^ want[1])) == 0;
 }
 
 struct op { uintptr_t out, in, ad, n, ok; };
 
-static void gcm_batch(const uint8_t *schedule, struct op *ops, size_t count, int open) {
+static void gcm_batch(const struct code *code, const uint8_t *schedule, struct op *ops, size_t count, int open) {
 	uint8_t nonce[12] = {0};
 	for (struct op *op = ops; op < ops + count; op++) {
 		memcpy(nonce + 4, (uint8_t *)op->ad + 8, 8);
 		if (open)
-			op->ok = gcm_open(schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+			op->ok = gcm_open(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
 		else
-			gcm_seal(schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+			gcm_seal(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
 	}
 }
 */
@@ -52,8 +78,6 @@ import (
 	"errors"
 	"slices"
 	"unsafe"
-
-	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -64,19 +88,27 @@ const (
 
 var errOpen = errors.New("message authentication failed")
 
-// library returns nil on a processor that lacks the instructions.
-func library(key *[32]byte) cipher.AEAD {
-	if x := &cpu.X86; !x.HasAVX512VAES || !x.HasAVX512VPCLMULQDQ || !x.HasAVX512BW || !x.HasAVX512VL || !x.HasAVX512DQ || !x.HasBMI2 {
-		return nil
+// libraries has the library's ciphers that the processor can run, fastest first.
+var libraries = func() (all []func(key *[32]byte) cipher.AEAD) {
+	var codes [3]*C.struct_code
+	for _, code := range codes[:C.gcm_codes(&codes[0])] {
+		all = append(all, func(key *[32]byte) cipher.AEAD { return newWide(code, key) })
 	}
-	room := make([]byte, C.sizeof_struct_gcm_key_data+scheduleAlign)
-	w := wide{ptr(room[-uintptr(unsafe.Pointer(&room[0]))%scheduleAlign:])}
-	C.gcm_expand(w.schedule, ptr(key[:]))
-	return w
-}
+	return all
+}()
 
 // wide is the library's cipher.
-type wide struct{ schedule *C.uint8_t }
+type wide struct {
+	code     *C.struct_code
+	schedule *C.uint8_t
+}
+
+func newWide(code *C.struct_code, key *[32]byte) wide {
+	room := make([]byte, C.sizeof_struct_gcm_key_data+scheduleAlign)
+	w := wide{code, ptr(room[-uintptr(unsafe.Pointer(&room[0]))%scheduleAlign:])}
+	C.gcm_expand(w.code, w.schedule, ptr(key[:]))
+	return w
+}
 
 func ptr(b []byte) *C.uint8_t { return (*C.uint8_t)(unsafe.SliceData(b)) }
 
@@ -85,7 +117,7 @@ func (wide) Overhead() int  { return tagLen }
 
 func (w wide) Seal(dst, nonce, plain, ad []byte) []byte {
 	all := slices.Grow(dst, len(plain)+tagLen)[:len(dst)+len(plain)+tagLen]
-	C.gcm_seal(w.schedule, ptr(all[len(dst):]), ptr(plain), C.size_t(len(plain)), ptr(nonce[:nonceLen]), ptr(ad), C.size_t(len(ad)))
+	C.gcm_seal(w.code, w.schedule, ptr(all[len(dst):]), ptr(plain), C.size_t(len(plain)), ptr(nonce[:nonceLen]), ptr(ad), C.size_t(len(ad)))
 	return all
 }
 
@@ -95,7 +127,7 @@ func (w wide) Open(dst, nonce, sealed, ad []byte) ([]byte, error) {
 		return nil, errOpen
 	}
 	all := slices.Grow(dst, n)[:len(dst)+n]
-	if C.gcm_open(w.schedule, ptr(all[len(dst):]), ptr(sealed), C.size_t(n), ptr(nonce[:nonceLen]), ptr(ad), C.size_t(len(ad))) == 0 {
+	if C.gcm_open(w.code, w.schedule, ptr(all[len(dst):]), ptr(sealed), C.size_t(n), ptr(nonce[:nonceLen]), ptr(ad), C.size_t(len(ad))) == 0 {
 		clear(all[len(dst):])
 		return nil, errOpen
 	}
@@ -106,5 +138,5 @@ func (w wide) SealAll(ops []Op) { w.run(ops, 0) }
 func (w wide) OpenAll(ops []Op) { w.run(ops, 1) }
 
 func (w wide) run(ops []Op, open C.int) {
-	C.gcm_batch(w.schedule, (*C.struct_op)(unsafe.Pointer(unsafe.SliceData(ops))), C.size_t(len(ops)), open)
+	C.gcm_batch(w.code, w.schedule, (*C.struct_op)(unsafe.Pointer(unsafe.SliceData(ops))), C.size_t(len(ops)), open)
 }

@@ -4,4 +4,4 @@ package gcm
 
 import "crypto/cipher"
 
-func library(*[32]byte) cipher.AEAD { return nil }
+var libraries []func(key *[32]byte) cipher.AEAD
