@@ -19,13 +19,13 @@ const (
 	restRatio            = 100
 )
 
-// Watch calls changed at once, and then after each change of an interface, address, route or rule, until ctx ends.
+// Watch calls changed at once, and then after each change of an interface, address, route, rule or IPv4 forwarding, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
 func Watch(ctx context.Context, addressed func(link int) bool, changed func()) error {
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
 		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
-			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
+			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
 		if err != nil {
 			return fmt.Errorf("watch the interfaces: %w", err)
 		}
@@ -59,6 +59,8 @@ func matters(m *syscall.NetlinkMessage, addressed func(link int) bool) bool {
 	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
 		addr := nl.DeserializeIfAddrmsg(m.Data)
 		return addr.Family != unix.AF_INET6 || addr.Scope != unix.RT_SCOPE_LINK
+	case unix.RTM_NEWNETCONF, unix.RTM_DELNETCONF:
+		return changesForwarding(m.Data)
 	case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
 		attrs, _ := syscall.ParseNetlinkRouteAttr(m)
 		return !slices.ContainsFunc(attrs, func(a syscall.NetlinkRouteAttr) bool {
@@ -67,4 +69,11 @@ func matters(m *syscall.NetlinkMessage, addressed func(link int) bool) bool {
 		})
 	}
 	return true
+}
+
+// changesForwarding reads a netconf message. A change names the interface and one setting, and a new interface's names them all.
+func changesForwarding(message []byte) bool {
+	const header, forwarding = 4, 2 // struct netconfmsg, and NETCONFA_FORWARDING
+	attrs, _ := nl.ParseRouteAttr(message[min(header, len(message)):])
+	return len(attrs) == 2 && attrs[1].Attr.Type == forwarding
 }

@@ -9,6 +9,9 @@ import (
 // maxParts bounds one write, and is the most UDP segments that every kernel takes.
 const maxParts = 64
 
+// dontFragment is in byte 6 of an IPv4 header. Such a packet's ID means nothing (RFC 6864).
+const dontFragment = 0x40
+
 // Joiner gathers packets of one flow into one TUN write. It refers to their
 // payloads, which must stay untouched until the write is done.
 type Joiner struct {
@@ -69,7 +72,7 @@ func wellSized(b []byte, info *packet.Info) bool {
 func (j *Joiner) Extend(b []byte, bare bool) bool {
 	size := len(b) - j.headers
 	if j.closed || j.sliced || bare != j.bare || size <= 0 || size > j.segment ||
-		j.n == len(j.parts) || j.headers+j.payload+size > MaxPacket || !j.follows(b) {
+		j.n == len(j.parts) || j.headers+j.payload+size > MaxPacket || !j.follows(b) || !wellSized(b, &j.Info) {
 		return false
 	}
 	// The kernel will trust a joined packet, so a damaged one must not hide in it.
@@ -93,14 +96,10 @@ func (j *Joiner) follows(b []byte) bool {
 			return false
 		}
 	} else {
-		const dontFragment = 0x40 // such a packet's ID means nothing (RFC 6864)
 		if be.Uint16(b) != be.Uint16(h) || be.Uint32(b[6:]) != be.Uint32(h[6:]) || !bytes.Equal(b[12:l4+4], h[12:l4+4]) ||
 			h[6]&dontFragment == 0 && be.Uint16(b[4:]) != be.Uint16(h[4:])+uint16(j.n-1) {
 			return false
 		}
-	}
-	if !wellSized(b, &j.Info) {
-		return false
 	}
 	if j.Info.Proto == packet.UDP {
 		return true

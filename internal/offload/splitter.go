@@ -27,6 +27,15 @@ func KindOf(b []byte) Kind {
 	return None
 }
 
+// IsBig reports whether a write needs BIG TCP.
+func IsBig(parts [][]byte) bool {
+	size := -HeaderLen
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size > MaxPacket
+}
+
 // Splitter turns a write that relies on an offload into writes that rely on none.
 type Splitter struct {
 	whole  []byte

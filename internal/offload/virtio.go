@@ -15,6 +15,9 @@ const HeaderLen = 10
 // MaxPacket is the longest packet or super-packet.
 const MaxPacket = 65535
 
+// MaxBigPacket is the longest write with BIG TCP (Linux 6.3), whose IPv4 header gives a length of 0.
+const MaxBigPacket = 256 << 10
+
 const (
 	needsChecksum = 1
 
@@ -98,6 +101,9 @@ func resize(b []byte, info *packet.Info, total int) {
 		be.PutUint16(b[4:], uint16(total-packet.IPv6HeaderLen))
 	} else {
 		be.PutUint16(b[2:], uint16(total))
+		if total > MaxPacket {
+			be.PutUint16(b[2:], 0)
+		}
 		be.PutUint16(b[10:], 0)
 		be.PutUint16(b[10:], ^packet.Sum(b[:info.L4], 0))
 	}

@@ -36,6 +36,19 @@ func (j *Joiner) StartSlice(w *Whole, offset int, payload []byte) {
 	advance(j.head[HeaderLen:], &w.Info, offset, offset/w.segment, j.closed)
 }
 
+// Chain adds the first slice of the flow's next super-packet, so that the write may pass MaxPacket.
+// TCP then acknowledges, and wakes its reader, once for all of it.
+func (j *Joiner) Chain(w *Whole, payload []byte) bool {
+	h := w.headers
+	if !j.sliced || w.Info.V6 || h[6]&dontFragment == 0 || len(h) != j.headers || w.segment != j.segment ||
+		h[w.Info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK || j.headers+j.payload+w.payload > MaxBigPacket ||
+		j.n == len(j.parts) || !j.follows(h) {
+		return false
+	}
+	j.closed = false
+	return j.ExtendSlice(w, 0, payload)
+}
+
 // ExtendSlice adds the slice of w that directly follows the last one added.
 func (j *Joiner) ExtendSlice(w *Whole, offset int, payload []byte) bool {
 	if j.closed || j.n == len(j.parts) {

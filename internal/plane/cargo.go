@@ -92,8 +92,27 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	if in.allow(d, first, &s.whole.Info, now) {
 		s.state = spanSlices
 		d.decapsulate(first, now)
-		in.startSlice(d, 0, payload, now)
+		if !in.chain(d, payload, now) {
+			in.startSlice(d, 0, payload, now)
+		}
 	}
+}
+
+// BigIO is an IO whose Deliver may take writes of up to offload.MaxBigPacket.
+type BigIO interface {
+	BigTCP(now mono.Time) bool
+}
+
+// chain adds a head's payload to the write of the flow's last super-packet, if the device can take both as one.
+func (in *Inbound) chain(d *datagram, payload []byte, now mono.Time) bool {
+	w := &d.rx.spanning.whole
+	r := in.runOf(&w.Info.Flow)
+	if io, ok := in.io.(BigIO); !ok || r == nil || !r.continues(d) || r.ecn != d.ecn || !io.BigTCP(now) || !r.Chain(w, payload) {
+		return false
+	}
+	r.added(d)
+	in.latest = r
+	return true
 }
 
 func (in *Inbound) slice(d *datagram, now mono.Time) {

@@ -36,7 +36,7 @@ func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO 
 	return func() plane.IO {
 		io := &kernelIO{writer: ports.NewWriter(), refusals: refusals, log: log}
 		if dev != nil {
-			io.queue = dev.Queues()[int(made.Add(1))%len(dev.Queues())]
+			io.device, io.queue = dev, dev.Queues()[int(made.Add(1))%len(dev.Queues())]
 		}
 		return io
 	}
@@ -46,6 +46,7 @@ type kernelIO struct {
 	writer *udp.Writer
 	trains []udp.Train
 
+	device *tun.Device
 	// queue is only a descriptor to write through. Threads use different ones so as not to share its reference count.
 	queue    *tun.Queue
 	refusals *[offload.NumKinds]atomic.Int32 // shared by all threads
@@ -87,6 +88,10 @@ func (io *kernelIO) Deliver(parts [][]byte) error {
 		return io.splitter.Split(parts, io.queue.Write)
 	}
 	err := io.queue.Write(parts)
+	if err != nil && offload.IsBig(parts) {
+		io.device.PauseBigTCP(mono.Now())
+		return io.splitter.Split(parts, io.queue.Write)
+	}
 	if kind == offload.None || !errors.Is(err, unix.EINVAL) {
 		if refused > 0 && err == nil {
 			refusals.CompareAndSwap(refused, 0)
@@ -98,5 +103,7 @@ func (io *kernelIO) Deliver(parts [][]byte) error {
 	}
 	return err
 }
+
+func (io *kernelIO) BigTCP(now mono.Time) bool { return io.device.BigTCP(now) }
 
 func (*kernelIO) Now() mono.Time { return mono.Now() }

@@ -5,14 +5,17 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/mono"
 	"laneway/internal/nstest"
 	"laneway/internal/offload"
+	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
 	"laneway/internal/tun"
@@ -66,5 +69,41 @@ func TestRefusedSuperPacketsAreSplit(t *testing.T) {
 	}
 	if strings.Count(log.String(), "\n") != 1 || !strings.Contains(log.String(), "USO") {
 		t.Errorf("the log is %q", &log)
+	}
+}
+
+func TestBigWritesArriveEvenIfTheKernelLacksThePages(t *testing.T) {
+	nstest.Enter(t)
+	here, there := netip.MustParseAddrPort("10.0.0.1:7000"), netip.MustParseAddrPort("10.0.0.2:7000")
+	if err := os.WriteFile("/proc/sys/net/ipv4/conf/default/forwarding", []byte("0"), 0); err != nil {
+		t.Fatal(err)
+	}
+	dev := must(tun.Open(tun.Options{Networks: []netip.Prefix{netip.PrefixFrom(here.Addr(), 24)}, MTU: 1440, Queues: 1, TSO: true}))
+	defer dev.Close()
+	ports := must(udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Receivers: 1, PoolSize: udp.NoPool}))
+	defer ports.Close()
+	tap := must(net.ListenIP("ip4:tcp", nil))
+	defer tap.Close()
+	_ = tap.SetReadBuffer(4 << 20)
+	io := NewIO(dev, ports, slog.New(slog.DiscardHandler))()
+
+	payload := bytes.Repeat([]byte("0123456789"), 7000)
+	write := offloadtest.Super(packettest.TCP(there, here, packettest.Segment{Flags: packet.ACK, Payload: payload}), 1400)
+	before := mono.Now()
+	nstest.Refuse(t, unix.SYS_WRITEV, 2, 3, unix.ENOBUFS)
+	if err := io.Deliver([][]byte{write[:100], write[100:200], write[200:]}); err != nil {
+		t.Fatal(err)
+	}
+	if dev.BigTCP(before) {
+		t.Error("BIG TCP stayed on after a failure")
+	}
+	_ = tap.SetReadDeadline(time.Now().Add(10 * time.Second))
+	var got []byte
+	for b := make([]byte, 1<<17); len(got) < len(payload); {
+		segment, _ := offloadtest.Payload(b[:must(tap.Read(b))])
+		got = append(got, segment...)
+	}
+	if !bytes.Equal(got, payload) {
+		t.Error("the payload changed")
 	}
 }

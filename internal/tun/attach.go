@@ -83,5 +83,6 @@ func (d *Device) identify() error {
 	if err != nil {
 		return fmt.Errorf("look up the TUN device: %w", err)
 	}
+	d.forwarding, _ = os.Open("/proc/sys/net/ipv4/conf/" + d.name + "/forwarding") // without it, the host is taken to forward
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -77,13 +78,17 @@ type Device struct {
 	features Features
 	mtu      atomic.Int64
 
+	forwarding *os.File     // the device's sysctl
+	bigTCPFrom atomic.Int64 // a mono.Time, or 0 if BIG TCP is off
+
 	netlink *netlink.Handle // stays in the namespace where Open ran
 	link    netlink.Link
 
 	refused []error
 
-	mu     sync.Mutex
-	routes []route // those that the kernel should have
+	mu      sync.Mutex
+	routes  []route // those that the kernel should have
+	gsoSize int     // as last set
 }
 
 // Open creates the device, or attaches to an idle persistent one, and brings it
@@ -239,5 +244,6 @@ func (d *Device) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.netlink.Close()
+	_ = d.forwarding.Close() // it is only read, and may be nil
 	return errors.Join(errs...)
 }

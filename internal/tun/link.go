@@ -121,6 +121,7 @@ func (o Options) DeviceMTU() (int, error) {
 
 func (d *Device) setMTU(mtu int) error {
 	d.mtu.Store(int64(mtu))
+	d.sizeSuperPackets()
 	if err := d.netlink.LinkSetMTU(d.link, mtu); err != nil {
 		return fmt.Errorf("set MTU %d: %w", mtu, err)
 	}

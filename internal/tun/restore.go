@@ -21,6 +21,7 @@ func (d *Device) Restore() error {
 	err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, 0)
 	// These only tune, and fail only where we could not set them.
 	_ = unix.IoctlSetPointerInt(fd, unix.TUNSETSTEERINGEBPF, -1)
+	_ = d.netlink.LinkSetGSOMaxSize(d.link, defaultGSOSize)
 	if q := d.chosenQdisc(); q != nil && q.Type() == noQdisc {
 		_ = d.netlink.QdiscDel(q)
 	}

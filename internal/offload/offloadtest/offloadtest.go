@@ -40,7 +40,7 @@ func (l layout) pseudoSum(p []byte) uint16 {
 	if l.v6 {
 		addrs, proto = p[8:40], p[6]
 	}
-	return packettest.Sum(be.AppendUint16(append(slices.Clone(addrs), 0, proto), uint16(len(p)-l.l4)))
+	return packettest.Sum(be.AppendUint32(append(slices.Clone(addrs), 0, proto), uint32(len(p)-l.l4)))
 }
 
 func (l layout) gsoType() byte {

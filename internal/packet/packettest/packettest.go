@@ -37,6 +37,9 @@ func Finish(p []byte) []byte {
 		return p
 	}
 	be.PutUint16(p[2:], uint16(len(p)))
+	if len(p) > 0xffff { // BIG TCP
+		be.PutUint16(p[2:], 0)
+	}
 	be.PutUint16(p[10:], 0)
 	be.PutUint16(p[10:], ^Sum(p[:headerLen(p)]))
 	return p

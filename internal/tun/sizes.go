@@ -1,0 +1,51 @@
+package tun
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+const (
+	defaultGSOSize = 64 << 10
+	// bigTCPPause is how long BIG TCP stays off after a write has failed.
+	bigTCPPause = time.Second
+)
+
+// sizeSuperPackets suits their size to the tunnel, unless the host forwards from the device. The kernel cuts a forwarded
+// super-packet that is too long for the next device into single segments, which costs far more than either size gains.
+func (d *Device) sizeSuperPackets() {
+	var forwarding [1]byte
+	_, _ = d.forwarding.ReadAt(forwarding[:], 0) // a failure counts as forwarding
+	size, bigTCPFrom := defaultGSOSize, mono.Time(0)
+	if mtu := int(d.mtu.Load()); forwarding[0] == '0' && mtu+wire.Overhead <= wire.MaxTrainBytes {
+		// What is read then leaves in one segmented send.
+		size = min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(mtu+wire.Overhead))*mtu - wire.HeadLen
+	}
+	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
+	if forwarding[0] == '0' && d.link.Attrs().GROIPv4MaxSize != 0 {
+		bigTCPFrom = mono.Now()
+	}
+	d.bigTCPFrom.Store(int64(bigTCPFrom))
+	if size != d.gsoSize {
+		d.gsoSize = size
+		_ = d.netlink.LinkSetGSOMaxSize(d.link, size) // it only tunes
+	}
+}
+
+// BigTCP reports whether Write takes IPv4 TCP of up to offload.MaxBigPacket. It is false for a nil device.
+func (d *Device) BigTCP(now mono.Time) bool {
+	if d == nil {
+		return false
+	}
+	from := d.bigTCPFrom.Load()
+	return from != 0 && int64(now) >= from
+}
+
+// PauseBigTCP is for when such a write has failed. It needs runs of free pages, which a host may lack for a while.
+func (d *Device) PauseBigTCP(now mono.Time) {
+	if from := d.bigTCPFrom.Load(); from != 0 {
+		d.bigTCPFrom.CompareAndSwap(from, int64(now.Add(bigTCPPause)))
+	}
+}
