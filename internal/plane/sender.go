@@ -13,7 +13,7 @@ import (
 // sender is one key's sending half: a leg, Nebula's session or lane control.
 // Threads reserve sequence numbers, seal side by side, and then submit; whoever
 // finds the next parcel ready sends it, so datagrams leave in sequence and no
-// thread waits for another's cipher.
+// thread has to wait for another's cipher.
 type sender struct {
 	lane  *Lane
 	key   key
@@ -68,6 +68,10 @@ func (s *sender) worn() bool { return s.next.Load() >= RekeyPackets || s.bytes.L
 
 // writer is one thread's means of sending.
 type writer struct {
+	// Spin, if set, is one step of a wait for the turn to send, and reports whether to go on.
+	// A parcel whose turn has not come is left for another thread, whose cache does not have it.
+	Spin func(since mono.Time) bool
+
 	plane *Plane
 	io    IO
 	nonce nonce
@@ -103,6 +107,11 @@ func (w *writer) submit(s *sender, c *parcel, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
 	c.spread, w.now = uint32(s.lane.local), now
+	if w.Spin != nil && !s.line.Due(c.first) {
+		for since := w.io.Now(); !s.line.Due(c.first) && w.Spin(since); {
+			continue
+		}
+	}
 	s.line.Add(c.first, uint64(c.count), c, w)
 }
 

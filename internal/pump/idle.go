@@ -4,10 +4,14 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// linger is how long a worker may wait in the kernel before it turns to an idleWait.
+const linger = 2 * time.Millisecond
 
 // idleWait waits for an epoll set in the runtime's own poller. Blocking in a system call would
 // wake the runtime's monitor thread at each return, which doubles the cost of light traffic.
@@ -42,8 +46,11 @@ func newIdleWait(inner int) (*idleWait, error) {
 func (w *idleWait) wait() error { return w.conn.Read(w.ready) }
 
 // poll takes the events that an epoll set has now.
-func poll(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+func poll(epoll int, events []unix.EpollEvent) []unix.EpollEvent { return await(epoll, events, 0) }
+
+// await blocks for up to limit, in whole milliseconds, and keeps its P meanwhile. The runtime's signals end it early.
+func await(epoll int, events []unix.EpollEvent, limit time.Duration) []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(limit.Milliseconds()), 0, 0)
 	if errno != 0 {
 		return nil
 	}

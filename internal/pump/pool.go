@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
 )
 
 // pool is an epoll set of sources, and the workers that serve it. At least one of
@@ -44,7 +46,7 @@ func (pl *pool) control(op int, s *source) {
 // call sets one more worker going, unless there is no core for it. Each pool's
 // first worker is mostly asleep while the other pool is busy, so the two count as one.
 func (pl *pool) call() {
-	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > cores() {
+	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > pl.room.workers(mono.Now()) {
 		return
 	}
 	pl.mu.Lock()
@@ -61,8 +63,8 @@ func (pl *pool) call() {
 	pl.workers.Go(pl.work)
 }
 
-// sleep waits for a call on wake, which has room for one. The last active worker waits for a packet instead.
-func (pl *pool) sleep(wake chan struct{}) {
+// park waits for a call on wake, which has room for one. It returns false at once to the last active worker.
+func (pl *pool) park(wake chan struct{}) bool {
 	pl.mu.Lock()
 	parks := pl.active.Load() > 1 && !pl.stopped.Load()
 	if parks {
@@ -72,9 +74,8 @@ func (pl *pool) sleep(wake chan struct{}) {
 	pl.mu.Unlock()
 	if parks {
 		<-wake
-	} else if err := pl.idle.wait(); err != nil && !pl.stopped.Load() {
-		pl.fail(fmt.Errorf("wait for packets: %w", err))
 	}
+	return parks
 }
 
 // end waits for the workers of a pump that has been stopped.

@@ -1,10 +1,15 @@
 // Package pump runs the threads that move packets between the kernel and the plane.
 //
-// Every TUN queue and socket is a source, and waits in an epoll set. A worker takes ready
-// sources in turn, and carries one batch of each from read to write. Waking a thread
-// costs as much as a batch, so as few workers run as keep up: one that stays busy calls
-// another, and all but the last stop when they find nothing to do. Sources of bulk
-// traffic have a set and workers of their own, so that light traffic never queues behind them.
+// Every TUN queue and socket is a source, and waits in an epoll set. A worker takes the sources
+// that are due in turn, and carries one batch of each from read to write. Waking a thread costs
+// as much as a batch, so there is one rule: as few workers run as keep up with what is due.
+//
+//   - A source is due as soon as it has a packet, unless a queue on the path hides the wait. Then it is due at the next tick.
+//   - A worker calls another when due sources have given it no break, or when it is alone with a backlog.
+//     Two are as many as one source can use.
+//   - A worker that finds nothing due stops, and the last one sleeps.
+//
+// Sources of bulk traffic have a set and workers of their own, so that light traffic never queues behind them.
 package pump
 
 import (
@@ -25,10 +30,12 @@ type pump struct {
 	plane       *plane.Plane
 	sources     []*source
 	light, bulk *pool
+	room        room
+	resting     resting
 	fail        context.CancelCauseFunc
 	stopped     atomic.Bool
-	// reading counts the shared sources that are being read, and awaited says that a worker is polling for one.
-	reading atomic.Int32
+	// sharing counts the batches of shared sources that are in hand, and awaited says that a worker is polling for the next.
+	sharing atomic.Int32
 	awaited atomic.Bool
 
 	// spare batches are never dropped, as their buffers are not the collector's. The lines bound their number.
@@ -40,7 +47,7 @@ type pump struct {
 func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports) error {
 	inner, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	pm := &pump{plane: p, fail: fail}
+	pm := &pump{plane: p, fail: fail, room: room{allowance: cores()}}
 	if dev != nil {
 		for i, q := range dev.Queues() {
 			pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(dev.Queues()) == 1})
@@ -48,7 +55,7 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 	}
 	for _, s := range ports.Sockets() {
 		if s.Kind() != udp.Punch {
-			pm.sources = append(pm.sources, &source{fd: s.FD(), socket: s, limit: 2})
+			pm.sources = append(pm.sources, &source{fd: s.FD(), socket: s, limit: 2, arrivals: arrivals{buffer: s.ReadBuffer}})
 		}
 	}
 	for _, pl := range []**pool{&pm.light, &pm.bulk} {
@@ -58,9 +65,16 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 		}
 		defer unix.Close((*pl).epoll)
 	}
+	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("create a timer: %w", err)
+	}
+	defer unix.Close(timer)
+	pm.resting.timer.id, pm.resting.timer.fd = timerID, timer
+	pm.bulk.control(unix.EPOLL_CTL_ADD, &pm.resting.timer)
 	for i, s := range pm.sources {
 		s.id = int32(i)
-		pm.take(s)
+		s.take()
 		pm.release(s, false)
 	}
 	pm.light.call()

@@ -3,6 +3,7 @@ package pump
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +15,8 @@ import (
 
 const (
 	readSlots = 16
-	// readBytes is how much to read at once: enough to stay in cache until it is written.
-	readBytes = 400 << 10
+	// readBytes is how much to read at once: eight full GRO batches, which stay in cache until they are written.
+	readBytes = 520 << 10
 	// denseBatch is the number of packets from which a queue leaves its epoll set while it is served.
 	denseBatch = 16
 	// A batch is bulk if it has bulkBytes, or only TCP acknowledgements. A source
@@ -33,17 +34,19 @@ type source struct {
 	taken  sync.Mutex
 	listed *pool // whose epoll set has it, if any
 	score  int
-	shared bool // it was put back with a backlog
+	shared bool         // it was put back with a backlog
+	hands  atomic.Int32 // the workers that have a batch of it
 
 	queue   plane.Queue
 	ingress *plane.Ingress
 	lone    bool // queue is the device's only one
 	packets int  // in its last batch
 
-	socket  *udp.Socket
-	limit   int // how many messages to read at once
-	tickets uint64
-	line    turn.Line[*batch]
+	socket   *udp.Socket
+	limit    int // how many messages to read at once
+	tickets  uint64
+	arrivals arrivals
+	line     turn.Line[*batch]
 
 	_ [64]byte // keeps the next source off these cache lines
 }
@@ -62,10 +65,8 @@ func (s *source) note(bulk bool) {
 	}
 }
 
-func (pm *pump) take(s *source) {
-	if s.taken.Lock(); s.shared {
-		pm.reading.Add(1)
-	}
+func (s *source) take() {
+	s.taken.Lock()
 	if s.packets >= denseBatch {
 		s.unlist() // even a disarmed entry makes whoever queues a packet take the set's one lock
 	}
@@ -80,9 +81,6 @@ func (pm *pump) release(s *source, shared bool) *pool {
 	if s.listed != to {
 		s.unlist()
 		s.listed, op = to, unix.EPOLL_CTL_ADD
-	}
-	if s.shared {
-		defer pm.reading.Add(-1)
 	}
 	s.shared = shared
 	s.taken.Unlock()
@@ -142,6 +140,7 @@ func (w *worker) receive(s *source) {
 	size := 1
 	for i := range messages {
 		size += len(messages[i].Data)
+		s.arrivals.note(&messages[i])
 	}
 	backlog, ticket := len(messages) == s.limit, s.tickets
 	if backlog {
@@ -152,7 +151,8 @@ func (w *worker) receive(s *source) {
 	if size >= bulkBytes {
 		s.note(true)
 	}
-	shared := w.share(s, backlog)
+	queued := s.arrivals.queued()
+	shared := !queued && w.share(s, backlog)
 
 	now := mono.Now()
 	for i := range messages {
@@ -163,9 +163,14 @@ func (w *worker) receive(s *source) {
 		s.note(b.in.OnlyAcks())
 	}
 	w.batch = nil
+	for since := mono.Now(); !s.line.Due(ticket) && w.room.spin(since); {
+		continue // or the batch is left for another thread, whose cache does not have it
+	}
 	s.line.Add(ticket, 1, b, w)
 	s.line.AwaitRoom(w)
-	if !shared {
+	if queued && !backlog {
+		w.rest(s)
+	} else if !shared {
 		w.release(s, false)
 	}
 }

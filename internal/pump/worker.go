@@ -1,6 +1,9 @@
 package pump
 
 import (
+	"fmt"
+	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,10 +18,8 @@ const (
 	roundTime = 60 * time.Microsecond
 	// saturated is how long a worker must find work without a break before it calls another.
 	saturated = 1500 * time.Microsecond
-	// A source with a backlog gets more workers while fewer than few are active.
+	// A source with a backlog is shared while at most few workers are active.
 	few = 4
-	// maxRead is about the longest that reading one batch takes.
-	maxRead = 200 * time.Microsecond
 )
 
 // worker is one goroutine's buffers.
@@ -28,19 +29,26 @@ type worker struct {
 	batch *batch
 	// gathered is the queues whose packets are in out, and that have yet to be put back.
 	gathered []*source
-	wake     chan struct{}
-	events   [maxRound]unix.EpollEvent
+	// brief says that its last sleep was shorter than linger, and sharer that it is counted in sharing.
+	brief, sharer bool
+	wake          chan struct{}
+	events        [maxRound]unix.EpollEvent
 }
 
 func (pl *pool) work() {
 	w := &worker{pool: pl, wake: make(chan struct{}, 1), out: pl.plane.NewOutbound(pl.plane.NewIO())}
+	w.out.Spin = pl.room.spin
 	width, busySince := 1, mono.Now()
 	for !w.stopped.Load() {
 		ready, start := w.next(w.events[:width]), mono.Now()
 		if len(ready) == 0 {
-			w.sleep(w.wake)
-			busySince = mono.Now()
-			continue
+			if w.park(w.wake) {
+				busySince = mono.Now()
+				continue
+			}
+			ready = w.sleep(w.events[:width])
+			start = mono.Now()
+			busySince = start
 		}
 		if start.Sub(busySince) > saturated {
 			if !w.awaited.Load() {
@@ -50,9 +58,15 @@ func (pl *pool) work() {
 			// The runtime's monitor sleeps through raw system calls. An ordinary one has it watch timers and descriptors again.
 			_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 		}
-		w.round(ready, start)
+		paired := w.round(ready, start)
+		end := mono.Now()
+		took := end.Sub(start)
+		w.room.note(took, end)
+		if paired {
+			busySince = end
+		}
 		// Sources with little each are taken many at a time, to share system calls and sends.
-		if took := mono.Now().Sub(start); took > roundTime {
+		if took > roundTime {
 			width = max(1, width/2)
 		} else if len(ready) == width && took < roundTime/2 {
 			width = min(maxRound, 2*width)
@@ -60,23 +74,52 @@ func (pl *pool) work() {
 	}
 }
 
-// next returns the ready sources. If the only work is a shared source that another
-// worker is reading, one worker polls for it, since it is back sooner than a sleeper could be.
+// next returns the sources that are due. If there are none while another worker has a batch of
+// a shared source in hand, one worker polls, since it is back sooner than a sleeper could be.
 func (w *worker) next(events []unix.EpollEvent) []unix.EpollEvent {
 	ready := poll(w.epoll, events)
-	if len(ready) > 0 || w.pool != w.bulk || w.reading.Load() == 0 || w.awaited.Swap(true) {
+	if len(ready) > 0 || w.pool != w.bulk || w.sharing.Load() == 0 || w.awaited.Swap(true) {
 		return ready
 	}
 	defer w.awaited.Store(false)
-	for end, reading := mono.Now().Add(maxRead), true; len(ready) == 0 && reading && mono.Now() < end; {
-		reading = w.reading.Load() > 0
+	for since, sharing := mono.Now(), true; len(ready) == 0 && sharing && w.room.spin(since); {
+		sharing = w.sharing.Load() > 0
 		ready = poll(w.epoll, events)
 	}
 	return ready
 }
 
-// round gives each ready source one batch. The queues' packets share their sends.
-func (w *worker) round(ready []unix.EpollEvent, now mono.Time) {
+// sleep is for a pool's last worker, and may return sources that are due. Between batches of bulk traffic it
+// waits in the kernel, which wakes it for less than the runtime does. That keeps a P, so there must be another.
+func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
+	if w.brief {
+		if ready := await(w.epoll, events, linger); len(ready) > 0 {
+			return ready
+		}
+	}
+	start := mono.Now()
+	if err := w.idle.wait(); err != nil && !w.stopped.Load() {
+		w.fail(fmt.Errorf("wait for packets: %w", err))
+	}
+	w.brief = w.pool == w.bulk && mono.Now().Sub(start) < linger && runtime.GOMAXPROCS(0) > 1
+	if w.brief {
+		runtime.Gosched() // this thread was the runtime's poller, and yielding has another take that over
+	}
+	return nil
+}
+
+// round gives each source that is due one batch. The queues' packets share their sends.
+// It reports whether one of the sources had another worker already.
+func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
+	if i := slices.IndexFunc(ready, func(e unix.EpollEvent) bool { return e.Fd == timerID }); i >= 0 {
+		w.tick()
+		ready = slices.Delete(ready, i, i+1)
+	}
+	for _, e := range ready {
+		if s := w.sources[e.Fd]; s.hands.Add(1) > 1 && !s.lone {
+			paired = true
+		}
+	}
 	for _, e := range ready {
 		if s := w.sources[e.Fd]; s.queue != nil {
 			w.take(s)
@@ -91,6 +134,22 @@ func (w *worker) round(ready []unix.EpollEvent, now mono.Time) {
 			w.receive(s)
 		}
 	}
+	for _, e := range ready {
+		w.sources[e.Fd].hands.Add(-1)
+	}
+	if w.sharer {
+		w.sharer = false
+		w.sharing.Add(-1)
+	}
+	return paired
+}
+
+func (w *worker) take(s *source) {
+	s.take()
+	if s.shared && !w.sharer {
+		w.sharer = true
+		w.sharing.Add(1)
+	}
 }
 
 // share may put back a source that has been read, for another worker to read while
@@ -101,7 +160,7 @@ func (w *worker) share(s *source, backlog bool) bool {
 	if !s.lone && (!backlog || active > few) {
 		return false
 	}
-	if pl := w.release(s, backlog); backlog && (s.lone || active < few) && !w.awaited.Load() {
+	if pl := w.release(s, backlog); backlog && (s.lone || active < 2) && !w.awaited.Load() {
 		pl.call()
 	}
 	return true

@@ -6,6 +6,7 @@ package turn
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -26,7 +27,7 @@ type Server[T any] interface{ Serve(item T) }
 type Line[T any] struct {
 	mu      sync.Mutex
 	room    sync.Cond
-	next    uint64
+	next    atomic.Uint64 // changed only under mu
 	serving bool
 	waiters int
 	parked  []entry[T]
@@ -38,7 +39,10 @@ type entry[T any] struct {
 }
 
 // Start sets the first number, which is otherwise 0.
-func (l *Line[T]) Start(first uint64) { l.next = first }
+func (l *Line[T]) Start(first uint64) { l.next.Store(first) }
+
+// Due reports whether an item with this first number would be served at once, by the thread that adds it.
+func (l *Line[T]) Due(first uint64) bool { return l.next.Load() == first }
 
 // Add puts in an item that stands for count numbers from first.
 func (l *Line[T]) Add(first, count uint64, item T, s Server[T]) {
@@ -66,7 +70,7 @@ func (l *Line[T]) AwaitRoom(s Server[T]) {
 // serve is called with l locked.
 func (l *Line[T]) serve(s Server[T]) {
 	for served := 0; !l.serving; served++ {
-		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return e.first == l.next })
+		i := slices.IndexFunc(l.parked, func(e entry[T]) bool { return l.Due(e.first) })
 		if i < 0 {
 			return
 		}
@@ -84,7 +88,7 @@ func (l *Line[T]) serve(s Server[T]) {
 		s.Serve(e.item)
 		l.mu.Lock()
 		l.serving = false
-		l.next += e.count
+		l.next.Add(e.count)
 	}
 }
 

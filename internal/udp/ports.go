@@ -181,7 +181,7 @@ func (p *Ports) receiver(slot int) *Socket {
 func (p *Ports) Features() Features {
 	// The kernel doubles a request to cover its own bookkeeping.
 	f, mem := p.features, p.sockets[0].memInfo()
-	f.ReadBuffer = int(mem[unix.SK_MEMINFO_RCVBUF] / 2)
+	f.ReadBuffer = p.sockets[0].ReadBuffer()
 	f.WriteBuffer = int(mem[unix.SK_MEMINFO_SNDBUF] / 2)
 	return f
 }

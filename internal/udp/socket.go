@@ -47,6 +47,9 @@ func (s *Socket) Kind() Kind { return s.kind }
 func (s *Socket) Drops() uint32 { return s.memInfo()[unix.SK_MEMINFO_DROPS] }
 
 // memInfo is all zeros for a closed socket, the only way the call can fail.
+// ReadBuffer returns about how many bytes of datagrams the socket holds. The kernel doubles that for its overhead.
+func (s *Socket) ReadBuffer() int { return int(s.memInfo()[unix.SK_MEMINFO_RCVBUF] / 2) }
+
 func (s *Socket) memInfo() (info [unix.SK_MEMINFO_VARS]uint32) {
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,

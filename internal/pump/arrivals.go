@@ -1,0 +1,84 @@
+package pump
+
+import (
+	"net/netip"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/udp"
+	"laneway/internal/wire"
+)
+
+const (
+	// period is how often a socket's arrivals are judged.
+	period = 10 * restTime
+	// jitter is how far an arrival may be behind an even pace before the path counts as idle.
+	jitter = 50 * time.Microsecond
+	// A path is full in a period if it is idle for under maxIdle, and brings enough for a rest to join something.
+	maxIdle  = period / 8
+	minBytes = 256 << 10
+	// maxGap is the longest that one arrival accounts for. Those that come a tick apart would stay even under rests.
+	maxGap = restTime / 3
+	// maxLoss is how much longer than before a period's bytes may take while the socket rests.
+	maxLoss = period / 40
+	// maxBackoff bounds the extra periods for which a path must be full, after rests that soon ended.
+	maxBackoff = 31
+)
+
+// arrivals judges whether a socket's datagrams come out of a queue that never empties.
+//
+// Such a queue delivers at an even pace whatever we do, and a rest only takes the place of some of its wait.
+// A flow that its window limits sends when we deliver, so each rest comes back as a gap, which ends the resting.
+type arrivals struct {
+	buffer func() int // the socket's size, in bytes
+
+	from        netip.AddrPort
+	start, last mono.Time
+	bytes       int
+	mixed       bool    // the period had more than one path's lane data
+	perByte     float64 // nanoseconds, in the last period without rests
+	behind      time.Duration
+	idle        time.Duration
+
+	full, backoff int // in periods
+}
+
+// queued reports whether the socket may rest.
+func (a *arrivals) queued() bool { return a.full > a.backoff }
+
+func (a *arrivals) note(m *udp.Message) {
+	if h, err := wire.ParseHeader(m.Data); err != nil || h.Type != wire.TypeLaneData || m.From != a.from {
+		a.from, a.mixed = m.From, true
+	}
+	a.behind = max(0, a.behind+m.Stamp.Sub(a.last)-min(a.timeOf(len(m.Data)), maxGap))
+	if a.behind > jitter {
+		a.idle, a.behind = a.idle+a.behind-jitter, jitter
+	}
+	a.last, a.bytes = m.Stamp, a.bytes+len(m.Data)
+	if span := a.last.Sub(a.start); span >= period {
+		rested := a.queued()
+		a.judge(rested && span > a.timeOf(a.bytes)+maxLoss)
+		if !rested || !a.queued() {
+			a.perByte = float64(span) / float64(max(a.bytes, minBytes))
+		}
+		a.start, a.bytes, a.idle, a.mixed = a.last, 0, 0, false
+	}
+}
+
+func (a *arrivals) timeOf(bytes int) time.Duration { return time.Duration(float64(bytes) * a.perByte) }
+
+func (a *arrivals) judge(slowed bool) {
+	// The buffer must hold what comes during a rest, and while a late worker gets to it.
+	needed := 4 * a.bytes / int(period/restTime)
+	switch {
+	case !slowed && !a.mixed && a.idle < maxIdle && a.bytes >= minBytes && needed < a.buffer():
+		if a.queued() {
+			a.backoff /= 2
+		}
+		a.full++
+	case a.queued():
+		a.full, a.backoff = 0, min(2*a.backoff+1, maxBackoff)
+	default:
+		a.full = 0
+	}
+}
