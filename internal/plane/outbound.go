@@ -11,9 +11,10 @@ import (
 
 const (
 	// A batch ends at either size: four super-packets, which still stay in cache.
-	batchPackets = 256
-	batchBytes   = 230 << 10
-	maxRead      = offload.HeaderLen + offload.MaxPacket
+	batchPackets   = 256
+	batchBytes     = 230 << 10
+	longBatchBytes = 480 << 10
+	maxRead        = offload.HeaderLen + offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
 	markerCopies = 2
 )
@@ -26,6 +27,9 @@ type Queue interface {
 // Outbound is one thread's state for carrying packets from the device to the network.
 type Outbound struct {
 	writer
+	// Long doubles a batch's bytes. That saves CPU, but keeps a second thread waiting longer for its share of a flow.
+	Long bool
+
 	buf           []byte
 	used, packets int // of buf
 	locked        []*Ingress
@@ -75,7 +79,7 @@ type Gathered struct{ Packets, Acks, Bytes int }
 // locked until Stamp, so threads that gather from several must not share any.
 func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered, err error) {
 	if o.buf == nil {
-		o.buf = make([]byte, batchBytes+maxRead)
+		o.buf = make([]byte, longBatchBytes+maxRead)
 	}
 	q.mu.Lock()
 	o.locked = append(o.locked, q)
@@ -96,7 +100,9 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 }
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
-func (o *Outbound) Full() bool { return o.packets >= batchPackets || o.used > batchBytes }
+func (o *Outbound) Full() bool {
+	return o.packets >= batchPackets || o.used > batchBytes && !o.Long || o.used > longBatchBytes
+}
 
 // Stamp gives what was gathered its place in the order. Flush must follow.
 func (o *Outbound) Stamp() {

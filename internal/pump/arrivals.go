@@ -15,13 +15,15 @@ const (
 	// jitter is how far an arrival may be behind an even pace before the path counts as idle.
 	jitter = 50 * time.Microsecond
 	// A path is full in a period if it is idle for under maxIdle, and brings enough for a rest to join something.
-	maxIdle  = period / 8
+	maxIdle  = period / 4
 	minBytes = 256 << 10
 	// maxGap is the longest that one arrival accounts for. Those that come a tick apart would stay even under rests.
 	maxGap = restTime / 3
-	// maxLoss is how much longer than before a period's bytes may take while the socket rests.
-	maxLoss = period / 40
-	// maxBackoff bounds the extra periods for which a path must be full, after rests that soon ended.
+	// Resting also ends once the bytes have taken maxLost longer than at the rate before it, less one part in lossParts.
+	maxLost, lossParts = restTime, 64
+	// recovery is the least backoff after rests have ended, and what each harmless period of them takes off it.
+	recovery = 4
+	// maxBackoff bounds the extra periods for which a path must be full, before rests are tried again.
 	maxBackoff = 31
 )
 
@@ -36,10 +38,11 @@ type arrivals struct {
 	start, last mono.Time
 	bytes       int
 	mixed       bool    // the period had more than one path's lane data
-	perByte     float64 // nanoseconds, in the last period without rests
+	perByte     float64 // nanoseconds, over the latest periods without rests
 	behind      time.Duration
 	idle        time.Duration
 
+	lost          time.Duration
 	full, backoff int // in periods
 }
 
@@ -56,29 +59,32 @@ func (a *arrivals) note(m *udp.Message) {
 	}
 	a.last, a.bytes = m.Stamp, a.bytes+len(m.Data)
 	if span := a.last.Sub(a.start); span >= period {
-		rested := a.queued()
-		a.judge(rested && span > a.timeOf(a.bytes)+maxLoss)
-		if !rested || !a.queued() {
-			a.perByte = float64(span) / float64(max(a.bytes, minBytes))
-		}
+		a.judge(span)
 		a.start, a.bytes, a.idle, a.mixed = a.last, 0, 0, false
 	}
 }
 
 func (a *arrivals) timeOf(bytes int) time.Duration { return time.Duration(float64(bytes) * a.perByte) }
 
-func (a *arrivals) judge(slowed bool) {
+func (a *arrivals) judge(span time.Duration) {
+	rested := a.queued()
+	if rested {
+		a.lost = max(0, a.lost+span-span/lossParts-a.timeOf(a.bytes))
+	}
 	// The buffer must hold what comes during a rest, and while a late worker gets to it.
 	needed := 4 * a.bytes / int(period/restTime)
 	switch {
-	case !slowed && !a.mixed && a.idle < maxIdle && a.bytes >= minBytes && needed < a.buffer():
-		if a.queued() {
-			a.backoff /= 2
-		}
+	case !a.mixed && a.idle < maxIdle && a.lost < maxLost && a.bytes >= minBytes && needed < a.buffer():
 		a.full++
-	case a.queued():
-		a.full, a.backoff = 0, min(2*a.backoff+1, maxBackoff)
+		if rested && a.lost == 0 {
+			a.backoff = max(a.backoff-recovery, 0)
+		}
+	case rested:
+		a.full, a.lost, a.backoff = 0, 0, min(2*a.backoff+recovery, maxBackoff)
 	default:
 		a.full = 0
+	}
+	if !rested {
+		a.perByte += (float64(span)/float64(max(a.bytes, minBytes)) - a.perByte) / float64(max(a.full, 1))
 	}
 }

@@ -120,6 +120,8 @@ func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
 			paired = true
 		}
 	}
+	// Short batches are for sharing, which needs few workers and a core to spare.
+	w.out.Long = int(w.active.Load()) > min(few, w.room.cores-1)
 	for _, e := range ready {
 		if s := w.sources[e.Fd]; s.queue != nil {
 			w.take(s)
