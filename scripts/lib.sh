@@ -22,3 +22,15 @@ go_tool() {
 	[[ -x $dir/$name ]] || GOBIN=$dir CGO_ENABLED=0 go install "$1@$2"
 	PATH=$dir:$PATH
 }
+
+# use_ipsec_mb points cgo at version 2 of the cipher library, if the installed one is older and Debian 13's can be had.
+# It sets ipsec_mb to the root of the one in use.
+use_ipsec_mb() {
+	ipsec_mb=""
+	dpkg --compare-versions "$(dpkg-query -W -f '${Version}' libipsec-mb-dev)" lt 2 || return 0
+	if ipsec_mb=$(scripts/fetch-ipsec-mb); then
+		export CGO_CFLAGS="-O2 -I$ipsec_mb/usr/include" CGO_LDFLAGS="-L$ipsec_mb/usr/lib/x86_64-linux-gnu"
+	else
+		echo "without Debian 13's libipsec-mb-dev, the cipher is slower on processors that lack AVX-512" >&2
+	fi
+}
