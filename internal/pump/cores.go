@@ -51,7 +51,10 @@ func (a allowance) mostWorkers() int {
 // Sizes returns how many TUN queues and receiving sockets to open. A config tuned for
 // Nebula often has a low routines, so that only lowers these sizes, which cost memory.
 func Sizes(routines int) (queues, receivers int) {
-	n := max(cores().cores, usualLanes)
+	n := cores().cores
+	if os.Getenv("GOMAXPROCS") == "" { // which asks for a small daemon
+		n = max(n, usualLanes)
+	}
 	if routines > 0 {
 		n = min(n, 4*routines)
 	}
