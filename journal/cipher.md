@@ -1,5 +1,7 @@
 # A faster cipher
 
+[Two cores](two-cores.md) adds version 2.0, for processors without AVX-512.
+
 With no wake-ups, Go's AES-GCM is over half of [the roofline](roofline.md). It does not use the 512-bit AES instructions. Intel's IPsec Multi-Buffer library 1.3 does.
 Figures are from machine B, under other load, so they are noisy. Machine A has no AVX-512, and there the library is not used.
 

@@ -1,6 +1,6 @@
 # Two pools of as few workers as keep up
 
-This replaces [a thread for each busy source](threading.md). Figures are from machine A of [the roofline](roofline.md), with Go's cipher and default TCP buffers, in
+[Two cores](two-cores.md) has the later rules for calling and resting. This replaces [a thread for each busy source](threading.md). Figures are from machine A of [the roofline](roofline.md), with Go's cipher and default TCP buffers, in
 runs of 1.5 to 4 s on one to three seeds. Compare only within a table, and distrust differences under 10%. "Per CPU" is Gbit for each CPU-second, both ends together.
 
 ## The problem
