@@ -35,7 +35,7 @@ type parts struct {
 	plane    *plane.Plane
 	control  *control
 	mesh     *mesh.Mesh // for the control goroutine only
-	heir     *mesh.Heir // nil unless the mesh has inherited tunnels that it is yet to resume
+	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns      *dns.Server
 	gauge    hostload.Gauge
 	tables   *bound.Watch

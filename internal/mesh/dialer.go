@@ -27,31 +27,31 @@ const (
 	few = 8
 	// While more than crowdDials hosts are silent, none is sent a wide round.
 	crowdDials = 16
-	// Nor is one while there is no sign of dead paths. Rounds of calmDetours still get around a few.
-	calmDetours = 2
+	// Nor is one while there is no sign of dead paths. Rounds of calmAltPorts still get around a few.
+	calmAltPorts = 2
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
 	// Up to eagerDials make message 1 while the lighthouse is being asked. Any more wait for an
 	// address, since so many at once are often a scan of hosts that do not exist.
 	eagerDials = 16
-	// hushTime is how long a dial that is no longer needed still takes its reply.
-	// The peer may have answered, and then stock sends on that tunnel.
-	hushTime = 3 * time.Second
-	// kickGap spaces the copies of message 1 that hints can cause.
-	kickGap = 50 * time.Millisecond
-	// seekGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
-	seekGap = 3 * time.Second
-	// detourRemotes is how many of a host's addresses are tried from pool ports.
-	detourRemotes = 4
+	// lingerTime is how long a dial that is no longer needed still takes its reply.
+	// The peer may have answered, and then Nebula sends on that tunnel.
+	lingerTime = 3 * time.Second
+	// retransmitGap spaces the copies of message 1 that unauthenticated packets can cause.
+	retransmitGap = 50 * time.Millisecond
+	// relocateGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
+	relocateGap = 3 * time.Second
+	// altPortRemotes is how many of a host's addresses are tried from pool ports.
+	altPortRemotes = 4
 )
 
-// How many pool ports each retry to a known address also leaves from, in case the listen port's path is dead. After
+// How many alternate source ports each retry to a known address also leaves from, in case the listen port's path is dead. After
 // these it is one. A slow host is as silent as a dead path, and Nebula makes a key exchange for each copy, so the wide
 // rounds come as late as the 3 s allow. With 7 of 8 paths dead, 1 dial in 500 takes longer.
 var (
-	urgentDetours  = []int{0, 0, 1, 1, 2, 16, 44}
-	patientDetours = []int{0, 0, 0}
+	urgentAltPorts  = []int{0, 0, 1, 1, 2, 16, 44}
+	patientAltPorts = []int{0, 0, 0}
 )
 
 var errNoReply = errors.New("no reply came")
@@ -62,8 +62,8 @@ type purpose uint8
 const (
 	// forSilence: the primary has stopped answering, and the peer may have moved. It may as well be slow, so it is not called where it was.
 	forSilence purpose = iota
-	// forDoubt: the peer seems to have lost the primary.
-	forDoubt
+	// forLostTunnel: the peer seems to have lost the primary.
+	forLostTunnel
 	// forRenewal: the primary works, but its keys or certificate are old.
 	forRenewal
 	forControl
@@ -76,12 +76,12 @@ type waiter func(t *tunnel, now mono.Time)
 // dialer runs the handshakes that this host begins.
 type dialer struct {
 	self      *self
-	out       *outbox
+	out       *messenger
 	plane     *plane.Plane
 	timers    *timer.Queue
 	rand      *rand.Rand
 	budget    *path.Budget
-	roster    *roster
+	lifecycle *lifecycle
 	gate      *admit.Gate
 	relays    *relays
 	discovery *lighthouse.Discovery
@@ -104,18 +104,18 @@ type dialer struct {
 
 // dial is one handshake, from the wish for it to its reply or time-out.
 type dial struct {
-	addr    netip.Addr
-	purpose purpose
-	version cert.Version
-	began   mono.Time
-	waiters []waiter
-	timer   *timer.Timer
-	hushed  bool
+	addr      netip.Addr
+	purpose   purpose
+	version   cert.Version
+	began     mono.Time
+	waiters   []waiter
+	timer     *timer.Timer
+	lingering bool
 	// again says that the last dial to addr has just failed.
 	again bool
 	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
 	crowded, queued bool
-	// host made the attempt. timedOut says that the dial is hushed because no reply came in time.
+	// host made the attempt. timedOut says that the dial lingers because no reply came in time.
 	host     *handshake.Host
 	timedOut bool
 
@@ -137,7 +137,7 @@ type dial struct {
 
 // reach calls then with the primary tunnel to addr, making one if need be.
 func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time) {
-	if t := d.roster.table.primaries[addr]; t != nil {
+	if t := d.lifecycle.table.primaries[addr]; t != nil {
 		then(t, now)
 	} else if dl := d.start(addr, why, 0, now); dl != nil && !d.plane.Overflows.Full(bound.WaitingMessages, len(dl.waiters), maxWaiters) {
 		dl.waiters = append(dl.waiters, then)
@@ -149,7 +149,7 @@ func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time)
 // start returns the dial to addr, new or under way, or nil if there can be none.
 func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
 	last := d.byAddr[addr]
-	if last != nil && !last.hushed {
+	if last != nil && !last.lingering {
 		spared := last.purpose == forSilence
 		if last.purpose = max(last.purpose, why); spared && why != forSilence && last.attempt != nil {
 			last.tried = nil
@@ -182,7 +182,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	d.try(dl, now)
 	d.query(addr, now)
 	// The peer may have just reached us, and had nothing to send since.
-	for _, t := range d.roster.table.tunnelsTo(addr) {
+	for _, t := range d.lifecycle.table.tunnelsTo(addr) {
 		if t.stage == unconfirmed && !t.answer.offered {
 			d.out.test(t, now)
 		}
@@ -190,12 +190,12 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	return dl
 }
 
-// seek looks for a peer that has stopped answering, and calls it once it may be somewhere else.
-func (d *dialer) seek(t *tunnel, now mono.Time) {
+// relocate looks for a peer that has stopped answering, and calls it once it may be somewhere else.
+func (d *dialer) relocate(t *tunnel, now mono.Time) {
 	if len(d.elsewhere(t))+len(d.discovery.Relays(t.peer.addr)) > 0 {
 		d.start(t.peer.addr, forSilence, t.own.Cert.Version(), now)
-	} else if t.pulse.sought == 0 || now.Sub(t.pulse.sought) >= seekGap {
-		t.pulse.sought = now
+	} else if t.liveness.queried == 0 || now.Sub(t.liveness.queried) >= relocateGap {
+		t.liveness.queried = now
 		d.query(t.peer.addr, now)
 	}
 }
@@ -216,7 +216,7 @@ func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
 func (d *dialer) write(dl *dial) {
 	d.dropAttempt(dl)
 	host, entropy := d.self.host, d.self.entropy
-	params := handshake.StartParams{Time: d.out.nextTime(d.self.wall()), Version: dl.version, Unmarked: d.self.stock}
+	params := handshake.StartParams{Time: d.out.nextTime(d.self.wall()), Version: dl.version, Unmarked: d.self.asNebula}
 	d.gate.Own(func() func(mono.Time) {
 		attempt, err := host.Start(params, entropy)
 		return func(now mono.Time) {
@@ -242,7 +242,7 @@ func (d *dialer) expect(dl *dial, attempt *handshake.Attempt, host *handshake.Ho
 
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
 func (d *dialer) try(dl *dial, now mono.Time) {
-	if dl.hushed {
+	if dl.lingering {
 		d.end(dl)
 		return
 	}
@@ -273,7 +273,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		priority = path.Optimise
 	}
 	if len(dl.tried) > 0 {
-		d.detour(dl, priority, now)
+		d.sendFromAltPorts(dl, priority, now)
 	}
 	// Nebula too asks again at the fifth.
 	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.purpose != forSilence && dl.attempts%2 == 1
@@ -287,14 +287,14 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 
 // located reports whether there is anywhere to send a message 1 for addr.
 func (d *dialer) located(addr netip.Addr) bool {
-	return d.roster.table.primaries[addr] != nil || len(d.discovery.Candidates(addr))+len(d.discovery.Relays(addr)) > 0
+	return d.lifecycle.table.primaries[addr] != nil || len(d.discovery.Candidates(addr))+len(d.discovery.Relays(addr)) > 0
 }
 
-// detour sends message 1 from pool ports too.
-func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
-	schedule := patientDetours
+// sendFromAltPorts sends message 1 from alternate source ports too.
+func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Time) {
+	schedule := patientAltPorts
 	if dl.purpose == forData {
-		schedule = urgentDetours
+		schedule = urgentAltPorts
 	}
 	if dl.rounds == 0 {
 		d.silent++
@@ -307,9 +307,9 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded {
 		n = min(n, 1)
 	} else if d.calm(dl.began, now) {
-		n = min(n, calmDetours)
+		n = min(n, calmAltPorts)
 	}
-	remotes := dl.tried[:min(len(dl.tried), detourRemotes)]
+	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
 	for range min(n, len(d.self.ports)-1) {
 		if !d.budget.Spend(priority, len(remotes), 0, now) {
 			return
@@ -329,14 +329,14 @@ func (d *dialer) detour(dl *dial, priority path.Priority, now mono.Time) {
 // spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
 func (d *dialer) spread(dl *dial, now mono.Time) {
 	remotes := d.discovery.Candidates(dl.addr)
-	current := d.roster.table.primaries[dl.addr]
+	current := d.lifecycle.table.primaries[dl.addr]
 	direct := current != nil && !current.relayed()
 	if direct && dl.purpose == forSilence {
 		remotes = d.elsewhere(current)
 	} else if direct {
 		// A renewal must work wherever the old tunnel does.
-		if home := current.Path(); home.Addr != dl.wrong && (home.Port != 0 || !slices.Contains(remotes, home.Addr)) {
-			d.send(dl, home, now)
+		if current := current.Path(); current.Addr != dl.wrong && (current.Port != 0 || !slices.Contains(remotes, current.Addr)) {
+			d.send(dl, current, now)
 		}
 	}
 	for _, remote := range remotes {
@@ -358,7 +358,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 }
 
 func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
-	if t := d.roster.table.primaries[dl.addr]; t != nil && d.self.links.MayLoop(to, t.Path()) {
+	if t := d.lifecycle.table.primaries[dl.addr]; t != nil && d.self.links.MayLoop(to, t.Path()) {
 		return
 	}
 	dl.sent = now
@@ -367,7 +367,7 @@ func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 
 // sending returns the dial to addr if it has a message 1 and still wants a reply.
 func (d *dialer) sending(addr netip.Addr) *dial {
-	if dl := d.byAddr[addr]; dl != nil && dl.attempt != nil && !dl.hushed {
+	if dl := d.byAddr[addr]; dl != nil && dl.attempt != nil && !dl.lingering {
 		return dl
 	}
 	return nil
@@ -380,8 +380,8 @@ func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 	} else if dl := d.byAddr[addr]; dl != nil && dl.attempt == nil && dl.timer.Armed() && d.located(addr) {
 		dl.attempts-- // the last one sent nothing
 		d.write(dl)
-	} else if t := d.roster.table.primaries[addr]; t != nil && t.pulse.sought != 0 {
-		d.seek(t, now)
+	} else if t := d.lifecycle.table.primaries[addr]; t != nil && t.liveness.queried != 0 {
+		d.relocate(t, now)
 	}
 }
 
@@ -399,9 +399,9 @@ func (d *dialer) later(index wire.Index, from plane.Path) {
 	}
 }
 
-// kick repeats message 1 toward a sign of life.
-func (d *dialer) kick(dl *dial, to plane.Path, now mono.Time) {
-	if dl != nil && now.Sub(dl.sent) >= kickGap && (to.Relay != nil || to.Addr != dl.wrong) {
+// retransmit repeats message 1 toward a sign of life.
+func (d *dialer) retransmit(dl *dial, to plane.Path, now mono.Time) {
+	if dl != nil && now.Sub(dl.sent) >= retransmitGap && (to.Relay != nil || to.Addr != dl.wrong) {
 		d.send(dl, to, now)
 	}
 }
@@ -412,40 +412,40 @@ func (d *dialer) satisfy(t *tunnel, now mono.Time) {
 		d.failures.forget(addr)
 		if dl := d.byAddr[addr]; dl != nil {
 			dl.timedOut = false
-			d.hush(dl, now)
+			d.linger(dl, now)
 			dl.release(t, now)
 		}
 	}
 }
 
-// reassure calls off a dial that only doubt began.
-func (d *dialer) reassure(t *tunnel, now mono.Time) {
+// cancelRedial calls off a dial that began only because the primary had stopped answering.
+func (d *dialer) cancelRedial(t *tunnel, now mono.Time) {
 	switch dl := d.byAddr[t.peer.addr]; {
-	case dl == nil || dl.purpose > forDoubt:
+	case dl == nil || dl.purpose > forLostTunnel:
 	case t.Laneway(): // which uses no tunnel that we have not confirmed
 		d.end(dl)
 	default:
-		d.hush(dl, now)
+		d.linger(dl, now)
 	}
 }
 
-func (d *dialer) hush(dl *dial, now mono.Time) {
+func (d *dialer) linger(dl *dial, now mono.Time) {
 	if dl.attempt == nil {
 		d.end(dl)
-	} else if !dl.hushed {
-		dl.hushed = true
-		dl.timer.Set(now.Add(hushTime))
+	} else if !dl.lingering {
+		dl.lingering = true
+		dl.timer.Set(now.Add(lingerTime))
 	}
 }
 
 func (d *dialer) fail(dl *dial, now mono.Time) {
 	d.out.count.TimedOut++
-	if allow(d.out.complaints, now) {
+	if allow(d.out.logLimit, now) {
 		d.out.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
 	d.failures.add(d.status(dl), now)
 	dl.timedOut = true
-	d.hush(dl, now)
+	d.linger(dl, now)
 	d.plane.Abandon(dl.addr)
 	dl.release(nil, now)
 }

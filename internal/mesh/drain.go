@@ -31,58 +31,58 @@ type drain struct {
 }
 
 // drain begins one on a primary's path, if there may be data on it and it can be expected to answer.
-func (w *watcher) drain(t *tunnel, now mono.Time) {
-	d, watch := &t.peer.drain, t.watched.watch
-	if watch == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || watch.Silent() || t.pulse.doubt >= hinted {
+func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
+	d, monitor := &t.peer.drain, t.nebula.monitor
+	if monitor == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || monitor.Silent() || t.liveness.symptom >= gotRecvError {
 		return
 	}
 	*d = drain{tunnel: t, path: t.Path(), label: firstDrainLabel + d.label%2}
-	d.limit = w.timers.New(func(now mono.Time) { w.undrained(t.peer, now) })
+	d.limit = n.timers.New(func(now mono.Time) { n.undrained(t.peer, now) })
 	d.limit.Set(now.Add(t.roundTrip() + drainLimit))
 	t.Drain(d.label, now)
 }
 
 // drained ends a drain, and lets what it has held take the primary's path.
-func (w *watcher) drained(p *peer, now mono.Time) {
+func (n *nebulaPaths) drained(p *peer, now mono.Time) {
 	p.drain.limit.Stop()
 	p.drain.tunnel.Drained(now)
 	p.drain.tunnel = nil
-	if t := p.primary; t != nil && t.watched.watch != nil {
-		t.watched.watch.Resume()
-		t.watched.step.Set(now)
+	if t := p.primary; t != nil && t.nebula.monitor != nil {
+		t.nebula.monitor.Resume()
+		t.nebula.step.Set(now)
 	}
 }
 
 // undrained ends a drain that was never answered. Its move is then a forced one.
-func (w *watcher) undrained(p *peer, now mono.Time) {
+func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
 	if t := p.drain.tunnel; !t.primary() {
-		w.refuseStragglers(t, now)
+		n.refuseStragglers(t, now)
 	} else if t.Path() != p.drain.path {
 		t.FailOver(t.Path(), false, 0, now)
 	}
-	w.drained(p, now)
+	n.drained(p, now)
 }
 
 // replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
-func (w *watcher) replaced(old *tunnel, now mono.Time) {
+func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
 	t := old.peer.primary
-	if old.stage == live && old.peer.drain.tunnel == nil && old.Path() != t.Path() && !old.Laneway() && !t.Laneway() && !w.self.stock {
-		w.refuseStragglers(old, now)
+	if old.stage == live && old.peer.drain.tunnel == nil && old.Path() != t.Path() && !old.Laneway() && !t.Laneway() && !n.self.asNebula {
+		n.refuseStragglers(old, now)
 	}
 }
 
 // refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
-func (w *watcher) refuseStragglers(old *tunnel, now mono.Time) {
+func (n *nebulaPaths) refuseStragglers(old *tunnel, now mono.Time) {
 	if old.flowing(path.MaxQueue, now) {
 		to := old.peer.primary.Path()
 		old.FailOver(to, false, now, now)
-		w.out.testOn(old, to, now)
+		n.out.testOn(old, to, now)
 	}
 }
 
 // move is SetPath for a tunnel that may carry data. Unless a drain has begun, a Nebula peer will refuse what comes late on the old path.
 func (t *tunnel) move(to plane.Path, now mono.Time) {
-	if t.watched.watch != nil && t.peer.drain.tunnel == nil && to != t.Path() {
+	if t.nebula.monitor != nil && t.peer.drain.tunnel == nil && to != t.Path() {
 		t.relist(to)
 		t.FailOver(to, true, now, now)
 	}

@@ -50,11 +50,11 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 	case e.Kind == plane.EventMessage:
 		m.handleMessage(t, e, now)
 	case e.Kind == plane.EventRoamed:
-		m.pilot.roam(t, e.From, now)
+		m.roaming.roam(t, e.From, now)
 	case t.Laneway():
 		m.lanes.Handle(e, now)
 	case e.Kind == plane.EventActive:
-		m.watcher.wake(t, now)
+		m.nebulaPaths.wake(t, now)
 	}
 }
 
@@ -63,25 +63,25 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 	switch h := e.Header; {
 	case h.Type == wire.TypeLighthouse:
 		count.Rx.Lighthouse++
-		m.finder.handle(t, e.Body, now)
+		m.discoverer.handle(t, e.Body, now)
 	case h.Type == wire.TypeRelayControl:
 		count.Rx.Relay++
 		m.relays.handle(t, e.Body, now)
 	case h.Type == wire.TypeClose:
 		count.Rx.Close++
-		m.roster.remove(t, "closed by the peer", now)
+		m.lifecycle.remove(t, "closed by the peer", now)
 	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
-		// The plane spaces out its roam events, and stock's answer goes where the request came from.
+		// The plane spaces out its roam events, and Nebula's answer goes where the request came from.
 		if !t.Laneway() && e.From.Relay == nil {
-			m.pilot.roam(t, e.From, now)
+			m.roaming.roam(t, e.From, now)
 		}
 		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
 		t.endPings(now)
-		m.keeper.answered(t, now)
-		m.watcher.replied(t, e, now)
+		m.liveness.answered(t, now)
+		m.nebulaPaths.replied(t, e, now)
 	}
 }

@@ -69,7 +69,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		e := t.relays.byFar[far]
 		relay := handover.Relay{
 			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
-			Middle: e.middle, Forwards: e.link.Forwarding(), NewForm: e.form == wire.NewForm,
+			Middle: e.middle, Forwards: e.relay.Forwarding(), NewForm: e.form == wire.NewForm,
 		}
 		if e.other != nil {
 			relay.Other = uint32(e.other.local)
@@ -79,8 +79,8 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 	return saved
 }
 
-// Heir puts another process's tunnels into a new Mesh, in three steps. Only the last sends anything.
-type Heir struct {
+// Successor puts another process's tunnels into a new Mesh, in three steps. Only the last sends anything.
+type Successor struct {
 	*Mesh
 	verified map[handover.Cert]*pki.Peer // nil for one that is not trusted
 	tunnels  []inherited
@@ -93,16 +93,16 @@ type inherited struct {
 }
 
 // Expect checks the signatures of certificates that Inherit is likely to meet.
-func (m *Mesh) Expect(certs []handover.Cert) *Heir {
-	h := &Heir{Mesh: m, verified: map[handover.Cert]*pki.Peer{}}
+func (m *Mesh) Expect(certs []handover.Cert) *Successor {
+	h := &Successor{Mesh: m, verified: map[handover.Cert]*pki.Peer{}}
 	for _, c := range certs {
 		h.verify(c)
 	}
 	return h
 }
 
-// verify leaves expiry to the keeper, which knows whether that ends a tunnel.
-func (h *Heir) verify(saved handover.Cert) *pki.Peer {
+// verify leaves expiry to the liveness check, which knows whether that ends a tunnel.
+func (h *Successor) verify(saved handover.Cert) *pki.Peer {
 	peer, known := h.verified[saved]
 	if !known {
 		if c, err := h.self.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
@@ -114,7 +114,7 @@ func (h *Heir) verify(saved handover.Cert) *pki.Peer {
 }
 
 // Inherit installs the tunnels. It leaves out those whose certificate or relay the present configuration refuses.
-func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
+func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 	h.plane.Inherit(state)
 	for i := range state.Peers {
 		p, before := &state.Peers[i], len(h.tunnels)
@@ -131,14 +131,14 @@ func (h *Heir) Inherit(state *handover.State, now mono.Time) error {
 		for _, saved := range t.saved.Relays {
 			e, other := h.relays.byIndex[wire.Index(saved.LocalIndex)], h.relays.byIndex[wire.Index(saved.Other)]
 			if e.other = other; other != nil && saved.Forwards && h.self.cfg.Relay.AmRelay {
-				e.link.ForwardTo(other.link)
+				e.relay.ForwardTo(other.relay)
 			}
 		}
 	}
 	return nil
 }
 
-func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
+func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
 	peer, l := h.verify(saved.Cert), h.self
 	if peer == nil {
 		return nil
@@ -149,7 +149,7 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 	} else if err != nil {
 		return err
 	}
-	// The keeper replaces the tunnel if the certificate that it was made with is not the present one.
+	// The liveness check replaces the tunnel if the certificate that it was made with is not the present one.
 	own := *l.id.Initiating()
 	if held := l.id.Credential(cert.Version(saved.OwnVersion)); held != nil {
 		own = *held
@@ -186,7 +186,7 @@ func (h *Heir) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time)
 }
 
 // Resume puts the tunnels under control. Their data need not wait for it.
-func (h *Heir) Resume(now mono.Time) {
+func (h *Successor) Resume(now mono.Time) {
 	for _, t := range h.tunnels {
 		if t.stage != live {
 			continue
@@ -194,19 +194,19 @@ func (h *Heir) Resume(now mono.Time) {
 		t.confirmed = now // which spares it the test that a new tunnel gets
 		switch {
 		case t.peer.primary != nil:
-			if h.roster.retire(t.tunnel, now); t.saved.Closing {
+			if h.lifecycle.retire(t.tunnel, now); t.saved.Closing {
 				t.stage = closing
 			}
 		case t.saved.Closing:
-			h.roster.remove(t.tunnel, "replaced", now)
+			h.lifecycle.remove(t.tunnel, "replaced", now)
 		default:
-			h.roster.promote(t.tunnel, now)
+			h.lifecycle.promote(t.tunnel, now)
 			h.discovery.Inherit(t.cert, t.of, now)
 		}
 	}
 	for _, t := range h.tunnels {
 		if t.stage != gone {
-			h.keeper.trusted(t.tunnel, now)
+			h.liveness.trusted(t.tunnel, now)
 		}
 	}
 }
@@ -214,6 +214,6 @@ func (h *Heir) Resume(now mono.Time) {
 // inherit goes on waiting for the first sealed packet of a tunnel that another process answered.
 func (r *responder) inherit(t *tunnel, now mono.Time) {
 	t.answer = &answer{asked: t.created, tunnel: t, offered: t.Offer() != nil, place: r.waiting.PushBack(t)}
-	t.answer.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
+	t.answer.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
 	t.answer.expiry.Set(now.Add(confirmTime))
 }

@@ -30,29 +30,29 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 // reroute moves a tunnel whose route is no longer allowed, or has become worse than another.
 // Lanes find a better route among those allowed by themselves, and prove it first.
 func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
-	links, home := m.self.links, t.Path()
-	cost := links.Cost(home)
-	if cost != uplink.Gone && (t.Laneway() && links.Chosen(home) || cost <= old.Cost(home)) {
+	links, current := m.self.links, t.Path()
+	cost := links.Cost(current)
+	if cost != uplink.Gone && (t.Laneway() && links.Chosen(current) || cost <= old.Cost(current)) {
 		return
 	}
-	switch to := m.self.cheaper(home); {
-	case to == home:
+	switch to := m.self.cheaper(current); {
+	case to == current:
 	case t.primary():
 		if cost != uplink.Gone {
-			m.watcher.drain(t, now)
+			m.nebulaPaths.drain(t, now)
 		}
-		m.pilot.rehome(t, to, "the links or routes changed", now)
+		m.roaming.migrate(t, to, "the links or routes changed", now)
 	default:
 		t.SetPath(to)
 	}
 }
 
 // obeyRoutes takes a tunnel off a path that its search had found before the routes changed.
-func (w *watcher) obeyRoutes(t *tunnel, now mono.Time) {
-	if home := t.Path(); w.self.links.Cost(home) == uplink.Gone {
-		if to := w.self.cheaper(home); to != home {
+func (n *nebulaPaths) obeyRoutes(t *tunnel, now mono.Time) {
+	if current := t.Path(); n.self.links.Cost(current) == uplink.Gone {
+		if to := n.self.cheaper(current); to != current {
 			t.move(to, now)
-			t.watched.watch.Need()
+			t.nebula.monitor.Need()
 		}
 	}
 }
@@ -60,32 +60,32 @@ func (w *watcher) obeyRoutes(t *tunnel, now mono.Time) {
 // advertise tells discovery of some names, and of our addresses but for those that would not answer.
 func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
 	local := slices.DeleteFunc(slices.Clone(m.localAddrs), m.self.links.Barred)
-	m.finder.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
+	m.discoverer.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
 }
 
 // Links returns the host's links, which never change.
 func (m *Mesh) Links() []uplink.Link { return m.self.links.Links() }
 
-// rehome puts a tunnel's home on another pair of addresses, and has the peer follow.
-func (p *pilot) rehome(t *tunnel, to plane.Path, why string, now mono.Time) {
+// migrate puts a tunnel on another pair of addresses, and has the peer follow.
+func (r *roaming) migrate(t *tunnel, to plane.Path, why string, now mono.Time) {
 	old := t.Path()
-	t.course.left, t.course.leftAt = old.Addr, now
+	t.roaming.left, t.roaming.leftAt = old.Addr, now
 	t.move(to, now)
-	p.moved(t, old, why, now)
-	p.out.testOn(t, to, now)
+	r.moved(t, old, why, now)
+	r.out.testOn(t, to, now)
 }
 
 // onStandby reports whether a tunnel with Nebula goes through a VPN although another of the peer's addresses costs less.
 // Between Laneway hosts the lanes see to that.
-func (p *pilot) onStandby(t *tunnel) bool {
-	return !t.Laneway() && !p.self.links.Offered(t.Path().Local) &&
-		slices.ContainsFunc(p.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return p.leavesStandby(t, remote) })
+func (r *roaming) onStandby(t *tunnel) bool {
+	return !t.Laneway() && !r.self.links.Offered(t.Path().Local) &&
+		slices.ContainsFunc(r.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return r.leavesStandby(t, remote) })
 }
 
-func (p *pilot) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
-	links, home, best := p.self.links, t.Path(), p.self.routes(remote, 1)
-	return !t.Laneway() && !links.Offered(home.Local) && len(best) > 0 && links.Offered(best[0].Local) &&
-		links.Cost(best[0]) < links.Cost(home) && links.PairCost(best[0], 0) < links.PairCost(home, 0)
+func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
+	links, current, best := r.self.links, t.Path(), r.self.routes(remote, 1)
+	return !t.Laneway() && !links.Offered(current.Local) && len(best) > 0 && links.Offered(best[0].Local) &&
+		links.Cost(best[0]) < links.Cost(current) && links.PairCost(best[0], 0) < links.PairCost(current, 0)
 }
 
 // routes returns the ways to an address for a message that is tried again and again: at first
@@ -102,17 +102,17 @@ func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
 	return routes[:1]
 }
 
-// pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than the home.
+// pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than its current path.
 func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
-	links, home := m.self.links, t.Path()
-	pairs = links.Routes(home.Addr)
+	links, current := m.self.links, t.Path()
+	pairs = links.Routes(current.Addr)
 	for _, remote := range m.discovery.Candidates(t.peer.addr) {
-		if remote.Addr() != home.Addr.Addr() {
+		if remote.Addr() != current.Addr.Addr() {
 			pairs = append(pairs, links.Routes(remote)...)
 		}
 	}
 	return slices.DeleteFunc(pairs, func(p plane.Path) bool {
-		return links.MayLoop(p, home) || !costly && links.PairCost(p, 0) > links.PairCost(home, 0)
+		return links.MayLoop(p, current) || !costly && links.PairCost(p, 0) > links.PairCost(current, 0)
 	})
 }
 

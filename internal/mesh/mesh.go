@@ -8,15 +8,15 @@
 //
 // The work is shared by small machines, and New is where they are joined:
 //
-//	dialer      handshakes that this host begins
-//	responder   handshakes that others begin
-//	roster      which of a peer's tunnels is primary, and how each ends
-//	keeper      liveness, trust and renewal
-//	pilot       roaming, and the search for a better address
-//	watcher     the driver of compat.Watch, which keeps stock peers on paths that work
-//	relays      relay set-up, in all three roles
-//	finder      the driver of lighthouse.Discovery
-//	recvErrors  the unauthenticated hint, in both directions
+//	dialer       handshakes that this host begins
+//	responder    handshakes that others begin
+//	lifecycle    which of a peer's tunnels is primary, and how each ends
+//	liveness     tests, trust and renewal
+//	roaming      following a peer that moves, and looking for a better address
+//	nebulaPaths  the driver of compat.Watch, which keeps Nebula peers on paths that work
+//	relays       relay set-up, in all three roles
+//	discoverer   the driver of lighthouse.Discovery
+//	recvErrors   the unauthenticated "unknown index", in both directions
 package mesh
 
 import (
@@ -46,7 +46,7 @@ import (
 // Mesh routes events to the machines. It decides nothing itself.
 type Mesh struct {
 	self      *self
-	out       *outbox
+	out       *messenger
 	plane     *plane.Plane
 	timers    timer.Queue
 	table     *table
@@ -54,15 +54,15 @@ type Mesh struct {
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 
-	roster     roster
-	dialer     dialer
-	responder  responder
-	keeper     keeper
-	pilot      pilot
-	watcher    watcher
-	relays     relays
-	finder     finder
-	recvErrors recvErrors
+	lifecycle   lifecycle
+	dialer      dialer
+	responder   responder
+	liveness    liveness
+	roaming     roaming
+	nebulaPaths nebulaPaths
+	relays      relays
+	discoverer  discoverer
+	recvErrors  recvErrors
 
 	peerChanged func(*pki.Peer, bool)
 	localAddrs  []netip.Addr
@@ -79,8 +79,8 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	budget := new(path.Budget)
 	m := &Mesh{
-		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), stock: o.Stock, wall: o.Wall, entropy: o.Entropy},
-		out:   &outbox{plane: o.Plane, log: o.Log, complaints: rate.NewLimiter(1, 10)},
+		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), asNebula: o.AsNebula, wall: o.Wall, entropy: o.Entropy},
+		out:   &messenger{plane: o.Plane, log: o.Log, logLimit: rate.NewLimiter(1, 10)},
 		plane: o.Plane, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
@@ -90,10 +90,10 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
-		Budget: budget, PathFailed: m.watcher.pathFailed,
+		Budget: budget, PathFailed: m.nebulaPaths.pathFailed,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
-				m.keeper.doubt(t, unreachable, now)
+				m.liveness.verify(t, unreachable, now)
 			}
 		},
 		MTU: func(pt *plane.Tunnel) int {
@@ -104,7 +104,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
-				m.pilot.rehome(t, to, "its lanes have left that link", now)
+				m.roaming.migrate(t, to, "its lanes have left that link", now)
 			}
 		},
 		Remotes: m.remotes,
@@ -113,35 +113,35 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			return t != nil && m.self.reachable(t, remote)
 		},
 	})
-	m.roster = roster{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.watcher.drain, promoted: m.promoted, removed: m.removed, trusted: m.keeper.trusted}
-	m.finder = finder{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder}
-	m.keeper = keeper{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, roster: &m.roster, dialer: &m.dialer}
+	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted}
+	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder}
+	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		roster: &m.roster, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.finder.query,
+		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.discoverer.query,
 		unanswered: m.checkLighthouses, calm: m.calm, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
 	}
 	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		roster: &m.roster, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
+		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
-	m.pilot = pilot{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.finder.query, drain: m.watcher.drain}
-	m.watcher = watcher{
+	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query, drain: m.nebulaPaths.drain}
+	m.nebulaPaths = nebulaPaths{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		table: m.table, pairs: m.pairs, moved: m.pilot.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
-		overdue:      func(t *tunnel, now mono.Time) { m.keeper.doubt(t, unreachable, now) },
-		revalidation: m.timers.New(m.watcher.revalidate),
+		table: m.table, pairs: m.pairs, moved: m.roaming.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
+		overdue:      func(t *tunnel, now mono.Time) { m.liveness.verify(t, unreachable, now) },
+		revalidation: m.timers.New(m.nebulaPaths.revalidate),
 	}
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
-		roster: &m.roster, ready: m.dialer.relayReady,
-		dial: m.dialer.startForRelay, byLink: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
+		lifecycle: &m.lifecycle, ready: m.dialer.relayReady,
+		dial: m.dialer.startForRelay, byRelay: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,
-		table: m.table, dialer: &m.dialer, keeper: &m.keeper, watcher: &m.watcher,
+		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	return m, nil
@@ -149,29 +149,29 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	if old != nil {
-		m.keeper.release(old)
-		m.pilot.release(old)
-		m.watcher.release(old)
-		m.watcher.replaced(old, now)
+		m.liveness.release(old)
+		m.roaming.release(old)
+		m.nebulaPaths.release(old)
+		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)
 	}
-	m.pilot.adopt(t, now)
-	m.watcher.adopt(t, now)
-	m.keeper.adopt(t, now)
+	m.roaming.adopt(t, now)
+	m.nebulaPaths.adopt(t, now)
+	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)
-	m.finder.apply(out, now)
+	m.discoverer.apply(out, now)
 	if m.peerChanged != nil && (old == nil || old.cert.Fingerprint != t.cert.Fingerprint) {
 		m.peerChanged(t.cert, true)
 	}
 }
 
 func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
-	m.keeper.release(t)
-	m.pilot.release(t)
-	m.watcher.release(t)
+	m.liveness.release(t)
+	m.roaming.release(t)
+	m.nebulaPaths.release(t)
 	if t.peer.drain.tunnel == t {
-		m.watcher.drained(t.peer, now)
+		m.nebulaPaths.drained(t.peer, now)
 	}
 	m.responder.forget(t)
 	m.relays.forget(t, now)
@@ -189,19 +189,19 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 	for _, addr := range m.self.cfg.Lighthouse.Hosts {
 		t := m.table.primaries[addr]
-		if t == nil || t.Activity().Heard >= asked || now.Sub(t.pulse.checked) < slowGap {
+		if t == nil || t.Activity().Heard >= asked || now.Sub(t.liveness.checked) < slowGap {
 			continue
 		}
-		if t.pulse.checked = now; t.Laneway() {
+		if t.liveness.checked = now; t.Laneway() {
 			m.lanes.Check(t.Tunnel, now)
 		} else {
-			m.watcher.check(t, now)
+			m.nebulaPaths.check(t, now)
 		}
 	}
 }
 
 func (m *Mesh) calm(since, now mono.Time) bool {
-	return !m.watcher.deadPaths(now) && slices.ContainsFunc(m.self.cfg.Lighthouse.Hosts, func(addr netip.Addr) bool {
+	return !m.nebulaPaths.deadPaths(now) && slices.ContainsFunc(m.self.cfg.Lighthouse.Hosts, func(addr netip.Addr) bool {
 		t := m.table.primaries[addr]
 		return t != nil && t.Path().Port == 0 && t.Activity().Heard >= since
 	})
@@ -223,7 +223,7 @@ func (m *Mesh) Tick(now mono.Time) {
 	m.timers.Run(now)
 	m.recvErrors.sweep(now)
 	if m.discovery.Deadline() <= now {
-		m.finder.apply(m.discovery.Tick(now), now)
+		m.discoverer.apply(m.discovery.Tick(now), now)
 	}
 }
 
@@ -256,8 +256,8 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 		m.relays.stopForwarding()
 	}
 	for _, t := range m.table.all() {
-		if t.stage != gone && m.keeper.trusted(t, now) && t.primary() {
-			m.pilot.arm(t, now)
+		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {
+			m.roaming.arm(t, now)
 		}
 	}
 	return nil
@@ -269,7 +269,7 @@ func (m *Mesh) Close(now mono.Time) {
 	for _, relayed := range []bool{true, false} {
 		for _, t := range m.table.all() {
 			if t.stage != gone && t.relayed() == relayed {
-				m.roster.closePeer(t.peer, "shutting down", now)
+				m.lifecycle.closePeer(t.peer, "shutting down", now)
 			}
 		}
 	}

@@ -45,14 +45,14 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
 		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
-		Suspect:  t.pulse.doubt != noDoubt && t.pulse.tests > quickTests,
-		Activity: t.Activity(), Moves: slices.Clone(t.course.moves), FullCap: t.FullCap(now),
+		Suspect:  t.liveness.symptom != healthy && t.liveness.tests > quickTests,
+		Activity: t.Activity(), Moves: slices.Clone(t.roaming.moves), FullCap: t.FullCap(now),
 	}
-	if watch := t.watched.watch; watch != nil {
+	if monitor := t.nebula.monitor; monitor != nil {
 		_, lost := t.Gaps()
-		s.Loss, s.Lost = watch.Loss(now), uint64(lost)
+		s.Loss, s.Lost = monitor.Loss(now), uint64(lost)
 	}
-	if e := m.relays.byLink[path.Relay]; e != nil {
+	if e := m.relays.byRelay[path.Relay]; e != nil {
 		s.Relay = e.hop.peer.addr
 	}
 	if status, ok := m.lanes.Status(t.Tunnel, now); ok {
@@ -66,7 +66,7 @@ func (m *Mesh) Pending() []PendingStatus {
 	var pending []PendingStatus
 	failed := m.dialer.failures.list
 	for _, addr := range sortedAddrs(m.dialer.byAddr) {
-		if dl := m.dialer.byAddr[addr]; !dl.hushed {
+		if dl := m.dialer.byAddr[addr]; !dl.lingering {
 			status := m.dialer.status(dl)
 			// A fresh attempt must not hide why the last one failed.
 			if i := slices.IndexFunc(failed, func(f failure) bool { return f.Addr == addr }); i >= 0 {
@@ -76,7 +76,7 @@ func (m *Mesh) Pending() []PendingStatus {
 		}
 	}
 	for _, f := range failed {
-		if dl := m.dialer.byAddr[f.Addr]; dl == nil || dl.hushed {
+		if dl := m.dialer.byAddr[f.Addr]; dl == nil || dl.lingering {
 			pending = append(pending, f.PendingStatus)
 		}
 	}
@@ -143,18 +143,18 @@ func (m *Mesh) ClosePeer(addr netip.Addr, now mono.Time) error {
 	if t == nil {
 		return ErrNoTunnel
 	}
-	m.roster.closePeer(t.peer, "closed by the operator", now)
+	m.lifecycle.closePeer(t.peer, "closed by the operator", now)
 	return nil
 }
 
-// ping is an operator's test request to a stock peer.
+// ping is an operator's test request to a Nebula peer.
 type ping struct {
 	sent    mono.Time
 	timeout *timer.Timer
 	done    func([]lanes.PingResult, error)
 }
 
-// Ping measures the round trip on each lane to addr, or on a stock peer's one
+// Ping measures the round trip on each lane to addr, or on a Nebula peer's one
 // tunnel, after a handshake if need be. It calls done exactly once.
 func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult, error)) {
 	if m.self.id.IsOwn(addr) {
@@ -191,9 +191,9 @@ func (m *Mesh) Stats() Stats {
 	found := m.discovery.Stats()
 	s := Stats{Counters: m.out.count, Lanes: m.lanes.Stats(), Tables: Tables{
 		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
-		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byLink), Queued: m.gate.Len(), Timers: m.timers.Len(),
+		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byRelay), Queued: m.gate.Len(), Timers: m.timers.Len(),
 		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
-			len(m.table.byUnderlay) + len(m.watcher.byPrefix) + len(m.relays.byIndex) + found.Tunnels,
+			len(m.table.byUnderlay) + len(m.nebulaPaths.byPrefix) + len(m.relays.byIndex) + found.Tunnels,
 		Hints: found.Hints,
 	}}
 	s.Tables.LanewayPeers = m.table.laneway

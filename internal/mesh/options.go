@@ -46,7 +46,7 @@ type Options struct {
 	Version      string
 	Condition    func() uint32
 	RekeyPackets uint64
-	// Stock makes this host neither mark its handshakes nor offer lanes, so that
+	// AsNebula makes this host neither mark its handshakes nor offer lanes, so that
 	// every peer treats it as Nebula. The simulation uses it.
-	Stock bool
+	AsNebula bool
 }

@@ -24,13 +24,13 @@ const (
 
 // recvErrors sends and takes the message that says "I do not know this index".
 type recvErrors struct {
-	self    *self
-	out     *outbox
-	plane   *plane.Plane
-	table   *table
-	dialer  *dialer
-	keeper  *keeper
-	watcher *watcher
+	self        *self
+	out         *messenger
+	plane       *plane.Plane
+	table       *table
+	dialer      *dialer
+	liveness    *liveness
+	nebulaPaths *nebulaPaths
 
 	started mono.Time
 	budget  *rate.Limiter
@@ -42,7 +42,7 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	if dl := r.dialer.byIndex[h.Index]; dl != nil {
 		// The peer has answered, and its reply is lost or still being read.
 		if len(dl.replies) == 0 && r.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
-			r.dialer.kick(dl, from, now)
+			r.dialer.retransmit(dl, from, now)
 		}
 		return
 	}
@@ -50,10 +50,10 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 		return
 	}
 	copies := 1
-	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.self.stock {
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.self.asNebula {
 		// Nebula keeps an idle tunnel for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
 		copies = compat.RecvErrors
-		r.outbid(h.Index, from, now)
+		r.rehandshake(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
 		r.out.recvError(from, h.Index, now)
@@ -79,19 +79,19 @@ func (r *recvErrors) sweep(now mono.Time) {
 	}
 }
 
-// outbid makes one more tunnel to a stock peer that has gone back to one that our restart
+// rehandshake makes one more tunnel to a Nebula peer that has gone back to one that our restart
 // lost. Our recv_errors are not reaching it, but it takes up each new tunnel at once.
-func (r *recvErrors) outbid(index wire.Index, from plane.Path, now mono.Time) {
+func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Time) {
 	if !r.told[index] || now.Sub(r.started) >= youthTime {
 		return
 	}
 	for _, t := range r.table.byUnderlay[from.Addr] {
-		if t.Laneway() || t.peer.outbid || t.Path().Port == from.Port {
+		if t.Laneway() || t.peer.rehandshaken || t.Path().Port == from.Port {
 			continue
 		}
 		// Anyone can send such packets, so the peer's own must have stopped.
 		if now.Sub(max(t.created, t.Activity().DataHeard)) >= settleTime {
-			t.peer.outbid = true
+			t.peer.rehandshaken = true
 			r.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
 		}
 	}
@@ -103,13 +103,13 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 		return
 	}
 	r.dialer.later(index, from)
-	r.watcher.knocked(index, now)
+	r.nebulaPaths.knocked(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
-			r.keeper.hint(t, from, now)
+			r.liveness.onRecvError(t, from, now)
 			if t.stage == closing { // our close has arrived, so there is nothing left to call
-				t.watched.spare.Settled()
+				t.nebula.spare.Settled()
 			}
 		}
 	}

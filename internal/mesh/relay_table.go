@@ -40,8 +40,8 @@ type relayHop struct {
 
 // relayEntry is one hop's half of a relayed pair.
 type relayEntry struct {
-	link *plane.Relay
-	hop  *tunnel
+	relay *plane.Relay
+	hop   *tunnel
 	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
 	far           netip.Addr
 	local, remote wire.Index
@@ -60,11 +60,11 @@ func (h *relayHop) indexFor(far netip.Addr) wire.Index {
 	return wire.Index(binary.BigEndian.Uint32(sum[:]))
 }
 
-func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.link.LastUsed()) }
+func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.relay.LastUsed()) }
 
 func (t *tunnel) relaysBusy(now mono.Time) bool {
 	for _, e := range t.relays.byFar {
-		if now.Sub(e.link.LastUsed()) < relayIdle {
+		if now.Sub(e.relay.LastUsed()) < relayIdle {
 			return true
 		}
 	}
@@ -100,15 +100,15 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	if h.byFar == nil {
 		h.byFar = map[netip.Addr]*relayEntry{}
 	}
-	link, err := r.plane.AddRelay(hop.Tunnel, index)
+	relay, err := r.plane.AddRelay(hop.Tunnel, index)
 	if err != nil {
 		return nil
 	}
-	e := &relayEntry{link: link, hop: hop, far: far, local: index, middle: middle, asked: now}
-	h.byFar[far], r.byLink[link], r.byIndex[index] = e, e, e
+	e := &relayEntry{relay: relay, hop: hop, far: far, local: index, middle: middle, asked: now}
+	h.byFar[far], r.byRelay[relay], r.byIndex[index] = e, e, e
 	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
 	if middle {
-		link.ForwardTo(nil)
+		relay.ForwardTo(nil)
 	} else {
 		e.timer = r.timers.New(func(now mono.Time) { r.expire(e, now) })
 		r.expire(e, now)
@@ -116,11 +116,11 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	return e
 }
 
-func (r *relays) holds(e *relayEntry) bool { return e != nil && r.byLink[e.link] == e }
+func (r *relays) holds(e *relayEntry) bool { return e != nil && r.byRelay[e.relay] == e }
 
 // expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
 func (r *relays) expire(e *relayEntry, now mono.Time) {
-	if now.Sub(e.lastUsed()) < relayIdle || len(r.roster.table.tunnelsTo(e.far)) > 0 {
+	if now.Sub(e.lastUsed()) < relayIdle || len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
 		e.timer.Set(onGrid(now.Add(relayLinger)))
 	} else {
 		r.remove(e, now)
@@ -139,11 +139,11 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 		}
 		order.MoveToBack(order.Front())
 	}
-	if now.Sub(victim.lastUsed()) < relayIdle && (victim.middle || len(r.riders(victim)) > 0) {
+	if now.Sub(victim.lastUsed()) < relayIdle && (victim.middle || len(r.tunnelsVia(victim)) > 0) {
 		return false
 	}
-	for _, t := range r.riders(victim) {
-		r.roster.close(t, "the relay table is full", now)
+	for _, t := range r.tunnelsVia(victim) {
+		r.lifecycle.close(t, "the relay table is full", now)
 	}
 	r.remove(victim, now)
 	return true
@@ -153,11 +153,11 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 func (r *relays) remove(e *relayEntry, now mono.Time) {
 	e.timer.Stop()
 	delete(e.hop.relays.byFar, e.far)
-	delete(r.byLink, e.link)
+	delete(r.byRelay, e.relay)
 	delete(r.byIndex, e.local)
 	e.hop.relays.order.Remove(e.inHop)
 	r.order.Remove(e.inHost)
-	r.plane.RemoveRelay(e.link)
+	r.plane.RemoveRelay(e.relay)
 	if !e.middle && !slices.Contains(r.lapsed, e.hop) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
@@ -165,8 +165,8 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 	if e.other = nil; other != nil && other.other == e {
 		r.remove(other, now)
 	}
-	for _, t := range r.riders(e) {
-		r.roster.remove(t, "its relay is gone", now)
+	for _, t := range r.tunnelsVia(e) {
+		r.lifecycle.remove(t, "its relay is gone", now)
 	}
 }
 

@@ -23,18 +23,18 @@ const (
 
 // relays sets up relaying in all three roles: asking, being asked, and in between.
 type relays struct {
-	self   *self
-	out    *outbox
-	plane  *plane.Plane
-	timers *timer.Queue
-	rand   *rand.Rand
-	roster *roster
+	self      *self
+	out       *messenger
+	plane     *plane.Plane
+	timers    *timer.Queue
+	rand      *rand.Rand
+	lifecycle *lifecycle
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
 	dial func(netip.Addr, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
 
-	byLink  map[*plane.Relay]*relayEntry
+	byRelay map[*plane.Relay]*relayEntry
 	byIndex map[wire.Index]*relayEntry
 	order   list.List // as in relayHop, but of all hops
 	// lapsed lists the hops that have lost an entry at an end of a pair, which Nebula still has.
@@ -43,12 +43,12 @@ type relays struct {
 
 func (e *relayEntry) setRemote(index wire.Index) {
 	e.remote = index
-	e.link.SetRemote(index)
+	e.relay.SetRemote(index)
 }
 
 // hopTo returns the direct tunnel to addr, and starts one if there is no tunnel at all.
 func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
-	hop := r.roster.table.primaries[addr]
+	hop := r.lifecycle.table.primaries[addr]
 	if hop == nil {
 		r.dial(addr, now)
 	} else if hop.relayed() {
@@ -105,7 +105,7 @@ func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
-		r.board(e, now)
+		r.moveTunnelsTo(e, now)
 	}
 }
 
@@ -146,11 +146,11 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 	e.setRemote(msg.ResponderIndex)
 	if !e.middle {
-		r.board(e, now)
-		r.ready(e.far, plane.Path{Relay: e.link}, now)
+		r.moveTunnelsTo(e, now)
+		r.ready(e.far, plane.Path{Relay: e.relay}, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
-		in.link.ForwardTo(e.link)
-		e.link.ForwardTo(in.link)
+		in.relay.ForwardTo(e.relay)
+		e.relay.ForwardTo(in.relay)
 		r.send(in.hop, wire.RelayControl{
 			Type: wire.RelayResponse, Form: in.form, From: e.far, To: in.far,
 			InitiatorIndex: in.remote, ResponderIndex: in.local,
@@ -158,30 +158,30 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 }
 
-// board moves the tunnels to e's far host off an older tunnel to the same relay.
-func (r *relays) board(e *relayEntry, now mono.Time) {
-	for _, t := range r.roster.table.tunnelsTo(e.far) {
-		if old := r.byLink[t.Path().Relay]; old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
-			r.roster.drain(t, now)
-			if t.move(plane.Path{Relay: e.link}, now); t.Laneway() {
-				r.roster.lanes.Wake(t.Tunnel, now)
+// moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
+func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
+	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+		if old := r.byRelay[t.Path().Relay]; old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
+			r.lifecycle.drain(t, now)
+			if t.move(plane.Path{Relay: e.relay}, now); t.Laneway() {
+				r.lifecycle.lanes.Wake(t.Tunnel, now)
 			}
 		}
 	}
 }
 
 // migrate asks again, on a peer's new tunnel, for the ways on the old that we use. If our new certificate
-// is the cause, it also moves those that we are the relay for, since stock moves only its busy ones.
+// is the cause, it also moves those that we are the relay for, since Nebula moves only its busy ones.
 func (r *relays) migrate(old *tunnel, now mono.Time) {
 	hop := old.peer.primary
 	renewed := hop.own.Fingerprint != old.own.Fingerprint
 	for _, far := range sortedAddrs(old.relays.byFar) {
 		switch e := old.relays.byFar[far]; {
 		case e == nil: // evicted to make room for an earlier one
-		case len(r.riders(e)) > 0:
+		case len(r.tunnelsVia(e)) > 0:
 			r.request(old.peer.addr, far, now)
 		case renewed && r.replay(e, now) && hop.relays.byFar[far] != nil:
-			r.insist(hop.relays.byFar[far], now)
+			r.replayUntilGranted(hop.relays.byFar[far], now)
 		}
 	}
 }
@@ -196,8 +196,8 @@ func (r *relays) replay(e *relayEntry, now mono.Time) bool {
 	return true
 }
 
-// insist replays until e is granted. Stock takes a way for made once it has answered, and never asks for it itself.
-func (r *relays) insist(e *relayEntry, now mono.Time) {
+// replayUntilGranted replays until e is granted. Nebula takes a way for made once it has answered, and never asks for it itself.
+func (r *relays) replayUntilGranted(e *relayEntry, now mono.Time) {
 	gap := firstReplay
 	e.timer.Stop()
 	e.timer = r.timers.New(func(now mono.Time) {
@@ -209,15 +209,15 @@ func (r *relays) insist(e *relayEntry, now mono.Time) {
 	e.timer.Set(now.Add(gap))
 }
 
-func (r *relays) riders(e *relayEntry) []*tunnel {
-	return slices.DeleteFunc(r.roster.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.link })
+func (r *relays) tunnelsVia(e *relayEntry) []*tunnel {
+	return slices.DeleteFunc(r.lifecycle.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay })
 }
 
 // stopForwarding takes effect when relay.am_relay is turned off.
 func (r *relays) stopForwarding() {
-	for link, e := range r.byLink {
+	for relay, e := range r.byRelay {
 		if e.middle {
-			link.ForwardTo(nil)
+			relay.ForwardTo(nil)
 		}
 	}
 }

@@ -18,9 +18,9 @@ const maxReplies = 8
 // reply is a message 2 that has not been read yet.
 type reply struct {
 	from plane.Path
-	// detour says that a Laneway responder sent it from a pool port.
-	detour bool
-	body   []byte
+	// altPort says that a Laneway responder sent it from a pool port.
+	altPort bool
+	body    []byte
 }
 
 // handleReply queues a message 2. One dial's replies are read one at a time, so
@@ -71,21 +71,21 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return err
 	}
 	path := r.from
-	if path.Relay != nil && d.relays.byLink[path.Relay] == nil {
+	if path.Relay != nil && d.relays.byRelay[path.Relay] == nil {
 		return errWrongRelay
 	}
-	if r.detour && res.Offer != nil {
+	if r.altPort && res.Offer != nil {
 		sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == path.Addr.Addr() }
 		if i := slices.IndexFunc(dl.tried, sameHost); i >= 0 {
 			path.Addr = dl.tried[i]
 		}
 	}
-	t, err := d.roster.install(res, path, now)
+	t, err := d.lifecycle.install(res, path, now)
 	if err != nil {
 		return err
 	}
 	if !slices.Contains(res.Peer.Addrs, dl.addr) {
-		d.roster.close(t, "wrong host", now)
+		d.lifecycle.close(t, "wrong host", now)
 		d.restartWithout(dl, path, now)
 		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
 	}
@@ -96,7 +96,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	t.rtt = now.Sub(dl.sent)
 	t.created = dl.began
 	d.end(dl)
-	d.roster.accept(t, now)
+	d.lifecycle.accept(t, now)
 	if !t.primary() {
 		d.out.test(t, now)
 	}
@@ -106,7 +106,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 
 // restartWithout begins again with a new key, since another host has used this one.
 func (d *dialer) restartWithout(dl *dial, wrong plane.Path, now mono.Time) {
-	if dl.hushed {
+	if dl.lingering {
 		d.end(dl)
 		return
 	}

@@ -42,10 +42,10 @@ type PeerStatus struct {
 	// Suspect says that a test request is overdue.
 	Suspect  bool
 	Activity plane.Activity
-	// Loss and Lost are of a stock peer's paths. Lost counts its datagrams that never came.
+	// Loss and Lost are of a Nebula peer's paths. Lost counts its datagrams that never came.
 	Loss compat.Loss
 	Lost uint64
-	// Lanes is nil for a stock peer.
+	// Lanes is nil for a Nebula peer.
 	Lanes *lanes.Status
 	// Moves are the latest changes of the tunnel's own path, oldest first. Lane is 0.
 	Moves []lanes.Move
@@ -98,7 +98,7 @@ type Counters struct {
 	Refused       uint64 // handshake messages that were malformed, barred or not trusted
 	Shed          uint64 // handshake messages that found no room in the queue
 	Roams         uint64
-	PortMoves     uint64 // changes of source port toward a stock peer
+	PortMoves     uint64 // changes of source port toward a Nebula peer
 
 	Rx, Tx Messages
 	// Punches is messages.tx.punchy, and HolePunches messages.tx.holepunch.

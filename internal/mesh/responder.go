@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// confirmTime outlasts stock's first check, at which it tests an unused tunnel.
+	// confirmTime outlasts Nebula's first check, at which it tests an unused tunnel.
 	confirmTime = 15 * time.Second
 	// The oldest unconfirmed tunnel makes room for a new one.
 	maxUnconfirmed        = 8192
@@ -32,13 +32,13 @@ const (
 	laterAfter = 50 * time.Millisecond
 	maxLaters  = 2
 
-	// When copies still come after detourAfter, our reply's path may be dead, so it also leaves from
-	// pool ports: up to copyDetours times for one copy, and maxDetours in all. It is searchDetours
+	// When copies still come after altPortsAfter, our reply's path may be dead, so it also leaves from
+	// pool ports: up to altPortsPerCopy times for one copy, and maxAltPorts in all. It is searchAltPorts
 	// times if no copy comes by the way of the first, since many paths must then be dead.
-	detourAfter   = 250 * time.Millisecond
-	copyDetours   = 8
-	searchDetours = 32
-	maxDetours    = 96
+	altPortsAfter   = 250 * time.Millisecond
+	altPortsPerCopy = 8
+	searchAltPorts  = 32
+	maxAltPorts     = 96
 )
 
 var (
@@ -48,15 +48,15 @@ var (
 
 // responder answers message 1. Its tunnels disturb nothing until they are confirmed.
 type responder struct {
-	self   *self
-	out    *outbox
-	plane  *plane.Plane
-	timers *timer.Queue
-	rand   *rand.Rand
-	budget *path.Budget
-	roster *roster
-	gate   *admit.Gate
-	relays *relays
+	self      *self
+	out       *messenger
+	plane     *plane.Plane
+	timers    *timer.Queue
+	rand      *rand.Rand
+	budget    *path.Budget
+	lifecycle *lifecycle
+	gate      *admit.Gate
+	relays    *relays
 	// wanted reports whether this host has anything to send to a peer.
 	wanted func(*tunnel) bool
 
@@ -82,17 +82,17 @@ type answer struct {
 	offered bool
 	copies  int
 	// steady says that a copy has come by the way of the first.
-	steady  bool
-	laters  int
-	detours path.Pool
-	place   *list.Element
-	expiry  *timer.Timer
+	steady   bool
+	laters   int
+	altPorts path.Pool
+	place    *list.Element
+	expiry   *timer.Timer
 }
 
 func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	source := from.Addr.Addr()
 	if from.Relay != nil {
-		entry := r.relays.byLink[from.Relay]
+		entry := r.relays.byRelay[from.Relay]
 		if entry == nil {
 			return
 		}
@@ -121,8 +121,8 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		r.later(a, from, now)
 	}
 	params := handshake.AnswerParams{Index: freeIndex(r.rand, r.plane.IndexFree), Time: r.out.nextTime(r.self.wall()), Wall: r.self.wall()}
-	if hello.Marked && !r.self.stock {
-		if offer := r.roster.lanes.Offer(); offer != nil {
+	if hello.Marked && !r.self.asNebula {
+		if offer := r.lifecycle.lanes.Offer(); offer != nil {
 			params.Offer = offer.Append(nil)
 		}
 	}
@@ -152,20 +152,20 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
 		return err
 	}
-	t, err := r.roster.install(res, a.askers[0], now)
+	t, err := r.lifecycle.install(res, a.askers[0], now)
 	if err != nil {
 		return err
 	}
 	r.out.count.Answered++
 	t.answer, a.tunnel, a.reply, a.offered = a, t, reply, res.Offer != nil
 	a.place = r.waiting.PushBack(t)
-	a.expiry = r.timers.New(func(now mono.Time) { r.roster.remove(t, "never confirmed", now) })
+	a.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
 	a.expiry.Set(now.Add(confirmTime))
 	for _, asker := range a.askers {
 		r.reply(a, asker, now)
 	}
 	a.hello, a.askers = nil, nil
-	// A Laneway initiator confirms at once. Stock does only when it has something to send.
+	// A Laneway initiator confirms at once. Nebula does only when it has something to send.
 	if !res.Marked && r.wanted(t) {
 		r.out.test(t, now)
 	}
@@ -175,7 +175,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 
 func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 	if from.Relay != nil {
-		if entry := r.relays.byLink[from.Relay]; entry == nil || !slices.Contains(addrs, entry.far) {
+		if entry := r.relays.byRelay[from.Relay]; entry == nil || !slices.Contains(addrs, entry.far) {
 			return errWrongRelay
 		}
 	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
@@ -195,10 +195,10 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 		if i < 0 {
 			i = max(0, slices.IndexFunc(others, func(t *tunnel) bool { return t.peerTime <= t.peer.time }))
 		}
-		r.roster.remove(others[i], "never confirmed", now)
+		r.lifecycle.remove(others[i], "never confirmed", now)
 	}
 	if r.plane.Overflows.Full(bound.UnconfirmedTunnels, r.waiting.Len()-1, maxUnconfirmed) {
-		r.roster.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
+		r.lifecycle.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
 	}
 }
 
@@ -221,7 +221,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 
 // later tells a Laneway initiator that its message 1 is in the queue, or it would try many more paths.
 func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
-	if a.hello.Marked && !r.self.stock && to.Relay == nil && a.laters < maxLaters && r.self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
+	if a.hello.Marked && !r.self.asNebula && to.Relay == nil && a.laters < maxLaters && r.self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
 		a.laters++
 		r.out.recvError(to, a.hello.Index, now)
 	}
@@ -238,27 +238,27 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port
-	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < detourAfter {
+	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
 		return
 	}
 	a.copies++
-	// Stock takes the reply's source for our address, and a firewall may keep it
-	// out there, so it gets a detour later and more rarely.
-	detours, flags := min(2*a.copies, copyDetours), uint16(wire.FlagAway)
+	// Nebula takes the reply's source for our address, and a firewall may keep it
+	// out there, so it is sent one from an alternate port later and more rarely.
+	altPorts, flags := min(2*a.copies, altPortsPerCopy), uint16(wire.FlagAway)
 	if searching {
-		detours = searchDetours
+		altPorts = searchAltPorts
 	} else if !a.offered {
-		detours, flags = min(a.copies/3, 1), 0
+		altPorts, flags = min(a.copies/3, 1), 0
 	}
 	if crowded {
-		detours = min(detours, a.copies/3, 1)
+		altPorts = min(altPorts, a.copies/3, 1)
 	}
-	for range min(detours, maxDetours-int(a.detours)) {
+	for range min(altPorts, maxAltPorts-int(a.altPorts)) {
 		// The copies may be forged, with a third party's address.
 		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
-		from.Port = a.detours.Next(len(r.self.ports))
+		from.Port = a.altPorts.Next(len(r.self.ports))
 		r.send(a, from, flags, now)
 	}
 }
@@ -277,10 +277,10 @@ func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
 		if older.stage == unconfirmed {
-			r.roster.remove(older, "superseded", now)
+			r.lifecycle.remove(older, "superseded", now)
 		}
 	}
-	r.roster.accept(t, now)
+	r.lifecycle.accept(t, now)
 }
 
 // away reports whether a packet took a lane's port pair.

@@ -19,10 +19,10 @@ const (
 
 // retirement is the draining of one spare tunnel.
 type retirement struct {
-	roster  *roster
-	spare   *tunnel
-	since   mono.Time
-	toStock bool
+	lifecycle *lifecycle
+	spare     *tunnel
+	since     mono.Time
+	toNebula  bool
 	// closed is when the last close was sent.
 	closed  mono.Time
 	repeats int
@@ -30,12 +30,12 @@ type retirement struct {
 
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
-func (r *roster) retire(t *tunnel, now mono.Time) {
-	// A stock peer's spare is closed soon, and receives until followTime. Relayed pairs need the usual time to move.
-	toStock := !t.Laneway() && !t.peer.primary.Laneway() && !r.self.stock && len(t.relays.byFar) == 0
-	d := &retirement{roster: r, spare: t, since: now, toStock: toStock}
+func (r *lifecycle) retire(t *tunnel, now mono.Time) {
+	// A Nebula peer's spare is closed soon, and receives until followTime. Relayed pairs need the usual time to move.
+	toNebula := !t.Laneway() && !t.peer.primary.Laneway() && !r.self.asNebula && len(t.relays.byFar) == 0
+	d := &retirement{lifecycle: r, spare: t, since: now, toNebula: toNebula}
 	t.retirement = r.timers.New(d.step)
-	if d.toStock {
+	if d.toNebula {
 		t.retirement.Set(now.Add(compat.CloseAfter))
 	} else {
 		t.retirement.Set(now.Add(drainTime))
@@ -45,22 +45,22 @@ func (r *roster) retire(t *tunnel, now mono.Time) {
 func (d *retirement) step(now mono.Time) {
 	t, primary, age := d.spare, d.spare.peer.primary, now.Sub(d.since)
 	switch {
-	case !d.roster.trusted(t, now): // a peer can keep a spare busy for as long as it likes
+	case !d.lifecycle.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
-	case d.toStock && age < 2*followTime && t.JustTakenUp(now):
+	case d.toNebula && age < 2*followTime && t.JustTakenUp(now):
 	case t.stage == closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(drainTime/2):
-		d.roster.sendClose(t, now) // the last was lost, since the peer has gone on sending on this tunnel
+		d.lifecycle.sendClose(t, now) // the last was lost, since the peer has gone on sending on this tunnel
 		d.closed = now
 		d.repeats++
-	case t.stage == closing && d.toStock && age < followTime:
+	case t.stage == closing && d.toNebula && age < followTime:
 	case t.stage == closing || restarted(t, primary):
-		d.roster.remove(t, "replaced", now)
+		d.lifecycle.remove(t, "replaced", now)
 		return
 	case t.relaysBusy(now):
 	case primary.Activity().Heard < d.since:
-		d.roster.out.test(primary, now)
-	case d.toStock || d.roster.leads(t) || age >= followTime:
-		d.roster.sendClose(t, now)
+		d.lifecycle.out.test(primary, now)
+	case d.toNebula || d.lifecycle.leads(t) || age >= followTime:
+		d.lifecycle.sendClose(t, now)
 		t.stage, d.closed = closing, now
 	}
 	t.retirement.Set(now.Add(drainTime))

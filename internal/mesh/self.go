@@ -12,12 +12,12 @@ import (
 
 // self is this host's settings, identity and links. The machines read it, and the Mesh changes it.
 type self struct {
-	cfg   *config.Config
-	id    *pki.Identity
-	host  *handshake.Host
-	ports []uint16
-	links *uplink.Set
-	stock bool
+	cfg      *config.Config
+	id       *pki.Identity
+	host     *handshake.Host
+	ports    []uint16
+	links    *uplink.Set
+	asNebula bool
 
 	wall    func() time.Time
 	entropy io.Reader

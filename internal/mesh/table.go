@@ -46,9 +46,9 @@ type tunnel struct {
 	// retirement runs while the tunnel is neither primary nor unconfirmed.
 	retirement *timer.Timer
 	answer     *answer
-	pulse      pulse
-	course     course
-	watched    watched
+	liveness   livenessState
+	roaming    roamingState
+	nebula     nebulaPathState
 	relays     relayHop
 	pings      []*ping
 }
@@ -65,18 +65,18 @@ func (t *tunnel) flowing(within time.Duration, now mono.Time) bool {
 
 // roundTrip returns the latest that was measured, or 0.
 func (t *tunnel) roundTrip() time.Duration {
-	if watch := t.watched.watch; watch != nil && watch.RTT().Known {
-		return watch.RTT().Latest
+	if monitor := t.nebula.monitor; monitor != nil && monitor.RTT().Known {
+		return monitor.RTT().Latest
 	}
 	return t.rtt
 }
 
-// SetPath hides the plane's, so that no move can leave the table or the watch behind.
+// SetPath hides the plane's, so that no move can leave the table or the path monitor behind.
 func (t *tunnel) SetPath(to plane.Path) {
 	t.relist(to)
 	t.Tunnel.SetPath(to)
-	if watch := t.watched.watch; watch != nil {
-		watch.Roamed(to)
+	if monitor := t.nebula.monitor; monitor != nil {
+		monitor.Roamed(to)
 	}
 }
 
@@ -95,7 +95,7 @@ func (t *tunnel) guide() *tunnel {
 	if p == nil || p.Laneway() != t.Laneway() || p.relayed() || t.relayed() {
 		return t
 	}
-	// A Laneway host has many ports, and a stock host one.
+	// A Laneway host has many ports, and a Nebula host one.
 	if a, b := p.Path().Addr, t.Path().Addr; a == b || t.Laneway() && a.Addr() == b.Addr() {
 		return p
 	}
@@ -110,12 +110,12 @@ type peer struct {
 	primary *tunnel
 	// time is the Time field of the last handshake that the peer proved to be its own.
 	time uint64
-	// outbid says that an unknown index has caused a handshake, which it may do once.
-	outbid bool
-	drain  drain
+	// rehandshaken says that an unknown index has caused a handshake, which it may do once.
+	rehandshaken bool
+	drain        drain
 }
 
-// table finds tunnels. Only the roster adds and removes them.
+// table finds tunnels. Only lifecycle adds and removes them.
 type table struct {
 	peers map[netip.Addr]*peer
 	// primaries holds each primary tunnel under every address of its certificate.

@@ -16,10 +16,10 @@ import (
 // maxLivePerPeer is Nebula's own bound.
 const maxLivePerPeer = 5
 
-// roster makes and ends tunnels, and chooses each peer's primary.
-type roster struct {
+// lifecycle makes and ends tunnels, and chooses each peer's primary.
+type lifecycle struct {
 	self   *self
-	out    *outbox
+	out    *messenger
 	plane  *plane.Plane
 	timers *timer.Queue
 	table  *table
@@ -37,12 +37,12 @@ type roster struct {
 }
 
 // install adds a tunnel that receives, but that nothing is sent on yet.
-func (r *roster) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
+func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
 	spec := plane.TunnelSpec{
 		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
 		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: path,
 	}
-	// An offer that we cannot read leaves a tunnel like stock's.
+	// An offer that we cannot read leaves a tunnel like Nebula's.
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
 		spec.Offer = offer
 	}
@@ -56,7 +56,7 @@ func (r *roster) install(res handshake.Result, path plane.Path, now mono.Time) (
 }
 
 // accept takes a tunnel on which the peer has just proved its key.
-func (r *roster) accept(t *tunnel, now mono.Time) {
+func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 	t.stage, t.peer.time = live, t.peerTime
 	if t.Laneway() {
 		var last *plane.Tunnel
@@ -80,7 +80,7 @@ func (r *roster) accept(t *tunnel, now mono.Time) {
 
 // outranks settles two handshakes that crossed between Laneway hosts: both ends
 // keep the one that the lower address began. Otherwise the newer tunnel wins.
-func (r *roster) outranks(old, t *tunnel) bool {
+func (r *lifecycle) outranks(old, t *tunnel) bool {
 	if !old.Laneway() || !t.Laneway() || old.Initiator() == t.Initiator() || restarted(old, t) {
 		return false
 	}
@@ -95,13 +95,13 @@ func (r *roster) outranks(old, t *tunnel) bool {
 
 // leads reports whether it falls to this host to close a spare tunnel first. If
 // both did at once, each might close the one that the other sends on.
-func (r *roster) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.peer.addr) }
+func (r *lifecycle) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.peer.addr) }
 
 func restarted(old, t *tunnel) bool {
 	return old.PeerEpoch() != 0 && t.PeerEpoch() != 0 && old.PeerEpoch() != t.PeerEpoch()
 }
 
-func (r *roster) promote(t *tunnel, now mono.Time) {
+func (r *lifecycle) promote(t *tunnel, now mono.Time) {
 	old := t.peer.primary
 	t.retirement.Stop()
 	if old != nil && old.stage == live && old.Path() != t.Path() && !t.Laneway() {
@@ -120,13 +120,13 @@ func (r *roster) promote(t *tunnel, now mono.Time) {
 	r.promoted(t, old, now)
 }
 
-func (r *roster) sendClose(t *tunnel, now mono.Time) {
+func (r *lifecycle) sendClose(t *tunnel, now mono.Time) {
 	r.out.count.Tx.Close++
 	t.SendAlong(t.guide().Tunnel, wire.TypeClose, 0, nil, now)
 }
 
 // close tells the peer, and removes the tunnel.
-func (r *roster) close(t *tunnel, why string, now mono.Time) {
+func (r *lifecycle) close(t *tunnel, why string, now mono.Time) {
 	if t.stage == live || t.stage == unconfirmed {
 		r.sendClose(t, now)
 	}
@@ -134,7 +134,7 @@ func (r *roster) close(t *tunnel, why string, now mono.Time) {
 }
 
 // closePeer closes the primary last, so that no spare takes its place meanwhile.
-func (r *roster) closePeer(p *peer, why string, now mono.Time) {
+func (r *lifecycle) closePeer(p *peer, why string, now mono.Time) {
 	for _, t := range slices.Clone(p.tunnels) {
 		if !t.primary() {
 			r.close(t, why, now)
@@ -146,7 +146,7 @@ func (r *roster) closePeer(p *peer, why string, now mono.Time) {
 }
 
 // remove is the one way in which a tunnel ends.
-func (r *roster) remove(t *tunnel, why string, now mono.Time) {
+func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 	if t.stage == gone {
 		return
 	}
@@ -166,7 +166,7 @@ func (r *roster) remove(t *tunnel, why string, now mono.Time) {
 }
 
 // succeed hands a removed primary's place to the newest spare, if there is one.
-func (r *roster) succeed(t *tunnel, now mono.Time) bool {
+func (r *lifecycle) succeed(t *tunnel, now mono.Time) bool {
 	for _, spare := range slices.Backward(t.peer.tunnels) {
 		if spare.stage == live && !restarted(spare, t) {
 			r.promote(spare, now)

@@ -1,0 +1,73 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/lighthouse"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// discoverer carries out what lighthouse.Discovery asks for.
+type discoverer struct {
+	self      *self
+	out       *messenger
+	plane     *plane.Plane
+	discovery *lighthouse.Discovery
+	dialer    *dialer
+	table     *table
+	responder *responder
+}
+
+func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery.Query(host), now) }
+
+func (d *discoverer) handle(t *tunnel, body []byte, now mono.Time) {
+	out, err := d.discovery.Handle(now, t.cert, body)
+	if err != nil && allow(d.out.logLimit, now) {
+		d.out.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
+	}
+	d.apply(out, now)
+}
+
+func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
+	for _, send := range out.Sends {
+		d.dialer.reach(send.To, forControl, func(t *tunnel, now mono.Time) {
+			if t != nil {
+				t.Send(wire.TypeLighthouse, 0, send.Payload, now)
+			}
+		}, now)
+	}
+	for _, host := range out.Learned {
+		d.dialer.learned(host, now)
+	}
+	for _, remote := range out.Punches {
+		if d.hasCome(remote, d.self.cfg.Punchy.Delay, now) {
+			continue
+		}
+		d.out.count.HolePunches++
+		for _, route := range d.self.links.Routes(remote) { // the caller may know any of our addresses
+			d.plane.SendRaw(route, []byte{0}, now)
+		}
+	}
+	for _, host := range out.Reach {
+		come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.self.cfg.Punchy.RespondDelay, now) }
+		if slices.ContainsFunc(d.discovery.Candidates(host), come) {
+			continue
+		}
+		d.dialer.reach(host, forControl, func(t *tunnel, now mono.Time) {
+			if t != nil {
+				d.out.test(t, now)
+			}
+		}, now)
+	}
+}
+
+// hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an
+// address, and so needs no help. A slow host would otherwise call back all those that wait in its queue.
+func (d *discoverer) hasCome(from netip.AddrPort, ago time.Duration, now mono.Time) bool {
+	return d.responder.queued[from] != nil ||
+		slices.ContainsFunc(d.table.byUnderlay[from], func(t *tunnel) bool { return now.Sub(t.Activity().Heard) < ago })
+}

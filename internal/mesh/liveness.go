@@ -1,0 +1,283 @@
+package mesh
+
+import (
+	"errors"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+)
+
+const (
+	// renewGap spaces the attempts to replace a tunnel that still works.
+	renewGap = 30 * time.Second
+
+	// A tunnel that may have failed is tested quickTests times, about quickGap apart, before
+	// a handshake begins. Loss on a healthy path seldom takes them all.
+	quickTests = 4
+	quickGap   = 40 * time.Millisecond
+	slowGap    = time.Second
+	// recvErrorGap spaces the rounds of tests that recv_errors can start.
+	recvErrorGap = 250 * time.Millisecond
+)
+
+// symptom is why a tunnel may have failed, in rising order of weight.
+type symptom uint8
+
+const (
+	healthy symptom = iota
+	// unheard: the tunnel is new, or what we sent brought nothing back.
+	unheard
+	// gotRecvError: an unauthenticated recv_error says that the peer has lost it.
+	gotRecvError
+	// unreachable: our packets do not get there, so only a test reply will do as proof.
+	unreachable
+)
+
+// livenessState is what liveness keeps for each tunnel.
+type livenessState struct {
+	check         *timer.Timer
+	seen          plane.Activity
+	renewed       mono.Time
+	lastRecvError mono.Time
+	// checked is when a query that this lighthouse left unanswered last had its path checked.
+	checked mono.Time
+
+	symptom symptom
+	// queried is when the lighthouses were last asked where the peer is, since the symptom began, or 0.
+	queried mono.Time
+	retest  *timer.Timer
+	// heard is Activity.Heard as it was when we last looked, while there is a symptom.
+	heard mono.Time
+	tests int
+	// waited adds up the pauses between tests, not the clock, so that a pause of
+	// this process does not count against the peer.
+	waited, silent time.Duration
+}
+
+// liveness checks primary tunnels: it tests those that may have failed, ends the dead and the
+// untrusted, and renews the old.
+type liveness struct {
+	self      *self
+	out       *messenger
+	plane     *plane.Plane
+	timers    *timer.Queue
+	lifecycle *lifecycle
+	dialer    *dialer
+}
+
+func (l *liveness) adopt(t *tunnel, now mono.Time) {
+	t.liveness.seen = t.Activity()
+	t.liveness.check = l.timers.New(func(now mono.Time) { l.check(t, now) })
+	t.liveness.retest = l.timers.New(func(now mono.Time) { l.retest(t, now) })
+	l.schedule(t, now)
+	// This first test is also what confirms a tunnel that we began.
+	if t.confirmed != now {
+		l.verify(t, unheard, now)
+	}
+}
+
+func (l *liveness) release(t *tunnel) {
+	t.liveness.check.Stop()
+	t.liveness.retest.Stop()
+	t.liveness.symptom = healthy
+}
+
+// onGrid puts a routine timer off a little, so that many tunnels share one wake-up.
+func onGrid(at mono.Time) mono.Time {
+	const grid = mono.Time(500 * time.Millisecond)
+	return at - at%grid + grid
+}
+
+func (l *liveness) schedule(t *tunnel, now mono.Time) {
+	t.liveness.check.Set(onGrid(now.Add(l.self.cfg.Timers.ConnectionAlive)))
+}
+
+// check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.
+func (l *liveness) check(t *tunnel, now mono.Time) {
+	if !l.trusted(t, now) {
+		return
+	}
+	act := t.Activity()
+	heard, spoke := act.Heard != t.liveness.seen.Heard, act.Spoke != t.liveness.seen.Spoke
+	t.liveness.seen = act
+	idle := now.Sub(max(act.Heard, act.Spoke, t.created))
+	if l.self.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= l.self.cfg.Tunnels.InactivityTimeout {
+		l.lifecycle.closePeer(t.peer, "inactive", now)
+		return
+	}
+	l.schedule(t, now)
+	switch {
+	case spoke && !heard:
+		l.verify(t, unheard, now)
+	case !spoke:
+		l.punch(t, now)
+	}
+	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
+	if heard || l.superseded(t) {
+		l.renew(t, now)
+	}
+}
+
+// superseded reports whether t was made with a certificate that this host no longer holds.
+func (l *liveness) superseded(t *tunnel) bool {
+	current := l.self.id.Credential(t.own.Cert.Version())
+	return current == nil || current.Fingerprint != t.own.Fingerprint
+}
+
+// trusted closes a tunnel whose peer's certificate no longer passes.
+func (l *liveness) trusted(t *tunnel, now mono.Time) bool {
+	err := l.self.id.Recheck(t.cert, l.self.wall())
+	if err == nil || t.stage != unconfirmed && !l.self.cfg.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
+		return true
+	}
+	for _, other := range l.lifecycle.table.tunnelsTo(t.peer.addr) {
+		if other != t && other.cert.Fingerprint == t.cert.Fingerprint && !other.primary() {
+			l.lifecycle.close(other, err.Error(), now)
+		}
+	}
+	l.lifecycle.close(t, err.Error(), now)
+	return false
+}
+
+// punch keeps a NAT's mapping alive.
+func (l *liveness) punch(t *tunnel, now mono.Time) {
+	discovery := l.dialer.discovery
+	if !l.self.cfg.Punchy.Punch || discovery.IsLighthouse(t.peer.addr) {
+		return
+	}
+	var paths []plane.Path
+	if !t.relayed() {
+		paths = append(paths, t.Path())
+	}
+	if l.self.cfg.Punchy.TargetAllRemotes {
+		for _, remote := range discovery.Candidates(t.peer.addr) {
+			if remote != t.Path().Addr || t.Path().Port != 0 {
+				paths = append(paths, l.self.routes(remote, 1)...)
+			}
+		}
+	}
+	for _, to := range paths {
+		l.out.count.Punches++
+		l.plane.SendRaw(to, []byte{1}, now)
+	}
+}
+
+// renew starts a handshake beside a tunnel whose keys or certificate are old.
+func (l *liveness) renew(t *tunnel, now mono.Time) {
+	version := t.own.Cert.Version()
+	stale := l.superseded(t) || t.Worn()
+	// A peer that fails to take the higher version is asked only once.
+	higher := l.self.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
+	if higher && version == cert.Version1 && l.self.id.Credential(cert.Version2) != nil && t.liveness.renewed == 0 {
+		version, stale = cert.Version2, true
+	}
+	if stale && now.Sub(t.liveness.renewed) >= renewGap {
+		if t.Activity().Heard < t.liveness.renewed {
+			l.verify(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
+		}
+		t.liveness.renewed = now
+		l.dialer.start(t.peer.addr, forRenewal, version, now)
+	}
+}
+
+// onRecvError takes a recv_error. Anyone can send one, and Nebula 1.9.6 and older do for
+// every duplicate, so all it earns is a test.
+func (l *liveness) onRecvError(t *tunnel, from plane.Path, now mono.Time) {
+	if !t.primary() || now.Sub(t.Activity().Heard) < quickGap {
+		return
+	}
+	if !t.relayed() {
+		l.dialer.retransmit(l.dialer.sending(t.peer.addr), plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
+	}
+	if now.Sub(t.liveness.lastRecvError) < recvErrorGap {
+		return
+	}
+	t.liveness.lastRecvError = now
+	if (t.liveness.symptom == unreachable || t.liveness.symptom == gotRecvError && t.liveness.tests > quickTests) && t.Activity().Heard == t.liveness.heard {
+		l.dialer.start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
+	}
+	l.verify(t, gotRecvError, now)
+}
+
+// verify starts testing a primary tunnel, unless that is under way for as serious a symptom.
+func (l *liveness) verify(t *tunnel, why symptom, now mono.Time) {
+	p := &t.liveness
+	if !t.primary() || why <= p.symptom {
+		return
+	}
+	heard := t.Activity().Heard
+	if p.symptom == healthy || heard != p.heard {
+		p.silent = 0
+	}
+	p.symptom, p.heard, p.tests, p.waited = why, heard, 0, 0
+	l.probe(t, now)
+}
+
+// retest clears the symptom if the peer has been heard, removes a tunnel that has been silent too long, or tests again.
+func (l *liveness) retest(t *tunnel, now mono.Time) {
+	p := &t.liveness
+	if heard := t.Activity().Heard; heard != p.heard {
+		if p.symptom != unreachable || p.waited >= l.self.cfg.Timers.PendingDeletion {
+			l.answered(t, now)
+			return
+		}
+		p.heard, p.silent = heard, 0
+	}
+	if p.silent >= l.self.cfg.Timers.PendingDeletion {
+		l.lifecycle.remove(t, "no answer", now)
+		return
+	}
+	if p.symptom == unheard && t.Laneway() {
+		l.lifecycle.lanes.Check(t.Tunnel, now)
+	}
+	l.probe(t, now)
+}
+
+// probe sends a test, and once several have failed also begins a handshake.
+func (l *liveness) probe(t *tunnel, now mono.Time) {
+	p := &t.liveness
+	gap, dial := slowGap, p.tests >= quickTests
+	switch {
+	case p.symptom == unheard:
+		// A busy peer is slow to answer, and a second handshake would only add to its load.
+		gap = min(slowGap, (quickGap*4+t.roundTrip())<<min(p.tests, quickTests))
+	// A search has failed already, so there are no quick tests.
+	case p.symptom == unreachable:
+		dial = dial || p.tests > 0 && len(l.dialer.byAddr) < few
+		if p.tests == 0 {
+			gap = quickGap * quickTests
+		}
+	case !dial:
+		gap = min(slowGap, quickGap+t.roundTrip()/2)
+	}
+	if dial && p.symptom != gotRecvError && p.waited < path.MaxQueue {
+		l.dialer.relocate(t, now)
+	} else if dial {
+		l.dialer.start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
+	}
+	if t.Laneway() && p.symptom == unreachable && p.tests%2 == 0 {
+		// Only a packet on the tunnel's own path tells the peer that our address has changed.
+		l.out.testOn(t, t.Path(), now)
+	} else {
+		l.out.test(t, now)
+	}
+	p.tests++
+	p.waited += gap
+	p.silent += gap
+	p.retest.Set(now.Add(gap))
+}
+
+// answered clears the symptom, and stops the tests.
+func (l *liveness) answered(t *tunnel, now mono.Time) {
+	if t.liveness.symptom != healthy {
+		t.liveness.symptom, t.liveness.queried = healthy, 0
+		t.liveness.retest.Stop()
+		l.dialer.cancelRedial(t, now)
+	}
+}

@@ -1,0 +1,139 @@
+package mesh
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"laneway/internal/compat"
+	"laneway/internal/lanes"
+	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/timer"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+)
+
+const (
+	// The search for a direct or preferred address slows from firstProbeGap to lastProbeGap.
+	firstProbeGap = 100 * time.Millisecond
+	lastProbeGap  = 3200 * time.Millisecond
+	maxMoves      = 8
+)
+
+// roamingState is what roaming keeps for each tunnel.
+type roamingState struct {
+	left   netip.AddrPort
+	leftAt mono.Time
+	moves  []lanes.Move
+
+	probe    *timer.Timer
+	probeGap time.Duration
+	queried  mono.Time
+}
+
+// roaming follows a peer that roams, and looks for a direct or preferred address.
+type roaming struct {
+	self      *self
+	out       *messenger
+	timers    *timer.Queue
+	lanes     *lanes.Manager
+	discovery *lighthouse.Discovery
+	query     func(netip.Addr, mono.Time)
+	drain     func(*tunnel, mono.Time)
+}
+
+func (r *roaming) adopt(t *tunnel, now mono.Time) {
+	c := &t.roaming
+	c.probe = r.timers.New(func(now mono.Time) { r.probeBetter(t, now) })
+	c.queried, c.probeGap = now, firstProbeGap
+	r.arm(t, now)
+}
+
+func (r *roaming) release(t *tunnel) { t.roaming.probe.Stop() }
+
+// arm starts the search for a better address, if a primary's present path calls for one.
+func (r *roaming) arm(t *tunnel, now mono.Time) {
+	if c := &t.roaming; r.couldBeBetter(t) && !c.probe.Armed() {
+		at := now.Add(c.probeGap)
+		if c.probeGap == lastProbeGap {
+			at = onGrid(at)
+		}
+		c.probe.Set(at)
+	}
+}
+
+// moved records why a tunnel has come to its present path.
+func (r *roaming) moved(t *tunnel, from plane.Path, why string, now mono.Time) {
+	c := &t.roaming
+	m := lanes.Move{At: now, From: r.name(from), To: r.name(t.Path()), Reason: why}
+	c.moves = append(c.moves[max(0, len(c.moves)-maxMoves+1):], m)
+	r.out.log.Info("Tunnel moved", "peer", t.cert.Name, "addr", t.peer.addr, "from", m.From, "to", m.To, "reason", why)
+	if t.primary() {
+		r.arm(t, now)
+		r.discovery.Roamed(t.cert, t.Path().Addr)
+	}
+}
+
+func (r *roaming) name(path plane.Path) string {
+	if path.Relay != nil {
+		return "relay"
+	} else if path.Link != 0 {
+		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, r.self.ports[path.Port]), path.Addr)
+	}
+	return fmt.Sprintf(":%d to %s", r.self.ports[path.Port], path.Addr)
+}
+
+// roam follows an authentic packet that came straight from a new address, or to another of ours.
+func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
+	c, old, monitor := &t.roaming, t.Path(), t.nebula.monitor
+	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
+		monitor != nil && monitor.Expects(from, now) || r.self.links.Barred(from.Local) || !r.self.reachable(t, from.Addr.Addr()) {
+		return
+	}
+	why := "a direct path works"
+	if old.Relay == nil {
+		why = "the peer roamed"
+		if t.Laneway() { // whose lanes come to any of our ports
+			from.Port = old.Port
+		}
+	}
+	r.out.count.Roams++
+	c.left, c.leftAt = old.Addr, now
+	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
+		r.drain(t, now)
+	}
+	t.move(from, now)
+	r.moved(t, old, why, now)
+	if t.Laneway() {
+		r.lanes.Wake(t.Tunnel, now)
+	}
+}
+
+func (r *roaming) couldBeBetter(t *tunnel) bool {
+	return t.relayed() || len(r.self.cfg.PreferredRanges) > 0 && !r.self.cfg.Lighthouse.AmLighthouse &&
+		!r.discovery.Preferred(t.Path().Addr.Addr()) || r.onStandby(t)
+}
+
+// probeBetter tests the better addresses of a tunnel that is new or in use. A reply
+// from one of them is a roam like any other.
+func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
+	c := &t.roaming
+	if !r.couldBeBetter(t) {
+		return
+	}
+	if c.probeGap < lastProbeGap || t.flowing(lastProbeGap, now) {
+		for _, remote := range r.discovery.Candidates(t.peer.addr) {
+			if t.relayed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
+				for _, route := range r.self.routes(remote, 1) {
+					r.out.testOn(t, route, now)
+				}
+			}
+		}
+		if now.Sub(c.queried) >= r.self.cfg.Timers.RequeryWait {
+			c.queried = now
+			r.query(t.peer.addr, now)
+		}
+	}
+	c.probeGap = min(2*c.probeGap, lastProbeGap)
+	r.arm(t, now)
+}
