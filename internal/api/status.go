@@ -122,10 +122,10 @@ type Certificate struct {
 // Software says what a peer runs.
 type Software string
 
-// A peer is Stock unless it took up lanes in the handshake.
+// A peer counts as Nebula unless it took up lanes in the handshake.
 const (
 	Laneway Software = "laneway"
-	Stock   Software = "stock"
+	Nebula  Software = "stock"
 )
 
 // Peer is a host with which there is a tunnel.

@@ -60,7 +60,7 @@ func run(args ...string) (output string, status int) {
 
 func TestScreens(t *testing.T) {
 	s := apitest.Healthy(2)
-	s.Peers[1] = api.Peer{Name: "laptop", Addrs: s.Peers[1].Addrs, Software: api.Stock, Relay: netip.MustParseAddr("10.42.0.1"), Silent: true, HeardAgo: 9}
+	s.Peers[1] = api.Peer{Name: "laptop", Addrs: s.Peers[1].Addrs, Software: api.Nebula, Relay: netip.MustParseAddr("10.42.0.1"), Silent: true, HeardAgo: 9}
 	s.Peers[0].Version, s.Peers[1].Problem = "0.1.0", "peer_silent"
 	s.Health = []api.Finding{{Severity: api.Warning, Message: "No answer lately.", Fix: "laneway ping laptop"}}
 	one := apitest.Healthy(1)
@@ -134,7 +134,7 @@ base       2/2  0.50 ms  0.50 ms  0.50 ms
 
 func TestStatusFilters(t *testing.T) {
 	s := apitest.Healthy(12)
-	s.Peers[1].Software, s.Peers[2].Problem, s.Peers[3].Version = api.Stock, "lane_down", "0.2.0"
+	s.Peers[1].Software, s.Peers[2].Problem, s.Peers[3].Version = api.Nebula, "lane_down", "0.2.0"
 	s.Peers[1].Certificate.Groups, s.Peers[2].Certificate.Groups = []string{"eu", "gpu"}, []string{"eu"}
 	socket := serve(t, s)
 	for args, want := range map[string]string{

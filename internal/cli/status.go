@@ -144,7 +144,7 @@ func peerRow(peer api.Peer) []span {
 func laneCount(peer api.Peer) span {
 	up, wanted := peer.LanesUp(), max(peer.LanesWanted, len(peer.Lanes))
 	switch {
-	case peer.Software == api.Stock || peer.Relay.IsValid() && up == 0:
+	case peer.Software == api.Nebula || peer.Relay.IsValid() && up == 0:
 		return text(dim, "-")
 	case wanted == 0:
 		return text(dim, "off")
@@ -195,7 +195,7 @@ func drawFinding(p *page, f api.Finding) {
 }
 
 func runs(s api.Software) string {
-	if s == api.Stock {
+	if s == api.Nebula {
 		return "nebula"
 	}
 	return string(s)

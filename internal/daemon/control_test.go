@@ -207,7 +207,7 @@ func TestMeterRatesStockPeers(t *testing.T) {
 		{1100 * time.Millisecond, 3000, true, 8e3},
 		{time.Minute, 9000, false, 0}, // an average over a minute is not the rate now
 	} {
-		peers := []api.Peer{{Software: api.Stock, Traffic: api.Traffic{TxBytes: step.bytes}}}
+		peers := []api.Peer{{Software: api.Nebula, Traffic: api.Traffic{TxBytes: step.bytes}}}
 		if ok := m.rate(peers, mono.Start.Add(step.after)); ok != step.ok || peers[0].TxRate != step.rate {
 			t.Errorf("%+v: got %v, %v", step, ok, peers[0].TxRate)
 		}

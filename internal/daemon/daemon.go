@@ -34,7 +34,7 @@ type parts struct {
 	firewall *firewall.Firewall
 	plane    *plane.Plane
 	control  *control
-	mesh     *mesh.Mesh // for the control goroutine only
+	mesh     *mesh.Mesh      // for the control goroutine only
 	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns      *dns.Server
 	gauge    hostload.Gauge

@@ -14,7 +14,7 @@ const (
 	longestRate  = 3 * time.Second
 )
 
-// meter works out the rates of stock peers, which have no lanes to measure them.
+// meter works out the rates of Nebula peers, which have no lanes to measure them.
 // It compares one status request with an earlier one, so it needs no timer.
 type meter struct {
 	mu sync.Mutex
@@ -27,7 +27,7 @@ type reading struct {
 	bytes map[uint32]api.Traffic // by local index, since a new tunnel counts from zero
 }
 
-// rate fills in the stock peers' rates. It reports false if some are active but it
+// rate fills in the Nebula peers' rates. It reports false if some are active but it
 // has nothing to compare with, and will succeed if called again after shortestRate.
 func (m *meter) rate(peers []api.Peer, now mono.Time) bool {
 	m.mu.Lock()
@@ -35,7 +35,7 @@ func (m *meter) rate(peers []api.Peer, now mono.Time) bool {
 	if now.Sub(m.newer.at) >= shortestRate {
 		m.older, m.newer = m.newer, reading{now, map[uint32]api.Traffic{}}
 		for _, p := range peers {
-			if p.Software == api.Stock {
+			if p.Software == api.Nebula {
 				m.newer.bytes[p.LocalIndex] = p.Traffic
 			}
 		}
@@ -43,7 +43,7 @@ func (m *meter) rate(peers []api.Peer, now mono.Time) bool {
 	elapsed := now.Sub(m.older.at)
 	for i := range peers {
 		p := &peers[i]
-		if p.Software != api.Stock || p.TxBytes+p.RxBytes == 0 {
+		if p.Software != api.Nebula || p.TxBytes+p.RxBytes == 0 {
 			continue
 		}
 		if elapsed > longestRate {

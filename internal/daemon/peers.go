@@ -85,7 +85,7 @@ func software(p mesh.PeerStatus) api.Software {
 	if p.Laneway {
 		return api.Laneway
 	}
-	return api.Stock
+	return api.Nebula
 }
 
 func describeLane(l lanes.LaneStatus) api.Lane {

@@ -21,7 +21,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// snapshot is the whole status, but for the rates of stock peers.
+// snapshot is the whole status, but for the rates of Nebula peers.
 func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
 	return b.snapshotOf(ctx, b.parts.mesh.Peers)
 }

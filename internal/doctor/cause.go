@@ -56,7 +56,7 @@ func (d *direction) cause() (api.Finding, bool) {
 			"%d lanes queue at one shared link in the network, and no path around it has been found.", full)
 	case lossy && (loss >= notableLoss || !windowed):
 		why := " with no lasting queue"
-		if d.peer.Software == api.Stock {
+		if d.peer.Software == api.Nebula {
 			why = " (it is faulty or full, and Nebula does not say which)"
 		}
 		return warn("path_loss", "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
@@ -82,7 +82,7 @@ func (d *direction) onePath() (c check, fix, why string) {
 	case d.peer.Relay.IsValid():
 		return "relayed", "open UDP to listen.port at either host, or set punchy.punch and punchy.respond at both",
 			fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
-	case d.peer.Software == api.Stock:
+	case d.peer.Software == api.Nebula:
 		return "nebula", "run Laneway on the peer", "the peer runs Nebula, so all connections share one receive queue and one path"
 	case d.flows[0].Rate >= loneShare*d.rate:
 		return "one_connection", "use several connections, or MPTCP: see docs/tuning.md", "one connection is all there is, and it keeps to one path"

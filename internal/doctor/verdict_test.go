@@ -81,7 +81,7 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 		{"tcp_buffers", transfer{connections: 4, rate: 3e8, lane: far, server: api.Condition{ShortOfCPU: true}}},
 		{"paths_full", transfer{connections: 4, rate: 1e9, lane: congested, bottlenecks: 4, server: api.Condition{ShortOfCPU: true}}},
 		{"one_connection", transfer{connections: 1, rate: 2e9, lane: congested, bottlenecks: 1}},
-		{"nebula", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Software = api.Stock }}},
+		{"nebula", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Software = api.Nebula }}},
 		{"relayed", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Relay = p.Addrs[0].Next() }}},
 		{"peer_silent", transfer{connections: 4, rate: 1e8, change: func(p *api.Peer) { p.Silent = true }}},
 	} {

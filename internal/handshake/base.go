@@ -20,7 +20,7 @@ import (
 const markDomain = "laneway mark v1"
 
 // mark is the InitiatorIndex by which one Laneway host knows another. To anyone
-// who does not look for it, it is the random number that stock sends.
+// who does not look for it, it is the random number that Nebula sends.
 func mark(ephemeralPublic []byte) wire.Index {
 	sum := sha256.Sum256(append([]byte(markDomain), ephemeralPublic...))
 	return wire.Index(binary.BigEndian.Uint32(sum[:]))
@@ -38,7 +38,7 @@ type Result struct {
 	// PeerTime is the peer's Time field.
 	PeerTime  uint64
 	Initiator bool
-	// Marked says that message 1 bore the mark. A stock one does so once in 2^32.
+	// Marked says that message 1 bore the mark. A Nebula one does so once in 2^32.
 	Marked bool
 	// Offer is the one that message 2 carried, in either role, or nil.
 	Offer []byte
@@ -51,7 +51,7 @@ type StartParams struct {
 	Time uint64
 	// Version picks the certificate. Zero, or one that the host lacks, is its default.
 	Version cert.Version
-	// Unmarked draws the index at random, as stock does, so no lanes are offered.
+	// Unmarked draws the index at random, as Nebula does, so no lanes are offered.
 	Unmarked bool
 }
 
@@ -185,7 +185,7 @@ type AnswerParams struct {
 	Time uint64
 	// Wall is when the peer's certificate must be valid.
 	Wall time.Time
-	// Offer is sent only if message 1 is marked. Nil answers as stock does.
+	// Offer is sent only if message 1 is marked. Nil answers as Nebula does.
 	Offer []byte
 }
 

@@ -93,7 +93,7 @@ func TestDialThatIsToldLaterKeepsToItsListenPort(t *testing.T) {
 
 func TestNebulaIsNeverToldLater(t *testing.T) {
 	s := newScene(t)
-	s.a.Stock = true
+	s.a.Nebula = true
 	s.start()
 	s.b.JobTime = second
 	s.call()

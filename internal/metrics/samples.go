@@ -52,7 +52,7 @@ func own(s *api.Status) []sample {
 	}
 
 	sum := summarise(s.Peers)
-	for _, software := range []api.Software{api.Laneway, api.Stock} {
+	for _, software := range []api.Software{api.Laneway, api.Nebula} {
 		for _, path := range []string{"direct", "relayed"} {
 			gauge("peers", "Peers with a tunnel.", sum.peers[peerKind{software, path}], label{"software", string(software)}, label{"path", path})
 		}

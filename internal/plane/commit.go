@@ -206,7 +206,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 	}
 	t.noteControl(d.ecn)
 	t.learnEpoch(binary.BigEndian.Uint64(d.body), now)
-	body := d.body[ControlOverhead:min(len(d.body), maxStockDatagram)] // the rest can only be padding
+	body := d.body[ControlOverhead:min(len(d.body), maxNebulaDatagram)] // the rest can only be padding
 	in.plane.notify(Event{Kind: EventLaneControl, Tunnel: t, Header: d.Header, Body: bytes.Clone(body), From: d.from, Stamp: d.stamp})
 }
 
@@ -238,7 +238,7 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 func (in *Inbound) forward(now mono.Time) {
 	if caps := in.plane.caps.Load(); len(in.frames) > 0 && (caps == nil || !in.plane.holdsFrames(*caps, in.onward, in.frames, now)) {
 		in.frame(in.onward, in.frames, now)
-		in.awaitRoom(in.onward.hop.stockTx, now)
+		in.awaitRoom(in.onward.hop.nebulaTx, now)
 	}
 	in.onward, in.frames = nil, in.frames[:0]
 }

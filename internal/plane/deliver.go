@@ -125,7 +125,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	t := d.rx.lane.tunnel
 	rank := t.rank.Load()
 	if d.Type == wire.TypeData {
-		rank = t.stockRank(&d.from, now)
+		rank = t.nebulaRank(&d.from, now)
 	}
 	if rank == 0 {
 		in.plane.drop(DropNoEpoch, 1)

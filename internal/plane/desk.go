@@ -87,19 +87,19 @@ func (in *Inbound) postTo(t *Tunnel, letters []letter, now mono.Time) {
 		}
 	}
 	path := t.route()
-	c := in.begin(t.stockTx, n, path)
+	c := in.begin(t.nebulaTx, n, path)
 	h := wire.Header{Type: wire.TypeLighthouse, Reserved: t.flags(path), Index: t.base.remote}
 	for i, sealed := 0, uint64(0); i < len(letters); i++ {
 		if l := &letters[i]; l.to == t {
 			if l.to = nil; c != nil {
 				h.Counter = c.first + sealed
-				in.seal(t.stockTx, c, h, in.desk.bodies[l.start:l.end])
+				in.seal(t.nebulaTx, c, h, in.desk.bodies[l.start:l.end])
 				sealed++
 			}
 		}
 	}
 	if c != nil {
-		in.submit(t.stockTx, c, now)
-		in.awaitRoom(t.stockTx, now)
+		in.submit(t.nebulaTx, c, now)
+		in.awaitRoom(t.nebulaTx, now)
 	}
 }

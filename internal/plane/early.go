@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// maxEarly covers the moment that reading a handshake reply takes, at a stock sender's speed.
-	maxEarly         = 512
-	maxStockDatagram = 9001
+	// maxEarly covers the moment that reading a handshake reply takes, at a Nebula sender's speed.
+	maxEarly          = 512
+	maxNebulaDatagram = 9001
 )
 
-// early keeps the latest data for the indexes of handshakes under way. A stock responder sends on a
+// early keeps the latest data for the indexes of handshakes under way. A Nebula responder sends on a
 // new tunnel straight after its reply, and that data is here before the reply
 // has been read.
 type early struct {

@@ -35,7 +35,7 @@ func (l *Lane) StopECN() { l.txECN.stopped.Store(true) }
 // outerECN returns the ECN field for the datagrams of an item on a lane: a copy of the packet's, as in
 // RFC 6040's normal mode. Nebula would discard a mark, so its datagrams and relay frames have none.
 func (o *Outbound) outerECN(it *item, s *sender) uint8 {
-	if it.framing == asStock || it.framing == asMarker || s.path.Relay != nil || o.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
+	if it.framing == asNebula || it.framing == asMarker || s.path.Relay != nil || o.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
 		return packet.NotECT
 	}
 	return packet.ECN(it.Data)

@@ -39,17 +39,17 @@ func (e *epochs) get(id uint64) *epoch {
 	return e.current
 }
 
-// A stock peer declares no order among its tunnels, so we go by when their data comes.
+// A Nebula peer declares no order among its tunnels, so we go by when their data comes.
 const (
-	// stockOverlap is how long after it changes tunnel its packets on the old
+	// nebulaOverlap is how long after it changes tunnel its packets on the old
 	// one count as stragglers. After that it has gone back.
-	stockOverlap = time.Second
-	// stockSkew is how long first data on one path may be overtaken by that on another.
-	stockSkew = 100 * time.Millisecond
+	nebulaOverlap = time.Second
+	// nebulaSkew is how long first data on one path may be overtaken by that on another.
+	nebulaSkew = 100 * time.Millisecond
 )
 
 // ranking orders a peer's runs of counters for the guard: its epochs or, from a
-// stock peer, its tunnels.
+// Nebula peer, its tunnels.
 type ranking struct {
 	order.Sender
 
@@ -58,7 +58,7 @@ type ranking struct {
 	epoch  uint64 // the one that top belongs to, if any
 	raised mono.Time
 	serial uint64 // of the tunnel that raised top
-	via    Path   // of the stock data that raised top
+	via    Path   // of the Nebula data that raised top
 }
 
 func (r *ranking) raise(t *Tunnel, epoch uint64, now mono.Time) {
@@ -85,16 +85,16 @@ func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	}
 }
 
-// JustTakenUp reports whether a stock peer changed to t so lately that its data on an earlier tunnel would be taken for stragglers.
+// JustTakenUp reports whether a Nebula peer changed to t so lately that its data on an earlier tunnel would be taken for stragglers.
 func (t *Tunnel) JustTakenUp(now mono.Time) bool {
 	r := &t.peer.ranking
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.serial == t.serial && now.Sub(r.raised) <= stockOverlap
+	return r.serial == t.serial && now.Sub(r.raised) <= nebulaOverlap
 }
 
-// stockRank returns the rank of data arriving on a stock peer's tunnel, or 0 while that cannot be told.
-func (t *Tunnel) stockRank(from *Path, now mono.Time) uint64 {
+// nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 while that cannot be told.
+func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
 	r := &t.peer.ranking
 	if rank := t.rank.Load(); rank != 0 && rank == r.top.Load() {
 		return rank
@@ -103,8 +103,8 @@ func (t *Tunnel) stockRank(from *Path, now mono.Time) uint64 {
 	defer r.mu.Unlock()
 	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
 	case r.epoch != 0 && t.serial < r.serial: // an epoch's rank could never climb back over this one
-	case rank == 0 && r.epoch == 0 && since < stockSkew && *from != r.via:
-	case rank == 0 || rank != r.top.Load() && since > stockOverlap:
+	case rank == 0 && r.epoch == 0 && since < nebulaSkew && *from != r.via:
+	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap:
 		r.via = *from
 		r.raise(t, 0, now)
 	}

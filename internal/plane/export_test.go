@@ -2,7 +2,7 @@ package plane
 
 // These take a plane to counts that no test could send its way to.
 
-const StockRekey, StockLimit = stockRekey, stockLimit
+const NebulaRekey, NebulaLimit = nebulaRekey, nebulaLimit
 
 func (t *Tunnel) SetGeneration(n uint64) { t.epoch.generation.Store(n) }
 

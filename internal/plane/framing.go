@@ -12,8 +12,8 @@ import (
 type framing uint8
 
 const (
-	// asStock is whole packets with their checksums, in Nebula's datagrams.
-	asStock framing = iota
+	// asNebula is whole packets with their checksums, in Nebula's datagrams.
+	asNebula framing = iota
 	// asPackets and asBare are whole packets on a lane, with and without checksums.
 	asPackets
 	asBare
@@ -35,8 +35,8 @@ const (
 // plan chooses the item's framing on a leg, and returns how many datagrams it takes.
 func (it *item) plan(leg *sender) int {
 	t := leg.lane.tunnel
-	if leg == t.stockTx {
-		it.framing = asStock
+	if leg == t.nebulaTx {
+		it.framing = asNebula
 		return it.Segments()
 	}
 	if it.marker != 0 {
@@ -70,7 +70,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 	start := h.Counter
 	c.tos = s.class | o.outerECN(it, s)
 	switch it.framing {
-	case asStock:
+	case asNebula:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
 		return seq + o.sealPackets(it, s, c, h)
 	case asPackets:

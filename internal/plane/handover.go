@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// stockWindow is the largest replay window of any Nebula.
-	stockWindow = 8192
+	// nebulaWindow is the largest replay window of any Nebula.
+	nebulaWindow = 8192
 	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
 	threadDrain = 5 * time.Millisecond
 	// A drain sends up to drainTests, each drainTestGap after the last was due to be answered.
@@ -21,7 +21,7 @@ const (
 	rerouteDelay = 100 * time.Millisecond
 )
 
-// handover keeps a stock peer's data in order when it changes path or tunnel. Nebula
+// handover keeps a Nebula peer's data in order when it changes path or tunnel. Nebula
 // delivers whatever its replay window admits, so the sender has to see to that.
 //
 // A move by choice holds the new way's datagrams until a test behind the old way's last is answered,
@@ -126,7 +126,7 @@ func (pc *pacer) handOver(tunnel uint64, to Path) {
 	h.begin(tunnel, to, wait, false)
 }
 
-// SetDrain tells the plane the longest that a datagram is expected to take to reach a stock peer.
+// SetDrain tells the plane the longest that a datagram is expected to take to reach a Nebula peer.
 func (t *Tunnel) SetDrain(d time.Duration) {
 	pc := &t.peer.pacer
 	pc.mu.Lock()
@@ -134,7 +134,7 @@ func (t *Tunnel) SetDrain(d time.Duration) {
 	pc.handover.drain = d
 }
 
-// SetPath changes the tunnel's home. While data flows to a stock peer, only a Drain before it keeps the order for certain.
+// SetPath changes the tunnel's home. While data flows to a Nebula peer, only a Drain before it keeps the order for certain.
 func (t *Tunnel) SetPath(to Path) {
 	if t.Primary() && to != t.Path() {
 		t.peer.pacer.handOver(t.serial, to)
@@ -142,7 +142,7 @@ func (t *Tunnel) SetPath(to Path) {
 	t.home.Store(&to)
 }
 
-// Drain sends tests with a label behind the last datagram for a stock peer, and holds back all that follow. The
+// Drain sends tests with a label behind the last datagram for a Nebula peer, and holds back all that follow. The
 // caller may then change the path or the primary, and must end the hold: by Drained, or by FailOver.
 func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
@@ -151,15 +151,15 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	pc.mu.Lock()
 	pc.handover.draining, pc.handover.cut = true, false
 	pc.mu.Unlock()
-	c := own.out.begin(t.stockTx, drainTests, t.home.Load())
+	c := own.out.begin(t.nebulaTx, drainTests, t.home.Load())
 	if c == nil {
 		return
 	}
 	for i := range uint64(drainTests) {
-		own.out.seal(t.stockTx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
+		own.out.seal(t.nebulaTx, c, wire.Header{Type: wire.TypeTest, Index: t.base.remote, Counter: c.first + i}, label.Body())
 	}
 	c.drains = true
-	own.out.submit(t.stockTx, c, now)
+	own.out.submit(t.nebulaTx, c, now)
 }
 
 // Drained sends what Drain has held. The peer may now roam to a faster path,
@@ -174,12 +174,12 @@ func (t *Tunnel) Drained(now mono.Time) {
 	own.out.drainOrWait(pc, now)
 	pc.mu.Unlock()
 	own.mu.Unlock()
-	t.stockRx.mu.Lock()
-	defer t.stockRx.mu.Unlock()
-	t.stockRx.sequence.ExpectReordering(took, now.Add(2*took))
+	t.nebulaRx.mu.Lock()
+	defer t.nebulaRx.mu.Unlock()
+	t.nebulaRx.sequence.ExpectReordering(took, now.Add(2*took))
 }
 
-// FailOver moves a stock peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
+// FailOver moves a Nebula peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
 // delivers. The tails that left after since go first on the new path, as the skip puts them out of the peer's window.
 func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	own, ts, pc := &t.plane.own, &t.peer.tails, &t.peer.pacer
@@ -188,7 +188,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	ts.mu.Lock()
 	var due []*tail
 	if t.Primary() {
-		due = ts.of(t.stockTx, now, func(k *tail) bool { return k.sent >= since })
+		due = ts.of(t.nebulaTx, now, func(k *tail) bool { return k.sent >= since })
 		pc.mu.Lock()
 		wait := pc.handover.drain
 		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
@@ -202,12 +202,12 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 		pc.handover.begin(t.serial, to, wait, !delivers)
 		pc.mu.Unlock()
 	}
-	own.out.repeat(t.stockTx, to, due, now)
+	own.out.repeat(t.nebulaTx, to, due, now)
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if now.Sub(t.dataSpoke.get()) < tailLife {
-		if skip := own.out.begin(t.stockTx, stockWindow, &to); skip != nil {
-			own.out.submit(t.stockTx, skip, now)
+		if skip := own.out.begin(t.nebulaTx, nebulaWindow, &to); skip != nil {
+			own.out.submit(t.nebulaTx, skip, now)
 		}
 	}
 	t.home.Store(&to)

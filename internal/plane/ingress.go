@@ -101,7 +101,7 @@ func (q *Ingress) size() int {
 // legOf returns the sender for a lane's data, or the base's if the lane has none.
 func (t *Tunnel) legOf(lane int) *sender {
 	if !t.Laneway() {
-		return t.stockTx
+		return t.nebulaTx
 	}
 	if l := t.lanes[lane].Load(); l != nil {
 		if s := l.tx.Load(); s != nil && !s.retired.Load() {
@@ -114,7 +114,7 @@ func (t *Tunnel) legOf(lane int) *sender {
 // moveTo puts f on a leg, with a generation above any that it has had.
 func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 	f.tunnel, f.leg, f.wait, f.moved = t, leg, wait, now
-	if leg != t.stockTx {
+	if leg != t.nebulaTx {
 		f.generation = t.epoch.generation.Add(1)
 	}
 }
@@ -122,7 +122,7 @@ func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 // handover returns how long the receiver should wait for f's old leg when f moves to t.
 func (f *flow) handover(t *Tunnel, now mono.Time) wire.Wait {
 	old := f.tunnel
-	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.stockTx || !t.Laneway() ||
+	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebulaTx || !t.Laneway() ||
 		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {
 		return 0
 	}
@@ -132,7 +132,7 @@ func (f *flow) handover(t *Tunnel, now mono.Time) wire.Wait {
 // stay keeps an unmoved flow's generation current, and so above the floor that
 // a receiver sets when it forgets other flows.
 func (f *flow) stay(now mono.Time) {
-	if f.leg != f.tunnel.stockTx && (f.wait == 0 || now.Sub(f.moved) > drained) {
+	if f.leg != f.tunnel.nebulaTx && (f.wait == 0 || now.Sub(f.moved) > drained) {
 		f.wait, f.generation = 0, f.tunnel.epoch.generation.Load()
 	}
 }

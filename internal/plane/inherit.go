@@ -76,7 +76,7 @@ func (sv *Saver) Session(t *Tunnel) format.Session {
 	s := format.Session{
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
-		Home: t.Path().Save(), Nebula: saveCounters(t.stockTx, t.stockRx), Rank: t.rank.Load(),
+		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
 	}
 	if t.offer == nil {
 		return s
@@ -163,8 +163,8 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 		return nil, err
 	}
 	t.serial, p.added = s.Serial, max(p.added, s.Serial)
-	t.stockTx.inherit(s.Nebula)
-	t.stockRx.inherit(s.Nebula.Recv, now)
+	t.nebulaTx.inherit(s.Nebula)
+	t.nebulaRx.inherit(s.Nebula.Recv, now)
 	if s.Offer != nil {
 		t.offer, spec.Offer = offer, offer
 		t.peerEpoch.Store(s.PeerEpoch)

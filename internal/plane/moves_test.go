@@ -282,9 +282,9 @@ func TestSpentEpochIsReplacedBeforeItWraps(t *testing.T) {
 }
 
 func TestKeysStopAtTheirLimits(t *testing.T) {
-	for laneway, limit := range map[bool]uint64{true: wire.MaxSequence, false: plane.StockLimit} {
+	for laneway, limit := range map[bool]uint64{true: wire.MaxSequence, false: plane.NebulaLimit} {
 		w, p := newPair(t, laneway)
-		if p.ab.SkipTo(plane.StockRekey); !laneway && !p.ab.Worn() {
+		if p.ab.SkipTo(plane.NebulaRekey); !laneway && !p.ab.Worn() {
 			t.Error("a stock tunnel is not worn where Nebula's is")
 		}
 		s := newStream(p.a, p.b)

@@ -11,7 +11,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// counterRig is two planes with one stock tunnel. What the first sends is recorded.
+// counterRig is two planes with one Nebula tunnel. What the first sends is recorded.
 type counterRig struct {
 	from     *Tunnel
 	to       *Plane
@@ -84,8 +84,8 @@ func TestCountersStartAfterTheHandshakesAndStopAtTheLimit(t *testing.T) {
 		start uint64
 		sent  int
 		worn  bool
-	}{{wire.FirstCounter, 20, false}, {stockRekey - 10, 20, true}, {stockLimit - 3, 3, true}} {
-		if s := r.from.stockTx; c.worn {
+	}{{wire.FirstCounter, 20, false}, {nebulaRekey - 10, 20, true}, {nebulaLimit - 3, 3, true}} {
+		if s := r.from.nebulaTx; c.worn {
 			s.next.Store(c.start)
 			s.line.Start(c.start)
 		}

@@ -82,7 +82,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	switch {
 	case len(b) == 1: // a punch
 		return
-	case err != nil || !known(h) || len(b) > maxStockDatagram && !mayBeLong(h):
+	case err != nil || !known(h) || len(b) > maxNebulaDatagram && !mayBeLong(h):
 		p.drop(DropBadHeader, 1)
 		return
 	case h.Type == wire.TypeHandshake:
@@ -103,7 +103,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		d.ecn = ecn
 	}
 	fresh := in.find(&d)
-	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxStockDatagram && !p.keepEarly(h.Index, b, from) {
+	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram && !p.keepEarly(h.Index, b, from) {
 		in.find(&d)
 	}
 	if d.rx == nil {
@@ -180,7 +180,7 @@ func mayBeLong(h wire.Header) bool {
 func (in *Inbound) find(d *datagram) (fresh bool) {
 	if d.Type == wire.TypeData && d.Subtype == wire.SubtypeRelayFrame {
 		if d.relay = in.plane.relays.get(d.Index); d.relay != nil && d.from.Relay == nil {
-			d.rx = d.relay.hop.stockRx
+			d.rx = d.relay.hop.nebulaRx
 		}
 		return false
 	}
@@ -199,7 +199,7 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 	case d.Type == wire.TypeLaneControl:
 		d.rx = l.tunnel.controlRx
 	default:
-		d.rx = l.tunnel.stockRx
+		d.rx = l.tunnel.nebulaRx
 	}
 	return false
 }

@@ -120,7 +120,7 @@ func (o *Outbound) Flush(now mono.Time) {
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
 		if relay := groups[i].sender.dataPath().Relay; relay != nil {
-			o.awaitRoom(relay.hop.stockTx, now)
+			o.awaitRoom(relay.hop.nebulaTx, now)
 		}
 	}
 	clear(groups)

@@ -34,12 +34,12 @@ func (t *Tunnel) Send(typ wire.Type, sub wire.Subtype, body []byte, now mono.Tim
 // SendAlong is Send on the path that works now for another tunnel to the same peer.
 func (t *Tunnel) SendAlong(other *Tunnel, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
 	path := other.route()
-	t.message(t.stockTx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
+	t.message(t.nebulaTx, path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(path)}, body, now)
 }
 
 // SendOn is Send on the given path, to which the peer may roam.
 func (t *Tunnel) SendOn(path Path, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
-	t.message(t.stockTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
+	t.message(t.nebulaTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
 }
 
 // ControlOverhead is what SendControl adds to a body, beside wire.Overhead.

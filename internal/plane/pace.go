@@ -16,7 +16,7 @@ const (
 	sureBursts   = 4
 )
 
-// pacer spaces out the datagrams for a stock peer, whose socket may hold no more
+// pacer spaces out the datagrams for a Nebula peer, whose socket may hold no more
 // than two super-packets. Whatever must wait is copied and left for Expire, so no
 // thread waits with it. It serves all of a peer's tunnels, to keep order across a rekey.
 type pacer struct {

@@ -6,7 +6,7 @@ import (
 	"laneway/internal/mono"
 )
 
-// A stock receiver pays by the datagram, in time and in socket buffer, so pacing
+// A Nebula receiver pays by the datagram, in time and in socket buffer, so pacing
 // counts cost: a datagram's length plus datagramCost, much as its kernel does.
 const (
 	datagramCost = 1000
@@ -37,7 +37,7 @@ type bucket struct {
 	filled mono.Time
 }
 
-// SetRate sets how many full datagrams a second a stock peer is sent at most.
+// SetRate sets how many full datagrams a second a Nebula peer is sent at most.
 func (t *Tunnel) SetRate(rate float64) {
 	pc := &t.peer.pacer
 	pc.mu.Lock()

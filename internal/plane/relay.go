@@ -63,7 +63,7 @@ func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
 
 // framedMessage1 returns a copy of the message 1 in a datagram with header h, or nil if it is no relay frame around one.
 func framedMessage1(h wire.Header, b []byte) []byte {
-	if h.Type != wire.TypeData || h.Subtype != wire.SubtypeRelayFrame || len(b) > maxStockDatagram {
+	if h.Type != wire.TypeData || h.Subtype != wire.SubtypeRelayFrame || len(b) > maxNebulaDatagram {
 		return nil
 	}
 	framed := b[wire.HeaderLen : len(b)-wire.TagLen]
@@ -81,7 +81,7 @@ func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
 		w.plane.drop(DropNoRelay, len(datagrams))
 		return
 	}
-	s := hop.stockTx
+	s := hop.nebulaTx
 	c := w.begin(s, len(datagrams), path)
 	if c == nil {
 		return

@@ -58,7 +58,7 @@ func (s *sender) retire(drain time.Duration) {
 
 // dataPath returns where inner packets sealed with s go.
 func (s *sender) dataPath() *Path {
-	if t := s.lane.tunnel; s == t.stockTx {
+	if t := s.lane.tunnel; s == t.nebulaTx {
 		return t.home.Load()
 	}
 	return &s.path

@@ -10,7 +10,7 @@ import (
 // longPacket is the least length that a narrow path is expected to drop.
 const longPacket = 900
 
-// Signs is the running totals that show what the paths to a stock peer do to data.
+// Signs is the running totals that show what the paths to a Nebula peer do to data.
 type Signs struct {
 	// Datagrams counts the data of both directions, and the times are as in Activity.
 	Datagrams            uint64
@@ -44,7 +44,7 @@ func (l *longSent) note(c *parcel, now mono.Time) {
 
 // Gaps returns Came and Lost, as in Signs.
 func (t *Tunnel) Gaps() (came, lost uint32) {
-	if both := t.stockRx.progress.Load(); both != 0 {
+	if both := t.nebulaRx.progress.Load(); both != 0 {
 		return uint32(both), uint32(both>>32) - uint32(both) - wire.FirstCounter
 	}
 	return 0, 0

@@ -186,7 +186,7 @@ func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
 		return
 	}
 	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local), leg: leg}
-	if t := leg.lane.tunnel; leg == t.stockTx {
+	if t := leg.lane.tunnel; leg == t.nebulaTx {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {

@@ -17,9 +17,9 @@ import (
 
 // Limits on the use of one key.
 const (
-	// stockRekey and stockLimit are where Nebula 1.11.1 makes a new tunnel and stops sending.
-	stockRekey = 1 << 34
-	stockLimit = math.MaxUint64 - 1<<40
+	// nebulaRekey and nebulaLimit are where Nebula 1.11.1 makes a new tunnel and stops sending.
+	nebulaRekey = 1 << 34
+	nebulaLimit = math.MaxUint64 - 1<<40
 
 	// RekeyPackets and RekeyBytes are half of what RFC 9001 allows AES-GCM.
 	RekeyPackets = 1 << 27
@@ -50,9 +50,9 @@ type Tunnel struct {
 	offer     *wire.Offer
 	home      atomic.Pointer[Path]
 
-	// stockTx and stockRx are Nebula's session. They carry a stock peer's data, and any peer's messages.
-	stockTx *sender
-	stockRx *receiver
+	// nebulaTx and nebulaRx are Nebula's session. They carry a Nebula peer's data, and any peer's messages.
+	nebulaTx *sender
+	nebulaRx *receiver
 	// send and recv are its keys, kept for an upgrade.
 	send, recv secret
 	// base names the tunnel in the index table, and carries a Laneway peer's light flows.
@@ -107,11 +107,11 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.home.Store(&spec.Path)
 	t.asleep.Store(true)
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
-	t.stockTx = newSender(t.base, spec.Send, wire.FirstCounter, stockLimit)
-	t.stockRx = newReceiver(t.base, spec.Recv)
-	t.stockRx.sequence.Start(wire.FirstCounter, 0, now)
+	t.nebulaTx = newSender(t.base, spec.Send, wire.FirstCounter, nebulaLimit)
+	t.nebulaRx = newReceiver(t.base, spec.Recv)
+	t.nebulaRx.sequence.Start(wire.FirstCounter, 0, now)
 	for used := range uint64(wire.FirstCounter) {
-		t.stockRx.window.Accept(used)
+		t.nebulaRx.window.Accept(used)
 	}
 	if spec.Offer != nil {
 		t.prepareLanes(&spec, now)
@@ -127,7 +127,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 
 func (t *Tunnel) prepareLanes(spec *TunnelSpec, now mono.Time) {
 	send, recv := laneRoot(t.plane.cfg.Cipher, spec.Send), laneRoot(t.plane.cfg.Cipher, spec.Recv)
-	t.controlTx = newSender(t.base, derive(send, labelControl), 0, stockLimit)
+	t.controlTx = newSender(t.base, derive(send, labelControl), 0, nebulaLimit)
 	t.controlRx = newReceiver(t.base, derive(recv, labelControl))
 	t.base.send, t.base.recv = derive(send, labelBaseLane), derive(recv, labelBaseLane)
 	t.base.Steer(spec.Path, 0)
@@ -212,7 +212,7 @@ func (t *Tunnel) RemoteIndex() wire.Index { return t.base.remote }
 // Offer returns the offer that the tunnel was made with, or nil.
 func (t *Tunnel) Offer() *wire.Offer { return t.offer }
 
-// PeerEpoch changes when a Laneway peer restarts. It is 0 until known, and for a stock peer.
+// PeerEpoch changes when a Laneway peer restarts. It is 0 until known, and for a Nebula peer.
 func (t *Tunnel) PeerEpoch() uint64 { return t.peerEpoch.Load() }
 
 // Activity is what a tunnel and its lanes have done.
@@ -235,9 +235,9 @@ func (t *Tunnel) Activity() Activity {
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.
 func (t *Tunnel) Worn() bool {
 	if !t.Laneway() {
-		return t.stockTx.next.Load() >= stockRekey
+		return t.nebulaTx.next.Load() >= nebulaRekey
 	}
-	worn := t.stockTx.worn() || t.controlTx.worn() || t.epoch.spent() || t.base.worn()
+	worn := t.nebulaTx.worn() || t.controlTx.worn() || t.epoch.spent() || t.base.worn()
 	t.eachLane(func(l *Lane) { worn = worn || l.worn() })
 	return worn
 }

@@ -101,13 +101,13 @@ func TestOnlyAFixedDSCPGoesToNebulaOrARelay(t *testing.T) {
 		background: func(_ *config.Firewall, c *plane.Config) { c.DSCP = background >> 2 },
 	} {
 		w := newWorld(t)
-		a, b, stock := w.start(1, edit), w.start(2), w.start(3)
-		w.connect(a, stock, false, 0)
+		a, b, nebula := w.start(1, edit), w.start(2), w.start(3)
+		w.connect(a, nebula, false, 0)
 		toB, toA := w.relay(a, w.start(4), b)
 		p := w.handshake(a, b, true, toB, toA)
 		w.flow()
 		p.promote()
-		for _, to := range []*host{b, stock} {
+		for _, to := range []*host{b, nebula} {
 			newStream(a, to).sendAs(expedited|packet.ECT0, 1)
 			if sent := w.take(); len(sent) != 1 || sent[0].tos != want {
 				t.Errorf("sent %+v, want TOS %#x", sent, want)
@@ -183,17 +183,17 @@ func capOn(hosts ...*host) []config.RateCap {
 
 func TestACapIsSharedByPeersAndThenByFlows(t *testing.T) {
 	w := newWorld(t)
-	a, b, stock, free := w.start(1), w.start(2), w.start(3), w.start(4)
+	a, b, nebula, free := w.start(1), w.start(2), w.start(3), w.start(4)
 	w.connect(a, b, true, 0)
-	w.connect(a, stock, false, 0)
+	w.connect(a, nebula, false, 0)
 	w.connect(a, free, true, 0)
-	a.SetCaps(capOn(b, stock))
-	greedy, modest, toStock, toFree, light := newStream(a, b), newStream(a, b), newStream(a, stock), newStream(a, free), newStream(a, b)
+	a.SetCaps(capOn(b, nebula))
+	greedy, modest, toNebula, toFree, light := newStream(a, b), newStream(a, b), newStream(a, nebula), newStream(a, free), newStream(a, b)
 	bytesSent := 0
 	for i := range 1000 {
 		greedy.send(5)
 		modest.send(1)
-		toStock.send(1)
+		toNebula.send(1)
 		toFree.send(2)
 		if i%50 == 0 {
 			light.send(1)
@@ -218,8 +218,8 @@ func TestACapIsSharedByPeersAndThenByFlows(t *testing.T) {
 	toFree.expectLost(0)
 	near := func(a, b, percent int) bool { return 100*max(a-b, b-a) < percent*b }
 	if !near(8*bytesSent, capRate, 1) || !near(greedy.received(), modest.received(), 2) ||
-		!near(toStock.received(), greedy.received()+modest.received()+light.received(), 2) {
-		t.Errorf("%d bits passed: %d and %d packets to one peer, and %d to the other", 8*bytesSent, greedy.received(), modest.received(), toStock.received())
+		!near(toNebula.received(), greedy.received()+modest.received()+light.received(), 2) {
+		t.Errorf("%d bits passed: %d and %d packets to one peer, and %d to the other", 8*bytesSent, greedy.received(), modest.received(), toNebula.received())
 	}
 }
 

@@ -20,7 +20,7 @@ func chaos(s scene, rounds int) {
 		h := s.AddHost(fmt.Sprint("h", i))
 		h.UseLighthouse(hub)
 		h.UseRelay(hub)
-		h.Stock, h.RekeyPackets = i%3 == 2, 500
+		h.Nebula, h.RekeyPackets = i%3 == 2, 500
 		if s.Rand.IntN(2) == 0 {
 			h.Config.Lanes.Open = config.OpenAlways
 		}

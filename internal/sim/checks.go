@@ -13,7 +13,7 @@ import (
 func (w *World) WatchStock() {
 	next := w.Net.Tap
 	w.Net.Tap = func(d Datagram) bool {
-		if to := w.Net.byAddr[d.To.Addr()]; to != nil && to.Stock {
+		if to := w.Net.byAddr[d.To.Addr()]; to != nil && to.Nebula {
 			if err := stockCouldSend(d.Data); err != nil {
 				w.fault("stock host %s was sent %v", to.Name, err)
 			}
@@ -51,7 +51,7 @@ func stockCouldSend(datagram []byte) error {
 // Agree reports whether a and b hold one tunnel to each other, the same one, with lanes only if neither is stock.
 func Agree(a, b *Host) error {
 	x, y := a.Peer(b), b.Peer(a)
-	switch laneway := !a.Stock && !b.Stock; {
+	switch laneway := !a.Nebula && !b.Nebula; {
 	case x.Tunnels != 1 || y.Tunnels != 1:
 		return fmt.Errorf("%s holds %d tunnels to %s, which holds %d", a.Name, x.Tunnels, b.Name, y.Tunnels)
 	case x.LocalIndex != y.RemoteIndex || x.RemoteIndex != y.LocalIndex:

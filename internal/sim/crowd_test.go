@@ -188,10 +188,10 @@ func TestPausedHubIsLeftInPeace(t *testing.T) {
 
 // The server's machine can carry about half of what its clients ask for, and drops the rest.
 func TestOverloadedServerIsNoFault(t *testing.T) {
-	for name, stock := range map[string]bool{"laneway": false, "stock": true} {
+	for name, nebula := range map[string]bool{"laneway": false, "stock": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
-				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Stock = stock && !isHub })
+				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Nebula = nebula && !isHub })
 				c.meet()
 				s.run(8 * second)
 				before := c.rebuilt()

@@ -12,12 +12,12 @@ import (
 // eachTrio runs a scenario for two hosts that find each other through a third,
 // with each of the three in turn playing stock, and with none.
 func eachTrio(t *testing.T, scenario func(s scene, a, b, hub *sim.Host)) {
-	for _, stock := range []string{"nobody", "a", "b", "hub"} {
-		t.Run("stock="+stock, func(t *testing.T) {
+	for _, nebula := range []string{"nobody", "a", "b", "hub"} {
+		t.Run("stock="+nebula, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
 				for _, h := range s.Hosts() {
-					h.Stock = h.Name == stock
+					h.Nebula = h.Name == nebula
 				}
 				a.UseLighthouse(hub)
 				b.UseLighthouse(hub)
@@ -160,7 +160,7 @@ func TestRelayedPairGoesDirectAndBack(t *testing.T) {
 
 func TestFirstMeetingWithTheLighthousePathDead(t *testing.T) {
 	eachTrio(t, func(s scene, a, b, hub *sim.Host) {
-		a.Stock = false
+		a.Nebula = false
 		s.startAll()
 		s.run(2 * second)
 		s.Net.Tap = func(d sim.Datagram) bool { return d.From != a.Listen() || d.To != hub.Listen() }

@@ -97,7 +97,7 @@ func TestNewTunnelOnAFasterPathWaitsForTheOld(t *testing.T) {
 // relayToNebula adds two hosts, of which b plays Nebula, and their lighthouse and relay.
 func (s scene) relayToNebula() (a, b, hub *sim.Host) {
 	a, b, hub = s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
-	b.Stock = true
+	b.Nebula = true
 	for _, h := range []*sim.Host{a, b} {
 		h.UseLighthouse(hub)
 		h.UseRelay(hub)
@@ -132,7 +132,7 @@ func TestTunnelThatLeavesASlowRelayLosesNothing(t *testing.T) {
 func TestFailoverTakesNoAddressWhereAnotherNebulaAnswers(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		other := s.AddHost("other")
-		other.Stock = true
+		other.Nebula = true
 		remotes := &a.Config.StaticHosts[0].Remotes
 		*remotes = append(*remotes, config.HostPort{Host: other.Public.String(), Port: sim.ListenPort})
 		s.manyPaths(5 * ms)

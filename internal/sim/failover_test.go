@@ -105,7 +105,7 @@ func TestIdleStockPeersAreLedOffADeadPath(t *testing.T) {
 				s.run(s.upTo(2 * second))
 				var pulls []*sim.Pull
 				for _, h := range clients {
-					if h.Stock {
+					if h.Nebula {
 						pulls = append(pulls, s.AddPull(h, hub, 1, second))
 					}
 				}
@@ -129,7 +129,7 @@ func TestRollCallOutlastsALateAnswer(t *testing.T) {
 		slow.Pause(500 * ms)
 		s.run(15 * second)
 		for _, h := range clients {
-			if _, back := s.links(hub, h); h.Stock && back == dead {
+			if _, back := s.links(hub, h); h.Nebula && back == dead {
 				t.Errorf("%s is still on the dead path", h.Name)
 			}
 		}

@@ -22,7 +22,7 @@ func TestChecksCatchPlantedFaults(t *testing.T) {
 		w := New(1, 8)
 		a, b := w.AddHost("a"), w.AddHost("b")
 		a.Knows(b)
-		b.Stock = true
+		b.Nebula = true
 		w.WatchStock()
 		a.Start()
 		b.Start()

@@ -31,7 +31,7 @@ func TestFirstPacketTakesOneHandshake(t *testing.T) {
 		s.nothingLost([]*sim.Flow{f})
 		s.check(sim.Agree(a, b))
 		s.want(len(*sent) == 2, "%d handshake datagrams, want 2", len(*sent))
-		s.want(b.Stock || a.LanesUp(b) == 8 && b.LanesUp(a) == 8, "%d lanes are up", a.LanesUp(b))
+		s.want(b.Nebula || a.LanesUp(b) == 8 && b.LanesUp(a) == 8, "%d lanes are up", a.LanesUp(b))
 	})
 }
 

@@ -58,12 +58,12 @@ func eachPair(t *testing.T, scenario func(s scene, a, b *sim.Host)) {
 	t.Run("stock", func(t *testing.T) { withPair(t, true, scenario) })
 }
 
-func withPair(t *testing.T, stock bool, scenario func(s scene, a, b *sim.Host)) {
+func withPair(t *testing.T, nebula bool, scenario func(s scene, a, b *sim.Host)) {
 	eachSeed(t, func(s scene) {
 		a, b := s.AddHost("a"), s.AddHost("b")
 		a.Knows(b)
 		b.Knows(a)
-		a.Config.Lanes.Open, b.Stock = config.OpenAlways, stock
+		a.Config.Lanes.Open, b.Nebula = config.OpenAlways, nebula
 		scenario(s, a, b)
 	})
 }

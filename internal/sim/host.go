@@ -30,8 +30,8 @@ type Host struct {
 	Addr, Public netip.Addr
 	Config       *config.Config
 	Material     pki.Material
-	// Stock makes the host play Nebula: one port, no mark and no lanes.
-	Stock bool
+	// Nebula makes the host play Nebula: one port, no mark and no lanes.
+	Nebula bool
 	// RekeyPackets, if set, is how many packets a lane sends under one key.
 	RekeyPackets uint64
 	// Skew is how far the host's wall clock is from the truth. It acts at once.

@@ -13,7 +13,7 @@ func TestRestartedPeerCarriesTrafficWithinASecond(t *testing.T) {
 	for name, change := range map[string]func(b *sim.Host){
 		"unchanged":      func(*sim.Host) {},
 		"clock set back": func(b *sim.Host) { b.Skew = -time.Hour },
-		"other program":  func(b *sim.Host) { b.Stock = !b.Stock },
+		"other program":  func(b *sim.Host) { b.Nebula = !b.Nebula },
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachPair(t, func(s scene, a, b *sim.Host) {

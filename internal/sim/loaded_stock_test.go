@@ -105,7 +105,7 @@ func TestOverloadedServerMovesFewNebulaTunnels(t *testing.T) {
 	for name, nebulaServes := range map[string]bool{"Nebula serves": true, "Nebulas pull": false} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
-				c := s.crowd(100, func(h *sim.Host, isHub bool) { h.Stock = isHub == nebulaServes })
+				c := s.crowd(100, func(h *sim.Host, isHub bool) { h.Nebula = isHub == nebulaServes })
 				server, clients := c.hub, c.peers
 				c.meet()
 				s.run(3 * second)
@@ -127,7 +127,7 @@ func TestOverloadedServerMovesFewNebulaTunnels(t *testing.T) {
 func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		const peers = 300
-		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Stock = isHub })
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Nebula = isHub })
 		c.hub.Workers, c.hub.JobTime, c.hub.Machine = 1, 15*ms, &sim.Machine{Cost: 500 * time.Microsecond, Queue: 2 * second}
 		c.hub.Start()
 		s.run(second)
@@ -143,7 +143,7 @@ func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
 func TestPausedNebulaHubIsSentLittle(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		const peers = 100
-		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Stock = isHub })
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Nebula = isHub })
 		for _, h := range c.peers {
 			s.AddFlow(h, c.hub, second, 100)
 			s.run(10 * ms)

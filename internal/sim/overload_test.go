@@ -19,7 +19,7 @@ func (s scene) hub(n int, open config.LaneOpen) (hub *sim.Host, clients []*sim.H
 	for i := range n {
 		h := s.AddHost(fmt.Sprint("h", i))
 		h.Knows(hub)
-		h.Stock = i%2 == 0
+		h.Nebula = i%2 == 0
 		h.Start()
 		s.AddPull(h, hub, 1, second)
 		clients = append(clients, h)
@@ -45,7 +45,7 @@ func TestBurstLeavesNoLastingQueue(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				hub, clients := s.hub(60, config.OpenAlways)
 				if hubIsStock {
-					hub.Stock = true
+					hub.Nebula = true
 					hub.Start()
 					for _, h := range clients {
 						s.AddPull(h, hub, 1, second)
@@ -205,7 +205,7 @@ func TestSmallFilesAreNotOutweighedByProbes(t *testing.T) {
 	before := hub.Stats().Lanes.ProbeBytes
 	s.Net.SetAll(sim.Link{Delay: 5 * ms})
 	for _, h := range clients {
-		if !h.Stock {
+		if !h.Nebula {
 			pulls = append(pulls, s.AddPull(h, hub, packets, second))
 			s.run(20 * ms)
 		}

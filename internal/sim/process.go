@@ -50,7 +50,7 @@ type process struct {
 func startProcess(h *Host) (*process, error) {
 	w, id, cfg := h.world, pkitest.Identity(h.Material), *h.Config
 	p := &process{host: h, world: w, clock: h.Clock, ports: []uint16{ListenPort}, tickAt: mono.Never, expireAt: mono.Never}
-	if h.Stock {
+	if h.Nebula {
 		cfg.Lanes.Count = 0
 	} else {
 		for i := range uint16(poolSize) {
@@ -86,7 +86,7 @@ func startProcess(h *Host) (*process, error) {
 	})
 	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
 	p.mesh, err = mesh.New(mesh.Options{
-		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Stock, RekeyPackets: h.RekeyPackets,
+		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets,
 		Wall: func() time.Time { return w.Wall().Add(h.Skew) },
 		Rand: rand.New(w.entropy()), Entropy: w.entropy(), Log: slog.New(w.Logs).With("host", h.Name),
 		Jobs: h.Workers,

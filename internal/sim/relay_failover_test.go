@@ -35,7 +35,7 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 					s.run(second)
 					s.nothingLost(later)
 					// A move toward Nebula takes long enough for the pair to doubt its own tunnel.
-					s.want(hub.Stock || handshakes(a, b, hub) == made, "%d new handshakes", handshakes(a, b, hub)-made)
+					s.want(hub.Nebula || handshakes(a, b, hub) == made, "%d new handshakes", handshakes(a, b, hub)-made)
 				})
 			})
 		}

@@ -39,7 +39,7 @@ func TestSiteRestart(t *testing.T) {
 	for i := range *fleetSize - 3 {
 		h := s.AddHost(fmt.Sprint("h", i))
 		h.UseLighthouse(beacon)
-		h.Stock = i%10 == 0
+		h.Nebula = i%10 == 0
 		site, flows = append(site, h), append(flows, s.AddFlow(h, hub, second, 100))
 	}
 	settled := func(what string) {
@@ -52,7 +52,7 @@ func TestSiteRestart(t *testing.T) {
 		})
 		s.want(ok, "%s: some base tunnels are not up after %v", what, bases)
 		lanes, ok := s.Until(5*second-bases, 100*ms, func() bool {
-			return !slices.ContainsFunc(site, func(h *sim.Host) bool { return !h.Stock && hub.LanesUp(h) != 8 })
+			return !slices.ContainsFunc(site, func(h *sim.Host) bool { return !h.Nebula && hub.LanesUp(h) != 8 })
 		})
 		s.want(ok, "%s: some lanes are not up after %v", what, bases+lanes)
 		s.run(8 * second)

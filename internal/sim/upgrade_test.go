@@ -71,14 +71,14 @@ func TestUpgradeLosesNothing(t *testing.T) {
 		}
 		for _, after := range []time.Duration{3 * second, 10 * ms, second} {
 			s.upgrade(a)
-			if s.run(after); !b.Stock {
+			if s.run(after); !b.Nebula {
 				s.upgrade(b)
 				s.run(after)
 			}
 		}
 		s.stallsAtMost(30*ms, flows)
 		s.check(sim.Agree(a, b))
-		s.want(handshakes(a) == 0 && (b.Stock || a.LanesUp(b) == lanes), "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
+		s.want(handshakes(a) == 0 && (b.Nebula || a.LanesUp(b) == lanes), "%d handshakes, and %d lanes", handshakes(a), a.LanesUp(b))
 		s.nothingLost(flows)
 	})
 }
@@ -92,7 +92,7 @@ func TestUpgradesAtRandomInAMixedFleet(t *testing.T) {
 			h := s.AddHost(fmt.Sprint("h", i))
 			h.UseLighthouse(hub)
 			h.UseRelay(hub)
-			h.Stock, h.RekeyPackets, h.Config.Lanes.Open = i == 2, 500, config.OpenAlways
+			h.Nebula, h.RekeyPackets, h.Config.Lanes.Open = i == 2, 500, config.OpenAlways
 			if i >= 2 {
 				h.SetNAT(sim.SymmetricNAT)
 			}
@@ -114,7 +114,7 @@ func TestUpgradesAtRandomInAMixedFleet(t *testing.T) {
 			f.Stall()
 		}
 		for range 30 {
-			if h := hosts[s.Rand.IntN(len(hosts))]; !h.Stock && h.Running() {
+			if h := hosts[s.Rand.IntN(len(hosts))]; !h.Nebula && h.Running() {
 				s.Logf("at %v %s upgrades", s.Elapsed(), h.Name)
 				s.upgrade(h)
 				for _, d := range (*sent)[max(0, len(*sent)-300):] {
@@ -179,7 +179,7 @@ func TestUpgradeAsAPathDies(t *testing.T) {
 					out, back := s.links(a, b)
 					s.After(100*ms, func() { out.Dead, back.Dead = dead%3 != 0, dead%3 != 1 })
 					s.run(time.Duration(s.Rand.IntN(400)) * ms)
-					if s.upgrade(a); !b.Stock && dead >= 3 {
+					if s.upgrade(a); !b.Nebula && dead >= 3 {
 						s.upgrade(b)
 					}
 					s.run(2 * second)

@@ -176,7 +176,7 @@ func TestPoolSurvivesARestart(t *testing.T) {
 	}
 }
 
-// An upgrade must keep the ports, or stock peers that roamed to one lose us.
+// An upgrade must keep the ports, or Nebula peers that roamed to one lose us.
 func TestPoolOrderIsStable(t *testing.T) {
 	got := slices.Collect(candidates([]byte("host a"), []Range{{61000, 65535}}))[:4]
 	if want := []uint16{64854, 64375, 64010, 63907}; !slices.Equal(got, want) {

@@ -17,12 +17,12 @@ type HandshakePayload struct {
 	Time uint64
 	// CertVersion is zero when the field is absent, which means version 1.
 	CertVersion uint32
-	// Offer is the only field that stock does not have. It goes in message 2,
+	// Offer is the only field that Nebula does not have. It goes in message 2,
 	// and only to an initiator whose message 1 was marked.
 	Offer []byte
 }
 
-// Append encodes p as stock does: fields in ascending order, zeros left out.
+// Append encodes p as Nebula does: fields in ascending order, zeros left out.
 func (p HandshakePayload) Append(b []byte) []byte {
 	b, start := openNested(b, 1)
 	b = appendBytesField(b, 1, p.Cert)

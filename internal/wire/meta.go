@@ -22,7 +22,7 @@ const (
 // MetaType says what a lighthouse message is for.
 type MetaType uint32
 
-// The lighthouse messages that stock sends. Others are parsed, and ignored.
+// The lighthouse messages that Nebula sends. Others are parsed, and ignored.
 const (
 	MetaQuery     MetaType = 1
 	MetaReply     MetaType = 2
@@ -47,7 +47,7 @@ type Meta struct {
 	Relays []netip.Addr
 }
 
-// Append encodes m as stock does. OldForm leaves out IPv6 overlay addresses.
+// Append encodes m as Nebula does. OldForm leaves out IPv6 overlay addresses.
 func (m *Meta) Append(b []byte) []byte {
 	b = appendVarintField(b, 1, uint64(m.Type))
 	b, details := openNested(b, 2)

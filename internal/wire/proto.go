@@ -135,7 +135,7 @@ func addrToUint32(a netip.Addr) uint64 {
 	return uint64(binary.BigEndian.Uint32(raw[:]))
 }
 
-// appendVarintField leaves out a zero, as stock's encoder does.
+// appendVarintField leaves out a zero, as Nebula's encoder does.
 func appendVarintField(b []byte, num protowire.Number, v uint64) []byte {
 	if v == 0 {
 		return b
@@ -143,7 +143,7 @@ func appendVarintField(b []byte, num protowire.Number, v uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(b, num, protowire.VarintType), v)
 }
 
-// appendBytesField leaves out an empty value, as stock's encoder does.
+// appendBytesField leaves out an empty value, as Nebula's encoder does.
 func appendBytesField(b []byte, num protowire.Number, v []byte) []byte {
 	if len(v) == 0 {
 		return b

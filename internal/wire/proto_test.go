@@ -16,7 +16,7 @@ import (
 // Plaintexts recorded from running Nebula binaries, with what each was configured
 // or asked to say. 1.9.5 and 1.11.1 sent the same old-form lighthouse bytes.
 var (
-	stockMetas = map[string]string{
+	nebulaMetas = map[string]string{
 		"0803122b0882808050120908818480800c109221220f088080808080b7c3802010011893212a088880805089808050": "{3 0 10.0.0.2 [192.0.2.1:4242 [2001:db8::1]:4243] [10.0.0.8 10.0.0.9]}",
 		"080112050883808050": "{1 0 10.0.0.3 [] []}",
 		"080a12050881808050": "{10 0 10.0.0.1 [] []}",
@@ -26,14 +26,14 @@ var (
 		"080a1200":                     "{10 1 invalid IP [] []}",
 		"08051245120908818080f807108827120908818480800c109221220f088080808080b7c380201001189321320810818080d0f0ff3f3a0810888080d0f0ff3f3a0810898080d0f0ff3f": "{5 1 10.0.0.1 [127.0.0.1:5000 192.0.2.1:4242 [2001:db8::1]:4243] [10.0.0.8 10.0.0.9]}",
 	}
-	stockRelayControls = map[string]string{
+	nebulaRelayControls = map[string]string{
 		"0801109f839de40220838080502882808050":                         "1 0 747061663 0 10.0.0.2 10.0.0.3",
 		"0802100718aeb4d89c0320828080502884808050":                     "2 0 7 865475118 10.0.0.4 10.0.0.2",
 		"08011087e28aa601320810838080d0f0ff3f3a0810828080d0f0ff3f":     "1 1 348303623 0 10.0.0.2 10.0.0.3",
 		"08021007188981fde905320810828080d0f0ff3f3a0810848080d0f0ff3f": "2 1 7 1564426377 10.0.0.4 10.0.0.2",
 	}
 	// The values are the certificate's length and its version field.
-	stockPayloads = map[string]string{
+	nebulaPayloads = map[string]string{
 		"0a97010a84010a400a0573746f636b1209828080508080fcff0f2880a0b0b4033080ae99a40f4a20b509d1a0fd626284c38dc6cf7e4fdd7d4d5114beadf49f1e26f3fa683c2fec0d1240db00337951f6fc589cfa4e69d4319536701421425fa6cc4d78100eb54291c3397704e1dd73788e4f93c850f0f59fe3ef370d4d092ccea362b4e9d2a0d38a0408108990fdfe0228a08e808abbc6f7fb18":         "132 0",
 		"0a9b010a8601308183a03f800573746f636ba10704050a000002108504368c1000860500f48657008720b509d1a0fd626284c38dc6cf7e4fdd7d4d5114beadf49f1e26f3fa683c2fec0d83409c54bdc0c2a713763c4ddbcd09d57884be5ed9ef9cbc3e3199bae5ff6e0226fc720f369f600f5b2a4a14b54089abfe1eb645a86f1017225a96a3966dfdb3a10710989e9df9032892d8cee7c8c6f7fb184002": "134 2",
 	}
@@ -55,15 +55,15 @@ func TestStockBytesParseAndEncodeAgain(t *testing.T) {
 		}
 	}
 	var m Meta
-	for recorded, want := range stockMetas {
+	for recorded, want := range nebulaMetas {
 		err := m.Parse(fromHex(recorded))
 		check(recorded, want, fmt.Sprint(m), m.Append(nil), err)
 	}
-	for recorded, want := range stockRelayControls {
+	for recorded, want := range nebulaRelayControls {
 		c, err := ParseRelayControl(fromHex(recorded))
 		check(recorded, want, fmt.Sprint(c.Type, c.Form, uint32(c.InitiatorIndex), uint32(c.ResponderIndex), c.From, c.To), c.Append(nil), err)
 	}
-	for recorded, want := range stockPayloads {
+	for recorded, want := range nebulaPayloads {
 		p, err := ParseHandshakePayload(fromHex(recorded))
 		check(recorded, want, fmt.Sprint(len(p.Cert), p.CertVersion), p.Append(nil), err)
 	}
@@ -149,16 +149,16 @@ func fuzzRoundTrip[T interface{ Append([]byte) []byte }](f *testing.F, seeds map
 	})
 }
 
-func FuzzHandshakePayload(f *testing.F) { fuzzRoundTrip(f, stockPayloads, ParseHandshakePayload) }
+func FuzzHandshakePayload(f *testing.F) { fuzzRoundTrip(f, nebulaPayloads, ParseHandshakePayload) }
 
-func FuzzRelayControl(f *testing.F) { fuzzRoundTrip(f, stockRelayControls, ParseRelayControl) }
+func FuzzRelayControl(f *testing.F) { fuzzRoundTrip(f, nebulaRelayControls, ParseRelayControl) }
 
 func FuzzHandshakeLanePayload(f *testing.F) {
 	fuzzRoundTrip(f, map[string]string{"0805100a": ""}, ParseHandshakeLanePayload)
 }
 
 func FuzzMeta(f *testing.F) {
-	for seed := range stockMetas {
+	for seed := range nebulaMetas {
 		f.Add(fromHex(seed))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {

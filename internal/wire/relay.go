@@ -9,7 +9,7 @@ import (
 // RelayControlType says which way a relay's set-up is travelling.
 type RelayControlType uint32
 
-// The relay messages that stock sends. Others are parsed, for the caller to ignore.
+// The relay messages that Nebula sends. Others are parsed, for the caller to ignore.
 const (
 	RelayRequest  RelayControlType = 1
 	RelayResponse RelayControlType = 2
@@ -26,7 +26,7 @@ type RelayControl struct {
 	From, To netip.Addr
 }
 
-// Append encodes c as stock does. OldForm needs From and To to be IPv4.
+// Append encodes c as Nebula does. OldForm needs From and To to be IPv4.
 func (c RelayControl) Append(b []byte) []byte {
 	b = appendVarintField(b, 1, uint64(c.Type))
 	b = appendVarintField(b, 2, uint64(c.InitiatorIndex))

@@ -65,7 +65,7 @@ func (t *trial) buildFarm(clocks *rand.Rand) {
 	}
 	for i, host := range t.Farm.Hosts {
 		h := t.addHost(fmt.Sprint("h", i), leaves[host.Leaf], clocks)
-		if h.Stock = host.Nebula; t.Farm.Spine && h.Site.Spine == nil {
+		if h.Nebula = host.Nebula; t.Farm.Spine && h.Site.Spine == nil {
 			h.Site.Spine = &sim.Site{}
 		}
 		t.work.hosts = append(t.work.hosts, h)

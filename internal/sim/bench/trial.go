@@ -90,7 +90,7 @@ func (t *trial) build() {
 	}
 	t.senders, t.receivers = add("a", t.Senders, t.near), add("b", t.Receivers, t.far)
 	t.eachPair(func(a, b *sim.Host) {
-		b.Stock = t.Stock
+		b.Nebula = t.Stock
 		a.Knows(b)
 		b.Knows(a)
 	})
