@@ -9,9 +9,9 @@ import (
 
 func TestCertificateRenewalReachesIdlePeers(t *testing.T) {
 	t.Parallel()
-	o, stock := software(t, ours), software(t, "1.11.1")
-	o.Settings, stock.Settings = briskChecks, briskChecks
-	_, n := newFleet(t, lab.Options{}, o, o, stock)
+	o, nebula := software(t, ours), software(t, "1.11.1")
+	o.Settings, nebula.Settings = briskChecks, briskChecks
+	_, n := newFleet(t, lab.Options{}, o, o, nebula)
 	a, b, old := n[0], n[1], n[2]
 	a.reach(b, patience)
 	a.reach(old, patience)

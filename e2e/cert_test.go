@@ -107,7 +107,7 @@ func TestCertificateAuthorityIsRotatedUnderLoad(t *testing.T) {
 		for _, n := range []node{b, straggler, a} {
 			check(t, errors.Join(n.Trust(s.CA, next), n.Reload()))
 		}
-		time.Sleep(500 * time.Millisecond) // nothing shows when a stock daemon has reloaded
+		time.Sleep(500 * time.Millisecond) // nothing shows when a Nebula daemon has reloaded
 
 		renewing := []node{a, b}
 		if version != ours {

@@ -22,7 +22,7 @@ func TestReloadNewCertificatesAtBothEndsUnderLoad(t *testing.T) {
 	for _, version := range []string{ours, "1.11.1"} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
-			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, version))
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
 			busy := loadBothWays(a, b)
@@ -34,7 +34,7 @@ func TestReloadNewCertificatesAtBothEndsUnderLoad(t *testing.T) {
 			if version == ours {
 				a.awaitLanes(b)
 			}
-			time.Sleep(time.Second) // nothing shows when a stock daemon has reloaded
+			time.Sleep(time.Second) // nothing shows when a Nebula daemon has reloaded
 
 			check(t, errors.Join(a.Recertify(lab.CertOptions{CA: next}), b.Recertify(lab.CertOptions{CA: next})))
 			check(t, errors.Join(a.Reload(), b.Reload()))

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -48,10 +48,10 @@ func addCard(t *testing.T, a, b node, mbit int) {
 
 func TestOrderHoldsAcrossTransmitRings(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{stock.Latest, ours} {
+	for _, version := range []string{binaries.Latest, ours} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
-			_, nodes := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, version))
+			_, nodes := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
 			a, b := nodes[0], nodes[1]
 			addCard(t, a, b, 30)
 			a.reach(b, patience)
@@ -96,10 +96,10 @@ func TestNarrowRouterWithICMP(t *testing.T) {
 		peer string
 		ipv6 bool
 		fits int
-	}{{ours, false, 1340}, {ours, true, 1320}, {stock.Latest, false, 0}} {
+	}{{ours, false, 1340}, {ours, true, 1320}, {binaries.Latest, false, 0}} {
 		t.Run(fmt.Sprintf("%s, IPv6 %v", c.peer, c.ipv6), func(t *testing.T) {
 			t.Parallel()
-			_, nodes := newFleet(t, lab.Options{IPv6: c.ipv6}, software(t, ours), roomyIfStock(t, c.peer))
+			_, nodes := newFleet(t, lab.Options{IPv6: c.ipv6}, software(t, ours), roomyIfNebula(t, c.peer))
 			a, b := nodes[0], nodes[1]
 			for _, n := range nodes {
 				check(t, n.Host.Links[0].SetRouterMTU(1400))

@@ -13,8 +13,8 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 	paths "laneway/internal/path"
 )
@@ -165,7 +165,7 @@ func TestFailoverRestoresFullSpeed(t *testing.T) {
 	}
 }
 
-func TestFailoverWithAStockPeer(t *testing.T) {
+func TestFailoverWithANebulaPeer(t *testing.T) {
 	t.Parallel()
 	type scenario struct {
 		version string
@@ -174,17 +174,17 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 		deaf    bool // it sends no recv_error, and so answers no knock
 	}
 	cases := map[string]scenario{
-		"only stock sends":       {version: stock.Latest, kind: chaos.OtherWay, listens: true},
-		"stock answers no knock": {version: stock.Latest, kind: chaos.OtherWay, deaf: true},
+		"only Nebula sends":       {version: binaries.Latest, kind: chaos.OtherWay, listens: true},
+		"Nebula answers no knock": {version: binaries.Latest, kind: chaos.OtherWay, deaf: true},
 	}
-	for _, version := range stock.Versions() {
+	for _, version := range binaries.Versions() {
 		cases[version+" way there"] = scenario{version: version, kind: chaos.OneWay}
 		cases[version+" way back"] = scenario{version: version, kind: chaos.OtherWay}
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			o := roomyIfStock(t, c.version)
+			o := roomyIfNebula(t, c.version)
 			if c.deaf {
 				o.Settings = o.Settings.With(lab.Settings{"listen.send_recv_error": "never"})
 			}
@@ -213,20 +213,20 @@ func TestFailoverWithAStockPeer(t *testing.T) {
 			var w chaos.Watcher
 			w.Read(start, a.Host.Underlay(), capture.Stop())
 			if v := w.Violations(); len(v) > 0 || len(w.Tunnels) > 1 || len(w.Handshakes) == 0 {
-				t.Errorf("the stock peer saw %d handshakes and the tunnels %v: %v", len(w.Handshakes), w.Tunnels, v)
+				t.Errorf("the Nebula peer saw %d handshakes and the tunnels %v: %v", len(w.Handshakes), w.Tunnels, v)
 			}
 		})
 	}
 }
 
-// pathBack returns the path from a stock peer to the port that n has chosen.
+// pathBack returns the path from a Nebula peer to the port that n has chosen.
 func (n node) pathBack(l *lab.Lab, peer node) int {
 	return l.PathOf(peer.Host.Endpoint(), netip.AddrPortFrom(n.Host.Underlay(), n.peer(peer).Base.LocalPort))
 }
 
-func TestStockPeerIsLedOffALossyPath(t *testing.T) {
+func TestNebulaPeerIsLedOffALossyPath(t *testing.T) {
 	t.Parallel()
-	l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, stock.Latest))
+	l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, binaries.Latest))
 	a, b := n[0], n[1]
 	a.reach(b, patience)
 	startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP).finish() // which shows what the peer can send
@@ -245,9 +245,9 @@ func TestStockPeerIsLedOffALossyPath(t *testing.T) {
 	light.finish().onceInOrder().stallsAtMost(failoverLimit)
 }
 
-func TestIdleStockPeerIsLedOffAPathThatIsKnownToBeDead(t *testing.T) {
+func TestIdleNebulaPeerIsLedOffAPathThatIsKnownToBeDead(t *testing.T) {
 	t.Parallel()
-	l, n := newFleet(t, lab.Options{}, software(t, ours), software(t, stock.Latest), software(t, stock.Latest))
+	l, n := newFleet(t, lab.Options{}, software(t, ours), software(t, binaries.Latest), software(t, binaries.Latest))
 	a, busy, idle := n[0], n[1], n[2]
 	a.reach(idle, patience)
 	a.reach(busy, patience)

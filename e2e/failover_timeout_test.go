@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -43,7 +43,7 @@ func withSlowTCP(t *testing.T, versions []string, play func(t *testing.T, l *lab
 
 func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
-	withSlowTCP(t, []string{ours, stock.Versions()[0], stock.Latest}, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
+	withSlowTCP(t, []string{ours, binaries.Versions()[0], binaries.Latest}, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
 		check(t, l.Blackhole(basePaths(l, a, b)[0], lab.Forward, true))
 		start := time.Now()
 		_, err := from.Write([]byte{1})
@@ -55,7 +55,7 @@ func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 	})
 }
 
-// A stock peer does not repeat its acknowledgement, and only a made-up packet could draw another.
+// A Nebula peer does not repeat its acknowledgement, and only a made-up packet could draw another.
 func TestLostAcknowledgementDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
 	withSlowTCP(t, []string{ours}, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
@@ -78,9 +78,9 @@ func TestLostAcknowledgementDoesNotWaitForTCPsTimeout(t *testing.T) {
 
 // At its next check, 5 s after a tunnel formed, Nebula returns to it if it had traffic. The
 // recv_error that would end that tunnel counts only from our listen port, whose path is dead.
-func TestStockLeavesATunnelThatARestartLost(t *testing.T) {
+func TestNebulaLeavesATunnelThatARestartLost(t *testing.T) {
 	t.Parallel()
-	l, n := newFleet(t, lab.Options{}, roomyIfStock(t, stock.Latest), software(t, ours))
+	l, n := newFleet(t, lab.Options{}, roomyIfNebula(t, binaries.Latest), software(t, ours))
 	old, restarted := n[0], n[1]
 	old.reach(restarted, patience)
 	load := startLoad(t, old.v4(), restarted.v4(), traffic.BulkOptions{}, modestUDP)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/fileserver"
-	"laneway/internal/lab/stock"
 )
 
 var figures = flag.Bool("figures", false, "make TestFileServers measure the figures in docs/tuning.md, which takes minutes")
@@ -32,7 +32,7 @@ func TestFileServers(t *testing.T) {
 				return
 			}
 			r.Path.Rate, r.Size = 50*lab.Mbit, 16*r.Size
-			r.Compare(t, roomyIfStock(t, stock.Latest), r.Daemon, func(t *testing.T, run func(*testing.T)) { run(t) })
+			r.Compare(t, roomyIfNebula(t, binaries.Latest), r.Daemon, func(t *testing.T, run func(*testing.T)) { run(t) })
 		})
 	}
 }

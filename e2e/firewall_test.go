@@ -17,7 +17,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -25,13 +25,13 @@ import (
 	"laneway/internal/route"
 )
 
-// TestFirewallDifferential puts Nebula, then Laneway, between two stock peers
+// TestFirewallDifferential puts Nebula, then Laneway, between two Nebula peers
 // that filter nothing, and gives both the same generated rules and packets.
 // What comes out of every TUN device, rejects included, must equal byte for byte
 // what the firewall package predicts. So the two daemons equal each other, and
 // a failure shows which of the three is the odd one out.
 func TestFirewallDifferential(t *testing.T) {
-	nebula := fwMust(stock.Binary(stock.Latest))(t)
+	nebula := fwMust(binaries.Binary(binaries.Latest))(t)
 	t.Run("nebula", func(t *testing.T) {
 		t.Parallel()
 		newFwBench(t, nebula, nebula).run(func(d *lab.Daemon) {

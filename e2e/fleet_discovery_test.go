@@ -39,14 +39,14 @@ func TestDiscoveryInBothMessageForms(t *testing.T) {
 	forVersions(t, oursOrLast, func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(version, lab.DaemonOptions{Cert: v1AndV2})
-		oldStock, oldOurs := s.add("old-stock", "1.9.5", lab.DaemonOptions{}), s.add("old-ours", ours, lab.DaemonOptions{})
-		newStock, newOurs := s.add("new-stock", "1.11.1", lab.DaemonOptions{Cert: onlyV2}), s.add("new-ours", ours, lab.DaemonOptions{Cert: onlyV2})
+		oldNebula, oldOurs := s.add("old-nebula", "1.9.5", lab.DaemonOptions{}), s.add("old-ours", ours, lab.DaemonOptions{})
+		newNebula, newOurs := s.add("new-nebula", "1.11.1", lab.DaemonOptions{Cert: onlyV2}), s.add("new-ours", ours, lab.DaemonOptions{Cert: onlyV2})
 		newOther := s.add("new-other", ours, lab.DaemonOptions{Cert: onlyV2})
-		converse(t, oldOurs.v4(), oldStock.v4())
+		converse(t, oldOurs.v4(), oldNebula.v4())
 		converse(t, oldOurs.v4(), newOurs.v4())
 		converse(t, newOther.v4(), oldOurs.v4())
-		converse(t, newOurs.v6(), newStock.v6())
-		converse(t, newStock.v6(), newOther.v6())
+		converse(t, newOurs.v6(), newNebula.v6())
+		converse(t, newNebula.v6(), newOther.v6())
 	})
 }
 

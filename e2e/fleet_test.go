@@ -44,7 +44,7 @@ func (s *site) start(h *lab.Host, version string, o lab.DaemonOptions) node {
 	if version == ours {
 		o.Settings = lab.Small().With(o.Settings)
 	} else {
-		o.Settings = roomy.With(o.Settings) // as in roomyIfStock
+		o.Settings = roomy.With(o.Settings) // as in roomyIfNebula
 	}
 	return startNode(s.t, h, o)
 }

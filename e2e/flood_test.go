@@ -14,7 +14,7 @@ import (
 
 // A veth counts a super-packet as one, so the count shows how a burst was sent
 // at any speed. One burst always fits the receiver's socket, so none may be lost.
-func TestSuperPacketReachesUntunedStockPeerInSmallerBursts(t *testing.T) {
+func TestSuperPacketReachesUntunedNebulaPeerInSmallerBursts(t *testing.T) {
 	const rounds, segments, size = 4, 44, 1400
 	for _, version := range []string{"1.6.1", "1.9.5", "1.11.1"} {
 		t.Run(version, func(t *testing.T) {

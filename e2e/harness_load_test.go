@@ -87,14 +87,14 @@ func (l *load) onceInOrder() *load {
 	return l
 }
 
-// forgiveBacklog forgets reordering within a second of a stock sender's
-// handshake, unless there is more than its queue can explain. Stock sends the
+// forgiveBacklog forgets reordering within a second of a Nebula sender's
+// handshake, unless there is more than its queue can explain. Nebula sends the
 // packets that it queued meanwhile after newer ones, and numbers them as it
 // sends them, so no receiver can tell.
 func (l *load) forgiveBacklog(handshake time.Time) *load {
 	apart := func(at time.Duration) bool { return l.udp.Start.Add(at).Sub(handshake).Abs() > time.Second }
 	elsewhere := func(f traffic.FlowResult) bool { return slices.ContainsFunc(f.ReorderedAt, apart) }
-	if l.udp.Reordered <= chaos.StockBacklog && !slices.ContainsFunc(l.udp.Flows, elsewhere) {
+	if l.udp.Reordered <= chaos.NebulaBacklog && !slices.ContainsFunc(l.udp.Flows, elsewhere) {
 		l.udp.Reordered = 0
 	}
 	return l

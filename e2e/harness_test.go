@@ -22,7 +22,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -61,25 +61,25 @@ func eventually(t testing.TB, limit time.Duration, f func() error) {
 	}
 }
 
-// ours is the version that names Laneway wherever a stock version could stand.
+// ours is the version that names Laneway wherever a Nebula version could stand.
 const ours = "laneway"
 
-// software returns the options of an untuned daemon: ours, or a stock version.
+// software returns the options of an untuned daemon: ours, or a Nebula version.
 func software(t testing.TB, version string) lab.DaemonOptions {
 	t.Helper()
 	binary, err := os.Getenv("LANEWAY_BINARY"), error(nil)
 	if version != ours {
-		binary, err = stock.Binary(version)
+		binary, err = binaries.Binary(version)
 	} else if binary == "" {
-		binary, err = stock.Laneway()
+		binary, err = binaries.Laneway()
 	}
 	check(t, err)
 	return lab.DaemonOptions{Binary: binary}
 }
 
-// roomyIfStock is software for a test that counts loss, or TCP's pace. Stock's default socket
+// roomyIfNebula is software for a test that counts loss, or TCP's pace. Nebula's default socket
 // and device queue overflow whenever it waits a few tens of milliseconds for a core.
-func roomyIfStock(t testing.TB, version string) lab.DaemonOptions {
+func roomyIfNebula(t testing.TB, version string) lab.DaemonOptions {
 	t.Helper()
 	o := software(t, version)
 	if version != ours {
@@ -116,7 +116,7 @@ func startNode(t testing.TB, h *lab.Host, o lab.DaemonOptions) node {
 	return node{d, t}
 }
 
-// logKernelDrops tells what a stock daemon cannot: what was lost at its device and its sockets.
+// logKernelDrops tells what a Nebula daemon cannot: what was lost at its device and its sockets.
 func logKernelDrops(t testing.TB, d *lab.Daemon) {
 	p, err := procfs.NewProc(d.Process().Pid())
 	if err != nil {

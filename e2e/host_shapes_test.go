@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -131,7 +131,7 @@ func (n node) countDatagrams(matches ...string) (read func() (datagrams, ports i
 func (s shape) start(t *testing.T, versionA, versionB string) (a, b node) {
 	l := lab.ForTest(t, lab.Options{})
 	hostA, hostB := addHost(t, l, s.a), addHost(t, l, s.b)
-	optionsA, optionsB := roomyIfStock(t, versionA), roomyIfStock(t, versionB)
+	optionsA, optionsB := roomyIfNebula(t, versionA), roomyIfNebula(t, versionB)
 	// What a VPN carries must fit in it.
 	small := lab.Settings{"tun.mtu": 1300}
 	optionsA.Settings, optionsB.Settings = optionsA.Settings.With(small), optionsB.Settings.With(small)
@@ -152,7 +152,7 @@ var pacedTCP = traffic.BulkOptions{Streams: 8, Rate: 2e6, Congestion: "cubic"}
 func TestRoutingTableIsObeyed(t *testing.T) {
 	t.Parallel()
 	for name, s := range shapes {
-		for _, versions := range [][2]string{{ours, ours}, {ours, stock.Latest}, {stock.Latest, stock.Latest}} {
+		for _, versions := range [][2]string{{ours, ours}, {ours, binaries.Latest}, {binaries.Latest, binaries.Latest}} {
 			t.Run(fmt.Sprintf("%s/%s to %s", name, versions[0], versions[1]), func(t *testing.T) {
 				t.Parallel()
 				a, b := s.start(t, versions[0], versions[1])
@@ -190,7 +190,7 @@ func TestRoutingTableIsObeyed(t *testing.T) {
 // Such an address is on no interface. The caller's firewall admits answers from no other.
 func TestAnAddressFromALocalRouteOutlastsChanges(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{ours, stock.Latest} {
+	for _, version := range []string{ours, binaries.Latest} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			const called = "10.201.0.1"
@@ -246,7 +246,7 @@ func TestATunnelLeavesAVPNAfterACut(t *testing.T) {
 		"over ours":            {under: overlay, cut: time.Second},
 		"over ours, for long":  {under: overlay, cut: 6 * time.Second},
 	} {
-		for _, version := range []string{ours, stock.Latest} {
+		for _, version := range []string{ours, binaries.Latest} {
 			t.Run(name+"/"+version, func(t *testing.T) {
 				t.Parallel()
 				c.run(t, version)
@@ -258,7 +258,7 @@ func TestATunnelLeavesAVPNAfterACut(t *testing.T) {
 func (c vpnCase) run(t *testing.T, version string) {
 	l := lab.ForTest(t, lab.Options{Hosts: 2})
 	start := func(own, other int, version string) node {
-		o, peer := roomyIfStock(t, version), l.Hosts[other]
+		o, peer := roomyIfNebula(t, version), l.Hosts[other]
 		marks := c.marks
 		if version != ours {
 			marks = nil
@@ -316,7 +316,7 @@ func TestIdleAmongManyContainers(t *testing.T) {
 	t.Parallel()
 	l := lab.ForTest(t, lab.Options{Hosts: 3})
 	var nodes []node
-	for i, version := range []string{ours, stock.Latest} {
+	for i, version := range []string{ours, binaries.Latest} {
 		_, err := l.Hosts[i].Run(t.Context(), "bash", "-ec", `for i in {1..250}; do
 			echo "link add veth$i up type veth peer name guest$i"; echo "link set guest$i up"; done | ip -batch -`)
 		check(t, err)

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/packet/packettest"
 )
 
-// recovery bounds the wait for a tunnel after a host's fault. Stock takes up
+// recovery bounds the wait for a tunnel after a host's fault. Nebula takes up
 // to 27 s to give up on one.
 const recovery = 40 * time.Second
 
@@ -40,31 +40,31 @@ func partition(d time.Duration) func(*testing.T, *lab.Lab, node) {
 // Only one end sends, so the other cannot mend the tunnel by wanting it.
 func TestTrafficResumesAfterAHostFault(t *testing.T) {
 	t.Parallel()
-	const sender, receiver, old, latest = 0, 1, "1.6.1", stock.Latest
+	const sender, receiver, old, latest = 0, 1, "1.6.1", binaries.Latest
 	for name, c := range map[string]struct {
 		from, to string
 		victim   int
 		fault    func(*testing.T, *lab.Lab, node)
 	}{
-		"sender killed":                   {ours, ours, sender, restart},
-		"receiver killed":                 {ours, ours, receiver, restart},
-		"sender to stock killed":          {ours, old, sender, restart},
-		"receiver from stock killed":      {old, ours, receiver, restart},
-		"stock sender killed":             {latest, ours, sender, restart},
-		"stock receiver killed":           {ours, latest, receiver, restart},
-		"sender paused 2 s":               {ours, ours, sender, pause(2 * time.Second)},
-		"receiver paused 2 s":             {ours, ours, receiver, pause(2 * time.Second)},
-		"sender paused 60 s":              {ours, ours, sender, pause(time.Minute)},
-		"receiver paused 60 s":            {ours, ours, receiver, pause(time.Minute)},
-		"partition of 2 s":                {ours, ours, sender, partition(2 * time.Second)},
-		"partition outlasting the tunnel": {ours, ours, sender, partition(23 * time.Second)},
-		"partition from stock":            {latest, ours, sender, partition(5 * time.Second)},
-		"sender swapped to stock":         {ours, ours, sender, swapTo(latest)},
-		"receiver swapped to stock":       {ours, ours, receiver, swapTo(old)},
-		"sender swapped from stock":       {old, ours, sender, swapTo(ours)},
-		"receiver swapped from stock":     {ours, latest, receiver, swapTo(ours)},
-		"stock's peer swapped to stock":   {latest, ours, receiver, swapTo(latest)},
-		"stock's peer swapped from stock": {latest, latest, receiver, swapTo(ours)},
+		"sender killed":                     {ours, ours, sender, restart},
+		"receiver killed":                   {ours, ours, receiver, restart},
+		"sender to Nebula killed":           {ours, old, sender, restart},
+		"receiver from Nebula killed":       {old, ours, receiver, restart},
+		"Nebula sender killed":              {latest, ours, sender, restart},
+		"Nebula receiver killed":            {ours, latest, receiver, restart},
+		"sender paused 2 s":                 {ours, ours, sender, pause(2 * time.Second)},
+		"receiver paused 2 s":               {ours, ours, receiver, pause(2 * time.Second)},
+		"sender paused 60 s":                {ours, ours, sender, pause(time.Minute)},
+		"receiver paused 60 s":              {ours, ours, receiver, pause(time.Minute)},
+		"partition of 2 s":                  {ours, ours, sender, partition(2 * time.Second)},
+		"partition outlasting the tunnel":   {ours, ours, sender, partition(23 * time.Second)},
+		"partition from Nebula":             {latest, ours, sender, partition(5 * time.Second)},
+		"sender swapped to Nebula":          {ours, ours, sender, swapTo(latest)},
+		"receiver swapped to Nebula":        {ours, ours, receiver, swapTo(old)},
+		"sender swapped from Nebula":        {old, ours, sender, swapTo(ours)},
+		"receiver swapped from Nebula":      {ours, latest, receiver, swapTo(ours)},
+		"Nebula's peer swapped to Nebula":   {latest, ours, receiver, swapTo(latest)},
+		"Nebula's peer swapped from Nebula": {latest, latest, receiver, swapTo(ours)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,7 +110,7 @@ func TestTrafficResumesAfterAHostFault(t *testing.T) {
 func TestTrafficResumesAfterAClockStepsBack(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ stepped, peer string }{
-		"ours": {ours, ours}, "stock's": {stock.Latest, ours}, "ours, with 1.6.1": {ours, "1.6.1"}, "ours, with the latest": {ours, stock.Latest},
+		"ours": {ours, ours}, "Nebula's": {binaries.Latest, ours}, "ours, with 1.6.1": {ours, "1.6.1"}, "ours, with the latest": {ours, binaries.Latest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -20,7 +20,7 @@ import (
 // A release and then Laneway run on the same files, and a bare Noise peer records
 // both handshake messages of each. Only the ephemeral key, the sender's index and
 // its clock may differ. None of Laneway's codecs takes part in the comparison.
-func TestHandshakeBytesAreStocks(t *testing.T) {
+func TestHandshakeBytesMatchNebula(t *testing.T) {
 	t.Parallel()
 	for certVersion, since := range map[cert.Version]string{cert.Version1: "1.6.1", cert.Version2: "1.10.3"} {
 		for _, version := range releasesSince(since) {
@@ -56,7 +56,7 @@ func TestHandshakeBytesAreStocks(t *testing.T) {
 	}
 }
 
-// handshakeRecorder plays a stock host, with the files of a daemon that never starts.
+// handshakeRecorder plays a Nebula host, with the files of a daemon that never starts.
 type handshakeRecorder struct {
 	subject      *lab.Host
 	self         *lab.Daemon

@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/wire"
 )
 
 // Failover and order toward Nebula rest on this, so it is also shown for the releases that no other test runs.
 func TestEveryNebulaEchoesATestsLabel(t *testing.T) {
-	forVersions(t, append(stock.Versions(), "1.7.2", "1.8.2"), func(t *testing.T, version string) {
+	forVersions(t, append(binaries.Versions(), "1.7.2", "1.8.2"), func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		m, _ := s.addMock(s.add("n", version, lab.DaemonOptions{}))
 		for label := range wire.MaxLabel + 1 {

@@ -12,11 +12,11 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
-// eagerLanes gives Laneway every reason to show a stock peer something new.
+// eagerLanes gives Laneway every reason to show a Nebula peer something new.
 var eagerLanes = lab.Small().With(lab.Settings{"lanes.open": "always"})
 
 // interopCase is one way to set up a pair, and the oldest release that has it.
@@ -42,10 +42,10 @@ func interopCases() []interopCase {
 }
 
 func releasesSince(oldest string) []string {
-	return stock.Versions()[slices.Index(stock.Versions(), oldest):]
+	return binaries.Versions()[slices.Index(binaries.Versions(), oldest):]
 }
 
-func TestStockPeerGetsOneStockTunnel(t *testing.T) {
+func TestNebulaPeerGetsOnePlainTunnel(t *testing.T) {
 	t.Parallel()
 	for _, c := range interopCases() {
 		for _, version := range releasesSince(c.since) {
@@ -77,7 +77,7 @@ func (c interopCase) run(t *testing.T, versions [2]string, us int) {
 		}
 	}
 	pingAndTransfer(t, ends[0], ends[1])
-	checkOneStockTunnel(t, capture.Stop(), l.Hosts[us].Endpoint(), l.Hosts[1-us].Endpoint())
+	checkOnePlainTunnel(t, capture.Stop(), l.Hosts[us].Endpoint(), l.Hosts[1-us].Endpoint())
 }
 
 // pingAndTransfer starts from a, then moves checked TCP each way.
@@ -100,9 +100,9 @@ func pingAndTransfer(t *testing.T, a, b traffic.Endpoint) {
 	}
 }
 
-// checkOneStockTunnel reads headers by their offsets, so that a mistake in package
+// checkOnePlainTunnel reads headers by their offsets, so that a mistake in package
 // wire cannot hide itself.
-func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrPort) {
+func checkOnePlainTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrPort) {
 	t.Helper()
 	const handshake, data, recvError, lighthouse, longestTest = 0x1000, 0x1100, 0x1200, 0x1300, 32 + 8
 	knocks := map[string]bool{}
@@ -129,7 +129,7 @@ func checkOneStockTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrP
 			knocks[string(d.Payload[4:8])] = true
 		case kind == recvError && !d.Outgoing && knocks[string(d.Payload[4:8])]:
 		default:
-			t.Fatalf("%s sent %d bytes that no healthy stock pair would: %x", d.Src, len(d.Payload), d.Payload[:16])
+			t.Fatalf("%s sent %d bytes that no healthy Nebula pair would: %x", d.Src, len(d.Payload), d.Payload[:16])
 		}
 	}
 	if len(handshakes) != 2 || len(indexes) != 2 {

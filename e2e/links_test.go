@@ -12,7 +12,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -51,7 +51,7 @@ type linked struct {
 	a, b                 lab.HostOptions
 	ipv6                 bool
 	settingsA, settingsB lab.Settings
-	stock                bool
+	nebula               bool
 	// narrow names a link of a that has too small an MTU for the tunnel's packets.
 	narrow string
 }
@@ -66,8 +66,8 @@ func (c linked) start(t *testing.T) (a, b node) {
 		}
 	}
 	optionsA, optionsB := software(t, ours), software(t, ours)
-	if c.stock {
-		optionsB = roomyIfStock(t, stock.Latest)
+	if c.nebula {
+		optionsB = roomyIfNebula(t, binaries.Latest)
 	}
 	optionsA.Settings, optionsB.Settings = c.settingsA, optionsB.Settings.With(c.settingsB)
 	return startNode(t, hostA, optionsA), startNode(t, hostB, optionsB)
@@ -107,7 +107,7 @@ func bothWays(a, b node, tcp traffic.BulkOptions) loads {
 
 func TestAnswerFromTheCalledAddress(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{ours, stock.Versions()[0], stock.Latest} {
+	for _, version := range []string{ours, binaries.Versions()[0], binaries.Latest} {
 		for _, ipv6 := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/ipv6=%v", version, ipv6), func(t *testing.T) {
 				t.Parallel()
@@ -241,8 +241,8 @@ func TestALinkComesAndGoes(t *testing.T) {
 		{"with a narrow backup", lab.Silent, linked{b: oneLink, settingsA: backup, narrow: "eth1"}},
 		{"with a wider backup", lab.NoCarrier, linked{b: oneLink, settingsA: backup, narrow: "eth0"}},
 		{"with a backup and a NAT", lab.NoAddress, linked{b: lab.HostOptions{NAT: lab.PortPreserving}, settingsA: backup}},
-		{"to Nebula", lab.Silent, linked{b: oneLink, settingsA: backup, stock: true}},
-		{"to Nebula", lab.NoAddress, linked{b: oneLink, settingsA: backup, stock: true}},
+		{"to Nebula", lab.Silent, linked{b: oneLink, settingsA: backup, nebula: true}},
+		{"to Nebula", lab.NoAddress, linked{b: oneLink, settingsA: backup, nebula: true}},
 	} {
 		t.Run(fmt.Sprintf("%s/%s", c.name, c.failure), func(t *testing.T) {
 			t.Parallel()
@@ -254,7 +254,7 @@ func TestALinkComesAndGoes(t *testing.T) {
 			if c.settingsA != nil || !c.a.EqualMetrics {
 				least, most = 0, 0.01
 			}
-			if c.stock { // with no fault at all, unpaced transfers with Nebula starve each other for seconds in so short a queue
+			if c.nebula { // with no fault at all, unpaced transfers with Nebula starve each other for seconds in so short a queue
 				tcp = pacedTCP
 			}
 			running := bothWays(a, b, tcp)
@@ -264,7 +264,7 @@ func TestALinkComesAndGoes(t *testing.T) {
 			check(t, a.Host.Links[0].Restore())
 			a.awaitShare(least, most)
 			for i, load := range running.finish() {
-				if load.stallsAtMost(failoverLimit); !c.stock || i == 0 { // nothing stamps the order of what Nebula sends
+				if load.stallsAtMost(failoverLimit); !c.nebula || i == 0 { // nothing stamps the order of what Nebula sends
 					load.onceInOrder()
 				}
 			}
@@ -278,7 +278,7 @@ func TestLighthouseAfterALinkFails(t *testing.T) {
 	for _, c := range []struct {
 		version string
 		nat     lab.NAT
-	}{{ours, lab.NoNAT}, {stock.Latest, lab.NoNAT}, {stock.Latest, lab.PortPreserving}} {
+	}{{ours, lab.NoNAT}, {binaries.Latest, lab.NoNAT}, {binaries.Latest, lab.PortPreserving}} {
 		t.Run(fmt.Sprintf("%s/nat=%v", c.version, c.nat != lab.NoNAT), func(t *testing.T) {
 			t.Parallel()
 			l := lab.ForTest(t, lab.Options{Hosts: 1})

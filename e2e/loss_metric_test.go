@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -34,10 +34,10 @@ func (n node) lostMetric(direction string) uint64 {
 
 func TestLostDatagramsMoveAMetric(t *testing.T) {
 	t.Parallel()
-	for _, sender := range []string{ours, stock.Latest} {
+	for _, sender := range []string{ours, binaries.Latest} {
 		t.Run(sender, func(t *testing.T) {
 			t.Parallel()
-			l, n := newFleet(t, lab.Options{}, withMetrics(roomyIfStock(t, sender)), withMetrics(software(t, ours)))
+			l, n := newFleet(t, lab.Options{}, withMetrics(roomyIfNebula(t, sender)), withMetrics(software(t, ours)))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
 			counts := func(lost uint64) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // shelter is what stands between a host and the network.
@@ -89,7 +89,7 @@ func TestNATLetsLanesForm(t *testing.T) {
 	}
 }
 
-func TestNATIsPunchedWithAStockPeer(t *testing.T) {
+func TestNATIsPunchedWithANebulaPeer(t *testing.T) {
 	forVersions(t, fleetReleases, func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(ours, lab.DaemonOptions{})
@@ -205,7 +205,7 @@ func TestRelayedPairGoesDirectInOrderThenGetsLanes(t *testing.T) {
 			a, b := s.addBehind(inTheOpen, "a", ours), s.addBehind(inTheOpen, "b", c.peer)
 			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
 			a.reach(b, patience)
-			// Light enough for an untuned stock relay, so that any loss is the move's.
+			// Light enough for an untuned Nebula relay, so that any loss is the move's.
 			udp, tcp := modestUDP, modestTCP
 			udp.Rate, udp.Sizes, tcp.Streams, tcp.Rate = 1000, []int{200}, 1, 8e6
 			busy := loads{startLoad(t, a.v4(), b.v4(), tcp, udp), startLoad(t, b.v4(), a.v4(), tcp, udp)}
@@ -241,7 +241,7 @@ func TestRelayedPairGoesDirectInOrderThenGetsLanes(t *testing.T) {
 
 // Nebula moves only its busy relay entries to a new tunnel, and takes over 10 s to give up another.
 func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
-	forVersions(t, []string{"1.9.5", stock.Latest, ours}, func(t *testing.T, version string) {
+	forVersions(t, []string{"1.9.5", binaries.Latest, ours}, func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(ours, lab.DaemonOptions{})
 		r := s.addRelay(ours)

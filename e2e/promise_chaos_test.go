@@ -83,7 +83,7 @@ func allowKnownStall(r *chaos.Record, w *chaos.Wire, t *chaos.Transfer, g *traff
 	}
 }
 
-// metSickPath reports whether a stock pair was on a lossy, flapping or narrow path as its TCP stalled.
+// metSickPath reports whether a Nebula pair was on a lossy, flapping or narrow path as its TCP stalled.
 func metSickPath(r *chaos.Record, w *chaos.Wire, stall chaos.Span) bool {
 	return slices.ContainsFunc(r.Faults, func(f chaos.Fault) bool {
 		from, to := max(f.At, stall.First-time.Second), min(f.At+f.For, stall.First+failoverLimit)

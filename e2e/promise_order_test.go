@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/wire"
 )
@@ -20,12 +20,12 @@ func TestOrderOnPathsThatSwapAndDouble(t *testing.T) {
 		path   lab.Path
 		loss   float64
 	}{
-		"1% each":            {ours, lab.Path{Reorder: 0.01, Duplicate: 0.01}, 0.001},
-		"1% each from stock": {stock.Latest, lab.Path{Reorder: 0.01, Duplicate: 0.01}, 0.001},
-		"10% each with loss": {ours, lab.Path{Reorder: 0.1, Duplicate: 0.1, Loss: 0.02, Jitter: time.Millisecond}, 0.1},
+		"1% each":             {ours, lab.Path{Reorder: 0.01, Duplicate: 0.01}, 0.001},
+		"1% each from Nebula": {binaries.Latest, lab.Path{Reorder: 0.01, Duplicate: 0.01}, 0.001},
+		"10% each with loss":  {ours, lab.Path{Reorder: 0.1, Duplicate: 0.1, Loss: 0.02, Jitter: time.Millisecond}, 0.1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, n := newFleet(t, lab.Options{Path: c.path}, roomyIfStock(t, c.sender), software(t, ours))
+			_, n := newFleet(t, lab.Options{Path: c.path}, roomyIfNebula(t, c.sender), software(t, ours))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
 			// Few flows, so that the two packets swapped are often of one flow.
@@ -130,12 +130,12 @@ func TestOrderAcrossMoves(t *testing.T) {
 }
 
 // Nebula goes back to a replaced tunnel at its next check, if its address is the lower and the tunnel is still open.
-func TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel(t *testing.T) {
+func TestNebulaPeerIsNotLeftTimeToReturnToAReplacedTunnel(t *testing.T) {
 	t.Parallel()
-	for _, version := range stock.Versions() {
+	for _, version := range binaries.Versions() {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
-			_, n := newFleet(t, lab.Options{}, roomyIfStock(t, version), software(t, ours))
+			_, n := newFleet(t, lab.Options{}, roomyIfNebula(t, version), software(t, ours))
 			b, a := n[0], n[1]
 			a.reach(b, patience)
 			running := loads{startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP), startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, modestUDP)}
@@ -160,17 +160,17 @@ func TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel(t *testing.T) {
 
 func TestOrderWhenBothEndsStartAtOnce(t *testing.T) {
 	t.Parallel()
-	for _, peer := range []string{ours, "1.6.1", stock.Latest} {
+	for _, peer := range []string{ours, "1.6.1", binaries.Latest} {
 		t.Run(peer, func(t *testing.T) {
 			t.Parallel()
 			// The delay makes sure that the two first messages cross.
-			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, peer))
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, peer))
 			a, b := n[0], n[1]
 			for p := range l.Options.Paths {
 				check(t, l.SetPath(p, lab.Both, lab.Path{Delay: time.Duration(30+3*p) * time.Millisecond}))
 			}
 			start, running := time.Now(), loadBothWays(a, b)
-			time.Sleep(7 * time.Second) // past stock's check at 5 s, where it may swap tunnels
+			time.Sleep(7 * time.Second) // past Nebula's check at 5 s, where it may swap tunnels
 			running.finish()
 			if running[0].stallsAtMost(failoverLimit); peer == ours {
 				running[0].onceInOrder()

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -22,7 +22,7 @@ func TestNoDataRaceUnderLoad(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	watched := lab.DaemonOptions{Binary: binary}
-	l, n := newFleet(t, lab.Options{}, watched, watched, software(t, stock.Latest))
+	l, n := newFleet(t, lab.Options{}, watched, watched, software(t, binaries.Latest))
 	a, b, old := n[0], n[1], n[2]
 	t.Cleanup(func() {
 		for _, n := range []node{a, b} {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // The drill runs as an operator would run it, with three of the lab's hosts for machines.
@@ -30,7 +30,7 @@ func TestDrillOnThreeMachines(t *testing.T) {
 		"--fault", "blackhole:0@1s+5s", "--fault", "lighthouse:a@7s+20s", "--fault", "cut:b@8s+3s", "--fault", "restart:c@18s+1s",
 		"a="+l.Hosts[0].Underlay().String(), "b="+l.Hosts[1].Underlay().String(), "c="+l.Hosts[2].Underlay().String())
 
-	binaries := []string{"--laneway", software(t, ours).Binary, "--nebula", software(t, stock.Latest).Binary}
+	binaries := []string{"--laneway", software(t, ours).Binary, "--nebula", software(t, binaries.Latest).Binary}
 	start, checkArgs := time.Now().Add(10*time.Second).Format(time.RFC3339), []string{"drill", "check", plan}
 	var group errgroup.Group
 	for _, machine := range l.Hosts {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/storm"
 )
 
@@ -15,7 +15,7 @@ import (
 
 func runStorm(t *testing.T, o storm.Options) *storm.Report {
 	t.Helper()
-	o.Laneway, o.Nebula = software(t, ours).Binary, software(t, stock.Latest).Binary
+	o.Laneway, o.Nebula = software(t, ours).Binary, software(t, binaries.Latest).Binary
 	o.Lanes, o.TransferRate, o.Cores = 8, 20*lab.Mbit, storm.Divide(netns.CPUs(), 4)
 	o.Progress = func(what string) { t.Log(what) }
 	report, err := storm.Run(t.Context(), o)
@@ -31,7 +31,7 @@ func runStorm(t *testing.T, o storm.Options) *storm.Report {
 
 func TestStormOfAHundredDaemons(t *testing.T) {
 	report := runStorm(t, storm.Options{
-		Peers: 100, StockShare: 0.25, Always: true,
+		Peers: 100, NebulaShare: 0.25, Always: true,
 		Events: []storm.Event{storm.PeersRestart, storm.HubRestart, storm.LighthouseRestart},
 	})
 	for _, s := range report.Storms {
@@ -63,7 +63,7 @@ func TestPausedHubKeepsItsTunnels(t *testing.T) {
 func TestStormDuringAFlood(t *testing.T) {
 	for name, sources := range map[string]int{"one source": 1, "many sources": 30} {
 		t.Run(name, func(t *testing.T) {
-			s := runStorm(t, storm.Options{Peers: 20, StockShare: 0.5, FloodSources: sources, FloodRate: 20000}).Storms[0]
+			s := runStorm(t, storm.Options{Peers: 20, NebulaShare: 0.5, FloodSources: sources, FloodRate: 20000}).Storms[0]
 			if s.Refused == 0 {
 				t.Errorf("the hub refused none of %d junk handshakes", s.Junk)
 			}

@@ -10,7 +10,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func TestNebulaComesBackThroughRelayEntriesThatWeForgot(t *testing.T) {
 	var routes []route
 	// 1.6.1 comes back with a new index, which a later Nebula relay ignores whatever the server runs.
 	for relayVersion, clients := range map[string][]string{
-		ours: fleetReleases, "1.6.1": fleetReleases, "1.9.5": {"1.9.5"}, stock.Latest: {stock.Latest},
+		ours: fleetReleases, "1.6.1": fleetReleases, "1.9.5": {"1.9.5"}, binaries.Latest: {binaries.Latest},
 	} {
 		s.relays = []*lab.Host{s.host("relay-"+relayVersion, lab.NoNAT)}
 		relay := s.start(s.relays[0], relayVersion, lab.DaemonOptions{})
@@ -70,7 +70,7 @@ func TestNebulaComesBackThroughRelayEntriesThatWeForgot(t *testing.T) {
 
 // The relay forgets both halves of a pair when one host leaves, and the host that stays does not.
 func TestNebulaTakesOurRelaysIndexAgainWhenItsPeerReturns(t *testing.T) {
-	forVersions(t, stock.Versions(), func(t *testing.T, version string) {
+	forVersions(t, binaries.Versions(), func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		s.addLighthouse(ours, lab.DaemonOptions{})
 		relay := s.addRelay(ours)

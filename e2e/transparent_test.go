@@ -14,15 +14,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
 // A server whose queue is full answers with SYN cookies, and resets a connection for any segment that its client did not send.
-func TestBusyServerBehindStockResetsNoClient(t *testing.T) {
+func TestBusyServerBehindNebulaResetsNoClient(t *testing.T) {
 	t.Parallel()
 	const clients, backlog, size, busy = 200, 128, 200, 2300 * time.Millisecond
-	_, a, b := newPair(t, lab.Options{Path: lab.Path{Delay: 10 * time.Millisecond}}, ours, stock.Latest)
+	_, a, b := newPair(t, lab.Options{Path: lab.Path{Delay: 10 * time.Millisecond}}, ours, binaries.Latest)
 	a.reach(b, patience)
 	ln := listenWithBacklog(t, b.Host, 80, backlog)
 	time.AfterFunc(busy, func() {
@@ -73,7 +73,7 @@ func listenWithBacklog(t *testing.T, h *lab.Host, port, backlog int) (ln net.Lis
 	return ln
 }
 
-// awaitPort waits until n's tunnel to a stock peer is on the listen port, or off it.
+// awaitPort waits until n's tunnel to a Nebula peer is on the listen port, or off it.
 func (n node) awaitPort(peer node, listen bool) {
 	n.t.Helper()
 	eventually(n.t, patience, func() error {
@@ -85,20 +85,20 @@ func (n node) awaitPort(peer node, listen bool) {
 }
 
 // Nebula delivers whatever its replay window admits, so only the sender can keep a flow in order across a move.
-func TestMovesKeepOrderAtAStockReceiver(t *testing.T) {
+func TestMovesKeepOrderAtANebulaReceiver(t *testing.T) {
 	t.Parallel()
 	const fast, slow = time.Millisecond, 21 * time.Millisecond
 	udp := traffic.UDPOptions{Flows: 1, Rate: 4000, Sizes: []int{200}}
 	start := func(t *testing.T, version string, listenPath, others time.Duration) (l *lab.Lab, a, b node) {
 		t.Parallel()
-		l, n := newFleet(t, lab.Options{Path: lab.Path{Delay: others}}, software(t, ours), roomyIfStock(t, version))
+		l, n := newFleet(t, lab.Options{Path: lab.Path{Delay: others}}, software(t, ours), roomyIfNebula(t, version))
 		for _, path := range basePaths(l, n[0], n[1]) {
 			check(t, l.SetPath(path, lab.Both, lab.Path{Delay: listenPath}))
 		}
 		n[0].reach(n[1], patience)
 		return l, n[0], n[1]
 	}
-	for _, version := range []string{stock.Versions()[0], stock.Latest} {
+	for _, version := range []string{binaries.Versions()[0], binaries.Latest} {
 		t.Run("forced, to a faster path, "+version, func(t *testing.T) {
 			l, a, b := start(t, version, slow, fast)
 			load := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)
@@ -125,12 +125,12 @@ func TestMovesKeepOrderAtAStockReceiver(t *testing.T) {
 }
 
 // Every release must answer a long knock, since only that shows a path that drops our long datagrams.
-func TestStockPeerIsLedOffANarrowWayThere(t *testing.T) {
+func TestNebulaPeerIsLedOffANarrowWayThere(t *testing.T) {
 	t.Parallel()
-	for _, version := range stock.Versions() {
+	for _, version := range binaries.Versions() {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
-			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfStock(t, version))
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
 			a, b := n[0], n[1]
 			a.reach(b, patience)
 			load := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{1200}})

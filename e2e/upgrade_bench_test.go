@@ -16,7 +16,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -99,7 +99,7 @@ func BenchmarkUpgradeWith100000Flows(b *testing.B) {
 }
 
 func BenchmarkUpgradeOfAHubWith900Peers(b *testing.B) {
-	b.Run("half Nebula", func(b *testing.B) { upgradeHub(b, nil, ours, stock.Latest) })
+	b.Run("half Nebula", func(b *testing.B) { upgradeHub(b, nil, ours, binaries.Latest) })
 	b.Run("all with lanes", func(b *testing.B) { upgradeHub(b, lab.Settings{"lanes.open": "always"}, ours) })
 }
 

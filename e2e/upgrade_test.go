@@ -16,8 +16,8 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/handover"
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/wire"
 	"laneway/internal/wire/wiretest"
@@ -91,8 +91,8 @@ func unequalPaths(t testing.TB, l *lab.Lab) {
 }
 
 func TestUpgradeUnderLoad(t *testing.T) {
-	forVersions(t, []string{ours, "1.6.1", stock.Latest}, func(t *testing.T, version string) {
-		l, n := newFleet(t, lab.Options{}, replaceable(t), roomyIfStock(t, version))
+	forVersions(t, []string{ours, "1.6.1", binaries.Latest}, func(t *testing.T, version string) {
+		l, n := newFleet(t, lab.Options{}, replaceable(t), roomyIfNebula(t, version))
 		a, b := n[0], n[1]
 		a.reach(b, patience)
 		if version == ours {
@@ -190,7 +190,7 @@ func TestUpgradeRemembersWhatWasDeliveredAndAllowed(t *testing.T) {
 }
 
 func TestUpgradeOfARelayALighthouseAndARelayedHost(t *testing.T) {
-	forVersions(t, []string{ours, stock.Latest}, func(t *testing.T, version string) {
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
 		s := newSite(t, lab.Options{})
 		lighthouse, relay := s.addLighthouse(ours, lab.DaemonOptions{Settings: lab.Settings{"tun.disabled": true}}), s.addRelay(ours)
 		a, b := s.addBehind(inTheOpen, "a", ours), s.addBehind(inTheOpen, "b", version)
@@ -258,7 +258,7 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 		t.Run(victim, func(t *testing.T) {
 			t.Parallel()
 			o := software(t, ours)
-			_, n := newFleet(t, lab.Options{}, replaceable(t), o, roomyIfStock(t, stock.Latest))
+			_, n := newFleet(t, lab.Options{}, replaceable(t), o, roomyIfNebula(t, binaries.Latest))
 			a := n[0]
 			nonces := a.watchNonces()
 			var running loads

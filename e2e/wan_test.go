@@ -13,7 +13,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
@@ -105,7 +105,7 @@ func TestECNStaysOnWhileManyTransfersKeepAQueueMarking(t *testing.T) {
 
 func TestAFixedDSCPIsOnEveryDatagramToNebula(t *testing.T) {
 	t.Parallel()
-	_, nodes := newFleet(t, lab.Options{}, oursWith(t, lab.Settings{"listen.dscp": "cs1"}), roomyIfStock(t, stock.Latest))
+	_, nodes := newFleet(t, lab.Options{}, oursWith(t, lab.Settings{"listen.dscp": "cs1"}), roomyIfNebula(t, binaries.Latest))
 	a, b := nodes[0], nodes[1]
 	check(t, a.Host.Sysctl("net.ipv4.tcp_ecn=1"))
 	capture, err := a.Host.Capture()
@@ -191,7 +191,7 @@ func TestARateCapHoldsThroughReloadUpgradeAndRestart(t *testing.T) {
 	capAt := func(rate lab.Rate) lab.Settings {
 		return lab.Settings{"listen.rate_caps": []map[string]string{{"range": "0.0.0.0/0", "rate": rate.String()}}}
 	}
-	_, nodes := newFleet(t, lab.Options{}, oursWith(t, capAt(wanRate/2)), software(t, ours), roomyIfStock(t, stock.Latest))
+	_, nodes := newFleet(t, lab.Options{}, oursWith(t, capAt(wanRate/2)), software(t, ours), roomyIfNebula(t, binaries.Latest))
 	a, b, nebula := nodes[0], nodes[1], nodes[2]
 	a.reach(b, patience)
 	a.reach(nebula, patience)

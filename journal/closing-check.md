@@ -234,9 +234,9 @@ From `9d72c36` to `d9ef61c`, two other models found no existing test less strict
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
-| `TestStockPeerIsLedOffALossyPath` waits for the move to be listed, where it looked once | Probably: the port and the list were read at different moments. No reason was recorded | Nearly. The first move must still be for loss, within the same 15 s, but it may now be listed after the port has changed |
-| `TestStockPeerIsNotLeftTimeToReturnToAReplacedTunnel` also bounds loss at 10% | Too lax | Stricter |
-| New: `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, `TestNoTailIsChasedOnceThePeerHasBecomeStock` | | Both fail on the commit before. The first loses no packet, so it misses the regression below |
+| `TestNebulaPeerIsLedOffALossyPath` waits for the move to be listed, where it looked once | Probably: the port and the list were read at different moments. No reason was recorded | Nearly. The first move must still be for loss, within the same 15 s, but it may now be listed after the port has changed |
+| `TestNebulaPeerIsNotLeftTimeToReturnToAReplacedTunnel` also bounds loss at 10% | Too lax | Stricter |
+| New: `TestIdleRelayedPairOutlivesTheRelaysNewTunnels`, `TestNoTailIsChasedOnceThePeerHasBecomeNebula` | | Both fail on the commit before. The first loses no packet, so it misses the regression below |
 
 ## Review of `2024487`
 

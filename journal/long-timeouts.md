@@ -103,7 +103,7 @@ With and without tails, `lanelab bench flows1000` gave medians of 22.6 and 21.1 
 
 A run of 40 s (seed 801848387) showed one more. Laneway restarted, and 0.9 s after the new tunnel formed, stock went back to
 sending to the listen port, it seems on its old tunnel. A recv_error would end that, but it must come from the listen port, whose way back was dead. The stalls were 3.1 s.
-`TestStockLeavesATunnelThatARestartLost` reproduces it with Nebula 1.11.1, which returns to any tunnel that had traffic at its last check.
+`TestNebulaLeavesATunnelThatARestartLost` reproduces it with Nebula 1.11.1, which returns to any tunnel that had traffic at its last check.
 Nebula takes up a new tunnel at once, so a host now makes one more when packets for a lost tunnel keep coming to another port and the live one's data has stopped.
 The gap went from 3.0 s to 0.4 s. Those packets are unauthenticated, so it happens once for a peer, and only in the first 20 s.
 
@@ -151,7 +151,7 @@ stock's own retries, but it reaches applications as an error, and was not built.
 | First version | Harm | Now |
 |---|---|---|
 | Chased on any tunnel | Two tunnels to stock carried data for 1.02 to 1.54 s, which broke promise 3 in 4 runs of 7 | Only on the primary |
-| Chased new connections after 50 ms | On a busy machine Nebula 1.9.5 answered a needless copy with a recv_error, and failed `TestStockPeerGetsOneStockTunnel` | After 400 ms, unless the flow has been silent. Its cases with 1.6.1 and 1.9.5 then passed 80 times of 80 under load |
+| Chased new connections after 50 ms | On a busy machine Nebula 1.9.5 answered a needless copy with a recv_error, and failed `TestNebulaPeerGetsOnePlainTunnel` | After 400 ms, unless the flow has been silent. Its cases with 1.6.1 and 1.9.5 then passed 80 times of 80 under load |
 | Also chased TCP's first retry (`878d680`) | Healthy transfers have those, so the same risk. Its gain was never measured | Reverted |
 | A keep-alive for any segment | `TestFirewallDifferential` saw packets that nobody sent | Sequence numbers must agree, or, if the other direction is forgotten, the segment must echo a timestamp |
 

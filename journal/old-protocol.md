@@ -79,7 +79,7 @@ They were built into the daemon, lost to a tuned Nebula, and gave way to answeri
 
 ## How the proof works
 
-`TestHandshakeBytesAreStocks` runs a release and then Laneway on the same certificate and config, and a bare
+`TestHandshakeBytesMatchNebula` runs a release and then Laneway on the same certificate and config, and a bare
 Noise peer that uses none of our codecs records both messages of each. It masks the ephemeral key, the
 sender's index and its clock, and compares the rest byte for byte. To see that it can fail, we put 1.11.1
 in Laneway's place: it failed on the two bytes of the version field, and on nothing else.

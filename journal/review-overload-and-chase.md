@@ -37,7 +37,7 @@ Reading found no nonce used twice, packet delivered twice, lock cycle, spinning 
 | No long-timeout excuse between Laneway hosts | It was lenient | Stricter |
 | Two e2e tests at once on 2 cores, not three | Yes: it failed on `11d9c16` too, by its author's runs | The limits are the same, with less competing load. Machines with 3 cores or more are unchanged |
 | `TestHealthyLanesStayUp` waits for both ends to agree on a tunnel | Yes: crossed handshakes are no failure | Nearly: a change of tunnel during that wait is not seen. The wait also passes while neither end has a tunnel, so the flake may remain |
-| `TestStockPeerIsAskedAgainForALostAnswer` first hears an ACK | Yes: it wanted a keep-alive for a connection never opened | Yes, and `TestStrayPacketDrawsNoKeepAlive` holds the other side |
+| `TestNebulaPeerIsAskedAgainForALostAnswer` first hears an ACK | Yes: it wanted a keep-alive for a connection never opened | Yes, and `TestStrayPacketDrawsNoKeepAlive` holds the other side |
 | Lab pings have a socket filter | No, but wasteful | The same verdicts. The drill's machines have less load, so drills before and after do not compare |
 | Chaos reads drop counters ten times a second | No | No verdict reads them. It adds a little load, and a failed read ends the run |
 | `withSlowTCP`, `chaos.Diary`, `sim.Machine`, and the rigs in `control_test.go`, `failover_test.go` and `open_test.go`, none of them on the authors' list | No | Yes: refactoring, or unused by the old cases |

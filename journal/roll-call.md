@@ -18,8 +18,8 @@ connections a run waited 3 to 12 s that way, one in nine of those that stock ope
 A host with enough traffic to matter usually has some lane or watched tunnel on the dead path, and knows within half a second. It cannot tell which
 other tunnels hash there, so it asks them all: 500 a second, with 2 s between calls.
 
-With 50 idle stock peers and one busy peer, `TestIdleStockPeersAreLedOffADeadPath` failed 200 of 200 seeds without the call, and none with it.
-`TestIdleStockPeerIsLedOffAPathThatIsKnownToBeDead` shows the same against Nebula 1.11.1. The drill has not been run again.
+With 50 idle stock peers and one busy peer, `TestIdleNebulaPeersAreLedOffADeadPath` failed 200 of 200 seeds without the call, and none with it.
+`TestIdleNebulaPeerIsLedOffAPathThatIsKnownToBeDead` shows the same against Nebula 1.11.1. The drill has not been run again.
 
 ## What went wrong
 

@@ -46,7 +46,7 @@ Moving data with the search saves a round trip, which matters only on long paths
 main hazard, and to cost 2 s whenever it struck. It costs about 200 ms in the worst seed, because the next round's ports
 displace the refused one anyway.
 
-Against the real 1.6.1, 1.9.5, 1.10.3 and 1.11.1 (`TestFailoverWithAStockPeer`, one run each, on a loaded machine), the
+Against the real 1.6.1, 1.9.5, 1.10.3 and 1.11.1 (`TestFailoverWithANebulaPeer`, one run each, on a loaded machine), the
 longest UDP gap was 561 to 710 ms with the way back dead, and 860 to 1035 ms with the way there dead. TCP stalled for
 0.65 to 1.55 s. The peer kept its one tunnel.
 

@@ -6,8 +6,8 @@ Three faults were found outside our own lab. Each now has a test that failed at 
 
 | Fault | Test | Before | After |
 |---|---|---|---|
-| Our made-up keep-alive failed a busy server's SYN-cookie check | `TestBusyServerBehindStockResetsNoClient` | 3 of 200 clients reset here, and 64 where it was found | 0 |
-| A forced move to a path 20 ms faster | `TestMovesKeepOrderAtAStockReceiver` | 79 or 80 datagrams reordered at Nebula | 0 |
+| Our made-up keep-alive failed a busy server's SYN-cookie check | `TestBusyServerBehindNebulaResetsNoClient` | 3 of 200 clients reset here, and 64 where it was found | 0 |
+| A forced move to a path 20 ms faster | `TestMovesKeepOrderAtANebulaReceiver` | 79 or 80 datagrams reordered at Nebula | 0 |
 | The return to the listen port | The same | 79 reordered at Nebula, and 78 of Nebula's dropped here as late | 0 and 0 |
 | A recv_error that was not to be accepted moved the tunnel | `TestRecvErrorThatIsNotAcceptedMovesNoTunnel` | 7 moves in 12 s, each a stall of 400 ms | 1 |
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // fleetScript returns the first block of shell under a heading of the page on fleets.
@@ -58,7 +58,7 @@ func (f *fleet) write(name, text string) {
 
 // try runs a script as if it were pasted into a shell, where no failure stops the next line.
 func (f *fleet) try(script string) error {
-	binary, err := stock.Laneway()
+	binary, err := binaries.Laneway()
 	check(f.t, err)
 	_, err = f.admin.Run(f.t.Context(), "env", "-C", f.dir, "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "bash", "-c", adminPrelude+"\n"+script)
 	return err

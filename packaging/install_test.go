@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // asTheService stands in for sudo, giving a daemon no more than the unit does: an ordinary user with a few
@@ -53,7 +53,7 @@ func quickStart(t *testing.T) [][]string {
 }
 
 func TestQuickStartWithTheUnitsCapabilities(t *testing.T) {
-	binary, err := stock.Laneway()
+	binary, err := binaries.Laneway()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
-	"laneway/internal/lab/stock"
 )
 
 type chaosFlags struct {
@@ -28,7 +28,7 @@ func newChaosCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Break paths and hosts under load, and check every promise",
-		Long: `Run a fleet, half of it stock Nebula, under uneven load while paths, links and hosts
+		Long: `Run a fleet, half of it Nebula, under uneven load while paths, links and hosts
 fail and daemons upgrade at random. Record what clients sent and received, and check the
 record against each of Laneway's promises. The exit status is 0 only if all were tested
 and held. Pairs meet over IPv4 and IPv6. From five hosts up, two are behind NATs, and
@@ -107,7 +107,7 @@ func (f *chaosFlags) makeRecord(cmd *cobra.Command) (record *chaos.Record, err e
 	}
 	o.Progress = func(at time.Duration, what string) { fmt.Fprintf(progress, "%7.1fs  %s\n", at.Seconds(), what) }
 	if o.Binary == "" {
-		if o.Binary, err = stock.Laneway(); err != nil {
+		if o.Binary, err = binaries.Laneway(); err != nil {
 			return nil, err
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/term"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/demo"
-	"laneway/internal/lab/stock"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -35,7 +35,7 @@ the path that the router hashed it onto. A full bar is a full path.`,
 			o.Out, o.Live = cmd.OutOrStdout(), term.IsTerminal(int(os.Stdout.Fd())) && os.Getenv("TERM") != "dumb"
 			if o.Binary == "" {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Building laneway...")
-				if o.Binary, err = stock.Laneway(); err != nil {
+				if o.Binary, err = binaries.Laneway(); err != nil {
 					return fmt.Errorf("%w\nTo use a laneway that is already built, give --binary", err)
 				}
 			}

@@ -78,7 +78,7 @@ By default there are two blackholes and one of each of the others.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.HostsPerMachine, "hosts-per-machine", 10, "each has a namespace, and 256 of the machine's UDP ports")
 	flags.IntVar(&o.FirstPort, "first-port", 5000, "the lowest of those ports")
-	flags.Float64Var(&o.StockShare, "stock", 0.5, "`share` of the hosts that run Nebula, from 0 to 1")
+	flags.Float64Var(&o.NebulaShare, "stock", 0.5, "`share` of the hosts that run Nebula, from 0 to 1")
 	flags.IntVar(&o.Servers, "servers", 0, "how many hosts serve files (default 1 in 30)")
 	flags.BoolVar(&o.Always, "lanes-always", false, "set lanes.open: always")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the roles and the load (default fresh)")
@@ -143,7 +143,7 @@ for each host and the nftables table lanelab_drill. It undoes all that as it end
 	flags.StringVar(&start, "start", "", "`time` of the start, as 2027-01-05T12:00:00Z; allow 20 s to get ready")
 	flags.StringVar(&record, "record", "", "`file` for the record")
 	flags.StringVar(&part.Laneway, "laneway", "laneway", "`path` of Laneway")
-	flags.StringArrayVar(&part.Nebula, "nebula", []string{"nebula"}, "`path` of a stock binary; repeat it to mix releases")
+	flags.StringArrayVar(&part.Nebula, "nebula", []string{"nebula"}, "`path` of a Nebula binary; repeat it to mix releases")
 	flags.StringVar(&part.Logs, "logs", "", "keep the daemons' logs in this `directory`")
 	for _, name := range []string{"addr", "start", "record"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/storm"
 )
 
@@ -55,8 +55,8 @@ agree on every tunnel and lane, and the hub keeps nothing of peers that have lef
 	}
 	flags, o := cmd.Flags(), &f.options
 	flags.IntVar(&o.Peers, "peers", 100, "how many peers there are")
-	flags.Float64Var(&o.StockShare, "stock", 0, "`share` of the peers that run Nebula, from 0 to 1")
-	flags.BoolVar(&o.StockHub, "stock-hub", false, "run Nebula on the hub, the lighthouses and the witness")
+	flags.Float64Var(&o.NebulaShare, "stock", 0, "`share` of the peers that run Nebula, from 0 to 1")
+	flags.BoolVar(&o.NebulaHub, "stock-hub", false, "run Nebula on the hub, the lighthouses and the witness")
 	flags.StringSliceVar(&f.events, "events", []string{"peers", "hub", "lighthouse"}, "what follows the first arrival")
 	flags.IntVar(&o.Lanes, "lanes", 8, "lanes.count; 0 turns lanes off")
 	flags.StringVar(&f.open, "open", "on-demand", "lanes.open: on-demand or always")
@@ -71,7 +71,7 @@ agree on every tunnel and lane, and the hub keeps nothing of peers that have lef
 	flags.IntVar(&o.FloodSources, "flood-sources", 0, "how many hosts of the lab send junk handshakes during each storm")
 	flags.IntVar(&o.FloodRate, "flood-rate", 30000, "junk handshakes a second, from all sources together")
 	flags.StringVar(&o.Laneway, "binary", "", "`path` of Laneway (default built from this tree)")
-	flags.StringVar(&o.Nebula, "nebula", "", "`path` of the stock binary (default Nebula "+stock.Latest+")")
+	flags.StringVar(&o.Nebula, "nebula", "", "`path` of the Nebula binary (default Nebula "+binaries.Latest+")")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the paths (default fresh)")
 	flags.StringVar(&f.profiles, "profiles", "", "save the target's CPU and heap profiles in this `directory`")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
@@ -132,13 +132,13 @@ func (f *stormFlags) resolve() (o storm.Options, err error) {
 			return os.WriteFile(filepath.Join(f.profiles, fmt.Sprintf("%s-%s.pprof", e, kind)), profile, 0o644)
 		}
 	}
-	if o.Nebula == "" && (o.StockHub || o.StockShare > 0) {
-		if o.Nebula, err = stock.Binary(stock.Latest); err != nil {
+	if o.Nebula == "" && (o.NebulaHub || o.NebulaShare > 0) {
+		if o.Nebula, err = binaries.Binary(binaries.Latest); err != nil {
 			return o, err
 		}
 	}
 	if o.Laneway == "" {
-		o.Laneway, err = stock.Laneway()
+		o.Laneway, err = binaries.Laneway()
 	}
 	return o, err
 }

@@ -20,8 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/fileserver"
-	"laneway/internal/lab/stock"
 )
 
 // The programs, as the guest finds them.
@@ -95,10 +95,10 @@ func pack(t *testing.T, base string) string {
 	check(t, os.CopyFS(root, os.DirFS(base)))
 	ours, err := os.Getenv("LANEWAY_BINARY"), error(nil)
 	if ours == "" {
-		ours, err = stock.Laneway()
+		ours, err = binaries.Laneway()
 	}
 	check(t, err)
-	theirs, err := stock.Binary(stock.Latest)
+	theirs, err := binaries.Binary(binaries.Latest)
 	check(t, err)
 	check(t, os.WriteFile(filepath.Join(root, "init"), fmt.Appendf(nil, initScript, strings.ReplaceAll(t.Name(), "/", "$/^"), *figures), 0o755))
 

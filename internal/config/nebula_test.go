@@ -10,7 +10,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/config"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/pki/pkitest"
 )
 
@@ -66,7 +66,7 @@ func TestWhatNebulaAcceptsLoads(t *testing.T) {
 	write("pki.yml", "pki: {ca: ca.crt, cert: a.crt, key: a.key}")
 
 	accepts := func(version string) bool {
-		binary, err := stock.Binary(version)
+		binary, err := binaries.Binary(version)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -76,7 +76,7 @@ func TestWhatNebulaAcceptsLoads(t *testing.T) {
 	}
 	for _, text := range acceptedBySomeNebula {
 		write("case.yml", text)
-		if !slices.ContainsFunc(stock.Versions(), accepts) {
+		if !slices.ContainsFunc(binaries.Versions(), accepts) {
 			t.Errorf("no Nebula accepts %q", text)
 		}
 		if _, err := config.Load(dir); err != nil {

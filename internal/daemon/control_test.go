@@ -193,7 +193,7 @@ func TestEarlierDeadlineWakesASleepingLoop(t *testing.T) {
 	}
 }
 
-func TestMeterRatesStockPeers(t *testing.T) {
+func TestMeterRatesNebulaPeers(t *testing.T) {
 	var m meter
 	for _, step := range []struct {
 		after time.Duration

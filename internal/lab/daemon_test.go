@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -28,9 +28,9 @@ func reach(t *testing.T, from, to traffic.Endpoint) {
 
 func TestEveryReleaseRunsOnTheLabsFiles(t *testing.T) {
 	bothFamilies(t, func(t *testing.T, ipv6 bool) {
-		l := lab.ForTest(t, lab.Options{Hosts: len(stock.Versions()), IPv6: ipv6})
-		for i, version := range stock.Versions() {
-			must(l.Hosts[i].Start(lab.DaemonOptions{Binary: must(stock.Binary(version))}))
+		l := lab.ForTest(t, lab.Options{Hosts: len(binaries.Versions()), IPv6: ipv6})
+		for i, version := range binaries.Versions() {
+			must(l.Hosts[i].Start(lab.DaemonOptions{Binary: must(binaries.Binary(version))}))
 		}
 		for _, h := range l.Hosts[1:] {
 			reach(t, l.Hosts[0].Tunnelled(), h.Tunnelled())
@@ -44,7 +44,7 @@ func TestLighthouseRelayAndGateway(t *testing.T) {
 	hub := l.Hosts[:1]
 	a, b := must(l.AddHost(lab.HostOptions{NAT: lab.RandomPorts})), must(l.AddHost(lab.HostOptions{NAT: lab.RandomPorts}))
 	lan := must(b.AddLANHost())
-	o := lab.DaemonOptions{Binary: must(stock.Binary(stock.Latest)), Lighthouses: hub, Relays: hub, Cert: lab.CertOptions{IPv6: true}}
+	o := lab.DaemonOptions{Binary: must(binaries.Binary(binaries.Latest)), Lighthouses: hub, Relays: hub, Cert: lab.CertOptions{IPv6: true}}
 	must(hub[0].Start(o))
 
 	gateway, client := o, o
@@ -61,7 +61,7 @@ func TestDaemonLifeCycle(t *testing.T) {
 	t.Parallel()
 	l := lab.ForTest(t, lab.Options{Hosts: 2})
 	a, b, cpu := l.Hosts[0], l.Hosts[1], netns.CPUs()[0]
-	o := lab.DaemonOptions{Binary: must(stock.Binary(stock.Latest)), Limits: lab.Limits{CPUs: []int{cpu}, DropCaps: lab.CapsExcept(unix.CAP_NET_ADMIN)}}
+	o := lab.DaemonOptions{Binary: must(binaries.Binary(binaries.Latest)), Limits: lab.Limits{CPUs: []int{cpu}, DropCaps: lab.CapsExcept(unix.CAP_NET_ADMIN)}}
 	d := must(a.Start(o))
 	must(b.Start(o))
 	reach(t, a.Tunnelled(), b.Tunnelled())
@@ -78,7 +78,7 @@ func TestDaemonLifeCycle(t *testing.T) {
 	check(d.Pause())
 	check(d.Resume())
 	check(d.Stop())
-	check(d.Swap(must(stock.Binary("1.9.5"))))
+	check(d.Swap(must(binaries.Binary("1.9.5"))))
 	reach(t, a.Tunnelled(), b.Tunnelled())
 
 	check(d.Configure(lab.Settings{"cipher": "rot13"}))

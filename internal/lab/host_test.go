@@ -94,7 +94,7 @@ func TestCaptureCutsUpSuperPackets(t *testing.T) {
 	})
 }
 
-func TestHostsHaveStockTCPBuffersUnlessAsked(t *testing.T) {
+func TestHostsHaveDefaultTCPBuffersUnlessAsked(t *testing.T) {
 	t.Parallel()
 	for large, want := range map[bool]string{false: "4096\t16384\t4194304\n", true: "4096\t16384\t67108864\n"} {
 		l := lab.ForTest(t, lab.Options{Hosts: 1, LargeBuffers: large})

@@ -20,8 +20,8 @@ import (
 // A new namespace copies TCP's buffer limits from the machine, which may be
 // tuned, so the lab sets them. All else in a new namespace is the kernel's default.
 var (
-	// stockBuffers are the defaults of Linux since 6.16. Before, tcp_rmem ended at 6 MiB.
-	stockBuffers = []string{"net.ipv4.tcp_rmem=4096 131072 33554432", "net.ipv4.tcp_wmem=4096 16384 4194304"}
+	// defaultBuffers are the defaults of Linux since 6.16. Before, tcp_rmem ended at 6 MiB.
+	defaultBuffers = []string{"net.ipv4.tcp_rmem=4096 131072 33554432", "net.ipv4.tcp_wmem=4096 16384 4194304"}
 	// largeBuffers hold a few Gbit/s over a round trip of 80 ms, on one connection.
 	largeBuffers = []string{"net.ipv4.tcp_rmem=4096 131072 134217728", "net.ipv4.tcp_wmem=4096 16384 67108864"}
 )
@@ -38,7 +38,7 @@ func (l *Lab) newMachine() (Machine, error) {
 		return Machine{}, err
 	}
 	l.onClose(ns.Close)
-	buffers := stockBuffers
+	buffers := defaultBuffers
 	if l.Options.LargeBuffers {
 		buffers = largeBuffers
 	}

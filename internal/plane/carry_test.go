@@ -44,7 +44,7 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 		for name, c := range map[string]struct {
 			laneway bool
 			mtu     int
-		}{"stock": {}, "laneway": {true, 0}, "narrow": {true, 600}} {
+		}{"nebula": {}, "laneway": {true, 0}, "narrow": {true, 600}} {
 			t.Run(fmt.Sprint(cipher, "/", name), func(t *testing.T) {
 				w := newWorld(t)
 				w.cipher = cipher
@@ -174,7 +174,7 @@ func TestProbeOnAQuickPathDropsNoData(t *testing.T) {
 	s.expectLost(0)
 }
 
-func TestStockDataThatOvertakesItsHandshakeIsDeliveredOnce(t *testing.T) {
+func TestNebulaDataThatOvertakesItsHandshakeIsDeliveredOnce(t *testing.T) {
 	w, p := newPair(t, false)
 	p.b.RemoveTunnel(p.ba)
 	s := newStream(p.a, p.b)

@@ -10,7 +10,7 @@ import (
 )
 
 // One thread has read a packet and is slow to seal it, while another sends the flow's next on a new tunnel.
-func TestTwoTunnelsToAStockPeerAreNotInterleaved(t *testing.T) {
+func TestTwoTunnelsToANebulaPeerAreNotInterleaved(t *testing.T) {
 	for name, late := range map[string]bool{"the slow thread is waited for": false, "but not for long": true} {
 		w, p := newPair(t, false)
 		s := newStream(p.a, p.b)
@@ -56,7 +56,7 @@ func TestMoveByChoiceWaitsForTheOldPathAndSkipsNothing(t *testing.T) {
 	s.expectLost(0)
 }
 
-func TestForcedMovePutsStragglersOutOfStocksWindow(t *testing.T) {
+func TestForcedMovePutsStragglersOutsideTheNebulaWindow(t *testing.T) {
 	w, p := newPair(t, false)
 	s := newStream(p.a, p.b)
 	s.send(1)

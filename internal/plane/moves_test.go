@@ -174,11 +174,11 @@ func TestRelayToDirectLosesNothing(t *testing.T) {
 
 func TestRestartedSenderOutranksItsOldRun(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, heard bool }{
-		"Laneway":                       {true, true, true},
-		"Laneway, never heard":          {true, true, false},
-		"Laneway to stock":              {true, false, true},
-		"stock to Laneway":              {false, true, true},
-		"stock to Laneway, never heard": {false, true, false},
+		"Laneway":                        {true, true, true},
+		"Laneway, never heard":           {true, true, false},
+		"Laneway to Nebula":              {true, false, true},
+		"Nebula to Laneway":              {false, true, true},
+		"Nebula to Laneway, never heard": {false, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -205,7 +205,7 @@ func TestRestartedSenderOutranksItsOldRun(t *testing.T) {
 }
 
 // Nebula declares no order between its tunnels, and may go back to an older one.
-func TestStockPeerChangesTunnel(t *testing.T) {
+func TestNebulaPeerChangesTunnel(t *testing.T) {
 	w, old := newPair(t, false)
 	s := newStream(old.a, old.b)
 	s.send(5)
@@ -285,7 +285,7 @@ func TestKeysStopAtTheirLimits(t *testing.T) {
 	for laneway, limit := range map[bool]uint64{true: wire.MaxSequence, false: plane.NebulaLimit} {
 		w, p := newPair(t, laneway)
 		if p.ab.SkipTo(plane.NebulaRekey); !laneway && !p.ab.Worn() {
-			t.Error("a stock tunnel is not worn where Nebula's is")
+			t.Error("a tunnel with Nebula is not worn at Nebula's limit")
 		}
 		s := newStream(p.a, p.b)
 		p.ab.SkipTo(limit - 5)

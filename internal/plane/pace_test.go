@@ -10,7 +10,7 @@ import (
 // socketRoom is how many full datagrams fit in a socket with Linux's default buffer.
 const socketRoom = 92
 
-func TestBurstForStockPeerFitsItsSocketAndHoldsUpNoOther(t *testing.T) {
+func TestBurstForNebulaPeerFitsItsSocketAndHoldsUpNoOther(t *testing.T) {
 	w, p := newPair(t, false)
 	old, ours := w.start(3), w.start(4)
 	w.connect(p.a, old, false, 3)

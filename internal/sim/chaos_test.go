@@ -11,7 +11,7 @@ import (
 )
 
 // chaos runs a mixed fleet through random faults. World.Faults holds it to the
-// promises on duplicates, keys, order and stock's bytes throughout; the
+// promises on duplicates, keys, order and Nebula's bytes throughout; the
 // promises on failover, one tunnel and orphans are checked here.
 func chaos(s scene, rounds int) {
 	hub := s.AddHost("hub")
@@ -32,11 +32,11 @@ func chaos(s scene, rounds int) {
 			Delay: time.Duration(200+s.Rand.IntN(20000)) * time.Microsecond, Loss: 0.002, Duplicate: 0.01, Reorder: 0.01,
 		}
 	}
-	s.WatchStock()
+	s.WatchNebula()
 	s.startAll()
 	s.run(second)
 
-	// Two stock hosts are never paired, since nothing is promised of them.
+	// Two Nebula hosts are never paired, since nothing is promised of them.
 	var flows []*sim.Flow
 	for i, a := range hosts {
 		b := hosts[(i+1)%len(hosts)]

@@ -8,21 +8,21 @@ import (
 	"laneway/internal/wire"
 )
 
-// WatchStock reports a fault if, from now on, a stock host is sent anything that
+// WatchNebula reports a fault if, from now on, a Nebula host is sent anything that
 // Nebula would not send. It takes the network's Tap, and calls the one before it.
-func (w *World) WatchStock() {
+func (w *World) WatchNebula() {
 	next := w.Net.Tap
 	w.Net.Tap = func(d Datagram) bool {
 		if to := w.Net.byAddr[d.To.Addr()]; to != nil && to.Nebula {
-			if err := stockCouldSend(d.Data); err != nil {
-				w.fault("stock host %s was sent %v", to.Name, err)
+			if err := nebulaCouldSend(d.Data); err != nil {
+				w.fault("Nebula host %s was sent %v", to.Name, err)
 			}
 		}
 		return next == nil || next(d)
 	}
 }
 
-func stockCouldSend(datagram []byte) error {
+func nebulaCouldSend(datagram []byte) error {
 	if len(datagram) == 1 {
 		return nil
 	}
@@ -42,13 +42,13 @@ func stockCouldSend(datagram []byte) error {
 	case h.Type == wire.TypeHandshake && h.Counter == 1:
 		const keys = 2 * 32
 		if payload, err := wire.ParseHandshakePayload(datagram[wire.HeaderLen+keys:]); err != nil || payload.Offer != nil {
-			return errors.New("a message 1 with more than stock's fields")
+			return errors.New("a message 1 with more than Nebula's fields")
 		}
 	}
 	return nil
 }
 
-// Agree reports whether a and b hold one tunnel to each other, the same one, with lanes only if neither is stock.
+// Agree reports whether a and b hold one tunnel to each other, the same one, with lanes only if neither is Nebula.
 func Agree(a, b *Host) error {
 	x, y := a.Peer(b), b.Peer(a)
 	switch laneway := !a.Nebula && !b.Nebula; {

@@ -188,7 +188,7 @@ func TestPausedHubIsLeftInPeace(t *testing.T) {
 
 // The server's machine can carry about half of what its clients ask for, and drops the rest.
 func TestOverloadedServerIsNoFault(t *testing.T) {
-	for name, nebula := range map[string]bool{"laneway": false, "stock": true} {
+	for name, nebula := range map[string]bool{"laneway": false, "nebula": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				c := s.crowd(60, func(h *sim.Host, isHub bool) { h.Nebula = nebula && !isHub })

@@ -10,10 +10,10 @@ import (
 )
 
 // eachTrio runs a scenario for two hosts that find each other through a third,
-// with each of the three in turn playing stock, and with none.
+// with each of the three in turn playing Nebula, and with none.
 func eachTrio(t *testing.T, scenario func(s scene, a, b, hub *sim.Host)) {
 	for _, nebula := range []string{"nobody", "a", "b", "hub"} {
-		t.Run("stock="+nebula, func(t *testing.T) {
+		t.Run("nebula="+nebula, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
 				for _, h := range s.Hosts() {
@@ -42,7 +42,7 @@ func (s scene) meet(a, b *sim.Host, within time.Duration) []*sim.Flow {
 
 func TestTrafficOutlivesTheLighthouse(t *testing.T) {
 	eachTrio(t, func(s scene, a, b, hub *sim.Host) {
-		s.WatchStock()
+		s.WatchNebula()
 		flows := s.meet(a, b, 10*ms)
 		hub.Kill()
 		s.run(time.Minute)
@@ -100,7 +100,7 @@ func TestRelayCarriesWhatCannotGoDirectly(t *testing.T) {
 	}
 }
 
-// Stock would take an offered way for made, and never ask for it again if its answer were lost.
+// Nebula would take an offered way for made, and never ask for it again if its answer were lost.
 func TestRelayOffersWaysUntilGrantedButNotAfterARestart(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")

@@ -16,7 +16,7 @@ import (
 // offListenPort returns flows each way, which have begun since a's tunnel left the listen port. That works again.
 func (s scene) offListenPort(a, b *sim.Host) []*sim.Flow {
 	s.manyPaths(ms)
-	s.WatchStock()
+	s.WatchNebula()
 	s.talk(a, b)
 	out, _ := s.links(a, b)
 	out.Dead = true

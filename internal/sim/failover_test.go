@@ -21,7 +21,7 @@ func TestDeadPathIsLeftAndTheListenPortRegained(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachPair(t, func(s scene, a, b *sim.Host) {
-				s.WatchStock()
+				s.WatchNebula()
 				flows := s.talk(a, b)
 				kill(s.links(a, b))
 				s.run(4 * second)
@@ -39,9 +39,9 @@ func TestDeadPathIsLeftAndTheListenPortRegained(t *testing.T) {
 	}
 }
 
-func TestStockPeerIsLedOffAPathThatDropsItsLongPackets(t *testing.T) {
+func TestNebulaPeerIsLedOffAPathThatDropsItsLongPackets(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
-		s.WatchStock()
+		s.WatchNebula()
 		theirs := s.talk(a, b)[3:] // only TCP shows that ours are dropped
 		_, back := s.links(a, b)
 		back.MaxSize = 600
@@ -92,8 +92,8 @@ func TestPathThatDiedWhileIdle(t *testing.T) {
 }
 
 // The hub learns of the dead path from the one tunnel that is in use.
-func TestIdleStockPeersAreLedOffADeadPath(t *testing.T) {
-	for name, busy := range map[string]int{"stock is busy": 0, "laneway is busy": 1} {
+func TestIdleNebulaPeersAreLedOffADeadPath(t *testing.T) {
+	for name, busy := range map[string]int{"Nebula is busy": 0, "laneway is busy": 1} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				hub, clients := s.hub(100, config.OpenOnDemand)

@@ -23,7 +23,7 @@ func TestChecksCatchPlantedFaults(t *testing.T) {
 		a, b := w.AddHost("a"), w.AddHost("b")
 		a.Knows(b)
 		b.Nebula = true
-		w.WatchStock()
+		w.WatchNebula()
 		a.Start()
 		b.Start()
 		f := w.AddFlow(a, b, time.Millisecond, 100)

@@ -22,7 +22,7 @@ func TestFirstPacketTakesOneHandshake(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
 		s.Net.SetAll(sim.Link{Delay: 20 * ms})
 		sent := s.record(wire.TypeHandshake)
-		s.WatchStock()
+		s.WatchNebula()
 		s.startAll()
 		f := s.AddFlow(a, b, 10*ms, 100)
 		s.run(61 * ms)
@@ -244,10 +244,10 @@ func TestPingAnswersExactlyOnce(t *testing.T) {
 	})
 }
 
-func TestReplyToStockStepsAroundADeadPath(t *testing.T) {
+func TestReplyToNebulaStepsAroundADeadPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.Net.Tap = func(d sim.Datagram) bool { return d.From != a.Listen() }
-		s.WatchStock()
+		s.WatchNebula()
 		s.startAll()
 		s.resume(promise, []*sim.Flow{s.AddFlow(b, a, 10*ms, 100)})
 		s.resume(10*ms, []*sim.Flow{s.AddFlow(a, b, 10*ms, 100)})

@@ -55,7 +55,7 @@ func eachSeed(t *testing.T, scenario func(scene)) {
 // eachPair runs a scenario between a, which runs Laneway, and each kind of b. Neither has started.
 func eachPair(t *testing.T, scenario func(s scene, a, b *sim.Host)) {
 	t.Run("laneway", func(t *testing.T) { withPair(t, false, scenario) })
-	t.Run("stock", func(t *testing.T) { withPair(t, true, scenario) })
+	t.Run("nebula", func(t *testing.T) { withPair(t, true, scenario) })
 }
 
 func withPair(t *testing.T, nebula bool, scenario func(s scene, a, b *sim.Host)) {

@@ -11,7 +11,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// hub starts a host and some clients, every other one stock, and lets their tunnels come to rest.
+// hub starts a host and some clients, every other one Nebula, and lets their tunnels come to rest.
 func (s scene) hub(n int, open config.LaneOpen) (hub *sim.Host, clients []*sim.Host) {
 	hub = s.AddHost("hub")
 	hub.Config.Lanes.Open = open
@@ -40,11 +40,11 @@ func (s scene) allDone(pulls []*sim.Pull) {
 
 // Every client asks at once, which takes the hub's machine a third of a second to answer.
 func TestBurstLeavesNoLastingQueue(t *testing.T) {
-	for name, hubIsStock := range map[string]bool{"laneway": false, "stock": true} {
+	for name, hubIsNebula := range map[string]bool{"laneway": false, "nebula": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				hub, clients := s.hub(60, config.OpenAlways)
-				if hubIsStock {
+				if hubIsNebula {
 					hub.Nebula = true
 					hub.Start()
 					for _, h := range clients {

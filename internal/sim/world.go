@@ -3,7 +3,7 @@
 // that happens follows from the seed, so a run that fails can be replayed.
 //
 // It leaves out what touches the kernel: threads, sockets and the TUN device.
-// Its TCP is the model in package tcp. Its stock hosts are Laneway's own code with
+// Its TCP is the model in package tcp. Its Nebula hosts are Laneway's own code with
 // the extensions off, so they say nothing about real Nebula. The namespace lab
 // covers the kernel and Nebula.
 package sim

@@ -47,7 +47,7 @@ func fromHex(s string) []byte {
 	return b
 }
 
-func TestStockBytesParseAndEncodeAgain(t *testing.T) {
+func TestNebulaBytesParseAndEncodeAgain(t *testing.T) {
 	check := func(recorded, want, got string, encoded []byte, err error) {
 		t.Helper()
 		if err != nil || got != want || !bytes.Equal(encoded, fromHex(recorded)) {
@@ -69,7 +69,7 @@ func TestStockBytesParseAndEncodeAgain(t *testing.T) {
 	}
 }
 
-func TestMetaReadsWhatStockWouldAccept(t *testing.T) {
+func TestMetaReadsWhatNebulaWouldAccept(t *testing.T) {
 	for _, c := range []struct{ name, input, want string }{
 		{"unknown fields", "0801 7d01020304 1207 7801 0883808050", "{1 0 10.0.0.3 [] []}"},
 		{"the old form wins", "0801 120f 0881808050 320810838080d0f0ff3f", "{1 0 10.0.0.1 [] []}"},

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/config"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/pki"
 )
 
@@ -68,12 +68,12 @@ func TestFilesPassBetweenUsAndNebulaCert(t *testing.T) {
 	t.Setenv(passphraseVariable, "correct horse")
 	for _, tc := range []struct{ name, release, ca, oursOnly, keygen, address string }{
 		{"v1 with 1.6.1", "1.6.1", "--ips 10.0.0.0/8", "--version 1", "", "--ip 10.0.0.1/24 --subnets 172.16.0.0/24"},
-		{"v1", stock.Latest, "--version 1", "", "", "--networks 10.0.0.1/24"},
-		{"v2", stock.Latest, "--groups a,b,c", "", "", "--networks 10.0.0.1/24,fd00::1/64 --unsafe-networks 172.16.0.0/24"},
-		{"P-256", stock.Latest, "--curve P256", "", "--curve P256", "--networks 10.0.0.1/24"},
-		{"encrypted", stock.Latest, "--encrypt --argon-memory 64", "", "", "--networks 10.0.0.1/24"},
+		{"v1", binaries.Latest, "--version 1", "", "", "--networks 10.0.0.1/24"},
+		{"v2", binaries.Latest, "--groups a,b,c", "", "", "--networks 10.0.0.1/24,fd00::1/64 --unsafe-networks 172.16.0.0/24"},
+		{"P-256", binaries.Latest, "--curve P256", "", "--curve P256", "--networks 10.0.0.1/24"},
+		{"encrypted", binaries.Latest, "--encrypt --argon-memory 64", "", "", "--networks 10.0.0.1/24"},
 	} {
-		us, them := ours(Cert), theirs(t, stock.CertTool, tc.release)
+		us, them := ours(Cert), theirs(t, binaries.CertTool, tc.release)
 		for _, side := range []struct {
 			name        string
 			maker, user tool
@@ -94,7 +94,7 @@ func TestFilesPassBetweenUsAndNebulaCert(t *testing.T) {
 						}
 					}
 				}
-				if a, b := us.must(t, "print --json --path one.crt"), them.must(t, "print --json --path one.crt"); tc.release == stock.Latest && a != b {
+				if a, b := us.must(t, "print --json --path one.crt"), them.must(t, "print --json --path one.crt"); tc.release == binaries.Latest && a != b {
 					t.Errorf("our JSON\n%stheirs\n%s", a, b)
 				}
 			})

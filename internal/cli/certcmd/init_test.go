@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/pki"
 )
 
 func TestInitWritesAWorkingNetwork(t *testing.T) {
-	oldest := theirs(t, stock.Binary, "1.6.1")
+	oldest := theirs(t, binaries.Binary, "1.6.1")
 	t.Chdir(t.TempDir())
 	run := ours(Init)
 	run.must(t, "--lighthouse 192.0.2.1 --dir net --cert-version 1 --network 10.7.0.0/24 alpha beta")

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/farm"
-	"laneway/internal/lab/stock"
 )
 
 // Case is one row of the benchmark: a network, a config and a workload.
@@ -134,8 +134,8 @@ func Cases() []Case {
 			Name: "window", About: "8 transfers that their send buffers limit, on main's paths with a round trip of 16 ms", duration: short, warmUp: time.Second,
 			lab: shapedWith(lab.Path{Delay: 8 * ms, Queue: 20 * ms}), workload: eight,
 		},
-		{Name: "stock-peer", About: "unshaped8, to a tuned stock Nebula", duration: short, oldPeer: stock.Latest, workload: eight},
-		floodCase("untuned-peer", stock.Latest, 8, "cubic", 0),
+		{Name: "stock-peer", About: "unshaped8, to a tuned Nebula", duration: short, oldPeer: binaries.Latest, workload: eight},
+		floodCase("untuned-peer", binaries.Latest, 8, "cubic", 0),
 		{Name: "rules200", About: "unshaped8, behind 200 firewall rules", duration: short, settings: manyRules(200), workload: eight},
 
 		{

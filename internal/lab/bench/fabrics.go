@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // plain is a fabric of equal plain links.
@@ -96,10 +96,10 @@ func fabricCases() []Case {
 		{Name: "fairness", About: "plain, with 20 transfers", duration: full, warmUp: warmUp, lab: metro, workload: bulk(20)},
 		{Name: "clients", About: "16 clients with 4 transfers each fill one link of 100 Mbit/s, round trip 5 ms", duration: full, warmUp: warmUp, lab: clients, workload: transfers{in: 4}.run},
 		{
-			Name: "lossy", About: "4 transfers on one path: round trip 20 ms, 0.5% lost, 1% held back 10 ms; compare with stock", duration: 20 * s, warmUp: warmUp, workload: bulk(4),
+			Name: "lossy", About: "4 transfers on one path: round trip 20 ms, 0.5% lost, 1% held back 10 ms; compare with Nebula", duration: 20 * s, warmUp: warmUp, workload: bulk(4),
 			lab: edited(plain(1, 100*mbit, 20*ms, 20*ms), func(p *lab.Path) { p.Loss, p.Late, p.LateBy = 0.005, 0.01, 10*ms }),
 		},
 		{Name: "dead", About: "longest stall when plain's busiest path dies", duration: 4 * s, lab: metro, noIdeal: true, workload: stall(busiestPath(lab.Both))},
-		{Name: "dead-stock", About: "dead, to an untuned Nebula", duration: 4 * s, lab: metro, oldPeer: stock.Latest, untuned: true, noIdeal: true, workload: stall(busiestPath(lab.Both))},
+		{Name: "dead-stock", About: "dead, to an untuned Nebula", duration: 4 * s, lab: metro, oldPeer: binaries.Latest, untuned: true, noIdeal: true, workload: stall(busiestPath(lab.Both))},
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/farm"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -21,7 +21,7 @@ func farmCases() (cases []Case) {
 		if kind.Large {
 			continue
 		}
-		c := Case{Name: kind.Name, About: kind.About, warmUp: kind.From, duration: kind.End, oldPeer: stock.Latest, untuned: true, workload: runFarm}
+		c := Case{Name: kind.Name, About: kind.About, warmUp: kind.From, duration: kind.End, oldPeer: binaries.Latest, untuned: true, workload: runFarm}
 		c.draw = func(c *Case, seed uint64) string {
 			return c.useFarm(kind.Draw(rand.New(rand.NewPCG(seed, farm.Stream))))
 		}

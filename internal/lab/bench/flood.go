@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
 // floodCases is the grid of which the table's untuned-peer is one cell.
 func floodCases() (grid []Case) {
-	for _, version := range stock.Versions() {
+	for _, version := range binaries.Versions() {
 		for _, streams := range []int{1, 8} {
 			for _, congestion := range []string{"cubic", "bbr"} {
 				for _, roundTrip := range []time.Duration{0, 20 * ms} {

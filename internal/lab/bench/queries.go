@@ -27,7 +27,7 @@ import (
 // askAgain is the silence after which an asker takes its queries for lost.
 const askAgain = 50 * ms
 
-// queries has stock-speaking hosts ask the lighthouse about each other, and counts the right answers.
+// queries has hosts that speak Nebula's protocol ask the lighthouse about each other, and counts the right answers.
 func queries(askers, outstanding int) workload {
 	return func(ctx context.Context, t *trial) error { return t.query(ctx, askers, outstanding) }
 }

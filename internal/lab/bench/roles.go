@@ -11,24 +11,24 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
 // roleCases measure the first host as a lighthouse, a relay or a gateway. With
-// stock ends only that host differs between subjects, though the ends may be the limit.
+// Nebula ends only that host differs between subjects, though the ends may be the limit.
 func roleCases() []Case {
 	const short, newPeers = 5 * time.Second, 15
 	hosts := func(n int) lab.Options { return lab.Options{Hosts: n} }
 	// A relay's frame adds 32 bytes.
 	framed := lab.Settings{"tun.mtu": 1400}
 	return append([]Case{
-		{Name: "lighthouse", About: "16 hosts each keep 16 queries outstanding", duration: short, role: asLighthouse, oldPeer: stock.Latest, workload: tunnelsOnly(queries(16, 16))},
-		{Name: "lighthouse-wide", About: "256 hosts each keep one query outstanding", duration: short, role: asLighthouse, oldPeer: stock.Latest, workload: tunnelsOnly(queries(256, 1))},
+		{Name: "lighthouse", About: "16 hosts each keep 16 queries outstanding", duration: short, role: asLighthouse, oldPeer: binaries.Latest, workload: tunnelsOnly(queries(16, 16))},
+		{Name: "lighthouse-wide", About: "256 hosts each keep one query outstanding", duration: short, role: asLighthouse, oldPeer: binaries.Latest, workload: tunnelsOnly(queries(256, 1))},
 		{Name: "relay", About: "8 transfers between one pair through a relay, all three the subject", duration: short, lab: hosts(3), settings: framed, role: asRelay, workload: tunnelsOnly(relayed)},
-		{Name: "relay-stock", About: "the same between 8 pairs of tuned stock hosts", duration: short, lab: hosts(17), settings: framed, role: asRelay, oldPeer: stock.Latest, workload: tunnelsOnly(relayed)},
+		{Name: "relay-stock", About: "the same between 8 pairs of tuned Nebula hosts", duration: short, lab: hosts(17), settings: framed, role: asRelay, oldPeer: binaries.Latest, workload: tunnelsOnly(relayed)},
 		{Name: "gateway", About: "8 transfers to and from a machine behind a gateway, both hosts the subject", duration: short, role: asGateway, workload: tunnelsOnly(forwarded)},
-		{Name: "gateway-stock", About: "the same from 8 tuned stock hosts", duration: short, lab: hosts(9), role: asGateway, oldPeer: stock.Latest, workload: tunnelsOnly(forwarded)},
+		{Name: "gateway-stock", About: "the same from 8 tuned Nebula hosts", duration: short, lab: hosts(9), role: asGateway, oldPeer: binaries.Latest, workload: tunnelsOnly(forwarded)},
 		{Name: "first-static", About: "delay of the first packet to each of 15 peers in static_host_map", lab: hosts(2 + newPeers), strangers: true, workload: tunnelsOnly(firstPackets)},
 		{Name: "first-lighthouse", About: "the same, found through a lighthouse", lab: hosts(2 + newPeers), role: asLighthouse, workload: tunnelsOnly(firstPackets)},
 	}, lightCases()...)

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // Subject is something to measure: a daemon, or the bare network.
@@ -34,13 +34,13 @@ func ParseSubject(text string) (s Subject, err error) {
 	case name == "bare" || name == "ideal":
 		return Subject{Name: name, Ideal: name == "ideal"}, nil
 	case name == "laneway":
-		path, err = stock.Laneway()
+		path, err = binaries.Laneway()
 	case name == "stock":
-		path, err = stock.Binary(stock.Latest)
-	case slices.Contains(stock.Versions(), name):
-		path, err = stock.Binary(name)
+		path, err = binaries.Binary(binaries.Latest)
+	case slices.Contains(binaries.Versions(), name):
+		path, err = binaries.Binary(name)
 	default:
-		err = fmt.Errorf("want NAME=PATH, laneway, stock, bare, ideal, or one of %s", strings.Join(stock.Versions(), ", "))
+		err = fmt.Errorf("want NAME=PATH, laneway, Nebula, bare, ideal, or one of %s", strings.Join(binaries.Versions(), ", "))
 	}
 	if err != nil {
 		return s, fmt.Errorf("binary %q: %w", text, err)

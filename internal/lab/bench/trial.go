@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/farm"
-	"laneway/internal/lab/stock"
 	"laneway/internal/lab/traffic"
 )
 
@@ -176,7 +176,7 @@ func (t *trial) nebula() (string, error) {
 	if t.options.Nebula != "" {
 		return t.options.Nebula, nil
 	}
-	return stock.Binary(t.oldPeer)
+	return binaries.Binary(t.oldPeer)
 }
 
 // end returns a host as the traffic should address it.

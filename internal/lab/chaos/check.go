@@ -10,8 +10,8 @@ import (
 // handover is how long data may alternate between an old tunnel and the one replacing it.
 const handover = time.Second
 
-// StockBacklog is the most packets that stock queues for a peer during a handshake.
-const StockBacklog = 100
+// NebulaBacklog is the most packets that Nebula queues for a peer during a handshake.
+const NebulaBacklog = 100
 
 // Verdict says whether a record keeps one promise.
 type Verdict struct {
@@ -33,7 +33,7 @@ func (v *Verdict) violate(format string, args ...any) {
 
 // Check judges a record against the five promises, and that the tunnel is transparent.
 func Check(r *Record) []Verdict {
-	return []Verdict{r.once(), r.inOrder(), r.stockPeers(), r.failover(), r.noOrphans(), r.Ledger.transparent()}
+	return []Verdict{r.once(), r.inOrder(), r.nebulaPeers(), r.failover(), r.noOrphans(), r.Ledger.transparent()}
 }
 
 func (r *Record) laneway(name string) bool {
@@ -64,14 +64,14 @@ func (r *Record) once() Verdict {
 	return v
 }
 
-// inOrder holds at a Laneway receiver whatever the network does. A stock receiver delivers
+// inOrder holds at a Laneway receiver whatever the network does. A Nebula receiver delivers
 // what the wire brings, so there it holds for a Laneway sender while the network keeps order.
 func (r *Record) inOrder() Verdict {
 	v := Verdict{Promise: "A flow's packets arrive in the order sent", Unit: "datagrams"}
 	for _, d := range r.Datagrams {
 		switch {
 		case r.laneway(d.To):
-			if d.Reordered > 0 && !r.stockBacklog(d) {
+			if d.Reordered > 0 && !r.nebulaBacklog(d) {
 				v.violate("%v: %d of %d out of order, from %v", d.Pair, d.Reordered, d.Received, d.ReorderedAt[:min(len(d.ReorderedAt), 8)])
 			}
 		case r.laneway(d.From) && r.OrderedNetwork:
@@ -88,10 +88,10 @@ func (r *Record) inOrder() Verdict {
 	return v
 }
 
-// stockBacklog reports whether a flow was reordered only as its stock sender
-// finished a handshake. Stock sends the packets that it queued meanwhile after
+// nebulaBacklog reports whether a flow was reordered only as its Nebula sender
+// finished a handshake. Nebula sends the packets that it queued meanwhile after
 // newer ones, and numbers them as it sends them, so no receiver can tell.
-func (r *Record) stockBacklog(d Datagrams) bool {
+func (r *Record) nebulaBacklog(d Datagrams) bool {
 	i := slices.IndexFunc(r.Wire, func(w Wire) bool { return w.Pair == Pair{d.To, d.From} })
 	if i < 0 || len(d.ReorderedAt) == 0 {
 		return false
@@ -104,11 +104,11 @@ func (r *Record) stockBacklog(d Datagrams) bool {
 		}
 		blamed[h] = true
 	}
-	return d.Reordered <= StockBacklog*uint64(len(blamed))
+	return d.Reordered <= NebulaBacklog*uint64(len(blamed))
 }
 
-func (r *Record) stockPeers() Verdict {
-	v := Verdict{Promise: "A stock peer gets one tunnel and only stock's bytes", Unit: "datagrams"}
+func (r *Record) nebulaPeers() Verdict {
+	v := Verdict{Promise: "A Nebula peer gets one tunnel and only Nebula's bytes", Unit: "datagrams"}
 	for _, w := range r.Wire {
 		v.Checked += uint64(w.Datagrams)
 		v.Violations = append(v.Violations, w.Violations()...)
@@ -116,7 +116,7 @@ func (r *Record) stockPeers() Verdict {
 	return v
 }
 
-// Violations lists the ways in which the stock host was not treated as one.
+// Violations lists the ways in which the Nebula host was not treated as one.
 func (w Wire) Violations() []string {
 	var v Verdict
 	for _, reason := range slices.Sorted(maps.Keys(w.Foreign)) {

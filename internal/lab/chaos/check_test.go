@@ -14,8 +14,8 @@ import (
 
 const sec, ms = time.Second, time.Millisecond
 
-// clean has flows 0: between Laneway hosts, 1: to stock, 2: from stock, and
-// 3: between stock hosts.
+// clean has flows 0: between Laneway hosts, 1: to Nebula, 2: from Nebula, and
+// 3: between Nebula hosts.
 func clean() *Record {
 	r := &Record{
 		Duration: 100 * sec, OrderedNetwork: true, Ledger: Ledger{Delivered: 1},
@@ -58,7 +58,7 @@ func loses(flow int, at time.Duration, count uint64, faults ...Fault) func(*Reco
 	return func(r *Record) { r.Datagrams[flow].LostAt, r.Faults = []traffic.Loss{{At: at, Count: count}}, faults }
 }
 
-// riding has the data to the stock host take one path throughout.
+// riding has the data to the Nebula host take one path throughout.
 func riding(path int, plant func(*Record)) func(*Record) {
 	return func(r *Record) {
 		plant(r)
@@ -76,7 +76,7 @@ func reordered(flow int, at ...time.Duration) func(*Record) {
 }
 
 func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
-	const none, once, order, stock, failover, orphans, madeUp = -1, 0, 1, 2, 3, 4, 5
+	const none, once, order, nebula, failover, orphans, madeUp = -1, 0, 1, 2, 3, 4, 5
 	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
 	kill0 := Fault{Kind: Kill, Host: "l1", At: 10 * sec, For: 2 * sec}
 	lossy := Fault{Kind: Lossy, At: 10 * sec, For: 6 * sec}
@@ -88,30 +88,30 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		"nothing":                           {func(*Record) {}, none},
 		"duplicate":                         {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
 		"wrong sender":                      {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
-		"reordered from stock":              {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
-		"stock's backlog":                   {reordered(2, 10*sec), none},
-		"reordered after stock's backlog":   {reordered(2, 10*sec, 12*sec), order},
-		"more than stock's backlog":         {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = StockBacklog + 1 }, order},
+		"reordered from Nebula":             {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
+		"Nebula's backlog":                  {reordered(2, 10*sec), none},
+		"reordered after Nebula's backlog":  {reordered(2, 10*sec, 12*sec), order},
+		"more than Nebula's backlog":        {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = NebulaBacklog + 1 }, order},
 		"reordered at our handshake":        {reordered(0, 10*sec), order},
-		"duplicate at stock":                {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
-		"reordered at stock":                {reordered(1, 11*sec), order},
-		"reordered at stock by the path":    {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
-		"reordered between stock":           {reordered(3, 11*sec), none},
-		"foreign type":                      {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, stock},
-		"two tunnels":                       {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, stock},
-		"nothing captured":                  {func(r *Record) { r.Wire = nil }, stock},
+		"duplicate at Nebula":               {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
+		"reordered at Nebula":               {reordered(1, 11*sec), order},
+		"reordered at Nebula by the path":   {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
+		"reordered between Nebula":          {reordered(3, 11*sec), none},
+		"foreign type":                      {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, nebula},
+		"two tunnels":                       {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, nebula},
+		"nothing captured":                  {func(r *Record) { r.Wire = nil }, nebula},
 		"short stall":                       {stall(0, 10*sec, 3*sec), none},
 		"long stall":                        {stall(0, 10*sec, 3*sec+1), failover},
-		"long stall with stock":             {stall(1, 10*sec, 4*sec), failover},
-		"long stall between stock":          {stall(3, 10*sec, 20*sec), none},
+		"long stall with Nebula":            {stall(1, 10*sec, 4*sec), failover},
+		"long stall between Nebula":         {stall(3, 10*sec, 20*sec), none},
 		"stall while killed":                {stall(0, 10*sec, 9*sec, kill), none},
 		"stall before the kill":             {stall(0, 5*sec, 9*sec, kill), failover},
 		"stall after the kill":              {stall(0, 20*sec, 4*sec, kill), failover},
 		"no recovery from the kill":         {stall(0, 10*sec, 90*sec, kill), failover},
 		"another host killed":               {stall(1, 10*sec, 4*sec, kill), failover},
 		"lossy path":                        {stall(0, 10*sec, 4*sec, lossy), failover},
-		"lossy path with stock":             {stall(1, 10*sec, 4*sec, lossy), failover},
-		"lossy path with stock, in TCP":     {tcpStall(2, 10*sec, 4*sec, lossy), failover},
+		"lossy path with Nebula":            {stall(1, 10*sec, 4*sec, lossy), failover},
+		"lossy path with Nebula, in TCP":    {tcpStall(2, 10*sec, 4*sec, lossy), failover},
 		"back within 3 s of the kill's end": {beside(0, stall(0, 10*sec, 5*sec, kill)), none},
 		"slower than the control":           {beside(4*sec, stall(0, 10*sec, 7*sec, kill)), failover},
 		"as slow as the control":            {beside(5*sec, stall(0, 10*sec, 7*sec, kill)), none},
@@ -122,8 +122,8 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		"stayed on a sick path":             {loses(1, 14*sec, 80, lossy), failover},
 		"a little loss beside a sick path":  {loses(1, 14*sec, 20, lossy), none},
 		"loss to the next fault":            {loses(1, 15*sec, 80, lossy, Fault{Kind: Blackhole, At: 14 * sec, For: 6 * sec}), none},
-		"loss with stock on the sick path":  {riding(0, loses(1, 14*sec, 80, lossy)), failover},
-		"loss with stock on another path":   {riding(1, loses(1, 14*sec, 80, lossy)), none},
+		"loss with Nebula on the sick path": {riding(0, loses(1, 14*sec, 80, lossy)), failover},
+		"loss with Nebula on another path":  {riding(1, loses(1, 14*sec, 80, lossy)), none},
 		"made up":                           {func(r *Record) { r.Ledger.Entries = []Entry{{Balance: -1}} }, madeUp},
 		"a recorder that fell behind":       {func(r *Record) { r.Ledger.Missed = true }, madeUp},
 		"wrong byte":                        {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
@@ -151,10 +151,10 @@ func hello(details ...byte) []byte {
 	return datagram(0, 0, 1, slices.Concat(make([]byte, 64), []byte{0x0a, byte(len(details))}, details)...)
 }
 
-func TestWatcherKnowsStocksBytes(t *testing.T) {
+func TestWatcherKnowsWhatNebulaSends(t *testing.T) {
 	for name, c := range map[string]struct {
 		datagram []byte
-		stock    bool
+		nebula   bool
 	}{
 		"data":              {datagram(1, 0, 3), true},
 		"punch":             {[]byte{1}, true},
@@ -167,7 +167,7 @@ func TestWatcherKnowsStocksBytes(t *testing.T) {
 		"order stamp":       {datagram(1, 0, 1<<44|3), false},
 	} {
 		var w Watcher
-		if w.see(0, 4242, c.datagram); (w.Violations() == nil) != c.stock {
+		if w.see(0, 4242, c.datagram); (w.Violations() == nil) != c.nebula {
 			t.Errorf("%s: %v", name, w.Violations())
 		}
 	}

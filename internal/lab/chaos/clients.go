@@ -36,8 +36,8 @@ const clientFileSize, clientRate = 4 << 20, 50 * lab.Mbit
 
 var clientPorts = map[Client]uint16{Curl: 8000, Rsync: 8100, Iperf3: 8200}
 
-// clientEnds lists each real client's servers and clients: from Laneway to stock,
-// from stock to Laneway, and between Laneway hosts. Each takes the next port.
+// clientEnds lists each real client's servers and clients: from Laneway to Nebula,
+// from Nebula to Laneway, and between Laneway hosts. Each takes the next port.
 var clientEnds = [][2]int{{0, 1}, {1, 2}, {2, 0}}
 
 func servesRealClient(port uint16) bool {

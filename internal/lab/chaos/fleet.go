@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/stock"
+	"laneway/internal/lab/binaries"
 )
 
 // linksEach is how many links a Laneway host has in a run that fails them.
@@ -93,14 +93,14 @@ func (r *run) startFleet() error {
 	return nil
 }
 
-// nebula returns the release of the nth stock host. The seed decides which comes first.
+// nebula returns the release of the nth Nebula host. The seed decides which comes first.
 func (r *run) nebula(n int) (name, binary string, err error) {
 	pick := func(list []string) string { return list[(r.Seed+uint64(n))%uint64(len(list))] }
 	if len(r.Nebula) > 0 {
 		return filepath.Base(pick(r.Nebula)), pick(r.Nebula), nil
 	}
-	name = pick(stock.Versions())
-	binary, err = stock.Binary(name)
+	name = pick(binaries.Versions())
+	binary, err = binaries.Binary(name)
 	return name, binary, err
 }
 

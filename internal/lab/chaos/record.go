@@ -40,7 +40,7 @@ type Record struct {
 type Host struct {
 	Name    string `json:"name"`
 	Laneway bool   `json:"laneway"`
-	Version string `json:"version,omitempty"` // of a stock host
+	Version string `json:"version,omitempty"` // of a Nebula host
 }
 
 // Routes counts the Laneway hosts' peers by how they were reached once the faults were over.
@@ -95,17 +95,17 @@ type Overflow struct {
 	Drops uint32 `json:"drops"`
 }
 
-// Wire is what a stock host was sent by one Laneway host.
+// Wire is what a Nebula host was sent by one Laneway host.
 type Wire struct {
 	Pair
 	Datagrams int `json:"datagrams"`
 	// Handshakes holds the times of the first 4,096 handshake messages.
 	Handshakes []time.Duration `json:"handshakes_ns"`
-	// Foreign counts the datagrams that stock would not have sent, by reason.
+	// Foreign counts the datagrams that Nebula would not have sent, by reason.
 	Foreign map[string]int `json:"foreign,omitempty"`
-	// Tunnels lists the stock host's indexes that data was sent to, in order.
+	// Tunnels lists the Nebula host's indexes that data was sent to, in order.
 	Tunnels []Tunnel `json:"tunnels"`
-	// There and Back hold the times at which each path brought data to the stock host, and was given its data.
+	// There and Back hold the times at which each path brought data to the Nebula host, and was given its data.
 	There []Ride `json:"there"`
 	Back  []Ride `json:"back"`
 	// Sprayed is set if the source port changed more than moves off dead paths can explain.

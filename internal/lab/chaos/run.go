@@ -28,8 +28,8 @@ const (
 // Options describes a run.
 type Options struct {
 	Binary string // the daemon under test
-	Hosts  int    // every second one runs a stock release; natOf says which are behind NATs
-	// Nebula holds binaries for the stock hosts to take in turn. If it is empty, they take the lab's releases.
+	Hosts  int    // every second one runs a Nebula release; natOf says which are behind NATs
+	// Nebula holds binaries for the Nebula hosts to take in turn. If it is empty, they take the lab's releases.
 	Nebula []string
 	Faults []Group
 	// NoControl saves the CPU of a second fleet. A wait after an outage may then last a minute.
@@ -178,7 +178,7 @@ func (r *run) readRecorder(recorder *Recorder) {
 
 // loadAndBreak returns when the faults are over and the traffic has finished.
 func (r *run) loadAndBreak(ctx context.Context) error {
-	// Stock hosts meet their peers first: a stock host's first handshake has
+	// Nebula hosts meet their peers first: a Nebula host's first handshake has
 	// only one path, and no peer can help it. Laneway pairs start cold.
 	silent, err := r.unreachable(ctx, func(p Pair) bool { return r.record.lanewayEnds(p) < 2 })
 	if err != nil {
@@ -252,7 +252,7 @@ func (r *run) unreachable(ctx context.Context, chosen func(Pair) bool) (silent [
 	return silent, err
 }
 
-// watchWire records what Laneway hosts send to stock ones, until stop.
+// watchWire records what Laneway hosts send to Nebula hosts, until stop.
 func (r *run) watchWire() (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
@@ -311,7 +311,7 @@ func (r *run) tearDown(ctx context.Context) {
 	ours := r.lanewayDaemons()
 	for _, d := range r.daemons {
 		if !slices.Contains(ours, d) {
-			_ = d.Stop() // how stock exits is not under test
+			_ = d.Stop() // how Nebula exits is not under test
 		}
 	}
 	for i, d := range ours {

@@ -11,7 +11,7 @@ import (
 const (
 	// failoverLimit is the promise.
 	failoverLimit = 3 * time.Second
-	// recoveryLimit bounds any wait after an outage. Stock takes up to 27 s to give up
+	// recoveryLimit bounds any wait after an outage. Nebula takes up to 27 s to give up
 	// a tunnel, and TCP, backing off, may take as long again to notice the new one.
 	recoveryLimit = 60 * time.Second
 	// slack covers data still in flight or buffered when a fault ends.
@@ -179,7 +179,7 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 }
 
 // knownClear reports whether the wire shows that a pair's data kept off every faulty path for a time.
-// It can for a pair with a stock host, whose one path its own transfers may fill until it loses as much as a sick one.
+// It can for a pair with a Nebula host, whose one path its own transfers may fill until it loses as much as a sick one.
 func (r *Record) knownClear(p Pair, during Span) bool {
 	i := slices.IndexFunc(r.Wire, func(w Wire) bool { return w.Pair == p || w.Pair == Pair{p.To, p.From} })
 	if i < 0 {

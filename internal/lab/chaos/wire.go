@@ -31,10 +31,10 @@ const (
 	maxChanges = 50
 )
 
-// stockSubtypes holds the highest subtype of each of stock's types.
-var stockSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
+// nebulaSubtypes holds the highest subtype of each of Nebula's types.
+var nebulaSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
 
-// Watcher builds a Wire from the datagrams that one host sends to a stock one.
+// Watcher builds a Wire from the datagrams that one host sends to a Nebula host.
 type Watcher struct {
 	Wire
 
@@ -45,7 +45,7 @@ type Watcher struct {
 	changes                 int           // in the second that holds it
 }
 
-// Read takes the sender's datagrams from a capture at the stock host.
+// Read takes the sender's datagrams from a capture at the Nebula host.
 func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagram) {
 	for _, d := range captured {
 		if !d.Outgoing && d.Src.Addr() == sender {
@@ -103,7 +103,7 @@ func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 }
 
 // seeData starts a new entry for an index that returns after another has had
-// the traffic to itself: after crossed handshakes, stock too may switch back.
+// the traffic to itself: after crossed handshakes, Nebula too may switch back.
 func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
 	if n := len(w.Tunnels); n > 0 && w.index == index && w.Tunnels[n-1].Index == index {
 		w.Tunnels[n-1].Last = at
@@ -130,7 +130,7 @@ func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
 	w.Sprayed = w.Sprayed || at-w.firstChange > handover || w.changes > maxChanges
 }
 
-// foreign names what stock would not have sent in b, or returns "".
+// foreign names what Nebula would not have sent in b, or returns "".
 func foreign(b []byte) string {
 	if len(b) < headerLen {
 		if len(b) == 1 {
@@ -142,7 +142,7 @@ func foreign(b []byte) string {
 	switch {
 	case b[0]>>4 != 1:
 		return "another version"
-	case kind >= len(stockSubtypes) || subtype > stockSubtypes[kind]:
+	case kind >= len(nebulaSubtypes) || subtype > nebulaSubtypes[kind]:
 		return fmt.Sprintf("type %d, subtype %d", kind, subtype)
 	case b[2] != 0 || b[3] != 0:
 		return "reserved bits set"
@@ -178,8 +178,8 @@ func foreignHello(payload []byte) string {
 		fields, details = append(fields, field), details[n:]
 	}
 	// Cert, InitiatorIndex, Time, and since 1.10 CertVersion.
-	if stock := []protowire.Number{1, 2, 5, 8}; !slices.Equal(fields, stock) && !slices.Equal(fields, stock[:3]) {
-		return "handshake fields other than stock's"
+	if nebula := []protowire.Number{1, 2, 5, 8}; !slices.Equal(fields, nebula) && !slices.Equal(fields, nebula[:3]) {
+		return "handshake fields other than Nebula's"
 	}
 	return ""
 }

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/demo"
-	"laneway/internal/lab/stock"
 )
 
 func TestDemoPlaysEveryAct(t *testing.T) {
-	binary, err := stock.Laneway()
+	binary, err := binaries.Laneway()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -52,18 +52,18 @@ func Check(plan *Plan, records []*Record) (*Result, error) {
 	return &Result{Verdicts: verdicts, Summary: summary}, nil
 }
 
-// setAsideUnaided takes out, and returns, the waits of stock clients for a first
-// byte during a blackhole. Stock sends on one path only. If that is dead and the
+// setAsideUnaided takes out, and returns, the waits of Nebula clients for a first
+// byte during a blackhole. Nebula sends on one path only. If that is dead and the
 // tunnel was idle, nothing reaches the server, which has no flow to move.
 func setAsideUnaided(plan *Plan, transfers []chaos.Transfer) traffic.Percentiles {
-	stock := map[string]bool{}
+	nebula := map[string]bool{}
 	for _, h := range plan.Hosts {
-		stock[h.Name] = !h.Laneway
+		nebula[h.Name] = !h.Laneway
 	}
 	var waits []time.Duration
 	for i := range transfers {
 		t := &transfers[i]
-		if !stock[t.To] || stock[t.From] || len(t.Long) == 0 || t.Long[0].At != 0 {
+		if !nebula[t.To] || nebula[t.From] || len(t.Long) == 0 || t.Long[0].At != 0 {
 			continue
 		}
 		if slices.ContainsFunc(plan.Faults, func(f Fault) bool {

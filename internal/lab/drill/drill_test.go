@@ -13,7 +13,7 @@ import (
 
 func testOptions() Options {
 	o := Options{
-		HostsPerMachine: 10, StockShare: 0.5, Servers: 4, FirstPort: 5000, Seed: 1, MaxFile: 1, UDPRate: 1,
+		HostsPerMachine: 10, NebulaShare: 0.5, Servers: 4, FirstPort: 5000, Seed: 1, MaxFile: 1, UDPRate: 1,
 		WarmUp: 20 * time.Second, Load: 150 * time.Second, Settle: time.Second,
 	}
 	for i, site := range []string{"a", "a", "b", "b", "c", "c"} {
@@ -37,11 +37,11 @@ func testPlan(t *testing.T) *Plan {
 
 func TestPlanDealsEveryRole(t *testing.T) {
 	p := testPlan(t)
-	stock, lighthouses, machines := 0, 0, map[netip.Addr]bool{}
+	nebula, lighthouses, machines := 0, 0, map[netip.Addr]bool{}
 	for i := range p.Hosts {
 		h := &p.Hosts[i]
 		if !h.Laneway {
-			stock++
+			nebula++
 		}
 		if h.Lighthouse {
 			lighthouses++
@@ -52,8 +52,8 @@ func TestPlanDealsEveryRole(t *testing.T) {
 	for _, i := range p.Popular {
 		machines[p.Hosts[i].Public.Addr()] = true
 	}
-	if stock != 30 || lighthouses != 3 || len(machines) != 4 {
-		t.Errorf("%d stock hosts, %d lighthouses, and servers on %d machines", stock, lighthouses, len(machines))
+	if nebula != 30 || lighthouses != 3 || len(machines) != 4 {
+		t.Errorf("%d Nebula hosts, %d lighthouses, and servers on %d machines", nebula, lighthouses, len(machines))
 	}
 }
 
@@ -86,11 +86,11 @@ func TestCheckExcusesOnlyWhatAFaultExplains(t *testing.T) {
 		at, into       time.Duration
 		broken         bool
 	}{
-		"across the cut":               {host("a", true, 0), host("b", true, 0), cut, 0, false},
-		"inside the site that is cut":  {host("b", true, 1), host("b", true, 0), cut, 0, true},
-		"stock opens on a dead path":   {host("a", true, 0), host("b", false, 0), blackhole, 0, false},
-		"stock's transfer was running": {host("a", true, 0), host("b", false, 0), blackhole, time.Millisecond, true},
-		"Laneway opens on a dead path": {host("a", false, 0), host("b", true, 0), blackhole, 0, true},
+		"across the cut":                {host("a", true, 0), host("b", true, 0), cut, 0, false},
+		"inside the site that is cut":   {host("b", true, 1), host("b", true, 0), cut, 0, true},
+		"Nebula opens on a dead path":   {host("a", true, 0), host("b", false, 0), blackhole, 0, false},
+		"Nebula's transfer was running": {host("a", true, 0), host("b", false, 0), blackhole, time.Millisecond, true},
+		"Laneway opens on a dead path":  {host("a", false, 0), host("b", true, 0), blackhole, 0, true},
 	} {
 		var records []*Record
 		for _, m := range p.Machines {

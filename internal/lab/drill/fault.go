@@ -51,7 +51,7 @@ func ParseFault(text string) (Fault, error) {
 }
 
 // StandardFaults spreads one fault of each kind over a load. Paths die first,
-// while every pair has a tunnel, since a stock host's first handshake has only one
+// while every pair has a tunnel, since a Nebula host's first handshake has only one
 // path. A lighthouse stays dead through the cut and the restart.
 func StandardFaults(machines []Machine, load time.Duration) []Fault {
 	sites := Options{Machines: machines}.sites()

@@ -133,7 +133,7 @@ func (r *run) meet(ctx context.Context, h *host, stage Stage, until time.Duratio
 	return group.Wait()
 }
 
-// watchWire records what Laneway hosts send to this machine's stock ones, until stop.
+// watchWire records what Laneway hosts send to this machine's Nebula hosts, until stop.
 func (r *run) watchWire() (stop func(), err error) {
 	senders := map[netip.AddrPort]*Host{}
 	for i, h := range r.plan.Hosts {

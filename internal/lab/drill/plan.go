@@ -38,7 +38,7 @@ type Machine struct {
 type Options struct {
 	Machines        []Machine `json:"machines"`
 	HostsPerMachine int       `json:"hosts_per_machine"`
-	StockShare      float64   `json:"stock_share"`
+	NebulaShare     float64   `json:"stock_share"`
 	Servers         int       `json:"servers"` // of files
 	FirstPort       int       `json:"first_port"`
 	Always          bool      `json:"always"` // lanes.open: always
@@ -96,8 +96,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("a machine takes 1 to %d hosts and a drill at most %d, not %d and %d", maxShare, maxHosts, o.HostsPerMachine, hosts)
 	case o.Servers < 2 || o.Servers > hosts-len(o.sites()):
 		return fmt.Errorf("a drill needs at least 2 file servers, and has %d hosts beside its lighthouses, so not %d", hosts-len(o.sites()), o.Servers)
-	case !(o.StockShare >= 0 && o.StockShare <= 1):
-		return fmt.Errorf("the stock share must be from 0 to 1, not %v", o.StockShare)
+	case !(o.NebulaShare >= 0 && o.NebulaShare <= 1):
+		return fmt.Errorf("the Nebula share must be from 0 to 1, not %v", o.NebulaShare)
 	case o.FirstPort < 1024 || o.FirstPort+o.HostsPerMachine*portBlock > 1<<16:
 		return fmt.Errorf("%d hosts need %d ports between 1024 and 65535, and cannot start at %d", o.HostsPerMachine, o.HostsPerMachine*portBlock, o.FirstPort)
 	case o.WarmUp <= 0 || o.Load <= 0 || o.Settle <= 0 || o.Think < 0 || o.MaxFile < 1 || !(o.UDPRate > 0):
@@ -151,7 +151,7 @@ func NewPlan(o Options) (*Plan, error) {
 }
 
 // deal chooses software, servers and UDP partners. Lighthouses, servers and the
-// rest each get their share of stock, and servers get machines of their own while
+// rest each get their share of Nebula, and servers get machines of their own while
 // there are enough.
 func (p *Plan) deal() {
 	rng := rand.New(rand.NewPCG(p.Seed, 0))
@@ -170,7 +170,7 @@ func (p *Plan) deal() {
 	shuffle := func(s []int) { rng.Shuffle(len(s), func(a, b int) { s[a], s[b] = s[b], s[a] }) }
 	shuffle(loaded[p.Servers:])
 	for n, i := range slices.Concat(loaded, lighthouses) {
-		p.Hosts[i].Laneway = int(float64(n+1)*p.StockShare) == int(float64(n)*p.StockShare)
+		p.Hosts[i].Laneway = int(float64(n+1)*p.NebulaShare) == int(float64(n)*p.NebulaShare)
 	}
 	shuffle(loaded)
 	for n, i := range loaded {

@@ -40,7 +40,7 @@ type Meeting struct {
 	Took  time.Duration `json:"took_ns"` // 0 if none came
 }
 
-// Cost is a daemon's state when the load has ended. Stock reports only RSS.
+// Cost is a daemon's state when the load has ended. Nebula reports only RSS.
 type Cost struct {
 	Host      string `json:"host"`
 	RSS       int    `json:"rss_bytes"`

@@ -33,7 +33,7 @@ type Part struct {
 	Addr    netip.Addr // which of the plan's machines this is
 	Start   time.Time  // the same on all
 	Laneway string
-	Nebula  []string // binaries, which the stock hosts take in turn
+	Nebula  []string // binaries, which the Nebula hosts take in turn
 	Logs    string   // a directory in which to keep the daemons' logs, if any
 	// Progress is told of each stage and fault, one call at a time.
 	Progress func(at time.Duration, what string)
@@ -55,8 +55,8 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 	switch {
 	case machine < 0:
 		return nil, fmt.Errorf("the plan has no machine at %v", part.Addr)
-	case plan.StockShare > 0 && len(part.Nebula) == 0:
-		return nil, errors.New("the plan has stock hosts, so it needs a Nebula binary")
+	case plan.NebulaShare > 0 && len(part.Nebula) == 0:
+		return nil, errors.New("the plan has Nebula hosts, so it needs a Nebula binary")
 	case time.Now().After(part.Start):
 		return nil, fmt.Errorf("the start, %v, has passed", part.Start.Format(time.RFC3339))
 	}

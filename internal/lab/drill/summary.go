@@ -100,12 +100,12 @@ func (s Summary) Print(w io.Writer) error {
 		fmt.Fprintf(w, "%s ended with %d peers and %d lanes, in %.0f MB\n", c.Host, c.Peers, c.Lanes, float64(c.RSS)/1e6)
 	}
 	if u := s.Unaided; u.Count > 0 {
-		fmt.Fprintf(w, "not judged: %d connections that stock opened during a blackhole waited up to %.1f s\n", u.Count, u.Max.Seconds())
+		fmt.Fprintf(w, "not judged: %d connections that Nebula opened during a blackhole waited up to %.1f s\n", u.Count, u.Max.Seconds())
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	fmt.Fprintln(table, "\nseconds; a silence under 0.2 counts as 0\tpairs\tcount\tmedian\tp99\tworst\tnever")
 	for _, wait := range s.Waits {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%d\n", wait.What, [...]string{"stock", "mixed", "Laneway"}[wait.LanewayEnds],
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%d\n", wait.What, [...]string{"Nebula", "mixed", "Laneway"}[wait.LanewayEnds],
 			wait.Count, wait.P50.Seconds(), wait.P99.Seconds(), wait.Max.Seconds(), wait.Never)
 	}
 	fmt.Fprintln(table)

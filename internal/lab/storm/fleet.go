@@ -19,7 +19,7 @@ type node struct {
 	ours bool
 }
 
-// totals returns a node's counters and tables, which for stock are empty.
+// totals returns a node's counters and tables, which for Nebula are empty.
 func (n node) totals(ctx context.Context) (*api.Status, error) {
 	return n.query(ctx, api.Query{NoPeers: true})
 }
@@ -106,18 +106,18 @@ func newFleet(ctx context.Context, l *lab.Lab, o Options) (*fleet, error) {
 	return f, err
 }
 
-// role returns the software and processors of the host at an index. Stock peers
+// role returns the software and processors of the host at an index. Nebula peers
 // are spread evenly among the others.
 func (o Options) role(index int) (ours bool, cpus []int) {
 	switch peer := index - fixedHosts; {
 	case index == 0:
-		return !o.StockHub, o.Cores.Hub
+		return !o.NebulaHub, o.Cores.Hub
 	case index == 1:
-		return !o.StockHub, o.Cores.Witness
+		return !o.NebulaHub, o.Cores.Witness
 	case peer < 0:
-		return !o.StockHub, o.Cores.Lighthouses
+		return !o.NebulaHub, o.Cores.Lighthouses
 	default:
-		return int(float64(peer+1)*o.StockShare) == int(float64(peer)*o.StockShare), o.Cores.ofPeer(peer)
+		return int(float64(peer+1)*o.NebulaShare) == int(float64(peer)*o.NebulaShare), o.Cores.ofPeer(peer)
 	}
 }
 

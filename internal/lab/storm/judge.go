@@ -23,7 +23,7 @@ func (b births) live(s *api.Status, p api.Peer) bool {
 	return s.Host.Time.Sub(b[p.Name]).Seconds() > p.AgeSeconds
 }
 
-// census is the status of every host, by name. Stock and stopped hosts have an empty one.
+// census is the status of every host, by name. Nebula and stopped hosts have an empty one.
 type census map[string]*api.Status
 
 func (f *fleet) census(ctx context.Context) (census, error) {

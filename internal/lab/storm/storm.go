@@ -42,16 +42,16 @@ const (
 	// fixedHosts counts the hub, the witness and the lighthouses.
 	fixedHosts = 2 + lighthouses
 	maxSilent  = 250
-	// patience bounds every wait. Stock takes up to 27 s to give up a tunnel.
+	// patience bounds every wait. Nebula takes up to 27 s to give up a tunnel.
 	patience = time.Minute
 )
 
 // Options describes a run.
 type Options struct {
-	Laneway, Nebula string // binaries; Nebula is needed only if some host is stock
+	Laneway, Nebula string // binaries; Nebula is needed only if some host runs it
 	Peers           int
-	StockShare      float64 // of the peers, from 0 to 1
-	StockHub        bool    // the lighthouses and the witness are then stock too
+	NebulaShare     float64 // of the peers, from 0 to 1
+	NebulaHub       bool    // the lighthouses and the witness then run Nebula too
 	NAT             lab.NAT // one, that all the peers are behind
 	Lanes           int     // lanes.count, on every host
 	Always          bool    // lanes.open: always, on every host
@@ -83,8 +83,8 @@ func (o Options) validate() error {
 	switch {
 	case o.Peers < 1 || o.FloodSources < 0 || o.Peers+o.FloodSources > most:
 		return fmt.Errorf("a storm needs at least 1 peer, and at most %d peers and flood sources, not %d and %d", most, o.Peers, o.FloodSources)
-	case !(o.StockShare >= 0 && o.StockShare <= 1):
-		return fmt.Errorf("the stock share must be from 0 to 1, not %v", o.StockShare)
+	case !(o.NebulaShare >= 0 && o.NebulaShare <= 1):
+		return fmt.Errorf("the Nebula share must be from 0 to 1, not %v", o.NebulaShare)
 	case o.FloodSources > 0 && o.FloodRate < 1:
 		return fmt.Errorf("a flood needs a rate above 0, not %d", o.FloodRate)
 	case o.TransferRate < 0 || o.PullRate < 0 || o.IdleFor < 0 || o.PauseFor < 0:

@@ -121,9 +121,9 @@ var pairCases = []Case{
 	{"flap-stock", "the same to a host that plays Nebula", lossFigure, faulty(25*ms, flap, true)},
 }
 
-func faulty(roundTrip time.Duration, fault func(*sim.World, *sim.Link), stock bool) func(*rand.Rand) Scenario {
+func faulty(roundTrip time.Duration, fault func(*sim.World, *sim.Link), nebula bool) func(*rand.Rand) Scenario {
 	return fixed(Scenario{
-		Paths: equal(8, 100, roundTrip, 12*ms), Streams: 8, StreamRate: 1000, Fault: fault, Stock: stock, From: faultAt + 3*second, End: 12 * second,
+		Paths: equal(8, 100, roundTrip, 12*ms), Streams: 8, StreamRate: 1000, Fault: fault, Nebula: nebula, From: faultAt + 3*second, End: 12 * second,
 	})
 }
 

@@ -39,8 +39,8 @@ type Scenario struct {
 	Rehash time.Duration
 	// Fault, if set, befalls the path of the first stream at faultAt. The ideal is spared.
 	Fault func(*sim.World, *sim.Link)
-	// Stock makes the receivers play Nebula.
-	Stock bool
+	// Nebula makes the receivers act as Nebula hosts.
+	Nebula bool
 	// Goodput and most figures are measured from From until the End.
 	From, End time.Duration
 }

@@ -90,7 +90,7 @@ func (t *trial) build() {
 	}
 	t.senders, t.receivers = add("a", t.Senders, t.near), add("b", t.Receivers, t.far)
 	t.eachPair(func(a, b *sim.Host) {
-		b.Nebula = t.Stock
+		b.Nebula = t.Nebula
 		a.Knows(b)
 		b.Knows(a)
 	})

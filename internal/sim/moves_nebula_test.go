@@ -45,7 +45,7 @@ func (s scene) blink(l *sim.Link) {
 	s.After(down+50*ms+s.upTo(150*ms), func() { s.blink(l) })
 }
 
-func TestStockPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
+func TestNebulaPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
 	faults := map[string]func(scene, *sim.Link){
 		"flapping":            func(s scene, l *sim.Link) { s.flap(l) },
 		"blinking":            scene.blink,
@@ -65,7 +65,7 @@ func TestStockPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
 				t.Run(fault+"/"+load+"/"+way, func(t *testing.T) {
 					withPair(t, true, func(s scene, a, b *sim.Host) {
 						s.manyPaths(ms/2 + s.upTo(12*ms))
-						s.WatchStock()
+						s.WatchNebula()
 						s.startAll()
 						from, to := a, b
 						taken := func() *sim.Link { out, _ := s.links(a, b); return out }
@@ -92,7 +92,7 @@ func TestStockPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
 	}
 }
 
-func TestDeadPathToAStockPeerCostsAFlow400ms(t *testing.T) {
+func TestDeadPathToANebulaPeerCostsAFlow400ms(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.manyPaths(ms / 2)
 		flows := s.talk(a, b)
@@ -105,7 +105,7 @@ func TestDeadPathToAStockPeerCostsAFlow400ms(t *testing.T) {
 }
 
 // A write to a filtered port is such a flow.
-func TestUnansweredFlowMovesNoStockTunnel(t *testing.T) {
+func TestUnansweredFlowMovesNoNebulaTunnel(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.startAll()
 		s.AddFlow(a, b, 700*ms, 1200)
@@ -114,7 +114,7 @@ func TestUnansweredFlowMovesNoStockTunnel(t *testing.T) {
 	})
 }
 
-func TestLossFromAStockPeerIsCountedAcrossAMove(t *testing.T) {
+func TestLossFromANebulaPeerIsCountedAcrossAMove(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.talk(a, b)
 		dropped, listen := uint64(0), a.Listen()
@@ -134,7 +134,7 @@ func TestLossFromAStockPeerIsCountedAcrossAMove(t *testing.T) {
 	})
 }
 
-func TestPingsToAStockPeerCostLittleMoreThanThemselves(t *testing.T) {
+func TestPingsToANebulaPeerCostLittleMoreThanThemselves(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.startAll()
 		const pings = 100
@@ -217,7 +217,7 @@ func TestNarrowWayThereIsLeftWhileTheWayBackIsFull(t *testing.T) {
 	})
 }
 
-func TestFailoverFromAStockPeerPassesOverALossyPath(t *testing.T) {
+func TestFailoverFromANebulaPeerPassesOverALossyPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.talk(a, b)
 		out, _ := s.links(a, b)

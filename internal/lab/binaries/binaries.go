@@ -1,7 +1,7 @@
-// Package stock finds the binaries that the lab runs: Nebula's releases, and
+// Package binaries finds the binaries that the lab runs: Nebula's releases, and
 // Laneway as built from this source tree. Both are kept in the user's cache
 // directory, where concurrent test processes share them.
-package stock
+package binaries
 
 import (
 	"context"
