@@ -210,7 +210,7 @@ func TestFailoverWithANebulaPeer(t *testing.T) {
 			}
 			running[0].onceInOrder()
 
-			var w chaos.Watcher
+			var w chaos.WireRecorder
 			w.Read(start, a.Host.Underlay(), capture.Stop())
 			if v := w.Violations(); len(v) > 0 || len(w.Tunnels) > 1 || len(w.Handshakes) == 0 {
 				t.Errorf("the Nebula peer saw %d handshakes and the tunnels %v: %v", len(w.Handshakes), w.Tunnels, v)

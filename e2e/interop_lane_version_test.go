@@ -72,7 +72,7 @@ func TestFirstLaneVersionGetsAPlainBaseTunnel(t *testing.T) {
 			_, err = traffic.SendUDP(t.Context(), a.v4(), []netip.AddrPort{there}, traffic.UDPOptions{Rate: 500, Duration: time.Second})
 			check(t, err)
 
-			var w chaos.Watcher
+			var w chaos.WireRecorder
 			w.Read(start, a.Host.Underlay(), capture.Stop())
 			if v := w.Violations(); len(v) > 0 || len(w.Tunnels) != 1 || w.Datagrams < 250 {
 				t.Errorf("the older host was sent %d datagrams on the tunnels %v: %v", w.Datagrams, w.Tunnels, v)

@@ -50,7 +50,7 @@ later, and the stall was 3.50 s. Its second stall fits a server that had measure
 
 A TCP flow is *frail* for 256 packets after it starts, or after 400 ms of silence, since only a silence can lengthen its timeout.
 The plane keeps each frail flow's last sealed datagram, 32 at most for a peer, for 2.5 s. A failover sends those that are not known to
-have arrived, on the new path (`plane/tails.go`). If it was an ACK, TCP goes on. If it was data, the SACK for it shows TCP the rest of the loss.
+have arrived, on the new path (`plane/tail_loss.go`). If it was an ACK, TCP goes on. If it was data, the SACK for it shows TCP the rest of the loss.
 
 | Option | Verdict |
 |---|---|

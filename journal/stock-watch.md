@@ -3,7 +3,7 @@
 The trains and the gauge described here have been replaced: see [labelled probes for Nebula](nebula-probes.md).
 
 This replaced the designs of [stock failover](stock-failover.md), [stock stalls](stock-stalls.md), [the roll call](roll-call.md), the rate of [stock pacing](stock-pacing.md),
-and mesh's part of [overload](overload.md). The code is `internal/compat`, driven by `mesh/watcher.go`.
+and mesh's part of [overload](overload.md). The code is `internal/compat`, driven by `mesh/nebula_paths.go`.
 
 ## The problem
 

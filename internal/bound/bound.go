@@ -1,7 +1,7 @@
 // Package bound counts the times that a bounded table had no room, and reports them.
 //
 // A table's owner keeps the limit, and calls Counts.Overflow whenever it refuses
-// or evicts an entry. One Watch turns all such counts into log lines and status.
+// or evicts an entry. One Reporter turns all such counts into log lines and status.
 // A cache that holds "the latest few" by design is not a Table.
 package bound
 

@@ -12,7 +12,7 @@ import (
 func TestFullTableIsShownForAMinuteAndLoggedOnceInOne(t *testing.T) {
 	var log strings.Builder
 	var a, b Counts
-	w := NewWatch(slog.New(slog.NewTextHandler(&log, nil)), &a, &b)
+	w := NewReporter(slog.New(slog.NewTextHandler(&log, nil)), &a, &b)
 	for _, step := range []struct {
 		at        time.Duration
 		size      int

@@ -18,7 +18,7 @@ type Loss struct {
 // gaps reads the way back from the peer's counter. They are to a Watch what reports are to a lane: a reason to suspect the path.
 type gaps struct {
 	// These are as they were at the last reading.
-	last        plane.Signs
+	last        plane.Counters
 	tests, lost uint64
 	read        mono.Time
 	// These are fading sums of the peer's datagrams and of our tests.
@@ -41,7 +41,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 		lost := max(g.lost, pr.lost+uint64(max(0, w.tests.unanswered-1)))
 		data := missed - float64(lost-g.lost) // a test that went unanswered may account for a gap
 		unfair := !g.moved && data > 1+pr.ledger.Tolerance()*(came+data)
-		l.weigh(v.Signs, g.last, missed, span, now)
+		l.weigh(v.Counters, g.last, missed, span, now)
 		if l.outward && unfair {
 			l.stray += data
 		}
@@ -52,7 +52,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 		fade := 1 - path.Gain(span, memory/2)
 		g.came, g.missed = g.came*fade+came, g.missed*fade+missed
 		g.asked, g.unanswered = g.asked*fade+float64(pr.sent-g.tests), g.unanswered*fade+float64(lost-g.lost)
-		g.last, g.tests, g.lost, g.read, g.moved = v.Signs, pr.sent, lost, now, g.moved && w.search.origin != nil
+		g.last, g.tests, g.lost, g.read, g.moved = v.Counters, pr.sent, lost, now, g.moved && w.search.origin != nil
 	}
 	if l.inward {
 		l.stray += float64(pr.lostThere)

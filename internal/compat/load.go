@@ -23,7 +23,7 @@ type load struct {
 }
 
 // weigh takes the counters of a span, in which some of the peer's datagrams were missed.
-func (l *load) weigh(s, last plane.Signs, missed float64, span time.Duration, now mono.Time) {
+func (l *load) weigh(s, last plane.Counters, missed float64, span time.Duration, now mono.Time) {
 	l.latest = (float64(s.Datagrams-last.Datagrams) + missed) / span.Seconds()
 	l.rate += path.Gain(span, lightInterval/2) * (l.latest - l.rate)
 	if span > memory { // a queue may have yet to show

@@ -21,7 +21,7 @@ import (
 
 // View is what the caller knows of the tunnel and the host.
 type View struct {
-	plane.Signs
+	plane.Counters
 	// Ports is how many local ports there are. Pairs returns the pairs of addresses that may reach the peer, on slot 0.
 	// It adds those on backup links if costly is set. Cheaper returns a route, or its like on a better link.
 	Ports   int
@@ -108,7 +108,7 @@ type Watch struct {
 	failback failback
 }
 
-// NewWatch begins on a route, whose round trip is 0 if unknown. Its knocks take indexes that have the KnockPrefix of prefix.
+// NewReporter begins on a route, whose round trip is 0 if unknown. Its knocks take indexes that have the KnockPrefix of prefix.
 func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Watch {
 	w := &Watch{rand: rng, prober: prober{prefix: KnockPrefix(prefix)}}
 	if w.Roamed(route); rtt > 0 {

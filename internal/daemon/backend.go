@@ -26,7 +26,7 @@ type backend struct {
 	version  string
 	started  mono.Time
 	meter    meter
-	watching sync.Mutex
+	sampling sync.Mutex
 }
 
 func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) {
@@ -34,10 +34,10 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 		runtime.GC()
 		runtime.GC() // a sync.Pool lets go only at the second
 	}
-	var seen *watched
+	var seen *rawSample
 	if q.Sample > 0 {
 		var err error
-		if seen, err = b.watch(ctx, q.Sample); err != nil {
+		if seen, err = b.takeSample(ctx, q.Sample); err != nil {
 			return nil, err
 		}
 	}

@@ -38,7 +38,7 @@ type parts struct {
 	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns      *dns.Server
 	gauge    hostload.Gauge
-	tables   *bound.Watch
+	tables   *bound.Reporter
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine.
@@ -71,7 +71,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		InheritDSCP: cfg.Listen.DSCP.Inherit,
 	})
 	p.plane.SetCaps(cfg.Listen.RateCaps)
-	p.tables = bound.NewWatch(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
+	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
 		Config:    cfg,
 		Identity:  id,

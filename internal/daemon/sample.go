@@ -20,25 +20,25 @@ import (
 // unansweredAge is how long a connection that got no reply stays in a sample.
 const unansweredAge = time.Minute
 
-// watched is a sample before it has the peers' names.
-type watched struct {
+// rawSample is a sample before it has the peers' names.
+type rawSample struct {
 	seconds    float64
 	flows      map[plane.FlowKey]plane.FlowCount
 	unanswered []packet.Flow
 }
 
-// watch looks at the traffic for a while. Requests take turns.
-func (b *backend) watch(ctx context.Context, span time.Duration) (*watched, error) {
-	b.watching.Lock()
-	defer b.watching.Unlock()
+// takeSample looks at the traffic for a while. Requests take turns.
+func (b *backend) takeSample(ctx context.Context, span time.Duration) (*rawSample, error) {
+	b.sampling.Lock()
+	defer b.sampling.Unlock()
 	since := mono.Now().Add(-unansweredAge)
 	waiting := b.parts.firewall.Unanswered(since)
-	began, stop := time.Now(), b.parts.plane.Watch()
+	began, stop := time.Now(), b.parts.plane.CountFlows()
 	select {
 	case <-time.After(span):
 	case <-ctx.Done():
 	}
-	w := &watched{flows: stop(), seconds: time.Since(began).Seconds()}
+	w := &rawSample{flows: stop(), seconds: time.Since(began).Seconds()}
 	// Every connection is unanswered for its first round trip, so it must be so at both ends of the sample.
 	for flow := range b.parts.firewall.Unanswered(since) {
 		if waiting[flow] {
@@ -49,7 +49,7 @@ func (b *backend) watch(ctx context.Context, span time.Duration) (*watched, erro
 }
 
 // addSample describes what concerns the peers in s. If those are a chosen few, each gets its verdict.
-func (b *backend) addSample(s *api.Status, w *watched, chosen bool) {
+func (b *backend) addSample(s *api.Status, w *rawSample, chosen bool) {
 	peers := map[netip.Addr]*api.Peer{}
 	for i, p := range s.Peers {
 		for _, addr := range p.Addrs {

@@ -42,19 +42,19 @@ type Send struct {
 // Stats counts messages by their wire.MetaType, with unknown types at 0.
 type Stats struct {
 	Received, Sent [wire.MetaUpdateAck + 1]uint64
-	// ClerkQueries is how many of those received never came to Handle.
-	ClerkQueries uint64
+	// HandlerQueries is how many of those received never came to Handle.
+	HandlerQueries uint64
 	// Tunnels and Hints are the sizes of the two tables, in overlay addresses.
 	Tunnels, Hints int
 }
 
-// Discovery knows where hosts may be found. It belongs to one goroutine, apart from its Clerks.
+// Discovery knows where hosts may be found. It belongs to one goroutine, apart from its QueryHandlers.
 type Discovery struct {
 	cfg  *config.Config
 	id   *pki.Identity
 	port uint16
 
-	// served is held to change tunnels or any of its entries, since Clerks read them.
+	// served is held to change tunnels or any of its entries, since QueryHandlers read them.
 	served  sync.RWMutex
 	tunnels tunnelTable
 	hints   hintTable
@@ -66,8 +66,8 @@ type Discovery struct {
 	punches, responds delayQueue
 
 	stats   Stats
-	clerked struct{ queries, replies, punches atomic.Uint64 }
-	clerk   *Clerk
+	handled struct{ queries, replies, punches atomic.Uint64 }
+	handler *QueryHandler
 }
 
 // New returns a Discovery whose first update is due at once. port is the one
@@ -75,7 +75,7 @@ type Discovery struct {
 func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16, overflows *bound.Counts) *Discovery {
 	d := &Discovery{port: port, tunnels: tunnelTable{}, hints: hintTable{byHost: map[netip.Addr]*hint{}, overflows: overflows}}
 	d.punches.overflows, d.responds.overflows = overflows, overflows
-	d.clerk = d.NewClerk()
+	d.handler = d.NewQueryHandler()
 	d.Reload(now, cfg, id)
 	return d
 }
@@ -98,7 +98,7 @@ func (d *Discovery) Reload(now mono.Time, cfg *config.Config, id *pki.Identity) 
 // to from. An error means that the message was malformed or forged.
 func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Output, error) {
 	var out Output
-	m := &d.clerk.parsed
+	m := &d.handler.parsed
 	if err := m.Parse(payload); err != nil {
 		return out, err
 	}
@@ -156,9 +156,9 @@ func (d *Discovery) IsLighthouse(host netip.Addr) bool {
 // Stats returns the counters.
 func (d *Discovery) Stats() Stats {
 	s := d.stats
-	s.ClerkQueries = d.clerked.queries.Load()
-	s.Received[wire.MetaQuery] += s.ClerkQueries
-	s.Sent[wire.MetaReply], s.Sent[wire.MetaPunch] = d.clerked.replies.Load(), d.clerked.punches.Load()
+	s.HandlerQueries = d.handled.queries.Load()
+	s.Received[wire.MetaQuery] += s.HandlerQueries
+	s.Sent[wire.MetaReply], s.Sent[wire.MetaPunch] = d.handled.replies.Load(), d.handled.punches.Load()
 	s.Tunnels, s.Hints = len(d.tunnels), len(d.hints.byHost)
 	return s
 }

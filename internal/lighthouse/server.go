@@ -9,9 +9,9 @@ import (
 	"laneway/internal/wire"
 )
 
-// Clerk answers queries from a Discovery's table. Each thread may have one, and
+// QueryHandler answers queries from a Discovery's table. Each thread may have one, and
 // use it while the Discovery's owner goes on.
-type Clerk struct {
+type QueryHandler struct {
 	d *Discovery
 	// Reused, so that a query allocates nothing.
 	parsed   wire.Meta
@@ -19,13 +19,13 @@ type Clerk struct {
 	message  []byte
 }
 
-// NewClerk returns a Clerk, for a host that is a lighthouse. It may be called from any goroutine.
-func (d *Discovery) NewClerk() *Clerk { return &Clerk{d: d} }
+// NewQueryHandler returns a QueryHandler, for a host that is a lighthouse. It may be called from any goroutine.
+func (d *Discovery) NewQueryHandler() *QueryHandler { return &QueryHandler{d: d} }
 
 // Answer takes a message from the host whose first address is from, and calls
 // say with each message to send, which is valid only during the call. It returns
 // false, having done nothing, for anything that Discovery.Handle must see.
-func (c *Clerk) Answer(from netip.Addr, payload []byte, say func(to netip.Addr, message []byte)) bool {
+func (c *QueryHandler) Answer(from netip.Addr, payload []byte, send func(to netip.Addr, message []byte)) bool {
 	if c.parsed.Parse(payload) != nil || c.parsed.Type != wire.MetaQuery {
 		return false
 	}
@@ -35,41 +35,41 @@ func (c *Clerk) Answer(from netip.Addr, payload []byte, say func(to netip.Addr, 
 	if asker == nil || asker.peer.Addrs[0] != from {
 		return false
 	}
-	c.d.clerked.queries.Add(1)
-	c.answer(asker.peer, &c.parsed, say)
+	c.d.handled.queries.Add(1)
+	c.answer(asker.peer, &c.parsed, send)
 	return true
 }
 
 // answer tells the asker where the host sought is, and that host where the asker
 // is, so that both can open their NATs. An unknown host gets no reply.
-func (c *Clerk) answer(from *pki.Peer, query *wire.Meta, say func(netip.Addr, []byte)) {
+func (c *QueryHandler) answer(from *pki.Peer, query *wire.Meta, send func(netip.Addr, []byte)) {
 	d := c.d
 	sought := d.tunnels[query.Host]
 	if sought == nil {
 		return
 	}
-	d.clerked.replies.Add(1)
-	say(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host}, sought))
+	d.handled.replies.Add(1)
+	send(from.Addrs[0], c.describe(wire.Meta{Type: wire.MetaReply, Form: query.Form, Host: query.Host}, sought))
 
 	punch := wire.Meta{Type: wire.MetaPunch, Form: formOf(sought.peer.Cert.Version()), Host: addrKnownTo(sought.peer, from)}
 	if asker := d.tunnels.of(from); asker != nil && asker != sought && (punch.Form == wire.NewForm || punch.Host.Is4()) {
-		d.clerked.punches.Add(1)
-		say(query.Host, c.describe(punch, asker))
+		d.handled.punches.Add(1)
+		send(query.Host, c.describe(punch, asker))
 	}
 }
 
 // describe encodes m with the addresses and relays of about.
-func (c *Clerk) describe(m wire.Meta, about *tunnel) []byte {
+func (c *QueryHandler) describe(m wire.Meta, about *tunnel) []byte {
 	c.gathered = about.appendAddrs(c.gathered[:0])
 	m.Addrs, m.Relays = c.gathered, about.relays
 	c.message = m.Append(c.message[:0])
 	return c.message
 }
 
-// answer takes a query that no other thread's Clerk has.
+// answer takes a query that no other thread's QueryHandler has.
 func (d *Discovery) answer(out *Output, from *pki.Peer, query *wire.Meta) {
 	if d.cfg.Lighthouse.AmLighthouse {
-		d.clerk.answer(from, query, func(to netip.Addr, message []byte) {
+		d.handler.answer(from, query, func(to netip.Addr, message []byte) {
 			out.Sends = append(out.Sends, Send{To: to, Payload: slices.Clone(message)})
 		})
 	}

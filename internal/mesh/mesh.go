@@ -85,7 +85,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {
-		o.Plane.SetClerks(func() plane.Clerk { return m.discovery.NewClerk().Answer })
+		o.Plane.SetQueryHandlers(func() plane.QueryHandler { return m.discovery.NewQueryHandler().Answer })
 	}
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,

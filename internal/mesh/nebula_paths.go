@@ -104,7 +104,7 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 	}
 	n.obeyRoutes(t, now)
 	view := compat.View{
-		Signs: t.Signs(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
+		Counters: t.Counters(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
 		Knocks: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget,
 		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.deadPaths(now),
 	}
@@ -117,7 +117,7 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 	}
 	if s.step.Set(plan.Next); plan.Sleep {
 		// A datagram that came before this has raised no event.
-		if t.Sleep(); t.Signs().Datagrams != view.Datagrams {
+		if t.Sleep(); t.Counters().Datagrams != view.Datagrams {
 			s.step.Set(now)
 		}
 	}

@@ -198,8 +198,8 @@ func (m *Mesh) Stats() Stats {
 	}}
 	s.Tables.LanewayPeers = m.table.laneway
 	s.Counters.LighthouseRx, s.Counters.LighthouseTx = found.Received, found.Sent
-	// Lighthouse messages are counted where they are made, since a Clerk's never pass through here.
-	s.Counters.Rx.Lighthouse += found.ClerkQueries
+	// Lighthouse messages are counted where they are made, since a QueryHandler's never pass through here.
+	s.Counters.Rx.Lighthouse += found.HandlerQueries
 	for _, sent := range found.Sent {
 		s.Counters.Tx.Lighthouse += sent
 	}

@@ -91,7 +91,7 @@ func TestSlicesUnderLossDeliverOnlyTheRightBytes(t *testing.T) {
 		want, headed := 0, false
 		for _, d := range w.take() {
 			lost, size := rapid.IntRange(0, 3).Draw(rt, "luck") == 3, len(d.data)-wire.Overhead
-			if must(wire.ParseHeader(d.data)).Subtype.Cargo() == wire.CargoHead {
+			if must(wire.ParseHeader(d.data)).Subtype.PayloadType() == wire.PayloadHead {
 				headed, size = !lost, size-wire.HeadLen-packet.IPv4HeaderLen-packet.TCPHeaderLen
 			}
 			if !lost {

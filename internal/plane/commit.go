@@ -75,7 +75,7 @@ func (in *Inbound) Commit(now mono.Time) {
 	}
 	clear(in.opened)
 	in.opened = in.opened[:0]
-	in.packer.reset()
+	in.decryptBuffer.reset()
 }
 
 func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
@@ -129,7 +129,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		r.lane.traffic.rxPackets.Add(packets)
 		r.lane.traffic.rxBytes.Add(size)
 		t.dataHeard.touch(now)
-		t.stir()
+		t.noteActive()
 	}
 }
 
@@ -138,7 +138,7 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	if d.from.Relay != nil || t.Laneway() && d.Reserved&wire.FlagAway != 0 {
 		return
 	}
-	if home := t.home.Load(); (home.Relay != nil || home.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
+	if current := t.path.Load(); (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
 		t.roamed.touch(now)
 		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
 	}

@@ -7,17 +7,17 @@ import (
 	"laneway/internal/wire"
 )
 
-// Clerk answers lighthouse messages on the thread that read them, so that a
+// QueryHandler answers lighthouse messages on the thread that read them, so that a
 // lighthouse's rate is not that of the control goroutine. It calls say for each
 // message that it causes, and returns false to leave this one to an Event.
-type Clerk func(from netip.Addr, body []byte, say func(to netip.Addr, body []byte)) bool
+type QueryHandler func(from netip.Addr, body []byte, say func(to netip.Addr, body []byte)) bool
 
-// SetClerks gives the maker of each thread's Clerk. It must be called before any datagram is opened.
-func (p *Plane) SetClerks(newClerk func() Clerk) { p.newClerk = newClerk }
+// SetQueryHandlers gives the maker of each thread's Clerk. It must be called before any datagram is opened.
+func (p *Plane) SetQueryHandlers(newHandler func() QueryHandler) { p.newHandler = newHandler }
 
 // desk is a thread's Clerk, and what it has said during one turn with a receiver.
 type desk struct {
-	clerk   Clerk
+	clerk   QueryHandler
 	say     func(netip.Addr, []byte)
 	letters []letter
 	bodies  []byte
@@ -35,7 +35,7 @@ type letter struct {
 // consult offers a message to the Clerk, and reports whether that was the end of it.
 func (in *Inbound) consult(d *datagram, now mono.Time) bool {
 	p, t, k := in.plane, d.rx.lane.tunnel, &in.desk
-	if d.Type != wire.TypeLighthouse || p.newClerk == nil {
+	if d.Type != wire.TypeLighthouse || p.newHandler == nil {
 		return false
 	}
 	// The control goroutine has yet to hear of a new tunnel or address, so the answer must queue behind that.
@@ -43,7 +43,7 @@ func (in *Inbound) consult(d *datagram, now mono.Time) bool {
 		return false
 	}
 	if k.clerk == nil {
-		k.clerk = p.newClerk()
+		k.clerk = p.newHandler()
 		k.say = in.say
 	}
 	k.asker, k.now = t, now

@@ -27,7 +27,7 @@ const (
 	// EventLaneControl is a lane control message: Tunnel, Body, From and Stamp.
 	EventLaneControl
 	// EventRoamed says that Tunnel's newest packet came directly From an address
-	// that is not its home. The plane does not move it by itself.
+	// that is not that of its primary path. The plane does not move it by itself.
 	EventRoamed
 	// EventWanted says that packets are waiting for a tunnel to Addr.
 	EventWanted

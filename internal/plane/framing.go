@@ -74,10 +74,10 @@ func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
 		return seq + o.sealPackets(it, s, c, h)
 	case asPackets:
-		h.Subtype = wire.LaneSubtype(wire.CargoPacket, it.wait)
+		h.Subtype = wire.LaneSubtype(wire.PayloadPacket, it.wait)
 		h.Counter += o.sealPackets(it, s, c, h)
 	case asBare:
-		h.Subtype = wire.LaneSubtype(wire.CargoBare, it.wait)
+		h.Subtype = wire.LaneSubtype(wire.PayloadBare, it.wait)
 		h.Counter += o.sealPackets(it, s, c, h)
 	case asSlices:
 		h.Counter += o.sealSlices(it, s, c, h, it.Data, it.TCPSegment())
@@ -87,7 +87,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 			h.Counter += o.sealSlices(it, s, c, h, o.cutter.Next(), 0)
 		}
 	case asMarker:
-		h.Subtype = wire.LaneSubtype(wire.CargoMarker, it.wait)
+		h.Subtype = wire.LaneSubtype(wire.PayloadMarker, it.wait)
 		m := wire.Marker{Flow: it.Info.Flow, Next: it.marker}
 		o.body = m.Append(o.body[:0])
 		for range markerCopies {
@@ -113,9 +113,9 @@ func (o *Outbound) sealSlices(it *item, s *sender, c *parcel, h wire.Header, b [
 	start := h.Counter
 	n := min(len(b), it.slice-wire.HeadLen)
 	o.body = append(binary.BigEndian.AppendUint16(o.body[:0], uint16(segment)), b[:n]...)
-	h.Subtype = wire.LaneSubtype(wire.CargoHead, it.wait)
+	h.Subtype = wire.LaneSubtype(wire.PayloadHead, it.wait)
 	o.seal(s, c, h, o.body)
-	h.Subtype = wire.LaneSubtype(wire.CargoSlice, it.wait)
+	h.Subtype = wire.LaneSubtype(wire.PayloadSlice, it.wait)
 	return h.Counter + 1 + o.sealCut(s, c, h, b[n:], it.slice) - start
 }
 

@@ -134,12 +134,12 @@ func (t *Tunnel) SetDrain(d time.Duration) {
 	pc.handover.drain = d
 }
 
-// SetPath changes the tunnel's home. While data flows to a Nebula peer, only a Drain before it keeps the order for certain.
+// SetPath changes the tunnel's primary path. While data flows to a Nebula peer, only a Drain before it keeps the order for certain.
 func (t *Tunnel) SetPath(to Path) {
 	if t.Primary() && to != t.Path() {
 		t.peer.pacer.handOver(t.serial, to)
 	}
-	t.home.Store(&to)
+	t.path.Store(&to)
 }
 
 // Drain sends tests with a label behind the last datagram for a Nebula peer, and holds back all that follow. The
@@ -151,7 +151,7 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	pc.mu.Lock()
 	pc.handover.draining, pc.handover.cut = true, false
 	pc.mu.Unlock()
-	c := own.out.begin(t.nebulaTx, drainTests, t.home.Load())
+	c := own.out.begin(t.nebulaTx, drainTests, t.path.Load())
 	if c == nil {
 		return
 	}
@@ -210,5 +210,5 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 			own.out.submit(t.nebulaTx, skip, now)
 		}
 	}
-	t.home.Store(&to)
+	t.path.Store(&to)
 }

@@ -35,13 +35,13 @@ type Ingress struct {
 
 // flow is where one flow's packets go, and what they are stamped with.
 type flow struct {
-	tunnel  *Tunnel
-	version uint32 // of the directory, when tunnel was looked up
-	leg     *sender
-	place   place.Flow
-	frail   int // how many more of its packets leave a tail
-	backlog *backlog
-	pacer   *flowPacer // nil until it is heavy on a long path
+	tunnel   *Tunnel
+	version  uint32 // of the directory, when tunnel was looked up
+	leg      *sender
+	place    place.Flow
+	postIdle int // how many more of its packets leave a tail
+	backlog  *backlog
+	pacer    *flowPacer // nil until it is heavy on a long path
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining
@@ -119,8 +119,8 @@ func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 	}
 }
 
-// handover returns how long the receiver should wait for f's old leg when f moves to t.
-func (f *flow) handover(t *Tunnel, now mono.Time) wire.Wait {
+// moveWait returns how long the receiver should wait for f's old leg when f moves to t.
+func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 	old := f.tunnel
 	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebulaTx || !t.Laneway() ||
 		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {

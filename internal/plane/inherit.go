@@ -144,7 +144,7 @@ var ErrNoWay = errors.New("its port or relay is gone")
 
 // InheritTunnel installs a tunnel that another process saved, and sends nothing. Paths may name any of the given number of port slots.
 func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *firewall.Peer, ports int, now mono.Time) (*Tunnel, error) {
-	home, ok := p.inheritPath(s.Home, ports)
+	current, ok := p.inheritPath(s.Home, ports)
 	if !ok {
 		return nil, ErrNoWay
 	}
@@ -156,7 +156,7 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 	// With the offer, AddTunnel would declare our epoch on a leg that has been used.
 	spec := TunnelSpec{
 		LocalIndex: wire.Index(s.LocalIndex), RemoteIndex: wire.Index(s.RemoteIndex), Send: s.Send, Recv: s.Recv,
-		Initiator: s.Initiator, Addrs: addrs, Peer: filter, Path: home,
+		Initiator: s.Initiator, Addrs: addrs, Peer: filter, Path: current,
 	}
 	t, err := p.AddTunnel(spec, now)
 	if err != nil {

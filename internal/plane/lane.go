@@ -95,7 +95,7 @@ func (t *Tunnel) eachLane(visit func(*Lane)) {
 	}
 }
 
-// Base returns the base tunnel's own lane, which starts out steered home.
+// Base returns the base tunnel's own lane, which starts out on the tunnel's primary path.
 func (t *Tunnel) Base() *Lane { return t.base }
 
 // Placer returns what spreads t's flows over its lanes.

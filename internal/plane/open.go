@@ -22,8 +22,8 @@ const strayBuckets = 16381
 // Inbound is one thread's state for carrying datagrams from the network to the device.
 type Inbound struct {
 	writer
-	opened []datagram
-	packer packer
+	opened        []datagram
+	decryptBuffer decryptBuffer
 	delivery
 	desk desk
 	// replies sends the firewall's rejects, and the answers to pings that there is no device for.
@@ -59,7 +59,7 @@ func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 	if stamp != 0 {
 		p.guard.NoteLag(now.Sub(stamp))
 	}
-	in.packer.begin(train.Data)
+	in.decryptBuffer.begin(train.Data)
 	ecn := train.TOS & packet.CE
 	if p.cfg.NoECN {
 		ecn = packet.NotECT
@@ -114,7 +114,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}
-		d.body = in.packer.place(h, b)[:len(b)-wire.Overhead]
+		d.body = in.decryptBuffer.place(h, b)[:len(b)-wire.Overhead]
 		in.ops = append(in.ops, gcm.OpenOp(b, d.body))
 		in.opened = append(in.opened, d)
 		return
@@ -125,9 +125,9 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		end := len(b) - wire.TagLen
 		_, err = k.Open(nil, nonce, b[end:], b[:end])
 		d.body = b[wire.HeaderLen:end]
-		in.packer.keep(b)
+		in.decryptBuffer.keep(b)
 	} else {
-		d.body, err = k.Open(in.packer.place(h, b), nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
+		d.body, err = k.Open(in.decryptBuffer.place(h, b), nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
 	}
 	if err != nil {
 		p.drop(DropBadTag, 1)

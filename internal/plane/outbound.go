@@ -159,7 +159,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if !pinned && (t == nil || f.version != version) {
 		if t = o.route(it, &key, b, now); t == nil {
 			if it.Info.Proto == packet.TCP {
-				f.frail = frailReads // it may wait and leave a tail, which the next packet must replace
+				f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
 			}
 			return
 		}
@@ -247,7 +247,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		f.stay(now)
 		return it
 	}
-	old, wait := *f, f.handover(t, now)
+	old, wait := *f, f.moveWait(t, now)
 	f.moveTo(t, leg, wait, now)
 	if wait == 0 {
 		return it

@@ -12,7 +12,7 @@ import (
 func TestNoticesForABusyHostShareTheirSendsAndAllArrive(t *testing.T) {
 	w := newWorld(t)
 	lighthouse, asker, sought := w.start(1), w.start(2), w.start(3)
-	lighthouse.SetClerks(func() plane.Clerk {
+	lighthouse.SetQueryHandlers(func() plane.QueryHandler {
 		return func(_ netip.Addr, body []byte, say func(netip.Addr, []byte)) bool {
 			say(sought.v4, body)
 			return true

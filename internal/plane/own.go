@@ -80,7 +80,7 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 func (p *Plane) declareEpoch(t *Tunnel, now mono.Time) {
 	s, body := t.base.tx.Load(), binary.BigEndian.AppendUint64(nil, t.epoch.id)
 	for range 2 {
-		t.message(s, &s.path, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.CargoEpoch, 0)}, body, now)
+		t.message(s, &s.path, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadEpoch, 0)}, body, now)
 	}
 }
 
@@ -112,7 +112,7 @@ func (o *Outbound) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Tim
 	for _, b := range packets {
 		it := o.parse(b)
 		if it != nil && (!filter || o.allow(it, t, now)) {
-			if f.seen, f.frail = now.Add(-frailGap), 0; filter {
+			if f.seen, f.postIdle = now.Add(-idleGap), 0; filter {
 				f.planTail(it, now) // its flow may have an older tail, on another tunnel
 			}
 			o.assign(it, &f)

@@ -94,8 +94,8 @@ type Plane struct {
 	watch  atomic.Pointer[watch]
 	caps   atomic.Pointer[caps]
 
-	newClerk func() Clerk // nil but on a lighthouse
-	outboxes turn.Waitlist[*outbox]
+	newHandler func() QueryHandler // nil but on a lighthouse
+	outboxes   turn.Waitlist[*outbox]
 
 	sessions indexTable[Lane]
 	relays   indexTable[Relay]

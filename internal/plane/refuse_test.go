@@ -108,8 +108,8 @@ func seal(key []byte, h wire.Header, body []byte) []byte {
 	return aead.Seal(h.Append(nil), nonce, body, h.Append(nil))
 }
 
-// cargo seals what a's own plane would refuse to send, on a leg of the base.
-func (p *pair) cargo(leg uint16, sub wire.Subtype, counter uint64, body []byte) datagram {
+// kind seals what a's own plane would refuse to send, on a leg of the base.
+func (p *pair) kind(leg uint16, sub wire.Subtype, counter uint64, body []byte) datagram {
 	h := wire.Header{Type: wire.TypeLaneData, Subtype: sub, Reserved: leg, Index: p.ba.LocalIndex(), Counter: counter}
 	return datagram{from: p.a, to: p.b, data: seal(baseLegKey(p.abKey[:], leg), h, body)}
 }
@@ -161,20 +161,20 @@ func TestNoFramingGetsPastTheFirewall(t *testing.T) {
 		w, p := newPair(t, true)
 		good := packettest.TCP(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), packettest.Segment{Flags: packet.ACK, Payload: noise(100)})
 		bad := tcp(netip.MustParseAddrPort(ends[0]), netip.MustParseAddrPort(ends[1]), 100, noise(100))
-		put := func(c wire.Cargo, body []byte) {
-			w.wire = append(w.wire, p.cargo(1, wire.LaneSubtype(c, 0), 1<<wire.SequenceBits|uint64(len(w.wire)), body))
+		put := func(c wire.PayloadType, body []byte) {
+			w.wire = append(w.wire, p.kind(1, wire.LaneSubtype(c, 0), 1<<wire.SequenceBits|uint64(len(w.wire)), body))
 		}
-		for _, c := range []wire.Cargo{wire.CargoPacket, wire.CargoBare} {
+		for _, c := range []wire.PayloadType{wire.PayloadPacket, wire.PayloadBare} {
 			put(c, good)
 			put(c, bad)
 		}
 		for _, segment := range []uint16{0, 100} {
 			for _, b := range [][]byte{good, bad} {
-				put(wire.CargoHead, head(segment, b[:80]))
-				put(wire.CargoSlice, b[80:])
+				put(wire.PayloadHead, head(segment, b[:80]))
+				put(wire.PayloadSlice, b[80:])
 			}
 		}
-		put(wire.CargoPacket, packettest.Fragments(bad, 1, 64)[0])
+		put(wire.PayloadPacket, packettest.Fragments(bad, 1, 64)[0])
 		w.flow()
 		expectPackets(t, p.b, slices.Repeat([][]byte{good}, 4))
 		p.b.expectDrops(drops{why: 5})
@@ -203,10 +203,10 @@ func TestFrameThatHoldsItsOwnHopsDatagram(t *testing.T) {
 	s.expectLost(0)
 }
 
-// FuzzCargo plays a peer that holds the keys and follows no rule. Its script is
+// FuzzLanePayloads plays a peer that holds the keys and follows no rule. Its script is
 // records of a subtype, a leg, a generation, a sequence number, a length and a body.
-func FuzzCargo(f *testing.F) {
-	record := func(c wire.Cargo, w wire.Wait, generation, seq byte, body []byte) []byte {
+func FuzzLanePayloads(f *testing.F) {
+	record := func(c wire.PayloadType, w wire.Wait, generation, seq byte, body []byte) []byte {
 		return append([]byte{byte(wire.LaneSubtype(c, w)), 1, generation, seq, byte(len(body))}, body...)
 	}
 	for _, ends := range [][2]string{{"10.0.0.1:1", "10.0.0.2:2000"}, {"[fd00::1]:1", "[fd00::2]:2000"}} {
@@ -215,11 +215,11 @@ func FuzzCargo(f *testing.F) {
 		var info packet.Info
 		_ = packet.Parse(b, &info)
 		marker, fragments := (&wire.Marker{Flow: info.Flow, Next: 2}).Append(nil), packettest.Fragments(udp, 1, 16)
-		f.Add(slices.Concat(record(wire.CargoBare, 0, 1, 0, udp), record(wire.CargoBare, 0, 1, 2, udp), record(wire.CargoPacket, 0, 1, 1, udp)))
-		f.Add(slices.Concat(record(wire.CargoHead, 0, 1, 0, head(30, b[:90])), record(wire.CargoSlice, 0, 1, 1, b[90:])))
-		f.Add(slices.Concat(record(wire.CargoHead, 0, 1, 0, head(0, b[:90])), record(wire.CargoSlice, 0, 1, 1, b[90:])))
-		f.Add(slices.Concat(record(wire.CargoPacket, 5, 2, 0, b), record(wire.CargoMarker, 0, 1, 1, marker)))
-		f.Add(slices.Concat(record(wire.CargoPacket, 0, 1, 0, fragments[0]), record(wire.CargoPacket, 0, 1, 1, fragments[1])))
+		f.Add(slices.Concat(record(wire.PayloadBare, 0, 1, 0, udp), record(wire.PayloadBare, 0, 1, 2, udp), record(wire.PayloadPacket, 0, 1, 1, udp)))
+		f.Add(slices.Concat(record(wire.PayloadHead, 0, 1, 0, head(30, b[:90])), record(wire.PayloadSlice, 0, 1, 1, b[90:])))
+		f.Add(slices.Concat(record(wire.PayloadHead, 0, 1, 0, head(0, b[:90])), record(wire.PayloadSlice, 0, 1, 1, b[90:])))
+		f.Add(slices.Concat(record(wire.PayloadPacket, 5, 2, 0, b), record(wire.PayloadMarker, 0, 1, 1, marker)))
+		f.Add(slices.Concat(record(wire.PayloadPacket, 0, 1, 0, fragments[0]), record(wire.PayloadPacket, 0, 1, 1, fragments[1])))
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		w, p := newPair(t, true, func(f *config.Firewall, _ *plane.Config) { f.InboundAction = config.ActionReject })
@@ -227,7 +227,7 @@ func FuzzCargo(f *testing.F) {
 		for len(script) >= 5 {
 			end := min(len(script), 5+int(script[4]))
 			counter := uint64(script[2])<<wire.SequenceBits | uint64(script[3])
-			batch, script = append(batch, p.cargo(uint16(script[1]), wire.Subtype(script[0]), counter, script[5:end])), script[end:]
+			batch, script = append(batch, p.kind(uint16(script[1]), wire.Subtype(script[0]), counter, script[5:end])), script[end:]
 		}
 		w.arrive(batch...)
 		w.pass(2 * time.Second)

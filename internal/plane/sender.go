@@ -59,7 +59,7 @@ func (s *sender) retire(drain time.Duration) {
 // dataPath returns where inner packets sealed with s go.
 func (s *sender) dataPath() *Path {
 	if t := s.lane.tunnel; s == t.nebulaTx {
-		return t.home.Load()
+		return t.path.Load()
 	}
 	return &s.path
 }
@@ -183,5 +183,5 @@ func (l *Lane) noteSent(c *parcel, now mono.Time) {
 	l.traffic.txPackets.Add(uint64(c.count))
 	l.traffic.txBytes.Add(uint64(len(c.data)))
 	l.tunnel.dataSpoke.touch(now)
-	l.tunnel.stir()
+	l.tunnel.noteActive()
 }

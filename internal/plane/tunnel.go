@@ -48,7 +48,7 @@ type Tunnel struct {
 	filter    *firewall.Peer
 	initiator bool
 	offer     *wire.Offer
-	home      atomic.Pointer[Path]
+	path      atomic.Pointer[Path]
 
 	// nebulaTx and nebulaRx are Nebula's session. They carry a Nebula peer's data, and any peer's messages.
 	nebulaTx *sender
@@ -73,7 +73,7 @@ type Tunnel struct {
 	confirmed, laneway, removed atomic.Bool
 	primary, asleep             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
-	long                        atomic.Uint32 // as in Signs
+	long                        atomic.Uint32 // as in Counters
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	retired                                            traffic  // of lanes since closed
@@ -104,7 +104,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		plane: p, peer: p.peers.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
 	}
-	t.home.Store(&spec.Path)
+	t.path.Store(&spec.Path)
 	t.asleep.Store(true)
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
 	t.nebulaTx = newSender(t.base, spec.Send, wire.FirstCounter, nebulaLimit)
@@ -177,21 +177,21 @@ func (t *Tunnel) confirm(d *datagram) bool {
 // Sleep asks for an EventActive when t next carries data.
 func (t *Tunnel) Sleep() { t.asleep.Store(true) }
 
-func (t *Tunnel) stir() {
+func (t *Tunnel) noteActive() {
 	if t.asleep.Load() && t.asleep.Swap(false) && !t.plane.notify(Event{Kind: EventActive, Tunnel: t}) {
 		t.Sleep()
 	}
 }
 
-// Path returns the tunnel's home: the one address that Nebula knows a peer by, or a relay.
-func (t *Tunnel) Path() Path { return *t.home.Load() }
+// Path returns the tunnel's primary path: the one address that Nebula knows a peer by, or a relay.
+func (t *Tunnel) Path() Path { return *t.path.Load() }
 
 // route returns the path that works now.
 func (t *Tunnel) route() *Path {
 	if t.Laneway() {
 		return &t.base.tx.Load().path
 	}
-	return t.home.Load()
+	return t.path.Load()
 }
 
 // Laneway reports whether the peer is known to run Laneway.

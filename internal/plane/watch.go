@@ -34,8 +34,8 @@ type watch [watchShards]struct {
 	flows map[FlowKey]FlowCount
 }
 
-// Watch counts flows until its result is called. One goroutine at a time may use it.
-func (p *Plane) Watch() (stop func() map[FlowKey]FlowCount) {
+// CountFlows counts flows until its result is called. One goroutine at a time may use it.
+func (p *Plane) CountFlows() (stop func() map[FlowKey]FlowCount) {
 	w := new(watch)
 	for i := range w {
 		w[i].flows = map[FlowKey]FlowCount{}

@@ -11,26 +11,26 @@ import (
 
 const (
 	// period is how often a socket's arrivals are judged.
-	period = 10 * restTime
+	period = 10 * coalesceTime
 	// jitter is how far an arrival may be behind an even pace before the path counts as idle.
 	jitter = 50 * time.Microsecond
-	// A path is full in a period if it is idle for under maxIdle, and brings enough for a rest to join something.
+	// A path is full in a period if it is idle for under maxIdle, and brings enough for coalescing to join something.
 	maxIdle  = period / 4
 	minBytes = 256 << 10
-	// maxGap is the longest that one arrival accounts for. Those that come a tick apart would stay even under rests.
-	maxGap = restTime / 3
-	// Resting also ends once the bytes have taken maxLost longer than at the rate before it, less one part in lossParts.
-	maxLost, lossParts = restTime, 64
-	// recovery is the least backoff after rests have ended, and what each harmless period of them takes off it.
+	// maxGap is the longest that one arrival accounts for. Those that come a tick apart would stay even under coalescing.
+	maxGap = coalesceTime / 3
+	// Coalescing also ends once the bytes have taken maxLost longer than at the rate before it, less one part in lossParts.
+	maxLost, lossParts = coalesceTime, 64
+	// recovery is the least backoff after coalescing has ended, and what each harmless period of it takes off it.
 	recovery = 4
-	// maxBackoff bounds the extra periods for which a path must be full, before rests are tried again.
+	// maxBackoff bounds the extra periods for which a path must be full, before coalescing is tried again.
 	maxBackoff = 31
 )
 
 // arrivals judges whether a socket's datagrams come out of a queue that never empties.
 //
-// Such a queue delivers at an even pace whatever we do, and a rest only takes the place of some of its wait.
-// A flow that its window limits sends when we deliver, so each rest comes back as a gap, which ends the resting.
+// Such a queue delivers at an even pace whatever we do, and coalescing (reading only at each tick) only takes the place of some of its wait.
+// A flow that its window limits sends when we deliver, so each wait for a tick comes back as a gap, which ends the coalescing.
 type arrivals struct {
 	buffer func() int // the socket's size, in bytes
 
@@ -38,7 +38,7 @@ type arrivals struct {
 	start, last mono.Time
 	bytes       int
 	mixed       bool    // the period had more than one path's lane data
-	perByte     float64 // nanoseconds, over the latest periods without rests
+	perByte     float64 // nanoseconds, over the latest periods without coalescing
 	behind      time.Duration
 	idle        time.Duration
 
@@ -46,7 +46,7 @@ type arrivals struct {
 	full, backoff int // in periods
 }
 
-// queued reports whether the socket may rest.
+// queued reports whether the socket's reads may be coalesced.
 func (a *arrivals) queued() bool { return a.full > a.backoff }
 
 func (a *arrivals) note(m *udp.Message) {
@@ -67,24 +67,24 @@ func (a *arrivals) note(m *udp.Message) {
 func (a *arrivals) timeOf(bytes int) time.Duration { return time.Duration(float64(bytes) * a.perByte) }
 
 func (a *arrivals) judge(span time.Duration) {
-	rested := a.queued()
-	if rested {
+	coalesced := a.queued()
+	if coalesced {
 		a.lost = max(0, a.lost+span-span/lossParts-a.timeOf(a.bytes))
 	}
-	// The buffer must hold what comes during a rest, and while a late worker gets to it.
-	needed := 4 * a.bytes / int(period/restTime)
+	// The buffer must hold what comes between ticks, and while a late worker gets to it.
+	needed := 4 * a.bytes / int(period/coalesceTime)
 	switch {
 	case !a.mixed && a.idle < maxIdle && a.lost < maxLost && a.bytes >= minBytes && needed < a.buffer():
 		a.full++
-		if rested && a.lost == 0 {
+		if coalesced && a.lost == 0 {
 			a.backoff = max(a.backoff-recovery, 0)
 		}
-	case rested:
+	case coalesced:
 		a.full, a.lost, a.backoff = 0, 0, min(2*a.backoff+recovery, maxBackoff)
 	default:
 		a.full = 0
 	}
-	if !rested {
+	if !coalesced {
 		a.perByte += (float64(span)/float64(max(a.bytes, minBytes)) - a.perByte) / float64(max(a.full, 1))
 	}
 }

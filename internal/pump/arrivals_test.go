@@ -17,7 +17,7 @@ const (
 	serialization = 200 * time.Microsecond
 )
 
-// loop is a transfer with a fixed window over one path, into a socket that rests when its arrivals allow.
+// loop is a transfer with a fixed window over one path, into a socket whose reads are coalesced when its arrivals allow.
 type loop struct {
 	window    int // in super-packets
 	roundTrip time.Duration
@@ -26,7 +26,7 @@ type loop struct {
 }
 
 // run returns the rate, as a share of the path's, and the share of the super-packets that waited for a tick.
-func (l loop) run(mayRest bool) (rate, rested float64) {
+func (l loop) run(mayCoalesce bool) (rate, coalesced float64) {
 	const count = 20_000
 	a := arrivals{buffer: func() int { return l.buffer }}
 	data := wire.Header{Type: wire.TypeLaneData}.Append(make([]byte, 0, superPacket))[:superPacket]
@@ -42,16 +42,16 @@ func (l loop) run(mayRest bool) (rate, rested float64) {
 			l.disturb(n, &m)
 		}
 		delivered[n] = m.Stamp
-		if mayRest && a.queued() {
-			delivered[n] += mono.Time(restTime) - m.Stamp%mono.Time(restTime)
-			rested++
+		if mayCoalesce && a.queued() {
+			delivered[n] += mono.Time(coalesceTime) - m.Stamp%mono.Time(coalesceTime)
+			coalesced++
 		}
 		a.note(&m)
 	}
-	return float64(count*serialization) / float64(left.Sub(mono.Start)), rested / count
+	return float64(count*serialization) / float64(left.Sub(mono.Start)), coalesced / count
 }
 
-func TestASocketRestsOnlyBehindAQueueOfItsOwnPath(t *testing.T) {
+func TestASocketCoalescesOnlyBehindAQueueOfItsOwnPath(t *testing.T) {
 	stranger := func(n int, m *udp.Message) {
 		if n%30 == 0 {
 			m.From = netip.MustParseAddrPort("192.0.2.1:1")
@@ -60,7 +60,7 @@ func TestASocketRestsOnlyBehindAQueueOfItsOwnPath(t *testing.T) {
 	nebula := func(_ int, m *udp.Message) { m.Data[0] = m.Data[0]&0xf0 | byte(wire.TypeData) }
 	for name, c := range map[string]struct {
 		loop
-		rests bool
+		coalesces bool
 	}{
 		"a standing queue":     {loop{25, time.Millisecond, udp.MinBuffer, nil}, true},
 		"a small window":       {loop{3, 2 * time.Millisecond, udp.MinBuffer, nil}, false},
@@ -68,13 +68,13 @@ func TestASocketRestsOnlyBehindAQueueOfItsOwnPath(t *testing.T) {
 		"a second path":        {loop{25, time.Millisecond, udp.MinBuffer, stranger}, false},
 		"a tunnel with Nebula": {loop{25, time.Millisecond, udp.MinBuffer, nebula}, false},
 	} {
-		if rate, rested := c.run(true); c.rests && (rested < 0.99 || rate < 0.999) || !c.rests && rested > 0 {
-			t.Errorf("with %s, %.1f%% waited, at %.1f%% of the path's rate", name, 100*rested, 100*rate)
+		if rate, coalesced := c.run(true); c.coalesces && (coalesced < 0.99 || rate < 0.999) || !c.coalesces && coalesced > 0 {
+			t.Errorf("with %s, %.1f%% waited, at %.1f%% of the path's rate", name, 100*coalesced, 100*rate)
 		}
 	}
 }
 
-func TestRestsBarelySlowAFlowThatItsWindowLimits(t *testing.T) {
+func TestCoalescingBarelySlowsAFlowThatItsWindowLimits(t *testing.T) {
 	for _, roundTrip := range []time.Duration{100, 300, 1000, 2000, 5000, 20_000, 80_000} {
 		roundTrip *= time.Microsecond
 		for window := 1; window < int(roundTrip/serialization)+10; window += 1 + window/10 {

@@ -46,7 +46,7 @@ func (pl *pool) control(op int, s *source) {
 // call sets one more worker going, unless there is no core for it. Each pool's
 // first worker is mostly asleep while the other pool is busy, so the two count as one.
 func (pl *pool) call() {
-	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > pl.room.workers(mono.Now()) {
+	if pl.active.Load() > 0 && int(pl.light.active.Load()+pl.bulk.active.Load()) > pl.cpuBudget.workers(mono.Now()) {
 		return
 	}
 	pl.mu.Lock()

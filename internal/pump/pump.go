@@ -30,8 +30,8 @@ type pump struct {
 	plane       *plane.Plane
 	sources     []*source
 	light, bulk *pool
-	room        room
-	resting     resting
+	cpuBudget   cpuBudget
+	coalescing  coalescing
 	fail        context.CancelCauseFunc
 	stopped     atomic.Bool
 	// sharing counts the batches of shared sources that are in hand, and awaited says that a worker is polling for the next.
@@ -47,7 +47,7 @@ type pump struct {
 func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports) error {
 	inner, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	pm := &pump{plane: p, fail: fail, room: room{allowance: cores()}}
+	pm := &pump{plane: p, fail: fail, cpuBudget: cpuBudget{allowance: cores()}}
 	if dev != nil {
 		for i, q := range dev.Queues() {
 			pm.sources = append(pm.sources, &source{fd: q.FD(), queue: q, ingress: p.Ingress(i), lone: len(dev.Queues()) == 1})
@@ -70,8 +70,8 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 		return fmt.Errorf("create a timer: %w", err)
 	}
 	defer unix.Close(timer)
-	pm.resting.timer.id, pm.resting.timer.fd = timerID, timer
-	pm.bulk.control(unix.EPOLL_CTL_ADD, &pm.resting.timer)
+	pm.coalescing.timer.id, pm.coalescing.timer.fd = timerID, timer
+	pm.bulk.control(unix.EPOLL_CTL_ADD, &pm.coalescing.timer)
 	for i, s := range pm.sources {
 		s.id = int32(i)
 		s.take()

@@ -163,13 +163,13 @@ func (w *worker) receive(s *source) {
 		s.note(b.in.OnlyAcks())
 	}
 	w.batch = nil
-	for since := mono.Now(); !s.line.Due(ticket) && w.room.spin(since); {
+	for since := mono.Now(); !s.line.Due(ticket) && w.cpuBudget.spin(since); {
 		continue // or the batch is left for another thread, whose cache does not have it
 	}
 	s.line.Add(ticket, 1, b, w)
 	s.line.AwaitRoom(w)
 	if queued && !backlog {
-		w.rest(s)
+		w.coalesce(s)
 	} else if !shared {
 		w.release(s, false)
 	}

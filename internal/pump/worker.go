@@ -37,7 +37,7 @@ type worker struct {
 
 func (pl *pool) work() {
 	w := &worker{pool: pl, wake: make(chan struct{}, 1), out: pl.plane.NewOutbound(pl.plane.NewIO())}
-	w.out.Spin = pl.room.spin
+	w.out.Spin = pl.cpuBudget.spin
 	width, busySince := 1, mono.Now()
 	for !w.stopped.Load() {
 		ready, start := w.next(w.events[:width]), mono.Now()
@@ -61,7 +61,7 @@ func (pl *pool) work() {
 		paired := w.round(ready, start)
 		end := mono.Now()
 		took := end.Sub(start)
-		w.room.note(took, end)
+		w.cpuBudget.note(took, end)
 		if paired {
 			busySince = end
 		}
@@ -82,7 +82,7 @@ func (w *worker) next(events []unix.EpollEvent) []unix.EpollEvent {
 		return ready
 	}
 	defer w.awaited.Store(false)
-	for since, sharing := mono.Now(), true; len(ready) == 0 && sharing && w.room.spin(since); {
+	for since, sharing := mono.Now(), true; len(ready) == 0 && sharing && w.cpuBudget.spin(since); {
 		sharing = w.sharing.Load() > 0
 		ready = poll(w.epoll, events)
 	}
@@ -121,7 +121,7 @@ func (w *worker) round(ready []unix.EpollEvent, now mono.Time) (paired bool) {
 		}
 	}
 	// Short batches are for sharing, which needs few workers and a core to spare.
-	w.out.Long = int(w.active.Load()) > min(few, w.room.cores-1)
+	w.out.Long = int(w.active.Load()) > min(few, w.cpuBudget.cores-1)
 	for _, e := range ready {
 		if s := w.sources[e.Fd]; s.queue != nil {
 			w.take(s)

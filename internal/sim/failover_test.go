@@ -31,7 +31,7 @@ func TestDeadPathIsLeftAndTheListenPortRegained(t *testing.T) {
 				s.Net.SetAll(sim.Link{Delay: ms / 2})
 				s.run(5 * second)
 				s.stallsAtMost(100*ms, flows)
-				s.want(a.Peer(b).LocalPort == sim.ListenPort && b.Peer(a).Remote == a.Listen(), "the tunnel has not come home")
+				s.want(a.Peer(b).LocalPort == sim.ListenPort && b.Peer(a).Remote == a.Listen(), "the tunnel is not back on the listen ports")
 				s.check(sim.Agree(a, b))
 				s.want(handshakes(a, b) == 1, "%d handshakes", handshakes(a, b))
 			})

@@ -173,7 +173,7 @@ func FuzzHostilePeer(f *testing.F) {
 				r.connect()
 			case action == openLanes && len(body) > 0:
 				r.askLanes(uint32(body[0]), body[1:min(len(body), 10)])
-			case wire.Type(action&0x0f) != wire.TypeData: // FuzzCargo has the inner packets
+			case wire.Type(action&0x0f) != wire.TypeData: // FuzzLanePayloads has the inner packets
 				r.say(wire.Type(action&0x0f), wire.Subtype(action>>4), body)
 			}
 			script = script[end:]

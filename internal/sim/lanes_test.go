@@ -88,9 +88,9 @@ func TestALightFlowLeavesALossyPath(t *testing.T) {
 		s.startAll()
 		f := s.AddFlow(a, b, 20*ms, 100)
 		s.run(second + 10*ms)
-		home := s.Net.LinkOf(a.Listen(), b.Listen())
+		primary := s.Net.LinkOf(a.Listen(), b.Listen())
 		for i := range 3 {
-			s.Net.Links[(home+i)%len(s.Net.Links)] = sim.Link{Delay: ms / 2, Loss: 0.3}
+			s.Net.Links[(primary+i)%len(s.Net.Links)] = sim.Link{Delay: ms / 2, Loss: 0.3}
 		}
 		s.run(promise)
 		lost := f.Lost()

@@ -41,7 +41,7 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 	opts.Host = netip.IPv6Unspecified()
 	p := listen(t, opts)
 	const size = 1000
-	opened := len(p.outlets.open)
+	opened := len(p.sendSockets.open)
 	for redial := range 3 {
 		index := addLink(t, 2)
 		for i, pair := range [][2]string{{"192.0.2.2", "198.51.100.1:9"}, {"fd00::2", "[fd01::1]:9"}} {
@@ -52,12 +52,12 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 			if link, err := netlink.LinkByIndex(index); err != nil || int(link.Attrs().Statistics.TxBytes/size) != i+1 {
 				t.Fatalf("the datagram from %s did not leave by eth2 (%v)", r.Local, err)
 			}
-			if out := p.outlet(&r); !out.connected || r.Local.Is6() && out.link.Load() != int32(index) {
-				t.Errorf("the outlet for %s is not connected, or not bound to eth2", r.Local)
+			if out := p.sendSocket(&r); !out.connected || r.Local.Is6() && out.link.Load() != int32(index) {
+				t.Errorf("the send socket for %s is not connected, or not bound to eth2", r.Local)
 			}
 		}
-		if len(p.outlets.open) != opened+1 {
-			t.Errorf("%d more outlets after %d redials, want one for the link", len(p.outlets.open)-opened, redial)
+		if len(p.sendSockets.open) != opened+1 {
+			t.Errorf("%d more send sockets after %d redials, want one for the link", len(p.sendSockets.open)-opened, redial)
 		}
 		nstest.Run(t, "ip link delete eth2")
 	}

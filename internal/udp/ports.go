@@ -77,16 +77,16 @@ type Features struct {
 // Ports is every socket of one daemon. The receiving ones are fixed from Listen to Close,
 // and all methods but Close are safe from any thread.
 type Ports struct {
-	sockets   []*Socket // Data sockets, Control, Handshake, Punch, then the pool
-	receivers int
-	numbers   []uint16
-	host      netip.Addr
-	zone      int // the index of host's interface, if it names one
-	outlets   outlets
-	features  Features
+	sockets     []*Socket // Data sockets, Control, Handshake, Punch, then the pool
+	receivers   int
+	numbers     []uint16
+	host        netip.Addr
+	zone        int // the index of host's interface, if it names one
+	sendSockets sendSockets
+	features    Features
 
-	log                       *slog.Logger
-	warnedOutlet, warnedSplit atomic.Bool
+	log                           *slog.Logger
+	warnedSendSocket, warnedSplit atomic.Bool
 }
 
 func (p *Ports) warnOnce(warned *atomic.Bool, what string, err error) {
@@ -129,8 +129,8 @@ func (p *Ports) open(opts Options) error {
 	} else if err := p.bindPool(opts); err != nil {
 		return fmt.Errorf("bind lane ports on %s: %w", opts.Host, err)
 	}
-	p.outlets.seed = maphash.MakeSeed()
-	p.outlets.table = make([][2][2]atomic.Pointer[outlet], listenOutlets+len(p.numbers)-1)
+	p.sendSockets.seed = maphash.MakeSeed()
+	p.sendSockets.table = make([][2][2]atomic.Pointer[sendSocket], listenSendSockets+len(p.numbers)-1)
 	p.startOffloads(opts)
 	if err := p.SetBuffers(opts.ReadBuffer, opts.WriteBuffer); err != nil {
 		p.log.Warn("Running with the kernel's socket buffers", "error", err)
@@ -138,7 +138,7 @@ func (p *Ports) open(opts Options) error {
 	if err := p.askForControl(); err != nil {
 		p.log.Warn("The kernel will not give the time or address of each arrival", "error", err)
 	}
-	p.openOutlets()
+	p.openSendSockets()
 	return p.SetMark(opts.Mark)
 }
 
@@ -188,9 +188,9 @@ func (p *Ports) Features() Features {
 
 // SetBuffers sizes every socket's buffers, to no less than MinBuffer.
 func (p *Ports) SetBuffers(read, write int) error {
-	p.outlets.mu.Lock()
-	defer p.outlets.mu.Unlock()
-	p.outlets.writeBuffer = write
+	p.sendSockets.mu.Lock()
+	defer p.sendSockets.mu.Unlock()
+	p.sendSockets.writeBuffer = write
 	for _, fd := range p.descriptors() {
 		if err := setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, read); err != nil {
 			return fmt.Errorf("set read buffer: %w", err)
@@ -214,15 +214,15 @@ func setBuffer(fd, forced, plain, size int) error {
 
 // SetMark sets the firewall mark of every datagram sent; 0 clears it.
 func (p *Ports) SetMark(mark uint32) error {
-	p.outlets.mu.Lock()
-	defer p.outlets.mu.Unlock()
+	p.sendSockets.mu.Lock()
+	defer p.sendSockets.mu.Unlock()
 	// Even setting 0 needs a privilege, which a host with no mark may lack.
 	if old, err := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_SOCKET, unix.SO_MARK); err != nil || uint32(old) != mark {
 		if err := p.setAll(unix.SOL_SOCKET, unix.SO_MARK, int(mark)); err != nil {
 			return fmt.Errorf("set socket mark %d (needs CAP_NET_ADMIN): %w", mark, err)
 		}
 	}
-	p.outlets.mark = mark
+	p.sendSockets.mark = mark
 	return nil
 }
 
@@ -235,9 +235,9 @@ func (p *Ports) setAll(level, option, value int) error {
 	return nil
 }
 
-// descriptors lists the sockets' and the outlets', which must be locked or not yet in use.
+// descriptors lists the sockets' and the send sockets', which must be locked or not yet in use.
 func (p *Ports) descriptors() []int {
-	fds := slices.Clone(p.outlets.open)
+	fds := slices.Clone(p.sendSockets.open)
 	for _, s := range p.sockets {
 		fds = append(fds, s.fd)
 	}
@@ -251,9 +251,9 @@ func (p *Ports) Close() error {
 	for _, s := range p.sockets {
 		errs = append(errs, s.close())
 	}
-	for _, fd := range p.outlets.open {
+	for _, fd := range p.sendSockets.open {
 		errs = append(errs, unix.Close(fd))
 	}
-	p.outlets.open = nil
+	p.sendSockets.open = nil
 	return errors.Join(errs...)
 }

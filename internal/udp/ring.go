@@ -14,7 +14,7 @@ import (
 
 // Recent kernels choose a connected socket's transmit ring afresh whenever the socket is
 // empty, and also when the choice is a second old, with datagrams still in the old ring.
-// An outlet forestalls the latter: it renews the choice while it is empty, or failing
+// A send socket forestalls the latter: it renews the choice while it is empty, or failing
 // that, from the CPU that chose last. Renewal also restores a route that IPv6 has let go.
 const (
 	renewIfEmpty = 500 * time.Millisecond
@@ -28,8 +28,8 @@ var kernelReselects = sync.OnceValue(func() bool {
 	return err == nil && string(text) != "0\n"
 })
 
-// sendmmsg sends messages through the outlet's one ring.
-func (o *outlet) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+// sendmmsg sends messages through the send socket's one ring.
+func (o *sendSocket) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	reselects := kernelReselects()
 	if reselects {
 		if cpu := currentCPU(); int32(cpu) != o.cpu.Load() && o.empty() {
@@ -45,7 +45,7 @@ func (o *outlet) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	return sendmmsg(o.fd, messages)
 }
 
-func (o *outlet) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+func (o *sendSocket) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.empty() {
@@ -65,8 +65,8 @@ func (o *outlet) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.Errn
 	return sent, errno
 }
 
-// empty reports whether all that the outlet sent has left the host.
-func (o *outlet) empty() bool {
+// empty reports whether all that the send socket sent has left the host.
+func (o *sendSocket) empty() bool {
 	queued, err := unix.IoctlGetInt(o.fd, unix.SIOCOUTQ)
 	return err != nil || queued == 0
 }

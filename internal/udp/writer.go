@@ -98,7 +98,7 @@ func (w *Writer) Write(r Route, trains []Train) (dropped int) {
 	if w.err = w.setRoute(r, now); w.err != nil {
 		return remaining(trains, cursor{})
 	}
-	out := w.ports.outlet(&w.route)
+	out := w.ports.sendSocket(&w.route)
 	w.toLen = w.to.set(w.route.To, out.ipv6)
 	if w.label = 0; out.labels {
 		w.label = flowLabel(w.ports.numbers[r.Slot], w.route.To)
@@ -120,9 +120,9 @@ func (w *Writer) setRoute(r Route, now mono.Time) error {
 	if r.To = netip.AddrPortFrom(to, r.To.Port()); !host.IsUnspecified() {
 		r.Local, r.Link = host, cmp.Or(r.Link, w.ports.zone)
 	} else if to.Is6() && !r.Local.IsValid() {
-		known := &w.sources[maphash.Comparable(w.ports.outlets.seed, to)%uint64(len(w.sources))]
+		known := &w.sources[maphash.Comparable(w.ports.sendSockets.seed, to)%uint64(len(w.sources))]
 		if known.to != to || now >= known.until {
-			local, err := w.ports.outlets.source6(r.To)
+			local, err := w.ports.sendSockets.source6(r.To)
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func (w *Writer) setRoute(r Route, now mono.Time) error {
 	return nil
 }
 
-func (w *Writer) send(out *outlet, trains []Train, now mono.Time) (dropped int) {
+func (w *Writer) send(out *sendSocket, trains []Train, now mono.Time) (dropped int) {
 	gso := w.ports.features.GSO
 	for at := (cursor{}); at.train < len(trains); {
 		var count int

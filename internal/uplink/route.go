@@ -159,11 +159,11 @@ func (s *Set) Cost(route plane.Path) int {
 // Chosen reports whether this host may take a route unasked, and not only to answer a call.
 func (s *Set) Chosen(route plane.Path) bool { return s.Cost(route) < strayCost }
 
-// MayLoop reports whether a route might pass through the very tunnel that is now on home, as it would if it took another
-// overlay that runs over ours. No route shows what a VPN runs over, so that is any VPN but the home's and those marked for use.
-func (s *Set) MayLoop(route, home plane.Path) bool {
+// MayLoop reports whether a route might pass through the very tunnel that is now on the current path, as it would if it took another
+// overlay that runs over ours. No route shows what a VPN runs over, so that is any VPN but the current path's and those marked for use.
+func (s *Set) MayLoop(route, current plane.Path) bool {
 	l := s.byIndex[route.Link]
-	return l != nil && l.Kind == Virtual && l.offered == nil && route.Link != home.Link && route.Addr.Addr() != home.Addr.Addr()
+	return l != nil && l.Kind == Virtual && l.offered == nil && route.Link != current.Link && route.Addr.Addr() != current.Addr.Addr()
 }
 
 // Answer returns the way back for a datagram that arrived, which is from the address that it called. It leaves by the link

@@ -59,7 +59,7 @@ func parseMarker(b []byte) (*Marker, error) {
 
 func TestLaneVectors(t *testing.T) {
 	pin(t, headerVector, Header{
-		Type: TypeLaneData, Subtype: LaneSubtype(CargoBare, 8), Reserved: 3, Index: 0x01020304, Counter: 5<<SequenceBits | 9,
+		Type: TypeLaneData, Subtype: LaneSubtype(PayloadBare, 8), Reserved: 3, Index: 0x01020304, Counter: 5<<SequenceBits | 9,
 	}, ParseHeader)
 	pin(t, offerVector, &Offer{Epoch: 0x1122334455667788, Lanes: 8, Port: 4242}, ParseOffer)
 	pin(t, markerVector, &Marker{Next: 6, Flow: packet.Flow{
@@ -88,7 +88,7 @@ func TestOfferVersions(t *testing.T) {
 func TestWaitRoundsUpToAboutASecond(t *testing.T) {
 	const longest = 1024 * time.Millisecond
 	for d := time.Duration(0); d < 2*longest; d += 100 * time.Microsecond {
-		got := LaneSubtype(CargoSlice, WaitFor(d)).Wait().Duration()
+		got := LaneSubtype(PayloadSlice, WaitFor(d)).Wait().Duration()
 		if got < min(d, longest) || got > min(max(2*d, 2*time.Millisecond), longest) {
 			t.Fatalf("a wait of %v is sent as %v", d, got)
 		}

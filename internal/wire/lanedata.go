@@ -25,27 +25,27 @@ const LegClasses = 8
 // MainLeg returns the leg that another runs beside, or itself.
 func MainLeg(leg uint16) uint16 { return leg &^ (LegClasses - 1) }
 
-// Cargo is what a TypeLaneData datagram carries: the low half of its subtype.
-type Cargo uint8
+// PayloadType is what a TypeLaneData datagram carries: the low half of its subtype.
+type PayloadType uint8
 
-// The kinds of Cargo. A receiver counts any other in the sequence and ignores it.
+// The payload types. A receiver counts any other in the sequence and ignores it.
 const (
-	// CargoPacket is an IP packet.
-	CargoPacket Cargo = iota
-	// CargoBare is a TCP or UDP packet whose checksum was left out, as the tag covers it.
-	CargoBare
-	// CargoMarker says that a flow's packets on this leg are over. See Marker.
-	CargoMarker
-	// CargoEpoch is the sender's epoch, in eight bytes.
-	CargoEpoch
-	// CargoHead starts a packet that spans datagrams: a two-byte TCP segment
+	// PayloadPacket is an IP packet.
+	PayloadPacket PayloadType = iota
+	// PayloadBare is a TCP or UDP packet whose checksum was left out, as the tag covers it.
+	PayloadBare
+	// PayloadMarker says that a flow's packets on this leg are over. See Marker.
+	PayloadMarker
+	// PayloadEpoch is the sender's epoch, in eight bytes.
+	PayloadEpoch
+	// PayloadHead starts a packet that spans datagrams: a two-byte TCP segment
 	// size (0 for a packet to be delivered as it is), then its first bytes.
-	CargoHead
-	// CargoSlice continues the packet of the last CargoHead.
-	CargoSlice
+	PayloadHead
+	// PayloadSlice continues the packet of the last PayloadHead.
+	PayloadSlice
 )
 
-// HeadLen is the length of the field that starts a CargoHead.
+// HeadLen is the length of the field that starts a PayloadHead.
 const HeadLen = 2
 
 // Wait is how long a receiver may hold a packet for the marker of the flow's
@@ -69,10 +69,10 @@ func (w Wait) Duration() time.Duration {
 }
 
 // LaneSubtype packs the subtype of a TypeLaneData datagram.
-func LaneSubtype(c Cargo, w Wait) Subtype { return Subtype(w)<<4 | Subtype(c) }
+func LaneSubtype(c PayloadType, w Wait) Subtype { return Subtype(w)<<4 | Subtype(c) }
 
-// Cargo reads the subtype of a TypeLaneData datagram.
-func (s Subtype) Cargo() Cargo { return Cargo(s & 0x0f) }
+// PayloadType reads the subtype of a TypeLaneData datagram.
+func (s Subtype) PayloadType() PayloadType { return PayloadType(s & 0x0f) }
 
 // Wait reads the subtype of a TypeLaneData datagram.
 func (s Subtype) Wait() Wait { return Wait(s >> 4) }
@@ -99,7 +99,7 @@ func (m *Marker) Append(b []byte) []byte {
 	return append(b, m.Flow.Proto, flag(m.Flow.V6))
 }
 
-// ParseMarker reads the body of a CargoMarker.
+// ParseMarker reads the body of a PayloadMarker.
 func ParseMarker(b []byte) (Marker, error) {
 	if len(b) < MarkerLen {
 		return Marker{}, ErrShortLaneMessage

@@ -151,7 +151,7 @@ func hello(details ...byte) []byte {
 	return datagram(0, 0, 1, slices.Concat(make([]byte, 64), []byte{0x0a, byte(len(details))}, details)...)
 }
 
-func TestWatcherKnowsWhatNebulaSends(t *testing.T) {
+func TestWireRecorderKnowsWhatNebulaSends(t *testing.T) {
 	for name, c := range map[string]struct {
 		datagram []byte
 		nebula   bool
@@ -166,13 +166,13 @@ func TestWatcherKnowsWhatNebulaSends(t *testing.T) {
 		"new subtype":       {datagram(1, 2, 3), false},
 		"order stamp":       {datagram(1, 0, 1<<44|3), false},
 	} {
-		var w Watcher
+		var w WireRecorder
 		if w.see(0, 4242, c.datagram); (w.Violations() == nil) != c.nebula {
 			t.Errorf("%s: %v", name, w.Violations())
 		}
 	}
 	for lasting, sprayed := range map[time.Duration]bool{sec / 10: false, sec / 2: true, 2 * sec: true} {
-		var w Watcher
+		var w WireRecorder
 		for i := range 200 {
 			w.see(lasting*time.Duration(i)/200, uint16(i%2), datagram(1, 0, 3))
 		}
@@ -182,8 +182,8 @@ func TestWatcherKnowsWhatNebulaSends(t *testing.T) {
 	}
 }
 
-func TestWatcherTellsTurnsFromTwoTunnels(t *testing.T) {
-	var turns, both Watcher
+func TestWireRecorderTellsTurnsFromTwoTunnels(t *testing.T) {
+	var turns, both WireRecorder
 	for i := range 90 {
 		at := time.Duration(i) * sec / 10
 		turns.seeData(at, 4242, uint32(i/30%2))
@@ -194,10 +194,10 @@ func TestWatcherTellsTurnsFromTwoTunnels(t *testing.T) {
 	}
 }
 
-func FuzzWatcher(f *testing.F) {
+func FuzzWireRecorder(f *testing.F) {
 	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		var w Watcher
+		var w WireRecorder
 		if w.see(0, 1, b); len(w.Handshakes)+len(w.Tunnels)+len(w.Foreign) > 1 {
 			t.Fatalf("one datagram counted twice: %+v", w)
 		}

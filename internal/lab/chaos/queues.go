@@ -7,8 +7,8 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-// watchQueues records when each path's queue, and each host's UDP sockets, overflow, until ctx ends.
-func (r *run) watchQueues(ctx context.Context) error {
+// recordQueues records when each path's queue, and each host's UDP sockets, overflow, until ctx ends.
+func (r *run) recordQueues(ctx context.Context) error {
 	type count struct {
 		total  uint32
 		latest int // the overflow that is going on, from 1

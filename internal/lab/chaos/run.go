@@ -110,11 +110,11 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 }
 
 func (r *run) observe(ctx context.Context) error {
-	stopWatching, err := r.watchWire()
+	stopRecording, err := r.recordWire()
 	if err != nil {
 		return err
 	}
-	defer stopWatching()
+	defer stopRecording()
 	var machines []lab.Machine
 	for _, h := range r.lab.Hosts {
 		machines = append(machines, h.Machine)
@@ -131,7 +131,7 @@ func (r *run) observe(ctx context.Context) error {
 	if r.record.Unreachable, err = r.unreachable(ctx, func(Pair) bool { return true }); err != nil {
 		return err
 	}
-	stopWatching()
+	stopRecording()
 	if err := r.countRoutes(ctx); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	load, stopLoad := context.WithTimeout(ctx, r.Duration)
 	defer stopLoad()
 	r.startLoad(load, group)
-	group.Go(func() error { return r.watchQueues(load) })
+	group.Go(func() error { return r.recordQueues(load) })
 	var oneHost sync.Mutex // a fault that overruns holds up the next
 	for _, f := range Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths) {
 		group.Go(func() error {
@@ -252,8 +252,8 @@ func (r *run) unreachable(ctx context.Context, chosen func(Pair) bool) (silent [
 	return silent, err
 }
 
-// watchWire records what Laneway hosts send to Nebula hosts, until stop.
-func (r *run) watchWire() (stop func(), err error) {
+// recordWire records what Laneway hosts send to Nebula hosts, until stop.
+func (r *run) recordWire() (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	stop = func() { cancel(); wg.Wait() }
@@ -268,16 +268,16 @@ func (r *run) watchWire() (stop func(), err error) {
 			return nil, err
 		}
 		wg.Go(func() {
-			watchers := make([]Watcher, len(senders))
+			recorders := make([]WireRecorder, len(senders))
 			for more := true; more; {
 				more = traffic.Sleep(ctx, 250*time.Millisecond)
 				datagrams := c.Take()
 				for i, sender := range senders {
-					watchers[i].Pair = Pair{sender.Name, h.Name}
-					watchers[i].readHost(r.start, sender, datagrams, r.lab.PathOf)
+					recorders[i].Pair = Pair{sender.Name, h.Name}
+					recorders[i].readHost(r.start, sender, datagrams, r.lab.PathOf)
 				}
 			}
-			for _, w := range watchers {
+			for _, w := range recorders {
 				r.Locked(func() { r.record.Wire = append(r.record.Wire, w.Wire) })
 			}
 		})

@@ -34,8 +34,8 @@ const (
 // nebulaSubtypes holds the highest subtype of each of Nebula's types.
 var nebulaSubtypes = [...]byte{0, 1, 0, 0, 1, 0, 0}
 
-// Watcher builds a Wire from the datagrams that one host sends to a Nebula host.
-type Watcher struct {
+// WireRecorder builds a Wire from the datagrams that one host sends to a Nebula host.
+type WireRecorder struct {
 	Wire
 
 	index                   uint32
@@ -46,7 +46,7 @@ type Watcher struct {
 }
 
 // Read takes the sender's datagrams from a capture at the Nebula host.
-func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagram) {
+func (w *WireRecorder) Read(start time.Time, sender netip.Addr, captured []lab.Datagram) {
 	for _, d := range captured {
 		if !d.Outgoing && d.Src.Addr() == sender {
 			w.see(d.Time.Sub(start), d.Src.Port(), d.Payload)
@@ -55,7 +55,7 @@ func (w *Watcher) Read(start time.Time, sender netip.Addr, captured []lab.Datagr
 }
 
 // readHost is Read for all of a sender's links. It also notes the paths that the pair's data took.
-func (w *Watcher) readHost(start time.Time, sender *lab.Host, captured []lab.Datagram, pathOf func(src, dst netip.AddrPort) int) {
+func (w *WireRecorder) readHost(start time.Time, sender *lab.Host, captured []lab.Datagram, pathOf func(src, dst netip.AddrPort) int) {
 	var addrs []netip.Addr
 	for _, link := range sender.Links {
 		addrs = append(addrs, link.Addr4(), link.Addr6())
@@ -80,7 +80,7 @@ func (w *Watcher) readHost(start time.Time, sender *lab.Host, captured []lab.Dat
 	}
 }
 
-func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
+func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 	w.Datagrams++
 	if reason := foreign(b); reason != "" {
 		if w.Foreign == nil {
@@ -104,7 +104,7 @@ func (w *Watcher) see(at time.Duration, port uint16, b []byte) {
 
 // seeData starts a new entry for an index that returns after another has had
 // the traffic to itself: after crossed handshakes, Nebula too may switch back.
-func (w *Watcher) seeData(at time.Duration, port uint16, index uint32) {
+func (w *WireRecorder) seeData(at time.Duration, port uint16, index uint32) {
 	if n := len(w.Tunnels); n > 0 && w.index == index && w.Tunnels[n-1].Index == index {
 		w.Tunnels[n-1].Last = at
 	} else if i := slices.IndexFunc(w.Tunnels, func(t Tunnel) bool { return t.Index == index && at-t.Last < handover }); i >= 0 {

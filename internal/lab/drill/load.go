@@ -133,8 +133,8 @@ func (r *run) meet(ctx context.Context, h *host, stage Stage, until time.Duratio
 	return group.Wait()
 }
 
-// watchWire records what Laneway hosts send to this machine's Nebula hosts, until stop.
-func (r *run) watchWire() (stop func(), err error) {
+// recordWire records what Laneway hosts send to this machine's Nebula hosts, until stop.
+func (r *run) recordWire() (stop func(), err error) {
 	senders := map[netip.AddrPort]*Host{}
 	for i, h := range r.plan.Hosts {
 		if h.Laneway {
@@ -159,7 +159,7 @@ func (r *run) watchWire() (stop func(), err error) {
 }
 
 func (r *run) readWire(ctx context.Context, h *host, capture *lab.Capture, senders map[netip.AddrPort]*Host) {
-	watchers := map[*Host]*chaos.Watcher{}
+	watchers := map[*Host]*chaos.WireRecorder{}
 	for more := true; more; {
 		more = traffic.Sleep(ctx, 250*time.Millisecond)
 		datagrams := capture.Take()
@@ -170,7 +170,7 @@ func (r *run) readWire(ctx context.Context, h *host, capture *lab.Capture, sende
 				continue
 			}
 			if watchers[sender] == nil {
-				watchers[sender] = &chaos.Watcher{Wire: chaos.Wire{Pair: chaos.Pair{From: sender.Name, To: h.Name}}}
+				watchers[sender] = &chaos.WireRecorder{Wire: chaos.Wire{Pair: chaos.Pair{From: sender.Name, To: h.Name}}}
 			}
 			watchers[sender].Read(r.Start, d.Src.Addr(), datagrams[i:i+1])
 		}

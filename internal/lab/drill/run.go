@@ -73,7 +73,7 @@ func Run(ctx context.Context, plan *Plan, part Part) (_ *Record, err error) {
 		}
 		r.hosts = append(r.hosts, h)
 	}
-	stopWatching, err := r.watchWire()
+	stopWatching, err := r.recordWire()
 	if err != nil {
 		return nil, err
 	}

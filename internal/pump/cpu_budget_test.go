@@ -22,7 +22,7 @@ func TestNothingSpinsUnderAQuotaOrOnCrowdedCores(t *testing.T) {
 		"a quota that throttles":   {true, 50 * ms, 100 * ms, false, 4},
 		"a parent's quota":         {false, 50 * ms, 100 * ms, false, 8},
 	} {
-		r, now := room{allowance: allowance{4, c.rationed}}, mono.Now()
+		r, now := cpuBudget{allowance: allowance{4, c.rationed}}, mono.Now()
 		for at := now.Add(-time.Second); at <= now; at = at.Add(c.every) {
 			r.note(c.stall, at)
 		}
@@ -33,7 +33,7 @@ func TestNothingSpinsUnderAQuotaOrOnCrowdedCores(t *testing.T) {
 			t.Errorf("with %s, spinning is %v", name, spins)
 		}
 	}
-	if r := new(room); r.spin(mono.Now().Add(-2 * maxSpin)) {
+	if r := new(cpuBudget); r.spin(mono.Now().Add(-2 * maxSpin)) {
 		t.Error("a spin does not end")
 	}
 }

@@ -33,21 +33,21 @@ const (
 
 // laneData acts on a leg's datagram whose turn has come.
 func (in *Inbound) laneData(d *datagram, now mono.Time) {
-	switch cargo := d.Subtype.Cargo(); cargo {
-	case wire.CargoPacket, wire.CargoBare:
-		in.packet(d, d.body, cargo == wire.CargoBare, now)
-	case wire.CargoHead, wire.CargoSlice:
+	switch kind := d.Subtype.PayloadType(); kind {
+	case wire.PayloadPacket, wire.PayloadBare:
+		in.packet(d, d.body, kind == wire.PayloadBare, now)
+	case wire.PayloadHead, wire.PayloadSlice:
 		switch {
 		case in.late:
 			in.dropLate(1)
-		case cargo == wire.CargoHead:
+		case kind == wire.PayloadHead:
 			in.head(d, now)
 		default:
 			in.slice(d, now)
 		}
-	case wire.CargoMarker:
+	case wire.PayloadMarker:
 		in.marker(d, now)
-	case wire.CargoEpoch:
+	case wire.PayloadEpoch:
 		if len(d.body) >= 8 {
 			d.rx.lane.tunnel.learnEpoch(binary.BigEndian.Uint64(d.body), now)
 		}

@@ -42,7 +42,7 @@ func (p *pair) failOver() {
 	p.w.arrive(p.w.take(1)...)
 }
 
-func TestFailoverResendsOnlyTheEndOfEachFrailFlow(t *testing.T) {
+func TestFailoverResendsOnlyTheEndOfEachPostIdleFlow(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		w, p := newPair(t, rapid.Bool().Draw(rt, "laneway"))
 		flows := []*connection{{pair: p, port: 1}, {pair: p, port: 2}, {pair: p, port: 3}}

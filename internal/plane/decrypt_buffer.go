@@ -6,33 +6,33 @@ import (
 	"laneway/internal/wire"
 )
 
-// packer chooses where a train's datagrams are unsealed to. It lays slices end to
+// decryptBuffer chooses where a train's datagrams are unsealed to. It lays slices end to
 // end, so that a super-packet goes to the device in a few parts. The cipher allows
 // no partial overlap, so the first is set aside, and the others move up into its room.
-type packer struct {
-	train []byte
+type decryptBuffer struct {
+	data  []byte
 	used  int    // of train; from here to the datagram in hand, nothing is needed any more
 	aside []byte // grows by copying, which leaves earlier bodies where they are
 }
 
-func (p *packer) begin(train []byte) { p.train, p.used = train, 0 }
+func (p *decryptBuffer) begin(train []byte) { p.data, p.used = train, 0 }
 
 // offset returns where b, a part of the train with its capacity, starts.
-func (p *packer) offset(b []byte) int { return cap(p.train) - cap(b) }
+func (p *decryptBuffer) offset(b []byte) int { return cap(p.data) - cap(b) }
 
 // keep leaves the datagram b where it is.
-func (p *packer) keep(b []byte) { p.used = p.offset(b) + len(b) }
+func (p *decryptBuffer) keep(b []byte) { p.used = p.offset(b) + len(b) }
 
 // place returns the room, with length 0, for the body of the datagram b.
-func (p *packer) place(h wire.Header, b []byte) []byte {
-	size, cargo := len(b)-wire.Overhead, h.Subtype.Cargo()
+func (p *decryptBuffer) place(h wire.Header, b []byte) []byte {
+	size, kind := len(b)-wire.Overhead, h.Subtype.PayloadType()
 	switch {
-	case h.Type != wire.TypeLaneData || cargo != wire.CargoHead && cargo != wire.CargoSlice || len(b) == len(p.train):
+	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice || len(b) == len(p.data):
 		p.keep(b)
 		return b[wire.HeaderLen:wire.HeaderLen]
 	case p.used+size <= p.offset(b):
 		p.used += size
-		return p.train[p.used-size : p.used-size]
+		return p.data[p.used-size : p.used-size]
 	default:
 		start := len(p.aside)
 		p.aside = slices.Grow(p.aside, size)[:start+size]
@@ -41,4 +41,4 @@ func (p *packer) place(h wire.Header, b []byte) []byte {
 }
 
 // reset is for when no body is in use.
-func (p *packer) reset() { p.train, p.aside = nil, p.aside[:0] }
+func (p *decryptBuffer) reset() { p.data, p.aside = nil, p.aside[:0] }

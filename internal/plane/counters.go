@@ -10,8 +10,8 @@ import (
 // longPacket is the least length that a narrow path is expected to drop.
 const longPacket = 900
 
-// Signs is the running totals that show what the paths to a Nebula peer do to data.
-type Signs struct {
+// Counters are the running totals that show what the paths to a Nebula peer do to data.
+type Counters struct {
 	// Datagrams counts the data of both directions, and the times are as in Activity.
 	Datagrams            uint64
 	DataSpoke, DataHeard mono.Time
@@ -42,7 +42,7 @@ func (l *longSent) note(c *parcel, now mono.Time) {
 	}
 }
 
-// Gaps returns Came and Lost, as in Signs.
+// Gaps returns Came and Lost, as in Counters.
 func (t *Tunnel) Gaps() (came, lost uint32) {
 	if both := t.nebulaRx.progress.Load(); both != 0 {
 		return uint32(both), uint32(both>>32) - uint32(both) - wire.FirstCounter
@@ -50,10 +50,10 @@ func (t *Tunnel) Gaps() (came, lost uint32) {
 	return 0, 0
 }
 
-// Signs may be called from any goroutine.
-func (t *Tunnel) Signs() Signs {
+// Counters may be called from any goroutine.
+func (t *Tunnel) Counters() Counters {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
-	s := Signs{
+	s := Counters{
 		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.Load(),
 		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes,
 	}

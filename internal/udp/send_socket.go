@@ -10,30 +10,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listenOutlets is how many outlets of each kind share the listen port's destinations.
-const listenOutlets = 16
+// listenSendSockets is how many send sockets of each kind share the listen port's destinations.
+const listenSendSockets = 16
 
-// anchor4 is the loopback address of IPv4 outlets. Nobody is likely to listen on it.
+// anchor4 is the loopback address of IPv4 send sockets. Nobody is likely to listen on it.
 var anchor4 = netip.AddrFrom4([4]byte{127, 76, 87, 1})
 
-// outlet is a socket that only sends from one of our ports.
+// sendSocket is a socket that only sends from one of our ports.
 //
 // With XPS, a network card's transmit ring is chosen by the sending CPU, and two
 // rings can pass each other. The kernel remembers the ring only for a connected
-// socket, but then does so whatever the destination. So an outlet is bound and
+// socket, but then does so whatever the destination. So a send socket is bound and
 // connected to a loopback address, where it takes no arrivals from the receiving
 // sockets, and each send names its real source and destination.
-type outlet struct {
+type sendSocket struct {
 	fd   int
 	ipv6 bool
 	// connected is false on a host whose loopback device is down.
 	connected bool
 	// labels is false for IPv4, and where net.ipv6.auto_flowlabels is off.
 	labels bool
-	// link is the interface that the socket is bound to, or 0, and next the entry's outlet for another.
+	// link is the interface that the socket is bound to, or 0, and next the entry's send socket for another.
 	// Given a source address, IPv6 takes the interface that a send names only as a hint.
 	link atomic.Int32
-	next *outlet
+	next *sendSocket
 
 	// mu is held shared for a send, and exclusively for one that renews the ring.
 	mu      sync.RWMutex
@@ -41,12 +41,12 @@ type outlet struct {
 	cpu     atomic.Int32 // whose ring is in use
 }
 
-// outlets is all the sockets that send.
-type outlets struct {
+// sendSockets is all the sockets that send.
+type sendSockets struct {
 	seed maphash.Seed
 	// table has the listen port's rows, then one for each pool port. A row is
 	// indexed by family, then by whether its datagrams may be fragmented.
-	table [][2][2]atomic.Pointer[outlet]
+	table [][2][2]atomic.Pointer[sendSocket]
 
 	mu          sync.Mutex
 	open        []int
@@ -54,23 +54,23 @@ type outlets struct {
 	writeBuffer int
 }
 
-// outlet returns the one socket that sends on r, whose family the ports must have.
-func (p *Ports) outlet(r *Route) *outlet {
+// sendSocket returns the one socket that sends on r, whose family the ports must have.
+func (p *Ports) sendSocket(r *Route) *sendSocket {
 	if r.Slot == 0 {
-		return p.outletIn(int(maphash.Comparable(p.outlets.seed, r.To)%listenOutlets), r)
+		return p.sendSocketIn(int(maphash.Comparable(p.sendSockets.seed, r.To)%listenSendSockets), r)
 	}
-	return p.outletIn(listenOutlets+r.Slot-1, r)
+	return p.sendSocketIn(listenSendSockets+r.Slot-1, r)
 }
 
-// openOutlets opens them ahead of use, so that the number of descriptors does not depend on the traffic.
-func (p *Ports) openOutlets() {
-	for row := range p.outlets.table {
+// openSendSockets opens them ahead of use, so that the number of descriptors does not depend on the traffic.
+func (p *Ports) openSendSockets() {
+	for row := range p.sendSockets.table {
 		for _, to := range []netip.Addr{anchor4, netip.IPv6Loopback()} {
 			if p.reaches(to) {
-				r := Route{Slot: max(0, row-listenOutlets+1), To: netip.AddrPortFrom(to, discardPort)}
-				p.outletIn(row, &r)
+				r := Route{Slot: max(0, row-listenSendSockets+1), To: netip.AddrPortFrom(to, discardPort)}
+				p.sendSocketIn(row, &r)
 				r.DontFragment = true
-				p.outletIn(row, &r)
+				p.sendSocketIn(row, &r)
 			}
 		}
 	}
@@ -81,8 +81,8 @@ func (p *Ports) reaches(to netip.Addr) bool {
 	return to.IsValid() && (to.Is4() == p.host.Is4() || p.host == netip.IPv6Unspecified())
 }
 
-func (p *Ports) outletIn(row int, r *Route) *outlet {
-	o, to, family, whole := &p.outlets, r.To.Addr(), 0, 0
+func (p *Ports) sendSocketIn(row int, r *Route) *sendSocket {
+	o, to, family, whole := &p.sendSockets, r.To.Addr(), 0, 0
 	if to.Is6() {
 		family = 1
 	}
@@ -90,7 +90,7 @@ func (p *Ports) outletIn(row int, r *Route) *outlet {
 		whole = 1
 	}
 	entry := &o.table[row][family][whole]
-	wanted := func(out *outlet) bool { return out.link.Load() == r.boundLink() }
+	wanted := func(out *sendSocket) bool { return out.link.Load() == r.boundLink() }
 	if out := entry.Load().find(wanted); out != nil {
 		return out
 	}
@@ -99,11 +99,11 @@ func (p *Ports) outletIn(row int, r *Route) *outlet {
 	if out := entry.Load().find(wanted); out != nil {
 		return out
 	}
-	out, err := p.openOutlet(r)
+	out, err := p.openSendSocket(r)
 	if err != nil {
-		p.warnOnce(&p.warnedOutlet, "Cannot open a sending socket, so a receiving one sends, and may reorder and fragment", err)
-		out = &outlet{fd: p.receiver(r.Slot).fd, ipv6: p.host.Is6()}
-	} else if old := entry.Load().find((*outlet).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
+		p.warnOnce(&p.warnedSendSocket, "Cannot open a sending socket, so a receiving one sends, and may reorder and fragment", err)
+		out = &sendSocket{fd: p.receiver(r.Slot).fd, ipv6: p.host.Is6()}
+	} else if old := entry.Load().find((*sendSocket).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
 		// A link that redials has a new index each time. Other threads may hold the old descriptor, so it is reused.
 		_ = unix.Close(out.fd)
 		old.link.Store(r.boundLink())
@@ -124,27 +124,27 @@ func (r *Route) boundLink() int32 {
 	return int32(r.Link)
 }
 
-// find returns the first that is wanted of an outlet and those after it.
-func (o *outlet) find(wanted func(*outlet) bool) *outlet {
+// find returns the first that is wanted of a send socket and those after it.
+func (o *sendSocket) find(wanted func(*sendSocket) bool) *sendSocket {
 	for o != nil && !wanted(o) {
 		o = o.next
 	}
 	return o
 }
 
-// orphaned reports whether the outlet is bound to an interface that is gone.
-func (o *outlet) orphaned() bool {
+// orphaned reports whether the send socket is bound to an interface that is gone.
+func (o *sendSocket) orphaned() bool {
 	_, err := unix.GetsockoptString(o.fd, unix.SOL_SOCKET, unix.SO_BINDTODEVICE)
 	return errors.Is(err, unix.ENODEV)
 }
 
-func (p *Ports) openOutlet(r *Route) (*outlet, error) {
-	out, anchor := &outlet{ipv6: r.To.Addr().Is6()}, anchor4
+func (p *Ports) openSendSocket(r *Route) (*sendSocket, error) {
+	out, anchor := &sendSocket{ipv6: r.To.Addr().Is6()}, anchor4
 	if out.ipv6 {
 		anchor = netip.IPv6Loopback()
 	}
 	var err error
-	if out.fd, err = p.outlets.socket(out.ipv6); err != nil {
+	if out.fd, err = p.sendSockets.socket(out.ipv6); err != nil {
 		return nil, err
 	}
 	set := func(level, option, value int) {
@@ -166,7 +166,7 @@ func (p *Ports) openOutlet(r *Route) (*outlet, error) {
 		set(unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, int(link))
 		peer = r.Local // the interface has no route to the anchor
 	}
-	_ = setBuffer(out.fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, p.outlets.writeBuffer) // SetBuffers has reported any refusal
+	_ = setBuffer(out.fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, p.sendSockets.writeBuffer) // SetBuffers has reported any refusal
 	err = errors.Join(err, p.receiver(r.Slot).allowSharing(), unix.Bind(out.fd, toSockaddr(anchor, p.numbers[r.Slot])))
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(out.fd))
@@ -179,7 +179,7 @@ func (p *Ports) openOutlet(r *Route) (*outlet, error) {
 const discardPort = 9
 
 // socket opens one that is routed as all of ours are. It is called with o locked.
-func (o *outlets) socket(ipv6 bool) (int, error) {
+func (o *sendSockets) socket(ipv6 bool) (int, error) {
 	fd, err := openSocket(ipv6)
 	if err != nil || o.mark == 0 {
 		return fd, err
@@ -191,8 +191,8 @@ func (o *outlets) socket(ipv6 bool) (int, error) {
 }
 
 // source6 returns the source address that the kernel would choose for to, if it has
-// a route. IPv4 lets a send leave that choice to the kernel, but IPv6 would take an outlet's own address.
-func (o *outlets) source6(to netip.AddrPort) (netip.Addr, error) {
+// a route. IPv4 lets a send leave that choice to the kernel, but IPv6 would take a send socket's own address.
+func (o *sendSockets) source6(to netip.AddrPort) (netip.Addr, error) {
 	o.mu.Lock()
 	fd, err := o.socket(true)
 	o.mu.Unlock()

@@ -20,27 +20,29 @@ const (
 	maxSpin = 200 * time.Microsecond
 )
 
-// room is the CPU that the workers may use. Stalls show what the allowance cannot:
+// cpuBudget is the CPU that the workers may use. Stalls show what the allowance cannot:
 // other work on the cores, and a quota that was set later or on a parent cgroup.
-type room struct {
+type cpuBudget struct {
 	allowance
 	paidAt atomic.Int64 // a mono.Time
 }
 
 // note takes the length of a step that has just ended.
-func (r *room) note(took time.Duration, now mono.Time) {
+func (r *cpuBudget) note(took time.Duration, now mono.Time) {
 	if took > stall {
 		paidAt := max(mono.Time(r.paidAt.Load()), now).Add(stallWeight * took)
 		r.paidAt.Store(int64(min(paidAt, now.Add(maxDebt))))
 	}
 }
 
-func (r *room) crowded(now mono.Time) bool { return now.Add(crowdedDebt) < mono.Time(r.paidAt.Load()) }
+func (r *cpuBudget) crowded(now mono.Time) bool {
+	return now.Add(crowdedDebt) < mono.Time(r.paidAt.Load())
+}
 
-func (r *room) spare(now mono.Time) bool { return !r.rationed && !r.crowded(now) }
+func (r *cpuBudget) spare(now mono.Time) bool { return !r.rationed && !r.crowded(now) }
 
 // workers returns how many may be busy at once.
-func (r *room) workers(now mono.Time) int {
+func (r *cpuBudget) workers(now mono.Time) int {
 	if r.crowded(now) {
 		return r.mostWorkers()
 	}
@@ -49,7 +51,7 @@ func (r *room) workers(now mono.Time) int {
 
 // spin is one step of a busy wait, and reports whether to go on. No worker
 // spins in any other way. Each step gives the core to any thread that wants it.
-func (r *room) spin(since mono.Time) bool {
+func (r *cpuBudget) spin(since mono.Time) bool {
 	before := mono.Now()
 	if !r.spare(before) || before.Sub(since) > maxSpin {
 		return false

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A TCP flow that is new, or has been silent for frailGap, may have a timeout of seconds.
-	// It is frail for frailReads, by when the round trips that it has measured have brought that down.
-	frailGap   = 400 * time.Millisecond
-	frailReads = 256
+	// A TCP flow that is new, or has been silent for idleGap, may have a timeout of seconds.
+	// It counts as post-idle for postIdlePackets, by when the round trips that it has measured have brought that down.
+	idleGap         = 400 * time.Millisecond
+	postIdlePackets = 256
 	// maxTails bounds a peer's tails. The oldest makes room.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
@@ -24,7 +24,7 @@ const (
 	tailCopies = 3
 )
 
-// tails holds the last sealed datagram of each frail flow to a peer. Such a flow
+// tails holds the last sealed datagram of each post-idle flow to a peer, for a tail-loss probe. Such a flow
 // would wait seconds to repeat what was lost, so a failover or a full queue has its tail sent
 // again, and TCP's answer to that brings the rest. The bytes are the same, so the peer's
 // replay window admits only one copy, and nothing of the flow has followed, so order holds.
@@ -40,9 +40,9 @@ type tail struct {
 	sent     mono.Time
 	datagram []byte
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
-	// doubted says that its path dropped data at about the time it was sent.
-	doubted bool
-	copies  int
+	// maybeLost says that its path dropped data at about the time it was sent.
+	maybeLost bool
+	copies    int
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -64,15 +64,15 @@ type tailNote struct {
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
-	if now.Sub(f.seen) >= frailGap && it.Info.Proto == packet.TCP {
-		f.frail = frailReads
+	if now.Sub(f.seen) >= idleGap && it.Info.Proto == packet.TCP {
+		f.postIdle = postIdlePackets
 	}
-	if f.frail == 0 || it.Info.LaterFragment {
+	if f.postIdle == 0 || it.Info.LaterFragment {
 		return
 	}
-	f.frail--
+	f.postIdle--
 	it.tail = tailReplaced
-	if f.frail == 0 || it.Info.FirstFragment {
+	if f.postIdle == 0 || it.Info.FirstFragment {
 		it.tail = tailDropped
 	}
 }
@@ -151,8 +151,8 @@ func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
 	taken := false
 	l.resend(l.Path(), now, func(k *tail) bool {
 		age := now.Sub(k.sent)
-		k.doubted = k.doubted || dropped && age < 2*timeout
-		if taken || !k.doubted || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
+		k.maybeLost = k.maybeLost || dropped && age < 2*timeout
+		if taken || !k.maybeLost || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
 			return false
 		}
 		k.copies, taken = k.copies+1, true
@@ -170,9 +170,9 @@ func (l *Lane) resend(path Path, now mono.Time, chosen func(*tail) bool) {
 }
 
 // of returns those of a leg's tails that are doubted, in sequence. The caller holds the lock.
-func (ts *tails) of(leg *sender, now mono.Time, doubted func(*tail) bool) (due []*tail) {
+func (ts *tails) of(leg *sender, now mono.Time, chosen func(*tail) bool) (due []*tail) {
 	for i := range ts.kept {
-		if k := &ts.kept[i]; (k.leg == leg || slices.Contains(leg.others(), k.leg)) && now.Sub(k.sent) <= tailLife && doubted(k) {
+		if k := &ts.kept[i]; (k.leg == leg || slices.Contains(leg.others(), k.leg)) && now.Sub(k.sent) <= tailLife && chosen(k) {
 			due = append(due, k)
 		}
 	}

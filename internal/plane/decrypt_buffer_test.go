@@ -13,15 +13,15 @@ import (
 // GRO can put datagrams of any kind in one train.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
 	k, iv := newKey(config.CipherAES, secret{}, true), new(nonce)[:]
-	cargoes := []wire.Cargo{wire.CargoHead, wire.CargoSlice, wire.CargoSlice, wire.CargoBare}
+	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
-		var p packer
+		var p decryptBuffer
 		var sent, opened [][]byte
 		for range rapid.IntRange(1, 3).Draw(t, "trains") {
 			var train []byte
 			size := rapid.IntRange(1, 200).Draw(t, "size")
-			for _, cargo := range rapid.SliceOfN(rapid.SampledFrom(cargoes), 1, 20).Draw(t, "cargoes") {
-				header := (&wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(cargo, 0)}).Append(nil)
+			for _, kind := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 20).Draw(t, "kinds") {
+				header := (&wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(kind, 0)}).Append(nil)
 				body := bytes.Repeat([]byte{byte(len(sent))}, size)
 				train, sent = k.Seal(append(train, header...), iv, body, header), append(sent, body)
 			}

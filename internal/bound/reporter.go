@@ -11,7 +11,7 @@ import (
 // memory is how long a table is shown as full after its last overflow, and the gap between its log lines.
 const memory = time.Minute
 
-// State is what a Watch knows of one table.
+// State is what a Reporter knows of one table.
 type State struct {
 	Table     Table
 	Overflows uint64
@@ -21,8 +21,8 @@ type State struct {
 	fullUntil, quietUntil mono.Time
 }
 
-// Watch adds up the Counts of one host. Any goroutine may use it.
-type Watch struct {
+// Reporter adds up the Counts of one host. Any goroutine may use it.
+type Reporter struct {
 	log    *slog.Logger
 	counts []*Counts
 
@@ -30,11 +30,13 @@ type Watch struct {
 	states [numTables]State
 }
 
-// NewWatch returns a Watch over counts.
-func NewWatch(log *slog.Logger, counts ...*Counts) *Watch { return &Watch{log: log, counts: counts} }
+// NewReporter returns a Reporter over counts.
+func NewReporter(log *slog.Logger, counts ...*Counts) *Reporter {
+	return &Reporter{log: log, counts: counts}
+}
 
 // Check logs the tables that have overflowed since the last call, and returns the state of all.
-func (w *Watch) Check(now mono.Time) [numTables]State {
+func (w *Reporter) Check(now mono.Time) [numTables]State {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for t := range numTables {
