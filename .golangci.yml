@@ -26,7 +26,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,timer}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -45,6 +45,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/timer
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
@@ -69,6 +70,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/timer
             - laneway/internal/plane
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
@@ -94,6 +96,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/timer
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule
@@ -126,6 +129,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/timer
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"laneway/internal/compat"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 )
 
 const (

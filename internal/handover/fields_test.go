@@ -103,7 +103,7 @@ func holdsState(t types.Type) bool {
 		return false
 	}
 	name := strings.TrimPrefix(t.String(), "*")
-	return !slices.ContainsFunc([]string{"sync.", "log/slog.", "math/rand", module + "mesh/timer.", module + "config.", module + "bound."},
+	return !slices.ContainsFunc([]string{"sync.", "log/slog.", "math/rand", module + "timer.", module + "config.", module + "bound."},
 		func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

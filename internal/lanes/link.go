@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/schedule"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

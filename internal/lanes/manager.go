@@ -19,11 +19,11 @@ import (
 	"slices"
 
 	"laneway/internal/config"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/schedule"
+	"laneway/internal/timer"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )

@@ -14,10 +14,10 @@ import (
 	"laneway/internal/handshake"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 	"laneway/internal/firewall"
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 )
 
 const (

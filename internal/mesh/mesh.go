@@ -33,12 +33,12 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/route"
+	"laneway/internal/timer"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )

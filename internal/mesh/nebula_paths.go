@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"laneway/internal/compat"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

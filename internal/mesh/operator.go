@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"laneway/internal/lanes"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/timer"
 )
 
 const (

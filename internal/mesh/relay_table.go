@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"laneway/internal/bound"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

@@ -12,10 +12,10 @@ import (
 	"laneway/internal/bound"
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/admit"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

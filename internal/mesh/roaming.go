@@ -8,9 +8,9 @@ import (
 	"laneway/internal/compat"
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/timer"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/timer"
 )
 
 // alternate calls on at random times with how long the spell lasts. Spells and

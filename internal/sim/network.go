@@ -9,9 +9,9 @@ import (
 	"net/netip"
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/sim/tcp"
+	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 

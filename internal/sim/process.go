@@ -7,11 +7,11 @@ import (
 
 	"laneway/internal/firewall"
 	"laneway/internal/mesh"
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/route"
+	"laneway/internal/timer"
 )
 
 const (

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/timer"
 )
 
 const (

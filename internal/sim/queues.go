@@ -3,11 +3,11 @@ package sim
 import (
 	"slices"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/plane"
+	"laneway/internal/timer"
 )
 
 // readBatch is how many datagrams a daemon opens before it commits them.

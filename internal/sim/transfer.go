@@ -3,10 +3,10 @@ package sim
 import (
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/sim/tcp"
+	"laneway/internal/timer"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"net/netip"
 	"time"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
+	"laneway/internal/timer"
 )
 
 // epoch is the wall time at which every world begins.

@@ -7,8 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"laneway/internal/mesh/timer"
 	"laneway/internal/mono"
+	"laneway/internal/timer"
 )
 
 func TestAgainstASortedList(t *testing.T) {
