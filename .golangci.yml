@@ -26,7 +26,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,timer}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,underlay,timer}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -45,6 +45,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/underlay
             - laneway/internal/timer
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
@@ -70,6 +71,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane
           deny:
@@ -96,6 +98,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane
             - laneway/internal/path
@@ -129,6 +132,7 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane
             - laneway/internal/path

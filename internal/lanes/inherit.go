@@ -8,6 +8,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (ps *pathSet) save() (saved []handover.Learnt) {
 
 func (ps *pathSet) inherit(saved []handover.Learnt, now mono.Time) {
 	for _, l := range saved {
-		route, ok := plane.InheritDirectPath(l.Path, len(ps.host.Ports))
+		route, ok := underlay.InheritDirect(l.Path, len(ps.host.Ports))
 		if !ok {
 			continue
 		}

@@ -137,7 +137,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
 		lifecycle: &m.lifecycle, ready: m.dialer.relayReady,
-		dial: m.dialer.startForRelay, byRelay: map[*plane.Relay]*relayEntry{}, byIndex: map[wire.Index]*relayEntry{},
+		dial: m.dialer.startForRelay, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,

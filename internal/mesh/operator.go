@@ -52,7 +52,7 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		_, lost := t.Gaps()
 		s.Loss, s.Lost = monitor.Loss(now), uint64(lost)
 	}
-	if e := m.relays.byRelay[path.Relay]; e != nil {
+	if e := m.relays.entryOf(path); e != nil {
 		s.Relay = e.hop.peer.addr
 	}
 	if status, ok := m.lanes.Status(t.Tunnel, now); ok {
@@ -191,7 +191,7 @@ func (m *Mesh) Stats() Stats {
 	found := m.discovery.Stats()
 	s := Stats{Counters: m.out.count, Lanes: m.lanes.Stats(), Tables: Tables{
 		Peers: len(m.table.peers), Tunnels: len(m.table.byLocal), Unconfirmed: m.responder.waiting.Len(),
-		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byRelay), Queued: m.gate.Len(), Timers: m.timers.Len(),
+		Pending: len(m.dialer.byAddr), Relays: len(m.relays.byIndex), Queued: m.gate.Len(), Timers: m.timers.Len(),
 		Lookups: len(m.table.primaries) + len(m.table.byRemote) + len(m.dialer.byIndex) + len(m.responder.answers) +
 			len(m.table.byUnderlay) + len(m.nebulaPaths.byPrefix) + len(m.relays.byIndex) + found.Tunnels,
 		Hints: found.Hints,

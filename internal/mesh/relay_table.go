@@ -105,7 +105,7 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 		return nil
 	}
 	e := &relayEntry{relay: relay, hop: hop, far: far, local: index, middle: middle, asked: now}
-	h.byFar[far], r.byRelay[relay], r.byIndex[index] = e, e, e
+	h.byFar[far], r.byIndex[index] = e, e
 	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
 	if middle {
 		relay.ForwardTo(nil)
@@ -116,7 +116,17 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	return e
 }
 
-func (r *relays) holds(e *relayEntry) bool { return e != nil && r.byRelay[e.relay] == e }
+func (r *relays) holds(e *relayEntry) bool { return e != nil && r.byIndex[e.local] == e }
+
+// entryOf returns the entry that a path goes through, or nil if the path is direct or its entry has ended.
+func (r *relays) entryOf(path plane.Path) *relayEntry {
+	if path.Relay != nil {
+		if e := r.byIndex[path.Relay.Index]; e != nil && e.relay.Path().Relay == path.Relay {
+			return e
+		}
+	}
+	return nil
+}
 
 // expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
 func (r *relays) expire(e *relayEntry, now mono.Time) {
@@ -153,7 +163,6 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 func (r *relays) remove(e *relayEntry, now mono.Time) {
 	e.timer.Stop()
 	delete(e.hop.relays.byFar, e.far)
-	delete(r.byRelay, e.relay)
 	delete(r.byIndex, e.local)
 	e.hop.relays.order.Remove(e.inHop)
 	r.order.Remove(e.inHost)

@@ -34,7 +34,6 @@ type relays struct {
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
 
-	byRelay map[*plane.Relay]*relayEntry
 	byIndex map[wire.Index]*relayEntry
 	order   list.List // as in relayHop, but of all hops
 	// lapsed lists the hops that have lost an entry at an end of a pair, which Nebula still has.
@@ -147,7 +146,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	e.setRemote(msg.ResponderIndex)
 	if !e.middle {
 		r.moveTunnelsTo(e, now)
-		r.ready(e.far, plane.Path{Relay: e.relay}, now)
+		r.ready(e.far, e.relay.Path(), now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		in.relay.ForwardTo(e.relay)
 		e.relay.ForwardTo(in.relay)
@@ -161,9 +160,9 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 // moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
 func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
 	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
-		if old := r.byRelay[t.Path().Relay]; old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
+		if old := r.entryOf(t.Path()); old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
 			r.lifecycle.drain(t, now)
-			if t.move(plane.Path{Relay: e.relay}, now); t.Laneway() {
+			if t.move(e.relay.Path(), now); t.Laneway() {
 				r.lifecycle.lanes.Wake(t.Tunnel, now)
 			}
 		}
@@ -210,14 +209,14 @@ func (r *relays) replayUntilGranted(e *relayEntry, now mono.Time) {
 }
 
 func (r *relays) tunnelsVia(e *relayEntry) []*tunnel {
-	return slices.DeleteFunc(r.lifecycle.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay })
+	return slices.DeleteFunc(r.lifecycle.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
 }
 
 // stopForwarding takes effect when relay.am_relay is turned off.
 func (r *relays) stopForwarding() {
-	for relay, e := range r.byRelay {
+	for _, e := range r.byIndex {
 		if e.middle {
-			relay.ForwardTo(nil)
+			e.relay.ForwardTo(nil)
 		}
 	}
 }

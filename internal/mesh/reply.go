@@ -71,7 +71,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return err
 	}
 	path := r.from
-	if path.Relay != nil && d.relays.byRelay[path.Relay] == nil {
+	if path.Relay != nil && d.relays.entryOf(path) == nil {
 		return errWrongRelay
 	}
 	if r.altPort && res.Offer != nil {

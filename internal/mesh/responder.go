@@ -92,7 +92,7 @@ type answer struct {
 func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	source := from.Addr.Addr()
 	if from.Relay != nil {
-		entry := r.relays.byRelay[from.Relay]
+		entry := r.relays.entryOf(from)
 		if entry == nil {
 			return
 		}
@@ -175,7 +175,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 
 func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 	if from.Relay != nil {
-		if entry := r.relays.byRelay[from.Relay]; entry == nil || !slices.Contains(addrs, entry.far) {
+		if entry := r.relays.entryOf(from); entry == nil || !slices.Contains(addrs, entry.far) {
 			return errWrongRelay
 		}
 	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
-	"laneway/internal/plane"
+	"laneway/internal/underlay"
 )
 
 // State is a path's place in the state machine of RFC 7829.
@@ -43,7 +43,7 @@ const (
 
 // Path is one direction of a local address and port and a remote address and port.
 type Path struct {
-	Route plane.Path
+	Route underlay.Path
 	// InUse says that the path may carry data, which is then the first evidence of whether it works.
 	InUse bool
 	RTT   RTT

@@ -97,7 +97,7 @@ func (t *Tunnel) FullCap(now mono.Time) float64 {
 // on returns the cap with the narrowest range that holds a path's first hop, or nil.
 func (all caps) on(path *Path) (found *rateCap) {
 	if path.Relay != nil {
-		path = path.Relay.hop.route()
+		path = relayOf(path).hop.route()
 	}
 	to, bits := path.Addr.Addr().WithZone(""), -1
 	for _, c := range all {

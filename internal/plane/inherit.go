@@ -13,6 +13,7 @@ import (
 	format "laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -113,14 +114,6 @@ func (sv *Saver) lane(l *Lane) format.Lane {
 		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
 	}
 	return saved
-}
-
-// Save returns the path as it is handed over.
-func (p Path) Save() format.Path {
-	if p.Relay != nil {
-		return format.Path{Relay: uint32(p.Relay.local)}
-	}
-	return format.Path{Port: p.Port, Local: p.Local, Link: p.Link, Addr: p.Addr}
 }
 
 // Forwarding reports whether frames that arrive on r are passed on.
@@ -267,15 +260,12 @@ func (t *Tunnel) Lane(number int) *Lane { return t.lanes[number].Load() }
 
 func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {
-		relay := p.relays.get(wire.Index(saved.Relay))
-		return Path{Relay: relay}, relay != nil
+		if relay := p.relays.get(wire.Index(saved.Relay)); relay != nil {
+			return relay.Path(), true
+		}
+		return Path{}, false
 	}
-	return InheritDirectPath(saved, ports)
-}
-
-// InheritDirectPath undoes Path.Save for one that has no relay, and reports whether it is valid on a host with so many port slots.
-func InheritDirectPath(saved format.Path, ports int) (Path, bool) {
-	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Addr.IsValid() && saved.Port >= 0 && saved.Port < ports
+	return underlay.InheritDirect(saved, ports)
 }
 
 func (s *sender) inherit(saved format.Counters) {

@@ -119,8 +119,8 @@ func (o *Outbound) Flush(now mono.Time) {
 	o.send(now)
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
-		if relay := groups[i].sender.dataPath().Relay; relay != nil {
-			o.awaitRoom(relay.hop.nebulaTx, now)
+		if path := groups[i].sender.dataPath(); path.Relay != nil {
+			o.awaitRoom(relayOf(path).hop.nebulaTx, now)
 		}
 	}
 	clear(groups)

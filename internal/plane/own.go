@@ -90,7 +90,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 	defer p.own.mu.Unlock()
 	w := &p.own.out.writer
 	if path.Relay != nil {
-		w.frame(path.Relay, [][]byte{datagram}, now)
+		w.frame(relayOf(&path), [][]byte{datagram}, now)
 		return
 	}
 	w.transmit(&path, []Train{{Data: datagram, Segment: len(datagram)}}, now)

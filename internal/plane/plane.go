@@ -23,19 +23,11 @@ import (
 	"laneway/internal/order"
 	"laneway/internal/route"
 	"laneway/internal/turn"
+	"laneway/internal/underlay"
 )
 
 // Path is a way to reach a peer.
-type Path struct {
-	// Port is the local port's slot: 0 for listen.port, and from 1 the pool.
-	Port int
-	// Local is the source address, and Link the index of the interface. Zero leaves each to the kernel.
-	Local netip.Addr
-	Link  int
-	Addr  netip.AddrPort
-	// Relay, if set, carries the datagrams, and the other fields mean nothing.
-	Relay *Relay
-}
+type Path = underlay.Path
 
 // Train is datagrams laid end to end, all Segment long but for a shorter last.
 type Train struct {

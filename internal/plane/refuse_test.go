@@ -198,7 +198,7 @@ func TestFrameThatHoldsItsOwnHopsDatagram(t *testing.T) {
 	must(p.b.AddRelay(p.ba, p.ba.LocalIndex()))
 	s := newStream(p.a, p.b)
 	s.send(1)
-	p.a.SendRaw(plane.Path{Relay: entry}, w.take()[0].data, w.now)
+	p.a.SendRaw(entry.Path(), w.take()[0].data, w.now)
 	w.flow()
 	s.expectLost(0)
 }

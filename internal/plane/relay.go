@@ -6,13 +6,14 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
 // Relay is one end of one hop of a relayed pair.
 type Relay struct {
 	hop    *Tunnel
-	local  wire.Index
+	name   underlay.Relay // what a Path holds of it
 	remote atomic.Uint32
 
 	// forwards says that we are the relay, and onward is then the other hop.
@@ -26,7 +27,8 @@ type Relay struct {
 
 // AddRelay makes an entry for frames that arrive on hop under the local index.
 func (p *Plane) AddRelay(hop *Tunnel, local wire.Index) (*Relay, error) {
-	r := &Relay{hop: hop, local: local}
+	r := &Relay{hop: hop}
+	r.name = underlay.Relay{Index: local, Entry: r}
 	if err := p.relays.put(local, r); err != nil {
 		return nil, err
 	}
@@ -36,7 +38,7 @@ func (p *Plane) AddRelay(hop *Tunnel, local wire.Index) (*Relay, error) {
 
 // RemoveRelay ends an entry. Paths that name it carry nothing more.
 func (p *Plane) RemoveRelay(r *Relay) {
-	p.relays.remove(r.local, r)
+	p.relays.remove(r.name.Index, r)
 	r.SetRemote(0)
 	r.ForwardTo(nil)
 	r.hop.relays = slices.DeleteFunc(r.hop.relays, func(o *Relay) bool { return o == r })
@@ -44,6 +46,12 @@ func (p *Plane) RemoveRelay(r *Relay) {
 
 // RelayIndexFree reports whether a relay entry may take i.
 func (p *Plane) RelayIndexFree(i wire.Index) bool { return p.relays.free(i) }
+
+// Path returns the path that goes through r.
+func (r *Relay) Path() Path { return Path{Relay: &r.name} }
+
+// relayOf returns the entry that a relayed path goes through.
+func relayOf(path *Path) *Relay { return path.Relay.Entry.(*Relay) }
 
 // SetRemote sets the index that our frames carry. Nothing is sent until it is set.
 func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }

@@ -144,7 +144,7 @@ func (w *writer) emit(c *parcel, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
 		inner := w.inner
-		w.frame(c.path.Relay, inner, now)
+		w.frame(relayOf(&c.path), inner, now)
 		clear(inner)
 		return
 	}

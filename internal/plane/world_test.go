@@ -309,7 +309,7 @@ func (w *world) relay(a, r, b *host) (toB, toA plane.Path) {
 	br, rb := entries(b)
 	ra.ForwardTo(rb)
 	rb.ForwardTo(ra)
-	return plane.Path{Relay: ar}, plane.Path{Relay: br}
+	return ar.Path(), br.Path()
 }
 
 // burst is enough of a stream's packets to make it heavy.

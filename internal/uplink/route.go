@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"laneway/internal/plane"
+	"laneway/internal/underlay"
 )
 
 // Router answers for the kernel's routing tables and rules. It asks as a UDP datagram from the listen port would.
@@ -145,7 +145,7 @@ func (s *Set) link(index int) *Link {
 }
 
 // Cost returns that of our end of a route. It is Gone if the routes have changed so that the link it is held to is wrong.
-func (s *Set) Cost(route plane.Path) int {
+func (s *Set) Cost(route underlay.Path) int {
 	if s.router == nil || !route.Local.IsValid() || route.Relay != nil {
 		return 0
 	}
@@ -157,11 +157,11 @@ func (s *Set) Cost(route plane.Path) int {
 }
 
 // Chosen reports whether this host may take a route unasked, and not only to answer a call.
-func (s *Set) Chosen(route plane.Path) bool { return s.Cost(route) < strayCost }
+func (s *Set) Chosen(route underlay.Path) bool { return s.Cost(route) < strayCost }
 
 // MayLoop reports whether a route might pass through the very tunnel that is now on the current path, as it would if it took another
 // overlay that runs over ours. No route shows what a VPN runs over, so that is any VPN but the current path's and those marked for use.
-func (s *Set) MayLoop(route, current plane.Path) bool {
+func (s *Set) MayLoop(route, current underlay.Path) bool {
 	l := s.byIndex[route.Link]
 	return l != nil && l.Kind == Virtual && l.offered == nil && route.Link != current.Link && route.Addr.Addr() != current.Addr.Addr()
 }
@@ -169,7 +169,7 @@ func (s *Set) MayLoop(route, current plane.Path) bool {
 // Answer returns the way back for a datagram that arrived, which is from the address that it called. It leaves by the link
 // that it came in on, if the routing table allows that, and otherwise as the kernel chooses. Into a tunnel that
 // the call did not come through, it takes the tunnel's address.
-func (s *Set) Answer(from plane.Path) plane.Path {
+func (s *Set) Answer(from underlay.Path) underlay.Path {
 	if !s.several || !from.Local.IsValid() {
 		from.Link = 0
 	} else if e := s.egress(from.Local, from.Addr); from.Link != e.link {
@@ -185,15 +185,15 @@ func (s *Set) Answer(from plane.Path) plane.Path {
 
 // Routes returns our ways to an address from the listen port, the cheapest first: the
 // kernel's own choice, and one for each other link that the routing table holds equal or keeps as a backup.
-func (s *Set) Routes(to netip.AddrPort) (routes []plane.Path) {
+func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 	if s.router == nil {
-		return []plane.Path{{Addr: to}}
+		return []underlay.Path{{Addr: to}}
 	}
 	add := func(source netip.Addr) {
 		if !source.IsValid() {
 			return
 		}
-		route := plane.Path{Local: source, Addr: to}
+		route := underlay.Path{Local: source, Addr: to}
 		if s.several {
 			route.Link = s.egress(source, to).link
 		}
@@ -208,7 +208,7 @@ func (s *Set) Routes(to netip.AddrPort) (routes []plane.Path) {
 			add(l.sourceFor(to.Addr()))
 		}
 	}
-	slices.SortStableFunc(routes, func(a, b plane.Path) int { return cmp.Compare(s.Cost(a), s.Cost(b)) })
+	slices.SortStableFunc(routes, func(a, b underlay.Path) int { return cmp.Compare(s.Cost(a), s.Cost(b)) })
 	return routes
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"laneway/internal/config"
-	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -134,7 +134,7 @@ const Unusable = 1 << 10
 
 // PairCost returns that of a route, given what the peer says that its end costs.
 // Of two that are otherwise equal, one between private addresses costs less.
-func (s *Set) PairCost(route plane.Path, theirs int) int {
+func (s *Set) PairCost(route underlay.Path, theirs int) int {
 	ours, to := s.Cost(route), route.Addr.Addr()
 	if max(ours, theirs) >= Gone {
 		return Unusable

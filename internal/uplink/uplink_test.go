@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/plane"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -131,7 +131,7 @@ func TestAnswer(t *testing.T) {
 		"from a guest to the outside": {"172.17.0.2", "10.0.0.1", 6, 6},
 		"to the loopback device":      {"203.0.113.1", "10.255.0.1", 2, 0},
 	} {
-		call := plane.Path{Local: addr(c.called), Link: c.in, Addr: netip.AddrPortFrom(addr(c.from), 4242)}
+		call := underlay.Path{Local: addr(c.called), Link: c.in, Addr: netip.AddrPortFrom(addr(c.from), 4242)}
 		if got := s.Answer(call); got.Local != call.Local || got.Link != c.out {
 			t.Errorf("a call %s is answered from %s by link %d, want link %d", name, got.Local, got.Link, c.out)
 		}
@@ -165,8 +165,8 @@ func TestAPrivateLinkComesBeforeAPublicOneUnlessItIsSlow(t *testing.T) {
 	for mbit, wantPrivate := range map[int]bool{10000: true, 1000: false} {
 		links := []Interface{port(2, "eth0", Wired, 25000, "198.51.100.1"), port(3, "eth1", Wired, mbit, "10.1.0.1")}
 		s := New(links, table{{"10.1.0.0/16", "eth1", 0}, {"0.0.0.0/0", "eth0", 0}}, &config.Config{}, addr("::"))
-		private := s.PairCost(plane.Path{Local: addr("10.1.0.1"), Link: 3, Addr: netip.MustParseAddrPort("10.1.0.2:4242")}, 0)
-		public := s.PairCost(plane.Path{Local: addr("198.51.100.1"), Link: 2, Addr: netip.MustParseAddrPort("203.0.113.1:4242")}, 0)
+		private := s.PairCost(underlay.Path{Local: addr("10.1.0.1"), Link: 3, Addr: netip.MustParseAddrPort("10.1.0.2:4242")}, 0)
+		public := s.PairCost(underlay.Path{Local: addr("198.51.100.1"), Link: 2, Addr: netip.MustParseAddrPort("203.0.113.1:4242")}, 0)
 		if private == public || private < public != wantPrivate || max(private, public) == Unusable {
 			t.Errorf("at %d Mbit/s the private link costs %d and the public one %d", mbit, private, public)
 		}
