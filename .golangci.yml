@@ -26,7 +26,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,underlay,timer}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -45,6 +45,8 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/replies
+            - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
           deny:
@@ -71,6 +73,8 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/replies
+            - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane
@@ -98,6 +102,8 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/replies
+            - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane
@@ -132,6 +138,8 @@ linters:
             - laneway/internal/config
             - laneway/internal/pki
             - laneway/internal/handover
+            - laneway/internal/replies
+            - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
             - laneway/internal/plane

@@ -12,9 +12,9 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/doctor"
 	"laneway/internal/firewall"
+	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
-	"laneway/internal/plane"
 )
 
 // unansweredAge is how long a connection that got no reply stays in a sample.
@@ -23,7 +23,7 @@ const unansweredAge = time.Minute
 // rawSample is a sample before it has the peers' names.
 type rawSample struct {
 	seconds    float64
-	flows      map[plane.FlowKey]plane.FlowCount
+	flows      map[flowcount.Key]flowcount.Count
 	unanswered []packet.Flow
 }
 
@@ -33,12 +33,14 @@ func (b *backend) takeSample(ctx context.Context, span time.Duration) (*rawSampl
 	defer b.sampling.Unlock()
 	since := mono.Now().Add(-unansweredAge)
 	waiting := b.parts.firewall.Unanswered(since)
-	began, stop := time.Now(), b.parts.plane.CountFlows()
+	began, counts := time.Now(), flowcount.New()
+	b.parts.plane.CountFlows(counts)
 	select {
 	case <-time.After(span):
 	case <-ctx.Done():
 	}
-	w := &rawSample{flows: stop(), seconds: time.Since(began).Seconds()}
+	b.parts.plane.CountFlows(nil)
+	w := &rawSample{flows: counts.All(), seconds: time.Since(began).Seconds()}
 	// Every connection is unanswered for its first round trip, so it must be so at both ends of the sample.
 	for flow := range b.parts.firewall.Unanswered(since) {
 		if waiting[flow] {

@@ -188,7 +188,7 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 		in.laneData(d, now)
 	case d.relay != nil:
 		in.relayFrame(d, now)
-	case in.consult(d, now):
+	case in.handleQuery(d, now):
 	case d.Type != wire.TypeData:
 		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from})
 	case t.Laneway(): // which stamps all its data

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"laneway/internal/firewall"
+	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/order"
@@ -102,10 +103,10 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
 	if len(reply) > offload.HeaderLen {
-		if in.replies == nil {
-			in.replies = p.NewOutbound(in.io)
+		if in.answers == nil {
+			in.answers = p.NewOutbound(in.io)
 		}
-		in.replies.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
+		in.answers.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
 	}
 	return false
 }
@@ -157,8 +158,8 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	}
 	if r.Opens == 0 {
 		r.Parts = r.Finish()
-		if w := in.plane.watch.Load(); w != nil {
-			w.count(&r.flow, false, r.lane, r.packets, packetLen(r.Parts))
+		if counts := in.plane.flowCounts.Load(); counts != nil {
+			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0]}, r.lane.number, r.packets, packetLen(r.Parts))
 		}
 	}
 	if !in.plane.guard.Offer(&r.lane.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
@@ -189,3 +190,12 @@ func (d *device) Deliver(parts [][]byte) {
 }
 
 func (d *device) Straggler() { d.plane.drop(DropLate, 1) }
+
+// packetLen is the length of a write to the device, without its virtio header.
+func packetLen(parts [][]byte) int {
+	n := -offload.HeaderLen
+	for _, part := range parts {
+		n += len(part)
+	}
+	return n
+}

@@ -11,6 +11,7 @@ import (
 
 	"laneway/internal/bound"
 	"laneway/internal/mono"
+	"laneway/internal/replies"
 )
 
 // Bounds on the packets that wait for a handshake.
@@ -28,7 +29,7 @@ type peer struct {
 	ranking ranking
 	pacer   pacer
 	tails   tails
-	outbox  outbox
+	notices replies.Notices[*Tunnel]
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
 	"laneway/internal/turn"
 )
 
@@ -28,7 +29,7 @@ type holdTimers struct {
 	in       *Inbound
 	out      *Outbound
 	flows    turn.Waitlist[*flowPacer]
-	caps     turn.Waitlist[*rateCap]
+	caps     shape.Waiting[capped]
 	waiting  turn.Waitlist[*receiver]
 }
 
@@ -64,7 +65,7 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 // now, as that may need any receiver's lock, r's included.
 func (in *Inbound) unlock(r *receiver, now mono.Time) {
 	r.mu.Unlock()
-	in.post(now)
+	in.queries.batch.Flush(func(t *Tunnel, bodies [][]byte) { in.sendReplies(t, bodies, now) })
 	if in.relayed != nil {
 		in.relayed.Commit(now)
 	}
@@ -94,8 +95,8 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		r.listed = r.sequence.Waiting() > 0
 		return r.sequence.Deadline()
 	})
-	t.in.postOutboxes(now)
-	return min(next, t.out.releaseFlows(now), t.out.release(now), p.pacers.expire(&t.in.writer, now))
+	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
+	return min(next, t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

@@ -85,7 +85,7 @@ func (q *Ingress) sweep(now mono.Time) {
 	defer q.mu.Unlock()
 	q.last = nil
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
-		return f.backlog.empty() && f.pacer.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
+		return f.backlog.Empty() && f.pacer.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})
 	if len(q.flows) == 0 {
 		q.flows, q.fragments = nil, fragments{}

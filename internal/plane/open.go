@@ -25,9 +25,9 @@ type Inbound struct {
 	opened        []datagram
 	decryptBuffer decryptBuffer
 	delivery
-	desk desk
-	// replies sends the firewall's rejects, and the answers to pings that there is no device for.
-	replies *Outbound
+	queries queries
+	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
+	answers *Outbound
 	// relayed takes the datagrams that arrive inside relay frames.
 	relayed *Inbound
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.

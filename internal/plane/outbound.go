@@ -2,6 +2,7 @@ package plane
 
 import (
 	"laneway/internal/firewall"
+	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/packet"
@@ -183,8 +184,8 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if it.Info.TCPFlags&packet.PSH != 0 && len(it.Data) < place.FullSegment {
 		f.place.CountCall(len(it.Data))
 	}
-	if w := o.plane.watch.Load(); w != nil {
-		w.count(&key, true, f.leg.lane, it.Segments(), len(it.Data))
+	if counts := o.plane.flowCounts.Load(); counts != nil {
+		counts.Add(flowcount.Key{Flow: key, Peer: t.addrs[0], Outbound: true}, f.leg.lane.number, it.Segments(), len(it.Data))
 	}
 	if f.place.Heavy() && it.IsFin() {
 		t.placer.End(&f.place, now)

@@ -19,10 +19,11 @@ import (
 	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/firewall"
+	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/replies"
 	"laneway/internal/route"
-	"laneway/internal/turn"
 	"laneway/internal/underlay"
 )
 
@@ -80,14 +81,14 @@ type Plane struct {
 	// Overflows counts for the plane's tables, and for those of the machines that control it.
 	Overflows bound.Counts
 
-	cfg    Config
-	routes atomic.Pointer[route.Table]
-	guard  *order.Guard
-	watch  atomic.Pointer[watch]
-	caps   atomic.Pointer[caps]
+	cfg        Config
+	routes     atomic.Pointer[route.Table]
+	guard      *order.Guard
+	flowCounts atomic.Pointer[flowcount.Table] // nil unless an operator is sampling
+	caps       atomic.Pointer[caps]
 
 	newHandler func() QueryHandler // nil but on a lighthouse
-	outboxes   turn.Waitlist[*outbox]
+	notices    replies.Waiting[*Tunnel]
 
 	sessions indexTable[Lane]
 	relays   indexTable[Relay]

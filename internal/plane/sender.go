@@ -156,7 +156,7 @@ func (w *writer) transmit(path *Path, trains []Train, now mono.Time) {
 		trains[i].TOS |= w.plane.cfg.DSCP << 2
 	}
 	if caps := w.plane.caps.Load(); caps != nil {
-		caps.charge(path, trains, now)
+		charge(*caps, path, trains, now)
 	}
 	if dropped := w.io.Send(*path, trains); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/firewall"
+	"laneway/internal/flowcount"
 )
 
 // Drop is a reason for discarding a packet.
@@ -134,3 +135,6 @@ func (p *Plane) Stats() Stats {
 	s.HeldPackets = p.timers.held()
 	return s
 }
+
+// CountFlows counts each flow's traffic in t, or with nil stops.
+func (p *Plane) CountFlows(t *flowcount.Table) { p.flowCounts.Store(t) }

@@ -14,10 +14,10 @@ const advance = 3000
 type turns[M any] struct {
 	// clock is the start of the turn in progress, in bytes that each member has had.
 	clock   int64
-	waiting []turn[M] // by start
+	waiting []slot[M] // by start
 }
 
-type turn[M any] struct {
+type slot[M any] struct {
 	member M
 	start  int64
 }
@@ -26,13 +26,13 @@ type turn[M any] struct {
 func (t *turns[M]) add(member M, ended int64) {
 	start := max(ended, t.clock-1) // ahead of those that tie with the turn in progress
 	at := sort.Search(len(t.waiting), func(i int) bool { return t.waiting[i].start > start })
-	t.waiting = slices.Insert(t.waiting, at, turn[M]{member, start})
+	t.waiting = slices.Insert(t.waiting, at, slot[M]{member, start})
 }
 
 // next removes the member whose turn has come.
 func (t *turns[M]) next() M {
 	first := t.waiting[0]
-	t.waiting[0] = turn[M]{}
+	t.waiting[0] = slot[M]{}
 	t.waiting, t.clock = t.waiting[1:], max(t.clock, first.start)
 	return first.member
 }

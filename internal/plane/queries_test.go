@@ -13,8 +13,8 @@ func TestNoticesForABusyHostShareTheirSendsAndAllArrive(t *testing.T) {
 	w := newWorld(t)
 	lighthouse, asker, sought := w.start(1), w.start(2), w.start(3)
 	lighthouse.SetQueryHandlers(func() plane.QueryHandler {
-		return func(_ netip.Addr, body []byte, say func(netip.Addr, []byte)) bool {
-			say(sought.v4, body)
+		return func(_ netip.Addr, body []byte, send func(netip.Addr, []byte)) bool {
+			send(sought.v4, body)
 			return true
 		}
 	})

@@ -1,0 +1,68 @@
+// Package flowcount counts each flow's traffic, for as long as an operator samples it.
+package flowcount
+
+import (
+	"maps"
+	"net/netip"
+	"sync"
+
+	"laneway/internal/packet"
+)
+
+const (
+	shards = 64
+	// maxFlows bounds a shard. A busy flow comes early, so those that find no room are light ones.
+	maxFlows = 256
+)
+
+// Key names one direction of a flow with a peer.
+type Key struct {
+	packet.Flow
+	Peer     netip.Addr
+	Outbound bool
+}
+
+// Count is what a flow carried, as inner packets, and on which lane last.
+type Count struct {
+	Bytes, Packets uint64
+	Lane           int
+}
+
+// Table may be used by many threads at once.
+type Table [shards]struct {
+	sync.Mutex
+	flows map[Key]Count
+}
+
+// New returns an empty Table.
+func New() *Table {
+	t := new(Table)
+	for i := range t {
+		t[i].flows = map[Key]Count{}
+	}
+	return t
+}
+
+// Add counts packets that took a lane.
+func (t *Table) Add(key Key, lane, packets, bytes int) {
+	shard := &t[(key.SrcPort+key.DstPort+uint16(key.Src[15])+uint16(key.Dst[15]))%shards]
+	shard.Lock()
+	defer shard.Unlock()
+	c, known := shard.flows[key]
+	if !known && len(shard.flows) >= maxFlows {
+		return
+	}
+	c.Bytes, c.Packets, c.Lane = c.Bytes+uint64(bytes), c.Packets+uint64(packets), lane
+	shard.flows[key] = c
+}
+
+// All returns a copy of the counts.
+func (t *Table) All() map[Key]Count {
+	all := map[Key]Count{}
+	for i := range t {
+		t[i].Lock()
+		maps.Copy(all, t[i].flows)
+		t[i].Unlock()
+	}
+	return all
+}

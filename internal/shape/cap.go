@@ -1,0 +1,130 @@
+package shape
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/turn"
+)
+
+const (
+	// capEarly lets a batch leave ahead of its time, so that one alarm serves several.
+	capEarly = 250 * time.Microsecond
+	// capTurn bounds the batches of one cap that are sent before other timers are served.
+	capTurn = 64
+	// Grace is how far ahead of its rate a cap may be put by packets that cannot wait for it: those that
+	// waited for another cap before their path changed, and those that an upgrade finds. The rest are dropped.
+	Grace = 50 * time.Millisecond
+)
+
+// Cap limits what is sent to some underlay ranges. Batches of type B wait in its Queue.
+type Cap[B any] struct {
+	config.RateCap
+	*Queue[B]
+	mu     sync.Mutex
+	listed bool // in a Waiting
+}
+
+// Caps is the caps that are in force.
+type Caps[B any] []*Cap[B]
+
+// Update returns the caps for a new configuration. One that is unchanged keeps its queue.
+func (all Caps[B]) Update(wanted []config.RateCap) (next Caps[B]) {
+	for _, w := range wanted {
+		if i := slices.IndexFunc(all, func(c *Cap[B]) bool { return c.Rate == w.Rate && slices.Equal(c.Ranges, w.Ranges) }); i >= 0 {
+			next = append(next, all[i])
+		} else {
+			next = append(next, &Cap[B]{RateCap: w, Queue: New[B](w.Rate)})
+		}
+	}
+	return next
+}
+
+// For returns the cap with the narrowest range that holds an address, or nil.
+func (all Caps[B]) For(to netip.Addr) (found *Cap[B]) {
+	to, bits := to.WithZone(""), -1
+	for _, c := range all {
+		for _, r := range c.Ranges {
+			if r.Bits() > bits && r.Contains(to) {
+				found, bits = c, r.Bits()
+			}
+		}
+	}
+	return found
+}
+
+// Backlog is a flow's place in one cap's queue. It is nil for a flow under no cap.
+type Backlog[B any] struct {
+	flow Flow[B]
+	cap  *Cap[B]
+	// waiting counts the batches that have been pushed and are not Done.
+	waiting atomic.Int32
+}
+
+// Join gives a flow a backlog at c, or none if that is nil. To keep order, it fails while the flow waits at another cap.
+func Join[B any](b **Backlog[B], c *Cap[B]) bool {
+	switch {
+	case *b != nil && (*b).cap == c:
+	case !(*b).Empty():
+		return false
+	case c == nil:
+		*b = nil
+	default:
+		*b = &Backlog[B]{cap: c}
+	}
+	return true
+}
+
+// Empty reports whether none of the flow's batches is waiting.
+func (b *Backlog[B]) Empty() bool { return b == nil || b.waiting.Load() == 0 }
+
+// Done says that a released batch has its place in the order, so that later packets cannot pass it.
+func (b *Backlog[B]) Done() { b.waiting.Add(-1) }
+
+// Leave reports whether bytes whose wait is over may go to a path that is now under c, which is nil for no cap.
+func (b *Backlog[B]) Leave(c *Cap[B], bytes int, now mono.Time) bool {
+	if c == b.cap {
+		c.Pace(bytes, now)
+		return true
+	}
+	return c == nil || c.Debt(now) < Grace
+}
+
+// Waiting lists the caps that hold batches, whether or not they are still in force.
+type Waiting[B any] struct{ list turn.Waitlist[*Cap[B]] }
+
+// Push queues a batch of a flow to a peer. It returns when Release is due, or mono.Never if there was no room.
+func (w *Waiting[B]) Push(b *Backlog[B], peer netip.Addr, batch B, size int, now mono.Time) mono.Time {
+	b.waiting.Add(1)
+	due := b.cap.Push(peer, &b.flow, batch, size, now)
+	if due == mono.Never {
+		b.Done()
+		return due
+	}
+	b.cap.mu.Lock()
+	defer b.cap.mu.Unlock()
+	w.list.Add(b.cap, &b.cap.listed)
+	return due
+}
+
+// Release gives send the batches that the caps allow, and returns when they will allow more. Signal is as in Queue.Pop.
+func (w *Waiting[B]) Release(signal func(B) (rest B, dropped int), send func(B), now mono.Time) mono.Time {
+	return w.list.Expire(func(c *Cap[B]) mono.Time {
+		for i := 0; i < capTurn && c.Due() <= now.Add(capEarly); i++ {
+			send(c.Pop(now, signal))
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		due := c.Due()
+		c.listed = due != mono.Never
+		return due
+	})
+}
+
+// Abandon leaves whatever waits unsent for good.
+func (w *Waiting[B]) Abandon() { w.list.Expire(func(*Cap[B]) mono.Time { return mono.Never }) }
