@@ -179,6 +179,7 @@ func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 		for _, b := range batch.packets {
 			o.admit(q, b, now)
 		}
+		o.releasing = nil
 		o.Stamp()
 		o.Flush(now)
 	}
