@@ -44,7 +44,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		d.dialer.learned(host, now)
 	}
 	for _, remote := range out.Punches {
-		if d.hasCome(remote, d.self.cfg.Punchy.Delay, now) {
+		if d.hasCome(remote, d.table.byUnderlay[remote], d.self.cfg.Punchy.Delay, now) {
 			continue
 		}
 		d.out.count.HolePunches++
@@ -53,7 +53,10 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		}
 	}
 	for _, host := range out.Reach {
-		come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.self.cfg.Punchy.RespondDelay, now) }
+		// Only the host's own tunnels count, as another peer may have the same private address.
+		come := func(remote netip.AddrPort) bool {
+			return d.hasCome(remote, d.table.tunnelsTo(host), d.self.cfg.Punchy.RespondDelay, now)
+		}
 		if slices.ContainsFunc(d.discovery.Candidates(host), come) {
 			continue
 		}
@@ -65,9 +68,9 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 }
 
-// hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an
-// address, and so needs no help. A slow host would otherwise call back all those that wait in its queue.
-func (d *discoverer) hasCome(from netip.AddrPort, ago time.Duration, now mono.Time) bool {
+// hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an address,
+// to the queue or on one of some tunnels, and so needs no help. A slow host would otherwise call back all those that wait in its queue.
+func (d *discoverer) hasCome(from netip.AddrPort, tunnels []*tunnel, ago time.Duration, now mono.Time) bool {
 	return d.responder.queued[from] != nil ||
-		slices.ContainsFunc(d.table.byUnderlay[from], func(t *tunnel) bool { return now.Sub(t.Activity().Heard) < ago })
+		slices.ContainsFunc(tunnels, func(t *tunnel) bool { return t.primary() && t.Path().Addr == from && now.Sub(t.Activity().Heard) < ago })
 }

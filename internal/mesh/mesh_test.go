@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -137,6 +138,24 @@ func TestCallerInTheQueueIsNotCalledBack(t *testing.T) {
 	s.run(6 * second)
 	counts := s.b.Stats().Counters
 	s.want(counts.HolePunches == 0 && counts.Initiated == 1, "%d punches, and %d handshakes beside the lighthouse's", counts.HolePunches, counts.Initiated-1)
+}
+
+// Private addresses repeat from site to site.
+func TestCallerIsCalledBackThoughAnotherPeerHasOneOfItsAddresses(t *testing.T) {
+	s := newScene(t)
+	neighbour := s.AddHost("neighbour")
+	neighbour.Knows(s.b)
+	s.a.Config.Lighthouse.AdvertiseAddrs = []config.HostPort{{Host: neighbour.Public.String()}}
+	s.b.Config.Punchy.Respond = true
+	s.lose = func(d sim.Datagram) bool {
+		h, _ := wire.ParseHeader(d.Data)
+		return d.From.Addr() == s.a.Public && h.Type == wire.TypeHandshake && h.Counter == 1
+	}
+	s.start()
+	s.AddFlow(neighbour, s.b, 100*ms, 100)
+	flow := s.call()
+	s.run(s.b.Config.Punchy.RespondDelay + 2*second)
+	s.want(flow.Received > 0, "the caller was not called back")
 }
 
 func TestSilentPeerIsCalledAtOnceOnlyAtANewAddress(t *testing.T) {
