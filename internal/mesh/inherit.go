@@ -31,10 +31,16 @@ func saveCert(c cert.Certificate) handover.Cert {
 
 // Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
 func (m *Mesh) Save(now mono.Time) *handover.State {
+	addrs := sortedAddrs(m.table.peers)
+	for _, addr := range addrs {
+		if p := m.table.peers[addr]; p.drain.tunnel != nil { // the successor will not wait for it
+			m.nebulaPaths.undrained(p, now)
+		}
+	}
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Lag: saver.Lag}
 	var relayed []handover.Peer
-	for _, addr := range sortedAddrs(m.table.peers) {
+	for _, addr := range addrs {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
 		if t := p.primary; t != nil {

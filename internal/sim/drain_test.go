@@ -7,6 +7,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/pki/pkitest"
+	"laneway/internal/plane"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -66,6 +67,24 @@ func TestDrainThatIsNeverAnsweredEndsAsAFailover(t *testing.T) {
 				s.want(died, "the return to the listen port never began")
 				s.run(2 * second)
 				s.stallsAtMost(tcpRetry, flows)
+			})
+		})
+	}
+}
+
+// What comes late would be out of order at a real Nebula, unless its replay window has passed it.
+func TestUpgradeDuringADrainLetsNoStragglerIn(t *testing.T) {
+	for after := 47 * ms; after < 57*ms; after += 2 * ms {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			withPair(t, true, func(s scene, a, b *sim.Host) {
+				s.offListenPort(a, b)
+				out, _ := s.links(a, b)
+				s.onLastKnock(a, after, func() { out.Delay = 81 * ms })
+				_, moved := s.Until(10*second, ms, func() bool { return a.Peer(b).LocalPort == sim.ListenPort })
+				s.upgrade(a)
+				s.run(second)
+				late := b.PlaneStats().Drops[plane.DropLate]
+				s.want(moved && late == 0, "moved: %t, and %d datagrams came late", moved, late)
 			})
 		})
 	}
