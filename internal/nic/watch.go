@@ -19,13 +19,13 @@ const (
 	restRatio            = 100
 )
 
-// Watch calls changed at once, and then after each change of an interface, address, route, rule or IPv4 forwarding, until ctx ends.
+// Watch calls changed at once, and then after each change of an interface, address, route, rule or forwarding, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
 func Watch(ctx context.Context, addressed func(link int) bool, changed func()) error {
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
 		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
-			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE)
+			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV6_NETCONF)
 		if err != nil {
 			return fmt.Errorf("watch the interfaces: %w", err)
 		}

@@ -83,6 +83,7 @@ func (d *Device) identify() error {
 	if err != nil {
 		return fmt.Errorf("look up the TUN device: %w", err)
 	}
-	d.forwarding, _ = os.Open("/proc/sys/net/ipv4/conf/" + d.name + "/forwarding") // without it, the host is taken to forward
+	d.forwarding4, _ = os.Open("/proc/sys/net/ipv4/conf/" + d.name + "/forwarding") // without it, the host is taken to forward
+	d.forwarding6, _ = os.Open("/proc/sys/net/ipv6/conf/all/forwarding")            // without it, there is no IPv6
 	return nil
 }

@@ -78,8 +78,8 @@ type Device struct {
 	features Features
 	mtu      atomic.Int64
 
-	forwarding *os.File     // the device's sysctl
-	bigTCPFrom atomic.Int64 // a mono.Time, or 0 if BIG TCP is off
+	forwarding4, forwarding6 *os.File     // the sysctls
+	bigTCPFrom               atomic.Int64 // a mono.Time, or 0 if BIG TCP is off
 
 	netlink *netlink.Handle // stays in the namespace where Open ran
 	link    netlink.Link
@@ -244,6 +244,6 @@ func (d *Device) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.netlink.Close()
-	_ = d.forwarding.Close() // it is only read, and may be nil
+	_, _ = d.forwarding4.Close(), d.forwarding6.Close() // they are only read, and may be nil
 	return errors.Join(errs...)
 }

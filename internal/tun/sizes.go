@@ -16,15 +16,17 @@ const (
 // sizeSuperPackets suits their size to the tunnel, unless the host forwards from the device. The kernel cuts a forwarded
 // super-packet that is too long for the next device into single segments, which costs far more than either size gains.
 func (d *Device) sizeSuperPackets() {
-	var forwarding [1]byte
-	_, _ = d.forwarding.ReadAt(forwarding[:], 0) // a failure counts as forwarding
+	var v4, v6 [1]byte
+	_, _ = d.forwarding4.ReadAt(v4[:], 0) // a failure counts as forwarding
+	_, _ = d.forwarding6.ReadAt(v6[:], 0) // and here as having no IPv6
+	endpoint := v4[0] == '0' && v6[0] <= '0'
 	size, bigTCPFrom := defaultGSOSize, mono.Time(0)
-	if mtu := int(d.mtu.Load()); forwarding[0] == '0' && mtu+wire.Overhead <= wire.MaxTrainBytes {
+	if mtu := int(d.mtu.Load()); endpoint && mtu+wire.Overhead <= wire.MaxTrainBytes {
 		// What is read then leaves in one segmented send.
 		size = min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(mtu+wire.Overhead))*mtu - wire.HeadLen
 	}
 	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
-	if forwarding[0] == '0' && d.link.Attrs().GROIPv4MaxSize != 0 {
+	if endpoint && d.link.Attrs().GROIPv4MaxSize != 0 {
 		bigTCPFrom = mono.Now()
 	}
 	d.bigTCPFrom.Store(int64(bigTCPFrom))

@@ -12,8 +12,14 @@ import (
 )
 
 func TestSuperPacketsKeepTheirUsualSizeWhileTheHostForwards(t *testing.T) {
+	for family, path := range map[string]string{"IPv4": "ipv4/ip_forward", "IPv6": "ipv6/conf/all/forwarding"} {
+		t.Run(family, func(t *testing.T) { switchForwarding(t, "/proc/sys/net/"+path) })
+	}
+}
+
+func switchForwarding(t *testing.T, path string) {
 	nstest.Enter(t)
-	sysctl, err := os.OpenFile("/proc/sys/net/ipv4/ip_forward", os.O_WRONLY, 0)
+	sysctl, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
