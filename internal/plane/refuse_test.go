@@ -217,12 +217,18 @@ func FuzzLanePayloads(f *testing.F) {
 		marker, fragments := (&wire.Marker{Flow: info.Flow, Next: 2}).Append(nil), packettest.Fragments(udp, 1, 16)
 		f.Add(slices.Concat(record(wire.PayloadBare, 0, 1, 0, udp), record(wire.PayloadBare, 0, 1, 2, udp), record(wire.PayloadPacket, 0, 1, 1, udp)))
 		f.Add(slices.Concat(record(wire.PayloadHead, 0, 1, 0, head(30, b[:90])), record(wire.PayloadSlice, 0, 1, 1, b[90:])))
+		first, next := slices.Clone(b), tcp(src, dst, 101, noise(100))
+		first[6], next[6] = first[6]|0x40, next[6]|0x40 // with DF, IPv4's share a write
+		f.Add(slices.Concat(record(wire.PayloadHead, 0, 1, 0, head(30, first)), record(wire.PayloadHead, 0, 1, 1, head(30, next[:90])), record(wire.PayloadSlice, 0, 1, 2, next[90:])))
 		f.Add(slices.Concat(record(wire.PayloadHead, 0, 1, 0, head(0, b[:90])), record(wire.PayloadSlice, 0, 1, 1, b[90:])))
 		f.Add(slices.Concat(record(wire.PayloadPacket, 5, 2, 0, b), record(wire.PayloadMarker, 0, 1, 1, marker)))
 		f.Add(slices.Concat(record(wire.PayloadPacket, 0, 1, 0, fragments[0]), record(wire.PayloadPacket, 0, 1, 1, fragments[1])))
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		w, p := newPair(t, true, func(f *config.Firewall, _ *plane.Config) { f.InboundAction = config.ActionReject })
+		w, p := newPair(t, true, func(f *config.Firewall, cfg *plane.Config) {
+			plain := cfg.NewIO
+			f.InboundAction, cfg.NewIO = config.ActionReject, func() plane.IO { return bigIO{plain(), true} }
+		})
 		var batch []datagram
 		for len(script) >= 5 {
 			end := min(len(script), 5+int(script[4]))
