@@ -159,7 +159,7 @@ linters:
             - {pkg: laneway/, desc: that package is in a later layer}
         wiring:
           list-mode: lax
-          files: ["!$test", "**/internal/{daemon,api,metrics,doctor,logging,cli}/**"]
+          files: ["!$test", "**/internal/{daemon,api,metrics,doctor,hostload,logging,cli}/**"]
           deny:
             - {pkg: laneway/internal/lab, desc: the daemon does not carry its test rigs}
             - {pkg: laneway/internal/sim, desc: the daemon does not carry its test rigs}

@@ -2,9 +2,9 @@
 // what the sockets yield, and holds the sessions that both need. It has no
 // socket, goroutine or clock of its own, so a simulation can run it too.
 //
-// A packet leaves through Outbound.Take (route, firewall, lane, stamp) and
-// Outbound.Flush (seal, send). It arrives through Inbound.Open (unseal) and
-// Inbound.Commit (replay, sequence, firewall, order guard, TUN). In both pairs
+// A packet leaves through Outbound.Gather (route, firewall, lane), Stamp (counters)
+// and Flush (seal, send). It arrives through Inbound.Open (unseal) and
+// Inbound.Commit (replay, sequence, firewall, order guard, TUN). In both directions
 // the cipher's step may run on several threads at once.
 //
 // Methods that add, remove or steer sessions belong to one control goroutine.
