@@ -16,7 +16,7 @@ Nothing had seen the reordering because the simulation's Nebula is our own data 
 ## Order
 
 Nebula delivers whatever its replay window admits, so only the sender can help. Everything for a Nebula peer already passed through its pacer in the order of
-the counter, so the rule lives there (`plane/handover.go`).
+the counter, so the rule lives there (`plane/migration.go`).
 
 | Move | Rule | Cost |
 |---|---|---|

@@ -16,9 +16,9 @@ const (
 	payloadLen     = 64
 	datagramLen    = payloadLen + wire.Overhead
 	// The lab's delayed paths carry 2 Mpps only as super-packets, so every design
-	// sends trains of this many. A round is one train for each path, if sprayed.
-	trainLen = 16
-	roundLen = paths * trainLen
+	// sends GSO batches of this many. A round is one GSO batch for each path, if sprayed.
+	batchLen = 16
+	roundLen = paths * batchLen
 )
 
 // payload stands for an inner packet. It holds its flow, its number in that flow, and when it was sent.
@@ -40,7 +40,7 @@ func (t *trial) send(thread int) (sent uint64) {
 	var n nonce
 	var p payload
 	var sealed [paths][]byte
-	var trains []udp.Train
+	var batches []udp.GSOBatch
 	gap := time.Duration(float64(paths*roundLen) / t.rate * float64(time.Second))
 	start := mono.Now()
 	for due := start.Add(gap * time.Duration(thread) / paths); mono.Now().Sub(start) < t.duration; due = due.Add(gap) {
@@ -65,11 +65,11 @@ func (t *trial) send(thread int) (sent uint64) {
 			sent++
 		}
 		for path, b := range sealed {
-			for trains = trains[:0]; len(b) > 0; b = b[trainLen*datagramLen:] {
-				trains = append(trains, udp.Train{Data: b[:trainLen*datagramLen], Segment: datagramLen})
+			for batches = batches[:0]; len(b) > 0; b = b[batchLen*datagramLen:] {
+				batches = append(batches, udp.GSOBatch{Data: b[:batchLen*datagramLen], Segment: datagramLen})
 			}
-			if len(trains) > 0 {
-				writer.Write(t.routes[path].out, trains) // what it drops shows as lost
+			if len(batches) > 0 {
+				writer.Write(t.routes[path].out, batches) // what it drops shows as lost
 			}
 			sealed[path] = sealed[path][:0]
 		}

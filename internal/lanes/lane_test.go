@@ -14,8 +14,8 @@ import (
 // sink takes every datagram.
 type sink struct{ plane.IO }
 
-func (sink) Send(plane.Path, []plane.Train) int { return 0 }
-func (sink) Now() mono.Time                     { return mono.Start }
+func (sink) Send(plane.Path, []plane.GSOBatch) int { return 0 }
+func (sink) Now() mono.Time                        { return mono.Start }
 
 func TestMarksMakeALaneFullButNotLossy(t *testing.T) {
 	for marks := range uint16(2) {

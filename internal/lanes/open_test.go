@@ -127,9 +127,9 @@ func TestOldTunnelsLanesDrainBeforeTheyClose(t *testing.T) {
 // void is a network in which nothing arrives.
 type void struct{}
 
-func (void) Send(plane.Path, []plane.Train) int { return 0 }
-func (void) Deliver([][]byte) error             { return nil }
-func (void) Now() mono.Time                     { return mono.Start }
+func (void) Send(plane.Path, []plane.GSOBatch) int { return 0 }
+func (void) Deliver([][]byte) error                { return nil }
+func (void) Now() mono.Time                        { return mono.Start }
 
 // alone returns a Manager with two tunnels into the void: one that it began, and one that it answered.
 func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager, [2]*plane.Tunnel) {

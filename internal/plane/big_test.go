@@ -57,11 +57,11 @@ func TestSuperPacketsThatFollowEachOtherShareAWrite(t *testing.T) {
 				read := offloadtest.Super(packettest.Finish(b), segment)
 				want = append(want, offloadtest.Packets(read)...)
 				p.a.read(read)
-				train := plane.Train{Segment: len(w.wire[len(w.wire)-2].data)}
+				gso := plane.GSOBatch{Segment: len(w.wire[len(w.wire)-2].data)}
 				for _, d := range w.take() {
-					train.Data = append(train.Data, d.data...)
+					gso.Data = append(gso.Data, d.data...)
 				}
-				p.b.in.Open(train, p.a.via(0), w.now, w.now)
+				p.b.in.Open(gso, p.a.via(0), w.now, w.now)
 			}
 			p.b.in.Commit(w.now)
 			longest := len(slices.MaxFunc(p.b.writes, func(a, b []byte) int { return len(a) - len(b) })) - offload.HeaderLen

@@ -59,13 +59,13 @@ func (t *Tunnel) FullCap(now mono.Time) float64 {
 	return 0
 }
 
-// charge counts trains as IP packets.
-func charge(all caps, path *Path, trains []Train, now mono.Time) {
+// charge counts GSO batches as IP packets.
+func charge(all caps, path *Path, gsos []GSOBatch, now mono.Time) {
 	c, headers := capOn(all, path), packet.UDPHeaderLen+packet.IPv6HeaderLen
 	if path.Addr.Addr().Is4() {
 		headers = packet.UDPHeaderLen + packet.IPv4HeaderLen
 	}
-	for _, t := range trains {
+	for _, t := range gsos {
 		if c != nil && t.Segment > 0 {
 			c.Charge(len(t.Data)+headers*((len(t.Data)+t.Segment-1)/t.Segment), now)
 		}

@@ -216,7 +216,7 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		if in.relayed == nil {
 			in.relayed = in.plane.NewInbound(in.io)
 		}
-		in.relayed.Open(Train{Data: d.body}, d.relay.Path(), d.stamp, now)
+		in.relayed.Open(GSOBatch{Data: d.body}, d.relay.Path(), d.stamp, now)
 		return
 	}
 	onward := d.relay.onward.Load()

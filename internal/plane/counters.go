@@ -31,13 +31,13 @@ type longSent struct {
 	at      mono.Time
 }
 
-func (l *longSent) note(c *parcel, now mono.Time) {
-	for _, train := range c.cuts {
-		if train.segment < longPacket {
+func (l *longSent) note(c *sendBatch, now mono.Time) {
+	for _, gso := range c.cuts {
+		if gso.segment < longPacket {
 			continue
 		}
-		if l.count++; train.segment >= l.longest || now.Sub(l.at) > time.Second {
-			l.longest, l.at = train.segment, now
+		if l.count++; gso.segment >= l.longest || now.Sub(l.at) > time.Second {
+			l.longest, l.at = gso.segment, now
 		}
 	}
 }

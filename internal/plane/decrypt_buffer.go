@@ -6,18 +6,18 @@ import (
 	"laneway/internal/wire"
 )
 
-// decryptBuffer chooses where a train's datagrams are unsealed to. It lays slices end to
+// decryptBuffer chooses where a GSO batch's datagrams are unsealed to. It lays slices end to
 // end, so that a super-packet goes to the device in a few parts. The cipher allows
 // no partial overlap, so the first is set aside, and the others move up into its room.
 type decryptBuffer struct {
 	data  []byte
-	used  int    // of train; from here to the datagram in hand, nothing is needed any more
+	used  int    // of GSO batch; from here to the datagram in hand, nothing is needed any more
 	aside []byte // grows by copying, which leaves earlier bodies where they are
 }
 
-func (p *decryptBuffer) begin(train []byte) { p.data, p.used = train, 0 }
+func (p *decryptBuffer) begin(gso []byte) { p.data, p.used = gso, 0 }
 
-// offset returns where b, a part of the train with its capacity, starts.
+// offset returns where b, a part of the GSO batch with its capacity, starts.
 func (p *decryptBuffer) offset(b []byte) int { return cap(p.data) - cap(b) }
 
 // keep leaves the datagram b where it is.

@@ -10,25 +10,25 @@ import (
 	"laneway/internal/wire"
 )
 
-// GRO can put datagrams of any kind in one train.
+// GRO can put datagrams of any kind in one GSO batch.
 func TestPackedBodiesSurviveTheRestOfTheirBatch(t *testing.T) {
 	k, iv := newKey(config.CipherAES, secret{}, true), new(nonce)[:]
 	kinds := []wire.PayloadType{wire.PayloadHead, wire.PayloadSlice, wire.PayloadSlice, wire.PayloadBare}
 	rapid.Check(t, func(t *rapid.T) {
 		var p decryptBuffer
 		var sent, opened [][]byte
-		for range rapid.IntRange(1, 3).Draw(t, "trains") {
-			var train []byte
+		for range rapid.IntRange(1, 3).Draw(t, "GSO batches") {
+			var gso []byte
 			size := rapid.IntRange(1, 200).Draw(t, "size")
 			for _, kind := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 20).Draw(t, "kinds") {
 				header := (&wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(kind, 0)}).Append(nil)
 				body := bytes.Repeat([]byte{byte(len(sent))}, size)
-				train, sent = k.Seal(append(train, header...), iv, body, header), append(sent, body)
+				gso, sent = k.Seal(append(gso, header...), iv, body, header), append(sent, body)
 			}
-			p.begin(train)
-			for n := size + wire.Overhead; len(train) > 0; train = train[n:] {
-				h, _ := wire.ParseHeader(train) // as written above
-				body, err := k.Open(p.place(h, train[:n]), iv, train[wire.HeaderLen:n], train[:wire.HeaderLen])
+			p.begin(gso)
+			for n := size + wire.Overhead; len(gso) > 0; gso = gso[n:] {
+				h, _ := wire.ParseHeader(gso) // as written above
+				body, err := k.Open(p.place(h, gso[:n]), iv, gso[wire.HeaderLen:n], gso[:wire.HeaderLen])
 				if err != nil {
 					t.Fatalf("datagram %d was overwritten before its turn", len(opened))
 				}

@@ -81,7 +81,7 @@ func (d *directory) leave(t *Tunnel) {
 	defer d.mu.Unlock()
 	if t.peer.primary == t {
 		d.demote(t.peer)
-		t.peer.pacer.handOver(0, t.Path())
+		t.peer.pacer.migrate(0, t.Path())
 	}
 	if t.peer.tunnels--; t.peer.tunnels == 0 {
 		delete(d.peers, t.addrs[0])
@@ -135,7 +135,7 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	}
 	d.demote(t.peer)
 	t.peer.primary = t
-	t.peer.pacer.handOver(t.serial, t.Path())
+	t.peer.pacer.migrate(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		if backlog := d.take(addr); len(backlog) > 0 {

@@ -79,7 +79,7 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.in.unlisted = t.base
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
-			e.in.Open(Train{Data: d.data}, d.from, now, now)
+			e.in.Open(GSOBatch{Data: d.data}, d.from, now, now)
 		}
 		return d.index == t.base.local
 	})

@@ -15,7 +15,7 @@ func TestDataForAnIndexThatNoHandshakeAwaitsIsNotCopied(t *testing.T) {
 	stray := append(wire.Header{Type: wire.TypeData, Index: 7, Counter: 3}.Append(nil), make([]byte, 1200)...)
 	h.Expect(7)
 	h.Unexpect(7)
-	if allocs := testing.AllocsPerRun(100, func() { in.Open(plane.Train{Data: stray}, from, 0, w.now) }); allocs > 0 {
+	if allocs := testing.AllocsPerRun(100, func() { in.Open(plane.GSOBatch{Data: stray}, from, 0, w.now) }); allocs > 0 {
 		t.Errorf("%v allocations for each", allocs)
 	}
 }

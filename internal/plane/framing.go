@@ -28,7 +28,7 @@ const (
 	// minSlice keeps the longest headers, and some payload, in the first slice.
 	minSlice = 512
 	// slicesFrom is the size at which slicing pays. The last slice is short, which
-	// ends a train and a write; whole segments join those of the next super-packet.
+	// ends a GSO batch and a write; whole segments join those of the next super-packet.
 	slicesFrom = 24 << 10
 )
 
@@ -65,7 +65,7 @@ func (it *item) plan(leg *sender) int {
 func (it *item) slices(size int) int { return (wire.HeadLen + size + it.slice - 1) / it.slice }
 
 // sealItem adds the item's datagrams to c from seq on, and returns the next sequence number.
-func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
+func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint64 {
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
 	c.tos = s.class | o.outerECN(it, s)
@@ -99,7 +99,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *parcel, seq uint64) uint64 {
 	return seq + h.Counter - start
 }
 
-func (o *Outbound) sealPackets(it *item, s *sender, c *parcel, h wire.Header) uint64 {
+func (o *Outbound) sealPackets(it *item, s *sender, c *sendBatch, h wire.Header) uint64 {
 	o.cutter.Reset(&it.Super, it.framing == asBare)
 	n := it.Segments()
 	for range n {
@@ -109,7 +109,7 @@ func (o *Outbound) sealPackets(it *item, s *sender, c *parcel, h wire.Header) ui
 	return uint64(n)
 }
 
-func (o *Outbound) sealSlices(it *item, s *sender, c *parcel, h wire.Header, b []byte, segment int) uint64 {
+func (o *Outbound) sealSlices(it *item, s *sender, c *sendBatch, h wire.Header, b []byte, segment int) uint64 {
 	start := h.Counter
 	n := min(len(b), it.slice-wire.HeadLen)
 	o.body = append(binary.BigEndian.AppendUint16(o.body[:0], uint16(segment)), b[:n]...)
@@ -120,7 +120,7 @@ func (o *Outbound) sealSlices(it *item, s *sender, c *parcel, h wire.Header, b [
 }
 
 // sealCut adds b to c, cut into bodies of the given size, with the counters after h's. It returns their number.
-func (w *writer) sealCut(s *sender, c *parcel, h wire.Header, b []byte, size int) uint64 {
+func (w *writer) sealCut(s *sender, c *sendBatch, h wire.Header, b []byte, size int) uint64 {
 	start, n := h.Counter, (len(b)+size-1)/size
 	batcher, batches := s.key.AEAD.(gcm.Batcher)
 	c.data = slices.Grow(c.data, len(b)+n*wire.Overhead) // so that it stays where the batch points

@@ -21,10 +21,10 @@ type counterRig struct {
 	sent [][]byte
 }
 
-func (r *counterRig) Send(_ Path, trains []Train) int {
+func (r *counterRig) Send(_ Path, gsos []GSOBatch) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, t := range trains {
+	for _, t := range gsos {
 		r.sent = append(r.sent, append([]byte(nil), t.Data...))
 	}
 	return 0
@@ -109,7 +109,7 @@ func TestCopiesOnSeveralThreadsAreAcceptedOnce(t *testing.T) {
 		in := r.to.NewInbound(r)
 		threads.Go(func() {
 			for _, b := range r.sent {
-				in.Open(Train{Data: append([]byte(nil), b...)}, Path{}, 0, mono.Start)
+				in.Open(GSOBatch{Data: append([]byte(nil), b...)}, Path{}, 0, mono.Start)
 				in.Commit(mono.Start)
 			}
 		})

@@ -48,9 +48,9 @@ type datagram struct {
 // NewInbound returns the state for one thread.
 func (p *Plane) NewInbound(io IO) *Inbound { return &Inbound{writer: writer{plane: p, io: io}} }
 
-// Open unseals, in place, a train that one read returned. It must stay
+// Open unseals, in place, a GSO batch that one read returned. It must stay
 // untouched until Commit. The stamp is as in Event.
-func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
+func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 	p := in.plane
 	if from.Relay == nil && slices.ContainsFunc(p.cfg.Networks, func(n netip.Prefix) bool { return n.Contains(from.Addr.Addr()) }) {
 		p.drop(DropOverlaySource, 1)
@@ -59,15 +59,15 @@ func (in *Inbound) Open(train Train, from Path, stamp, now mono.Time) {
 	if stamp != 0 {
 		p.guard.NoteLag(now.Sub(stamp))
 	}
-	in.decryptBuffer.begin(train.Data)
-	ecn := train.TOS & packet.CE
+	in.decryptBuffer.begin(gso.Data)
+	ecn := gso.TOS & packet.CE
 	if p.cfg.NoECN {
 		ecn = packet.NotECT
 	}
 	defer in.openBatch()
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
-	for b := train.Data; len(b) > 0; {
-		n := min(len(b), train.Segment)
+	for b := gso.Data; len(b) > 0; {
+		n := min(len(b), gso.Segment)
 		if n <= 0 {
 			n = len(b)
 		}

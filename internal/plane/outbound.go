@@ -58,7 +58,7 @@ type item struct {
 type group struct {
 	sender    *sender
 	datagrams int
-	parcel    *parcel
+	batch     *sendBatch
 }
 
 // NewOutbound returns the state for one thread.
@@ -280,26 +280,26 @@ func (o *Outbound) assign(it *item, f *flow) {
 func (o *Outbound) reserve() {
 	for i := range o.groups {
 		g := &o.groups[i]
-		g.parcel = o.begin(g.sender, g.datagrams, g.sender.dataPath())
+		g.batch = o.begin(g.sender, g.datagrams, g.sender.dataPath())
 	}
 }
 
 func (o *Outbound) send(now mono.Time) {
 	for i, g := range o.groups {
-		if g.parcel == nil {
+		if g.batch == nil {
 			continue
 		}
-		seq := g.parcel.first
+		seq := g.batch.first
 		for j := range o.items {
 			if it := &o.items[j]; it.group == i {
-				start, first := len(g.parcel.data), seq
-				if seq = o.sealItem(it, g.sender, g.parcel, seq); it.tail != tailUntouched {
-					g.parcel.noteTail(it, start, first, seq)
+				start, first := len(g.batch.data), seq
+				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tailUntouched {
+					g.batch.noteTail(it, start, first, seq)
 				}
 			}
 		}
-		g.sender.lane.noteSent(g.parcel, now)
-		o.submit(g.sender, g.parcel, now)
+		g.sender.lane.noteSent(g.batch, now)
+		o.submit(g.sender, g.batch, now)
 	}
 	o.items, o.groups = o.items[:0], o.groups[:0]
 }

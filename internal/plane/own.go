@@ -93,7 +93,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 		w.frame(relayOf(&path), [][]byte{datagram}, now)
 		return
 	}
-	w.transmit(&path, []Train{{Data: datagram, Segment: len(datagram)}}, now)
+	w.transmit(&path, []GSOBatch{{Data: datagram, Segment: len(datagram)}}, now)
 }
 
 // sendWaiting sends the packets that waited for t, each with its virtio header.

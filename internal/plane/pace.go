@@ -20,16 +20,16 @@ const (
 // than two super-packets. Whatever must wait is copied and left for Expire, so no
 // thread waits with it. It serves all of a peer's tunnels, to keep order across a rekey.
 type pacer struct {
-	mu       sync.Mutex // held while sending, to keep order
-	bucket   bucket
-	long     longSent
-	handover handover
-	queue    []*parcel
-	listed   bool // in pacers.waiting
+	mu        sync.Mutex // held while sending, to keep order
+	bucket    bucket
+	long      longSent
+	migration migration
+	queue     []*sendBatch
+	listed    bool // in pacers.waiting
 }
 
-// bursts holds the parcels that wait. They have their own pool so that they stay small.
-var bursts = sync.Pool{New: func() any { return new(parcel) }}
+// bursts holds the batches that wait. They have their own pool so that they stay small.
+var bursts = sync.Pool{New: func() any { return new(sendBatch) }}
 
 // pacers is those that have datagrams waiting.
 type pacers struct {
@@ -38,7 +38,7 @@ type pacers struct {
 }
 
 // pace sends c, or a copy of it later.
-func (w *writer) pace(c *parcel, now mono.Time) {
+func (w *writer) pace(c *sendBatch, now mono.Time) {
 	if len(c.data) == 0 { // skipped counters
 		return
 	}
@@ -50,7 +50,7 @@ func (w *writer) pace(c *parcel, now mono.Time) {
 	switch {
 	case c.drains:
 		w.inner = c.datagrams(w.inner[:0])
-		pc.handover.keepTests(c, w.inner)
+		pc.migration.keepTests(c, w.inner)
 	case queue == nil:
 		w.plane.drop(DropLate, c.count)
 		return
@@ -78,41 +78,41 @@ func (w *writer) drainOrWait(pc *pacer, now mono.Time) {
 	}
 }
 
-// discard drops parcels that were waiting.
-func (p *Plane) discard(waiting []*parcel) {
+// discard drops batches that were waiting.
+func (p *Plane) discard(waiting []*sendBatch) {
 	for _, b := range waiting {
 		p.drop(DropLate, b.count)
 		p.pacers.recycle(b)
 	}
 }
 
-func (all *pacers) recycle(b *parcel) {
+func (all *pacers) recycle(b *sendBatch) {
 	all.bursts.Add(-1)
 	b.reset()
 	bursts.Put(b)
 }
 
-// sendPaced sends a parcel whose wait is over.
-func (w *writer) sendPaced(pc *pacer, c *parcel, now mono.Time) {
+// sendPaced sends a batch whose wait is over.
+func (w *writer) sendPaced(pc *pacer, c *sendBatch, now mono.Time) {
 	if len(c.data) > c.count*(wire.Overhead+int(wire.MaxLabel)) { // more than test messages
-		pc.handover.sent = max(pc.handover.sent, now)
+		pc.migration.sent = max(pc.migration.sent, now)
 	}
 	pc.long.note(c, now)
 	w.emit(c, now)
 }
 
-// keep adds one datagram of a parcel to a queue, if there is room.
-func (pc *pacer) keep(queue *[]*parcel, datagram []byte, of *parcel, all *pacers) bool {
-	var b *parcel
+// keep adds one datagram of a batch to a queue, if there is room.
+func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *pacers) bool {
+	var b *sendBatch
 	if n := len(*queue); n > 0 {
 		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path || b.spread != of.spread ||
-		b.cost()+float64(len(datagram)) > pc.bucket.burst() || len(b.data)+len(datagram) > wire.MaxTrainBytes {
+		b.cost()+float64(len(datagram)) > pc.bucket.burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
 		if n := len(*queue); n >= pc.bucket.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}
-		b, _ = bursts.Get().(*parcel)
+		b, _ = bursts.Get().(*sendBatch)
 		b.path, b.spread, b.count = of.path, of.spread, 0
 		*queue = append(*queue, b)
 		all.bursts.Add(1)
@@ -133,7 +133,7 @@ func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 		pc.queue = slices.Delete(pc.queue, 0, 1)
 		w.plane.pacers.recycle(b)
 	}
-	h := &pc.handover
+	h := &pc.migration
 	if h.draining {
 		return w.sendTest(h, now)
 	}

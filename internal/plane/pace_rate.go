@@ -68,8 +68,8 @@ func (b *bucket) refill(waiting bool, now mono.Time) {
 	}
 }
 
-// spend takes the credit for a parcel, if there is enough.
-func (b *bucket) spend(c *parcel) bool {
+// spend takes the credit for a batch, if there is enough.
+func (b *bucket) spend(c *sendBatch) bool {
 	// A burst that was gathered at a higher rate must not wait for ever.
 	if b.credit < min(c.cost(), 2*b.burst()) {
 		return false
@@ -80,8 +80,8 @@ func (b *bucket) spend(c *parcel) bool {
 }
 
 // due returns when spend will succeed.
-func (b *bucket) due(c *parcel) mono.Time {
+func (b *bucket) due(c *sendBatch) mono.Time {
 	return b.filled.Add(time.Duration((min(c.cost(), 2*b.burst())-b.credit)/b.earns(time.Second)*float64(time.Second)) + time.Microsecond)
 }
 
-func (c *parcel) cost() float64 { return float64(len(c.data) + c.count*datagramCost) }
+func (c *sendBatch) cost() float64 { return float64(len(c.data) + c.count*datagramCost) }

@@ -30,8 +30,8 @@ import (
 // Path is a way to reach a peer.
 type Path = underlay.Path
 
-// Train is datagrams laid end to end, all Segment long but for a shorter last.
-type Train struct {
+// GSOBatch is datagrams laid end to end, all Segment long but for a shorter last.
+type GSOBatch struct {
 	Data    []byte
 	Segment int
 	// TOS is the outer IP header's byte of DSCP and ECN.
@@ -41,7 +41,7 @@ type Train struct {
 // IO is one thread's way out. It is never used by two threads at once.
 type IO interface {
 	// Send sends on a direct path. Calls with one path leave in order.
-	Send(path Path, trains []Train) (dropped int)
+	Send(path Path, gsos []GSOBatch) (dropped int)
 	// Deliver writes one packet, which starts with a virtio header, to the device.
 	Deliver(parts [][]byte) error
 	// Now reads the clock, for the few things that the time of a batch is too coarse for.

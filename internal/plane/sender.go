@@ -12,13 +12,13 @@ import (
 
 // sender is one key's sending half: a leg, Nebula's session or lane control.
 // Threads reserve sequence numbers, seal side by side, and then submit; whoever
-// finds the next parcel ready sends it, so datagrams leave in sequence and no
+// finds the next batch ready sends it, so datagrams leave in sequence and no
 // thread has to wait for another's cipher.
 type sender struct {
 	lane  *Lane
 	key   key
 	limit uint64
-	// leg and path are a leg's. Other senders are given a path with each parcel.
+	// leg and path are a leg's. Other senders are given a path with each batch.
 	leg  uint16
 	path Path
 	// class is the leg's DSCP, placed as in the TOS byte. Only a leg of class 0 has classes.
@@ -30,7 +30,7 @@ type sender struct {
 
 	next, bytes atomic.Uint64
 
-	line turn.Line[*parcel]
+	line turn.Line[*sendBatch]
 }
 
 func newSender(l *Lane, s secret, first, limit uint64) *sender {
@@ -69,7 +69,7 @@ func (s *sender) worn() bool { return s.next.Load() >= RekeyPackets || s.bytes.L
 // writer is one thread's means of sending.
 type writer struct {
 	// Spin, if set, is one step of a wait for the turn to send, and reports whether to go on.
-	// A parcel whose turn has not come is left for another thread, whose cache does not have it.
+	// A batch whose turn has not come is left for another thread, whose cache does not have it.
 	Spin func(since mono.Time) bool
 
 	plane *Plane
@@ -77,23 +77,23 @@ type writer struct {
 	nonce nonce
 	ops   []gcm.Op  // datagrams that wait for one call of the cipher
 	now   mono.Time // of the call that is sending
-	spare []*parcel
-	inner [][]byte // scratch, for the datagrams of a relayed or paced parcel
+	spare []*sendBatch
+	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
 }
 
-// begin reserves n sequence numbers. The parcel must then be filled and
+// begin reserves n sequence numbers. The batch must then be filled and
 // submitted, or nothing after it is ever sent. It is nil if the key is used up.
-func (w *writer) begin(s *sender, n int, path *Path) *parcel {
+func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 	first := s.next.Add(uint64(n)) - uint64(n)
 	if first+uint64(n) > s.limit {
 		w.plane.drop(DropKeyExhausted, n)
 		return nil
 	}
-	var c *parcel
+	var c *sendBatch
 	if last := len(w.spare) - 1; last >= 0 {
 		c, w.spare = w.spare[last], w.spare[:last]
 	} else {
-		c, _ = parcels.Get().(*parcel)
+		c, _ = sendBatches.Get().(*sendBatch)
 	}
 	c.first, c.count, c.path, c.leg = first, n, *path, s
 	if t := s.lane.tunnel; !t.Laneway() {
@@ -103,7 +103,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *parcel {
 }
 
 // submit sends c if its turn has come, and otherwise leaves it for the thread before.
-func (w *writer) submit(s *sender, c *parcel, now mono.Time) {
+func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
 	c.spread, w.now = uint32(s.lane.local), now
@@ -121,8 +121,8 @@ func (w *writer) awaitRoom(s *sender, now mono.Time) {
 	s.line.AwaitRoom(w)
 }
 
-// Serve sends a parcel whose turn has come.
-func (w *writer) Serve(c *parcel) {
+// Serve sends a batch whose turn has come.
+func (w *writer) Serve(c *sendBatch) {
 	if len(c.tails) > 0 {
 		w.writeTailed(c, w.now)
 	} else {
@@ -131,7 +131,7 @@ func (w *writer) Serve(c *parcel) {
 	w.recycle(c)
 }
 
-func (w *writer) write(c *parcel, now mono.Time) {
+func (w *writer) write(c *sendBatch, now mono.Time) {
 	if c.pacer != nil {
 		w.pace(c, now)
 		return
@@ -140,7 +140,7 @@ func (w *writer) write(c *parcel, now mono.Time) {
 }
 
 // emit sends c now, by its relay if it has one.
-func (w *writer) emit(c *parcel, now mono.Time) {
+func (w *writer) emit(c *sendBatch, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
 		inner := w.inner
@@ -151,35 +151,35 @@ func (w *writer) emit(c *parcel, now mono.Time) {
 	w.transmit(&c.path, c.finish(), now)
 }
 
-func (w *writer) transmit(path *Path, trains []Train, now mono.Time) {
-	for i := range trains {
-		trains[i].TOS |= w.plane.cfg.DSCP << 2
+func (w *writer) transmit(path *Path, gsos []GSOBatch, now mono.Time) {
+	for i := range gsos {
+		gsos[i].TOS |= w.plane.cfg.DSCP << 2
 	}
 	if caps := w.plane.caps.Load(); caps != nil {
-		charge(*caps, path, trains, now)
+		charge(*caps, path, gsos, now)
 	}
-	if dropped := w.io.Send(*path, trains); dropped > 0 {
+	if dropped := w.io.Send(*path, gsos); dropped > 0 {
 		w.plane.drop(DropSendFailed, dropped)
 	}
 }
 
-func (w *writer) recycle(c *parcel) {
+func (w *writer) recycle(c *sendBatch) {
 	c.reset()
 	if len(w.spare) == 0 {
 		w.spare = append(w.spare, c)
 		return
 	}
-	parcels.Put(c)
+	sendBatches.Put(c)
 }
 
 // seal adds one datagram to c.
-func (w *writer) seal(s *sender, c *parcel, h wire.Header, body []byte) {
+func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
 	b := h.Append(c.extend(len(body) + wire.Overhead))
 	s.key.Seal(b[wire.HeaderLen:], w.nonce.of(&s.key, h.Counter), body, b)
 }
 
-// noteSent counts a parcel of data.
-func (l *Lane) noteSent(c *parcel, now mono.Time) {
+// noteSent counts a batch of data.
+func (l *Lane) noteSent(c *sendBatch, now mono.Time) {
 	l.traffic.txPackets.Add(uint64(c.count))
 	l.traffic.txBytes.Add(uint64(len(c.data)))
 	l.tunnel.dataSpoke.touch(now)

@@ -54,7 +54,7 @@ const (
 	tailDropped
 )
 
-// tailNote is a flow's new tail, as a place in a parcel. It is empty if the flow is to have none.
+// tailNote is a flow's new tail, as a place in a batch. It is empty if the flow is to have none.
 type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
@@ -78,7 +78,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 }
 
 // noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
-func (c *parcel) noteTail(it *item, start int, first, next uint64) {
+func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
 	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
@@ -93,8 +93,8 @@ func (c *parcel) noteTail(it *item, start int, first, next uint64) {
 	c.tails = append(c.tails, n)
 }
 
-// writeTailed is write for a parcel that has tails. A resend that passed the parcel would make all of it late.
-func (w *writer) writeTailed(c *parcel, now mono.Time) {
+// writeTailed is write for a batch that has tails. A resend that passed the batch would make all of it late.
+func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 	// A Laneway peer's order guard refuses an older tail that follows c, so its lanes need not share the lock while they send.
 	guarded := c.pacer == nil
 	if guarded {
@@ -111,7 +111,7 @@ func (w *writer) writeTailed(c *parcel, now mono.Time) {
 	}
 }
 
-func (ts *tails) keep(n *tailNote, c *parcel, now mono.Time) {
+func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 	i := len(ts.kept) - 1
 	for i >= 0 && ts.kept[i].flow != n.flow {
 		i--
@@ -185,7 +185,7 @@ func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
 	if len(due) == 0 {
 		return
 	}
-	c := &parcel{count: len(due), path: path, spread: uint32(leg.lane.local), leg: leg}
+	c := &sendBatch{count: len(due), path: path, spread: uint32(leg.lane.local), leg: leg}
 	if t := leg.lane.tunnel; leg == t.nebulaTx {
 		c.pacer = &t.peer.pacer
 	}

@@ -123,7 +123,7 @@ func TestSteadyAndOldFlowsHaveNoTail(t *testing.T) {
 func TestResendCannotPassADatagramThatIsStillBeingSent(t *testing.T) {
 	w, p := newPair(t, true)
 	sends := 0
-	out := p.a.NewOutbound(funcIO{send: func(int, []plane.Train) {
+	out := p.a.NewOutbound(funcIO{send: func(int, []plane.GSOBatch) {
 		sends++
 		p.ab.Base().Resend(p.b.via(1), 0, w.now) // as if the sending thread had lost its core
 	}})

@@ -16,12 +16,12 @@ import (
 
 // funcIO is a way out for tests that the world's wire would not serve.
 type funcIO struct {
-	send    func(port int, trains []plane.Train)
+	send    func(port int, gsos []plane.GSOBatch)
 	deliver func(parts [][]byte)
 }
 
-func (io funcIO) Send(path plane.Path, trains []plane.Train) int {
-	io.send(path.Port, trains)
+func (io funcIO) Send(path plane.Path, gsos []plane.GSOBatch) int {
+	io.send(path.Port, gsos)
 	return 0
 }
 
@@ -38,9 +38,9 @@ func TestPacketsCostNoAllocation(t *testing.T) {
 		}
 		written := 0
 		in := p.b.NewInbound(funcIO{deliver: func([][]byte) { written++ }})
-		out := p.a.NewOutbound(funcIO{send: func(_ int, trains []plane.Train) {
-			for _, train := range trains {
-				in.Open(train, p.a.via(0), w.now, w.now)
+		out := p.a.NewOutbound(funcIO{send: func(_ int, gsos []plane.GSOBatch) {
+			for _, gso := range gsos {
+				in.Open(gso, p.a.via(0), w.now, w.now)
 			}
 			in.Commit(w.now)
 		}})
@@ -84,13 +84,13 @@ func TestThreadsShareOneFlowAcrossMoves(t *testing.T) {
 	}
 
 	var senders, receivers sync.WaitGroup
-	var paths [3]chan plane.Train
+	var paths [3]chan plane.GSOBatch
 	for i := range paths {
-		paths[i] = make(chan plane.Train, 16)
+		paths[i] = make(chan plane.GSOBatch, 16)
 		receivers.Go(func() {
 			in := p.b.NewInbound(p.b) // whose writes have no lock but the guard's
-			for train := range paths[i] {
-				in.Open(train, p.a.via(0), w.now, w.now)
+			for gso := range paths[i] {
+				in.Open(gso, p.a.via(0), w.now, w.now)
 				in.Commit(w.now)
 			}
 		})
@@ -98,9 +98,9 @@ func TestThreadsShareOneFlowAcrossMoves(t *testing.T) {
 	var batches atomic.Int32
 	for range threads {
 		senders.Go(func() {
-			out := p.a.NewOutbound(funcIO{send: func(port int, trains []plane.Train) {
-				for _, train := range trains {
-					paths[port] <- plane.Train{Data: slices.Clone(train.Data), Segment: train.Segment}
+			out := p.a.NewOutbound(funcIO{send: func(port int, gsos []plane.GSOBatch) {
+				for _, gso := range gsos {
+					paths[port] <- plane.GSOBatch{Data: slices.Clone(gso.Data), Segment: gso.Segment}
 				}
 			}})
 			for n, _, _ := out.Take(p.a.ingress, &q, w.now); n > 0; n, _, _ = out.Take(p.a.ingress, &q, w.now) {
@@ -130,7 +130,7 @@ func TestFramesQueueLittleBehindASlowSend(t *testing.T) {
 		toB, toA := w.relay(a, r, b)
 		w.handshake(a, b, false, toB, toA).promote()
 		slow := make(chan struct{})
-		io := funcIO{send: func(int, []plane.Train) { <-slow }}
+		io := funcIO{send: func(int, []plane.GSOBatch) { <-slow }}
 		go func() {
 			raw := queue{offloadtest.Plain(newStream(a, r).packet(100))}
 			out := a.NewOutbound(io)

@@ -107,10 +107,10 @@ func must[T any](v T, err error) T {
 }
 
 // Send also fails any test in which a nonce seals two different datagrams.
-func (h *host) Send(path plane.Path, trains []plane.Train) int {
+func (h *host) Send(path plane.Path, gsos []plane.GSOBatch) int {
 	port, to := path.Port, path.Addr
-	for _, train := range trains {
-		for b := range slices.Chunk(train.Data, train.Segment) {
+	for _, gso := range gsos {
+		for b := range slices.Chunk(gso.Data, gso.Segment) {
 			nonce := must(wire.ParseHeader(b))
 			if nonce.Subtype = 0; nonce.Type < wire.TypeLaneData {
 				nonce.Type = wire.TypeData
@@ -123,7 +123,7 @@ func (h *host) Send(path plane.Path, trains []plane.Train) int {
 				h.w.Errorf("nonce used twice: %+v", nonce)
 			}
 			h.w.nonces[nonce] = tag
-			h.w.wire = append(h.w.wire, datagram{h, h.w.hosts[to], port, slices.Clone(b), train.TOS})
+			h.w.wire = append(h.w.wire, datagram{h, h.w.hosts[to], port, slices.Clone(b), gso.TOS})
 		}
 	}
 	return 0
@@ -198,7 +198,7 @@ func (w *world) take(ports ...int) (taken []datagram) {
 // arrive gives datagrams to their hosts, in as few batches as it can.
 func (w *world) arrive(all ...datagram) {
 	for i, d := range all {
-		d.to.in.Open(plane.Train{Data: slices.Clone(d.data), TOS: d.tos}, d.from.via(0), w.now, w.now)
+		d.to.in.Open(plane.GSOBatch{Data: slices.Clone(d.data), TOS: d.tos}, d.from.via(0), w.now, w.now)
 		if i+1 == len(all) || all[i+1].to != d.to {
 			d.to.in.Commit(w.now)
 		}

@@ -43,8 +43,8 @@ func NewIO(dev *tun.Device, ports *udp.Ports, log *slog.Logger) func() plane.IO 
 }
 
 type kernelIO struct {
-	writer *udp.Writer
-	trains []udp.Train
+	writer  *udp.Writer
+	batches []udp.GSOBatch
 
 	device *tun.Device
 	// queue is only a descriptor to write through. Threads use different ones so as not to share its reference count.
@@ -55,22 +55,22 @@ type kernelIO struct {
 }
 
 // Send lets only Nebula's datagrams be fragmented. Lanes fit theirs to the path.
-func (io *kernelIO) Send(path plane.Path, trains []plane.Train) (dropped int) {
-	if len(trains) == 0 {
+func (io *kernelIO) Send(path plane.Path, batches []plane.GSOBatch) (dropped int) {
+	if len(batches) == 0 {
 		return 0
 	}
 	route := udp.Route{Slot: path.Port, Local: path.Local, Link: path.Link, To: path.Addr}
-	if first := trains[0].Data; len(first) >= wire.HeaderLen {
+	if first := batches[0].Data; len(first) >= wire.HeaderLen {
 		h, _ := wire.ParseHeader(first) // we made it
 		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
 	}
-	for i, t := range trains {
-		io.trains = append(io.trains, udp.Train{Data: t.Data, Segment: t.Segment})
-		if i+1 == len(trains) || trains[i+1].TOS != t.TOS {
+	for i, t := range batches {
+		io.batches = append(io.batches, udp.GSOBatch{Data: t.Data, Segment: t.Segment})
+		if i+1 == len(batches) || batches[i+1].TOS != t.TOS {
 			route.TOS = t.TOS
-			dropped += io.writer.Write(route, io.trains)
-			clear(io.trains)
-			io.trains = io.trains[:0]
+			dropped += io.writer.Write(route, io.batches)
+			clear(io.batches)
+			io.batches = io.batches[:0]
 		}
 	}
 	return dropped

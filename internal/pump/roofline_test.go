@@ -47,7 +47,7 @@ func BenchmarkKernelSteps(b *testing.B) {
 				if n < size {
 					b.Fatalf("read %d bytes of %d", n, size)
 				}
-				timed("send", func() { writer.Write(route, []udp.Train{{Data: packet[:size], Segment: 1400}}) })
+				timed("send", func() { writer.Write(route, []udp.GSOBatch{{Data: packet[:size], Segment: 1400}}) })
 				timed("receive", func() { must(reader.Read(socket, 1)) })
 				// With its addresses swapped the packet is a reply, and its checksums still hold.
 				addrs := packet[offload.HeaderLen+12:]

@@ -157,7 +157,7 @@ func (w *worker) receive(s *source) {
 	now := mono.Now()
 	for i := range messages {
 		m := &messages[i]
-		b.in.Open(plane.Train{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
+		b.in.Open(plane.GSOBatch{Data: m.Data, Segment: m.Segment, TOS: m.TOS}, plane.Path{Port: s.socket.Slot(), Local: m.To, Link: m.Link, Addr: m.From}, m.Stamp, now)
 	}
 	if !shared && size < bulkBytes {
 		s.note(b.in.OnlyAcks())

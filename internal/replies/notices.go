@@ -38,7 +38,7 @@ func (w *Waiting[H]) Postpone(n *Notices[H], to H, body []byte, alarm func(mono.
 	defer n.mu.Unlock()
 	gap := now.Sub(n.last)
 	n.last = now
-	if gap >= noticeGap || len(n.held.messages) >= wire.MaxTrainDatagrams-1 {
+	if gap >= noticeGap || len(n.held.messages) >= wire.MaxGSOSegments-1 {
 		return false
 	}
 	n.held.Add(to, body)

@@ -61,7 +61,7 @@ func (p *process) receive(port uint16, d Datagram) {
 func (p *process) readSockets(now mono.Time) {
 	for batch := range slices.Chunk(p.arrivals, readBatch) {
 		for _, a := range batch {
-			p.inbound.Open(plane.Train{Data: a.data, Segment: len(a.data)}, a.from, a.stamp, now)
+			p.inbound.Open(plane.GSOBatch{Data: a.data, Segment: len(a.data)}, a.from, a.stamp, now)
 		}
 		p.inbound.Commit(now)
 	}
@@ -110,9 +110,9 @@ func (p *process) Read(buf []byte) (int, error) {
 }
 
 // Send implements plane.IO.
-func (p *process) Send(path plane.Path, trains []plane.Train) (dropped int) {
-	for _, train := range trains {
-		for datagram := range slices.Chunk(train.Data, train.Segment) {
+func (p *process) Send(path plane.Path, batches []plane.GSOBatch) (dropped int) {
+	for _, batch := range batches {
+		for datagram := range slices.Chunk(batch.Data, batch.Segment) {
 			p.host.send(p.ports[path.Port], path.Addr, datagram)
 		}
 	}

@@ -21,9 +21,9 @@ func (d *Device) sizeSuperPackets() {
 	_, _ = d.forwarding6.ReadAt(v6[:], 0) // and here as having no IPv6
 	endpoint := v4[0] == '0' && v6[0] <= '0'
 	size, bigTCPFrom := defaultGSOSize, mono.Time(0)
-	if mtu := int(d.mtu.Load()); endpoint && mtu+wire.Overhead <= wire.MaxTrainBytes {
+	if mtu := int(d.mtu.Load()); endpoint && mtu+wire.Overhead <= wire.MaxGSOBytes {
 		// What is read then leaves in one segmented send.
-		size = min(wire.MaxTrainDatagrams, wire.MaxTrainBytes/(mtu+wire.Overhead))*mtu - wire.HeadLen
+		size = min(wire.MaxGSOSegments, wire.MaxGSOBytes/(mtu+wire.Overhead))*mtu - wire.HeadLen
 	}
 	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
 	if endpoint && d.link.Attrs().GROIPv4MaxSize != 0 {

@@ -46,7 +46,7 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 		index := addLink(t, 2)
 		for i, pair := range [][2]string{{"192.0.2.2", "198.51.100.1:9"}, {"fd00::2", "[fd01::1]:9"}} {
 			r := Route{Slot: 1, Local: netip.MustParseAddr(pair[0]), Link: index, To: netip.MustParseAddrPort(pair[1])}
-			if w := p.NewWriter(); w.Write(r, []Train{{Data: make([]byte, size)}}) != 0 {
+			if w := p.NewWriter(); w.Write(r, []GSOBatch{{Data: make([]byte, size)}}) != 0 {
 				t.Fatal(w.Err())
 			}
 			if link, err := netlink.LinkByIndex(index); err != nil || int(link.Attrs().Statistics.TxBytes/size) != i+1 {
@@ -66,7 +66,7 @@ func TestRouteLeavesByItsLink(t *testing.T) {
 // labelSeen sends a datagram on a route, and returns the flow label that a socket of IPV6_FLOWINFO sees.
 func labelSeen(t *testing.T, p *Ports, r Route, sink *net.UDPConn) uint32 {
 	t.Helper()
-	if w := p.NewWriter(); w.Write(r, []Train{{Data: make([]byte, 200), Segment: 100}}) != 0 {
+	if w := p.NewWriter(); w.Write(r, []GSOBatch{{Data: make([]byte, 200), Segment: 100}}) != 0 {
 		t.Fatal(w.Err())
 	}
 	var labels [2]uint32

@@ -37,10 +37,10 @@ func listen(t testing.TB, opts Options) *Ports {
 	return p
 }
 
-func send(t testing.TB, p *Ports, slot int, to netip.AddrPort, trains ...Train) {
+func send(t testing.TB, p *Ports, slot int, to netip.AddrPort, batches ...GSOBatch) {
 	t.Helper()
 	w := p.NewWriter()
-	if dropped := w.Write(Route{Slot: slot, To: to}, trains); dropped != 0 {
+	if dropped := w.Write(Route{Slot: slot, To: to}, batches); dropped != 0 {
 		t.Fatalf("dropped %d: %v", dropped, w.Err())
 	}
 }
@@ -68,7 +68,7 @@ func TestListenPortSortsByHeader(t *testing.T) {
 		p, peer := listen(t, opts), listen(t, options())
 		check := func(datagram []byte, kind Kind, position int) {
 			t.Helper()
-			send(t, peer, 1, netip.AddrPortFrom(loopback4, p.Numbers()[0]), Train{Data: datagram})
+			send(t, peer, 1, netip.AddrPortFrom(loopback4, p.Numbers()[0]), GSOBatch{Data: datagram})
 			s, m := receive(t, p)
 			if s != p.Sockets()[position] || s.Kind() != kind || s.Slot() != 0 || !slices.Equal(m.Data, datagram) {
 				t.Errorf("%x reached %v socket %d, want %v socket %d", datagram, s.Kind(), slices.Index(p.Sockets(), s), kind, position)
@@ -99,7 +99,7 @@ func TestPunchesAreDiscarded(t *testing.T) {
 	nstest.Enter(t)
 	p, peer := listen(t, options()), listen(t, options())
 	to := netip.AddrPortFrom(loopback4, p.Numbers()[0])
-	send(t, peer, 1, to, Train{Data: []byte{1}}, Train{Data: []byte{1}}, Train{Data: []byte{1, 2}})
+	send(t, peer, 1, to, GSOBatch{Data: []byte{1}}, GSOBatch{Data: []byte{1}}, GSOBatch{Data: []byte{1, 2}})
 	p.DiscardPunches()
 	if _, m := receive(t, p); len(m.Data) != 2 {
 		t.Errorf("received %x", m.Data)
@@ -127,7 +127,7 @@ func TestAddressFamilies(t *testing.T) {
 	dual, only4 := listen(t, opts), listen(t, options())
 	for _, addr := range []netip.Addr{loopback4, loopback6} {
 		before := mono.Now()
-		send(t, dual, 0, netip.AddrPortFrom(addr, dual.Numbers()[2]), Train{Data: []byte("x")})
+		send(t, dual, 0, netip.AddrPortFrom(addr, dual.Numbers()[2]), GSOBatch{Data: []byte("x")})
 		s, m := receive(t, dual)
 		if want := netip.AddrPortFrom(addr, dual.Numbers()[0]); m.From != want || s.Slot() != 2 || s.Kind() != Pool {
 			t.Errorf("from %v on slot %d, want from %v on slot 2", m.From, s.Slot(), want)
@@ -137,7 +137,7 @@ func TestAddressFamilies(t *testing.T) {
 		}
 	}
 	w := only4.NewWriter()
-	dropped := w.Write(Route{Slot: 0, To: netip.AddrPortFrom(loopback6, 9)}, []Train{{make([]byte, 25), 10}})
+	dropped := w.Write(Route{Slot: 0, To: netip.AddrPortFrom(loopback6, 9)}, []GSOBatch{{make([]byte, 25), 10}})
 	if dropped != 3 || !errors.Is(w.Err(), unix.EAFNOSUPPORT) {
 		t.Errorf("IPv6 from an IPv4 socket: dropped %d, %v", dropped, w.Err())
 	}
@@ -236,13 +236,13 @@ func TestBuffersAndMark(t *testing.T) {
 	nstest.Run(t, "ip rule del pref 0 lookup local")
 	nstest.Run(t, "ip rule add pref 1 lookup local")
 	to, w := netip.AddrPortFrom(loopback4, 9), p.NewWriter()
-	if w.Write(Route{Slot: 2, To: to}, []Train{{}}) != 1 || !errors.Is(w.Err(), unix.EACCES) {
+	if w.Write(Route{Slot: 2, To: to}, []GSOBatch{{}}) != 1 || !errors.Is(w.Err(), unix.EACCES) {
 		t.Errorf("a marked datagram got past the rule: %v", w.Err())
 	}
 	if err := p.SetMark(0); err != nil {
 		t.Fatal(err)
 	}
-	send(t, p, 2, to, Train{})
+	send(t, p, 2, to, GSOBatch{})
 }
 
 func TestWithoutPrivileges(t *testing.T) {

@@ -19,14 +19,14 @@ const (
 	sourceLife = time.Second
 )
 
-// Train is datagrams laid end to end. Each is Segment bytes long but the last,
+// GSOBatch is datagrams laid end to end. Each is Segment bytes long but the last,
 // which may be shorter. A Segment of 0 makes Data one datagram.
-type Train struct {
+type GSOBatch struct {
 	Data    []byte
 	Segment int
 }
 
-func (t Train) datagrams() int {
+func (t GSOBatch) datagrams() int {
 	if t.Segment <= 0 || t.Segment >= len(t.Data) {
 		return 1
 	}
@@ -75,10 +75,10 @@ type source struct {
 	until     mono.Time
 }
 
-// cursor is a place in a list of trains.
+// cursor is a place in a list of GSO batches.
 type cursor struct {
-	train, offset int
-	split         bool // this train goes one datagram at a time
+	batch, offset int
+	split         bool // this GSO batch goes one datagram at a time
 }
 
 // NewWriter returns a ready Writer.
@@ -91,12 +91,12 @@ func (p *Ports) NewWriter() *Writer {
 	return w
 }
 
-// Write sends the trains in order and returns how many datagrams it dropped.
+// Write sends the GSO batches in order and returns how many datagrams it dropped.
 // It never waits for room: once the socket's buffer is full, it drops the rest.
-func (w *Writer) Write(r Route, trains []Train) (dropped int) {
+func (w *Writer) Write(r Route, batches []GSOBatch) (dropped int) {
 	now := mono.Now()
 	if w.err = w.setRoute(r, now); w.err != nil {
-		return remaining(trains, cursor{})
+		return remaining(batches, cursor{})
 	}
 	out := w.ports.sendSocket(&w.route)
 	w.toLen = w.to.set(w.route.To, out.ipv6)
@@ -104,7 +104,7 @@ func (w *Writer) Write(r Route, trains []Train) (dropped int) {
 		w.label = flowLabel(w.ports.numbers[r.Slot], w.route.To)
 	}
 	defer w.release()
-	return w.send(out, trains, now)
+	return w.send(out, batches, now)
 }
 
 // Err says why the last Write dropped datagrams, and is nil if it dropped none.
@@ -134,11 +134,11 @@ func (w *Writer) setRoute(r Route, now mono.Time) error {
 	return nil
 }
 
-func (w *Writer) send(out *sendSocket, trains []Train, now mono.Time) (dropped int) {
+func (w *Writer) send(out *sendSocket, batches []GSOBatch, now mono.Time) (dropped int) {
 	gso := w.ports.features.GSO
-	for at := (cursor{}); at.train < len(trains); {
+	for at := (cursor{}); at.batch < len(batches); {
 		var count int
-		count, at = w.fill(trains, at, gso)
+		count, at = w.fill(batches, at, gso)
 	batch:
 		// After a partial send, the next call starts with the message that
 		// failed, and so reports why.
@@ -150,15 +150,15 @@ func (w *Writer) send(out *sendSocket, trains []Train, now mono.Time) (dropped i
 				next += sent
 			case errno == unix.EAGAIN:
 				w.err = errno
-				return dropped + remaining(trains, slot.from)
+				return dropped + remaining(batches, slot.from)
 			case slot.datagrams > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 				// EIO means that this route cannot segment. The others mean that this
-				// train's datagrams need fragmenting, which only single sends get.
+				// GSO batch's datagrams need fragmenting, which only single sends get.
 				if errno == unix.EIO {
 					gso = false
 					w.ports.warnOnce(&w.ports.warnedSplit, "A route's device or IPsec policy cannot segment, so its datagrams go one at a time", errno)
 				}
-				at = cursor{train: slot.from.train, split: true}
+				at = cursor{batch: slot.from.batch, split: true}
 				break batch
 			case errno == unix.EINVAL && w.label != 0:
 				// While any program holds an exclusive lease on a label, the kernel refuses all that are not leased.
@@ -187,13 +187,13 @@ func (w *Writer) release() {
 
 // fill prepares messages from at onwards. It returns their number, and the place
 // where the next batch starts.
-func (w *Writer) fill(trains []Train, at cursor, gso bool) (count int, next cursor) {
-	for ; count < writeBatch && at.train < len(trains); count++ {
-		train, slot, hdr := trains[at.train], &w.slots[count], &w.headers[count].hdr
-		data := train.Data[at.offset:]
-		slot.from, slot.datagrams = at, train.datagrams()
+func (w *Writer) fill(batches []GSOBatch, at cursor, gso bool) (count int, next cursor) {
+	for ; count < writeBatch && at.batch < len(batches); count++ {
+		batch, slot, hdr := batches[at.batch], &w.slots[count], &w.headers[count].hdr
+		data := batch.Data[at.offset:]
+		slot.from, slot.datagrams = at, batch.datagrams()
 		if slot.datagrams > 1 && (at.split || !gso) {
-			data, slot.datagrams = data[:min(train.Segment, len(data))], 1
+			data, slot.datagrams = data[:min(batch.Segment, len(data))], 1
 		}
 		slot.iov.Base = unsafe.SliceData(data)
 		slot.iov.SetLen(len(data))
@@ -203,21 +203,21 @@ func (w *Writer) fill(trains []Train, at cursor, gso bool) (count int, next curs
 			control = appendControl(control, unix.IPPROTO_IPV6, ipv6FlowInfo, w.label)
 		}
 		if slot.datagrams > 1 {
-			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(train.Segment))
+			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(batch.Segment))
 		}
 		hdr.SetControllen(len(control))
-		if at.offset += len(data); at.offset == len(train.Data) {
-			at = cursor{train: at.train + 1}
+		if at.offset += len(data); at.offset == len(batch.Data) {
+			at = cursor{batch: at.batch + 1}
 		}
 	}
 	return count, at
 }
 
 // remaining counts the datagrams from at to the end.
-func remaining(trains []Train, at cursor) (datagrams int) {
-	for _, train := range trains[at.train:] {
-		train.Data, at.offset = train.Data[at.offset:], 0
-		datagrams += train.datagrams()
+func remaining(batches []GSOBatch, at cursor) (datagrams int) {
+	for _, batch := range batches[at.batch:] {
+		batch.Data, at.offset = batch.Data[at.offset:], 0
+		datagrams += batch.datagrams()
 	}
 	return datagrams
 }

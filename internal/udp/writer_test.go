@@ -16,21 +16,21 @@ import (
 	"laneway/internal/wire"
 )
 
-func randomTrain(random *rand.Rand, segment, size int) Train {
+func randomBatch(random *rand.Rand, segment, size int) GSOBatch {
 	data := make([]byte, size)
 	for i := range data {
 		data[i] = byte(random.Uint32())
 	}
-	return Train{data, segment}
+	return GSOBatch{data, segment}
 }
 
-// expect reads from s until it has seen exactly the trains' datagrams, in order.
+// expect reads from s until it has seen exactly the GSO batches' datagrams, in order.
 // It returns how many messages carried them.
-func expect(t *testing.T, s *Socket, trains []Train) (messages int) {
+func expect(t *testing.T, s *Socket, batches []GSOBatch) (messages int) {
 	t.Helper()
 	var want, got [][]byte
-	for _, train := range trains {
-		want = slices.AppendSeq(want, slices.Chunk(train.Data, train.Segment))
+	for _, batch := range batches {
+		want = slices.AppendSeq(want, slices.Chunk(batch.Data, batch.Segment))
 	}
 	r := NewReader(8)
 	for len(got) < len(want) {
@@ -68,7 +68,7 @@ func oneCPU(t *testing.T) {
 	}
 }
 
-func TestTrainsArriveWholeAndInOrder(t *testing.T) {
+func TestGSOBatchesArriveWholeAndInOrder(t *testing.T) {
 	for name, c := range map[string]struct {
 		host          netip.Addr
 		gso, gro      bool
@@ -90,14 +90,14 @@ func TestTrainsArriveWholeAndInOrder(t *testing.T) {
 			opts.Host, opts.GSO, opts.GRO = c.host, c.gso, c.gro
 			p := listen(t, opts)
 			random := rand.New(rand.NewPCG(1, 2))
-			trains := make([]Train, writeBatch+20)
-			for i := range trains {
+			batches := make([]GSOBatch, writeBatch+20)
+			for i := range batches {
 				segment := 1 + random.IntN(2000)
-				trains[i] = randomTrain(random, segment, 1+random.IntN(min(wire.MaxTrainBytes, wire.MaxTrainDatagrams*segment)))
+				batches[i] = randomBatch(random, segment, 1+random.IntN(min(wire.MaxGSOBytes, wire.MaxGSOSegments*segment)))
 			}
-			send(t, p, 0, netip.AddrPortFrom(c.host, p.Numbers()[1]), trains...)
-			if messages := expect(t, p.receiver(1), trains); (messages == len(trains)) != c.staysTogether {
-				t.Errorf("%d trains came as %d messages", len(trains), messages)
+			send(t, p, 0, netip.AddrPortFrom(c.host, p.Numbers()[1]), batches...)
+			if messages := expect(t, p.receiver(1), batches); (messages == len(batches)) != c.staysTogether {
+				t.Errorf("%d GSO batches came as %d messages", len(batches), messages)
 			}
 			if f := p.Features(); f.GSO != c.gso || f.GRO != c.gro {
 				t.Errorf("features are %+v", f)
@@ -113,16 +113,16 @@ func TestEIOCostsOnlyItsOwnRouteTheOffload(t *testing.T) {
 	opts := options()
 	opts.Log = slog.New(slog.NewTextHandler(&log, nil))
 	p, random := listen(t, opts), rand.New(rand.NewPCG(3, 4))
-	to, trains := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []Train{randomTrain(random, 100, 950), randomTrain(random, 500, 2000)}
-	// Only a segmented attempt with both trains is a batch of two.
+	to, batches := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []GSOBatch{randomBatch(random, 100, 950), randomBatch(random, 500, 2000)}
+	// Only a segmented attempt with both GSO batches is a call with two messages.
 	nstest.Refuse(t, unix.SYS_SENDMMSG, 2, 2, unix.EIO)
 	for range 3 {
-		send(t, p, 0, to, trains...)
-		expect(t, p.receiver(1), trains)
+		send(t, p, 0, to, batches...)
+		expect(t, p.receiver(1), batches)
 	}
-	send(t, p, 2, to, trains[0])
-	if messages := expect(t, p.receiver(1), trains[:1]); messages != 1 || strings.Count(log.String(), "\n") != 1 {
-		t.Errorf("a train on another route came as %d messages, and the log is %q", messages, &log)
+	send(t, p, 2, to, batches[0])
+	if messages := expect(t, p.receiver(1), batches[:1]); messages != 1 || strings.Count(log.String(), "\n") != 1 {
+		t.Errorf("a GSO batch on another route came as %d messages, and the log is %q", messages, &log)
 	}
 }
 
@@ -136,7 +136,7 @@ func TestRouteNamesItsSourceAndTOS(t *testing.T) {
 		opts.Host = netip.MustParseAddr(c.host)
 		p := listen(t, opts)
 		r := Route{Slot: 1, Local: netip.MustParseAddr(c.local), To: netip.AddrPortFrom(netip.MustParseAddr(c.to), p.Numbers()[0]), TOS: 0x2a}
-		p.NewWriter().Write(r, []Train{{make([]byte, 300), 100}})
+		p.NewWriter().Write(r, []GSOBatch{{make([]byte, 300), 100}})
 		if _, m := receive(t, p); m.From != netip.AddrPortFrom(r.Local, p.Numbers()[1]) || m.To != r.To.Addr() || m.Link != 1 || m.TOS != r.TOS || m.Segment != 100 {
 			t.Errorf("%+v came from %v to %v by link %d, with TOS %#x and segments of %d", r, m.From, m.To, m.Link, m.TOS, m.Segment)
 		}
@@ -149,12 +149,12 @@ func TestDontFragment(t *testing.T) {
 	opts := options()
 	opts.Host = netip.IPv6Unspecified()
 	p := listen(t, opts)
-	w, trains := p.NewWriter(), []Train{{make([]byte, 2900), 1400}}
+	w, batches := p.NewWriter(), []GSOBatch{{make([]byte, 2900), 1400}}
 	for _, addr := range []netip.Addr{loopback4, loopback6} {
-		if dropped := w.Write(Route{To: netip.AddrPortFrom(addr, p.Numbers()[1]), DontFragment: true}, trains); dropped != 2 || !errors.Is(w.Err(), unix.EMSGSIZE) {
+		if dropped := w.Write(Route{To: netip.AddrPortFrom(addr, p.Numbers()[1]), DontFragment: true}, batches); dropped != 2 || !errors.Is(w.Err(), unix.EMSGSIZE) {
 			t.Errorf("to %v: dropped %d: %v", addr, dropped, w.Err())
 		}
-		expect(t, p.receiver(1), []Train{{make([]byte, 100), 100}})
+		expect(t, p.receiver(1), []GSOBatch{{make([]byte, 100), 100}})
 	}
 }
 
@@ -167,9 +167,9 @@ func TestKernelWithoutOffloads(t *testing.T) {
 	if f := p.Features(); f.GSO || f.GRO || !strings.Contains(f.WhyNoGSO, "refused") || !strings.Contains(f.WhyNoGRO, "refused") {
 		t.Errorf("features are %+v", f)
 	}
-	trains := []Train{randomTrain(rand.New(rand.NewPCG(5, 6)), 100, 950)}
-	send(t, p, 0, netip.AddrPortFrom(loopback4, p.Numbers()[1]), trains...)
-	expect(t, p.receiver(1), trains)
+	batches := []GSOBatch{randomBatch(rand.New(rand.NewPCG(5, 6)), 100, 950)}
+	send(t, p, 0, netip.AddrPortFrom(loopback4, p.Numbers()[1]), batches...)
+	expect(t, p.receiver(1), batches)
 }
 
 func TestFullBuffersDropAndCount(t *testing.T) {
@@ -180,14 +180,14 @@ func TestFullBuffersDropAndCount(t *testing.T) {
 	if err := errors.Join(p.setAll(unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<10), p.setAll(unix.SOL_SOCKET, unix.SO_SNDBUF, 16<<10)); err != nil {
 		t.Fatal(err)
 	}
-	send(t, p, 1, destination, slices.Repeat([]Train{{Data: make([]byte, 1000)}}, 100)...)
+	send(t, p, 1, destination, slices.Repeat([]GSOBatch{{Data: make([]byte, 1000)}}, 100)...)
 	if drops := to.Drops(); drops == 0 || drops >= 100 {
 		t.Errorf("a receiver that never reads counts %+v", drops)
 	}
 
 	// A slow qdisc holds on to what was sent, and so fills the send buffer.
 	nstest.Run(t, "tc qdisc add dev lo root tbf rate 8kbit burst 5000 limit 10000000")
-	dropped := w.Write(Route{Slot: 1, To: destination}, slices.Repeat([]Train{{make([]byte, 4000), 1000}}, 300))
+	dropped := w.Write(Route{Slot: 1, To: destination}, slices.Repeat([]GSOBatch{{make([]byte, 4000), 1000}}, 300))
 	if dropped < 1000 || dropped >= 1200 || dropped%4 != 0 || !errors.Is(w.Err(), unix.EAGAIN) {
 		t.Errorf("dropped %d of 1200 (%v)", dropped, w.Err())
 	}
@@ -198,22 +198,22 @@ func TestOneBadDatagramSparesTheRest(t *testing.T) {
 	oneCPU(t)
 	p := listen(t, options())
 	w := p.NewWriter()
-	before, after := Train{[]byte("before"), 2}, Train{[]byte("after"), 2}
-	dropped := w.Write(Route{Slot: 0, To: netip.AddrPortFrom(loopback4, p.Numbers()[1])}, []Train{before, {Data: make([]byte, 70000)}, after})
+	before, after := GSOBatch{[]byte("before"), 2}, GSOBatch{[]byte("after"), 2}
+	dropped := w.Write(Route{Slot: 0, To: netip.AddrPortFrom(loopback4, p.Numbers()[1])}, []GSOBatch{before, {Data: make([]byte, 70000)}, after})
 	if dropped != 1 || !errors.Is(w.Err(), unix.EMSGSIZE) {
 		t.Errorf("dropped %d: %v", dropped, w.Err())
 	}
-	expect(t, p.receiver(1), []Train{before, after})
+	expect(t, p.receiver(1), []GSOBatch{before, after})
 }
 
 func TestHotPathAllocatesNothing(t *testing.T) {
 	nstest.Enter(t)
 	p := listen(t, options())
 	r, w := NewReader(4), p.NewWriter()
-	to, trains := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []Train{{make([]byte, 3000), 1000}}
+	to, batches := netip.AddrPortFrom(loopback4, p.Numbers()[1]), []GSOBatch{{make([]byte, 3000), 1000}}
 	read := 0
 	allocs := testing.AllocsPerRun(100, func() {
-		w.Write(Route{Slot: 0, To: to}, trains)
+		w.Write(Route{Slot: 0, To: to}, batches)
 		for range 2 {
 			messages, _ := r.Read(p.receiver(1), 4)
 			read += len(messages)

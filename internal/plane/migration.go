@@ -21,12 +21,12 @@ const (
 	rerouteDelay = 100 * time.Millisecond
 )
 
-// handover keeps a Nebula peer's data in order when it changes path or tunnel. Nebula
+// migration keeps a Nebula peer's data in order when it changes path or tunnel. Nebula
 // delivers whatever its replay window admits, so the sender has to see to that.
 //
 // A move by choice holds the new way's datagrams until a test behind the old way's last is answered,
 // and loses nothing. A forced move skips a whole window of counters, so that Nebula refuses the stragglers.
-type handover struct {
+type migration struct {
 	// tunnel is the serial of the tunnel that carries the data, or 0, and path is where it goes.
 	tunnel uint64
 	path   Path
@@ -34,23 +34,23 @@ type handover struct {
 	drain time.Duration
 	sent  mono.Time
 
-	// While holding, the new way's parcels wait in held until wait after sent.
+	// While holding, the new way's batches wait in held until wait after sent.
 	// Those that threads had begun for the old way go first, unless the move was forced.
 	holding, forced bool
 	wait            time.Duration
-	held            []*parcel
+	held            []*sendBatch
 
 	// While draining, only Drained or a forced move ends the hold. The tests are sealed ahead of all
 	// that is held, so that none can push it out of the peer's window. tested is when the first left, and cut
 	// says that they have had their turn. From then until the hold ends, the old way's data takes the new path, and waits in former if it is an earlier tunnel's.
 	draining, cut    bool
-	tests, former    []*parcel
+	tests, former    []*sendBatch
 	tested, nextTest mono.Time
 }
 
-// route returns the queue that a parcel waits in, or nil if it is too late for it.
-func (pc *pacer) route(c *parcel) *[]*parcel {
-	h := &pc.handover
+// route returns the queue that a batch waits in, or nil if it is too late for it.
+func (pc *pacer) route(c *sendBatch) *[]*sendBatch {
+	h := &pc.migration
 	current := c.leg.lane.tunnel.serial == h.tunnel
 	// A relay frame belongs to its tunnel, whichever is primary.
 	ordered := c.isData() && h.tunnel != 0 && (current || wire.Subtype(c.data[1]) != wire.SubtypeRelayFrame)
@@ -69,10 +69,10 @@ func (pc *pacer) route(c *parcel) *[]*parcel {
 	return &pc.queue
 }
 
-func (c *parcel) isData() bool { return wire.Type(c.data[0]&0x0f) == wire.TypeData }
+func (c *sendBatch) isData() bool { return wire.Type(c.data[0]&0x0f) == wire.TypeData }
 
 // begin starts a move. What an unfinished one holds has never left, so it can take the newest path.
-func (h *handover) begin(tunnel uint64, to Path, wait time.Duration, forced bool) {
+func (h *migration) begin(tunnel uint64, to Path, wait time.Duration, forced bool) {
 	if tunnel != h.tunnel {
 		h.former, h.held = append(h.former, h.held...), nil
 	}
@@ -85,21 +85,21 @@ func (h *handover) begin(tunnel uint64, to Path, wait time.Duration, forced bool
 	h.cut = h.cut && h.draining
 }
 
-// keepTests takes the parcel of a drain's tests, which divides the old way's datagrams from the new way's.
-func (h *handover) keepTests(c *parcel, datagrams [][]byte) {
+// keepTests takes the batch of a drain's tests, which divides the old way's datagrams from the new way's.
+func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
 	if !h.draining {
 		return
 	}
 	h.holding, h.cut, h.tests = true, true, nil
 	for _, d := range datagrams {
-		test := &parcel{count: 1, path: c.path, spread: c.spread}
+		test := &sendBatch{count: 1, path: c.path, spread: c.spread}
 		copy(test.extend(len(d))[:len(d)], d)
 		h.tests = append(h.tests, test)
 	}
 }
 
 // sendTest is called while nothing for the old way is queued, and returns when the next test is due.
-func (w *writer) sendTest(h *handover, now mono.Time) mono.Time {
+func (w *writer) sendTest(h *migration, now mono.Time) mono.Time {
 	if len(h.tests) > 0 && now >= h.nextTest {
 		w.emit(h.tests[0], now)
 		h.tests, h.tested, h.nextTest = h.tests[1:], cmp.Or(h.tested, now), now.Add(h.drain+drainTestGap)
@@ -110,15 +110,15 @@ func (w *writer) sendTest(h *handover, now mono.Time) mono.Time {
 	return h.nextTest
 }
 
-func (h *handover) endDrain() {
+func (h *migration) endDrain() {
 	h.draining, h.tests, h.tested, h.nextTest, h.wait = false, nil, 0, 0, 0
 }
 
-// handOver gives the peer's data to the tunnel with a serial, or with 0 to none.
-func (pc *pacer) handOver(tunnel uint64, to Path) {
+// migrate gives the peer's data to the tunnel with a serial, or with 0 to none.
+func (pc *pacer) migrate(tunnel uint64, to Path) {
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	h := &pc.handover
+	h := &pc.migration
 	wait := h.drain
 	if to == h.path && !h.holding {
 		wait = threadDrain
@@ -131,13 +131,13 @@ func (t *Tunnel) SetDrain(d time.Duration) {
 	pc := &t.peer.pacer
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	pc.handover.drain = d
+	pc.migration.drain = d
 }
 
 // SetPath changes the tunnel's primary path. While data flows to a Nebula peer, only a Drain before it keeps the order for certain.
 func (t *Tunnel) SetPath(to Path) {
 	if t.Primary() && to != t.Path() {
-		t.peer.pacer.handOver(t.serial, to)
+		t.peer.pacer.migrate(t.serial, to)
 	}
 	t.path.Store(&to)
 }
@@ -149,7 +149,7 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	pc.mu.Lock()
-	pc.handover.draining, pc.handover.cut = true, false
+	pc.migration.draining, pc.migration.cut = true, false
 	pc.mu.Unlock()
 	c := own.out.begin(t.nebulaTx, drainTests, t.path.Load())
 	if c == nil {
@@ -168,8 +168,8 @@ func (t *Tunnel) Drained(now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
 	pc.mu.Lock()
-	took := now.Sub(cmp.Or(pc.handover.tested, now)) + rerouteDelay
-	pc.handover.endDrain()
+	took := now.Sub(cmp.Or(pc.migration.tested, now)) + rerouteDelay
+	pc.migration.endDrain()
 	pc.bucket.refill(len(pc.queue) > 0, now)
 	own.out.drainOrWait(pc, now)
 	pc.mu.Unlock()
@@ -190,16 +190,16 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	if t.Primary() {
 		due = ts.of(t.nebulaTx, now, func(k *tail) bool { return k.sent >= since })
 		pc.mu.Lock()
-		wait := pc.handover.drain
+		wait := pc.migration.drain
 		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
 			wait = 0
 		}
-		if h := &pc.handover; h.draining { // what it holds was sealed before the skip, and would pass the stragglers
+		if h := &pc.migration; h.draining { // what it holds was sealed before the skip, and would pass the stragglers
 			t.plane.discard(slices.Concat(h.former, h.held))
 			h.former, h.held = nil, nil
 			h.endDrain()
 		}
-		pc.handover.begin(t.serial, to, wait, !delivers)
+		pc.migration.begin(t.serial, to, wait, !delivers)
 		pc.mu.Unlock()
 	}
 	own.out.repeat(t.nebulaTx, to, due, now)

@@ -7,8 +7,8 @@ import (
 	"laneway/internal/wire"
 )
 
-// parcel is sealed datagrams with consecutive sequence numbers, for one path.
-type parcel struct {
+// sendBatch is sealed datagrams with consecutive sequence numbers, for one path. It leaves as one or more GSO batches.
+type sendBatch struct {
 	first  uint64
 	count  int
 	path   Path
@@ -19,24 +19,24 @@ type parcel struct {
 	tails  []tailNote
 	drains bool // it holds the tests of Tunnel.Drain
 
-	data   []byte
-	cuts   []cut
-	trains []Train // scratch, for finish
+	data []byte
+	cuts []cut
+	gsos []GSOBatch // scratch, for finish
 }
 
-// cut is a train, as offsets that survive data growing.
+// cut is a GSO batch, as offsets that survive data growing.
 type cut struct {
 	start, end, segment int
 	tos                 uint8
 }
 
-// maxGrowth bounds the doubling of a parcel. Append's smaller steps would leave five times its size as garbage.
+// maxGrowth bounds the doubling of a batch. Append's smaller steps would leave five times its size as garbage.
 const maxGrowth = 64 << 10
 
-var parcels = sync.Pool{New: func() any { return new(parcel) }}
+var sendBatches = sync.Pool{New: func() any { return new(sendBatch) }}
 
 // extend adds a datagram of n bytes, and returns its space with length 0.
-func (c *parcel) extend(n int) []byte {
+func (c *sendBatch) extend(n int) []byte {
 	start := len(c.data)
 	if start+n > cap(c.data) {
 		c.data = slices.Grow(c.data, n+min(start, maxGrowth))
@@ -52,18 +52,18 @@ func (c *parcel) extend(n int) []byte {
 
 func (t *cut) takes(n int) bool {
 	size := t.end - t.start
-	return n <= t.segment && size+n <= wire.MaxTrainBytes && size < wire.MaxTrainDatagrams*t.segment && size%t.segment == 0
+	return n <= t.segment && size+n <= wire.MaxGSOBytes && size < wire.MaxGSOSegments*t.segment && size%t.segment == 0
 }
 
-func (c *parcel) finish() []Train {
-	c.trains = c.trains[:0]
+func (c *sendBatch) finish() []GSOBatch {
+	c.gsos = c.gsos[:0]
 	for _, t := range c.cuts {
-		c.trains = append(c.trains, Train{c.data[t.start:t.end], t.segment, t.tos})
+		c.gsos = append(c.gsos, GSOBatch{c.data[t.start:t.end], t.segment, t.tos})
 	}
-	return c.trains
+	return c.gsos
 }
 
-func (c *parcel) datagrams(dst [][]byte) [][]byte {
+func (c *sendBatch) datagrams(dst [][]byte) [][]byte {
 	for _, t := range c.cuts {
 		for i := t.start; i < t.end; i += t.segment {
 			dst = append(dst, c.data[i:min(i+t.segment, t.end)])
@@ -72,8 +72,8 @@ func (c *parcel) datagrams(dst [][]byte) [][]byte {
 	return dst
 }
 
-func (c *parcel) reset() {
-	clear(c.trains) // or they would keep an array that data has outgrown
-	c.data, c.cuts, c.tails, c.trains = c.data[:0], c.cuts[:0], c.tails[:0], c.trains[:0]
+func (c *sendBatch) reset() {
+	clear(c.gsos) // or they would keep an array that data has outgrown
+	c.data, c.cuts, c.tails, c.gsos = c.data[:0], c.cuts[:0], c.tails[:0], c.gsos[:0]
 	c.path, c.pacer, c.leg, c.tos, c.drains = Path{}, nil, nil, 0, false
 }
