@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"laneway/internal/mono"
-	"laneway/internal/plane"
+	"laneway/internal/shape"
 )
 
 // pace finds how fast the peer reads. An untuned Nebula's socket holds about a millisecond of data, and it
@@ -12,13 +12,13 @@ import (
 type pace struct {
 	// fast says that data is leaving so fast that the pace may be wrong.
 	fast bool
-	last plane.Pacing
+	last shape.Pacing
 	// reviewed is when last was read, and fell is when the rate was last lowered.
 	reviewed, fell mono.Time
 }
 
 // review sets a new rate, if it is time.
-func (w *Watch) review(s plane.Pacing, now mono.Time) {
+func (w *Watch) review(s shape.Pacing, now mono.Time) {
 	p := &w.pace
 	span := now.Sub(p.reviewed)
 	if span < paceReview || !p.fast && span < Interval/2 {

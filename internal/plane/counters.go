@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type Counters struct {
 	// LongSent rises when long datagrams leave, and Longest is the longest of late.
 	LongSent uint32
 	Longest  int
-	Pacing   Pacing
+	Pacing   shape.Pacing
 }
 
 // longSent follows the long datagrams that leave a pacer.

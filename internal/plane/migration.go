@@ -170,7 +170,7 @@ func (t *Tunnel) Drained(now mono.Time) {
 	pc.mu.Lock()
 	took := now.Sub(cmp.Or(pc.migration.tested, now)) + rerouteDelay
 	pc.migration.endDrain()
-	pc.bucket.refill(len(pc.queue) > 0, now)
+	pc.refill(now)
 	own.out.drainOrWait(pc, now)
 	pc.mu.Unlock()
 	own.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
 	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
@@ -21,7 +22,7 @@ const (
 // thread waits with it. It serves all of a peer's tunnels, to keep order across a rekey.
 type pacer struct {
 	mu        sync.Mutex // held while sending, to keep order
-	bucket    bucket
+	bucket    shape.Bucket
 	long      longSent
 	migration migration
 	queue     []*sendBatch
@@ -37,6 +38,18 @@ type pacers struct {
 	waiting turn.Waitlist[*pacer]
 }
 
+// SetRate sets how many full datagrams a second a Nebula peer is sent at most.
+func (t *Tunnel) SetRate(rate float64) {
+	pc := &t.peer.pacer
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	pc.bucket.Rate = rate
+}
+
+func (pc *pacer) refill(now mono.Time) { pc.bucket.Refill(len(pc.queue) > 0, now) }
+
+func (c *sendBatch) cost() float64 { return shape.Cost(c.count, len(c.data)) }
+
 // pace sends c, or a copy of it later.
 func (w *writer) pace(c *sendBatch, now mono.Time) {
 	if len(c.data) == 0 { // skipped counters
@@ -45,7 +58,7 @@ func (w *writer) pace(c *sendBatch, now mono.Time) {
 	pc := c.pacer
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	pc.bucket.refill(len(pc.queue) > 0, now)
+	pc.refill(now)
 	queue := pc.route(c)
 	switch {
 	case c.drains:
@@ -54,7 +67,7 @@ func (w *writer) pace(c *sendBatch, now mono.Time) {
 	case queue == nil:
 		w.plane.drop(DropLate, c.count)
 		return
-	case queue == &pc.queue && len(pc.queue) == 0 && c.cost() <= pc.bucket.credit && pc.bucket.spend(c):
+	case queue == &pc.queue && len(pc.queue) == 0 && pc.bucket.Covers(c.cost()) && pc.bucket.Spend(c.cost()):
 		w.sendPaced(pc, c, now)
 		return
 	default:
@@ -108,8 +121,8 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *
 		b = (*queue)[n-1]
 	}
 	if b == nil || b.path != of.path || b.spread != of.spread ||
-		b.cost()+float64(len(datagram)) > pc.bucket.burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
-		if n := len(*queue); n >= pc.bucket.room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
+		b.cost()+float64(len(datagram)) > pc.bucket.Burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
+		if n := len(*queue); n >= pc.bucket.Room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}
 		b, _ = bursts.Get().(*sendBatch)
@@ -126,8 +139,8 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *
 func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	for len(pc.queue) > 0 {
 		b := pc.queue[0]
-		if !pc.bucket.spend(b) {
-			return pc.bucket.due(b)
+		if !pc.bucket.Spend(b.cost()) {
+			return pc.bucket.Due(b.cost())
 		}
 		w.sendPaced(pc, b, now)
 		pc.queue = slices.Delete(pc.queue, 0, 1)
@@ -152,7 +165,7 @@ func (all *pacers) expire(w *writer, now mono.Time) mono.Time {
 	return all.waiting.Expire(func(pc *pacer) mono.Time {
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
-		pc.bucket.refill(len(pc.queue) > 0, now)
+		pc.refill(now)
 		due := w.drain(pc, now)
 		pc.listed = due != mono.Never
 		return due
