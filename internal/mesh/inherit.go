@@ -179,7 +179,8 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		}
 	}
 	if saved.Unconfirmed {
-		h.responder.inherit(t, now)
+		t.answer = &answer{asked: t.created, tunnel: t, offered: t.Offer() != nil}
+		h.responder.awaitConfirmation(t, now)
 		return nil
 	}
 	if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
@@ -215,11 +216,4 @@ func (h *Successor) Resume(now mono.Time) {
 			h.liveness.trusted(t.tunnel, now)
 		}
 	}
-}
-
-// inherit goes on waiting for the first sealed packet of a tunnel that another process answered.
-func (r *responder) inherit(t *tunnel, now mono.Time) {
-	t.answer = &answer{asked: t.created, tunnel: t, offered: t.Offer() != nil, place: r.waiting.PushBack(t)}
-	t.answer.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
-	t.answer.expiry.Set(now.Add(confirmTime))
 }

@@ -158,9 +158,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	}
 	r.out.count.Answered++
 	t.answer, a.tunnel, a.reply, a.offered = a, t, reply, res.Offer != nil
-	a.place = r.waiting.PushBack(t)
-	a.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
-	a.expiry.Set(now.Add(confirmTime))
+	r.awaitConfirmation(t, now)
 	for _, asker := range a.askers {
 		r.reply(a, asker, now)
 	}
@@ -171,6 +169,13 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	}
 	r.evict(t, now)
 	return nil
+}
+
+// awaitConfirmation gives a tunnel that we answered confirmTime to bring a sealed packet.
+func (r *responder) awaitConfirmation(t *tunnel, now mono.Time) {
+	t.answer.place = r.waiting.PushBack(t)
+	t.answer.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
+	t.answer.expiry.Set(now.Add(confirmTime))
 }
 
 func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {

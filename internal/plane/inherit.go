@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"laneway/internal/firewall"
-	format "laneway/internal/handover"
+	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/underlay"
@@ -25,10 +25,10 @@ const (
 
 // Saver copies out the sessions of a Plane that has stopped for good.
 type Saver struct {
-	Epoch format.Epoch
+	Epoch handover.Epoch
 	Lag   time.Duration
-	order map[*order.Sender]*format.Order
-	sent  map[*sender][]format.SentFlow
+	order map[*order.Sender]*handover.Order
+	sent  map[*sender][]handover.SentFlow
 	now   mono.Time
 }
 
@@ -43,14 +43,14 @@ func (p *Plane) Flush(now mono.Time) {
 // Save begins with a Flush.
 func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
-	sv := &Saver{Epoch: p.epochs.current.save(), Lag: p.guard.Lag(), order: p.guard.Save(), sent: map[*sender][]format.SentFlow{}, now: now}
+	sv := &Saver{Epoch: p.epochs.current.save(), Lag: p.guard.Lag(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
 			if f.leg != nil && now.Sub(f.seen) < drained {
 				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
 					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
 				}
-				sv.sent[f.leg] = append(sv.sent[f.leg], format.SentFlow{
+				sv.sent[f.leg] = append(sv.sent[f.leg], handover.SentFlow{
 					ID: id, Queue: uint8(queue), Heavy: f.place.Heavy(), Share: f.place.Share(),
 					Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
 				})
@@ -60,21 +60,21 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	return sv
 }
 
-func (e *epoch) save() format.Epoch {
-	return format.Epoch{ID: e.id, Generation: e.generation.Load()}
+func (e *epoch) save() handover.Epoch {
+	return handover.Epoch{ID: e.id, Generation: e.generation.Load()}
 }
 
 // Order returns what has been delivered from t's peer.
-func (sv *Saver) Order(t *Tunnel) format.Order {
+func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
-	o := *cmp.Or(sv.order[&r.Sender], &format.Order{})
+	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
 	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
 	return o
 }
 
 // Session returns t's keys and counters. It uses the counters up, so that this process can seal nothing more with them.
-func (sv *Saver) Session(t *Tunnel) format.Session {
-	s := format.Session{
+func (sv *Saver) Session(t *Tunnel) handover.Session {
+	s := handover.Session{
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
 		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
@@ -84,26 +84,26 @@ func (sv *Saver) Session(t *Tunnel) format.Session {
 	}
 	s.Offer, s.Control = t.offer.Append(nil), saveCounters(t.controlTx, t.controlRx)
 	s.Epoch, s.PeerEpoch = t.epoch.save(), t.PeerEpoch()
-	s.Lanes = []format.Lane{sv.lane(t.base)}
+	s.Lanes = []handover.Lane{sv.lane(t.base)}
 	t.eachLane(func(l *Lane) { s.Lanes = append(s.Lanes, sv.lane(l)) })
 	return s
 }
 
-func saveCounters(tx *sender, rx *receiver) format.Counters {
-	return format.Counters{Send: tx.next.Swap(tx.limit), Bytes: tx.bytes.Load(), Recv: rx.save()}
+func saveCounters(tx *sender, rx *receiver) handover.Counters {
+	return handover.Counters{Send: tx.next.Swap(tx.limit), Bytes: tx.bytes.Load(), Recv: rx.save()}
 }
 
-func (r *receiver) save() format.Window {
+func (r *receiver) save() handover.Window {
 	next, missing := r.window.Save()
-	return format.Window{Next: next, Missing: missing, Accepted: r.accepted}
+	return handover.Window{Next: next, Missing: missing, Accepted: r.accepted}
 }
 
-func (sv *Saver) lane(l *Lane) format.Lane {
+func (sv *Saver) lane(l *Lane) handover.Lane {
 	// Classes' counters are not saved, so the successor must not go on with their keys.
 	if leg := l.tx.Load(); leg != nil && len(leg.others()) > 0 && !leg.retired.Load() && !l.Steer(leg.path, 0) {
 		l.Retire(0)
 	}
-	saved := format.Lane{
+	saved := handover.Lane{
 		LocalIndex: uint32(l.local), RemoteIndex: uint32(l.remote), Send: l.send, Recv: l.recv, FirstLeg: l.rxFloor, Ended: l.rxEnded,
 	}
 	if leg := l.tx.Load(); leg != nil {
@@ -111,7 +111,7 @@ func (sv *Saver) lane(l *Lane) format.Lane {
 		saved.Datagrams, saved.Steered, saved.Path, saved.Flows = leg.next.Swap(leg.limit), !leg.retired.Load(), leg.path.Save(), sv.sent[leg]
 	}
 	for _, r := range l.legs() {
-		saved.Legs = append(saved.Legs, format.Leg{Number: r.leg, Window: r.save()})
+		saved.Legs = append(saved.Legs, handover.Leg{Number: r.leg, Window: r.save()})
 	}
 	return saved
 }
@@ -120,13 +120,13 @@ func (sv *Saver) lane(l *Lane) format.Lane {
 func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
 
 // Inherit continues another process's generations, and allows for its backlog. It comes before any tunnel is added.
-func (p *Plane) Inherit(saved *format.State) {
+func (p *Plane) Inherit(saved *handover.State) {
 	if p.guard.NoteLag(saved.Lag); saved.Epoch.ID != 0 {
 		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 }
 
-func inheritEpoch(saved format.Epoch) *epoch {
+func inheritEpoch(saved handover.Epoch) *epoch {
 	e := &epoch{id: saved.ID}
 	e.generation.Store(saved.Generation)
 	return e
@@ -136,7 +136,7 @@ func inheritEpoch(saved format.Epoch) *epoch {
 var ErrNoWay = errors.New("its port or relay is gone")
 
 // InheritTunnel installs a tunnel that another process saved, and sends nothing. Paths may name any of the given number of port slots.
-func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *firewall.Peer, ports int, now mono.Time) (*Tunnel, error) {
+func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *firewall.Peer, ports int, now mono.Time) (*Tunnel, error) {
 	current, ok := p.inheritPath(s.Home, ports)
 	if !ok {
 		return nil, ErrNoWay
@@ -173,7 +173,7 @@ func (p *Plane) InheritTunnel(s *format.Session, addrs []netip.Addr, filter *fir
 	return t, nil
 }
 
-func (t *Tunnel) inheritLanes(s *format.Session, ports int, now mono.Time) error {
+func (t *Tunnel) inheritLanes(s *handover.Session, ports int, now mono.Time) error {
 	t.controlTx.inherit(s.Control)
 	t.controlRx.inherit(s.Control.Recv, now)
 	if e := &t.plane.epochs; s.Epoch.ID != e.current.id && (e.previous == nil || e.previous.id != s.Epoch.ID) {
@@ -197,7 +197,7 @@ func (t *Tunnel) inheritLanes(s *format.Session, ports int, now mono.Time) error
 	return nil
 }
 
-func (l *Lane) inherit(saved *format.Lane, ports int, now mono.Time) error {
+func (l *Lane) inherit(saved *handover.Lane, ports int, now mono.Time) error {
 	if saved.NextLeg < 0 || saved.NextLeg > math.MaxUint16+1 || saved.NextLeg == 0 && saved.Steered {
 		return errors.New("its leg is out of range")
 	}
@@ -214,14 +214,14 @@ func (l *Lane) inherit(saved *format.Lane, ports int, now mono.Time) error {
 }
 
 // inheritLeg goes on with the last leg and its flows. On a new leg they could overtake what is still on its way.
-func (l *Lane) inheritLeg(saved *format.Lane, ports int, now mono.Time) {
-	t, number := l.tunnel, uint16(saved.NextLeg-1)
-	leg := newSender(l, legSecret(&l.send, number), 0, wire.MaxSequence)
-	leg.inherit(format.Counters{Send: saved.Datagrams, Bytes: saved.Bytes})
+func (l *Lane) inheritLeg(saved *handover.Lane, ports int, now mono.Time) {
+	t := l.tunnel
 	path, ok := t.plane.inheritPath(saved.Path, ports)
-	if leg.leg, leg.path = number, path; !ok {
-		leg.path = t.Path()
+	if !ok {
+		path = t.Path()
 	}
+	leg := l.newLeg(uint16(saved.NextLeg-1), path)
+	leg.inherit(handover.Counters{Send: saved.Datagrams, Bytes: saved.Bytes})
 	if l.tx.Store(leg); !saved.Steered {
 		leg.retire(0)
 	}
@@ -231,7 +231,7 @@ func (l *Lane) inheritLeg(saved *format.Lane, ports int, now mono.Time) {
 	}
 	t.plane.Ingress(int(last))
 	queues := t.plane.allIngresses()
-	format.InParts(saved.Flows, func(part []format.SentFlow) { // which is sorted by queue
+	handover.InParts(saved.Flows, func(part []handover.SentFlow) { // which is sorted by queue
 		for _, sent := range part {
 			q := queues[sent.Queue]
 			q.mu.Lock()
@@ -258,7 +258,7 @@ func (p *Plane) Ingress(queue int) *Ingress {
 // Lane returns the lane with a number, or nil.
 func (t *Tunnel) Lane(number int) *Lane { return t.lanes[number].Load() }
 
-func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
+func (p *Plane) inheritPath(saved handover.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {
 		if relay := p.relays.get(wire.Index(saved.Relay)); relay != nil {
 			return relay.Path(), true
@@ -268,14 +268,14 @@ func (p *Plane) inheritPath(saved format.Path, ports int) (Path, bool) {
 	return underlay.InheritDirect(saved, ports)
 }
 
-func (s *sender) inherit(saved format.Counters) {
+func (s *sender) inherit(saved handover.Counters) {
 	next := min(saved.Send, s.limit)
 	s.bytes.Store(saved.Bytes)
 	s.line.Start(next)
 	s.next.Store(next)
 }
 
-func (r *receiver) inherit(saved format.Window, now mono.Time) {
+func (r *receiver) inherit(saved handover.Window, now mono.Time) {
 	r.window.Inherit(saved.Next, saved.Missing)
 	r.sequence.Start(saved.Next, 0, now)
 	r.accepted = saved.Accepted
@@ -283,7 +283,7 @@ func (r *receiver) inherit(saved format.Window, now mono.Time) {
 }
 
 // InheritOrder follows InheritTunnel, once for each peer.
-func (t *Tunnel) InheritOrder(saved *format.Order, now mono.Time) {
+func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r := &t.peer.ranking
 	r.top.Store(saved.Rank)
 	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)

@@ -92,8 +92,8 @@ func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
 	}
 	h.holding, h.cut, h.tests = true, true, nil
 	for _, d := range datagrams {
-		test := &sendBatch{count: 1, path: c.path, spread: c.spread}
-		copy(test.extend(len(d))[:len(d)], d)
+		test := &sendBatch{count: 1, path: c.path}
+		test.add(d)
 		h.tests = append(h.tests, test)
 	}
 }

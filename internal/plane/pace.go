@@ -120,17 +120,17 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *
 	if n := len(*queue); n > 0 {
 		b = (*queue)[n-1]
 	}
-	if b == nil || b.path != of.path || b.spread != of.spread ||
+	if b == nil || b.path != of.path ||
 		b.cost()+float64(len(datagram)) > pc.bucket.Burst() || len(b.data)+len(datagram) > wire.MaxGSOBytes {
 		if n := len(*queue); n >= pc.bucket.Room() || n >= sureBursts && all.bursts.Load() >= maxAllBursts {
 			return false
 		}
 		b, _ = bursts.Get().(*sendBatch)
-		b.path, b.spread, b.count = of.path, of.spread, 0
+		b.path, b.count = of.path, 0
 		*queue = append(*queue, b)
 		all.bursts.Add(1)
 	}
-	copy(b.extend(len(datagram))[:len(datagram)], datagram)
+	b.add(datagram)
 	b.count++
 	return true
 }

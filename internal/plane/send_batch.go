@@ -12,7 +12,6 @@ type sendBatch struct {
 	first  uint64
 	count  int
 	path   Path
-	spread uint32 // as in IO.Send
 	tos    uint8  // of the datagrams that are added next
 	pacer  *pacer // nil for a Laneway peer
 	leg    *sender
@@ -49,6 +48,9 @@ func (c *sendBatch) extend(n int) []byte {
 	}
 	return c.data[start : start : start+n]
 }
+
+// add copies in a datagram that is sealed already.
+func (c *sendBatch) add(datagram []byte) { copy(c.extend(len(datagram))[:len(datagram)], datagram) }
 
 func (t *cut) takes(n int) bool {
 	size := t.end - t.start

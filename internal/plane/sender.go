@@ -106,7 +106,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
-	c.spread, w.now = uint32(s.lane.local), now
+	w.now = now
 	if w.Spin != nil && !s.line.Due(c.first) {
 		for since := w.io.Now(); !s.line.Due(c.first) && w.Spin(since); {
 			continue

@@ -185,13 +185,13 @@ func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
 	if len(due) == 0 {
 		return
 	}
-	c := &sendBatch{count: len(due), path: path, spread: uint32(leg.lane.local), leg: leg}
+	c := &sendBatch{count: len(due), path: path, leg: leg}
 	if t := leg.lane.tunnel; leg == t.nebulaTx {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {
 		c.tos = k.ecn
-		copy(c.extend(len(k.datagram))[:len(k.datagram)], k.datagram)
+		c.add(k.datagram)
 	}
 	w.write(c, now)
 }
