@@ -205,7 +205,7 @@ func TestHardeningUnsealedPacketsNeitherRoamATunnelNorKeepItAlive(t *testing.T) 
 	check(t, err)
 	defer elsewhere.Close()
 	eventually(t, patience, func() error {
-		answers(t, n.v4(), mock.Host.Overlay, 20*time.Millisecond) // an unused tunnel is never doubted
+		answers(t, n.v4(), mock.Host.Overlay, 20*time.Millisecond) // an unused tunnel is never tested
 		for typ := range wire.TypeLaneControl + 1 {
 			junk := append(wire.Header{Type: typ, Index: m.header.Index, Counter: m.header.Counter}.Append(nil), make([]byte, 40)...)
 			m.write(junk)

@@ -78,13 +78,13 @@ func allowKnownStall(r *chaos.Record, w *chaos.Wire, t *chaos.Transfer, g *traff
 		}
 	}
 	length, isReal := stall.Last-stall.First, t.Client != "TCP" && t.Client != "pull"
-	if length < 5*failoverLimit && (isReal || metSickPath(r, w, stall) || waitedForItsTimer(r, t, stall)) {
+	if length < 5*failoverLimit && (isReal || metDegradedPath(r, w, stall) || waitedForItsTimer(r, t, stall)) {
 		g.At, g.Length = g.At+length, g.Length-length
 	}
 }
 
-// metSickPath reports whether a Nebula pair was on a lossy, flapping or narrow path as its TCP stalled.
-func metSickPath(r *chaos.Record, w *chaos.Wire, stall chaos.Span) bool {
+// metDegradedPath reports whether a Nebula pair was on a lossy, flapping or narrow path as its TCP stalled.
+func metDegradedPath(r *chaos.Record, w *chaos.Wire, stall chaos.Span) bool {
 	return slices.ContainsFunc(r.Faults, func(f chaos.Fault) bool {
 		from, to := max(f.At, stall.First-time.Second), min(f.At+f.For, stall.First+failoverLimit)
 		return from < to && slices.Contains([]chaos.Kind{chaos.Lossy, chaos.SmallOnly, chaos.Flap, chaos.Flutter}, f.Kind) &&

@@ -6,6 +6,7 @@ Flags, benchmark cases, JSON, metrics and the handover's fields keep theirs too,
 | Where | Was | Is |
 |---|---|---|
 | Everywhere | stock | Nebula |
+| | sick | degraded |
 | | home | a tunnel's primary path |
 | `mesh` | pilot, course; scout; rehome | `roaming`; `probeBetter`; `migrate` |
 | | keeper, pulse; doubt, cause; hint | `liveness`; `verify`, `symptom`; `onRecvError` |

@@ -140,4 +140,4 @@ Moves for loss rested, for up to 30 s, so that a network that is lossy everywher
 and earlier faults had nearly always used the rest up, and the tunnel then stayed on a 30% path for the whole fault: 70 findings in 16 minutes, with TCP stalls of up to 11.5 s.
 
 A cap on the rest would have moved such a tunnel every 2 s for ever. Instead the rest now raises the tolerance by twice the loss of the last 10 s, as the lanes' does, and a path that is far worse is still left.
-`TestSickPathIsLeftWhileMovesForLossRest` failed on 20 seeds of 20 before, and on none of 40 after. Counting only lost tests as the usual loss gave 563 moves in 5 minutes where every path is narrow, so counter gaps count too.
+`TestDegradedPathIsLeftWhileMovesForLossRest` failed on 20 seeds of 20 before, and on none of 40 after. Counting only lost tests as the usual loss gave 563 moves in 5 minutes where every path is narrow, so counter gaps count too.

@@ -155,9 +155,9 @@ func TestStatusFilters(t *testing.T) {
 }
 
 func TestExitStatuses(t *testing.T) {
-	sick := apitest.Healthy(1)
-	sick.Health = []api.Finding{{Severity: api.Failure, Message: "Expired."}}
-	live, absent := " --socket "+serve(t, sick), " --socket "+filepath.Join(t.TempDir(), "none")
+	failing := apitest.Healthy(1)
+	failing.Health = []api.Finding{{Severity: api.Failure, Message: "Expired."}}
+	live, absent := " --socket "+serve(t, failing), " --socket "+filepath.Join(t.TempDir(), "none")
 	for _, c := range []struct {
 		args   string
 		status int

@@ -169,7 +169,7 @@ func (l *Lane) resend(path Path, now mono.Time, chosen func(*tail) bool) {
 	own.out.repeat(leg, path, ts.of(leg, now, chosen), now)
 }
 
-// of returns those of a leg's tails that are doubted, in sequence. The caller holds the lock.
+// of returns those of a leg's tails that chosen accepts, in sequence. The caller holds the lock.
 func (ts *tails) of(leg *sender, now mono.Time, chosen func(*tail) bool) (due []*tail) {
 	for i := range ts.kept {
 		if k := &ts.kept[i]; (k.leg == leg || slices.Contains(leg.others(), k.leg)) && now.Sub(k.sent) <= tailLife && chosen(k) {

@@ -39,14 +39,14 @@ func TestTransfersFromNebulaLeaveEachFaultyPathInTime(t *testing.T) {
 							out, back := s.links(a, b)
 							return map[string][]*sim.Link{"there": {out}, "back": {back}, "both": {out, back}}[way]
 						}
-						sick := taken()
-						for _, l := range sick {
+						degraded := taken()
+						for _, l := range degraded {
 							l.Loss = loss
 						}
 						took, ok := s.Until(promise, 10*ms, func() bool { return taken()[0].Loss == 0 })
 						s.want(ok, "fault %d was not left", fault)
 						s.run(4*second - took)
-						for _, l := range sick {
+						for _, l := range degraded {
 							l.Loss = 0
 						}
 						s.run(s.upTo(second))

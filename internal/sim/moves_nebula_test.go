@@ -45,7 +45,7 @@ func (s scene) blink(l *sim.Link) {
 	s.After(down+50*ms+s.upTo(150*ms), func() { s.blink(l) })
 }
 
-func TestNebulaPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
+func TestNebulaPeerIsLedOffADegradedPathWithinThePromise(t *testing.T) {
 	faults := map[string]func(scene, *sim.Link){
 		"flapping":            func(s scene, l *sim.Link) { s.flap(l) },
 		"blinking":            scene.blink,
@@ -75,10 +75,10 @@ func TestNebulaPeerIsLedOffASickPathWithinThePromise(t *testing.T) {
 						}
 						stall := start(s, from, to)
 						s.run(2*second + s.upTo(second))
-						sick := taken()
-						spoil(s, sick)
-						took, ok := s.Until(promise, 10*ms, func() bool { return taken() != sick })
-						s.want(ok, "the tunnel is still on the sick path")
+						degraded := taken()
+						spoil(s, degraded)
+						took, ok := s.Until(promise, 10*ms, func() bool { return taken() != degraded })
+						s.want(ok, "the tunnel is still on the degraded path")
 						s.run(4 * second)
 						first := stall()
 						s.want(first <= promise, "a stall of %v", first)
@@ -169,7 +169,7 @@ func TestLossOnEveryPathDrawsFewTestsAndMoves(t *testing.T) {
 }
 
 // Faults that follow each other make moves for loss rest, for longer than the promise.
-func TestSickPathIsLeftWhileMovesForLossRest(t *testing.T) {
+func TestDegradedPathIsLeftWhileMovesForLossRest(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.manyPaths(ms)
 		s.startAll()

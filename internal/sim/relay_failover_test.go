@@ -34,7 +34,7 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)}
 					s.run(second)
 					s.nothingLost(later)
-					// A move toward Nebula takes long enough for the pair to doubt its own tunnel.
+					// A move toward Nebula takes long enough for the pair to start testing its own tunnel.
 					s.want(hub.Nebula || handshakes(a, b, hub) == made, "%d new handshakes", handshakes(a, b, hub)-made)
 				})
 			})

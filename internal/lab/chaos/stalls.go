@@ -20,10 +20,10 @@ const (
 	// leave TCP with a timeout of seconds, which it meets only at its next loss.
 	aftermath = 10 * time.Second
 
-	// A flow is still on a sick path if it loses this share of its datagrams, and at least so
+	// A flow is still on a degraded path if it loses this share of its datagrams, and at least so
 	// many. That is half of what the mildest fault takes.
-	sickShare = 0.15
-	sickCount = 10
+	degradedShare = 0.15
+	degradedCount = 10
 )
 
 // wait is a time in which a flow received nothing, although both its hosts were up.
@@ -153,7 +153,7 @@ func (w *wait) losses() string {
 	return fmt.Sprint(", and lost segments at ", slices.Compact(times))
 }
 
-// judgeLosses finds the flows that stay on a sick path, and so lose much without ever stalling.
+// judgeLosses finds the flows that stay on a degraded path, and so lose much without ever stalling.
 // It looks from 3 s into each fault of a path or link until the fault ends or another begins.
 func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 	for _, f := range r.Faults {
@@ -172,14 +172,14 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 				lost += l.Count
 			}
 		}
-		if due := float64(d.Sent) * (calm.Last - calm.First).Seconds() / r.Duration.Seconds(); lost >= sickCount && float64(lost) > sickShare*due && !r.knownClear(d.Pair, calm) {
+		if due := float64(d.Sent) * (calm.Last - calm.First).Seconds() / r.Duration.Seconds(); lost >= degradedCount && float64(lost) > degradedShare*due && !r.knownClear(d.Pair, calm) {
 			v.violate("%v: UDP still lost %d of about %.0f from %v to %v, during %v", d.Pair, lost, due, round(calm.First), round(calm.Last), f)
 		}
 	}
 }
 
 // knownClear reports whether the wire shows that a pair's data kept off every faulty path for a time.
-// It can for a pair with a Nebula host, whose one path its own transfers may fill until it loses as much as a sick one.
+// It can for a pair with a Nebula host, whose one path its own transfers may fill until it loses as much as a degraded one.
 func (r *Record) knownClear(p Pair, during Span) bool {
 	i := slices.IndexFunc(r.Wire, func(w Wire) bool { return w.Pair == p || w.Pair == Pair{p.To, p.From} })
 	if i < 0 {
