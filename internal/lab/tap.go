@@ -63,9 +63,9 @@ func (m Machine) Tap() (*Tap, error) {
 	return t, nil
 }
 
-// Read gives see the start of each packet or super-packet since the last call, and reports
+// Read gives see the start and the length of each packet or super-packet since the last call, and reports
 // whether that is all of them. A packet was sent by the kernel, or else delivered by a daemon.
-func (t *Tap) Read(see func(at time.Time, sent bool, headers []byte)) (whole bool) {
+func (t *Tap) Read(see func(at time.Time, sent bool, headers []byte, length int)) (whole bool) {
 	for ; ; t.next = (t.next + frameSize) % ringSize {
 		frame := t.ring[t.next:]
 		h := (*unix.Tpacket2Hdr)(unsafe.Pointer(&frame[0]))
@@ -74,7 +74,7 @@ func (t *Tap) Read(see func(at time.Time, sent bool, headers []byte)) (whole boo
 			return err == nil && stats.Drops == 0
 		}
 		link := (*unix.RawSockaddrLinklayer)(unsafe.Pointer(&frame[unix.SizeofTpacket2Hdr]))
-		see(time.Unix(int64(h.Sec), int64(h.Nsec)), link.Pkttype == unix.PACKET_OUTGOING, frame[h.Net:][:h.Snaplen])
+		see(time.Unix(int64(h.Sec), int64(h.Nsec)), link.Pkttype == unix.PACKET_OUTGOING, frame[h.Net:][:h.Snaplen], int(h.Len))
 		atomic.StoreUint32(&h.Status, unix.TP_STATUS_KERNEL)
 	}
 }

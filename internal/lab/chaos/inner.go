@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -39,15 +40,16 @@ type inner struct {
 	icmpType uint8
 }
 
-// parseInner reads the start of a packet. All that is not IPv4 differs only in Rest.
-func parseInner(b []byte) (p inner) {
+// parseInner reads the start of a packet of some length. All that is not IPv4 differs only in Rest.
+func parseInner(b []byte, length int) (p inner) {
 	be := binary.BigEndian
 	if len(b) < 20 || b[0]>>4 != 4 || int(b[0]&15)*4 > len(b) {
 		p.Rest = crc32.ChecksumIEEE(b)
 		return p
 	}
 	l4 := b[int(b[0]&15)*4:]
-	size := max(int(be.Uint16(b[2:]))-(len(b)-len(l4)), 0)
+	// BIG TCP leaves the header's length 0.
+	size := max(cmp.Or(int(be.Uint16(b[2:])), length)-(len(b)-len(l4)), 0)
 	var srcPort, dstPort uint16
 	p.Proto, p.seq = b[9], uint32(be.Uint16(b[6:])&0x1fff)
 	switch {

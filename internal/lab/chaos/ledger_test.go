@@ -39,12 +39,20 @@ func judge(exactEvery uint16, sent, delivered [][]byte) Verdict {
 	for i, packets := range [][][]byte{sent, delivered} {
 		r := newRecorder(time.Time{}, exactEvery)
 		for _, p := range packets {
-			r.see(time.Time{}, i == 0, p)
+			r.see(time.Time{}, i == 0, p, 0)
 		}
 		all.Add(r.result())
 	}
 	all.forgetLosses()
 	return all.transparent()
+}
+
+func TestBigTCPHasTheLengthThatTheTapGives(t *testing.T) {
+	headers := segment(0, 100, 7, 0)
+	headers[2], headers[3] = 0, 0
+	if p := parseInner(headers, len(headers)+200_000); !p.Data || p.length != 200_000 {
+		t.Errorf("it reads as %+v", p)
+	}
 }
 
 func TestLedgerFindsWhatNoHostSent(t *testing.T) {
@@ -101,7 +109,7 @@ func TestRealClientsWaitUntilTheyAcknowledgeMore(t *testing.T) {
 		at  time.Duration
 		ack uint32
 	}{{sec, 1}, {1100 * ms, 500}, {3 * sec, 500}, {5 * sec, 900}} {
-		r.see(time.Time{}.Add(s.at), true, segment(0, 1, s.ack, 0))
+		r.see(time.Time{}.Add(s.at), true, segment(0, 1, s.ack, 0), 0)
 	}
 	if got := r.gaps(server, Span{sec, 5100 * ms}); got.Longest.At != 100*ms || got.Longest.Length != 3900*ms || len(got.Long) != 1 {
 		t.Errorf("the gaps are %+v", got)

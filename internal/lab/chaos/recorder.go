@@ -85,8 +85,8 @@ func (r *Recorder) result() Ledger {
 	return r.ledger
 }
 
-func (r *Recorder) see(when time.Time, sent bool, headers []byte) {
-	p, at := parseInner(headers), when.Sub(r.start)
+func (r *Recorder) see(when time.Time, sent bool, headers []byte, length int) {
+	p, at := parseInner(headers, length), when.Sub(r.start)
 	if p.Proto == unix.IPPROTO_TCP && (p.Src.Port()+p.Dst.Port())/2%r.exactEvery != 0 { // Linux connects from even ports
 		p.Rest = 0
 	}
