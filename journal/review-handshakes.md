@@ -73,7 +73,7 @@ check no parser. No target found a failing input, in 129,680,136 executions.
 | `handshake` | `FuzzBase` | 10 | 1,952,174 |
 | `handshake` | `FuzzLane` | 10 | 3,350,466 |
 | `lab` | `FuzzParseFrame` | 10 | 3,954,829 |
-| `lab/chaos` | `FuzzWatcher` | 10 | 2,782,174 |
+| `lab/chaos` | `FuzzWireRecorder` | 10 | 2,782,174 |
 | `lab/drill` | `FuzzParseFault` | 10 | 4,552,790 |
 | `lanes` | `FuzzManager` | 10 | 643,897 |
 | `logging` | `FuzzEscape` | 3 | 1,193,160 |
@@ -82,7 +82,7 @@ check no parser. No target found a failing input, in 129,680,136 executions.
 | `packet` | `FuzzSum` | 3 | 4,885,286 |
 | `pki` | `FuzzLoad` | 10 | 6,944,054 |
 | `pki` | `FuzzVerify` | 10 | 5,934,803 |
-| `plane` | `FuzzCargo` | 10 | 151,335 |
+| `plane` | `FuzzLanePayloads` | 10 | 151,335 |
 | `sim` | `FuzzHostilePeer` | 10 | 14,793 |
 | `wire` | `FuzzHandshakeLanePayload` | 10 | 6,941,034 (see below) |
 | `wire` | `FuzzHandshakePayload` | 10 | 7,011,832 |

@@ -46,7 +46,7 @@ Reading found no nonce used twice, packet delivered twice, lock cycle, spinning 
 
 ## Fuzzing
 
-`FuzzParse` reaches `ParseSegment`, `EchoesTimestamp` and `AppendKeepAlive`, and `FuzzCargo` reaches `Joiner.LastSegment`. Nothing fuzzed
+`FuzzParse` reaches `ParseSegment`, `EchoesTimestamp` and `AppendKeepAlive`, and `FuzzLanePayloads` reaches `Joiner.LastSegment`. Nothing fuzzed
 the chase, which unseals and parses its own tails, so `FuzzChase` was added. It found nothing in 60,000 runs.
 
 ## Departures from the style guide
