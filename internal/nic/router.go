@@ -102,6 +102,8 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 	kind, body := order.Uint16(reply[4:]), reply[unix.SizeofNlMsghdr:]
 	if kind == unix.NLMSG_ERROR {
 		return route, unix.Errno(-int32(order.Uint32(body)))
+	} else if kind != unix.RTM_NEWROUTE {
+		return route, unix.EBADMSG
 	}
 	// The parser slices to aligned lengths, so it is given only whole words.
 	attrs, err := syscall.ParseNetlinkRouteAttr(&syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: kind}, Data: body[:len(body)&^3]})
