@@ -162,6 +162,19 @@ func TestControlMessageMakesUpForALostEpoch(t *testing.T) {
 	b.expectDrops(drops{plane.DropNoEpoch: 1})
 }
 
+// A new tunnel takes over the last one's path, which may be quicker than the handshake's.
+func TestTunnelThatBeginsOnAnotherPathDeclaresItsEpochThere(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.start(1), w.start(2)
+	p, s := w.handshake(a, b, true, b.via(0), a.via(0)), newStream(a, b)
+	p.ab.Lane(0).Steer(b.via(5), drain)
+	p.promote()
+	s.send(3)
+	w.arrive(w.take(5)...)
+	w.flow()
+	s.expectLost(0)
+}
+
 func TestProbeOnAQuickPathDropsNoData(t *testing.T) {
 	w, p, _, s := onLane(t)
 	for range 200 {

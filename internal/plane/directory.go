@@ -127,6 +127,10 @@ func (d *directory) size() (peers, waiting int) {
 
 // SetPrimary makes t the tunnel that carries data to its peer, starting with any that waits.
 func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
+	// If the base has been steered since the handshake, its data may overtake the declaration on the first leg.
+	if t.initiator && t.Laneway() && t.base.tx.Load().next.Load() == 0 {
+		p.declareEpoch(t, now)
+	}
 	d := &p.peers
 	d.mu.Lock()
 	defer d.mu.Unlock()

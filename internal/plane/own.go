@@ -80,7 +80,7 @@ func (t *Tunnel) message(s *sender, path *Path, h wire.Header, body []byte, now 
 func (p *Plane) declareEpoch(t *Tunnel, now mono.Time) {
 	s, body := t.base.tx.Load(), binary.BigEndian.AppendUint64(nil, t.epoch.id)
 	for range 2 {
-		t.message(s, &s.path, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadEpoch, 0)}, body, now)
+		t.message(s, &s.path, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadEpoch, 0), Reserved: s.leg}, body, now)
 	}
 }
 
