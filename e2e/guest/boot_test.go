@@ -45,7 +45,7 @@ echo root:x:0:0::/:/bin/sh >/etc/passwd
 echo nobody:x:65534:65534::/:/bin/sh >>/etc/passwd
 stty -onlcr
 uname -r
-IN_GUEST=1 XDG_CACHE_HOME=/cache PATH=/usr/bin:/usr/sbin:/bin /bin/guest.test -test.v -test.parallel 3 -test.run '^%s$' -figures=%t
+IN_GUEST=1 XDG_CACHE_HOME=/cache PATH=/usr/bin:/usr/sbin:/bin /bin/guest.test -test.v -test.run '^%s$' -figures=%t
 echo "exit status $?"
 reboot -f
 `

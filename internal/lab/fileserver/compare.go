@@ -21,23 +21,18 @@ func (r Trial) Check(t *testing.T) {
 }
 
 // Compare logs r's figures with no tunnel, Nebula and Laneway, with CUBIC and BBR, as it is and Lossy.
-// Each three runs under the same conditions are a subtest, whose body is handed to wrap.
+// Each run is a subtest, whose body is handed to wrap.
 func (r Trial) Compare(t *testing.T, nebula, laneway lab.DaemonOptions, wrap func(*testing.T, func(*testing.T))) {
 	for network, r := range map[string]Trial{"clean": r, "lossy": r.Lossy()} {
 		for _, congestion := range []string{"cubic", "bbr"} {
-			t.Run(network+"-"+congestion, func(t *testing.T) {
-				t.Parallel()
-				wrap(t, func(t *testing.T) {
-					for tunnel, daemon := range map[string]lab.DaemonOptions{"bare": {}, "nebula": nebula, "laneway": laneway} {
-						r := r
-						r.Daemon, r.Congestion = daemon, congestion
-						t.Run(tunnel, func(t *testing.T) {
-							t.Parallel()
-							r.measure(t)
-						})
-					}
+			for tunnel, daemon := range map[string]lab.DaemonOptions{"bare": {}, "nebula": nebula, "laneway": laneway} {
+				r := r
+				r.Daemon, r.Congestion = daemon, congestion
+				t.Run(network+"-"+congestion+"/"+tunnel, func(t *testing.T) {
+					t.Parallel()
+					wrap(t, func(t *testing.T) { r.measure(t) })
 				})
-			})
+			}
 		}
 	}
 }
