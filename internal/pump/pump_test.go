@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,7 +23,18 @@ func TestEverySocketIsServedInOrderUntilTheEnd(t *testing.T) {
 	}
 	defer ports.Close()
 	events := make(chan plane.Event, 1024)
-	p := plane.New(plane.Config{NewIO: NewIO(nil, ports, nil), Alarm: func(mono.Time) {}, Notify: func(e plane.Event) bool {
+	// The tunnel is paced as one to Nebula is, so the end of a quick burst waits for the alarm.
+	var p *plane.Plane
+	var alarms sync.WaitGroup
+	defer alarms.Wait()
+	alarm := func(at mono.Time) {
+		alarms.Go(func() {
+			for ; at != mono.Never; at = p.Expire(mono.Now()) {
+				time.Sleep(at.Sub(mono.Now()))
+			}
+		})
+	}
+	p = plane.New(plane.Config{NewIO: NewIO(nil, ports, nil), Alarm: alarm, Notify: func(e plane.Event) bool {
 		if e.Kind == plane.EventMessage {
 			events <- e
 		}
