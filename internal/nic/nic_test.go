@@ -5,13 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
@@ -127,14 +127,34 @@ func look(t *testing.T) *uplink.Set {
 	return uplink.New(interfaces, router, &config.Config{}, netip.IPv6Unspecified())
 }
 
-func TestContainersPromptNoLook(t *testing.T) {
-	nstest.Enter(t)
-	nstest.Run(t, "ip link add eth0 up type veth peer name far0")
-	nstest.Run(t, "ip link set far0 up")
-	eth0, err := net.InterfaceByName("eth0")
+// addRunningLink adds eth0, and returns once the kernel has announced its carrier.
+// A kernel thread does that some time after the command has returned.
+func addRunningLink(t *testing.T, index int) {
+	events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK)
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer events.Close()
+	defer time.AfterFunc(time.Minute, events.Close).Stop()
+	nstest.Run(t, fmt.Sprintf("ip link add eth0 index %d up type veth peer name far0", index))
+	nstest.Run(t, "ip link set far0 up")
+	for {
+		batch, _, err := events.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range batch {
+			if link, err := netlink.LinkDeserialize(nil, m.Data); err == nil && link.Attrs().Index == index && link.Attrs().OperState == netlink.OperUp {
+				return
+			}
+		}
+	}
+}
+
+func TestContainersPromptNoLook(t *testing.T) {
+	nstest.Enter(t)
+	const eth0 = 7
+	addRunningLink(t, eth0)
 	for _, c := range []struct {
 		commands string
 		want     bool
@@ -146,7 +166,7 @@ func TestContainersPromptNoLook(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		looks := 0
-		err := Watch(ctx, func(link int) bool { return link == eth0.Index }, func() {
+		err := Watch(ctx, func(link int) bool { return link == eth0 }, func() {
 			if looks++; looks > 1 {
 				cancel()
 				return
