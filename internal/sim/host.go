@@ -45,6 +45,8 @@ type Host struct {
 	Site *Site
 	// Coalesce is how long a datagram waits for others, to be read in one batch. It acts at once.
 	Coalesce time.Duration
+	// ControlTime is how long its daemon takes to send each lane control message, so that a train leaves over some time.
+	ControlTime time.Duration
 	// Clock is what its daemon reads.
 	Clock Clock
 

@@ -100,7 +100,8 @@ func (n *Network) cross(from *Site, link, size int) []mono.Time {
 func (q *queue) admit(l *Link, size int, now mono.Time) (wait time.Duration, ok bool) {
 	if l.Rate > 0 {
 		queued := max(0, q.busy.Sub(now))
-		if queued > l.Queue {
+		// A bucket that has too little for a long packet may still pass a short one.
+		if queued > l.Queue || l.Policer && queued+l.timeFor(size) > l.Queue {
 			q.Dropped += size
 			return 0, false
 		}

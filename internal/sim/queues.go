@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 
 	"laneway/internal/mono"
@@ -8,6 +9,7 @@ import (
 	"laneway/internal/packet"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 // readBatch is how many datagrams a daemon opens before it commits them.
@@ -24,6 +26,8 @@ type queues struct {
 	taken   int
 	offered bool
 	written []byte
+	// controlFree is when the last lane control message will have been sent.
+	controlFree mono.Time
 }
 
 type arrival struct {
@@ -113,10 +117,21 @@ func (p *process) Read(buf []byte) (int, error) {
 func (p *process) Send(path plane.Path, batches []plane.GSOBatch) (dropped int) {
 	for _, batch := range batches {
 		for datagram := range slices.Chunk(batch.Data, batch.Segment) {
-			p.host.send(p.ports[path.Port], path.Addr, datagram)
+			p.send(p.ports[path.Port], path.Addr, datagram)
 		}
 	}
 	return 0
+}
+
+// send makes a lane control message wait for those before it. Data has threads of its own.
+func (p *process) send(port uint16, to netip.AddrPort, datagram []byte) {
+	if h, err := wire.ParseHeader(datagram); err != nil || h.Type != wire.TypeLaneControl || p.host.ControlTime == 0 {
+		p.host.send(port, to, datagram)
+		return
+	}
+	leaves, kept := max(p.controlFree, p.world.now), slices.Clone(datagram)
+	p.controlFree = leaves.Add(p.host.ControlTime)
+	p.world.After(leaves.Sub(p.world.now), func() { p.host.send(port, to, kept) })
 }
 
 // Deliver implements plane.IO.
@@ -134,4 +149,4 @@ func (p *process) Deliver(parts [][]byte) error {
 }
 
 // Now implements plane.IO.
-func (p *process) Now() mono.Time { return p.clock.read(p.world.now) }
+func (p *process) Now() mono.Time { return p.clock.read(max(p.world.now, p.controlFree)) }

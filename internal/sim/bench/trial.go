@@ -18,6 +18,8 @@ const (
 
 	// coalesce is a network card's usual wait before it interrupts.
 	coalesce = 50 * time.Microsecond
+	// controlTime is what a real daemon takes to send a probe.
+	controlTime = 20 * time.Microsecond
 	// maxDrift is a cheap crystal's error.
 	maxDrift   = 50e-6
 	streamSize = 1200
@@ -98,7 +100,7 @@ func (t *trial) build() {
 
 func (t *trial) addHost(name string, site *sim.Site, clocks *rand.Rand) *sim.Host {
 	h := t.AddHost(name)
-	h.Site, h.Coalesce, h.Config.Tun.MTU = site, coalesce, tunnelMTU
+	h.Site, h.Coalesce, h.ControlTime, h.Config.Tun.MTU = site, coalesce, controlTime, tunnelMTU
 	h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
 	return h
 }
