@@ -31,6 +31,8 @@ const (
 	sharedScore = 3
 	minScore    = -6
 	maxScore    = 8
+	// Keeping their order says something of two probes only if they left closeTogether. A whole train takes a millisecond or two to leave.
+	closeTogether = 300 * time.Microsecond
 	// maxProbeTime is the longest that a path is taken to need for one probe: that of 30 Mbit/s.
 	maxProbeTime = 30 * time.Microsecond
 )
@@ -39,6 +41,8 @@ const (
 const (
 	// price is the factor by which a move must raise a flow's worth.
 	price = 1.3
+	// A new transfer has left the base within leaveRTTs.
+	leaveRTTs = 4
 	// Slow start is over within settleRTTs.
 	settleRTTs = 12
 	// A path's capacity is measured once its lanes have been unchanged for steadyRTTs, and at least minSettle.

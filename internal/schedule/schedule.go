@@ -152,6 +152,10 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	slices.SortStableFunc(spare, func(a, b *candidate) int { return cmp.Compare(worths[b.slot], worths[a.slot]) })
 	// Lanes that are found to share must part at once, so paths are made ready for all but one.
 	wanted := slices.DeleteFunc(slices.Clone(spare[:min(len(spare), max(0, s.loaded-1))]), func(c *candidate) bool { return !m.free(c) })
+	// So is the best, if a lane would take it in its turn. After a failure it needs more probes than trains would send.
+	if _, ok := s.bestMove(m, m.loaded, spare[:min(len(spare), 1)], true); ok && !slices.Contains(wanted, spare[0]) {
+		wanted = append(wanted, spare[0])
+	}
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Sound(now) && m.free(c) })
 	s.policed = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
 		l := m.lanes[i]
@@ -304,6 +308,10 @@ func (s *Scheduler) grow(m *model, best *candidate) bool {
 func (s *Scheduler) quickest(m *model, spare []*candidate) *candidate {
 	base := m.on[0]
 	if len(spare) == 0 || !base.Delay.Known || base.Unsure(m.now) {
+		return nil
+	}
+	// Transfers begin on the base, and must leave it first. BBR sizes its window by the least round trip of the last 10 s, wherever it saw that.
+	if m.lanes[0].Flows > 0 || s.loaded == 0 && m.now.Sub(s.began) < leaveRTTs*base.RTT.Min {
 		return nil
 	}
 	worst := func(c *candidate) time.Duration { return c.Delay.Smoothed + 2*c.Delay.Variation }

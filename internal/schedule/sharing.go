@@ -267,8 +267,8 @@ func (s *Scheduler) marked(c *candidate) bool {
 }
 
 // compare scores two probes of one train. A queue is first in, first out, whatever its jitter, so a probe
-// that overtakes another has taken another path. Two whose delays stand out, and came out no further apart than
-// they went in, have probably taken the same.
+// that overtakes another has taken another path. Two that left close together, whose delays stand out, and that
+// came out no further apart than they went in, have probably taken the same.
 func compare(a, b arrival, spread time.Duration) int8 {
 	if int32(a.id-b.id) > 0 {
 		a, b = b, a
@@ -276,6 +276,7 @@ func compare(a, b arrival, spread time.Duration) int8 {
 	switch gap, queued := b.arrived.Sub(a.arrived), min(a.queued, b.queued); {
 	case gap < -path.Resolution:
 		return overtakenScore
+	case b.left.Sub(a.left) > closeTogether: // the first may have kept its lead on any path
 	case gap > b.left.Sub(a.left)+spread+path.Resolution: // a burst of data may have come between them
 	case a.scores[b.slot] >= 0 && queued > clearQueue*(max(gap, 0)+path.Resolution):
 		return 2

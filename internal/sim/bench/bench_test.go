@@ -58,11 +58,9 @@ func TestEveryCaseCarriesTrafficAndKeepsThePromises(t *testing.T) {
 	}
 }
 
-// share returns the percentage of the ideal's goodput that Laneway gets from a farm, in the 2 s after the first 3.
-func share(t *testing.T, f *farm.Farm, algorithm tcp.Algorithm, seed uint64) float64 {
+// share returns the percentage of the ideal's goodput that Laneway gets.
+func (s *Scenario) share(t *testing.T, seed uint64) float64 {
 	t.Helper()
-	f.Algorithm = string(algorithm)
-	s := farmScenario(f, 3*second, 5*second)
 	o := s.Run(Laneway, seed, nil)
 	if o.Err != nil {
 		t.Error(o.Err)
@@ -88,12 +86,38 @@ func TestPairsWithOneTransferEachFillASharedFabric(t *testing.T) {
 				t.Parallel()
 				var shares []float64
 				for seed := range uint64(3) {
-					shares = append(shares, share(t, draw(), algorithm, seed))
+					f := draw()
+					f.Algorithm = string(algorithm)
+					s := farmScenario(f, 3*second, 5*second)
+					shares = append(shares, s.share(t, seed))
 				}
 				if Quantile(shares, 0.5) < 95 || shares[0] < 85 {
 					t.Errorf("they got %.0f%% of the ideal", shares)
 				}
 			})
 		}
+	}
+}
+
+// With no queue to tell them apart, paths of about one length keep the order of probes that leave a millisecond apart.
+func TestManyPolicersAreNotTakenForOne(t *testing.T) {
+	paths := edited(skewed(equal(19, 15, 0, 20*ms), 3*ms, 6*ms), func(_ int, p *Path) { p.Policer, p.Jitter = true, ms })
+	s := Scenario{Paths: paths, Transfers: 18, Algorithm: tcp.CUBIC, From: 3 * second, End: 6 * second}
+	for seed := range uint64(3) {
+		if got := s.share(t, seed); got < 85 {
+			t.Errorf("seed %d got %.0f%% of the ideal", seed, got)
+		}
+	}
+}
+
+// Most begin on a long path. One that the base takes over the shortest for a moment keeps a window too small for its lane.
+func TestBBRFillsPathsOfUnequalLength(t *testing.T) {
+	s := Scenario{Paths: skewed(equal(8, 50, 0, 12*ms), ms/10, 40*ms), Transfers: 8, Algorithm: tcp.BBR, From: 2 * second, End: 3 * second}
+	var shares []float64
+	for seed := range uint64(9) {
+		shares = append(shares, s.share(t, seed))
+	}
+	if Quantile(shares, 0.5) < 90 {
+		t.Errorf("they got %.0f%% of the ideal", shares)
 	}
 }
