@@ -25,9 +25,6 @@ func (n node) awaitVerdict(other node, cause, says string) (found api.Finding) {
 	eventually(n.t, 2*patience, func() error {
 		verdict := commandJSON[api.Status](n, "status", other.Host.Name).Peers[0].Verdict
 		verdict = slices.DeleteFunc(verdict, func(f api.Finding) bool { return f.Check == "cpu" && !regexp.MustCompile(says).MatchString(f.Message) })
-		if cause == "cpu" { // a starved daemon is slow in other ways too
-			verdict = slices.DeleteFunc(verdict, func(f api.Finding) bool { return f.Check != "cpu" && f.Check != "path_loss" })
-		}
 		if len(verdict) != 1 || verdict[0].Check != cause || verdict[0].Fix == "" || !regexp.MustCompile(says).MatchString(verdict[0].Message) {
 			return fmt.Errorf("%s says %+v, want %s and %q", n.Host.Name, verdict, cause, says)
 		}
@@ -121,7 +118,8 @@ func TestVerdictNamesNoCauseForASlowProgram(t *testing.T) {
 	}
 }
 
-// This one runs alone, since it takes a core.
+// This one runs alone, since it takes a core. The paths have no limit: a share of one core carries
+// gigabits, and a path that it filled would rightly be named in its place.
 func TestVerdictOnADaemonShortOfCPU(t *testing.T) {
 	var allowed unix.CPUSet
 	check(t, unix.SchedGetaffinity(0, &allowed))
@@ -131,7 +129,7 @@ func TestVerdictOnADaemonShortOfCPU(t *testing.T) {
 			starved.Limits.CPUs = []int{cpu}
 		}
 	}
-	_, nodes := newFleet(t, lab.Options{Path: lab.Path{Rate: 50 * lab.Mbit}}, software(t, ours), starved)
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours), starved)
 	server, client := nodes[0], nodes[1]
 	for range 3 { // render jobs on the daemon's one core
 		_, err := client.Host.Spawn(exec.Command("sha256sum", "/dev/zero"), starved.Limits)

@@ -90,3 +90,6 @@ Loss is named when the typical flow's rate is within 2.5 times of what TCP's equ
 A fading mean was the obvious choice, but it would carry a slow start's or a failover's burst through the range that matches any rate. `cpu` is now given only when nothing else accounts for the rate.
 
 What this gives up: one connection that is held by one core, on a path that is not full, gets "not known". The daemon's CPU time does not tell that from a fast disk.
+
+That rule left the test of `cpu` passing by luck. It starved a daemon on 8 paths of 50 Mbit/s, which the daemon still filled, so the right answer was `paths_full`, and `cpu` came at most once before the queues stood.
+With no limit on the paths the starved daemon carries 4 to 5 Gbit/s, and after the first three, 39 answers of 39 were `cpu`.
