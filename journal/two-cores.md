@@ -51,7 +51,35 @@ In the trial, two workers for one transfer gave 14.5 against 13.5, a spin for th
 | `main-loss`; `quota`, a step earlier | 3.5; 4.5 | 3.8; 6.3 | | No worse |
 | `window`; `main-policer`, two steps earlier | 10.9; 10.0 | 10.8; 12.4 | | |
 
-`two-core-split` and `two-core-ipv6` have not been timed, nor has the rival.
+## A second sitting, and the rival
+
+At 409eaad, on a quiet Zen 3 again, over 5 seeds of 3 to 10 s, with one lab driving both release builds in turn. [Performance](../docs/performance.md#throughput) has every range.
+
+| Case | 805f6e7 | Now | Ratio | Aim |
+|---|---|---|---|---|
+| `two-core`, CUBIC; BBR | 11.7; 10.5 | 14.8; 13.2 | **1.26; 1.26** | 1.4 |
+| `two-core-split` | 11.1 | 14.6 | 1.32 | |
+| `two-core-ipv6` | 11.2 | 13.6 | 1.21 | |
+| `main` | 18.7, 2.25 | 18.6, 3.40 | 1.51 per CPU | 1.5 |
+| `single`, CUBIC; BBR | 9.4; 7.3 | 10.4; 8.7 | **1.11; 1.19** | 1.5; 1.3 |
+| `unshaped8` | 38.3 | 42.7 | **1.11** | 1.15 |
+| `busy-cores` | 8.1 | 11.8 | 1.46 | 1.47 |
+| `flows1000` | 27.2 | 37.0 | 1.36 | |
+| `main-loss`; `rpc-bulk`, p90 ms over idle | 3.5; 1.33 | 4.0; 0.61 | | No worse |
+
+- `two-core` has now gained 1.43, 1.28 and 1.26 times. The 1.43 came from the sitting in which both builds were slowest, so **1.4 is not met**. Splitting on the wire costs nothing, and IPv6, which has no long writes, 8%.
+- `main` still fills its paths. In 3 more seeds it had 18.51 (18.49–18.55), which is 101% of capacity, beside 18.72 (18.02–18.86) at 5efdba6 and 14.3 with no tunnel. Per CPU that is 3.15 against 1.57.
+- Of `main`'s 1.51, the code gives 1.20 and the cipher 1.26: a plain build, which has Go's cipher as 805f6e7 does here, has 2.69.
+- Of 13 other cases, at da1dbfe, one was worse on all 4 seeds: `zipf` fills **89% of capacity against 95%**. `pauses` has 89 against 92. We have not looked for the cause.
+
+The rival, Nebula's pull request 1813 at 7043baeb, could only be run with the whole lab on 6 cores of a busy Zen 5, over 4 seeds. There 805f6e7 has the fast cipher too, and little of the gain is left.
+
+| Case | Over the rival | Per CPU | Over 805f6e7 | Per CPU |
+|---|---|---|---|---|
+| `main` | 1.9 | 2.0 | 1.05 | **1.11** |
+| `unshaped8` | 1.5 | 1.7 | **0.92** | **0.94** |
+| `single` | 1.8 | 1.3 | 1.06 | 1.12 |
+| `flows1000` | **1.15**, for an aim of 1.5 | 1.14 | 1.10 | 1.07 |
 
 ## Each change, taken out alone
 
