@@ -90,6 +90,8 @@ A server no longer asks a client to punch while the client's own probes are abou
 
 ## What is left
 
+[A later entry](train-spacing.md) takes up the first four of these.
+
 - **Short CUBIC transfers on long paths** are the worst farms. A window that is still growing makes no queue, so its path looks idle, and a collision in slow start costs the rest of the file.
   On the ten worst seeds, which averaged 80, turning off pacing, turns or the young flow's move gave 82 to 83, as any redraw would, and 0.1.0 had 83.
   An idle path and one that is 60% used differ only in a wait of about a packet, so the next idea is to follow a burst with one probe and see how fast its queue drains.

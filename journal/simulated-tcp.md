@@ -38,6 +38,7 @@ go run ./experiments/simbench jitter --first-seed 4 -v                  # a time
 Each seed runs three subjects on the same paths, with the same neighbours:
 
 - **Laneway** has default settings but for an MTU of 1440. Each host has its own clock, up to an hour ahead and 50 ppm off, and reads its sockets 50 µs after a datagram comes.
+  It takes 20 µs to send each probe, [which matters](train-spacing.md). The figures below were taken without that.
 - **No tunnel** hashes each flow by its own ports. Its packets carry 4.3% more, so on full paths it scores 104.3%. Laneway at 99% of the ideal is then already 5% below it.
 - **The ideal** pins each flow, as it starts, to the path where it adds the most, and has a tunnel's overhead. It never moves a flow, so it is no strict bound.
   Laneway can also pass it by 3.5%, when super-packets are large enough to be sent as slices.
