@@ -1,5 +1,7 @@
 # The second closing check
 
+[The third](closing-check-3.md) succeeds this one.
+
 A model that wrote none of the product listed what the project and its manual promise, wrote [the recorder and checker](strict-chaos.md), and judged the records.
 
 **Promises 1, 2, 3 and 5 held, and no packet was made up. Promise 4 held for UDP's silences, and for every stall between Laneway hosts. It did not hold without exception:**

@@ -1,0 +1,130 @@
+# The third closing check
+
+A model that wrote none of the product or of the lab's checker listed the promises, ran the fleets, and judged them both by that checker and by a recorder of its own.
+The code was `409eaad` unless stated. Every run had a fresh seed and was made once, but for two drills that repeat a plan as controls.
+
+**Promises 1, 2, 3 and 5 held as the manual scopes them. Promise 4 did not:** TCP stalled for over 3 s in the drill's crowds, and so did TCP and UDP with Nebula, mostly on degraded paths.
+
+## What is promised
+
+| Promise | Source | Checked here by |
+|---|---|---|
+| No packet twice, and none under the wrong keys | The project's goals; `docs/promises.md` | Numbered UDP, twice over, and the ledger. False sources need an attacker, and rest on `e2e` |
+| A flow arrives in order, at Nebula too | The same | Numbered UDP, twice over |
+| An older peer gets one tunnel and Nebula's bytes | The same | A capture at each Nebula. Sealed bodies are not read |
+| Flows resume within 3 s, and TCP is byte-exact | The same | Gaps of UDP, TCP, curl, rsync and iperf3 |
+| No orphans | The same | Every table, after the last close. The times are not checked |
+| No packet is made up; a degraded path is usually left in 3 s; traffic resumes after an outage | `docs/promises.md` | The ledger; UDP's loss; waits beside a fleet of Nebulas |
+| A link may come and go | `docs/links.md` | The same checks, while links fail |
+| An upgrade leaves no gap | `docs/installing.md` | The same, and handovers from the real 0.1.0 |
+| A site's restart starves no base tunnel, with half the fleet on Nebula | The project's goals | The drill, which restarts 300 hosts of 900 |
+
+Nothing here covers 20 Gbit/s, 2 million packets a second over lanes 40 ms apart, reloads, ECN, rate caps, inner IPv6 or hostile peers.
+
+## The drill
+
+[The manual](../docs/scale.md#figures) has the figures. The seeds were 933338399 on 225 machines, and 961909818 on 90. Every pair met in both, where 576 had not at `11573ae`.
+But there were 29 and 71 stalls, where there had been 2.
+
+| Crowd | Stalls on 225, and on 90 | Cause |
+|---|---|---|
+| The restart | 17, 62 | The machine of one popular server was 0 to 5% idle: for 5 s with a Laneway server, which was reopening its lanes, and for 20 s with a Nebula one. That server had 13 and 42 of the stalls |
+| All hosts ping every server | 12, 8 | A Nebula server's socket overflows, its Laneway clients test and search, and it drops more. One was sent 27,000 datagrams a second, where the pings are at most 4,500 |
+
+Two more runs of the plan of 90 machines, on other VMs, show how much of the second is Laneway's doing.
+
+| The last crowd | As it is | Every search toward Nebula held to 2 paths a round | All Nebula |
+|---|---|---|---|
+| Most datagrams to a Nebula server, and the most in a second | 71,000, 26,000 | 39,000, 11,000 | 11,000, 6,000 |
+| Most to a Laneway server | 51,000 | 42,000 | |
+| First answer, 99th percentile | 4.6 s | 3.6 s | 1.9 s |
+| Stalls in the whole run, in pairs with a Laneway host | 71 | 48 | |
+
+So the width of the search is about half of it. With that held down, 450 Laneway hosts still sent 174,000 tests in 36 s. The aim that no pair be slower to meet than Nebula's
+is met at the 99th percentile at the start and after the restart, and **missed** in this crowd.
+
+## Chaos
+
+On VMs of 8 cores, with plain links, four Laneway hosts, three Nebulas and the real clients. The second recorder is a script that shares no code with the lab. It enters the hosts'
+namespaces, and sends 25 numbered datagrams a second and a hashed TCP stream over 32 ordered pairs.
+
+| | Paths: 5 runs of 400 s, at 50 Mbit/s a path | Hosts, links and upgrades: 10 runs of 400 s, at 20 Mbit/s |
+|---|---|---|
+| Seeds | 578038510, 564313779, 449529117, 430161914, 455666646 | 582432882, 523702905, 539485035, 288782356†; at `b9c83e4` 96529077†, 397386943†, 777615236†, 13277602, 728672919, 485608771 |
+| Faults | 443 | 188 outages, 182 of links, 62 upgrades |
+| Datagrams doubled or damaged; by the second recorder | 0 of 16.4 million; 0 of 1.6 | 0 of 24.6 million; 0 of 3.0 |
+| Out of order, where that is promised | 0 | 0. The checker reported 25, which were Nebula's backlog at a relayed handshake |
+| Foreign datagrams to Nebula; packets made up; tables not empty | 0; 0; 0 | 0; 0; 0 |
+| Stalls beyond the limit between Laneway hosts | 0. The longest were 1.1 s of UDP and 2.0 s of TCP | 0, and **7** of TCP in one † run, up to 3.7 s |
+| The same with Nebula | **15** of TCP, up to 7.5 s, and **2** of UDP, up to 4.4 s | **6** of TCP, up to 5.4 s, or 12.1 s after a pause, and one iperf3 that hung. **64** in † runs: 4 of one dead socket, and otherwise UDP up to 5.1 s and TCP up to 17 s |
+| UDP flows still losing over 15% after 3 s | **22**, of which 4 between Laneway hosts | **1**, and **16** in † runs, all with Nebula |
+
+† These VMs were short of CPU: a tenth of the second recorder's datagrams took over 50 ms, on paths of 1 ms. Their stalls of UDP, but for that socket's, followed a silent link.
+One more run, of links and upgrades alone at 50 Mbit/s (52995321), had no finding.
+
+The second recorder saw the same long silences of UDP, within 0.1 s, and TCP stalls of its own: 9 on faulty paths, all with Nebula. One of 9.0 s, from Nebula in run 485608771, was not traced. It also saw Nebula's backlog come out of order at a handshake, which the manual excepts.
+
+| Finding | Cause |
+|---|---|
+| With Nebula, the longest stalls, 7.4 s of TCP and 4.4 s of UDP, were on a way back that dropped large packets | Four times, three new ports in a row led the replies down the same narrow path, which chance does once in 512. Probably that path's queue is empty, so a candidate that uses it loses no short probe, and wins |
+| A tunnel went back to its listen port while that way back was still narrow, three times | Short probes cannot show it. Each cost 0.4 s |
+| Laneway pairs still lost UDP 3 s into a narrow path | In one case the path was found only after 3.0 s. In another, two lanes changed places three times in 0.5 s. The rest were not traced |
+| One UDP socket stayed dead for 160 s after its daemon was killed | Its datagrams never entered the device, which fits [the kernel's stale route](closing-check-2.md#sockets-that-outlive-their-device). So the lab does not always avoid that |
+| An iperf3 that began 0.1 s before its server's Nebula was killed received nothing for 120 s | Not found. The tunnel lost none of its segments after the restart |
+
+Five earlier runs of host faults are left out of the table. Two fleets on paths of 50 Mbit/s starved the VMs: one-way delay was up to 2.2 s at the 99th percentile, and the control stalled for 39 s.
+They had 594 findings against promise 4, and in them a silent link kept a pair with Nebula down for its whole 7.5 s. The second recorder began before the lab's there, so the ledger
+took its first packets for made up. One other empty segment was reported, which fits the recorder's misreading of BIG TCP, since mended.
+Two more runs, one of host faults and one of links, had not ended 2 minutes after their load, and were lost with their VMs. Why is not known.
+
+### CI's run
+
+`TestPromisesHoldInChaos` ran 40 times on VMs of 8 cores, which it left 18 to 38% idle. It was changed only to keep its record and debug logs.
+**It passed 30 times, and would have passed 19 without `allowKnownMisses`.**
+
+| Excused, all with Nebula | Count | Seeds |
+|---|---|---|
+| A stall of the lab's TCP, 3.2 to 8.2 s | 16 | 53335535, 288587246, 180803577, 642959502, 994181921, 70916713, 914986169, 869703666, 939807915 |
+| A stall of curl or iperf3, 3.5 to 13.7 s | 6 | 939807915, 788751230 |
+| UDP still lost after 3 s | 8 | 835761221, 180803577, 86053324, 382877615, 788751230 |
+| Reordering | 0 | |
+
+| Failed | Seeds | Cause |
+|---|---|---|
+| Tunnels left at the end | 711388877, 269752613, 507957271 | They are new and live: the relayed pair dials again 1 to 2 s after the close. By reading, that is `punchy.respond`, which the lab does not silence |
+| A Laneway pair still lost UDP | 994181921, 70916713, 250336815 | A narrow path each time |
+| TCP of the relayed Laneway pair, 3.7 and 4.3 s | 241287353, 125510656 | Not found. The tunnel lost none of their segments meanwhile |
+| UDP from Nebula, 3.2 s | 499414422 | 2 s after a restart, Nebula's way back changed to a dead path, and followed our move 0.9 s late |
+| TCP from Nebula, 3.4 s | 408035926 | It lost its retries for 1.7 s, just after a link came back |
+
+### Holes in the checker
+
+| Hole | Effect |
+|---|---|
+| Loss is judged from 3 s into a fault until the next begins, 1 to 2 s later, and is booked when the next datagram comes | A gap that ends in that window counts whole, as in "lost 184 of about 65". One that outlasts it counts nothing |
+| After an outage, the limit is the control's longest wait in any pair, doubled for TCP. In CI it is 60 s | One slow pair of Nebulas can raise it to 60 s for all, and a path fault in that time is excused too |
+| Order at Nebula is not judged while any path reorders | That is a seventh of a run of path faults, even for pairs on other paths |
+| An upgrade is too short for loss to be judged, and gaps under 200 ms are not kept | It is held only to 3 s |
+| The ledger nets what was sent against what was delivered | A TCP segment that is delivered twice is missed if a copy of it was lost |
+| A handshake through a relay is not seen | Nebula's backlog is then reported as Laneway's reordering |
+| The lighthouse and relay never has an outage | A relay's restart rests on `e2e` |
+| Nothing measures whether the machine kept up | A starved run is judged like any other |
+| The drill gives Nebula's releases out by a host's place on its machine | With three releases and 4 or 10 hosts a machine, every Nebula server and lighthouse runs the first, here 1.6.1 |
+| The drill judges no time to meet | The flood above showed only in its stalls |
+
+## Release 0.1.0
+
+A build of `805f6e7` had 8 lanes with this one, whichever called, and kept order as four paths of eight died, with gaps of at most 0.8 s. Under load it handed over to this build and back,
+six times a run, once by `laneway upgrade`. No datagram was lost, no nonce recurred, and the longest gap was 0.19 s. All three runs passed. Both builds print the version 0.1.0.
+
+## Changes to tests
+
+[The audit](test-audit.md) ends at `4b42269`. From there to `409eaad` the chaos checker and `e2e` did not change, and no seed did.
+
+| Change | Is it as strict? |
+|---|---|
+| `TestLanesChangePlacesOnlyOnPathsThatCarryFullSizeData` now expects the moves and a probe, where it expected no moves | **Looser.** The guard moved to `Scheduler.moves`, which the test does not call, and the package's tests pass with the guard deleted |
+| `TestRelayedPairLeavesAFaultyPathToItsRelay` gained a narrow path, with a limit of 2 s | Yes. The old cases keep 600 ms |
+| `TestAgreesWithTheStandardLibrary` runs for each library | Stricter |
+| The simulated farms run without the race detector, and the simulation may take 40 minutes, not 20 | They have one goroutine, and no verdict depends on that time |
+| `7a55b23`, which the audit left to be checked: a known miss's 15 s ends where an outage begins | **Looser**, and made after a failure. The wait after the outage is still judged, though against 60 s |
