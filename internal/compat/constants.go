@@ -27,6 +27,8 @@ const (
 	Interval      = 150 * time.Millisecond
 	busyDatagrams = 5
 	lightInterval = time.Second
+	// maxInterval is Interval before jitter shortens it.
+	maxInterval = Interval * 8 / 7
 	// A tunnel that has not lately reached lightRate datagrams a second has narrow searches.
 	lightRate = 20
 	// suspectGap is the time between them while the path may be lossy.
@@ -40,13 +42,8 @@ const (
 	knockTime = 500 * time.Millisecond
 )
 
-// A trial compares the path in use with trialPaths others, in up to maxBatches of batchLength probes each, probeGap apart.
-const (
-	trialPaths  = 3
-	maxBatches  = 4
-	batchLength = 8
-	probeGap    = 4 * time.Millisecond
-)
+// suspectLong is how many long datagrams a path is taken to have lost, if it takes the place of a narrow one.
+const suspectLong = 3
 
 // The tunnel's own load.
 const (
@@ -57,6 +54,8 @@ const (
 	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a sick path.
 	oneWay   = 4
 	maxStray = 2
+	// To find those, tests leave in bursts, at most one more for each dataPerBurst datagrams.
+	dataPerBurst = 100
 	// A queue of deepQueue or more, whoever fills it, explains the loss of short datagrams.
 	deepQueue = 50 * time.Millisecond
 	// memory is how long other evidence is kept.
@@ -84,6 +83,8 @@ const (
 	failbackGap = 2500 * time.Millisecond
 	// A path that is down a third of the time answers failbackKnocks in a row less than once in 1,000 tries.
 	failbackKnocks = 24
+	// firstKnocks will do where the path has never failed.
+	firstKnocks = 8
 	// Knocks cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for shunTime.
 	shunTime = 5 * time.Minute
 	// maxBackoff bounds every back-off.

@@ -40,8 +40,12 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 		came, missed := float64(v.Came-g.last.Came), float64(max(0, int32(v.Lost-g.last.Lost)))
 		lost := max(g.lost, pr.lost+uint64(max(0, w.tests.unanswered-1)))
 		data := missed - float64(lost-g.lost) // a test that went unanswered may account for a gap
-		unfair := !g.moved && data > 1+pr.ledger.Tolerance()*(came+data)
-		l.weigh(v.Counters, g.last, missed, span, now)
+		unfair := !g.moved && data > 2+pr.ledger.Tolerance()*(came+data)
+		offered := max(0, data)
+		if g.moved || w.searching() { // the gaps may be the replies to a whole search
+			offered = 0
+		}
+		l.weigh(v.Counters, g.last, offered, span, now)
 		if l.outward && unfair {
 			l.stray += data
 		}
@@ -52,7 +56,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 		fade := 1 - path.Gain(span, memory/2)
 		g.came, g.missed = g.came*fade+came, g.missed*fade+missed
 		g.asked, g.unanswered = g.asked*fade+float64(pr.sent-g.tests), g.unanswered*fade+float64(lost-g.lost)
-		g.last, g.tests, g.lost, g.read, g.moved = v.Counters, pr.sent, lost, now, g.moved && w.search.origin != nil
+		g.last, g.tests, g.lost, g.read, g.moved = v.Counters, pr.sent, lost, now, g.moved && w.failover.origin != nil
 	}
 	if l.inward {
 		l.stray += float64(pr.lostThere)
@@ -82,9 +86,8 @@ func (w *Watch) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.deep = now
 	}
 	if now.Sub(g.deep) < 2*lightInterval && now.Sub(g.lastLong) > memory {
-		if g.back.Reset(); w.search.fault == path.Narrow && !w.losesLongKnocks() {
+		if g.back.Reset(); w.narrowBack(now) {
 			w.current.Reset()
-			w.search.fault = ""
 		}
 		return
 	}

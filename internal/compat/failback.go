@@ -64,10 +64,10 @@ func (w *Watch) failBack(v View, now mono.Time) mono.Time {
 	idle, knocks := !flowing(v, 2*memory, now), w.knocks(v)
 	needed := failbackKnocks
 	if f.retry.Tries == 0 { // only a handshake has left it, perhaps for a slow peer
-		needed = batchLength
+		needed = firstKnocks
 	}
 	switch {
-	case f.answers < f.knocks || w.search.fault != "" || home.State(now) == path.Failed && f.knocks == 0 || now < f.shunned && !idle:
+	case f.answers < f.knocks || w.searching() || home.State(now) == path.Failed && f.knocks == 0 || now < f.shunned && !idle:
 		// Knocks are cheap, but a test that fails has cost the data a moment.
 		if f.retry.At = now.Add(failbackGap); idle || f.knocks > failbackKnocks {
 			f.retry.Fail(nil, failbackGap, maxBackoff, now)

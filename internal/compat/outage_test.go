@@ -2,11 +2,13 @@ package compat_test
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 )
 
 // talk has both ends send a datagram every 10 ms, and returns how long either's could not get through.
@@ -111,5 +113,15 @@ func TestLossIsNoReasonToMove(t *testing.T) {
 	}
 	if r.talk(5*time.Minute, 100); r.moves != 0 {
 		t.Errorf("%d moves", r.moves)
+	}
+}
+
+func TestPeerThatKeepsRoamingLeavesFewRecords(t *testing.T) {
+	r := newRig(2 * ms)
+	for port := range uint16(5000) {
+		r.watch.Roamed(plane.Path{Addr: netip.AddrPortFrom(remote.Addr(), port)})
+	}
+	if n := r.watch.Paths(); n > 512 {
+		t.Errorf("%d records", n)
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"laneway/internal/wire"
 )
 
+// maxPaths bounds the records of one tunnel's paths.
+const maxPaths = 512
+
 // KnockPrefix returns the part of a knock's index that names the Watch.
 func KnockPrefix(index wire.Index) wire.Index { return index &^ plane.KnockIDs }
 
@@ -17,7 +20,7 @@ func KnockPrefix(index wire.Index) wire.Index { return index &^ plane.KnockIDs }
 // path in use by its label, and a test's on any other path by the port that the answer comes to.
 type prober struct {
 	prefix wire.Index
-	ledger path.Probes
+	ledger *path.Probes
 	paths  map[plane.Path]*path.Path
 	scouts map[*path.Path]uint32
 	// labels holds the latest test that had each, and next is the one to use next. The last label is not
@@ -50,6 +53,10 @@ func (pr *prober) path(route plane.Path, like *path.Path) *path.Path {
 		pr.paths, pr.scouts = map[plane.Path]*path.Path{}, map[*path.Path]uint32{}
 	}
 	if pr.paths[route] == nil {
+		if len(pr.paths) >= maxPaths { // a busy peer may roam for ever
+			maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return !p.InUse })
+			clear(pr.scouts)
+		}
 		pr.paths[route] = &path.Path{Route: route}
 		if like != nil {
 			pr.paths[route].RTT = like.RTT.Guess()
@@ -59,16 +66,16 @@ func (pr *prober) path(route plane.Path, like *path.Path) *path.Path {
 }
 
 // find returns the path on which something arrived. The network chooses the link that it comes in by.
-func (pr *prober) find(from plane.Path) *path.Path {
+func (pr *prober) find(from plane.Path) (found *path.Path) {
 	if p := pr.paths[from]; p != nil {
 		return p
 	}
 	for route, p := range pr.paths {
-		if route.Link = from.Link; route == from {
-			return p
+		if route.Link = from.Link; route == from && (found == nil || p.InUse) {
+			found = p
 		}
 	}
-	return nil
+	return found
 }
 
 // forget drops the records that say nothing any longer.
@@ -108,6 +115,8 @@ func (pr *prober) replied(label wire.Label, counter uint64, rtt time.Duration, n
 		}
 		pr.number, pr.counter = test.number, counter
 		left, test.awaited = test.left, false
+	} else {
+		pr.ledger.Heard(left, now)
 	}
 	for i := range pr.labels {
 		if other := &pr.labels[i]; other.awaited && (other.left < left || label < Labels && other.number < pr.number) {
@@ -119,10 +128,10 @@ func (pr *prober) replied(label wire.Label, counter uint64, rtt time.Duration, n
 	return left, later, since
 }
 
-// scout returns a test for another path than the one in use, to which the peer will roam.
+// scout returns a test for another path than the one in use, to which the peer will roam. No longer probe can follow that, so it validates the path.
 func (pr *prober) scout(p *path.Path, now mono.Time) Action {
 	pr.scouts[p], pr.roamed = pr.ledger.NextID(), now
-	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now})
+	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Long: true})
 	return Action{Kind: Test, Route: p.Route}
 }
 

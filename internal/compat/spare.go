@@ -1,12 +1,16 @@
 package compat
 
-import "laneway/internal/plane"
+import (
+	"laneway/internal/path"
+	"laneway/internal/plane"
+)
 
 // Spare keeps a replaced tunnel on the primary's port. After crossed handshakes, or if our close was
 // lost, Nebula may be sending on it, and it roams each tunnel apart. The zero Spare needs no test.
 type Spare struct {
 	astray bool
 	calls  int
+	pool   path.Pool
 }
 
 // Moved notes that the peer may know the spare by another port than its present one.
@@ -23,7 +27,7 @@ func (s *Spare) Call(route plane.Path, ports int) []plane.Path {
 	// The peer refuses a roam back to its last port, until it has been to another.
 	if s.calls++; s.calls > 2 && route.Relay == nil {
 		detour := route
-		detour.Port = s.calls % ports
+		detour.Port = s.pool.NextPooled(ports)
 		return []plane.Path{detour, route}
 	}
 	return []plane.Path{route}

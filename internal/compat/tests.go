@@ -14,8 +14,13 @@ type tests struct {
 	// unanswered counts those since the last reply. The first of them left at since.
 	unanswered int
 	since      mono.Time
+	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at doubted.
+	silent  bool
+	doubted mono.Time
 	// heard is when the last reply came. lost is when one last showed a loss, and alarmed when that last raised a suspicion.
 	heard, lost, alarmed mono.Time
+	// gaps is View.Lost as of the last reply.
+	gaps uint32
 	// covered is the count of data datagrams at the last test, or when data last stood in for one.
 	covered  uint64
 	standIns int
@@ -38,8 +43,10 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	t, pto := &w.tests, max(w.current.RTT.PTO(), w.current.RTT.Smoothed+path.MaxAckDelay)
 	due := mono.Never
 	switch {
-	case w.search.fault == path.Silent: // which has its own tests
+	case t.silent: // the search has its own tests
 		return mono.Never
+	case now < min(w.manager.Busy, t.last.Add(path.MaxPTO)) && w.failover.origin == nil:
+		return min(w.manager.Busy, t.last.Add(path.MaxPTO))
 	case t.unanswered > 0 && now >= t.since.Add(pto):
 		return w.retry(v, now)
 	case t.unanswered >= len(w.prober.labels):
@@ -48,10 +55,17 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	// With no data, a verdict on loss can wait, and the peer may be overloaded.
 	case w.current.Suspected() && flowing(v, lightInterval, now):
 		// Where every path loses some, a verdict takes long, and seldom helps.
-		due = t.last.Add(min(Interval, time.Duration(float64(suspectGap)*w.prober.ledger.Tolerance()/path.FairLoss)))
+		gap := suspectGap
+		if w.light() {
+			gap = time.Second / lightRate
+		}
+		due = t.last.Add(min(Interval, time.Duration(float64(gap)*w.prober.ledger.Tolerance()/path.FairLoss)))
 	// While the way back is full, only tests that leave together show what the way there loses.
-	case w.load.filling && w.load.inward && now.Sub(w.prober.lastLost) < lightInterval && (now == t.last || w.load.stray > 0.5 && t.unanswered == 0):
-		due = now
+	case w.load.filling && w.load.inward && now.Sub(w.prober.lastLost) < lightInterval && (now == t.last || t.unanswered == 0):
+		if due = now; now != t.last && w.load.stray <= 0.5 {
+			gap := max(Interval/3, time.Duration(dataPerBurst/max(w.load.rate, 1)*float64(time.Second)))
+			due = min(w.due(v, now), t.last.Add(gap))
+		}
 	case t.unanswered == 0:
 		due = w.due(v, now)
 	}
@@ -82,12 +96,18 @@ func (w *Watch) retry(v View, now mono.Time) mono.Time {
 		if due := min(max(limit, t.last.Add(suspectGap)), t.last.Add(gap)); now < due {
 			return due
 		} else if now >= limit {
-			w.current.Doubt()
-			w.search.begin(path.Silent, now)
+			w.doubt()
+			return now
 		}
 	}
 	w.ask(v, now)
 	return now
+}
+
+// doubt makes the path in use potentially failed, which begins a search.
+func (w *Watch) doubt() {
+	w.current.Doubt()
+	w.tests.silent, w.tests.doubted = true, w.tests.last
 }
 
 // ask sends a test on the path in use.
@@ -95,9 +115,7 @@ func (w *Watch) ask(v View, now mono.Time) {
 	t := &w.tests
 	if rtt := &w.current.RTT; now.Sub(t.last) > memory && t.last != 0 && t.standIns == 0 {
 		// A queue that was seen long ago must not slow a failover.
-		var calm path.RTT
-		calm.Sample(min(rtt.Min, path.InitialRTT))
-		*rtt = calm.Guess()
+		*rtt = path.Guess(min(rtt.Min, path.InitialRTT))
 	}
 	if t.unanswered++; t.unanswered == 1 {
 		t.since = now
@@ -106,7 +124,7 @@ func (w *Watch) ask(v View, now mono.Time) {
 		t.busy = now
 	}
 	t.lingering = v.Datagrams != t.covered || t.lingering && now.Sub(t.last) < lightInterval
-	t.last, t.next, t.covered, t.standIns, t.needed = now, now.Add(path.Jitter(w.rand, Interval)), v.Datagrams, 0, false
+	t.last, t.next, t.covered, t.standIns, t.needed = now, now.Add(path.Jitter(w.rand, maxInterval)), v.Datagrams, 0, false
 	w.do(w.prober.test(w.current, now))
 }
 
@@ -117,7 +135,7 @@ func (w *Watch) due(v View, now mono.Time) mono.Time {
 		return now
 	}
 	if t.next == 0 { // data has just begun, and has had no time to be answered
-		t.next = now.Add(path.Jitter(w.rand, Interval))
+		t.next = now.Add(path.Jitter(w.rand, maxInterval))
 	}
 	if now < t.next {
 		return t.next
@@ -160,7 +178,7 @@ func (w *Watch) checkMTU(v View, now mono.Time) mono.Time {
 	m, p := &w.mtu, w.current
 	lost := p.LongSent > p.Validated
 	switch {
-	case !v.Knocks || p.Route.Relay != nil || w.search.fault != "" || v.Longest == 0 && w.prober.answers:
+	case !v.Knocks || p.Route.Relay != nil || w.searching() || v.Longest == 0 && w.prober.answers:
 		return mono.Never
 	case lost && w.prober.answers:
 		// The answer to a later test is what shows that a knock was lost, and for its length.

@@ -98,29 +98,37 @@ type Watch struct {
 	// excused says that lost tests are now no evidence against the path.
 	excused bool
 
+	manager  path.Manager
 	prober   prober
 	tests    tests
 	mtu      pathMTU
 	gaps     gaps
 	load     load
 	pace     pace
-	search   search
+	failover failover
 	failback failback
 }
 
 // NewReporter begins on a route, whose round trip is 0 if unknown. Its knocks take indexes that have the KnockPrefix of prefix.
 func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Watch {
 	w := &Watch{rand: rng, prober: prober{prefix: KnockPrefix(prefix)}}
+	w.prober.ledger = &w.manager.Probes
 	if w.Roamed(route); rtt > 0 {
 		w.current.RTT.Sample(rtt)
 	}
 	return w
 }
 
+// Waited notes the whole time of a handshake that had to be repeated, whose round trip may therefore be far too short (Karn's algorithm).
+func (w *Watch) Waited(d time.Duration, now mono.Time) {
+	w.current.RTT = path.Guess(min(d, 2*path.MaxPTO))
+	w.manager.Waited(d, now)
+}
+
 // Roamed puts the tunnel on a route that the peer has chosen.
 func (w *Watch) Roamed(route plane.Path) {
 	w.use(w.prober.path(route, w.current), "", 0)
-	w.search = search{cursor: w.search.cursor, rests: w.search.rests}
+	w.failover.origin = nil
 	route.Port = 0
 	w.failback = failback{home: route}
 }
@@ -133,6 +141,7 @@ func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
 	w.current, p.InUse, p.Caution, p.LongSent = p, true, caution, 0
 	p.Reset()
 	w.forgetTests()
+	w.manager.Forget()
 	w.gaps.back.Reset()
 	w.gaps.moved, w.load.stray, w.load.voided = true, 0, 0
 	// The new path may be the old one by another name, so it starts under suspicion.
@@ -141,7 +150,7 @@ func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
 		p.Suspect(1)
 	}
 	if why == path.Narrow {
-		w.prober.ledger.LostLong(&w.gaps.back, batchLength, now)
+		w.prober.ledger.LostLong(&w.gaps.back, suspectLong, now)
 		w.gaps.struck = now
 	}
 }
@@ -151,7 +160,7 @@ func (w *Watch) forgetTests() {
 	for i := range w.prober.labels {
 		w.prober.labels[i].awaited = false
 	}
-	w.tests.unanswered, w.judged = 0, w.prober.lost
+	w.tests.unanswered, w.tests.silent, w.judged = 0, false, w.prober.lost
 }
 
 // Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, or our tests may have drawn it there.
@@ -167,10 +176,10 @@ func (w *Watch) knocks(v View) bool { return v.Knocks && w.prober.answers }
 func (w *Watch) RTT() path.RTT { return w.current.RTT }
 
 // Silent reports whether the peer has not answered for so long that a search is under way.
-func (w *Watch) Silent() bool { return w.search.fault == path.Silent }
+func (w *Watch) Silent() bool { return w.tests.silent }
 
 // Unproven reports whether the peer may know another port than the one in use.
-func (w *Watch) Unproven() bool { return w.tests.unanswered > 0 || w.search.origin != nil }
+func (w *Watch) Unproven() bool { return w.tests.unanswered > 0 || w.failover.origin != nil }
 
 // Need asks for a test of the path, though no data has used it.
 func (w *Watch) Need() { w.tests.needed = true }
@@ -196,24 +205,28 @@ func (w *Watch) Replied(label wire.Label, counter uint64, from plane.Path, now m
 		if w.current.Acked(); label < Labels {
 			w.proven = max(w.proven, left)
 		}
-		if w.replied, t.heard = true, now; w.Silent() {
-			w.search.fault = ""
-		}
+		w.replied, t.heard, t.silent = true, now, false
 	case !inUse && p != nil: // the peer has roamed there, so the path works both ways
 		w.prober.scouted(p, now)
-		w.found(p, true, now)
+		if p.State(now) != path.Failed && !w.failback.found(p, true) {
+			if w.failover.drawn = p; t.unanswered > 0 && !w.searching() {
+				w.doubt()
+			}
+		}
 	}
 }
 
 // Knocked takes a recv_error with the Watch's prefix.
 func (w *Watch) Knocked(index wire.Index, now mono.Time) {
 	switch probe, ok := w.prober.knocked(index, now); {
-	case !ok || probe.Path.Route == w.current.Route || probe.Sent < w.search.Began:
-	case w.search.fault == "" && probe.Sent < w.tests.heard && probe.Path.Route != w.failback.home:
+	case !ok:
+	case probe.Path == w.current && probe.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
+		w.restNarrow(now) // a full queue dropped the others, for a narrow path passes none
+		w.current.Reset()
+	case probe.Path.Route == w.current.Route || probe.Path.State(now) == path.Failed || w.failback.found(probe.Path, false):
+	case !w.searching() && probe.Sent < w.tests.heard && probe.Sent >= w.tests.doubted:
 		// The path in use has answered first, so the whole peer was late. That answer may not have shown how late.
 		w.current.RTT.Sample(max(now.Sub(probe.Left), w.current.RTT.Latest))
-	default:
-		w.found(probe.Path, false, now)
 	}
 }
 
@@ -222,11 +235,11 @@ func (w *Watch) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
 	next := min(w.read(v, now), w.prober.ledger.Expire(now))
 	if w.replied {
-		w.settle(now)
+		w.settle(v, now)
 	}
 	w.review(v.Pacing, now)
 	before := w.current
-	if next = min(next, w.look(v, now), w.failBack(v, now)); w.current != before { // tests wait until the caller has moved
+	if next = min(next, w.manage(v, now), w.failBack(v, now)); w.current != before { // tests wait until the caller has moved
 		return Plan{Actions: w.actions, Next: now}
 	}
 	tests := w.test(v, now)
@@ -237,8 +250,11 @@ func (w *Watch) Step(v View, now mono.Time) Plan {
 }
 
 // settle follows a reply on the path in use. It comes after the ledger's turn, so that one outage only raises a suspicion.
-func (w *Watch) settle(now mono.Time) {
-	if t, lost := &w.tests, w.prober.lost-w.judged; lost > 0 && !w.excused {
+func (w *Watch) settle(v View, now mono.Time) {
+	t, lost := &w.tests, w.prober.lost-w.judged
+	// A gap in the peer's counter may be the reply. Enough data is then a better sample of the way back than more tests.
+	sampled := lost == 1 && v.Lost != t.gaps && w.gaps.came-w.gaps.asked >= lightRate*memory.Seconds()/2
+	if t.gaps = v.Lost; lost > 0 && !w.excused && !sampled {
 		// On a path that loses a little all the time, one lost test is seldom a cause.
 		if lost > 1 || now.Sub(t.lost) < lightInterval/2 || now.Sub(t.alarmed) > memory {
 			w.current.Suspect(float64(min(lost-1, 1)))
@@ -246,10 +262,10 @@ func (w *Watch) settle(now mono.Time) {
 		}
 		t.lost = now
 	}
-	if s := &w.search; s.origin != nil && *s.origin != w.current.Route {
+	if s := &w.failover; s.origin != nil && *s.origin != w.current.Route {
 		w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})
 	}
-	w.replied, w.judged, w.search.origin = false, w.prober.lost, nil
+	w.replied, w.judged, w.failover.origin = false, w.prober.lost, nil
 	w.do(Action{Kind: Proved})
 }
 

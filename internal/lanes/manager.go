@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
@@ -120,7 +121,8 @@ func (m *Manager) Offer() *wire.Offer {
 }
 
 // Add takes charge of a tunnel whose peer is known to run Laneway. It learns from the peer's last one, which may be nil.
-func (m *Manager) Add(t, last *plane.Tunnel, name string, now mono.Time) {
+// waited is the time that its handshake took, if that had to be repeated.
+func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, now mono.Time) {
 	if m.links[t] != nil {
 		return
 	}
@@ -131,6 +133,8 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, now mono.Time) {
 	if old := m.links[last]; old != nil {
 		k.inherit(old, now)
 	}
+	k.manager.Waited(waited, now)
+	k.opener.deferred = now.Add(waited)
 	k.probe(k.base(), wire.Probe{}, 0, now) // which times the round trip
 	k.stir(now)
 	k.run(now)

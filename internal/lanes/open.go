@@ -18,6 +18,8 @@ type opener struct {
 	opened, closed uint32 // as in wire.Hello; the initiator's alone
 	working        bool   // a job is out
 	retry          path.Backoff
+	// deferred is until when lanes that no flow waits for might hold up the bases of the peer's other callers.
+	deferred mono.Time
 	// sent is the initiator's request while it is unanswered, or the responder's last reply.
 	sent    *wire.LaneHandshake
 	started []started
@@ -83,6 +85,8 @@ func (k *link) lead(now mono.Time) mono.Time {
 	switch {
 	case have >= wanted && o.sent == nil || o.working:
 		return mono.Never
+	case now < o.deferred && !k.demand.heavy:
+		return o.deferred
 	case now < o.retry.At:
 	case o.sent != nil:
 		o.retry.Fail(k.host.Rand, 2*k.openingPatience(), maxRetry, now)

@@ -153,7 +153,7 @@ func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager
 			t.Fatal(err)
 		}
 		p.SetPrimary(tunnel, mono.Start)
-		m.Add(tunnel, nil, "peer", mono.Start)
+		m.Add(tunnel, nil, "peer", 0, mono.Start)
 		tunnels[i] = tunnel
 	}
 	return m, tunnels

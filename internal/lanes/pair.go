@@ -21,8 +21,9 @@ type pair struct {
 	proved bool
 
 	learnt []plane.Path
-	// poolCursor and learntCursor run on from call to call.
-	poolCursor, learntCursor int
+	// pool and learntCursor run on from call to call.
+	pool         path.Pool
+	learntCursor int
 	// poolLost counts the pool routes handed out since one of them last answered.
 	poolLost int
 
@@ -74,10 +75,9 @@ func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool
 // nextPoolRoute returns the next route from our pool. The peer's home is its listen.port as we
 // see it, unless it answered from another port; so if that differs from what it declares, both are tried.
 func (pr *pair) nextPoolRoute(ports int, listenPort uint16) plane.Path {
-	pr.poolCursor++
 	route := pr.route
-	route.Port = pr.poolCursor % ports
-	if listenPort != 0 && (pr.poolCursor+pr.poolCursor/ports)%4 == 0 {
+	route.Port = pr.pool.Next(ports)
+	if steps := int(pr.pool); listenPort != 0 && (steps+steps/ports)%4 == 0 {
 		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), listenPort)
 	}
 	return route

@@ -73,7 +73,7 @@ func (ps *pathSet) add(route plane.Path) *pair {
 	if pr == nil && len(ps.pairs) < maxPairs {
 		route.Port = 0
 		// It is taken to be behind a NAT until our pool is answered, as a failover has no time to find that out.
-		pr = &pair{route: route, poolCursor: ps.host.Rand.IntN(len(ps.host.Ports)), poolLost: batchLanes + 1}
+		pr = &pair{route: route, pool: path.Pool(ps.host.Rand.IntN(len(ps.host.Ports))), poolLost: batchLanes + 1}
 		ps.pairs = append(ps.pairs, pr)
 	}
 	return pr
@@ -83,7 +83,7 @@ func (ps *pathSet) add(route plane.Path) *pair {
 func (ps *pathSet) setHome(home plane.Path) {
 	pr := ps.pairOf(home)
 	if pr == nil || pr == ps.pairs[0] {
-		pr = &pair{poolCursor: ps.host.Rand.IntN(len(ps.host.Ports))}
+		pr = &pair{pool: path.Pool(ps.host.Rand.IntN(len(ps.host.Ports)))}
 	}
 	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || home.Relay != nil })
 	pr.route, pr.proved = home, true

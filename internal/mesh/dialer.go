@@ -25,10 +25,8 @@ const (
 	maxDials = 4096
 	// More than a few handshakes or searches under way suggest an overload rather than a dead path.
 	few = 8
-	// While more than crowdDials hosts are silent, none is sent a wide round.
+	// While more than crowdDials hosts are silent, none is sent a wide round. Nor is one while there is no sign of dead paths.
 	crowdDials = 16
-	// Nor is one while there is no sign of dead paths. Rounds of calmAltPorts still get around a few.
-	calmAltPorts = 2
 	// maxWaiters bounds the messages held for one dial, such as the queries for
 	// a lighthouse that is not yet reached.
 	maxWaiters = 1024
@@ -40,6 +38,8 @@ const (
 	lingerTime = 3 * time.Second
 	// retransmitGap spaces the copies of message 1 that unauthenticated packets can cause.
 	retransmitGap = 50 * time.Millisecond
+	// queuedGap spaces those to a peer that has said "later". It answers unasked, so they only cover the loss of its reply.
+	queuedGap = time.Second
 	// relocateGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
 	relocateGap = 3 * time.Second
 	// altPortRemotes is how many of a host's addresses are tried from pool ports.
@@ -176,7 +176,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
 	if kept != nil {
-		dl.crowded = last.crowded
+		dl.crowded, dl.queued, dl.sent = last.crowded, last.queued, last.sent
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)
@@ -261,8 +261,10 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
 		dl.timer.Set(now.Add(path.Jitter(d.rand, wait)))
-		dl.tried = nil
-		d.spread(dl, now)
+		if !dl.queued || now.Sub(dl.sent) >= queuedGap {
+			dl.tried = nil
+			d.spread(dl, now)
+		}
 	}
 	if dl.attempts == 1 || dl.queued {
 		return
@@ -304,17 +306,15 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 		n = schedule[dl.rounds]
 	}
 	dl.rounds++
-	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded {
+	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded || d.calm(dl.began, now) {
 		n = min(n, 1)
-	} else if d.calm(dl.began, now) {
-		n = min(n, calmAltPorts)
 	}
 	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
 	for range min(n, len(d.self.ports)-1) {
 		if !d.budget.Spend(priority, len(remotes), 0, now) {
 			return
 		}
-		port := dl.pool.Next(len(d.self.ports))
+		port := dl.pool.NextPooled(len(d.self.ports))
 		for _, remote := range remotes {
 			if routes := d.self.routes(remote, dl.attempts); len(routes) > 0 {
 				route := routes[port%len(routes)]
@@ -322,7 +322,7 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 				d.send(dl, route, now)
 			}
 		}
-		d.pool.Next(len(d.self.ports))
+		d.pool.NextPooled(len(d.self.ports))
 	}
 }
 

@@ -63,7 +63,7 @@ func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 		if t.peer.primary != nil {
 			last = t.peer.primary.Tunnel
 		}
-		r.lanes.Add(t.Tunnel, last, t.cert.Name, now)
+		r.lanes.Add(t.Tunnel, last, t.cert.Name, t.retried, now)
 	}
 	if old := t.peer.primary; old != nil && r.outranks(old, t) {
 		r.retire(t, now)

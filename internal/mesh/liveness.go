@@ -69,6 +69,8 @@ type liveness struct {
 	timers    *timer.Queue
 	lifecycle *lifecycle
 	dialer    *dialer
+	// checkPath has the path to a Nebula tested.
+	checkPath func(*tunnel, mono.Time)
 }
 
 func (l *liveness) adopt(t *tunnel, now mono.Time) {
@@ -261,10 +263,13 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 	} else if dial {
 		l.dialer.start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
 	}
-	if t.Laneway() && p.symptom == unreachable && p.tests%2 == 0 {
+	switch {
+	case t.nebula.monitor != nil && p.symptom != gotRecvError: // which paces its own tests
+		l.checkPath(t, now)
+	case t.Laneway() && p.symptom == unreachable && p.tests%2 == 0:
 		// Only a packet on the tunnel's own path tells the peer that our address has changed.
 		l.out.testOn(t, t.Path(), now)
-	} else {
+	default:
 		l.out.test(t, now)
 	}
 	p.tests++

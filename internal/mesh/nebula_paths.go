@@ -20,6 +20,8 @@ const (
 	revalidationRest = 2 * time.Second
 	// That leaves out those idle for revalidationMemory, since a test keeps either end from dropping them as inactive.
 	revalidationMemory = 10 * time.Minute
+	// Searches for light data are wide for widenAfterFailure, in which the other tunnels that the same fault has hit find it.
+	widenAfterFailure = 10 * time.Second
 )
 
 // nebulaPathState is what nebulaPaths keeps for each tunnel.
@@ -61,6 +63,9 @@ func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
 	s := &t.nebula
 	s.prefix = compat.KnockPrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.KnockPrefix(i)] == nil }))
 	s.monitor, n.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, n.rand), t
+	if t.retried > 0 {
+		s.monitor.Waited(t.retried, now)
+	}
 	t.ExpectKnocks(s.prefix)
 	s.step = n.timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.rtt)
@@ -106,7 +111,7 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 	view := compat.View{
 		Counters: t.Counters(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
 		Knocks: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget,
-		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.deadPaths(now),
+		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
 	if delete(n.silent, t); s.monitor.Silent() {

@@ -94,7 +94,9 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	d.out.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
 	t.rtt = now.Sub(dl.sent)
-	t.created = dl.began
+	if t.created = dl.began; dl.rounds > 0 || dl.queued {
+		t.retried = now.Sub(dl.began)
+	}
 	d.end(dl)
 	d.lifecycle.accept(t, now)
 	if !t.primary() {

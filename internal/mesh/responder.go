@@ -263,7 +263,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
-		from.Port = a.altPorts.Next(len(r.self.ports))
+		from.Port = a.altPorts.NextPooled(len(r.self.ports))
 		r.send(a, from, flags, now)
 	}
 }

@@ -55,6 +55,10 @@ type View struct {
 	Hurry  bool
 	// Fixed says that there is no other path to be had.
 	Fixed bool
+	// Breadth applies while the peer is silent on every path.
+	Breadth Breadth
+	// Migrating says that every probe draws the peer to its path, so that paths cannot be compared.
+	Migrating bool
 	// Patience is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
 	Patience, Slowest time.Duration
 	// Size is that of a full-size probe, and Passed when something so long last got through.
@@ -102,6 +106,9 @@ type Action struct {
 	Since  mono.Time
 }
 
+// A peer is taken to be overloaded for busyRatio times as long as it kept a handshake waiting.
+const busyRatio = 4
+
 // maxTried bounds the paths that a search remembers.
 const maxTried = 512
 
@@ -113,12 +120,15 @@ type Manager struct {
 	Delivered, Urged mono.Time
 	// Held is when an answer last showed that the peer had been slow to read a probe.
 	Held mono.Time
+	// Busy is until when the peer is taken to be overloaded.
+	Busy mono.Time
 	// LastFailure is when a lane last left a failed path, which made all validations stale.
 	LastFailure mono.Time
 
 	phase Phase
 	// repair looks for paths in place of those in trouble, and assign for lanes that have none.
 	repair, assign Search
+	trial          trial
 	// tried is the paths that those searches have probed.
 	tried []*Path
 	// troubles has, for each path in use that is being probed, since when.
@@ -133,9 +143,12 @@ type Manager struct {
 
 // Step returns what to do, in order, and when to call it again. That is now if the Actions change the View.
 func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time) {
+	if now < m.Busy {
+		v.Breadth, v.Patience = Sparing, max(v.Patience, MaxPTO)
+	}
 	m.view, m.now = v, now
 	if next = now; !m.replaceFailed() && !m.fill() {
-		next = min(m.probeTroubled(), m.openPaths(), m.confirm())
+		next = min(m.probeTroubled(), m.probeOnTrial(), m.openPaths(), m.confirm())
 	}
 	for _, p := range v.Lanes {
 		if p != nil {
@@ -159,17 +172,25 @@ func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time)
 	return actions, next
 }
 
+// Waited notes how long a handshake with the peer has just taken. The crowd that kept it waiting is likely to be there for a while.
+func (m *Manager) Waited(d time.Duration, now mono.Time) {
+	m.Busy = now.Add(min(busyRatio*d, MaxQueue))
+}
+
 // Phase returns that of the last Step.
 func (m *Manager) Phase() Phase { return m.phase }
 
 // TroubleSince returns when the present trouble of a path in use was first probed, or 0.
 func (m *Manager) TroubleSince(p *Path) mono.Time { return m.troubles[p] }
 
+// Repair returns the search for paths in place of those in trouble. It has no Rounds if there is none.
+func (m *Manager) Repair() *Search { return &m.repair }
+
 // Tried returns the paths that the searches under way have probed.
 func (m *Manager) Tried() []*Path { return m.tried }
 
 // Forget ends the searches, as the paths that they tried are no longer to be had.
-func (m *Manager) Forget() { m.repair, m.assign, m.tried = Search{}, Search{}, nil }
+func (m *Manager) Forget() { m.repair, m.assign, m.trial, m.tried = Search{}, Search{}, trial{}, nil }
 
 func (m *Manager) do(a Action) { m.actions = append(m.actions, a) }
 

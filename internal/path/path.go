@@ -62,6 +62,8 @@ type Path struct {
 	// probes counts those sent. The last to be answered had the number newest, and ended a run of that many answers.
 	probes, newest uint32
 	run            int
+	// screened is when the first part of such a run was last sent.
+	screened mono.Time
 	// misses counts the probes lost in a row, and longMisses the full-size ones.
 	misses, longMisses int
 	// excess is the cumulative sum of lost probes beyond FairLoss, and missed when the last of them left.

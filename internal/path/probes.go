@@ -58,8 +58,8 @@ func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost
 // LostLong takes some datagrams that a path has lost, which for all that is known were of full size.
 func (ps *Probes) LostLong(p *Path, n int, now mono.Time) { p.lostLong(n, ps.usual, now) }
 
-// LeftLossy notes a move off a lossy path. If such moves go on, the loss is on every path.
-func (ps *Probes) LeftLossy() { ps.usual += FairLoss / 2 }
+// raiseUsual notes that no path has proved better than a lossy one. If that goes on, the loss is on every path.
+func (ps *Probes) raiseUsual() { ps.usual += FairLoss / 2 }
 
 // NextID returns the ID that the next probe will have. None is 0, until they wrap after 2^32.
 func (ps *Probes) NextID() uint32 { return ps.first + uint32(len(ps.sent)) + 1 }
@@ -122,11 +122,16 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
 	}
 	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
-	if probe.Sent > ps.Answered {
-		ps.usual *= 1 - Gain(now.Sub(ps.heard), maxHoldDown)
-		ps.Answered, ps.heard, ps.due = probe.Sent, now, now
-	}
+	ps.Heard(probe.Sent, now)
 	return *probe, true
+}
+
+// Heard takes an answer to some probe, of which it is known only that it left no earlier than a time.
+func (ps *Probes) Heard(sent, now mono.Time) {
+	if sent > ps.Answered {
+		ps.usual *= 1 - Gain(now.Sub(ps.heard), maxHoldDown)
+		ps.Answered, ps.heard, ps.due = sent, now, now
+	}
 }
 
 // Expire tells paths of the probes that are now lost, forgets the old ones, and returns when to call it again.

@@ -28,7 +28,7 @@ func (m *Manager) probeTroubled() mono.Time {
 	search, patience := &m.repair, m.view.Patience
 	lanes, fresh := m.troubled()
 	if len(lanes) == 0 || fresh && m.Answered >= search.Began {
-		*search = Search{}
+		*search, m.trial = Search{}, trial{}
 	}
 	if len(lanes) == 0 {
 		return mono.Never
@@ -74,8 +74,8 @@ func (m *Manager) repairRound(lanes []int, round Round, silent bool) {
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
 	alive := !m.silentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
-	if search.Rounds > 1 && !alive {
-		own, round.Others = 1, search.silentWidth()
+	if search.Rounds > 1 && !alive || m.view.Breadth == Sparing {
+		own, round.Others = 1, search.silentWidth(m.view.Breadth)
 	}
 	if m.view.Budget.Spend(Failover, own*len(lanes), 0, m.now) {
 		for _, lane := range lanes {
@@ -126,13 +126,10 @@ func (m *Manager) replaceFailed() (moved bool) {
 	if i := slices.IndexFunc(m.tried, narrow); i >= 0 && v.Passed < m.repair.Began {
 		m.do(Action{Kind: Measure, Path: m.tried[i]})
 	}
-	// What passed before the latest of them fell silent may have died with it. A lossy path
-	// is left only for one that is shown to be better. Any that answers is better than a dead one.
+	// What passed before the latest of them fell silent may have died with it.
 	latest, run := mono.Time(0), lossFreeRun
 	for _, lane := range failed {
-		if latest = max(latest, m.troubles[v.Lanes[lane]]); v.Lanes[lane].fault != Lossy {
-			run = 0
-		}
+		latest, run = max(latest, m.troubles[v.Lanes[lane]]), min(run, m.runToReplace(v.Lanes[lane]))
 	}
 	m.makeSpares(len(failed), failed[0], latest, run, &m.repair, m.repair.Priority())
 	for _, lane := range failed {
@@ -147,6 +144,7 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 	since := m.troubles[p]
 	switch spares := m.spares(lane, since, run); {
 	case p.fault == Silent && m.now.Sub(since) < m.view.Slowest: // it may be in the same queue
+	case len(spares) > 0 && m.awaitsTrial():
 	case len(spares) > 0:
 		m.leave(lane, spares[0])
 		return true
@@ -156,7 +154,9 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 		m.leave(lane, nil)
 		return true
 	case p.fault == Lossy && m.repair.Exhausted() || m.view.Fixed:
-		p.Reset()
+		if p.Reset(); p.fault == Lossy {
+			m.raiseUsual()
+		}
 	}
 	return false
 }
@@ -174,7 +174,9 @@ func (m *Manager) leave(lane int, to *Path) {
 		}
 		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait)})
 	case Lossy:
-		m.LeftLossy()
+		if m.view.Migrating { // so nothing has shown the new path to be better
+			m.raiseUsual()
+		}
 	case Narrow:
 	}
 	// A path that still answers may be flapping, and the new one may be the same, in a good spell.
@@ -190,7 +192,7 @@ func (m *Manager) confirm() mono.Time {
 	for i := range m.left {
 		if p := &m.left[i]; m.now >= p.ask {
 			if p.ask = mono.Never; p.Answered < p.silent && m.view.Budget.Spend(Handshake, lastProbes, 0, m.now) {
-				m.actions = append(m.actions, slices.Repeat([]Action{{Kind: Send, Path: p.Path}}, lastProbes)...)
+				m.repeat(p.Path, lastProbes)
 			}
 		}
 	}

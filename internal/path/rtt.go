@@ -45,6 +45,9 @@ func (r *RTT) Bound(least, most time.Duration) {
 // Guess returns an estimate for another path to the same peer, which its first sample will replace.
 func (r *RTT) Guess() RTT { return RTT{average: r.average} }
 
+// Guess returns an estimate that its first sample will replace.
+func Guess(rtt time.Duration) RTT { return RTT{average: average{rtt, rtt / 2}} }
+
 // PTO returns the probe timeout: how long an acknowledgement may take (RFC 9002, section 6.2.1).
 func (r *RTT) PTO() time.Duration {
 	a := r.average

@@ -23,12 +23,29 @@ type Round struct {
 	Overdue bool
 }
 
-// silentWidths are the rounds for a peer that has shown no sign of life. It may be slow, and have hundreds of others searching too.
-// With 7 of 8 paths dead, they miss a way to it once in 300 searches, unless it is searching too. The last figure repeats.
-var silentWidths = [...]int{2, 4, 4, 6, 10, 16, 2}
+// Breadth is how widely a search probes a peer that has shown no sign of life. It may be slow, and have hundreds of others searching too.
+type Breadth uint8
+
+// The breadths.
+const (
+	// Shared is for a peer that searches too. With 7 of 8 paths dead, it misses a way once in 300 searches if the peer does not.
+	Shared Breadth = iota
+	// Wide is for one that never does, while flows wait.
+	Wide
+	// Sparing is for little data, or a likely overload.
+	Sparing
+)
+
+// silentWidths has the rounds of each Breadth. The last figure repeats.
+var silentWidths = [...][]int{Shared: {2, 4, 4, 6, 10, 16, 2}, Wide: {2, 4, 8, 16, 32, 64, 8}, Sparing: {2, 2, 2, 1}}
 
 // silentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
-func (s *Search) silentWidth() int { return silentWidths[min(s.Rounds, len(silentWidths))-1] }
+func (s *Search) silentWidth(b Breadth) int {
+	return silentWidths[b][min(s.Rounds, len(silentWidths[b]))-1]
+}
+
+// Overdue reports whether a few dead paths do not explain it.
+func (s *Search) Overdue() bool { return s.Rounds > narrowRounds }
 
 // Step returns a round if one is due.
 func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
@@ -43,7 +60,7 @@ func (s *Search) Step(pto time.Duration, now mono.Time) (Round, bool) {
 		others = firstRoundWidth << (narrowRounds - 1)
 	}
 	s.Last, s.Rounds = now, s.Rounds+1
-	return Round{Others: others, Priority: s.Priority(), Overdue: s.Rounds > narrowRounds}, true
+	return Round{Others: others, Priority: s.Priority(), Overdue: s.Overdue()}, true
 }
 
 // Due returns when the next round is, by what is now known of the peer's timeout.

@@ -10,6 +10,23 @@ import (
 // path loses 30%, thousands of spares are tried in some minutes, and one in 400,000 passes.
 const lossFreeRun = 36
 
+// The rest of a run is sent only once its first screenRun probes are answered, which spares a peer that is itself losing packets.
+const screenRun = 7
+
+// runToReplace returns how many small probes a path must answer, and then one of full size, to take the place of a failed one.
+// A lossy path is left only for one that is shown to be better. Any that answers is better than a dead one, once that is certain.
+func (m *Manager) runToReplace(p *Path) int {
+	switch {
+	case m.view.Migrating:
+		return 0
+	case p.fault == Lossy || p.fault == Narrow && p.Caution > 0: // which may be only a guess from what was lost
+		return lossFreeRun
+	case m.trial.probes >= maxBatches*batchLength:
+		return 0
+	}
+	return p.Caution * (batchLength - 1)
+}
+
 // answering returns the paths that a search has tried, which have answered since a time and which a lane may take.
 func (m *Manager) answering(lane int, since mono.Time) (found []*Path) {
 	for _, p := range m.tried {
@@ -34,12 +51,23 @@ func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Sear
 		case p.Validated >= since && p.run <= run:
 		case p.Validated >= since || p.LongSent >= max(since, search.Last):
 			n--
-		case p.LongSent < since:
+		case p.LongSent >= since:
+		case p.screened < since:
 			untried = append(untried, p)
+		case p.run > screenRun:
+			m.validate(p, max(0, run-screenRun), why)
+			n--
+		case p.screened >= search.Last:
+			n--
 		}
 	}
 	for _, p := range untried[:min(max(n, 0), len(untried))] {
-		m.validate(p, run, why)
+		if run <= screenRun {
+			m.validate(p, run, why)
+		} else if m.view.Budget.Spend(why, screenRun, 0, m.now) {
+			p.screened = m.now
+			m.repeat(p, screenRun)
+		}
 	}
 }
 
@@ -49,11 +77,16 @@ func (m *Manager) validate(p *Path, run int, why Priority) {
 	if p.Validating(m.now) || !v.Budget.Spend(why, 1, v.Size, m.now) || !v.Budget.Spend(why, run, 0, m.now) {
 		return
 	}
-	for range run {
-		m.do(Action{Kind: Send, Path: p})
-	}
+	m.repeat(p, run)
 	p.LongSent = m.now
 	m.do(Action{Kind: Send, Path: p, Size: v.Size})
+}
+
+// repeat sends some small probes.
+func (m *Manager) repeat(p *Path, probes int) {
+	for range probes {
+		m.do(Action{Kind: Send, Path: p})
+	}
 }
 
 // move gives a lane a spare, or no path.

@@ -135,7 +135,7 @@ func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
 		took := c.meet()
 		s.run(3 * second)
 		each := (heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
-		s.want(each <= 50, "each peer sent %d tests and knocks", each)
+		s.want(took <= 5500*ms && each <= 10, "all met in %v, and each peer sent %d tests and knocks", took, each)
 		s.Logf("all met in %v, with %d datagrams each: %v", took, each, heard)
 	})
 }
@@ -172,5 +172,29 @@ func TestShortDataThatIsLostInADeepQueueIsNoNarrowPath(t *testing.T) {
 		}
 		s.run(10 * second)
 		s.want(a.Stats().Counters.PortMoves == 0, "the moves were %+v", a.Peer(b).Moves)
+	})
+}
+
+// The hub's socket drops most of what comes, on every path, and its callers have lately met dead paths elsewhere.
+func TestOverflowingNebulaHubIsSentLittleMoreThanItsData(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers, pings, seconds = 200, 5, 10
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Nebula = isHub })
+		for _, h := range c.peers {
+			s.AddCalls(h, c.hub, second/pings, sim.Route{})
+			s.run(second / pings / peers)
+		}
+		for i := range s.Net.Links {
+			s.Net.Links[i].Dead = true
+			s.run(2 * second)
+			s.Net.Links[i].Dead = false
+		}
+		s.run(30 * second)
+		moves, heard := portMoves(c.peers), s.heard(c.hub)
+		c.hub.Machine = &sim.Machine{Cost: second / (peers * pings * 3 / 2), Queue: 20 * ms}
+		s.run(seconds * second)
+		probes, moves := heard[wire.TypeHandshake]+heard[wire.TypeTest]+heard[wire.TypeLighthouse], portMoves(c.peers)-moves
+		s.want(probes <= peers*pings*seconds*5/4 && moves <= 10, "%d probes beside %d pings, and %d moves", probes, heard[wire.TypeData], moves)
+		s.Logf("%d moves; the hub heard %v", moves, heard)
 	})
 }
