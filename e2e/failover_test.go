@@ -171,11 +171,11 @@ func TestFailoverWithANebulaPeer(t *testing.T) {
 		version string
 		kind    chaos.Kind
 		listens bool // we only receive, so nothing of ours goes unanswered
-		deaf    bool // it sends no recv_error, and so answers no knock
+		deaf    bool // it sends no recv_error, and so answers no probe
 	}
 	cases := map[string]scenario{
 		"only Nebula sends":       {version: binaries.Latest, kind: chaos.OtherWay, listens: true},
-		"Nebula answers no knock": {version: binaries.Latest, kind: chaos.OtherWay, deaf: true},
+		"Nebula answers no probe": {version: binaries.Latest, kind: chaos.OtherWay, deaf: true},
 	}
 	for _, version := range binaries.Versions() {
 		cases[version+" way there"] = scenario{version: version, kind: chaos.OneWay}

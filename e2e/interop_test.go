@@ -105,7 +105,7 @@ func pingAndTransfer(t *testing.T, a, b traffic.Endpoint) {
 func checkOnePlainTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrPort) {
 	t.Helper()
 	const handshake, data, recvError, lighthouse, longestTest = 0x1000, 0x1100, 0x1200, 0x1300, 32 + 8
-	knocks := map[string]bool{}
+	probes := map[string]bool{}
 	handshakes, indexes := map[string]bool{}, map[string]bool{}
 	for _, d := range seen {
 		from, to := them, us
@@ -126,8 +126,8 @@ func checkOnePlainTunnel(t *testing.T, seen []lab.Datagram, us, them netip.AddrP
 			indexes[fmt.Sprintf("%s %x", d.Src, d.Payload[4:8])] = true
 		// After about a second of long datagrams, one with an index that the peer lacks checks that the path still passes them.
 		case kind == lighthouse && d.Outgoing && d.Time.Sub(seen[0].Time) > time.Second/2 && !indexes[fmt.Sprintf("%s %x", d.Src, d.Payload[4:8])]:
-			knocks[string(d.Payload[4:8])] = true
-		case kind == recvError && !d.Outgoing && knocks[string(d.Payload[4:8])]:
+			probes[string(d.Payload[4:8])] = true
+		case kind == recvError && !d.Outgoing && probes[string(d.Payload[4:8])]:
 		default:
 			t.Fatalf("%s sent %d bytes that no healthy Nebula pair would: %x", d.Src, len(d.Payload), d.Payload[:16])
 		}

@@ -124,7 +124,7 @@ func TestMovesKeepOrderAtANebulaReceiver(t *testing.T) {
 	}
 }
 
-// Every release must answer a long knock, since only that shows a path that drops our long datagrams.
+// Every release must answer a long probe, since only that shows a path that drops our long datagrams.
 func TestNebulaPeerIsLedOffANarrowWayThere(t *testing.T) {
 	t.Parallel()
 	for _, version := range binaries.Versions() {

@@ -21,7 +21,7 @@ const caution = 1
 
 // Tests of the path in use.
 const (
-	// Labels is how many a Watch uses, from 1. The rest are the caller's.
+	// Labels is how many a Monitor uses, from 1. The rest are the caller's.
 	Labels = wire.MaxLabel - 2
 	// Interval is the time between two tests if there are busyDatagrams of data between them. Lighter traffic has one each lightInterval.
 	Interval      = 150 * time.Millisecond
@@ -36,10 +36,10 @@ const (
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.
 	maxStandIns = 20
 	// The peer may be silent for two probe timeouts, within these bounds, before other paths are probed.
-	minPatience = 180 * time.Millisecond
-	maxPatience = 800 * time.Millisecond
-	// knockTime is the longest that a search only knocks at a peer which has never answered that.
-	knockTime = 500 * time.Millisecond
+	minSilence = 180 * time.Millisecond
+	maxSilence = 800 * time.Millisecond
+	// probeOnlyTime is the longest that a search only probes at a peer which has never answered that.
+	probeOnlyTime = 500 * time.Millisecond
 )
 
 // suspectLong is how many long datagrams a path is taken to have lost, if it takes the place of a narrow one.
@@ -51,7 +51,7 @@ const (
 	standingQueue = 5 * time.Millisecond
 	nearPeak      = 0.75
 	peakMemory    = 2 * time.Minute
-	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a sick path.
+	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a degraded path.
 	oneWay   = 4
 	maxStray = 2
 	// To find those, tests leave in bursts, at most one more for each dataPerBurst datagrams.
@@ -81,12 +81,12 @@ const (
 const (
 	// failbackGap outlasts RoamBack.
 	failbackGap = 2500 * time.Millisecond
-	// A path that is down a third of the time answers failbackKnocks in a row less than once in 1,000 tries.
-	failbackKnocks = 24
-	// firstKnocks will do where the path has never failed.
-	firstKnocks = 8
-	// Knocks cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for shunTime.
-	shunTime = 5 * time.Minute
+	// A path that is down a third of the time answers failbackProbes in a row less than once in 1,000 tries.
+	failbackProbes = 24
+	// firstProbes will do where the path has never failed.
+	firstProbes = 8
+	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.
+	holdDown = 5 * time.Minute
 	// maxBackoff bounds every back-off.
 	maxBackoff = 30 * time.Second
 )

@@ -15,7 +15,7 @@ type Loss struct {
 	Tests uint64
 }
 
-// gaps reads the way back from the peer's counter. They are to a Watch what reports are to a lane: a reason to suspect the path.
+// gaps reads the way back from the peer's counter. They are to a Monitor what reports are to a lane: a reason to suspect the path.
 type gaps struct {
 	// These are as they were at the last reading.
 	last        plane.Counters
@@ -34,7 +34,7 @@ type gaps struct {
 }
 
 // read takes the counters about once an Interval, and returns when it is next due.
-func (w *Watch) read(v View, now mono.Time) mono.Time {
+func (w *Monitor) read(v View, now mono.Time) mono.Time {
 	g, l, pr := &w.gaps, &w.load, &w.prober
 	if span := now.Sub(g.read); span >= Interval*3/4 { // which routine tests are apart at least
 		came, missed := float64(v.Came-g.last.Came), float64(max(0, int32(v.Lost-g.last.Lost)))
@@ -50,7 +50,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 			l.stray += data
 		}
 		if unfair = unfair && !l.fills(&w.current.RTT, now); unfair {
-			w.current.Suspect(min(1, 4*data/(came+data)))
+			w.current.SuspectLoss(min(1, 4*data/(came+data)))
 		}
 		w.readLengths(v, int(data), unfair, now)
 		fade := 1 - path.Gain(span, memory/2)
@@ -62,7 +62,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 		l.stray += float64(pr.lostThere)
 	}
 	// Where a search has to send tests, the peer's replies go astray for a while.
-	pr.lostThere, w.excused = 0, l.fills(&w.current.RTT, now) || !w.knocks(v) && pr.mayHaveStranded(now)
+	pr.lostThere, w.excused = 0, l.fills(&w.current.RTT, now) || !w.probesWork(v) && pr.mayHaveStranded(now)
 	if w.excused {
 		w.current.Excuse(now)
 	}
@@ -73,7 +73,7 @@ func (w *Watch) read(v View, now mono.Time) mono.Time {
 }
 
 // readLengths takes some data that has gone missing on the way back.
-func (w *Watch) readLengths(v View, lost int, unfair bool, now mono.Time) {
+func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	g, longCame := &w.gaps, v.LongCame != w.gaps.last.LongCame
 	if longCame {
 		g.lastLong, lost = now, min(lost, 1) // the loss may have followed it
@@ -106,7 +106,7 @@ func (w *Watch) readLengths(v View, lost int, unfair bool, now mono.Time) {
 }
 
 // Loss returns the figures as of the last reading, faded by the time since.
-func (w *Watch) Loss(now mono.Time) Loss {
+func (w *Monitor) Loss(now mono.Time) Loss {
 	g := &w.gaps
 	fade := 1 - path.Gain(now.Sub(g.read), memory/2)
 	in := fade * g.missed / max(1, fade*(g.came+g.missed))

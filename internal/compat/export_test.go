@@ -10,8 +10,8 @@ import (
 // data takes another, if some round of the search up to the one given, counted from 0, finds one that works. The
 // terms are: the wait for a test, the patience, the rounds that fail, the answer to the last, and one batch of a trial.
 func WorstFailover(pto time.Duration, round int) time.Duration {
-	return max(maxInterval, pto) + patience(pto) + path.SearchTime(pto, round) + pto + 32*time.Millisecond + pto
+	return max(maxInterval, pto) + silenceLimit(pto) + path.SearchTime(pto, round) + pto + 32*time.Millisecond + pto
 }
 
 // Paths returns how many it has a record of.
-func (w *Watch) Paths() int { return len(w.prober.paths) }
+func (w *Monitor) Paths() int { return len(w.prober.paths) }

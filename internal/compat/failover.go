@@ -12,7 +12,7 @@ import (
 // strangerPorts of ours are tried toward another address than the one in use. It may not be the peer's, and more would look like a scan.
 const strangerPorts = 4
 
-// failover is what a Watch keeps beside its path.Manager.
+// failover is what a Monitor keeps beside its path.Manager.
 type failover struct {
 	// Each pair of addresses has its turn with one slot of the pool, and then with the next.
 	pool       path.Pool
@@ -26,30 +26,30 @@ type failover struct {
 	narrow path.Backoff
 }
 
-// source is a Watch as its path.Manager sees it.
+// source is a Monitor as its path.Manager sees it.
 type source struct {
-	*Watch
+	*Monitor
 	View
 }
 
 // manage encodes what the path.Manager asks for, and returns when it is next due.
-func (w *Watch) manage(v View, now mono.Time) mono.Time {
+func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 	if w.failed(path.Narrow, now) && !w.searching() && now < w.failover.narrow.At || w.failed(path.Lossy, now) && !flowing(v, lightInterval, now) {
 		w.current.Reset()
 	}
-	w.tests.silent = w.tests.silent && w.current.Unsure(now)
+	w.tests.silent = w.tests.silent && w.current.MayHaveFailed(now)
 	actions, next := w.manager.Step(w.view(v, now), now)
 	for _, a := range actions {
 		switch a.Kind {
 		case path.Send, path.Seek:
-			w.probe(v, a, now)
+			w.encode(v, a, now)
 		case path.Move:
 			why, _ := w.current.Fault()
 			w.failback.left(w.current, why, now)
 			w.move(a.Path, why, now)
 		case path.Measure: // Nebula has no slices, so the tunnel stays as it is
-			if w.manager.Repair().Overdue() {
-				w.restNarrow(now)
+			if w.manager.Failover().Overdue() {
+				w.backOffNarrow(now)
 				w.current.Reset()
 				w.current.LongSent, next = 0, now
 			}
@@ -57,10 +57,10 @@ func (w *Watch) manage(v View, now mono.Time) mono.Time {
 			w.current.Reset()
 			w.tests = tests{covered: v.Datagrams, last: now}
 		case path.Unreachable:
-			if s := w.manager.Repair(); v.DataHeard < s.Began || s.Exhausted() {
+			if s := w.manager.Failover(); v.DataHeard < s.Began || s.Exhausted() {
 				w.do(Action{Kind: Overdue})
 			}
-		case path.Troubled:
+		case path.SearchBegan:
 			w.failover.drawn = nil
 		case path.Recovered, path.Dead, path.Slow, path.Answering:
 		}
@@ -68,7 +68,7 @@ func (w *Watch) manage(v View, now mono.Time) mono.Time {
 	return next
 }
 
-func (w *Watch) view(v View, now mono.Time) path.View {
+func (w *Monitor) view(v View, now mono.Time) path.View {
 	breadth, patience := path.Wide, w.current.RTT.PTO()
 	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
 	if w.light() && !v.DeadPaths || v.Crowded {
@@ -76,56 +76,56 @@ func (w *Watch) view(v View, now mono.Time) path.View {
 	}
 	return path.View{
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),
-		Patience: patience, Slowest: w.timeout() - path.MaxAckDelay*2/3, // Nebula delays no reply on purpose
+		Timeout: patience, Slowest: w.timeout() - path.MaxAckDelay*2/3, // Nebula delays no reply on purpose
 		Size: max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard),
 	}
 }
 
-func (w *Watch) light() bool { return w.load.peak < lightRate }
+func (w *Monitor) light() bool { return w.load.peak < lightRate }
 
-func (w *Watch) searching() bool { return w.manager.Repair().Rounds > 0 }
+func (w *Monitor) searching() bool { return w.manager.Failover().Rounds > 0 }
 
-func (w *Watch) failed(why path.Fault, now mono.Time) bool {
+func (w *Monitor) failed(why path.Fault, now mono.Time) bool {
 	fault, _ := w.current.Fault()
 	return w.current.State(now) == path.Failed && fault == why
 }
 
 // narrowBack reports whether the path in use has failed for the peer's long datagrams, rather than for ours.
-func (w *Watch) narrowBack(now mono.Time) bool {
+func (w *Monitor) narrowBack(now mono.Time) bool {
 	_, there := w.current.Fault()
 	_, back := w.gaps.back.Fault()
 	return w.failed(path.Narrow, now) && there == back
 }
 
-func (w *Watch) restNarrow(now mono.Time) {
+func (w *Monitor) backOffNarrow(now mono.Time) {
 	w.failover.narrow.Forgive(memory, now)
 	w.failover.narrow.Fail(nil, Interval, maxBackoff, now)
 }
 
 // migrating reports whether other paths must be probed with tests. Those draw the peer away, so
-// knocks come first: for two rounds if it has left one unanswered while nothing was being lost.
-func (w *Watch) migrating(v View, now mono.Time) bool {
-	s, pr := w.manager.Repair(), &w.prober
-	unheeded := s.Rounds >= 2 && w.mtu.next.Tries > 0 && now.Sub(pr.lastLost) > memory || s.Rounds > 0 && now.Sub(s.Began) >= max(knockTime, w.timeout())
-	return !v.Knocks || !pr.answers && (unheeded || pr.mayHaveStranded(now))
+// probes come first: for two rounds if it has left one unanswered while nothing was being lost.
+func (w *Monitor) migrating(v View, now mono.Time) bool {
+	s, pr := w.manager.Failover(), &w.prober
+	unheeded := s.Rounds >= 2 && w.mtu.next.Tries > 0 && now.Sub(pr.lastLost) > memory || s.Rounds > 0 && now.Sub(s.Began) >= max(probeOnlyTime, w.timeout())
+	return !v.AcceptsRecvErrors || !pr.answers && (unheeded || pr.mayHaveStranded(now))
 }
 
-// probe sends one as a test or a knock.
-func (w *Watch) probe(v View, a path.Action, now mono.Time) {
+// encode sends one as a test or a probe.
+func (w *Monitor) encode(v View, a path.Action, now mono.Time) {
 	p, own, pr := a.Path, w.current.Route, &w.prober
 	switch {
-	case p == w.current && (a.Size == 0 || !w.knocks(v)):
+	case p == w.current && (a.Size == 0 || !w.probesWork(v)):
 		w.ask(v, now)
 	case a.Kind == path.Seek && w.migrating(v, now):
-		w.do(pr.scout(p, now))
-	// Any Nebula answers a knock, and private addresses overlap, so at another address only a sealed reply shows who is there.
+		w.do(pr.testElsewhere(p, now))
+	// Any Nebula answers a probe, and private addresses overlap, so at another address only a sealed reply shows who is there.
 	case a.Size > 0 && (p.Route.Addr != own.Addr || p.Route.Local != own.Local || p.Route.Link != own.Link):
-		w.do(pr.scout(p, now))
-	case !v.Knocks:
-	case w.manager.Repair().Overdue() && !w.failed(path.Narrow, now): // every path may be narrow
-		w.do(pr.knock(p, min(a.Size, wire.Overhead), now))
+		w.do(pr.testElsewhere(p, now))
+	case !v.AcceptsRecvErrors:
+	case w.manager.Failover().Overdue() && !w.failed(path.Narrow, now): // every path may be narrow
+		w.do(pr.probe(p, min(a.Size, wire.Overhead), now))
 	default:
-		w.do(pr.knock(p, a.Size, now))
+		w.do(pr.probe(p, a.Size, now))
 	}
 }
 
@@ -139,7 +139,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 		n = 1
 	}
 	own.Port = 0
-	pairs := s.Pairs(s.manager.Repair().Rounds > 1 && !s.failed(path.Lossy, now)) // a backup is not for a link that still answers
+	pairs := s.Pairs(s.manager.Failover().Rounds > 1 && !s.failed(path.Lossy, now)) // a backup is not for a link that still answers
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}
@@ -165,10 +165,10 @@ func (s source) Allows(_ int, p *path.Path, now mono.Time) bool {
 }
 
 // move puts the data on another path. Only a sealed reply there shows that the peer has followed.
-func (w *Watch) move(to *path.Path, why path.Fault, now mono.Time) {
+func (w *Monitor) move(to *path.Path, why path.Fault, now mono.Time) {
 	f, from := &w.failover, w.current.Route
 	if why == path.Narrow { // nothing can show that the new way back is wider
-		w.restNarrow(now)
+		w.backOffNarrow(now)
 	}
 	if f.reason = why; f.origin == nil {
 		f.origin = &from

@@ -101,7 +101,7 @@ func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 	r.act()
 	r.now, r.lines = r.now.Add(time.Minute), nil
 	r.act() // before the reply is read
-	if r.run(time.Second); r.transcript(mono.Start, "knock") != "" || r.port != 0 {
+	if r.run(time.Second); r.transcript(mono.Start, "probe") != "" || r.port != 0 {
 		t.Errorf("a search began, and ended on port %d", r.port)
 	}
 }

@@ -18,7 +18,7 @@ type pace struct {
 }
 
 // review sets a new rate, if it is time.
-func (w *Watch) review(s shape.Pacing, now mono.Time) {
+func (w *Monitor) review(s shape.Pacing, now mono.Time) {
 	p := &w.pace
 	span := now.Sub(p.reviewed)
 	if span < paceReview || !p.fast && span < Interval/2 {

@@ -13,16 +13,16 @@ import (
 // maxPaths bounds the records of one tunnel's paths.
 const maxPaths = 512
 
-// KnockPrefix returns the part of a knock's index that names the Watch.
-func KnockPrefix(index wire.Index) wire.Index { return index &^ plane.KnockIDs }
+// ProbePrefix returns the part of a probe's index that names the Monitor.
+func ProbePrefix(index wire.Index) wire.Index { return index &^ plane.ProbeIDs }
 
-// prober encodes probes, and matches their answers: a knock's by its index, a test's on the
+// prober encodes probes and tests, and matches their answers: a probe's by its index, a test's on the
 // path in use by its label, and a test's on any other path by the port that the answer comes to.
 type prober struct {
-	prefix wire.Index
-	ledger *path.Probes
-	paths  map[plane.Path]*path.Path
-	scouts map[*path.Path]uint32
+	prefix    wire.Index
+	ledger    *path.Probes
+	paths     map[plane.Path]*path.Path
+	elsewhere map[*path.Path]uint32
 	// labels holds the latest test that had each, and next is the one to use next. The last label is not
 	// among them: it marks the tests that found no other free, whose answers cannot be timed. sent counts them all.
 	labels [Labels - 1]labelled
@@ -34,7 +34,7 @@ type prober struct {
 	// lostThere counts those known to be lost on the way there. The last reply had counter, and answered the test with number.
 	lostThere       int
 	number, counter uint64
-	// answers says that the peer has ever answered a knock. With listen.send_recv_error it may not.
+	// answers says that the peer has ever answered a probe. With listen.send_recv_error it may not.
 	answers bool
 	// roamed is when a test last left on another path than the one in use.
 	roamed mono.Time
@@ -50,12 +50,12 @@ type labelled struct {
 // path returns the record of a route. A new one takes its round trip from like, which may be nil.
 func (pr *prober) path(route plane.Path, like *path.Path) *path.Path {
 	if pr.paths == nil {
-		pr.paths, pr.scouts = map[plane.Path]*path.Path{}, map[*path.Path]uint32{}
+		pr.paths, pr.elsewhere = map[plane.Path]*path.Path{}, map[*path.Path]uint32{}
 	}
 	if pr.paths[route] == nil {
 		if len(pr.paths) >= maxPaths { // a busy peer may roam for ever
 			maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return !p.InUse })
-			clear(pr.scouts)
+			clear(pr.elsewhere)
 		}
 		pr.paths[route] = &path.Path{Route: route}
 		if like != nil {
@@ -81,16 +81,16 @@ func (pr *prober) find(from plane.Path) (found *path.Path) {
 // forget drops the records that say nothing any longer.
 func (pr *prober) forget(current *path.Path, now mono.Time) {
 	maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return p != current && p.State(now) != path.Failed })
-	clear(pr.scouts)
+	clear(pr.elsewhere)
 }
 
 // mayHaveStranded reports whether the peer may be sending to a path that we only tested, and refusing to roam back.
 func (pr *prober) mayHaveStranded(now mono.Time) bool { return now.Sub(pr.roamed) < RoamBack }
 
-func (pr *prober) knock(p *path.Path, size int, now mono.Time) Action {
-	index := pr.prefix | wire.Index(pr.ledger.NextID()&plane.KnockIDs)
+func (pr *prober) probe(p *path.Path, size int, now mono.Time) Action {
+	index := pr.prefix | wire.Index(pr.ledger.NextID()&plane.ProbeIDs)
 	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0})
-	return Action{Kind: Knock, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
+	return Action{Kind: Probe, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
 }
 
 // test returns one for the path in use.
@@ -128,23 +128,23 @@ func (pr *prober) replied(label wire.Label, counter uint64, rtt time.Duration, n
 	return left, later, since
 }
 
-// scout returns a test for another path than the one in use, to which the peer will roam. No longer probe can follow that, so it validates the path.
-func (pr *prober) scout(p *path.Path, now mono.Time) Action {
-	pr.scouts[p], pr.roamed = pr.ledger.NextID(), now
+// testElsewhere returns a test for another path than the one in use, to which the peer will roam. No longer probe can follow that, so it validates the path.
+func (pr *prober) testElsewhere(p *path.Path, now mono.Time) Action {
+	pr.elsewhere[p], pr.roamed = pr.ledger.NextID(), now
 	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Long: true})
 	return Action{Kind: Test, Route: p.Route}
 }
 
-func (pr *prober) knocked(index wire.Index, now mono.Time) (path.Probe, bool) {
+func (pr *prober) probeAnswered(index wire.Index, now mono.Time) (path.Probe, bool) {
 	next := pr.ledger.NextID()
-	probe, ok := pr.ledger.Answer(next-(next-uint32(index))&plane.KnockIDs, 0, now, now)
+	encode, ok := pr.ledger.Answer(next-(next-uint32(index))&plane.ProbeIDs, 0, now, now)
 	pr.answers = pr.answers || ok
-	return probe, ok
+	return encode, ok
 }
 
-func (pr *prober) scouted(p *path.Path, now mono.Time) {
-	if id, ok := pr.scouts[p]; ok {
+func (pr *prober) answeredElsewhere(p *path.Path, now mono.Time) {
+	if id, ok := pr.elsewhere[p]; ok {
 		pr.ledger.Answer(id, 0, now, now)
-		delete(pr.scouts, p)
+		delete(pr.elsewhere, p)
 	}
 }

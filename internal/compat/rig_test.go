@@ -28,9 +28,9 @@ type way struct {
 	queue   time.Duration
 }
 
-// rig joins a Watch to a model of Nebula, which answers, roams and refuses to roam back as the real one does.
+// rig joins a Monitor to a model of Nebula, which answers, roams and refuses to roam back as the real one does.
 type rig struct {
-	watch  *compat.Watch
+	watch  *compat.Monitor
 	view   compat.View
 	now    mono.Time
 	timers timer.Queue
@@ -64,9 +64,9 @@ type line struct {
 
 func newRig(rtt time.Duration) *rig {
 	r := &rig{now: mono.Start, rtt: rtt, out: map[int]way{}, back: map[int]way{}, rand: rand.New(rand.NewPCG(1, 1)), asleep: true}
-	r.watch = compat.NewWatch(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
+	r.watch = compat.NewMonitor(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
 	r.view = compat.View{
-		Ports: ports, Knocks: true, Budget: new(path.Budget),
+		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget),
 		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p },
 	}
 	r.step = r.timers.New(func(mono.Time) { r.act() })
@@ -157,11 +157,11 @@ func (r *rig) act() {
 				counter := uint64(r.counter) + 1
 				r.answer(0, func(from plane.Path) { r.watch.Replied(a.Label, counter, from, r.now); r.act() })
 			})
-		case compat.Knock:
-			r.note("knock of %d bytes from port %d", a.Size, port)
+		case compat.Probe:
+			r.note("probe of %d bytes from port %d", a.Size, port)
 			r.cross(r.out[port], a.Size, func() {
 				if !r.deaf {
-					r.cross(r.back[port], 0, func() { r.watch.Knocked(a.Index, r.now); r.act() })
+					r.cross(r.back[port], 0, func() { r.watch.ProbeAnswered(a.Index, r.now); r.act() })
 				}
 			})
 		case compat.Drain:

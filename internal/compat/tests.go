@@ -15,8 +15,8 @@ type tests struct {
 	unanswered int
 	since      mono.Time
 	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at doubted.
-	silent  bool
-	doubted mono.Time
+	silent   bool
+	silentAt mono.Time
 	// heard is when the last reply came. lost is when one last showed a loss, and alarmed when that last raised a suspicion.
 	heard, lost, alarmed mono.Time
 	// gaps is View.Lost as of the last reply.
@@ -31,15 +31,15 @@ type tests struct {
 }
 
 // timeout returns how long a reply may take. Unlike the probe timeout, it outlasts a deep queue.
-func (w *Watch) timeout() time.Duration {
+func (w *Monitor) timeout() time.Duration {
 	rtt := &w.current.RTT
 	return max(rtt.PTO(), min(2*max(rtt.Smoothed, rtt.Latest)-rtt.Min, 3*path.MaxPTO))
 }
 
-func patience(pto time.Duration) time.Duration { return min(max(2*pto, minPatience), maxPatience) }
+func silenceLimit(pto time.Duration) time.Duration { return min(max(2*pto, minSilence), maxSilence) }
 
 // test sends what is due, and returns when to call it again.
-func (w *Watch) test(v View, now mono.Time) mono.Time {
+func (w *Monitor) test(v View, now mono.Time) mono.Time {
 	t, pto := &w.tests, max(w.current.RTT.PTO(), w.current.RTT.Smoothed+path.MaxAckDelay)
 	due := mono.Never
 	switch {
@@ -53,7 +53,7 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 	case w.pace.fast:
 		due = t.last.Add(path.Granularity)
 	// With no data, a verdict on loss can wait, and the peer may be overloaded.
-	case w.current.Suspected() && flowing(v, lightInterval, now):
+	case w.current.LossSuspected() && flowing(v, lightInterval, now):
 		// Where every path loses some, a verdict takes long, and seldom helps.
 		gap := suspectGap
 		if w.light() {
@@ -80,12 +80,12 @@ func (w *Watch) test(v View, now mono.Time) mono.Time {
 }
 
 // retry repeats an overdue test ever more slowly, since the peer may be overloaded, and then begins a search.
-func (w *Watch) retry(v View, now mono.Time) mono.Time {
+func (w *Monitor) retry(v View, now mono.Time) mono.Time {
 	t, pto, silent := &w.tests, w.current.RTT.PTO(), max(w.tests.since, w.tests.heard)
 	limit := silent.Add(w.timeout())
 	stranded := w.prober.mayHaveStranded(now) && t.heard < w.prober.roamed // by our own test, so it cannot wait
 	if !stranded {
-		limit = max(limit, silent.Add(patience(pto)))
+		limit = max(limit, silent.Add(silenceLimit(pto)))
 	}
 	// A pause of this host is no silence of the peer, so time alone is not enough.
 	if t.unanswered > 1 || stranded {
@@ -96,7 +96,7 @@ func (w *Watch) retry(v View, now mono.Time) mono.Time {
 		if due := min(max(limit, t.last.Add(suspectGap)), t.last.Add(gap)); now < due {
 			return due
 		} else if now >= limit {
-			w.doubt()
+			w.markSilent()
 			return now
 		}
 	}
@@ -104,14 +104,14 @@ func (w *Watch) retry(v View, now mono.Time) mono.Time {
 	return now
 }
 
-// doubt makes the path in use potentially failed, which begins a search.
-func (w *Watch) doubt() {
-	w.current.Doubt()
-	w.tests.silent, w.tests.doubted = true, w.tests.last
+// markSilent makes the path in use potentially failed, which begins a search.
+func (w *Monitor) markSilent() {
+	w.current.MarkPotentiallyFailed()
+	w.tests.silent, w.tests.silentAt = true, w.tests.last
 }
 
 // ask sends a test on the path in use.
-func (w *Watch) ask(v View, now mono.Time) {
+func (w *Monitor) ask(v View, now mono.Time) {
 	t := &w.tests
 	if rtt := &w.current.RTT; now.Sub(t.last) > memory && t.last != 0 && t.standIns == 0 {
 		// A queue that was seen long ago must not slow a failover.
@@ -129,7 +129,7 @@ func (w *Watch) ask(v View, now mono.Time) {
 }
 
 // due returns when to look again for a reason to test, or now if there is one.
-func (w *Watch) due(v View, now mono.Time) mono.Time {
+func (w *Monitor) due(v View, now mono.Time) mono.Time {
 	t := &w.tests
 	if t.needed || !w.current.RTT.Known && v.Datagrams != t.covered { // before the data has built a queue
 		return now
@@ -166,22 +166,22 @@ func flowing(v View, within time.Duration, now mono.Time) bool {
 }
 
 // pathMTU checks about once a second that the path in use passes datagrams as long as the data's (RFC 8899).
-// A long test would crash Nebula 1.10 and older, so the probe is a knock.
+// A long test would crash Nebula 1.10 and older, so only probes are long.
 type pathMTU struct {
-	// next is when a knock is due, or 0 until long data has left. covered is how much had when the last knock did.
+	// next is when a probe is due, or 0 until long data has left. covered is how much had when the last probe did.
 	next    path.Backoff
 	covered uint32
 }
 
 // checkMTU returns when it is next due.
-func (w *Watch) checkMTU(v View, now mono.Time) mono.Time {
+func (w *Monitor) checkMTU(v View, now mono.Time) mono.Time {
 	m, p := &w.mtu, w.current
 	lost := p.LongSent > p.Validated
 	switch {
-	case !v.Knocks || p.Route.Relay != nil || w.searching() || v.Longest == 0 && w.prober.answers:
+	case !v.AcceptsRecvErrors || p.Route.Relay != nil || w.searching() || v.Longest == 0 && w.prober.answers:
 		return mono.Never
 	case lost && w.prober.answers:
-		// The answer to a later test is what shows that a knock was lost, and for its length.
+		// The answer to a later test is what shows that a probe was lost, and for its length.
 		if due := p.LongSent.Add(w.timeout() / 4); now < due && p.LosingLong() {
 			return due
 		} else if due := p.LongSent.Add(w.timeout()); now < due && !p.LosingLong() {
@@ -198,11 +198,11 @@ func (w *Watch) checkMTU(v View, now mono.Time) mono.Time {
 	case now < m.next.At:
 		return m.next.At
 	case !w.prober.answers: // with listen.send_recv_error the peer may answer none
-		w.do(w.prober.knock(&path.Path{Route: p.Route}, 0, now))
+		w.do(w.prober.probe(&path.Path{Route: p.Route}, 0, now))
 		m.next.Fail(nil, 2*w.timeout(), maxBackoff, now)
 		return m.next.At
 	}
-	w.do(w.prober.knock(p, v.Longest, now))
+	w.do(w.prober.probe(p, v.Longest, now))
 	*m = pathMTU{covered: v.LongSent}
 	return now
 }

@@ -161,8 +161,8 @@ func TestCopiesOfAHandshakeAreDroppedBeforeTheQueue(t *testing.T) {
 	}
 }
 
-// A test reply that overtook it would show the knock to be lost.
-func TestAnswerToAKnockKeepsItsPlace(t *testing.T) {
+// A test reply that overtook it would show the probe to be lost.
+func TestAnswerToAProbeKeepsItsPlace(t *testing.T) {
 	tunnel := new(plane.Tunnel)
 	_, r, stop := drive(t, mono.Now(), func(in *inbox) {
 		for in.post(from(plane.EventRecvError, 1)) {

@@ -14,7 +14,7 @@ import (
 type class int
 
 const (
-	// classLive holds every authentic event and the answers to knocks, so those of one tunnel keep their order.
+	// classLive holds every authentic event and the answers to probes, so those of one tunnel keep their order.
 	classLive class = iota
 	// classWanted holds local requests for a tunnel, which a scan of the overlay can flood.
 	classWanted

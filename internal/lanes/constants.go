@@ -10,12 +10,12 @@ const (
 	spareClose = time.Second
 	// batchLanes is how many lanes one attempt opens in a datagram of minMTU.
 	batchLanes = 8
-	// maxRetry bounds the wait before a message is sent again, and deafTries unanswered ones put the base's path in doubt.
+	// maxRetry bounds the wait before a message is sent again, and deafTries unanswered ones make the base's path potentially failed.
 	maxRetry  = 5 * time.Second
 	deafTries = 3
 )
 
-// Bounds on what a link remembers.
+// Bounds on what a driver remembers.
 const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.

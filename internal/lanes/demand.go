@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// demand is what a link's flows ask of its lanes.
+// demand is what a driver's flows ask of its lanes.
 type demand struct {
 	loads []place.Load
 	// transfers counts the heavy flows of large packets. heavy says that there are heavy flows of any kind, or a spread.
@@ -35,7 +35,7 @@ func (d *demand) sampleLight(bytes uint64, now mono.Time) {
 	d.spread = d.lightRate >= spreadRate || d.spread && d.lightRate >= spreadRate/2
 }
 
-func (k *link) readLoads(now mono.Time) {
+func (k *driver) readLoads(now mono.Time) {
 	d, placer := &k.demand, k.tunnel.Placer()
 	d.loads = placer.Loads(d.loads[:0], now)
 	d.transfers, d.heavy = 0, d.spread && k.busy
@@ -56,7 +56,7 @@ func (k *link) readLoads(now mono.Time) {
 }
 
 // want returns how many lanes this host has use for, and until when.
-func (k *link) want(now mono.Time) (lanes int, until mono.Time) {
+func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 	d := &k.demand
 	if until = d.lastHeavy.Add(idleClose); k.host.Always {
 		until = mono.Never
@@ -77,7 +77,7 @@ func (k *link) want(now mono.Time) (lanes int, until mono.Time) {
 }
 
 // negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
-func (k *link) negotiate(now mono.Time) mono.Time {
+func (k *driver) negotiate(now mono.Time) mono.Time {
 	g := &k.greeting
 	want, next := k.want(now)
 	hello := wire.Hello{
@@ -89,13 +89,13 @@ func (k *link) negotiate(now mono.Time) mono.Time {
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed
 		g.declare(hello)
 	}
-	if g.due(k.host.Rand, k.openingPatience(), now) {
+	if g.due(k.host.Rand, k.openingTimeout(), now) {
 		k.retell(g.message(), g.retry.Tries, now)
 	}
 	return min(next, g.deadline())
 }
 
-func (k *link) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
+func (k *driver) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
 		if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
@@ -108,12 +108,12 @@ func (k *link) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
 }
 
 // ready reports whether both ends have installed l.
-func (k *link) ready(l *lane) bool {
+func (k *driver) ready(l *lane) bool {
 	return k.tunnel.Initiator() || l.attempt <= k.greeting.peer.Opened
 }
 
 // publish tells the sending threads which lanes they may use.
-func (k *link) publish(now mono.Time) {
+func (k *driver) publish(now mono.Time) {
 	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
 	k.tunnel.SetRoundTrip(k.base().RTT.Min)
 	if len(k.lanes) == 1 {
@@ -137,7 +137,7 @@ func (k *link) publish(now mono.Time) {
 			Usable: mayUse && k.ready(l), Full: l.isFull(now), Light: l.light, Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
-		if l.unsure(now) {
+		if l.mayHaveFailed(now) {
 			view[i].Penalty = 2
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// echoes is the answers that a link owes to its peer's probes.
+// echoes is the answers that a driver owes to its peer's probes.
 type echoes struct {
 	// heard ends with those not yet answered. Up to wire.MaxEchoes before them are kept, to be repeated.
 	heard []wire.Echo
@@ -45,7 +45,7 @@ func (e *echoes) deadline() mono.Time {
 func (e *echoes) latest(n int) []wire.Echo { return e.heard[max(0, len(e.heard)-n):] }
 
 // take returns what to send now. Some are repeats, or the peer would blame its own paths for an answer that was lost on ours.
-// If it hears nothing, or our own path is in doubt, all that are kept are repeated, and also by the way back.
+// If it hears nothing, or our own path may have failed, all that are kept are repeated, and also by the way back.
 func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 	if e.owed == 0 {
 		e.asked = false

@@ -92,7 +92,7 @@ func (l *lane) marksWithoutQueue() bool {
 	e, delay := &l.ecn, &l.path.Delay
 	switch {
 	case l.path.Answered < e.since.Add(wire.MaxMarking/2):
-		l.path.Suspect(0) // which has it probed
+		l.path.SuspectLoss(0) // which has it probed
 	case delay.Latest-delay.Base() < markingQueue:
 		return true
 	default:

@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// failover is what a link keeps beside its path.Manager.
+// failover is what a driver keeps beside its path.Manager.
 type failover struct {
 	// resume is the routes that the lanes had when they were last closed. Which share a path changes only with routing.
 	resume []plane.Path
@@ -25,10 +25,10 @@ type failover struct {
 }
 
 // check looks at a lane once a tick. Its own data may be what fills the path, so loss only calls for probes, which tell.
-func (k *link) check(l *lane, now mono.Time) {
+func (k *driver) check(l *lane, now mono.Time) {
 	p := l.path
 	if sent := l.Sent(); sent.Datagrams >= k.host.RekeyPackets || sent.Bytes >= plane.RekeyBytes {
-		k.steer(l, p, reasonRekey, l.drain(), now)
+		k.migrate(l, p, reasonRekey, l.drain(), now)
 		k.host.stats.Rekeys++
 	}
 	if l.await(now); l.number == 0 {
@@ -42,23 +42,23 @@ func (k *link) check(l *lane, now mono.Time) {
 	if f := &k.failover; l.dropped && l.loss() > k.manager.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
 		f.suspicions.Forgive(slowInterval, now)
 		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
-		p.Suspect(l.loss())
+		p.SuspectLoss(l.loss())
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
 	l.dropped = false
-	if p.Unsure(now) || !k.tunnel.Primary() || !long && !p.Suspected() {
+	if p.MayHaveFailed(now) || !k.tunnel.Primary() || !long && !p.LossSuspected() {
 		return
 	}
 	k.busy = true
 	// A small probe follows each long one, to show whether it was lost for its size. It is awaited as data is.
-	if long && k.validate(p, path.Handshake, now) || p.Suspected() && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+	if long && k.validate(p, path.Handshake, now) || p.LossSuspected() && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)
 	}
 }
 
 // validate sends a full-size probe, unless one is on its way, and reports whether it did.
-func (k *link) validate(p *path.Path, why path.Priority, now mono.Time) bool {
+func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 	if p.Validating(now) || !k.host.Budget.Spend(why, 1, k.mtu.size(), now) {
 		return false
 	}
@@ -66,13 +66,13 @@ func (k *link) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 	return true
 }
 
-// mend has the path.Manager keep every lane on a path that works, and returns when it is next due.
-func (k *link) mend(now mono.Time) mono.Time {
-	// A replaced tunnel is mended only while the peer is still heard on it. The peer has often restarted, and
+// manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
+func (k *driver) manage(now mono.Time) mono.Time {
+	// A replaced tunnel fails over only while the peer is still heard on it. The peer has often restarted, and
 	// then no path answers: when a whole site has, searching for one would starve the new tunnels.
 	if !k.tunnel.Primary() && now.Sub(k.tunnel.Activity().Heard) > path.MaxPTO {
 		for _, l := range k.lanes {
-			if l.unsure(now) {
+			if l.mayHaveFailed(now) {
 				l.giveUp()
 			}
 		}
@@ -92,16 +92,16 @@ func (k *link) mend(now mono.Time) mono.Time {
 	if searching && k.manager.Tried() == nil && k.scheduler == nil {
 		k.paths.forget(func(p *path.Path) bool {
 			_, failed := p.Fault()
-			return p.Route != k.paths.home && (failed == 0 || p.Answered == 0)
+			return p.Route != k.paths.primary && (failed == 0 || p.Answered == 0)
 		})
 	}
 	return min(next, k.mtu.deadline())
 }
 
-func (k *link) view(now mono.Time) path.View {
+func (k *driver) view(now mono.Time) path.View {
 	v := path.View{
 		Source: k, Budget: k.host.Budget, Lanes: k.failover.inUse[:0], Wanted: k.greeting.wanted(), Hurry: k.demand.heavy, Fixed: k.relayed(),
-		Patience: k.patience(), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
+		Timeout: k.timeout(), Size: k.mtu.size(), Passed: k.mtu.passed, Spoke: k.tunnel.Activity().DataSpoke,
 	}
 	// Lanes that no flow waits for are not probed for until they are open, so the peer's queue of handshakes paces the probes too.
 	if now.Sub(k.demand.lastHeavy) > slowInterval {
@@ -117,7 +117,7 @@ func (k *link) view(now mono.Time) path.View {
 }
 
 // Draw implements path.Source.
-func (k *link) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
+func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
 	f, guess, pairs := &k.failover, &k.base().RTT, k.openPairs(now)
 	switch need {
 	case path.Replace:
@@ -133,25 +133,25 @@ func (k *link) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}
-	if home := k.paths.get(k.paths.home, guess); need == path.Replace && !home.InUse && k.affordable(home, now) {
-		fresh = append(fresh, home) // which also shows the peer our address
+	if primary := k.paths.get(k.paths.primary, guess); need == path.Replace && !primary.InUse && k.affordable(primary, now) {
+		fresh = append(fresh, primary) // which also shows the peer our address
 	}
 	return append(paths, fresh...)
 }
 
-// Allows implements path.Source. Only the base takes the home.
-func (k *link) Allows(lane int, p *path.Path, now mono.Time) bool {
-	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.home)
+// Allows implements path.Source. Only the base takes the primary path.
+func (k *driver) Allows(lane int, p *path.Path, now mono.Time) bool {
+	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.primary)
 }
 
-func (k *link) act(a path.Action, now mono.Time) {
+func (k *driver) act(a path.Action, now mono.Time) {
 	switch a.Kind {
 	case path.Send:
 		k.probe(a.Path, wire.Probe{}, a.Size, now)
 	case path.Seek: // which also repeats what we have heard, in case the peer too is looking for a path
 		k.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: &wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}}, 0, now)
-	case path.Troubled:
-		k.lanes[a.Lane].doubted = k.lanes[a.Lane].Sent().Datagrams
+	case path.SearchBegan:
+		k.lanes[a.Lane].sentAtSearch = k.lanes[a.Lane].Sent().Datagrams
 	case path.Recovered:
 		k.recovered(k.lanes[a.Lane], a.Since, now)
 	case path.GiveUp:
@@ -175,29 +175,29 @@ func (k *link) act(a path.Action, now mono.Time) {
 
 // recovered takes the news that a lane's path works after all. If a probe has got through, what was out
 // before it and is still unreported was lost. After a late report it may yet arrive.
-func (k *link) recovered(l *lane, since, now mono.Time) {
-	if l.settled >= l.doubted {
+func (k *driver) recovered(l *lane, since, now mono.Time) {
+	if l.settled >= l.sentAtSearch {
 		return
 	}
 	l.Resend(l.path.Route, l.settled, now)
 	if l.path.Answered >= since {
 		l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
 	}
-	l.settled, l.markedAt, l.dropped = l.doubted, 0, true
+	l.settled, l.markedAt, l.dropped = l.sentAtSearch, 0, true
 	k.stir(now)
 }
 
 // leave gives a lane a path, or none. Any that it had has been in trouble since a time.
-func (k *link) leave(l *lane, to *path.Path, since, now mono.Time) {
+func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 	from := l.path
 	if from == nil {
-		k.steer(l, to, "", 0, now)
+		k.migrate(l, to, "", 0, now)
 		return
 	}
 	fault, _ := from.Fault()
 	l.Resend(cmp.Or(to, k.base()).Route, uint64(l.acked), now)
 	// The path may only have a sudden queue. The more its delay has varied, the longer its last packets are waited for.
-	k.steer(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
+	k.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
 	if fault != path.Silent {
 		k.host.stats.Searches++
 		k.failover.suspicions.At = now
@@ -205,7 +205,7 @@ func (k *link) leave(l *lane, to *path.Path, since, now mono.Time) {
 	// Idle lanes may be on the same path, and a flow that is backing off would pay for each with a doubled wait.
 	for _, other := range k.lanes {
 		if other.path != nil && other.outstanding() == 0 && other.path.Answered < since {
-			other.path.Doubt()
+			other.path.MarkPotentiallyFailed()
 		}
 	}
 	if k.scheduler != nil {
@@ -214,7 +214,7 @@ func (k *link) leave(l *lane, to *path.Path, since, now mono.Time) {
 }
 
 // declareDead counts a lane's move off a silent path as a failover.
-func (k *link) declareDead(lane int, moved, now mono.Time) {
+func (k *driver) declareDead(lane int, moved, now mono.Time) {
 	k.host.stats.Failovers++
 	if i := slices.IndexFunc(k.moves, func(m *Move) bool { return m.Lane == lane && m.At == moved }); i >= 0 {
 		k.moves[i].Reason = ReasonDead

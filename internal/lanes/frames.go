@@ -13,14 +13,14 @@ const frameProbeGap = 100 * time.Millisecond
 
 // probeForFrames makes what a relay carries count as data on the base's path, which it takes.
 // Reports do not cover relay frames, so a probe follows them, and is awaited as data is.
-func (k *link) probeForFrames(now mono.Time) {
+func (k *driver) probeForFrames(now mono.Time) {
 	p, last := k.base(), &k.failover.framesProbed
 	waited, pto := now.Sub(*last), p.RTT.PTO()
 	// No report will show that the path is lossy. A search ends too soon after the timeout for a tick to see it.
 	if p.Answered < *last && waited >= pto-path.ReportInterval && waited < pto {
-		p.Suspect(0)
+		p.SuspectLoss(0)
 	}
-	if k.tunnel.Framed() <= *last || p.Unsure(now) {
+	if k.tunnel.Framed() <= *last || p.MayHaveFailed(now) {
 		return
 	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {

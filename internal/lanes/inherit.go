@@ -49,10 +49,10 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	if own == nil || peer == nil {
 		return errors.New("its agreement on lanes is malformed")
 	}
-	k := newLink(&m.host, t, name, now)
+	k := newDriver(&m.host, t, name, now)
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
-	k.paths.home, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
+	k.paths.primary, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
 	t.SetMTU(k.mtu.limit)
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {

@@ -52,7 +52,7 @@ type lane struct {
 type legState struct {
 	acked uint32 // as last reported
 	// settled is how many datagrams are acknowledged or written off, and doubted how many were out at the last probe.
-	settled, doubted uint64
+	settled, sentAtSearch uint64
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
 	mark     uint64
 	markedAt mono.Time
@@ -73,10 +73,10 @@ func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInter
 // steered reports whether the lane has ever had a path.
 func (l *lane) steered() bool { return l.path != nil || l.movedAt != 0 }
 
-func (l *lane) unsure(now mono.Time) bool { return l.path != nil && l.path.Unsure(now) }
+func (l *lane) mayHaveFailed(now mono.Time) bool { return l.path != nil && l.path.MayHaveFailed(now) }
 
 // working reports whether the lane's path is one that the peer can be expected to answer on.
-func (l *lane) working(now mono.Time) bool { return l.path != nil && !l.path.Unsure(now) }
+func (l *lane) working(now mono.Time) bool { return l.path != nil && !l.path.MayHaveFailed(now) }
 
 // reportTime returns how long its data now takes to be reported.
 func (l *lane) reportTime(now mono.Time) (took time.Duration) {
@@ -166,7 +166,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 
 	if l.markedAt != 0 && uint64(p.Reached) >= l.mark {
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
-		if !l.path.Unsure(now) {
+		if !l.path.MayHaveFailed(now) {
 			l.took, l.timed = now.Sub(l.markedAt), now
 			l.path.RTT.Bound(l.took-path.MaxAckDelay, l.took+path.MaxAckDelay)
 		}

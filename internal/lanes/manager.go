@@ -2,9 +2,9 @@
 // and closes their lanes, keeps each one on a path that works, and spreads
 // them over the network's bottlenecks.
 //
-// Each host steers only what it sends. It learns from the peer's reports of how far each lane has got,
+// Each host routes only what it sends. It learns from the peer's reports of how far each lane has got,
 // and from probes, which are echoed with their arrival times. Package path judges whether a path works,
-// and package schedule which is best. A link drives them for one tunnel: start at link.step.
+// and package schedule which is best. A driver runs them for one tunnel: start at driver.step.
 //
 // It belongs to one goroutine, and has no clock or socket of its own.
 package lanes
@@ -73,7 +73,7 @@ type Options struct {
 	Suspect func(*plane.Tunnel, mono.Time)
 	// PathFailed is told of each path that has proved dead.
 	PathFailed func(mono.Time)
-	// Rehome is called to make a route that works the tunnel's home.
+	// Rehome is called to make a route that works the tunnel's primary path.
 	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
@@ -96,7 +96,7 @@ type host struct {
 type Manager struct {
 	plane  *plane.Plane
 	host   host
-	links  map[*plane.Tunnel]*link
+	links  map[*plane.Tunnel]*driver
 	timers timer.Queue
 	added  uint64 // counts links, to give them an order
 }
@@ -112,7 +112,7 @@ func New(p *plane.Plane, opts Options) *Manager {
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
-	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed))}, links: map[*plane.Tunnel]*link{}}
+	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed))}, links: map[*plane.Tunnel]*driver{}}
 }
 
 // Offer returns what to add to the reply to a marked handshake.
@@ -127,7 +127,7 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, 
 		return
 	}
 	m.added++
-	k := newLink(&m.host, t, name, now)
+	k := newDriver(&m.host, t, name, now)
 	k.serial, k.timer = m.added, m.timers.New(k.run)
 	m.links[t] = k
 	if old := m.links[last]; old != nil {
@@ -169,7 +169,7 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 	}
 }
 
-// Wake tells the Manager that a tunnel has a new home, or has become primary.
+// Wake tells the Manager that a tunnel has a new primary path, or has become primary.
 func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
 		k.run(now)
@@ -179,7 +179,7 @@ func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 // Check tests the base's path, for a caller whose messages go unanswered.
 func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
-		k.base().Doubt()
+		k.base().MarkPotentiallyFailed()
 		k.run(now)
 	}
 }
@@ -193,8 +193,8 @@ func (m *Manager) Configure(s Settings, now mono.Time) {
 	}
 }
 
-func (m *Manager) inOrder() []*link {
-	return slices.SortedFunc(maps.Values(m.links), func(a, b *link) int { return cmp.Compare(a.serial, b.serial) })
+func (m *Manager) inOrder() []*driver {
+	return slices.SortedFunc(maps.Values(m.links), func(a, b *driver) int { return cmp.Compare(a.serial, b.serial) })
 }
 
 // SetLinks takes the host's links, which have changed or whose routes have.

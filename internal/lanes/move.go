@@ -25,9 +25,9 @@ type Move struct {
 	From, To, Reason string
 }
 
-// steer starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
+// migrate starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
 // for the markers on the old leg.
-func (k *link) steer(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
+func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
 	if to == nil {
 		l.Retire(drain)
 	} else if !l.Steer(to.Route, drain) {
@@ -60,7 +60,7 @@ func (l *lane) drain() time.Duration {
 	return l.path.RTT.PTO() + cleanDrain - path.MaxAckDelay
 }
 
-func (k *link) describe(p *path.Path) string {
+func (k *driver) describe(p *path.Path) string {
 	switch {
 	case p == nil:
 		return "none"

@@ -70,14 +70,14 @@ func (m *pathMTU) next(cheaper bool) []int {
 }
 
 // searchMTU begins a search on a path, unless one has only just begun.
-func (k *link) searchMTU(p *path.Path, now mono.Time) {
+func (k *driver) searchMTU(p *path.Path, now mono.Time) {
 	if k.mtu.on == nil && now.Sub(k.mtu.searched) > slowInterval/4 {
 		k.probeSizes(k.mtu.begin(p, now), now)
 	}
 }
 
 // sizeMTU runs the search.
-func (k *link) sizeMTU(now mono.Time) {
+func (k *driver) sizeMTU(now mono.Time) {
 	m := &k.mtu
 	if m.limit != 0 && k.busy && now.Sub(m.searched) > raiseInterval {
 		k.searchMTU(k.base(), now)
@@ -87,7 +87,7 @@ func (k *link) sizeMTU(now mono.Time) {
 			k.tunnel.SetMTU(m.limit)
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
-				if l.path != nil && l.path.Answered >= k.manager.TroubleSince(l.path) { // a silent path is no better for shorter packets
+				if l.path != nil && l.path.Answered >= k.manager.ProbedSince(l.path) { // a silent path is no better for shorter packets
 					l.path.Reset()
 				}
 			}
@@ -103,7 +103,7 @@ func (m *pathMTU) deadline() mono.Time {
 	return m.due
 }
 
-func (k *link) probeSizes(sizes []int, now mono.Time) {
+func (k *driver) probeSizes(sizes []int, now mono.Time) {
 	if len(sizes) == 0 || !k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
 		k.mtu.on = nil // half a round would give a wrong answer
 		return

@@ -30,7 +30,7 @@ type started struct {
 	index wire.Index
 }
 
-func (k *link) params(attempt uint32) handshake.LaneParams {
+func (k *driver) params(attempt uint32) handshake.LaneParams {
 	t := k.tunnel
 	p := handshake.LaneParams{
 		Cipher: k.host.Cipher, Secret: t.LanePSK(), Attempt: attempt,
@@ -43,7 +43,7 @@ func (k *link) params(attempt uint32) handshake.LaneParams {
 }
 
 // draw returns n lane indexes, and randomness that a job may use on another goroutine.
-func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
+func (k *driver) draw(n int) ([]wire.Index, io.Reader, error) {
 	indexes := make([]wire.Index, n)
 	for i := range indexes {
 		indexes[i] = k.tunnel.LaneIndex(k.host.Rand.Uint32)
@@ -54,7 +54,7 @@ func (k *link) draw(n int) ([]wire.Index, io.Reader, error) {
 }
 
 // submit runs work off this goroutine, and then done, unless the tunnel or the attempt has ended.
-func (k *link) submit(cost int, work func() error, done func(error, mono.Time)) bool {
+func (k *driver) submit(cost int, work func() error, done func(error, mono.Time)) bool {
 	o := &k.opener
 	attempt := o.attempt
 	o.working = k.host.Submit(cost, func() func(mono.Time) {
@@ -74,7 +74,7 @@ func (k *link) submit(cost int, work func() error, done func(error, mono.Time)) 
 }
 
 // lead is the initiator's part, and returns when it is next due.
-func (k *link) lead(now mono.Time) mono.Time {
+func (k *driver) lead(now mono.Time) mono.Time {
 	o := &k.opener
 	have, wanted := len(k.lanes)-1, k.greeting.wanted()
 	if (wanted == 0 || have+len(o.started) > k.greeting.limit()) && o.closed < o.attempt {
@@ -89,7 +89,7 @@ func (k *link) lead(now mono.Time) mono.Time {
 		return o.deferred
 	case now < o.retry.At:
 	case o.sent != nil:
-		o.retry.Fail(k.host.Rand, 2*k.openingPatience(), maxRetry, now)
+		o.retry.Fail(k.host.Rand, 2*k.openingTimeout(), maxRetry, now)
 		k.retell(o.sent, o.retry.Tries, now)
 	case k.request(have+1, min(batchLanes, wanted-have)):
 		return mono.Never
@@ -99,7 +99,7 @@ func (k *link) lead(now mono.Time) mono.Time {
 	return o.retry.At
 }
 
-func (k *link) request(first, n int) bool {
+func (k *driver) request(first, n int) bool {
 	o := &k.opener
 	indexes, random, err := k.draw(n)
 	if err != nil {
@@ -126,7 +126,7 @@ func (k *link) request(first, n int) bool {
 	})
 }
 
-func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+func (k *driver) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
 	o := &k.opener
 	switch {
 	case !k.tunnel.Initiator():
@@ -144,7 +144,7 @@ func (k *link) heardHandshake(msg *wire.LaneHandshake, from plane.Path, now mono
 	}
 }
 
-func (k *link) complete(msg *wire.LaneHandshake) {
+func (k *driver) complete(msg *wire.LaneHandshake) {
 	o := &k.opener
 	all := o.started
 	var specs []plane.LaneSpec
@@ -166,7 +166,7 @@ func (k *link) complete(msg *wire.LaneHandshake) {
 	})
 }
 
-func (k *link) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
+func (k *driver) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) {
 	o := &k.opener
 	if msg.Attempt < o.attempt || msg.Attempt <= k.greeting.peer.Closed || len(msg.Messages) > wire.MaxLanes {
 		return
@@ -180,7 +180,7 @@ func (k *link) respond(msg *wire.LaneHandshake, from plane.Path, now mono.Time) 
 	}
 }
 
-func (k *link) accept(msg *wire.LaneHandshake, from plane.Path) bool {
+func (k *driver) accept(msg *wire.LaneHandshake, from plane.Path) bool {
 	o := &k.opener
 	indexes, random, err := k.draw(len(msg.Messages))
 	if err != nil {
@@ -211,7 +211,7 @@ func specOf(r handshake.LaneResult, index wire.Index) plane.LaneSpec {
 }
 
 // install opens lanes, each of which must follow or replace one that is there.
-func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
+func (k *driver) install(specs []plane.LaneSpec, now mono.Time) bool {
 	o := &k.opener
 	for _, spec := range specs {
 		if spec.Number < 1 || spec.Number > min(len(k.lanes), k.host.Limit) {
@@ -236,7 +236,7 @@ func (k *link) install(specs []plane.LaneSpec, now mono.Time) bool {
 	return true
 }
 
-func (k *link) closeLanes() {
+func (k *driver) closeLanes() {
 	o := &k.opener
 	k.tunnel.CloseLanes()
 	k.failover.resume = k.routes()
@@ -249,7 +249,7 @@ func (k *link) closeLanes() {
 }
 
 // release frees the path of a lane that has ended.
-func (k *link) release(l *lane) {
+func (k *driver) release(l *lane) {
 	if k.summary.closedLost += l.lost; l.path != nil {
 		l.path.Leave()
 	}

@@ -17,7 +17,7 @@ type pair struct {
 	// theirCost is what the peer says that its end costs. offered says that its Hello has the address.
 	theirCost int
 	offered   bool
-	// proved says that it is the home, or that a probe on it has been echoed.
+	// proved says that it is the primary path, or that a probe on it has been echoed.
 	proved bool
 
 	learnt []plane.Path
@@ -72,7 +72,7 @@ func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool
 	learnt(0)
 }
 
-// nextPoolRoute returns the next route from our pool. The peer's home is its listen.port as we
+// nextPoolRoute returns the next route from our pool. The peer's primary path is its listen.port as we
 // see it, unless it answered from another port; so if that differs from what it declares, both are tried.
 func (pr *pair) nextPoolRoute(ports int, listenPort uint16) plane.Path {
 	route := pr.route

@@ -19,15 +19,15 @@ const freeRefreshes = 4
 type pathSet struct {
 	host *host
 	// allow says whether the peer may be sent to at an address.
-	allow func(netip.Addr) bool
-	home  plane.Path
+	allow   func(netip.Addr) bool
+	primary plane.Path
 	// listenPort and offer are what the peer has declared.
 	listenPort uint16
 	offer      []wire.Address
 	// ownOffer is what we declare.
 	ownOffer []wire.Address
 
-	// pairs begins with the home's. The rest follow from the offer and from links, which is nil if they are out of date.
+	// pairs begins with the primary path's. The rest follow from the offer and from links, which is nil if they are out of date.
 	pairs []*pair
 	links *uplink.Set
 	// refreshes spaces out the work that a peer can cause by changing its offer.
@@ -79,15 +79,15 @@ func (ps *pathSet) add(route plane.Path) *pair {
 	return pr
 }
 
-// setHome forgets what was learnt of the old home's pair, whose NAT may have started afresh.
-func (ps *pathSet) setHome(home plane.Path) {
-	pr := ps.pairOf(home)
+// setPrimary forgets what was learnt of the old primary path's pair, whose NAT may have started afresh.
+func (ps *pathSet) setPrimary(primary plane.Path) {
+	pr := ps.pairOf(primary)
 	if pr == nil || pr == ps.pairs[0] {
 		pr = &pair{pool: path.Pool(ps.host.Rand.IntN(len(ps.host.Ports)))}
 	}
-	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || home.Relay != nil })
-	pr.route, pr.proved = home, true
-	ps.home, ps.pairs, ps.links = home, slices.Insert(others, 0, pr), nil
+	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || primary.Relay != nil })
+	pr.route, pr.proved = primary, true
+	ps.primary, ps.pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
 }
 
 // declare takes what the peer's Hello says.
@@ -106,7 +106,7 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 	}
 	ps.refreshes.Forgive(slowInterval, now)
 	ps.refreshes.Fail(nil, path.Granularity, slowInterval/4, now)
-	if ps.links = links; ps.home.Relay != nil {
+	if ps.links = links; ps.primary.Relay != nil {
 		ps.ownOffer = links.Offer(nil)
 		return
 	}
@@ -119,25 +119,25 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 		}
 		pr.offered = i >= 0
 	}
-	home := ps.pairs[0]
+	primary := ps.pairs[0]
 	ps.pairs = slices.DeleteFunc(ps.pairs, func(pr *pair) bool {
-		return pr != home && (pr.theirCost == uplink.Gone || !links.Chosen(pr.route) || !ps.allow(pr.route.Addr.Addr()))
+		return pr != primary && (pr.theirCost == uplink.Gone || !links.Chosen(pr.route) || !ps.allow(pr.route.Addr.Addr()))
 	})
 	add := func(route plane.Path, theirCost int, offered bool) {
 		if theirCost == uplink.Gone {
 			return
 		}
-		if pr := ps.add(route); pr != nil && pr != home {
+		if pr := ps.add(route); pr != nil && pr != primary {
 			pr.route, pr.theirCost, pr.offered = route, theirCost, offered
 		}
 	}
-	for _, route := range links.Routes(ps.home.Addr) {
-		// Another address on the home's link would add nothing.
-		if route.Link != ps.home.Link || links.Cost(ps.home) == uplink.Gone {
-			add(route, home.theirCost, home.offered)
+	for _, route := range links.Routes(ps.primary.Addr) {
+		// Another address on the primary path's link would add nothing.
+		if route.Link != ps.primary.Link || links.Cost(ps.primary) == uplink.Gone {
+			add(route, primary.theirCost, primary.offered)
 		}
 	}
-	theirs := []netip.AddrPort{ps.home.Addr}
+	theirs := []netip.AddrPort{ps.primary.Addr}
 	addRemote := func(to netip.AddrPort, theirCost int, offered bool) {
 		if !to.Addr().IsGlobalUnicast() || !ps.allow(to.Addr()) || slices.ContainsFunc(theirs, func(a netip.AddrPort) bool { return a.Addr() == to.Addr() }) {
 			return
@@ -149,10 +149,10 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 			}
 		}
 	}
-	// A home that goes through a VPN says nothing of where the peer is outside it.
-	tunnelled := !links.Offered(ps.home.Local)
+	// A primary path that goes through a VPN says nothing of where the peer is outside it.
+	tunnelled := !links.Offered(ps.primary.Local)
 	for _, a := range ps.offer {
-		if tunnelled || !ps.behindHome(a) {
+		if tunnelled || !ps.behindPrimary(a) {
 			addRemote(netip.AddrPortFrom(a.Addr, ps.listenPort), int(a.Cost), true)
 		}
 	}
@@ -164,18 +164,18 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 	ps.ownOffer = links.Offer(theirs)
 }
 
-// behindHome reports whether an offered address is taken to be the home, before a
-// NAT: the peer has no other of that family, and has not said that the home costs more.
-func (ps *pathSet) behindHome(a wire.Address) bool {
+// behindPrimary reports whether an offered address is taken to be the primary path, before a
+// NAT: the peer has no other of that family, and has not said that the primary path costs more.
+func (ps *pathSet) behindPrimary(a wire.Address) bool {
 	another := func(b wire.Address) bool { return b != a && b.Addr.Is4() == a.Addr.Is4() }
-	return a.Addr.Is4() == ps.home.Addr.Addr().Is4() && !slices.ContainsFunc(ps.offer, another) && int(a.Cost) >= ps.pairs[0].theirCost
+	return a.Addr.Is4() == ps.primary.Addr.Addr().Is4() && !slices.ContainsFunc(ps.offer, another) && int(a.Cost) >= ps.pairs[0].theirCost
 }
 
 // listening returns a route with the port that the peer listens on at that address.
 // Routing rules that name a port mean that one, so all of a pair's paths are routed as it is.
 func (ps *pathSet) listening(route plane.Path) plane.Path {
-	if route.Addr.Addr() == ps.home.Addr.Addr() {
-		route.Addr = ps.home.Addr
+	if route.Addr.Addr() == ps.primary.Addr.Addr() {
+		route.Addr = ps.primary.Addr
 	} else {
 		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), ps.listenPort)
 	}
@@ -194,10 +194,10 @@ func (ps *pathSet) ownCost(route plane.Path) uint8 {
 	return uint8(ps.host.Links.Cost(ps.listening(route)))
 }
 
-// forbidden reports whether the routing table rules a route out. The home's addresses may be ones that only the peer has chosen.
+// forbidden reports whether the routing table rules a route out. The primary path's addresses may be ones that only the peer has chosen.
 func (ps *pathSet) forbidden(route plane.Path) bool {
-	if samePair(route, ps.home) {
-		return route != ps.home && ps.ownCost(route) == uplink.Gone
+	if samePair(route, ps.primary) {
+		return route != ps.primary && ps.ownCost(route) == uplink.Gone
 	}
 	return !ps.host.Links.Chosen(ps.listening(route))
 }
@@ -229,7 +229,7 @@ func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 		return false
 	}
 	if pr == ps.pairs[0] && !pr.offered && pr.theirCost != theirCost {
-		ps.links = nil // the home may not be the address that it was taken for
+		ps.links = nil // the primary path may not be the address that it was taken for
 	}
 	pr.theirCost = theirCost
 	if !pr.proved && len(pr.learnt) == 0 {
@@ -257,7 +257,7 @@ func (ps *pathSet) answered(route plane.Path) {
 	}
 }
 
-// filtered reports whether our pool does not seem to get through to the peer's home.
+// filtered reports whether our pool does not seem to get through to the peer's primary path.
 func (ps *pathSet) filtered() bool { return ps.pairs[0].filtered() }
 
 // open returns the pairs that cost no more than a limit. The silent ones are left out, unless all are
@@ -274,12 +274,12 @@ func (ps *pathSet) open(limit int, now mono.Time) []*pair {
 
 // next returns up to n paths that are free and that want accepts, different ones each time, and shared evenly among some pairs.
 func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.Path) bool) (found []*path.Path) {
-	if ps.home.Relay != nil {
+	if ps.primary.Relay != nil {
 		return nil
 	}
 	take := func(route plane.Path) bool {
 		p := ps.get(route, guess)
-		ok := route != ps.home && !p.InUse && !slices.Contains(found, p) && want(p)
+		ok := route != ps.primary && !p.InUse && !slices.Contains(found, p) && want(p)
 		if ok {
 			found = append(found, p)
 		}
@@ -297,7 +297,7 @@ func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.P
 	return found
 }
 
-// nextPoolRoute returns the next route from our pool to the peer's home.
+// nextPoolRoute returns the next route from our pool to the peer's primary path.
 func (ps *pathSet) nextPoolRoute() plane.Path {
 	return ps.pairs[0].nextPoolRoute(len(ps.host.Ports), ps.listenPort)
 }

@@ -16,7 +16,7 @@ func newPathSet() *pathSet {
 		host:  &host{Options: Options{Ports: make([]uint16, 9), Rand: rand.New(rand.NewPCG(1, 1))}, Links: new(uplink.Set)},
 		allow: func(a netip.Addr) bool { return a != netip.MustParseAddr("192.0.2.66") },
 	}
-	ps.setHome(plane.Path{Addr: netip.MustParseAddrPort("198.51.100.1:4242")})
+	ps.setPrimary(plane.Path{Addr: netip.MustParseAddrPort("198.51.100.1:4242")})
 	return ps
 }
 

@@ -42,7 +42,7 @@ func (m *Manager) Ping(t *plane.Tunnel, now mono.Time, done func([]PingResult)) 
 }
 
 // endPings finishes those that are answered or overdue, and returns when the next is due.
-func (k *link) endPings(now mono.Time) mono.Time {
+func (k *driver) endPings(now mono.Time) mono.Time {
 	pings, next := k.pings, mono.Never
 	k.pings = nil
 	for _, p := range pings {
@@ -60,7 +60,7 @@ func (k *link) endPings(now mono.Time) mono.Time {
 		}
 		for _, r := range results {
 			if on := p.paths[r.Lane]; r.Lost && on.InUse {
-				on.Doubt()
+				on.MarkPotentiallyFailed()
 			}
 		}
 		p.done(results)

@@ -11,7 +11,7 @@ import (
 )
 
 // widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
-func (k *link) widen(candidates []*path.Path, now mono.Time) {
+func (k *driver) widen(candidates []*path.Path, now mono.Time) {
 	width := k.scheduler.Width()
 	if ports := (width - len(k.paths.pairs[0].learnt)) / 2; ports > 0 && width > schedule.MinPaths && k.paths.filtered() {
 		k.askToOpen(candidates, min(ports, maxLearnt/2), now)
@@ -19,7 +19,7 @@ func (k *link) widen(candidates []*path.Path, now mono.Time) {
 }
 
 // askToOpen asks the peer to open its NAT or firewall for up to so many paths that have not answered. Our probes have just opened our side for them.
-func (k *link) askToOpen(paths []*path.Path, most int, now mono.Time) {
+func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	f, msg := &k.failover, &wire.Punch{}
 	if now.Sub(f.punchSent) < slowInterval/2 {
 		return
@@ -33,7 +33,7 @@ func (k *link) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	k.tell(msg, now)
 }
 
-func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
+func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 	if k.relayed() || now.Sub(k.failover.punchHeard) < slowInterval/4 {
 		return
 	}
@@ -42,7 +42,7 @@ func (k *link) heardPunch(msg *wire.Punch, now mono.Time) {
 		if !k.host.Budget.Spend(path.Handshake, 2, 0, now) {
 			return
 		}
-		route := k.paths.home
+		route := k.paths.primary
 		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
 		probe := &wire.Probe{Cost: k.paths.ownCost(route)} // ID 0 is not echoed
 		k.send(route, probe, 0, now)

@@ -124,7 +124,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	return s, true
 }
 
-func (k *link) state(l *lane) string {
+func (k *driver) state(l *lane) string {
 	switch {
 	case l.path != nil && k.ready(l):
 		return StateUp
@@ -134,7 +134,7 @@ func (k *link) state(l *lane) string {
 	return StateOpening
 }
 
-func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
+func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
@@ -156,7 +156,7 @@ func (k *link) laneStatus(l *lane, now mono.Time) LaneStatus {
 	return s
 }
 
-func (k *link) whyNoLanes() string {
+func (k *driver) whyNoLanes() string {
 	switch {
 	case k.host.Count == 0:
 		return "lanes.count is 0 on this host"

@@ -53,7 +53,7 @@ func (h *lossHistory) steady(now mono.Time) float64 {
 }
 
 // lost returns how many of our datagrams have not reached the peer.
-func (k *link) lost() uint64 {
+func (k *driver) lost() uint64 {
 	lost := k.summary.closedLost
 	for _, l := range k.lanes {
 		lost += l.lost
@@ -62,7 +62,7 @@ func (k *link) lost() uint64 {
 }
 
 // summarise sends a Summary now and then, while there are heavy flows or new losses.
-func (k *link) summarise(now mono.Time) mono.Time {
+func (k *driver) summarise(now mono.Time) mono.Time {
 	s, lost := &k.summary, k.lost()
 	if lost != s.toldLost || k.demand.heavy || k.busy && s.fresh(now) && slices.ContainsFunc(s.peer.Lanes, func(l wire.LaneSummary) bool { return l.Flows > 0 }) {
 		k.host.stats.TxLost += lost - s.toldLost
@@ -86,7 +86,7 @@ func (k *link) summarise(now mono.Time) mono.Time {
 	return now.Add(slowInterval)
 }
 
-func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
+func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	s := &k.summary
 	if msg.Lost < s.peer.Lost {
 		return
@@ -98,7 +98,7 @@ func (k *link) heardSummary(msg *wire.Summary, now mono.Time) {
 
 // bottlenecks returns how many separate queues the transfers wait in. The evidence for any one pair
 // of paths comes and goes, so two that share with a third count as one.
-func (k *link) bottlenecks(now mono.Time) (n int) {
+func (k *driver) bottlenecks(now mono.Time) (n int) {
 	var paths []*path.Path
 	for _, l := range k.lanes {
 		if k.scheduler != nil && l.path != nil && l.isQueued(now) && l.load.Bulk > 0 {

@@ -7,7 +7,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// survey is when a link has last consulted its scheduler.
+// survey is when a driver has last consulted its scheduler.
 type survey struct {
 	// news says that echoes have come since.
 	news    bool
@@ -18,7 +18,7 @@ type survey struct {
 }
 
 // optimise sends the scheduler's trains and carries out its plans, while there are heavy flows. It returns when it is next due.
-func (k *link) optimise(now mono.Time) mono.Time {
+func (k *driver) optimise(now mono.Time) mono.Time {
 	if k.greeting.own.Want == 0 {
 		k.scheduler = nil
 		return mono.Never
@@ -68,7 +68,7 @@ func (k *link) optimise(now mono.Time) mono.Time {
 	return min(next, max(s.Deadline(), now.Add(path.Granularity)))
 }
 
-func (k *link) train(flows int, why path.Priority, now mono.Time) {
+func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 	s := k.scheduler
 	// A path that has never answered is closed to us, where one that fails now and then must be remembered.
 	closed := s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
@@ -77,7 +77,7 @@ func (k *link) train(flows int, why path.Priority, now mono.Time) {
 			s.Add(l.path)
 		}
 	}
-	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.Unsure(now) }) {
+	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
@@ -92,7 +92,7 @@ func (k *link) train(flows int, why path.Priority, now mono.Time) {
 }
 
 // scheduled describes the lanes that have paths, and numbers returns their numbers.
-func (k *link) scheduled(now mono.Time) (lanes []schedule.Lane) {
+func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 	for _, l := range k.lanes {
 		if l.path == nil {
 			continue
@@ -107,7 +107,7 @@ func (k *link) scheduled(now mono.Time) (lanes []schedule.Lane) {
 	return lanes
 }
 
-func (k *link) numbers() (numbers []int) {
+func (k *driver) numbers() (numbers []int) {
 	for _, l := range k.lanes {
 		if l.path != nil {
 			numbers = append(numbers, l.number)
@@ -116,10 +116,10 @@ func (k *link) numbers() (numbers []int) {
 	return numbers
 }
 
-func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
+func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	for _, move := range plan.Moves {
 		l := k.lanes[numbers[move.Lane]]
-		k.steer(l, move.To, string(move.Reason), l.drain(), now)
+		k.migrate(l, move.To, string(move.Reason), l.drain(), now)
 		k.host.stats.Searches++
 	}
 	for _, move := range plan.Moves {
@@ -144,7 +144,7 @@ func (k *link) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 // With every path full, that cut the 90th percentile of small calls beside CUBIC transfers from 19 ms to 3.5. It is off by default because it
 // drops users' packets on purpose, BBR ignores it, and it yields the path to other hosts' transfers. Turn on lanes.give_way
 // where calls matter more than a few percent of bulk, on paths that are the host's alone. See journal/giving-way.md.
-func (k *link) giveWay(now mono.Time) {
+func (k *driver) giveWay(now mono.Time) {
 	base := k.lanes[0]
 	queue := base.path.Delay.Latest - base.path.Delay.Base()
 	// Behind a queue shorter than the empty round trip, the path would run dry.

@@ -15,26 +15,26 @@ import (
 const anyCost = uplink.Unusable - 1
 
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
-// that has not mended the base within a timeout may take any.
-func (k *link) costLimit(now mono.Time) int {
-	if since := k.manager.TroubleSince(k.base()); since != 0 && k.base().Unsure(now) && now.Sub(since) >= k.patience() {
+// that has not moved the base within a timeout may take any.
+func (k *driver) costLimit(now mono.Time) int {
+	if since := k.manager.ProbedSince(k.base()); since != 0 && k.base().MayHaveFailed(now) && now.Sub(since) >= k.timeout() {
 		return anyCost
 	}
 	return min(k.paths.costOf(k.base().Route), anyCost)
 }
 
-func (k *link) affordable(p *path.Path, now mono.Time) bool {
+func (k *driver) affordable(p *path.Path, now mono.Time) bool {
 	return k.paths.costOf(p.Route) <= k.costLimit(now)
 }
 
-func (k *link) refreshPairs(now mono.Time) {
+func (k *driver) refreshPairs(now mono.Time) {
 	k.paths.refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
 }
 
 // obeyRoutes takes the lanes off the paths that the routing table no longer allows, and reports whether any has moved.
-func (k *link) obeyRoutes(now mono.Time) bool {
-	ps, moved := &k.paths, k.paths.home != k.tunnel.Path()
-	k.followHome(now)
+func (k *driver) obeyRoutes(now mono.Time) bool {
+	ps, moved := &k.paths, k.paths.primary != k.tunnel.Path()
+	k.followPrimary(now)
 	k.failover.resume = slices.DeleteFunc(k.failover.resume, ps.forbidden)
 	for _, l := range slices.Backward(k.lanes) {
 		if l.path == nil || !ps.forbidden(l.path.Route) {
@@ -42,9 +42,9 @@ func (k *link) obeyRoutes(now mono.Time) bool {
 		}
 		var to *path.Path
 		if l.number == 0 {
-			to = ps.get(ps.home, &l.path.RTT)
+			to = ps.get(ps.primary, &l.path.RTT)
 		}
-		k.steer(l, to, reasonRerouted, l.path.RTT.PTO(), now)
+		k.migrate(l, to, reasonRerouted, l.path.RTT.PTO(), now)
 		moved = true
 	}
 	if moved {
@@ -56,19 +56,19 @@ func (k *link) obeyRoutes(now mono.Time) bool {
 const reasonRerouted = "the links or routes changed"
 
 // openPairs returns the pairs of addresses that new paths are drawn from.
-func (k *link) openPairs(now mono.Time) []*pair {
+func (k *driver) openPairs(now mono.Time) []*pair {
 	k.refreshPairs(now)
 	return k.paths.open(k.costLimit(now), now)
 }
 
 // reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
 // dead link like any other path. This finds the way back, and needs no timer: it matters only while data moves.
-func (k *link) reviewPairs(now mono.Time) {
+func (k *driver) reviewPairs(now mono.Time) {
 	ps, moving := &k.paths, k.nextTick != mono.Never
 	if moving || ps.ownOffer == nil {
 		k.refreshPairs(now)
 	}
-	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().Unsure(now) || !k.tunnel.Primary() {
+	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().MayHaveFailed(now) || !k.tunnel.Primary() {
 		return
 	}
 	if moving {
@@ -76,7 +76,7 @@ func (k *link) reviewPairs(now mono.Time) {
 	}
 	for _, l := range k.lanes[1:] {
 		if l.working(now) && !k.affordable(l.path, now) {
-			k.steer(l, nil, reasonCheaper, l.drain(), now)
+			k.migrate(l, nil, reasonCheaper, l.drain(), now)
 			k.manager.Reassign()
 		}
 	}
@@ -88,15 +88,15 @@ func (k *link) reviewPairs(now mono.Time) {
 			k.scheduler.Changed(now)
 		}
 	}
-	// The home is what a lighthouse hands out, and what keeps a NAT open.
-	home, used := ps.pairs[0], ps.pairOf(k.base().Route)
-	if used != nil && used != home && used.asked == 0 && used.poolLost == 0 && (home.silent(now) || ps.cost(home) > ps.cost(used)) {
+	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
+	primary, used := ps.pairs[0], ps.pairOf(k.base().Route)
+	if used != nil && used != primary && used.asked == 0 && used.poolLost == 0 && (primary.silent(now) || ps.cost(primary) > ps.cost(used)) {
 		k.host.Rehome(k.tunnel, used.route, now)
 	}
 }
 
 // retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper.
-func (k *link) retryPairs(now mono.Time) {
+func (k *driver) retryPairs(now mono.Time) {
 	ps, base := &k.paths, k.lanes[0]
 	for _, pr := range ps.pairs {
 		gain := ps.costOf(base.path.Route) - ps.cost(pr)
@@ -104,14 +104,14 @@ func (k *link) retryPairs(now mono.Time) {
 			pr.trials = nil
 			continue
 		}
-		if i := slices.IndexFunc(pr.trials, func(p *path.Path) bool { return p.Sound(now) && !p.InUse }); i >= 0 && gain > 0 {
+		if i := slices.IndexFunc(pr.trials, func(p *path.Path) bool { return p.Stable(now) && !p.InUse }); i >= 0 && gain > 0 {
 			if p := pr.trials[i]; p.LosingLong() {
 				k.searchMTU(p, now)
 				pr.trials = nil
 			} else if p.Validated < pr.tried {
 				k.validate(p, path.Handshake, now)
 			} else {
-				k.steer(base, p, reasonCheaper, base.drain(), now)
+				k.migrate(base, p, reasonCheaper, base.drain(), now)
 				k.host.stats.Searches++
 				continue
 			}
@@ -149,7 +149,7 @@ type PairStatus struct {
 	State string
 }
 
-func (k *link) pairStatus(now mono.Time) (pairs []PairStatus) {
+func (k *driver) pairStatus(now mono.Time) (pairs []PairStatus) {
 	for _, pr := range k.paths.pairs {
 		state := PairSpare
 		switch {

@@ -13,7 +13,7 @@
 //	lifecycle    which of a peer's tunnels is primary, and how each ends
 //	liveness     tests, trust and renewal
 //	roaming      following a peer that moves, and looking for a better address
-//	nebulaPaths  the driver of compat.Watch, which keeps Nebula peers on paths that work
+//	nebulaPaths  the driver of compat.Monitor, which keeps Nebula peers on paths that work
 //	relays       relay set-up, in all three roles
 //	discoverer   the driver of lighthouse.Discovery
 //	recvErrors   the unauthenticated "unknown index", in both directions
@@ -227,7 +227,7 @@ func (m *Mesh) Tick(now mono.Time) {
 	}
 }
 
-// Observe takes what lighthouse.Watch has found. If this host has lost an
+// Observe takes what lighthouse.Monitor has found. If this host has lost an
 // address, it tests every tunnel, which shows each peer the new one.
 func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	lost := slices.ContainsFunc(m.localAddrs, func(a netip.Addr) bool { return !slices.Contains(s.Local, a) })

@@ -27,13 +27,13 @@ const (
 // nebulaPathState is what nebulaPaths keeps for each tunnel.
 type nebulaPathState struct {
 	// monitor is nil unless the tunnel is the primary to a Nebula peer.
-	monitor *compat.Watch
+	monitor *compat.Monitor
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
 }
 
-// nebulaPaths gives each primary tunnel to a Nebula peer a compat.Watch, and carries out its plans.
+// nebulaPaths gives each primary tunnel to a Nebula peer a compat.Monitor, and carries out its plans.
 type nebulaPaths struct {
 	self   *self
 	out    *messenger
@@ -61,12 +61,12 @@ func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
 		return
 	}
 	s := &t.nebula
-	s.prefix = compat.KnockPrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.KnockPrefix(i)] == nil }))
-	s.monitor, n.byPrefix[s.prefix] = compat.NewWatch(t.Path(), t.rtt, s.prefix, n.rand), t
+	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
+	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(t.Path(), t.rtt, s.prefix, n.rand), t
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}
-	t.ExpectKnocks(s.prefix)
+	t.ExpectProbes(s.prefix)
 	s.step = n.timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.rtt)
 	n.step(t, now)
@@ -81,7 +81,7 @@ func (n *nebulaPaths) release(t *tunnel) {
 		s.spare.Moved()
 	}
 	s.step.Stop()
-	t.UnexpectKnocks(s.prefix)
+	t.UnexpectProbes(s.prefix)
 	delete(n.byPrefix, s.prefix)
 	delete(n.silent, t)
 	s.monitor = nil
@@ -110,7 +110,7 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 	n.obeyRoutes(t, now)
 	view := compat.View{
 		Counters: t.Counters(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
-		Knocks: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget,
+		AcceptsRecvErrors: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget,
 		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
@@ -133,8 +133,8 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 	case compat.Test:
 		n.out.count.Tx.TestRequest++
 		t.SendOn(a.Route, wire.TypeTest, wire.SubtypeTestRequest, a.Label.Body(), now)
-	case compat.Knock:
-		n.knock(a, now)
+	case compat.Probe:
+		n.sendProbe(a, now)
 	case compat.Drain:
 		n.drain(t, now)
 	case compat.Move, compat.FailOver:
@@ -164,9 +164,9 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 	}
 }
 
-// knock sends what looks like a sealed message for a tunnel that the peer has lost. Of
+// sendProbe sends what looks like a sealed message for a tunnel that the peer has lost. Of
 // the types that may be long, lighthouse messages are the ones that no release acts on unread.
-func (n *nebulaPaths) knock(a compat.Action, now mono.Time) {
+func (n *nebulaPaths) sendProbe(a compat.Action, now mono.Time) {
 	datagram := wire.Header{Type: wire.TypeLighthouse, Index: a.Index, Counter: wire.FirstCounter}.Append(make([]byte, 0, a.Size+8))
 	for len(datagram) < a.Size {
 		datagram = binary.BigEndian.AppendUint64(datagram, n.rand.Uint64())
@@ -174,10 +174,10 @@ func (n *nebulaPaths) knock(a compat.Action, now mono.Time) {
 	n.plane.SendRaw(a.Route, datagram[:a.Size], now)
 }
 
-// knocked takes a recv_error, which may answer a knock.
-func (n *nebulaPaths) knocked(index wire.Index, now mono.Time) {
-	if t := n.byPrefix[compat.KnockPrefix(index)]; t != nil {
-		t.nebula.monitor.Knocked(index, now)
+// probeAnswered takes a recv_error, which may answer a probe.
+func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
+	if t := n.byPrefix[compat.ProbePrefix(index)]; t != nil {
+		t.nebula.monitor.ProbeAnswered(index, now)
 		n.step(t, now)
 	}
 	for _, t := range n.table.byRemote[index] {

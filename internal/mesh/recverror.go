@@ -103,7 +103,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 		return
 	}
 	r.dialer.later(index, from)
-	r.nebulaPaths.knocked(index, now)
+	r.nebulaPaths.probeAnswered(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {

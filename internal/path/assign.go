@@ -69,7 +69,7 @@ func (m *Manager) openPaths() mono.Time {
 
 // assignGap leaves the peer in peace if no flow waits. A search that has found nothing then slows down as it ages.
 func (m *Manager) assignGap() time.Duration {
-	gap := m.view.Patience
+	gap := m.view.Timeout
 	if !m.view.Hurry {
 		if gap = max(gap, MaxPTO); m.assign.Exhausted() {
 			gap = max(gap, min(m.assign.Last.Sub(m.assign.Began)/4, maxAssignGap))

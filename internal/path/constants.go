@@ -33,8 +33,8 @@ const (
 	RetestInterval = 750 * time.Millisecond
 	// usualLossMemory is how many probes the usual loss is averaged over.
 	usualLossMemory = 128
-	// soundAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.
-	soundAfter = time.Second
+	// stableAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.
+	stableAfter = time.Second
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second
 	maxHoldDown   = 16 * time.Second

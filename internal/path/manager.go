@@ -59,8 +59,8 @@ type View struct {
 	Breadth Breadth
 	// Migrating says that every probe draws the peer to its path, so that paths cannot be compared.
 	Migrating bool
-	// Patience is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
-	Patience, Slowest time.Duration
+	// Timeout is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
+	Timeout, Slowest time.Duration
 	// Size is that of a full-size probe, and Passed when something so long last got through.
 	Size   int
 	Passed mono.Time
@@ -77,8 +77,8 @@ const (
 	Send Kind = iota
 	// Seek is Send for a search that the peer may share. It is Urgent if the last round brought nothing.
 	Seek
-	// Troubled says that Lane's path is being probed from now on.
-	Troubled
+	// SearchBegan says that Lane's path is being probed from now on.
+	SearchBegan
 	// Recovered says that it works after all. The trouble began at Since.
 	Recovered
 	// GiveUp ends the wait for Lane's data. Its next packet will raise another search.
@@ -126,14 +126,14 @@ type Manager struct {
 	LastFailure mono.Time
 
 	phase Phase
-	// repair looks for paths in place of those in trouble, and assign for lanes that have none.
-	repair, assign Search
-	trial          trial
+	// failover looks for paths in place of those in trouble, and assign for lanes that have none.
+	failover, assign Search
+	trial            trial
 	// tried is the paths that those searches have probed.
 	tried []*Path
-	// troubles has, for each path in use that is being probed, since when.
-	troubles map[*Path]mono.Time
-	left     []left
+	// probedSince has, for each path in use that is being probed, since when.
+	probedSince map[*Path]mono.Time
+	left        []left
 
 	// These last for one Step.
 	view    View
@@ -144,11 +144,11 @@ type Manager struct {
 // Step returns what to do, in order, and when to call it again. That is now if the Actions change the View.
 func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time) {
 	if now < m.Busy {
-		v.Breadth, v.Patience = Sparing, max(v.Patience, MaxPTO)
+		v.Breadth, v.Timeout = Sparing, max(v.Timeout, MaxPTO)
 	}
 	m.view, m.now = v, now
 	if next = now; !m.replaceFailed() && !m.fill() {
-		next = min(m.probeTroubled(), m.probeOnTrial(), m.openPaths(), m.confirm())
+		next = min(m.probeFailing(), m.probeOnTrial(), m.openPaths(), m.confirm())
 	}
 	for _, p := range v.Lanes {
 		if p != nil {
@@ -158,14 +158,14 @@ func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time)
 	switch {
 	case len(m.failed()) > 0:
 		m.phase = Validating
-	case m.repair.Rounds > 0:
+	case m.failover.Rounds > 0:
 		m.phase = Probing
 	case len(m.left) > 0:
 		m.phase = Moved
 	default:
-		m.phase, m.troubles = Idle, nil
+		m.phase, m.probedSince = Idle, nil
 	}
-	if m.repair.Rounds+m.assign.Rounds == 0 {
+	if m.failover.Rounds+m.assign.Rounds == 0 {
 		m.tried = nil
 	}
 	actions, m.actions, m.view = m.actions, nil, View{}
@@ -180,17 +180,17 @@ func (m *Manager) Waited(d time.Duration, now mono.Time) {
 // Phase returns that of the last Step.
 func (m *Manager) Phase() Phase { return m.phase }
 
-// TroubleSince returns when the present trouble of a path in use was first probed, or 0.
-func (m *Manager) TroubleSince(p *Path) mono.Time { return m.troubles[p] }
+// ProbedSince returns when the present trouble of a path in use was first probed, or 0.
+func (m *Manager) ProbedSince(p *Path) mono.Time { return m.probedSince[p] }
 
-// Repair returns the search for paths in place of those in trouble. It has no Rounds if there is none.
-func (m *Manager) Repair() *Search { return &m.repair }
+// Failover returns the search for paths in place of those in trouble. It has no Rounds if there is none.
+func (m *Manager) Failover() *Search { return &m.failover }
 
 // Tried returns the paths that the searches under way have probed.
 func (m *Manager) Tried() []*Path { return m.tried }
 
 // Forget ends the searches, as the paths that they tried are no longer to be had.
-func (m *Manager) Forget() { m.repair, m.assign, m.trial, m.tried = Search{}, Search{}, trial{}, nil }
+func (m *Manager) Forget() { m.failover, m.assign, m.trial, m.tried = Search{}, Search{}, trial{}, nil }
 
 func (m *Manager) do(a Action) { m.actions = append(m.actions, a) }
 
@@ -212,7 +212,7 @@ func (m *Manager) try(paths []*Path, probe Action, why Priority) {
 func (m *Manager) escalate(search *Search, round Round) {
 	answering, narrow := m.Answered >= search.Began, m.view.Passed < search.Began
 	// A lane that works shows whether the peer is answering at all, and at full size.
-	if i := slices.IndexFunc(m.view.Lanes, func(p *Path) bool { return p != nil && !p.Unsure(m.now) }); i >= 0 && narrow {
+	if i := slices.IndexFunc(m.view.Lanes, func(p *Path) bool { return p != nil && !p.MayHaveFailed(m.now) }); i >= 0 && narrow {
 		if m.do(Action{Kind: Send, Path: m.view.Lanes[i]}); answering {
 			m.validate(m.view.Lanes[i], 0, round.Priority)
 		}
@@ -221,6 +221,6 @@ func (m *Manager) escalate(search *Search, round Round) {
 		m.do(Action{Kind: Measure, Path: m.base()})
 	}
 	if answering {
-		m.do(Action{Kind: Answering, Urgent: search == &m.repair || round.Overdue})
+		m.do(Action{Kind: Answering, Urgent: search == &m.failover || round.Overdue})
 	}
 }

@@ -91,7 +91,7 @@ func (p *peer) act(actions []path.Action) {
 			p.say("the MTU is in doubt")
 		case path.Unreachable:
 			p.say("unreachable")
-		case path.Troubled, path.Answering:
+		case path.SearchBegan, path.Answering:
 		}
 	}
 	if len(probes) > 20 {
@@ -112,7 +112,7 @@ func (p *peer) run(d time.Duration) {
 		if p.now.Sub(mono.Start)%path.ReportInterval == 0 {
 			base.Sent(p.now)
 			p.carry(base, 0, func() { base.Acked(); p.manager.Delivered = p.now })
-			if base.Suspected() {
+			if base.LossSuspected() {
 				p.send(base, 0)
 			}
 		}
@@ -121,7 +121,7 @@ func (p *peer) run(d time.Duration) {
 			var actions []path.Action
 			actions, next = p.manager.Step(path.View{
 				Source: p, Budget: &p.budget, Lanes: p.lanes, Wanted: len(p.lanes) - 1, Hurry: true,
-				Patience: base.RTT.PTO(), Size: fullSize, Passed: p.passed, Spoke: p.now,
+				Timeout: base.RTT.PTO(), Size: fullSize, Passed: p.passed, Spoke: p.now,
 			}, p.now)
 			if p.act(actions); p.manager.Phase() != p.phase {
 				p.phase = p.manager.Phase()
@@ -174,7 +174,7 @@ func (p *peer) play(t *testing.T, d *datadriven.TestData) {
 			}
 		}
 	case "suspect":
-		p.lanes[0].Suspect(0.3)
+		p.lanes[0].SuspectLoss(0.3)
 	case "pause":
 		var length time.Duration
 		d.ScanArgs(t, "length", &length)

@@ -2,7 +2,7 @@
 // works, its round trip and its delay. Its machines are given events and the time, and call nothing.
 //
 // A caller tells a Path of data that is outstanding and acknowledged, and passes every probe through
-// the peer's Probes. While any Path in use is Unsure, it probes that Path and others as a Search says,
+// the peer's Probes. While any Path in use may have failed, it probes that Path and others as a Search says,
 // within the host's Budget. Once one has Failed, it moves to another that has Answered.
 package path
 
@@ -99,8 +99,8 @@ func (p *Path) Deadline() mono.Time {
 	return mono.Never
 }
 
-// Unsure reports whether a path in use calls for a Search.
-func (p *Path) Unsure(now mono.Time) bool { return p.State(now) >= PotentiallyFailed }
+// MayHaveFailed reports whether a path in use calls for a Search.
+func (p *Path) MayHaveFailed(now mono.Time) bool { return p.State(now) >= PotentiallyFailed }
 
 // Fault returns why the path last failed, and when. It is empty if that proved to be a long queue.
 func (p *Path) Fault() (Fault, mono.Time) { return p.fault, p.failed }
@@ -120,15 +120,15 @@ func (p *Path) Acked() {
 	}
 }
 
-// Doubt makes the path potentially failed, on evidence from elsewhere.
-func (p *Path) Doubt() {
+// MarkPotentiallyFailed makes the path potentially failed, on evidence from elsewhere.
+func (p *Path) MarkPotentiallyFailed() {
 	if p.state != Failed {
 		p.state = PotentiallyFailed
 	}
 }
 
-// Suspect notes that a share of the data was lost, which may be only its own congestion. Small probes tell which.
-func (p *Path) Suspect(loss float64) {
+// SuspectLoss notes that a share of the data was lost, which may be only its own congestion. Small probes tell which.
+func (p *Path) SuspectLoss(loss float64) {
 	p.excess, p.suspected = max(p.excess, suspectExcess, loss*lossyExcess/2), true
 }
 
@@ -139,15 +139,15 @@ func (p *Path) Excuse(now mono.Time) {
 	}
 }
 
-// Suspected reports whether more probes are needed to tell whether the path is lossy.
-func (p *Path) Suspected() bool { return p.suspected && p.state != Failed }
+// LossSuspected reports whether more probes are needed to tell whether the path is lossy.
+func (p *Path) LossSuspected() bool { return p.suspected && p.state != Failed }
 
 // LosingLong reports whether the last full-size probe was lost, so that another should follow.
 func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
 
-// Sound reports whether the path has been answering every probe of late, and so may be moved to by choice.
-func (p *Path) Sound(now mono.Time) bool {
-	return p.State(now) == Active && now.Sub(p.missed) > soundAfter
+// Stable reports whether the path has been answering every probe of late, and so may be moved to by choice.
+func (p *Path) Stable(now mono.Time) bool {
+	return p.State(now) == Active && now.Sub(p.missed) > stableAfter
 }
 
 // Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.

@@ -37,7 +37,7 @@ func (s *story) look() {
 		state := p.State(s.now).String()
 		if fault, _ := p.Fault(); p.State(s.now) == path.Failed {
 			state += fmt.Sprintf(" for %v: %s", p.Deadline().Sub(s.failedAt(p)), fault)
-		} else if p.Suspected() {
+		} else if p.LossSuspected() {
 			state += ", and suspected of loss"
 		}
 		if state != s.shown[name] {
@@ -109,10 +109,10 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) {
 	case "ack":
 		s.paths[words[0]].Acked()
 	case "suspect":
-		s.paths[words[0]].Suspect(0)
+		s.paths[words[0]].SuspectLoss(0)
 	case "show":
 		p := s.paths[words[0]]
-		s.say("%s has a timeout of %v; validated %v, sound %v", words[0], p.RTT.PTO().Round(ms), p.Validated != 0, p.Sound(s.now))
+		s.say("%s has a timeout of %v; validated %v, sound %v", words[0], p.RTT.PTO().Round(ms), p.Validated != 0, p.Stable(s.now))
 	case "search":
 		var search path.Search
 		for range times {

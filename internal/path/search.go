@@ -16,7 +16,7 @@ type Search struct {
 
 // Round is what to send now.
 type Round struct {
-	// Others is how many paths to probe, beside OwnProbes on each that is Unsure.
+	// Others is how many paths to probe, beside OwnProbes on each that may have failed.
 	Others   int
 	Priority Priority
 	// Overdue says that a few dead paths do not explain it: the peer may be gone or elsewhere, or all paths narrow.

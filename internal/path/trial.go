@@ -21,7 +21,7 @@ type trial struct {
 }
 
 // onTrial reports whether the base is in trouble, and must be sent a batch of probes before it is left.
-func (m *Manager) onTrial() bool { return m.base().Caution > 0 && m.troubles[m.base()] != 0 }
+func (m *Manager) onTrial() bool { return m.base().Caution > 0 && m.probedSince[m.base()] != 0 }
 
 // awaitsTrial reports whether the first batch may yet show that the base works.
 func (m *Manager) awaitsTrial() bool {
@@ -32,7 +32,7 @@ func (m *Manager) awaitsTrial() bool {
 // probeOnTrial returns when it is next due.
 func (m *Manager) probeOnTrial() mono.Time {
 	t, p := &m.trial, m.base()
-	others := m.answering(0, m.troubles[p])
+	others := m.answering(0, m.probedSince[p])
 	switch {
 	case !m.onTrial() || len(others) == 0:
 		return mono.Never

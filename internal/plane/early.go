@@ -20,8 +20,8 @@ const (
 // has been read.
 type early struct {
 	expected indexTable[wire.Index]
-	// knocks has the other indexes that are expected, though no session has them: the prefixes of our knocks.
-	knocks indexTable[Tunnel]
+	// probes has the other indexes that are expected, though no session has them: the prefixes of our probes.
+	probes indexTable[Tunnel]
 
 	mu   sync.Mutex
 	kept []earlyDatagram
@@ -42,15 +42,15 @@ func (p *Plane) Unexpect(index wire.Index) {
 	p.early.expected.remove(index, p.early.expected.get(index))
 }
 
-// KnockIDs masks the part of a knock's index that numbers it. The rest, its prefix, names its tunnel.
-const KnockIDs = 1<<12 - 1
+// ProbeIDs masks the part of a probe's index that numbers it. The rest, its prefix, names its tunnel.
+const ProbeIDs = 1<<12 - 1
 
-// ExpectKnocks makes the recv_errors that have a prefix events of t, until UnexpectKnocks. They then keep their place
-// among its other events. If they waited with strangers' messages, a busy host would take its knocks for lost.
-func (t *Tunnel) ExpectKnocks(prefix wire.Index) { _ = t.plane.early.knocks.put(prefix, t) } // the caller's prefixes differ
+// ExpectProbes makes the recv_errors that have a prefix events of t, until UnexpectProbes. They then keep their place
+// among its other events. If they waited with strangers' messages, a busy host would take its probes for lost.
+func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.put(prefix, t) } // the caller's prefixes differ
 
-// UnexpectKnocks undoes ExpectKnocks.
-func (t *Tunnel) UnexpectKnocks(prefix wire.Index) { t.plane.early.knocks.remove(prefix, t) }
+// UnexpectProbes undoes ExpectProbes.
+func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.remove(prefix, t) }
 
 // keepEarly returns false if the index has just become known.
 func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {

@@ -13,7 +13,7 @@ type EventKind uint8
 const (
 	// EventHandshake is a handshake datagram: Header, Body and From.
 	EventHandshake EventKind = iota
-	// EventRecvError is a direct, unauthenticated recv_error: Header and From. If it may answer a knock, also Tunnel.
+	// EventRecvError is a direct, unauthenticated recv_error: Header and From. If it may answer a probe, also Tunnel.
 	EventRecvError
 	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
 	// If it is a relay frame around a handshake's message 1, that is the Body.

@@ -90,7 +90,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return
 	case h.Type == wire.TypeRecvError:
 		if from.Relay == nil {
-			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.knocks.get(h.Index &^ KnockIDs), Header: h, From: *from})
+			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, From: *from})
 		}
 		return
 	case len(b) < wire.Overhead:

@@ -29,7 +29,7 @@ func (m *model) exchange(lanes []int) (moves []Move) {
 	for _, small := range lanes {
 		for _, large := range lanes {
 			long, short := m.on[small], m.on[large]
-			if m.limited(small) || !m.limited(large) || long.samples == 0 || long.Unsure(m.now) || short.Unsure(m.now) || long.LosingLong() || short.LosingLong() {
+			if m.limited(small) || !m.limited(large) || long.samples == 0 || long.MayHaveFailed(m.now) || short.MayHaveFailed(m.now) || long.LosingLong() || short.LosingLong() {
 				continue
 			}
 			if g := (m.rateOn(small, short) + m.rateOn(large, long)) / (m.lanes[small].Goodput + m.lanes[large].Goodput); g > gain {

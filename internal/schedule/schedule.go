@@ -156,7 +156,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	if _, ok := s.bestMove(m, m.loaded, spare[:min(len(spare), 1)], true); ok && !slices.Contains(wanted, spare[0]) {
 		wanted = append(wanted, spare[0])
 	}
-	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Sound(now) && m.free(c) })
+	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Stable(now) && m.free(c) })
 	s.policed = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
 		l := m.lanes[i]
 		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
@@ -182,10 +182,10 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 // spares returns the candidates that no lane has and that answer well, and those of them that a lane may move to at once.
 func (s *Scheduler) spares(stale, now mono.Time) (spare, ready []*candidate) {
 	for _, c := range s.candidates {
-		if !c.Sound(now) {
+		if !c.Stable(now) {
 			c.clean = 0
 		}
-		if c.InUse || !c.Sound(now) || !c.Delay.Known {
+		if c.InUse || !c.Stable(now) || !c.Delay.Known {
 			continue
 		}
 		if spare = append(spare, c); c.Validated > stale && c.trusted(s.failed, now) {
@@ -224,7 +224,7 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 	for _, i := range lanes {
 		l, from := m.lanes[i], m.on[i]
 		// A move by choice off a path that may have died would wait for markers that never come.
-		if from.Unsure(m.now) {
+		if from.MayHaveFailed(m.now) {
 			continue
 		}
 		why, staying := Slow, m.loads[from.slot].goodput
@@ -307,7 +307,7 @@ func (s *Scheduler) grow(m *model, best *candidate) bool {
 // quickest returns a path for the base that has less delay by more than the noise, if there is one.
 func (s *Scheduler) quickest(m *model, spare []*candidate) *candidate {
 	base := m.on[0]
-	if len(spare) == 0 || !base.Delay.Known || base.Unsure(m.now) {
+	if len(spare) == 0 || !base.Delay.Known || base.MayHaveFailed(m.now) {
 		return nil
 	}
 	// Transfers begin on the base, and must leave it first. BBR sizes its window by the least round trip of the last 10 s, wherever it saw that.

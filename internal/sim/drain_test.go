@@ -26,13 +26,13 @@ func (s scene) offListenPort(a, b *sim.Host) []*sim.Flow {
 	return []*sim.Flow{s.AddFlow(a, b, ms, 200), s.AddFlow(b, a, ms, 200)}
 }
 
-// onLastKnock calls do, some time after the last of the knocks that precede a's return to the listen port.
-func (s scene) onLastKnock(a *sim.Host, after time.Duration, do func()) {
+// onLastProbe calls do, some time after the last of the probes that precede a's return to the listen port.
+func (s scene) onLastProbe(a *sim.Host, after time.Duration, do func()) {
 	const needed = 24
-	knocks := 0
+	probes := 0
 	s.Net.Tap = func(d sim.Datagram) bool {
 		if h, _ := wire.ParseHeader(d.Data); d.From == a.Listen() && h.Type == wire.TypeLighthouse {
-			if knocks++; knocks == needed {
+			if probes++; probes == needed {
 				s.After(after, do)
 			}
 		}
@@ -46,7 +46,7 @@ func TestReturnToTheListenPortLosesNothingThoughTheOldPathGrowsLonger(t *testing
 			withPair(t, true, func(s scene, a, b *sim.Host) {
 				flows := s.offListenPort(a, b)
 				out, back := s.links(a, b)
-				s.onLastKnock(a, after, func() { out.Delay, back.Delay = 81*ms, 81*ms })
+				s.onLastProbe(a, after, func() { out.Delay, back.Delay = 81*ms, 81*ms })
 				_, ok := s.Until(10*second, 10*ms, func() bool { return a.Peer(b).LocalPort == sim.ListenPort })
 				s.run(second)
 				s.want(ok && out.Delay > ms && a.Stats().Counters.PortMoves == 2, "the moves were %+v", a.Peer(b).Moves)
@@ -62,7 +62,7 @@ func TestDrainThatIsNeverAnsweredEndsAsAFailover(t *testing.T) {
 			withPair(t, true, func(s scene, a, b *sim.Host) {
 				flows := s.offListenPort(a, b)
 				out, _ := s.links(a, b)
-				s.onLastKnock(a, after, func() { out.Dead = true })
+				s.onLastProbe(a, after, func() { out.Dead = true })
 				_, died := s.Until(10*second, 10*ms, func() bool { return out.Dead })
 				s.want(died, "the return to the listen port never began")
 				s.run(2 * second)
@@ -79,7 +79,7 @@ func TestUpgradeDuringADrainLetsNoStragglerIn(t *testing.T) {
 			withPair(t, true, func(s scene, a, b *sim.Host) {
 				s.offListenPort(a, b)
 				out, _ := s.links(a, b)
-				s.onLastKnock(a, after, func() { out.Delay = 81 * ms })
+				s.onLastProbe(a, after, func() { out.Delay = 81 * ms })
 				_, moved := s.Until(10*second, ms, func() bool { return a.Peer(b).LocalPort == sim.ListenPort })
 				s.upgrade(a)
 				s.run(second)
@@ -147,7 +147,7 @@ func TestTunnelThatLeavesASlowRelayLosesNothing(t *testing.T) {
 	})
 }
 
-// Private addresses overlap, and any Nebula answers a knock.
+// Private addresses overlap, and any Nebula answers a probe.
 func TestFailoverTakesNoAddressWhereAnotherNebulaAnswers(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		other := s.AddHost("other")

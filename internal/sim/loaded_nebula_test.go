@@ -135,7 +135,7 @@ func TestSlowNebulaHubIsSentFewTests(t *testing.T) {
 		took := c.meet()
 		s.run(3 * second)
 		each := (heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
-		s.want(took <= 5500*ms && each <= 10, "all met in %v, and each peer sent %d tests and knocks", took, each)
+		s.want(took <= 5500*ms && each <= 10, "all met in %v, and each peer sent %d tests and probes", took, each)
 		s.Logf("all met in %v, with %d datagrams each: %v", took, each, heard)
 	})
 }
@@ -153,7 +153,7 @@ func TestPausedNebulaHubIsSentLittle(t *testing.T) {
 		c.hub.Pause(3 * second)
 		s.run(5 * second)
 		each := (heard[wire.TypeHandshake] + heard[wire.TypeTest] + heard[wire.TypeLighthouse]) / peers
-		s.want(each <= 40 && portMoves(c.peers) == 0, "%d moves, and %d handshake messages, tests and knocks each", portMoves(c.peers), each)
+		s.want(each <= 40 && portMoves(c.peers) == 0, "%d moves, and %d handshake messages, tests and probes each", portMoves(c.peers), each)
 		s.Logf("%d datagrams each: %v", each, heard)
 	})
 }

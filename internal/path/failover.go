@@ -23,10 +23,10 @@ type left struct {
 	silent, moved, ask, judge mono.Time
 }
 
-// probeTroubled probes the paths in trouble beside others, and returns when it is next due.
-func (m *Manager) probeTroubled() mono.Time {
-	search, patience := &m.repair, m.view.Patience
-	lanes, fresh := m.troubled()
+// probeFailing probes the paths in trouble beside others, and returns when it is next due.
+func (m *Manager) probeFailing() mono.Time {
+	search, patience := &m.failover, m.view.Timeout
+	lanes, fresh := m.mayHaveFailed()
 	if len(lanes) == 0 || fresh && m.Answered >= search.Began {
 		*search, m.trial = Search{}, trial{}
 	}
@@ -41,21 +41,21 @@ func (m *Manager) probeTroubled() mono.Time {
 	}
 	last := search.Last
 	if round, ok := search.Step(patience, m.now); ok {
-		m.repairRound(lanes, round, m.silentSince(last))
+		m.failoverRound(lanes, round, m.silentSince(last))
 	}
 	return search.Due(patience)
 }
 
-// troubled returns the lanes whose paths call for a search, and whether any has yet to be probed.
-func (m *Manager) troubled() (lanes []int, fresh bool) {
-	maps.DeleteFunc(m.troubles, func(p *Path, _ mono.Time) bool { return !p.InUse })
+// mayHaveFailed returns the lanes whose paths call for a search, and whether any has yet to be probed.
+func (m *Manager) mayHaveFailed() (lanes []int, fresh bool) {
+	maps.DeleteFunc(m.probedSince, func(p *Path, _ mono.Time) bool { return !p.InUse })
 	for lane, p := range m.view.Lanes {
-		switch since := m.troubles[p]; {
+		switch since := m.probedSince[p]; {
 		case p == nil:
-		case p.Unsure(m.now):
+		case p.MayHaveFailed(m.now):
 			lanes, fresh = append(lanes, lane), fresh || since == 0
 		case since != 0:
-			delete(m.troubles, p)
+			delete(m.probedSince, p)
 			m.do(Action{Kind: Recovered, Lane: lane, Since: since})
 		}
 	}
@@ -65,11 +65,11 @@ func (m *Manager) troubled() (lanes []int, fresh bool) {
 // silentSince reports whether nothing is known to have reached the peer since a time. A full queue may drop whole rounds of probes, and yet pass data.
 func (m *Manager) silentSince(t mono.Time) bool { return max(m.Answered, m.Delivered) < t }
 
-// repairRound sends one round. silent says that the one before it brought nothing.
-func (m *Manager) repairRound(lanes []int, round Round, silent bool) {
-	search, own := &m.repair, m.OwnProbes()
+// failoverRound sends one round. silent says that the one before it brought nothing.
+func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
+	search, own := &m.failover, m.OwnProbes()
 	if silent { // one answer is enough to start from, and an idle base must not keep backup links closed
-		m.base().Doubt()
+		m.base().MarkPotentiallyFailed()
 		lanes = []int{0}
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
@@ -93,12 +93,12 @@ func (m *Manager) repairRound(lanes []int, round Round, silent bool) {
 
 func (m *Manager) probeOwn(lane, probes int, urgent bool) {
 	p := m.view.Lanes[lane]
-	if m.troubles == nil {
-		m.troubles = map[*Path]mono.Time{}
+	if m.probedSince == nil {
+		m.probedSince = map[*Path]mono.Time{}
 	}
-	if m.troubles[p] == 0 {
-		m.troubles[p] = m.now
-		m.do(Action{Kind: Troubled, Lane: lane})
+	if m.probedSince[p] == 0 {
+		m.probedSince[p] = m.now
+		m.do(Action{Kind: SearchBegan, Lane: lane})
 	}
 	for range probes {
 		m.do(Action{Kind: Seek, Path: p, Urgent: urgent})
@@ -108,7 +108,7 @@ func (m *Manager) probeOwn(lane, probes int, urgent bool) {
 // failed returns the lanes whose paths have failed, and have been probed for it.
 func (m *Manager) failed() (lanes []int) {
 	for lane, p := range m.view.Lanes {
-		if m.troubles[p] != 0 && p.State(m.now) == Failed {
+		if m.probedSince[p] != 0 && p.State(m.now) == Failed {
 			lanes = append(lanes, lane)
 		}
 	}
@@ -122,16 +122,16 @@ func (m *Manager) replaceFailed() (moved bool) {
 		return false
 	}
 	// The only link that still answers may be a narrow one.
-	narrow := func(p *Path) bool { return min(p.Answered, p.LongSent) >= m.repair.Began && !p.Validating(m.now) }
-	if i := slices.IndexFunc(m.tried, narrow); i >= 0 && v.Passed < m.repair.Began {
+	narrow := func(p *Path) bool { return min(p.Answered, p.LongSent) >= m.failover.Began && !p.Validating(m.now) }
+	if i := slices.IndexFunc(m.tried, narrow); i >= 0 && v.Passed < m.failover.Began {
 		m.do(Action{Kind: Measure, Path: m.tried[i]})
 	}
 	// What passed before the latest of them fell silent may have died with it.
 	latest, run := mono.Time(0), lossFreeRun
 	for _, lane := range failed {
-		latest, run = max(latest, m.troubles[v.Lanes[lane]]), min(run, m.runToReplace(v.Lanes[lane]))
+		latest, run = max(latest, m.probedSince[v.Lanes[lane]]), min(run, m.runToReplace(v.Lanes[lane]))
 	}
-	m.makeSpares(len(failed), failed[0], latest, run, &m.repair, m.repair.Priority())
+	m.makeSpares(len(failed), failed[0], latest, run, &m.failover, m.failover.Priority())
 	for _, lane := range failed {
 		moved = m.replace(lane, run) || moved
 	}
@@ -141,7 +141,7 @@ func (m *Manager) replaceFailed() (moved bool) {
 // replace moves a lane off its failed path if it can. With no spare, it leaves its flows to the lanes that work.
 func (m *Manager) replace(lane, run int) (moved bool) {
 	p := m.view.Lanes[lane]
-	since := m.troubles[p]
+	since := m.probedSince[p]
 	switch spares := m.spares(lane, since, run); {
 	case p.fault == Silent && m.now.Sub(since) < m.view.Slowest: // it may be in the same queue
 	case len(spares) > 0 && m.awaitsTrial():
@@ -150,10 +150,10 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 		return true
 	case p.fault == Narrow:
 		m.do(Action{Kind: Measure, Path: p})
-	case lane != 0 && p.fault == Silent && !m.base().Unsure(m.now) && m.now.Sub(since) > MaxPTO:
+	case lane != 0 && p.fault == Silent && !m.base().MayHaveFailed(m.now) && m.now.Sub(since) > MaxPTO:
 		m.leave(lane, nil)
 		return true
-	case p.fault == Lossy && m.repair.Exhausted() || m.view.Fixed:
+	case p.fault == Lossy && m.failover.Exhausted() || m.view.Fixed:
 		if p.Reset(); p.fault == Lossy {
 			m.raiseUsual()
 		}
@@ -163,11 +163,11 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 
 func (m *Manager) leave(lane int, to *Path) {
 	from := m.view.Lanes[lane]
-	since := m.troubles[from]
+	since := m.probedSince[from]
 	m.move(lane, to, since)
 	switch from.fault {
 	case Silent:
-		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Patience)
+		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Timeout)
 		// Each of a slow peer's ports has a queue of its own.
 		if to != nil && to.Route.Addr != from.Route.Addr && m.now.Sub(m.Held) < MaxQueue {
 			wait = MaxQueue / 2
@@ -181,7 +181,7 @@ func (m *Manager) leave(lane int, to *Path) {
 	}
 	// A path that still answers may be flapping, and the new one may be the same, in a good spell.
 	if from.fault != Narrow && to != nil && from.Answered >= since {
-		to.Suspect(1)
+		to.SuspectLoss(1)
 	}
 	m.LastFailure, m.assign = m.now, Search{}
 }

@@ -14,8 +14,8 @@ import (
 	"laneway/internal/wire"
 )
 
-// link drives one tunnel. It feeds the machines that it holds, and does what they return.
-type link struct {
+// driver drives one tunnel. It feeds the machines that it holds, and does what they return.
+type driver struct {
 	host    *host
 	tunnel  *plane.Tunnel
 	name    string
@@ -52,11 +52,11 @@ type link struct {
 	pings     []ping
 }
 
-func newLink(h *host, t *plane.Tunnel, name string, now mono.Time) *link {
+func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	base := &lane{Lane: t.Base(), sampled: now}
-	k := &link{host: h, tunnel: t, name: name, lanes: []*lane{base}, nextTick: mono.Never}
+	k := &driver{host: h, tunnel: t, name: name, lanes: []*lane{base}, nextTick: mono.Never}
 	k.paths = pathSet{host: h, known: map[plane.Path]*path.Path{}, allow: func(a netip.Addr) bool { return h.AllowRemote(t, a) }}
-	k.paths.setHome(base.Path())
+	k.paths.setPrimary(base.Path())
 	base.path = k.paths.get(base.Path(), &path.RTT{})
 	base.path.InUse = true
 	k.mtu.full = h.MTU(t)
@@ -67,8 +67,8 @@ func newLink(h *host, t *plane.Tunnel, name string, now mono.Time) *link {
 }
 
 // inherit starts a tunnel on the paths of the one that it is to replace, and with its demand.
-func (k *link) inherit(old *link, now mono.Time) {
-	if k.relayed() || k.paths.home.Addr != old.paths.home.Addr {
+func (k *driver) inherit(old *driver, now mono.Time) {
+	if k.relayed() || k.paths.primary.Addr != old.paths.primary.Addr {
 		return
 	}
 	k.base().RTT = old.base().RTT.Guess()
@@ -78,15 +78,15 @@ func (k *link) inherit(old *link, now mono.Time) {
 		return // a restarted peer may have other ports
 	}
 	k.paths.declare(old.paths.listenPort, old.paths.offer)
-	if base := old.base(); base.Route != k.base().Route && base.Sound(now) {
-		k.steer(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
+	if base := old.base(); base.Route != k.base().Route && base.Stable(now) {
+		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
 	k.mtu.limit, k.mtu.searched = old.mtu.limit, old.mtu.searched
 	k.tunnel.SetMTU(k.mtu.limit)
 }
 
 // routes returns those that the lanes beside the base have, or last had.
-func (k *link) routes() (routes []plane.Path) {
+func (k *driver) routes() (routes []plane.Path) {
 	for _, l := range k.lanes[1:] {
 		if l.path != nil {
 			routes = append(routes, l.path.Route)
@@ -98,44 +98,44 @@ func (k *link) routes() (routes []plane.Path) {
 	return routes
 }
 
-func (k *link) base() *path.Path { return k.lanes[0].path }
+func (k *driver) base() *path.Path { return k.lanes[0].path }
 
-func (k *link) pto() time.Duration { return k.base().RTT.PTO() }
+func (k *driver) pto() time.Duration { return k.base().RTT.PTO() }
 
-// patience returns how long to leave the peer before asking again. Unlike a timeout, it outlasts any queue that the last report met.
-func (k *link) patience() time.Duration { return max(k.pto(), k.late) }
+// timeout returns how long to leave the peer before asking again. Unlike a timeout, it outlasts any queue that the last report met.
+func (k *driver) timeout() time.Duration { return max(k.pto(), k.late) }
 
-// openingPatience returns how long to wait for what opens lanes. Those that no flow waits for can leave a busy peer in peace.
-func (k *link) openingPatience() time.Duration {
+// openingTimeout returns how long to wait for what opens lanes. Those that no flow waits for can leave a busy peer in peace.
+func (k *driver) openingTimeout() time.Duration {
 	if k.demand.heavy {
-		return k.patience()
+		return k.timeout()
 	}
-	return max(k.patience(), path.MaxPTO)
+	return max(k.timeout(), path.MaxPTO)
 }
 
-func (k *link) relayed() bool { return k.paths.home.Relay != nil }
+func (k *driver) relayed() bool { return k.paths.primary.Relay != nil }
 
-func (k *link) run(now mono.Time) {
+func (k *driver) run(now mono.Time) {
 	if k.removed {
 		return
 	}
-	// A hook may remove the link during its step.
+	// A hook may remove the driver during its step.
 	if due := k.step(now); !k.removed {
 		k.wake(max(due, now+1))
 	}
 }
 
-func (k *link) wake(due mono.Time) {
+func (k *driver) wake(due mono.Time) {
 	k.due = due
 	k.timer.Set(due)
 }
 
 // step does all that is due, and returns when to call it again.
-func (k *link) step(now mono.Time) mono.Time {
+func (k *driver) step(now mono.Time) mono.Time {
 	if now.Sub(k.lateAt) > path.MaxQueue {
 		k.late = 0
 	}
-	k.followHome(now)
+	k.followPrimary(now)
 	k.readLoads(now)
 	if now >= k.echoes.deadline() {
 		k.report(now)
@@ -144,13 +144,13 @@ func (k *link) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
-	next := min(k.manager.Expire(now), k.endPings(now), k.negotiate(now), k.mend(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }
 
 // stir starts the ticks when data begins to move.
-func (k *link) stir(now mono.Time) {
+func (k *driver) stir(now mono.Time) {
 	if k.nextTick == mono.Never {
 		k.nextTick = now.Add(path.ReportInterval)
 		for _, l := range k.lanes {
@@ -160,7 +160,7 @@ func (k *link) stir(now mono.Time) {
 }
 
 // tick acknowledges what has come, and looks at what has gone.
-func (k *link) tick(now mono.Time) {
+func (k *driver) tick(now mono.Time) {
 	wasBusy := k.busy
 	if !wasBusy {
 		k.tunnel.Sleep() // before looking, so that no packet falls between
@@ -196,10 +196,10 @@ func (k *link) tick(now mono.Time) {
 // settleExchange lets one datagram each way stand as each other's acknowledgement, so that a ping costs no report.
 // Had either been lost, the host that missed it would be waiting, and its urgent probes would tell the other.
 // The peer may see no exchange, and report all the same, so loss is reckoned from reports alone.
-func (k *link) settleExchange(now mono.Time) {
+func (k *driver) settleExchange(now mono.Time) {
 	l := k.lanes[0]
 	// Datagrams that are closer than a timeout would cross, and one host would wait for a report that the other thinks needless.
-	if l.outstanding() != 1 || l.unsure(now) || now.Sub(l.reportedAt) < path.MaxPTO {
+	if l.outstanding() != 1 || l.mayHaveFailed(now) || now.Sub(l.reportedAt) < path.MaxPTO {
 		return
 	}
 	if p, ok := l.Received(); ok && p.Leg == l.reported.Leg && p.Reached == l.reported.Reached+1 && p.Count == l.reported.Count+1 {
@@ -211,9 +211,9 @@ func (k *link) settleExchange(now mono.Time) {
 
 // report sends the echoes that are owed, and the progress of each lane that has made some. An
 // answer to probes has every lane's, since they may have been sent because a report was lost.
-func (k *link) report(now mono.Time) {
+func (k *driver) report(now mono.Time) {
 	asked := k.echoes.asked
-	answers, back := k.echoes.take(k.base().Unsure(now))
+	answers, back := k.echoes.take(k.base().MayHaveFailed(now))
 	report := wire.Report{Sent: int64(now)}
 	for _, l := range k.lanes {
 		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || p.Intact != l.reported.Intact || asked) {
@@ -230,7 +230,7 @@ func (k *link) report(now mono.Time) {
 	}
 }
 
-func (k *link) receive(e plane.Event, now mono.Time) {
+func (k *driver) receive(e plane.Event, now mono.Time) {
 	msg, err := wire.ParseLaneMessage(e.Body)
 	if err != nil {
 		k.host.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
@@ -253,7 +253,7 @@ func (k *link) receive(e plane.Event, now mono.Time) {
 	}
 }
 
-func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
+func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
 	}
@@ -268,11 +268,11 @@ func (k *link) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
 	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {
 		base.settled = uint64(base.acked)
-		base.path.Doubt()
+		base.path.MarkPotentiallyFailed()
 	}
 }
 
-func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
+func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 	k.inbound.Sample(arrived.Sub(mono.Time(msg.Sent)), now)
 	for _, p := range msg.Progress {
 		if int(p.Lane) >= len(k.lanes) || !k.lanes[p.Lane].steered() {
@@ -306,7 +306,7 @@ func (k *link) heardReport(msg *wire.Report, arrived, now mono.Time) {
 }
 
 // probe sends one, padded as an inner packet of size bytes would be.
-func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
+func (k *driver) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
 	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
 	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
@@ -315,7 +315,7 @@ func (k *link) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
 }
 
 // send returns when the message left.
-func (k *link) send(route plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
+func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
 	b := msg.Append(k.host.buf[:0])
 	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
 	k.host.buf = b
@@ -323,7 +323,7 @@ func (k *link) send(route plane.Path, msg wire.LaneMessage, size int, now mono.T
 }
 
 // tell sends on the path of the first lane that works, and on some others in case that is dead.
-func (k *link) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
+func (k *driver) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
 	first := cmp.Or(k.firstWorking(now), k.lanes[0]).path.Route
 	for _, route := range slices.Compact(append([]plane.Path{first}, also...)) {
 		k.send(route, msg, 0, now)
@@ -331,7 +331,7 @@ func (k *link) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
 }
 
 // firstWorking returns nil if no lane works.
-func (k *link) firstWorking(now mono.Time) *lane {
+func (k *driver) firstWorking(now mono.Time) *lane {
 	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }); i >= 0 {
 		return k.lanes[i]
 	}
@@ -340,9 +340,9 @@ func (k *link) firstWorking(now mono.Time) *lane {
 
 // retell sends a message that has been tried so many times. A repeat takes another path too, as the
 // base's may be overrun by the very flows that are waiting for lanes.
-func (k *link) retell(msg wire.LaneMessage, tries int, now mono.Time) {
+func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time) {
 	if tries > deafTries {
-		k.base().Doubt()
+		k.base().MarkPotentiallyFailed()
 	}
 	if tries > 1 && !k.relayed() {
 		k.tell(msg, now, k.paths.nextPoolRoute())
@@ -351,28 +351,28 @@ func (k *link) retell(msg wire.LaneMessage, tries int, now mono.Time) {
 	}
 }
 
-// followHome moves the lanes after a peer that has roamed, or has been reached without its relay.
-func (k *link) followHome(now mono.Time) {
-	old, home := k.paths.home, k.tunnel.Path()
-	if home == old {
+// followPrimary moves the lanes after a peer that has roamed, or has been reached without its relay.
+func (k *driver) followPrimary(now mono.Time) {
+	old, primary := k.paths.primary, k.tunnel.Path()
+	if primary == old {
 		return
 	}
-	k.paths.setHome(home)
-	for _, l := range slices.Backward(k.lanes) { // the base last, as another lane may be on the new home
+	k.paths.setPrimary(primary)
+	for _, l := range slices.Backward(k.lanes) { // the base last, as another lane may be on the new primary path
 		switch {
-		case l.path == nil || l.path.Route == home && l.number == 0:
-		case l.path.Route != old && l.path.Route != home && home.Relay == nil && (samePair(l.path.Route, home) || !samePair(l.path.Route, old)):
+		case l.path == nil || l.path.Route == primary && l.number == 0:
+		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (samePair(l.path.Route, primary) || !samePair(l.path.Route, old)):
 		case l.number == 0:
-			k.steer(l, k.paths.get(home, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
+			k.migrate(l, k.paths.get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
 		default:
-			k.steer(l, nil, reasonRoamed, l.path.RTT.PTO(), now)
+			k.migrate(l, nil, reasonRoamed, l.path.RTT.PTO(), now)
 		}
 	}
 	k.forgetPaths()
 }
 
 // forgetPaths drops all that is known of the paths that are not in use.
-func (k *link) forgetPaths() {
+func (k *driver) forgetPaths() {
 	k.paths.prune()
 	k.manager.Forget()
 	if k.scheduler != nil {

@@ -27,7 +27,7 @@ func TestTranscripts(t *testing.T) {
 			case "start":
 				d.MaybeScanArgs(t, "rtt", &rtt)
 				r = newRig(rtt)
-				r.deaf, r.view.Knocks = d.HasArg("deaf"), !d.HasArg("ignore-recv-errors")
+				r.deaf, r.view.AcceptsRecvErrors = d.HasArg("deaf"), !d.HasArg("ignore-recv-errors")
 			case "flow":
 				r.flow(t, d, length)
 			case "path":

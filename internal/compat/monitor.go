@@ -1,10 +1,10 @@
-// Package compat is the probe transport for a Nebula peer: it feeds package path, which gives the
-// verdicts. Its machines are given events and the time, and return what to do.
+// Package compat is the probe transport for a Nebula peer: it feeds a path.Manager, which gives the
+// verdicts and runs the search. Its machines are given events and the time, and return what to do.
 //
 // Nebula sends no reports and knows one address for us, but three things tell of a path to it.
 // It answers a test request with a reply of the same length, and it roams to the source
-// of every packet that it accepts. It answers a knock, which is a datagram with an index that it
-// lacks, with a recv_error that copies the index, and does not roam. And the gaps in its counter
+// of every packet that it accepts. It answers a probe, which here is a datagram with an index that it
+// lacks, with a recv_error that copies the index, and does not migrate. And the gaps in its counter
 // show what the way back has lost.
 package compat
 
@@ -27,8 +27,8 @@ type View struct {
 	Ports   int
 	Pairs   func(costly bool) []plane.Path
 	Cheaper func(plane.Path) plane.Path
-	// Knocks says that the peer's recv_errors are accepted.
-	Knocks bool
+	// AcceptsRecvErrors says that the peer's recv_errors are accepted.
+	AcceptsRecvErrors bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.
 	Crowded bool
 	// DeadPaths says that some of this host's paths, to any peer, have lately been found dead.
@@ -43,8 +43,8 @@ type Kind uint8
 const (
 	// Test sends a sealed test request with Label on Route.
 	Test Kind = iota
-	// Knock sends a datagram of Size bytes with Index on Route.
-	Knock
+	// Probe sends a datagram of Size bytes with Index on Route.
+	Probe
 	// Drain holds the data back until its path has drained, as the next test may overtake it and make the peer roam.
 	Drain
 	// Move sends the data on Route once the old path has drained.
@@ -84,8 +84,8 @@ type Plan struct {
 	Sleep bool
 }
 
-// Watch keeps one tunnel on a path that works. Step must follow each other call that tells it something.
-type Watch struct {
+// Monitor keeps one tunnel on a path that works. Step must follow each other call that tells it something.
+type Monitor struct {
 	rand    *rand.Rand
 	actions []Action
 
@@ -109,9 +109,9 @@ type Watch struct {
 	failback failback
 }
 
-// NewReporter begins on a route, whose round trip is 0 if unknown. Its knocks take indexes that have the KnockPrefix of prefix.
-func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Watch {
-	w := &Watch{rand: rng, prober: prober{prefix: KnockPrefix(prefix)}}
+// NewMonitor begins on a route, whose round trip is 0 if unknown. Its probes take indexes that have the ProbePrefix of prefix.
+func NewMonitor(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Monitor {
+	w := &Monitor{rand: rng, prober: prober{prefix: ProbePrefix(prefix)}}
 	w.prober.ledger = &w.manager.Probes
 	if w.Roamed(route); rtt > 0 {
 		w.current.RTT.Sample(rtt)
@@ -120,20 +120,20 @@ func NewWatch(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.
 }
 
 // Waited notes the whole time of a handshake that had to be repeated, whose round trip may therefore be far too short (Karn's algorithm).
-func (w *Watch) Waited(d time.Duration, now mono.Time) {
+func (w *Monitor) Waited(d time.Duration, now mono.Time) {
 	w.current.RTT = path.Guess(min(d, 2*path.MaxPTO))
 	w.manager.Waited(d, now)
 }
 
 // Roamed puts the tunnel on a route that the peer has chosen.
-func (w *Watch) Roamed(route plane.Path) {
+func (w *Monitor) Roamed(route plane.Path) {
 	w.use(w.prober.path(route, w.current), "", 0)
 	w.failover.origin = nil
 	route.Port = 0
-	w.failback = failback{home: route}
+	w.failback = failback{primary: route}
 }
 
-func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
+func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 	if old := w.current; old != nil {
 		old.Leave()
 		old.Caution = 0
@@ -147,7 +147,7 @@ func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
 	// The new path may be the old one by another name, so it starts under suspicion.
 	if why != "" {
 		w.tests.alarmed = 0
-		p.Suspect(1)
+		p.SuspectLoss(1)
 	}
 	if why == path.Narrow {
 		w.prober.ledger.LostLong(&w.gaps.back, suspectLong, now)
@@ -156,7 +156,7 @@ func (w *Watch) use(p *path.Path, why path.Fault, now mono.Time) {
 }
 
 // forgetTests stops waiting for those that are out.
-func (w *Watch) forgetTests() {
+func (w *Monitor) forgetTests() {
 	for i := range w.prober.labels {
 		w.prober.labels[i].awaited = false
 	}
@@ -164,34 +164,34 @@ func (w *Watch) forgetTests() {
 }
 
 // Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, or our tests may have drawn it there.
-func (w *Watch) Expects(from plane.Path, now mono.Time) bool {
+func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
 	p := w.prober.find(from)
 	return p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
 }
 
-// knocks reports whether knocks are known to be of use.
-func (w *Watch) knocks(v View) bool { return v.Knocks && w.prober.answers }
+// probesWork reports whether probes are known to be of use.
+func (w *Monitor) probesWork(v View) bool { return v.AcceptsRecvErrors && w.prober.answers }
 
 // RTT returns the estimate for the path in use.
-func (w *Watch) RTT() path.RTT { return w.current.RTT }
+func (w *Monitor) RTT() path.RTT { return w.current.RTT }
 
 // Silent reports whether the peer has not answered for so long that a search is under way.
-func (w *Watch) Silent() bool { return w.tests.silent }
+func (w *Monitor) Silent() bool { return w.tests.silent }
 
 // Unproven reports whether the peer may know another port than the one in use.
-func (w *Watch) Unproven() bool { return w.tests.unanswered > 0 || w.failover.origin != nil }
+func (w *Monitor) Unproven() bool { return w.tests.unanswered > 0 || w.failover.origin != nil }
 
 // Need asks for a test of the path, though no data has used it.
-func (w *Watch) Need() { w.tests.needed = true }
+func (w *Monitor) Need() { w.tests.needed = true }
 
 // Resume says that the tunnel's datagrams have been held back, so that the silence of late was our own.
-func (w *Watch) Resume() {
+func (w *Monitor) Resume() {
 	w.forgetTests()
 	w.Need()
 }
 
 // Replied takes a test reply, and the counter that it was sealed with.
-func (w *Watch) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
+func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
 	p, own, t := w.prober.find(from), w.current.Route, &w.tests
 	// A peer with several addresses may answer from another.
 	inUse := p == w.current || p == nil && from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
@@ -207,31 +207,31 @@ func (w *Watch) Replied(label wire.Label, counter uint64, from plane.Path, now m
 		}
 		w.replied, t.heard, t.silent = true, now, false
 	case !inUse && p != nil: // the peer has roamed there, so the path works both ways
-		w.prober.scouted(p, now)
+		w.prober.answeredElsewhere(p, now)
 		if p.State(now) != path.Failed && !w.failback.found(p, true) {
 			if w.failover.drawn = p; t.unanswered > 0 && !w.searching() {
-				w.doubt()
+				w.markSilent()
 			}
 		}
 	}
 }
 
-// Knocked takes a recv_error with the Watch's prefix.
-func (w *Watch) Knocked(index wire.Index, now mono.Time) {
-	switch probe, ok := w.prober.knocked(index, now); {
+// ProbeAnswered takes a recv_error with the Monitor's prefix.
+func (w *Monitor) ProbeAnswered(index wire.Index, now mono.Time) {
+	switch encode, ok := w.prober.probeAnswered(index, now); {
 	case !ok:
-	case probe.Path == w.current && probe.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
-		w.restNarrow(now) // a full queue dropped the others, for a narrow path passes none
+	case encode.Path == w.current && encode.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
+		w.backOffNarrow(now) // a full queue dropped the others, for a narrow path passes none
 		w.current.Reset()
-	case probe.Path.Route == w.current.Route || probe.Path.State(now) == path.Failed || w.failback.found(probe.Path, false):
-	case !w.searching() && probe.Sent < w.tests.heard && probe.Sent >= w.tests.doubted:
+	case encode.Path.Route == w.current.Route || encode.Path.State(now) == path.Failed || w.failback.found(encode.Path, false):
+	case !w.searching() && encode.Sent < w.tests.heard && encode.Sent >= w.tests.silentAt:
 		// The path in use has answered first, so the whole peer was late. That answer may not have shown how late.
-		w.current.RTT.Sample(max(now.Sub(probe.Left), w.current.RTT.Latest))
+		w.current.RTT.Sample(max(now.Sub(encode.Left), w.current.RTT.Latest))
 	}
 }
 
 // Step returns what is due. The Actions are good until the next call.
-func (w *Watch) Step(v View, now mono.Time) Plan {
+func (w *Monitor) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
 	next := min(w.read(v, now), w.prober.ledger.Expire(now))
 	if w.replied {
@@ -250,14 +250,14 @@ func (w *Watch) Step(v View, now mono.Time) Plan {
 }
 
 // settle follows a reply on the path in use. It comes after the ledger's turn, so that one outage only raises a suspicion.
-func (w *Watch) settle(v View, now mono.Time) {
+func (w *Monitor) settle(v View, now mono.Time) {
 	t, lost := &w.tests, w.prober.lost-w.judged
 	// A gap in the peer's counter may be the reply. Enough data is then a better sample of the way back than more tests.
 	sampled := lost == 1 && v.Lost != t.gaps && w.gaps.came-w.gaps.asked >= lightRate*memory.Seconds()/2
 	if t.gaps = v.Lost; lost > 0 && !w.excused && !sampled {
 		// On a path that loses a little all the time, one lost test is seldom a cause.
 		if lost > 1 || now.Sub(t.lost) < lightInterval/2 || now.Sub(t.alarmed) > memory {
-			w.current.Suspect(float64(min(lost-1, 1)))
+			w.current.SuspectLoss(float64(min(lost-1, 1)))
 			t.alarmed = now
 		}
 		t.lost = now
@@ -269,7 +269,7 @@ func (w *Watch) settle(v View, now mono.Time) {
 	w.do(Action{Kind: Proved})
 }
 
-func (w *Watch) do(a Action) {
+func (w *Monitor) do(a Action) {
 	if rtt := &w.current.RTT; rtt.Known {
 		a.Wait = rtt.PTO() - path.MaxAckDelay*5/6 // Nebula delays no reply on purpose
 	}
