@@ -23,6 +23,8 @@ const (
 	paths = 8
 	// MinDuration leaves room for a fault of a path and the time to judge it.
 	MinDuration = 6 * time.Second
+	// respondDelay is the default of punchy.respond_delay.
+	respondDelay = 5 * time.Second
 )
 
 // Options describes a run.
@@ -287,6 +289,7 @@ func (r *run) recordWire() (stop func(), err error) {
 
 // silence keeps the hosts' kernels from sending on the overlay, and their daemons from calling the
 // lighthouse. Either would open a new tunnel, the first with a closed TCP connection's last retry.
+// It then waits out the call-backs that the lighthouse has already asked for, which no reload cancels.
 func (r *run) silence(ctx context.Context) error {
 	for _, h := range r.lab.Hosts {
 		rule := netlink.NewRule()
@@ -301,7 +304,7 @@ func (r *run) silence(ctx context.Context) error {
 			return fmt.Errorf("silence %s: %w", d.Host.Name, err)
 		}
 	}
-	traffic.Sleep(ctx, slack)
+	traffic.Sleep(ctx, respondDelay+slack)
 	return nil
 }
 
