@@ -51,6 +51,9 @@ func (m *Manager) openPaths() mono.Time {
 			return mono.Never
 		}
 	}
+	if search.Exhausted() && m.now.Sub(max(m.view.Spoke, search.Began)) > maxAssignGap { // until there is data again
+		return mono.Never
+	}
 	round, ok := search.Step(m.assignGap(), m.now)
 	switch {
 	case !ok:

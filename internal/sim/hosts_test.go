@@ -119,3 +119,18 @@ func TestIdleTunnelSendsOnlyPunches(t *testing.T) {
 		s.check(sim.Agree(a, b))
 	})
 }
+
+// Only the listen ports get through, so the lanes never find paths.
+func TestIdleTunnelWhoseLanesHaveNoPathsIsDropped(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		for _, h := range []*sim.Host{a, b} {
+			h.Config.Lanes.Open, h.Config.Tunnels.DropInactive = config.OpenAlways, true
+		}
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Port() == sim.ListenPort && d.To.Port() == sim.ListenPort }
+		for _, f := range s.talk(a, b) {
+			f.Stop()
+		}
+		s.run(15 * time.Minute)
+		s.want(a.Peer(b).Tunnels+b.Peer(a).Tunnels == 0, "the tunnel is still there")
+	})
+}
