@@ -80,5 +80,6 @@ That verdict now waits 2.5 s if the new path ends at another port and the peer h
 
 The searches of `lanes` became `path.Manager`, with no other change of behaviour, and every simulation passed unchanged. It gained named phases and transcripts, and is 280 lines longer: the actions and the view cost
 more than the duplicates saved. `compat` still has a search of its own over the same verdicts, since a move toward Nebula needs a trial first. The keeper still doubts a tunnel that is merely unheard.
+[One manager](one-manager.md) follows this.
 
 `WorstFailover` is under 3 s again for its first inputs. Lost long data is retested after 750 ms, not 1 s, which is a real gain. The rest is a tighter bound: a probe's answer has no report's delay.

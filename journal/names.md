@@ -22,6 +22,9 @@ Flags, benchmark cases, JSON, metrics and the handover's fields keep theirs too,
 | | signs | `Counters` |
 | | a pacer's handover; a flow's | `migration`; `moveWait`. A handover is now only an upgrade's |
 | | watch | `flowcount.Table`. To watch is now to follow the system's changes |
+| `path` | doubt, unsure, troubled; patience; sound; repair | potentially failed; timeout; stable; failover |
+| `compat` | watch; knock; scout; shun | `Monitor`; probe, which unlike a test does not make Nebula migrate; `testElsewhere`; hold-down |
+| `lanes` | link; mend; steer | `driver`; `manage`; `migrate`. A link is now only a host's |
 | `pump` | rest; room | coalescing; `cpuBudget` |
 | `udp` | outlet | send socket |
 | `bound` | Watch | `Reporter` |

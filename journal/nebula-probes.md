@@ -1,6 +1,7 @@
 # Labelled probes for Nebula
 
 This replaces the trains and the gauge of [one path model for Nebula peers](stock-watch.md), whose account of what Nebula answers still holds. The code is `internal/compat`.
+Its search and trial have since moved into [the one manager](one-manager.md).
 
 ## The problem
 
