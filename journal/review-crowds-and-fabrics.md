@@ -42,7 +42,6 @@ and kept `tunnels.drop_inactive` from ever closing the tunnel. And a busy Nebula
 
 ## Wrong guesses
 
-- "Nonces are reused" in 16 seeds. The check names a key by its index, and each hit was at the first three counters of a tunnel. In the one that was traced,
-  a restarted responder had answered the same message 1 again, which gives one index new keys.
-- "Two tunnels' data is reordered at Nebula" in 2 seeds. The test had shortened the link's delay under the packets.
+- "Nonces are reused" in 17 seeds. The check names a key by its index. In each, a responder had answered one message 1 twice, as after a restart, which gives one index new keys.
+- "Two tunnels' data is reordered at Nebula" in 2 seeds. The test had shortened the link's delay under the packets, as a trace of one shows.
 - "A dial that hands on its message 1 shares it between two jobs." It can, but reading a reply changes nothing in the attempt.
