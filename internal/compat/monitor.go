@@ -209,7 +209,8 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 	case !inUse && p != nil: // the peer has roamed there, so the path works both ways
 		w.prober.answeredElsewhere(p, now)
 		if p.State(now) != path.Failed && !w.failback.found(p, true) {
-			if w.failover.drawn = p; t.unanswered > 0 && !w.searching() {
+			// The late reply to a search that is over says nothing of the tests that left after it.
+			if w.failover.drawn = p; t.unanswered > 0 && !w.searching() && (label != 0 || p.Answered >= t.since) {
 				w.markSilent()
 			}
 		}
@@ -218,15 +219,15 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 
 // ProbeAnswered takes a recv_error with the Monitor's prefix.
 func (w *Monitor) ProbeAnswered(index wire.Index, now mono.Time) {
-	switch encode, ok := w.prober.probeAnswered(index, now); {
+	switch probe, ok := w.prober.probeAnswered(index, now); {
 	case !ok:
-	case encode.Path == w.current && encode.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
+	case probe.Path == w.current && probe.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
 		w.backOffNarrow(now) // a full queue dropped the others, for a narrow path passes none
 		w.current.Reset()
-	case encode.Path.Route == w.current.Route || encode.Path.State(now) == path.Failed || w.failback.found(encode.Path, false):
-	case !w.searching() && encode.Sent < w.tests.heard && encode.Sent >= w.tests.silentAt:
+	case probe.Path.Route == w.current.Route || probe.Path.State(now) == path.Failed || w.failback.found(probe.Path, false):
+	case !w.searching() && probe.Sent < w.tests.heard && probe.Sent >= w.tests.silentAt:
 		// The path in use has answered first, so the whole peer was late. That answer may not have shown how late.
-		w.current.RTT.Sample(max(now.Sub(encode.Left), w.current.RTT.Latest))
+		w.current.RTT.Sample(max(now.Sub(probe.Left), w.current.RTT.Latest))
 	}
 }
 
@@ -265,6 +266,7 @@ func (w *Monitor) settle(v View, now mono.Time) {
 	if s := &w.failover; s.origin != nil && *s.origin != w.current.Route {
 		w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})
 	}
+	t.needed = t.needed || w.prober.roamed >= t.last // a search's last test has drawn the peer away
 	w.replied, w.judged, w.failover.origin = false, w.prober.lost, nil
 	w.do(Action{Kind: Proved})
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // talk has both ends send a datagram every 10 ms, and returns how long either's could not get through.
@@ -123,5 +125,54 @@ func TestPeerThatKeepsRoamingLeavesFewRecords(t *testing.T) {
 	}
 	if n := r.watch.Paths(); n > 512 {
 		t.Errorf("%d records", n)
+	}
+}
+
+// With no recv_errors a search sends tests, and each draws the peer to its port.
+func TestSearchThatEndsWithThePathInUseBringsThePeerBack(t *testing.T) {
+	for _, rtt := range []time.Duration{2 * ms, 30 * ms, 150 * ms} {
+		for gap := 100 * ms; gap < 2*time.Second; gap += 50 * ms {
+			r := newRig(rtt)
+			r.view.AcceptsRecvErrors = false
+			r.talk(time.Second, 100)
+			r.run(time.Minute)
+			r.overflow = 1
+			r.watch.Need()
+			r.act()
+			r.run(gap)
+			r.overflow = 0
+			if r.run(time.Minute); r.remote != r.port || r.timers.Deadline() != mono.Never {
+				t.Errorf("round trip %v, gap %v: we send from port %d and Nebula to %d, or are not at rest", rtt, gap, r.port, r.remote)
+			}
+		}
+	}
+}
+
+// Indexes count up, so whoever is sent a probe knows those of the tests that follow it.
+func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
+	r, other := newRig(2*ms), netip.MustParseAddrPort("192.0.2.2:4242")
+	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: other}} }
+	var tested bool
+	var last wire.Index
+	for range 3000 {
+		r.now, r.view.DataSpoke, r.view.Datagrams = r.now.Add(ms), r.now, r.view.Datagrams+1
+		for _, a := range r.watch.Step(r.view, r.now).Actions {
+			switch there := a.Route.Addr == other; {
+			case a.Kind == compat.Probe:
+				last = a.Index
+			case a.Kind == compat.Test:
+				last, tested = last+1, tested || there
+			case a.Kind == compat.FailOver:
+				t.Fatalf("the data goes to %v", a.Route.Addr)
+			default:
+				continue
+			}
+			if a.Route.Addr == other {
+				r.watch.ProbeAnswered(last, r.now)
+			}
+		}
+	}
+	if !tested {
+		t.Error("the other address was sent no test")
 	}
 }

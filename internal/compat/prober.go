@@ -89,7 +89,7 @@ func (pr *prober) mayHaveStranded(now mono.Time) bool { return now.Sub(pr.roamed
 
 func (pr *prober) probe(p *path.Path, size int, now mono.Time) Action {
 	index := pr.prefix | wire.Index(pr.ledger.NextID()&plane.ProbeIDs)
-	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0})
+	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0, Nonce: uint32(index)})
 	return Action{Kind: Probe, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
 }
 
@@ -135,11 +135,11 @@ func (pr *prober) testElsewhere(p *path.Path, now mono.Time) Action {
 	return Action{Kind: Test, Route: p.Route}
 }
 
+// probeAnswered takes a recv_error. Only probes have a nonce, so it cannot pass for the reply to a test.
 func (pr *prober) probeAnswered(index wire.Index, now mono.Time) (path.Probe, bool) {
-	next := pr.ledger.NextID()
-	encode, ok := pr.ledger.Answer(next-(next-uint32(index))&plane.ProbeIDs, 0, now, now)
+	probe, ok := pr.ledger.Answer(pr.ledger.IDOf(uint32(index)), 0, now, now)
 	pr.answers = pr.answers || ok
-	return encode, ok
+	return probe, ok
 }
 
 func (pr *prober) answeredElsewhere(p *path.Path, now mono.Time) {

@@ -199,6 +199,7 @@ func (w *Monitor) checkMTU(v View, now mono.Time) mono.Time {
 		return m.next.At
 	case !w.prober.answers: // with listen.send_recv_error the peer may answer none
 		w.do(w.prober.probe(&path.Path{Route: p.Route}, 0, now))
+		m.covered = v.LongSent
 		m.next.Fail(nil, 2*w.timeout(), maxBackoff, now)
 		return m.next.At
 	}
