@@ -95,6 +95,8 @@ type Monitor struct {
 	// replied says that a test has been answered on the path in use since the last Step. judged is prober.lost as of then.
 	replied bool
 	judged  uint64
+	// lastCopy is the round trip of a repeated handshake's last copy, until a test has been timed.
+	lastCopy time.Duration
 	// excused says that lost tests are now no evidence against the path.
 	excused bool
 
@@ -121,7 +123,7 @@ func NewMonitor(route plane.Path, rtt time.Duration, prefix wire.Index, rng *ran
 
 // Waited notes the whole time of a handshake that had to be repeated, whose round trip may therefore be far too short (Karn's algorithm).
 func (w *Monitor) Waited(d time.Duration, now mono.Time) {
-	w.current.RTT = path.Guess(min(d, 2*path.MaxPTO))
+	w.lastCopy, w.current.RTT = w.current.RTT.Latest, path.Guess(min(d, 2*path.MaxPTO))
 	w.manager.Waited(d, now)
 }
 
@@ -203,7 +205,11 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 			rtt.Smoothed, rtt.Variation = rtt.Latest, rtt.Latest/2
 		}
 		if w.current.Acked(); label < Labels {
-			w.proven = max(w.proven, left)
+			// If that copy was answered as promptly as this test, the peer had been away and not busy.
+			if (now.Sub(left)-w.lastCopy).Abs() < w.lastCopy/4+suspectGap && w.lastCopy != 0 {
+				w.manager.Busy = 0
+			}
+			w.proven, w.lastCopy = max(w.proven, left), 0
 		}
 		w.replied, t.heard, t.silent = true, now, false
 	case !inUse && p != nil: // the peer has roamed there, so the path works both ways

@@ -121,7 +121,7 @@ func (m *Manager) Offer() *wire.Offer {
 }
 
 // Add takes charge of a tunnel whose peer is known to run Laneway. It learns from the peer's last one, which may be nil.
-// waited is the time that its handshake took, if that had to be repeated.
+// waited is the time that its handshake took, if the peer said that it was busy.
 func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, now mono.Time) {
 	if m.links[t] != nil {
 		return

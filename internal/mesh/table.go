@@ -40,7 +40,7 @@ type tunnel struct {
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
 	peerTime uint64
-	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if message 1 had to be repeated.
+	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.
 	rtt, retried time.Duration
 
 	// retirement runs while the tunnel is neither primary nor unconfirmed.

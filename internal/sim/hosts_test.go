@@ -134,3 +134,21 @@ func TestIdleTunnelWhoseLanesHaveNoPathsIsDropped(t *testing.T) {
 		s.want(a.Peer(b).Tunnels+b.Peer(a).Tunnels == 0, "the tunnel is still there")
 	})
 }
+
+// A peer that was away kept the handshake waiting as a crowded one does.
+func TestPeerThatWasAwayIsNotTakenForBusy(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		a.Start()
+		flows := []*sim.Flow{s.AddFlow(a, b, 10*ms, 100)}
+		s.run(2*second + s.upTo(second))
+		b.Start()
+		s.resume(second, flows)
+		s.run(300 * ms)
+		flows[0].Stall()
+		out, _ := s.links(a, b)
+		out.Dead = true
+		s.run(3 * second)
+		s.stallsAtMost(500*ms, flows)
+	})
+}
