@@ -176,7 +176,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
 	if kept != nil {
-		dl.crowded, dl.queued, dl.sent = last.crowded, last.queued, last.sent
+		dl.crowded = last.crowded
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)

@@ -92,6 +92,18 @@ func TestDialThatIsToldLaterKeepsToItsListenPort(t *testing.T) {
 	s.want(flow.Received > 0 && laters == 1 && replies == 1, "%d packets came, after %d laters and %d replies", flow.Received, laters, replies)
 }
 
+func TestDialThatWasToldLaterLeavesADeadPathInTheEnd(t *testing.T) {
+	s := newScene(t)
+	s.start()
+	s.b.JobTime = 4 * second
+	flow := s.call()
+	s.run(second)
+	s.want(len(s.sent(s.b, wire.TypeRecvError, 0)) == 1, "the caller was not told later")
+	s.lose = func(d sim.Datagram) bool { return d.From == s.a.Listen() || d.To == s.a.Listen() }
+	s.run(15 * second)
+	s.want(flow.Received > 0, "no packet came")
+}
+
 func TestNebulaIsNeverToldLater(t *testing.T) {
 	s := newScene(t)
 	s.a.Nebula = true
