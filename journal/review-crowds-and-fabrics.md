@@ -45,3 +45,19 @@ and kept `tunnels.drop_inactive` from ever closing the tunnel. And a busy Nebula
 - "Nonces are reused" in 17 seeds. The check names a key by its index. In each, a responder had answered one message 1 twice, as after a restart, which gives one index new keys.
 - "Two tunnels' data is reordered at Nebula" in 2 seeds. The test had shortened the link's delay under the packets, as a trace of one shows.
 - "A dial that hands on its message 1 shares it between two jobs." It can, but reading a reply changes nothing in the attempt.
+
+## A second review, of the one manager
+
+Another model read [the one manager](one-manager.md) (a1087f3 and bfffd67), and put `compat`'s rig through 3,000 random walks of faults, loads and pauses.
+`TestAnyFaultsLeaveAMonitorThatWorks` keeps 600 of them. None had a busy loop, or failed to leave a dead path afterwards. Each defect has a test that failed first.
+
+| Defect | Shown by | Fix |
+|---|---|---|
+| Where a search must send tests, their late replies began the next search, for ever. With a round trip of 150 ms, an idle tunnel sent 50 to 100 tests a second | 4 of 1,500 walks that ended idle | Such a reply counts only against tests that left no later than it |
+| A search that ended with the path in use left an idle Nebula sending to the last port tested | 87 of 114 short outages | One more test follows. Without the fix above, 61 still failed |
+| After one long datagram, an idle tunnel to a peer that sends no recv_errors was probed each 30 s for ever | 263 of those 1,500 walks | The probe covers that data |
+| A recv_error could answer a test, as both took IDs from one count. So another address could be proved without a key, and be sent the sealed data | Reading | Only probes can be found by index |
+| A dial that was told "later" handed that on to the next, so no other port was ever tried. If the listen port's path then died, the pair had not met after 150 s | Reading | It ends with the dial. A hub that is slower than a whole dial is again sent copies at the usual pace |
+
+Two limits stay. Just after a handshake that took 1 s or more, one dead path costs 2.5 s at the median and 3.4 s at worst in 100 seeds, against 0.3 s. Seven of eight cost up to 5.5 s.
+And a search by tests that gives up, with no reply on any path, may leave the peer at another port until we next send.
