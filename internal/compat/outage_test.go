@@ -157,12 +157,12 @@ func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
 	for range 3000 {
 		r.now, r.view.DataSpoke, r.view.Datagrams = r.now.Add(ms), r.now, r.view.Datagrams+1
 		for _, a := range r.watch.Step(r.view, r.now).Actions {
-			switch there := a.Route.Addr == other; {
-			case a.Kind == compat.Probe:
+			switch a.Kind {
+			case compat.Probe:
 				last = a.Index
-			case a.Kind == compat.Test:
-				last, tested = last+1, tested || there
-			case a.Kind == compat.FailOver:
+			case compat.Test:
+				last, tested = last+1, tested || a.Route.Addr == other
+			case compat.FailOver:
 				t.Fatalf("the data goes to %v", a.Route.Addr)
 			default:
 				continue
