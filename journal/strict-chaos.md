@@ -79,6 +79,20 @@ failed, so the test is not yet steady.
 | A Laneway pair, one end behind the random NAT, lost a quarter of a flow each way, from 3 to 4 s into a flapping path (seed 267025428) | Not traced | **Open** |
 | curl from Nebula, 6 s | A dead path met the first retry after a restart, a known miss. A partition followed, and the test's cap of 15 s counted that too | The cap is for each wait |
 
+### Forty fresh seeds
+
+[The third closing check](closing-check-3.md#cis-run) passed 30 of 40. Eight of the failures were traced in its logs.
+
+| What failed | Cause | Now |
+|---|---|---|
+| Tunnels left at the end, 3 runs | The lab closed them while a call-back of `punchy.respond` was still due | It waits those 5 s out first |
+| UDP lost for 0.25 s, over 3 s into a narrow path (70916713, 994181921) | In the first, a flow of 0.5 Mbit/s counted as heavy, and took an idle lane whose path had become narrow. In the second the log had suppressed the move, which may instead have been the lane's own: a validation lasted until some lane failed. The lanes that changed places three times carried the other direction | A proof of full size lasts 2 s. A lane's move by choice needs one, and so does a slow flow's. In the simulation such a flow lost 42 datagrams of 151, and now none |
+| The same for the relayed pair (250336815) | A cheaper link came back, and the one path that was tried on it was narrow. So the whole tunnel to the relay was narrowed to 540 bytes, and its base could take a narrow path. That relay frames were then lost there is inferred | All four trials are validated, and the link is measured only if all are narrow. With 2 paths of 8 narrow, 2 returns of 24 narrowed the tunnel, and then 0 of 24. No test keeps this, as the simulation has one link a host |
+| TCP of the relayed pair, 3.7 and 4.3 s (241287353, 125510656) | The sender had been paused for 3.3 and 3.9 s while a path was dead. A round trip that long sets TCP's timeout to about 9/8 of it, and each connection waited that long twice. The checker excuses only the first wait when there is no control. Why a second was needed is not known | **Open** |
+
+Validating every idle lane all the time was rejected, as it costs 6 kB/s a pair. Letting the scheduler's spares lapse after 2 s took `night60`'s slowest files from 113% of the ideal's time to 120%, on 24 seeds.
+Probing only the path that a move has chosen gives 114%, and a goodput of 92.3% of the ideal for 93.0. Quick transfers and light flows that are spread still take a lane unproved.
+
 ### Two cores
 
 The fleet needs about 3.5 cores, of which the traffic and the recorder take a third. Lowering the paths' rate did not lower the load enough: the real clients' files stayed at 4 MiB, and each

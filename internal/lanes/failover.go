@@ -45,6 +45,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		p.SuspectLoss(l.loss())
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
+	long = long || !p.Proved(now) && k.tunnel.Placer().Waiting(now)
 	l.dropped = false
 	if p.MayHaveFailed(now) || !k.tunnel.Primary() || !long && !p.LossSuspected() {
 		return

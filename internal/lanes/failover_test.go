@@ -1,6 +1,8 @@
 package lanes_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,6 +159,25 @@ func TestSlowFlowsLeaveALongPathThatFlapsQuickly(t *testing.T) {
 		s.w.Run(3 * second)
 		if got := s.measure(3*second, flows); got.received < got.sent-30 {
 			s.Errorf("%d datagrams were lost over 3 s into the fault", got.sent-got.received)
+		}
+	})
+}
+
+// On a long path such a flow turns heavy within a second.
+func TestSlowFlowIsNotPlacedOnAPathThatBecameNarrowWhileIdle(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 15 * ms}, func(s scene) {
+		s.startAlways()
+		s.w.Run(2 * second)
+		s.expectLanes(8)
+		idle := s.status().Lanes[:4]
+		s.dropData(func(d sim.Datagram) bool {
+			return len(d.Data) > 600 && slices.ContainsFunc(idle, func(l lanes.LaneStatus) bool { return l.LocalPort == d.From.Port() })
+		})
+		s.w.Run(3 * second)
+		flow := s.w.AddFlow(s.a, s.b, 20*ms, size)
+		got := s.measure(3*second, []*sim.Flow{flow})
+		if placed := !math.IsInf(got.control, 1); got.received < got.sent-1 || !placed {
+			s.Errorf("%d of %d arrived, and it is %v that the flow took a lane", got.received, got.sent, placed)
 		}
 	})
 }

@@ -104,17 +104,8 @@ func (k *driver) retryPairs(now mono.Time) {
 			pr.trials = nil
 			continue
 		}
-		if i := slices.IndexFunc(pr.trials, func(p *path.Path) bool { return p.Stable(now) && !p.InUse }); i >= 0 && gain > 0 {
-			if p := pr.trials[i]; p.LosingLong() {
-				k.searchMTU(p, now)
-				pr.trials = nil
-			} else if p.Validated < pr.tried {
-				k.validate(p, path.Handshake, now)
-			} else {
-				k.migrate(base, p, reasonCheaper, base.drain(), now)
-				k.host.stats.Searches++
-				continue
-			}
+		if gain > 0 && k.returnTo(pr, now) {
+			continue
 		}
 		if now < pr.retry.At {
 			continue
@@ -133,6 +124,26 @@ func (k *driver) retryPairs(now mono.Time) {
 			}
 		}
 	}
+}
+
+// returnTo moves the base to one of a cheaper pair's trials once that has passed a full-size probe, and reports whether it has.
+func (k *driver) returnTo(pr *pair, now mono.Time) bool {
+	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse })
+	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
+	if i := slices.IndexFunc(wide, func(p *path.Path) bool { return p.Validated >= pr.tried }); i >= 0 {
+		k.migrate(k.lanes[0], wide[i], reasonCheaper, k.lanes[0].drain(), now)
+		k.host.stats.Searches++
+		return true
+	}
+	for _, p := range wide {
+		k.validate(p, path.Handshake, now)
+	}
+	// One narrow path says nothing of the link, and measuring it would narrow the whole tunnel.
+	if len(stable) > 0 && len(wide) == 0 {
+		k.searchMTU(stable[0], now)
+		pr.trials = nil
+	}
+	return false
 }
 
 // The values of PairStatus.State.

@@ -35,6 +35,8 @@ const (
 	usualLossMemory = 128
 	// stableAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.
 	stableAfter = time.Second
+	// ProofLife is how long something of full size vouches for its path. It leaves a second of the promise for leaving one that has since become narrow.
+	ProofLife = 2 * time.Second
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second
 	maxHoldDown   = 16 * time.Second

@@ -150,6 +150,11 @@ func (p *Path) Stable(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > stableAfter
 }
 
+// Proved reports whether the path has lately passed something of full size, and lost none since.
+func (p *Path) Proved(now mono.Time) bool {
+	return p.Validated > max(0, now.Add(-ProofLife)) && p.longMisses == 0
+}
+
 // Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.
 func (p *Path) Validating(now mono.Time) bool {
 	gap := p.RTT.PTO()

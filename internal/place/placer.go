@@ -31,6 +31,8 @@ type Lane struct {
 	Full bool
 	// Slow says that the lane has more delay than the base.
 	Slow bool
+	// Unproved says that its path has not lately passed anything of full size.
+	Unproved bool
 	// Penalty is how much worse than the best its path is for a new transfer, in flows.
 	Penalty float64
 	// Light says that the lane should take a share of the light flows, which are too many for the base.
@@ -56,6 +58,8 @@ type Placer struct {
 	// rushed counts the flows begun since rushStart. Races only blur the count.
 	rushStart, rushAt atomic.Int64
 	rushed            atomic.Int32
+	// waitedAt is when a flow last stayed off an unproved lane.
+	waitedAt atomic.Int64
 
 	mu      sync.Mutex
 	lanes   []Lane // by number
@@ -148,6 +152,9 @@ func (p *Placer) rush(now mono.Time) bool {
 // Rushed reports whether several flows have just begun together.
 func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
 
+// Waiting reports whether a flow is waiting for a lane's path to be proved.
+func (p *Placer) Waiting(now mono.Time) bool { return now.Sub(mono.Time(p.waitedAt.Load())) < absent }
+
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if f.heavy == nil {
@@ -196,17 +203,30 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	if m.chatty = m.isChatty(); now.Sub(m.ended) > absent {
 		m.ended = 0 // it is still sending, so its ports serve another connection
 	}
+	to, faded := m.lane, m.faded(p.heavyRate(), now)
 	switch {
-	case m.faded(p.heavyRate(), now):
-		m.lane, m.seen, f.heavy, f.ahead = Base, 0, nil, 0 // the next tally drops it
+	case faded:
+		to = Base
 	case m.ended != 0 && p.usable(m.lane):
 	case m.chatty:
-		m.lane = p.quietest(m)
+		to = p.quietest(m)
 	default:
-		m.lane = p.roomiest(m)
+		to = p.roomiest(m)
+	}
+	if now.Sub(f.since) < absent && p.shouldWait(m, to) {
+		p.waitedAt.Store(int64(now))
+	} else if m.lane = to; faded {
+		m.seen, f.heavy, f.ahead = 0, nil, 0 // the next tally drops it
 	}
 	p.charge(m, 1)
 	return m.lane
+}
+
+// shouldWait reports whether a flow that keeps sending should stay until another lane's path is proved. An idle path
+// may have become narrow unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
+func (p *Placer) shouldWait(m *member, to int) bool {
+	canStay := m.lane == Base || p.usable(m.lane)
+	return to != m.lane && canStay && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
 }
 
 // End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.

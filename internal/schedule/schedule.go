@@ -162,11 +162,13 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
 	})
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
-	if c := s.quickest(m, spare); c != nil && slices.Contains(ready, c) {
+	if c := s.quickest(m, spare); c != nil && !slices.Contains(ready, c) {
+		wanted = append(wanted, c)
+	} else if c != nil && !c.Proved(now) {
+		plan.Validate = append(plan.Validate, c.Path)
+	} else if c != nil {
 		s.baseMoved = pay(s.baseMoved, moveGap, now)
 		plan.Moves = append(plan.Moves, Move{0, c.Path, Quicker})
-	} else if c != nil {
-		wanted = append(wanted, c)
 	}
 	if s.wanted = wanted; promising != nil {
 		s.wanted = append(wanted, promising)
@@ -196,17 +198,21 @@ func (s *Scheduler) spares(stale, now mono.Time) (spare, ready []*candidate) {
 }
 
 // moves returns those of the lanes with transfers, each at most once, and applies them to the model.
-// If an exchange must wait for probes, it returns their paths instead.
+// For those that must wait for a full-size probe, it returns the paths instead.
 func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move, probe []*path.Path) {
 	lanes, ready := slices.Clone(m.loaded), slices.Clone(ready)
 	// A trial is judged by the rates that follow it, so only one lane in lanesPerTrial makes one.
-	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, turn && len(moves)*lanesPerTrial < s.loaded) {
-		moves = append(moves, move)
-		s.apply(m, move)
+	for move, ok := s.bestMove(m, lanes, ready, turn); ok; move, ok = s.bestMove(m, lanes, ready, turn && (len(moves)+len(probe))*lanesPerTrial < s.loaded) {
+		if move.To.Proved(m.now) {
+			moves = append(moves, move)
+			s.apply(m, move)
+		} else {
+			probe = append(probe, move.To)
+		}
 		ready = slices.DeleteFunc(ready, func(c *candidate) bool { return c.Path == move.To })
 		lanes = slices.DeleteFunc(lanes, func(i int) bool { return i == move.Lane })
 	}
-	if turn && moves == nil {
+	if turn && moves == nil && probe == nil {
 		moves = m.exchange(lanes)
 		if probe = unproved(moves, m.now); probe != nil {
 			return nil, probe
@@ -215,7 +221,7 @@ func (s *Scheduler) moves(m *model, ready []*candidate, turn bool) (moves []Move
 			s.apply(m, move)
 		}
 	}
-	return moves, nil
+	return moves, probe
 }
 
 // bestMove returns the move of one of some lanes that gains most. Lanes of ours that share a queue may part at any time. Any other move waits for a turn.

@@ -173,3 +173,26 @@ func TestTranscripts(t *testing.T) {
 		})
 	})
 }
+
+func TestLaneDoesNotMoveOnAnOldProof(t *testing.T) {
+	for age, wantMove := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		n := newNetwork([]time.Duration{ms, ms})
+		n.now = n.now.Add(time.Minute)
+		for range 3 {
+			n.lanes = append(n.lanes, schedule.Lane{Path: n.add(0), Goodput: rate / 2, Full: true})
+			n.lanes[len(n.lanes)-1].Path.InUse = true
+		}
+		n.train() // while the queues are empty
+		n.lanes[1].Flows, n.lanes[2].Flows = 1, 1
+		for range 10 {
+			n.now = n.now.Add(10 * ms)
+			n.train()
+		}
+		for p := range n.linkOf {
+			p.Validate(n.now.Add(-age))
+		}
+		if plan := n.Rebalance(n.lanes, 1440, 0, n.now); len(plan.Moves) > 0 != wantMove || !wantMove && len(plan.Validate) == 0 {
+			t.Errorf("%v after the paths passed a full-size probe, the plan is %+v", age, plan)
+		}
+	}
+}
