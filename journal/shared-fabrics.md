@@ -77,6 +77,37 @@ With so short a queue, a window that a collision has halved leaves the path part
   We first blamed the spreading of light flows, and changed that for no gain. Short segments with PSH now mark a flow as calls, and it is 1.2 ms. Calls of 8 kB still count as transfers.
   The first rule, any single segment with PSH, also caught transfers whose window had shrunk to one.
 
+## Short transfers on short paths
+
+The lab's `zipf`, whose median file takes 40 ms, fell from 95% of capacity to 89%. The cause was the young flow's move, which was judged on farms alone.
+Figures are means of 6 seeds of 4 s in the lab, on a quiet 32-vCPU EPYC, with each change made alone at 3236420. The two sittings have different seeds.
+
+| | First sitting | Second |
+|---|---|---|
+| 0.1.0 | 96.0 | 94.6 |
+| No change | 87.0 | 89.3 |
+| No rests, long batches, long writes or fitted super-packets | 87.6 | |
+| No turns | 87.9 | |
+| Many trains for a lone flow's start | 87.0 | |
+| No young flow's move | 93.8 | |
+| A train's finding counts only if it left within a round trip of the flow's start | | 88.6 |
+| A train's finding counts only on paths of over 2 ms | | 94.6 |
+| Other hosts' queue is the lesser of the mean wait and the latest | 91.5 | |
+| **The last two together** | | **97.3** |
+
+We take it that on so short a path the first train meets the flow's own queue, so that the flow flees from itself. We did not count the moves.
+And a mean over 80 ms is two files old, so a path that had just drained still looked busy. Pacing plays no part, as it is off under 18 ms.
+
+Both are kept. They gained on all 6 seeds, and cost nothing outside the noise elsewhere:
+
+| Case | Before | After |
+|---|---|---|
+| Lab, means of 6 seeds of 2 s: `main`, % of capacity; Gbit for each CPU-second | 98.5; 3.32 | 99.1; 3.24 |
+| `two-core`, Gbit/s | 14.2 (13.5–15.1) | 14.2 (11.9–15.8) |
+| Simulation, medians of 32 or 48 seeds from 2001: `trunk` | 99.6 / 99.0 | 99.6 / 99.1 |
+| `trunk40` | 91.3 / 99.6 | 94.2 / 99.7 |
+| `farm`; its 5th percentile | 94.8; 78.9 | 95.5; 75.6 |
+
 ## The search's width
 
 Each candidate takes a session in a NAT. A pair now begins with 18, and may have 18 for each queue that overtaking has proved, or any number if lanes lose unequally with no queue.

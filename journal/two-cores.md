@@ -70,7 +70,7 @@ At 409eaad, on a quiet Zen 3 again, over 5 seeds of 3 to 10 s, with one lab driv
 - `two-core` has now gained 1.43, 1.28 and 1.26 times. The 1.43 came from the sitting in which both builds were slowest, so **1.4 is not met**. Splitting on the wire costs nothing, and IPv6, which has no long writes, 8%.
 - `main` still fills its paths. In 3 more seeds it had 18.51 (18.49–18.55), which is 101% of capacity, beside 18.72 (18.02–18.86) at 5efdba6 and 14.3 with no tunnel. Per CPU that is 3.15 against 1.57.
 - Of `main`'s 1.51, the code gives 1.20 and the cipher 1.26: a plain build, which has Go's cipher as 805f6e7 does here, has 2.69.
-- Of 13 other cases, at da1dbfe, one was worse on all 4 seeds: `zipf` fills **89% of capacity against 95%**. `pauses` has 89 against 92. We have not looked for the cause.
+- Of 13 other cases, at da1dbfe, one was worse on all 4 seeds: `zipf` fills **89% of capacity against 95%**. `pauses` has 89 against 92. The cause of the first was [not the data path](shared-fabrics.md#short-transfers-on-short-paths), and is mended.
 
 The rival, Nebula's pull request 1813 at 7043baeb, could only be run with the whole lab on 6 cores of a busy Zen 5, over 4 seeds. There 805f6e7 has the fast cipher too, and little of the gain is left.
 

@@ -67,6 +67,8 @@ const (
 	minWaitMemory = 80 * time.Millisecond
 	// A wait of one part in busyRatio of our deepest counts as half a flow.
 	busyRatio = 7
+	// A train has left within firstTrain of a flow's start.
+	firstTrain = 2 * time.Millisecond
 	// A path is worth a trial if a lane waits calmRatio times as long.
 	calmRatio = 4
 	// siteMemory is the time constant of a site's capacity.

@@ -91,9 +91,9 @@ func (m *model) flowsFor(wait time.Duration) float64 {
 	return excess / (excess + float64(m.noise+path.Resolution+m.deepest/busyRatio))
 }
 
-// rivals returns how many of other hosts' flows are in c's queue. A wait that our own lanes do not explain is theirs.
+// rivals returns how many of other hosts' flows are in c's queue. A wait that our own lanes do not explain is theirs, unless it has just drained.
 func (m *model) rivals(c *candidate) float64 {
-	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(c.wait())
+	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(min(c.wait(), c.Delay.Latest-c.base()))
 }
 
 // capacity returns what c would carry for us, in bit/s. A path that nothing bounds is hoped to be faster than any yet.

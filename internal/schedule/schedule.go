@@ -107,8 +107,9 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 	m, penalties, best := s.model(lanes, now), make([]float64, len(lanes)), 1.0
 	for i, c := range m.on {
 		others := m.loads[c.slot].flows - lanes[i].Flows
-		// A new flow was placed on old news, and soon hides other hosts' queues behind its own. The first train after it began shows what it found.
-		if lanes[i].Flows > 0 && c.sampled >= s.began && now.Sub(s.began) < s.settleTime() {
+		// A new flow was placed on old news, and soon hides other hosts' queues behind its own. The first train after it began shows what it found,
+		// unless the path is so short that the flow has made a queue of its own by then.
+		if lanes[i].Flows > 0 && c.RTT.Min > firstTrain && c.sampled >= s.began && now.Sub(s.began) < s.settleTime() {
 			others += m.flowsFor(c.found - path.Granularity/2)
 		}
 		penalties[i] = m.worth(c, 1, others)
