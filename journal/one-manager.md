@@ -33,6 +33,9 @@ Each was found by the simulation's existing cases.
 | A narrow path is left for any spare that passes 8 probes | With 30% lost everywhere, 8 seeds of 30 moved | It needs the loss-free run too, as that verdict is a guess from what was lost: none |
 | Data from the peer is a sign of life, so the search goes wide | 64 tests at once to a hub with a queue of 2 s | Data says nothing of our probes, and is left out |
 
+The drill found one more. The manager charges the host's budget for every probe, and `compat` had never credited an answer. A server with 450 idle Nebulas ran dry in one blackhole, then moved
+4 tunnels a second, and new connections stalled for up to 11 s, Laneway's too. The simulation had no hub with so many (`TestHubLeadsManyIdleNebulasOffADeadPath`).
+
 An answer with the label that cannot be timed did not reach the ledger. The tests of an outage were then judged only after it, under the suspicion that it had raised, and the path was left as lossy. `Probes.Heard` mends that.
 
 ## A slow server

@@ -223,10 +223,14 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 	}
 }
 
-// ProbeAnswered takes a recv_error with the Monitor's prefix.
-func (w *Monitor) ProbeAnswered(index wire.Index, now mono.Time) {
-	switch probe, ok := w.prober.probeAnswered(index, now); {
-	case !ok:
+// ProbeAnswered takes a recv_error with the Monitor's prefix, and credits it to the host's budget.
+func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.Time) {
+	probe, ok := w.prober.probeAnswered(index, now)
+	if !ok {
+		return
+	}
+	budget.Answered(probe.Size)
+	switch {
 	case probe.Path == w.current && probe.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
 		w.backOffNarrow(now) // a full queue dropped the others, for a narrow path passes none
 		w.current.Reset()

@@ -168,7 +168,7 @@ func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
 				continue
 			}
 			if a.Route.Addr == other {
-				r.watch.ProbeAnswered(last, r.now)
+				r.watch.ProbeAnswered(last, r.view.Budget, r.now)
 			}
 		}
 	}

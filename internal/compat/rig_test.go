@@ -161,7 +161,7 @@ func (r *rig) act() {
 			r.note("probe of %d bytes from port %d", a.Size, port)
 			r.cross(r.out[port], a.Size, func() {
 				if !r.deaf {
-					r.cross(r.back[port], 0, func() { r.watch.ProbeAnswered(a.Index, r.now); r.act() })
+					r.cross(r.back[port], 0, func() { r.watch.ProbeAnswered(a.Index, r.view.Budget, r.now); r.act() })
 				}
 			})
 		case compat.Drain:

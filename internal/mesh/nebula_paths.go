@@ -177,7 +177,7 @@ func (n *nebulaPaths) sendProbe(a compat.Action, now mono.Time) {
 // probeAnswered takes a recv_error, which may answer a probe.
 func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
 	if t := n.byPrefix[compat.ProbePrefix(index)]; t != nil {
-		t.nebula.monitor.ProbeAnswered(index, now)
+		t.nebula.monitor.ProbeAnswered(index, n.budget, now)
 		n.step(t, now)
 	}
 	for _, t := range n.table.byRemote[index] {

@@ -198,3 +198,27 @@ func TestOverflowingNebulaHubIsSentLittleMoreThanItsData(t *testing.T) {
 		s.Logf("%d moves; the hub heard %v", moves, heard)
 	})
 }
+
+// About 100 tunnels search at once, which costs more than the host's budget holds unless their answers refill it.
+func TestHubLeadsManyIdleNebulasOffADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.crowd(450, func(h *sim.Host, isHub bool) { h.Nebula = !isHub })
+		for _, h := range c.peers {
+			s.AddPull(h, c.hub, 5, second)
+			s.run(5 * ms)
+		}
+		for _, h := range c.peers[:20] {
+			s.AddCalls(h, c.hub, 20*ms, sim.Route{})
+		}
+		s.run(20 * second)
+		s.Net.Links[0].Dead = true
+		s.run(promise)
+		left := 0
+		for _, h := range c.peers {
+			if out, back := s.links(c.hub, h); out.Dead || back.Dead {
+				left++
+			}
+		}
+		s.want(left == 0, "%d tunnels are still on the dead path", left)
+	})
+}
