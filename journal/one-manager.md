@@ -51,7 +51,8 @@ taken from the last copy, and read 6 ms. That is the ambiguity which Karn's algo
 | Lanes that no flow waits for are put off for as long as the handshake took | Simulation, with a longer wait: 4,200 control datagrams to 3,600, and the same time |
 
 At first any repeated handshake made the peer busy. That slowed a failover to over 0.7 s just after a peer's restart. Now a Laneway peer must have said "later". A Nebula is cleared if it answers the
-first test as promptly as it did the last copy (`TestPeerThatWasAwayIsNotTakenForBusy`).
+first test as promptly as it did the last copy (`TestPeerThatWasAwayIsNotTakenForBusy`). A paused Nebula still looked busy, and two chaos runs failed on a blackhole soon after an outage,
+probably for that reason. So the wait also ends with the tunnel's 300th datagram, and does not follow a dial that silence began.
 
 `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` is the drill's crowd: 200 callers that have lately met dead paths, and a hub that drops most of 10,000 pings. They sent it 56,000 probes, tests and handshakes, and now 11,600.
 Each row is with one change taken out, at two loads.

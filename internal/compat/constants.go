@@ -31,6 +31,8 @@ const (
 	maxInterval = Interval * 8 / 7
 	// A tunnel that has not lately reached lightRate datagrams a second has narrow searches.
 	lightRate = 20
+	// A busy peer is spared tests only until the tunnel has carried sparedDatagrams, beside which they add little.
+	sparedDatagrams = 300
 	// suspectGap is the time between them while the path may be lossy.
 	suspectGap = 10 * time.Millisecond
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.

@@ -244,6 +244,9 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 // Step returns what is due. The Actions are good until the next call.
 func (w *Monitor) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
+	if v.Datagrams > sparedDatagrams {
+		w.manager.Busy = 0
+	}
 	next := min(w.read(v, now), w.prober.ledger.Expire(now))
 	if w.replied {
 		w.settle(v, now)

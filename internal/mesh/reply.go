@@ -94,7 +94,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	d.out.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
 	t.rtt = now.Sub(dl.sent)
-	if t.created = dl.began; dl.queued || dl.rounds > 0 && !t.Laneway() { // Laneway says so if it is busy
+	if t.created = dl.began; dl.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence { // Laneway says so if it is busy
 		t.retried = now.Sub(dl.began)
 	}
 	d.end(dl)

@@ -152,3 +152,19 @@ func TestPeerThatWasAwayIsNotTakenForBusy(t *testing.T) {
 		s.stallsAtMost(500*ms, flows)
 	})
 }
+
+// The handshake waits in the paused peer's queue, as it would behind a crowd.
+func TestFlowThatIsNotLightEndsTheWaitForABusyNebula(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		s.startAll()
+		b.Pause(2*second + s.upTo(second))
+		flows := []*sim.Flow{s.AddFlow(a, b, 2*ms, 100)}
+		s.run(4 * second)
+		flows[0].Stall()
+		out, _ := s.links(a, b)
+		out.Dead = true
+		s.run(3 * second)
+		s.stallsAtMost(500*ms, flows)
+	})
+}
