@@ -47,3 +47,31 @@ changed or removed from 805f6e7 to 4b42269 was read against its predecessor, by 
 | `TestMarksOnEverythingAreNotPassedOn` | The same steps. The limit is 2 s once a control message has come marked, and else 30 s; see [ECN](ecn.md#an-honest-queue-can-mark-for-good) |
 | `TestPromisesHoldInChaos` | One run of 90 s for two of 50; see [chaos](strict-chaos.md#one-run-with-everything). After a failure, the cap of 15 s on a known miss with Nebula became one for each wait. It had counted a later outage and its aftermath |
 | `compat`'s `sick_path` transcript | Long knocks follow each other sooner |
+
+## From `409eaad` to the last fixes
+
+A model that wrote none of these changes read each against its predecessor. No seed changed.
+
+| Change | Is it as strict? |
+|---|---|
+| `2d9e150`: the recorder takes BIG TCP's length from the tap | Stricter. It does so only where the header says 0, and the bytes of such a packet now enter the ledger |
+| `9f7380e`: `TestForwardedTrafficKeepsItsOffloads` waits for the device's sizes | Yes for the size of reads. It no longer covers the first second after forwarding is turned on, and holds that wait to 2 s |
+| `b145d97`, `3236420`: two harnesses give the plane an alarm | Yes. No assertion changed |
+| `82cac5e`: `TestContainersPromptNoLook` waits for the carrier | Yes. The cases and their windows are the same |
+| `cc428ba`: `TestVerdictOnADaemonShortOfCPU` has paths with no limit | Its workload changed after a failure, as the old one was not short of CPU. Its verdict is stricter: no other finding may stand beside `cpu` |
+| `b8ea152`: the chaos lab waits 5 s longer before it closes the tunnels | Yes for tunnels, lanes and indexes. Flow entries now age 5 s before the close, so their own limit of 12 s is left to `e2e` |
+| `a1087f3`: `TestSlowNebulaHubIsSentFewTests` | Stricter: 10 tests and probes for 50, and a new limit of 5.5 s |
+| `a1087f3`: `compat.WorstFailover` is 21 ms longer, as tests now average 150 ms apart | Stricter for the test against 3 s, and **looser** by those 21 ms for `TestFailoverTakesNoLongerThanTheWorst`, which passes with the old bound too |
+| `a1087f3`: the transcript of a path that loses 30% | **It was looser:** it ended before the move, where it had shown one at 0.4 s. `cacdcdb` runs it to the move, at 2.3 s. That is the seed's luck, as the table below shows |
+| `a1087f3`: the other transcripts of `compat` and `path` | They show the same verdicts, from 75 ms sooner to 115 ms later. `silent_peer` now stays on its port, as its title says, but is again sent a round of 32 tests |
+| `21a1002`: `TestLanesChangePlacesOnlyOnPathsThatCarryFullSizeData` | Restored. It calls the guard again, and expects no move on a stale proof |
+
+A transcript has one seed, so `compat`'s rig was run on 1,000 new ones before and after `a1087f3`, with a datagram every 10 ms each way.
+
+| Seconds until the move: median, 99th percentile | Before | After |
+|---|---|---|
+| A dead way there | 0.29, 0.37 | 0.30, 0.38 |
+| 30% lost on the way there | 0.70, 2.4 | 0.66, 2.5 |
+| 30% lost on the way back | 0.33, 0.52 | 0.34, 0.66 |
+| Large packets dropped on the way there | 0.77, 1.2 | 0.77, 1.1 |
+| The same on the way back | 0.40, 0.48 | 0.36, 0.46 |
