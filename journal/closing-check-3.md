@@ -1,7 +1,7 @@
 # The third closing check
 
 A model that wrote none of the product or of the lab's checker listed the promises, ran the fleets, and judged them both by that checker and by a recorder of its own.
-The code was `409eaad` unless stated. Every run had a fresh seed and was made once, but for two drills that repeat a plan as controls.
+The code was `409eaad` unless stated, and [the second round](#the-second-round) checked the last fixes. Every run had a fresh seed and was made once, but for two drills that repeat a plan as controls.
 
 **Promises 1, 2, 3 and 5 held as the manual scopes them. Promise 4 did not:** TCP stalled for over 3 s in the drill's crowds, and so did TCP and UDP with Nebula, mostly on degraded paths.
 
@@ -23,7 +23,7 @@ Nothing here covers 20 Gbit/s, 2 million packets a second over lanes 40 ms apart
 
 ## The drill
 
-[The manual](../docs/scale.md#figures) has the figures. The seeds were 933338399 on 225 machines, and 961909818 on 90. Every pair met in both, where 576 had not at `11573ae`.
+The seeds were 933338399 on 225 machines, and 961909818 on 90. Every pair met in both, where 576 had not at `11573ae`.
 But there were 29 and 71 stalls, where there had been 2.
 
 | Crowd | Stalls on 225, and on 90 | Cause |
@@ -128,3 +128,83 @@ six times a run, once by `laneway upgrade`. No datagram was lost, no nonce recur
 | `TestAgreesWithTheStandardLibrary` runs for each library | Stricter |
 | The simulated farms run without the race detector, and the simulation may take 40 minutes, not 20 | They have one goroutine, and no verdict depends on that time |
 | `7a55b23`, which the audit left to be checked: a known miss's 15 s ends where an outage begins | **Looser**, and made after a failure. The wait after the outage is still judged, though against 60 s |
+
+## The second round
+
+The same checks were repeated after [the failover toward Nebula was rewritten](one-manager.md), again by a model that wrote none of it. The code was `a71441e`, the last change to the product, unless stated.
+[The audit](test-audit.md#from-409eaad-to-the-last-fixes) has the changed tests.
+
+**Promises 1, 3 and 5 held. Promise 2 was broken by one datagram, and promise 4 still does not hold.** Crowds and long runs of path faults are better. Runs with every kind of fault are not.
+
+### A regression, found and mended
+
+| The drill | Code | Seed | Stalls in the blackholes | In the crowds |
+|---|---|---|---|---|
+| 225 machines | `409eaad` | 933338399 | 0 | 29 |
+| | `3236420` | 873486669 | **7**, up to 11.4 s | 2 |
+| | `21a1002` and the credit | 873486669 | 0 | 12 |
+| | `2024577` | 242118273 | 0 | 9 |
+| 90 machines | `409eaad` | 961909818 | 1, of 3.9 s | 70 |
+| | `3236420` | 70282739 | **10**, up to 11.3 s | 11 |
+| | `a71441e` | 70282739 | 0 | 13 |
+
+`path.Manager` charges every probe to the host's budget, and `compat` had never credited an answer. At one dead path, a server with 450 idle Nebula tunnels ran dry, and then moved about four a second.
+Its Laneway peers share that budget, so 12 of the 17 stalls were between Laneway hosts. A simulation of 450 Nebulas showed the same, and `2024577` credits the answers.
+
+Some of it is left. The servers' moves took up to 3 s of a blackhole on 225 machines at `409eaad`, and now take 5. On 90 they took 5, and now take up to all 10. A connection that Nebula opened meanwhile waited up to 7.2 and 11.4 s, where it had waited 2.1 and 3.1.
+
+[The manual](../docs/scale.md#figures) has the other figures. The aim that no pair be slower to meet than Nebula's is still **missed** in the last crowd: 2.1 s for Laneway pairs at the 99th percentile, against 1.4.
+With seed 242118273, a Nebula server shared its VM with a Laneway lighthouse. For 20 s the VM had no idle time, the lighthouse read about 10,000 datagrams a second, and the server got a tenth of a core.
+440 of its pairs did not meet in that time, whichever software called. Whether a Nebula lighthouse would have left it more was not measured.
+
+### A slow hub
+
+`lanelab storm --peers 300 --hub-quota 0.1 --events ''` ran on three VMs of 8 cores, and `409eaad` then ran on the same three. Each cell gives the last answer in seconds, and the handshake messages and tests from each peer.
+
+| Case | `409eaad` | Now |
+|---|---|---|
+| Laneway | 6.1, 6.9, 12.9; 16, 16, 47 | 6.9, 6.5, 10.4; 15, 13, 25 |
+| With `--open always` | 10.4, 13.1, 19.1; 35, 49, 79 | 11.1, 9.4, 20.7; 33, 15, 97 |
+| A Nebula hub | 7.7, 8.5, 10.1; 42, 54, 42 | 6.9, 6.5, 10.5; 20, 19, 28 |
+| All Nebula | | 4.4, 5.5, 6.7; 4, 5, 6 |
+
+Only the count at a Nebula hub has changed by more than the noise. [The aims](crowds.md) were 1.5 times Nebula's time, and 15 messages. The time is 1.2 to 1.6 times for either hub, and 1.7 to 3.1 with `always`,
+so each case **misses** it on some VM, and the count too. A second set on the first VM took 6.2, 8.3, 5.4 and 4.3 s, with 10, 15, 15 and 4 messages.
+
+A hub that paused for 3 s was sent 56 probes and tests by each peer, and no tunnel was rebuilt. With 20 silent hosts for each peer, `always` and 15% of a core, the last answer took 5.4 s.
+
+### Longer chaos runs
+
+| | Paths: 5 runs of 400 s | Hosts, links and upgrades: 4 runs of 400 s | 4 more, on VMs short of CPU |
+|---|---|---|---|
+| Seeds | 363261540, 107861263, 13674387, 320028354, 204959244 | 106597045, 882306646, 13596163, 40373642 | 173972736, 291147370, 998324555, 245612856 |
+| Doubled, damaged, foreign, made up or orphaned | 0 | 0 | 0 |
+| Out of order, where that is promised | 0 | 0 | **1** |
+| Stalls between Laneway hosts | 0. The longest were 1.1 s of UDP and 1.2 s of TCP | 0 | **2** of UDP, up to 3.6 s, and **22** of TCP, up to 5.2 s |
+| With Nebula | **6** of TCP, up to 7.0 s. UDP waited at most 2.6 s | **4** of TCP, up to 4.0 s | **38** of TCP, up to 6.5 s, or 12.3 s after a partition |
+| UDP flows still losing over 15% after 3 s | **19**, of which 2 between Laneway hosts | **1**, between Laneway hosts | **23**, of which 15 between Laneway hosts |
+
+The path runs had 444 faults and 15.9 million datagrams. The other eight had 146 outages, 142 faults of links, 49 upgrades and 19.2 million. So only 27 minutes of those were on VMs that kept up, where 30 were wanted.
+The second recorder sent 3.9 million datagrams, and found none doubled or damaged. It saw 5 TCP stalls of its own on faulty paths, all with Nebula, and 15 on the starved VMs.
+
+It also found the datagram that was **out of order**, from Laneway to Nebula 1.9.5, at 286.66 s of run 245612856. The Laneway host had just restarted, and the two ends' handshakes crossed.
+Within 0.1 s the tunnel was replaced and its path changed, and one datagram came 36 ms after its successor. Probably it was on the first tunnel, which Nebula still accepted.
+
+### CI's run again
+
+`TestPromisesHoldInChaos` **passed 30 times of 36, and would have passed 14 without `allowKnownMisses`.** The first round had 30 and 19 of 40. It excused 38 TCP stalls of up to 9.0 s, and 28 UDP flows that still lost,
+where it had excused 22 and 8. No run left a tunnel. Eight earlier runs at `2024577` passed 6 times, and the other runs on that commit were stopped for the last one.
+
+| Failed | Seed | Cause |
+|---|---|---|
+| UDP to Nebula, 5.4 s, and TCP up to 7.2 s | 451862627 | **Open.** After a partition of 0.6 s, one tunnel made no move for 30 s, through a lossy path, a blackhole and most of a flapping one. The host's other tunnels moved |
+| A pull from Nebula, 5.1 s | 805727216 | **Open.** After a partition of 1 s and a new handshake, Nebula's way back was a dead path, and the tunnel stayed until it healed |
+| UDP of the relayed Laneway pair, 3.0 and 3.3 s, and TCP up to 3.5 s | 25583080 | A narrow path each time |
+| TCP with Nebula, up to 7.4 s | 530230783, 496057295, 42876665 | Not traced |
+
+`compat`'s rig, which has one pair of addresses and no second tunnel, does not show the first two: after such a partition it left a dead path within 0.62 s in 480 tries of 480.
+
+### Release 0.1.0 again
+
+A build of `805f6e7` had 8 lanes with this one, whichever called, and kept order as four paths died, with gaps of at most 0.5 s. It handed over to this build and back, six times in each of three runs.
+No datagram was lost in those, no nonce recurred, and the longest gap was 54 ms.
