@@ -36,6 +36,9 @@ Each was found by the simulation's existing cases.
 The drill found one more. The manager charges the host's budget for every probe, and `compat` had never credited an answer. A server with 450 idle Nebulas ran dry in one blackhole, then moved
 4 tunnels a second, and new connections stalled for up to 11 s, Laneway's too. The simulation had no hub with so many (`TestHubLeadsManyIdleNebulasOffADeadPath`).
 
+In chaos, one tunnel made no move for 30 s. By its log, a search had made a record of the path in use under another name, with the local address given. Replies were then credited to that record, and only it
+was allowed as a spare (`TestRepliesAreRecognisedAfterASearchHasNamedTheirAddress`, which shows the first of those).
+
 An answer with the label that cannot be timed did not reach the ledger. The tests of an outage were then judged only after it, under the suspicion that it had raised, and the path was left as lossy. `Probes.Heard` mends that.
 
 ## A slow server
@@ -73,4 +76,5 @@ With those, and two lost datagrams no longer unfair, seeds in which 1% loss drew
 - **Reading 256 handshakes a turn, not 32.** The hub says "later" sooner, but three runs took 7.2 to 9.2 s against 7.8 to 10.2, on a machine too loaded to tell. It was not kept.
 - **The code did not shrink.** `compat` lost its search and trial, and `path` gained the trial and the parameters.
 - Light traffic between Laneway hosts still searches 42 ports of a silent server, since it must get past seven dead paths of eight. The next idea is to let a recv_error or a "later" from that server narrow it.
-- Nothing can probe the length of Nebula's way back, and a narrow path has no queue, so its probes are answered best. Moves can land on it again and again.
+- Nothing can probe the length of Nebula's way back, and a narrow path has no queue, so its probes are answered best. The loss-free run made that worse, and a chaos run stayed on one for 5.9 s.
+  It is now asked for only if no long datagram has come of late, or the path has a queue (`TestNarrowWayBackIsLeftForPathsThatLoseSome`). A move can still land on the same path by chance.

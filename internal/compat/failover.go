@@ -69,7 +69,8 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 }
 
 func (w *Monitor) view(v View, now mono.Time) path.View {
-	breadth, patience := path.Wide, w.current.RTT.PTO()
+	rtt := &w.current.RTT
+	breadth, patience := path.Wide, rtt.PTO()
 	// Silence on every path is more likely an overload, of this host or the peer. Little data is not worth adding to that.
 	if w.light() && !v.DeadPaths || v.Crowded {
 		breadth, patience = path.Sparing, w.timeout()
@@ -77,7 +78,8 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 	return path.View{
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),
 		Timeout: patience, Slowest: w.timeout() - path.MaxAckDelay*2/3, // Nebula delays no reply on purpose
-		Size: max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard),
+		Guessed: w.narrowBack(now) && now.Sub(w.gaps.lastLong) > memory || rtt.Latest-rtt.Min >= standingQueue, // a narrow path has no queue
+		Size:    max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard),
 	}
 }
 
@@ -161,7 +163,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 // Allows implements path.Source. A peer that a test has drawn to one path may refuse to come back to another.
 func (s source) Allows(_ int, p *path.Path, now mono.Time) bool {
 	drawn := s.failover.drawn
-	return drawn == nil || drawn == p || drawn.State(now) != path.Active
+	return drawn == nil || drawn == p || drawn.State(now) != path.Active || drawn.Validated < s.manager.Failover().Began
 }
 
 // move puts the data on another path. Only a sealed reply there shows that the peer has followed.

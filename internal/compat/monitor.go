@@ -195,8 +195,9 @@ func (w *Monitor) Resume() {
 // Replied takes a test reply, and the counter that it was sealed with.
 func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
 	p, own, t := w.prober.find(from), w.current.Route, &w.tests
-	// A peer with several addresses may answer from another.
-	inUse := p == w.current || p == nil && from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
+	// A peer with several addresses may answer from another. And a search may have a record of the path in use that names its local address.
+	same := from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
+	inUse := p == w.current || same && (p == nil || label != 0 && from.Addr == own.Addr)
 	switch {
 	case inUse && label != 0 && label <= Labels:
 		var left mono.Time

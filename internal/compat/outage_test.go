@@ -176,3 +176,19 @@ func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
 		t.Error("the other address was sent no test")
 	}
 }
+
+// A search makes a record of the path in use under its other name, with the local address given.
+func TestRepliesAreRecognisedAfterASearchHasNamedTheirAddress(t *testing.T) {
+	r := newRig(2 * ms)
+	r.local = netip.MustParseAddr("198.51.100.1")
+	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: remote}, {Local: r.local, Addr: remote}} }
+	r.talk(2*time.Second, 100)
+	r.out[0] = way{loss: 1}
+	if r.talk(5*time.Second, 100); r.watch.Silent() || r.failovers != 1 {
+		t.Errorf("%d failovers for one dead path", r.failovers)
+	}
+	r.out[r.port] = way{loss: 1}
+	if outage := r.talk(4*time.Second, 100); outage > time.Second {
+		t.Errorf("an outage of %v", outage)
+	}
+}

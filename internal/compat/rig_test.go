@@ -42,6 +42,8 @@ type rig struct {
 	out, back map[int]way
 	// port is where our data leaves from.
 	port int
+	// local is the address that the kernel says Nebula's datagrams came to.
+	local netip.Addr
 
 	// These are Nebula's. It is deaf if it sends no recv_error, and overflow is the share of datagrams that its socket drops.
 	remote, previous int
@@ -50,9 +52,9 @@ type rig struct {
 	deaf             bool
 	overflow         float64
 
-	// moves counts those that the peer has followed.
-	moves int
-	lines []line
+	// moves counts those that the peer has followed, and failovers all that were forced.
+	moves, failovers int
+	lines            []line
 }
 
 // line is a run of like events.
@@ -113,7 +115,7 @@ func (r *rig) answer(size int, then func(from plane.Path)) {
 	r.cross(r.back[port], size, func() {
 		r.view.Came, r.highest = r.view.Came+1, max(r.highest, counter)
 		r.view.Lost = r.highest - r.view.Came
-		then(plane.Path{Port: port, Addr: remote})
+		then(plane.Path{Port: port, Addr: remote, Local: r.local})
 	})
 }
 
@@ -171,6 +173,7 @@ func (r *rig) act() {
 			r.note("MOVE to port %d", port)
 		case compat.FailOver:
 			r.port = port
+			r.failovers++
 			r.note("FAIL OVER to port %d", port)
 		case compat.Moved:
 			r.moves++

@@ -59,6 +59,8 @@ type View struct {
 	Breadth Breadth
 	// Migrating says that every probe draws the peer to its path, so that paths cannot be compared.
 	Migrating bool
+	// Guessed says that a Narrow verdict may be plain loss.
+	Guessed bool
 	// Timeout is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
 	Timeout, Slowest time.Duration
 	// Size is that of a full-size probe, and Passed when something so long last got through.

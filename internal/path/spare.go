@@ -19,7 +19,7 @@ func (m *Manager) runToReplace(p *Path) int {
 	switch {
 	case m.view.Migrating:
 		return 0
-	case p.fault == Lossy || p.fault == Narrow && p.Caution > 0: // which may be only a guess from what was lost
+	case p.fault == Lossy || p.fault == Narrow && m.view.Guessed:
 		return lossFreeRun
 	case m.trial.probes >= maxBatches*batchLength:
 		return 0

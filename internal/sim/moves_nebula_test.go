@@ -230,3 +230,21 @@ func TestFailoverFromANebulaPeerPassesOverALossyPath(t *testing.T) {
 		s.want(a.Peer(b).LocalPort > firstPoolPort, "the moves were %+v", a.Peer(b).Moves)
 	})
 }
+
+// A way back that drops long datagrams has no queue, so a long run of probes is answered best on that very path.
+func TestNarrowWayBackIsLeftForPathsThatLoseSome(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.startAll()
+		flows := []*sim.Flow{s.AddFlow(b, a, 10*ms, 1200)}
+		s.run(3 * second)
+		_, back := s.links(a, b)
+		for i := range s.Net.Links {
+			if l := &s.Net.Links[i]; l != back {
+				l.Loss = 0.08
+			}
+		}
+		back.MaxSize = 1000
+		s.run(6 * second)
+		s.stallsAtMost(promise, flows)
+	})
+}
