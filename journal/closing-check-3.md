@@ -131,7 +131,7 @@ six times a run, once by `laneway upgrade`. No datagram was lost, no nonce recur
 
 ## The second round
 
-The same checks were repeated after [the failover toward Nebula was rewritten](one-manager.md), again by a model that wrote none of it. The code was `a71441e`, the last change to the product, unless stated.
+The same checks were repeated after [the failover toward Nebula was rewritten](one-manager.md), again by a model that wrote none of it. The code was `a71441e` unless stated, and [one more fix](#after-the-last-fix) followed.
 [The audit](test-audit.md#from-409eaad-to-the-last-fixes) has the changed tests.
 
 **Promises 1, 3 and 5 held. Promise 2 was broken by one datagram, and promise 4 still does not hold.** Crowds and long runs of path faults are better. Runs with every kind of fault are not.
@@ -197,7 +197,7 @@ where it had excused 22 and 8. No run left a tunnel. Eight earlier runs at `2024
 
 | Failed | Seed | Cause |
 |---|---|---|
-| UDP to Nebula, 5.4 s, and TCP up to 7.2 s | 451862627 | **Open.** After a partition of 0.6 s, one tunnel made no move for 30 s, through a lossy path, a blackhole and most of a flapping one. The host's other tunnels moved |
+| UDP to Nebula, 5.4 s, and TCP up to 7.2 s | 451862627 | [Since mended](#after-the-last-fix). After a partition of 0.6 s, one tunnel made no move for 30 s, through a lossy path, a blackhole and most of a flapping one. The host's other tunnels moved |
 | A pull from Nebula, 5.1 s | 805727216 | **Open.** After a partition of 1 s and a new handshake, Nebula's way back was a dead path, and the tunnel stayed until it healed |
 | UDP of the relayed Laneway pair, 3.0 and 3.3 s, and TCP up to 3.5 s | 25583080 | A narrow path each time |
 | TCP with Nebula, up to 7.4 s | 530230783, 496057295, 42876665 | Not traced |
@@ -208,3 +208,23 @@ where it had excused 22 and 8. No run left a tunnel. Eight earlier runs at `2024
 
 A build of `805f6e7` had 8 lanes with this one, whichever called, and kept order as four paths died, with gaps of at most 0.5 s. It handed over to this build and back, six times in each of three runs.
 No datagram was lost in those, no nonce recurred, and the longest gap was 54 ms.
+
+## After the last fix
+
+At `999b9c2`, `TestPromisesHoldInChaos` ran 48 times on 16 VMs of 8 cores, changed only to keep its record and take a seed. **It passed 29 of 37 runs with fresh seeds**, much as before, and 7 of 11 with seeds that had failed.
+Of the 48, 18 would have passed without `allowKnownMisses`, which excused 30 TCP stalls of up to 10.8 s and 31 UDP flows that still lost. The drill and the longer runs were not repeated.
+
+Promises 1, 3 and 5 held, over 28.8 million datagrams. Promise 2 had one report, which fits the manual's exception. **Promise 4 still does not hold.**
+
+| Seeds | Result |
+|---|---|
+| 451862627 | Passed 4 of 4, with no stall of UDP |
+| 535357369 | Passed 3 of 4. In the other, the relayed Laneway pair still lost UDP 3 s into a narrow path |
+| 805727216 | **Open: failed 3 of 3**, with UDP from Nebula silent for 5.9 to 6.1 s. See below |
+| 701949344 | **Open.** UDP to Nebula stalled for 3.1 s in a blackhole. Probes reached Nebula from other ports after 0.9 s, but the tunnel moved only after 3.1 |
+| 486956779, 214864719, 373963118 | The relayed Laneway pair stalled while a path dropped large packets: TCP for 3.4 to 4.4 s, and once UDP for 3.2 |
+| 537148914, 77810648, 309290560 | A Laneway pair still lost 17 to 22% of a UDP flow after 3 s: twice at 30% loss, and once the relayed pair in a blackhole. Not traced |
+| 649098870 | Two datagrams from Nebula were out of order at a relayed handshake. That fits its backlog, and the checker does not see such a handshake |
+
+With 805727216, Laneway dials as a partition of 1 s ends. Nebula takes that handshake from another address, whose way back is dead, so its answer and then all its data are lost. Laneway keeps the old tunnel,
+and makes no move. Probably its probes are still answered, since those answers go to the probe's source.
