@@ -226,5 +226,5 @@ Promises 1, 3 and 5 held, over 28.8 million datagrams. Promise 2 had one report,
 | 537148914, 77810648, 309290560 | A Laneway pair still lost 17 to 22% of a UDP flow after 3 s: twice at 30% loss, and once the relayed pair in a blackhole. Not traced |
 | 649098870 | Two datagrams from Nebula were out of order at a relayed handshake. That fits its backlog, and the checker does not see such a handshake |
 
-With 805727216, Laneway dials as a partition of 1 s ends. Nebula takes that handshake from another address, whose way back is dead, so its answer and then all its data are lost. Laneway keeps the old tunnel,
-and makes no move. Probably its probes are still answered, since those answers go to the probe's source.
+With 805727216, Laneway dials during a partition of 1 s. Nebula takes that handshake, which came over IPv6, and its way back is then a dead path. Laneway keeps the old tunnel over IPv4.
+Twice it made no move, and once it made one, which left the way back where it was. Probably its probes are still answered, since those answers go to the probe's source.
