@@ -3,6 +3,7 @@ package e2e
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -89,6 +90,28 @@ func TestNebulaLeavesATunnelThatARestartLost(t *testing.T) {
 	check(t, l.Blackhole(basePaths(l, old, restarted)[1], lab.Reverse, true))
 	check(t, restarted.Start())
 	restarted.reach(old, patience)
+	time.Sleep(outage)
+	load.finish().stallsAtMost(failoverLimit)
+}
+
+// During the pause we call Nebula at its other address. It takes up that tunnel as it wakes, and the way back from there is dead.
+func TestNebulaLeavesATunnelWhoseReplyWasLost(t *testing.T) {
+	t.Parallel()
+	l := lab.ForTest(t, lab.Options{Hosts: 2, IPv6: true})
+	listen := func(h *lab.Host) []netip.AddrPort {
+		return []netip.AddrPort{netip.AddrPortFrom(h.Links[0].Addr4(), lab.Port), netip.AddrPortFrom(h.Links[0].Addr6(), lab.Port)}
+	}
+	own, remote, o := listen(l.Hosts[0]), listen(l.Hosts[1]), software(t, ours)
+	o.Settings = o.Settings.With(lab.Settings{"static_host_map": map[string][]string{l.Hosts[1].Overlay.String(): {remote[0].String(), remote[1].String()}}})
+	b, a := startNode(t, l.Hosts[1], roomyIfNebula(t, binaries.Latest)), startNode(t, l.Hosts[0], o)
+	a.reach(b, patience)
+	load := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, modestUDP)
+	time.Sleep(time.Second)
+	other := 1 - slices.Index(remote, a.peer(b).Base.Remote)
+	check(t, l.Blackhole(l.PathOf(remote[other], own[other]), lab.Reverse, true))
+	check(t, b.Pause())
+	time.Sleep(1200 * time.Millisecond)
+	check(t, b.Resume())
 	time.Sleep(outage)
 	load.finish().stallsAtMost(failoverLimit)
 }

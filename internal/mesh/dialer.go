@@ -33,9 +33,6 @@ const (
 	// Up to eagerDials make message 1 while the lighthouse is being asked. Any more wait for an
 	// address, since so many at once are often a scan of hosts that do not exist.
 	eagerDials = 16
-	// lingerTime is how long a dial that is no longer needed still takes its reply.
-	// The peer may have answered, and then Nebula sends on that tunnel.
-	lingerTime = 3 * time.Second
 	// retransmitGap spaces the copies of message 1 that unauthenticated packets can cause.
 	retransmitGap = 50 * time.Millisecond
 	// queuedGap spaces those to a peer that has said "later". It answers unasked, so they only cover the loss of its reply.
@@ -111,6 +108,8 @@ type dial struct {
 	waiters   []waiter
 	timer     *timer.Timer
 	lingering bool
+	// lingerBegan is when it was found to be needed no longer.
+	lingerBegan mono.Time
 	// again says that the last dial to addr has just failed.
 	again bool
 	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
@@ -243,7 +242,7 @@ func (d *dialer) expect(dl *dial, attempt *handshake.Attempt, host *handshake.Ho
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
 func (d *dialer) try(dl *dial, now mono.Time) {
 	if dl.lingering {
-		d.end(dl)
+		d.recall(dl, now)
 		return
 	}
 	if dl.attempts >= max(1, d.self.cfg.Handshakes.Retries) {
@@ -309,6 +308,11 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded || d.calm(dl.began, now) {
 		n = min(n, 1)
 	}
+	d.sendFromPool(dl, n, priority, now)
+}
+
+// sendFromPool sends message 1 from the next n pool ports, to the addresses that it was last sent to.
+func (d *dialer) sendFromPool(dl *dial, n int, priority path.Priority, now mono.Time) {
 	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
 	for range min(n, len(d.self.ports)-1) {
 		if !d.budget.Spend(priority, len(remotes), 0, now) {
@@ -415,26 +419,6 @@ func (d *dialer) satisfy(t *tunnel, now mono.Time) {
 			d.linger(dl, now)
 			dl.release(t, now)
 		}
-	}
-}
-
-// cancelRedial calls off a dial that began only because the primary had stopped answering.
-func (d *dialer) cancelRedial(t *tunnel, now mono.Time) {
-	switch dl := d.byAddr[t.peer.addr]; {
-	case dl == nil || dl.purpose > forLostTunnel:
-	case t.Laneway(): // which uses no tunnel that we have not confirmed
-		d.end(dl)
-	default:
-		d.linger(dl, now)
-	}
-}
-
-func (d *dialer) linger(dl *dial, now mono.Time) {
-	if dl.attempt == nil {
-		d.end(dl)
-	} else if !dl.lingering {
-		dl.lingering = true
-		dl.timer.Set(now.Add(lingerTime))
 	}
 }
 
