@@ -96,9 +96,9 @@ func (r *Record) nebulaBacklog(d Datagrams) bool {
 	if i < 0 || len(d.ReorderedAt) == 0 {
 		return false
 	}
-	blamed := map[int]bool{}
+	blamed, handshakes := map[int]bool{}, slices.Concat(r.Wire[i].Handshakes, r.Wire[i].RelayedReplies)
 	for _, at := range d.ReorderedAt {
-		h := slices.IndexFunc(r.Wire[i].Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < slack })
+		h := slices.IndexFunc(handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < slack })
 		if h < 0 {
 			return false
 		}

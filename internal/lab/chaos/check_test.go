@@ -75,6 +75,14 @@ func reordered(flow int, at ...time.Duration) func(*Record) {
 	}
 }
 
+// relayed has the handshake that plant makes come through a relay.
+func relayed(plant func(*Record)) func(*Record) {
+	return func(r *Record) {
+		plant(r)
+		r.Wire[0].Handshakes, r.Wire[0].RelayedReplies = nil, r.Wire[0].Handshakes
+	}
+}
+
 func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 	const none, once, order, nebula, failover, orphans, madeUp = -1, 0, 1, 2, 3, 4, 5
 	kill := Fault{Kind: Kill, Host: "l2", At: 10 * sec, For: 2 * sec}
@@ -85,53 +93,55 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		plant  func(*Record)
 		broken int
 	}{
-		"nothing":                               {func(*Record) {}, none},
-		"duplicate":                             {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
-		"wrong sender":                          {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
-		"reordered from Nebula":                 {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
-		"Nebula's backlog":                      {reordered(2, 10*sec), none},
-		"reordered after Nebula's backlog":      {reordered(2, 10*sec, 12*sec), order},
-		"more than Nebula's backlog":            {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = NebulaBacklog + 1 }, order},
-		"reordered at our handshake":            {reordered(0, 10*sec), order},
-		"duplicate at Nebula":                   {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
-		"reordered at Nebula":                   {reordered(1, 11*sec), order},
-		"reordered at Nebula by the path":       {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
-		"reordered between Nebula":              {reordered(3, 11*sec), none},
-		"foreign type":                          {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, nebula},
-		"two tunnels":                           {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, nebula},
-		"nothing captured":                      {func(r *Record) { r.Wire = nil }, nebula},
-		"short stall":                           {stall(0, 10*sec, 3*sec), none},
-		"long stall":                            {stall(0, 10*sec, 3*sec+1), failover},
-		"long stall with Nebula":                {stall(1, 10*sec, 4*sec), failover},
-		"long stall between Nebula":             {stall(3, 10*sec, 20*sec), none},
-		"stall while killed":                    {stall(0, 10*sec, 9*sec, kill), none},
-		"stall before the kill":                 {stall(0, 5*sec, 9*sec, kill), failover},
-		"stall after the kill":                  {stall(0, 20*sec, 4*sec, kill), failover},
-		"no recovery from the kill":             {stall(0, 10*sec, 90*sec, kill), failover},
-		"another host killed":                   {stall(1, 10*sec, 4*sec, kill), failover},
-		"lossy path":                            {stall(0, 10*sec, 4*sec, lossy), failover},
-		"lossy path with Nebula":                {stall(1, 10*sec, 4*sec, lossy), failover},
-		"lossy path with Nebula, in TCP":        {tcpStall(2, 10*sec, 4*sec, lossy), failover},
-		"back within 3 s of the kill's end":     {beside(0, stall(0, 10*sec, 5*sec, kill)), none},
-		"slower than the control":               {beside(4*sec, stall(0, 10*sec, 7*sec, kill)), failover},
-		"as slow as the control":                {beside(5*sec, stall(0, 10*sec, 7*sec, kill)), none},
-		"one retry after the control":           {beside(4*sec, tcpStall(1, 10*sec, 10*sec, kill0)), none},
-		"two retries after the control":         {beside(4*sec, tcpStall(1, 10*sec, 18*sec, kill0)), failover},
-		"slow long after the kill":              {beside(9*sec, stall(0, 30*sec, 4*sec, kill)), failover},
-		"left a degraded path in time":          {loses(1, 12*sec, 80, lossy), none},
-		"stayed on a degraded path":             {loses(1, 14*sec, 80, lossy), failover},
-		"a little loss beside a degraded path":  {loses(1, 14*sec, 20, lossy), none},
-		"loss to the next fault":                {loses(1, 15*sec, 80, lossy, Fault{Kind: Blackhole, At: 14 * sec, For: 6 * sec}), none},
-		"loss with Nebula on the degraded path": {riding(0, loses(1, 14*sec, 80, lossy)), failover},
-		"loss with Nebula on another path":      {riding(1, loses(1, 14*sec, 80, lossy)), none},
-		"made up":                               {func(r *Record) { r.Ledger.Entries = []Entry{{Balance: -1}} }, madeUp},
-		"a recorder that fell behind":           {func(r *Record) { r.Ledger.Missed = true }, madeUp},
-		"wrong byte":                            {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
-		"short transfer":                        {func(r *Record) { r.Transfers[0].Received-- }, failover},
-		"connection lost in a kill":             {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
-		"no connection while killed":            {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
-		"never reachable again":                 {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
-		"orphan":                                {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
+		"nothing":                                {func(*Record) {}, none},
+		"duplicate":                              {func(r *Record) { r.Datagrams[0].Duplicates++ }, once},
+		"wrong sender":                           {func(r *Record) { r.Datagrams[2].WrongSender++ }, once},
+		"reordered from Nebula":                  {func(r *Record) { r.Datagrams[2].Reordered++ }, order},
+		"Nebula's backlog":                       {reordered(2, 10*sec), none},
+		"Nebula's backlog after a relayed reply": {relayed(reordered(2, 10*sec)), none},
+		"reordered after a relayed reply":        {relayed(reordered(2, 12*sec)), order},
+		"reordered after Nebula's backlog":       {reordered(2, 10*sec, 12*sec), order},
+		"more than Nebula's backlog":             {func(r *Record) { reordered(2, 10*sec)(r); r.Datagrams[2].Reordered = NebulaBacklog + 1 }, order},
+		"reordered at our handshake":             {reordered(0, 10*sec), order},
+		"duplicate at Nebula":                    {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
+		"reordered at Nebula":                    {reordered(1, 11*sec), order},
+		"reordered at Nebula by the path":        {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
+		"reordered between Nebula":               {reordered(3, 11*sec), none},
+		"foreign type":                           {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, nebula},
+		"two tunnels":                            {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, nebula},
+		"nothing captured":                       {func(r *Record) { r.Wire = nil }, nebula},
+		"short stall":                            {stall(0, 10*sec, 3*sec), none},
+		"long stall":                             {stall(0, 10*sec, 3*sec+1), failover},
+		"long stall with Nebula":                 {stall(1, 10*sec, 4*sec), failover},
+		"long stall between Nebula":              {stall(3, 10*sec, 20*sec), none},
+		"stall while killed":                     {stall(0, 10*sec, 9*sec, kill), none},
+		"stall before the kill":                  {stall(0, 5*sec, 9*sec, kill), failover},
+		"stall after the kill":                   {stall(0, 20*sec, 4*sec, kill), failover},
+		"no recovery from the kill":              {stall(0, 10*sec, 90*sec, kill), failover},
+		"another host killed":                    {stall(1, 10*sec, 4*sec, kill), failover},
+		"lossy path":                             {stall(0, 10*sec, 4*sec, lossy), failover},
+		"lossy path with Nebula":                 {stall(1, 10*sec, 4*sec, lossy), failover},
+		"lossy path with Nebula, in TCP":         {tcpStall(2, 10*sec, 4*sec, lossy), failover},
+		"back within 3 s of the kill's end":      {beside(0, stall(0, 10*sec, 5*sec, kill)), none},
+		"slower than the control":                {beside(4*sec, stall(0, 10*sec, 7*sec, kill)), failover},
+		"as slow as the control":                 {beside(5*sec, stall(0, 10*sec, 7*sec, kill)), none},
+		"one retry after the control":            {beside(4*sec, tcpStall(1, 10*sec, 10*sec, kill0)), none},
+		"two retries after the control":          {beside(4*sec, tcpStall(1, 10*sec, 18*sec, kill0)), failover},
+		"slow long after the kill":               {beside(9*sec, stall(0, 30*sec, 4*sec, kill)), failover},
+		"left a degraded path in time":           {loses(1, 12*sec, 80, lossy), none},
+		"stayed on a degraded path":              {loses(1, 14*sec, 80, lossy), failover},
+		"a little loss beside a degraded path":   {loses(1, 14*sec, 20, lossy), none},
+		"loss to the next fault":                 {loses(1, 15*sec, 80, lossy, Fault{Kind: Blackhole, At: 14 * sec, For: 6 * sec}), none},
+		"loss with Nebula on the degraded path":  {riding(0, loses(1, 14*sec, 80, lossy)), failover},
+		"loss with Nebula on another path":       {riding(1, loses(1, 14*sec, 80, lossy)), none},
+		"made up":                                {func(r *Record) { r.Ledger.Entries = []Entry{{Balance: -1}} }, madeUp},
+		"a recorder that fell behind":            {func(r *Record) { r.Ledger.Missed = true }, madeUp},
+		"wrong byte":                             {func(r *Record) { r.Transfers[1].Corrupt = true }, failover},
+		"short transfer":                         {func(r *Record) { r.Transfers[0].Received-- }, failover},
+		"connection lost in a kill":              {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Error = []Fault{kill}, 11*sec, "reset" }, failover},
+		"no connection while killed":             {func(r *Record) { r.Faults, r.Transfers[0].At, r.Transfers[0].Received = []Fault{kill}, 11*sec, 0 }, none},
+		"never reachable again":                  {func(r *Record) { r.Unreachable = []Pair{{"s1", "l2"}} }, failover},
+		"orphan":                                 {func(r *Record) { r.Remainders[0].Tables["lanes"] = 1 }, orphans},
 	} {
 		r := clean()
 		c.plant(r)
@@ -182,6 +192,22 @@ func TestWireRecorderKnowsWhatNebulaSends(t *testing.T) {
 	}
 }
 
+func TestRelayedReplyIsThatOfTheSenderWhoUsesItsIndex(t *testing.T) {
+	var sender, other WireRecorder
+	for _, w := range []*WireRecorder{&sender, &other} {
+		w.seeRelayed(10*sec, datagram(1, 1, 7, datagram(0, 0, 2)...))
+		w.seeRelayed(11*sec, datagram(1, 1, 8, datagram(0, 0, 2)...))
+	}
+	data := datagram(1, 0, 3)
+	sender.see(12*sec, 4242, data)
+	sender.see(13*sec, 4242, data)
+	data[7]++
+	other.see(12*sec, 4242, data)
+	if !slices.Equal(sender.RelayedReplies, []time.Duration{10 * sec}) || other.RelayedReplies != nil {
+		t.Errorf("the sender has %v, and the other %v", sender.RelayedReplies, other.RelayedReplies)
+	}
+}
+
 func TestWireRecorderTellsTurnsFromTwoTunnels(t *testing.T) {
 	var turns, both WireRecorder
 	for i := range 90 {
@@ -198,6 +224,7 @@ func FuzzWireRecorder(f *testing.F) {
 	f.Add(hello(0x0a, 1, 7, 0x10, 5, 0x28, 1))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var w WireRecorder
+		w.seeRelayed(0, b)
 		if w.see(0, 1, b); len(w.Handshakes)+len(w.Tunnels)+len(w.Foreign) > 1 {
 			t.Fatalf("one datagram counted twice: %+v", w)
 		}

@@ -101,6 +101,8 @@ type Wire struct {
 	Datagrams int `json:"datagrams"`
 	// Handshakes holds the times of the first 4,096 handshake messages.
 	Handshakes []time.Duration `json:"handshakes_ns"`
+	// RelayedReplies holds those of the messages 2 that came through a relay, for tunnels that then went direct.
+	RelayedReplies []time.Duration `json:"relayed_replies_ns,omitempty"`
 	// Foreign counts the datagrams that Nebula would not have sent, by reason.
 	Foreign map[string]int `json:"foreign,omitempty"`
 	// Tunnels lists the Nebula host's indexes that data was sent to, in order.

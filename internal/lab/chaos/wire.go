@@ -21,6 +21,7 @@ const (
 
 	typeHandshake = 0
 	typeData      = 1
+	subtypeRelay  = 1
 
 	// One move interleaves two ports until the old path has drained, and a search
 	// tries a few ports a second. Spraying goes on without a pause this long.
@@ -43,6 +44,8 @@ type WireRecorder struct {
 	firstChange, lastChange time.Duration // of the port, since the last pause
 	counted                 time.Duration // the last change that was counted
 	changes                 int           // in the second that holds it
+	// relayed has when each message 2 first came through a relay, by its index. Only the sender's own use of that shows whose it was.
+	relayed map[uint32]time.Duration
 }
 
 // Read takes the sender's datagrams from a capture at the Nebula host.
@@ -61,6 +64,9 @@ func (w *WireRecorder) readHost(start time.Time, sender *lab.Host, captured []la
 		addrs = append(addrs, link.Addr4(), link.Addr6())
 	}
 	for i, d := range captured {
+		if !d.Outgoing {
+			w.seeRelayed(d.Time.Sub(start), d.Payload)
+		}
 		if !slices.Contains(addrs, d.Src.Addr()) && !slices.Contains(addrs, d.Dst.Addr()) {
 			continue
 		}
@@ -92,6 +98,9 @@ func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 	if len(b) < headerLen {
 		return
 	}
+	if replied, ok := w.relayed[binary.BigEndian.Uint32(b[4:])]; ok && !slices.Contains(w.RelayedReplies, replied) {
+		w.RelayedReplies = append(w.RelayedReplies, replied)
+	}
 	switch b[0] & 0x0f {
 	case typeHandshake:
 		if len(w.Handshakes) < maxTunnels {
@@ -99,6 +108,21 @@ func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 		}
 	case typeData:
 		w.seeData(at, port, binary.BigEndian.Uint32(b[4:]))
+	}
+}
+
+// seeRelayed takes a datagram from any host, which may be a relay frame with a message 2.
+func (w *WireRecorder) seeRelayed(at time.Duration, b []byte) {
+	if len(b) < 2*headerLen || b[0]&0x0f != typeData || b[1] != subtypeRelay || len(w.relayed) == maxTunnels {
+		return
+	}
+	if w.relayed == nil {
+		w.relayed = map[uint32]time.Duration{}
+	}
+	inner := b[headerLen:]
+	index := binary.BigEndian.Uint32(inner[4:])
+	if _, seen := w.relayed[index]; !seen && inner[0]&0x0f == typeHandshake && binary.BigEndian.Uint64(inner[8:]) == 2 {
+		w.relayed[index] = at
 	}
 }
 
