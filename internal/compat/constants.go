@@ -33,6 +33,9 @@ const (
 	lightRate = 20
 	// A busy peer is spared tests only until the tunnel has carried sparedDatagrams, beside which they add little.
 	sparedDatagrams = 300
+	// For droppingTime after one is lost, each brings a Repeat. They are then never two RepeatAfter apart.
+	droppingTime = 5 * time.Second
+	RepeatAfter  = 100 * time.Millisecond
 	// suspectGap is the time between them while the path may be lossy.
 	suspectGap = 10 * time.Millisecond
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.

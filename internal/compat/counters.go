@@ -85,7 +85,7 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	if rtt := &w.current.RTT; max(rtt.Smoothed, rtt.Latest)-rtt.Min >= deepQueue {
 		g.deep = now
 	}
-	if now.Sub(g.deep) < 2*lightInterval && now.Sub(g.lastLong) > memory {
+	if w.overloaded(now) && now.Sub(g.lastLong) > memory {
 		if g.back.Reset(); w.narrowBack(now) {
 			w.current.Reset()
 		}
@@ -104,6 +104,9 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		w.current.Fail(path.Narrow, now)
 	}
 }
+
+// overloaded reports whether a deepQueue has stood of late, which is more likely in a host than on a path.
+func (w *Monitor) overloaded(now mono.Time) bool { return now.Sub(w.gaps.deep) < 2*lightInterval }
 
 // Loss returns the figures as of the last reading, faded by the time since.
 func (w *Monitor) Loss(now mono.Time) Loss {

@@ -59,6 +59,8 @@ const (
 	Proved
 	// Pace sets the pacer's Rate.
 	Pace
+	// Repeat sends a flow's last datagram again, if it has stood for RepeatAfter.
+	Repeat
 )
 
 // Action is one thing to do.
@@ -182,6 +184,9 @@ func (w *Monitor) Silent() bool { return w.tests.silent }
 
 // Unproven reports whether the peer may know another port than the one in use.
 func (w *Monitor) Unproven() bool { return w.tests.unanswered > 0 || w.failover.origin != nil }
+
+// Proven returns when the last thing left that is known to have arrived.
+func (w *Monitor) Proven() mono.Time { return w.proven }
 
 // Need asks for a test of the path, though no data has used it.
 func (w *Monitor) Need() { w.tests.needed = true }

@@ -84,7 +84,7 @@ func (n *nebulaPaths) refuseStragglers(old *tunnel, now mono.Time) {
 func (t *tunnel) move(to plane.Path, now mono.Time) {
 	if t.nebula.monitor != nil && t.peer.drain.tunnel == nil && to != t.Path() {
 		t.relist(to)
-		t.FailOver(to, true, now, now)
+		t.FailOver(to, true, t.nebula.monitor.Proven(), now)
 	}
 	t.SetPath(to)
 }

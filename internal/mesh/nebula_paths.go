@@ -161,6 +161,8 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 		n.callSpares(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
+	case compat.Repeat:
+		t.RepeatTail(max(compat.RepeatAfter, a.Wait), now)
 	}
 }
 

@@ -141,15 +141,26 @@ func (ts *tails) sweep(now mono.Time) {
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
 // With classes, one number cannot tell, so it sends them all.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
-	l.resend(path, now, func(k *tail) bool { return k.seq >= from || len(l.tx.Load().others()) > 0 })
+	leg := l.tx.Load()
+	leg.resend(path, now, func(k *tail) bool { return k.seq >= from || len(leg.others()) > 0 })
 }
 
 // RepeatTail is called at each report interval while the lane's path is full, and dropped says that it has lost data since the last.
 // A report does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. So a
 // tail that met a loss and has stood for a timeout goes again. One goes in each call, as a full queue has little room for copies.
 func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
+	l.tx.Load().resend(l.Path(), now, oneOverdue(dropped, timeout, now))
+}
+
+// RepeatTail is a Lane's for a Nebula peer, whose path is dropping datagrams. Calls must be less than two timeouts apart.
+func (t *Tunnel) RepeatTail(timeout time.Duration, now mono.Time) {
+	t.nebulaTx.resend(t.Path(), now, oneOverdue(true, timeout, now))
+}
+
+// oneOverdue chooses the first tail that is due for a copy.
+func oneOverdue(dropped bool, timeout time.Duration, now mono.Time) func(*tail) bool {
 	taken := false
-	l.resend(l.Path(), now, func(k *tail) bool {
+	return func(k *tail) bool {
 		age := now.Sub(k.sent)
 		k.maybeLost = k.maybeLost || dropped && age < 2*timeout
 		if taken || !k.maybeLost || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
@@ -157,16 +168,16 @@ func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
 		}
 		k.copies, taken = k.copies+1, true
 		return true
-	})
+	}
 }
 
-func (l *Lane) resend(path Path, now mono.Time, chosen func(*tail) bool) {
-	own, ts, leg := &l.tunnel.plane.own, &l.tunnel.peer.tails, l.tx.Load()
+func (s *sender) resend(path Path, now mono.Time, chosen func(*tail) bool) {
+	own, ts := &s.lane.tunnel.plane.own, &s.lane.tunnel.peer.tails
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	own.out.repeat(leg, path, ts.of(leg, now, chosen), now)
+	own.out.repeat(s, path, ts.of(s, now, chosen), now)
 }
 
 // of returns those of a leg's tails that chosen accepts, in sequence. The caller holds the lock.

@@ -64,6 +64,21 @@ func TestTransfersFromNebulaLeaveEachFaultyPathInTime(t *testing.T) {
 	}
 }
 
+// The transfers refill the new path's queue at once, where TCP's lone retries are easily lost.
+func TestTransfersToNebulaOutliveFaultyPaths(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		stall := s.pullFromNebula(b, a)
+		for fault := range 24 {
+			out, _ := s.links(a, b)
+			out.Loss = []float64{1, 0.3}[fault%2]
+			s.run(6 * second)
+			out.Loss = 0
+			worst := stall()
+			s.want(worst <= promise, "fault %d stalled a transfer for %v", fault, worst)
+		}
+	})
+}
+
 // The queue that the transfers fill is no excuse for what the other direction loses.
 func TestTransfersToNebulaLeaveALossyWayBack(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
