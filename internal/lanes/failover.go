@@ -47,7 +47,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
 	long = long || !p.Proved(now) && k.tunnel.Placer().Waiting(now)
 	l.dropped = false
-	if p.MayHaveFailed(now) || !k.tunnel.Primary() || !long && !p.LossSuspected() {
+	if p.MayHaveFailed(now) || !k.inService(now) || !long && !p.LossSuspected() {
 		return
 	}
 	k.busy = true
@@ -69,9 +69,9 @@ func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
 func (k *driver) manage(now mono.Time) mono.Time {
-	// A replaced tunnel fails over only while the peer is still heard on it. The peer has often restarted, and
+	// A tunnel that is out of service fails over only while the peer is still heard on it. The peer has often restarted, and
 	// then no path answers: when a whole site has, searching for one would starve the new tunnels.
-	if !k.tunnel.Primary() && now.Sub(k.tunnel.Activity().Heard) > path.MaxPTO {
+	if !k.inService(now) && now.Sub(k.tunnel.Activity().Heard) > path.MaxPTO {
 		for _, l := range k.lanes {
 			if l.mayHaveFailed(now) {
 				l.giveUp()

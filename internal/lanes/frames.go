@@ -11,6 +11,11 @@ import (
 // frameProbeGap is the least time between the probes that follow relay frames.
 const frameProbeGap = 100 * time.Millisecond
 
+// inService reports whether the tunnel is still sent on. Relay frames keep to theirs after it has been replaced.
+func (k *driver) inService(now mono.Time) bool {
+	return k.tunnel.Primary() || k.tunnel.Framed() > max(0, now.Add(-giveUp))
+}
+
 // probeForFrames makes what a relay carries count as data on the base's path, which it takes.
 // Reports do not cover relay frames, so a probe follows them, and is awaited as data is.
 func (k *driver) probeForFrames(now mono.Time) {

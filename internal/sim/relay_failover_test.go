@@ -2,8 +2,11 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
@@ -39,5 +42,42 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Frames keep to the tunnel that their way was made on until it is asked for again, which after crossed handshakes may be never.
+func TestReplacedTunnelThatCarriesFramesLeavesAFaultyPath(t *testing.T) {
+	for name, loses := range map[string]func(scene, sim.Datagram) bool{
+		"lossy":  func(s scene, _ sim.Datagram) bool { return s.Rand.Float64() < 0.3 },
+		"narrow": func(_ scene, d sim.Datagram) bool { return len(d.Data) > 560 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+				for _, h := range []*sim.Host{a, b} {
+					h.UseLighthouse(hub)
+					h.UseRelay(hub)
+				}
+				asking, faulty := true, false
+				s.Net.Tap = func(d sim.Datagram) bool {
+					h, _ := wire.ParseHeader(d.Data)
+					lost := !asking && h.Type == wire.TypeRelayControl || faulty && d.From == a.Listen() && d.To == hub.Listen() && loses(s, d)
+					return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && !lost
+				}
+				flows := s.meet(a, b, 20*ms)
+				old := a.Peer(hub).RemoteIndex
+				asking = false
+				hub.Reissue(func(*pkitest.Host) {})
+				hub.Reload()
+				_, replaced := s.Until(time.Minute, 100*ms, func() bool { return a.Peer(hub).RemoteIndex != old })
+				s.want(replaced, "the tunnel to the relay was not replaced")
+				faulty = true
+				s.run(2 * second)
+				s.stallsAtMost(tcpRetry, flows)
+				later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000)}
+				s.run(second)
+				s.nothingLost(later)
+			})
+		})
 	}
 }
