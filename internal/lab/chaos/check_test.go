@@ -209,11 +209,17 @@ func TestRelayedReplyIsThatOfTheSenderWhoUsesItsIndex(t *testing.T) {
 }
 
 func TestWireRecorderTellsTurnsFromTwoTunnels(t *testing.T) {
-	var turns, both WireRecorder
+	var turns, both, relaying WireRecorder
 	for i := range 90 {
 		at := time.Duration(i) * sec / 10
-		turns.seeData(at, 4242, uint32(i/30%2))
-		both.seeData(at, 4242, uint32(i%2))
+		turns.seeData(at, uint32(i/30%2))
+		both.seeData(at, uint32(i%2))
+		b := datagram(1, byte(i%2), 3)
+		b[7] = byte(i % 2)
+		relaying.see(at, 4242, b)
+	}
+	if v := relaying.Violations(); v != nil {
+		t.Errorf("relay frames beside data: %v", v)
 	}
 	if turns.Violations() != nil || both.Violations() == nil {
 		t.Errorf("taking turns: %v; both at once: %v", turns.Violations(), both.Violations())

@@ -107,7 +107,9 @@ func (w *WireRecorder) see(at time.Duration, port uint16, b []byte) {
 			w.Handshakes = append(w.Handshakes, at)
 		}
 	case typeData:
-		w.seeData(at, port, binary.BigEndian.Uint32(b[4:]))
+		if w.seePort(at, port); b[1] != subtypeRelay { // whose index names a relayed pair, and no tunnel
+			w.seeData(at, binary.BigEndian.Uint32(b[4:]))
+		}
 	}
 }
 
@@ -128,7 +130,7 @@ func (w *WireRecorder) seeRelayed(at time.Duration, b []byte) {
 
 // seeData starts a new entry for an index that returns after another has had
 // the traffic to itself: after crossed handshakes, Nebula too may switch back.
-func (w *WireRecorder) seeData(at time.Duration, port uint16, index uint32) {
+func (w *WireRecorder) seeData(at time.Duration, index uint32) {
 	if n := len(w.Tunnels); n > 0 && w.index == index && w.Tunnels[n-1].Index == index {
 		w.Tunnels[n-1].Last = at
 	} else if i := slices.IndexFunc(w.Tunnels, func(t Tunnel) bool { return t.Index == index && at-t.Last < handover }); i >= 0 {
@@ -137,6 +139,10 @@ func (w *WireRecorder) seeData(at time.Duration, port uint16, index uint32) {
 		w.Tunnels = append(w.Tunnels, Tunnel{Index: index, First: at, Last: at})
 	}
 	w.index = index
+}
+
+// seePort takes the source port of some data.
+func (w *WireRecorder) seePort(at time.Duration, port uint16) {
 	if port == w.port {
 		return
 	}
