@@ -9,7 +9,7 @@ import (
 // failback brings a tunnel back to the listen port, which firewalls keep open and lighthouses hand out, and off a backup link.
 //
 // A test from there makes the peer roam even if nothing can come back. So where probes are answered, the test
-// waits for a clean run of them, which a flapping path does not pass. Only the test's reply moves the tunnel.
+// waits for a clean run of them, the last as long as the data, which a flapping or narrow path does not pass. Only the test's reply moves the tunnel.
 type failback struct {
 	primary plane.Path
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
@@ -80,7 +80,11 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 				w.do(pr.probe(&path.Path{Route: w.current.Route}, 0, now))
 				f.answers++
 			}
-			w.do(pr.probe(primary, 0, now))
+			size := 0
+			if f.probes == needed-1 {
+				size = v.Longest
+			}
+			w.do(pr.probe(primary, size, now))
 		}
 		f.probes++
 		f.retry.At = now.Add(max(primary.RTT.PTO(), Interval/3))

@@ -19,6 +19,8 @@ type failover struct {
 	slot, turn int
 	// drawn is the last other path on which a test was answered, and so where the peer is.
 	drawn *path.Path
+	// wide is one at another address that has just passed a long probe, and is yet to be tested.
+	wide *path.Path
 	// origin is the last path that the peer is known to have used, after a move for a reason that it has yet to follow.
 	origin *plane.Path
 	reason path.Fault
@@ -38,6 +40,10 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		w.current.Reset()
 	}
 	w.tests.silent = w.tests.silent && w.current.MayHaveFailed(now)
+	if p := w.failover.wide; p != nil && w.searching() {
+		w.do(w.prober.testElsewhere(p, now))
+	}
+	w.failover.wide = nil
 	actions, next := w.manager.Step(w.view(v, now), now)
 	for _, a := range actions {
 		switch a.Kind {
@@ -114,20 +120,21 @@ func (w *Monitor) migrating(v View, now mono.Time) bool {
 
 // encode sends one as a test or a probe.
 func (w *Monitor) encode(v View, a path.Action, now mono.Time) {
-	p, own, pr := a.Path, w.current.Route, &w.prober
-	switch {
-	case p == w.current && (a.Size == 0 || !w.probesWork(v)):
-		w.ask(v, now)
-	case a.Kind == path.Seek && w.migrating(v, now):
-		w.do(pr.testElsewhere(p, now))
+	p, own, pr, size := a.Path, w.current.Route, &w.prober, a.Size
+	if w.manager.Failover().Overdue() && !w.failed(path.Narrow, now) { // every path may be narrow
+		size = min(size, wire.Overhead)
+	}
 	// Any Nebula answers a probe, and private addresses overlap, so at another address only a sealed reply shows who is there.
-	case a.Size > 0 && (p.Route.Addr != own.Addr || p.Route.Local != own.Local || p.Route.Link != own.Link):
+	stranger := size > 0 && (p.Route.Addr != own.Addr || p.Route.Local != own.Local || p.Route.Link != own.Link)
+	switch {
+	case p == w.current && (size == 0 || !w.probesWork(v)):
+		w.ask(v, now)
+	case a.Kind == path.Seek && w.migrating(v, now), stranger && (size == wire.Overhead || !w.probesWork(v)):
 		w.do(pr.testElsewhere(p, now))
-	case !v.AcceptsRecvErrors:
-	case w.manager.Failover().Overdue() && !w.failed(path.Narrow, now): // every path may be narrow
-		w.do(pr.probe(p, min(a.Size, wire.Overhead), now))
-	default:
-		w.do(pr.probe(p, a.Size, now))
+	case stranger:
+		w.do(pr.probeBeforeTest(p, size, now))
+	case v.AcceptsRecvErrors:
+		w.do(pr.probe(p, size, now))
 	}
 }
 

@@ -237,6 +237,8 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 	}
 	budget.Answered(probe.Size)
 	switch {
+	case probe.Size > 0 && !probe.Long:
+		w.failover.wide = probe.Path
 	case probe.Path == w.current && probe.Long && w.failed(path.Narrow, now) && !w.narrowBack(now):
 		w.backOffNarrow(now) // a full queue dropped the others, for a narrow path passes none
 		w.current.Reset()

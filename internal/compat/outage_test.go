@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +175,33 @@ func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
 	}
 	if !tested {
 		t.Error("the other address was sent no test")
+	}
+}
+
+// A test cannot be long, and once it has drawn the peer the data must follow.
+func TestAnotherAddressIsTestedOnlyWhereLongDatagramsPass(t *testing.T) {
+	r, other := newRig(2*ms), netip.MustParseAddrPort("192.0.2.2:4242")
+	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: other}} }
+	r.talk(3*time.Second, 1200)
+	r.out[0], r.out[1] = way{loss: 1}, way{maxSize: 600}
+	r.talk(time.Second, 1200)
+	if roams := r.transcript(mono.Start, "roams"); roams == "" || strings.Contains(roams, "port 1\n") {
+		t.Errorf("Nebula should be drawn to another port than 1:\n%s", roams)
+	}
+}
+
+func TestTunnelDoesNotReturnToANarrowListenPort(t *testing.T) {
+	r := newRig(2 * ms)
+	r.talk(3*time.Second, 1200)
+	r.out[0] = way{loss: 1}
+	r.talk(time.Second, 1200)
+	r.out[0] = way{maxSize: 600}
+	if r.talk(20*time.Second, 1200); r.moves != 1 {
+		t.Errorf("%d moves for one fault", r.moves)
+	}
+	r.out[0] = way{}
+	if r.talk(40*time.Second, 1200); r.port != 0 {
+		t.Errorf("the tunnel is still on port %d", r.port)
 	}
 }
 

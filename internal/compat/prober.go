@@ -88,9 +88,19 @@ func (pr *prober) forget(current *path.Path, now mono.Time) {
 func (pr *prober) mayHaveStranded(now mono.Time) bool { return now.Sub(pr.roamed) < RoamBack }
 
 func (pr *prober) probe(p *path.Path, size int, now mono.Time) Action {
+	return pr.send(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0})
+}
+
+// probeBeforeTest returns a long probe that validates nothing. A test is to follow its answer.
+func (pr *prober) probeBeforeTest(p *path.Path, size int, now mono.Time) Action {
+	return pr.send(path.Probe{Path: p, Sent: now, Left: now, Size: size})
+}
+
+func (pr *prober) send(probe path.Probe) Action {
 	index := pr.prefix | wire.Index(pr.ledger.NextID()&plane.ProbeIDs)
-	pr.ledger.Add(path.Probe{Path: p, Sent: now, Left: now, Size: size, Long: size > 0, Nonce: uint32(index)})
-	return Action{Kind: Probe, Route: p.Route, Index: index, Size: max(size, wire.Overhead)}
+	probe.Nonce = uint32(index)
+	pr.ledger.Add(probe)
+	return Action{Kind: Probe, Route: probe.Path.Route, Index: index, Size: max(probe.Size, wire.Overhead)}
 }
 
 // test returns one for the path in use.
