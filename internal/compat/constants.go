@@ -56,6 +56,8 @@ const (
 	standingQueue = 5 * time.Millisecond
 	nearPeak      = 0.75
 	peakMemory    = 2 * time.Minute
+	// A rate that has met no queue for calmTime is the cause of none. That outlasts BBR's pause to measure its round trip.
+	calmTime = 3 * Interval
 	// Its queue is in one direction if that has oneWay times the other's bytes. Over maxStray losses in the other then show a degraded path.
 	oneWay   = 4
 	maxStray = 2

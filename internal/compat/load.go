@@ -30,8 +30,8 @@ func (l *load) weigh(s, last plane.Counters, missed float64, span time.Duration,
 		l.queued = now
 	}
 	fade := 1 - path.Gain(span, peakMemory)
-	if l.peak, l.calmPeak = max(l.rate, l.peak*fade), l.calmPeak*fade; now.Sub(l.queued) > lightInterval {
-		l.calmPeak = max(l.rate, l.calmPeak)
+	if l.peak, l.calmPeak = max(l.rate, l.peak*fade), l.calmPeak*fade; now.Sub(l.queued) > calmTime {
+		l.calmPeak = max(min(l.rate, l.latest), l.calmPeak)
 	}
 	in, out := s.BytesIn-last.BytesIn, s.BytesOut-last.BytesOut
 	l.inward, l.outward = in > oneWay*out, out > oneWay*in
@@ -41,7 +41,7 @@ func (l *load) weigh(s, last plane.Counters, missed float64, span time.Duration,
 // fills brings the conclusion up to date. A delay that comes with no rise in the rate is others' queue, or a longer route.
 func (l *load) fills(rtt *path.RTT, now mono.Time) bool {
 	queued := rtt.Known && max(rtt.Smoothed, rtt.Latest)-rtt.Min >= standingQueue
-	if queued {
+	if queued && rtt.Latest-rtt.Min >= standingQueue {
 		l.queued = now
 	}
 	if l.stray > maxStray {

@@ -150,7 +150,6 @@ func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 	w.gaps.moved, w.load.stray, w.load.voided = true, 0, 0
 	// The new path may be the old one by another name, so it starts under suspicion.
 	if why != "" {
-		w.tests.alarmed = 0
 		p.SuspectLoss(1)
 	}
 	if why == path.Narrow {
@@ -277,12 +276,7 @@ func (w *Monitor) settle(v View, now mono.Time) {
 	// A gap in the peer's counter may be the reply. Enough data is then a better sample of the way back than more tests.
 	sampled := lost == 1 && v.Lost != t.gaps && w.gaps.came-w.gaps.asked >= lightRate*memory.Seconds()/2
 	if t.gaps = v.Lost; lost > 0 && !w.excused && !sampled {
-		// On a path that loses a little all the time, one lost test is seldom a cause.
-		if lost > 1 || now.Sub(t.lost) < lightInterval/2 || now.Sub(t.alarmed) > memory {
-			w.current.SuspectLoss(float64(min(lost-1, 1)))
-			t.alarmed = now
-		}
-		t.lost = now
+		w.current.SuspectLoss(float64(min(lost-1, 1)))
 	}
 	if s := &w.failover; s.origin != nil && *s.origin != w.current.Route {
 		w.do(Action{Kind: Moved, Route: *s.origin, Fault: s.reason})

@@ -17,8 +17,8 @@ type tests struct {
 	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at doubted.
 	silent   bool
 	silentAt mono.Time
-	// heard is when the last reply came. lost is when one last showed a loss, and alarmed when that last raised a suspicion.
-	heard, lost, alarmed mono.Time
+	// heard is when the last reply came.
+	heard mono.Time
 	// gaps is View.Lost as of the last reply.
 	gaps uint32
 	// covered is the count of data datagrams at the last test, or when data last stood in for one.

@@ -55,7 +55,7 @@ type View struct {
 	Hurry  bool
 	// Fixed says that there is no other path to be had.
 	Fixed bool
-	// Breadth applies while the peer is silent on every path.
+	// Breadth applies while the peer is silent on every path, and Sparing at all times.
 	Breadth Breadth
 	// Migrating says that every probe draws the peer to its path, so that paths cannot be compared.
 	Migrating bool

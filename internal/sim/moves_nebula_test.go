@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/sim"
+	"laneway/internal/sim/tcp"
 	"laneway/internal/wire"
 )
 
@@ -246,5 +247,37 @@ func TestNarrowWayBackIsLeftForPathsThatLoseSome(t *testing.T) {
 		back.MaxSize = 1000
 		s.run(6 * second)
 		s.stallsAtMost(promise, flows)
+	})
+}
+
+// Others' bursts leave the path empty only for moments, and those must show that the steady flow fills no queue.
+func TestOthersQueuesExcuseNoDegradedPathToNebula(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		s.startAll()
+		s.AddFlow(a, b, 5*ms, 1200)
+		s.run(200 * ms)
+		out, _ := s.links(a, b)
+		for range 6 {
+			out.Delay = 12 * ms
+			s.run(700 * ms)
+			out.Delay = ms
+			s.run(900 * ms)
+		}
+		out.Delay, out.Loss = 25*ms, 0.3
+		_, ok := s.Until(promise, 10*ms, func() bool { taken, _ := s.links(a, b); return taken != out })
+		s.want(ok, "the tunnel is still on the degraded path")
+	})
+}
+
+func TestTwoBBRTransfersThatFillAPathToNebulaMoveNothing(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.Net.SetAll(sim.Link{Delay: 10 * ms, Rate: 20e6, Queue: 10 * ms, Jitter: ms})
+		s.startAll()
+		for range 2 {
+			s.AddTransfer(a, b, sim.TransferOptions{Algorithm: tcp.BBR})
+		}
+		s.run(30 * second)
+		s.want(a.Stats().Counters.PortMoves == 0, "the moves were %+v", a.Peer(b).Moves)
 	})
 }
