@@ -45,7 +45,8 @@ Nothing helps TCP *from* Nebula in this way, and that is what still fails.
 ## Landing on a narrow path
 
 A path at another address was validated by a test, which cannot be long. One tunnel took the same narrow path three times running (98967049). A long probe now goes first, and its answer draws the test, for one more round trip.
-The return to the listen port sent only short probes, and led onto a narrow way there 14 times in 48 runs. Its last probe is now long. The way back still cannot be tried at full size.
+The test also waits for the run of short probes to be whole, or no longer needed. Before, it could draw Nebula to a path that was then not good enough to take, which barred every other
+until the trial had run out. That fits the 3.1 s of seed 701949344, which has no trace. The return to the listen port sent only short probes, and led onto a narrow way there 14 times in 48 runs. Its last probe is now long. The way back still cannot be tried at full size.
 
 ## Others' queues passed for our own
 
@@ -77,4 +78,4 @@ Both could only raise a false alarm, and both are in `lab/chaos/wire.go`.
 
 - TCP from Nebula that meets two faults within 1.5 s, or a fault and a full queue, loses three retries (646838186, 530230783).
 - After an outage of 3.5 s TCP's timeout is 7 s, and one more loss costs all of it. A copy of any tail that follows a long silence would cover our direction, but would also double every keystroke.
-- Some of what `allowKnownMisses` passes over is no fault of the tunnel. A pair's own BBR transfer on a path with 40 ms more delay overflows its 5 ms queue, and the checker takes that for a degraded path.
+- Some of what `allowKnownMisses` passes over is no fault of the tunnel. Nine of 31 reports of lasting loss were on a path that had only 40 ms more delay. We infer that the pair's own transfers overflowed its 5 ms queue.

@@ -19,7 +19,7 @@ type failover struct {
 	slot, turn int
 	// drawn is the last other path on which a test was answered, and so where the peer is.
 	drawn *path.Path
-	// wide is one at another address that has just passed a long probe, and is yet to be tested.
+	// wide is one at another address that has passed a long probe, and is yet to be tested.
 	wide *path.Path
 	// origin is the last path that the peer is known to have used, after a move for a reason that it has yet to follow.
 	origin *plane.Path
@@ -40,10 +40,13 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		w.current.Reset()
 	}
 	w.tests.silent = w.tests.silent && w.current.MayHaveFailed(now)
-	if p := w.failover.wide; p != nil && w.searching() {
+	// Once the peer is drawn to a path no other may be taken, so that one must be fit to take.
+	if p := w.failover.wide; p == nil || !w.searching() {
+		w.failover.wide = nil
+	} else if w.manager.Outdoes(p, w.current) && (source{w, v}).Allows(0, p, now) {
+		w.failover.wide = nil
 		w.do(w.prober.testElsewhere(p, now))
 	}
-	w.failover.wide = nil
 	actions, next := w.manager.Step(w.view(v, now), now)
 	for _, a := range actions {
 		switch a.Kind {

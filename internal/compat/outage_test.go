@@ -179,14 +179,16 @@ func TestRecvErrorsDoNotProveAnotherAddress(t *testing.T) {
 }
 
 // A test cannot be long, and once it has drawn the peer the data must follow.
-func TestAnotherAddressIsTestedOnlyWhereLongDatagramsPass(t *testing.T) {
-	r, other := newRig(2*ms), netip.MustParseAddrPort("192.0.2.2:4242")
-	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: other}} }
-	r.talk(3*time.Second, 1200)
-	r.out[0], r.out[1] = way{loss: 1}, way{maxSize: 600}
-	r.talk(time.Second, 1200)
-	if roams := r.transcript(mono.Start, "roams"); roams == "" || strings.Contains(roams, "port 1\n") {
-		t.Errorf("Nebula should be drawn to another port than 1:\n%s", roams)
+func TestAnotherAddressIsTestedOnlyOnAPathThatIsFit(t *testing.T) {
+	for name, unfit := range map[string]way{"narrow": {maxSize: 600}, "lossy": {loss: 0.3}} {
+		r, other := newRig(2*ms), netip.MustParseAddrPort("192.0.2.2:4242")
+		r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: other}} }
+		r.talk(3*time.Second, 1200)
+		r.out[0], r.out[1] = way{loss: 1}, unfit
+		r.talk(time.Second, 1200)
+		if roams := r.transcript(mono.Start, "roams"); roams == "" || strings.Contains(roams, "port 1\n") {
+			t.Errorf("Nebula should be drawn to another port than the %s 1:\n%s", name, roams)
+		}
 	}
 }
 

@@ -27,6 +27,9 @@ func (m *Manager) runToReplace(p *Path) int {
 	return p.Caution * (batchLength - 1)
 }
 
+// Outdoes reports whether a path has answered enough probes in a row to take the place of a failed one.
+func (m *Manager) Outdoes(p, failed *Path) bool { return p.run > m.runToReplace(failed) }
+
 // answering returns the paths that a search has tried, which have answered since a time and which a lane may take.
 func (m *Manager) answering(lane int, since mono.Time) (found []*Path) {
 	for _, p := range m.tried {
