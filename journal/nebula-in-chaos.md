@@ -40,6 +40,9 @@ The copies made an overloaded server worse. These are the needless moves of its 
 | Not while most data comes inward | 146 |
 | Not within 2 s of a queue of 50 ms, which already stood for an overloaded host (**kept**) | 71 |
 
+The first version copied any tail, and most are a connection's last acknowledgement, which has arrived. Nebula 1.9.6 and older answer each duplicate with a recv_error, and
+`TestNebulaPeerGetsOnePlainTunnel` rightly failed on that, 3 times in 40 on starved cores. Now only data that ended a silence of 400 ms is copied, since an answer would have replaced it. The stalls are the same.
+
 Nothing helps TCP *from* Nebula in this way, and that is what still fails.
 
 ## Landing on a narrow path

@@ -75,6 +75,12 @@ func (s *Super) TCPSegment() int {
 	return s.segment
 }
 
+// HasPayload reports whether anything follows its TCP or UDP header.
+func (s *Super) HasPayload() bool {
+	headers := headersLen(s.Data, &s.Info)
+	return headers != 0 && headers < len(s.Data)
+}
+
 // IsFin reports whether this ends one direction of a TCP connection.
 func (s *Super) IsFin() bool {
 	return s.Info.Proto == packet.TCP && headersLen(s.Data, &s.Info) != 0 && s.Data[s.Info.L4+tcpFlags]&packet.FIN != 0

@@ -40,6 +40,8 @@ type tail struct {
 	sent     mono.Time
 	datagram []byte
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
+	// lone says that it is data which ended a silence, as TCP's later retries are. Almost any answer replaces such a tail.
+	lone bool
 	// maybeLost says that its path dropped data at about the time it was sent.
 	maybeLost bool
 	copies    int
@@ -51,6 +53,7 @@ type tailPlan uint8
 const (
 	tailUntouched tailPlan = iota
 	tailReplaced
+	tailLone
 	tailDropped
 )
 
@@ -60,26 +63,32 @@ type tailNote struct {
 	seq        uint64
 	start, end int
 	ecn        uint8
+	lone       bool
 }
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
-	if now.Sub(f.seen) >= idleGap && it.Info.Proto == packet.TCP {
+	wakes := now.Sub(f.seen) >= idleGap && it.Info.Proto == packet.TCP
+	if wakes {
 		f.postIdle = postIdlePackets
 	}
 	if f.postIdle == 0 || it.Info.LaterFragment {
 		return
 	}
 	f.postIdle--
-	it.tail = tailReplaced
-	if f.postIdle == 0 || it.Info.FirstFragment {
+	switch {
+	case f.postIdle == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
+	case wakes && it.HasPayload():
+		it.tail = tailLone
+	default:
+		it.tail = tailReplaced
 	}
 }
 
 // noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
 func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
-	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE}
+	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, lone: it.tail == tailLone}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
 	case it.framing == asSlices: // of which only the head stands alone, and not if it comes late
@@ -127,7 +136,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn})
+	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn, lone: n.lone})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -153,8 +162,10 @@ func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
 }
 
 // RepeatTail is a Lane's for a Nebula peer, whose path is dropping datagrams. Calls must be less than two timeouts apart.
+// Nebula 1.9.6 and older answer a duplicate with a recv_error, so it takes only lone tails, which stand only if something is lost.
 func (t *Tunnel) RepeatTail(timeout time.Duration, now mono.Time) {
-	t.nebulaTx.resend(t.Path(), now, oneOverdue(true, timeout, now))
+	overdue := oneOverdue(true, timeout, now)
+	t.nebulaTx.resend(t.Path(), now, func(k *tail) bool { return k.lone && overdue(k) })
 }
 
 // oneOverdue chooses the first tail that is due for a copy.
