@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// A turn serves liveBurst events of live tunnels, and otherBurst of each other class.
-	// On a host that is short of cores a turn can take tens of milliseconds.
-	liveBurst  = 64
-	otherBurst = 32
+	// A turn serves up to so many events of each class. On a host that is short of CPU it can take
+	// hundreds of milliseconds, and must still read all the handshakes that came meanwhile: until then their
+	// senders are not told "later", lanes take their place at the gate, and this host calls them back.
+	// Reading one takes microseconds, as its key exchange is only queued.
+	liveBurst      = 64
+	handshakeBurst = 512
+	otherBurst     = 32
 	// maxWorkers bounds the goroutines that do public-key work.
 	maxWorkers = 4
 	// jobsPerWorker keeps a worker fed while its results wait their turn.
@@ -72,9 +75,9 @@ func (c *control) run(ctx context.Context, m machine) {
 		for range len(c.results) {
 			(<-c.results)(mono.Now())
 		}
-		for other := classWanted; other < numClasses; other++ {
-			c.serve(m, other, otherBurst)
-		}
+		c.serve(m, classWanted, otherBurst)
+		c.serve(m, classHandshake, handshakeBurst)
+		c.serve(m, classHint, otherBurst)
 		c.alarm.ringBy(m.Deadline())
 
 		// Select chooses evenly among the ready cases, so none of them can starve another.

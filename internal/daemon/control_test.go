@@ -109,7 +109,7 @@ func TestBusyTunnelsLeaveTurnsForHandshakes(t *testing.T) {
 
 // An overloaded host has a Tick due at every turn, and each takes long.
 func TestBusyTimersLeaveTurnsForHandshakes(t *testing.T) {
-	const handshakes, mostTicks = stormSize, 45
+	const handshakes, mostTicks = stormSize, 3
 	_, r, _ := drive(t, always, func(in *inbox) {
 		for source := range handshakes {
 			in.post(from(plane.EventHandshake, source))
