@@ -114,6 +114,8 @@ type dial struct {
 	again bool
 	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
 	crowded, queued bool
+	// resumed says that it said so to the last dial, whose message this one repeats.
+	resumed bool
 	// host made the attempt. timedOut says that the dial lingers because no reply came in time.
 	host     *handshake.Host
 	timedOut bool
@@ -175,7 +177,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
 	if kept != nil {
-		dl.crowded = last.crowded
+		dl.crowded, dl.resumed = last.crowded, last.queued
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)
@@ -260,12 +262,13 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
 		dl.timer.Set(now.Add(path.Jitter(d.rand, wait)))
-		if !dl.queued || now.Sub(dl.sent) >= queuedGap {
-			dl.tried = nil
-			d.spread(dl, now)
+		if (dl.queued || dl.resumed) && now.Sub(dl.sent) < queuedGap {
+			return
 		}
+		dl.tried = nil
+		d.spread(dl, now)
 	}
-	if dl.attempts == 1 || dl.queued {
+	if dl.attempts == 1 && !dl.resumed || dl.queued {
 		return
 	}
 	// Hosts that stay away, and scans, must not use up the budget of those that are only hard to reach.
@@ -301,7 +304,7 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 		d.silent++
 	}
 	n := 1
-	if dl.rounds < len(schedule) {
+	if dl.rounds < len(schedule) && !dl.resumed { // the path may have died in so long a wait
 		n = schedule[dl.rounds]
 	}
 	dl.rounds++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/handshake"
 	"laneway/internal/mono"
@@ -12,8 +13,12 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxReplies bounds the different messages 2 that wait for one dial.
-const maxReplies = 8
+const (
+	// maxReplies bounds the different messages 2 that wait for one dial.
+	maxReplies = 8
+	// longWait is what counts of a wait that has outlasted a dial.
+	longWait = 5 * time.Second
+)
 
 // reply is a message 2 that has not been read yet.
 type reply struct {
@@ -94,7 +99,11 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	d.out.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
 	t.rtt = now.Sub(dl.sent)
-	if t.created = dl.began; dl.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence { // Laneway says so if it is busy
+	t.created = dl.began
+	switch {
+	case dl.resumed:
+		t.retried = longWait
+	case dl.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence: // Laneway says so if it is busy
 		t.retried = now.Sub(dl.began)
 	}
 	d.end(dl)

@@ -27,7 +27,8 @@ const (
 	maxUnconfirmedPerPeer = 8
 	// maxAskers bounds the sources remembered for copies that come while we work.
 	maxAskers = 16
-	// A message 1 that finds longQueue jobs before it, or has waited for laterAfter, is answered with "later", up to maxLaters times.
+	// A message 1 that finds longQueue jobs before it is answered with "later", up to maxLaters times. So is a copy of one that has
+	// waited for laterAfter, or waits among more than a few: a host that has been kept from running reads both at once.
 	longQueue  = 64
 	laterAfter = 50 * time.Millisecond
 	maxLaters  = 2
@@ -218,7 +219,8 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 		if len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
 			a.askers = append(a.askers, from)
 		}
-		if now.Sub(a.asked) >= laterAfter && (a.laters == 0 || from.Addr.Port() != a.port) { // a copy from another port shows that it was lost
+		slow := now.Sub(a.asked) >= laterAfter || r.gate.Len() > few
+		if slow && (a.laters == 0 || from.Addr.Port() != a.port) { // a copy from another port shows that it was lost
 			r.later(a, from, now)
 		}
 	}

@@ -81,6 +81,54 @@ func TestCrowdDoesNotSlowASlowHub(t *testing.T) {
 	}
 }
 
+// A host that has been kept from running reads each message together with its copies.
+func TestStoppedHubSaysLaterOnlyToACrowd(t *testing.T) {
+	for peers, want := range map[int]int{4: 0, 40: 40} {
+		t.Run(fmt.Sprint(peers), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				c, told := s.crowd(peers, func(*sim.Host, bool) {}), 0
+				c.hub.Pause(2 * second)
+				c.meet()
+				for _, h := range c.peers {
+					told += int(min(h.Stats().Counters.Rx.RecvError, 1))
+				}
+				s.want(told == want, "%d callers were told to wait", told)
+			})
+		})
+	}
+}
+
+// The last callers wait for 9 s, which is longer than a dial lasts.
+func TestCallersKeepTheirPaceThroughALongWait(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 100
+		c := s.crowd(peers, func(*sim.Host, bool) {})
+		c.hub.Workers, c.hub.JobTime = 1, 90*ms
+		c.hub.Start()
+		s.run(second)
+		for _, h := range c.peers {
+			s.AddFlow(h, c.hub, 100*ms, 100)
+		}
+		heard := s.heard(c.hub)
+		s.run(10 * second)
+		made := c.hub.Stats().Counters.Answered
+		s.want(made == peers && heard[wire.TypeHandshake] <= 8*peers, "%d key exchanges for %d messages", made, heard[wire.TypeHandshake])
+		s.Logf("the hub heard %v", heard)
+	})
+}
+
+func TestQueuedCallerStepsAroundPathsThatHaveSinceDied(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		b.JobTime = second
+		s.startAll()
+		flow := s.AddFlow(a, b, 100*ms, 100)
+		s.run(500 * ms)
+		s.want(a.Stats().Counters.Rx.RecvError > 0, "the caller was not told to wait")
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Port() != sim.ListenPort || d.To.Port() != sim.ListenPort }
+		s.resume(6500*ms, []*sim.Flow{flow})
+	})
+}
+
 // The first handshake times out before the hub has come to it.
 func TestLongWaitWastesNoKeyExchange(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
