@@ -296,6 +296,9 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		}
 		k.paths.answered(probe.Path.Route)
 		k.mtu.answered(&probe)
+		if probe.Proof && !probe.Long { // so many at one instant would outweigh the trains
+			continue
+		}
 		probe.Path.Delay.Sample(mono.Time(echo.Arrived).Sub(probe.Left), now)
 		if k.scheduler != nil {
 			k.scheduler.Arrived(&probe, id, mono.Time(echo.Arrived))
@@ -307,11 +310,15 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 
 // probe sends one, padded as an inner packet of size bytes would be.
 func (k *driver) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
+	k.manager.Add(k.sendProbe(p, msg, size, now))
+}
+
+func (k *driver) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time) path.Probe {
 	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
 	k.paths.asked(p.Route, now)
 	left := k.send(p.Route, &msg, size, now)
-	k.manager.Add(path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID})
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
+	return path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID}
 }
 
 // send returns when the message left.

@@ -14,8 +14,6 @@ import (
 type failover struct {
 	// resume is the routes that the lanes had when they were last closed. Which share a path changes only with routing.
 	resume []plane.Path
-	// suspicions spaces out the tests that lost data calls for.
-	suspicions path.Backoff
 	// framesProbed is when a probe last followed relay frames.
 	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
@@ -39,13 +37,17 @@ func (k *driver) check(l *lane, now mono.Time) {
 	}
 	k.manager.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
-	if f := &k.failover; l.dropped && l.loss() > k.manager.Tolerance() && now >= f.suspicions.At && !slices.ContainsFunc(k.lanes, lossier) {
-		f.suspicions.Forgive(slowInterval, now)
-		f.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
+	if l.dropped && l.loss() > k.manager.Tolerance() && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {
+		l.suspicions.Forgive(slowInterval, now)
+		l.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.SuspectLoss(l.loss())
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
-	long = long || !p.Proved(now) && k.tunnel.Placer().Waiting(now)
+	if awaited := l.load.Awaited && !k.proved(l, now); awaited && p.Stable(now) {
+		k.prove(p, path.Handshake, now)
+	} else if awaited {
+		long = long || !p.Wide(now)
+	}
 	l.dropped = false
 	if p.MayHaveFailed(now) || !k.inService(now) || !long && !p.LossSuspected() {
 		return
@@ -65,6 +67,25 @@ func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 	}
 	k.probe(p, wire.Probe{}, k.mtu.size(), now)
 	return true
+}
+
+// proved reports whether a slow flow may move to a lane. Flows that crowd the base until it drops their packets have little to lose.
+func (k *driver) proved(l *lane, now mono.Time) bool {
+	return l.path.Proved(now) || l.number != 0 && k.lanes[0].loss() > path.FairLoss && l.path.Wide(now)
+}
+
+// prove sends what a path must answer to be Proved, unless the last try has yet to be judged.
+func (k *driver) prove(p *path.Path, why path.Priority, now mono.Time) {
+	budget := k.host.Budget
+	if p.Proving(now) || !budget.Spend(why, 1, k.mtu.size(), now) || !budget.Spend(path.Handshake, path.ProofRun, 0, now) {
+		return
+	}
+	k.probe(p, wire.Probe{}, 0, now) // which tells the scheduler of the path's delay now
+	for _, size := range append(make([]int, path.ProofRun-1), k.mtu.size()) {
+		probe := k.sendProbe(p, wire.Probe{}, size, now)
+		probe.Proof = true
+		k.manager.Add(probe)
+	}
 }
 
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
@@ -201,7 +222,6 @@ func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 	k.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
 	if fault != path.Silent {
 		k.host.stats.Searches++
-		k.failover.suspicions.At = now
 	}
 	// Idle lanes may be on the same path, and a flow that is backing off would pay for each with a doubled wait.
 	for _, other := range k.lanes {

@@ -8,8 +8,12 @@ import (
 	"laneway/internal/wire"
 )
 
-// frameProbeGap is the least time between the probes that follow relay frames.
-const frameProbeGap = 100 * time.Millisecond
+const (
+	// frameProbeGap is the least time between the probes that follow relay frames.
+	frameProbeGap = 100 * time.Millisecond
+	// A full-size one follows framesPerLong times its size of them, or else comes in each path.RetestInterval.
+	framesPerLong = 16
+)
 
 // inService reports whether the tunnel is still sent on. Relay frames keep to theirs after it has been replaced.
 func (k *driver) inService(now mono.Time) bool {
@@ -29,7 +33,9 @@ func (k *driver) probeForFrames(now mono.Time) {
 		return
 	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
-		if now.Sub(max(p.Validated, p.LongSent)) > path.RetestInterval { // nor that it has become narrow
+		// Nor that it has become narrow.
+		age := now.Sub(max(p.Validated, p.LongSent))
+		if age > path.RetestInterval || age.Seconds()*k.lanes[0].txRate > float64(8*framesPerLong*k.mtu.size()) && age > 2*frameProbeGap {
 			k.validate(p, path.Handshake, now)
 		}
 		k.probe(p, wire.Probe{}, 0, now)

@@ -62,6 +62,8 @@ type legState struct {
 	// dropped says that data was lost since the last tick.
 	dropped bool
 	ecn     ecnCheck
+	// suspicions spaces out the tests that lost data calls for.
+	suspicions path.Backoff
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }

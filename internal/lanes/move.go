@@ -34,7 +34,11 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 		return
 	}
 	from := l.path
-	l.path, l.movedAt, l.legState = to, now, legState{}
+	var next legState
+	if l.working(now) { // the queue that it leaves is still there, and other lanes may be in it
+		next.took, next.timed = l.reportTime(now), now
+	}
+	l.path, l.movedAt, l.legState = to, now, next
 	if to != from {
 		l.queued, l.full = 0, 0
 	}

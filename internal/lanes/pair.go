@@ -33,6 +33,8 @@ type pair struct {
 	retry  path.Backoff
 	trials []*path.Path
 	tried  mono.Time
+	// narrow counts the trials in a row that have answered, but not at full size.
+	narrow int
 }
 
 func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }

@@ -126,7 +126,7 @@ func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 		move.To.InUse = true // two lanes may have changed places
 	}
 	for _, p := range plan.Validate {
-		k.validate(p, path.Trial, now)
+		k.prove(p, path.Trial, now)
 	}
 	if b := plan.Burst; b.Path != nil && k.host.Budget.Spend(path.Trial, b.Length, k.mtu.size(), now) {
 		for range b.Length {

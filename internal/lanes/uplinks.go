@@ -126,22 +126,26 @@ func (k *driver) retryPairs(now mono.Time) {
 	}
 }
 
-// returnTo moves the base to one of a cheaper pair's trials once that has passed a full-size probe, and reports whether it has.
+// returnTo moves the base to one of a cheaper pair's trials once that is proved, and reports whether it has.
 func (k *driver) returnTo(pr *pair, now mono.Time) bool {
 	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
-	if i := slices.IndexFunc(wide, func(p *path.Path) bool { return p.Validated >= pr.tried }); i >= 0 {
+	if i := slices.IndexFunc(wide, func(p *path.Path) bool { return p.Validated >= pr.tried && p.Proved(now) }); i >= 0 {
+		pr.narrow = 0
 		k.migrate(k.lanes[0], wide[i], reasonCheaper, k.lanes[0].drain(), now)
 		k.host.stats.Searches++
 		return true
 	}
 	for _, p := range wide {
-		k.validate(p, path.Handshake, now)
+		k.prove(p, path.Handshake, now)
 	}
-	// One narrow path says nothing of the link, and measuring it would narrow the whole tunnel.
-	if len(stable) > 0 && len(wide) == 0 {
+	if len(stable) == 0 || len(wide) > 0 {
+		return false
+	}
+	// One narrow path says nothing of the link, and measuring it would narrow the whole tunnel. A NAT may let only one trial of a round through.
+	if pr.trials, pr.narrow = nil, pr.narrow+len(stable); pr.narrow >= pairTrials {
+		pr.narrow = 0
 		k.searchMTU(stable[0], now)
-		pr.trials = nil
 	}
 	return false
 }

@@ -35,7 +35,10 @@ const (
 	usualLossMemory = 128
 	// stableAfter is how long after a lost probe a path is not moved to by choice. It outlasts the good spells of one that flaps.
 	stableAfter = time.Second
-	// ProofLife is how long something of full size vouches for its path. It leaves a second of the promise for leaving one that has since become narrow.
+	// A path is taken by choice only once it has answered ProofRun small probes in a row, and then one of full size.
+	// A degraded path is empty, and so looks the best of all. One that loses 30% passes once in 100 tries.
+	ProofRun = 12
+	// ProofLife is how long that vouches for it. It leaves a second of the promise for leaving one that has since degraded.
 	ProofLife = 2 * time.Second
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second

@@ -62,6 +62,8 @@ type Path struct {
 	// probes counts those sent. The last to be answered had the number newest, and ended a run of that many answers.
 	probes, newest uint32
 	run            int
+	// proofSent is when the last ProofRun left, and proof the same for one that was answered whole.
+	proofSent, proof mono.Time
 	// screened is when the first part of such a run was last sent.
 	screened mono.Time
 	// misses counts the probes lost in a row, and longMisses the full-size ones.
@@ -150,10 +152,18 @@ func (p *Path) Stable(now mono.Time) bool {
 	return p.State(now) == Active && now.Sub(p.missed) > stableAfter
 }
 
-// Proved reports whether the path has lately passed something of full size, and lost none since.
-func (p *Path) Proved(now mono.Time) bool {
+// Wide reports whether the path has lately passed something of full size, and lost none since.
+func (p *Path) Wide(now mono.Time) bool {
 	return p.Validated > max(0, now.Add(-ProofLife)) && p.longMisses == 0
 }
+
+// Proved reports whether it has also lately answered a ProofRun, and lost nothing since.
+func (p *Path) Proved(now mono.Time) bool {
+	return p.Wide(now) && p.proof > max(p.missed, now.Add(-ProofLife)) && !p.suspected
+}
+
+// Proving reports whether it is too soon for another ProofRun, as the last may yet be found to have lost a probe.
+func (p *Path) Proving(now mono.Time) bool { return now.Sub(p.proofSent) <= p.RTT.PTO() }
 
 // Validating reports whether it is too soon for another full-size probe. After one is lost, those that decide follow closely.
 func (p *Path) Validating(now mono.Time) bool {
@@ -193,6 +203,9 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	p.suspected = p.suspected && p.excess > 0
 	if probe.Long {
 		p.Validate(probe.Sent)
+	}
+	if probe.Long && probe.Proof && p.run > ProofRun {
+		p.proof = probe.Sent
 	}
 	if probe.lost { // it was only late
 		p.excess = max(0, p.excess-1)

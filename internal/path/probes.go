@@ -18,6 +18,8 @@ type Probe struct {
 	// Size is its padding, and Long says that this is as much as data needs.
 	Size int
 	Long bool
+	// Proof says that it is part of a ProofRun.
+	Proof bool
 	// Nonce, if set, is what the peer must echo.
 	Nonce uint32
 
@@ -93,6 +95,9 @@ func (ps *Probes) Add(probe Probe) {
 	ps.sent, ps.due = append(ps.sent, probe), min(ps.due, probe.Sent.Add(MaxQueue))
 	if probe.Long {
 		probe.Path.LongSent = probe.Sent
+	}
+	if probe.Proof {
+		probe.Path.proofSent = probe.Sent
 	}
 }
 

@@ -41,11 +41,11 @@ const (
 type Flow struct {
 	bytes, packets, calls int // since the last review; calls is part of bytes
 	// ahead is how far a light flow was then ahead of heavyByteRate, in bytes.
-	ahead      int
-	since, due mono.Time
-	version    uint32
-	share      uint32  // its number among the light flows that have been dealt out
-	heavy      *member // nil while light
+	ahead             int
+	began, since, due mono.Time
+	version           uint32
+	share             uint32  // its number among the light flows that have been dealt out
+	heavy             *member // nil while light
 }
 
 // Count adds what the flow has just sent.
@@ -70,6 +70,9 @@ func (f *Flow) Forget() {
 	}
 }
 
+// established reports whether the flow is past its start, so that its rate is what it wants.
+func (f *Flow) established(now mono.Time) bool { return now.Sub(f.began) > heavyGrace }
+
 func (f *Flow) passedMark() bool { return f.ahead+f.bytes >= heavyBytes || f.packets >= heavyPackets }
 
 // member is a heavy flow, as the Placer sees it under its lock.
@@ -87,6 +90,9 @@ type member struct {
 // measure folds what f has sent since its last review into the rates.
 func (m *member) measure(f *Flow, now mono.Time) {
 	span := max(now.Sub(f.since), 100*time.Microsecond)
+	if m.seen == 0 && f.established(now) && f.bytes < heavyBytes { // a few packets just after a review say little of its rate
+		span = max(span, rateMemory)
+	}
 	gain := 1 - math.Exp(-float64(span)/float64(rateMemory))
 	if m.seen == 0 {
 		gain = 1

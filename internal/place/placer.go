@@ -31,7 +31,7 @@ type Lane struct {
 	Full bool
 	// Slow says that the lane has more delay than the base.
 	Slow bool
-	// Unproved says that its path has not lately passed anything of full size.
+	// Unproved says that its path has not lately shown that it is neither narrow nor lossy.
 	Unproved bool
 	// Penalty is how much worse than the best its path is for a new transfer, in flows.
 	Penalty float64
@@ -45,6 +45,8 @@ type Load struct {
 	Bulk, Chatty int
 	// Weight counts transfers too, but the slow ones as fractions.
 	Weight float64
+	// Awaited says that a flow is waiting for the lane's path to be proved.
+	Awaited bool
 }
 
 // Placer places one tunnel's flows. Its zero value has only the base.
@@ -58,12 +60,12 @@ type Placer struct {
 	// rushed counts the flows begun since rushStart. Races only blur the count.
 	rushStart, rushAt atomic.Int64
 	rushed            atomic.Int32
-	// waitedAt is when a flow last stayed off an unproved lane.
-	waitedAt atomic.Int64
 
-	mu      sync.Mutex
-	lanes   []Lane // by number
-	loads   []Load // by number; never shorter than before
+	mu    sync.Mutex
+	lanes []Lane // by number
+	loads []Load // by number; never shorter than before
+	// awaited is when a flow last stayed off each lane, as it was unproved.
+	awaited []mono.Time
 	members []*member
 	tallied mono.Time
 }
@@ -123,7 +125,11 @@ func (p *Placer) Loads(dst []Load, now mono.Time) []Load {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.tally(now)
-	return append(dst, p.loads...)
+	for lane, load := range p.loads {
+		load.Awaited = p.awaited[lane] > max(0, now.Add(-absent))
+		dst = append(dst, load)
+	}
+	return dst
 }
 
 // LightBytes returns about how much the light flows have sent.
@@ -152,9 +158,6 @@ func (p *Placer) rush(now mono.Time) bool {
 // Rushed reports whether several flows have just begun together.
 func (p *Placer) Rushed(now mono.Time) bool { return now.Sub(mono.Time(p.rushAt.Load())) < absent }
 
-// Waiting reports whether a flow is waiting for a lane's path to be proved.
-func (p *Placer) Waiting(now mono.Time) bool { return now.Sub(mono.Time(p.waitedAt.Load())) < absent }
-
 // Place returns f's lane, and whether f has just turned heavy or made a rush.
 func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if f.heavy == nil {
@@ -173,6 +176,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		f.ahead += f.bytes
 		if f.since == 0 {
 			p.lightBytes.Add(newFlowBytes)
+			f.began = now
 			// TCP sizes its super-packets by the shortest round trip that it has
 			// seen, so a handshake takes the base even in a crowd.
 			turned, period = p.rush(now), firstReview
@@ -213,8 +217,8 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	default:
 		to = p.roomiest(m)
 	}
-	if now.Sub(f.since) < absent && p.shouldWait(m, to) {
-		p.waitedAt.Store(int64(now))
+	if now.Sub(f.since) < absent && f.established(now) && p.shouldWait(m, to) {
+		p.awaited[to] = now
 	} else if m.lane = to; faded {
 		m.seen, f.heavy, f.ahead = 0, nil, 0 // the next tally drops it
 	}
@@ -222,8 +226,8 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	return m.lane
 }
 
-// shouldWait reports whether a flow that keeps sending should stay until another lane's path is proved. An idle path
-// may have become narrow unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
+// shouldWait reports whether a flow that has long kept sending should stay until another lane's path is proved. An idle path
+// may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
 func (p *Placer) shouldWait(m *member, to int) bool {
 	canStay := m.lane == Base || p.usable(m.lane)
 	return to != m.lane && canStay && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
@@ -298,7 +302,7 @@ func (p *Placer) charge(m *member, sign int) {
 // tally drops absent flows and weighs the rest, at most once a review period.
 func (p *Placer) tally(now mono.Time) {
 	for len(p.loads) < max(1, len(p.lanes)) {
-		p.loads = append(p.loads, Load{})
+		p.loads, p.awaited = append(p.loads, Load{}), append(p.awaited, 0)
 	}
 	if now.Sub(p.tallied) < heavyReview {
 		return

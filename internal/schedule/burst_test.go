@@ -27,6 +27,13 @@ func TestLoneTransferMovesOnlyToAMuchFasterLink(t *testing.T) {
 		queue, bursts, moved := time.Duration(0), 0, false
 		for end := now.Add(2 * time.Second); now < end && !moved; now = now.Add(ms) {
 			plan := s.Rebalance([]Lane{{Path: base}, {Path: used, Flows: 1, Goodput: rate, Full: true}}, size, 0, now)
+			for _, p := range plan.Validate {
+				for i := range path.ProofRun + 1 {
+					id := probes.NextID()
+					probes.Add(path.Probe{Path: p, Sent: now, Left: now, Long: i == path.ProofRun, Proof: true})
+					probes.Answer(id, 0, now.Add(ms), now.Add(ms))
+				}
+			}
 			if moved = len(plan.Moves) > 0; plan.Burst.Path != nil {
 				s.Sent(plan.Burst, now)
 				for i := range plan.Burst.Length {

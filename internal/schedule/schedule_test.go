@@ -82,6 +82,15 @@ func (n *network) train() {
 	}
 }
 
+// prove has a path answer a run of probes that left at some time.
+func (n *network) prove(p *path.Path, sent mono.Time) {
+	for i := range path.ProofRun + 1 {
+		id := n.probes.NextID()
+		n.probes.Add(path.Probe{Path: p, Sent: sent, Left: sent, Long: i == path.ProofRun, Proof: true})
+		n.probes.Answer(id, 0, sent.Add(n.delays[n.linkOf[p]]+n.delays[0]), n.now)
+	}
+}
+
 // run follows the Scheduler's plans. It tells what came of them, and not when, as that is tuned.
 func (n *network) run(span time.Duration) string {
 	events := map[string]bool{}
@@ -99,7 +108,7 @@ func (n *network) run(span time.Duration) string {
 		}
 		plan := n.Rebalance(n.lanes, 1440, 0, n.now)
 		for _, p := range plan.Validate {
-			p.Validate(n.now)
+			n.prove(p, n.now)
 		}
 		for _, move := range plan.Moves {
 			n.lanes[move.Lane].Path.Leave()
@@ -189,7 +198,7 @@ func TestLaneDoesNotMoveOnAnOldProof(t *testing.T) {
 			n.train()
 		}
 		for p := range n.linkOf {
-			p.Validate(n.now.Add(-age))
+			n.prove(p, n.now.Add(-age))
 		}
 		if plan := n.Rebalance(n.lanes, 1440, 0, n.now); len(plan.Moves) > 0 != wantMove || !wantMove && len(plan.Validate) == 0 {
 			t.Errorf("%v after the paths passed a full-size probe, the plan is %+v", age, plan)
