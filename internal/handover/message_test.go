@@ -18,7 +18,6 @@ import (
 const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
-	cmpopts.IgnoreFields(State{}, "Lag"),
 	cmpopts.IgnoreFields(Conn{}, "Closed"),
 	cmpopts.IgnoreFields(Peer{}, "Seen", "Hints"),
 	cmpopts.IgnoreFields(Order{}, "Held"),

@@ -49,8 +49,6 @@ type State struct {
 	// Peers that are reached directly come first, since the others need them as relays.
 	Peers     []Peer
 	Conntrack []Conn
-	// Lag is how long datagrams have lately waited in the sockets.
-	Lag time.Duration
 }
 
 // Epoch is one of this host's runs of generations, and the last generation used.

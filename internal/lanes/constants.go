@@ -49,6 +49,8 @@ const (
 	// cleanDrain is how long a receiver waits for a leg that loses nothing. Its
 	// markers will come, so the wait is long enough for a busy host.
 	cleanDrain = 200 * time.Millisecond
+	// stallDrain is how long a path may stall, be left for it, and still lose nothing. A dead path's flows pause for that long.
+	stallDrain = 215 * time.Millisecond
 	// giveUp is how long the peer's Summary is taken to describe the present.
 	giveUp = 5 * time.Second
 	// slowInterval spaces out what need not be prompt: summaries, punches and checks at full size.

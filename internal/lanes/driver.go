@@ -176,8 +176,9 @@ func (k *driver) tick(now mono.Time) {
 		}
 		if l.path != nil {
 			if l.isFull(now) {
-				l.RepeatTail(l.dropped, l.path.RTT.PTO(), now)
+				l.RepeatTail(l.dropped || l.gap, l.path.RTT.PTO(), now)
 			}
+			l.gap = false
 			k.check(l, now)
 		}
 		if l.steered() && l.countTail(now) {

@@ -29,6 +29,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		k.migrate(l, p, reasonRekey, l.drain(), now)
 		k.host.stats.Rekeys++
 	}
+	l.unacked.note(l.Sent().Datagrams, l.settled, now)
 	if l.await(now); l.number == 0 {
 		k.probeForFrames(now)
 	}
@@ -218,7 +219,9 @@ func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 	}
 	fault, _ := from.Fault()
 	l.Resend(cmp.Or(to, k.base()).Route, uint64(l.acked), now)
-	// The path may only have a sudden queue. The more its delay has varied, the longer its last packets are waited for.
+	// The path may only have stalled, or have a sudden queue. Its last packets are waited for until
+	// the oldest is stallDrain overdue, and in any case for longer the more its delay has varied.
+	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
 	k.migrate(l, to, string(fault), min(4*from.RTT.Variation, path.MaxAckDelay), now)
 	if fault != path.Silent {
 		k.host.stats.Searches++

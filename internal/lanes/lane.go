@@ -53,15 +53,16 @@ type legState struct {
 	acked uint32 // as last reported
 	// settled is how many datagrams are acknowledged or written off, and doubted how many were out at the last probe.
 	settled, sentAtSearch uint64
+	unacked               sendTimes
 	// The round trip is timed from markedAt until the first mark datagrams are reported.
 	mark     uint64
 	markedAt mono.Time
 	// took is the last round trip that was timed so, and timed when it ended.
 	took  time.Duration
 	timed mono.Time
-	// dropped says that data was lost since the last tick.
-	dropped bool
-	ecn     ecnCheck
+	// dropped says that data was lost since the last tick, and gap that some was on this leg or at the end of the one before.
+	dropped, gap bool
+	ecn          ecnCheck
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 }
@@ -148,6 +149,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 	reached := uint32(sent.Before) + p.Reached
 	covered := reached - l.reached
 	arrived = min(p.Count-l.count, covered)
+	l.gap = l.gap || arrived < covered
 	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
 	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
 		// What was only late makes up for having been missed.

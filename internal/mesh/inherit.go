@@ -38,7 +38,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 		}
 	}
 	saver := m.plane.Save(now)
-	state := &handover.State{Epoch: saver.Epoch, Lag: saver.Lag}
+	state := &handover.State{Epoch: saver.Epoch}
 	var relayed []handover.Peer
 	for _, addr := range addrs {
 		p := m.table.peers[addr]

@@ -77,7 +77,6 @@ type Guard struct {
 	alarm  func(mono.Time)
 
 	overflows *bound.Counts
-	lag       atomic.Int64 // a time.Duration, halved at each Sweep
 	heldBytes atomic.Int64
 	holding   turn.Waitlist[*flow]
 }
@@ -231,7 +230,6 @@ func (sh *shard) forget(key flowKey, f *flow, since mono.Time) bool {
 
 // Sweep forgets idle flows.
 func (g *Guard) Sweep(now mono.Time) {
-	g.lag.Store(g.lag.Load() / 2)
 	for i := range g.shards {
 		sh := &g.shards[i]
 		sh.mu.Lock()

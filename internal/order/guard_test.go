@@ -25,6 +25,7 @@ type receiver struct {
 	now, alarm mono.Time
 	got        map[uint16][]uint32
 	dropped    int
+	unread     order.Unread
 }
 
 func newReceiver() *receiver {
@@ -44,7 +45,7 @@ func (r *receiver) pass(d time.Duration) {
 	end := r.now.Add(d)
 	for r.alarm <= end {
 		r.now = max(r.now, r.alarm)
-		r.alarm = r.Expire(r, r.now)
+		r.alarm = r.Expire(r, r.unread, r.now)
 	}
 	r.now = end
 }

@@ -24,13 +24,6 @@ const (
 	handOverTime = 2 * time.Millisecond
 )
 
-// maxLag bounds what NoteLag adds to a wait, so that a lost marker still costs under 3 s. lagFactor
-// bounds it by the wait itself, which is short if the sender has left a dead path and expects no marker to arrive.
-const (
-	maxLag    = 1500 * time.Millisecond
-	lagFactor = 16
-)
-
 var latest = Stamp{math.MaxUint64, math.MaxUint64}
 
 type heldRun struct {
@@ -107,35 +100,28 @@ func (f *flow) openFirst() {
 	}
 }
 
-// NoteLag records how long a datagram waited in this host's socket. A marker may be waiting
-// as long in another, so every wait is lengthened by the longest recent lag.
-func (g *Guard) NoteLag(lag time.Duration) {
-	if lag = min(lag, maxLag); int64(lag) > g.lag.Load() {
-		g.lag.Store(int64(lag))
-	}
-}
-
 // due returns when f stops waiting. A backlog that handOver has left waits for no marker.
-func (g *Guard) due(f *flow) mono.Time {
+func (f *flow) due(unread Unread, now mono.Time) mono.Time {
 	h := &f.held[0]
 	if !f.open.before(h.First.generation()) {
 		return h.until
 	}
-	return h.until.Add(min(time.Duration(g.lag.Load()), lagFactor*h.Wait))
+	return unread.Extend(h.until, now)
 }
 
 // Expire stops waiting for overdue markers, and returns when it is next due.
-func (g *Guard) Expire(to Sink, now mono.Time) mono.Time {
+func (g *Guard) Expire(to Sink, unread Unread, now mono.Time) mono.Time {
 	return g.holding.Expire(func(f *flow) mono.Time {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		for len(f.held) > 0 && g.due(f) <= now {
+		for len(f.held) > 0 {
+			if due := f.due(unread, now); due > now {
+				return due
+			}
 			f.openFirst()
 			g.release(f, to, latest)
 		}
-		if f.listed = len(f.held) > 0; !f.listed {
-			return mono.Never
-		}
-		return g.due(f)
+		f.listed = false
+		return mono.Never
 	})
 }

@@ -3,6 +3,8 @@ package order_test
 import (
 	"testing"
 	"time"
+
+	"laneway/internal/mono"
 )
 
 func TestLongBacklogIsLeftToTheNewLegOrTheTimer(t *testing.T) {
@@ -43,27 +45,40 @@ func TestWaitRunsFromTheOldLegsLastPacket(t *testing.T) {
 }
 
 func TestWaitOutlastsTheHostsOwnBacklog(t *testing.T) {
-	const lag = 10 * wait
-	r := newReceiver()
-	r.offer(data(0, 1, 2, 0, wait))
-	r.NoteLag(lag)
-	r.pass(lag)
-	r.offer(data(0, 0, 1, 0, 0))
-	r.pass(wait + lag)
-	r.expect(t, 0, 0, 1)
-
-	for range 30 {
-		r.Sweep(r.now)
+	for _, wait := range []time.Duration{2 * ms, wait} {
+		r := newReceiver()
+		r.offer(data(0, 1, 2, 0, wait))
+		arrived := r.now.Add(wait - 1)
+		r.unread = func(mono.Time) mono.Time { return arrived }
+		r.pass(4 * time.Second)
+		r.offer(data(0, 0, 1, 0, 0))
+		r.unread = nil
+		r.pass(wait)
+		r.expect(t, 0, 0, 1)
 	}
-	r.offer(data(0, 2, 3, 0, wait))
-	r.pass(wait)
-	r.expect(t, 0, 0, 1, 2)
 }
 
-func TestPauseDoesNotLengthenAShortWaitByMuch(t *testing.T) {
+func TestWaitEndsOnceAllThatCameInTimeIsRead(t *testing.T) {
+	const lag = time.Second
 	r := newReceiver()
-	r.NoteLag(time.Second)
-	r.offer(data(0, 1, 2, 0, time.Millisecond))
-	r.pass(20 * time.Millisecond)
-	r.expect(t, 0, 1)
+	r.unread = func(now mono.Time) mono.Time { return now.Add(-lag) }
+	r.offer(data(0, 0, 1, 0, wait))
+	r.pass(wait + lag - ms)
+	r.expect(t, 0)
+	r.pass(2 * ms)
+	r.expect(t, 0, 0)
+
+	// A backlog that is over lengthens no wait.
+	r.unread = func(now mono.Time) mono.Time { return now }
+	r.offer(data(0, 1, 2, 0, wait))
+	r.pass(wait)
+	r.expect(t, 0, 0, 1)
+}
+
+func TestSocketThatIsNeverReadHoldsNoFlowForEver(t *testing.T) {
+	r := newReceiver()
+	r.unread = func(mono.Time) mono.Time { return mono.Start }
+	r.offer(data(0, 0, 1, 0, wait))
+	r.pass(6 * time.Second)
+	r.expect(t, 0, 0)
 }

@@ -1,8 +1,6 @@
 package order
 
 import (
-	"time"
-
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 )
@@ -61,9 +59,6 @@ func (g *Guard) Save() map[*Sender]*handover.Order {
 	}
 	return saved
 }
-
-// Lag returns what NoteLag has recorded.
-func (g *Guard) Lag() time.Duration { return time.Duration(g.lag.Load()) }
 
 // Floor returns the highest stamp of the flows that have been forgotten.
 func (s *Sender) Floor() handover.Stamp {

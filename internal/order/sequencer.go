@@ -41,7 +41,7 @@ type Sequencer[T any] struct {
 	needed  mono.Time // when hold last saved a datagram
 	skipped mono.Time // when a gap was last given up
 	lost    uint64
-	// A gap that is seen before briefUntil is waited at for brief, if that is longer than hold.
+	// A gap that is seen before briefUntil is waited at until nothing has come to fill it for brief, if that is longer than hold.
 	brief      time.Duration
 	briefUntil mono.Time
 }
@@ -140,7 +140,7 @@ func (s *Sequencer[T]) Deadline() mono.Time {
 	}
 	since := s.waiting[0].since
 	if since < s.briefUntil {
-		return since.Add(max(s.hold, s.brief))
+		return max(since.Add(s.hold), max(since, s.needed).Add(s.brief))
 	}
 	return since.Add(s.hold)
 }

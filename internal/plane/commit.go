@@ -31,7 +31,7 @@ type receiver struct {
 	fragments fragments
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
-	frameFrom Path   // where the newest relay frame came from
+	from      Path   // where the newest relay frame came from, or a leg's last datagram
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
@@ -88,9 +88,11 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 	var heard, long bool
 	var packets, size uint64
 	var longest uint32
+	from := &r.from
 	for i := range batch {
 		d := &batch[i]
 		seq := d.seq()
+		ahead := seq > r.window.Highest()+1
 		switch r.window.Accept(seq) {
 		case order.Duplicate:
 			p.drop(DropReplay, 1)
@@ -111,7 +113,17 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 			t.noteSource(d, now)
 			r.noteFrame(d, now)
 		}
+		if d.Type == wire.TypeLaneData {
+			// A leg keeps to one path. Only a tail that is sent again takes another, and the rest may be merely slow.
+			if ahead && from.Addr.IsValid() && d.from != *from {
+				r.sequence.ExpectReordering(stallDelay, now.Add(stallDelay))
+			}
+			from = &d.from
+		}
 		in.sequence(r, d, now)
+	}
+	if from != &r.from {
+		r.from = *from
 	}
 	in.settle(r, now)
 	if heard {
@@ -146,13 +158,13 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 
 // noteFrame allows for a Laneway hop's change of path. Frames have no legs, and the host beyond a relay may keep no order.
 func (r *receiver) noteFrame(d *datagram, now mono.Time) {
-	if d.relay == nil || d.from == r.frameFrom || !r.lane.tunnel.Laneway() {
+	if d.relay == nil || d.from == r.from || !r.lane.tunnel.Laneway() {
 		return
 	}
-	if r.frameFrom.Addr.IsValid() {
+	if r.from.Addr.IsValid() {
 		r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
 	}
-	r.frameFrom = d.from
+	r.from = d.from
 }
 
 func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {

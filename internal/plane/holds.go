@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/order"
 	"laneway/internal/shape"
 	"laneway/internal/turn"
 )
@@ -25,9 +26,10 @@ func holdCopy(d *datagram) *held {
 
 // holdTimers is the receivers that are waiting at a gap, and the caps and flows that have packets waiting.
 type holdTimers struct {
-	expiring sync.Mutex // guards in and out
+	expiring sync.Mutex // guards in, out and unread
 	in       *Inbound
 	out      *Outbound
+	unread   order.Unread
 	flows    turn.Waitlist[*flowPacer]
 	caps     shape.Waiting[capped]
 	waiting  turn.Waitlist[*receiver]
@@ -76,13 +78,21 @@ func (in *Inbound) unlock(r *receiver, now mono.Time) {
 	in.borrowed = in.borrowed[:0]
 }
 
+// SetUnread keeps Expire from giving up on datagrams that have arrived and are not yet committed.
+func (p *Plane) SetUnread(unread order.Unread) {
+	t := &p.timers
+	t.expiring.Lock()
+	defer t.expiring.Unlock()
+	t.unread = unread
+}
+
 // Expire passes on whatever has been held long enough, and returns when it is
 // next due. It may be called from any goroutine.
 func (p *Plane) Expire(now mono.Time) mono.Time {
 	t := &p.timers
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
-	return min(p.expireQueues(now), p.guard.Expire((*device)(t.in), now))
+	return min(p.expireQueues(now), p.guard.Expire((*device)(t.in), t.unread, now))
 }
 
 func (p *Plane) expireQueues(now mono.Time) mono.Time {
@@ -90,6 +100,9 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 	next := t.waiting.Expire(func(r *receiver) mono.Time {
 		r.mu.Lock()
 		defer t.in.unlock(r, now)
+		if due := t.unread.Extend(r.sequence.Deadline(), now); due > now && due != mono.Never {
+			return due
+		}
 		t.in.release(r, now)
 		t.in.settle(r, now)
 		r.listed = r.sequence.Waiting() > 0

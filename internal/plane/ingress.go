@@ -17,9 +17,9 @@ const (
 	// busy may lose stragglers, but comes back with a higher generation.
 	maxIngressFlows = 1 << 16
 	ingressFlowIdle = 5 * time.Second
-	// drained is how long a flow must have been silent to change leg without a
-	// marker, and how long after a move its packets ask the receiver to wait for one.
-	drained = 1500 * time.Millisecond
+	// drained is how long a flow must have been silent to change leg without a marker, and how long after a move its
+	// packets ask the receiver to wait for one. TCP can keep seconds of data in a slow receiver's socket. It is less than legIdle.
+	drained = 4 * time.Second
 )
 
 // Ingress is the flows of one TUN queue. All packets of a flow must come through one Ingress.
@@ -126,7 +126,7 @@ func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {
 		return 0
 	}
-	return wire.Wait(f.leg.drain.Load())
+	return f.leg.wait(now)
 }
 
 // stay keeps an unmoved flow's generation current, and so above the floor that

@@ -23,10 +23,12 @@ const (
 	flushStep  = 20 * time.Millisecond
 )
 
+// savedFlowIdle is how long a flow may have been silent and still be handed over. Each adds to the pause.
+const savedFlowIdle = 1500 * time.Millisecond
+
 // Saver copies out the sessions of a Plane that has stopped for good.
 type Saver struct {
 	Epoch handover.Epoch
-	Lag   time.Duration
 	order map[*order.Sender]*handover.Order
 	sent  map[*sender][]handover.SentFlow
 	now   mono.Time
@@ -43,10 +45,10 @@ func (p *Plane) Flush(now mono.Time) {
 // Save begins with a Flush.
 func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
-	sv := &Saver{Epoch: p.epochs.current.save(), Lag: p.guard.Lag(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, now: now}
+	sv := &Saver{Epoch: p.epochs.current.save(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
-			if f.leg != nil && now.Sub(f.seen) < drained {
+			if f.leg != nil && now.Sub(f.seen) < savedFlowIdle {
 				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
 					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
 				}
@@ -119,9 +121,9 @@ func (sv *Saver) lane(l *Lane) handover.Lane {
 // Forwarding reports whether frames that arrive on r are passed on.
 func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
 
-// Inherit continues another process's generations, and allows for its backlog. It comes before any tunnel is added.
+// Inherit continues another process's generations. It comes before any tunnel is added.
 func (p *Plane) Inherit(saved *handover.State) {
-	if p.guard.NoteLag(saved.Lag); saved.Epoch.ID != 0 {
+	if saved.Epoch.ID != 0 {
 		p.epochs.current = inheritEpoch(saved.Epoch)
 	}
 }

@@ -134,6 +134,15 @@ func (l *Lane) newLeg(leg uint16, path Path) *sender {
 // each one's last packet on it; for a dead path, give 0.
 func (l *Lane) Retire(drain time.Duration) { l.tx.Load().retire(drain) }
 
+// AwaitUntil makes the receiver wait for the current leg until a time, however short the drain that it is retired with.
+func (l *Lane) AwaitUntil(until mono.Time) {
+	s := l.tx.Load()
+	s.awaited.touch(until)
+	for _, leg := range s.others() {
+		leg.awaited.touch(until)
+	}
+}
+
 func (l *Lane) worn() bool {
 	s := l.tx.Load()
 	return s != nil && s.leg >= wornLeg

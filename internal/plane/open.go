@@ -56,9 +56,6 @@ func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 		p.drop(DropOverlaySource, 1)
 		return
 	}
-	if stamp != 0 {
-		p.guard.NoteLag(now.Sub(stamp))
-	}
 	in.decryptBuffer.begin(gso.Data)
 	ecn := gso.TOS & packet.CE
 	if p.cfg.NoECN {

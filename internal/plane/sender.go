@@ -27,6 +27,7 @@ type sender struct {
 
 	retired atomic.Bool
 	drain   atomic.Uint32 // the wire.Wait of flows that leave
+	awaited instant       // until when they wait for longer; see Lane.AwaitUntil
 
 	next, bytes atomic.Uint64
 
@@ -54,6 +55,15 @@ func (s *sender) retire(drain time.Duration) {
 	for _, leg := range s.others() {
 		leg.retire(drain)
 	}
+}
+
+// wait returns how long the receiver should wait for s, if a flow leaves it now.
+func (s *sender) wait(now mono.Time) wire.Wait {
+	wait := wire.Wait(s.drain.Load())
+	if left := s.awaited.get().Sub(now); left > wait.Duration() {
+		return max(wait, wire.WaitFor(left/2)) // the longest that ends in time
+	}
+	return wait
 }
 
 // dataPath returns where inner packets sealed with s go.

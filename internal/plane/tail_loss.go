@@ -20,6 +20,8 @@ const (
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
 	tailLife = 2500 * time.Millisecond
+	// stallDelay is how long a tail that has come by another path waits for what was sent before it.
+	stallDelay = 200 * time.Millisecond
 	// tailCopies is how often a tail is sent again through a queue that may have dropped it.
 	tailCopies = 3
 )

@@ -77,6 +77,8 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 		s.take()
 		pm.release(s, false)
 	}
+	p.SetUnread(newUnread(pm.sources).since)
+	defer p.SetUnread(nil)
 	pm.light.call()
 	pm.bulk.call()
 

@@ -47,6 +47,9 @@ type source struct {
 	tickets  uint64
 	arrivals arrivals
 	line     turn.Line[*batch]
+	// uncommitted counts the batches that are being read or are on their way, and committed is when the last datagram before those arrived.
+	uncommitted atomic.Int32
+	committed   atomic.Int64
 
 	_ [64]byte // keeps the next source off these cache lines
 }
@@ -55,6 +58,8 @@ type source struct {
 type batch struct {
 	reader *udp.Reader
 	in     *plane.Inbound
+	from   *source
+	last   mono.Time // when its last datagram arrived
 }
 
 func (s *source) note(bulk bool) {
@@ -129,14 +134,17 @@ func (w *worker) receive(s *source) {
 		w.batch = w.takeBatch()
 	}
 	b := w.batch
+	s.uncommitted.Add(1)
 	messages, err := b.reader.Read(s.socket, s.limit)
 	if err != nil {
 		w.fail(fmt.Errorf("read from a socket: %w", err))
 	}
 	if len(messages) == 0 {
+		s.uncommitted.Add(-1)
 		w.release(s, false)
 		return
 	}
+	b.from, b.last = s, messages[len(messages)-1].Stamp
 	size := 1
 	for i := range messages {
 		size += len(messages[i].Data)
@@ -178,6 +186,8 @@ func (w *worker) receive(s *source) {
 // Serve finishes a batch whose turn has come.
 func (w *worker) Serve(b *batch) {
 	b.in.Commit(mono.Now())
+	b.from.committed.Store(int64(b.last))
+	b.from.uncommitted.Add(-1)
 	if w.batch == nil {
 		w.batch = b
 		return

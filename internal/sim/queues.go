@@ -72,6 +72,13 @@ func (p *process) readSockets(now mono.Time) {
 	p.arrivals, p.arrived = p.arrivals[:0], p.arrived[:0]
 }
 
+func (p *process) unread(now mono.Time) mono.Time {
+	if len(p.arrivals) == 0 {
+		return now
+	}
+	return p.arrivals[0].stamp
+}
+
 // write queues an application's packet for readDevice.
 func (p *process) write(in *inner) {
 	if len(p.device) < maxBacklog {

@@ -1,0 +1,50 @@
+package lanes_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/lanes"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/sim"
+)
+
+// stall holds up all that a's first lane sends for a span, as a core that is taken away does. It expects that lane to be moved, and nothing to be late.
+func (s scene) stall(span time.Duration) {
+	s.Helper()
+	port := s.status().Lanes[0].LocalPort
+	var held []sim.Datagram
+	s.w.Net.Tap = func(d sim.Datagram) bool {
+		if d.From.Addr() != s.a.Public || d.From.Port() != port {
+			return true
+		}
+		held = append(held, d)
+		return false
+	}
+	s.w.Run(span)
+	s.w.Net.Tap = nil
+	for _, d := range held {
+		s.w.Net.Send(d)
+	}
+	if !slices.ContainsFunc(s.status().Moves, func(m lanes.Move) bool { return m.Reason == string(path.Silent) }) {
+		s.Errorf("the lane did not leave its path: %+v", s.status().Moves)
+	}
+	s.w.Run(second)
+	if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 {
+		s.Errorf("%d datagrams were late", late)
+	}
+}
+
+func TestPathThatIsLeftWhileItOnlyStallsLosesNothing(t *testing.T) {
+	for _, rtt := range []time.Duration{ms, 5 * ms, 15 * ms} {
+		eachSeed(t, 8, sim.Link{Delay: rtt / 2}, func(s scene) {
+			s.start()
+			s.w.Run(second)
+			s.steady(s.a, s.b, 8, ms)
+			s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
+			s.stall(150 * ms)
+		})
+	}
+}
