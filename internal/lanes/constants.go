@@ -20,6 +20,7 @@ const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
 	maxLearnt     = 96
+	maxOpened     = 32
 	maxPairs      = 32
 	maxUnanswered = 1024
 	maxMoves      = 16

@@ -141,7 +141,7 @@ func (k *driver) view(now mono.Time) path.View {
 
 // Draw implements path.Source.
 func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
-	f, guess, pairs := &k.failover, &k.base().RTT, k.openPairs(now)
+	f, guess, pairs, tried := &k.failover, &k.base().RTT, k.openPairs(now), k.manager.Tried()
 	switch need {
 	case path.Replace:
 		n += len(pairs) - 1
@@ -151,8 +151,16 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 		}
 		f.resume, n = f.resume[len(paths):], n-len(paths)
 	case path.Fill:
+		if 2*len(tried) >= len(k.host.Ports) { // the pool is running out
+			paths = k.paths.cross(pairs, n, guess)
+		}
 	}
-	fresh := k.paths.next(pairs, n, guess, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	// Most failovers are false alarms, which would otherwise work through the whole pool.
+	again := func(p *path.Path) bool {
+		fault, _ := p.Fault()
+		return need == path.Replace && fault == "" && !slices.Contains(tried, p)
+	}
+	fresh := k.paths.reuse(pairs, n, guess, func(p *path.Path) bool { return p.State(now) != path.Failed }, again)
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}

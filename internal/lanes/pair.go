@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -21,6 +22,8 @@ type pair struct {
 	proved bool
 
 	learnt []plane.Path
+	// opened is routes that have answered, and so hold a session in any NAT on the way. The oldest is first.
+	opened []plane.Path
 	// pool and learntCursor run on from call to call.
 	pool         path.Pool
 	learntCursor int
@@ -54,8 +57,15 @@ func (pr *pair) learn(from plane.Path, limit int) bool {
 	return true
 }
 
-// draw passes routes to take, different ones each time, until it has taken n.
-func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool) {
+// open notes that a route has answered.
+func (pr *pair) open(route plane.Path) {
+	if !slices.Contains(pr.opened, route) {
+		pr.opened = append(pr.opened[max(0, len(pr.opened)-maxOpened+1):], route)
+	}
+}
+
+// draw passes routes to take, different ones each time, until it has taken n. Those that are open go to again first.
+func (pr *pair) draw(n, ports int, listenPort uint16, again, take func(plane.Path) bool) {
 	learnt := func(leave int) {
 		for i := 0; i < len(pr.learnt) && n > leave; i++ {
 			if pr.learntCursor++; take(pr.learnt[pr.learntCursor%len(pr.learnt)]) {
@@ -65,6 +75,14 @@ func (pr *pair) draw(n, ports int, listenPort uint16, take func(plane.Path) bool
 	}
 	if pr.filtered() {
 		learnt(n / 4)
+	} else {
+		pr.opened = slices.DeleteFunc(pr.opened, func(route plane.Path) bool { // until it answers again
+			taken := n > 0 && again(route)
+			if taken {
+				n--
+			}
+			return taken
+		})
 	}
 	for i := 0; i < ports && n > 0; i++ {
 		if take(pr.nextPoolRoute(ports, listenPort)) {
@@ -83,4 +101,15 @@ func (pr *pair) nextPoolRoute(ports int, listenPort uint16) plane.Path {
 		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), listenPort)
 	}
 	return route
+}
+
+// crossRoutes returns up to n routes from our pool to the ports that the peer has probed from, other than its listen port.
+func (pr *pair) crossRoutes(n, ports int, random *rand.Rand) (routes []plane.Path) {
+	theirs := slices.DeleteFunc(slices.Clone(pr.learnt), func(route plane.Path) bool { return route.Addr == pr.route.Addr })
+	for len(routes) < n && len(theirs) > 0 {
+		route := theirs[random.IntN(len(theirs))]
+		route.Port = random.IntN(ports)
+		routes = append(routes, route)
+	}
+	return routes
 }

@@ -254,6 +254,9 @@ func (ps *pathSet) answered(route plane.Path) {
 		if pr.asked = 0; route.Port != 0 && !slices.Contains(pr.learnt, route) { // one that the peer has opened says nothing of the rest
 			pr.poolLost = 0
 		}
+		if route != ps.primary {
+			pr.open(route)
+		}
 	}
 }
 
@@ -273,7 +276,12 @@ func (ps *pathSet) open(limit int, now mono.Time) []*pair {
 }
 
 // next returns up to n paths that are free and that want accepts, different ones each time, and shared evenly among some pairs.
-func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.Path) bool) (found []*path.Path) {
+func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.Path) bool) []*path.Path {
+	return ps.reuse(pairs, n, guess, want, func(*path.Path) bool { return false })
+}
+
+// reuse is next, but prefers the paths that have answered before and that again accepts. A new one takes another session in a NAT.
+func (ps *pathSet) reuse(pairs []*pair, n int, guess *path.RTT, want, again func(*path.Path) bool) (found []*path.Path) {
 	if ps.primary.Relay != nil {
 		return nil
 	}
@@ -285,15 +293,28 @@ func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.P
 		}
 		return ok
 	}
+	retake := func(route plane.Path) bool { return again(ps.get(route, guess)) && take(route) }
 	first := ps.turn
 	for i := range pairs {
 		pr, left, ports := pairs[(first+i)%len(pairs)], len(pairs)-i, len(ps.host.Ports)
 		if !pr.proved || pr != ps.pairs[0] && pr.asked != 0 && pr.asked <= pr.tried { // from many ports, unanswered probes look like a scan
 			ports = min(ports, pairTrials)
 		}
-		pr.draw((n-len(found)+left-1)/left, ports, ps.listenPort, take)
+		pr.draw((n-len(found)+left-1)/left, ports, ps.listenPort, retake, take)
 	}
 	ps.turn += len(found)
+	return found
+}
+
+// cross returns up to n free paths between the two hosts' pools. Where most of the network's paths are dead, one pool reaches too few for every lane.
+func (ps *pathSet) cross(pairs []*pair, n int, guess *path.RTT) (found []*path.Path) {
+	for _, pr := range pairs {
+		for _, route := range pr.crossRoutes(n/len(pairs), len(ps.host.Ports), ps.host.Rand) {
+			if p := ps.get(route, guess); !p.InUse {
+				found = append(found, p)
+			}
+		}
+	}
 	return found
 }
 

@@ -1,6 +1,7 @@
 package path
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -29,6 +30,9 @@ func (m *Manager) fill() (moved bool) {
 			m.move(lane, spares[0], 0)
 			spares, moved = spares[1:], true
 		}
+	}
+	if moved { // a search that still finds some is not exhausted
+		m.assign.Rounds = min(m.assign.Rounds, narrowRounds)
 	}
 	return moved
 }
@@ -65,9 +69,21 @@ func (m *Manager) openPaths() mono.Time {
 			width = 1
 		}
 		m.try(m.view.Draw(width, Fill, m.now), Action{Kind: Send}, Handshake)
-		m.escalate(search, round)
+		unproved := slices.DeleteFunc(m.answering(1, search.Began), func(p *Path) bool { return p.Validated >= search.Began })
+		m.revalidate(unproved, need)
+		m.escalate(search, round, round.Overdue && len(unproved) < need)
 	}
 	return search.Due(m.assignGap())
+}
+
+// revalidate gives n of some paths another full-size probe, once all have lost one. A full queue drops those first, and behind a NAT there are few others.
+func (m *Manager) revalidate(paths []*Path, n int) {
+	if slices.ContainsFunc(paths, func(p *Path) bool { return p.LongSent < m.assign.Began }) {
+		return
+	}
+	for _, p := range paths[:min(n, len(paths))] {
+		m.validate(p, 0, Handshake)
+	}
 }
 
 // assignGap leaves the peer in peace if no flow waits. A search that has found nothing then slows down as it ages.

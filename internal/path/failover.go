@@ -84,7 +84,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	}
 	m.try(m.view.Draw(round.Others+len(lanes)-1, Replace, m.now), Action{Kind: Seek, Urgent: silent}, round.Priority)
 	if search.Rounds > 1 && alive {
-		m.escalate(search, round)
+		m.escalate(search, round, round.Overdue || len(m.answering(lanes[0], search.Began)) < len(lanes))
 	}
 	if round.Overdue && m.silentSince(search.Began) {
 		m.do(Action{Kind: Unreachable})

@@ -92,7 +92,7 @@ const (
 	Slow
 	// Measure asks for the MTU of Path.
 	Measure
-	// Answering says that the peer answers, and yet a search goes on. A NAT or firewall may be in the way. It is Urgent in a failover, or after some rounds.
+	// Answering says that the peer answers, and yet a search goes on. A NAT or firewall may be in the way. It is Urgent if too few paths answer.
 	Answering
 	// Unreachable says, again and again, that a few dead paths do not explain the silence.
 	Unreachable
@@ -211,7 +211,7 @@ func (m *Manager) try(paths []*Path, probe Action, why Priority) {
 }
 
 // escalate goes with each round after a search's first. It allows for what other ports alone cannot mend: a NAT or firewall, and a narrow network.
-func (m *Manager) escalate(search *Search, round Round) {
+func (m *Manager) escalate(search *Search, round Round, urgent bool) {
 	answering, narrow := m.Answered >= search.Began, m.view.Passed < search.Began
 	// A lane that works shows whether the peer is answering at all, and at full size.
 	if i := slices.IndexFunc(m.view.Lanes, func(p *Path) bool { return p != nil && !p.MayHaveFailed(m.now) }); i >= 0 && narrow {
@@ -223,6 +223,6 @@ func (m *Manager) escalate(search *Search, round Round) {
 		m.do(Action{Kind: Measure, Path: m.base()})
 	}
 	if answering {
-		m.do(Action{Kind: Answering, Urgent: search == &m.failover || round.Overdue})
+		m.do(Action{Kind: Answering, Urgent: urgent})
 	}
 }
