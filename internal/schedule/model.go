@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -127,6 +128,14 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 // limited reports whether a lane's path is what limits it. BBR keeps too short a queue to count as Full.
 func (m *model) limited(lane int) bool {
 	return m.lanes[lane].Full || m.on[lane].wait() > calmRatio*(m.noise+path.Resolution)
+}
+
+// policed reports whether a slow lane loses packets for no reason that trains can show: it shares with no other, and none is in a queue.
+func (m *model) policed() bool {
+	return !slices.ContainsFunc(m.lanes, func(l Lane) bool { return l.Full && !l.Policed }) && slices.ContainsFunc(m.loaded, func(i int) bool {
+		l := m.lanes[i]
+		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
+	})
 }
 
 // measure takes what limited lanes carry for the capacity of every candidate in their queues.

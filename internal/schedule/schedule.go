@@ -71,11 +71,11 @@ type Scheduler struct {
 	random *rand.Rand
 
 	candidates []*candidate
-	// length is how many candidates the most flows so far have called for.
-	length int
-	byPath map[*path.Path]*candidate
-	trains []train
-	trials trials
+	// length is how many candidates the most flows so far have called for, and width how many on firm proof.
+	length, width int
+	byPath        map[*path.Path]*candidate
+	trains        []train
+	trials        trials
 	// rtt and fastest are the rtt and prior of the last model, and site is the one at that round trip.
 	site    *site
 	rtt     time.Duration
@@ -128,6 +128,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	if s.loaded = len(m.loaded); m.settled {
 		s.measure(m)
 	}
+	s.policed = m.settled && m.policed()                       // before any move, which would leave a lane's loss beside another path's evidence
 	if stale.Sub(s.failed) > 2*probation*path.ReportInterval { // a run of failures must leave time to earn a record
 		s.failed = stale
 		for _, c := range s.candidates {
@@ -157,11 +158,11 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	if _, ok := s.bestMove(m, m.loaded, spare[:min(len(spare), 1)], true); ok && !slices.Contains(wanted, spare[0]) {
 		wanted = append(wanted, spare[0])
 	}
+	// The best changes with each train's noise, so one that has been timed keeps its place.
+	if i := slices.IndexFunc(s.candidates, m.timedFaster); i >= 0 && slices.Contains(spare, s.candidates[i]) && !slices.Contains(wanted, s.candidates[i]) {
+		wanted = append(wanted, s.candidates[i])
+	}
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Stable(now) && m.free(c) })
-	s.policed = m.settled && slices.ContainsFunc(m.loaded, func(i int) bool {
-		l := m.lanes[i]
-		return l.Policed && price*l.Goodput < m.prior && m.loads[m.on[i].slot].flows-l.Flows <= 1.0/sharedScore
-	})
 	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && !slices.Contains(ready, c) {
 		wanted = append(wanted, c)

@@ -32,6 +32,8 @@ type network struct {
 	lanes  []schedule.Lane
 	probes path.Probes
 	sent   uint64
+	// late is a path whose probes wait for a core.
+	late *path.Path
 }
 
 func newNetwork(delays []time.Duration) *network {
@@ -72,6 +74,9 @@ func (n *network) train() {
 	for i, p := range n.Train() {
 		id, left := n.probes.NextID(), n.now.Add(time.Duration(i)*time.Microsecond)
 		echoes, arrived[id] = append(echoes, id), left.Add(delays[n.linkOf[p]])
+		if p == n.late {
+			arrived[id] = arrived[id].Add(ms)
+		}
 		n.probes.Add(path.Probe{Path: p, Sent: n.now, Left: left})
 	}
 	slices.SortFunc(echoes, func(a, b uint32) int { return cmp.Compare(arrived[a], arrived[b]) })
@@ -202,6 +207,37 @@ func TestLaneDoesNotMoveOnAnOldProof(t *testing.T) {
 		}
 		if plan := n.Rebalance(n.lanes, 1440, 0, n.now); len(plan.Moves) > 0 != wantMove || !wantMove && len(plan.Validate) == 0 {
 			t.Errorf("%v after the paths passed a full-size probe, the plan is %+v", age, plan)
+		}
+	}
+}
+
+func TestOneLatePathDoesNotWidenTheSearchBehindANAT(t *testing.T) {
+	for links, wantWide := range map[int]bool{1: false, 3: true} {
+		n := newNetwork([]time.Duration{ms, 3 * ms, 5 * ms}[:links])
+		n.late = n.add(0)
+		for range 20 {
+			n.now = n.now.Add(10 * ms)
+			n.train()
+		}
+		if n.Wanted(8); n.Width() > schedule.MinPaths != wantWide {
+			t.Errorf("with %d links the width is %d", links, n.Width())
+		}
+	}
+}
+
+// A lane that has just moved has yet to see the queue that made it lose packets.
+func TestLossBesideAQueueDoesNotWidenTheSearch(t *testing.T) {
+	for queued, wantWide := range map[bool]bool{true: false, false: true} {
+		n := newNetwork([]time.Duration{ms})
+		n.lanes = []schedule.Lane{
+			{Path: n.add(0)},
+			{Path: n.add(0), Flows: 1, Goodput: rate / 4, Full: true, Policed: true},
+			{Path: n.add(0), Flows: 1, Goodput: rate, Full: true, Policed: !queued},
+		}
+		n.train()
+		n.Rebalance(n.lanes, 1440, 0, n.now.Add(time.Second))
+		if n.Wanted(8); n.Width() > schedule.MinPaths != wantWide {
+			t.Errorf("with a lane in a queue %v, the width is %d", queued, n.Width())
 		}
 	}
 }

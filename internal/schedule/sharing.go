@@ -115,13 +115,17 @@ func (s *Scheduler) Wanted(flows int) int {
 		justified = MaxPaths
 	}
 	s.length = min(max(s.length, min(useful, justified), MinPaths), MaxPaths)
+	if s.policed || queues > 2 {
+		s.width = s.length
+	}
 	// Failovers bring paths of their own.
 	s.Prune(func(*path.Path) bool { return len(s.candidates) > s.length+MinPaths })
 	return s.length - len(s.candidates)
 }
 
-// Width returns how many candidates are of use.
-func (s *Scheduler) Width() int { return s.length }
+// Width returns how many candidates are worth a session in the peer's NAT, or 0. Two queues do not call for more than the first:
+// those reach both, and a busy host's cores can make one seem two.
+func (s *Scheduler) Width() int { return s.width }
 
 // queues returns how many of the candidates are proved to be in different queues, by overtaking more than once, as far as a greedy choice finds.
 func (s *Scheduler) queues() int {

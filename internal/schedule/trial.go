@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -71,7 +72,8 @@ func (s *Scheduler) Deadline() mono.Time {
 // takeTurn judges the last turn's moves, and reports whether it is time for the next's.
 func (s *Scheduler) takeTurn(m *model) bool {
 	t := &s.trials
-	t.wanted = slices.ContainsFunc(m.loaded, func(i int) bool { return price*m.lanes[i].Goodput < m.prior || s.mayLook(m.now) })
+	t.wanted = slices.ContainsFunc(m.loaded, func(i int) bool { return price*m.lanes[i].Goodput < m.prior || s.mayLook(m.now) }) ||
+		slices.ContainsFunc(s.candidates, m.timedFaster)
 	if !m.settled {
 		return false
 	}
@@ -86,6 +88,13 @@ func (s *Scheduler) takeTurn(m *model) bool {
 	}
 	t.moved = false
 	return m.now >= s.Deadline()
+}
+
+// timedFaster reports whether a look has timed a free path as worth some lane's move. The turn that looked may not have been able to make it.
+func (m *model) timedFaster(c *candidate) bool {
+	most := c.burst.most(m.now)
+	return most > 0 && !math.IsInf(most, 1) && m.free(c) &&
+		slices.ContainsFunc(m.loaded, func(i int) bool { return price*m.lanes[i].Goodput < m.capacity(c) })
 }
 
 // promising returns the calmest path that nothing is known against, if a lane is held back beside it, and the least goodput of those lanes.
