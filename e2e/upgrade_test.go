@@ -267,6 +267,7 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 				running = append(running, startLoad(t, peer.v4(), a.v4(), modestTCP, modestUDP))
 			}
 			running = append(running, startLoad(t, a.v4(), n[1].v4(), modestTCP, modestUDP))
+			awaitFlow(n[1], a) // the loads open their sockets on a's address, which goes with its daemon
 			for step := 1; step <= 6; step++ {
 				a.install(fmt.Sprintf(`%s="%s %d %s" exec %s "$@"`, interruptEnv, victim, step, o.Binary, self))
 				old, tunnel := a.Process(), a.peer(n[2]).LocalIndex

@@ -1,0 +1,51 @@
+# End-to-end tests that failed now and then
+
+Each failure was first made frequent, with 3 to 8 copies of its test on 5 cores and fresh seeds, and then traced. Lab rates are under that load, so they are above a quiet machine's.
+
+## A download took 77 of a NAT's sessions
+
+`TestADownloadOnOnePathTakesFewNATSessions` allows 24. The traces showed four causes.
+
+| Cause | Sessions | Mend | Its own test, before and after |
+|---|---|---|---|
+| Slow start overflows the queue as the server tries its lanes' paths at full size. A search never tried a path twice, and after four rounds it asked the client to open two sessions for each port that had not answered | 69 to 78 | Once every path that answers has lost a full-size probe, they get another. A punch is asked for only if too few answer | Simulation: 30 of 30 fail, 0 of 60 |
+| Each late report began a search from two new ports, so a long download worked through the pool | 2 or more each time | A failover first draws the routes that have answered | Simulation, 30 pauses of the server: 81 to 89 sessions, and at most 24 on 60 seeds |
+| A lane that had just moved had its old path's loss and its new path's lack of neighbours, which together look like a policer | 31, 32 | That is judged before the moves, and only if no lane is in a queue | Unit test. `policers` stays at 99.9% of the ideal |
+| Busy cores let one probe overtake another twice, which proved two queues | 31 to 36 | A punch for more candidates needs three | Unit test |
+
+| Lab | Failed |
+|---|---|
+| Before | 27 of 80 |
+| With the first two mends | 4 of 65 |
+| And the third | 3 of 143 |
+| And the fourth | 0 of 192 |
+
+For the fourth we first required that two queues last for 200 ms. By then the whole pool had been tried and held down, so no punch left for 2 s, and 15 of 40 downloads over eight paths missed some.
+
+## Lanes stayed down with seven paths of eight dead
+
+Loss in the fault made every lane look full, so the pair grew to 19 to 24 lanes. Each lane needs a route of its own, and only about 16 of the pool's 128 hash onto the last path.
+By the binomial distribution, even the first eight lanes lack routes about once in 250 times.
+
+A search for lanes' paths that has tried half the pool now also pairs our pool with the peer's ports that it has heard from. One that still finds paths does not count as exhausted.
+In the simulation, 24 lanes were not all up after 15 s on 29 of 30 seeds, and now on none of 150. In the lab the test failed 2 times of 26, and then 0 of 24, which alone proves little.
+The two changes were not measured apart. Starting only once as many routes as the pool has had been tried failed on 4 of 60, as routes in use are never tried. The needless growth is left.
+
+## A fast path was found and not taken
+
+Any change in the order of ports redraws `slow-paths` with BBR, whose test failed for that. The weakness was old: the transfer was still slow after 3 s on 35 of 600 seeds.
+A look had timed a fast path, but a false failure had put it on probation, and turns then came only as rarely as looks.
+
+Such a path now keeps its place among those to be proved, and a turn is taken for it. Eight of the ten that were left in the first 600 seeds had looked only at slow paths, about 15 times each.
+
+## Faults of the tests
+
+- **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
+  That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. The lab now lets CUBIC finish a BBR stream that is still going half way through its 10 s of grace. The limits are the same.
+- **`TestUpgradeIsInterruptedAtEachStep`** once killed a daemon before the load had bound its sockets to that daemon's address. It now waits for the load to flow.
+
+## What is left
+
+- The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. In the traces TCP's timeout had grown to 1 to 2 s, or its
+  retries were lost for 2 s after a path died. Why they were lost was not traced.
+- Nebula 1.9.5 once sent a recv_error for its live index in `TestNebulaPeerGetsOnePlainTunnel`, while its socket overflowed. It answers a repeated tail so, but that was not traced.
