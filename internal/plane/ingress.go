@@ -17,8 +17,10 @@ const (
 	// busy may lose stragglers, but comes back with a higher generation.
 	maxIngressFlows = 1 << 16
 	ingressFlowIdle = 5 * time.Second
-	// drained is how long a flow must have been silent to change leg without a marker, and how long after a move its
-	// packets ask the receiver to wait for one. TCP can keep seconds of data in a slow receiver's socket. It is less than legIdle.
+	// arrived is how long after a flow's last packet the network has delivered it, and its old leg is sent nothing more.
+	arrived = 1500 * time.Millisecond
+	// drained is how long a flow must have been silent to change leg without a wait, and how long after a move its
+	// packets ask the receiver for one. TCP can keep seconds of data in a slow receiver's socket. It is less than legIdle.
 	drained = 4 * time.Second
 )
 
@@ -125,6 +127,9 @@ func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebulaTx || !t.Laneway() ||
 		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {
 		return 0
+	}
+	if now.Sub(f.seen) > arrived {
+		return wire.WaitFor(0) // which lasts until the receiver has read its sockets
 	}
 	return f.leg.wait(now)
 }

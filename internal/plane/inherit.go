@@ -23,9 +23,6 @@ const (
 	flushStep  = 20 * time.Millisecond
 )
 
-// savedFlowIdle is how long a flow may have been silent and still be handed over. Each adds to the pause.
-const savedFlowIdle = 1500 * time.Millisecond
-
 // Saver copies out the sessions of a Plane that has stopped for good.
 type Saver struct {
 	Epoch handover.Epoch
@@ -48,7 +45,7 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	sv := &Saver{Epoch: p.epochs.current.save(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
-			if f.leg != nil && now.Sub(f.seen) < savedFlowIdle {
+			if f.leg != nil && now.Sub(f.seen) < arrived {
 				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
 					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
 				}

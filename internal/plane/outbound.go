@@ -250,7 +250,7 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	}
 	old, wait := *f, f.moveWait(t, now)
 	f.moveTo(t, leg, wait, now)
-	if wait == 0 {
+	if wait == 0 || now.Sub(old.seen) > arrived {
 		return it
 	}
 	at := len(o.items) - 1

@@ -34,8 +34,15 @@ func TestFlowThatMovesWhileItsWindowLiesInASocketLosesNothing(t *testing.T) {
 	s.send(10)
 	w.pass(3 * time.Second)
 	l.Steer(p.b.via(5), drain)
+	old := w.take()
 	s.send(10)
-	w.arrive(append(w.take(5), w.take(0)...)...)
+	if len(w.take(1)) > 0 {
+		t.Error("the old path, which the routes may now forbid, was sent more")
+	}
+	w.flow()
+	w.pass(500 * ms)
+	w.arrive(old...)
+	p.b.SetUnread(nil)
 	w.pass(time.Second)
 	w.flow()
 	s.expectLost(0)
