@@ -72,7 +72,7 @@ func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 
 // proved reports whether a slow flow may move to a lane. Flows that crowd the base until it drops their packets have little to lose.
 func (k *driver) proved(l *lane, now mono.Time) bool {
-	return l.path.Proved(now) || l.number != 0 && k.lanes[0].loss() > path.FairLoss && l.path.Wide(now)
+	return l.path.Proved(now) || l.number != 0 && k.lanes[0].loss() > path.FairLoss && l.path.Wide(now) && l.path.Stable(now)
 }
 
 // prove sends what a path must answer to be Proved, unless the last try has yet to be judged.
