@@ -40,12 +40,12 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 
 ## Faults of the tests
 
-- **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
-  That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. The lab now lets CUBIC finish a BBR stream that is still going half way through its 10 s of grace. The limits are the same.
 - **`TestUpgradeIsInterruptedAtEachStep`** once killed a daemon before the load had bound its sockets to that daemon's address. It now waits for the load to flow.
 
 ## What is left
 
+- **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
+  That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. Letting CUBIC finish such a stream was tried, and [taken out again](test-audit.md#from-2b1805d-to-f58a9f0).
 - The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. In the traces TCP's timeout had grown to 1 to 2 s, or its
   retries were lost for 2 s after a path died. Why they were lost was not traced.
 - Nebula 1.9.5 once sent a recv_error for its live index in `TestNebulaPeerGetsOnePlainTunnel`, while its socket overflowed. It answers a repeated tail so, but that was not traced.

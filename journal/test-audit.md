@@ -75,3 +75,34 @@ A transcript has one seed, so `compat`'s rig was run on 1,000 new ones before an
 | 30% lost on the way back | 0.33, 0.52 | 0.34, 0.66 |
 | Large packets dropped on the way there | 0.77, 1.2 | 0.77, 1.1 |
 | The same on the way back | 0.40, 0.48 | 0.36, 0.46 |
+
+## From `2b1805d` to `f58a9f0`
+
+A model that wrote none of these changes read each against its predecessor. No seed changed.
+
+| Change | Is it as strict? |
+|---|---|
+| `537169c`: CUBIC finishes a BBR stream half way through its grace | **No, and it is reverted.** See below |
+| `537169c`: `TestUpgradeIsInterruptedAtEachStep` waits for its load | Yes. The faults and limits are the same, and the first kill now meets traffic |
+| `a341058`: a relayed message 2 counts for Nebula's backlog | Yes. The window and the 100 packets are a direct handshake's. Only its first copy counts, and only for the sender that uses its index |
+| `781245d`: relay frames are not a second tunnel | Yes. Their index names a relay entry, so the old check failed on one tunnel too. They still count for foreign bytes and spraying. Neither check sees which tunnel a frame is on |
+| `c03ea9f`: `TestWaitOutlastsTheHostsOwnBacklog` | Stricter: 4 s of backlog, for a short wait too. A backlog that is over must now add nothing, where it had 30 sweeps to fade |
+| `c03ea9f`: `TestPauseDoesNotLengthenAShortWaitByMuch` is gone | Stricter for a pause that is over. **Looser, by design,** for one that lasts: a wait of 1 ms had to end in 20 ms, and may now take 5 s. That is a limit of promise 4, and is now listed there |
+| `af9777c`: `schedule`'s rigs answer a run of probes, where they had set a path valid or ignored the request | Yes. The verdicts are the same, and the scheduler must ask for more |
+| `8b7acaa`: `TestBusyTimersLeaveTurnsForHandshakes` | Stricter: 3 ticks for 45 |
+| `1057edb`: `TestAnotherAddressIsTestedOnlyOnAPathThatIsFit` | Stricter: a lossy path beside the narrow one |
+| `c03ea9f`: `TestTheReleasedFormatIsRead` | Yes. 0.1.0 never had `Lag` |
+
+### CUBIC in BBR's place
+
+The switch could not hide a silence, since it sends nothing again and leaves TCP's timer alone. Nor could it change a benchmark's rate, which ends before the grace.
+But it changed a fault test's workload after a failure, for every BBR stream that was slow for any reason, and left no trace in the result. A tunnel whose losses or holds teach BBR a low rate would have passed.
+
+It would be fair if BBR did the same with no tunnel. So the test's 32 streams were run on its bare paths, with the same paths dead for 0.4 s at a time.
+
+| Copies on 4 cores | Runs | Streams with data unsent after 5 s of grace | Their lowest pacing rate | Unfinished |
+|---|---|---|---|---|
+| 12 | 24 | 0 of 768 | | 0 |
+| 24 | 72 | 1,132 of 2,304 | 226 kbit/s | 0 |
+
+None was near 31 kbit/s. At one failure in 76 that does not blame the tunnel, but it does not clear it either, so the test is as it was and may fail that often.

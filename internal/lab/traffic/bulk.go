@@ -105,8 +105,6 @@ func Bulk(ctx context.Context, client, server Endpoint, o BulkOptions) (*BulkRes
 	return r, nil
 }
 
-const defaultGrace = 10 * time.Second
-
 var errAbandoned = errors.New("still unfinished when time ran out")
 
 // withGrace returns a context that ends some time after ctx does.
@@ -114,7 +112,7 @@ func withGrace(ctx context.Context, grace time.Duration) (context.Context, conte
 	late, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() {
 		select {
-		case <-time.After(cmp.Or(grace, defaultGrace)):
+		case <-time.After(cmp.Or(grace, 10*time.Second)):
 			cancel()
 		case <-late.Done():
 		}
@@ -149,9 +147,6 @@ func (r *StreamResult) transfer(sending, alive context.Context, from, to socket,
 		defer s.close()
 		defer s.interruptOn(alive)()
 	}
-	if o.Congestion == "bbr" {
-		defer from.unpace(sending, o.Grace)()
-	}
 	sendErr := make(chan error, 1)
 	go func() {
 		var err error
@@ -176,19 +171,6 @@ func (r *StreamResult) transfer(sending, alive context.Context, from, to socket,
 		return errAbandoned
 	}
 	return err
-}
-
-// unpace has CUBIC finish what BBR has not, half way through the grace. After heavy loss BBR may take the
-// path for a policer, and pace a stream at a few kB a second for 48 of its round trips, on a network that is idle.
-func (s socket) unpace(sending context.Context, grace time.Duration) (stop func()) {
-	late, cancel := withGrace(sending, cmp.Or(grace, defaultGrace)/2)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		<-late.Done()
-		_ = unix.SetsockoptString(int(s), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") // or else BBR goes on
-	}()
-	return func() { cancel(); <-done }
 }
 
 func (r *BulkResult) total(limit time.Duration) {
