@@ -174,11 +174,11 @@ func (k *driver) tick(now mono.Time) {
 		if !l.isFull(now) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
+		if l.doubts {
+			p := cmp.Or(l.path, k.base())
+			l.doubts, k.busy = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
+		}
 		if l.path != nil {
-			if l.isFull(now) {
-				l.RepeatTail(l.dropped || l.gap, l.path.RTT.PTO(), now)
-			}
-			l.gap = false
 			k.check(l, now)
 		}
 		if l.steered() && l.countTail(now) {

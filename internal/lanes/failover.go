@@ -213,6 +213,7 @@ func (k *driver) recovered(l *lane, since, now mono.Time) {
 	l.Resend(l.path.Route, l.settled, now)
 	if l.path.Answered >= since {
 		l.recentSent, l.recentLost = l.recentSent+1, l.recentLost+1
+		l.doubt()
 	}
 	l.settled, l.markedAt, l.dropped = l.sentAtSearch, 0, true
 	k.stir(now)

@@ -25,6 +25,9 @@ type lane struct {
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
 
+	// doubts says that it has tails to repeat.
+	doubts bool
+
 	legState
 	// reached and count are the datagrams, over all legs, that the last report covered and found received.
 	reached, count uint32
@@ -60,9 +63,9 @@ type legState struct {
 	// took is the last round trip that was timed so, and timed when it ended.
 	took  time.Duration
 	timed mono.Time
-	// dropped says that data was lost since the last tick, and gap that some was on this leg or at the end of the one before.
-	dropped, gap bool
-	ecn          ecnCheck
+	// dropped says that data was lost since the last tick.
+	dropped bool
+	ecn     ecnCheck
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 }
@@ -116,6 +119,9 @@ func (l *lane) settle(n uint64) {
 	l.path.Acked()
 }
 
+// doubt has the tails repeated that no report has covered yet.
+func (l *lane) doubt() { l.doubts = l.Doubt(uint64(l.acked)) || l.doubts }
+
 // giveUp ends a search for a lane's path, until its next packet raises another.
 func (l *lane) giveUp() {
 	l.path.Reset()
@@ -149,7 +155,9 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 	reached := uint32(sent.Before) + p.Reached
 	covered := reached - l.reached
 	arrived = min(p.Count-l.count, covered)
-	l.gap = l.gap || arrived < covered
+	if arrived < covered {
+		l.doubt()
+	}
 	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
 	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
 		// What was only late makes up for having been missed.

@@ -28,6 +28,12 @@ type Move struct {
 // migrate starts a new leg on a path, or with nil leaves the lane's flows to the others. The peer waits up to drain
 // for the markers on the old leg.
 func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
+	// No report will cover the rest of the old leg. A host that has lost a link moves before any timeout shows that.
+	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
+		if l.doubt(); l.doubts {
+			k.stir(now)
+		}
+	}
 	if to == nil {
 		l.Retire(drain)
 	} else if !l.Steer(to.Route, drain) {

@@ -75,6 +75,14 @@ func (s *Super) TCPSegment() int {
 	return s.segment
 }
 
+// SliceSegment is TCPSegment for all that may be cut at any byte, as may one segment of ordinary data that has no checksum yet.
+func (s *Super) SliceSegment() int {
+	if s.segment == 0 && s.Info.TCPFlags&^(lastOnly|tcpECE|tcpCWR) == packet.ACK && s.CanGoBare() {
+		return len(s.Data) - headersLen(s.Data, &s.Info)
+	}
+	return s.TCPSegment()
+}
+
 // HasPayload reports whether anything follows its TCP or UDP header.
 func (s *Super) HasPayload() bool {
 	headers := headersLen(s.Data, &s.Info)

@@ -55,6 +55,7 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 					for _, read := range [][]byte{
 						offloadtest.Plain(tcp(src, dst, 1, noise(1300))),
 						offloadtest.Super(tcp(src, dst, 1, nil), 0),
+						offloadtest.Super(tcp(src, dst, 1, noise(1300)), 0),
 						offloadtest.Super(tcp(src, dst, 1, noise(30000)), 1300),
 						offloadtest.Super(tcp(src, dst, 1, noise(1000)), 88),
 						offloadtest.Plain(packettest.UDP(src, dst, noise(1))),

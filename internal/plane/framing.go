@@ -17,7 +17,7 @@ const (
 	// asPackets and asBare are whole packets on a lane, with and without checksums.
 	asPackets
 	asBare
-	// asSlices is a TCP super-packet cut anywhere, with its headers sent once.
+	// asSlices is a TCP super-packet or segment cut anywhere, with its headers sent once.
 	asSlices
 	// asPieces is packets too long for the path, each to be put together again.
 	asPieces
@@ -48,7 +48,7 @@ func (it *item) plan(leg *sender) int {
 		it.slice = min(it.slice, mtu)
 	}
 	switch {
-	case it.TCPSegment() != 0 && it.slice >= minSlice && (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()):
+	case (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()) && it.slice >= minSlice && it.SliceSegment() != 0:
 		it.framing = asSlices
 		return it.slices(len(it.Data))
 	case it.slice < it.SegmentLen():
@@ -80,7 +80,7 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 		h.Subtype = wire.LaneSubtype(wire.PayloadBare, it.wait)
 		h.Counter += o.sealPackets(it, s, c, h)
 	case asSlices:
-		h.Counter += o.sealSlices(it, s, c, h, it.Data, it.TCPSegment())
+		h.Counter += o.sealSlices(it, s, c, h, it.Data, it.SliceSegment())
 	case asPieces:
 		o.cutter.Reset(&it.Super, false)
 		for range it.Segments() {

@@ -188,7 +188,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	ts.mu.Lock()
 	var due []*tail
 	if t.Primary() {
-		due = ts.of(t.nebulaTx, now, func(k *tail) bool { return k.sent >= since })
+		due = ts.choose(now, func(k *tail) bool { return k.leg == t.nebulaTx && k.sent >= since })
 		pc.mu.Lock()
 		wait := pc.migration.drain
 		if !delivers && len(due) == 0 { // a tail must not pass the packets before it, which may yet arrive
@@ -202,7 +202,7 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 		pc.migration.begin(t.serial, to, wait, !delivers)
 		pc.mu.Unlock()
 	}
-	own.out.repeat(t.nebulaTx, to, due, now)
+	own.out.repeat(to, due, now)
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if now.Sub(t.dataSpoke.get()) < tailLife {

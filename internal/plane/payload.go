@@ -38,6 +38,8 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		in.packet(d, d.body, kind == wire.PayloadBare, now)
 	case wire.PayloadHead, wire.PayloadSlice:
 		switch {
+		case in.late && kind == wire.PayloadHead:
+			in.lateHead(d, now)
 		case in.late:
 			in.dropLate(1)
 		case kind == wire.PayloadHead:
@@ -96,6 +98,20 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 			in.startSlice(d, 0, payload, now)
 		}
 	}
+}
+
+// lateHead delivers the TCP in a head that has been passed, as a repeated tail has.
+func (in *Inbound) lateHead(d *datagram, now mono.Time) {
+	if len(d.body) < wire.HeadLen || binary.BigEndian.Uint16(d.body) == 0 {
+		in.dropLate(1)
+		return
+	}
+	current := d.rx.spanning
+	d.rx.spanning = spanning{}
+	in.head(d, now)
+	d.rx.spanning = current
+	// A path that lets a short slice pass its head calls for a hold, and a copy does not. Any other reordering makes slices late too.
+	in.regret = in.regret || d.seq()+1 == d.rx.window.Highest()
 }
 
 // BigIO is an IO whose Deliver may take writes of up to offload.MaxBigPacket.

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// A TCP flow that is new, or has been silent for idleGap, may have a timeout of seconds.
+	// A TCP flow that is new, or has been silent for idleGap, which is Linux's least timeout, may have a timeout of seconds.
 	// It counts as post-idle for postIdlePackets, by when the round trips that it has measured have brought that down.
-	idleGap         = 400 * time.Millisecond
+	idleGap         = 200 * time.Millisecond
 	postIdlePackets = 256
+	// nebulaIdleGap leaves out the first retry, which healthy transfers have too, as Nebula may answer a needless copy with a recv_error.
+	nebulaIdleGap = 2 * idleGap
 	// maxTails bounds a peer's tails. The oldest makes room.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
@@ -44,9 +46,10 @@ type tail struct {
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
 	// lone says that it is data which ended a silence, as TCP's later retries are. Almost any answer replaces such a tail.
 	lone bool
-	// maybeLost says that its path dropped data at about the time it was sent.
+	// maybeLost says that its path dropped data, or was left in trouble, while it was on its way.
 	maybeLost bool
 	copies    int
+	copied    mono.Time
 }
 
 // tailPlan says what an item means for its flow's tail.
@@ -70,7 +73,8 @@ type tailNote struct {
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
-	wakes := now.Sub(f.seen) >= idleGap && it.Info.Proto == packet.TCP
+	silence := now.Sub(f.seen)
+	wakes := silence >= idleGap && it.Info.Proto == packet.TCP && (silence >= nebulaIdleGap || f.tunnel.Laneway())
 	if wakes {
 		f.postIdle = postIdlePackets
 	}
@@ -93,7 +97,7 @@ func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
 	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, lone: it.tail == tailLone}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
-	case it.framing == asSlices: // of which only the head stands alone, and not if it comes late
+	case it.framing == asSlices: // of which only the head stands alone
 		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
 	default:
 		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
@@ -150,53 +154,86 @@ func (ts *tails) sweep(now mono.Time) {
 }
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
-// With classes, one number cannot tell, so it sends them all.
+// The copies that they have had may have been lost too, and no longer count.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
 	leg := l.tx.Load()
-	leg.resend(path, now, func(k *tail) bool { return k.seq >= from || len(leg.others()) > 0 })
+	l.tunnel.resend(path, now, func(k *tail) bool {
+		lost := k.follows(leg, from)
+		if lost {
+			k.copies = 0
+		}
+		return lost
+	})
 }
 
-// RepeatTail is called at each report interval while the lane's path is full, and dropped says that it has lost data since the last.
-// A report does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. So a
-// tail that met a loss and has stood for a timeout goes again. One goes in each call, as a full queue has little room for copies.
-func (l *Lane) RepeatTail(dropped bool, timeout time.Duration, now mono.Time) {
-	l.tx.Load().resend(l.Path(), now, oneOverdue(dropped, timeout, now))
+// Doubt marks those same tails for RepeatTail, and reports whether there are any.
+func (l *Lane) Doubt(from uint64) (found bool) {
+	leg, ts := l.tx.Load(), &l.tunnel.peer.tails
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for i := range ts.kept {
+		if k := &ts.kept[i]; k.follows(leg, from) {
+			k.maybeLost, found = true, true
+		}
+	}
+	return found
+}
+
+// follows reports whether k may have left on a leg at or after a sequence number. With classes, one number cannot tell.
+func (k *tail) follows(leg *sender, seq uint64) bool {
+	classes := leg.others()
+	return k.leg == leg && (k.seq >= seq || len(classes) > 0) || slices.Contains(classes, k.leg)
+}
+
+// RepeatTail is called at each report interval after Doubt, until it reports that no more copies are to come. A report
+// does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. So a doubted
+// tail of any of the lane's legs goes again once it has stood for a timeout. One goes in each call, as a full queue has little room.
+func (l *Lane) RepeatTail(path Path, timeout time.Duration, now mono.Time) (more bool) {
+	taken := false
+	l.tunnel.resend(path, now, func(k *tail) bool {
+		if k.leg.lane != l || !k.maybeLost || k.copies == tailCopies {
+			return false
+		}
+		if more = true; taken || now.Sub(max(k.sent, k.copied)) < timeout {
+			return false
+		}
+		k.copies, taken = k.copies+1, true
+		return true
+	})
+	return more
 }
 
 // RepeatTail is a Lane's for a Nebula peer, whose path is dropping datagrams. Calls must be less than two timeouts apart.
 // Nebula 1.9.6 and older answer a duplicate with a recv_error, so it takes only lone tails, which stand only if something is lost.
 func (t *Tunnel) RepeatTail(timeout time.Duration, now mono.Time) {
-	overdue := oneOverdue(true, timeout, now)
-	t.nebulaTx.resend(t.Path(), now, func(k *tail) bool { return k.lone && overdue(k) })
-}
-
-// oneOverdue chooses the first tail that is due for a copy.
-func oneOverdue(dropped bool, timeout time.Duration, now mono.Time) func(*tail) bool {
 	taken := false
-	return func(k *tail) bool {
+	t.resend(t.Path(), now, func(k *tail) bool {
+		if k.leg != t.nebulaTx || !k.lone {
+			return false
+		}
 		age := now.Sub(k.sent)
-		k.maybeLost = k.maybeLost || dropped && age < 2*timeout
+		k.maybeLost = k.maybeLost || age < 2*timeout
 		if taken || !k.maybeLost || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
 			return false
 		}
 		k.copies, taken = k.copies+1, true
 		return true
-	}
+	})
 }
 
-func (s *sender) resend(path Path, now mono.Time, chosen func(*tail) bool) {
-	own, ts := &s.lane.tunnel.plane.own, &s.lane.tunnel.peer.tails
+func (t *Tunnel) resend(path Path, now mono.Time, chosen func(*tail) bool) {
+	own, ts := &t.plane.own, &t.peer.tails
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	own.out.repeat(s, path, ts.of(s, now, chosen), now)
+	own.out.repeat(path, ts.choose(now, chosen), now)
 }
 
-// of returns those of a leg's tails that chosen accepts, in sequence. The caller holds the lock.
-func (ts *tails) of(leg *sender, now mono.Time, chosen func(*tail) bool) (due []*tail) {
+// choose returns the tails that chosen accepts, in sequence. The caller holds the lock.
+func (ts *tails) choose(now mono.Time, chosen func(*tail) bool) (due []*tail) {
 	for i := range ts.kept {
-		if k := &ts.kept[i]; (k.leg == leg || slices.Contains(leg.others(), k.leg)) && now.Sub(k.sent) <= tailLife && chosen(k) {
+		if k := &ts.kept[i]; now.Sub(k.sent) <= tailLife && chosen(k) {
 			due = append(due, k)
 		}
 	}
@@ -204,18 +241,19 @@ func (ts *tails) of(leg *sender, now mono.Time, chosen func(*tail) bool) (due []
 	return due
 }
 
-// repeat sends a leg's tails again. The caller holds their lock.
-func (w *writer) repeat(leg *sender, path Path, due []*tail, now mono.Time) {
+// repeat sends some of a lane's tails again. The caller holds their lock.
+func (w *writer) repeat(path Path, due []*tail, now mono.Time) {
 	if len(due) == 0 {
 		return
 	}
-	c := &sendBatch{count: len(due), path: path, leg: leg}
-	if t := leg.lane.tunnel; leg == t.nebulaTx {
+	c := &sendBatch{count: len(due), path: path, leg: due[0].leg}
+	if t := c.leg.lane.tunnel; c.leg == t.nebulaTx {
 		c.pacer = &t.peer.pacer
 	}
 	for _, k := range due {
 		c.tos = k.ecn
 		c.add(k.datagram)
+		k.copied = now
 	}
 	w.write(c, now)
 }

@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -77,29 +78,103 @@ func TestFailoverResendsOnlyTheEndOfEachPostIdleFlow(t *testing.T) {
 	})
 }
 
-func TestATailThatMetALossIsRepeatedAFewTimes(t *testing.T) {
+// repeats returns the copies that a's base makes of its doubted tails, by port 1.
+func (p *pair) repeats() (copies []datagram) {
 	const timeout = 50 * ms
+	for more := true; more; copies = append(copies, p.w.take(1)...) {
+		p.w.pass(timeout / 2)
+		more = p.ab.Base().RepeatTail(p.b.via(1), timeout, p.w.now)
+	}
+	return copies
+}
+
+func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
 	for name, c := range map[string]struct {
-		dropped, answered bool
-		copies            int
-	}{"a loss": {true, false, 3}, "no loss": {false, false, 0}, "a flow that sends again": {true, true, 0}} {
+		play   func(*connection, *plane.Lane)
+		copies int
+	}{
+		"a loss":                  {func(_ *connection, l *plane.Lane) { l.Doubt(0) }, 3},
+		"no loss":                 {func(*connection, *plane.Lane) {}, 0},
+		"a later loss":            {func(_ *connection, l *plane.Lane) { l.Doubt(l.Sent().Datagrams) }, 0},
+		"a late report":           {func(c *connection, l *plane.Lane) { c.w.pass(time.Second); l.Doubt(0) }, 3},
+		"a flow that sends again": {func(c *connection, l *plane.Lane) { l.Doubt(0); c.send(100) }, 0},
+		"a lane that moves":       {func(c *connection, l *plane.Lane) { l.Doubt(0); l.Steer(c.b.via(5), 0) }, 3},
+	} {
 		w, p := newPair(t, true)
 		flow := &connection{pair: p, port: 1}
 		flow.send(100)
-		if p.ab.Base().RepeatTail(c.dropped, timeout, w.now); c.answered {
-			flow.send(100)
-		}
+		c.play(flow, p.ab.Base())
 		w.take()
-		var copies []datagram
-		for range 50 {
-			w.pass(timeout / 2)
-			p.ab.Base().RepeatTail(false, timeout, w.now)
-			copies = append(copies, w.take()...)
+		copies := p.repeats()
+		if w.arrive(copies...); len(copies) != c.copies {
+			t.Errorf("%s: %d copies, want %d", name, len(copies), c.copies)
 		}
-		if w.arrive(copies...); len(copies) != c.copies || len(p.b.packets()) != min(c.copies, 1) {
-			t.Errorf("%s: %d copies, want %d and at most one delivered", name, len(copies), c.copies)
+		if w.pass(time.Second); len(p.b.packets()) != min(c.copies, 1) {
+			t.Errorf("%s: the tail was not delivered once", name)
 		}
 	}
+}
+
+func TestFirstRetryHasATailOnlyTowardLaneway(t *testing.T) {
+	for _, laneway := range []bool{false, true} {
+		w, p := newPair(t, laneway)
+		flow := &connection{pair: p, port: 1}
+		for range 300 {
+			flow.send(100)
+		}
+		w.flow()
+		p.b.packets()
+		w.pass(200 * ms)
+		flow.send(100)
+		w.take()
+		p.failOver()
+		if w.pass(time.Second); (len(p.b.packets()) > 0) != laneway {
+			t.Errorf("with laneway=%v, the retry was not sent again as it should be", laneway)
+		}
+	}
+}
+
+// A retry is one segment, and its copy comes after other flows' datagrams, or among their slices.
+func TestTailOnANarrowPathBringsItsFirstBytes(t *testing.T) {
+	for size, segment := range map[int]int{1000: 0, 5000: 1000} {
+		w, p := newPair(t, true)
+		p.ab.SetMTU(600)
+		sent := noise(size)
+		send := func(port uint16) {
+			p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, port), portOf(p.b.v4, openPort), 1, sent), segment))
+		}
+		send(1)
+		w.arrive(w.take()[1:]...)
+		p.ab.Base().Doubt(0)
+		copies := p.repeats()
+		send(2)
+		other := w.take()
+		w.arrive(slices.Concat(other[:1], copies, other[1:])...)
+		got := map[byte]int{}
+		for _, b := range p.b.packets() {
+			payload, seq := offloadtest.Payload(b)
+			if port := b[21]; int(seq) != 1+got[port] || !bytes.HasPrefix(sent[seq-1:], payload) || !packettest.Valid(b) {
+				t.Fatalf("flow %d was given wrong bytes at %d", port, seq)
+			}
+			got[b[21]] += len(payload)
+		}
+		if got[1] < 500 || got[2] != size {
+			t.Errorf("of %d bytes, the flow that lost its head got %d, and the other %d", size, got[1], got[2])
+		}
+	}
+}
+
+func TestPathThatLetsShortSlicesPassTheirHeadsIsWaitedFor(t *testing.T) {
+	w, p := newPair(t, true)
+	p.ab.SetMTU(900)
+	for i := range uint32(10) {
+		p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1000*i, noise(1000)), 0))
+		d := w.take()
+		w.arrive(d[1])
+		w.pass(ms)
+		w.arrive(d[0])
+	}
+	p.b.expectDrops(drops{plane.DropLostHead: 1})
 }
 
 func TestSteadyAndOldFlowsHaveNoTail(t *testing.T) {

@@ -56,7 +56,11 @@ func TestECNIsCarriedAsInRFC6040(t *testing.T) {
 			if v6 {
 				from, to = p.a.v6, p.b.v6
 			}
-			p.a.read(offloadtest.Super(withTOS(tcp(portOf(from, 1), portOf(to, openPort), 1, noise(c.size)), background|inner), c.segment))
+			if b := withTOS(tcp(portOf(from, 1), portOf(to, openPort), 1, noise(c.size)), background|inner); name == "pieces" {
+				p.a.read(offloadtest.Plain(b)) // its checksum keeps it from being sliced
+			} else {
+				p.a.read(offloadtest.Super(b, c.segment))
+			}
 			sent := w.take()
 			// A router changes the second datagram alone, or the only one.
 			changed := &sent[min(1, len(sent)-1)]

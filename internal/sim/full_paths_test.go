@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
@@ -41,5 +43,18 @@ func TestTransfersOnFullPathsOutliveThreeDeadOnes(t *testing.T) {
 				s.Logf("stalled for %v", stall)
 			}
 		})
+	})
+}
+
+// A host that loses a link moves at once, with no search, and so does its peer. A SYN would wait a second for its retry.
+func TestSYNToAnAddressThatThePeerHasLeftIsSentAgain(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Open = config.OpenOnDemand
+		s.talk(a, b)
+		b.Move(netip.MustParseAddr("203.0.113.7"))
+		done := false
+		s.AddTransfer(a, b, sim.TransferOptions{Size: 100, Done: func() { done = true }})
+		took, _ := s.Until(promise, 10*ms, func() bool { return done })
+		s.want(took < synRTO, "the transfer took %v", took)
 	})
 }
