@@ -90,20 +90,23 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		g.declare(hello)
 	}
 	if g.due(k.host.Rand, k.openingTimeout(), now) {
-		k.retell(g.message(), g.retry.Tries, now)
+		k.retell(g.message(), g.retry.Tries, now, g.askers...)
+	} else if g.askers != nil {
+		k.tell(g.message(), now, g.askers...)
 	}
+	g.askers = nil
 	return min(next, g.deadline())
 }
 
-func (k *driver) heardHello(msg *wire.Hello, from plane.Path, now mono.Time) {
+func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
 		if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
 			k.closeLanes()
 		}
 	}
-	if msg.Ask {
-		k.tell(k.greeting.message(), now, from)
+	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
+		k.greeting.askers = append(k.greeting.askers, from)
 	}
 }
 

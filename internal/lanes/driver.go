@@ -240,7 +240,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 	e.From = k.paths.wayBack(e.From)
 	switch msg := msg.(type) {
 	case *wire.Hello:
-		k.heardHello(msg, e.From, now)
+		k.heardHello(msg, e.From)
 	case *wire.Probe:
 		k.heardProbe(msg, e, now)
 	case *wire.Report:
@@ -333,8 +333,11 @@ func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono
 // tell sends on the path of the first lane that works, and on some others in case that is dead.
 func (k *driver) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
 	first := cmp.Or(k.firstWorking(now), k.lanes[0]).path.Route
-	for _, route := range slices.Compact(append([]plane.Path{first}, also...)) {
-		k.send(route, msg, 0, now)
+	k.send(first, msg, 0, now)
+	for _, route := range also {
+		if route != first {
+			k.send(route, msg, 0, now)
+		}
 	}
 }
 
@@ -348,15 +351,14 @@ func (k *driver) firstWorking(now mono.Time) *lane {
 
 // retell sends a message that has been tried so many times. A repeat takes another path too, as the
 // base's may be overrun by the very flows that are waiting for lanes.
-func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time) {
+func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time, also ...plane.Path) {
 	if tries > deafTries {
 		k.base().MarkPotentiallyFailed()
 	}
 	if tries > 1 && !k.relayed() {
-		k.tell(msg, now, k.paths.nextPoolRoute())
-	} else {
-		k.tell(msg, now)
+		also = append(also, k.paths.nextPoolRoute())
 	}
+	k.tell(msg, now, also...)
 }
 
 // followPrimary moves the lanes after a peer that has roamed, or has been reached without its relay.

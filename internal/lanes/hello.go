@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type greeting struct {
 	// wantedSince is our first serial of those that, unbroken, want lanes.
 	wantedSince uint32
 	retry       path.Backoff
+	// askers has the paths of the Asks since the last step. A slow host reads many at once, and one Hello answers them all.
+	askers []plane.Path
 }
 
 // limit returns the most lanes that both hosts allow.

@@ -137,7 +137,7 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, 
 	k.opener.deferred = now.Add(waited)
 	k.probe(k.base(), wire.Probe{}, 0, now) // which times the round trip
 	k.stir(now)
-	k.run(now)
+	k.wake(now) // by when it is known whether the tunnel is primary, so that its first Hello stands
 }
 
 // Remove forgets a tunnel, and any lane handshake in flight.
@@ -172,7 +172,7 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 // Wake tells the Manager that a tunnel has a new primary path, or has become primary.
 func (m *Manager) Wake(t *plane.Tunnel, now mono.Time) {
 	if k := m.links[t]; k != nil {
-		k.run(now)
+		k.wake(now)
 	}
 }
 

@@ -217,3 +217,43 @@ func FuzzManager(f *testing.F) {
 		}
 	})
 }
+
+// hellos counts those that each host sends from now on.
+func (s scene) hellos() map[netip.Addr]int {
+	sent, length := map[netip.Addr]int{}, wire.Overhead+8+len(new(wire.Hello).Append(nil))
+	s.w.Net.Tap = func(d sim.Datagram) bool {
+		if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeLaneControl && len(d.Data) == length {
+			sent[d.From.Addr()]++
+		}
+		return true
+	}
+	return sent
+}
+
+func TestFirstHelloAlreadyWantsLanes(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.b.JobTime = 20 * ms
+		sent := s.hellos()
+		s.startAlways()
+		s.w.Run(35 * ms) // before the lanes are open
+		if n := sent[s.a.Public]; n != 2 {
+			s.Errorf("the initiator sent %d Hellos, want its own and one answer", n)
+		}
+	})
+}
+
+func TestHellosThatWaitedAreAnsweredTogether(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.startAlways()
+		s.w.Run(2 * second)
+		sent := s.hellos()
+		s.b.Pause(3 * second)
+		setCount(s.a, 3)
+		s.a.Reload()
+		s.w.Run(3*second + ms/2)
+		// Each repeat also takes a new path, and is answered there.
+		if asks, answers := sent[s.a.Public], sent[s.b.Public]; asks < 5 || answers == 0 || answers > asks/2+2 {
+			s.Errorf("%d Hellos brought %d", asks, answers)
+		}
+	})
+}
