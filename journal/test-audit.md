@@ -88,6 +88,7 @@ A model that wrote none of these changes read each against its predecessor. No s
 | `781245d`: relay frames are not a second tunnel | Yes. Their index names a relay entry, so the old check failed on one tunnel too. They still count for foreign bytes and spraying. Neither check sees which tunnel a frame is on |
 | `c03ea9f`: `TestWaitOutlastsTheHostsOwnBacklog` | Stricter: 4 s of backlog, for a short wait too. A backlog that is over must now add nothing, where it had 30 sweeps to fade |
 | `c03ea9f`: `TestPauseDoesNotLengthenAShortWaitByMuch` is gone | Stricter for a pause that is over. **Looser, by design,** for one that lasts: a wait of 1 ms had to end in 20 ms, and may now take 5 s. That is a limit of promise 4, and is now listed there |
+| `96b4e1a`: `TestFlowThatMovesWhileItsWindowLiesInASocketLosesNothing` | Stricter: the old packets come 0.5 s after the new, and the old path may be sent nothing more |
 | `af9777c`: `schedule`'s rigs answer a run of probes, where they had set a path valid or ignored the request | Yes. The verdicts are the same, and the scheduler must ask for more |
 | `8b7acaa`: `TestBusyTimersLeaveTurnsForHandshakes` | Stricter: 3 ticks for 45 |
 | `1057edb`: `TestAnotherAddressIsTestedOnlyOnAPathThatIsFit` | Stricter: a lossy path beside the narrow one |
