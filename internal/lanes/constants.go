@@ -20,10 +20,15 @@ const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
 	maxLearnt     = 96
-	maxOpened     = 32
 	maxPairs      = 32
 	maxUnanswered = 1024
 	maxMoves      = 16
+)
+
+// Until trouble has lasted, searches keep a pair of addresses to two sessions in a NAT for each lane, and spareSessions.
+const (
+	spareSessions = 6
+	anySessions   = 1 << 16
 )
 
 // A pair of addresses that is wanted but does not answer is tried on pairTrials ports, and at last every pairRetry.

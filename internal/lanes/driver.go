@@ -356,7 +356,7 @@ func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time, also ...
 		k.base().MarkPotentiallyFailed()
 	}
 	if tries > 1 && !k.relayed() {
-		also = append(also, k.paths.nextPoolRoute())
+		also = append(also, k.paths.nextPoolRoute(k.sessions()))
 	}
 	k.tell(msg, now, also...)
 }

@@ -155,12 +155,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 			paths = k.paths.cross(pairs, n, guess)
 		}
 	}
-	// Most failovers are false alarms, which would otherwise work through the whole pool.
-	again := func(p *path.Path) bool {
-		fault, _ := p.Fault()
-		return need == path.Replace && fault == "" && !slices.Contains(tried, p)
-	}
-	fresh := k.paths.reuse(pairs, n, guess, func(p *path.Path) bool { return p.State(now) != path.Failed }, again)
+	fresh := k.paths.draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}
@@ -197,7 +192,7 @@ func (k *driver) act(a path.Action, now mono.Time) {
 		k.searchMTU(a.Path, now)
 	case path.Answering: // the peer soon probes for its own new lanes, which opens enough paths for ours
 		if a.Urgent && k.paths.filtered() {
-			k.askToOpen(k.manager.Tried(), maxLearnt/2, now)
+			k.openForSearch(now)
 		}
 	case path.Unreachable:
 		k.host.Suspect(k.tunnel, now)

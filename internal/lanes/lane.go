@@ -24,6 +24,8 @@ type lane struct {
 	movedAt mono.Time
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
+	// droppedAt is when a report last showed data missing.
+	droppedAt mono.Time
 
 	// doubts says that it has tails to repeat.
 	doubts bool
@@ -163,7 +165,9 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		// What was only late makes up for having been missed.
 		l.recentLost = max(0, l.recentLost+float64(covered)-float64(int32(p.Count-l.count)))
 		l.recentMarked += float64(min(uint32(p.Marked-l.marked), covered))
-		l.dropped = l.dropped || arrived < covered
+		if arrived < covered {
+			l.dropped, l.droppedAt = true, now
+		}
 	}
 	missing := l.lost + uint64(max(0, int32(reached-p.Count-uint32(l.lost))))
 	if quiet := uint64(p.Reached) == sent.Datagrams; now.Sub(l.movedAt) > cleanDrain+l.path.RTT.Smoothed {

@@ -22,11 +22,11 @@ type pair struct {
 	proved bool
 
 	learnt []plane.Path
-	// opened is routes that have answered, and so hold a session in any NAT on the way. The oldest is first.
-	opened []plane.Path
-	// pool and learntCursor run on from call to call.
-	pool         path.Pool
-	learntCursor int
+	// The pool's routes are in an order that begins at the slot first. Each that is sent on holds a session in any NAT
+	// or firewall on the way, so draws go round the first reach of them, and reach further only when those will not do.
+	first, reach int
+	// poolCursor and learntCursor run on from call to call.
+	poolCursor, learntCursor int
 	// poolLost counts the pool routes handed out since one of them last answered.
 	poolLost int
 
@@ -57,15 +57,9 @@ func (pr *pair) learn(from plane.Path, limit int) bool {
 	return true
 }
 
-// open notes that a route has answered.
-func (pr *pair) open(route plane.Path) {
-	if !slices.Contains(pr.opened, route) {
-		pr.opened = append(pr.opened[max(0, len(pr.opened)-maxOpened+1):], route)
-	}
-}
-
-// draw passes routes to take, different ones each time, until it has taken n. Those that are open go to again first.
-func (pr *pair) draw(n, ports int, listenPort uint16, again, take func(plane.Path) bool) {
+// draw passes routes to take, different ones each time, until it has taken n. It adds no more than room to those
+// that hold sessions, and only when the rest are spent or refused.
+func (pr *pair) draw(n, room, ports int, listenPort uint16, spent, take func(plane.Path) bool) {
 	learnt := func(leave int) {
 		for i := 0; i < len(pr.learnt) && n > leave; i++ {
 			if pr.learntCursor++; take(pr.learnt[pr.learntCursor%len(pr.learnt)]) {
@@ -73,31 +67,41 @@ func (pr *pair) draw(n, ports int, listenPort uint16, again, take func(plane.Pat
 			}
 		}
 	}
-	if pr.filtered() {
-		learnt(n / 4)
-	} else {
-		pr.opened = slices.DeleteFunc(pr.opened, func(route plane.Path) bool { // until it answers again
-			taken := n > 0 && again(route)
-			if taken {
-				n--
+	pool := func(tries int, extend, evenSpent bool) {
+		for ; tries > 0 && n > 0; tries-- {
+			if route := pr.nextPoolRoute(extend, ports, listenPort); (evenSpent || !spent(route)) && take(route) {
+				n, pr.poolLost = n-1, pr.poolLost+1
 			}
-			return taken
-		})
-	}
-	for i := 0; i < ports && n > 0; i++ {
-		if take(pr.nextPoolRoute(ports, listenPort)) {
-			n, pr.poolLost = n-1, pr.poolLost+1
 		}
 	}
+	if pr.filtered() {
+		learnt(n / 4)
+	}
+	pool(min(pr.reach, ports), false, false)
+	pool(min(room, ports-pr.reach), true, true)
+	pool(min(pr.reach, ports), false, true)
 	learnt(0)
 }
 
-// nextPoolRoute returns the next route from our pool. The peer's primary path is its listen.port as we
+// nextPoolRoute returns the next of the routes within reach, or else extends that by one.
+func (pr *pair) nextPoolRoute(extend bool, ports int, listenPort uint16) plane.Path {
+	switch {
+	case pr.reach >= ports:
+		pr.poolCursor++
+	case extend:
+		pr.poolCursor, pr.reach = pr.reach, pr.reach+1
+	default:
+		pr.poolCursor = (pr.poolCursor + 1) % pr.reach
+	}
+	return pr.poolRoute(pr.poolCursor, ports, listenPort)
+}
+
+// poolRoute returns a route by its place in the order. The peer's primary path is its listen.port as we
 // see it, unless it answered from another port; so if that differs from what it declares, both are tried.
-func (pr *pair) nextPoolRoute(ports int, listenPort uint16) plane.Path {
+func (pr *pair) poolRoute(place, ports int, listenPort uint16) plane.Path {
 	route := pr.route
-	route.Port = pr.pool.Next(ports)
-	if steps := int(pr.pool); listenPort != 0 && (steps+steps/ports)%4 == 0 {
+	route.Port = (pr.first + place) % ports
+	if listenPort != 0 && (place+place/ports)%4 == 3 {
 		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), listenPort)
 	}
 	return route

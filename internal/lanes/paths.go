@@ -73,7 +73,7 @@ func (ps *pathSet) add(route plane.Path) *pair {
 	if pr == nil && len(ps.pairs) < maxPairs {
 		route.Port = 0
 		// It is taken to be behind a NAT until our pool is answered, as a failover has no time to find that out.
-		pr = &pair{route: route, pool: path.Pool(ps.host.Rand.IntN(len(ps.host.Ports))), poolLost: batchLanes + 1}
+		pr = &pair{route: route, first: 1 + ps.host.Rand.IntN(len(ps.host.Ports)), poolLost: batchLanes + 1}
 		ps.pairs = append(ps.pairs, pr)
 	}
 	return pr
@@ -83,7 +83,7 @@ func (ps *pathSet) add(route plane.Path) *pair {
 func (ps *pathSet) setPrimary(primary plane.Path) {
 	pr := ps.pairOf(primary)
 	if pr == nil || pr == ps.pairs[0] {
-		pr = &pair{pool: path.Pool(ps.host.Rand.IntN(len(ps.host.Ports)))}
+		pr = &pair{first: 1 + ps.host.Rand.IntN(len(ps.host.Ports))}
 	}
 	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || primary.Relay != nil })
 	pr.route, pr.proved = primary, true
@@ -254,9 +254,6 @@ func (ps *pathSet) answered(route plane.Path) {
 		if pr.asked = 0; route.Port != 0 && !slices.Contains(pr.learnt, route) { // one that the peer has opened says nothing of the rest
 			pr.poolLost = 0
 		}
-		if route != ps.primary {
-			pr.open(route)
-		}
 	}
 }
 
@@ -277,11 +274,11 @@ func (ps *pathSet) open(limit int, now mono.Time) []*pair {
 
 // next returns up to n paths that are free and that want accepts, different ones each time, and shared evenly among some pairs.
 func (ps *pathSet) next(pairs []*pair, n int, guess *path.RTT, want func(*path.Path) bool) []*path.Path {
-	return ps.reuse(pairs, n, guess, want, func(*path.Path) bool { return false })
+	return ps.draw(pairs, n, anySessions, guess, nil, want)
 }
 
-// reuse is next, but prefers the paths that have answered before and that again accepts. A new one takes another session in a NAT.
-func (ps *pathSet) reuse(pairs []*pair, n int, guess *path.RTT, want, again func(*path.Path) bool) (found []*path.Path) {
+// draw is next, but keeps each pair to so many sessions beside those that lose probes. Paths that do, or have been tried, come last.
+func (ps *pathSet) draw(pairs []*pair, n, sessions int, guess *path.RTT, tried []*path.Path, want func(*path.Path) bool) (found []*path.Path) {
 	if ps.primary.Relay != nil {
 		return nil
 	}
@@ -293,17 +290,35 @@ func (ps *pathSet) reuse(pairs []*pair, n int, guess *path.RTT, want, again func
 		}
 		return ok
 	}
-	retake := func(route plane.Path) bool { return again(ps.get(route, guess)) && take(route) }
+	spent := func(route plane.Path) bool { return ps.losing(route) || slices.Contains(tried, ps.known[route]) }
 	first := ps.turn
 	for i := range pairs {
 		pr, left, ports := pairs[(first+i)%len(pairs)], len(pairs)-i, len(ps.host.Ports)
 		if !pr.proved || pr != ps.pairs[0] && pr.asked != 0 && pr.asked <= pr.tried { // from many ports, unanswered probes look like a scan
 			ports = min(ports, pairTrials)
 		}
-		pr.draw((n-len(found)+left-1)/left, ports, ps.listenPort, retake, take)
+		room := sessions
+		for place := range pr.reach {
+			if !ps.losing(pr.poolRoute(place, ports, ps.listenPort)) {
+				room--
+			}
+		}
+		pr.draw((n-len(found)+left-1)/left, room, ports, ps.listenPort, spent, take)
 	}
 	ps.turn += len(found)
 	return found
+}
+
+func (ps *pathSet) losing(route plane.Path) bool {
+	p := ps.known[route]
+	return p != nil && p.Losing()
+}
+
+// lacking returns how many more paths the peer should open for n to work, if as large a share of them lose probes as of those that it has opened.
+func (ps *pathSet) lacking(n int) int {
+	learnt := ps.pairs[0].learnt
+	sound := len(slices.DeleteFunc(slices.Clone(learnt), ps.losing))
+	return (n - sound) * (len(learnt) + 1) / (sound + 1)
 }
 
 // cross returns up to n free paths between the two hosts' pools. Where most of the network's paths are dead, one pool reaches too few for every lane.
@@ -318,7 +333,8 @@ func (ps *pathSet) cross(pairs []*pair, n int, guess *path.RTT) (found []*path.P
 	return found
 }
 
-// nextPoolRoute returns the next route from our pool to the peer's primary path.
-func (ps *pathSet) nextPoolRoute() plane.Path {
-	return ps.pairs[0].nextPoolRoute(len(ps.host.Ports), ps.listenPort)
+// nextPoolRoute returns the next route from our pool to the peer's primary path. That is a new one while it has had fewer than so many sessions.
+func (ps *pathSet) nextPoolRoute(sessions int) plane.Path {
+	pr := ps.pairs[0]
+	return pr.nextPoolRoute(pr.reach < sessions, len(ps.host.Ports), ps.listenPort)
 }

@@ -10,27 +10,45 @@ import (
 	"laneway/internal/wire"
 )
 
+// sessions returns how many a search may have a pair hold in a NAT, beside those that lose probes. Most searches
+// are false alarms, raised by a host's stall or a full queue, and must make do with the paths that are open.
+func (k *driver) sessions() int {
+	if k.manager.Lasting() {
+		return anySessions
+	}
+	return 2*max(k.greeting.wanted(), batchLanes) + spareSessions
+}
+
+// openForSearch has a peer behind a NAT open the paths that the lanes lack, or as many as it will if the search has lasted.
+func (k *driver) openForSearch(now mono.Time) {
+	ports := maxLearnt / 2
+	if !k.manager.Lasting() {
+		ports = min(ports, (k.paths.lacking(1+k.greeting.wanted())+1)/2)
+	}
+	k.askToOpen(k.manager.Tried(), ports, now)
+}
+
 // widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
-func (k *driver) widen(candidates []*path.Path, now mono.Time) {
-	width := k.scheduler.Width()
-	if ports := (width - len(k.paths.pairs[0].learnt)) / 2; ports > 0 && width > schedule.MinPaths && k.paths.filtered() {
-		k.askToOpen(candidates, min(ports, maxLearnt/2), now)
+func (k *driver) widen(now mono.Time) {
+	ps, width := &k.paths, k.scheduler.Width()
+	if ports := min(width-len(ps.pairs[0].learnt), maxLearnt) / 2; ports > 0 && width > schedule.MinPaths && ps.filtered() {
+		closed := func(p *path.Path) bool { return p.Answered == 0 && p.Losing() }
+		k.askToOpen(ps.draw(ps.pairs[:1], ports, 0, &k.base().RTT, nil, closed), ports, now)
 	}
 }
 
 // askToOpen asks the peer to open its NAT or firewall for up to so many paths that have not answered. Our probes have just opened our side for them.
 func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	f, msg := &k.failover, &wire.Punch{}
-	if now.Sub(f.punchSent) < slowInterval/2 {
-		return
-	}
 	for _, p := range slices.Backward(paths) {
 		if p.Answered == 0 && p.Route.Port != 0 && len(msg.Ports) < most {
 			msg.Ports = append(msg.Ports, k.host.Ports[p.Route.Port])
 		}
 	}
-	f.punchSent = now
-	k.tell(msg, now)
+	if len(msg.Ports) > 0 && now.Sub(f.punchSent) >= slowInterval/2 {
+		f.punchSent = now
+		k.tell(msg, now)
+	}
 }
 
 func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
@@ -46,6 +64,6 @@ func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
 		probe := &wire.Probe{Cost: k.paths.ownCost(route)} // ID 0 is not echoed
 		k.send(route, probe, 0, now)
-		k.send(k.paths.nextPoolRoute(), probe, 0, now)
+		k.send(k.paths.nextPoolRoute(anySessions), probe, 0, now)
 	}
 }

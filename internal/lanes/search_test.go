@@ -45,6 +45,10 @@ func TestSearchComesToRestWhenNoPathIsFree(t *testing.T) {
 func TestSmallWindowGetsTheShortPath(t *testing.T) {
 	eachSeed(t, 2, queued, func(s scene) {
 		s.w.Net.Links[1].Delay = 20 * ms
+		// These windows hear of an arrival at once, as TCP's would only if the way back were short.
+		for s.w.Net.LinkOf(s.b.Listen(), s.a.Listen()) != 0 {
+			s.w.Net.Rehash()
+		}
 		s.start()
 		// Each path needs one of them: the long one holds 80 packets, and the short one 2.
 		flows := s.windows(120, 10)

@@ -71,23 +71,20 @@ func (k *driver) optimise(now mono.Time) mono.Time {
 func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 	s := k.scheduler
 	// A path that has never answered is closed to us, where one that fails now and then must be remembered.
-	closed := s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
+	s.Prune(func(p *path.Path) bool { return p.Answered == 0 && p.State(now) == path.Failed })
 	for _, l := range k.lanes {
 		if l.path != nil {
 			s.Add(l.path)
 		}
 	}
-	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
+	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows, now), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
-		train := s.Train()
-		for _, p := range train {
+		for _, p := range s.Train() {
 			k.probe(p, wire.Probe{}, 0, now)
 		}
-		if len(closed) > 0 {
-			k.widen(train, now)
-		}
+		k.widen(now)
 	}
 }
 
@@ -102,7 +99,10 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 			flows = max(flows, 1)
 		}
 		full := l.isFull(now)
-		lanes = append(lanes, schedule.Lane{Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now)})
+		lanes = append(lanes, schedule.Lane{
+			Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now),
+			Eased: now.Sub(l.full), Dropped: l.droppedAt,
+		})
 	}
 	return lanes
 }

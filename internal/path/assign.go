@@ -13,6 +13,9 @@ const maxAssignGap = 30 * time.Second
 // Stuck reports whether some lanes still have no path after a whole search.
 func (m *Manager) Stuck() bool { return m.assign.Exhausted() }
 
+// Lasting reports whether a search has gone on for longer than a busy host stalls: 600 ms or more.
+func (m *Manager) Lasting() bool { return m.failover.Rounds > narrowRounds+1 || m.Stuck() }
+
 // Reassign begins the search for lanes' paths afresh, as there may now be some that it could not find.
 func (m *Manager) Reassign() { m.assign = Search{} }
 

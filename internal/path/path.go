@@ -144,6 +144,9 @@ func (p *Path) Excuse(now mono.Time) {
 // LossSuspected reports whether more probes are needed to tell whether the path is lossy.
 func (p *Path) LossSuspected() bool { return p.suspected && p.state != Failed }
 
+// Losing reports whether the path has failed, or has lost a probe since it last answered.
+func (p *Path) Losing() bool { return p.state == Failed || p.misses > 0 }
+
 // LosingLong reports whether the last full-size probe was lost, so that another should follow.
 func (p *Path) LosingLong() bool { return p.longMisses > 0 && p.state != Failed }
 

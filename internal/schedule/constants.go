@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"laneway/internal/path"
+)
 
 // Probe trains.
 const (
@@ -19,6 +23,15 @@ const (
 	restingTrains = 4
 	// maxTrains are remembered while their echoes come in.
 	maxTrains = 32
+)
+
+// What opens lanes, or sessions in a NAT.
+const (
+	// lasting is how long a sign must be seen.
+	lasting = 8 * path.ReportInterval
+	// TCP meets a policer only now and then. Its losses must span lastingLoss, with no gap of dropMemory.
+	lastingLoss = 500 * time.Millisecond
+	dropMemory  = 3 * time.Second
 )
 
 // The evidence that two paths share a queue.

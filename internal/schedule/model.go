@@ -94,7 +94,7 @@ func (m *model) flowsFor(wait time.Duration) float64 {
 
 // rivals returns how many of other hosts' flows are in c's queue. A wait that our own lanes do not explain is theirs, unless it has just drained.
 func (m *model) rivals(c *candidate) float64 {
-	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(min(c.wait(), c.Delay.Latest-c.base()))
+	return max(0, 1-m.loads[c.slot].flows) * m.flowsFor(c.waitNow())
 }
 
 // capacity returns what c would carry for us, in bit/s. A path that nothing bounds is hoped to be faster than any yet.
@@ -126,8 +126,28 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 }
 
 // limited reports whether a lane's path is what limits it. BBR keeps too short a queue to count as Full.
-func (m *model) limited(lane int) bool {
-	return m.lanes[lane].Full || m.on[lane].wait() > calmRatio*(m.noise+path.Resolution)
+func (m *model) limited(lane int) bool { return m.lanes[lane].Full || m.long(m.on[lane].wait()) }
+
+// long reports whether a wait stands out from the noise.
+func (m *model) long(wait time.Duration) bool { return wait > calmRatio*(m.noise+path.Resolution) }
+
+// full reports whether all the lanes beside the base are.
+func (m *model) full() bool {
+	return !slices.ContainsFunc(m.lanes[1:], func(l Lane) bool { return !l.Full })
+}
+
+// calm returns the median wait of those of some candidates that are free, which is what jitter and other hosts account for.
+func (m *model) calm(spare []*candidate) time.Duration {
+	var waits []time.Duration
+	for _, c := range spare {
+		if m.free(c) && c.samples >= waitSamples/2 {
+			waits = append(waits, c.wait())
+		}
+	}
+	if slices.Sort(waits); len(waits) == 0 {
+		return path.MaxQueue
+	}
+	return waits[len(waits)/2]
 }
 
 // policed reports whether a slow lane loses packets for no reason that trains can show: it shares with no other, and none is in a queue.
@@ -138,12 +158,15 @@ func (m *model) policed() bool {
 	})
 }
 
-// measure takes what limited lanes carry for the capacity of every candidate in their queues.
+// measure takes what limited lanes carry for the capacity of every candidate in their queues. A path that was
+// last full early in the wait for rates to settle may have been filled by flows that have left it.
 func (s *Scheduler) measure(m *model) {
 	for _, i := range m.loaded {
-		s.site.carried(m.lanes[i].Goodput, m.now)
+		l := m.lanes[i]
+		s.site.carried(l.Goodput, m.now)
+		limited := m.long(m.on[i].waitNow()) || l.Full && m.now.Sub(s.changed)-l.Eased > s.settleTime()/2
 		for _, c := range s.candidates {
-			if m.limited(i) && c.shares(m.on[i]) == 1 {
+			if limited && c.shares(m.on[i]) == 1 {
 				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
 			}
 		}

@@ -26,6 +26,9 @@ type Lane struct {
 	// Goodput is in bit/s. Full says that the path limits it, by a queue or by loss, and Policed that it does so by loss alone.
 	Goodput       float64
 	Full, Policed bool
+	// Eased is how long ago a Full lane last showed it, and Dropped when it was last found to have lost data.
+	Eased   time.Duration
+	Dropped mono.Time
 }
 
 // Plan is what to do. Lanes are named by their place in the list that was given.
@@ -96,7 +99,12 @@ type Scheduler struct {
 	// filled says that every sound candidate shares a lane's queue, so that trains need only watch for a change of route.
 	filled bool
 	// policed says that a slow lane loses packets with no queue, so that trains cannot tell how many paths there are.
-	policed bool
+	policed evidence
+	// manyQueues says that candidates lead to more than two.
+	manyQueues evidence
+	// queued says that crowded lanes wait in queues. Most of them have lost data from time to time, from firstDrop to lastDrop.
+	queued              evidence
+	firstDrop, lastDrop mono.Time
 	// grewAt is the total goodput when lanes were last added.
 	grewAt float64
 }
@@ -127,8 +135,9 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 	m := s.model(slices.Clone(lanes), now)
 	if s.loaded = len(m.loaded); m.settled {
 		s.measure(m)
+		// Before any move, which would leave a lane's loss beside another path's evidence. Lanes on trial leave one look for each turn.
+		s.policed.note(m.policed(), lasting/2, now)
 	}
-	s.policed = m.settled && m.policed()                       // before any move, which would leave a lane's loss beside another path's evidence
 	if stale.Sub(s.failed) > 2*probation*path.ReportInterval { // a run of failures must leave time to earn a record
 		s.failed = stale
 		for _, c := range s.candidates {
@@ -163,7 +172,7 @@ func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (pla
 		wanted = append(wanted, s.candidates[i])
 	}
 	s.filled = s.loaded > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Answered == 0 || c.Stable(now) && m.free(c) })
-	plan.Grow = len(spare) > 0 && s.grow(m, spare[0])
+	plan.Grow = s.crowded(m, spare, stale) && len(spare) > 0 && s.grow(m, spare[0])
 	if c := s.quickest(m, spare); c != nil && !slices.Contains(ready, c) {
 		wanted = append(wanted, c)
 	} else if c != nil && !c.Proved(now) {
@@ -296,19 +305,39 @@ func (s *Scheduler) apply(m *model, move Move) {
 	}
 }
 
-// grow reports whether some lane has flows to spare for a free path. Without delays to prove that the path is
-// another, it must not be as delayed as the lanes are, and the last lanes to be added must have gained.
-func (s *Scheduler) grow(m *model, best *candidate) bool {
-	crowded, full, apart, total := false, true, !best.Delay.Standing(), 0.0
-	for i, l := range m.lanes[1:] {
-		crowded, full, total = crowded || l.Flows > 1.5, full && l.Full, total+l.Goodput
-		apart = apart && best.scores[m.on[i+1].slot] <= overtakenScore
+// crowded reports whether there are lanes with several transfers, and their paths have gone on holding most of them back, by queues or
+// by loss. What was lost before a path failed is put down to that.
+func (s *Scheduler) crowded(m *model, spare []*candidate, stale mono.Time) bool {
+	var drops []mono.Time
+	waiting, calm := 0, m.calm(spare)
+	for _, i := range m.loaded {
+		if l := m.lanes[i]; l.Flows > 1.5 {
+			if drops = append(drops, l.Dropped); m.on[i].waitNow() > 2*(calm+path.Resolution) {
+				waiting++
+			}
+		}
 	}
-	delayed := s.deepest > path.Granularity && best.RTT.Smoothed-m.rtt > s.deepest/2
-	if !crowded || !m.free(best) || !apart && !(m.settled && full && !delayed && total > price*s.grewAt) {
+	if s.queued.note(2*waiting > len(drops), path.ReportInterval, m.now); len(drops) == 0 {
 		return false
 	}
-	s.grewAt = total
+	slices.Sort(drops)
+	drop := drops[(len(drops)-1)/2]
+	if s.firstDrop <= stale || m.now.Sub(s.lastDrop) > dropMemory {
+		s.firstDrop = drop
+	}
+	s.lastDrop = drop
+	return s.queued.lasts() || m.full() && drop.Sub(s.firstDrop) > lastingLoss
+}
+
+// grow reports whether more lanes could take a free path. Without delays to prove that the path is
+// another, it must not be as delayed as the lanes are, and the last lanes to be added must have gained.
+func (s *Scheduler) grow(m *model, best *candidate) bool {
+	apart := !best.Delay.Standing() && !slices.ContainsFunc(m.on[1:], func(c *candidate) bool { return best.scores[c.slot] > overtakenScore })
+	delayed := s.deepest > path.Granularity && best.RTT.Smoothed-m.rtt > s.deepest/2
+	if !m.free(best) || !apart && !(m.settled && m.full() && !delayed && m.goodput() > price*s.grewAt) {
+		return false
+	}
+	s.grewAt = m.goodput()
 	return true
 }
 

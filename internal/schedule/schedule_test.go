@@ -218,8 +218,9 @@ func TestOneLatePathDoesNotWidenTheSearchBehindANAT(t *testing.T) {
 		for range 20 {
 			n.now = n.now.Add(10 * ms)
 			n.train()
+			n.Wanted(8, n.now)
 		}
-		if n.Wanted(8); n.Width() > schedule.MinPaths != wantWide {
+		if n.Width() > schedule.MinPaths != wantWide {
 			t.Errorf("with %d links the width is %d", links, n.Width())
 		}
 	}
@@ -235,8 +236,11 @@ func TestLossBesideAQueueDoesNotWidenTheSearch(t *testing.T) {
 			{Path: n.add(0), Flows: 1, Goodput: rate, Full: true, Policed: !queued},
 		}
 		n.train()
-		n.Rebalance(n.lanes, 1440, 0, n.now.Add(time.Second))
-		if n.Wanted(8); n.Width() > schedule.MinPaths != wantWide {
+		for range 50 {
+			n.now = n.now.Add(10 * ms)
+			n.Rebalance(n.lanes, 1440, 0, n.now)
+		}
+		if n.Wanted(8, n.now); n.Width() > schedule.MinPaths != wantWide {
 			t.Errorf("with a lane in a queue %v, the width is %d", queued, n.Width())
 		}
 	}

@@ -46,6 +46,9 @@ func (c *candidate) wait() time.Duration {
 	return max(0, c.delay-c.base())
 }
 
+// waitNow is wait, less a queue that has just drained.
+func (c *candidate) waitNow() time.Duration { return min(c.wait(), c.Delay.Latest-c.base()) }
+
 // sample takes the delay of a small probe. Trains may be far apart, so old samples fade with time as well as with number.
 func (s *Scheduler) sample(c *candidate, sent mono.Time) {
 	c.samples++
@@ -103,19 +106,22 @@ type arrival struct {
 
 // Wanted returns how many more candidates would be of use to so many flows. Each takes a session in any NAT or
 // firewall on the way, so there are few until they prove to lead to different queues.
-func (s *Scheduler) Wanted(flows int) int {
-	queues := s.queues()
+func (s *Scheduler) Wanted(flows int, now mono.Time) int {
+	queues, policed := s.queues(), s.policed.lasts()
+	if s.manyQueues.note(queues > 2, path.ReportInterval, now); queues <= 2 && !policed { // the first candidates reach both, and a busy host's cores can make one seem two
+		flows = min(flows, 1)
+	}
 	useful, justified := max(pathsPerFlow*flows, pathsPerQueue*queues*min(flows, 1), MinPaths), MinPaths*queues
 	for _, c := range s.candidates {
 		if c.burst.length > 0 { // it has been looked at, so a faster path must be another
 			useful++
 		}
 	}
-	if s.policed {
+	if policed {
 		justified = MaxPaths
 	}
 	s.length = min(max(s.length, min(useful, justified), MinPaths), MaxPaths)
-	if s.policed || queues > 2 {
+	if policed || s.manyQueues.lasts() {
 		s.width = s.length
 	}
 	// Failovers bring paths of their own.
@@ -123,8 +129,7 @@ func (s *Scheduler) Wanted(flows int) int {
 	return s.length - len(s.candidates)
 }
 
-// Width returns how many candidates are worth a session in the peer's NAT, or 0. Two queues do not call for more than the first:
-// those reach both, and a busy host's cores can make one seem two.
+// Width returns how many candidates are worth a session in the peer's NAT, or 0.
 func (s *Scheduler) Width() int { return s.width }
 
 // queues returns how many of the candidates are proved to be in different queues, by overtaking more than once, as far as a greedy choice finds.

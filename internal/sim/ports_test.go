@@ -1,7 +1,9 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/sim"
@@ -59,4 +61,63 @@ func TestManyLanesFindTheLastPath(t *testing.T) {
 		s.run(15 * second)
 		s.want(a.LanesUp(b) == lanes && b.LanesUp(a) == lanes, "%d and %d of %d lanes are up", a.LanesUp(b), b.LanesUp(a), lanes)
 	})
+}
+
+// stall keeps each host off its cores now and then, for up to a quarter of a second.
+func (s scene) stall(span time.Duration) {
+	for end := s.Now().Add(span); s.Now() < end; {
+		h, d := s.Hosts()[s.Rand.IntN(2)], time.Duration(50+s.Rand.IntN(200))*ms
+		s.run(time.Duration(s.Rand.IntN(300)) * ms)
+		if s.Rand.IntN(2) == 0 {
+			h.Pause(d)
+		} else {
+			h.Freeze(d)
+		}
+		s.run(d)
+	}
+}
+
+func TestStallsTakeNoMoreNATSessions(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Net.Links = []sim.Link{{Rate: 30e6, Delay: 5 * ms, Queue: 20 * ms}}
+		_, sessions := s.download(4, config.OpenOnDemand)
+		s.stall(20 * second)
+		s.want(len(sessions) <= 24, "the download took %d of the NAT's sessions", len(sessions))
+	})
+}
+
+// Its flows are many enough for more lanes, but no path holds them back.
+func TestAModestLoadOpensNoMoreLanes(t *testing.T) {
+	for name, trouble := range map[string]func(scene){
+		"stalls": func(s scene) { s.stall(5 * second) },
+		"a spell of loss": func(s scene) {
+			s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.5})
+			s.run(100 * ms)
+			s.Net.SetAll(sim.Link{Delay: ms})
+		},
+		"dead paths": func(s scene) {
+			for i := range s.Net.Links[1:] {
+				s.Net.Links[1+i].Dead = true
+			}
+		},
+		"a lossy path": func(s scene) { s.Net.Links[0].Loss = 0.3 },
+	} {
+		for _, jitter := range []time.Duration{0, ms} {
+			t.Run(fmt.Sprint(name, "/jitter=", jitter), func(t *testing.T) {
+				eachSeed(t, func(s scene) {
+					s.Net.SetAll(sim.Link{Delay: ms, Jitter: jitter})
+					a, b := s.AddHost("a"), s.AddHost("b")
+					a.Knows(b)
+					s.startAll()
+					for range 16 {
+						s.AddFlow(a, b, 2*ms, 1200)
+					}
+					s.run(second)
+					trouble(s)
+					s.run(4 * second)
+					s.want(a.LanesUp(b) == 8, "%d lanes are up", a.LanesUp(b))
+				})
+			})
+		}
+	}
 }
