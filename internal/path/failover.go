@@ -21,6 +21,8 @@ type left struct {
 	lane int
 	// silent is since when it has not answered. It was left at moved, is probed once more at ask, and judged at judge.
 	silent, moved, ask, judge mono.Time
+	// otherPort says that the lane's new path ends at another of the peer's ports.
+	otherPort bool
 }
 
 // probeFailing probes the paths in trouble beside others, and returns when it is next due.
@@ -168,11 +170,8 @@ func (m *Manager) leave(lane int, to *Path) {
 	switch from.fault {
 	case Silent:
 		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Timeout)
-		// Each of a slow peer's ports has a queue of its own.
-		if to != nil && to.Route.Addr != from.Route.Addr && m.now.Sub(m.Held) < MaxQueue {
-			wait = MaxQueue / 2
-		}
-		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait)})
+		otherPort := to != nil && to.Route.Addr.Port() != from.Route.Addr.Port()
+		m.left = append(m.left, left{from, lane, since, m.now, ask, ask.Add(wait), otherPort})
 	case Lossy:
 		if m.view.Migrating { // so nothing has shown the new path to be better
 			m.raiseUsual()
@@ -197,6 +196,10 @@ func (m *Manager) confirm() mono.Time {
 		}
 	}
 	m.left = slices.DeleteFunc(m.left, func(p left) bool {
+		// Each of a slow peer's ports has a queue of its own. That it is slow may show only after the move.
+		if p.otherPort && p.moved.Sub(m.Held) < 2*MaxQueue {
+			p.judge = p.moved.Add(MaxQueue)
+		}
 		switch {
 		case p.Answered >= p.silent:
 			m.do(Action{Kind: Slow, Lane: p.lane, Since: p.moved})

@@ -2,6 +2,7 @@ package path_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,6 +39,18 @@ type peer struct {
 type answer struct {
 	at mono.Time
 	do func()
+}
+
+func newPeer() *peer {
+	p := &peer{story: story{now: mono.Start}, drops: map[*path.Path]string{}, carried: map[*path.Path]int{}}
+	for range 64 {
+		p.pool = append(p.pool, &path.Path{})
+		for range 20 {
+			p.pool[len(p.pool)-1].RTT.Sample(roundTrip)
+		}
+	}
+	p.lanes, p.pool[0].InUse = []*path.Path{p.pool[0]}, true
+	return p
 }
 
 func (p *peer) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
@@ -142,14 +155,7 @@ func (p *peer) run(d time.Duration) {
 //	open lanes=N
 func TestManagerTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/manager", func(t *testing.T, file string) {
-		p := &peer{story: story{now: mono.Start}, drops: map[*path.Path]string{}, carried: map[*path.Path]int{}}
-		for range 64 {
-			p.pool = append(p.pool, &path.Path{})
-			for range 20 {
-				p.pool[len(p.pool)-1].RTT.Sample(roundTrip)
-			}
-		}
-		p.lanes, p.pool[0].InUse = []*path.Path{p.pool[0]}, true
+		p := newPeer()
 		datadriven.RunTest(t, file, func(t *testing.T, d *datadriven.TestData) string {
 			p.out.Reset()
 			var span time.Duration
@@ -187,5 +193,25 @@ func (p *peer) play(t *testing.T, d *datadriven.TestData) {
 		p.lanes = append(p.lanes, make([]*path.Path, n)...)
 	default:
 		d.Fatalf(t, "unknown command")
+	}
+}
+
+// A peer that is short of CPU may leave one socket unread for seconds, while it answers on another.
+func TestSlowPeersOtherPortDoesNotProveAPathDead(t *testing.T) {
+	for _, c := range []struct{ otherPort, slow, waits bool }{{true, true, true}, {true, false, false}, {false, true, false}} {
+		p := newPeer()
+		if p.drops[p.pool[0]] = "all"; c.otherPort {
+			p.pool[0].Route.Addr = netip.MustParseAddrPort("192.0.2.1:4242")
+		}
+		if p.run(200 * ms); c.slow { // which shows only after the move
+			p.manager.Held = p.now
+		}
+		p.run(path.MaxQueue - 200*ms)
+		if waits := p.manager.Phase() == path.Moved; waits != c.waits {
+			t.Errorf("%+v:\n%s", c, &p.out)
+		}
+		if p.run(time.Second); !strings.Contains(p.out.String(), "is dead") {
+			t.Errorf("%+v: no verdict came:\n%s", c, &p.out)
+		}
 	}
 }
