@@ -91,7 +91,7 @@ failed, so the test is not yet steady.
 | TCP of the relayed pair, 3.7 and 4.3 s (241287353, 125510656) | The sender had been paused for 3.3 and 3.9 s while a path was dead. A round trip that long sets TCP's timeout to about 9/8 of it, and each connection waited that long twice. The checker excuses only the first wait when there is no control. Why a second was needed is not known | **Open** |
 
 Validating every idle lane all the time was rejected, as it costs 6 kB/s a pair. Letting the scheduler's spares lapse after 2 s took `night60`'s slowest files from 113% of the ideal's time to 120%, on 24 seeds.
-Probing only the path that a move has chosen gives 114%, and a goodput of 92.3% of the ideal for 93.0. Quick transfers and light flows that are spread still take a lane unproved.
+Probing only the path that a move has chosen gives 114%, and a goodput of 92.3% of the ideal for 93.0. Quick transfers and light flows that are spread still take a lane unproved. [The proof has since grown](proving-paths.md).
 
 Afterwards the test ran once on each of the six seeds of the first three rows and two fresh ones. None left a tunnel or had a finding between Laneway hosts that failed it, but two failed with Nebula (507957271, 70916713).
 In each, a blackhole began within 2 s of an outage's end, TCP lost segments for about 2 s, and it stalled for up to 3.6 s. They were not traced, and are **open**.

@@ -45,9 +45,9 @@ func (k *driver) check(l *lane, now mono.Time) {
 	}
 	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
 	if awaited := l.load.Awaited && !k.proved(l, now); awaited && p.Stable(now) {
-		k.prove(p, path.Handshake, now)
-	} else if awaited {
-		long = long || !p.Wide(now)
+		k.proveSlowly(l, now)
+	} else {
+		l.proofProbes, long = 0, long || awaited && !p.Wide(now)
 	}
 	l.dropped = false
 	if p.MayHaveFailed(now) || !k.inService(now) || !long && !p.LossSuspected() {
@@ -85,6 +85,19 @@ func (k *driver) prove(p *path.Path, why path.Priority, now mono.Time) {
 	for _, size := range append(make([]int, path.ProofRun-1), k.mtu.size()) {
 		probe := k.sendProbe(p, wire.Probe{}, size, now)
 		probe.Proof = true
+		k.manager.Add(probe)
+	}
+}
+
+// proveSlowly is prove with one probe a tick, which outlasts the good spells of a path that flaps. A slow flow can wait for that.
+func (k *driver) proveSlowly(l *lane, now mono.Time) {
+	size := 0
+	if l.proofProbes == path.ProofRun {
+		size = k.mtu.size()
+	}
+	if k.host.Budget.Spend(path.Handshake, 1, size, now) {
+		probe := k.sendProbe(l.path, wire.Probe{}, size, now)
+		probe.Proof, l.proofProbes = probe.Long, (l.proofProbes+1)%(path.ProofRun+1)
 		k.manager.Add(probe)
 	}
 }

@@ -181,3 +181,21 @@ func TestSlowFlowIsNotPlacedOnAPathThatBecameNarrowWhileIdle(t *testing.T) {
 		}
 	})
 }
+
+// A burst of probes would pass in a good spell.
+func TestSlowFlowIsNotPlacedOnAnIdlePathThatFlaps(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: 15 * ms}, func(s scene) {
+		s.startAlways()
+		s.w.Run(2 * second)
+		idle := s.status().Lanes
+		s.w.Net.Tap = func(d sim.Datagram) bool {
+			return s.w.Elapsed()%(250*ms) > 50*ms || !slices.ContainsFunc(idle, func(l lanes.LaneStatus) bool { return l.LocalPort == d.From.Port() })
+		}
+		flow := s.w.AddFlow(s.a, s.b, 20*ms, size)
+		s.w.Run(5 * second)
+		flow.Stop()
+		if s.w.Run(second); flow.Lost() > 0 {
+			s.Errorf("%d datagrams were lost", flow.Lost())
+		}
+	})
+}

@@ -70,6 +70,8 @@ type legState struct {
 	ecn     ecnCheck
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
+	// proofProbes counts those of a path.ProofRun that have been sent.
+	proofProbes int
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }

@@ -182,3 +182,18 @@ func TestLargeCallsKeepOutOfFullLanes(t *testing.T) {
 		t.Errorf("the calls are on lane %d, and heavy is %t", calls.lane, calls.Heavy())
 	}
 }
+
+func TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase(t *testing.T) {
+	f := bulk()
+	tn := newTunnel(usable(1), f)
+	tn.SetHeldBack(true)
+	tn.run(time.Second)
+	f.packets, f.size = 1, 400
+	tn.run(2 * time.Second)
+	for want, lanes := range [][]place.Lane{{{}, {}, {Usable: true, Unproved: true}}, {{}, {Usable: true}}} {
+		tn.SetLanes(lanes)
+		if tn.run(50 * time.Millisecond); f.lane != want {
+			t.Errorf("with lanes %+v the flow is on %d", lanes, f.lane)
+		}
+	}
+}

@@ -218,7 +218,9 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 		to = p.roomiest(m)
 	}
 	if now.Sub(f.since) < absent && f.established(now) && p.shouldWait(m, to) {
-		p.awaited[to] = now
+		if p.awaited[to] = now; !p.usable(m.lane) {
+			m.lane = Base
+		}
 	} else if m.lane = to; faded {
 		m.seen, f.heavy, f.ahead = 0, nil, 0 // the next tally drops it
 	}
@@ -226,11 +228,10 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	return m.lane
 }
 
-// shouldWait reports whether a flow that has long kept sending should stay until another lane's path is proved. An idle path
+// shouldWait reports whether a flow that has long kept sending should stay, or take the base, until another lane's path is proved. An idle path
 // may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
 func (p *Placer) shouldWait(m *member, to int) bool {
-	canStay := m.lane == Base || p.usable(m.lane)
-	return to != m.lane && canStay && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
+	return to != m.lane && (to != Base || p.usable(m.lane)) && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
 }
 
 // End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.
