@@ -259,9 +259,14 @@ func (p *Path) lostLong(n int, usual float64, now mono.Time) {
 func (p *Path) judge(usual float64, now mono.Time) {
 	weight := 1 + p.Caution
 	rounds := weight * (1 + min(int(usual/FairLoss), narrowRounds-1)) // a full queue can take a whole round
+	deadRun := ownProbes(usual) * rounds
 	switch {
 	case p.state == Failed:
-	case p.misses >= ownProbes(usual)*rounds && (p.state != Active || !p.InUse):
+		// A lane may stay on a degraded path for want of a better one, but not once that has died too. Its loss calls for twice the evidence.
+		if p.misses >= 2*deadRun && p.waiting != 0 && now.Sub(p.waiting) >= 2*p.RTT.PTO() {
+			p.fault = Silent
+		}
+	case p.misses >= deadRun && (p.state != Active || !p.InUse):
 		p.Fail(Silent, now)
 	case p.longMisses >= maxLongProbes*rounds:
 		p.Fail(Narrow, now)
