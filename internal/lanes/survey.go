@@ -13,6 +13,8 @@ type survey struct {
 	news    bool
 	planned mono.Time
 	gaveWay mono.Time
+	// redrawn says that a pair of addresses has come back, and no train has left since.
+	redrawn bool
 	// sent is the bytes of data at the last look.
 	sent uint64
 }
@@ -77,10 +79,16 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 			s.Add(l.path)
 		}
 	}
-	for _, p := range k.paths.next(k.openPairs(now), s.Wanted(flows, now), &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
+	// The lanes' own paths can fill the set of candidates, and their proofs spend the budget. A link that has come back must be probed all the same.
+	pairs, wanted := k.openPairs(now), s.Wanted(flows, now)
+	if k.survey.redrawn {
+		wanted, why = max(wanted, min(pairTrials*len(pairs), schedule.MinPaths)), path.Handshake
+	}
+	for _, p := range k.paths.next(pairs, wanted, &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
+		k.survey.redrawn = false
 		for _, p := range s.Train() {
 			k.probe(p, wire.Probe{}, 0, now)
 		}

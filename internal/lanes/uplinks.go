@@ -86,6 +86,7 @@ func (k *driver) reviewPairs(now mono.Time) {
 		if k.drawn = open; k.scheduler != nil {
 			k.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.pairOf(p.Route)) })
 			k.scheduler.Changed(now)
+			k.survey.redrawn = k.survey.redrawn || grew
 		}
 	}
 	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
