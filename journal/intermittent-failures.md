@@ -29,7 +29,7 @@ By the binomial distribution, even the first eight lanes lack routes about once 
 
 A search for lanes' paths that has tried half the pool now also pairs our pool with the peer's ports that it has heard from. One that still finds paths does not count as exhausted.
 In the simulation, 24 lanes were not all up after 15 s on 29 of 30 seeds, and now on none of 150. In the lab the test failed 2 times of 26, and then 0 of 24, which alone proves little.
-The two changes were not measured apart. Starting only once as many routes as the pool has had been tried failed on 4 of 60, as routes in use are never tried. The needless growth is left.
+The two changes were not measured apart. Starting only once as many routes as the pool has had been tried failed on 4 of 60, as routes in use are never tried. The needless growth was [mended later](lasting-evidence.md).
 
 ## A fast path was found and not taken
 
