@@ -14,6 +14,8 @@ const (
 	RecvErrors = 4
 	// CloseAfter is how soon a replaced tunnel is closed. Nebula never closes one, and may go back to it at its next check.
 	CloseAfter = 250 * time.Millisecond
+	// AckDelay is how much later than a test's reply TCP behind it may answer. Linux delays an acknowledgement by 40 ms.
+	AckDelay = 100 * time.Millisecond
 )
 
 // caution is the path.Path.Caution of the path in use. Its probes cross the network twice, and a move costs a skip of the counter.
@@ -33,9 +35,6 @@ const (
 	lightRate = 20
 	// A busy peer is spared tests only until the tunnel has carried sparedDatagrams, beside which they add little.
 	sparedDatagrams = 300
-	// For droppingTime after one is lost, each brings a Repeat. They are then never two RepeatAfter apart.
-	droppingTime = 5 * time.Second
-	RepeatAfter  = 100 * time.Millisecond
 	// suspectGap is the time between them while the path may be lossy.
 	suspectGap = 10 * time.Millisecond
 	// maxStandIns bounds how often in a row data that comes back takes the place of a test.

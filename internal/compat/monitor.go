@@ -59,8 +59,6 @@ const (
 	Proved
 	// Pace sets the pacer's Rate.
 	Pace
-	// Repeat sends a flow's last datagram again, if it has stood for RepeatAfter.
-	Repeat
 )
 
 // Action is one thing to do.

@@ -126,9 +126,6 @@ func (w *Monitor) ask(v View, now mono.Time) {
 	t.lingering = v.Datagrams != t.covered || t.lingering && now.Sub(t.last) < lightInterval
 	t.last, t.next, t.covered, t.standIns, t.needed = now, now.Add(path.Jitter(w.rand, maxInterval)), v.Datagrams, 0, false
 	w.do(w.prober.test(w.current, now))
-	if w.prober.lost > 0 && now.Sub(w.prober.lastLost) < droppingTime && !w.light() && !w.overloaded(now) {
-		w.do(Action{Kind: Repeat})
-	}
 }
 
 // due returns when to look again for a reason to test, or now if there is one.

@@ -158,11 +158,10 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 		n.overdue(t, now)
 	case compat.Proved:
 		t.SetDrain(a.Wait)
+		t.RepeatTail(t.nebula.monitor.Proven().Add(-compat.AckDelay), now)
 		n.callSpares(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
-	case compat.Repeat:
-		t.RepeatTail(max(compat.RepeatAfter, a.Wait), now)
 	}
 }
 

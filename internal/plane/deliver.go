@@ -78,6 +78,7 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	if r = in.startRun(r, d, &flow, now); r == nil {
 		return
 	}
+	d.rx.lane.tunnel.peer.tails.heard(&flow)
 	r.Start(b, &info, bare, in.plane.cfg.USO)
 	// A fragment that has overtaken its first is of no known flow. If it waited, it
 	// could complete its datagram after later ones. This way the first does, in its turn.

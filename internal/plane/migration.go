@@ -203,6 +203,11 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 		pc.mu.Unlock()
 	}
 	own.out.repeat(to, due, now)
+	for i := range ts.kept {
+		if k := &ts.kept[i]; k.leg == t.nebulaTx {
+			k.unanswered = false // a later copy would be refused
+		}
+	}
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if now.Sub(t.dataSpoke.get()) < tailLife {

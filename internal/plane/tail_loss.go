@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
@@ -35,6 +36,8 @@ const (
 type tails struct {
 	mu   sync.Mutex
 	kept []tail // oldest first
+	// unanswered has the portBit of each such tail, so that other inbound packets need no lock.
+	unanswered atomic.Uint64
 }
 
 type tail struct {
@@ -44,8 +47,8 @@ type tail struct {
 	sent     mono.Time
 	datagram []byte
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
-	// lone says that it is data which ended a silence, as TCP's later retries are. Almost any answer replaces such a tail.
-	lone bool
+	// unanswered says that it is data of a resumed flow, and that nothing of its connection has come since.
+	unanswered bool
 	// maybeLost says that its path dropped data, or was left in trouble, while it was on its way.
 	maybeLost bool
 	copies    int
@@ -58,7 +61,7 @@ type tailPlan uint8
 const (
 	tailUntouched tailPlan = iota
 	tailReplaced
-	tailLone
+	tailAwaited
 	tailDropped
 )
 
@@ -68,7 +71,7 @@ type tailNote struct {
 	seq        uint64
 	start, end int
 	ecn        uint8
-	lone       bool
+	awaited    bool
 }
 
 // planTail must be called before f.seen is brought up to date.
@@ -76,7 +79,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 	silence := now.Sub(f.seen)
 	wakes := silence >= idleGap && it.Info.Proto == packet.TCP && (silence >= nebulaIdleGap || f.tunnel.Laneway())
 	if wakes {
-		f.postIdle = postIdlePackets
+		f.postIdle, f.resumed = postIdlePackets, it.HasPayload() && !f.tunnel.Laneway()
 	}
 	if f.postIdle == 0 || it.Info.LaterFragment {
 		return
@@ -85,8 +88,8 @@ func (f *flow) planTail(it *item, now mono.Time) {
 	switch {
 	case f.postIdle == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
-	case wakes && it.HasPayload():
-		it.tail = tailLone
+	case f.resumed && it.HasPayload():
+		it.tail = tailAwaited
 	default:
 		it.tail = tailReplaced
 	}
@@ -94,7 +97,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 
 // noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
 func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
-	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, lone: it.tail == tailLone}
+	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, awaited: it.tail == tailAwaited}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
 	case it.framing == asSlices: // of which only the head stands alone
@@ -122,6 +125,7 @@ func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 		ts.keep(&c.tails[i], c, now)
 	}
 	if !guarded {
+		ts.publish()
 		w.write(c, now)
 	}
 }
@@ -142,7 +146,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn, lone: n.lone})
+	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn, unanswered: n.awaited})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -151,6 +155,7 @@ func (ts *tails) sweep(now mono.Time) {
 	if ts.kept = slices.DeleteFunc(ts.kept, func(t tail) bool { return now.Sub(t.sent) > tailLife }); len(ts.kept) == 0 {
 		ts.kept = nil
 	}
+	ts.publish()
 }
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
@@ -203,22 +208,52 @@ func (l *Lane) RepeatTail(path Path, timeout time.Duration, now mono.Time) (more
 	return more
 }
 
-// RepeatTail is a Lane's for a Nebula peer, whose path is dropping datagrams. Calls must be less than two timeouts apart.
-// Nebula 1.9.6 and older answer a duplicate with a recv_error, so it takes only lone tails, which stand only if something is lost.
-func (t *Tunnel) RepeatTail(timeout time.Duration, now mono.Time) {
+// RepeatTail is a Lane's for a Nebula peer. Nebula 1.9.6 and older answer a duplicate with a recv_error,
+// so it takes only a tail that is unanswered, and that last left before a given time.
+func (t *Tunnel) RepeatTail(before, now mono.Time) {
+	if t.peer.tails.unanswered.Load() == 0 {
+		return
+	}
 	taken := false
 	t.resend(t.Path(), now, func(k *tail) bool {
-		if k.leg != t.nebulaTx || !k.lone {
-			return false
-		}
-		age := now.Sub(k.sent)
-		k.maybeLost = k.maybeLost || age < 2*timeout
-		if taken || !k.maybeLost || k.copies == tailCopies || age < time.Duration(k.copies+1)*timeout {
+		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies == tailCopies || max(k.sent, k.copied) > before {
 			return false
 		}
 		k.copies, taken = k.copies+1, true
 		return true
 	})
+}
+
+// portBit is the same for both directions of a flow.
+func portBit(f *packet.Flow) uint64 { return 1 << ((f.SrcPort ^ f.DstPort) % 64) }
+
+// heard takes the flow of an inbound packet, which answers the tail of its reverse.
+func (ts *tails) heard(f *packet.Flow) {
+	if ts.unanswered.Load()&portBit(f) != 0 {
+		ts.answer(f.Reverse())
+	}
+}
+
+func (ts *tails) answer(f packet.Flow) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for i := range ts.kept {
+		if k := &ts.kept[i]; k.flow == f {
+			k.unanswered = false
+		}
+	}
+	ts.publish()
+}
+
+// publish brings ts.unanswered up to date. The caller holds the lock.
+func (ts *tails) publish() {
+	var bits uint64
+	for i := range ts.kept {
+		if k := &ts.kept[i]; k.unanswered {
+			bits |= portBit(&k.flow)
+		}
+	}
+	ts.unanswered.Store(bits)
 }
 
 func (t *Tunnel) resend(path Path, now mono.Time, chosen func(*tail) bool) {

@@ -115,6 +115,41 @@ func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUnansweredTailIsRepeatedTowardNebula(t *testing.T) {
+	answer := func(c *connection, port uint16) {
+		c.b.read(offloadtest.Super(tcp(portOf(c.b.v4, openPort), portOf(c.a.v4, port), 0, nil), 0))
+		c.w.flow()
+	}
+	for name, c := range map[string]struct {
+		play   func(*connection)
+		copies int
+	}{
+		"no answer":                 {func(c *connection) { c.send(100) }, 3},
+		"an answer":                 {func(c *connection) { c.send(100); c.w.flow(); answer(c, 1) }, 0},
+		"another flow's answer":     {func(c *connection) { c.send(100); c.w.flow(); answer(c, 65) }, 3},
+		"data after the answer":     {func(c *connection) { c.send(100); c.w.flow(); answer(c, 1); c.send(100) }, 3},
+		"an acknowledgement":        {func(c *connection) { c.send(100); c.send(0) }, 0},
+		"a flow that began with it": {func(c *connection) { c.send(0); c.send(100) }, 0},
+		"a failover":                {func(c *connection) { c.send(100); c.failOver() }, 0},
+	} {
+		w, p := newPair(t, false)
+		(&connection{pair: p, port: 65}).send(0)
+		began := w.now
+		c.play(&connection{pair: p, port: 1})
+		w.take()
+		if p.ab.RepeatTail(began.Add(-ms), w.now); len(w.take()) > 0 {
+			t.Errorf("%s: a tail was repeated too soon", name)
+		}
+		for range 5 {
+			p.ab.RepeatTail(w.now, w.now)
+			w.pass(100 * ms)
+		}
+		if copies := len(w.take()); copies != c.copies {
+			t.Errorf("%s: %d copies, want %d", name, copies, c.copies)
+		}
+	}
+}
+
 func TestFirstRetryHasATailOnlyTowardLaneway(t *testing.T) {
 	for _, laneway := range []bool{false, true} {
 		w, p := newPair(t, laneway)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/plane"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -235,5 +236,35 @@ func TestHubLeadsManyIdleNebulasOffADeadPath(t *testing.T) {
 			}
 		}
 		s.want(left == 0, "%d tunnels are still on the dead path", left)
+	})
+}
+
+// TCP's timeout is then seconds long, and doubles with each retry that is lost. Others' bursts take long datagrams, and few tests.
+func TestTransfersToNebulaResumeAfterAnOutageBesideBursts(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		const outage = 3500 * ms
+		s.Net.SetAll(sim.Link{Delay: 2 * ms, Rate: 5e6, Queue: 10 * ms, Policer: true})
+		s.startAll()
+		var transfers []*sim.Transfer
+		for range 4 {
+			transfers = append(transfers, s.AddTransfer(a, b, sim.TransferOptions{}))
+		}
+		s.AddFlow(a, b, 20*ms, 100)
+		s.run(5 * second)
+		for i := range s.Net.Links {
+			s.AddBursts(s.Rand.Uint64(), a.Site, i, 6e6, 50*ms, 200*ms)
+			s.Net.Links[i].Dead = true
+		}
+		s.run(outage)
+		for i := range s.Net.Links {
+			s.Net.Links[i].Dead = false
+		}
+		s.run(15 * second)
+		for _, tr := range transfers {
+			stall := tr.Stall()
+			s.want(stall <= outage+promise, "a transfer stalled for %v", stall)
+		}
+		needless := b.PlaneStats().Drops[plane.DropReplay]
+		s.want(needless == 0, "Nebula was sent %d duplicates", needless)
 	})
 }
