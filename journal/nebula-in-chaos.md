@@ -45,6 +45,29 @@ The first version copied any tail, and most are a connection's last acknowledgem
 
 Nothing helps TCP *from* Nebula in this way, and that is what still fails.
 
+### An answer is better evidence than a lost test
+
+A later run stalled for 57 s. After a partition TCP's timeout was 8 s, and it lost the data that followed a retry and then two lone retries, on paths with no fault. We infer a full 5 ms queue, which short tests pass.
+By reading, nothing of ours drops such a retry: a flow that `Ingress` has forgotten counts as silent, and gets a tail.
+
+Now any inbound packet of a connection marks its tail as answered. A tail that is still unanswered goes again when a test that left 100 ms after it has been answered. That replaces the rules above: the 5 s after
+a lost test, and the exceptions for light and overloaded tunnels. An overloaded peer answers the test as late as the data. An inbound packet pays one atomic load, of a mask of the unanswered tails' ports.
+
+In the simulation four transfers meet an outage of every path, and then others' bursts at a policer. These are the stalls over 8 s, of 1,200 transfers. The shorter outage leaves a retry young enough to be copied when it ends.
+
+| Tails that are repeated | 3.5 s outage | 5.9 s outage |
+|---|---|---|
+| Before | 183 | 335 |
+| Unanswered data that ended a silence | 0 | 257 |
+| Unanswered data of a flow that resumed with data | 0 | 223 |
+| The same after 200 ms | 0 | 209, but the 90th percentile of the 600 faults above is 1.2 s |
+| Unanswered data of any post-idle flow, which has every new connection take the lock | 0 | 232 |
+| That of a resumed flow, even within 2 s of a queue of 50 ms (**kept**) | 0 | 81 |
+
+The median stall after the shorter outage went from 6.3 to 4.2 s, and no copy was a duplicate. The 600 faults have no stall over 3 s and a 90th percentile of 1.08 s, against 1 and 1.03 s.
+The overloaded server's needless moves were 78 before and 83 now over 24 seeds, and 38 and 41 over 96 seeds in which it is Laneway that sends.
+`TestTransfersToNebulaResumeAfterAnOutageBesideBursts` has the shorter outage, and fails for 1 seed of 600.
+
 ## Landing on a narrow path
 
 A path at another address was validated by a test, which cannot be long. One tunnel took the same narrow path three times running (98967049). A long probe now goes first, and its answer draws the test, for one more round trip.
@@ -80,5 +103,6 @@ Both could only raise a false alarm, and both are in `lab/chaos/wire.go`.
 ## What is left
 
 - TCP from Nebula that meets two faults within 1.5 s, or a fault and a full queue, loses three retries (646838186, 530230783).
-- After an outage of 3.5 s TCP's timeout is 7 s, and one more loss costs all of it. A copy of any tail that follows a long silence would cover our direction, but would also double every keystroke.
+- After an outage of 3.5 s TCP's timeout is 7 s, and one more loss costs all of it. Toward Nebula that now takes the loss of a tail and its three copies, or of its acknowledgement.
+  Copies follow tests, so a tunnel with little other traffic may get only one, after a second, or none while its data stands in for tests.
 - Some of what `allowKnownMisses` passes over is no fault of the tunnel. Nine of 31 reports of lasting loss were on a path that had only 40 ms more delay. We infer that the pair's own transfers overflowed its 5 ms queue.
