@@ -46,8 +46,9 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 
 - **`TestTransfersOnFullPathsOutliveThreeDeadOnes`** left one stream unfinished in 1 run of 76, and in one full run. `ss` showed BBR pacing it at 31 kbit/s on an idle network, with its window open, and it kept that rate for 14 s.
   That matches BBR's model of a policer, which holds for 48 round trips. With no tunnel and no faults, 25 runs did not show it. Letting CUBIC finish such a stream was tried, and [taken out again](test-audit.md#from-2b1805d-to-f58a9f0).
-- The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. In the traces TCP's timeout had grown to 1 to 2 s, or its
-  retries were lost for 2 s after a path died. Why they were lost was not traced.
+- The same test of three dead paths stalls for over 3 s when it is short of CPU: in none of 12 runs with 5 copies on 5 cores, 1 of 32 with 8, and 7 of 32 with 13. With
+  [its tails mended](full-queues.md#tails-that-were-never-repeated), it is 1 of 26 with 13.
+- `TestOrderAcrossMoves` lost 29 to 67 datagrams in 3 of 60 cases with two labs or so to a core, and in none of 30 at `537169c`. In the one trace with late drops, no repeated tail had passed anything. The cause was not found.
 - Nebula 1.9.5 once sent a recv_error for its live index in `TestNebulaPeerGetsOnePlainTunnel`, while its socket overflowed. It answers a repeated tail so, but that was not traced.
 - With modest load both ways, three paths were killed, then four others, then all but one of those, for 4 s each and 1 s apart. Flows stalled for over 3 s, and up to 4.4, in 3 of 16 runs with four copies on 4 cores (6 of 16 at `2b1805d`),
   and in none of 20 with two copies. With no limit on probes it was 16 of 24, so their budget is not the cause.

@@ -52,6 +52,14 @@ A 32-vCPU VM with a load average of 50 to 130 from other work. Links of 400 Mbit
 - **Eight unpaced CUBIC transfers on a narrow 40 Mbit/s backup** twice stalled over 3 s although UDP was back in 1.2 s, probably from retransmissions lost in the full queue.
   The backup cases of that test now pace their transfers. That hid the case, and [has been undone](routing-table.md#what-failed-and-wrong-guesses).
 
+## A link that came back and stayed idle
+
+With 12 copies on 8 cores, `TestALinkComesAndGoes` left one direction on a single link for 15 s in 7 runs of 60. The link answered, but its candidates were never probed:
+proofs of the known paths spent all of the budget that trains may use. Once there were fewer candidates it was 1 run of 72, for another reason: the 17 lanes' own paths filled the set, so none was drawn.
+
+The first train after a pair comes back now draws up to 18 more, and is paid as the pair's trials are. No run of 56 failed so, and a lane took the link within 5 s, where it had been up to 9.3.
+Paying alone did not mend the second case. Proofs can still starve later trains on a full link.
+
 ## Left
 
 - Lanes move often, 20 to 40 times in 5 s, when the bottleneck is the sender's own link, even with only one. Probes leave that queue in order and overtake on the paths behind it, which reads as two queues.

@@ -47,3 +47,14 @@ by generation, and an unmoved flow keeps taking the current one. Without that, a
   both; no run had.
 - **Nebula sends on a new tunnel straight after its reply**, and up to 72 packets arrived while we were still verifying that reply. The plane
   now keeps the last 512 datagrams for unknown indexes, and delivers them before it publishes the index.
+
+## A path that only stalls
+
+A path that stood still for over 100 ms was left as a dead one. That move waited 2 to 30 ms for the old leg, and its resent tail passed the rest, so what then arrived was dropped as late.
+On an emulated kernel that cost 269 packets of 54,426.
+
+- A move off a failed path now waits until its oldest unacknowledged datagram is 215 ms overdue. The price is that UDP pauses for about 0.2 s when a path dies, where it paused for 0.1 s.
+- A tail that comes by another path waits at the gap before it, until nothing has come to fill that for 200 ms.
+- A wait does not run out while datagrams that arrived in time are unread, for up to 5 s. That replaced an estimate of the receiver's lag.
+
+`TestPathThatIsLeftWhileItOnlyStallsLosesNothing` holds a lane's datagrams for 150 ms. It failed in 9 of its 9 cases before the change, and passes in all. The three parts were not measured apart.
