@@ -56,7 +56,7 @@ queue with their tunnel's events: 502 moves became 2, 22,219 refused events none
 In the simulation a full queue still took a tunnel's long knocks now and then: over one move in 3 seeds of 30. The trial now knocks on the path in use too, and one answer there ends it: none in 40.
 
 A full Nebula socket drops 85% of what comes, on every path, and 16 of 300 tunnels still moved. That is what is left of the tests.
-For `always`, the next idea is that a caller which was told "later" puts off its idle lanes for as long as it waited.
+For `always`, a caller that was told "later" has since come to put off its idle lanes for as long as it waited.
 
 ## Loss on every path
 
@@ -83,3 +83,56 @@ more than the duplicates saved. `compat` still has a search of its own over the 
 [One manager](one-manager.md) follows this.
 
 `WorstFailover` is under 3 s again for its first inputs. Lost long data is retested after 750 ms, not 1 s, which is a real gain. The rest is a tighter bound: a probe's answer has no report's delay.
+
+## A slow hub, again
+
+The aim is 1.5 times the time of a fleet of Nebulas, with 15 handshake messages and tests from each peer. [Scale](../docs/scale.md#storms) has the last three rounds.
+
+| Case | Time | Messages |
+|---|---|---|
+| Default | Met in all three. A variant with the longer first timeout below had 1.3, 1.6 and 1.2 times | Met |
+| `always` | Met in five rounds of six, at 1.2 to 1.4 times. **One took 1.8** | Met |
+| A Nebula hub | Met in two, and 1.53 times in the third | **Missed** in every run, with 16 to 27 |
+| A pause of 3 s, and pulls by 500 peers of either kind | No new tunnel and no move, in one run each | 56 in the pause |
+
+All ran on 8 cores of a busy machine, where the Nebulas took 3.6 to 6.6 s. The last answer comes when the hub has been given the CPU time that it needs, so only less work helps.
+
+### What each change gains
+
+Each entry is one run: the last answer in seconds, and the messages from each peer. The lab lifted the quota at the last answer, which these figures do not see.
+
+| Code | Default | `always` |
+|---|---|---|
+| Neither of the next two | 6.8 (11), 6.4 (12), 5.9 (7) | 13.3 (42), 11.8 (34), 9.8 (21) |
+| Only 512 handshakes read in a turn, not 32 | 7.6 (12) | 9.2 (11), 7.1 (6), 8.7 (12) |
+| Only "later" after a stall, and a resumed dial's slow pace | 6.7 (15) | 8.7 (12), 9.6 (16), 8.1 (14) |
+| Both | 6.2 (6), 5.8 (7) | 9.1 (11), 8.6 (11), 9.0 (9), 7.4 (8), 7.1 (7), 9.0 (9) |
+| And one first Hello, with waiting Hellos answered together | 6.2 (7), 7.9 (7), 6.7 (8) | 7.8 (9), 6.6 (9), 7.5 (9), 8.7 (11), 8.2 (8), 6.4 (7) |
+
+With `always`, either of the first two ends the collapse in which callers are never told "later". By default neither shows alone, in so few runs.
+
+A capture split by length showed that `always` cost 16 Hellos for each peer, and the default 7. A tunnel's first Hello left before it was primary, and so wanted no lanes. A second followed, and
+each Ask drew an answer that asked in turn. There are now 4 or 5. The hub hears about 13 other datagrams from each peer, not 18. The gain in mean time, from 8.4 s to 7.5, is within the noise.
+
+The hub's profile is flat: 17% for key exchanges, 25% for the pings, 27% for the control goroutine, 12% for the collector, 11% for Go's scheduler and 4% for `hostload`. Route look-ups are 3 to 5%, and page faults 5 to 10%.
+
+### A slow port called dead
+
+Once in eight runs, the test with a quota of 5% had a caller move to the hub's pool port and call the old path dead. It was not reproduced. The verdict's longer wait had two gaps:
+it needed a slow answer from before the move, and it lasted 2.9 s where a probe may be 5 s late. Both are closed.
+
+### What failed
+
+A Nebula hub hears about 6 copies of message 1 from the listen port, 4 from pool ports and 9 tests. The pool's copies are what first contact has against a dead path. Most tests come after the last ping:
+the hub drops half of them, a loss starts a search, and a search that draws the hub to another port costs a dozen more. The first 60 callers send the most, as their handshakes were quick.
+
+| Idea | Tests from each peer, against 8 to 14 without | Why it went |
+|---|---|---|
+| No quick tests after a burst of data, while the peer is busy | 11, 12 | No gain |
+| That, and a slow test reply also marks the peer as busy | 8, 9 | Within the noise. With the next row, and no threshold, it broke `TestOutageOverUnequalPaths` |
+| No test once a busy peer has answered since the last data, with the slow reply | 8; and 7 if its searches never draw it away | Still 17 in all |
+| A busy peer's data stands in for the tests that are out, with the same two | 7, 7 | Still 16 in all |
+| No test while a busy peer's tunnel is idle, and any slow reply makes it busy for 5 s | 5, 6 | Still 15 and 17 in all, and a flow that only receives would wait 5 s on a dead path |
+
+Two ideas for `always` went too. Putting idle lanes off for four times the wait gave 7.8, 6.9 and 8.6 s, and failed `TestNoLaneIsProbedForBeforeItIsOpen`. A first timeout of 700 ms toward a busy peer gave 7.7, 7.7 and 7.6 s, against 7.8, 6.6 and 7.5.
+With both and the Hellos, two runs took 6.3 and 6.1 s, so the first may deserve a quiet machine.
