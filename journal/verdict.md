@@ -93,3 +93,27 @@ What this gives up: one connection that is held by one core, on a path that is n
 
 That rule left the test of `cpu` passing by luck. It starved a daemon on 8 paths of 50 Mbit/s, which the daemon still filled, so the right answer was `paths_full`, and `cpu` came at most once before the queues stood.
 With no limit on the paths the starved daemon carries 4 to 5 Gbit/s, and after the first three, 39 answers of 39 were `cpu`.
+
+## One link that looked like several
+
+Once in 8 full test runs, one link of 80 Mbit/s was `paths_full` for 30 s. On busy cores 24 runs of 24 said `shared_link` within 1.7 s, and kept to it. The fault needs *idle* virtual cores:
+alone on four, 5 runs of 6 gave a wrong answer, two of them for 3 s or more.
+
+The router spreads port pairs over its cores ahead of the link. A core that wakes late puts its probes behind the data that came meanwhile, so they are overtaken by up to 5 ms in one queue.
+That befell up to 19% of neighbouring probes on idle cores, and under 2% on busy ones. It was not one false proof that is never forgotten, but a steady supply. The scheduler's score gives overtaking −4
+for any pair, and arriving together 1 or 2 only for a pair that left within 0.3 ms. False queues also call for more candidates, which makes trains longer and such pairs rarer.
+
+The count now has a tally of its own, with one vote for or against from each train. We replayed recorded probes through each rule, and counted the Summaries that said "one bottleneck":
+
+| Network, 8 transfers | Summaries | The scheduler's score | **Votes** | Votes, however short the queue | Only pairs that left close | Votes, mean of a group's pairs |
+|---|---|---|---|---|---|---|
+| One plain link, CUBIC | 242 | 207 | 237 | 242 | 234 | 214 |
+| One link that carries super-packets whole, CUBIC | 44 | 27 | 43 | 43 | 41 | 21 |
+| One link with a queue of 3 ms, both | 83 | 80 | 83 | 83 | 83 | 83 |
+| 2 paths with queues of 3 ms, both | 78 | 0 | 1 | 36 | 4 | 0 |
+| 2 paths with queues of 20 ms, CUBIC | 42 | 0 | 0 | 5 | 0 | 0 |
+| 2 paths with queues of 20 ms, BBR | 47 | 2 | 14 | 14 | 11 | 8 |
+| 4 or 8 paths, both | 168 | 0 | 0 | 4 | 0 | 0 |
+
+What got worse is two equal paths under BBR, probably because it keeps both queues at their limit, so that their delays agree. They are now taken for one link 3 times in 10.
+Fading means of the votes, and tolerances on the difference in delay, did no better. The scheduler's own score is unchanged, so late cores can still make it move a lane in vain.

@@ -96,28 +96,18 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	s.rxLoss.add(k.tunnel.Activity().RxPackets+msg.Lost, msg.Lost, now)
 }
 
-// bottlenecks returns how many separate queues the transfers wait in. The evidence for any one pair
-// of paths comes and goes, so two that share with a third count as one.
-func (k *driver) bottlenecks(now mono.Time) (n int) {
+// bottlenecks returns how many separate queues the transfers wait in.
+func (k *driver) bottlenecks(now mono.Time) int {
+	if k.scheduler == nil {
+		return 0
+	}
 	var paths []*path.Path
 	for _, l := range k.lanes {
-		if k.scheduler != nil && l.path != nil && l.isQueued(now) && l.load.Bulk > 0 {
+		if l.path != nil && l.isQueued(now) && l.load.Bulk > 0 {
 			paths = append(paths, l.path)
 		}
 	}
-	// Those before grouped have been found to share with an earlier one, or begin a group.
-	for i, grouped := 0, 0; i < len(paths); i++ {
-		if i == grouped {
-			n, grouped = n+1, grouped+1
-		}
-		for j := grouped; j < len(paths); j++ {
-			if k.scheduler.Shares(paths[i], paths[j]) {
-				paths[grouped], paths[j] = paths[j], paths[grouped]
-				grouped++
-			}
-		}
-	}
-	return n
+	return k.scheduler.Bottlenecks(paths)
 }
 
 // fresh reports whether the peer's Summary still describes the present.

@@ -14,6 +14,8 @@ type candidate struct {
 	slot int
 	// scores is the evidence that it shares a queue with the candidate in each other slot.
 	scores [MaxPaths]int8
+	// votes is the same evidence as Bottlenecks weighs it.
+	votes [MaxPaths]int8
 
 	// capacity is the goodput that lanes got from it when it was last seen full, in bit/s.
 	capacity float64
@@ -175,6 +177,7 @@ func (s *Scheduler) remove(c *candidate) {
 	last := s.candidates[len(s.candidates)-1]
 	for _, other := range s.candidates {
 		other.scores[c.slot], other.scores[last.slot] = other.scores[last.slot], 0
+		other.votes[c.slot], other.votes[last.slot] = other.votes[last.slot], 0
 	}
 	s.candidates[c.slot], last.slot = last, c.slot
 	s.candidates, s.trains = s.candidates[:len(s.candidates)-1], nil
@@ -259,8 +262,11 @@ func (s *Scheduler) Arrived(probe *path.Probe, id uint32, arrived mono.Time) {
 		if b.candidate == c || len(t.arrivals) > MaxPaths {
 			continue
 		}
-		score := min(max(c.scores[b.slot]+compare(a, b, each*time.Duration(len(t.arrivals)-i)), minScore), maxScore)
+		spread := each * time.Duration(len(t.arrivals)-i)
+		score := min(max(c.scores[b.slot]+compare(a, b, spread), minScore), maxScore)
 		c.scores[b.slot], b.scores[c.slot] = score, score
+		votes := min(max(c.votes[b.slot]+vote(a, b, spread), minScore), maxScore)
+		c.votes[b.slot], b.votes[c.slot] = votes, votes
 	}
 	t.arrivals = append(t.arrivals, a)
 }
