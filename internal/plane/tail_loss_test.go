@@ -106,10 +106,13 @@ func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
 		c.play(flow, p.ab.Base())
 		w.take()
 		copies := p.repeats()
+		for range 50 { // long after it has said that no more are to come
+			copies = append(copies, p.repeats()...)
+		}
 		if w.arrive(copies...); len(copies) != c.copies {
 			t.Errorf("%s: %d copies, want %d", name, len(copies), c.copies)
 		}
-		if w.pass(time.Second); len(p.b.packets()) != min(c.copies, 1) {
+		if len(p.b.packets()) != min(c.copies, 1) {
 			t.Errorf("%s: the tail was not delivered once", name)
 		}
 	}

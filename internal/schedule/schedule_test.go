@@ -245,3 +245,18 @@ func TestLossBesideAQueueDoesNotWidenTheSearch(t *testing.T) {
 		}
 	}
 }
+
+// A lane counts as Full for a while after a queue, which flows that have since left may have made.
+func TestRateBehindAQueueThatHasGoneIsNotACapacity(t *testing.T) {
+	for eased, wantSlow := range map[time.Duration]bool{0: true, 900 * ms: false} {
+		n := newNetwork([]time.Duration{ms, 3 * ms})
+		n.lanes = []schedule.Lane{{Path: n.add(0)}, {Path: n.add(0), Goodput: rate, Full: true}, {Path: n.add(1), Goodput: rate / 10, Full: true}}
+		n.train() // while the queues are empty
+		n.lanes[1].Flows, n.lanes[2].Flows, n.lanes[2].Eased = 1, 1, eased
+		n.now = n.now.Add(time.Second)
+		n.Rebalance(n.lanes, 1440, 0, n.now)
+		if penalty := n.Penalties(n.lanes, n.now)[2]; penalty > 0.5 != wantSlow {
+			t.Errorf("%v after its last queue, a lane with a tenth of the rate has a penalty of %.2f", eased, penalty)
+		}
+	}
+}
