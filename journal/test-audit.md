@@ -107,3 +107,33 @@ It would be fair if BBR did the same with no tunnel. So the test's 32 streams we
 | 24 | 72 | 1,132 of 2,304 | 226 kbit/s | 0 |
 
 None was near 31 kbit/s. At one failure in 76 that does not blame the tunnel, but it does not clear it either, so the test is as it was and may fail that often.
+
+## From `f58a9f0` to `cc133cc`
+
+A model that wrote none of these changes read each against its predecessor. No seed changed.
+
+| Change | Is it as strict? |
+|---|---|
+| `6e99f9d`: `TestSmallWindowGetsTheShortPath` has a short way back | **No,** though the old test was wrong. It is made up for only in part. See below |
+| `6e99f9d`: `TestOneLatePathDoesNotWidenTheSearchBehindANAT` looks 20 times | Stricter for one link, as no look may widen the search. Three links get the same 200 ms of trains. It fails if two queues count as many |
+| `6e99f9d`: `TestLossBesideAQueueDoesNotWidenTheSearch` looks 50 times | Yes. A policer must be found in 0.5 s, where one look came after 1 s, and none of the looks may take a queue for one. It fails without the guard |
+| `b93544a`: `TestATailThatMetALossIsRepeatedAFewTimes` became `TestADoubtedTailIsRepeatedAFewTimes` | It has three more cases, but **was looser** in two ways: delivery could take a second, and it stopped counting when told that no more would come. Both are restored |
+| `b93544a`: `TestECNIsCarriedAsInRFC6040` gives its pieces a checksum | Yes for pieces. But the old input showed that a single segment no longer arrives whole, which breaks TCP that signs its segments |
+| `b93544a`, `210ce63`: `TestEveryFramingDeliversWhatWasSent` and the transcript of a lossy path | Stricter: they only gain cases |
+| `8c955fe`: `TestManagerTranscripts` shares its setup | Yes. No transcript changed |
+| `fields.txt` | Yes. Its new fields are timers, cursors and hints, which an upgrade may lose |
+
+### The small window
+
+The old test's windows heard of an arrival at once, even where the way back took 20 ms. No TCP does, and the scheduler reckons with round trips. So those seeds asked for a gain that it could not foresee.
+
+| Seeds that fail | `f58a9f0` | `a89da98` |
+|---|---|---|
+| The old test, where the way back is short | 3 of 10 | 1 of 10 |
+| The old test, where it is long | 8 of 14 | 9 of 14, and one is among its own three |
+| The new test | 11 of 24, but none of its own three | 1 of 24 |
+| A long way back, with windows of 200 and 90 that hear of an arrival 20 ms later | 14 of 100 | 21 of 100 |
+
+The new test's three seeds pass without the mend that came with it. `TestRateBehindAQueueThatHasGoneIsNotACapacity` now fails without it.
+
+A long way back has no test of its own. The last row is the fair one, but there an exchange gains only 28%, and the scheduler asks for 30%. So it would pass or fail by its seed, and it is left out.
