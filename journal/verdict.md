@@ -96,8 +96,8 @@ With no limit on the paths the starved daemon carries 4 to 5 Gbit/s, and after t
 
 ## One link that looked like several
 
-Once in 8 full test runs, one link of 80 Mbit/s was `paths_full` for 30 s. On busy cores 24 runs of 24 said `shared_link` within 1.7 s, and kept to it. The fault needs *idle* virtual cores:
-alone on four, 5 runs of 6 gave a wrong answer, two of them for 3 s or more.
+Once in 8 full test runs, one link of 80 Mbit/s was `paths_full` for 30 s. On busy cores 24 runs of 24 said `shared_link` within 1.7 s, and kept to it. The fault needs idle virtual cores that are slow to wake:
+alone on four, while the rest of the VM was overloaded, 5 runs of 6 gave a wrong answer, two of them for 3 s or more.
 
 The router spreads port pairs over its cores ahead of the link. A core that wakes late puts its probes behind the data that came meanwhile, so they are overtaken by up to 5 ms in one queue.
 That befell up to 19% of neighbouring probes on idle cores, and under 2% on busy ones. It was not one false proof that is never forgotten, but a steady supply. The scheduler's score gives overtaking −4
@@ -117,3 +117,6 @@ The count now has a tally of its own, with one vote for or against from each tra
 
 What got worse is two equal paths under BBR, probably because it keeps both queues at their limit, so that their delays agree. They are now taken for one link 3 times in 10.
 Fading means of the votes, and tolerances on the difference in delay, did no better. The scheduler's own score is unchanged, so late cores can still make it move a lane in vain.
+
+The rule was chosen on those same recordings. Later, on a calmer VM, the old rule and the new were both right in 9 alternating runs each, so the lab has not confirmed the gain on fresh runs.
+`TestLateCoresDoNotChangeTheCountOfBottlenecks` plants the late cores: the old rule counts one link right after 0 trains of 300, and the new after all.
