@@ -75,10 +75,15 @@ func (s *Super) TCPSegment() int {
 	return s.segment
 }
 
-// SliceSegment is TCPSegment for all that may be cut at any byte, as may one segment of ordinary data that has no checksum yet.
+// timestampedHeader is the length of a TCP header with timestamps. One with a signature (MD5 or AO) is longer.
+const timestampedHeader = 32
+
+// SliceSegment is TCPSegment for all that may be cut at any byte, as may one segment of ordinary data that has no checksum yet, and no signature.
 func (s *Super) SliceSegment() int {
 	if s.segment == 0 && s.Info.TCPFlags&^(lastOnly|tcpECE|tcpCWR) == packet.ACK && s.CanGoBare() {
-		return len(s.Data) - headersLen(s.Data, &s.Info)
+		if headers := headersLen(s.Data, &s.Info); headers-s.Info.L4 <= timestampedHeader {
+			return len(s.Data) - headers
+		}
 	}
 	return s.TCPSegment()
 }
