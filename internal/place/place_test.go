@@ -190,7 +190,8 @@ func TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase(t *testing.T) {
 	tn.run(time.Second)
 	f.packets, f.size = 1, 400
 	tn.run(2 * time.Second)
-	for want, lanes := range [][]place.Lane{{{}, {}, {Usable: true, Unproved: true}}, {{}, {Usable: true}}} {
+	tn.SetLanes([]place.Lane{{}, {}})
+	for want, lanes := range [][]place.Lane{{{}, {Usable: true, Unproved: true}}, {{}, {Usable: true}}} {
 		tn.SetLanes(lanes)
 		if tn.run(50 * time.Millisecond); f.lane != want {
 			t.Errorf("with lanes %+v the flow is on %d", lanes, f.lane)

@@ -78,6 +78,14 @@ func (p *Placer) SetLanes(lanes []Lane) {
 		p.version.Add(1)
 	}
 	p.lanes = append(p.lanes[:0], lanes...)
+	// Flows leave at once, as the lane may have another path by their next review.
+	for _, m := range p.members {
+		if m.lane != Base && !p.usable(m.lane) {
+			p.charge(m, -1)
+			m.lane = Base
+			p.charge(m, 1)
+		}
+	}
 
 	var takers []int
 	for lane := range lanes {
@@ -218,9 +226,7 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 		to = p.roomiest(m)
 	}
 	if now.Sub(f.since) < absent && f.established(now) && p.shouldWait(m, to) {
-		if p.awaited[to] = now; !p.usable(m.lane) {
-			m.lane = Base
-		}
+		p.awaited[to] = now
 	} else if m.lane = to; faded {
 		m.seen, f.heavy, f.ahead = 0, nil, 0 // the next tally drops it
 	}
@@ -228,10 +234,11 @@ func (p *Placer) placeHeavy(f *Flow, now mono.Time) int {
 	return m.lane
 }
 
-// shouldWait reports whether a flow that has long kept sending should stay, or take the base, until another lane's path is proved. An idle path
+// shouldWait reports whether a flow that has long kept sending should stay until another lane's path is proved. An idle path
 // may have degraded unseen. A quick transfer takes that risk, but a slow flow gains little from a move.
 func (p *Placer) shouldWait(m *member, to int) bool {
-	return to != m.lane && (to != Base || p.usable(m.lane)) && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
+	canStay := m.lane == Base || p.usable(m.lane)
+	return to != m.lane && canStay && !m.chatty && m.byteRate < heavyByteRate && p.lanes[to].Unproved
 }
 
 // End frees the place of a heavy flow that is sending its last packet. The flow keeps its lane, for what it must resend.
