@@ -108,7 +108,7 @@ It would be fair if BBR did the same with no tunnel. So the test's 32 streams we
 
 None was near 31 kbit/s. At one failure in 76 that does not blame the tunnel, but it does not clear it either, so the test is as it was and may fail that often.
 
-## From `f58a9f0` to `cc133cc`
+## From `f58a9f0` to `f75c47a`
 
 A model that wrote none of these changes read each against its predecessor. No seed changed.
 
@@ -118,9 +118,10 @@ A model that wrote none of these changes read each against its predecessor. No s
 | `6e99f9d`: `TestOneLatePathDoesNotWidenTheSearchBehindANAT` looks 20 times | Stricter for one link, as no look may widen the search. Three links get the same 200 ms of trains. It fails if two queues count as many |
 | `6e99f9d`: `TestLossBesideAQueueDoesNotWidenTheSearch` looks 50 times | Yes. A policer must be found in 0.5 s, where one look came after 1 s, and none of the looks may take a queue for one. It fails without the guard |
 | `b93544a`: `TestATailThatMetALossIsRepeatedAFewTimes` became `TestADoubtedTailIsRepeatedAFewTimes` | It has three more cases, but **was looser** in two ways: delivery could take a second, and it stopped counting when told that no more would come. Both are restored |
-| `b93544a`: `TestECNIsCarriedAsInRFC6040` gives its pieces a checksum | Yes for pieces. But the old input showed that a single segment no longer arrives whole, which breaks TCP that signs its segments |
+| `b93544a`: `TestECNIsCarriedAsInRFC6040` gives its pieces a checksum | Yes for pieces. But the old input showed that a single segment no longer arrives whole, which broke TCP that signs its segments until `f5601a8` |
 | `b93544a`, `210ce63`: `TestEveryFramingDeliversWhatWasSent` and the transcript of a lossy path | Stricter: they only gain cases |
 | `8c955fe`: `TestManagerTranscripts` shares its setup | Yes. No transcript changed |
+| `f75c47a`: `TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase` | A harder case took the old one's place. It now has both |
 | `fields.txt` | Yes. Its new fields are timers, cursors and hints, which an upgrade may lose |
 
 ### The small window

@@ -184,17 +184,22 @@ func TestLargeCallsKeepOutOfFullLanes(t *testing.T) {
 }
 
 func TestSlowFlowWhoseLaneHasGoneWaitsOnTheBase(t *testing.T) {
-	f := bulk()
-	tn := newTunnel(usable(1), f)
-	tn.SetHeldBack(true)
-	tn.run(time.Second)
-	f.packets, f.size = 1, 400
-	tn.run(2 * time.Second)
-	tn.SetLanes([]place.Lane{{}, {}})
-	for want, lanes := range [][]place.Lane{{{}, {Usable: true, Unproved: true}}, {{}, {Usable: true}}} {
-		tn.SetLanes(lanes)
-		if tn.run(50 * time.Millisecond); f.lane != want {
-			t.Errorf("with lanes %+v the flow is on %d", lanes, f.lane)
+	// The unproved lane is another, or its own with a new path.
+	for _, unproved := range [][]place.Lane{{{}, {}, {Usable: true, Unproved: true}}, {{}, {Usable: true, Unproved: true}}} {
+		f := bulk()
+		tn := newTunnel(usable(1), f)
+		tn.SetHeldBack(true)
+		tn.run(time.Second)
+		f.packets, f.size = 1, 400
+		tn.run(2 * time.Second)
+		if unproved[1].Usable {
+			tn.SetLanes([]place.Lane{{}, {}})
+		}
+		for want, lanes := range [][]place.Lane{unproved, {{}, {Usable: true}}} {
+			tn.SetLanes(lanes)
+			if tn.run(50 * time.Millisecond); f.lane != want {
+				t.Errorf("with lanes %+v the flow is on %d", lanes, f.lane)
+			}
 		}
 	}
 }
