@@ -73,11 +73,7 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
-		// The plane spaces out its roam events, and Nebula's answer goes where the request came from.
-		if !t.Laneway() && e.From.Relay == nil {
-			m.roaming.roam(t, e.From, now)
-		}
-		t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
+		m.roaming.answerTest(t, e, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
 		t.endPings(now)

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 const (
@@ -87,7 +88,7 @@ func (r *roaming) name(path plane.Path) string {
 func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 	c, old, monitor := &t.roaming, t.Path(), t.nebula.monitor
 	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
-		monitor != nil && monitor.Expects(from, now) || r.self.links.Barred(from.Local) || !r.self.reachable(t, from.Addr.Addr()) {
+		monitor != nil && monitor.Expects(from, now) || !r.allows(t, from) {
 		return
 	}
 	why := "a direct path works"
@@ -107,6 +108,23 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 	if t.Laneway() {
 		r.lanes.Wake(t.Tunnel, now)
 	}
+}
+
+func (r *roaming) allows(t *tunnel, from plane.Path) bool {
+	return !r.self.links.Barred(from.Local) && r.self.reachable(t, from.Addr.Addr())
+}
+
+// answerTest replies to a test request. One that came straight from the peer is answered that way, if it is looking for a path.
+func (r *roaming) answerTest(t *tunnel, e plane.Event, now mono.Time) {
+	switch {
+	case e.From.Relay != nil:
+	case !t.Laneway(): // the plane spaces out its roam events
+		r.roam(t, e.From, now)
+	case t.relayed() && r.allows(t, e.From):
+		t.SendOn(r.self.links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
+		return
+	}
+	t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 }
 
 func (r *roaming) couldBeBetter(t *tunnel) bool {

@@ -150,7 +150,12 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	if d.from.Relay != nil || t.Laneway() && d.Reserved&wire.FlagAway != 0 {
 		return
 	}
-	if current := t.path.Load(); (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
+	current := t.path.Load()
+	// A request shows only that the peer's direction works. Our reply lets it move first.
+	if current.Relay != nil && t.Laneway() && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
+		return
+	}
+	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
 		t.roamed.touch(now)
 		t.plane.notify(Event{Kind: EventRoamed, Tunnel: t, From: d.from})
 	}

@@ -81,3 +81,23 @@ func TestReplacedTunnelThatCarriesFramesLeavesAFaultyPath(t *testing.T) {
 		})
 	}
 }
+
+// The peer's tests for a direct path still arrive, and each draws us back to the dead way there.
+func TestPairStaysOnTheRelayWhenOnlyOneDirectionIsDirect(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, a, b := s.AddHost("hub"), s.AddHost("a"), s.AddHost("b")
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(hub)
+			h.UseRelay(hub)
+		}
+		s.startAll()
+		s.run(second)
+		s.meet(a, b, 20*ms)
+		s.run(3 * second)
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Addr() != a.Public || d.To.Addr() != b.Public }
+		s.run(promise)
+		flow := s.AddFlow(a, b, 20*ms, 100)
+		s.run(30 * second)
+		s.want(flow.Lost() < 50, "%d of %d datagrams were lost, with %d handshakes", flow.Lost(), flow.Sent, handshakes(a, b))
+	})
+}
