@@ -40,7 +40,8 @@ and delivers the packet unchanged. The RFC's drop serves a box that sets ECT ahe
 believing marks after 2 s of nothing else, because a box that marks everything goes on when the sender has fallen back.
 
 **The sender has one rule for every fault**: if two rounds of three or more ECT datagrams do not raise the receiver's count of intact ones, the rest of the leg is Not-ECT.
-The receiver's word on the latest datagram only names the fault. A leg is one path, so a move validates afresh.
+The receiver's word on the latest datagram only names the fault. A leg is one path, so a move validates afresh, but not within a minute of a fault.
+Without that hold-down, the loss of each validation made the lane look full, so it tried another path and lost more: two transfers of 8 Mbit/s carried 3, and 6 runs of 96 failed. Forgetting the loss when the fault was found did not help (7 of 120).
 
 | Option | Why not |
 |---|---|

@@ -27,3 +27,6 @@ Transfers leave a lossy path at once, so it has no queue, and looks the best of 
 ## What is left
 
 A lane that is given a path as it opens, or in a failover, asks only for two answers. A transfer of over 4 Mbit/s takes an idle lane unproved.
+
+The first version of the wait on the base missed the very case that it was built for, which failed again in 1 run of 48: when a better link returns, a lane has a new path within milliseconds, before its flow's next review.
+Flows now leave a lane as soon as it has no path. The base's own return to that link is still proved by one burst.

@@ -29,6 +29,10 @@ const (
 	ecnMarkedRounds = 10
 )
 
+// ecnHoldDown is how long a lane keeps a fault across moves. A middlebox is often on every path, and
+// what it costs to find that again looks like a full path, which calls for the next move.
+const ecnHoldDown = time.Minute
+
 // markingQueue is the least delay that explains marks on every datagram. Queues commonly begin to mark at 5 ms.
 const markingQueue = 2 * time.Millisecond
 

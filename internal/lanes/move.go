@@ -44,6 +44,10 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 	if l.working(now) { // the queue that it leaves is still there, and other lanes may be in it
 		next.took, next.timed = l.reportTime(now), now
 	}
+	if e := &l.ecn; e.fault != "" && now.Sub(e.since) < ecnHoldDown {
+		next.ecn = *e
+		l.StopECN()
+	}
 	l.path, l.movedAt, l.legState = to, now, next
 	if to != from {
 		l.queued, l.full = 0, 0
