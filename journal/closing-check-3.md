@@ -1,5 +1,7 @@
 # The third closing check
 
+[The fourth](closing-check-4.md) succeeds this one.
+
 A model that wrote none of the product or of the lab's checker listed the promises, ran the fleets, and judged them both by that checker and by a recorder of its own.
 The code was `409eaad` unless stated, and [the second round](#the-second-round) checked the last fixes. Every run had a fresh seed and was made once, but for two drills that repeat a plan as controls.
 
