@@ -52,3 +52,6 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
 - Nebula 1.9.5 once sent a recv_error for its live index in `TestNebulaPeerGetsOnePlainTunnel`, while its socket overflowed. It answers a repeated tail so, but that was not traced.
 - With modest load both ways, three paths were killed, then four others, then all but one of those, for 4 s each and 1 s apart. Flows stalled for over 3 s, and up to 4.4, in 3 of 16 runs with four copies on 4 cores (6 of 16 at `2b1805d`),
   and in none of 20 with two copies. With no limit on probes it was 16 of 24, so their budget is not the cause.
+- One chaos run of 48 stalled a new connection between Laneway hosts for 3.2 s. Its first flight met a narrow path, which was left within 0.2 s. We suspect that the tail's copies were used up on that path, and that Linux's cached round trip made the timeout long.
+  Four attempts to set that up in the simulation all passed, so nothing was changed.
+- `TestDrillOnThreeMachines` and `TestNebulaLeavesATunnelThatARestartLost` each failed once on a shared machine, where daemons took seconds to start. Both count the restart, and the kernel's one lock on devices is the inferred cause.
