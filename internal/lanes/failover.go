@@ -70,38 +70,6 @@ func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 	return true
 }
 
-// proved reports whether a slow flow may move to a lane. Flows that crowd the base until it drops their packets have little to lose.
-func (k *driver) proved(l *lane, now mono.Time) bool {
-	return l.path.Proved(now) || l.number != 0 && k.lanes[0].loss() > path.FairLoss && l.path.Wide(now) && l.path.Stable(now)
-}
-
-// prove sends what a path must answer to be Proved, unless the last try has yet to be judged.
-func (k *driver) prove(p *path.Path, why path.Priority, now mono.Time) {
-	budget := k.host.Budget
-	if p.Proving(now) || !budget.Spend(why, 1, k.mtu.size(), now) || !budget.Spend(path.Handshake, path.ProofRun, 0, now) {
-		return
-	}
-	k.probe(p, wire.Probe{}, 0, now) // which tells the scheduler of the path's delay now
-	for _, size := range append(make([]int, path.ProofRun-1), k.mtu.size()) {
-		probe := k.sendProbe(p, wire.Probe{}, size, now)
-		probe.Proof = true
-		k.manager.Add(probe)
-	}
-}
-
-// proveSlowly is prove with one probe a tick, which outlasts the good spells of a path that flaps. A slow flow can wait for that.
-func (k *driver) proveSlowly(l *lane, now mono.Time) {
-	size := 0
-	if l.proofProbes == path.ProofRun {
-		size = k.mtu.size()
-	}
-	if k.host.Budget.Spend(path.Handshake, 1, size, now) {
-		probe := k.sendProbe(l.path, wire.Probe{}, size, now)
-		probe.Proof, l.proofProbes = probe.Long, (l.proofProbes+1)%(path.ProofRun+1)
-		k.manager.Add(probe)
-	}
-}
-
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
 func (k *driver) manage(now mono.Time) mono.Time {
 	// A tunnel that is out of service fails over only while the peer is still heard on it. The peer has often restarted, and
