@@ -33,7 +33,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
 			m.plane.Abandon(e.Addr)
 		}
-	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive:
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken:
 		if t := m.table.find(e.Tunnel); t != nil {
 			m.handleSealed(t, e, now)
 		}
@@ -51,10 +51,24 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 		m.handleMessage(t, e, now)
 	case e.Kind == plane.EventRoamed:
 		m.roaming.roam(t, e.From, now)
+	case e.Kind == plane.EventOvertaken:
+		m.replaceOvertaken(t, now)
 	case t.Laneway():
 		m.lanes.Handle(e, now)
 	case e.Kind == plane.EventActive:
 		m.nebulaPaths.wake(t, now)
+	}
+}
+
+// replaceOvertaken ends a tunnel that answers every test and yet cannot deliver. The next one made outranks all others.
+// A spare with a rank stays, for the stragglers of the peer's last run.
+func (m *Mesh) replaceOvertaken(t *tunnel, now mono.Time) {
+	if !t.primary() && t.Ranked() {
+		return
+	}
+	m.lifecycle.close(t, "it was ranked behind another run of the peer", now)
+	if t.peer.primary == nil {
+		m.dialer.start(t.peer.addr, forData, t.own.Cert.Version(), now)
 	}
 }
 

@@ -129,6 +129,9 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	if d.Type == wire.TypeData {
 		rank = t.nebulaRank(&d.from, now)
 	}
+	if rank == 0 || rank != t.peer.ranking.top.Load() {
+		t.reportOvertaken(now)
+	}
 	if rank == 0 {
 		in.plane.drop(DropNoEpoch, 1)
 		return nil

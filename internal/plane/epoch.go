@@ -48,6 +48,9 @@ const (
 	nebulaSkew = 100 * time.Millisecond
 )
 
+// overtakenGap spaces out one tunnel's EventOvertaken.
+const overtakenGap = 100 * time.Millisecond
+
 // ranking orders a peer's runs of counters for the guard: its epochs or, from a
 // Nebula peer, its tunnels.
 type ranking struct {
@@ -85,6 +88,31 @@ func (t *Tunnel) learnEpoch(id uint64, now mono.Time) {
 	}
 }
 
+// Overtaken reports whether t is ranked below another of its peer's runs for good. Its data is then dropped: all of it,
+// or that of each flow that the other has reached. Runs are ranked by when their handshakes finished here, so t's may be the one that lives.
+func (t *Tunnel) Overtaken() bool {
+	r := &t.peer.ranking
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t.Laneway() {
+		return t.peerEpoch.Load() != 0 && t.rank.Load() != r.top.Load()
+	}
+	return r.barsNebula(t)
+}
+
+// Ranked reports whether any of t's data can be delivered yet.
+func (t *Tunnel) Ranked() bool { return t.rank.Load() != 0 }
+
+// barsNebula reports whether a Nebula's tunnel was made before the latest epoch's, whose rank could never climb back over it.
+func (r *ranking) barsNebula(t *Tunnel) bool { return r.epoch != 0 && t.serial < r.serial }
+
+func (t *Tunnel) reportOvertaken(now mono.Time) {
+	if now.Sub(t.reportedOvertaken.get()) >= overtakenGap && t.Overtaken() {
+		t.reportedOvertaken.touch(now)
+		t.plane.notify(Event{Kind: EventOvertaken, Tunnel: t})
+	}
+}
+
 // JustTakenUp reports whether a Nebula peer changed to t so lately that its data on an earlier tunnel would be taken for stragglers.
 func (t *Tunnel) JustTakenUp(now mono.Time) bool {
 	r := &t.peer.ranking
@@ -102,7 +130,7 @@ func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
-	case r.epoch != 0 && t.serial < r.serial: // an epoch's rank could never climb back over this one
+	case r.barsNebula(t):
 	case rank == 0 && r.epoch == 0 && since < nebulaSkew && *from != r.via:
 	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap:
 		r.via = *from

@@ -33,6 +33,8 @@ const (
 	EventWanted
 	// EventActive says that Tunnel has carried data since Sleep, or has gained a heavy flow.
 	EventActive
+	// EventOvertaken says that the peer has sent on Tunnel, which is Overtaken.
+	EventOvertaken
 )
 
 // Event is something for the control plane. Its Tunnel may since have been removed.

@@ -286,5 +286,6 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r := &t.peer.ranking
 	r.top.Store(saved.Rank)
 	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
+	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
 }

@@ -76,6 +76,7 @@ type Tunnel struct {
 	long                        atomic.Uint32 // as in Counters
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
+	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
 	relays                                             []*Relay // belongs to the control goroutine
 }
