@@ -29,7 +29,8 @@ import (
 // that filter nothing, and gives both the same generated rules and packets.
 // What comes out of every TUN device, rejects included, must equal byte for byte
 // what the firewall package predicts. So the two daemons equal each other, and
-// a failure shows which of the three is the odd one out.
+// a failure shows which of the three is the odd one out. Nebula's predictions are
+// adjusted for the three differences that docs/migrating.md lists, in nebulaVerdict and refuse.
 func TestFirewallDifferential(t *testing.T) {
 	nebula := fwMust(binaries.Binary(binaries.Latest))(t)
 	t.Run("nebula", func(t *testing.T) {
@@ -65,7 +66,9 @@ type fwBench struct {
 	subject *lab.Daemon
 	taps    []*tunTap
 
+	nebula bool // the subject is one
 	own    cert.Certificate
+	cas    []cert.Certificate
 	twin   *firewall.Firewall
 	routes *route.Table
 	peers  []*firewall.Peer
@@ -85,7 +88,7 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	l := lab.ForTest(t, lab.Options{Hosts: 3, Paths: 1, MTU: 9000})
 	web, db, me := l.Hosts[0], l.Hosts[1], l.Hosts[fwSubject]
 	cas := []*lab.CA{fwMust(lab.NewCA("first", cert.Curve_CURVE25519))(t), fwMust(lab.NewCA("second", cert.Curve_CURVE25519))(t)}
-	b := &fwBench{t: t, gen: &fwGenerator{Rand: rand.New(rand.NewPCG(fwSeed, 0))}, owed: map[fwOutput]int{}, outcomes: map[string]int{}}
+	b := &fwBench{t: t, nebula: binary == peerBinary, gen: &fwGenerator{Rand: rand.New(rand.NewPCG(fwSeed, 0))}, owed: map[fwOutput]int{}, outcomes: map[string]int{}}
 
 	start := func(h *lab.Host, binary string, c lab.CertOptions, routes map[netip.Prefix]*lab.Host) *lab.Daemon {
 		var unsafe []map[string]string
@@ -123,7 +126,8 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	cfg := b.config()
 	id := fwMust(pki.Load(cfg.PKI, time.Now()))(t)
 	b.own = fwMust(pki.ParseCerts(b.subject.Identity.CertPEM))(t)[0]
-	b.twin = fwMust(firewall.New(cfg.Firewall, b.own))(t)
+	b.cas = id.CAs()
+	b.twin = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
 	b.routes = route.New(id.Networks(), cfg.Tun, nil)
 	for _, d := range peers {
 		peer := fwMust(id.VerifyCert(fwMust(pki.ParseCerts(d.Identity.CertPEM))(t)[0], time.Now()))(t)
@@ -177,7 +181,7 @@ func (b *fwBench) run(reload func(*lab.Daemon)) {
 			b.t.Fatal(err)
 		}
 		reload(b.subject)
-		if err := b.twin.Reload(b.config().Firewall, b.own); err != nil {
+		if err := b.twin.Reload(b.config().Firewall, b.own, b.cas); err != nil {
 			b.t.Fatal(err)
 		}
 		// Half the flows stay, to be judged again under the new rules.
@@ -252,7 +256,12 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	if dir == firewall.Outbound {
 		from, to = to, from
 	}
-	verdict := b.twin.Check(dir, info, b.peers[peer], mono.Now())
+	var verdict firewall.Verdict
+	if b.nebula {
+		verdict = b.nebulaVerdict(dir, *info, b.peers[peer])
+	} else {
+		verdict = b.twin.Check(dir, info, b.peers[peer], mono.Now())
+	}
 	b.outcomes[fmt.Sprint(dir, " ", verdict)]++
 	if verdict == firewall.Allow {
 		b.owed[fwOutput{to, string(p)}]++
@@ -262,7 +271,20 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	}
 }
 
+// nebulaVerdict has the twin judge as Nebula does, for which any packet can open a flow, and any can be a reply.
+func (b *fwBench) nebulaVerdict(dir firewall.Direction, info packet.Info, peer *firewall.Peer) firewall.Verdict {
+	info.TCPFlags, info.Query = packet.SYN, false
+	verdict := b.twin.Check(dir, &info, peer, mono.Now())
+	if verdict == firewall.NoRule { // Nebula forgets the flow at once, and the twin when it has expired
+		b.twin.Check(dir, &info, peer, mono.Now().Add(365*24*time.Hour))
+	}
+	return verdict
+}
+
 func (b *fwBench) refuse(dir firewall.Direction, sender int, p []byte, info *packet.Info) {
+	if b.nebula { // which answers a reset too
+		info.TCPFlags &^= packet.RST
+	}
 	if reply := packet.AppendReject(nil, p, info); reply != nil && b.twin.Rejects(dir) {
 		b.outcomes[fmt.Sprint(dir, " reject")]++
 		b.owed[fwOutput{sender, string(reply)}]++

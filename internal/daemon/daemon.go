@@ -49,7 +49,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger)}
 	var err error
-	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest()); err != nil {
+	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, err
 	}
 	p.firewall.OnRefusal(logRefusals(log.Logger))

@@ -37,7 +37,7 @@ func load(path string) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := firewall.New(file.Config.Firewall, id.Newest()); err != nil {
+	if _, err := firewall.New(file.Config.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, file.Locate(err)
 	}
 	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {

@@ -142,7 +142,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	p.log.Reload(next.cfg.Logging)
 	l.logWarnings(p.log.Logger)
 	trouble := s.noteTurnedDown(slices.Concat(
-		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest())},
+		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest(), next.id.CAs())},
 		p.edge.reconfigure(next.cfg, next.id),
 		s.restartServices(ctx),
 	))

@@ -55,9 +55,9 @@ type Firewall struct {
 	reloadMu sync.Mutex
 }
 
-// New returns the firewall of the host that holds the certificate own.
-func New(cfg config.Firewall, own cert.Certificate) (*Firewall, error) {
-	p, err := newPolicy(cfg, own)
+// New returns the firewall of the host that holds the certificate own, and trusts cas.
+func New(cfg config.Firewall, own cert.Certificate, cas []cert.Certificate) (*Firewall, error) {
+	p, err := newPolicy(cfg, own, cas)
 	if err != nil {
 		return nil, err
 	}
@@ -67,10 +67,10 @@ func New(cfg config.Firewall, own cert.Certificate) (*Firewall, error) {
 	return f, nil
 }
 
-// Reload puts new rules and a new certificate in force, or on error changes
+// Reload puts new rules and certificates in force, or on error changes
 // nothing. A known flow lasts if the new rules would let it be opened again.
-func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate) error {
-	p, err := newPolicy(cfg, own)
+func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate, cas []cert.Certificate) error {
+	p, err := newPolicy(cfg, own, cas)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 
 	// An entry with this grant proves that these very addresses and ports have
 	// passed every check below, under these rules and both certificates.
-	if s, ok := f.flows.peek(hash, &k); ok && info.TCPFlags&edgeFlags == 0 && s.covers(grant, dir, now.Add(timeout)) {
+	if s, ok := f.flows.peek(hash, &k); ok && info.TCPFlags&edgeFlags == 0 && !info.Query && s.covers(grant, dir, now.Add(timeout)) {
 		return Allow
 	}
 
@@ -109,26 +109,34 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 
 	// The shared entry is in another shard, so it is used outside this one's lock.
 	forwarded := !slices.Contains(peer.addrs, c.remote)
-	reply := forwarded && f.flows.openedAtAnyGateway(k, dir.opposite(), p, now)
+	reply := forwarded && !info.Query && f.flows.openedAtAnyGateway(k, dir.opposite(), p, now)
 
 	shard := f.flows.shard(hash)
 	shard.Lock()
 	s, known := f.flows.peek(hash, &k)
+	live, pass := known && s.expires > now, true
 	switch {
-	case known && s.expires > now && (s.grant == grant || p.allows(s.opener, &c, peer)):
-		s.answered = s.answered || dir != s.opener
+	case live && (s.grant == grant || p.allows(s.opener, &c, peer)):
+		pass = dir == s.opener || !info.Query || p.allows(dir, &c, peer)
+		s.grant, s.answered = grant, s.answered || dir != s.opener
+	// The flow has lost its rule, but its replies have one. The entry stays, with its old grant, or they would open the flow again.
+	case live && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer):
+		pass, forwarded = dir != s.opener, false
 	case p.allows(dir, &c, peer):
-		s = state{opener: dir}
+		s = state{grant: grant, opener: dir}
 	case reply && p.allows(dir.opposite(), &c, peer):
-		s = state{opener: dir.opposite(), answered: true}
+		s = state{grant: grant, opener: dir.opposite(), answered: true}
 	default:
+		pass = false
 		if known {
 			f.flows.remove(hash, &k)
 		}
+	}
+	if !pass {
 		shard.Unlock()
 		return f.refusals.note(NoRule, dir, info, peer, now)
 	}
-	s.grant, s.expires = grant, now.Add(timeout+slack(timeout))
+	s.expires = now.Add(timeout + slack(timeout))
 	s.follow(dir, info.TCPFlags)
 	f.flows.put(hash, &k, s, now)
 	shard.Unlock()
@@ -136,6 +144,11 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		f.flows.shareWithGateways(k, s, p, now)
 	}
 	return Allow
+}
+
+// opens reports whether a packet cannot be a reply.
+func opens(info *packet.Info) bool {
+	return info.Query || info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN
 }
 
 // Rejects reports whether a packet refused in this direction is to be answered

@@ -29,4 +29,9 @@ func (c *conntrack) openedAtAnyGateway(k key, opener Direction, p *policy, now m
 	return ok && s.expires > now && s.grant == sharedGrant(p)
 }
 
+// voided reports whether an entry is a shared one that a reload has ended.
+func voided(k *key, s state, p *policy) bool {
+	return k[keyHost] == uint64(s.opener) && s.grant != sharedGrant(p)
+}
+
 func sharedGrant(p *policy) grant { return grant(p.version) << flagBits }

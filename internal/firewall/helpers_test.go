@@ -17,6 +17,7 @@ import (
 
 var (
 	ca, otherCA = pkitest.NewCA("main"), pkitest.NewCA("other")
+	bothCAs     = []cert.Certificate{ca.Cert, otherCA.Cert}
 
 	ownNetworks = []string{"10.0.0.1/24", "fd00::1/64"}
 	plainHost   = ca.Peer(pkitest.Host{Name: "me", Networks: ownNetworks}).Cert
@@ -52,7 +53,7 @@ type rig struct {
 
 func newRig(t testing.TB, own cert.Certificate, section string) *rig {
 	t.Helper()
-	f, err := New(settings(t, section), own)
+	f, err := New(settings(t, section), own, bothCAs)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +62,7 @@ func newRig(t testing.TB, own cert.Certificate, section string) *rig {
 
 func (r *rig) reload(own cert.Certificate, section string) {
 	r.t.Helper()
-	if err := r.Reload(settings(r.t, section), own); err != nil {
+	if err := r.Reload(settings(r.t, section), own, bothCAs); err != nil {
 		r.t.Fatal(err)
 	}
 }
@@ -74,7 +75,7 @@ func (r *rig) expect(want Verdict, dir Direction, peer *Peer, text string) {
 }
 
 // build makes a packet from "KIND SRC:PORT DST:PORT", optionally followed by
-// "first" or "later" for a fragment. KIND is tcp, rst, udp, ping, pong, unreach
+// "first" or "later" for a fragment. KIND is tcp, syn, synack, rst, udp, ping, pong, unreach
 // or a protocol number. An echo's identifier is the source port.
 func build(t testing.TB, text string) *packet.Info {
 	t.Helper()
@@ -85,6 +86,10 @@ func build(t testing.TB, text string) *packet.Info {
 	case "udp":
 	case "tcp":
 		b = packettest.TCP(src, dst, packettest.Segment{Flags: packet.ACK, Payload: data})
+	case "syn":
+		b = packettest.TCP(src, dst, packettest.Segment{Flags: packet.SYN, Payload: data})
+	case "synack":
+		b = packettest.TCP(src, dst, packettest.Segment{Flags: packet.SYN | packet.ACK, Payload: data})
 	case "rst":
 		b = packettest.TCP(src, dst, packettest.Segment{Flags: packet.RST | packet.FIN})
 	case "ping":

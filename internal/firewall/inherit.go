@@ -15,6 +15,7 @@ func (f *Firewall) SaveChanges(now mono.Time) []handover.Conn { return f.save(ni
 
 // save appends the live flows that lack the flags in skip.
 func (f *Firewall) save(saved []handover.Conn, skip uint64, now mono.Time) []handover.Conn {
+	p := f.policy.Load()
 	for i := range f.flows.shards {
 		shard := &f.flows.shards[i]
 		shard.Lock()
@@ -25,7 +26,7 @@ func (f *Firewall) save(saved []handover.Conn, skip uint64, now mono.Time) []han
 				continue
 			}
 			e.flags.Or(savedFlag)
-			if k, s := e.loadKey(), e.state(); s.expires > now {
+			if k, s := e.loadKey(), e.state(); s.expires > now && !voided(&k, s, p) {
 				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed, Left: s.expires.Sub(now)})
 			}
 		}

@@ -22,6 +22,7 @@ import (
 type model struct {
 	cfg   config.Firewall
 	own   cert.Certificate
+	cas   []cert.Certificate
 	flows map[string]modelFlow
 	// forwarded holds when each flow through a gateway expires, whichever gateway it used.
 	forwarded map[string]mono.Time
@@ -59,12 +60,23 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 	tuple := fmt.Sprint(local, remote, info.Proto, info.EchoID, info.LaterFragment)
 	name := peer.Name + tuple
 	flow, known := m.flows[name]
-	if !known || now > flow.expires || !m.allows(flow.dir, &flow.first, peer) {
+	known = known && now <= flow.expires
+	admitted := known && m.allows(flow.dir, &flow.first, peer)
+	if admitted && info.Query && dir != flow.dir && !m.allows(dir, info, peer) {
+		return NoRule
+	}
+	// Whoever opened a flow stays its opener, until the other side sends what can only begin one.
+	barred := known && !admitted && m.allows(flow.dir.opposite(), reversed(&flow.first), peer) &&
+		(dir == flow.dir || !info.Query && info.TCPFlags != packet.SYN)
+	if barred && dir == flow.dir {
+		return NoRule
+	}
+	if !admitted && !barred {
 		delete(m.flows, name)
 		flow = modelFlow{dir: dir, first: *info}
 		if !m.allows(dir, info, peer) {
 			flow = modelFlow{dir: dir.opposite(), first: *reversed(info)}
-			if direct || now > m.forwarded[flow.dir.String()+tuple] || !m.allows(flow.dir, &flow.first, peer) {
+			if direct || info.Query || now > m.forwarded[flow.dir.String()+tuple] || !m.allows(flow.dir, &flow.first, peer) {
 				return NoRule
 			}
 		}
@@ -75,7 +87,7 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 	}
 	flow.expires = now.Add(timeout)
 	m.flows[name] = flow
-	if !direct {
+	if !direct && !barred {
 		m.forwarded[flow.dir.String()+tuple] = flow.expires
 	}
 	return Allow
@@ -89,7 +101,8 @@ func (m *model) allows(dir Direction, info *packet.Info, peer *pki.Peer) bool {
 		port := r.Ports.Any() && !r.Fragment ||
 			!icmp && r.Fragment && info.LaterFragment ||
 			!icmp && !r.Fragment && !info.LaterFragment && r.Ports.First <= info.FilterDstPort && info.FilterDstPort <= r.Ports.Last
-		issuer := r.CAName+r.CASha == "" || r.CAName == peer.CAName || r.CASha == peer.CASha
+		trusted := slices.ContainsFunc(m.cas, func(ca cert.Certificate) bool { return ca.Name() == peer.CAName })
+		issuer := r.CAName+r.CASha == "" || trusted && r.CAName == peer.CAName || r.CASha == peer.CASha
 		lacksGroup := slices.ContainsFunc(r.Groups, func(g string) bool { return !slices.Contains(peer.Groups, g) })
 		who := r.Host == "" && r.Groups == nil && !r.CIDR.IsValid() ||
 			r.Host == peer.Name || r.Groups != nil && !lacksGroup || r.CIDR.Contains(remote.Addr())
@@ -146,7 +159,7 @@ func drawInbound(t *rapid.T) string {
 		{"10.7.0.2", "10.0.0.1"},
 	}...)
 	port := rapid.IntRange(0, 3)
-	return fmt.Sprintf("%s %s:%d %s:%d %s", oneOf(t, "kind", "tcp", "udp", "ping", "132"),
+	return fmt.Sprintf("%s %s:%d %s:%d %s", oneOf(t, "kind", "tcp", "syn", "udp", "ping", "pong", "132"),
 		hosts[0], port.Draw(t, "src"), hosts[1], port.Draw(t, "dst"), oneOf(t, "part", "", "", "first", "later"))
 }
 
@@ -158,8 +171,8 @@ func againstModel(tb testing.TB) func(*rapid.T) {
 		ca.Peer(pkitest.Host{Name: "twin", Networks: []string{"10.0.0.3/24"}, UnsafeNetworks: []string{"192.168.0.0/16"}}),
 	}
 	return func(t *rapid.T) {
-		m := &model{cfg: drawSettings(t), own: gatewayHost, flows: map[string]modelFlow{}, forwarded: map[string]mono.Time{}}
-		f, err := New(m.cfg, m.own)
+		m := &model{cfg: drawSettings(t), own: gatewayHost, cas: bothCAs, flows: map[string]modelFlow{}, forwarded: map[string]mono.Time{}}
+		f, err := New(m.cfg, m.own, m.cas)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -184,8 +197,9 @@ func againstModel(tb testing.TB) func(*rapid.T) {
 			"sweep": func(*rapid.T) { f.Sweep(now) },
 			"reload": func(t *rapid.T) {
 				m.cfg, m.own = drawSettings(t), []cert.Certificate{gatewayHost, plainHost}[rapid.IntRange(0, 1).Draw(t, "own")]
+				m.cas = bothCAs[:oneOf(t, "CAs", 2, 2, 1)]
 				before := f.Stats().RulesVersion
-				if err := f.Reload(m.cfg, m.own); err != nil {
+				if err := f.Reload(m.cfg, m.own, m.cas); err != nil {
 					t.Fatal(err)
 				}
 				if f.Stats().RulesVersion != before {

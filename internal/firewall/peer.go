@@ -20,19 +20,19 @@ type Peer struct {
 	// are judged again.
 	version uint64
 
-	name          string
-	groups        []string // sorted
-	addrs         []netip.Addr
-	unsafe        []netip.Prefix
-	caName, caSha string
+	name   string
+	groups []string // sorted
+	addrs  []netip.Addr
+	unsafe []netip.Prefix
+	caSha  string
 }
 
 // PeerOf returns the view of a certificate that package pki has verified.
 func PeerOf(c *pki.Peer) *Peer {
 	return &Peer{
 		host:    digest(fmt.Sprintf("%q %v", c.Name, c.Addrs[:1])),
-		version: digest(fmt.Sprintf("%q %q", c.Fingerprint, c.CAName)),
-		name:    c.Name, groups: sortedSet(c.Groups), addrs: c.Addrs, unsafe: c.UnsafeNetworks, caName: c.CAName, caSha: c.CASha,
+		version: digest(c.Fingerprint),
+		name:    c.Name, groups: sortedSet(c.Groups), addrs: c.Addrs, unsafe: c.UnsafeNetworks, caSha: c.CASha,
 	}
 }
 

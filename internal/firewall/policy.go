@@ -13,7 +13,7 @@ import (
 	"laneway/internal/packet"
 )
 
-// policy is the configuration and our own certificate, ready for use. It does
+// policy is the configuration and our own certificate and CAs, ready for use. It does
 // not change once it is published.
 type policy struct {
 	version  uint64
@@ -21,22 +21,32 @@ type policy struct {
 	reject   [2]bool // by Direction
 	rules    [2]ruleSet
 
-	networks []netip.Prefix // our overlay networks
-	local    bart.Lite      // our addresses and unsafe networks
+	networks []netip.Prefix    // our overlay networks
+	local    bart.Lite         // our addresses and unsafe networks
+	caNames  map[string]string // by fingerprint. A peer's tunnel can outlive our trust in its CA
 
 	digest    uint64 // of everything that the policy was made from
 	rulesHash uint32
 }
 
-func newPolicy(cfg config.Firewall, own cert.Certificate) (*policy, error) {
+func newPolicy(cfg config.Firewall, own cert.Certificate, cas []cert.Certificate) (*policy, error) {
 	if t := cfg.Conntrack; min(t.TCPTimeout, t.UDPTimeout, t.DefaultTimeout) < 0 {
 		return nil, errors.New("firewall.conntrack: a timeout is negative")
 	}
+	caNames := map[string]string{}
+	for _, ca := range cas {
+		fingerprint, err := ca.Fingerprint()
+		if err != nil {
+			return nil, fmt.Errorf("CA %q: %w", ca.Name(), err)
+		}
+		caNames[fingerprint] = ca.Name()
+	}
 	p := &policy{
+		caNames:  caNames,
 		timeouts: cfg.Conntrack,
 		reject:   [2]bool{cfg.InboundAction == config.ActionReject, cfg.OutboundAction == config.ActionReject},
 		networks: own.Networks(),
-		digest:   digest(fmt.Sprintf("%#v %v %v", cfg.Conntrack, own.Networks(), own.UnsafeNetworks()) + describe(cfg)),
+		digest:   digest(fmt.Sprintf("%#v %v %v %q", cfg.Conntrack, own.Networks(), own.UnsafeNetworks(), caNames) + describe(cfg)),
 	}
 	p.rulesHash = uint32(digest(describe(cfg)))
 	for _, n := range own.Networks() {
@@ -87,8 +97,9 @@ func (p *policy) timeout(proto uint8) time.Duration {
 
 // allows reports whether a rule lets c be opened in the given direction.
 func (p *policy) allows(dir Direction, c *conn, peer *Peer) bool {
+	port := c.remotePort
 	if dir == Inbound {
-		return p.rules[dir].match(c, c.localPort, peer)
+		port = c.localPort
 	}
-	return p.rules[dir].match(c, c.remotePort, peer)
+	return p.rules[dir].match(c, port, peer, p.caNames[peer.caSha])
 }

@@ -108,12 +108,12 @@ func (m *remotes) branches(r *config.Rule) (found []*locals) {
 }
 
 // match reports whether any rule covers c, opened towards port.
-func (s ruleSet) match(c *conn, port uint16, peer *Peer) bool {
+func (s ruleSet) match(c *conn, port uint16, peer *Peer, caName string) bool {
 	q := query{c.local, c.proto, uint32(port)}
 	if c.fragment {
 		q.port = fragmentPort
 	}
-	for _, ca := range [...]issuer{{}, {name: peer.caName}, {sha: peer.caSha}} {
+	for _, ca := range [...]issuer{{}, {name: caName}, {sha: peer.caSha}} {
 		m := s[ca]
 		if m != nil && (m.groups.match(q, peer.groups) || m.hosts[peer.name].match(q) || m.networks.match(c.remote, q, (*locals).match)) {
 			return true

@@ -151,7 +151,7 @@ func TestBadRulesLeaveTheOldOnes(t *testing.T) {
 		"firewall.outbound[1]: port range 9-8": {Outbound: []config.Rule{{}, {Ports: config.PortRange{First: 9, Last: 8}}}},
 		"timeout is negative":                  {Conntrack: config.Conntrack{UDPTimeout: -1}},
 	} {
-		if err := r.Reload(cfg, plainHost); err == nil || !strings.Contains(err.Error(), want) {
+		if err := r.Reload(cfg, plainHost, bothCAs); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -31,12 +31,13 @@ const (
 	ACK
 )
 
-// ICMP and ICMPv6 types of a ping.
+// ICMP and ICMPv6 types.
 const (
-	EchoRequest   = 8
-	EchoReply     = 0
-	EchoRequestV6 = 128
-	EchoReplyV6   = 129
+	timestampRequest = 13
+	EchoRequest      = 8
+	EchoReply        = 0
+	EchoRequestV6    = 128
+	EchoReplyV6      = 129
 )
 
 // Flow is one direction of a conversation. It has no padding, so it can be
@@ -79,6 +80,8 @@ type Info struct {
 	FragID uint32
 	// FirstFragment and LaterFragment are both false in a whole datagram.
 	FirstFragment, LaterFragment bool
+	// Query marks the ICMP messages that Linux answers: echo and timestamp requests.
+	Query bool
 	// TCPFlags is 0 for another protocol, and for a header that is cut off before them.
 	TCPFlags uint8
 	// EchoID is the ICMP identifier. As in Nebula, it is read from every IPv4

@@ -68,7 +68,9 @@ func parse4(b []byte, info *Info) error {
 		info.FirstFragment = true
 	}
 	if info.Proto == ICMP {
-		return info.readEchoID(b[info.L4:])
+		l4 := b[info.L4:]
+		info.Query = len(l4) > 0 && (l4[0] == EchoRequest || l4[0] == timestampRequest)
+		return info.readEchoID(l4)
 	}
 	return info.readPorts(b[info.L4:])
 }
@@ -90,7 +92,8 @@ func parse6(b []byte, info *Info) error {
 		if len(l4) < 4 {
 			return ErrShortPayload
 		}
-		if l4[0] == EchoRequestV6 || l4[0] == EchoReplyV6 {
+		info.Query = l4[0] == EchoRequestV6
+		if info.Query || l4[0] == EchoReplyV6 {
 			return info.readEchoID(l4)
 		}
 	}

@@ -38,6 +38,7 @@ type parsed struct {
 	echoID       uint16
 	fragID       uint32
 	first, later bool
+	query        bool
 }
 
 var parseCases = []struct {
@@ -50,19 +51,20 @@ var parseCases = []struct {
 	{"options", packettest.WithOptions(udp4, 40), parsed{proto: 17, l4: 60, ports: true}},
 	{"only the ports", tcp4[:24], parsed{proto: 6, l4: 20, ports: true}},
 	{"longer than its length field", slices.Concat(tcp4, make([]byte, 65495)), parsed{proto: 6, l4: 20, ports: true}},
-	{"ping", packettest.Ping(a4.Addr(), b4.Addr(), 7, 1, nil), parsed{proto: 1, l4: 20, echoID: 7}},
-	{"any icmp type has an id", packettest.ICMP(a4.Addr(), b4.Addr(), 13, 7, 1, nil), parsed{proto: 1, l4: 20, echoID: 7}},
+	{"ping", packettest.Ping(a4.Addr(), b4.Addr(), 7, 1, nil), parsed{proto: 1, l4: 20, echoID: 7, query: true}},
+	{"any icmp type has an id", packettest.ICMP(a4.Addr(), b4.Addr(), 13, 7, 1, nil), parsed{proto: 1, l4: 20, echoID: 7, query: true}},
+	{"pong", packettest.Pong(a4.Addr(), b4.Addr(), 7, 1, nil), parsed{proto: 1, l4: 20, echoID: 7}},
 	{"sctp", packettest.IP(a4.Addr(), b4.Addr(), 132, udp4[20:]), parsed{proto: 132, l4: 20, filterPorts: true}},
 	{"first fragment", packettest.Fragments(udp4, 9, 16)[0], parsed{proto: 17, l4: 20, ports: true, fragID: 9, first: true}},
 	{"middle fragment", packettest.Fragments(udp4, 9, 16)[1], parsed{proto: 17, l4: 20, fragID: 9, later: true}},
 	{"empty last fragment", packettest.Fragments(udp4, 9, 16)[2][:20], parsed{proto: 17, l4: 20, fragID: 9, later: true}},
 
 	{"v6 tcp", tcp6, parsed{proto: 6, l4: 40, ports: true}},
-	{"v6 ping", packettest.Ping(a6.Addr(), b6.Addr(), 7, 1, nil), parsed{proto: 58, l4: 40, echoID: 7}},
+	{"v6 ping", packettest.Ping(a6.Addr(), b6.Addr(), 7, 1, nil), parsed{proto: 58, l4: 40, echoID: 7, query: true}},
 	{"v6 pong", packettest.Pong(a6.Addr(), b6.Addr(), 7, 1, nil), parsed{proto: 58, l4: 40, echoID: 7}},
 	{"v6 non-echo has no id", packettest.ICMP(a6.Addr(), b6.Addr(), 135, 7, 1, nil), parsed{proto: 58, l4: 40}},
 	{"v6 echo type is not read from the code", packettest.IP(a6.Addr(), b6.Addr(), 58, []byte{1, 128, 0, 0, 0, 7}), parsed{proto: 58, l4: 40}},
-	{"v6 ping behind a header", packettest.WithExtension(packettest.Ping(a6.Addr(), b6.Addr(), 7, 1, nil), 60, 8), parsed{proto: 58, l4: 48, echoID: 7}},
+	{"v6 ping behind a header", packettest.WithExtension(packettest.Ping(a6.Addr(), b6.Addr(), 7, 1, nil), 60, 8), parsed{proto: 58, l4: 48, echoID: 7, query: true}},
 	{"v6 hop-by-hop and routing", packettest.WithExtension(packettest.WithExtension(udp6, 43, 24), 0, 8), parsed{proto: 17, l4: 72, ports: true}},
 	{"v6 authentication header", packettest.WithExtension(tcp6, 51, 24), parsed{proto: 6, l4: 64, ports: true}},
 	{"v6 length byte 255", packettest.WithExtension(tcp6, 60, 2048), parsed{proto: 6, l4: 2088, ports: true}},
@@ -85,7 +87,7 @@ func TestParse(t *testing.T) {
 			}
 			want := packet.Info{
 				Flow: packet.Flow{Src: src.Addr().As16(), Dst: dst.Addr().As16(), Proto: w.proto, V6: src.Addr().Is6()},
-				L4:   w.l4, FragID: w.fragID, FirstFragment: w.first, LaterFragment: w.later, EchoID: w.echoID,
+				L4:   w.l4, FragID: w.fragID, FirstFragment: w.first, LaterFragment: w.later, EchoID: w.echoID, Query: w.query,
 			}
 			if w.ports {
 				want.SrcPort, want.DstPort = src.Port(), dst.Port()

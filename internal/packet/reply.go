@@ -11,12 +11,12 @@ const (
 
 // AppendReject appends the packet that tells the sender of b that it was
 // refused: a reset for TCP, otherwise "administratively prohibited". It returns
-// dst unchanged for an ICMP error, a later fragment or a cut-off TCP header.
+// dst unchanged for an ICMP error, a reset, a later fragment or a cut-off TCP header.
 // info must be what Parse made of b, and dst's spare room must not overlap b.
 func AppendReject(dst, b []byte, info *Info) []byte {
 	l4 := b[info.L4:]
 	switch {
-	case info.LaterFragment, isICMPError(l4, info):
+	case info.LaterFragment, info.TCPFlags&RST != 0, isICMPError(l4, info):
 		return dst
 	case info.Proto == TCP:
 		return appendReset(dst, l4, info)

@@ -73,6 +73,11 @@ func TestRejectStaysSilent(t *testing.T) {
 	for _, typ := range []uint8{1, 2, 3, 4} {
 		silent = append(silent, packettest.ICMP(a6.Addr(), b6.Addr(), typ, 0, 0, udp6))
 	}
+	for _, ends := range families {
+		for _, flags := range []uint8{packet.RST, packet.RST | packet.ACK} {
+			silent = append(silent, packettest.TCP(ends[0], ends[1], packettest.Segment{Flags: flags}))
+		}
+	}
 	for _, b := range silent {
 		checkReply(t, "no reply is due", packet.AppendReject, b, nil)
 	}

@@ -91,7 +91,7 @@ func (w *world) start(n byte, edits ...func(*config.Firewall, *plane.Config)) *h
 	for _, edit := range edits {
 		edit(&rules, &cfg)
 	}
-	h.filter = must(firewall.New(rules, id.Initiating().Cert))
+	h.filter = must(firewall.New(rules, id.Initiating().Cert, id.CAs()))
 	cfg.Firewall = h.filter
 	h.peer, h.Plane = ca.Peer(spec), plane.New(cfg)
 	h.ingress, h.out, h.in = h.NewIngress(), h.NewOutbound(cfg.NewIO()), h.NewInbound(cfg.NewIO())

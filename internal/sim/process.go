@@ -57,7 +57,7 @@ func startProcess(h *Host) (*process, error) {
 			p.ports = append(p.ports, firstPoolPort+i)
 		}
 	}
-	filter, err := firewall.New(cfg.Firewall, id.Initiating().Cert)
+	filter, err := firewall.New(cfg.Firewall, id.Initiating().Cert, id.CAs())
 	if err != nil {
 		return nil, err
 	}

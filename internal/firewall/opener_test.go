@@ -1,0 +1,94 @@
+package firewall
+
+import (
+	"testing"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+const prodMayLogIn = "inbound: [{proto: any, port: 22, group: prod}], " + outboundOnly
+
+func TestAFlowThatLostItsRuleIsNotReopenedByItsReplies(t *testing.T) {
+	guest := webHost
+	guest.Groups = nil
+	for name, revoke := range map[string]func(*rig) *Peer{
+		"renewal": func(*rig) *Peer { return PeerOf(ca.Peer(guest)) },
+		"reload":  func(r *rig) *Peer { r.reload(plainHost, outboundOnly); return web },
+		"upgrade": func(r *rig) *Peer {
+			saved := r.Save(r.now)
+			*r = *newRig(t, plainHost, outboundOnly)
+			r.Inherit(saved, r.now)
+			return web
+		},
+	} {
+		for _, proto := range []string{"tcp", "udp"} {
+			t.Run(name+"/"+proto, func(t *testing.T) {
+				in, out := proto+" 10.0.0.2:999 10.0.0.1:22", proto+" 10.0.0.1:22 10.0.0.2:999"
+				r := newRig(t, plainHost, prodMayLogIn)
+				r.expect(Allow, Inbound, web, in)
+				r.expect(Allow, Outbound, web, out)
+				peer := revoke(r)
+				for range 20 { // longer than any timeout
+					r.expect(NoRule, Inbound, peer, "syn 10.0.0.2:999 10.0.0.1:22")
+					r.expect(NoRule, Inbound, peer, in)
+					r.expect(Allow, Outbound, peer, out)
+					r.expect(NoRule, Inbound, peer, in)
+					r.now = r.now.Add(time.Minute)
+					r.Sweep(r.now)
+				}
+			})
+		}
+	}
+}
+
+func TestOurOwnSYNOpensAFlowThatLostItsRule(t *testing.T) {
+	r := newRig(t, plainHost, prodMayLogIn)
+	r.expect(Allow, Inbound, web, "syn 10.0.0.2:999 10.0.0.1:22")
+	r.reload(plainHost, outboundOnly)
+	r.expect(Allow, Outbound, web, "synack 10.0.0.1:22 10.0.0.2:999")
+	r.expect(NoRule, Inbound, web, "tcp 10.0.0.2:999 10.0.0.1:22")
+	r.expect(Allow, Outbound, web, "syn 10.0.0.1:22 10.0.0.2:999")
+	r.expect(Allow, Inbound, web, "synack 10.0.0.2:999 10.0.0.1:22")
+}
+
+func TestAPingAdmitsNoPingBack(t *testing.T) {
+	for _, c := range []struct {
+		local, remote string
+		by            *Peer
+	}{{"10.0.0.1", "10.0.0.2", web}, {"[fd00::1]", "[fd00::2]", web}, {"10.0.0.1", "192.168.0.1", twin}} {
+		out, in := c.local+":7 "+c.remote+":0", c.remote+":7 "+c.local+":0"
+		r := newRig(t, plainHost, outboundOnly)
+		r.expect(Allow, Outbound, web, "ping "+out)
+		for range 2 {
+			r.expect(NoRule, Inbound, c.by, "ping "+in)
+			r.expect(Allow, Inbound, c.by, "pong "+in)
+		}
+		r.reload(plainHost, "inbound: [{proto: icmp, port: any, host: any}], "+outboundOnly)
+		r.expect(Allow, Inbound, c.by, "ping "+in)
+	}
+}
+
+func TestARemovedCAMatchesNoName(t *testing.T) {
+	const rules, open = "inbound: [{proto: tcp, port: 22, ca_name: main}]", "tcp 10.0.0.2:999 10.0.0.1:22"
+	r := newRig(t, plainHost, rules)
+	r.expect(Allow, Inbound, web, open)
+	if err := r.Reload(settings(t, rules), plainHost, []cert.Certificate{otherCA.Cert}); err != nil {
+		t.Fatal(err)
+	}
+	r.expect(NoRule, Inbound, web, open)
+	r.expect(NoRule, Inbound, web, "syn 10.0.0.2:998 10.0.0.1:22")
+}
+
+func TestAnUpgradeRevivesNoFlowThatAReloadEndedAtOtherGateways(t *testing.T) {
+	old := newRig(t, plainHost, outboundOnly)
+	old.expect(Allow, Outbound, web, "udp 10.0.0.1:1 192.168.0.1:2")
+	old.reload(plainHost, prodMayLogIn)
+	old.expect(Allow, Outbound, web, "udp 10.0.0.1:3 192.168.0.1:2")
+	next := newRig(t, plainHost, prodMayLogIn)
+	next.Inherit(old.Save(old.now), next.now)
+	for _, r := range []*rig{old, next} {
+		r.expect(NoRule, Inbound, twin, "udp 192.168.0.1:2 10.0.0.1:1")
+		r.expect(Allow, Inbound, twin, "udp 192.168.0.1:2 10.0.0.1:3")
+	}
+}

@@ -1,0 +1,26 @@
+# A peer that lost its group kept its connections
+
+**Found by** the `guards` tester, a model. Script: `guards-demoted-peer-keeps-flows`. Promise S4.
+
+**How it showed.** Inbound `tcp 2222 group: admin`, with the usual `outbound: any`. The peer was renewed without the group. New
+connections were refused, but the open one ran on: 100 reads of 100, 14 s later. A reload or an upgrade that removed the rule did the same.
+
+**Cause.** When an entry's own rule had gone, `Check` treated the flow as unknown. The server's next segment matched `outbound: any`, so the
+flow was entered again with this host as its opener, and the peer's packets passed as replies. Nebula does the same after a reload.
+
+**Fix.** If a flow has lost its rule and the other direction has one, the entry stays, with its opener and its old grant. The opener's packets
+are refused. The other side's pass by their own rule and prolong the entry. Only a packet that cannot be a reply (a bare SYN, an echo request)
+opens the flow from the other side. Both directions are treated alike. Where neither has a rule, the entry goes as before.
+
+**Wrong turns.**
+- The tester's "revoked" state refused both directions, which would refuse what a rule allows.
+- A first draft let any SYN through to the old cases. The demoted peer's own SYN then reached `default`, which removed the entry, and our next
+  segment reopened the flow. The test sends that SYN in each round.
+- `TestFirewallDifferential` compares our firewall with a real Nebula's across reloads, so it had to learn the difference. Its Nebula run has
+  the twin see every packet as an opening one, and expire an entry that it refuses. A first try looked 24 h ahead for that, and failed at rule set
+  48, whose TCP timeout is 49 h. The generator, its seed and Laneway's run are as they were.
+
+**Cost.** A UDP flow that has lost its rule stays shut while this host keeps sending on the same ports, as nothing marks a datagram as the
+first. Its outgoing packets take the slow path. A flow that was first seen midway, after a restart, has whichever side spoke first as its opener.
+
+**Tests.** `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule` and `TestAgreesWithModel`, in `internal/firewall`.
