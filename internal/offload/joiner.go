@@ -45,7 +45,7 @@ func (j *Joiner) add(payload []byte) {
 // UDP are joined only if the device takes them so (uso).
 func (j *Joiner) Start(b []byte, info *packet.Info, bare, uso bool) {
 	n := headersLen(b, info)
-	if n == 0 || !wellSized(b, info) {
+	if n == 0 || n > maxHeaders || !wellSized(b, info) {
 		j.begin(info, nil, b, 0)
 		j.bare, j.closed = false, true
 		return
@@ -57,7 +57,7 @@ func (j *Joiner) Start(b []byte, info *packet.Info, bare, uso bool) {
 	} else {
 		j.closed = !uso
 	}
-	j.closed = j.closed || info.V6 && info.L4 != packet.IPv6HeaderLen
+	j.closed = j.closed || hasOptions(info)
 }
 
 // wellSized reports whether the length fields of a TCP or UDP packet are right.

@@ -20,6 +20,8 @@ type Super struct {
 	// unsummed says that the checksum at start+offset covers only the pseudo-header.
 	unsummed      bool
 	start, offset int
+	// seeded says that a super-packet's checksum must be built on the kernel's sum of the pseudo-header.
+	seeded bool
 }
 
 // Parse reads b, which starts with the virtio header, and keeps it.
@@ -44,6 +46,7 @@ func (s *Super) Parse(b []byte) error {
 	if s.headers == 0 || s.segment == 0 || s.headers == len(s.Data) {
 		return ErrOffload
 	}
+	s.seeded = s.unsummed && hasOptions(&s.Info)
 	s.unsummed, s.start, s.offset = true, s.Info.L4, checksumOffset(s.Info.Proto)
 	return nil
 }
@@ -80,7 +83,10 @@ const timestampedHeader = 32
 
 // SliceSegment is TCPSegment for all that may be cut at any byte, as may one segment of ordinary data that has no checksum yet, and no signature.
 func (s *Super) SliceSegment() int {
-	if s.segment == 0 && s.Info.TCPFlags&^(lastOnly|tcpECE|tcpCWR) == packet.ACK && s.CanGoBare() {
+	if !s.CanGoBare() {
+		return 0
+	}
+	if s.segment == 0 && s.Info.TCPFlags&^(lastOnly|tcpECE|tcpCWR) == packet.ACK {
 		if headers := headersLen(s.Data, &s.Info); headers-s.Info.L4 <= timestampedHeader {
 			return len(s.Data) - headers
 		}
@@ -102,11 +108,7 @@ func (s *Super) IsFin() bool {
 // CanGoBare reports whether a receiver can restore the checksum from the packet
 // alone, so that it need not be computed.
 func (s *Super) CanGoBare() bool {
-	if s.segment != 0 {
-		return true
-	}
-	plain := !s.Info.V6 || s.Info.L4 == packet.IPv6HeaderLen // a routing header changes the pseudo-header
-	return s.unsummed && plain && headersLen(s.Data, &s.Info) != 0 &&
+	return s.unsummed && !hasOptions(&s.Info) && headersLen(s.Data, &s.Info) != 0 &&
 		s.start == s.Info.L4 && s.offset == checksumOffset(s.Info.Proto)
 }
 
@@ -114,7 +116,7 @@ func (s *Super) CanGoBare() bool {
 // over the end of the one before, so a packet is valid only until the next.
 type Cutter struct {
 	super    *Super
-	template [maxHeaders]byte
+	template []byte
 	done     int
 	bare     bool
 }
@@ -122,7 +124,7 @@ type Cutter struct {
 // Reset starts on s. If bare, checksums are left unfinished.
 func (c *Cutter) Reset(s *Super, bare bool) {
 	c.super, c.done, c.bare = s, 0, bare
-	copy(c.template[:], s.Data[:s.headers])
+	c.template = append(c.template[:0], s.Data[:s.headers]...)
 }
 
 // Next returns the next packet. It may be called Segments times.
@@ -132,9 +134,16 @@ func (c *Cutter) Next() []byte {
 		offset := c.done * s.segment
 		end := min(offset+s.headers+s.segment, len(b))
 		b = b[offset:end]
-		copy(b, c.template[:s.headers])
+		copy(b, c.template)
 		advance(b, &s.Info, offset, c.done, end == len(s.Data))
 		resize(b, &s.Info, len(b))
+		if at := s.start + s.offset; s.seeded {
+			// The kernel's sum counts the whole super-packet's length (RFC 1624).
+			var lengths [4]byte
+			be.PutUint16(lengths[0:], ^uint16(len(s.Data)-s.start))
+			be.PutUint16(lengths[2:], uint16(len(b)-s.start))
+			be.PutUint16(b[at:], packet.Sum(lengths[:], be.Uint16(c.template[at:])))
+		}
 		c.done++
 	}
 	if s.unsummed && !c.bare {

@@ -32,7 +32,7 @@ const (
 	// lastOnly are the TCP flags that belong to a super-packet's last byte.
 	lastOnly = packet.FIN | packet.PSH
 
-	// maxHeaders bounds the IP and transport headers of a packet that is cut or joined.
+	// maxHeaders bounds the IP and transport headers of a packet that is joined or sliced.
 	maxHeaders = 256
 )
 
@@ -72,10 +72,19 @@ func headersLen(b []byte, info *packet.Info) int {
 			n = info.L4 + size
 		}
 	}
-	if n > len(b) || n > maxHeaders {
+	if n > len(b) {
 		return 0
 	}
 	return n
+}
+
+// hasOptions reports whether a packet has IPv4 options or IPv6 extension headers. They may hold a source route or a home
+// address, which its checksum covers in place of the IP header's. So only its sender can sum it.
+func hasOptions(info *packet.Info) bool {
+	if info.V6 {
+		return info.L4 != packet.IPv6HeaderLen
+	}
+	return info.L4 != packet.IPv4HeaderLen
 }
 
 // checksumOffset returns where a TCP or UDP header keeps its checksum.

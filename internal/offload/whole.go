@@ -18,7 +18,7 @@ func (w *Whole) Reset(first []byte, segment int) ([]byte, error) {
 		return nil, err
 	}
 	n, total := headersLen(first, &w.Info), Length(first, w.Info.V6)
-	if w.Info.Proto != packet.TCP || n == 0 || total < len(first) || total > MaxPacket {
+	if w.Info.Proto != packet.TCP || n == 0 || n > maxHeaders || total < len(first) || total > MaxPacket {
 		return nil, ErrOffload
 	}
 	w.headers, w.segment, w.payload = append(w.headers[:0], first[:n]...), segment, total-n
