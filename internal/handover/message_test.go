@@ -20,6 +20,8 @@ const released = "testdata/version1.gob"
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Conn{}, "Closed"),
 	cmpopts.IgnoreFields(Peer{}, "Seen", "Hints"),
+	cmpopts.IgnoreFields(Window{}, "Classes", "Unused"),
+	cmpopts.IgnoreFields(Relay{}, "Newest"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate"),
 	cmpopts.IgnoreFields(Lane{}, "MinRTT"),

@@ -155,6 +155,8 @@ type Relay struct {
 	Middle, Forwards bool
 	Other            uint32
 	NewForm          bool
+	// Newest is the highest counter of the frames that have been passed on.
+	Newest uint64
 }
 
 // Session is a tunnel's keys, and how far each has been used.
@@ -218,6 +220,17 @@ type Window struct {
 	Missing []uint64
 	// Accepted is the count for reports.
 	Accepted uint32
+	// Classes, if there are any, take the place of Next and Missing, which are otherwise class 0's. Unused, unless it is zero,
+	// stands for each other class. They are numbered as by plane's replayClass, for the sockets that are handed over.
+	Classes []Seen
+	Unused  Seen
+}
+
+// Seen is the replay window of one class of a session's datagrams. Next and Missing are as in Window.
+type Seen struct {
+	Class   uint16
+	Next    uint64
+	Missing []uint64
 }
 
 // Lane is a lane's secrets, and how far each direction has got.

@@ -75,7 +75,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		e := t.relays.byFar[far]
 		relay := handover.Relay{
 			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
-			Middle: e.middle, Forwards: e.relay.Forwarding(), NewForm: e.form == wire.NewForm,
+			Middle: e.middle, Forwards: e.relay.Forwarding(), NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
 		}
 		if e.other != nil {
 			relay.Other = uint32(e.other.local)
@@ -172,6 +172,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		if e == nil {
 			return fmt.Errorf("relay index %d is in use", r.LocalIndex)
 		}
+		e.relay.Inherit(r.Newest)
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm
 		} else {

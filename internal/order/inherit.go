@@ -39,6 +39,36 @@ func (w *Window) Inherit(next uint64, missing []uint64) {
 	w.ring[top%windowWords] &= ^uint64(0) >> (63 - w.highest%64)
 }
 
+// Save returns what ws has accepted. To a reader that knows no classes, it refuses at least as much.
+func (ws *Windows) Save() handover.Window {
+	var first handover.Seen
+	if first.Next, first.Missing = ws.first.Save(); len(ws.others) == 0 {
+		return handover.Window{Next: first.Next, Missing: first.Missing, Unused: ws.unused}
+	}
+	saved := handover.Window{Next: ws.highest + 1, Classes: []handover.Seen{first}, Unused: ws.unused}
+	for i, w := range ws.others {
+		if w != nil {
+			next, missing := w.Save()
+			saved.Classes = append(saved.Classes, handover.Seen{Class: uint16(i + 1), Next: next, Missing: missing})
+		}
+	}
+	return saved
+}
+
+// Inherit makes new Windows refuse what those that were saved would. The one window of a release that knew no classes stands for each.
+func (ws *Windows) Inherit(saved handover.Window) {
+	ws.highest, ws.unused = max(saved.Next, 1)-1, saved.Unused
+	if saved.Unused.Next == 0 {
+		ws.unused = handover.Seen{Next: saved.Next, Missing: saved.Missing}
+	}
+	if len(saved.Classes) == 0 {
+		ws.first.Inherit(saved.Next, saved.Missing)
+	}
+	for _, c := range saved.Classes {
+		ws.of(int(c.Class)).Inherit(c.Next, c.Missing)
+	}
+}
+
 // Save returns what has been delivered from each sender and what is held, but no ranks. Nothing else may be using the Guard.
 func (g *Guard) Save() map[*Sender]*handover.Order {
 	saved := map[*Sender]*handover.Order{}

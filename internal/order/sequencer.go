@@ -59,7 +59,9 @@ func (s *Sequencer[T]) Start(first uint64, hold time.Duration, now mono.Time) {
 
 // ExpectReordering says that until a time, datagrams may be overtaken by as much as hold.
 func (s *Sequencer[T]) ExpectReordering(hold time.Duration, until mono.Time) {
-	s.brief, s.briefUntil = hold, until
+	if until > s.briefUntil {
+		s.brief, s.briefUntil = hold, until
+	}
 }
 
 // Arrive places seq.

@@ -24,7 +24,7 @@ type receiver struct {
 
 	// mu is held from the replay check until the device has the packets.
 	mu        sync.Mutex
-	window    order.Window
+	window    order.Windows
 	sequence  order.Sequencer[*held]
 	accepted  uint32
 	spanning  spanning
@@ -50,6 +50,26 @@ func (d *datagram) seq() uint64 {
 		return d.Counter & wire.MaxSequence
 	}
 	return d.Counter
+}
+
+// The replay classes of Nebula's session. Its data and frames take one more for each receiving socket.
+const (
+	messageClass = iota
+	lighthouseClass
+	firstDataClass
+)
+
+// replayClass keeps apart what udp's sorting program may put in different sockets, by fields that the tag covers.
+// A leg and lane control each come to one socket.
+func (p *Plane) replayClass(d *datagram) int {
+	switch d.Type {
+	case wire.TypeData:
+		return firstDataClass + int(d.Index%wire.Index(p.cfg.Receivers))
+	case wire.TypeLighthouse:
+		return lighthouseClass
+	default:
+		return messageClass
+	}
 }
 
 // OnlyAcks reports whether all that Open has unsealed looks like bare TCP acknowledgements.
@@ -93,7 +113,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 		d := &batch[i]
 		seq := d.seq()
 		ahead := seq > r.window.Highest()+1
-		switch r.window.Accept(seq) {
+		switch r.window.Accept(p.replayClass(d), seq) {
 		case order.Duplicate:
 			p.drop(DropReplay, 1)
 			continue
@@ -152,7 +172,7 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	}
 	current := t.path.Load()
 	// A request shows only that the peer's direction works. Our reply lets it move first.
-	if current.Relay != nil && t.Laneway() && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
+	if current.Relay != nil && d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestRequest {
 		return
 	}
 	if (current.Relay != nil || current.Addr != d.from.Addr) && now.Sub(t.roamed.get()) >= roamGap {
@@ -161,9 +181,10 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 	}
 }
 
-// noteFrame allows for a Laneway hop's change of path. Frames have no legs, and the host beyond a relay may keep no order.
+// noteFrame allows for a hop's change of path. Frames have no legs, and the host beyond a relay
+// may keep no order. A Nebula's first datagram on a new path is usually a test reply.
 func (r *receiver) noteFrame(d *datagram, now mono.Time) {
-	if d.relay == nil || d.from == r.from || !r.lane.tunnel.Laneway() {
+	if d.from == r.from || d.relay == nil && (!r.from.Addr.IsValid() || r.lane.tunnel.Laneway()) {
 		return
 	}
 	if r.from.Addr.IsValid() {
@@ -241,7 +262,7 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.plane.drop(DropNoRelay, 1)
 		return
 	}
-	if in.late && d.rx.lane.tunnel.Laneway() && !onward.hop.Laneway() { // which would deliver it out of order
+	if d.relay.overtaken(d) && !onward.hop.Laneway() { // which would deliver it out of order
 		in.dropLate(1)
 		return
 	}

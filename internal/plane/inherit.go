@@ -93,8 +93,9 @@ func saveCounters(tx *sender, rx *receiver) handover.Counters {
 }
 
 func (r *receiver) save() handover.Window {
-	next, missing := r.window.Save()
-	return handover.Window{Next: next, Missing: missing, Accepted: r.accepted}
+	saved := r.window.Save()
+	saved.Accepted = r.accepted
+	return saved
 }
 
 func (sv *Saver) lane(l *Lane) handover.Lane {
@@ -117,6 +118,12 @@ func (sv *Saver) lane(l *Lane) handover.Lane {
 
 // Forwarding reports whether frames that arrive on r are passed on.
 func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
+
+// Newest returns the highest counter of the frames that r has passed on.
+func (r *Relay) Newest() uint64 { return r.newest }
+
+// Inherit takes what Newest returned in another process.
+func (r *Relay) Inherit(newest uint64) { r.newest = newest }
 
 // Inherit continues another process's generations. It comes before any tunnel is added.
 func (p *Plane) Inherit(saved *handover.State) {
@@ -275,7 +282,7 @@ func (s *sender) inherit(saved handover.Counters) {
 }
 
 func (r *receiver) inherit(saved handover.Window, now mono.Time) {
-	r.window.Inherit(saved.Next, saved.Missing)
+	r.window.Inherit(saved)
 	r.sequence.Start(saved.Next, 0, now)
 	r.accepted = saved.Accepted
 	r.progress.Store(saved.Next<<32 | uint64(saved.Accepted))

@@ -20,6 +20,10 @@ type Relay struct {
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
 	used     instant
+	// newest is the highest counter of the frames that have been passed on, and from is where that one came from.
+	// The lock of the hop's receiver guards them.
+	newest uint64
+	from   Path
 
 	capping sync.Mutex // guards backlog
 	backlog *backlog
@@ -61,6 +65,16 @@ func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }
 func (r *Relay) ForwardTo(onward *Relay) {
 	r.onward.Store(onward)
 	r.forwards.Store(true)
+}
+
+// overtaken takes a frame that is to be passed on, and reports whether a later one of r's has been. A Nebula's threads
+// send the frames of different flows out of turn, so from a Nebula only one that came by another path counts.
+func (r *Relay) overtaken(d *datagram) bool {
+	if d.Counter < r.newest {
+		return r.hop.Laneway() || d.from != r.from
+	}
+	r.newest, r.from = d.Counter, d.from
+	return false
 }
 
 // LastUsed returns when a frame was last sent or received.

@@ -111,9 +111,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.nebulaTx = newSender(t.base, spec.Send, wire.FirstCounter, nebulaLimit)
 	t.nebulaRx = newReceiver(t.base, spec.Recv)
 	t.nebulaRx.sequence.Start(wire.FirstCounter, 0, now)
-	for used := range uint64(wire.FirstCounter) {
-		t.nebulaRx.window.Accept(used)
-	}
+	t.nebulaRx.window.Start(wire.FirstCounter)
 	if spec.Offer != nil {
 		t.prepareLanes(&spec, now)
 	}
