@@ -158,18 +158,24 @@ func TestDiscoveryCalculatesAnAddress(t *testing.T) {
 	converse(t, a.v4(), s.add("b", "1.9.5", lab.DaemonOptions{}).v4())
 }
 
+// withHostsFile returns a file, and a program that runs our daemon with it for /etc/hosts, in a mount namespace of its own.
+func (s *site) withHostsFile(h *lab.Host) (hosts, wrapper string) {
+	hosts, wrapper = filepath.Join(s.Dir, "hosts"), filepath.Join(s.Dir, "with-hosts")
+	script := filepath.Join(s.Dir, "script")
+	check(s.t, os.WriteFile(script, fmt.Appendf(nil, `#!/bin/sh
+exec unshare --mount sh -c 'mount --bind "$0" /etc/hosts && exec "$@"' %q %q "$@"
+`, hosts, software(s.t, ours).Binary), 0o600))
+	// A child makes the copy that runs, since another test's fork may hold ours open for writing.
+	runIn(s.t, h.Machine, "install -m 700 %s %s", script, wrapper)
+	return hosts, wrapper
+}
+
 func TestDiscoveryFollowsANameInTheStaticMap(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, lab.Options{})
 	old := s.add("named", "1.11.1", lab.DaemonOptions{})
 
-	// The daemon gets a hosts file of its own, in a mount namespace of its own.
-	hosts, script, wrapper := filepath.Join(s.Dir, "hosts"), filepath.Join(s.Dir, "script"), filepath.Join(s.Dir, "with-hosts")
-	check(t, os.WriteFile(script, fmt.Appendf(nil, `#!/bin/sh
-exec unshare --mount sh -c 'mount --bind "$0" /etc/hosts && exec "$@"' %q %q "$@"
-`, hosts, software(t, ours).Binary), 0o600))
-	// A child makes the copy that runs, since another test's fork may hold ours open for writing.
-	runIn(t, old.Host.Machine, "install -m 700 %s %s", script, wrapper)
+	hosts, wrapper := s.withHostsFile(old.Host)
 	publish := func() { check(t, os.WriteFile(hosts, fmt.Appendln(nil, old.Host.Underlay(), "named.test"), 0o600)) }
 	publish()
 	a := s.add("a", ours, lab.DaemonOptions{Binary: wrapper, Settings: lab.Settings{

@@ -51,6 +51,14 @@ func (n node) reinstall() {
 	check(n.t, os.Symlink(software(n.t, ours).Binary, n.Binary()))
 }
 
+// interruptAt installs a go-between that acts on its victim at a step of the next upgrade.
+func (n node) interruptAt(victim string, step handover.Step) {
+	n.t.Helper()
+	self, err := os.Executable()
+	check(n.t, err)
+	n.install(fmt.Sprintf(`%s="%s %d %s" exec %s "$@"`, interruptEnv, victim, step, software(n.t, ours).Binary, self))
+}
+
 func (n node) upgrade() {
 	n.t.Helper()
 	old := n.Process()
@@ -252,8 +260,6 @@ func TestUpgradeAppliesANewBlocklist(t *testing.T) {
 
 func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 	t.Parallel()
-	self, err := os.Executable()
-	check(t, err)
 	for _, victim := range []string{"old", "new"} {
 		t.Run(victim, func(t *testing.T) {
 			t.Parallel()
@@ -269,7 +275,7 @@ func TestUpgradeIsInterruptedAtEachStep(t *testing.T) {
 			running = append(running, startLoad(t, a.v4(), n[1].v4(), modestTCP, modestUDP))
 			awaitFlow(n[1], a) // the loads open their sockets on a's address, which goes with its daemon
 			for step := 1; step <= 6; step++ {
-				a.install(fmt.Sprintf(`%s="%s %d %s" exec %s "$@"`, interruptEnv, victim, step, o.Binary, self))
+				a.interruptAt(victim, handover.Step(step))
 				old, tunnel := a.Process(), a.peer(n[2]).LocalIndex
 				if _, err := a.Upgrade(t.Context()); err == nil || old.Running() != (victim == "new") {
 					t.Fatalf("step %d: %v, and the old process runs: %v", step, err, old.Running())
@@ -301,7 +307,9 @@ func TestUpgradeKeepsGatewaysFromTheSystemsRoutes(t *testing.T) {
 	s := newSite(t, lab.Options{})
 	s.addLighthouse(ours, lab.DaemonOptions{})
 	gateway, behind := s.addGateway("gateway", ours, lab.DaemonOptions{})
-	a := s.add("a", ours, configured(lab.Settings{"tun.use_system_route_table": true}))
+	o := replaceable(t)
+	o.Settings = lab.Settings{"tun.use_system_route_table": true}
+	a := s.add("a", ours, o)
 	a.run(fmt.Sprint("ip route add ", gateway.Host.LAN(), " via ", gateway.Host.Overlay))
 	if !answers(t, a.v4(), behind.Addr, patience) {
 		t.Fatal("no answer from behind the gateway")
@@ -310,18 +318,20 @@ func TestUpgradeKeepsGatewaysFromTheSystemsRoutes(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	a.upgrade()
 	gateway.upgrade()
+	a.interruptAt("new", handover.StepRestored)
+	if _, err := a.Upgrade(t.Context()); err == nil {
+		t.Error("an upgrade whose successor was killed has succeeded")
+	}
 	running.finish().onceInOrder().losesAtMost(0)
 }
 
 func TestUpgradeGivesUpOnASuccessorThatHangs(t *testing.T) {
 	t.Parallel()
-	self, err := os.Executable()
-	check(t, err)
 	_, n := newFleet(t, lab.Options{}, replaceable(t), software(t, ours))
 	a, b := n[0], n[1]
 	a.reach(b, patience)
 	running := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200})
-	a.install(fmt.Sprintf(`%s="hang %d %s" exec %s "$@"`, interruptEnv, handover.StepRestored, software(t, ours).Binary, self))
+	a.interruptAt("hang", handover.StepRestored)
 	if _, err := a.Upgrade(t.Context()); err == nil || !strings.Contains(err.Error(), "did not answer") {
 		t.Errorf("got %v", err)
 	}

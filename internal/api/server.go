@@ -66,7 +66,9 @@ func answer[Reply any](f func(*http.Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := f(r)
 		if err != nil {
-			refuse(w, err)
+			if !resumed(w, r, err) {
+				refuse(w, err)
+			}
 			return
 		}
 		data, err := json.Marshal(reply)

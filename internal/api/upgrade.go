@@ -29,6 +29,26 @@ func WithUpgrade(rest http.Handler, upgrade func(context.Context) (*Upgrade, err
 	return mux
 }
 
+type cutShortKey struct{}
+
+// Resuming sends a request back to the socket if a handover has cut it short. Whichever process carries on finds it there.
+func Resuming(h http.Handler, cutShort func(error) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), cutShortKey{}, cutShort)))
+	})
+}
+
+// resumed reports whether a request that has failed is to be made again, and has told the client so.
+func resumed(w http.ResponseWriter, r *http.Request, err error) bool {
+	cutShort, ok := r.Context().Value(cutShortKey{}).(func(error) bool)
+	if !ok || !cutShort(err) {
+		return false
+	}
+	w.Header().Set("Connection", "close")
+	http.Redirect(w, r, r.URL.RequestURI(), http.StatusTemporaryRedirect)
+	return true
+}
+
 // Upgrade makes the daemon hand over to the binary that is now at its path.
 func (c *Client) Upgrade(ctx context.Context) (*Upgrade, error) {
 	reply, err := call[*Upgrade](ctx, c, http.MethodPost, "upgrade", nil, upgradeWait)

@@ -48,6 +48,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	random := rand.New(rand.NewChaCha8(seed))
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger)}
+	p.dns.SetHost(cfg, id)
 	var err error
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
-		Routes:    route.New(id.Networks(), cfg.Tun, nil),
+		Routes:    route.New(id.Networks(), cfg.Tun, edge.systemRoutes(cfg)),
 		Networks:  id.Networks(),
 		Receivers: edge.ports.Receivers(),
 		Device:    edge.device != nil,

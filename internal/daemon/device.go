@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"time"
 
 	"laneway/internal/api"
 	"laneway/internal/config"
@@ -38,6 +39,16 @@ func (p *parts) keepDevice(ctx context.Context) {
 	if err != nil {
 		p.log.Error("The device will not be repaired", "error", err)
 	}
+}
+
+// systemRoutes spares the packets that wait in the device the wait for the watcher's first look. That reports any error.
+func (e *edge) systemRoutes(cfg *config.Config) (routes []config.UnsafeRoute) {
+	if cfg.Tun.UseSystemRouteTable && e.device != nil {
+		once, stop := context.WithTimeout(context.Background(), time.Second)
+		defer stop()
+		_ = e.device.WatchRoutes(once, 0, func(found []config.UnsafeRoute) { routes = found; stop() })
+	}
+	return routes
 }
 
 // openDevice takes the device from an old process, or from systemd after a crash, or else makes it.

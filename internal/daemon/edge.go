@@ -48,15 +48,15 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 			_ = e.Close() // the first error is the one to report
 		}
 	}()
-	host, err := listenHost(ctx, cfg.Listen.Host)
-	if err != nil {
-		return nil, fmt.Errorf("listen.host: %w", err)
-	}
-	queues, receivers := pump.Sizes(cfg.Routines)
 	var inherited []int
 	if old != nil {
 		inherited = old.Sockets
 	}
+	host, err := listenHost(ctx, cfg.Listen.Host, inherited)
+	if err != nil {
+		return nil, fmt.Errorf("listen.host: %w", err)
+	}
+	queues, receivers := pump.Sizes(cfg.Routines)
 	e.ports, err = udp.Listen(udp.Options{
 		Host:        host,
 		Port:        cfg.Listen.Port,
@@ -96,9 +96,14 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	return e, nil
 }
 
-func listenHost(ctx context.Context, host string) (netip.Addr, error) {
+// listenHost looks a name up only if no sockets are inherited. Those stay where they are bound, as they do at a reload.
+func listenHost(ctx context.Context, host string, inherited []int) (netip.Addr, error) {
 	if addr, err := netip.ParseAddr(host); err == nil {
 		return addr.Unmap(), nil
+	}
+	if len(inherited) > 0 {
+		bound, err := udp.BoundTo(inherited[0])
+		return bound.Addr(), err
 	}
 	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	if err != nil {

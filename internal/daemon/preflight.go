@@ -16,7 +16,7 @@ func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
 		return nil, err
 	}
 	cfg := l.file.Config
-	host, err := listenHost(ctx, cfg.Listen.Host)
+	host, err := listenHost(ctx, cfg.Listen.Host, nil)
 	if err != nil {
 		return nil, l.file.Problem("listen.host", "%v", err)
 	}

@@ -41,16 +41,19 @@ type process struct {
 	socket  *controlSocket
 	edge    *edge
 	started mono.Time
-	hangups chan os.Signal
+	// hangups holds a SIGHUP until it is served, and stops a SIGTERM or SIGINT for the successor.
+	hangups, stops chan os.Signal
+	successor      *os.Process // once it has taken over
 }
 
 // Run runs a host until ctx ends, SIGTERM or SIGINT arrives, or it has handed over. SIGHUP reloads it.
 func Run(ctx context.Context, opts Options) (err error) {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stop()
-	d := &process{Options: opts, started: mono.Now(), hangups: make(chan os.Signal, 1)}
+	d := &process{Options: opts, started: mono.Now(), hangups: make(chan os.Signal, 1), stops: make(chan os.Signal, 1)}
 	signal.Notify(d.hangups, syscall.SIGHUP)
-	defer signal.Stop(d.hangups)
+	signal.Notify(d.stops, syscall.SIGTERM, syscall.SIGINT)
+	defer d.passOnSignals()
 	debug.SetGCPercent(gcPercent)
 	defer d.close()
 
@@ -87,7 +90,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 			return err
 		}
 		current, began = next.current, func(context.Context) {}
-		if p, err = d.handOver(ctx, p, next); p == nil {
+		if p, err = d.handOver(p, next); p == nil {
 			return err
 		}
 	}
@@ -150,10 +153,15 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	p.start(running, group)
 
 	upgrades := make(upgradeRequests)
-	group.Go(func() error { return d.socket.serve(running, api.WithUpgrade(api.Handler(backend), upgrades.request)) })
+	handler := api.Resuming(api.WithUpgrade(api.Handler(backend), upgrades.request), func(err error) bool {
+		return handingOver(ctx) && (errors.Is(err, errStopping) || errors.Is(err, context.Canceled))
+	})
+	group.Go(func() error { return d.socket.serve(running, handler) })
 	var next *succession
+	settled := make(chan struct{})
 	group.Go(func() error {
 		settings.begin(ctx)
+		<-settled // until then a predecessor would take this process's exit for a failure, and carry on beside its successor
 		for next == nil && ctx.Err() == nil {
 			if answer := settings.follow(ctx, d.hangups, upgrades); answer != nil {
 				next = d.prepare(ctx, p, settings.current.Load(), answer)
@@ -166,8 +174,9 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	})
 
 	began(ctx)
+	close(settled)
 	<-ctx.Done()
-	if errors.Is(context.Cause(ctx), errHandingOver) {
+	if handingOver(ctx) {
 		if err := group.Wait(); err != nil {
 			next.abort(err)
 			return nil, fmt.Errorf("%w: %w", ErrDataPath, err)

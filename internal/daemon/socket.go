@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +23,10 @@ type controlSocket struct {
 	file *os.File
 	path string
 	// shared says that another process has the socket too, and so it must not be removed.
-	shared  bool
-	servers []*http.Server
+	shared bool
+	// server is the latest, and draining counts the earlier ones that still have a request.
+	server   *http.Server
+	draining sync.WaitGroup
 }
 
 func openControlSocket(c config.Control, id *pki.Identity) (*controlSocket, error) {
@@ -61,14 +64,14 @@ func (s *controlSocket) serve(ctx context.Context, handler http.Handler) error {
 	_ = unix.Listen(s.fd, unix.SOMAXCONN) // clients take the last process to call this for the daemon
 	l, err := net.FileListener(s.file)
 	if err == nil {
-		server := &http.Server{
+		s.drain()
+		s.server = &http.Server{
 			Handler:           handler,
 			BaseContext:       func(net.Listener) context.Context { return ctx },
 			ReadHeaderTimeout: api.DefaultTimeout,
 		}
-		s.servers = append(s.servers, server)
 		defer context.AfterFunc(ctx, func() { _ = l.Close() })()
-		err = server.Serve(l)
+		err = s.server.Serve(l)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -82,10 +85,18 @@ func (s *controlSocket) close() {
 		_ = os.Remove(s.path)
 	}
 	_ = s.file.Close()
-	grace, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	for _, server := range s.servers {
-		_ = server.Shutdown(grace) // a client that will not read its answer cannot hold up the exit
-		_ = server.Close()
+	s.drain()
+	s.draining.Wait()
+}
+
+// drain lets go of the latest server, and so of its parts, once its requests have ended.
+func (s *controlSocket) drain() {
+	if server := s.server; server != nil {
+		s.draining.Go(func() {
+			grace, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			_ = server.Shutdown(grace) // a client that will not read its answer cannot hold up the exit
+			_ = server.Close()
+		})
 	}
 }

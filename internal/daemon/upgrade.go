@@ -7,12 +7,12 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"laneway/internal/api"
@@ -20,7 +20,6 @@ import (
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
-	"laneway/internal/route"
 	"laneway/internal/upgrade"
 )
 
@@ -35,6 +34,8 @@ const (
 )
 
 var errHandingOver = errors.New("handing over")
+
+func handingOver(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errHandingOver) }
 
 // upgradeRequests carries the API's requests to the goroutine that reloads, so that the two never overlap.
 type upgradeRequests chan chan<- upgraded
@@ -132,7 +133,7 @@ func (d *process) carryOn(answer chan<- upgraded, why error) {
 }
 
 // handOver gives the state of parts that have stopped to the successor. If that fails, it returns new parts to carry on with.
-func (d *process) handOver(ctx context.Context, stopped *parts, next *succession) (*parts, error) {
+func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	defer holdCollector()()
 	stopped.plane.Flush(mono.Now())
 	changed := make(chan []handover.Conn)
@@ -153,14 +154,18 @@ func (d *process) handOver(ctx context.Context, stopped *parts, next *succession
 	d.notify(fmt.Sprintf("MAINPID=%d", next.Process.Pid))
 	next.answer <- upgraded{reply: &api.Upgrade{PID: next.Process.Pid, Version: next.Release, Peers: peers}}
 	d.log.Info("Handed over", "pid", next.Process.Pid, "version", next.Release, "peers", peers)
-	// Signals that came meanwhile were meant for the daemon, whichever process that is.
-	if len(d.hangups) > 0 {
-		_ = next.Process.Signal(syscall.SIGHUP)
-	}
-	if ctx.Err() != nil {
-		_ = next.Process.Signal(syscall.SIGTERM)
-	}
+	d.successor = next.Process
 	return nil, nil
+}
+
+// passOnSignals is the last thing that a process does. What came during a handover was meant for the daemon, whichever process that is.
+func (d *process) passOnSignals() {
+	for _, signals := range []chan os.Signal{d.hangups, d.stops} {
+		signal.Stop(signals) // which waits for one that is on its way
+		if d.successor != nil && len(signals) > 0 {
+			_ = d.successor.Signal(<-signals)
+		}
+	}
 }
 
 // rebuild makes new parts in this process, from its own saved state.
@@ -182,7 +187,6 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
 	room := len(old.Conntrack)*flowMemory + len(old.Certs)*peerMemory
 	old.Setup = handover.Setup{} // which frees it
-	p.readSystemRoutes(current)
 	defer holdCollector()()
 	warmHeap(room)
 	paused := mono.Now()
@@ -217,19 +221,6 @@ func warmHeap(bytes int) {
 		room[i] = 1
 	}
 	runtime.GC()
-}
-
-// readSystemRoutes spares inherited flows the wait for the watcher's first look. That reports any error.
-func (p *parts) readSystemRoutes(c *inForce) {
-	if !c.cfg.Tun.UseSystemRouteTable || p.edge.device == nil {
-		return
-	}
-	once, stop := context.WithCancel(context.Background())
-	defer stop()
-	_ = p.edge.device.WatchRoutes(once, 0, func(routes []config.UnsafeRoute) {
-		p.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, routes))
-		stop()
-	})
 }
 
 func (p *parts) inherit(state *handover.State) error {

@@ -33,9 +33,16 @@ type listener struct {
 	done       chan struct{}
 }
 
-// NewServer returns a Server that does nothing until Reload.
+// NewServer returns a Server that does nothing until SetHost or Reload.
 func NewServer(log *slog.Logger) *Server {
 	return &Server{log: log}
+}
+
+// SetHost has a lighthouse keep names from here on, even while DNS is off, so that turning it on finds them.
+func (s *Server) SetHost(cfg *config.Config, id *pki.Identity) {
+	if cfg.Lighthouse.AmLighthouse {
+		s.zone.setSelf(id)
+	}
 }
 
 // Reload starts, moves or stops the listener to match cfg. If it cannot listen,
@@ -43,11 +50,8 @@ func NewServer(log *slog.Logger) *Server {
 func (s *Server) Reload(cfg *config.Config, id *pki.Identity) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.SetHost(cfg, id)
 	c := &cfg.Lighthouse
-	if c.AmLighthouse {
-		// Names are kept even while DNS is off, so that turning it on finds them.
-		s.zone.setSelf(id)
-	}
 	wanted := c.AmLighthouse && c.ServeDNS
 	if wanted && s.listener != nil && s.listener.configured == c.DNS {
 		return nil

@@ -104,14 +104,20 @@ func (s *Socket) allowSharing() error {
 }
 
 func (s *Socket) localPort() (uint16, error) {
-	local, err := unix.Getsockname(s.fd)
+	local, err := BoundTo(s.fd)
+	return local.Port(), err
+}
+
+// BoundTo returns the address of a socket, with no zone.
+func BoundTo(fd int) (netip.AddrPort, error) {
+	local, err := unix.Getsockname(fd)
 	switch local := local.(type) {
 	case *unix.SockaddrInet4:
-		return uint16(local.Port), nil
+		return netip.AddrPortFrom(netip.AddrFrom4(local.Addr), uint16(local.Port)), nil
 	case *unix.SockaddrInet6:
-		return uint16(local.Port), nil
+		return netip.AddrPortFrom(netip.AddrFrom16(local.Addr), uint16(local.Port)), nil
 	}
-	return 0, fmt.Errorf("read the bound port: %w", err)
+	return netip.AddrPort{}, fmt.Errorf("read the bound port: %w", err)
 }
 
 func (s *Socket) close() error {
