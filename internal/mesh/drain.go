@@ -66,8 +66,13 @@ func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
 // replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
 func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
 	t := old.peer.primary
-	if old.stage == live && old.peer.drain.tunnel == nil && old.Path() != t.Path() && !old.Laneway() && !t.Laneway() && !n.self.asNebula {
+	switch {
+	case old.stage != live || old.Path() == t.Path() || old.Laneway() || t.Laneway() || n.self.asNebula:
+	case old.peer.drain.tunnel == nil:
 		n.refuseStragglers(old, now)
+	case len(old.relays.byFar) > 0 && !t.relayed(): // so that its entries move between two hops on one path
+		old.SetPath(t.Path())
+		old.nebula.spare.Moved()
 	}
 }
 

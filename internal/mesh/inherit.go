@@ -136,11 +136,12 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 	for _, t := range h.tunnels {
 		for _, saved := range t.saved.Relays {
 			e, other := h.relays.byIndex[wire.Index(saved.LocalIndex)], h.relays.byIndex[wire.Index(saved.Other)]
-			if e.other = other; other != nil && saved.Forwards && h.self.cfg.Relay.AmRelay {
-				e.relay.ForwardTo(other.relay)
+			if e.other = other; other != nil && other.granted == 0 {
+				e.onward = other.predecessor()
 			}
 		}
 	}
+	h.relays.forwardAll()
 	return nil
 }
 
@@ -172,7 +173,9 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		if e == nil {
 			return fmt.Errorf("relay index %d is in use", r.LocalIndex)
 		}
-		e.relay.Inherit(r.Newest)
+		if e.relay.Inherit(r.Newest); r.RemoteIndex != 0 {
+			e.granted = t.created
+		}
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm
 		} else {
@@ -203,13 +206,14 @@ func (h *Successor) Resume(now mono.Time) {
 		switch {
 		case t.peer.primary != nil:
 			if h.lifecycle.retire(t.tunnel, now); t.saved.Closing {
-				t.stage = closing
+				t.markClosed(now)
 			}
 		case t.saved.Closing:
 			h.lifecycle.remove(t.tunnel, "replaced", now)
 		default:
 			h.lifecycle.promote(t.tunnel, now)
 			h.discovery.Inherit(t.cert, t.of, now)
+			h.relays.resume(t.tunnel, now)
 		}
 	}
 	for _, t := range h.tunnels {

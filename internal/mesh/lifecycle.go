@@ -129,6 +129,7 @@ func (r *lifecycle) sendClose(t *tunnel, now mono.Time) {
 func (r *lifecycle) close(t *tunnel, why string, now mono.Time) {
 	if t.stage == live || t.stage == unconfirmed {
 		r.sendClose(t, now)
+		r.closeAheadOfHandshake(t, now)
 	}
 	r.remove(t, why, now)
 }

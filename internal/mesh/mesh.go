@@ -252,9 +252,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	m.self.cfg, m.self.id, m.self.host = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
-	if !cfg.Relay.AmRelay {
-		m.relays.stopForwarding()
-	}
+	m.relays.forwardAll()
 	for _, t := range m.table.all() {
 		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {
 			m.roaming.arm(t, now)

@@ -48,11 +48,14 @@ type relayEntry struct {
 	// middle says that this host is the relay, and other is then the opposite hop's entry.
 	middle bool
 	other  *relayEntry
+	// onward is where its frames go, which is an earlier hop's entry until other is granted.
+	onward *relayEntry
 	form   wire.AddrForm
-	asked  mono.Time
-	// timer repeats a request in the middle, and checks for disuse at an end.
-	timer         *timer.Timer
-	inHop, inHost *list.Element
+	// granted is when the last response on this hop came or left, or 0.
+	asked, granted mono.Time
+	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
+	repeat, expiry *timer.Timer
+	inHop, inHost  *list.Element
 }
 
 func (h *relayHop) indexFor(far netip.Addr) wire.Index {
@@ -61,15 +64,6 @@ func (h *relayHop) indexFor(far netip.Addr) wire.Index {
 }
 
 func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.relay.LastUsed()) }
-
-func (t *tunnel) relaysBusy(now mono.Time) bool {
-	for _, e := range t.relays.byFar {
-		if now.Sub(e.relay.LastUsed()) < relayIdle {
-			return true
-		}
-	}
-	return false
-}
 
 // entry returns hop's entry for far, or nil if there is no room or it has the other role.
 func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) *relayEntry {
@@ -99,6 +93,9 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	h := &hop.relays
 	if h.byFar == nil {
 		h.byFar = map[netip.Addr]*relayEntry{}
+		if hop.mayBeOldNebula() {
+			hop.LeaveFirstWindow(now)
+		}
 	}
 	relay, err := r.plane.AddRelay(hop.Tunnel, index)
 	if err != nil {
@@ -108,9 +105,12 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	h.byFar[far], r.byIndex[index] = e, e
 	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
 	if middle {
-		relay.ForwardTo(nil)
+		if earlier := e.predecessor(); earlier != nil {
+			e.onward = earlier.onward
+		}
+		r.forward(e)
 	} else {
-		e.timer = r.timers.New(func(now mono.Time) { r.expire(e, now) })
+		e.expiry = r.timers.New(func(now mono.Time) { r.expire(e, now) })
 		r.expire(e, now)
 	}
 	return e
@@ -131,7 +131,7 @@ func (r *relays) entryOf(path plane.Path) *relayEntry {
 // expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
 func (r *relays) expire(e *relayEntry, now mono.Time) {
 	if now.Sub(e.lastUsed()) < relayIdle || len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
-		e.timer.Set(onGrid(now.Add(relayLinger)))
+		e.expiry.Set(onGrid(now.Add(relayLinger)))
 	} else {
 		r.remove(e, now)
 	}
@@ -161,7 +161,8 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 
 // remove ends an entry, the other half of its pair, and the tunnels that had no other way.
 func (r *relays) remove(e *relayEntry, now mono.Time) {
-	e.timer.Stop()
+	e.repeat.Stop()
+	e.expiry.Stop()
 	delete(e.hop.relays.byFar, e.far)
 	delete(r.byIndex, e.local)
 	e.hop.relays.order.Remove(e.inHop)
@@ -171,11 +172,15 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
 	other := e.other
-	if e.other = nil; other != nil && other.other == e {
+	if e.other, e.onward = nil, nil; other != nil && other.other == e {
 		r.remove(other, now)
 	}
 	for _, t := range r.tunnelsVia(e) {
-		r.lifecycle.remove(t, "its relay is gone", now)
+		if next := e.successor(); next != nil {
+			r.moveTunnel(t, next, now)
+		} else {
+			r.lifecycle.remove(t, "its relay is gone", now)
+		}
 	}
 }
 
@@ -191,7 +196,7 @@ func (r *relays) forget(hop *tunnel, now mono.Time) {
 // one of the sender's addresses had, it asks the relay for the entry again. The sender's next retry then arrives.
 func (r *relays) revive(index wire.Index, from plane.Path, message1 []byte, now mono.Time) {
 	for _, hop := range r.lapsed {
-		if hop.Path().Addr.Addr() != from.Addr.Addr() {
+		if hop.stage == closing || hop.Path().Addr.Addr() != from.Addr.Addr() {
 			continue
 		}
 		for _, network := range r.self.host.ClaimedNetworks(message1) {

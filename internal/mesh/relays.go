@@ -15,11 +15,8 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	// The pause before a relay repeats a request of its own doubles from firstReplay to lastReplay.
-	firstReplay = 250 * time.Millisecond
-	lastReplay  = 16 * time.Second
-)
+// wayPatience is how long a way through a Nebula relay is tried before it is asked for again, beside four of its hop's round trips.
+const wayPatience = time.Second
 
 // relays sets up relaying in all three roles: asking, being asked, and in between.
 type relays struct {
@@ -56,12 +53,24 @@ func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
 	return hop
 }
 
-// request asks relay for a way to far. It asks even when it has one, since the
-// relay's other hop may be new.
+// request has ready called with a way through relay to far, for a dial. It asks even for one that it has, since the relay's
+// other hop may be new. But a Nebula relay forwards nothing to far from a request until far has answered. So a way through
+// one is first given time: after its grant, and for as long as a healthy tunnel is heard by it.
 func (r *relays) request(relay, far netip.Addr, now mono.Time) {
-	if hop := r.hopTo(relay, now); hop != nil {
-		r.requestOn(hop, far, now)
+	hop := r.hopTo(relay, now)
+	if hop == nil {
+		return
 	}
+	if e := hop.relays.byFar[far]; e != nil && e.granted != 0 && !e.middle && !hop.Laneway() {
+		works := func(t *tunnel) bool {
+			return t.liveness.symptom == healthy && now.Sub(t.Activity().Heard) < wayPatience
+		}
+		if now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(r.tunnelsVia(e), works) {
+			r.ready(far, e.relay.Path(), now)
+			return
+		}
+	}
+	r.requestOn(hop, far, now)
 }
 
 func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
@@ -71,6 +80,7 @@ func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 	}
 	if e := r.entry(hop, far, false, now); e != nil {
 		msg.InitiatorIndex = e.local
+		r.closeOlderHops(hop, now)
 		r.send(hop, msg, now)
 	}
 }
@@ -102,6 +112,7 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if e := r.entry(hop, msg.From, false, now); e != nil {
 		e.setRemote(msg.InitiatorIndex)
+		e.granted = now
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
 		r.moveTunnelsTo(e, now)
@@ -129,6 +140,7 @@ func (r *relays) passOn(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 	in.setRemote(msg.InitiatorIndex)
 	in.other, out.other, in.form = out, in, msg.Form
+	r.forward(in, out)
 	if target.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
@@ -144,79 +156,45 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		return
 	}
 	e.setRemote(msg.ResponderIndex)
-	if !e.middle {
+	if e.granted = now; !e.middle {
 		r.moveTunnelsTo(e, now)
 		r.ready(e.far, e.relay.Path(), now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
-		in.relay.ForwardTo(e.relay)
-		e.relay.ForwardTo(in.relay)
+		in.granted = now
+		r.forward(in, e)
 		r.send(in.hop, wire.RelayControl{
 			Type: wire.RelayResponse, Form: in.form, From: e.far, To: in.far,
 			InitiatorIndex: in.remote, ResponderIndex: in.local,
 		}, now)
+	} else {
+		r.forward(e, in)
 	}
 }
 
-// moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
-func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
-	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
-		if old := r.entryOf(t.Path()); old != nil && old != e && old.hop.peer == e.hop.peer && e.hop.primary() {
-			r.lifecycle.drain(t, now)
-			if t.move(e.relay.Path(), now); t.Laneway() {
-				r.lifecycle.lanes.Wake(t.Tunnel, now)
-			}
+// forward derives where the frames of middle entries go. That is the other half once it is granted, and until then wherever they went.
+func (r *relays) forward(entries ...*relayEntry) {
+	for _, e := range entries {
+		if !r.holds(e) || !e.middle {
+			continue
+		}
+		if r.holds(e.other) && e.other.granted != 0 {
+			e.onward = e.other
+		}
+		if r.holds(e.onward) && r.self.cfg.Relay.AmRelay {
+			e.relay.ForwardTo(e.onward.relay)
+		} else {
+			e.relay.ForwardTo(nil)
 		}
 	}
 }
 
-// migrate asks again, on a peer's new tunnel, for the ways on the old that we use. If our new certificate
-// is the cause, it also moves those that we are the relay for, since Nebula moves only its busy ones.
-func (r *relays) migrate(old *tunnel, now mono.Time) {
-	hop := old.peer.primary
-	renewed := hop.own.Fingerprint != old.own.Fingerprint
-	for _, far := range sortedAddrs(old.relays.byFar) {
-		switch e := old.relays.byFar[far]; {
-		case e == nil: // evicted to make room for an earlier one
-		case len(r.tunnelsVia(e)) > 0:
-			r.request(old.peer.addr, far, now)
-		case renewed && r.replay(e, now) && hop.relays.byFar[far] != nil:
-			r.replayUntilGranted(hop.relays.byFar[far], now)
-		}
+// forwardAll follows a change of relay.am_relay.
+func (r *relays) forwardAll() {
+	for _, e := range r.byIndex {
+		r.forward(e)
 	}
-}
-
-// replay passes on the request of e's opposite hop again, if it has one.
-func (r *relays) replay(e *relayEntry, now mono.Time) bool {
-	in := e.other
-	if in == nil || in.other != e || !r.self.cfg.Relay.AmRelay {
-		return false
-	}
-	r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: e.far, To: in.far, InitiatorIndex: in.remote}, now)
-	return true
-}
-
-// replayUntilGranted replays until e is granted. Nebula takes a way for made once it has answered, and never asks for it itself.
-func (r *relays) replayUntilGranted(e *relayEntry, now mono.Time) {
-	gap := firstReplay
-	e.timer.Stop()
-	e.timer = r.timers.New(func(now mono.Time) {
-		if e.remote == 0 && r.replay(e, now) && gap < lastReplay {
-			gap *= 2
-			e.timer.Set(now.Add(gap))
-		}
-	})
-	e.timer.Set(now.Add(gap))
 }
 
 func (r *relays) tunnelsVia(e *relayEntry) []*tunnel {
 	return slices.DeleteFunc(r.lifecycle.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
-}
-
-// stopForwarding takes effect when relay.am_relay is turned off.
-func (r *relays) stopForwarding() {
-	for _, e := range r.byIndex {
-		if e.middle {
-			e.relay.ForwardTo(nil)
-		}
-	}
 }

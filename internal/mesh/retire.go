@@ -5,6 +5,8 @@ import (
 
 	"laneway/internal/compat"
 	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
 )
 
 const (
@@ -31,8 +33,8 @@ type retirement struct {
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
 func (r *lifecycle) retire(t *tunnel, now mono.Time) {
-	// A Nebula peer's spare is closed soon, and receives until followTime. Relayed pairs need the usual time to move.
-	toNebula := !t.Laneway() && !t.peer.primary.Laneway() && !r.self.asNebula && len(t.relays.byFar) == 0
+	// A Nebula peer's spare is closed soon, and receives until followTime.
+	toNebula := !t.Laneway() && !t.peer.primary.Laneway() && !r.self.asNebula
 	d := &retirement{lifecycle: r, spare: t, since: now, toNebula: toNebula}
 	t.retirement = r.timers.New(d.step)
 	if d.toNebula {
@@ -56,12 +58,37 @@ func (d *retirement) step(now mono.Time) {
 	case t.stage == closing || restarted(t, primary):
 		d.lifecycle.remove(t, "replaced", now)
 		return
-	case t.relaysBusy(now):
+	case t.stillRelays(now):
+		if d.toNebula {
+			t.retirement.Set(now.Add(compat.CloseAfter))
+			return
+		}
 	case primary.Activity().Heard < d.since:
 		d.lifecycle.out.test(primary, now)
 	case d.toNebula || d.lifecycle.leads(t) || age >= followTime:
-		d.lifecycle.sendClose(t, now)
-		t.stage, d.closed = closing, now
+		d.lifecycle.stopSending(t, now)
+		d.closed = now
 	}
 	t.retirement.Set(now.Add(drainTime))
+}
+
+// stopSending closes a spare tunnel, which then only receives what is on its way.
+func (r *lifecycle) stopSending(t *tunnel, now mono.Time) {
+	r.sendClose(t, now)
+	t.markClosed(now)
+}
+
+// closeAheadOfHandshake sends a Nebula a close from the listen port too, where our next handshake will begin.
+// It then refuses whatever data the next tunnel's has overtaken.
+func (r *lifecycle) closeAheadOfHandshake(t *tunnel, now mono.Time) {
+	if to := t.Path(); t.primary() && !t.Laneway() && to.Port != 0 && t.flowing(path.MaxQueue, now) {
+		to.Port = 0
+		r.out.count.Tx.Close++
+		t.SendOn(to, wire.TypeClose, 0, nil, now)
+	}
+}
+
+func (t *tunnel) markClosed(now mono.Time) {
+	t.stage = closing
+	t.Closed(now)
 }

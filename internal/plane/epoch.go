@@ -121,6 +121,20 @@ func (t *Tunnel) JustTakenUp(now mono.Time) bool {
 	return r.serial == t.serial && now.Sub(r.raised) <= nebulaOverlap
 }
 
+// Closed says that the peer has been sent a close for t, and so will not go back to it.
+func (t *Tunnel) Closed(now mono.Time) { t.closed.CompareAndSwap(0, int64(now)) }
+
+// left reports whether the data on a tunnel that is not the top one must be stragglers, however late they
+// come. If they are its first, that takes data on the primary since the close, which may have been sent after them.
+func (t *Tunnel) left() bool {
+	closed := mono.Time(t.closed.Load())
+	if closed == 0 || t.Ranked() {
+		return closed != 0
+	}
+	primary := t.plane.peers.primary(t.addrs[0])
+	return primary != nil && primary.dataHeard.get() > closed
+}
+
 // nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 while that cannot be told.
 func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
 	r := &t.peer.ranking
@@ -130,7 +144,7 @@ func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
-	case r.barsNebula(t):
+	case r.barsNebula(t) || t.left():
 	case rank == 0 && r.epoch == 0 && since < nebulaSkew && *from != r.via:
 	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap:
 		r.via = *from

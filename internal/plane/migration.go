@@ -12,6 +12,8 @@ import (
 const (
 	// nebulaWindow is the largest replay window of any Nebula.
 	nebulaWindow = 8192
+	// firstWindow is that of Nebula 1.10 and older.
+	firstWindow = 1024
 	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
 	threadDrain = 5 * time.Millisecond
 	// A drain sends up to drainTests, each drainTestGap after the last was due to be answered.
@@ -46,14 +48,16 @@ type migration struct {
 	draining, cut    bool
 	tests, former    []*sendBatch
 	tested, nextTest mono.Time
+	drained          uint64 // the serial of the tunnel that the tests are on
 }
 
 // route returns the queue that a batch waits in, or nil if it is too late for it.
 func (pc *pacer) route(c *sendBatch) *[]*sendBatch {
 	h := &pc.migration
 	current := c.leg.lane.tunnel.serial == h.tunnel
-	// A relay frame belongs to its tunnel, whichever is primary.
-	ordered := c.isData() && h.tunnel != 0 && (current || wire.Subtype(c.data[1]) != wire.SubtypeRelayFrame)
+	// A relay frame belongs to its tunnel, whichever is primary. So it is never too late, but it waits for that tunnel's drain if it can take the new path.
+	follows := h.cut && c.leg.lane.tunnel.serial == h.drained && h.path.Relay == nil
+	ordered := c.isData() && h.tunnel != 0 && (current || follows || wire.Subtype(c.data[1]) != wire.SubtypeRelayFrame)
 	former := ordered && (!current || c.path != h.path)
 	switch {
 	case former && h.cut:
@@ -90,7 +94,7 @@ func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
 	if !h.draining {
 		return
 	}
-	h.holding, h.cut, h.tests = true, true, nil
+	h.holding, h.cut, h.tests, h.drained = true, true, nil, c.leg.lane.tunnel.serial
 	for _, d := range datagrams {
 		test := &sendBatch{count: 1, path: c.path}
 		test.add(d)
@@ -211,9 +215,25 @@ func (t *Tunnel) FailOver(to Path, delivers bool, since, now mono.Time) {
 	ts.mu.Unlock()
 	// Nebula counts the skip as loss, so an idle tunnel is spared it.
 	if now.Sub(t.dataSpoke.get()) < tailLife {
-		if skip := own.out.begin(t.nebulaTx, nebulaWindow, &to); skip != nil {
-			own.out.submit(t.nebulaTx, skip, now)
-		}
+		own.out.skip(t, nebulaWindow, now)
 	}
 	t.path.Store(&to)
+}
+
+// LeaveFirstWindow must precede the first relay frame to Nebula 1.9 or older, which
+// admits one with a counter below firstWindow however far its window has been moved.
+func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
+	own := &t.plane.own
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	if next := t.nebulaTx.next.Load(); next < firstWindow {
+		own.out.skip(t, int(firstWindow-next), now)
+	}
+}
+
+// skip leaves n counters of Nebula's session unused.
+func (w *writer) skip(t *Tunnel, n int, now mono.Time) {
+	if c := w.begin(t.nebulaTx, n, t.path.Load()); c != nil {
+		w.submit(t.nebulaTx, c, now)
+	}
 }

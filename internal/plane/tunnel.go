@@ -75,6 +75,8 @@ type Tunnel struct {
 	peerEpoch, rank             atomic.Uint64
 	long                        atomic.Uint32 // as in Counters
 
+	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
+
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed

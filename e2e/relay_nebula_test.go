@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+// relayedSite has a lighthouse, a relay, and hosts that have met both and can reach each other only through the relay.
+func relayedSite(t *testing.T, o lab.Options, relayVersion string, versions ...string) (s *site, relay node, ends []node) {
+	t.Helper()
+	s = newSite(t, o)
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	relay = s.addRelay(relayVersion)
+	for i, version := range versions {
+		n := s.addPunching(inTheOpen, fmt.Sprint("end", i), version, lab.Settings{})
+		for _, earlier := range ends {
+			check(t, s.Partition([]*lab.Host{n.Host}, []*lab.Host{earlier.Host}))
+		}
+		ends = append(ends, n)
+	}
+	return s, relay, ends
+}
+
+// Nebula 1.9 panics at its check of a replaced tunnel, if a request on the new one is unanswered.
+func TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		s, relay, ends := relayedSite(t, lab.Options{}, version, ours, ours, ours)
+		a, b, down := ends[0], ends[1], ends[2]
+		a.reach(down, patience)
+		a.reach(b, patience)
+		check(t, s.Partition([]*lab.Host{down.Host}, []*lab.Host{relay.Host}))
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}})
+		if version == "1.6.1" { // which makes no new tunnel for a new certificate
+			renew(a, relay, a)
+		} else {
+			renew(a, relay, relay)
+		}
+		time.Sleep(6 * time.Second) // past that check
+		if !relay.Running() {
+			t.Fatal("the relay has exited")
+		}
+		running.finish().onceInOrder().stallsAtMost(failoverLimit)
+	})
+}
+
+func TestFirstPacketsPassANebulaRelay(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		s, _, ends := relayedSite(t, lab.Options{Paths: 1}, version, ours, ours, ours, ours, ours)
+		check(t, s.SetPaths(lab.Path{Delay: 30 * time.Millisecond}))
+		var running loads
+		for i, from := range ends {
+			for _, to := range ends[:i] {
+				running = append(running, startLoad(t, from.v4(), to.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 20, Sizes: []int{200}}))
+			}
+		}
+		time.Sleep(3 * time.Second)
+		for _, l := range running.finish() {
+			l.onceInOrder().losesAtMost(0)
+		}
+	})
+}
+
+// These releases admit any frame whose counter is below 1,024.
+func TestOldNebulaRelayRefusesAYoungHopsStragglers(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5"}, func(t *testing.T, version string) {
+		s, relay, ends := relayedSite(t, lab.Options{}, version, ours, binaries.Latest)
+		a, b := ends[0], ends[1]
+		a.reach(b, patience)
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}})
+		time.Sleep(time.Second)
+		check(t, s.SetPath(basePaths(s.Lab, a, relay)[0], lab.Both, lab.Path{Delay: 700 * time.Millisecond}))
+		time.Sleep(3 * time.Second)
+		running.finish().onceInOrder()
+	})
+}
+
+// Nebula moves only its busy entries to a new tunnel, so the relay moves the idle ones.
+func TestIdleRelayedNebulasOutliveTheRenewalOfOne(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		_, relay, ends := relayedSite(t, lab.Options{}, ours, version, version)
+		a, b := ends[0], ends[1]
+		a.reach(b, patience)
+		time.Sleep(11 * time.Second) // two of Nebula's checks
+		a.reach(relay, patience)
+		renew(relay, a, a)
+		time.Sleep(7 * time.Second) // until the old tunnel has gone
+		b.reach(a, failoverLimit)
+		a.reach(b, failoverLimit)
+	})
+}

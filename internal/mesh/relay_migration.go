@@ -1,0 +1,151 @@
+package mesh
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/compat"
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// A relay entry belongs to one tunnel, its hop. When that is replaced, the entry is made again on the new one.
+
+const (
+	// The pause before such a request is repeated doubles from firstRepeat to lastRepeat.
+	firstRepeat = 250 * time.Millisecond
+	lastRepeat  = 16 * time.Second
+)
+
+// migrate asks again, on a peer's new tunnel, for the ways on the old that we use. If a new certificate at either
+// end is the cause, it also moves those that we are the relay for, since Nebula moves only its busy ones.
+func (r *relays) migrate(old *tunnel, now mono.Time) {
+	hop := old.peer.primary
+	if hop.relayed() {
+		return
+	}
+	renewed := hop.own.Fingerprint != old.own.Fingerprint || hop.cert.Fingerprint != old.cert.Fingerprint
+	for _, far := range sortedAddrs(old.relays.byFar) {
+		switch e := old.relays.byFar[far]; {
+		case e == nil: // evicted to make room for an earlier one
+			continue
+		case len(r.tunnelsVia(e)) > 0:
+			r.requestOn(hop, far, now)
+		case renewed:
+			r.replay(e, now)
+		}
+		if e := hop.relays.byFar[far]; e != nil {
+			r.repeatUntilGranted(e, now)
+		}
+	}
+}
+
+// replay passes on the request of e's opposite hop again, if it has one.
+func (r *relays) replay(e *relayEntry, now mono.Time) {
+	if in := e.other; in != nil && in.other == e && r.self.cfg.Relay.AmRelay {
+		r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: e.far, To: in.far, InitiatorIndex: in.remote}, now)
+	}
+}
+
+// repeatUntilGranted covers the loss of a request or its response. An idle pair would not
+// notice it, and Nebula takes a way for made once it has answered, and never asks for it itself.
+func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
+	gap := firstRepeat
+	e.repeat.Stop()
+	e.repeat = r.timers.New(func(now mono.Time) {
+		if e.granted != 0 || !e.hop.primary() {
+			return
+		}
+		if gap *= 2; gap <= lastRepeat {
+			e.repeat.Set(now.Add(gap))
+		}
+		if e.middle {
+			r.replay(e, now)
+		} else if len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
+			r.requestOn(e.hop, e.far, now)
+		}
+	})
+	e.repeat.Set(now.Add(gap + 2*e.hop.roundTrip()))
+}
+
+// resume goes on with the moves to an inherited primary.
+func (r *relays) resume(hop *tunnel, now mono.Time) {
+	for _, far := range sortedAddrs(hop.relays.byFar) {
+		if e := hop.relays.byFar[far]; e.granted == 0 {
+			r.repeatUntilGranted(e, now)
+		}
+	}
+}
+
+// mayBeOldNebula is false for Laneway, and for a Nebula whose certificate shows that it is 1.10 or later.
+func (t *tunnel) mayBeOldNebula() bool { return !t.Laneway() && t.cert.Cert.Version() == cert.Version1 }
+
+// closeOlderHops precedes a request. Nebula 1.9 panics if, at its check of a replaced tunnel, one of that
+// tunnel's entries has been asked for on the new one and the far host has yet to answer.
+func (r *relays) closeOlderHops(hop *tunnel, now mono.Time) {
+	if !hop.primary() || !hop.mayBeOldNebula() {
+		return
+	}
+	for _, t := range hop.peer.tunnels {
+		if t != hop && t.stage != unconfirmed && !t.Laneway() {
+			// A close is not acknowledged, so each request follows two of its own.
+			r.lifecycle.sendClose(t, now)
+			r.lifecycle.stopSending(t, now)
+		}
+	}
+}
+
+// moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
+func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
+	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+		if old := r.entryOf(t.Path()); old != nil && old.successor() == e {
+			if old.hop.stage == live {
+				r.lifecycle.drain(t, now)
+			}
+			r.moveTunnel(t, e, now)
+		}
+	}
+}
+
+func (r *relays) moveTunnel(t *tunnel, to *relayEntry, now mono.Time) {
+	if t.move(to.relay.Path(), now); t.Laneway() {
+		r.lifecycle.lanes.Wake(t.Tunnel, now)
+	}
+}
+
+// successor returns the entry that takes e's place on the tunnel that has replaced its hop, or nil.
+func (e *relayEntry) successor() *relayEntry {
+	if hop := e.hop.peer.primary; hop != nil && hop != e.hop {
+		if next := hop.relays.byFar[e.far]; next != nil && next.middle == e.middle {
+			return next
+		}
+	}
+	return nil
+}
+
+// predecessor returns the granted entry that e takes the place of, or nil.
+func (e *relayEntry) predecessor() *relayEntry {
+	for _, t := range slices.Backward(e.hop.peer.tunnels) {
+		if earlier := t.relays.byFar[e.far]; earlier != nil && earlier != e && earlier.granted != 0 && earlier.middle == e.middle {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// stillRelays reports whether a replaced tunnel has an entry that is in use, or whose successor may yet be granted.
+func (t *tunnel) stillRelays(now mono.Time) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.relays.byFar)), func(e *relayEntry) bool {
+		next := e.successor()
+		switch {
+		case next != nil && next.granted == 0 && now.Sub(next.hop.created) < followTime:
+			return true
+		case next != nil && next.granted != 0 && !t.Laneway(): // Nebula sends on its primary's entry, once it has one
+			return now.Sub(next.granted) < compat.CloseAfter
+		}
+		return now.Sub(e.relay.LastUsed()) < relayIdle
+	})
+}

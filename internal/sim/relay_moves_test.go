@@ -1,0 +1,175 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
+	"laneway/internal/pki/pkitest"
+	"laneway/internal/plane"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// apart lets only what goes by the hub arrive, and of that what passes.
+func (s scene) apart(hub *sim.Host, passes func(sim.Datagram, wire.Header) bool) {
+	s.Net.Tap = func(d sim.Datagram) bool {
+		h, _ := wire.ParseHeader(d.Data)
+		return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && (passes == nil || passes(d, h))
+	}
+}
+
+// renew gives h a new certificate, and waits until it has a new tunnel to other.
+func (s scene) renew(h, other *sim.Host) {
+	old := h.Peer(other).LocalIndex
+	h.Reissue(func(*pkitest.Host) {})
+	h.Reload()
+	_, replaced := s.Until(20*second, 10*ms, func() bool { return h.Peer(other).LocalIndex != old })
+	s.want(replaced, "%s kept its tunnel", h.Name)
+}
+
+func (s scene) lanewayTrio() (a, b, hub *sim.Host) {
+	a, b, hub = s.relayToNebula()
+	b.Nebula = false
+	return a, b, hub
+}
+
+func TestRelayThatIsSwitchedBackOnForwardsAtOnce(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		t.Run(fmt.Sprint("upgraded=", upgraded), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, hub := s.relayToNebula()
+				s.apart(hub, nil)
+				for _, f := range s.meet(a, b, 20*ms) {
+					f.Stop()
+				}
+				s.run(2 * second)
+				hub.Config.Relay.AmRelay = false
+				hub.Reload()
+				s.run(2 * second)
+				if hub.Config.Relay.AmRelay = true; upgraded {
+					s.check(hub.Inherit(hub.Save(), 0))
+				} else {
+					hub.Reload()
+				}
+				flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, 100), s.AddFlow(b, a, 20*ms, 100)}
+				s.run(second)
+				s.nothingLost(flows)
+			})
+		})
+	}
+}
+
+// An end sends on its new entry as it answers, and those frames are read before the answer is.
+func TestRenewedRelayForwardsFramesThatOvertakeTheirGrant(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		s.run(2 * second)
+		late := map[*byte]bool{}
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if h.Type != wire.TypeRelayControl || d.To.Addr() != hub.Public || late[&d.Data[0]] {
+				return true
+			}
+			late[&d.Data[0]] = true
+			s.After(20*ms, func() { s.Net.Send(d) })
+			return false
+		})
+		flows := []*sim.Flow{s.AddFlow(a, b, 2*ms, 100), s.AddFlow(b, a, 2*ms, 100)}
+		s.renew(hub, a)
+		s.run(3 * second)
+		s.want(len(late) > 0, "no grant was delayed")
+		s.nothingLost(flows)
+	})
+}
+
+func TestIdleRelayedPairOutlivesALostRequestOnANewHop(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		for _, f := range s.meet(a, b, 50*ms) {
+			f.Stop()
+		}
+		s.run(10 * second)
+		deaf := true
+		s.apart(hub, func(_ sim.Datagram, h wire.Header) bool { return !deaf || h.Type != wire.TypeRelayControl })
+		hop, pair := hub.Peer(a).LocalIndex, a.Peer(b).LocalIndex
+		s.renew(a, hub)
+		s.run(100 * ms)
+		deaf = false
+		s.run(20 * second)
+		s.want(hub.Peer(a).LocalIndex != hop && a.Peer(b).LocalIndex == pair, "the pair's tunnel has gone")
+	})
+}
+
+func TestReplacedHopToNebulaIsClosedOnceItsEntriesHaveMoved(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.relayToNebula()
+		s.apart(hub, nil)
+		s.meet(a, b, 20*ms)
+		s.run(2 * second)
+		flows := []*sim.Flow{s.AddFlow(a, b, 5*ms, 100), s.AddFlow(b, a, 5*ms, 100)}
+		s.renew(hub, b)
+		s.run(second)
+		s.want(b.Peer(hub).Tunnels == 1, "Nebula can still go back to the old tunnel")
+		s.nothingLost(flows)
+	})
+}
+
+// onALongPath drives from's tunnel to a Nebula off the listen port for minutes, to a path that is 40 ms longer.
+func (s scene) onALongPath(from, nebula *sim.Host) {
+	short, _ := s.links(from, nebula)
+	short.Loss = 0.4
+	s.run(6 * second)
+	short.Loss = 0
+	long, _ := s.links(from, nebula)
+	s.want(long != short, "the tunnel has not left the lossy path")
+	long.Delay += 40 * ms
+	s.run(2 * second)
+}
+
+func TestNewHopToNebulaDoesNotOvertakeTheOld(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.relayToNebula()
+		s.apart(hub, nil)
+		s.meet(a, b, 20*ms)
+		s.AddFlow(a, b, 5*ms, 100)
+		s.onALongPath(hub, b)
+		var lastLong, firstShort time.Duration
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			switch {
+			case h.Type != wire.TypeData || d.To != b.Listen():
+			case d.From != hub.Listen():
+				lastLong = s.Elapsed()
+			case firstShort == 0:
+				firstShort = s.Elapsed()
+			}
+			return true
+		})
+		s.AddFlow(a, b, 2*ms, 100)
+		before := hub.PlaneStats().Drops
+		s.renew(hub, b)
+		s.run(2 * second)
+		s.want(firstShort-lastLong >= 40*ms, "frames took the short path from %v, and the long one until %v", firstShort, lastLong)
+		s.want(hub.PlaneStats().Drops == before && b.PlaneStats().Drops[plane.DropTooOld] == 0, "frames were dropped")
+	})
+}
+
+func TestNebulaRefusesWhatATunnelMadeAfterACloseOvertakes(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.manyPaths(ms)
+		s.talk(a, b)
+		s.onALongPath(a, b)
+		flow := s.AddFlow(a, b, ms, 100)
+		s.run(100 * ms)
+		before := b.PlaneStats().Drops[plane.DropLate]
+		a.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.ClosePeer(b.Addr, now)) })
+		s.run(second)
+		s.want(b.PlaneStats().Drops[plane.DropLate] == before, "a real Nebula would have delivered %d datagrams out of order", b.PlaneStats().Drops[plane.DropLate]-before)
+		s.stallsAtMost(100*ms, []*sim.Flow{flow})
+	})
+}
