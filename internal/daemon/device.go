@@ -52,12 +52,12 @@ func (e *edge) systemRoutes(cfg *config.Config) (routes []config.UnsafeRoute) {
 }
 
 // openDevice takes the device from an old process, or from systemd after a crash, or else makes it.
-func (e *edge) openDevice(opts tun.Options, old *handover.Descriptors) (err error) {
+func (e *edge) openDevice(opts tun.Options, old *handover.Setup) (err error) {
 	if old != nil {
-		if old.Restorer != 0 {
-			e.restorer = &restorer{os.NewFile(uintptr(old.Restorer), "restorer")}
+		if old.Descriptors.Restorer != 0 {
+			e.restorer = &restorer{os.NewFile(uintptr(old.Descriptors.Restorer), "restorer")}
 		}
-		e.device, err = tun.Inherit(opts, old.Queues)
+		e.device, err = tun.Inherit(opts, old.Descriptors.Queues, old.Routes)
 		return err
 	}
 	if fd, stored := upgrade.StoredQueue(); stored {

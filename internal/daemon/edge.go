@@ -41,7 +41,7 @@ type edge struct {
 }
 
 // openEdge takes the descriptors of old, unless that is nil. Its errors begin with the key to look at.
-func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *slog.Logger, old *handover.Descriptors) (_ *edge, err error) {
+func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *slog.Logger, old *handover.Setup) (_ *edge, err error) {
 	e := &edge{shared: old != nil, stale: old != nil}
 	defer func() {
 		if err != nil {
@@ -50,7 +50,7 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 	}()
 	var inherited []int
 	if old != nil {
-		inherited = old.Sockets
+		inherited = old.Descriptors.Sockets
 	}
 	host, err := listenHost(ctx, cfg.Listen.Host, inherited)
 	if err != nil {

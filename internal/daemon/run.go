@@ -104,7 +104,7 @@ func (d *process) open(ctx context.Context, l *loaded, old *upgrade.Predecessor)
 			return err
 		}
 		if d.socket, err = inheritControlSocket(old.Descriptors.API); err == nil {
-			d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, &old.Descriptors)
+			d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, &old.Setup)
 		}
 		return err
 	}

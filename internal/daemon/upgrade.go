@@ -103,6 +103,9 @@ func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) 
 func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
 	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors()}
 	setup.Descriptors.API = d.socket.fd
+	if d.edge.device != nil {
+		setup.Routes = d.edge.device.Routes()
+	}
 	program, err := exec.LookPath(os.Args[0])
 	if err == nil && os.Getpid() == 1 {
 		err = &handover.Refusal{Reason: "the daemon is process 1, and its container would end with it", NeedsRestart: true}
@@ -139,14 +142,15 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	changed := make(chan []handover.Conn)
 	go func() { changed <- stopped.firewall.SaveChanges(mono.Now()) }()
 	state := stopped.mesh.Save(mono.Now())
-	state.Conntrack = <-changed
+	served := stopped.dns.Save(mono.Now())
+	state.Conntrack, state.Served = <-changed, served
 	peers := len(state.Peers)
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
-		conntrack := stopped.firewall.Save(mono.Now())
-		p, err := d.rebuild(next.current, state, conntrack)
+		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
+		p, err := d.rebuild(next.current, state)
 		if err != nil { // the state itself may be what the successor refused
-			p, err = d.rebuild(next.current, &handover.State{}, conntrack)
+			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served})
 		}
 		return p, err
 	}
@@ -169,12 +173,12 @@ func (d *process) passOnSignals() {
 }
 
 // rebuild makes new parts in this process, from its own saved state.
-func (d *process) rebuild(current *inForce, state *handover.State, conntrack []handover.Conn) (*parts, error) {
+func (d *process) rebuild(current *inForce, state *handover.State) (*parts, error) {
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
 		return nil, err
 	}
-	p.heir, state.Conntrack, d.edge.stale = p.mesh.Expect(nil), conntrack, true
+	p.heir, d.edge.stale = p.mesh.Expect(nil), true
 	if err := p.inherit(state); err != nil {
 		return nil, err
 	}
@@ -229,6 +233,7 @@ func (p *parts) inherit(state *handover.State) error {
 	conntrack.Go(func() {
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
+	p.dns.Inherit(state.Served, mono.Now())
 	return p.heir.Inherit(state, mono.Now())
 }
 

@@ -101,11 +101,16 @@ func (z *zone) disconnect(peer *pki.Peer, now mono.Time) {
 // depart starts the lifetime of peer's name, unless another host has taken it.
 func (z *zone) depart(peer *pki.Peer, now mono.Time) {
 	if r := z.names[queryName(peer.Name)]; r != nil && slices.Equal(r.addrs, peer.Addrs) && r.place == nil {
-		if z.overflows.Full(bound.DNSNames, z.departed.Len(), maxDeparted) {
-			z.dropOldest()
-		}
-		r.expires, r.place = now.Add(nameLifetime), z.departed.PushBack(r)
+		z.expireAt(r, now.Add(nameLifetime))
 	}
+}
+
+// expireAt takes times in rising order.
+func (z *zone) expireAt(r *record, at mono.Time) {
+	if z.overflows.Full(bound.DNSNames, z.departed.Len(), maxDeparted) {
+		z.dropOldest()
+	}
+	r.expires, r.place = at, z.departed.PushBack(r)
 }
 
 func (z *zone) sweep(now mono.Time) {

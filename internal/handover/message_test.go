@@ -22,6 +22,10 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Peer{}, "Seen", "Hints"),
 	cmpopts.IgnoreFields(Window{}, "Classes", "Unused"),
 	cmpopts.IgnoreFields(Relay{}, "Newest"),
+	cmpopts.IgnoreFields(Setup{}, "Routes"),
+	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting"),
+	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown"),
+	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate"),
 	cmpopts.IgnoreFields(Lane{}, "MinRTT"),
@@ -38,6 +42,8 @@ func fill(v reflect.Value, name string) {
 		v.Set(reflect.ValueOf(netip.AddrFrom4([4]byte{10, 0, 0, n})))
 	case netip.AddrPort:
 		v.Set(reflect.ValueOf(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(n))))
+	case netip.Prefix:
+		v.Set(reflect.ValueOf(netip.PrefixFrom(netip.IPv6Loopback(), int(n))))
 	case map[string]string:
 		v.Set(reflect.ValueOf(map[string]string{name: name}))
 	case string:

@@ -23,6 +23,14 @@ type Setup struct {
 	Certs []Cert
 	// Conntrack is the firewall's flows. State then adds those that have changed.
 	Conntrack []Conn
+	// Routes are those that the config has asked for on the device. There is always one, but not from an older release.
+	Routes []Route
+}
+
+// Route is how the kernel tells a route from the others.
+type Route struct {
+	Prefix netip.Prefix
+	Metric int
 }
 
 // Descriptors gives the numbers of the inherited descriptors, in the successor.
@@ -49,6 +57,25 @@ type State struct {
 	// Peers that are reached directly come first, since the others need them as relays.
 	Peers     []Peer
 	Conntrack []Conn
+	// Served are the names that a lighthouse answers for, first to expire in front. Resolved are the last answers for those in the config.
+	Served, Resolved []Name
+	// PathFailed is how long ago some path was last found dead, or 0 if none has been.
+	PathFailed time.Duration
+	// Waiting are the packets that wait for a tunnel.
+	Waiting []Waiting
+}
+
+// Name is a DNS name. One that is served expires after Left, unless its host has a tunnel.
+type Name struct {
+	Name  string
+	Addrs []netip.Addr
+	Left  time.Duration
+}
+
+// Waiting is the packets for one overlay address, in order, each with its virtio header.
+type Waiting struct {
+	Addr    netip.Addr
+	Packets [][]byte
 }
 
 // Epoch is one of this host's runs of generations, and the last generation used.
@@ -141,6 +168,10 @@ type Tunnel struct {
 	Unconfirmed, Closing bool
 	Age, RTT             time.Duration
 	Session              Session
+	// ConfirmedAfter is the age at which the peer's first sealed packet came.
+	ConfirmedAfter time.Duration
+	// HoldDown is how much longer a Nebula peer's data is kept off the listen port's path, which was lossy.
+	HoldDown time.Duration
 	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.
 	RelaySalt   uint64
 	RelayLapsed bool
@@ -170,6 +201,8 @@ type Session struct {
 	Nebula                        Counters
 	Rank                          uint64
 
+	Idle Idle
+
 	// The rest is set only if the handshake had an Offer.
 	Offer     []byte
 	Control   Counters
@@ -180,6 +213,10 @@ type Session struct {
 	// Agreement is set once the peer is known to run Laneway.
 	Agreement *Agreement
 }
+
+// Idle is how long ago a session last received and sent anything, and data. It is negative for never.
+// An older release leaves it zero, so its sessions count as just used.
+type Idle struct{ Heard, Spoke, DataHeard, DataSpoke time.Duration }
 
 // Agreement is what two hosts have told each other about a tunnel's lanes.
 type Agreement struct {

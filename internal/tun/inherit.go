@@ -2,12 +2,18 @@ package tun
 
 import (
 	"errors"
+	"slices"
 	"strings"
+
+	"github.com/vishvananda/netlink"
+
+	"laneway/internal/handover"
 )
 
 // Inherit wraps the queues of another process's device, which must have been opened with the
 // same offloads and steering. That process may still be using it, so nothing changes until Reconfigure.
-func Inherit(opts Options, fds []int) (*Device, error) {
+// before is what its Routes returned.
+func Inherit(opts Options, fds []int, before []handover.Route) (*Device, error) {
 	if len(fds) == 0 {
 		return nil, errors.New("no queue was inherited")
 	}
@@ -19,7 +25,10 @@ func Inherit(opts Options, fds []int) (*Device, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.mtu.Store(int64(d.link.Attrs().MTU))
-	d.routes = d.wantedRoutes(opts)
+	if before == nil {
+		before = d.installedRoutes()
+	}
+	d.routes = slices.DeleteFunc(d.wantedRoutes(opts), func(r route) bool { return !r.source.IsValid() && !slices.Contains(before, r.save()) })
 	d.startOffloads(opts)
 	// The steering program stays too, so that no flow changes queue.
 	switch d.features.Steering = len(fds) > 1; {
@@ -29,6 +38,28 @@ func Inherit(opts Options, fds []int) (*Device, error) {
 		d.features.WhyNoSteering = "the device was handed over with one queue"
 	}
 	return d, nil
+}
+
+// Routes lists those that the config asks for, so that a successor can tell which of its own are new.
+func (d *Device) Routes() (saved []handover.Route) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range d.routes {
+		saved = append(saved, r.save())
+	}
+	return saved
+}
+
+func (r route) save() handover.Route { return handover.Route{Prefix: r.prefix, Metric: r.metric} }
+
+// installedRoutes stands in for a list that was not handed over. A route that the operator has replaced then
+// counts as new, and is taken back as at a start. The other mistake would leave a new route's traffic unencrypted.
+func (d *Device) installedRoutes() (saved []handover.Route) {
+	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
+	for _, entry := range installed {
+		saved = append(saved, handover.Route{Prefix: toPrefix(entry), Metric: entry.Priority})
+	}
+	return saved
 }
 
 // Reopen is Open for a device that a supervisor has kept alive through one queue. It

@@ -57,9 +57,9 @@ func release(program, version string) (string, error) {
 func Laneway() (string, error) { return laneway() }
 
 var laneway = sync.OnceValues(func() (string, error) {
-	root, err := goTool("", nil, "list", "-m", "-f", "{{.Dir}}", "laneway")
+	root, err := moduleRoot()
 	if err != nil {
-		return "", fmt.Errorf("building laneway needs its source tree as the working directory: %w", err)
+		return "", err
 	}
 	// Each checkout has its own copy. Go leaves it alone if it is up to date, and
 	// otherwise replaces the file, which does not disturb a running daemon.
@@ -71,6 +71,42 @@ var laneway = sync.OnceValues(func() (string, error) {
 		return replaceWithLink(path, path+".build")
 	})
 })
+
+// Releases returns the commits of Laneway's own releases, oldest first. The first is 0.1.0.
+func Releases() []string { return []string{"805f6e7", "b7a7fb0"} }
+
+// Released builds ./cmd/laneway as it was at a commit of this repository, and returns its path.
+func Released(commit string) (string, error) {
+	return inCache("laneway-at-"+commit, "laneway", func(path string) error {
+		if _, err := os.Stat(path); err == nil {
+			return nil
+		}
+		root, err := moduleRoot()
+		if err != nil {
+			return err
+		}
+		tree, err := os.MkdirTemp("", "laneway-"+commit)
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(tree)
+		// The tests run as root, and the checkout may be another user's.
+		const unpack = `set -o pipefail; git --git-dir "$0/.git" archive "$1" | tar -xC "$2"`
+		if out, err := exec.CommandContext(context.Background(), "bash", "-c", unpack, root, commit, tree).CombinedOutput(); err != nil {
+			return fmt.Errorf("building a release needs a clone with its history: %w\n%s", err, out)
+		}
+		_, err = goTool(tree, nil, "build", "-buildvcs=false", "-o", path, "./cmd/laneway")
+		return err
+	})
+}
+
+func moduleRoot() (string, error) {
+	root, err := goTool("", nil, "list", "-m", "-f", "{{.Dir}}", "laneway")
+	if err != nil {
+		return "", fmt.Errorf("building laneway needs its source tree as the working directory: %w", err)
+	}
+	return root, nil
+}
 
 // replaceWithLink makes path another name for source, with no moment at which
 // another process could find it missing.
