@@ -144,7 +144,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
-	next := min(k.manager.Expire(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.watchStream(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }
@@ -257,6 +257,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
+		k.manager.Opened(k.paths.get(e.From, &k.base().RTT))
 	}
 	k.echoes.add(msg, e.From, e.Stamp, now)
 	if msg.Report != nil {
@@ -341,12 +342,16 @@ func (k *driver) tell(msg wire.LaneMessage, now mono.Time, also ...plane.Path) {
 	}
 }
 
-// firstWorking returns nil if no lane works.
-func (k *driver) firstWorking(now mono.Time) *lane {
-	if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.working(now) }); i >= 0 {
-		return k.lanes[i]
+// firstWorking returns the base if it works, or else the lane that was last answered, as an idle one only seems to work. It is nil if none does.
+func (k *driver) firstWorking(now mono.Time) (first *lane) {
+	for _, l := range k.lanes {
+		if l.working(now) && (first == nil || l.path.Answered > first.path.Answered) {
+			if first = l; l.number == 0 {
+				break
+			}
+		}
 	}
-	return nil
+	return first
 }
 
 // retell sends a message that has been tried so many times. A repeat takes another path too, as the

@@ -18,6 +18,9 @@ type failover struct {
 	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
 	punchSent, punchHeard mono.Time
+	// sought is when a lighthouse last said that the peer is looking for us.
+	sought mono.Time
+	stream stream
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }
@@ -164,6 +167,9 @@ func (k *driver) act(a path.Action, now mono.Time) {
 	case path.GiveUp:
 		k.lanes[a.Lane].giveUp()
 	case path.Move:
+		if i := slices.IndexFunc(k.lanes, func(l *lane) bool { return l.path == a.Path }); i > 0 && a.Path != nil {
+			k.migrate(k.lanes[i], nil, reasonYielded, k.lanes[i].drain(), now)
+		}
 		k.leave(k.lanes[a.Lane], a.Path, a.Since, now)
 	case path.Slow:
 		k.host.stats.Searches++
@@ -176,6 +182,9 @@ func (k *driver) act(a path.Action, now mono.Time) {
 			k.openForSearch(now)
 		}
 	case path.Unreachable:
+		if now.Sub(k.failover.sought) < giveUp { // so it is alive, and one direction may still work
+			k.askToOpen(k.manager.Tried(), batchLanes, now)
+		}
 		k.host.Suspect(k.tunnel, now)
 	}
 }

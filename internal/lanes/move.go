@@ -15,6 +15,7 @@ const (
 	ReasonDead    = "path dead"
 	reasonRoamed  = "peer moved"
 	reasonRekey   = "rekey"
+	reasonYielded = "the base needed its path"
 	reasonCheaper = "a better link works"
 )
 

@@ -117,6 +117,7 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 		return nil
 	}
 
+	out.Seekers = append(out.Seekers, m.Host)
 	punchy := &d.cfg.Punchy
 	d.punches.push(delayed{due: now.Add(punchy.Delay), host: m.Host, addrs: addrs})
 	if punchy.Respond {

@@ -26,7 +26,9 @@ type Output struct {
 	Sends []Send
 	// Learned hosts have fresh candidates: a pending handshake should try them now.
 	Learned []netip.Addr
-	// Punches each get the single byte 0x00, from the listen port.
+	// Seekers have just asked a lighthouse where this host is.
+	Seekers []netip.Addr
+	// Punches each get the single byte 0x00.
 	Punches []netip.AddrPort
 	// Reach hosts each get a test request, which starts a handshake if need be.
 	Reach []netip.Addr

@@ -41,6 +41,7 @@ func (m *Manager) probeFailing() mono.Time {
 		}
 		return m.now
 	}
+	m.try(m.opened, Action{Kind: Seek}, search.Priority())
 	last := search.Last
 	if round, ok := search.Step(patience, m.now); ok {
 		m.failoverRound(lanes, round, m.silentSince(last))
@@ -84,12 +85,37 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 			m.probeOwn(lane, own, silent)
 		}
 	}
-	m.try(m.view.Draw(round.Others+len(lanes)-1, Replace, m.now), Action{Kind: Seek, Urgent: silent}, round.Priority)
+	var others []*Path
+	if silent || round.Overdue && m.base().State(m.now) == Failed {
+		others = m.lanesInTurn((round.Others+1)/2, alive)
+	}
+	others = append(others, m.view.Draw(round.Others-len(others)+len(lanes)-1, Replace, m.now)...)
+	m.try(others, Action{Kind: Seek, Urgent: silent}, round.Priority)
 	if search.Rounds > 1 && alive {
 		m.escalate(search, round, round.Overdue || len(m.answering(lanes[0], search.Began)) < len(lanes))
 	}
 	if round.Overdue && m.silentSince(search.Began) {
 		m.do(Action{Kind: Unreachable})
+	}
+}
+
+// lanesInTurn returns the paths of up to n lanes beside the base. After earlier faults, or behind a NAT, they may hold all those that work.
+// Until the peer shows a sign of life, each has one turn in the wide rounds, which leaves the rest for new paths.
+func (m *Manager) lanesInTurn(n int, alive bool) (paths []*Path) {
+	search, lanes := &m.failover, m.view.Lanes[1:]
+	for i := 0; i < len(lanes) && len(paths) < n && (search.lanes < len(lanes) || alive || search.Rounds > wideRounds); i++ {
+		if p := lanes[search.lanes%len(lanes)]; p != nil {
+			paths = append(paths, p)
+		}
+		search.lanes++
+	}
+	return paths
+}
+
+// Opened takes a path that the peer has just opened in its NAT or firewall. If nothing answers, that is tried before the next round.
+func (m *Manager) Opened(p *Path) {
+	if m.failover.Overdue() && !p.InUse && m.silentSince(m.failover.Began) {
+		m.opened = append(m.opened, p)
 	}
 }
 

@@ -86,6 +86,7 @@ const (
 	// GiveUp ends the wait for Lane's data. Its next packet will raise another search.
 	GiveUp
 	// Move puts Lane on Path, or with nil leaves its flows to the others. If it had a path, that has been in trouble Since.
+	// Only the base is given a Path that is in use, which its lane must first leave.
 	Move
 	// Dead and Slow are the verdicts on the silent path that Lane left at Since.
 	Dead
@@ -133,6 +134,8 @@ type Manager struct {
 	trial            trial
 	// tried is the paths that those searches have probed.
 	tried []*Path
+	// opened is those that the next Step is to probe.
+	opened []*Path
 	// probedSince has, for each path in use that is being probed, since when.
 	probedSince map[*Path]mono.Time
 	left        []left
@@ -170,7 +173,7 @@ func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time)
 	if m.failover.Rounds+m.assign.Rounds == 0 {
 		m.tried = nil
 	}
-	actions, m.actions, m.view = m.actions, nil, View{}
+	actions, m.actions, m.opened, m.view = m.actions, nil, nil, View{}
 	return actions, next
 }
 

@@ -12,6 +12,8 @@ type Search struct {
 	// Began is when the first round left, and Last when the latest did.
 	Began, Last mono.Time
 	Rounds      int
+	// lanes counts those whose own paths have had their turn.
+	lanes int
 }
 
 // Round is what to send now.

@@ -31,13 +31,19 @@ func (m *Manager) runToReplace(p *Path) int {
 func (m *Manager) Outdoes(p, failed *Path) bool { return p.run > m.runToReplace(failed) }
 
 // answering returns the paths that a search has tried, which have answered since a time and which a lane may take.
-func (m *Manager) answering(lane int, since mono.Time) (found []*Path) {
+// The base cannot do without a path, so once the search is overdue it may take another lane's. Those come last.
+func (m *Manager) answering(lane int, since mono.Time) []*Path {
+	var free, taken []*Path
 	for _, p := range m.tried {
-		if !p.InUse && p.Answered >= since && p.State(m.now) == Active && m.view.Allows(lane, p, m.now) {
-			found = append(found, p)
+		switch {
+		case p.Answered < since || p.State(m.now) != Active || !m.view.Allows(lane, p, m.now):
+		case !p.InUse:
+			free = append(free, p)
+		case lane == 0 && p != m.base() && m.failover.Overdue():
+			taken = append(taken, p)
 		}
 	}
-	return found
+	return append(free, taken...)
 }
 
 // spares returns those of them that have been validated since then, after a run of so many answers.

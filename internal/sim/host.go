@@ -111,6 +111,9 @@ func (h *Host) SetNAT(kind NATKind) {
 	h.nat.forget()
 }
 
+// SetNATTimeout makes the host's NAT forget a session that nothing has left by for d.
+func (h *Host) SetNATTimeout(d time.Duration) { h.nat.timeout = d }
+
 // Move gives the host another public address.
 func (h *Host) Move(to netip.Addr) {
 	delete(h.world.Net.byAddr, h.Public)
@@ -201,7 +204,7 @@ func (h *Host) Stats() mesh.Stats { return h.proc.mesh.Stats() }
 func (h *Host) PlaneStats() plane.Stats { return h.proc.plane.Stats() }
 
 func (h *Host) send(port uint16, to netip.AddrPort, data []byte) {
-	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to)), To: to, Data: data}
+	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to, h.world.now)), To: to, Data: data}
 	h.pass(d, (*Host).transmit)
 }
 
@@ -211,6 +214,6 @@ func (h *Host) arrive(d Datagram) { h.pass(d, (*Host).receive) }
 
 func (h *Host) receive(d Datagram) {
 	if h.proc != nil {
-		h.proc.receive(h.nat.in(d.To.Port(), d.From), d)
+		h.proc.receive(h.nat.in(d.To.Port(), d.From, h.world.now), d)
 	}
 }

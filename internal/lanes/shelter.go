@@ -1,0 +1,63 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// A sender can take only the paths that the receiver's NAT or firewall has open, which for light traffic is one. When that dies,
+// the sender cannot say so, and only the receiver's own search opens others. This file has the two signs that start it.
+
+const (
+	// streamGap is the longest pause in a stream. It lets a datagram a second be late.
+	streamGap = 1300 * time.Millisecond
+	// A peer that has been heard within soughtSilence has a way to us, and can say by itself what it lacks.
+	soughtSilence = 250 * time.Millisecond
+)
+
+// stream is the peer's latest run of data, from its first datagram to its last.
+type stream struct{ first, last mono.Time }
+
+// watchStream probes the base's path once when a stream that has lasted stops, and returns when it is next due.
+func (k *driver) watchStream(now mono.Time) mono.Time {
+	s, act := &k.failover.stream, k.tunnel.Activity()
+	if act.DataHeard > s.last {
+		if s.first == 0 || act.DataHeard.Sub(s.last) > streamGap {
+			s.first = act.DataHeard
+		}
+		s.last = act.DataHeard
+	}
+	if s.first == 0 || s.last.Sub(s.first) < streamGap || k.relayed() || !k.tunnel.Primary() {
+		return mono.Never
+	}
+	if due := s.last.Add(streamGap); now < due {
+		return due
+	}
+	if s.first = 0; now.Sub(act.Heard) >= soughtSilence {
+		k.listen(now)
+	}
+	return mono.Never
+}
+
+// Sought takes a lighthouse's word that the peer has asked where we are. One that has a tunnel does so when nothing answers it.
+func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
+	k := m.links[t]
+	if k == nil || k.relayed() || now.Sub(t.Activity().Heard) < soughtSilence || now.Sub(k.failover.sought) < slowInterval {
+		return
+	}
+	k.failover.sought = now
+	k.listen(now)
+	k.wake(now)
+}
+
+// listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.
+func (k *driver) listen(now mono.Time) {
+	if p := k.base(); !p.MayHaveFailed(now) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
+		k.probe(p, wire.Probe{}, 0, now)
+		p.Sent(now)
+	}
+}
