@@ -311,26 +311,51 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded || d.calm(dl.began, now) {
 		n = min(n, 1)
 	}
+	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.
+	if seen := d.seenPorts(); n > 0 && len(seen) > 0 && (!dl.crowded || dl.rounds%2 == 0) {
+		if d.sendFromPort(dl, seen[dl.rounds/2%len(seen)], priority, now); dl.crowded {
+			return
+		}
+	}
 	d.sendFromPool(dl, n, priority, now)
 }
 
-// sendFromPool sends message 1 from the next n pool ports, to the addresses that it was last sent to.
+// seenPorts returns the pool ports that lighthouses see this host at, and so hand out.
+func (d *dialer) seenPorts() (ports []int) {
+	for _, addr := range d.self.cfg.Lighthouse.Hosts {
+		if t := d.lifecycle.table.primaries[addr]; t != nil && t.Path().Port != 0 && !slices.Contains(ports, t.Path().Port) {
+			ports = append(ports, t.Path().Port)
+		}
+	}
+	return ports
+}
+
+// sendFromPool sends message 1 from the next n pool ports.
 func (d *dialer) sendFromPool(dl *dial, n int, priority path.Priority, now mono.Time) {
-	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
 	for range min(n, len(d.self.ports)-1) {
-		if !d.budget.Spend(priority, len(remotes), 0, now) {
+		pool := dl.pool
+		if !d.sendFromPort(dl, pool.NextPooled(len(d.self.ports)), priority, now) {
 			return
 		}
-		port := dl.pool.NextPooled(len(d.self.ports))
-		for _, remote := range remotes {
-			if routes := d.self.routes(remote, dl.attempts); len(routes) > 0 {
-				route := routes[port%len(routes)]
-				route.Port = port
-				d.send(dl, route, now)
-			}
-		}
+		dl.pool = pool
 		d.pool.NextPooled(len(d.self.ports))
 	}
+}
+
+// sendFromPort sends message 1 to the addresses that it was last sent to, and reports whether the budget allowed that.
+func (d *dialer) sendFromPort(dl *dial, port int, priority path.Priority, now mono.Time) bool {
+	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
+	if !d.budget.Spend(priority, len(remotes), 0, now) {
+		return false
+	}
+	for _, remote := range remotes {
+		if routes := d.self.routes(remote, dl.attempts); len(routes) > 0 {
+			route := routes[port%len(routes)]
+			route.Port = port
+			d.send(dl, route, now)
+		}
+	}
+	return true
 }
 
 // spread sends message 1 to the addresses that this attempt has not yet tried, and by relay.
@@ -344,6 +369,10 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 		// A renewal must work wherever the old tunnel does.
 		if current := current.Path(); current.Addr != dl.wrong && (current.Port != 0 || !slices.Contains(remotes, current.Addr)) {
 			d.send(dl, current, now)
+		}
+		// The base's path comes second, as the reply makes a primary of it.
+		if base := current.basePath(); base != current.Path() && base.Addr != dl.wrong && dl.attempts > 1 {
+			d.send(dl, base, now)
 		}
 	}
 	for _, remote := range remotes {

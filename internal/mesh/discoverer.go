@@ -43,13 +43,20 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	for _, host := range out.Learned {
 		d.dialer.learned(host, now)
 	}
+	for _, host := range out.Seekers {
+		if t := d.table.primaries[host]; t != nil && t.Laneway() {
+			d.dialer.lifecycle.lanes.Sought(t.Tunnel, now)
+		}
+	}
 	for _, remote := range out.Punches {
 		if d.hasCome(remote, d.table.byUnderlay[remote], d.self.cfg.Punchy.Delay, now) {
 			continue
 		}
 		d.out.count.HolePunches++
 		for _, route := range d.self.links.Routes(remote) { // the caller may know any of our addresses
-			d.plane.SendRaw(route, []byte{0}, now)
+			for _, route.Port = range append(d.dialer.seenPorts(), 0) {
+				d.plane.SendRaw(route, []byte{0}, now)
+			}
 		}
 	}
 	for _, host := range out.Reach {

@@ -114,12 +114,10 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 		return
 	}
 	l.schedule(t, now)
-	switch {
-	case spoke && !heard:
+	if spoke && !heard {
 		l.verify(t, unheard, now)
-	case !spoke:
-		l.punch(t, now)
 	}
+	l.punch(t, spoke, now)
 	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
 	if heard || l.superseded(t) {
 		l.renew(t, now)
@@ -147,17 +145,19 @@ func (l *liveness) trusted(t *tunnel, now mono.Time) bool {
 	return false
 }
 
-// punch keeps a NAT's mapping alive.
-func (l *liveness) punch(t *tunnel, now mono.Time) {
-	discovery := l.dialer.discovery
-	if !l.self.cfg.Punchy.Punch || discovery.IsLighthouse(t.peer.addr) {
-		return
-	}
+// punch keeps a NAT's sessions alive. Nebula's traffic does that for the one address that others hold.
+// Ours takes the base's path, so once that has left the primary path, a punch stands in for it there.
+func (l *liveness) punch(t *tunnel, spoke bool, now mono.Time) {
+	discovery, base := l.dialer.discovery, t.basePath()
+	idle := !spoke && l.self.cfg.Punchy.Punch && !discovery.IsLighthouse(t.peer.addr)
 	var paths []plane.Path
-	if !t.relayed() {
+	if !t.relayed() && (idle || spoke && base != t.Path()) {
 		paths = append(paths, t.Path())
 	}
-	if l.self.cfg.Punchy.TargetAllRemotes {
+	if idle && base != t.Path() {
+		paths = append(paths, base)
+	}
+	if idle && l.self.cfg.Punchy.TargetAllRemotes {
 		for _, remote := range discovery.Candidates(t.peer.addr) {
 			if remote != t.Path().Addr || t.Path().Port != 0 {
 				paths = append(paths, l.self.routes(remote, 1)...)
@@ -168,6 +168,14 @@ func (l *liveness) punch(t *tunnel, now mono.Time) {
 		l.out.count.Punches++
 		l.plane.SendRaw(to, []byte{1}, now)
 	}
+}
+
+// basePath returns the path that the tunnel's messages take. With a Laneway peer that need not be the primary path.
+func (t *tunnel) basePath() plane.Path {
+	if t.Laneway() {
+		return t.Base().Path()
+	}
+	return t.Path()
 }
 
 // renew starts a handshake beside a tunnel whose keys or certificate are old.

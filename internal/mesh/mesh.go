@@ -128,6 +128,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
 	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query, drain: m.nebulaPaths.drain}
+	m.roaming.scouts = &scouts{self: m.self, out: m.out, rand: o.Rand, probe: m.nebulaPaths.sendProbe, byIndex: map[wire.Index]scout{}}
 	m.nebulaPaths = nebulaPaths{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		table: m.table, pairs: m.pairs, moved: m.roaming.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
@@ -141,7 +142,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,
-		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths,
+		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	return m, nil

@@ -31,6 +31,7 @@ type recvErrors struct {
 	dialer      *dialer
 	liveness    *liveness
 	nebulaPaths *nebulaPaths
+	scouts      *scouts
 
 	started mono.Time
 	budget  *rate.Limiter
@@ -104,6 +105,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	}
 	r.dialer.later(index, from)
 	r.nebulaPaths.probeAnswered(index, now)
+	r.scouts.answered(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {

@@ -40,6 +40,8 @@ const (
 	altPortsPerCopy = 8
 	searchAltPorts  = 32
 	maxAltPorts     = 96
+	// leadBackGap spaces the tests that bring Nebula back from a pool port.
+	leadBackGap = 500 * time.Millisecond
 )
 
 var (
@@ -88,6 +90,7 @@ type answer struct {
 	altPorts path.Pool
 	place    *list.Element
 	expiry   *timer.Timer
+	leadBack *timer.Timer
 }
 
 func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
@@ -265,9 +268,22 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 		if !r.budget.Spend(path.Handshake, 1, 0, now) {
 			return
 		}
-		from.Port = a.altPorts.NextPooled(len(r.self.ports))
-		r.send(a, from, flags, now)
+		away := from
+		away.Port = a.altPorts.NextPooled(len(r.self.ports))
+		if r.send(a, away, flags, now); !a.offered && a.leadBack == nil {
+			a.leadBack = r.timers.New(func(now mono.Time) { r.leadBack(a, from, now) })
+			a.leadBack.Set(now.Add(leadBackGap))
+		}
 	}
+}
+
+// leadBack tests an unconfirmed tunnel from the port that Nebula called. If a reply from a pool port has reached it, it sends
+// there and calls no more, though a filter may keep that out. It follows the first test that gets through.
+func (r *responder) leadBack(a *answer, called plane.Path, now mono.Time) {
+	if r.permits(a.tunnel.cert.Addrs, called) == nil && r.budget.Spend(path.Handshake, 1, 0, now) {
+		r.out.testOn(a.tunnel, called, now)
+	}
+	a.leadBack.Set(now.Add(leadBackGap))
 }
 
 func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) {
@@ -298,6 +314,7 @@ func away(h wire.Header) bool {
 func (r *responder) settle(a *answer) {
 	r.waiting.Remove(a.place)
 	a.expiry.Stop()
+	a.leadBack.Stop()
 	a.reply = nil
 }
 

@@ -30,6 +30,7 @@ type roamingState struct {
 	probe    *timer.Timer
 	probeGap time.Duration
 	queried  mono.Time
+	scouting scouting
 }
 
 // roaming follows a peer that roams, and looks for a direct or preferred address.
@@ -41,16 +42,21 @@ type roaming struct {
 	discovery *lighthouse.Discovery
 	query     func(netip.Addr, mono.Time)
 	drain     func(*tunnel, mono.Time)
+	scouts    *scouts
 }
 
 func (r *roaming) adopt(t *tunnel, now mono.Time) {
 	c := &t.roaming
 	c.probe = r.timers.New(func(now mono.Time) { r.probeBetter(t, now) })
 	c.queried, c.probeGap = now, firstProbeGap
+	r.scouts.adopt(t, now)
 	r.arm(t, now)
 }
 
-func (r *roaming) release(t *tunnel) { t.roaming.probe.Stop() }
+func (r *roaming) release(t *tunnel) {
+	t.roaming.probe.Stop()
+	r.scouts.forget(t)
+}
 
 // arm starts the search for a better address, if a primary's present path calls for one.
 func (r *roaming) arm(t *tunnel, now mono.Time) {
@@ -118,7 +124,7 @@ func (r *roaming) allows(t *tunnel, from plane.Path) bool {
 func (r *roaming) answerTest(t *tunnel, e plane.Event, now mono.Time) {
 	switch {
 	case e.From.Relay != nil:
-	case !t.Laneway(): // the plane spaces out its roam events
+	case !t.Laneway() && (!t.relayed() || r.self.asNebula): // the plane spaces out its roam events
 		r.roam(t, e.From, now)
 	case t.relayed() && r.allows(t, e.From):
 		t.SendOn(r.self.links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
@@ -140,13 +146,13 @@ func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
 		return
 	}
 	if c.probeGap < lastProbeGap || t.flowing(lastProbeGap, now) {
+		var routes []plane.Path
 		for _, remote := range r.discovery.Candidates(t.peer.addr) {
 			if t.relayed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
-				for _, route := range r.self.routes(remote, 1) {
-					r.out.testOn(t, route, now)
-				}
+				routes = append(routes, r.self.routes(remote, 1)...)
 			}
 		}
+		r.scouts.try(t, routes, now)
 		if now.Sub(c.queried) >= r.self.cfg.Timers.RequeryWait {
 			c.queried = now
 			r.query(t.peer.addr, now)

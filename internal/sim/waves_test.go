@@ -109,7 +109,9 @@ func TestBaseTakesTheLanesPathIfNoOtherWorks(t *testing.T) {
 		for _, l := range a.Peer(b).Lanes.Lanes {
 			open[l.LocalPort] = true
 		}
-		s.Net.Tap = func(d sim.Datagram) bool { return d.From.Addr() != a.Public || open[d.From.Port()] && d.To == b.Listen() }
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return d.From.Addr() != a.Public || open[d.From.Port()] && d.To == b.Listen()
+		}
 		s.run(5 * second)
 		s.stallsAtMost(promise, flows)
 	})

@@ -1,0 +1,89 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"laneway/internal/compat"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// A Nebula that answers no probe is tested all the same after firstBlindGap, in case it sends no recv_errors. Each test that
+// costs a tunnel doubles that, up to lastBlindGap.
+const (
+	firstBlindGap = time.Minute
+	lastBlindGap  = time.Hour
+)
+
+// scouting is what scouts keeps for each tunnel.
+type scouting struct {
+	// indexes are those of the probes that await an answer.
+	indexes []wire.Index
+	// blind is when routes were last tested with no probe answered, or 0. The next such test is gap after that, or after the tunnel was made.
+	blind mono.Time
+	gap   time.Duration
+}
+
+type scout struct {
+	tunnel *tunnel
+	route  plane.Path
+}
+
+// scouts tries routes that would be better than a tunnel's own. Nebula follows any test that reaches it, though its way back may be
+// dead, and never returns to a relay. So it is first sent a probe, whose recv_error proves both directions and moves nothing.
+type scouts struct {
+	self    *self
+	out     *messenger
+	rand    *rand.Rand
+	probe   func(compat.Action, mono.Time)
+	byIndex map[wire.Index]scout
+}
+
+func (s *scouts) adopt(t *tunnel, now mono.Time) {
+	gap := firstBlindGap
+	for _, other := range t.peer.tunnels {
+		if last := &other.roaming.scouting; other != t && last.blind != 0 && now.Sub(last.blind) < s.self.cfg.Timers.PendingDeletion {
+			gap = max(gap, 2*last.gap)
+		}
+	}
+	t.roaming.scouting.gap = min(gap, lastBlindGap)
+}
+
+func (s *scouts) forget(t *tunnel) {
+	for _, index := range t.roaming.scouting.indexes {
+		delete(s.byIndex, index)
+	}
+	t.roaming.scouting.indexes = nil
+}
+
+// try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
+func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
+	c := &t.roaming.scouting
+	blind := now.Sub(max(t.created, c.blind)) >= c.gap
+	if blind {
+		c.blind = now
+	}
+	for len(c.indexes) > quickTests*len(routes) {
+		delete(s.byIndex, c.indexes[0])
+		c.indexes = c.indexes[1:]
+	}
+	for _, route := range routes {
+		if t.Laneway() || s.self.asNebula || blind { // Laneway stays where it is until its own test is answered
+			s.out.testOn(t, route, now)
+			continue
+		}
+		index := freeIndex(s.rand, func(i wire.Index) bool { return s.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
+		s.byIndex[index], c.indexes = scout{t, route}, append(c.indexes, index)
+		s.probe(compat.Action{Route: route, Index: index, Size: wire.Overhead}, now)
+	}
+}
+
+// answered takes a recv_error, which may answer a probe.
+func (s *scouts) answered(index wire.Index, now mono.Time) {
+	if found := s.byIndex[index]; found.tunnel != nil {
+		s.byIndex[index] = scout{}
+		s.out.testOn(found.tunnel, found.route, now)
+	}
+}
