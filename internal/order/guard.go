@@ -43,6 +43,8 @@ type Sender struct {
 	floor Stamp
 	ended atomic.Bool
 	flows atomic.Int32 // remembered
+	// writing is held while a datagram's fragments are written.
+	writing sync.Mutex
 }
 
 // End stops all delivery from s, held runs included. They could otherwise follow
@@ -58,12 +60,13 @@ type Run struct {
 	Wait time.Duration
 	// Opens, if not zero, makes this a marker, for that generation.
 	Opens uint64
+	Place Place
 	Parts [][]byte
 }
 
 // Sink takes what the Guard lets through.
 type Sink interface {
-	// Deliver writes one run. It is called with the flow locked.
+	// Deliver writes one run. It is called with the flow locked, if it has one.
 	Deliver(parts [][]byte)
 	// Straggler reports a held run that turned out to be too late.
 	Straggler()
@@ -99,7 +102,8 @@ type flow struct {
 	fresh     bool  // nothing is delivered yet, and last is the sender's floor
 	open      Stamp // the highest generation that need not wait
 	held      []heldRun
-	listed    bool // in Guard.holding
+	gathered  *gathering // nil unless fragments wait
+	listed    bool       // in Guard.holding
 	seen      mono.Time
 	forgotten bool
 }
@@ -111,6 +115,13 @@ func NewGuard(alarm func(mono.Time), overflows *bound.Counts) *Guard {
 
 // Offer delivers r, holds a copy of it, or returns false to drop it.
 func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time) bool {
+	if r.Place == Stray {
+		ended := s.ended.Load()
+		if !ended {
+			to.Deliver(r.Parts)
+		}
+		return !ended
+	}
 	f := g.lock(flowKey{s, *id})
 	defer f.mu.Unlock()
 	f.seen = now
@@ -121,10 +132,10 @@ func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time
 		}
 		f.open = gen
 	}
-	g.release(f, to, r.First)
-	ok := f.pass(r, to)
+	g.release(f, to, r.First, now)
+	ok := g.pass(f, r, to, now)
 	if r.Opens == 0 || !g.handOver(f, now) {
-		g.release(f, to, latest)
+		g.release(f, to, latest, now)
 	}
 	if ok && r.Opens == 0 {
 		f.renewWait(now)
@@ -133,7 +144,7 @@ func (g *Guard) Offer(s *Sender, id *packet.Flow, r *Run, to Sink, now mono.Time
 }
 
 // pass acts on a run whose generation is open.
-func (f *flow) pass(r *Run, to Sink) bool {
+func (g *Guard) pass(f *flow, r *Run, to Sink, now mono.Time) bool {
 	if r.Opens != 0 {
 		if next := (Stamp{r.First.Rank, r.Opens << wire.SequenceBits}); f.open.before(next) {
 			f.open = next
@@ -151,7 +162,7 @@ func (f *flow) pass(r *Run, to Sink) bool {
 		}
 	}
 	f.last, f.fresh = r.Last, false
-	to.Deliver(r.Parts)
+	g.deliver(f, r, to, now)
 	return true
 }
 
@@ -214,7 +225,7 @@ func (sh *shard) forget(key flowKey, f *flow, since mono.Time) bool {
 		return false
 	}
 	defer f.mu.Unlock()
-	if f.seen >= since || len(f.held) > 0 {
+	if f.seen >= since || len(f.held) > 0 || f.gathered != nil {
 		return false
 	}
 	key.sender.mu.Lock()

@@ -10,8 +10,8 @@ import (
 	"laneway/internal/mono"
 )
 
-// MaxHeldBytes bounds what the Guard holds for flows that are changing leg.
-// Beyond it a flow stops waiting, and loses its stragglers.
+// MaxHeldBytes bounds what the Guard holds for flows that are changing leg, and of
+// fragments. Beyond it a flow stops waiting, and loses its stragglers.
 const MaxHeldBytes = 128 << 20
 
 // heldOverhead is charged for each held run, so that tiny ones are bounded too.
@@ -43,7 +43,7 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 	if g.heldBytes.Add(h.cost()) > MaxHeldBytes {
 		g.overflows.Overflow(bound.HeldBytes)
 		f.openFirst()
-		g.release(f, to, latest)
+		g.release(f, to, latest, now)
 	}
 	g.holding.Add(f, &f.listed)
 	if i == 0 {
@@ -54,13 +54,13 @@ func (g *Guard) hold(f *flow, r *Run, to Sink, now mono.Time) {
 func (h *heldRun) cost() int64 { return int64(len(h.Parts[0]) + heldOverhead) }
 
 // release passes on the held runs below limit whose generation is open.
-func (g *Guard) release(f *flow, to Sink, limit Stamp) {
+func (g *Guard) release(f *flow, to Sink, limit Stamp, now mono.Time) {
 	for len(f.held) > 0 {
 		h := &f.held[0]
 		if f.open.before(h.First.generation()) || !h.First.before(limit) {
 			return
 		}
-		if !f.pass(&h.Run, to) {
+		if !g.pass(f, &h.Run, to, now) {
 			to.Straggler()
 		}
 		g.heldBytes.Add(-h.cost())
@@ -109,19 +109,20 @@ func (f *flow) due(unread Unread, now mono.Time) mono.Time {
 	return unread.Extend(h.until, now)
 }
 
-// Expire stops waiting for overdue markers, and returns when it is next due.
+// Expire stops waiting for overdue markers and fragments, and returns when it is next due.
 func (g *Guard) Expire(to Sink, unread Unread, now mono.Time) mono.Time {
 	return g.holding.Expire(func(f *flow) mono.Time {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		for len(f.held) > 0 {
 			if due := f.due(unread, now); due > now {
-				return due
+				return min(due, g.expireGathered(f, to, unread, now))
 			}
 			f.openFirst()
-			g.release(f, to, latest)
+			g.release(f, to, latest, now)
 		}
-		f.listed = false
-		return mono.Never
+		due := g.expireGathered(f, to, unread, now)
+		f.listed = due != mono.Never
+		return due
 	})
 }

@@ -46,7 +46,6 @@ func Parse(b []byte, info *Info) error {
 }
 
 func parse4(b []byte, info *Info) error {
-	const moreFragments, offsetMask = 0x2000, 0x1fff
 	info.L4 = int(b[0]&0x0f) * 4
 	if info.L4 < IPv4HeaderLen {
 		return ErrHeaderLength
@@ -59,9 +58,9 @@ func parse4(b []byte, info *Info) error {
 	be.PutUint16(info.Dst[10:], 0xffff)
 	copy(info.Src[12:], b[12:16])
 	copy(info.Dst[12:], b[16:20])
-	if frag := be.Uint16(b[6:]); frag&(moreFragments|offsetMask) != 0 {
+	if offset, more := IPv4Fragment(b); more || offset != 0 {
 		info.FragID = uint32(be.Uint16(b[4:]))
-		if frag&offsetMask != 0 {
+		if offset != 0 {
 			info.LaterFragment = true
 			return nil
 		}
@@ -73,6 +72,16 @@ func parse4(b []byte, info *Info) error {
 		return info.readEchoID(l4)
 	}
 	return info.readPorts(b[info.L4:])
+}
+
+// IPv4Fragment returns where an IPv4 packet's data lies in its datagram, and whether more follows. For anything else it returns zeros.
+func IPv4Fragment(b []byte) (offset int, more bool) {
+	const moreFragments, offsetMask = 0x2000, 0x1fff
+	if len(b) < IPv4HeaderLen || b[0]>>4 != 4 {
+		return 0, false
+	}
+	frag := be.Uint16(b[6:])
+	return int(frag&offsetMask) * 8, frag&moreFragments != 0
 }
 
 func parse6(b []byte, info *Info) error {

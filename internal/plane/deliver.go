@@ -65,7 +65,7 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 		in.plane.drop(DropInMalformed, 1)
 		return
 	}
-	flow := d.rx.fragments.flowOf(&info)
+	flow, place := d.rx.fragments.arrived(b, &info, &d.Header)
 	r := in.runOf(&flow)
 	if r != nil && r != in.latest && r.continues(d) && r.Extend(b, bare) {
 		r.added(d)
@@ -75,15 +75,18 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	if !in.allow(d, b, &info, now) {
 		return
 	}
+	if place == order.Stray { // which may be of any open run's flow
+		in.flush(now)
+		r = nil
+	}
 	if r = in.startRun(r, d, &flow, now); r == nil {
 		return
 	}
 	d.rx.lane.tunnel.peer.tails.heard(&flow)
 	r.Start(b, &info, bare, in.plane.cfg.USO)
-	// A fragment that has overtaken its first is of no known flow. If it waited, it
-	// could complete its datagram after later ones. This way the first does, in its turn.
-	if info.LaterFragment && flow == info.Flow && (info.Proto == packet.UDP || info.Proto == packet.TCP) {
-		r.Wait = 0
+	// Nothing can be joined to a fragment, and other flows' must not pass it.
+	if info.FirstFragment || info.LaterFragment {
+		r.Place = place
 		in.write(r, now)
 	}
 }

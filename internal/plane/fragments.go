@@ -1,13 +1,17 @@
 package plane
 
-import "laneway/internal/packet"
+import (
+	"laneway/internal/order"
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
 
 // maxDatagramsInPieces is how many fragmented datagrams are surely remembered.
 const maxDatagramsInPieces = 256
 
 // fragments gives later fragments, which have no ports, the flow of their first.
 type fragments struct {
-	newer, older map[datagramID][2]uint16
+	newer, older map[datagramID]fragmented
 }
 
 type datagramID struct {
@@ -15,29 +19,92 @@ type datagramID struct {
 	id   uint32
 }
 
-// flowOf returns the flow whose order a packet belongs to.
-func (t *fragments) flowOf(info *packet.Info) packet.Flow {
-	flow := info.Flow
-	if !info.FirstFragment && !info.LaterFragment {
-		return flow
-	}
-	id := datagramID{flow, info.FragID}
+// fragmented is what is known of a datagram.
+type fragmented struct {
+	srcPort, dstPort uint16
+	// A receiver also keeps these.
+	begun      bool
+	next       int // the offset of the next fragment, while they come in order
+	generation uint64
+	came, size int // bytes; size is known once an IPv4 datagram's last fragment has come
+}
+
+func idOf(info *packet.Info) datagramID {
+	id := datagramID{info.Flow, info.FragID}
 	id.flow.SrcPort, id.flow.DstPort = 0, 0
-	if info.LaterFragment {
-		ports, ok := t.newer[id]
-		if !ok {
-			ports = t.older[id]
-		}
-		flow.SrcPort, flow.DstPort = ports[0], ports[1]
-		return flow
+	return id
+}
+
+func (t *fragments) get(id datagramID) fragmented {
+	if d, ok := t.newer[id]; ok {
+		return d
 	}
+	return t.older[id]
+}
+
+func (t *fragments) put(id datagramID, d fragmented) {
 	if len(t.newer) >= maxDatagramsInPieces {
 		t.newer, t.older = t.older, t.newer
 		clear(t.newer)
 	}
 	if t.newer == nil {
-		t.newer = map[datagramID][2]uint16{}
+		t.newer = map[datagramID]fragmented{}
 	}
-	t.newer[id] = [2]uint16{flow.SrcPort, flow.DstPort}
+	t.newer[id] = d
+}
+
+// flowOf returns the flow whose order a packet from the device belongs to.
+func (t *fragments) flowOf(info *packet.Info) packet.Flow {
+	flow := info.Flow
+	if info.FirstFragment {
+		t.put(idOf(info), fragmented{srcPort: flow.SrcPort, dstPort: flow.DstPort})
+	} else if info.LaterFragment {
+		d := t.get(idOf(info))
+		flow.SrcPort, flow.DstPort = d.srcPort, d.dstPort
+	}
 	return flow
+}
+
+// arrived is flowOf for the packet b that came in a datagram with the header h, and also returns its place among its fragments.
+func (t *fragments) arrived(b []byte, info *packet.Info, h *wire.Header) (packet.Flow, order.Place) {
+	flow := info.Flow
+	if !info.FirstFragment && !info.LaterFragment {
+		return flow, order.Alone
+	}
+	id, generation := idOf(info), h.Counter>>wire.SequenceBits
+	d := t.get(id)
+	// The sender stamps a later fragment as its first, unless it took it for another flow's. Its stamp then means nothing in this one.
+	if d.begun && (info.FirstFragment || d.generation != generation) {
+		d = fragmented{}
+	}
+	offset, more := packet.IPv4Fragment(b)
+	place, end := order.Alone, offset+len(b)-info.L4
+	switch {
+	case info.FirstFragment:
+		d.srcPort, d.dstPort, d.begun, d.generation = flow.SrcPort, flow.DstPort, true, generation
+		if more && d.came == 0 && h.Type == wire.TypeLaneData { // a Nebula's come on one path, in its own order
+			place, d.next = order.First, end
+		}
+	case !d.begun:
+		if info.Proto == packet.UDP || info.Proto == packet.TCP {
+			place = order.Stray
+		}
+	case d.next == 0 || d.next != offset:
+		d.next = 0
+	case more:
+		place, d.next = order.Middle, end
+	default:
+		place = order.Last
+	}
+	if d.came += end - offset; !more && !info.V6 {
+		d.size = end
+	}
+	if d.came == d.size { // or its ID would mislead when it is used again
+		delete(t.newer, id)
+		delete(t.older, id)
+	} else {
+		t.put(id, d)
+	}
+	flow.SrcPort, flow.DstPort = d.srcPort, d.dstPort
+	return flow, place
 }

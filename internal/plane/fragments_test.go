@@ -1,0 +1,122 @@
+package plane_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet"
+	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
+)
+
+// datagramsOf returns the fragments of n datagrams of 32 kB, as reads, with IDs from first on.
+func datagramsOf(s *stream, first, n uint32) (reads queue) {
+	for id := range n {
+		for _, b := range packettest.Fragments(s.packet(32000), first+id, 1200) {
+			reads = append(reads, offloadtest.Plain(b))
+		}
+	}
+	return reads
+}
+
+// expectUnmixed fails unless want fragments were delivered, with each datagram's in order and none between them.
+func expectUnmixed(t *testing.T, got [][]byte, want int) {
+	t.Helper()
+	var id uint32
+	next := 0
+	for i, b := range got {
+		var info packet.Info
+		offset, more := packet.IPv4Fragment(b)
+		if packet.Parse(b, &info) != nil || offset != next || offset != 0 && info.FragID != id {
+			t.Fatalf("fragment %d, at %d of datagram %d, came where %d of datagram %d was due", i, offset, info.FragID, next, id)
+		}
+		if id, next = info.FragID, offset+len(b)-info.L4; !more {
+			next = 0
+		}
+	}
+	if len(got) != want {
+		t.Errorf("%d of %d fragments were delivered", len(got), want)
+	}
+}
+
+// Linux drops a datagram if too many of another's fragments come between two of its own.
+func TestLanesDoNotMixTheFragmentsOfTwoFlows(t *testing.T) {
+	w, p := newPair(t, true)
+	p.openLane()
+	p.openLane()
+	var onLane [2][]datagram
+	for i := range onLane {
+		s := newStream(p.a, p.b)
+		p.use(i + 1)
+		s.send(burst)
+		w.flow()
+		p.a.read(datagramsOf(s, uint32(100*i+1), 8)...)
+		onLane[i] = w.take(i + 1)
+	}
+	p.b.packets()
+	random := rand.New(rand.NewPCG(1, 2))
+	for len(onLane[0])+len(onLane[1]) > 0 {
+		lane := &onLane[random.IntN(2)]
+		n := min(len(*lane), 1+random.IntN(40))
+		w.arrive((*lane)[:n]...)
+		*lane = (*lane)[n:]
+	}
+	expectUnmixed(t, p.b.packets(), 2*8*27)
+}
+
+func TestBatchesForNebulaDoNotMixTheFragmentsOfTwoQueues(t *testing.T) {
+	w, p := newPair(t, false)
+	queues := []queue{datagramsOf(newStream(p.a, p.b), 1, 20), datagramsOf(newStream(p.a, p.b), 101, 20)}
+	ingresses := []*plane.Ingress{p.a.ingress, p.a.NewIngress()}
+	for i := 0; len(queues[0])+len(queues[1]) > 0; i = 1 - i {
+		if n, _, _ := p.a.out.Take(ingresses[i], &queues[i], w.now); n > 0 {
+			p.a.out.Flush(w.now)
+		}
+		w.pass(time.Second)
+	}
+	w.flow()
+	expectUnmixed(t, p.b.packets(), 2*20*27)
+}
+
+// The rest may have taken another gateway.
+func TestFragmentsDoNotWaitLongForOneThatNeverComes(t *testing.T) {
+	for name, then := range map[string]func(*world, *stream) int{
+		"time passes":      func(w *world, _ *stream) int { w.pass(100 * ms); return 0 },
+		"the flow goes on": func(w *world, s *stream) int { s.send(1); w.flow(); return 1 },
+		"an upgrade":       func(w *world, s *stream) int { s.to.Flush(w.now); return 0 },
+	} {
+		w, p := newPair(t, true)
+		s := newStream(p.a, p.b)
+		sent := packettest.Fragments(s.packet(3000), 1, 1200)[:2]
+		p.a.read(offloadtest.Plain(sent[0]), offloadtest.Plain(sent[1]))
+		w.flow()
+		more := then(w, s)
+		if got := p.b.packets(); len(got) != 2+more || !slices.EqualFunc(got[:2], sent, slices.Equal) || p.b.Stats().HeldBytes != 0 {
+			t.Errorf("%s: %d packets came out, or not in order, and %d bytes are held", name, len(got), p.b.Stats().HeldBytes)
+		}
+	}
+}
+
+// The device steers a fragment that is ahead of its first by an ID that may be stale, and so to any queue.
+func TestFragmentsThatEnterLastFirstAllArrive(t *testing.T) {
+	w, p := newPair(t, true)
+	s, random := newStream(p.a, p.b), rand.New(rand.NewPCG(3, 4))
+	ingresses := []*plane.Ingress{p.a.ingress, p.a.NewIngress(), p.a.NewIngress()}
+	for range 300 {
+		parts := packettest.Fragments(s.packet(2000), 1+random.Uint32N(50), 1200)
+		p.a.ingress = ingresses[random.IntN(len(ingresses))]
+		p.a.read(offloadtest.Plain(parts[1]))
+		p.a.ingress = ingresses[0]
+		p.a.read(offloadtest.Plain(parts[0]))
+		w.flow()
+		w.pass(ms)
+	}
+	w.pass(time.Second)
+	if got := len(p.b.packets()); got != 600 {
+		t.Errorf("%d of 600 fragments were delivered", got)
+	}
+	p.b.expectDrops(drops{})
+}

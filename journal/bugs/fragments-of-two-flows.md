@@ -1,0 +1,31 @@
+# Two flows of fragmented UDP lost most of their datagrams
+
+**Found by** the `packets` tester, a model. Script: `packets-fragments-of-two-flows`. Promises C2, C4 and N1.
+
+**How it showed.** One thread sent 32 kB datagrams from two sockets at 200 Mbit/s, with no fault. 10,646 of 16,000 were lost, though every
+fragment arrived and no drop was counted. Afterwards the receiver reassembled nothing from anyone, as the remains had filled `ipfrag_high_thresh`.
+Toward a Nebula 2,485 of 8,000 were lost.
+
+**Cause.** Linux gives an IPv4 datagram up if over 64 other fragments from its source pass between two of its own (`ipfrag_max_dist`).
+Laneway keeps order only within a flow, and mixed two flows' fragments in four ways:
+1. A batch ended inside a datagram, and another queue's batch went next.
+2. A worker caught up with the kernel in mid-datagram, and found the queue empty.
+3. Lanes are read by different threads, in batches that ignore datagrams.
+4. A fragment sat in an open run while other flows' were written.
+
+**Fix.**
+- The guard gathers the fragments of a lane's datagram, if they come in order, and writes them back to back under a lock for their peer. It sits
+  behind the order check, so moves and holds need nothing new. Whatever else the flow delivers, or 100 ms, ends the wait: the rest may have taken
+  another gateway. Nothing is reassembled or dropped. This mends all four, for older senders too.
+- A Nebula receiver cannot gather, so a batch does not end inside a datagram, and fragments from Nebula are written at once.
+
+**Tried first.** The reviewer advised mending only the sender, unless the script still failed. Cause 3 is there by design, so both were done.
+With 1 mended and not 2, a Nebula receiver still lost 1, 4 and 2 of 8,000 on three busy cores.
+
+**Rejected.** Gathering in front of the guard, for each leg: runs that the guard releases after a move would have passed the lock.
+Setting the sysctl: it is the host's, and protects against wrapped IDs.
+
+**Cost.** Fragments are copied once more. A gateway forwards a datagram's fragments only when it has them all, and a part of one 100 ms late.
+
+**Tests.** `TestLanesDoNotMixTheFragmentsOfTwoFlows`, `TestBatchesForNebulaDoNotMixTheFragmentsOfTwoQueues` and
+`TestFragmentsDoNotWaitLongForOneThatNeverComes`, in `internal/plane`.
