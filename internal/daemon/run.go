@@ -54,6 +54,9 @@ func Run(ctx context.Context, opts Options) (err error) {
 	signal.Notify(d.hangups, syscall.SIGHUP)
 	signal.Notify(d.stops, syscall.SIGTERM, syscall.SIGINT)
 	defer d.passOnSignals()
+	signal.Ignore(syscall.SIGPIPE) // or the tunnels would end with the log's reader
+	lines := logging.NewQueue(opts.Log)
+	defer lines.Flush()
 	debug.SetGCPercent(gcPercent)
 	defer d.close()
 
@@ -68,7 +71,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
-	d.log = logging.New(opts.Log, first.file.Config.Logging)
+	d.log = logging.New(lines, first.file.Config.Logging)
 	first.logWarnings(d.log.Logger)
 	if err := d.open(ctx, first, old); err != nil {
 		return err
@@ -141,12 +144,12 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	running, finish := context.WithCancel(running)
 	defer finish()
 	defer context.AfterFunc(running, func() { halt(nil) })()
+	if p.heir != nil && p.heir.HoldsUntrusted() {
+		p.resume()
+	}
 	group.Go(func() error {
 		defer finish()
-		if p.heir != nil {
-			p.heir.Resume(mono.Now())
-			p.heir = nil
-		}
+		p.resume()
 		p.control.run(ctx, p.mesh)
 		return nil
 	})
@@ -199,6 +202,13 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	}
 	d.log.Info("Laneway has stopped")
 	return nil, nil
+}
+
+func (p *parts) resume() {
+	if p.heir != nil {
+		p.heir.Resume(mono.Now())
+		p.heir = nil
+	}
 }
 
 func (d *process) announce(c *inForce) {

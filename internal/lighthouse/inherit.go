@@ -1,7 +1,9 @@
 package lighthouse
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 
 	"laneway/internal/handover"
 	"laneway/internal/mono"
@@ -34,5 +36,22 @@ func (d *Discovery) Inherit(peer *pki.Peer, saved *handover.Peer, now mono.Time)
 	}
 	for _, h := range saved.Hints {
 		d.touch(now, h.Host).set(h.Source, h.Addrs, h.Relays)
+	}
+}
+
+// SaveNames lists the last good answer for each name in the configuration.
+func (d *Discovery) SaveNames() (saved []handover.Name) {
+	for _, name := range slices.Sorted(maps.Keys(d.names)) {
+		saved = append(saved, handover.Name{Name: name, Addrs: d.names[name]})
+	}
+	return saved
+}
+
+// InheritNames takes the answers for the names that are still wanted. They serve until a lookup succeeds.
+func (d *Discovery) InheritNames(saved []handover.Name) {
+	for _, n := range saved {
+		if _, wanted := d.names[n.Name]; wanted {
+			d.names[n.Name] = n.Addrs
+		}
 	}
 }

@@ -29,6 +29,7 @@ type sink struct {
 	mu      sync.Mutex // also orders writes from the handlers before and after a reload
 	w       io.Writer
 	limiter limiter
+	lost    int // lines that w has refused since the last that it took
 }
 
 // New returns a logger that writes to w.
@@ -119,5 +120,14 @@ func (h *handler) Handle(ctx context.Context, r slog.Record) error {
 		r = r.Clone()
 		r.AddAttrs(slog.Int("suppressed", suppressed))
 	}
-	return h.current().Handle(ctx, r)
+	if h.sink.lost > 0 {
+		r = r.Clone()
+		r.AddAttrs(slog.Int("lines_lost", h.sink.lost))
+	}
+	if err := h.current().Handle(ctx, r); err != nil {
+		h.sink.lost++
+		return err
+	}
+	h.sink.lost = 0
+	return nil
 }

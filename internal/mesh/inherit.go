@@ -38,7 +38,10 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 		}
 	}
 	saver := m.plane.Save(now)
-	state := &handover.State{Epoch: saver.Epoch}
+	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Resolved: m.discovery.SaveNames()}
+	if failed := m.nebulaPaths.failed; failed != 0 {
+		state.PathFailed = max(1, now.Sub(failed))
+	}
 	var relayed []handover.Peer
 	for _, addr := range addrs {
 		p := m.table.peers[addr]
@@ -68,6 +71,10 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.roundTrip(),
 		Session: saver.Session(t.Tunnel), RelaySalt: t.relays.salt, RelayLapsed: slices.Contains(m.relays.lapsed, t),
 	}
+	saved.ConfirmedAfter = max(0, t.confirmed.Sub(t.created))
+	if monitor := t.nebula.monitor; monitor != nil {
+		saved.HoldDown = monitor.HeldDown(now)
+	}
 	m.lanes.Save(t.Tunnel, &saved.Session)
 	// The event that confirms a tunnel may still have been waiting its turn.
 	saved.Session.Confirmed = saved.Session.Confirmed && !saved.Unconfirmed
@@ -88,7 +95,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 // Successor puts another process's tunnels into a new Mesh, in three steps. Only the last sends anything.
 type Successor struct {
 	*Mesh
-	verified map[handover.Cert]*pki.Peer // nil for one that is not trusted
+	verified map[handover.Cert]*pki.Peer // nil for one that cannot be read
 	tunnels  []inherited
 }
 
@@ -107,21 +114,25 @@ func (m *Mesh) Expect(certs []handover.Cert) *Successor {
 	return h
 }
 
-// verify leaves expiry to the liveness check, which knows whether that ends a tunnel.
+// verify leaves trust and expiry to the liveness check, which knows whether they end a tunnel, and tells the peer.
 func (h *Successor) verify(saved handover.Cert) *pki.Peer {
 	peer, known := h.verified[saved]
 	if !known {
 		if c, err := h.self.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
-			peer, _ = h.self.id.VerifyCert(c, c.NotBefore())
+			peer, _ = h.self.id.Readmit(c)
 		}
 		h.verified[saved] = peer
 	}
 	return peer
 }
 
-// Inherit installs the tunnels. It leaves out those whose certificate or relay the present configuration refuses.
+// Inherit installs the tunnels. It leaves out those whose port or relay is gone.
 func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 	h.plane.Inherit(state)
+	h.discovery.InheritNames(state.Resolved)
+	if state.PathFailed > 0 {
+		h.nebulaPaths.failed = max(1, now.Add(-state.PathFailed))
+	}
 	for i := range state.Peers {
 		p, before := &state.Peers[i], len(h.tunnels)
 		for j := range p.Tunnels {
@@ -142,7 +153,14 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 	}
 	h.relays.forwardAll()
+	h.plane.InheritWaiting(state.Waiting, now)
 	return nil
+}
+
+// HoldsUntrusted reports whether some certificate no longer passes. Resume must then come before any data moves.
+func (h *Successor) HoldsUntrusted() bool {
+	wall := h.self.wall()
+	return slices.ContainsFunc(h.tunnels, func(t inherited) bool { return h.self.id.Recheck(t.cert, wall) != nil })
 }
 
 func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
@@ -196,7 +214,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	return nil
 }
 
-// Resume puts the tunnels under control. Their data need not wait for it.
+// Resume puts the tunnels under control. Their data need not wait for it, unless HoldsUntrusted.
 func (h *Successor) Resume(now mono.Time) {
 	for _, t := range h.tunnels {
 		if t.stage != live {
@@ -214,6 +232,12 @@ func (h *Successor) Resume(now mono.Time) {
 			h.lifecycle.promote(t.tunnel, now)
 			h.discovery.Inherit(t.cert, t.of, now)
 			h.relays.resume(t.tunnel, now)
+			if monitor := t.nebula.monitor; monitor != nil {
+				monitor.HoldDown(t.saved.HoldDown, now)
+			}
+		}
+		if t.confirmed = 0; t.Confirmed() {
+			t.confirmed = t.created.Add(t.saved.ConfirmedAfter)
 		}
 	}
 	for _, t := range h.tunnels {

@@ -20,7 +20,7 @@ var (
 	ErrUnknownCA   = cert.ErrCaNotFound
 )
 
-// Peer is a certificate that passed VerifyCert. It is immutable.
+// Peer is a certificate that passed VerifyCert, in this process or the one before. It is immutable.
 type Peer struct {
 	Cert           cert.Certificate
 	Name           string // chosen by whoever holds a CA key: escape it before showing it
@@ -32,6 +32,7 @@ type Peer struct {
 	CAName, CASha  string // the issuer's name and fingerprint
 
 	cached *cert.CachedCertificate
+	twin   string // the fingerprint of a P-256 signature's other form, if cached lacks it
 }
 
 // NewPool gathers authorities, of which at least one must be valid at now.
@@ -111,7 +112,26 @@ func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error)
 	if err != nil {
 		return nil, fmt.Errorf("certificate %q: %w", c.Name(), err)
 	}
-	return &Peer{
+	return id.peerOf(cached), nil
+}
+
+// Readmit makes a Peer of a certificate that an earlier process verified, whatever has become of its CA. Recheck says whether it is still acceptable.
+func (id *Identity) Readmit(c cert.Certificate) (*Peer, error) {
+	if peer, err := id.VerifyCert(c, c.NotBefore()); !errors.Is(err, ErrBlocklisted) && !errors.Is(err, ErrUnknownCA) {
+		return peer, err
+	}
+	fingerprint, err := c.Fingerprint()
+	if err != nil {
+		return nil, err
+	}
+	peer := id.peerOf(&cert.CachedCertificate{Certificate: c, Fingerprint: fingerprint})
+	peer.twin, err = cert.CalculateAlternateFingerprint(c)
+	return peer, err
+}
+
+func (id *Identity) peerOf(cached *cert.CachedCertificate) *Peer {
+	c := cached.Certificate
+	peer := &Peer{
 		Cert:           c,
 		Name:           c.Name(),
 		Fingerprint:    cached.Fingerprint,
@@ -119,10 +139,13 @@ func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error)
 		Networks:       c.Networks(),
 		UnsafeNetworks: c.UnsafeNetworks(),
 		Groups:         c.Groups(),
-		CAName:         id.pool.CAs[c.Issuer()].Certificate.Name(),
 		CASha:          c.Issuer(),
 		cached:         cached,
-	}, nil
+	}
+	if ca := id.pool.CAs[c.Issuer()]; ca != nil {
+		peer.CAName = ca.Certificate.Name()
+	}
+	return peer
 }
 
 // Recheck reports whether a peer that this or an earlier Identity verified is still acceptable. It
@@ -130,5 +153,8 @@ func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error)
 // twin of a P-256 signature, and must always end the tunnel. Other errors end it only under
 // pki.disconnect_invalid.
 func (id *Identity) Recheck(p *Peer, now time.Time) error {
+	if p.twin != "" && id.pool.IsBlocklisted(p.twin) {
+		return ErrBlocklisted
+	}
 	return id.pool.VerifyCachedCertificate(now, p.cached)
 }

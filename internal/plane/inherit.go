@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"laneway/internal/firewall"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
+	"laneway/internal/offload"
 	"laneway/internal/order"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
@@ -28,6 +30,7 @@ type Saver struct {
 	Epoch handover.Epoch
 	order map[*order.Sender]*handover.Order
 	sent  map[*sender][]handover.SentFlow
+	peers *directory
 	now   mono.Time
 }
 
@@ -43,7 +46,7 @@ func (p *Plane) Flush(now mono.Time) {
 // Save begins with a Flush.
 func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
-	sv := &Saver{Epoch: p.epochs.current.save(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, now: now}
+	sv := &Saver{Epoch: p.epochs.current.save(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
 			if f.leg != nil && now.Sub(f.seen) < arrived {
@@ -64,6 +67,39 @@ func (e *epoch) save() handover.Epoch {
 	return handover.Epoch{ID: e.id, Generation: e.generation.Load()}
 }
 
+// Waiting returns the packets that wait for a tunnel.
+func (sv *Saver) Waiting() (saved []handover.Waiting) {
+	for _, addr := range slices.SortedFunc(maps.Keys(sv.peers.waiting), netip.Addr.Compare) {
+		saved = append(saved, handover.Waiting{Addr: addr, Packets: sv.peers.waiting[addr].packets})
+	}
+	return saved
+}
+
+// InheritWaiting asks for their tunnels again. It follows InheritTunnel, and comes before the device is read.
+func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
+	for _, w := range saved {
+		for _, b := range w.Packets {
+			if len(b) > offload.HeaderLen {
+				p.await(w.Addr, b, now)
+			}
+		}
+	}
+}
+
+// age is as in handover.Idle.
+func (i *instant) age(now mono.Time) time.Duration {
+	if i.get() == 0 {
+		return -1
+	}
+	return max(0, now.Sub(i.get()))
+}
+
+func (i *instant) inherit(age time.Duration, now mono.Time) {
+	if age >= 0 {
+		i.Store(int64(max(1, now.Add(-age))))
+	}
+}
+
 // Order returns what has been delivered from t's peer.
 func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
@@ -78,6 +114,7 @@ func (sv *Saver) Session(t *Tunnel) handover.Session {
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
 		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
+		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now)},
 	}
 	if t.offer == nil {
 		return s
@@ -177,6 +214,10 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.confirmed.Store(s.Confirmed)
 	t.laneway.Store(s.Laneway)
 	t.rank.Store(s.Rank)
+	t.heard.inherit(s.Idle.Heard, now)
+	t.spoke.inherit(s.Idle.Spoke, now)
+	t.dataHeard.inherit(s.Idle.DataHeard, now)
+	t.dataSpoke.inherit(s.Idle.DataSpoke, now)
 	return t, nil
 }
 
