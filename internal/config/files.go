@@ -37,8 +37,11 @@ func ReadFile(path string) ([]byte, error) {
 // IsInlinePEM reports whether a value holds PEM text rather than a path.
 func IsInlinePEM(value string) bool { return strings.Contains(value, "-----BEGIN") }
 
+// IsYAML reports whether a directory's file of that name is part of the configuration.
+func IsYAML(path string) bool { return filepath.Ext(path) == ".yml" || filepath.Ext(path) == ".yaml" }
+
 // findFiles returns path itself, or the YAML files below it in the order in which they merge.
-func findFiles(path string) ([]string, error) {
+func findFiles(r *report, path string) ([]string, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -46,7 +49,7 @@ func findFiles(path string) ([]string, error) {
 	if !info.IsDir() {
 		return []string{path}, nil
 	}
-	var w walker
+	w := walker{report: r}
 	if err := w.walk(path, []fs.FileInfo{info}); err != nil {
 		return nil, err
 	}
@@ -79,6 +82,7 @@ func distinct(paths []string) ([]string, error) {
 
 // walker follows symbolic links, which filepath.WalkDir does not.
 type walker struct {
+	*report
 	files   []string
 	entries int
 }
@@ -94,13 +98,16 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		info, err := os.Stat(path)
-		isYAML := filepath.Ext(path) == ".yml" || filepath.Ext(path) == ".yaml"
+		ext, broken := filepath.Ext(path), errors.Is(err, fs.ErrNotExist)
 		switch {
 		// A Kubernetes volume keeps its versions under such names, and has a link to each current file beside them.
 		case strings.HasPrefix(entry.Name(), ".."):
-		case errors.Is(err, fs.ErrNotExist) && isYAML && !strings.HasPrefix(entry.Name(), "."):
-			return fmt.Errorf("%s: the link leads nowhere, and its file may hold a blocklist: mend it or remove it", path)
-		case errors.Is(err, fs.ErrNotExist): // another dangling link, such as an editor's lock
+		case broken && strings.HasPrefix(entry.Name(), "."): // an editor's lock
+		case broken && entry.Type() != fs.ModeSymlink && !IsYAML(path): // a temporary file, renamed since the listing
+		case broken && (IsYAML(path) || ext == "" || ext == ".d"):
+			return fmt.Errorf("%s: the link leads nowhere, and its file or folder may hold a blocklist: mend it or remove it", path)
+		case broken:
+			w.warn(Problem{File: path, Cause: "the link leads nowhere: if it led to a folder, the files there are not read"})
 		case err != nil:
 			return err
 		case info.IsDir():
@@ -110,7 +117,7 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 			if err := w.walk(path, append(ancestors, info)); err != nil {
 				return err
 			}
-		case info.Mode().IsRegular() && isYAML:
+		case info.Mode().IsRegular() && IsYAML(path):
 			w.files = append(w.files, path)
 		}
 	}

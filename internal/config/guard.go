@@ -36,7 +36,7 @@ func restricts(key string) bool {
 		slices.ContainsFunc(restrictingLists, func(list string) bool { return key == list || strings.HasPrefix(key, list+".") })
 }
 
-// restriction is a word that a file gives as part of a restricting list, wherever it stands.
+// restriction is a word that a file gives for a restricting key, wherever it stands.
 type restriction struct {
 	word  *node
 	under string // the dotted path that the file has it at
@@ -90,6 +90,10 @@ func (b *treeBuilder) noteRestrictions(y *yaml.Node, path, list string) {
 		if list != "" && notBoolean != nil && word.text != "" && !word.isNull() && word.tag != "!!merge" {
 			b.restrictions = append(b.restrictions, restriction{word, path, list})
 		}
+		if list == "" {
+			b.noteNarrowing(word, path)
+			b.refuseSwallowed(y, path)
+		}
 	}
 }
 
@@ -106,8 +110,49 @@ func (f *File) checkRestrictions(r *report, written []restriction) {
 	for _, w := range written {
 		if !inForce[[2]string{w.list, w.word.text}] && !failed[w.under] {
 			failed[w.under] = true
-			r.fail(w.word.problem(w.under, quote(w.word.text)+" looks meant for "+w.list+
-				", but does not reach it: the key is misspelt, misplaced or given twice. "+admitsMore))
+			r.fail(w.lost())
+		}
+	}
+}
+
+func (w restriction) lost() Problem {
+	return w.word.problem(w.under, quote(w.word.text)+" looks meant for "+w.list+
+		", but does not reach it: the key is misspelt, misplaced or given twice. "+admitsMore)
+}
+
+var (
+	keyLine   = regexp.MustCompile(`^\s*([\w.]+):(\s|$)`)
+	listEntry = regexp.MustCompile(`(^|\s)-\s+["']?[[:xdigit:]]{64}`)
+)
+
+// refuseSwallowed fails if a value under pki has taken in the lines of a restricting list, as
+// inline PEM does with all that is indented like it.
+func (b *treeBuilder) refuseSwallowed(y *yaml.Node, path string) {
+	if !strings.HasPrefix(path, "pki.") {
+		return
+	}
+	for i, line := range strings.Split(y.Value, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		var name string
+		if m := keyLine.FindStringSubmatch(line); m != nil {
+			name = m[1]
+		}
+		p := Problem{File: b.file, Line: y.Line, Key: path}
+		if y.Style&yaml.LiteralStyle != 0 {
+			p.Line += 1 + i
+		}
+		list := meantList(name)
+		if listEntry.MatchString(line) {
+			list = "pki.blocklist"
+		}
+		if list != "" {
+			p.Cause = "its value has taken in a line that looks meant for " + list + ": check that line's place and indentation. " + admitsMore
+			b.fail(p)
+			return
+		}
+		if known().keys["pki."+name] {
+			p.Cause = "its value has taken in the key " + name + ", which is ignored: indent that less"
+			b.warn(p)
 		}
 	}
 }
@@ -141,7 +186,7 @@ func strayRestriction(v value, section, name, meant string) bool {
 // narrows reports whether n, had it stood at key, would have narrowed one of restrictingScalars.
 func narrows(n *node, key string) bool {
 	if slices.Contains(restrictingScalars, key) {
-		return !slices.Contains(wideValues, strings.ToLower(strings.TrimSpace(n.text)))
+		return !isWide(n.text)
 	}
 	return key != "" && slices.ContainsFunc(n.names, func(name string) bool { return narrows(n.fields[name], joinKey(key, name)) })
 }

@@ -19,7 +19,8 @@ type File struct {
 // Load reads a file, or merges the .yml and .yaml files below a directory. It reports every mistake
 // that it finds, one to a line, each as a Problem. It does not open the files that pki names.
 func Load(path string) (*File, error) {
-	paths, err := findFiles(path)
+	r := &report{}
+	paths, err := findFiles(r, path)
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +36,12 @@ func Load(path string) (*File, error) {
 		}
 		sources = append(sources, source{p, data})
 	}
-	return load(path, sources)
+	return load(r, path, sources)
 }
 
 // Parse is Load for the text of one file. Problems call it name.
 func Parse(name string, data []byte) (*File, error) {
-	return load(name, []source{{name, data}})
+	return load(&report{}, name, []source{{name, data}})
 }
 
 type source struct {
@@ -48,8 +49,24 @@ type source struct {
 	data []byte
 }
 
-func load(path string, sources []source) (*File, error) {
-	r := &report{}
+func load(r *report, path string, sources []source) (*File, error) {
+	f, err := read(r, path, sources)
+	if err != nil {
+		return nil, err
+	}
+	f.validate(r)
+
+	sortProblems(r.warnings)
+	sortProblems(r.errors)
+	if err := r.err(); err != nil {
+		return nil, withHints(err, r.warnings)
+	}
+	f.Warnings = r.warnings
+	return f, nil
+}
+
+// read merges the sources and reads each key. Only YAML that does not parse is its error: other mistakes go to r.
+func read(r *report, path string, sources []source) (*File, error) {
 	builder := treeBuilder{report: r}
 	var root *node
 	for _, s := range sources {
@@ -72,15 +89,8 @@ func load(path string, sources []source) (*File, error) {
 		}
 	}
 	f.fold(old)
-	f.validate(r)
 	f.checkRestrictions(r, builder.restrictions)
-
-	sortProblems(r.warnings)
-	sortProblems(r.errors)
-	if err := r.err(); err != nil {
-		return nil, withHints(err, r.warnings)
-	}
-	f.Warnings = r.warnings
+	f.checkNarrowings(r, builder.narrowings)
 	return f, nil
 }
 

@@ -295,7 +295,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(data, []byte("x-a: &a {port: 0}\nlisten: {<<: [*a]}\npki.blocklist: a b\npunchy: yes"))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		file, err := load("dir", []source{{"a.yml", first}, {"b.yml", second}})
+		file, err := load(&report{}, "dir", []source{{"a.yml", first}, {"b.yml", second}})
 		if err != nil {
 			return
 		}

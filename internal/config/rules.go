@@ -25,9 +25,10 @@ func rule(v value) (Rule, error) {
 	required(o, "proto", &r.Proto, choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP}))
 	readPorts(o, &r)
 
+	listed := slices.ContainsFunc([]*node{o.fields["host"], o.fields["cidr"]}, func(n *node) bool { return n != nil && len(n.items)+len(n.names) > 0 })
 	peerVoid := dropVoid(o, "host", "group", "groups", "cidr")
 	caVoid, localVoid := dropVoid(o, "ca_name", "ca_sha"), dropVoid(o, "local_cidr")
-	peerGiven := readPeer(o, &r)
+	peerGiven := readPeer(o, &r, listed)
 	optional(o, "ca_name", &r.CAName, text)
 	optional(o, "ca_sha", &r.CASha, text)
 	r.CASha = strings.ToLower(r.CASha)
@@ -98,8 +99,9 @@ func dropVoid(o *object, names ...string) bool {
 	return found
 }
 
-// readPeer fills in Host, Groups and CIDR, and reports whether any was given.
-func readPeer(o *object, r *Rule) bool {
+// readPeer fills in Host, Groups and CIDR, and reports whether any was given. listed says
+// that the rule named particular peers in a field that dropVoid took out.
+func readPeer(o *object, r *Rule, listed bool) bool {
 	optional(o, "host", &r.Host, text)
 	optional(o, "group", &r.Groups, groupNames)
 	if len(r.Groups) > 1 {
@@ -120,7 +122,7 @@ func readPeer(o *object, r *Rule) bool {
 
 	names := append([]string{r.Host}, r.Groups...)
 	anyPeer := anyCIDR || slices.Contains(names, "any")
-	narrow := r.CIDR.Bits() > 0 || slices.ContainsFunc(names, func(s string) bool { return s != "" && s != "any" })
+	narrow := listed || r.CIDR.Bits() > 0 || slices.ContainsFunc(names, func(s string) bool { return s != "" && s != "any" })
 	if narrow && (anyPeer || r.CIDR.Bits() == 0) {
 		o.check(o.errorf(`a peer need match only one of host, groups and cidr, so the "any" or /0 here admits every peer: remove it, or the others`))
 	}

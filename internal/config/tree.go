@@ -55,7 +55,7 @@ type treeBuilder struct {
 	file        string
 	nodes, text int
 
-	restrictions []restriction
+	restrictions, narrowings []restriction
 }
 
 // parse returns the mapping at the top of a file.

@@ -1,0 +1,25 @@
+# A blocklist behind a broken link to a folder was dropped in silence
+
+Found by a tester, which is a model. Scripts: `guards-blocklist-behind-broken-folder-link`.
+
+## How it showed
+
+The configuration's directory linked to a shared folder with `blocklist.yml`. With the folder unmounted, `-test -strict` and a reload exited 0, and the revoked host's pings went from 0 of 3 to 15 of 15.
+
+## Cause
+
+A broken link was an error only if its own name ended in `.yml` or `.yaml`.
+
+## Fix
+
+A broken link is also an error if its name has no extension or ends in `.d`, as a folder's does. Any other, but for an editor's lock, is a warning. A file that is renamed away during the walk is no link, and is passed over.
+
+The cost: a host with such a link, which Nebula starts, does not start until the link is mended or removed.
+
+## What was tried or considered
+
+The tester proposed to refuse every broken link. That would stop a host over a stale `old.crt`, which hides nothing. An empty mount point still looks like an empty folder.
+
+## Test
+
+`TestABrokenLinkThatMayBeAFolderIsRefused`.
