@@ -143,6 +143,8 @@ type Peer struct {
 	AgeSeconds  float64      `json:"age_seconds"`   // since the base handshake
 	HeardAgo    float64      `json:"heard_seconds"` // since the last authentic packet
 	Silent      bool         `json:"silent"`        // a liveness test is overdue
+	// Dropping is the reason, a key of Status.Drops, for which this host has lately dropped all the peer's data.
+	Dropping string `json:"dropping,omitempty"`
 	Traffic
 	RTTMillis   float64 `json:"rtt_ms"`             // 0 until measured
 	PathMTU     int     `json:"path_mtu,omitempty"` // only if narrower than the device's

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"laneway/internal/api"
@@ -26,7 +25,6 @@ type backend struct {
 	version  string
 	started  mono.Time
 	meter    meter
-	sampling sync.Mutex
 }
 
 func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) {

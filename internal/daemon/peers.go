@@ -40,6 +40,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		AgeSeconds:  now.Sub(p.Since).Seconds(),
 		HeardAgo:    max(now.Sub(max(p.Activity.Heard, p.Since)), 0).Seconds(),
 		Silent:      p.Suspect,
+		Dropping:    p.Dropping,
 		FullCap:     p.FullCap,
 		Traffic:     traffic,
 		TxPackets:   p.Activity.TxPackets,

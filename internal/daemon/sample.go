@@ -27,19 +27,17 @@ type rawSample struct {
 	unanswered []packet.Flow
 }
 
-// takeSample looks at the traffic for a while. Requests take turns.
+// takeSample looks at the traffic for a while.
 func (b *backend) takeSample(ctx context.Context, span time.Duration) (*rawSample, error) {
-	b.sampling.Lock()
-	defer b.sampling.Unlock()
 	since := mono.Now().Add(-unansweredAge)
 	waiting := b.parts.firewall.Unanswered(since)
 	began, counts := time.Now(), flowcount.New()
-	b.parts.plane.CountFlows(counts)
+	end := b.parts.plane.CountFlows(counts)
 	select {
 	case <-time.After(span):
 	case <-ctx.Done():
 	}
-	b.parts.plane.CountFlows(nil)
+	end()
 	w := &rawSample{flows: counts.All(), seconds: time.Since(began).Seconds()}
 	// Every connection is unanswered for its first round trip, so it must be so at both ends of the sample.
 	for flow := range b.parts.firewall.Unanswered(since) {

@@ -168,7 +168,7 @@ func peers(s *api.Status) []api.Finding {
 		if len(hit) > 0 {
 			// The address, because a name is not safe to paste into a shell.
 			found = append(found, trouble.check.is(api.Warning, "look closer with: laneway status "+hit[0].Addrs[0].String(),
-				trouble.format, some(hit, func(p api.Peer) string { return p.Name })))
+				trouble.format, some(hit, func(p api.Peer) string { return withReason(p, trouble.check) })))
 		}
 	}
 	if len(found) == 0 {
@@ -177,6 +177,15 @@ func peers(s *api.Status) []api.Finding {
 	return found
 }
 
+func withReason(p api.Peer, c check) string {
+	if c == peerDropped {
+		return fmt.Sprintf("%s (%s)", p.Name, p.Dropping)
+	}
+	return p.Name
+}
+
+const peerDropped check = "peer_dropped"
+
 // troubles are what can be wrong with a peer. It is listed under the first that applies, since that explains the rest.
 var troubles = []struct {
 	check  check
@@ -184,6 +193,7 @@ var troubles = []struct {
 	has    func(api.Host, api.Peer) bool
 }{
 	{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(_ api.Host, p api.Peer) bool { return p.Silent }},
+	{peerDropped, "This host drops all the data that comes from %s.", func(_ api.Host, p api.Peer) bool { return p.Dropping != "" }},
 	{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(_ api.Host, p api.Peer) bool {
 		return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
 	}},

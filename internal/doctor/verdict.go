@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"laneway/internal/api"
@@ -25,7 +26,11 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 		return []api.Finding{check("peer_silent").is(api.Failure, "check that it is up, then run: laneway ping "+p.Addrs[0].String(),
 			"%s has not answered for %s: it is down, or every path to it is.", p.Name, units.Seconds(p.HeardAgo))}
 	}
-	found := refused(p, sample)
+	found := refused(h, p, sample)
+	if p.Dropping != "" {
+		return append(found, peerDropped.is(api.Failure, "look that reason up in the manual's table of drops; a new tunnel may help: laneway close "+p.Addrs[0].String(),
+			"This host drops all the data that comes from %s.", withReason(p, peerDropped)))
+	}
 	var busy []*direction
 	for _, d := range []*direction{sending(h, p), receiving(h, p)} {
 		if d.addFlows(sample); d.transferring() {
@@ -55,13 +60,13 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 	return found
 }
 
-func refused(p api.Peer, sample *api.Sample) (found []api.Finding) {
+func refused(h api.Host, p api.Peer, sample *api.Sample) (found []api.Finding) {
 	for _, outbound := range []bool{false, true} {
 		recent := slices.DeleteFunc(slices.Clone(sample.Refusals), func(r api.Refusal) bool {
 			return r.PeerAddr != p.Addrs[0] || r.Outbound != outbound || r.AgoSeconds > recentRefusal
 		})
 		if len(recent) > 0 {
-			found = append(found, refusal(recent))
+			found = append(found, refusal(h, recent))
 		}
 	}
 	silent := slices.DeleteFunc(slices.Clone(sample.Unanswered), func(c api.Connection) bool { return c.PeerAddr != p.Addrs[0] })
@@ -74,7 +79,7 @@ func refused(p api.Peer, sample *api.Sample) (found []api.Finding) {
 }
 
 // refusal explains the newest of one direction's refusals, and names the others that have its reason.
-func refusal(recent []api.Refusal) api.Finding {
+func refusal(h api.Host, recent []api.Refusal) api.Finding {
 	const c check = "firewall"
 	r := recent[0]
 	recent = slices.DeleteFunc(recent, func(other api.Refusal) bool { return other.Reason != r.Reason })
@@ -90,14 +95,31 @@ func refusal(recent []api.Refusal) api.Finding {
 	case "bad_remote_addr":
 		return c.is(api.Warning, reissue, lead+"the peer's certificate does not cover %s.", what, way, r.Peer, remote)
 	}
+	return c.is(api.Warning, fmt.Sprintf("if it should be open, add %s to %s, then run: laneway reload", ruleFor(h, r.Connection, local, remote), key),
+		lead+"no rule allows it. The last packet was %s ago.", what, way, r.Peer, units.Seconds(r.AgoSeconds))
+}
+
+// ruleFor returns a firewall rule that admits c, and as little else as it can.
+func ruleFor(h api.Host, c api.Connection, local, remote netip.Addr) string {
 	rule := "proto: any, port: any"
-	if r.To.Port() != 0 {
-		rule = fmt.Sprintf("proto: %s, port: %d", r.Proto, r.To.Port())
-	} else if r.Proto == "icmp" {
+	switch {
+	case c.To.Port() != 0:
+		rule = fmt.Sprintf("proto: %s, port: %d", c.Proto, c.To.Port())
+	case c.Proto == "tcp" || c.Proto == "udp":
+		rule = fmt.Sprintf("proto: %s, port: fragment", c.Proto)
+	case c.Proto == "icmp":
 		rule = "proto: icmp, port: any"
 	}
-	return c.is(api.Warning, fmt.Sprintf("if it should be open, add {%s, host: %q} to %s, then run: laneway reload", rule, r.Peer, key),
-		lead+"no rule allows it. The last packet was %s ago.", what, way, r.Peer, units.Seconds(r.AgoSeconds))
+	if c.Peer == "any" { // which as a host means every peer
+		rule += fmt.Sprintf(", cidr: %q", netip.PrefixFrom(remote, remote.BitLen()))
+	} else {
+		rule += fmt.Sprintf(", host: %q", c.Peer)
+	}
+	// Without this a gateway's rule opens its own port, and not the one behind it.
+	if !slices.ContainsFunc(h.Networks, func(n netip.Prefix) bool { return n.Addr() == local }) {
+		rule += fmt.Sprintf(", local_cidr: %q", netip.PrefixFrom(local, local.BitLen()))
+	}
+	return "{" + rule + "}"
 }
 
 func service(c api.Connection) string {

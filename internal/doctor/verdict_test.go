@@ -101,9 +101,16 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 func TestVerdictOnRefusals(t *testing.T) {
 	h, p, _ := transfer{}.seenFrom(true)
 	to := api.Connection{Peer: "a; reboot", PeerAddr: p.Addrs[0], Proto: "udp", To: netip.MustParseAddrPort("172.16.0.1:53")}
+	to.From = netip.AddrPortFrom(p.Addrs[0], 999)
+	own, out, piece := to, to, to
+	own.To, out.Outbound = netip.AddrPortFrom(h.Networks[0].Addr(), 53), true
+	piece.To, piece.Peer = netip.AddrPortFrom(h.Networks[0].Addr(), 0), "any"
 	for says, r := range map[string]api.Refusal{
-		`{proto: udp, port: 53, host: "a; reboot"} to firewall.inbound`: {Connection: to, Reason: "no_rule"},
-		"this host's certificate does not cover 172.16.0.1":             {Connection: to, Reason: "bad_local_addr"},
+		`{proto: udp, port: 53, host: "a; reboot"} to firewall.inbound`:                              {Connection: own, Reason: "no_rule"},
+		`{proto: udp, port: 53, host: "a; reboot", local_cidr: "172.16.0.1/32"} to firewall.inbound`: {Connection: to, Reason: "no_rule"},
+		`{proto: udp, port: 53, host: "a; reboot", local_cidr: "10.42.0.1/32"} to firewall.outbound`: {Connection: out, Reason: "no_rule"},
+		`{proto: udp, port: fragment, cidr: "10.42.0.1/32"}`:                                         {Connection: piece, Reason: "no_rule"},
+		"this host's certificate does not cover 172.16.0.1":                                          {Connection: to, Reason: "bad_local_addr"},
 		"No transfer": {Connection: to, Reason: "no_rule", AgoSeconds: 100},
 	} {
 		if got := Verdict(h, p, &api.Sample{Refusals: []api.Refusal{r}}); len(got) != 1 || !strings.Contains(got[0].Message+got[0].Fix, says) {

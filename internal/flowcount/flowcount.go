@@ -4,7 +4,9 @@ package flowcount
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"laneway/internal/packet"
 )
@@ -54,6 +56,47 @@ func (t *Table) Add(key Key, lane, packets, bytes int) {
 	}
 	c.Bytes, c.Packets, c.Lane = c.Bytes+uint64(bytes), c.Packets+uint64(packets), lane
 	shard.flows[key] = c
+}
+
+// Samples is the tables that are being filled. The zero value has none.
+type Samples struct {
+	mu     sync.Mutex // held to replace tables
+	tables atomic.Pointer[Tables]
+}
+
+// Tables are filled side by side.
+type Tables []*Table
+
+// Add counts packets in each table.
+func (all Tables) Add(key Key, lane, packets, bytes int) {
+	for _, t := range all {
+		t.Add(key, lane, packets, bytes)
+	}
+}
+
+// Load returns nil unless someone is sampling.
+func (s *Samples) Load() *Tables { return s.tables.Load() }
+
+// Begin has t filled until end is called.
+func (s *Samples) Begin(t *Table) (end func()) {
+	s.change(func(all Tables) Tables { return append(all, t) })
+	return func() {
+		s.change(func(all Tables) Tables { return slices.DeleteFunc(all, func(other *Table) bool { return other == t }) })
+	}
+}
+
+func (s *Samples) change(edit func(Tables) Tables) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var all Tables
+	if old := s.tables.Load(); old != nil {
+		all = slices.Clone(*old)
+	}
+	if all = edit(all); len(all) == 0 {
+		s.tables.Store(nil)
+	} else {
+		s.tables.Store(&all)
+	}
 }
 
 // All returns a copy of the counts.

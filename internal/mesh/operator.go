@@ -48,6 +48,9 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Suspect:  t.liveness.symptom != healthy && t.liveness.tests > quickTests,
 		Activity: t.Activity(), Moves: slices.Clone(t.roaming.moves), FullCap: t.FullCap(now),
 	}
+	if why, dropping := t.Dropping(now); dropping {
+		s.Dropping = why.String()
+	}
 	if monitor := t.nebula.monitor; monitor != nil {
 		_, lost := t.Gaps()
 		s.Loss, s.Lost = monitor.Loss(now), uint64(lost)

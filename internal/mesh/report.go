@@ -40,7 +40,9 @@ type PeerStatus struct {
 	// RTT is that of the handshake or the last test request, or 0 if unknown.
 	RTT time.Duration
 	// Suspect says that a test request is overdue.
-	Suspect  bool
+	Suspect bool
+	// Dropping is the reason for which this host has lately dropped all the peer's data, or "".
+	Dropping string
 	Activity plane.Activity
 	// Loss and Lost are of a Nebula peer's paths. Lost counts its datagrams that never came.
 	Loss compat.Loss

@@ -118,7 +118,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
 			p.drop(DropReplay, 1)
 			continue
 		case order.TooOld:
-			p.drop(DropTooOld, 1)
+			t.dropData(DropTooOld, 1, now)
 			continue
 		case order.Fresh:
 		}
@@ -230,7 +230,7 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 	case d.Type != wire.TypeData:
 		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from})
 	case t.Laneway(): // which stamps all its data
-		in.plane.drop(DropBadHeader, 1)
+		t.dropData(DropBadHeader, 1, now)
 	default:
 		in.packet(d, d.body, false, now)
 	}
@@ -259,16 +259,17 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 	}
 	onward := d.relay.onward.Load()
 	if onward == nil {
-		in.plane.drop(DropNoRelay, 1)
+		d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
 		return
 	}
 	if d.relay.overtaken(d) && !onward.hop.Laneway() { // which would deliver it out of order
-		in.dropLate(1)
+		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
 	if onward != in.onward {
 		in.forward(now)
 	}
+	d.rx.lane.tunnel.peer.dropping.end()
 	in.onward, in.frames = onward, append(in.frames, d.body)
 }
 

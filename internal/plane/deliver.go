@@ -22,6 +22,8 @@ type delivery struct {
 	latest *run
 	// late says that the datagram in hand is, and regret that one was dropped for it.
 	late, regret bool
+	// unwritten says that the device has refused a write since the last run was offered.
+	unwritten bool
 
 	onward   *Relay
 	frames   [][]byte // to be forwarded through onward
@@ -62,7 +64,7 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	}
 	var info packet.Info
 	if packet.Parse(b, &info) != nil {
-		in.plane.drop(DropInMalformed, 1)
+		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
 		return
 	}
 	flow, place := d.rx.fragments.arrived(b, &info, &d.Header)
@@ -97,13 +99,14 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 	var reply []byte
 	switch verdict := p.cfg.Firewall.Check(firewall.Inbound, info, t.filter, now); {
 	case verdict != firewall.Allow:
-		p.drop(refusals[firewall.Inbound][verdict], 1)
+		t.dropData(refusals[firewall.Inbound][verdict], 1, now)
 		if p.cfg.Firewall.Rejects(firewall.Inbound) {
 			reply = packet.AppendReject(make([]byte, offload.HeaderLen), b, info)
 		}
 	case p.cfg.Device:
 		return true
 	default:
+		t.peer.dropping.end()
 		reply = packet.AppendEchoReply(make([]byte, offload.HeaderLen), b, info)
 	}
 	if len(reply) > offload.HeaderLen {
@@ -136,7 +139,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 		t.reportOvertaken(now)
 	}
 	if rank == 0 {
-		in.plane.drop(DropNoEpoch, 1)
+		t.dropData(DropNoEpoch, 1, now)
 		return nil
 	}
 	if r != nil {
@@ -169,14 +172,21 @@ func (in *Inbound) write(r *run, now mono.Time) {
 			counts.Add(flowcount.Key{Flow: r.flow, Peer: r.lane.tunnel.addrs[0]}, r.lane.number, r.packets, packetLen(r.Parts))
 		}
 	}
-	if !in.plane.guard.Offer(&r.lane.tunnel.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now) {
-		in.dropLate(r.packets)
+	t := r.lane.tunnel
+	in.unwritten = false
+	switch passed := in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now); {
+	case !passed:
+		in.dropLate(t, r.packets, now)
+	case in.unwritten:
+		t.peer.dropping.note(DropDevice, now)
+	case r.Opens == 0:
+		t.peer.dropping.end()
 	}
 	r.lane, r.packets = nil, 0
 }
 
-func (in *Inbound) dropLate(n int) {
-	in.plane.drop(DropLate, n)
+func (in *Inbound) dropLate(t *Tunnel, n int, now mono.Time) {
+	t.dropData(DropLate, n, now)
 	in.regret = in.regret || in.late
 }
 
@@ -193,6 +203,7 @@ type device Inbound
 func (d *device) Deliver(parts [][]byte) {
 	if d.io.Deliver(parts) != nil {
 		d.plane.drop(DropDevice, 1)
+		d.unwritten = true
 	}
 }
 

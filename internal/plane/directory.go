@@ -26,10 +26,11 @@ const (
 
 // peer is what outlives any one of a host's tunnels.
 type peer struct {
-	ranking ranking
-	pacer   pacer
-	tails   tails
-	notices replies.Notices[*Tunnel]
+	ranking  ranking
+	pacer    pacer
+	tails    tails
+	dropping dropSpell
+	notices  replies.Notices[*Tunnel]
 	// These belong to the control goroutine.
 	tunnels int
 	primary *Tunnel

@@ -41,7 +41,7 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		case in.late && kind == wire.PayloadHead:
 			in.lateHead(d, now)
 		case in.late:
-			in.dropLate(1)
+			in.dropLate(d.rx.lane.tunnel, 1, now)
 		case kind == wire.PayloadHead:
 			in.head(d, now)
 		default:
@@ -59,7 +59,7 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 func (in *Inbound) marker(d *datagram, now mono.Time) {
 	m, err := wire.ParseMarker(d.body)
 	if err != nil || m.Next == 0 || m.Next > wire.MaxGeneration {
-		in.plane.drop(DropInMalformed, 1)
+		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
 		return
 	}
 	// A second copy would wait for the flow's lock while another thread delivers its backlog.
@@ -76,7 +76,7 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	s := &d.rx.spanning
 	s.state, s.head, s.last, s.stride = spanNone, d.Counter, d.Counter, len(d.body)
 	if len(d.body) < wire.HeadLen+packet.IPv4HeaderLen {
-		in.plane.drop(DropInMalformed, 1)
+		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
 		return
 	}
 	segment, first := int(binary.BigEndian.Uint16(d.body)), d.body[wire.HeadLen:]
@@ -87,7 +87,7 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	}
 	payload, err := s.whole.Reset(first, segment)
 	if err != nil {
-		in.plane.drop(DropInMalformed, 1)
+		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
 		return
 	}
 	s.state, s.opening = spanRefused, len(payload)
@@ -103,7 +103,7 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 // lateHead delivers the TCP in a head that has been passed, as a repeated tail has.
 func (in *Inbound) lateHead(d *datagram, now mono.Time) {
 	if len(d.body) < wire.HeadLen || binary.BigEndian.Uint16(d.body) == 0 {
-		in.dropLate(1)
+		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
 	current := d.rx.spanning
@@ -151,7 +151,7 @@ func (in *Inbound) slice(d *datagram, now mono.Time) {
 		in.startSlice(d, offset, d.body, now)
 	default:
 		s.state = spanNone
-		in.plane.drop(DropLostHead, 1)
+		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
 	}
 }
 

@@ -84,7 +84,7 @@ type Plane struct {
 	cfg        Config
 	routes     atomic.Pointer[route.Table]
 	guard      *order.Guard
-	flowCounts atomic.Pointer[flowcount.Table] // nil unless an operator is sampling
+	flowCounts flowcount.Samples
 	caps       atomic.Pointer[caps]
 
 	newHandler func() QueryHandler // nil but on a lighthouse

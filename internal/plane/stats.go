@@ -136,5 +136,5 @@ func (p *Plane) Stats() Stats {
 	return s
 }
 
-// CountFlows counts each flow's traffic in t, or with nil stops.
-func (p *Plane) CountFlows(t *flowcount.Table) { p.flowCounts.Store(t) }
+// CountFlows counts each flow's traffic in t, until end is called.
+func (p *Plane) CountFlows(t *flowcount.Table) (end func()) { return p.flowCounts.Begin(t) }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"maps"
 	"net/netip"
 	"slices"
@@ -63,6 +64,8 @@ type host struct {
 	alarm   mono.Time
 	events  []plane.Event
 	writes  [][]byte
+
+	deviceDown bool
 }
 
 func newWorld(t testing.TB) *world {
@@ -130,6 +133,9 @@ func (h *host) Send(path plane.Path, gsos []plane.GSOBatch) int {
 }
 
 func (h *host) Deliver(parts [][]byte) error {
+	if h.deviceDown {
+		return io.ErrClosedPipe
+	}
 	h.writes = append(h.writes, slices.Concat(parts...))
 	return nil
 }
