@@ -43,8 +43,10 @@ func List(overlay string) ([]uplink.Interface, error) {
 		ifc := uplink.Interface{Name: a.Name, Index: a.Index, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
 		if a.Name == overlay {
 			ifc.Kind = uplink.Overlay
-		} else if len(ifc.Addrs) == 0 && (a.MasterIndex != 0 || link.Type() == "veth") { // a port of something else
+		} else if len(ifc.Addrs) == 0 && a.MasterIndex != 0 { // a port of something else
 			ifc.Kind, ifc.Member = uplink.Virtual, ifc.Kind < uplink.Virtual && link.Type() != "veth"
+		} else if len(ifc.Addrs) == 0 && link.Type() == "veth" {
+			ifc.Bare = true
 		} else if ifc.Kind == uplink.Wired {
 			ifc.Kind, ifc.Mbit = hardware(a)
 		}

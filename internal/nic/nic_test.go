@@ -1,7 +1,6 @@
 package nic
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -99,7 +98,7 @@ func TestWhatTheRoutingTableAllows(t *testing.T) {
 				for command := range strings.SplitSeq(strings.TrimSuffix("route add default via GW0 metric 100; "+c.commands, "; "), "; ") {
 					nstest.Run(t, "ip "+family+" "+words.Replace(command))
 				}
-				links := look(t)
+				links := lookAs(t, "::", config.Links{})
 				var got []string
 				for _, r := range links.Routes(netip.AddrPortFrom(netip.MustParseAddr(words.Replace("PEER")), 4243)) {
 					name := "any"
@@ -116,15 +115,14 @@ func TestWhatTheRoutingTableAllows(t *testing.T) {
 	}
 }
 
-func look(t *testing.T) *uplink.Set {
-	interfaces, listErr := List("")
+func testRouter(t *testing.T) Router {
 	router, err := OpenRouter()
-	if err := cmp.Or(listErr, err); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = router.Close() })
 	router.Mark, router.Port = 5, 4242
-	return uplink.New(interfaces, router, &config.Config{}, netip.IPv6Unspecified())
+	return router
 }
 
 // addRunningLink adds eth0, and returns once the kernel has announced its carrier.

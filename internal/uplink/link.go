@@ -41,12 +41,14 @@ type Interface struct {
 	Mbit int
 	// Member says that it is a card in a bridge or a bond, whose address it serves.
 	Member bool
+	// Bare says that it is a veth with no address and no master. It carries what is routed to it, but a host may have hundreds, one for each container.
+	Bare bool
 }
 
 // Carriers returns the indexes of the interfaces that a tunnel's packets can pass through. A container's veth is not one.
 func Carriers(interfaces []Interface) (indexes []int) {
 	for _, i := range interfaces {
-		if i.Member || i.Kind < Virtual || i.Kind == Virtual && len(i.Addrs) > 0 {
+		if i.Member || i.Kind < Virtual && !i.Bare || i.Kind == Virtual && len(i.Addrs) > 0 {
 			indexes = append(indexes, i.Index)
 		}
 	}
@@ -83,7 +85,7 @@ const (
 	backupCost = 26
 	// strayCost is that of an address whose link does not lead to the destination. It only answers calls.
 	strayCost = 36
-	// Gone is the cost of a source address that cannot be used at all.
+	// Gone is the cost of a link or a route that must carry nothing.
 	Gone = wire.MaxCost
 )
 
@@ -92,7 +94,8 @@ type Link struct {
 	Interface
 	Role Role
 	// Why is empty for a link that is Used.
-	Why  string
+	Why string
+	// Cost is that of leaving by it, whether or not it has an address to send from.
 	Cost int
 	// offered is the addresses that pairs are made from.
 	offered []netip.Addr
@@ -101,7 +104,9 @@ type Link struct {
 }
 
 // Listed reports whether an operator would want to know of the link.
-func (l *Link) Listed() bool { return l.Kind < Virtual || l.Kind != Overlay && len(l.Addrs) > 0 }
+func (l *Link) Listed() bool {
+	return l.Kind < Virtual && (!l.Bare || l.Role == Used) || l.Kind != Overlay && len(l.Addrs) > 0
+}
 
 // judge gives each interface its role. host is the address that the sockets are bound to.
 func judge(interfaces []Interface, cfg *config.Config, host netip.Addr) []Link {
@@ -139,13 +144,9 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 		role, cost, why = Never, Gone, "it is the overlay's own device"
 	case matches(marks.Never, l.Name):
 		role, cost, why = Never, Gone, "it is in lanes.links.never"
-	case !l.Carrier && (l.Kind < Virtual || matches(marks.Use, l.Name) || matches(marks.Backup, l.Name)):
+	case !l.Carrier && !l.Bare && (l.Kind < Virtual || matches(marks.Use, l.Name) || matches(marks.Backup, l.Name)):
 		role, cost, why = Down, Gone, "it is down, or has no carrier"
-	case len(l.Addrs) == 0:
-		role, cost, why = Down, Gone, "it has no address"
-	case len(bound) == 0:
-		role, cost, why = Never, Gone, "listen.host leaves out its addresses"
-	case len(allowed) == 0 || !allow.AllowInterface(l.Name):
+	case len(bound) > 0 && (len(allowed) == 0 || !allow.AllowInterface(l.Name)):
 		role, cost, why = Unused, unusedCost, "lighthouse.local_allow_list leaves it out"
 	case matches(marks.Backup, l.Name):
 		role, cost, why = Backup, backupCost, "it is in lanes.links.backup"
@@ -159,6 +160,12 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 		role, cost, why = Backup, mobileCost, "it is a mobile link"
 	case l.Kind == Wireless:
 		role, cost, why = Backup, wirelessCost, "it is wireless"
+	}
+	// With no address to send from it makes no pairs, but the kernel may route another's through it.
+	if cost != Gone && len(l.Addrs) == 0 {
+		role, why = Down, "it has no address"
+	} else if cost != Gone && len(bound) == 0 {
+		role, why = Never, "listen.host leaves out its addresses"
 	}
 	if l.Role, l.Cost, l.Why = role, cost, why; role == Used || role == Backup {
 		l.offered = allowed

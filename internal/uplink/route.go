@@ -39,15 +39,7 @@ const defaultTable, mainTable = 253, 254
 
 func (r Route) samePrefix(other Route) bool { return r.Table == other.Table && r.Bits == other.Bits }
 
-// egress is what the routing table allows from one of our addresses to one destination.
-type egress struct {
-	cost int
-	// link is the interface that datagrams are held to, or 0 to leave that to the kernel. Holding them
-	// also keeps the other ports of the pool where a rule for the listen port puts that.
-	link int
-	// foreign says that the route is into a tunnel, which drops other sources than its own unless they were called through it.
-	foreign bool
-}
+func (r Route) refuses() bool { return r.Links == nil && !r.Missing }
 
 // choice returns the route that Nebula's datagrams would take.
 func (s *Set) choice(to netip.AddrPort) Route {
@@ -62,80 +54,6 @@ func (s *Set) lookUp(q Query) Route {
 	return remember(s.routes, q, func() Route { return s.router.LookUp(q) })
 }
 
-func (s *Set) egress(source netip.Addr, to netip.AddrPort) egress {
-	return remember(s.egresses, Query{To: to, Source: source}, func() egress { return s.findEgress(source, to) })
-}
-
-func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
-	owner, chosen, sourced := s.owners[source], s.choice(to), s.lookUp(Query{To: to, Source: source})
-	// An address that is on no interface is still ours if 'ip route add local' has made it so.
-	if sourced.Links == nil || owner != nil && owner.Cost == Gone ||
-		owner == nil && source.IsGlobalUnicast() && !s.lookUp(Query{To: netip.AddrPortFrom(source, 0)}).Local {
-		return egress{cost: Gone}
-	}
-	if metric, ok := s.metric(owner, source, to); ok {
-		e := egress{cost: owner.Cost, link: owner.Index}
-		if metric > chosen.Metric && !owner.promoted {
-			e.cost = max(e.cost, metricCost+s.backupsBefore(metric, to))
-		}
-		if len(sourced.Links) > 1 && !slices.ContainsFunc(sourced.Links, func(i int) bool { return i != owner.Index }) {
-			e.link = 0 // held to the interface, IPv4 would take only the first of its gateways
-		}
-		return e
-	}
-	// The kernel picks the link, which may be another's than the source's.
-	out := s.link(sourced.Links[0])
-	e, own := egress{cost: strayCost}, source == chosen.Source
-	if out.Kind == Virtual {
-		e.link, e.foreign = out.Index, !own
-	}
-	if own || out.Kind != Virtual && sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback) {
-		e.cost = out.Cost
-	}
-	if out.Cost == Gone && len(sourced.Links) == 1 {
-		return egress{cost: Gone}
-	}
-	e.cost = min(e.cost, strayCost)
-	return e
-}
-
-// metric returns how the routing table ranks a link for a destination, from one of that link's addresses.
-// It reports false if using the link would go around the kernel's choice, and not just beside or behind it.
-func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool) {
-	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
-	if l == nil || l.Kind >= Loopback {
-		return 0, false
-	}
-	// A source rule may lead out of the link, or elsewhere.
-	leads := slices.Contains(sourced.Links, l.Index)
-	switch {
-	case chosen.Links == nil:
-		return 0, leads && chosen.Missing
-	case !leads && !sourced.samePrefix(chosen):
-		return 0, false
-	case slices.Contains(chosen.Links, l.Index):
-		return chosen.Metric, true
-	case s.link(chosen.Links[0]).Kind >= Virtual:
-		return 0, false
-	}
-	if own := s.lookUp(Query{To: to, Link: l.Index}); slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) {
-		return own.Metric, true
-	}
-	return chosen.Metric, leads && sourced.Bits >= chosen.Bits && (chosen.Table == mainTable || chosen.Table == defaultTable)
-}
-
-// backupsBefore counts the links whose metric lies between the best and the one given.
-func (s *Set) backupsBefore(metric int64, to netip.AddrPort) (n int) {
-	for _, l := range s.offering {
-		if source := l.sourceFor(to.Addr()); source.IsValid() {
-			if other, ok := s.metric(l, source, to); ok && other > s.choice(to).Metric && other < metric {
-				n++
-			}
-		}
-	}
-	return min(n, backupCost-metricCost-1)
-}
-
 // link takes an interface that is newer than the Set for a tunnel, as nothing goes around one of those.
 func (s *Set) link(index int) *Link {
 	if l := s.byIndex[index]; l != nil {
@@ -144,14 +62,18 @@ func (s *Set) link(index int) *Link {
 	return &Link{Interface: Interface{Index: index, Kind: Virtual}, Cost: unusedCost}
 }
 
-// Cost returns that of our end of a route. It is Gone if the routes have changed so that the link it is held to is wrong.
+// Cost returns that of our end of a route. It is Gone if nothing may be sent on it, as when the link that it is held to has become the wrong one.
 func (s *Set) Cost(route underlay.Path) int {
 	if s.router == nil || !route.Local.IsValid() || route.Relay != nil {
 		return 0
 	}
 	e := s.egress(route.Local, route.Addr)
-	if route.Link != e.link && (route.Link != 0 || e.foreign && s.several) {
+	switch {
+	case route.Link == e.link:
+	case route.Link != 0 || e.foreign && s.several:
 		return Gone
+	case e.strays:
+		return max(e.cost, e.loose)
 	}
 	return e.cost
 }
@@ -170,17 +92,28 @@ func (s *Set) MayLoop(route, current underlay.Path) bool {
 // that it came in on, if the routing table allows that, and otherwise as the kernel chooses. Into a tunnel that
 // the call did not come through, it takes the tunnel's address.
 func (s *Set) Answer(from underlay.Path) underlay.Path {
-	if !s.several || !from.Local.IsValid() {
+	if !s.several && !s.unnumbered || !from.Local.IsValid() {
 		from.Link = 0
-	} else if e := s.egress(from.Local, from.Addr); from.Link != e.link {
-		if from.Link = 0; e.foreign {
-			for _, route := range s.Routes(from.Addr) {
-				route.Port = from.Port
-				return route
-			}
+		return from
+	}
+	e, arrived := s.egress(from.Local, from.Addr), from.Link
+	if from.Link = 0; arrived != e.link && e.foreign && s.several {
+		for _, route := range s.Routes(from.Addr) {
+			route.Port = from.Port
+			return route
 		}
+	} else if arrived == e.link || s.Cost(from) == Gone {
+		from.Link = s.hold(e)
 	}
 	return from
+}
+
+// hold returns the link that a route names, which is none where the kernel has no other to take.
+func (s *Set) hold(e egress) int {
+	if s.several || e.strays {
+		return e.link
+	}
+	return 0
 }
 
 // Routes returns our ways to an address from the listen port, the cheapest first: the
@@ -193,10 +126,7 @@ func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 		if !source.IsValid() {
 			return
 		}
-		route := underlay.Path{Local: source, Addr: to}
-		if s.several {
-			route.Link = s.egress(source, to).link
-		}
+		route := underlay.Path{Local: source, Link: s.hold(s.egress(source, to)), Addr: to}
 		if s.Chosen(route) {
 			routes = append(routes, route)
 		}

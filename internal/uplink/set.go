@@ -15,7 +15,8 @@ import (
 type Set struct {
 	links   []Link
 	byIndex map[int]*Link
-	owners  map[netip.Addr]*Link
+	// owners has the cheapest link that holds each address.
+	owners map[netip.Addr]*Link
 	// offer is the addresses that pairs are made from, and offering their links.
 	offer     []wire.Address
 	offering  []*Link
@@ -23,10 +24,10 @@ type Set struct {
 	router    Router
 	// host is the address that the sockets are bound to.
 	host netip.Addr
-	// several says that more than one interface has an address. Only then does a route name its link.
-	several  bool
-	routes   map[Query]Route
-	egresses map[Query]egress
+	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
+	several, unnumbered bool
+	routes              map[Query]Route
+	egresses            map[Query]egress
 }
 
 // New judges a host's interfaces.
@@ -40,10 +41,14 @@ func New(interfaces []Interface, router Router, cfg *config.Config, host netip.A
 		l := &s.links[i]
 		s.byIndex[l.Index] = l
 		for _, a := range l.Addrs {
-			s.owners[a] = l
+			if other := s.owners[a]; other == nil || l.Cost < other.Cost || other.Kind == Loopback && l.Cost != Gone {
+				s.owners[a] = l
+			}
 		}
 		if len(l.Addrs) > 0 && l.Kind < Loopback {
 			addressed++
+		} else if l.Kind < Virtual {
+			s.unnumbered = true
 		}
 	}
 	s.several = addressed > 1
@@ -84,6 +89,13 @@ func (s *Set) rankDefaults() {
 		for _, r := range routes {
 			l, cost := s.owners[r.Local], s.Cost(r)
 			best[l], worse[l] = best[l] || cost == s.Cost(routes[0]), worse[l] || l != nil && cost > l.Cost
+		}
+	}
+	for _, to := range elsewhere {
+		for _, i := range s.choice(to).Links {
+			if l := s.link(i); len(l.Addrs) == 0 && l.Kind < Virtual && l.Cost < backupCost {
+				l.Role, l.Why = Used, "" // an unnumbered link
+			}
 		}
 	}
 	for _, l := range s.offering {

@@ -1,0 +1,90 @@
+package nic
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"laneway/internal/config"
+	"laneway/internal/nstest"
+	"laneway/internal/underlay"
+	"laneway/internal/uplink"
+)
+
+// ip runs commands that are separated by semicolons.
+func ip(t *testing.T, commands string) {
+	t.Helper()
+	for command := range strings.SplitSeq(commands, "; ") {
+		nstest.Run(t, "ip "+command)
+	}
+}
+
+// plugIn adds eth0, eth1 and so on, with the indexes 10, 11 and so on, and no address.
+func plugIn(t *testing.T, links int) {
+	for i := range links {
+		ip(t, fmt.Sprintf("link add eth%[1]d index 1%[1]d up type veth peer name far%[1]d index 2%[1]d; link set far%[1]d up", i))
+	}
+}
+
+func lookAs(t *testing.T, host string, marks config.Links) *uplink.Set {
+	interfaces, err := List("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cfg config.Config
+	cfg.Lanes.Links = marks
+	return uplink.New(interfaces, testRouter(t), &cfg, netip.MustParseAddr(host))
+}
+
+// Each case expects the ways to a peer, as source@link=cost. Link 0 is left to the kernel.
+func TestALinkThatOffersNoSourceStillCarries(t *testing.T) {
+	const (
+		onLo     = "address add 10.9.0.1/32 dev lo; "
+		numbered = "address add 10.0.0.1/24 dev eth0; route add default via 10.0.0.254 metric 100"
+		hop0     = " via inet6 fe80::1 dev eth0"
+		hop1     = " via inet6 fe80::1 dev eth1"
+		ecmp     = onLo + "-4 route add default src 10.9.0.1 nexthop" + hop0 + " nexthop" + hop1
+	)
+	for name, c := range map[string]struct {
+		commands, host, peer, want string
+		marks                      config.Links
+	}{
+		"unnumbered":                 {commands: onLo + "-4 route add default" + hop0, want: "10.9.0.1@0=0"},
+		"two unnumbered":             {commands: ecmp, want: "10.9.0.1@0=0"},
+		"two unnumbered, one never":  {commands: ecmp, marks: config.Links{Never: []string{"eth0"}}, want: "10.9.0.1@11=0"},
+		"two unnumbered, one backup": {commands: ecmp, marks: config.Links{Backup: []string{"eth1"}}, want: "10.9.0.1@10=0"},
+		"two unnumbered, both never": {commands: ecmp, marks: config.Links{Never: []string{"eth*"}}},
+		"one address on both":        {commands: ecmp + "; address add 10.9.0.1/32 dev eth0; address add 10.9.0.1/32 dev eth1", want: "10.9.0.1@0=0"},
+		"unnumbered and best":        {commands: numbered + "; -4 route add default" + hop1, want: "10.0.0.1@0=0"},
+		"unnumbered, best and never": {commands: numbered + "; -4 route add default" + hop1, marks: config.Links{Never: []string{"eth1"}}, want: "10.0.0.1@10=21"},
+		"listen.host on lo":          {commands: onLo + numbered, host: "10.9.0.1", want: "10.9.0.1@0=0"},
+		"listen.host by a route":     {commands: "route add local 10.9.0.0/16 dev lo; " + numbered, host: "10.9.0.1", want: "10.9.0.1@0=0"},
+		"listen.host on another link": {
+			commands: numbered + "; address add 10.1.0.1/24 dev eth1", host: "10.0.0.1", peer: "10.1.0.2", want: "10.0.0.1@0=0",
+		},
+		"link-local":          {commands: "address add 169.254.7.1/24 dev eth0", peer: "169.254.7.2", want: "169.254.7.1@0=0"},
+		"a forwarder":         {commands: numbered, peer: "127.0.0.1", want: "127.0.0.1@0=0"},
+		"also on a dead link": {commands: numbered + "; link set far1 down; address add 10.0.0.1/32 dev eth1", want: "10.0.0.1@10=0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nstest.Enter(t)
+			plugIn(t, 2)
+			ip(t, c.commands)
+			links := lookAs(t, cmp.Or(c.host, "0.0.0.0"), c.marks)
+			var got []string
+			for _, r := range links.Routes(netip.AddrPortFrom(netip.MustParseAddr(cmp.Or(c.peer, "203.0.113.1")), 4242)) {
+				got = append(got, fmt.Sprintf("%s@%d=%d", r.Local, r.Link, links.Cost(r)))
+				// Lanes take the other ports.
+				if lane := (underlay.Path{Port: 1, Local: r.Local, Link: r.Link, Addr: r.Addr}); !links.Chosen(lane) || links.Answer(lane) != lane {
+					t.Errorf("%v is not open to lanes", r)
+				}
+			}
+			if slices.Sort(got); strings.Join(got, " ") != c.want {
+				t.Errorf("the ways are %q, want %q", got, c.want)
+			}
+		})
+	}
+}

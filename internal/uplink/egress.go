@@ -1,0 +1,167 @@
+package uplink
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// egress is what the routing table allows from one of our addresses to one destination.
+type egress struct {
+	cost int
+	// link is the interface that datagrams are held to, or 0 to leave that to the kernel. Holding them
+	// also keeps the other ports of the pool where a rule for the listen port puts that.
+	link int
+	// strays says that datagrams which are not held may take another link. loose is the cost of the worst that they may take.
+	strays bool
+	loose  int
+	// foreign says that the route is into a tunnel, which drops other sources than its own unless they were called through it.
+	foreign bool
+	// why gives the reason for a cost of Gone.
+	why string
+}
+
+func forbidden(format string, args ...any) egress {
+	return egress{cost: Gone, why: fmt.Sprintf(format, args...)}
+}
+
+func (s *Set) egress(source netip.Addr, to netip.AddrPort) egress {
+	return remember(s.egresses, Query{To: to, Source: source}, func() egress { return s.findEgress(source, to) })
+}
+
+func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
+	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
+	owner, own := s.ownerOn(source, sourced.Links), source == chosen.Source
+	switch {
+	case !listensOn(s.host, source):
+		return forbidden("listen.host is not of its family")
+	case chosen.refuses():
+		return forbidden(whyRefused)
+	// An address that is on no interface is still ours if 'ip route add local' has made it so.
+	case s.owners[source] == nil && source.IsGlobalUnicast() && !s.lookUp(Query{To: netip.AddrPortFrom(source, 0)}).Local:
+		return forbidden("this host does not have the address %s", source)
+	case sourced.Missing:
+		return forbidden(whyMissing)
+	case sourced.refuses():
+		return forbidden(whyRefused)
+	case owner != nil && owner.Cost == Gone && !(own && owner.Role == Down):
+		return owner.closed()
+	}
+	hops := s.byCost(sourced.Links)
+	e := s.byOwnLink(owner, source, to)
+	if e == nil {
+		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
+	}
+	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
+	e.loose = hops[len(hops)-1].Cost
+	return *e
+}
+
+const whyMissing, whyRefused = "there is no route to it", "a route or a rule refuses it"
+
+func (l *Link) closed() egress {
+	return forbidden("the route takes %s, and %s", l.Name, l.Why)
+}
+
+// ownerOn returns the link that has an address, which of several is the one that a route leaves by.
+// It is nil for an address that several of the route's links share, as it then belongs to the host.
+func (s *Set) ownerOn(source netip.Addr, links []int) *Link {
+	owner := s.owners[source]
+	holders := slices.DeleteFunc(s.byCost(links), func(l *Link) bool { return l.Cost == Gone || !slices.Contains(l.Addrs, source) })
+	switch len(holders) {
+	case 0:
+		return owner
+	case 1:
+		return holders[0]
+	}
+	return nil
+}
+
+// byCost returns some links, each once, and the cheapest first.
+func (s *Set) byCost(indexes []int) (links []*Link) {
+	for _, i := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
+		links = append(links, s.link(i))
+	}
+	slices.SortStableFunc(links, func(a, b *Link) int { return cmp.Compare(a.Cost, b.Cost) })
+	return links
+}
+
+// byOwnLink returns the way out of the link that has the source address, or nil if that is not to be taken.
+func (s *Set) byOwnLink(owner *Link, source netip.Addr, to netip.AddrPort) *egress {
+	metric, ok := s.metric(owner, source, to)
+	if !ok || owner.Cost == Gone {
+		return nil
+	}
+	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
+	// A link with no source of its own borrows this one, and no other pair would stand for the kernel's choice.
+	if source == chosen.Source && !slices.Contains(sourced.Links, owner.Index) {
+		if out := s.byCost(sourced.Links)[0]; out.Cost < backupCost && !slices.ContainsFunc(out.Addrs, func(a netip.Addr) bool { return a.Is4() == source.Is4() }) {
+			return nil
+		}
+	}
+	e := &egress{cost: owner.Cost, link: owner.Index}
+	if metric > chosen.Metric && !owner.promoted {
+		e.cost = max(e.cost, metricCost+s.backupsBefore(metric, to))
+	}
+	if len(sourced.Links) > 1 && !slices.ContainsFunc(sourced.Links, func(i int) bool { return i != owner.Index }) {
+		e.link = 0 // held to the interface, IPv4 would take only the first of its gateways
+	}
+	return e
+}
+
+// byKernel returns the way by a route's next hops, which may be other links than the source's.
+// own says that the source is the kernel's choice, and portable that it belongs to no link and takes the chosen route.
+func byKernel(hops []*Link, own, portable bool) *egress {
+	out := hops[0]
+	if out.Cost == Gone {
+		return new(out.closed())
+	}
+	e := &egress{cost: strayCost}
+	if out.Kind == Virtual {
+		e.link, e.foreign = out.Index, !own
+	} else if worst := hops[len(hops)-1]; worst.Cost >= backupCost && worst.Cost > out.Cost {
+		e.link = out.Index
+	}
+	if own || out.Kind != Virtual && portable {
+		e.cost = out.Cost
+	}
+	return e
+}
+
+// metric returns how the routing table ranks a link for a destination, from one of that link's addresses.
+// It reports false if using the link would go around the kernel's choice, and not just beside or behind it.
+func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool) {
+	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
+	if l == nil || l.Kind >= Loopback {
+		return 0, false
+	}
+	// A source rule may lead out of the link, or elsewhere.
+	leads := slices.Contains(sourced.Links, l.Index)
+	switch {
+	case chosen.Links == nil:
+		return 0, leads && chosen.Missing
+	case !leads && !sourced.samePrefix(chosen):
+		return 0, false
+	case slices.Contains(chosen.Links, l.Index):
+		return chosen.Metric, true
+	case s.link(chosen.Links[0]).Kind >= Virtual:
+		return 0, false
+	}
+	if own := s.lookUp(Query{To: to, Link: l.Index}); slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) {
+		return own.Metric, true
+	}
+	return chosen.Metric, leads && sourced.Bits >= chosen.Bits && (chosen.Table == mainTable || chosen.Table == defaultTable)
+}
+
+// backupsBefore counts the links whose metric lies between the best and the one given.
+func (s *Set) backupsBefore(metric int64, to netip.AddrPort) (n int) {
+	for _, l := range s.offering {
+		if source := l.sourceFor(to.Addr()); source.IsValid() {
+			if other, ok := s.metric(l, source, to); ok && other > s.choice(to).Metric && other < metric {
+				n++
+			}
+		}
+	}
+	return min(n, backupCost-metricCost-1)
+}
