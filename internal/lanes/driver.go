@@ -284,6 +284,9 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		if n := l.progress(p, k.mtu.size(), now); n > 0 {
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
+			if l.timed == now {
+				k.inbound.Bound(l.took+path.ReportInterval, now)
+			}
 		}
 	}
 	for _, echo := range msg.Echoes {
@@ -296,6 +299,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		if k.host.Budget.Answered(probe.Size); held > path.MaxAckDelay {
 			k.manager.Held = now
 		}
+		k.inbound.Bound(probe.Path.RTT.Latest, now)
 		k.paths.answered(probe.Path.Route)
 		k.mtu.answered(&probe)
 		if probe.Proof && !probe.Long { // so many at one instant would outweigh the trains
@@ -317,7 +321,7 @@ func (k *driver) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
 
 func (k *driver) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time) path.Probe {
 	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
-	k.paths.asked(p.Route, now)
+	k.paths.asked(p, now)
 	left := k.send(p.Route, &msg, size, now)
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
 	return path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID}

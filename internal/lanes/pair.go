@@ -30,8 +30,8 @@ type pair struct {
 	// poolLost counts the pool routes handed out since one of them last answered.
 	poolLost int
 
-	// asked is when the first probe left that none has been answered since, or 0.
-	asked mono.Time
+	// asked is when the first probe left that none has been answered since, or 0. Its answer is overdue at overdue.
+	asked, overdue mono.Time
 	// retry spaces out the trials of a pair that is not in use. The last of them left at tried.
 	retry  path.Backoff
 	trials []*path.Path
@@ -43,7 +43,7 @@ type pair struct {
 func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }
 
 // silent reports whether no port has answered for longer than any timeout.
-func (pr *pair) silent(now mono.Time) bool { return pr.asked != 0 && now.Sub(pr.asked) > path.MaxPTO }
+func (pr *pair) silent(now mono.Time) bool { return pr.asked != 0 && now > pr.overdue }
 
 // filtered reports whether our pool does not seem to get through.
 func (pr *pair) filtered() bool { return pr.poolLost > batchLanes }

@@ -238,10 +238,10 @@ func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 	return pr.learn(from, max(maxLearnt/len(ps.pairs), 2*batchLanes)) && pr.filtered()
 }
 
-// asked notes a probe on a route.
-func (ps *pathSet) asked(route plane.Path, now mono.Time) {
-	if pr := ps.pairOf(route); pr != nil && pr.asked == 0 {
-		pr.asked = now
+// asked notes a probe on a path.
+func (ps *pathSet) asked(p *path.Path, now mono.Time) {
+	if pr := ps.pairOf(p.Route); pr != nil && pr.asked == 0 {
+		pr.asked, pr.overdue = now, now.Add(p.RTT.Patience())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
@@ -49,7 +50,7 @@ func TestLearntPairsAreBoundedAndMakeRoom(t *testing.T) {
 	learn := func() {
 		from.Addr = netip.AddrPortFrom(from.Addr.Addr().Next(), 1)
 		ps.learn(from, 0, now)
-		ps.asked(from, now)
+		ps.asked(&path.Path{Route: from}, now)
 	}
 	for range 3 * maxPairs {
 		learn()

@@ -54,7 +54,7 @@ func (k *driver) endPings(now mono.Time) mono.Time {
 				results = append(results, PingResult{Lane: i, Lost: true})
 			}
 		}
-		if due := p.sent.Add(path.MaxPTO); now < due && slices.ContainsFunc(results, func(r PingResult) bool { return r.Lost }) {
+		if due := p.sent.Add(k.base().RTT.Patience()); now < due && slices.ContainsFunc(results, func(r PingResult) bool { return r.Lost }) {
 			k.pings, next = append(k.pings, p), min(next, due)
 			continue
 		}

@@ -22,6 +22,8 @@ type RTT struct {
 	Latest, Min time.Duration
 	// Known is false until the first sample.
 	Known bool
+	// like is, until then, the least round trip of the path that the guess came from.
+	like time.Duration
 }
 
 // Sample adds a measured round trip.
@@ -43,7 +45,7 @@ func (r *RTT) Bound(least, most time.Duration) {
 }
 
 // Guess returns an estimate for another path to the same peer, which its first sample will replace.
-func (r *RTT) Guess() RTT { return RTT{average: r.average} }
+func (r *RTT) Guess() RTT { return RTT{average: r.average, like: r.least()} }
 
 // Guess returns an estimate that its first sample will replace.
 func Guess(rtt time.Duration) RTT { return RTT{average: average{rtt, rtt / 2}} }
@@ -54,8 +56,14 @@ func (r *RTT) PTO() time.Duration {
 	if !r.Known && a.Smoothed == 0 {
 		a = average{InitialRTT, InitialRTT / 2}
 	}
-	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, MaxPTO)
+	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, r.Patience())
 }
+
+// Patience returns the most that PTO may be. That is MaxPTO, unless the empty path takes over half as long.
+func (r *RTT) Patience() time.Duration { return max(MaxPTO, r.least()+MaxPTO/2) }
+
+// least returns what the empty path is taken to need. Bound may have shown that Min had a queue in it.
+func (r *RTT) least() time.Duration { return max(min(r.Min, r.Latest), r.like) }
 
 // Delay estimates a one-way delay. It includes the offset between two hosts' clocks, so only
 // differences mean anything. Its zero value has no sample.
@@ -79,6 +87,14 @@ func (d *Delay) Sample(delay time.Duration, now mono.Time) {
 	}
 	d.add(delay)
 	d.Latest, d.least = delay, min(d.least, delay)
+}
+
+// Bound takes a round trip that the latest sample was part of. A queue that is longer than that is a step of either clock.
+func (d *Delay) Bound(roundTrip time.Duration, now mono.Time) {
+	if latest := d.Latest; latest-d.Base() > roundTrip+MaxAckDelay {
+		*d = Delay{}
+		d.Sample(latest, now)
+	}
 }
 
 // Base returns the delay of the empty path.

@@ -30,3 +30,10 @@ func (c Clock) when(deadline mono.Time) mono.Time {
 	}
 	return t
 }
+
+// Suspend stops the daemon for d, and its monotonic clock with it.
+func (h *Host) Suspend(d time.Duration) {
+	h.Pause(d)
+	h.Clock.Ahead -= d
+	h.proc.clock = h.Clock
+}
