@@ -12,19 +12,20 @@ import (
 // Candidates returns every underlay address at which host may be tried, without
 // repeats, those in preferred_ranges first. The slice is the caller's.
 func (d *Discovery) Candidates(host netip.Addr) []netip.AddrPort {
-	remotes, isStatic := d.static[host]
-	addrs := d.appendResolved(nil, remotes)
-	if !isStatic {
-		addrs = appendCalculated(addrs, d.cfg.Lighthouse.CalculatedRemotes, host)
-	}
+	var addrs, barred []netip.AddrPort
 	if t := d.tunnels[host]; t != nil {
 		addrs = t.appendAddrs(addrs)
 	}
-	var barred []netip.AddrPort
-	if h := d.hints.byHost[host]; h != nil {
-		barred = h.barred
-		for _, r := range h.reports {
-			addrs = append(addrs, r.addrs...)
+	for _, alias := range d.aliases(host) {
+		remotes, isStatic := d.static[alias]
+		if addrs = d.appendResolved(addrs, remotes); !isStatic {
+			addrs = appendCalculated(addrs, d.cfg.Lighthouse.CalculatedRemotes, alias)
+		}
+		if h := d.hints.byHost[alias]; h != nil {
+			barred = append(barred, h.barred...)
+			for _, r := range h.reports {
+				addrs = append(addrs, r.addrs...)
+			}
 		}
 	}
 	addrs = slices.DeleteFunc(addrs, func(a netip.AddrPort) bool {
@@ -49,14 +50,25 @@ func (d *Discovery) Relays(host netip.Addr) []netip.Addr {
 	if t := d.tunnels[host]; t != nil {
 		relays = append(relays, t.relays...)
 	}
-	if h := d.hints.byHost[host]; h != nil {
-		for _, r := range h.reports {
-			relays = append(relays, r.relays...)
+	aliases := d.aliases(host)
+	for _, alias := range aliases {
+		if h := d.hints.byHost[alias]; h != nil {
+			for _, r := range h.reports {
+				relays = append(relays, r.relays...)
+			}
 		}
 	}
-	relays = slices.DeleteFunc(relays, func(r netip.Addr) bool { return r == host || d.id.IsOwn(r) })
+	relays = slices.DeleteFunc(relays, func(r netip.Addr) bool { return slices.Contains(aliases, r) || d.id.IsOwn(r) })
 	slices.SortFunc(relays, netip.Addr.Compare)
 	return slices.Compact(relays)
+}
+
+// aliases returns all the overlay addresses that host is known to have. Each may have its own static entry and hint.
+func (d *Discovery) aliases(host netip.Addr) []netip.Addr {
+	if t := d.tunnels[host]; t != nil {
+		return t.peer.Addrs
+	}
+	return []netip.Addr{host}
 }
 
 // Preferred reports whether an underlay address lies in preferred_ranges.
