@@ -174,7 +174,7 @@ func (k *driver) tick(now mono.Time) {
 		if !l.isFull(now) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
-		if l.doubts {
+		if l.judgeLastLeg(now); l.doubts {
 			p := cmp.Or(l.path, k.base())
 			l.doubts, k.busy = l.RepeatTail(p.Route, p.RTT.PTO(), now), true
 		}

@@ -72,6 +72,14 @@ type legState struct {
 	suspicions path.Backoff
 	// proofProbes counts those of a path.ProofRun that have been sent.
 	proofProbes int
+	// lastLeg is set while the leg before this one has tails that no report has covered.
+	lastLeg *lastLeg
+}
+
+// lastLeg is a leg that was left by choice. If more datagrams are missing at due than were then, its path had failed unseen.
+type lastLeg struct {
+	due     mono.Time
+	missing uint32
 }
 
 func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent)) }
@@ -125,6 +133,14 @@ func (l *lane) settle(n uint64) {
 
 // doubt has the tails repeated that no report has covered yet.
 func (l *lane) doubt() { l.doubts = l.Doubt(uint64(l.acked)) || l.doubts }
+
+// judgeLastLeg has that leg's tails repeated if it lost data.
+func (l *lane) judgeLastLeg(now mono.Time) {
+	if last := l.lastLeg; last != nil && now >= last.due {
+		ended := l.reached + uint32(max(0, int32(uint32(l.Sent().Before)-l.reached)))
+		l.doubts, l.lastLeg = l.doubts || int32(ended-l.count-l.presumed-last.missing) > 0, nil
+	}
+}
 
 // giveUp ends a search for a lane's path, until its next packet raises another.
 func (l *lane) giveUp() {

@@ -30,10 +30,14 @@ type Move struct {
 // for the markers on the old leg.
 func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration, now mono.Time) {
 	// No report will cover the rest of the old leg. A host that has lost a link moves before any timeout shows that.
+	next := legState{lastLeg: l.lastLeg}
 	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
-		if l.doubt(); l.doubts {
-			k.stir(now)
-		}
+		l.doubt()
+	} else if l.outstanding() > 0 && l.Doubt(uint64(l.acked)) && next.lastLeg == nil {
+		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval), missing: l.reached - l.count}
+	}
+	if l.doubts || next.lastLeg != nil {
+		k.stir(now)
 	}
 	if to == nil {
 		l.Retire(drain)
@@ -41,7 +45,6 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 		return
 	}
 	from := l.path
-	var next legState
 	if l.working(now) { // the queue that it leaves is still there, and other lanes may be in it
 		next.took, next.timed = l.reportTime(now), now
 	}

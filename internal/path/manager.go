@@ -112,6 +112,9 @@ type Action struct {
 // A peer is taken to be overloaded for busyRatio times as long as it kept a handshake waiting.
 const busyRatio = 4
 
+// A Shared search spares such a peer for only sparedRounds, which leaves time for the rest.
+const sparedRounds = 2
+
 // maxTried bounds the paths that a search remembers.
 const maxTried = 512
 
@@ -148,7 +151,7 @@ type Manager struct {
 
 // Step returns what to do, in order, and when to call it again. That is now if the Actions change the View.
 func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time) {
-	if now < m.Busy {
+	if now < m.Busy && (v.Breadth != Shared || m.failover.Rounds < sparedRounds) {
 		v.Breadth, v.Timeout = Sparing, max(v.Timeout, MaxPTO)
 	}
 	m.view, m.now = v, now
