@@ -29,6 +29,7 @@ contents:
   - {src: packaging/dashboard.json, dst: /usr/share/doc/laneway/examples/dashboard.json}
 
 scripts:
+  preinstall: packaging/preinstall.sh
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
 

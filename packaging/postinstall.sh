@@ -7,17 +7,31 @@ getent passwd laneway >/dev/null ||
 
 unit() { systemctl show --property "$1" --value laneway.service; }
 
-# A first install starts nothing, since there is no configuration yet.
-[ -d /run/systemd/system ] || exit 0
-systemctl daemon-reload
-pid=$(unit MainPID)
-[ "${pid:-0}" != 0 ] || exit 0
-
 # This runs outside the unit's sandbox, so the program and its arguments come only from files of root's.
 # A daemon can rewrite its own command line. Its user finds only the unit's daemon.
 cd /
-user=$(unit User)
+user=laneway
+[ ! -d /run/systemd/system ] || { systemctl daemon-reload; user=$(unit User); }
 laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
+
+# See preinstall.sh.
+one_file=/etc/systemd/system/laneway.service.d/00-one-file.conf
+retry="laneway upgrade" restart="systemctl restart laneway"
+if [ -e $one_file ]; then
+	if grep -qs '^[[:space:]]*LANEWAY_CONFIG=' /etc/default/laneway || laneway -config /etc/laneway -test >/dev/null; then
+		rm $one_file
+		[ ! -d /run/systemd/system ] || systemctl daemon-reload
+	else
+		restart="rm $one_file && systemctl daemon-reload && $restart"
+		echo "laneway goes on reading only /etc/laneway/config.yml, and no blocklist beside it. Remove the cause, then run: $restart" >&2
+	fi
+	retry=$restart # after a handover by hand from 0.1.0, systemd would not wait for the daemon to stop
+fi
+
+# A first install starts nothing, since there is no configuration yet.
+[ -d /run/systemd/system ] || exit 0
+pid=$(unit MainPID)
+[ "${pid:-0}" != 0 ] || exit 0
 
 config=$(unit ExecStart | sed -n 's/.* --\?config[ =]\([^ ]*\).*/\1/p')
 if [ "$config" = '${LANEWAY_CONFIG}' ]; then
@@ -27,6 +41,7 @@ fi
 # A handover keeps the path, so a daemon that was started with another needs a restart, or it would miss a blocklist.
 moved=
 tr '\0=' '\n\n' <"/proc/$pid/cmdline" | grep -qxF -- "$config" || moved=${config:+yes}
+[ -z "$moved" ] || retry=$restart
 
 # Status 4 asks for a restart, and 3 says that the daemon's socket is elsewhere.
 status=0
@@ -40,8 +55,8 @@ fi
 if [ "$status" != 1 ] && laneway -config "$config" -test >/dev/null; then
 	systemctl try-restart laneway.service || echo "laneway did not restart: see journalctl -u laneway" >&2
 elif [ "$status" = 1 ]; then
-	echo "The old laneway is still running. Remove the cause, then run: laneway upgrade" >&2
+	echo "The old laneway is still running. Remove the cause, then run: $retry" >&2
 else
 	# A daemon that could not start again is better left running.
-	echo "laneway is still running as it was started. Remove the cause, then run: systemctl restart laneway" >&2
+	echo "laneway is still running as it was started. Remove the cause, then run: $restart" >&2
 fi

@@ -2,6 +2,7 @@
 set -e
 
 # For a removal, as opposed to an upgrade, dpkg passes "remove" and rpm passes 0.
-if { [ "$1" = remove ] || [ "$1" = 0 ]; } && [ -d /run/systemd/system ]; then
-	systemctl disable --now laneway.service || true
+if [ "$1" = remove ] || [ "$1" = 0 ]; then
+	[ ! -d /run/systemd/system ] || systemctl disable --now laneway.service || true
+	rm -f /etc/systemd/system/laneway.service.d/00-one-file.conf
 fi
