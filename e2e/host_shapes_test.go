@@ -76,6 +76,9 @@ var shapes = map[string]shape{
 	"a longer prefix":                {a: equalPair, later: "ip route add 10.0.0.0/24" + viaEth1, keptOff: outOfEth0},
 	"a longer prefix to a dead link": {a: equalPair, later: "ip route add 10.0.0.0/24 via 169.254.9.9 dev eth1 onlink", cut: true, keptOff: outOfEth0},
 	"a route that refuses":           {a: equalPair, later: "ip route add prohibit 10.0.0.2", cut: true, keptOff: []string{"oifname eth*"}},
+	"a next hop is deleted": {
+		a: rankedPair, onA: "ip nexthop add id 7" + viaEth1 + "; ip route add 10.0.0.0/24 nhid 7", later: "ip nexthop delete id 7", keptOff: []string{"oifname eth1"},
+	},
 	"containers come and go":         {later: containers, keptOff: []string{"oifname docker0", "ip saddr 172.17.0.1"}},
 	"an overlay that runs over ours": {onA: overOurs(1, 2), onB: overOurs(2, 1), keptOff: []string{"oifname over0"}},
 	"a public link beside a private": {onA: publicLinks, keptOff: []string{"oifname pub0", "iifname pub0"}},

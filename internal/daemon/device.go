@@ -9,6 +9,7 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/handover"
+	"laneway/internal/nic"
 	"laneway/internal/tun"
 	"laneway/internal/upgrade"
 )
@@ -27,7 +28,7 @@ func (e *edge) logFallbacks(log *slog.Logger, cfg *config.Config) {
 // keepDevice repairs the device until ctx ends, and tells the log and the status.
 func (p *parts) keepDevice(ctx context.Context) {
 	p.edge.faults.Store(nil)
-	err := p.edge.device.KeepUp(ctx, func(r tun.Repair) {
+	p.edge.device.KeepUp(ctx, func(r tun.Repair) {
 		p.edge.faults.Store(&r.Faults)
 		if len(r.Restored) > 0 {
 			p.log.Warn("Put back what something removed from the device", "device", p.edge.deviceName(), "restored", r.Restored)
@@ -36,8 +37,20 @@ func (p *parts) keepDevice(ctx context.Context) {
 			p.log.Warn("The device is not as configured", "problem", fault)
 		}
 	})
-	if err != nil {
-		p.log.Error("The device will not be repaired", "error", err)
+}
+
+// followSystemRoutes passes them to changed until ctx ends. After a failure the last set holds until a look succeeds.
+func (p *parts) followSystemRoutes(ctx context.Context, cfg *config.Config, changed func([]config.UnsafeRoute)) {
+	for warned := false; ctx.Err() == nil; {
+		err := p.edge.device.WatchRoutes(ctx, cfg.Tun.SystemRouteTableBufferSize, func(routes []config.UnsafeRoute) { warned = false; changed(routes) })
+		if err != nil && !warned {
+			p.log.Warn("Cannot follow the system's routes, and will try again", "error", err)
+		}
+		select {
+		case <-time.After(nic.CheckGap):
+			warned = true
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -12,32 +12,51 @@ import (
 	"laneway/internal/uplink"
 )
 
-// findLinks leaves every choice to the kernel if the interfaces cannot be listed. It also tells the gauge what to measure.
+// findLinks leaves every choice to the kernel if the interfaces cannot be listed.
 func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
-	interfaces, err := nic.List(p.edge.deviceName())
-	p.gauge.SetLinks(uplink.Carriers(interfaces))
-	if err != nil {
-		p.log.Warn("Cannot choose among the links", "error", err)
+	interfaces, _ := nic.List(p.edge.deviceName()) // followLinks tries again, and reports a failure
+	if interfaces == nil {
 		return new(uplink.Set)
 	}
+	return p.judgeLinks(interfaces, cfg)
+}
+
+// judgeLinks also tells the gauge what to measure.
+func (p *parts) judgeLinks(interfaces []uplink.Interface, cfg *config.Config) *uplink.Set {
+	p.gauge.SetLinks(uplink.Carriers(interfaces))
 	router := p.edge.router
 	router.Mark, router.Port = cfg.Listen.SoMark, p.edge.listen.Port()
 	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
 }
 
-// followLinks keeps the mesh told of the interfaces and routes until ctx ends.
+// followLinks keeps the mesh told of the interfaces and routes until ctx ends. While the
+// interfaces cannot be listed it goes by the last list, so that lanes.links.never still holds.
 func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
-	var links *uplink.Set
-	addressed := func(index int) bool {
-		return slices.ContainsFunc(links.Links(), func(l uplink.Link) bool { return l.Index == index && len(l.Addrs) > 0 })
-	}
-	err := nic.Watch(ctx, addressed, func() {
-		links = p.findLinks(cfg)
-		_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) }) // it fails only once ctx has ended
+	var (
+		links      *uplink.Set
+		interfaces []uplink.Interface
+		failure    error
+	)
+	_ = p.control.call(ctx, func(mono.Time) { // a call fails only once ctx has ended
+		for _, l := range p.mesh.Links() {
+			interfaces = append(interfaces, l.Interface)
+		}
 	})
-	if err != nil {
-		p.log.Error("Stopped following the links until the next reload", "error", err)
+	addressed := func(index int) bool {
+		return slices.ContainsFunc(interfaces, func(i uplink.Interface) bool { return i.Index == index && len(i.Addrs) > 0 })
 	}
+	nic.Watch(ctx, addressed, func() bool { return failure != nil || links.Stale() }, func() {
+		listed, err := nic.List(p.edge.deviceName())
+		if listed != nil {
+			interfaces = listed
+		} else if failure == nil {
+			p.log.Warn("Cannot list the links, and will try again", "error", err)
+		}
+		if failure = err; interfaces != nil {
+			links = p.judgeLinks(interfaces, cfg)
+			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) })
+		}
+	})
 }
 
 // describeLinks also sums up what the peers show of each link.

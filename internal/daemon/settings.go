@@ -205,12 +205,9 @@ func (s *settings) restartServices(ctx context.Context) []error {
 	}
 	if c.cfg.Tun.UseSystemRouteTable && p.edge.device != nil {
 		watchers.Go(func() {
-			err := p.edge.device.WatchRoutes(ctx, c.cfg.Tun.SystemRouteTableBufferSize, func(routes []config.UnsafeRoute) {
+			p.followSystemRoutes(ctx, c.cfg, func(routes []config.UnsafeRoute) {
 				_ = p.control.call(ctx, func(mono.Time) { s.systemRoutes = routes; s.publishRoutes() })
 			})
-			if ctx.Err() == nil {
-				p.log.Error("Stopped following the system's routes until the next reload", "error", err)
-			}
 		})
 	}
 	return []error{p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}

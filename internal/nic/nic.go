@@ -20,10 +20,10 @@ import (
 )
 
 // List returns the host's interfaces. overlay names the daemon's own device.
+// If a change interrupts the listing, it returns what it has, and an error too.
 func List(overlay string) ([]uplink.Interface, error) {
 	links, linkErr := netlink.LinkList()
 	addrs, addrErr := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	// A change that interrupts a listing also prompts the next.
 	for _, err := range []error{linkErr, addrErr} {
 		if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 			return nil, fmt.Errorf("list the interfaces: %w", err)
@@ -52,7 +52,7 @@ func List(overlay string) ([]uplink.Interface, error) {
 		}
 		interfaces[i] = ifc
 	}
-	return interfaces, nil
+	return interfaces, cmp.Or(linkErr, addrErr)
 }
 
 // kind takes a veth for a wire, since it is how a container reaches the network. It is no sign that a bridge does.

@@ -164,7 +164,7 @@ func TestContainersPromptNoLook(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		looks := 0
-		err := Watch(ctx, func(link int) bool { return link == eth0 }, func() {
+		Watch(ctx, func(link int) bool { return link == eth0 }, func() bool { return false }, func() {
 			if looks++; looks > 1 {
 				cancel()
 				return
@@ -176,8 +176,8 @@ func TestContainersPromptNoLook(t *testing.T) {
 				time.AfterFunc(2*maxSettle, cancel)
 			}
 		})
-		if cancel(); err != nil || looks > 1 != c.want {
-			t.Errorf("%q: %d looks, error %v", c.commands, looks, err)
+		if cancel(); looks > 1 != c.want {
+			t.Errorf("%q: %d looks", c.commands, looks)
 		}
 	}
 }

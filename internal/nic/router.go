@@ -45,11 +45,14 @@ func (r Router) LookUp(q uplink.Query) uplink.Route {
 	// Given an interface with no route, IPv4 assumes that the address is on its wire. Asking for the table's entry shows that up.
 	route, err := r.get(q, unix.RTM_F_FIB_MATCH)
 	if err != nil {
-		return uplink.Route{Missing: errors.Is(err, unix.ENETUNREACH)}
+		return noRoute(err)
 	}
 	// The entry lacks the source that the kernel would choose, and with a next-hop object it may lack the interface.
 	if route.Source = q.Source; q.Link == 0 && (!q.Source.IsValid() || route.Links == nil) {
-		chosen, _ := r.get(q, 0)
+		chosen, err := r.get(q, 0)
+		if err != nil {
+			return noRoute(err)
+		}
 		if !q.Source.IsValid() {
 			route.Source = chosen.Source
 		}
@@ -58,6 +61,17 @@ func (r Router) LookUp(q uplink.Query) uplink.Route {
 		}
 	}
 	return route
+}
+
+// noRoute tells the kernel's verdicts from a failure to get one.
+func noRoute(err error) uplink.Route {
+	switch {
+	case errors.Is(err, unix.ENETUNREACH), errors.Is(err, unix.ENODEV):
+		return uplink.Route{Missing: true}
+	case errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.EACCES), errors.Is(err, unix.EINVAL): // unreachable, prohibit and blackhole
+		return uplink.Route{}
+	}
+	return uplink.Route{Unknown: true}
 }
 
 func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {

@@ -2,7 +2,6 @@ package nic
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -15,38 +14,64 @@ import (
 // The wait before the next look lets a burst of changes end. It is restRatio times as long as the last
 // look took, within bounds, so that a host whose many containers come and go spends little on them.
 const (
-	minSettle, maxSettle = 200 * time.Millisecond, time.Second
+	MinSettle, maxSettle = 200 * time.Millisecond, time.Second
 	restRatio            = 100
 )
 
-// Watch calls changed at once, and then after each change of an interface, address, route, rule or forwarding, until ctx ends.
+// CheckGap is how often a watcher looks for a change that has passed unannounced, or tries again what has failed.
+const CheckGap = time.Second
+
+// Watch calls changed at once, and then after each change of an interface, address, route, next hop, rule or forwarding, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
-func Watch(ctx context.Context, addressed func(link int) bool, changed func()) error {
+// Once a second it calls changed if stale says so, or if it cannot listen to the kernel.
+func Watch(ctx context.Context, addressed func(link int) bool, stale func() bool, changed func()) {
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
-		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
+		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_NEXTHOP, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
 			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV6_NETCONF)
-		if err != nil {
-			return fmt.Errorf("watch the interfaces: %w", err)
-		}
 		began := time.Now()
 		changed()
-		rested := time.Now().Add(min(restRatio*time.Since(began), maxSettle))
-		stop := context.AfterFunc(ctx, events.Close)
-		for {
-			batch, _, err := events.Receive() // an overflow is a prompt too
-			if err != nil || slices.ContainsFunc(batch, func(m syscall.NetlinkMessage) bool { return matters(&m, addressed) }) {
-				break
-			}
+		rested, settle := time.Now().Add(min(restRatio*time.Since(began), maxSettle)), CheckGap
+		if err == nil {
+			settle = await(ctx, events, addressed, stale)
 		}
-		stop()
-		events.Close()
 		select {
-		case <-time.After(max(minSettle, time.Until(rested))):
+		case <-time.After(max(settle, time.Until(rested))):
 		case <-ctx.Done():
 		}
 	}
-	return nil
+}
+
+// await closes events once there is cause for a look, and returns how long to wait for the changes to end.
+func await(ctx context.Context, events *nl.NetlinkSocket, addressed func(link int) bool, stale func() bool) (settle time.Duration) {
+	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return matters(&m, addressed) })
+	defer stop()
+	for tick := time.Tick(CheckGap); ; {
+		select {
+		case <-prompted:
+			return MinSettle
+		case <-ctx.Done():
+			return 0
+		case <-tick:
+			if stale() {
+				return 0
+			}
+		}
+	}
+}
+
+// Prompt returns a channel that closes at the first event that is wanted, or at an overflow. stop closes the socket.
+func Prompt(events *nl.NetlinkSocket, wanted func(syscall.NetlinkMessage) bool) (prompted <-chan struct{}, stop func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			if batch, _, err := events.Receive(); err != nil || slices.ContainsFunc(batch, wanted) {
+				return
+			}
+		}
+	}()
+	return done, func() { events.Close(); <-done }
 }
 
 // matters reports false for the events that a container's veth raises as it comes and goes.

@@ -139,7 +139,7 @@ func TestKeepUp(t *testing.T) {
 	defer cancel()
 	nstest.Run(t, steps[0].then)
 	began := time.Now()
-	err := d.KeepUp(ctx, func(r Repair) {
+	d.KeepUp(ctx, func(r Repair) {
 		step := steps[0]
 		if took := time.Since(began); took > 2*time.Second {
 			t.Errorf("%s: it took %v", step.then, took)
@@ -154,8 +154,8 @@ func TestKeepUp(t *testing.T) {
 		nstest.Run(t, steps[0].then)
 		began = time.Now()
 	})
-	if err != nil || len(steps) > 0 {
-		t.Errorf("%d steps are left: %v", len(steps), err)
+	if len(steps) > 0 {
+		t.Errorf("%d steps are left", len(steps))
 	}
 }
 
@@ -167,7 +167,7 @@ func TestKeepUpDoesNotFight(t *testing.T) {
 	defer cancel()
 	repairs, slowed := 0, false
 	nstest.Run(t, "ip route del 10.9.0.0/16")
-	_ = d.KeepUp(ctx, func(r Repair) {
+	d.KeepUp(ctx, func(r Repair) {
 		nstest.Run(t, "ip route del 10.9.0.0/16")
 		if repairs++; slowed {
 			t.Errorf("repair %d came without a pause", repairs)

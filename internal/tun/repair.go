@@ -34,10 +34,11 @@ type Repair struct {
 // adds: a route that another program has replaced stays theirs, and a device that was
 // set down stays down. It calls report after a repair, and when the faults change.
 // It blocks until ctx ends, and must return before Close.
-func (d *Device) KeepUp(ctx context.Context, report func(Repair)) error {
+func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 	budget := rate.NewLimiter(rate.Every(repairGap), repairBurst)
 	var faults []string
-	return nic.Watch(ctx, func(int) bool { return false }, func() {
+	// No event says that a repair which has failed could now succeed.
+	nic.Watch(ctx, func(int) bool { return false }, func() bool { return len(faults) > 0 }, func() {
 		r, pause := d.repair(), time.Duration(0)
 		if len(r.Restored) > 0 {
 			if pause = budget.Reserve().Delay(); pause > 0 {

@@ -52,7 +52,5 @@ func switchForwarding(t *testing.T, path string) {
 		expect("1", defaultGSOSize)
 		expect("0", oneSend)
 	}()
-	if err := d.KeepUp(ctx, func(Repair) {}); err != nil {
-		t.Error(err)
-	}
+	d.KeepUp(ctx, func(Repair) {})
 }

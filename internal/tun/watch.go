@@ -9,11 +9,15 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
+	"laneway/internal/nic"
 )
 
 // eventBacklog is how many route events can wait, and so be answered by one
@@ -43,8 +47,14 @@ type routeWatch struct {
 	current []config.UnsafeRoute // sorted by prefix; nil before the first look
 }
 
-// follow returns when ctx ends or the event socket overflows.
+// follow returns when ctx ends, when the event socket overflows, or when routes may have gone unannounced.
 func (w *routeWatch) follow(ctx context.Context, bufferSize int) error {
+	others, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_NEXTHOP)
+	if err != nil {
+		return err
+	}
+	flushed, stop := nic.Prompt(others, w.device.takesRoutes)
+	defer stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan netlink.RouteUpdate, eventBacklog)
@@ -52,21 +62,36 @@ func (w *routeWatch) follow(ctx context.Context, bufferSize int) error {
 	if err := netlink.RouteSubscribeWithOptions(events, ctx.Done(), options); err != nil {
 		return err
 	}
-	err := w.look()
-	stale := false
-	for err == nil {
-		event, open := <-events
-		if !open {
-			return nil
-		}
-		if stale = stale || w.concerns(event.Route); stale && len(events) == 0 {
-			stale, err = false, w.look()
+	err = w.look()
+	for stale := false; err == nil; {
+		select {
+		case event, open := <-events:
+			if !open {
+				return nil
+			}
+			if stale = stale || w.concerns(event.Route); stale && len(events) == 0 {
+				stale, err = false, w.look()
+			}
+		case <-flushed:
+			flushed = nil
+			time.AfterFunc(nic.MinSettle, cancel) // the event comes before the routes go
 		}
 	}
 	cancel()
 	for range events { // The subscriber ends only once its sends are taken.
 	}
 	return err
+}
+
+// takesRoutes reports whether an event is one with which IPv4 routes go, and have no event of their own.
+func (d *Device) takesRoutes(m syscall.NetlinkMessage) bool {
+	switch m.Header.Type {
+	case unix.RTM_NEWLINK:
+		return int(nl.DeserializeIfInfomsg(m.Data).Index) == d.link.Attrs().Index
+	case unix.RTM_DELADDR:
+		return int(nl.DeserializeIfAddrmsg(m.Data).Index) == d.link.Attrs().Index
+	}
+	return m.Header.Type == unix.RTM_DELNEXTHOP
 }
 
 // concerns is true also for a route that replaces one of ours with another device's.

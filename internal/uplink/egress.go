@@ -18,6 +18,8 @@ type egress struct {
 	loose  int
 	// foreign says that the route is into a tunnel, which drops other sources than its own unless they were called through it.
 	foreign bool
+	// unknown says that the kernel could not be asked.
+	unknown bool
 	// why gives the reason for a cost of Gone.
 	why string
 }
@@ -36,10 +38,11 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	switch {
 	case !listensOn(s.host, source):
 		return forbidden("listen.host is not of its family")
+	case chosen.Unknown || sourced.Unknown:
+		return egress{unknown: true}
 	case chosen.refuses():
 		return forbidden(whyRefused)
-	// An address that is on no interface is still ours if 'ip route add local' has made it so.
-	case s.owners[source] == nil && source.IsGlobalUnicast() && !s.lookUp(Query{To: netip.AddrPortFrom(source, 0)}).Local:
+	case s.lacks(source):
 		return forbidden("this host does not have the address %s", source)
 	case sourced.Missing:
 		return forbidden(whyMissing)
@@ -56,6 +59,15 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
 	return *e
+}
+
+// lacks reports whether an address is not ours. One that is on no interface still is, if 'ip route add local' has made it so.
+func (s *Set) lacks(source netip.Addr) bool {
+	if s.owners[source] != nil || !source.IsGlobalUnicast() {
+		return false
+	}
+	route := s.lookUp(Query{To: netip.AddrPortFrom(source, 0)})
+	return !route.Local && !route.Unknown
 }
 
 const whyMissing, whyRefused = "there is no route to it", "a route or a rule refuses it"

@@ -26,7 +26,9 @@ type Route struct {
 	Links []int
 	// Missing says that no entry matched, as opposed to one that refuses. Local says that the destination is this host.
 	Missing, Local bool
-	Table          uint32
+	// Unknown says that the kernel could not be asked, which forbids nothing.
+	Unknown bool
+	Table   uint32
 	// Bits is the length of the prefix. Of two entries for one prefix, the kernel takes that with the lower Metric.
 	Bits   int
 	Metric int64
@@ -50,10 +52,6 @@ func (s *Set) choice(to netip.AddrPort) Route {
 	return s.lookUp(q)
 }
 
-func (s *Set) lookUp(q Query) Route {
-	return remember(s.routes, q, func() Route { return s.router.LookUp(q) })
-}
-
 // link takes an interface that is newer than the Set for a tunnel, as nothing goes around one of those.
 func (s *Set) link(index int) *Link {
 	if l := s.byIndex[index]; l != nil {
@@ -69,7 +67,7 @@ func (s *Set) Cost(route underlay.Path) int {
 	}
 	e := s.egress(route.Local, route.Addr)
 	switch {
-	case route.Link == e.link:
+	case route.Link == e.link || e.unknown:
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone
 	case e.strays:
@@ -119,7 +117,7 @@ func (s *Set) hold(e egress) int {
 // Routes returns our ways to an address from the listen port, the cheapest first: the
 // kernel's own choice, and one for each other link that the routing table holds equal or keeps as a backup.
 func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
-	if s.router == nil {
+	if s.router == nil || s.choice(to).Unknown {
 		return []underlay.Path{{Addr: to}}
 	}
 	add := func(source netip.Addr) {
@@ -152,19 +150,4 @@ func (l *Link) sourceFor(to netip.Addr) (best netip.Addr) {
 		}
 	}
 	return best
-}
-
-// maxRemembered bounds each table of the kernel's answers.
-const maxRemembered = 1 << 15
-
-func remember[V Route | egress](known map[Query]V, key Query, ask func() V) V {
-	value, ok := known[key]
-	if !ok {
-		if len(known) >= maxRemembered {
-			clear(known)
-		}
-		value = ask()
-		known[key] = value
-	}
-	return value
 }

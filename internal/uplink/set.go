@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// Set is a host's links, until they or the routes change. It belongs to one goroutine.
+// Set is a host's links, until they or the routes change. But for Stale, it belongs to one goroutine.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
 	links   []Link
@@ -28,6 +28,7 @@ type Set struct {
 	several, unnumbered bool
 	routes              map[Query]Route
 	egresses            map[Query]egress
+	answers             answers
 }
 
 // New judges a host's interfaces.
