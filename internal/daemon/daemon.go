@@ -18,6 +18,7 @@ import (
 	"laneway/internal/logging"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/packet"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/pump"
@@ -54,6 +55,10 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		return nil, err
 	}
 	p.firewall.OnRefusal(logRefusals(log.Logger))
+	var queueOf func(*packet.Flow) int
+	if edge.device != nil {
+		queueOf = edge.device.QueueOf
+	}
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
@@ -61,6 +66,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Networks:  id.Networks(),
 		Receivers: edge.ports.Receivers(),
 		Device:    edge.device != nil,
+		QueueOf:   queueOf,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
 		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),

@@ -203,15 +203,22 @@ func (sh *shard) add(key flowKey) *flow {
 	return f
 }
 
-// evict forgets one flow. Of a few, it takes one whose sender has the most, so
-// that a peer that invents flows does not push out the others'.
+// evict forgets one flow. Of a few, it takes one whose sender has the most, so that a peer that invents flows does not
+// push out the others'. Of those it takes the longest silent, so that the floor stays far below what busy flows carry.
 func (sh *shard) evict() {
 	const sample = 8
 	var victim flowKey
+	var most int32
+	var oldest mono.Time
 	n := 0
-	for k := range sh.flows {
-		if n%sample == 0 || k.sender.flows.Load() > victim.sender.flows.Load() {
-			victim = k
+	for k, f := range sh.flows {
+		if !f.mu.TryLock() {
+			continue
+		}
+		flows, seen := k.sender.flows.Load(), f.seen
+		f.mu.Unlock()
+		if n%sample == 0 || k.sender != victim.sender && flows > most || k.sender == victim.sender && seen < oldest {
+			victim, most, oldest = k, flows, seen
 		}
 		if n++; n%sample == 0 && sh.forget(victim, sh.flows[victim], mono.Never) {
 			return

@@ -79,7 +79,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	if t != nil && !t.removed.Load() {
 		c = capOn(all, f.leg.dataPath())
 	} else if via, _, ok := o.plane.routes.Load().Lookup(key); ok {
-		if t = o.plane.peers.primary(via); t != nil {
+		if t = o.plane.peers.primaryFor(via, q); t != nil {
 			c = capOn(all, t.route())
 		}
 	}
@@ -87,10 +87,10 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		// If its flow was forgotten, later packets may have passed it.
 		return (o.releasing != f.backlog || !o.releasing.Leave(c, len(it.Data), now)) && o.plane.dropCapped(it.Segments())
 	}
-	if !shape.Join(&f.backlog, c) {
+	if t == nil && !f.backlog.Empty() || !shape.Join(&f.backlog, c, now) {
 		return o.plane.dropCapped(it.Segments())
 	}
-	if c == nil {
+	if c = f.backlog.Cap(); c == nil {
 		return false
 	}
 	batch := capped{backlog: f.backlog, queue: q}
@@ -115,9 +115,10 @@ func (p *Plane) holdsFrames(all caps, r *Relay, frames [][]byte, now mono.Time) 
 	r.capping.Lock()
 	defer r.capping.Unlock()
 	c := capOn(all, r.hop.route())
-	if !shape.Join(&r.backlog, c) {
+	if !shape.Join(&r.backlog, c, now) {
 		return p.dropCapped(len(frames))
 	}
+	c = r.backlog.Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
 		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: r.backlog, relay: r}, now)
 	}
@@ -174,8 +175,8 @@ func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 			o.plane.dropCapped(len(batch.packets))
 		}
 	} else if q := batch.queue; q != nil {
-		q.mu.Lock()
-		o.locked, o.releasing = append(o.locked, q), batch.backlog
+		o.lock(q)
+		o.releasing = batch.backlog
 		for _, b := range batch.packets {
 			o.admit(q, b, now)
 		}

@@ -113,7 +113,7 @@ func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time
 		if in.answers == nil {
 			in.answers = p.NewOutbound(in.io)
 		}
-		in.answers.inject(cmp.Or(p.peers.primary(t.addrs[0]), t), [][]byte{reply}, false, now)
+		in.answers.answer(cmp.Or(p.peers.primary(t.addrs[0]), t), reply, now)
 	}
 	return false
 }

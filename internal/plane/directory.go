@@ -1,15 +1,12 @@
 package plane
 
 import (
-	"bytes"
-	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/replies"
 )
@@ -47,12 +44,6 @@ type directory struct {
 	primaries    map[netip.Addr]*Tunnel
 	waiting      map[netip.Addr]*waitList
 	waitingBytes int
-}
-
-type waitList struct {
-	packets [][]byte // each with its virtio header
-	// asked is when EventWanted was first raised, and again when it may be repeated.
-	asked, again mono.Time
 }
 
 func (d *directory) init() {
@@ -105,18 +96,6 @@ func (d *directory) demote(pr *peer) {
 	d.version.Add(1)
 }
 
-func (d *directory) take(addr netip.Addr) [][]byte {
-	w := d.waiting[addr]
-	if w == nil {
-		return nil
-	}
-	delete(d.waiting, addr)
-	for _, b := range w.packets {
-		d.waitingBytes -= len(b)
-	}
-	return w.packets
-}
-
 func (d *directory) size() (peers, waiting int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -132,74 +111,32 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 	if t.initiator && t.Laneway() && t.base.tx.Load().next.Load() == 0 {
 		p.declareEpoch(t, now)
 	}
-	d := &p.peers
+	if p.peers.promote(t) {
+		for _, addr := range t.addrs {
+			p.sendWaiting(addr, now)
+		}
+	}
+}
+
+func (d *directory) promote(t *Tunnel) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if t.removed.Load() || t.peer.primary == t {
-		return
+		return false
 	}
 	d.demote(t.peer)
 	t.peer.primary = t
 	t.peer.pacer.migrate(t.serial, t.Path())
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
-		if backlog := d.take(addr); len(backlog) > 0 {
-			d.mu.Unlock()
-			p.sendWaiting(t, backlog, now)
-			d.mu.Lock()
-		}
-		// The few that came meanwhile are sent under the lock, so that no later packet can find the tunnel first.
-		p.sendWaiting(t, d.take(addr), now)
 		d.primaries[addr] = t
 	}
 	d.version.Add(1)
+	return true
 }
 
 // Primary reports whether t carries the data to its peer.
 func (t *Tunnel) Primary() bool { return t.primary.Load() }
-
-// Abandon drops the packets that wait for a tunnel to addr.
-func (p *Plane) Abandon(addr netip.Addr) {
-	p.peers.mu.Lock()
-	defer p.peers.mu.Unlock()
-	p.drop(DropNoTunnel, len(p.peers.take(addr)))
-}
-
-// await asks for a tunnel to addr, and keeps a copy of b for it unless b is
-// nil. If the tunnel has just appeared it returns that instead.
-func (p *Plane) await(addr netip.Addr, b []byte, now mono.Time) *Tunnel {
-	d := &p.peers
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if t := d.primaries[addr]; t != nil {
-		return t
-	}
-	w := d.waiting[addr]
-	if w == nil {
-		if p.Overflows.Full(bound.WaitingPackets, len(d.waiting), maxWaitingAddrs) {
-			p.drop(DropNoTunnel, 1)
-			return nil
-		}
-		w = &waitList{}
-		d.waiting[addr] = w
-	}
-	if now >= w.again && p.notify(Event{Kind: EventWanted, Addr: addr}) {
-		w.asked = cmp.Or(w.asked, now)
-		w.again = now.Add(max(wantedAgain, 8*now.Sub(w.asked)))
-	}
-	switch {
-	case w.asked == 0: // nobody knows of this entry, so nobody would remove it
-		delete(d.waiting, addr)
-		p.drop(DropNoTunnel, 1)
-	case b == nil:
-	case len(w.packets) >= maxWaitingPackets || p.Overflows.Full(bound.WaitingPackets, d.waitingBytes+len(b), maxWaitingBytes):
-		p.drop(DropNoTunnel, 1)
-	default:
-		w.packets = append(w.packets, bytes.Clone(b))
-		d.waitingBytes += len(b)
-	}
-	return nil
-}
 
 // anyPrimary returns the tunnel of the first of addrs that has one.
 func (d *directory) anyPrimary(addrs []netip.Addr) *Tunnel {

@@ -71,10 +71,7 @@ func (q *Ingress) flowOf(key *packet.Flow) *flow {
 			q.flows = map[packet.Flow]*flow{}
 		}
 		if q.overflows.Full(bound.OutboundFlows, len(q.flows), maxIngressFlows) {
-			for victim := range q.flows {
-				delete(q.flows, victim)
-				break
-			}
+			q.evict()
 		}
 		f = &flow{}
 		q.flows[*key] = f
@@ -83,12 +80,42 @@ func (q *Ingress) flowOf(key *packet.Flow) *flow {
 	return f
 }
 
+// evict forgets the longest silent of a few flows. One with packets in a cap or pacer would lose them, so it counts as busy.
+func (q *Ingress) evict() {
+	const sample = 8
+	var victim packet.Flow
+	oldest, n := mono.Never, 0
+	for key, f := range q.flows {
+		seen := f.seen
+		if f.waits() {
+			seen = mono.Never
+		}
+		if seen <= oldest {
+			victim, oldest = key, seen
+		}
+		if n++; n == sample {
+			break
+		}
+	}
+	delete(q.flows, victim)
+}
+
+func (f *flow) waits() bool { return !f.backlog.Empty() || !f.pacer.empty() }
+
+// ingressOf returns the Ingress through which the device sends a flow.
+func (p *Plane) ingressOf(key *packet.Flow) *Ingress {
+	if p.cfg.QueueOf == nil {
+		return p.Ingress(0)
+	}
+	return p.Ingress(p.cfg.QueueOf(key))
+}
+
 func (q *Ingress) sweep(now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.last = nil
 	maps.DeleteFunc(q.flows, func(_ packet.Flow, f *flow) bool {
-		return f.backlog.Empty() && f.pacer.empty() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
+		return !f.waits() && (now.Sub(f.seen) > ingressFlowIdle || f.tunnel == nil || f.tunnel.removed.Load())
 	})
 	if len(q.flows) == 0 {
 		q.flows, q.fragments = nil, fragments{}

@@ -78,9 +78,12 @@ func (sv *Saver) Waiting() (saved []handover.Waiting) {
 // InheritWaiting asks for their tunnels again. It follows InheritTunnel, and comes before the device is read.
 func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 	for _, w := range saved {
+		var pieces fragments
 		for _, b := range w.Packets {
-			if len(b) > offload.HeaderLen {
-				p.await(w.Addr, b, now)
+			var s offload.Super
+			if s.Parse(b) == nil {
+				key := pieces.flowOf(&s.Info)
+				p.await(w.Addr, p.ingressOf(&key), b, now)
 			}
 		}
 	}
@@ -295,7 +298,7 @@ func (l *Lane) inheritLeg(saved *handover.Lane, ports int, now mono.Time) {
 	})
 }
 
-// Ingress returns the state for a queue of the device, with any flows that it has inherited. One goroutine at a time may call it.
+// Ingress returns the state for a queue of the device, with any flows that it has inherited.
 func (p *Plane) Ingress(queue int) *Ingress {
 	for len(p.allIngresses()) <= queue {
 		p.NewIngress()

@@ -85,8 +85,7 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 	if o.buf == nil {
 		o.buf = make([]byte, maxBatchBytes+maxRead)
 	}
-	q.mu.Lock()
-	o.locked = append(o.locked, q)
+	o.lock(q)
 	for !o.Full() {
 		size, err := from.Read(o.buf[o.used : o.used+maxRead])
 		if size == 0 || err != nil {
@@ -103,6 +102,12 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 		o.packets++
 	}
 	return read, nil
+}
+
+// lock takes a queue until Stamp.
+func (o *Outbound) lock(q *Ingress) {
+	q.mu.Lock()
+	o.locked = append(o.locked, q)
 }
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
@@ -167,7 +172,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	// A datagram's fragments keep to one leg, where the receiver can relate them.
 	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
 	if !pinned && (t == nil || f.version != version) {
-		if t = o.route(it, &key, b, now); t == nil {
+		if t = o.route(q, it, &key, b, now); t == nil {
 			if it.Info.Proto == packet.TCP {
 				f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
 			}
@@ -179,7 +184,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	if !pinned {
 		f.version = version
-		if t != f.tunnel || f.leg.retired.Load() || t.placer.Due(&f.place, now) {
+		if f.due(t, now) {
 			it = o.review(it, f, &key, t, now)
 		}
 	}
@@ -203,7 +208,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 }
 
 // route returns the tunnel for a packet, or keeps or drops the packet.
-func (o *Outbound) route(it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
+func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
 	p := o.plane
 	routes := p.routes.Load()
 	via, others, ok := routes.Lookup(key)
@@ -214,14 +219,14 @@ func (o *Outbound) route(it *item, key *packet.Flow, raw []byte, now mono.Time) 
 		}
 		return nil
 	}
-	if t := p.peers.primary(via); t != nil {
+	if t := p.peers.primaryFor(via, q); t != nil {
 		return t
 	}
 	standIn := p.peers.anyPrimary(others)
 	if standIn == nil {
-		return p.await(via, raw, now)
+		return p.await(via, q, raw, now)
 	}
-	p.await(via, nil, now)
+	p.await(via, q, nil, now)
 	return standIn
 }
 
@@ -241,6 +246,11 @@ func (o *Outbound) reject(it *item) {
 	if reply := packet.AppendReject(nil, it.Data, &it.Info); len(reply) > 0 && o.io.Deliver(offload.Plain(reply)) != nil {
 		o.plane.drop(DropDevice, 1)
 	}
+}
+
+// due reports whether f needs a review before it sends on t.
+func (f *flow) due(t *Tunnel, now mono.Time) bool {
+	return t != f.tunnel || f.leg.retired.Load() || t.placer.Due(&f.place, now)
 }
 
 // review lets f change leg before its packet it, which it returns at its new address.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
 
@@ -13,6 +14,8 @@ type ownSender struct {
 	mu   sync.Mutex
 	out  *Outbound
 	body []byte
+	// waited sends what has waited for a tunnel. It is the control goroutine's, and needs no lock.
+	waited *Outbound
 }
 
 // flags returns the reserved field for anything but lane data sent on path.
@@ -96,28 +99,30 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 	w.transmit(&path, []GSOBatch{{Data: datagram, Segment: len(datagram)}}, now)
 }
 
-// sendWaiting sends the packets that waited for t, each with its virtio header.
-func (p *Plane) sendWaiting(t *Tunnel, packets [][]byte, now mono.Time) {
-	if len(packets) > 0 {
-		p.own.mu.Lock()
-		defer p.own.mu.Unlock()
-		p.own.out.inject(t, packets, true, now)
-	}
-}
-
-// inject sends packets on t's base, outside any queue's flows.
-func (o *Outbound) inject(t *Tunnel, packets [][]byte, filter bool, now mono.Time) {
-	var f flow
-	f.moveTo(t, t.legOf(0), 0, now)
-	for _, b := range packets {
-		it := o.parse(b)
-		if it != nil && (!filter || o.allow(it, t, now)) {
-			if f.seen, f.postIdle = now.Add(-idleGap), 0; filter {
-				f.planTail(it, now) // its flow may have an older tail, on another tunnel
-			}
-			o.assign(it, &f)
+// answer sends a packet that this host has made in the kernel's place, with its virtio header. If the device
+// is sending the same flow it takes that one's stamp, since a newer one would make the rest of the flow late.
+func (o *Outbound) answer(t *Tunnel, b []byte, now mono.Time) {
+	p := o.plane
+	if all := p.caps.Load(); all != nil {
+		if c := capOn(*all, t.route()); c != nil && c.Debt(now) >= shape.Grace {
+			p.dropCapped(1)
+			return
 		}
 	}
-	o.reserve()
+	if it := o.parse(b); it != nil {
+		key := it.Info.Flow
+		q := p.ingressOf(&key)
+		o.lock(q)
+		f := q.flows[key]
+		if f == nil || f.tunnel == nil || f.tunnel.peer != t.peer {
+			f = new(flow)
+			f.moveTo(t, t.legOf(0), 0, now)
+		} else if f.due(t, now) {
+			it = o.review(it, f, &key, t, now)
+		}
+		f.seen = now
+		o.assign(it, f)
+	}
+	o.Stamp()
 	o.send(now)
 }

@@ -22,6 +22,7 @@ import (
 	"laneway/internal/flowcount"
 	"laneway/internal/mono"
 	"laneway/internal/order"
+	"laneway/internal/packet"
 	"laneway/internal/replies"
 	"laneway/internal/route"
 	"laneway/internal/underlay"
@@ -59,6 +60,8 @@ type Config struct {
 	Receivers int
 	// Device is false for tun.disabled, when the plane answers pings itself.
 	Device bool
+	// QueueOf returns the device's queue for a flow. It is nil if there is at most one.
+	QueueOf func(*packet.Flow) int
 	// USO says that the device takes joined UDP datagrams.
 	USO bool
 	// NoECN neither sets nor reads the outer ECN field.
@@ -119,6 +122,7 @@ func New(cfg Config) *Plane {
 	p.peers.init()
 	p.strays = make([]instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
+	p.own.waited = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.timers.out = p.NewOutbound(p.timers.in.io)
 	p.early.in = p.NewInbound(cfg.NewIO())

@@ -265,8 +265,8 @@ func TestOrderHoldsWhenACapIsLifted(t *testing.T) {
 	w.pass(50 * ms)
 	s.send(10)
 	w.flow()
-	s.expectLost(1)
-	p.a.expectDrops(drops{plane.DropRateCap: 1})
+	s.expectLost(0)
+	p.a.expectDrops(drops{})
 }
 
 func TestACapHoldsWhatARelayPassesOn(t *testing.T) {

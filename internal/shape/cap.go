@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -64,20 +65,33 @@ type Backlog[B any] struct {
 	cap  *Cap[B]
 	// waiting counts the batches that have been pushed and are not Done.
 	waiting atomic.Int32
+	// changed is when the flow came under another cap, or none, with batches still here.
+	changed mono.Time
 }
 
-// Join gives a flow a backlog at c, or none if that is nil. To keep order, it fails while the flow waits at another cap.
-func Join[B any](b **Backlog[B], c *Cap[B]) bool {
+// Join gives a flow a backlog at c, or none if that is nil. To keep order, a flow that waits at another cap keeps
+// its backlog there. If that has not emptied within maxDebt, Join fails until it has, or the old cap could hold the flow for good.
+func Join[B any](b **Backlog[B], c *Cap[B], now mono.Time) bool {
 	switch {
 	case *b != nil && (*b).cap == c:
+		(*b).changed = 0
 	case !(*b).Empty():
-		return false
+		(*b).changed = cmp.Or((*b).changed, now)
+		return now.Sub((*b).changed) < maxDebt
 	case c == nil:
 		*b = nil
 	default:
 		*b = &Backlog[B]{cap: c}
 	}
 	return true
+}
+
+// Cap returns where the flow's batches wait, or nil.
+func (b *Backlog[B]) Cap() *Cap[B] {
+	if b == nil {
+		return nil
+	}
+	return b.cap
 }
 
 // Empty reports whether none of the flow's batches is waiting.
