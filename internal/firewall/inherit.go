@@ -43,8 +43,34 @@ func (f *Firewall) Inherit(saved []handover.Conn, now mono.Time) {
 		hash := f.flows.hash(&k)
 		shard := f.flows.shard(hash)
 		shard.Lock()
+		f.flows.displace(hash, &k)
 		f.flows.put(hash, &k, state{opener: Direction(bit(conn.Outbound)), answered: conn.Answered, closed: conn.Closed & bothClosed, expires: now.Add(conn.Left)}, now)
 		shard.Unlock()
+	}
+}
+
+// displace frees a slot for a new flow in a table that cannot grow, by moving another flow to its second bucket.
+// Flows that all had room under the old process's seed would otherwise evict each other under this one's.
+func (c *conntrack) displace(hash uint64, k *key) {
+	t := c.tables[shardIndex(hash)].Load()
+	if t == nil || len(t.buckets) < c.limit {
+		return
+	}
+	if _, room := t.vacancy(hash); room {
+		return
+	}
+	if _, _, known := t.find(hash, k); known {
+		return
+	}
+	for _, bucket := range t.choices(hash) {
+		for from := bucket * ways; from < (bucket+1)*ways; from++ {
+			other := t.entries[from].loadKey()
+			if to, ok := t.vacancy(c.hash(&other)); ok {
+				t.write(to, c.hash(&other), &other, t.entries[from].state())
+				t.free(from)
+				return
+			}
+		}
 	}
 }
 
