@@ -93,3 +93,62 @@ func TestIdleRelayedNebulasOutliveTheRenewalOfOne(t *testing.T) {
 		a.reach(b, failoverLimit)
 	})
 }
+
+func TestNebulaResumesAsSoonAsItsPausedRelayDoes(t *testing.T) {
+	t.Parallel()
+	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
+	nebula, a := ends[0], ends[1]
+	nebula.reach(a, patience)
+	pinging := make(chan error)
+	go func() {
+		_, err := traffic.Ping(t.Context(), nebula.v4(), a.Host.Overlay, traffic.PingOptions{Interval: 100 * time.Millisecond, Count: 130})
+		pinging <- err
+	}()
+	time.Sleep(500 * time.Millisecond)
+	check(t, relay.Pause())
+	time.Sleep(13 * time.Second)
+	check(t, relay.Resume())
+	check(t, <-pinging)
+	nebula.reach(a, failoverLimit)
+}
+
+// dualStackPair is two hosts with two addresses each, which can reach each other only through a relay.
+func dualStackPair(t *testing.T, relayVersion string) (nebula, a node) {
+	t.Helper()
+	s, dual := newSite(t, lab.Options{}), noCallBack
+	dual.Cert = onlyV2
+	s.addLighthouse(ours, dual)
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], relayVersion, dual)
+	nebula, a = s.add("nebula", binaries.Latest, dual), s.add("a", ours, dual)
+	check(t, s.Partition([]*lab.Host{nebula.Host}, []*lab.Host{a.Host}))
+	nebula.reach(relay, patience)
+	a.reach(relay, patience)
+	return nebula, a
+}
+
+// The relay answers by the entry of the peer's first address, which we have forgotten.
+func TestPeersSecondAddressIsReachedThroughANebulaRelayAfterAnEntryHasLapsed(t *testing.T) {
+	t.Parallel()
+	nebula, a := dualStackPair(t, binaries.Latest)
+	nebula.reach(a, patience)
+	_, err := a.API().ClosePeer(t.Context(), nebula.Host.Overlay.String())
+	check(t, err)
+	awaitTable(a, "relays", 0, 2*patience)
+	if !answers(t, a.v6(), nebula.Host.Overlay6, failoverLimit) {
+		t.Error("no answer")
+	}
+}
+
+// Nebula takes the way to a second address for made, for as long as it has its hop.
+func TestNebulaReachesASecondAddressThroughOurRelayAfterItsHostRestarts(t *testing.T) {
+	t.Parallel()
+	nebula, a := dualStackPair(t, ours)
+	for _, when := range []string{"before", "after"} {
+		if !answers(t, nebula.v6(), a.Host.Overlay6, 2*failoverLimit) {
+			t.Fatalf("no answer %s the restart", when)
+		}
+		check(t, a.Stop())
+		check(t, a.Start())
+	}
+}

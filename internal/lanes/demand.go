@@ -79,6 +79,9 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 // negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
 func (k *driver) negotiate(now mono.Time) mono.Time {
 	g := &k.greeting
+	if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= g.peer.Closed {
+		k.closeLanes(now)
+	}
 	want, next := k.want(now)
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(k.host.Limit), Port: k.host.Ports[0], Version: k.host.Version,
@@ -95,15 +98,12 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		k.tell(g.message(), now, g.askers...)
 	}
 	g.askers = nil
-	return min(next, g.deadline())
+	return min(next, g.deadline(), k.tunnel.RemoveClosedLanes(k.opener.drained, now))
 }
 
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
-		if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= msg.Closed {
-			k.closeLanes()
-		}
 	}
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
 		k.greeting.askers = append(k.greeting.askers, from)

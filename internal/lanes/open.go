@@ -20,6 +20,8 @@ type opener struct {
 	retry          path.Backoff
 	// deferred is until when lanes that no flow waits for might hold up the bases of the peer's other callers.
 	deferred mono.Time
+	// drained is when the lanes that were last closed stop receiving.
+	drained mono.Time
 	// sent is the initiator's request while it is unanswered, or the responder's last reply.
 	sent    *wire.LaneHandshake
 	started []started
@@ -78,7 +80,7 @@ func (k *driver) lead(now mono.Time) mono.Time {
 	o := &k.opener
 	have, wanted := len(k.lanes)-1, k.greeting.wanted()
 	if (wanted == 0 || have+len(o.started) > k.greeting.limit()) && o.closed < o.attempt {
-		k.closeLanes()
+		k.closeLanes(now)
 		o.attempt++ // disowns a job that is out
 		o.closed, have = o.attempt, 0
 	}
@@ -218,7 +220,7 @@ func (k *driver) install(specs []plane.LaneSpec, now mono.Time) bool {
 			return false
 		}
 		if spec.Number == 1 && len(k.lanes) > 1 {
-			k.closeLanes() // as the initiator has, though its Hello is yet to say so
+			k.closeLanes(now) // as the initiator has, though its Hello is yet to say so
 		}
 		opened, err := k.tunnel.OpenLane(spec)
 		if err != nil {
@@ -236,8 +238,10 @@ func (k *driver) install(specs []plane.LaneSpec, now mono.Time) bool {
 	return true
 }
 
-func (k *driver) closeLanes() {
+// closeLanes leaves their receivers for the peer to hear of it, and for what it has sent until then.
+func (k *driver) closeLanes(now mono.Time) {
 	o := &k.opener
+	o.drained = now.Add(spareClose + k.pto())
 	k.tunnel.CloseLanes()
 	k.failover.resume = k.routes()
 	for _, l := range k.lanes[1:] {

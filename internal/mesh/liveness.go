@@ -239,7 +239,8 @@ func (l *liveness) retest(t *tunnel, now mono.Time) {
 		}
 		p.heard, p.silent = heard, 0
 	}
-	if p.silent >= l.self.cfg.Timers.PendingDeletion {
+	if p.silent >= l.dialer.relays.patience(t) {
+		l.dialer.relays.sayGoodbye(t, now)
 		l.lifecycle.remove(t, "no answer", now)
 		return
 	}

@@ -137,7 +137,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
-		lifecycle: &m.lifecycle, ready: m.dialer.relayReady,
+		lifecycle: &m.lifecycle, ready: m.dialer.relayReady, reply: m.dialer.relayedReply,
 		dial: m.dialer.startForRelay, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
@@ -156,6 +156,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)
 	}
+	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
 	m.nebulaPaths.adopt(t, now)
 	m.liveness.adopt(t, now)

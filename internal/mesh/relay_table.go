@@ -172,14 +172,14 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
 	other := e.other
-	if e.other, e.onward = nil, nil; other != nil && other.other == e {
+	if e.other, e.onward = nil, nil; other != nil && other.other == e && !other.outlivesFar(e.hop) {
 		r.remove(other, now)
 	}
 	for _, t := range r.tunnelsVia(e) {
 		if next := e.successor(); next != nil {
 			r.moveTunnel(t, next, now)
 		} else {
-			r.lifecycle.remove(t, "its relay is gone", now)
+			r.lose(t, now)
 		}
 	}
 }
@@ -190,20 +190,4 @@ func (r *relays) forget(hop *tunnel, now mono.Time) {
 		r.remove(order.Front().Value.(*relayEntry), now)
 	}
 	r.lapsed = without(r.lapsed, hop)
-}
-
-// revive takes a message 1 that came in a frame with an unknown index. If that is the index that
-// one of the sender's addresses had, it asks the relay for the entry again. The sender's next retry then arrives.
-func (r *relays) revive(index wire.Index, from plane.Path, message1 []byte, now mono.Time) {
-	for _, hop := range r.lapsed {
-		if hop.stage == closing || hop.Path().Addr.Addr() != from.Addr.Addr() {
-			continue
-		}
-		for _, network := range r.self.host.ClaimedNetworks(message1) {
-			if hop.relays.indexFor(network.Addr()) == index {
-				r.requestOn(hop, network.Addr(), now)
-				return
-			}
-		}
-	}
 }

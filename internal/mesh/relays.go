@@ -30,6 +30,8 @@ type relays struct {
 	dial func(netip.Addr, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
+	// reply takes a message 2 that came from a hop under an index that we lack.
+	reply func(hop *tunnel, h wire.Header, body []byte, now mono.Time)
 
 	byIndex map[wire.Index]*relayEntry
 	order   list.List // as in relayHop, but of all hops

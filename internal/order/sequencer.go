@@ -64,6 +64,12 @@ func (s *Sequencer[T]) ExpectReordering(hold time.Duration, until mono.Time) {
 	}
 }
 
+// Reorders says that datagrams overtake each other, before any has come late.
+func (s *Sequencer[T]) Reorders(now mono.Time) { s.hold, s.needed = max(s.hold, minHold), now }
+
+// Next returns the sequence number whose turn it is.
+func (s *Sequencer[T]) Next() uint64 { return s.next }
+
 // Arrive places seq.
 func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
 	switch {

@@ -40,5 +40,8 @@ func (ws *Windows) Start(first uint64) {
 	ws.Inherit(handover.Window{Next: first})
 }
 
+// HighestOf returns the highest sequence number accepted in one class.
+func (ws *Windows) HighestOf(class int) uint64 { return ws.of(class).highest }
+
 // Highest returns the highest sequence number accepted in any class.
 func (ws *Windows) Highest() uint64 { return ws.highest }

@@ -26,6 +26,7 @@ type receiver struct {
 	mu        sync.Mutex
 	window    order.Windows
 	sequence  order.Sequencer[*held]
+	aside     aside
 	accepted  uint32
 	spanning  spanning
 	fragments fragments
@@ -86,11 +87,11 @@ func (in *Inbound) OnlyAcks() bool {
 // must be called in the order they were read, or some will be dropped as late.
 func (in *Inbound) Commit(now mono.Time) {
 	for rest := in.opened; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].rx == rest[0].rx {
-			n++
+		n, astray := 0, false
+		for ; n < len(rest) && rest[n].rx == rest[0].rx; n++ {
+			astray = astray || rest[n].astray
 		}
-		in.commit(rest[0].rx, rest[:n], now)
+		in.commit(rest[0].rx, rest[:n], astray, now)
 		rest = rest[n:]
 	}
 	clear(in.opened)
@@ -98,13 +99,22 @@ func (in *Inbound) Commit(now mono.Time) {
 	in.decryptBuffer.reset()
 }
 
-func (in *Inbound) commit(r *receiver, batch []datagram, now mono.Time) {
-	p, t := in.plane, r.lane.tunnel
-	if t.removed.Load() || !t.confirm(&batch[0]) {
+func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.Time) {
+	if t := r.lane.tunnel; t.removed.Load() || !t.confirm(&batch[0]) {
 		return
 	}
 	r.mu.Lock()
 	defer in.unlock(r, now)
+	if astray || r.aside.count > 0 {
+		batch = in.putInTurn(r, batch, now)
+		defer clear(batch)
+	}
+	in.admit(r, batch, now)
+}
+
+// admit checks a batch for replay and passes it on. The caller has locked r.
+func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
+	p, t := in.plane, r.lane.tunnel
 	var heard, long bool
 	var packets, size uint64
 	var longest uint32
@@ -258,8 +268,8 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		return
 	}
 	onward := d.relay.onward.Load()
-	if onward == nil {
-		d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
+	if onward == nil || onward.remote.Load() == 0 {
+		in.plane.deadEnd(d, now)
 		return
 	}
 	if d.relay.overtaken(d) && !onward.hop.Laneway() { // which would deliver it out of order

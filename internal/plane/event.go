@@ -16,7 +16,7 @@ const (
 	// EventRecvError is a direct, unauthenticated recv_error: Header and From. If it may answer a probe, also Tunnel.
 	EventRecvError
 	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
-	// If it is a relay frame around a handshake's message 1, that is the Body.
+	// If it is a relay frame around a handshake datagram, that is the Body. Such a frame is also reported if its entry leads nowhere.
 	EventUnknownIndex
 	// EventConfirmed is Tunnel's first sealed packet: Header and From. It comes
 	// before any other event that the tunnel's packets raise, and settles Tunnel.Laneway.

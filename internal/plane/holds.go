@@ -86,6 +86,17 @@ func (p *Plane) SetUnread(unread order.Unread) {
 	t.unread = unread
 }
 
+// extend is order.Unread.Extend, for a caller outside Expire.
+func (p *Plane) extend(deadline, now mono.Time) mono.Time {
+	if now < deadline {
+		return deadline
+	}
+	t := &p.timers
+	t.expiring.Lock()
+	defer t.expiring.Unlock()
+	return t.unread.Extend(deadline, now)
+}
+
 // Expire passes on whatever has been held long enough, and returns when it is
 // next due. It may be called from any goroutine.
 func (p *Plane) Expire(now mono.Time) mono.Time {
@@ -100,13 +111,14 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 	next := t.waiting.Expire(func(r *receiver) mono.Time {
 		r.mu.Lock()
 		defer t.in.unlock(r, now)
+		again := t.in.expireAside(r, t.unread, now)
 		if due := t.unread.Extend(r.sequence.Deadline(), now); due > now && due != mono.Never {
-			return due
+			return min(due, again)
 		}
 		t.in.release(r, now)
 		t.in.settle(r, now)
-		r.listed = r.sequence.Waiting() > 0
-		return r.sequence.Deadline()
+		r.listed = r.sequence.Waiting()+r.aside.count > 0
+		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
 	return min(next, t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
@@ -116,7 +128,7 @@ func (t *holdTimers) held() int {
 	n := 0
 	for _, r := range t.waiting.Items() {
 		r.mu.Lock()
-		n += r.sequence.Waiting()
+		n += r.sequence.Waiting() + r.aside.count
 		r.mu.Unlock()
 	}
 	return n

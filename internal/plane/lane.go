@@ -66,24 +66,51 @@ func (t *Tunnel) OpenLane(spec LaneSpec) (*Lane, error) {
 		return nil, err
 	}
 	if old := t.lanes[l.number].Swap(l); old != nil {
-		old.close()
+		old.remove()
 	}
 	return l, nil
 }
 
-// CloseLanes removes every lane but the base.
+// CloseLanes moves the flows off every lane but the base. The lanes go on receiving until RemoveClosedLanes, or the next call.
 func (t *Tunnel) CloseLanes() {
+	t.removeClosedLanes()
 	t.placer.SetLanes(nil)
 	t.eachLane(func(l *Lane) {
 		t.lanes[l.number].Store(nil)
-		l.close()
+		l.Retire(usualDrain)
+		t.retired.add(l.traffic.take())
+		t.closedLanes = append(t.closedLanes, l)
 	})
 }
 
-func (l *Lane) close() {
+// RemoveClosedLanes does so once all that came before a deadline has been read, and otherwise returns when to call again.
+func (t *Tunnel) RemoveClosedLanes(deadline, now mono.Time) mono.Time {
+	if len(t.closedLanes) == 0 {
+		return mono.Never
+	}
+	if due := t.plane.extend(deadline, now); due > now {
+		return due
+	}
+	t.removeClosedLanes()
+	return mono.Never
+}
+
+func (t *Tunnel) removeClosedLanes() {
+	for _, l := range t.closedLanes {
+		l.remove()
+	}
+	t.closedLanes = nil
+}
+
+func (l *Lane) remove() {
 	l.tunnel.plane.sessions.remove(l.local, l)
 	l.Retire(0)
-	l.tunnel.retired.add(l.Traffic())
+	l.tunnel.retired.add(l.traffic.take())
+}
+
+// take returns the counts, and clears them.
+func (c *traffic) take() Traffic {
+	return Traffic{TxPackets: c.txPackets.Swap(0), RxPackets: c.rxPackets.Swap(0), TxBytes: c.txBytes.Swap(0), RxBytes: c.rxBytes.Swap(0)}
 }
 
 // eachLane visits the lanes beside the base.

@@ -32,6 +32,9 @@ type Inbound struct {
 	relayed *Inbound
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.
 	unlisted *Lane
+	// first is the header by which the kernel sorted the GSO batch in hand, and sorted is scratch for putInTurn.
+	first  wire.Header
+	sorted []datagram
 }
 
 // datagram is an authentic datagram.
@@ -43,6 +46,8 @@ type datagram struct {
 	from  Path
 	stamp mono.Time
 	ecn   uint8 // of the outer header, for lane data and control; see decapsulate
+	// astray says that it did not wait in one queue with the data that was sent before it.
+	astray bool
 }
 
 // NewInbound returns the state for one thread.
@@ -61,6 +66,7 @@ func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 	if p.cfg.NoECN {
 		ecn = packet.NotECT
 	}
+	in.first, _ = wire.ParseHeader(gso.Data)
 	defer in.openBatch()
 	// GRO joins by size and port pair alone, so each datagram goes by its own header.
 	for b := gso.Data; len(b) > 0; {
@@ -95,7 +101,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return
 	}
 
-	d := datagram{Header: h, from: *from, stamp: stamp}
+	d := datagram{Header: h, from: *from, stamp: stamp, astray: p.astray(h, in.first, from)}
 	if h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl {
 		d.ecn = ecn
 	}
@@ -203,8 +209,22 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 
 func (p *Plane) stray(h wire.Header, b []byte, from *Path, now mono.Time) {
 	p.drop(DropUnknownIndex, 1)
-	if last := &p.strays[h.Index%strayBuckets]; from.Relay == nil && now.Sub(last.get()) >= strayGap {
-		last.touch(now)
-		p.notify(Event{Kind: EventUnknownIndex, Header: h, Body: framedMessage1(h, b), From: *from})
+	if from.Relay != nil || !p.mayReport(h.Index, now) {
+		return
 	}
+	e := Event{Kind: EventUnknownIndex, Header: h, From: *from}
+	if h.Type == wire.TypeData && h.Subtype == wire.SubtypeRelayFrame {
+		e.Body = framedHandshake(b[wire.HeaderLen : len(b)-wire.TagLen])
+	}
+	p.notify(e)
+}
+
+// mayReport keeps an index's EventUnknownIndex strayGap apart.
+func (p *Plane) mayReport(index wire.Index, now mono.Time) bool {
+	last := &p.strays[index%strayBuckets]
+	if now.Sub(last.get()) < strayGap {
+		return false
+	}
+	last.touch(now)
+	return true
 }

@@ -83,16 +83,20 @@ func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 // Framed returns when a relay frame last left on t, or 0.
 func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
 
-// framedMessage1 returns a copy of the message 1 in a datagram with header h, or nil if it is no relay frame around one.
-func framedMessage1(h wire.Header, b []byte) []byte {
-	if h.Type != wire.TypeData || h.Subtype != wire.SubtypeRelayFrame || len(b) > maxNebulaDatagram {
+// framedHandshake returns a copy of the handshake datagram that a frame holds, or nil.
+func framedHandshake(framed []byte) []byte {
+	if inner, err := wire.ParseHeader(framed); err != nil || inner.Type != wire.TypeHandshake || len(framed) > maxNebulaDatagram {
 		return nil
 	}
-	framed := b[wire.HeaderLen : len(b)-wire.TagLen]
-	if inner, err := wire.ParseHeader(framed); err != nil || inner.Type != wire.TypeHandshake || inner.Counter != 1 {
-		return nil
+	return slices.Clone(framed)
+}
+
+// deadEnd drops a frame that has nowhere to go. A handshake in it is reported, as its sender takes the way for made.
+func (p *Plane) deadEnd(d *datagram, now mono.Time) {
+	d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
+	if body := framedHandshake(d.body); body != nil && p.mayReport(d.Index, now) {
+		p.notify(Event{Kind: EventUnknownIndex, Header: d.Header, Body: body, From: d.from})
 	}
-	return slices.Clone(framed[wire.HeaderLen:])
 }
 
 // frame sends datagrams through r. A frame is authenticated, but not encrypted again.

@@ -81,6 +81,7 @@ type Tunnel struct {
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
 	relays                                             []*Relay // belongs to the control goroutine
+	closedLanes                                        []*Lane  // likewise
 }
 
 // instant is a time that many threads keep fresh without all writing it.
@@ -149,7 +150,9 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	if t.removed.Swap(true) {
 		return
 	}
+	t.eachLane(func(l *Lane) { l.Retire(0) })
 	t.CloseLanes()
+	t.removeClosedLanes()
 	for len(t.relays) > 0 {
 		p.RemoveRelay(t.relays[0])
 	}

@@ -173,3 +173,28 @@ func TestNebulaRefusesWhatATunnelMadeAfterACloseOvertakes(t *testing.T) {
 		s.stallsAtMost(100*ms, []*sim.Flow{flow})
 	})
 }
+
+func TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.relayToNebula()
+		other := s.AddHost("other")
+		other.UseLighthouse(hub)
+		a.UseLighthouse(other)
+		b.UseLighthouse(other)
+		a.UseRelay(other)
+		b.UseRelay(other)
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return d.From.Addr() != a.Public && d.From.Addr() != b.Public || d.To.Addr() != a.Public && d.To.Addr() != b.Public
+		}
+		for _, f := range s.meet(a, b, 50*ms) {
+			f.Stop()
+		}
+		used, left := hub, other
+		if a.Peer(b).Relay == other.Addr {
+			used, left = other, hub
+		}
+		used.Stop()
+		s.run(second)
+		s.want(a.Peer(b).Relay == left.Addr, "a has not called b")
+	})
+}

@@ -1,0 +1,104 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Through a relay an unknown index draws no recv_error, and no message ends a relay entry. So a Nebula goes on using
+// a tunnel or an entry that we have lost, and it falls to us to tell it, to call it, or to make the entry again.
+
+// callBackWithin is how lately a tunnel must have carried data, for its peer to be called when its relay is lost.
+const callBackWithin = 30 * time.Second
+
+// patience returns how long a tunnel may be silent before it is ended. One that is relayed, or is a hop,
+// is given as long as Nebula may give it, which spends up to two checks before its test.
+func (r *relays) patience(t *tunnel) time.Duration {
+	timers := r.self.cfg.Timers
+	if t.relayed() || len(t.relays.byFar) > 0 {
+		return timers.PendingDeletion + 2*timers.ConnectionAlive
+	}
+	return timers.PendingDeletion
+}
+
+// sayGoodbye precedes the end of a silent tunnel. A relay that is only paused will pass these closes on.
+func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
+	for _, far := range sortedAddrs(t.relays.byFar) {
+		for _, inner := range r.tunnelsVia(t.relays.byFar[far]) {
+			r.lifecycle.sendClose(inner, now)
+		}
+	}
+	if t.relayed() || len(t.relays.byFar) > 0 {
+		r.lifecycle.sendClose(t, now)
+	}
+}
+
+// lose ends a tunnel whose way is gone. Its peer cannot be told, so it is called by any other way.
+func (r *relays) lose(t *tunnel, now mono.Time) {
+	inUse := t.primary() && t.flowing(callBackWithin, now)
+	if r.lifecycle.remove(t, "its relay is gone", now); inUse && t.peer.primary == nil {
+		r.dial(t.peer.addr, now)
+	}
+}
+
+// outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks
+// again only for the way that is named after the far host's first address, and takes any other for made.
+func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
+	return !e.hop.Laneway() && e.granted != 0 && e.far != farHop.peer.addr
+}
+
+// revive takes a handshake datagram that came in a frame which led nowhere. For a message 1 it has the way
+// made again, so that the sender's next retry arrives. An entry at an end is known by the index that one of the sender's addresses had.
+func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now mono.Time) {
+	h, _ := wire.ParseHeader(datagram) // as the plane has
+	body := datagram[wire.HeaderLen:]
+	if e := r.byIndex[index]; e != nil {
+		if e.middle && e.granted != 0 && h.Counter == 1 && r.self.cfg.Relay.AmRelay {
+			r.passOn(e.hop, wire.RelayControl{Type: wire.RelayRequest, Form: e.form, From: e.hop.peer.addr, To: e.far, InitiatorIndex: e.remote}, now)
+		}
+		return
+	}
+	for _, hop := range r.lapsed {
+		if hop.stage == closing || hop.Path().Addr.Addr() != from.Addr.Addr() {
+			continue
+		}
+		if h.Counter != 1 {
+			r.reply(hop, h, body, now)
+			continue
+		}
+		for _, network := range r.self.host.ClaimedNetworks(body) {
+			if hop.relays.indexFor(network.Addr()) == index {
+				r.requestOn(hop, network.Addr(), now)
+				return
+			}
+		}
+	}
+}
+
+// relayedReply takes a message 2 as if it had come by the way that its message 1 took on a hop.
+func (d *dialer) relayedReply(hop *tunnel, h wire.Header, body []byte, now mono.Time) {
+	if dl := d.byIndex[h.Index]; dl != nil {
+		if e := hop.relays.byFar[dl.addr]; e != nil && !e.middle && e.granted != 0 {
+			d.handleReply(plane.Event{Header: h, Body: body, From: e.relay.Path()}, now)
+		}
+	}
+}
+
+// adopt takes a new primary. A Nebula relay sends its frames by the entry of the first of the peer's addresses that
+// has one, which may have lapsed here. So each address ahead of the one that was called gets its entry, as a second name for that way.
+func (r *relays) adopt(t *tunnel, now mono.Time) {
+	way := r.entryOf(t.Path())
+	if way == nil || way.hop.Laneway() || !slices.Contains(r.lapsed, way.hop) {
+		return
+	}
+	for _, addr := range t.cert.Addrs[:max(0, slices.Index(t.cert.Addrs, way.far))] {
+		if e := r.entry(way.hop, addr, false, now); e != nil && e.granted == 0 {
+			e.setRemote(way.remote)
+			e.granted = way.granted
+		}
+	}
+}

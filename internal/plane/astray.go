@@ -1,0 +1,125 @@
+package plane
+
+import (
+	"cmp"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// The kernel sorts what GRO has joined by its first datagram, so data can be read from another socket than its
+// own, ahead of that one's backlog. It would make the backlog late, or too old. So it is set aside until its own
+// socket has caught up with it. A close is too, which would end the tunnel ahead of its data.
+
+const (
+	// maxAside bounds what one receiver sets aside. Any more takes its chance.
+	maxAside = order.WindowSize
+	// closeClass is where closes are set aside, since no later message shows that the data has been read.
+	closeClass = -1
+)
+
+// aside is the datagrams that a receiver has set aside. The replay window has yet to see them.
+type aside struct {
+	byClass map[int][]*held // each in ascending sequence
+	count   int
+}
+
+// astray reports whether a datagram that came in one read behind first is out of its place in this host's queues.
+func (p *Plane) astray(h, first wire.Header, from *Path) bool {
+	switch {
+	case from.Relay != nil:
+		return false
+	case h.Type == wire.TypeClose:
+		return true
+	case h.Type == first.Type && h.Index == first.Index || from.Port != 0 || !carriesData(h):
+		return false
+	}
+	n := wire.Index(p.cfg.Receivers)
+	return !carriesData(first) || h.Index%n != first.Index%n
+}
+
+func carriesData(h wire.Header) bool { return h.Type == wire.TypeData || h.Type == wire.TypeLaneData }
+
+// putInTurn returns a batch without what is to be set aside, and with what it has caught up with.
+func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []datagram {
+	in.sorted = in.sorted[:0]
+	next := r.sequence.Next()
+	for i := range batch {
+		d := &batch[i]
+		class := in.plane.replayClass(d)
+		if d.astray && carriesData(d.Header) {
+			// The next may as well be read late, from a socket that is behind.
+			r.sequence.Reorders(now)
+		}
+		if d.astray && (d.seq() != next || d.Type == wire.TypeClose) && in.setAside(r, class, d) {
+			continue
+		}
+		in.takeBack(r, class, func(h *held) bool { return h.seq() < d.seq() })
+		if in.sorted = append(in.sorted, *d); d.seq() == next {
+			next++
+		}
+	}
+	return in.sorted
+}
+
+// setAside reports whether it has taken care of d. What is not ahead of its class has overtaken nothing.
+func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
+	a := &r.aside
+	if a.count == maxAside || d.seq() <= r.window.HighestOf(class) {
+		return false
+	}
+	if d.Type == wire.TypeClose {
+		class = closeClass
+	}
+	at, copied := slices.BinarySearchFunc(a.byClass[class], d.seq(), func(h *held, seq uint64) int { return cmp.Compare(h.seq(), seq) })
+	if copied {
+		in.plane.drop(DropReplay, 1)
+		return true
+	}
+	if a.byClass == nil {
+		a.byClass = map[int][]*held{}
+	}
+	a.byClass[class] = slices.Insert(a.byClass[class], at, holdCopy(d))
+	a.count++
+	in.plane.timers.waiting.Add(r, &r.listed)
+	in.plane.cfg.Alarm(d.stamp)
+	return true
+}
+
+// takeBack appends the first of a class's datagrams to in.sorted, for as long as they are due.
+func (in *Inbound) takeBack(r *receiver, class int, due func(*held) bool) {
+	list := r.aside.byClass[class]
+	for len(list) > 0 && due(list[0]) {
+		in.sorted, in.borrowed = append(in.sorted, list[0].datagram), append(in.borrowed, list[0])
+		list = list[1:]
+		r.aside.count--
+	}
+	if len(list) == 0 {
+		delete(r.aside.byClass, class)
+	} else {
+		r.aside.byClass[class] = list
+	}
+}
+
+// expireAside commits the datagrams that came before all that is unread, and returns when to look again.
+func (in *Inbound) expireAside(r *receiver, unread order.Unread, now mono.Time) mono.Time {
+	next := mono.Never
+	in.sorted = in.sorted[:0]
+	for class := range r.aside.byClass {
+		in.takeBack(r, class, func(h *held) bool {
+			due := unread.Extend(min(h.stamp, now), now)
+			if due > now {
+				next = due
+			}
+			return due <= now
+		})
+	}
+	if len(in.sorted) > 0 && !r.lane.tunnel.removed.Load() {
+		slices.SortFunc(in.sorted, func(a, b datagram) int { return cmp.Compare(a.seq(), b.seq()) })
+		in.admit(r, in.sorted, now)
+	}
+	clear(in.sorted)
+	return next
+}

@@ -1,0 +1,94 @@
+package plane_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// joined lets two datagrams arrive in one read, as GRO joins them if the second is no longer.
+func (w *world) joined(first, second datagram) {
+	first.to.in.Open(plane.GSOBatch{Data: slices.Concat(first.data, second.data), Segment: len(first.data)}, first.from.via(0), w.now, w.now)
+	first.to.in.Commit(w.now)
+}
+
+// behind has h's data sockets hold a backlog from now, until the function that it returns is called.
+func (h *host) behind() (caughtUp func()) {
+	since := h.w.now - 1
+	h.SetUnread(func(mono.Time) mono.Time { return since })
+	return func() { h.SetUnread(nil) }
+}
+
+func TestDataThatGROTakesToAnotherSocketWaitsForItsOwn(t *testing.T) {
+	for name, after := range map[string]int{"more follows": 10, "it is the last": 0} {
+		t.Run(name, func(t *testing.T) {
+			w, p := newPair(t, true, withSockets)
+			flow := newStream(p.a, p.b)
+			flow.send(2 * order.WindowSize)
+			backlog := w.take()
+			p.ab.SendControl(p.b.via(0), make([]byte, 1400), w.now)
+			flow.send(1)
+			batch := w.take()
+			flow.send(after)
+			caughtUp := p.b.behind()
+			w.joined(batch[0], batch[1])
+			w.joined(batch[0], batch[1])
+			w.pass(time.Second)
+			w.arrive(backlog...)
+			w.flow()
+			caughtUp()
+			w.pass(10 * ms)
+			flow.expectLost(0)
+			p.b.expectDrops(drops{plane.DropReplay: 2})
+		})
+	}
+}
+
+func TestRelayKeepsTheOrderOfFramesThatGROTakesToAnotherEntrysSocket(t *testing.T) {
+	w := newWorld(t)
+	s := newStar(w, false, 2)
+	frames := func(flow, n int) []datagram { s.streams[flow].sendPaced(n); return w.take() }
+	backlog := frames(1, 20)
+	first, early := frames(0, 1), frames(1, 1)
+	caughtUp := s.hop.b.behind()
+	w.joined(first[0], early[0])
+	w.arrive(backlog...)
+	caughtUp()
+	w.pass(10 * ms)
+	w.flow()
+
+	first, late := frames(0, 1), frames(1, 1)
+	w.arrive(frames(1, 20)...)
+	w.joined(first[0], late[0])
+	w.pass(10 * ms)
+	w.flow()
+	s.streams[1].expectLost(0)
+}
+
+func TestCloseWaitsForTheDataThatCameBeforeIt(t *testing.T) {
+	w, p := newPair(t, false, withSockets)
+	flow := newStream(p.a, p.b)
+	flow.sendPaced(10)
+	backlog := w.take()
+	closed := func() bool {
+		return slices.ContainsFunc(p.b.events, func(e plane.Event) bool { return e.Header.Type == wire.TypeClose && e.Kind == plane.EventMessage })
+	}
+	p.ab.Send(wire.TypeClose, 0, nil, w.now)
+	p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
+	caughtUp := p.b.behind()
+	w.flow()
+	if w.pass(time.Second); closed() {
+		t.Error("the close was reported ahead of the data")
+	}
+	w.arrive(backlog...)
+	caughtUp()
+	if w.pass(10 * ms); !closed() {
+		t.Error("the close was never reported")
+	}
+	flow.expectLost(0)
+}

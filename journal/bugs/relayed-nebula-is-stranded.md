@@ -1,0 +1,18 @@
+# A relayed Nebula was left on a tunnel that we had ended
+
+**Found by** the `peers` and `mixed` testers, models. Scripts: `peers-relayed-nebula-stranded-after-pause`, `mixed-relay-stopped-cleanly-stalls-nebula`. Promises C7, N11.
+
+**How it showed.** A relay that paused for 13 s cut a Nebula off from a Laneway host for 35 s, where a fleet of Nebulas lost no ping. Stopping one of two relays
+cleanly stalled a Nebula caller for 18 s, where killing it cost 0.8 s.
+
+**Cause.** Through a relay an unknown index draws no recv_error, so Nebula learns of a lost tunnel only by its own timers. We ended a silent tunnel after 11 s, where
+Nebula takes 15 to 20, and ended one whose relay had gone at once. In neither case was the peer told or called.
+
+**Fix.** A relayed tunnel or a hop is given as long as Nebula may give it: `pending_deletion_interval` and two of `connection_alive_interval`. It is then sent a close, which a
+paused relay passes on when it wakes. A peer whose tunnel carried data in the last 30 s and then loses its relay is called again.
+
+**Cost.** Such a tunnel to a dead host lasts 10 s longer. Calls to it start as early as before.
+
+**Left.** After a Laneway host *crashes*, a relayed Nebula that only sends still waits for its own timers, as it does after a Nebula's crash.
+
+**Tests.** `TestNebulaResumesAsSoonAsItsPausedRelayDoes`, in `e2e`, and `TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown`, in `internal/sim`.
