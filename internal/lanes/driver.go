@@ -134,6 +134,11 @@ func (k *driver) wake(due mono.Time) {
 func (k *driver) step(now mono.Time) mono.Time {
 	if now.Sub(k.lateAt) > path.MaxQueue {
 		k.late = 0
+		for _, l := range k.lanes {
+			if l.path != nil {
+				l.path.RTT.Stale = true
+			}
+		}
 	}
 	k.followPrimary(now)
 	k.readLoads(now)
@@ -195,7 +200,7 @@ func (k *driver) tick(now mono.Time) {
 }
 
 // settleExchange lets one datagram each way stand as each other's acknowledgement, so that a ping costs no report.
-// Had either been lost, the host that missed it would be waiting, and its urgent probes would tell the other.
+// Had either been lost, the host that missed it would be waiting, and its probes would tell the other.
 // The peer may see no exchange, and report all the same, so loss is reckoned from reports alone.
 func (k *driver) settleExchange(now mono.Time) {
 	l := k.lanes[0]
@@ -263,6 +268,11 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if msg.Report != nil {
 		k.echoes.asked = true
 		k.heardReport(msg.Report, e.Stamp, now)
+		// The peer lacks a report, so it has seen no exchange. What we sent in one may have been lost for its length, as no probe is.
+		if base := k.lanes[0]; base.presumed > 0 {
+			base.settled, base.presumed = uint64(base.acked), 0
+			k.stir(now)
+		}
 	}
 	if msg.Urgent {
 		k.manager.Urged = now

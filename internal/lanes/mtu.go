@@ -72,7 +72,11 @@ func (m *pathMTU) next(cheaper bool) []int {
 // searchMTU begins a search on a path, unless one has only just begun.
 func (k *driver) searchMTU(p *path.Path, now mono.Time) {
 	if k.mtu.on == nil && now.Sub(k.mtu.searched) > slowInterval/4 {
-		k.probeSizes(k.mtu.begin(p, now), now)
+		if sizes := k.mtu.begin(p, now); k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
+			k.probeSizes(sizes, now)
+		} else { // half a round would give a wrong answer
+			k.mtu.on = nil
+		}
 	}
 }
 
@@ -103,9 +107,10 @@ func (m *pathMTU) deadline() mono.Time {
 	return m.due
 }
 
+// probeSizes sends a round. The budget is asked for a search's first only: the answers to that pay for the next,
+// which other peers' first rounds would otherwise crowd out for ever.
 func (k *driver) probeSizes(sizes []int, now mono.Time) {
-	if len(sizes) == 0 || !k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
-		k.mtu.on = nil // half a round would give a wrong answer
+	if len(sizes) == 0 {
 		return
 	}
 	for _, size := range sizes {

@@ -299,7 +299,8 @@ func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 		t.SetPath(e.From)
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
-		if older.stage == unconfirmed {
+		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
+		if older.stage == unconfirmed && t.answer.replied.Sub(older.answer.replied) > slowGap {
 			r.lifecycle.remove(older, "superseded", now)
 		}
 	}

@@ -112,9 +112,6 @@ type Action struct {
 // A peer is taken to be overloaded for busyRatio times as long as it kept a handshake waiting.
 const busyRatio = 4
 
-// A Shared search spares such a peer for only sparedRounds, which leaves time for the rest.
-const sparedRounds = 2
-
 // maxTried bounds the paths that a search remembers.
 const maxTried = 512
 
@@ -151,8 +148,12 @@ type Manager struct {
 
 // Step returns what to do, in order, and when to call it again. That is now if the Actions change the View.
 func (m *Manager) Step(v View, now mono.Time) (actions []Action, next mono.Time) {
-	if now < m.Busy && (v.Breadth != Shared || m.failover.Rounds < sparedRounds) {
+	switch {
+	case now >= m.Busy:
+	case v.Breadth != Shared || m.failover.Rounds == 0:
 		v.Breadth, v.Timeout = Sparing, max(v.Timeout, MaxPTO)
+	case m.failover.Rounds == 1: // any more would leave too little time for both ends' wide rounds
+		v.Breadth, v.Timeout = Sparing, max(v.Timeout, MaxPTO/2)
 	}
 	m.view, m.now = v, now
 	if next = now; !m.replaceFailed() && !m.fill() {

@@ -24,6 +24,8 @@ type RTT struct {
 	Known bool
 	// like is, until then, the least round trip of the path that the guess came from.
 	like time.Duration
+	// Stale says that the samples are so old that a queue may have gone since. The next one clears it.
+	Stale bool
 }
 
 // Sample adds a measured round trip.
@@ -33,19 +35,19 @@ func (r *RTT) Sample(rtt time.Duration) {
 		*r = RTT{average: average{rtt, rtt / 2}, Min: rtt, Known: true}
 	}
 	r.add(rtt)
-	r.Latest, r.Min = rtt, min(r.Min, rtt)
+	r.Latest, r.Min, r.Stale = rtt, min(r.Min, rtt), false
 }
 
 // Bound adds a round trip that is known only to lie between two durations. The estimate moves no further than it must.
 func (r *RTT) Bound(least, most time.Duration) {
 	if r.Known {
 		r.add(min(max(r.Smoothed, least), most, MaxQueue))
-		r.Latest = min(r.Latest, most)
+		r.Latest, r.Stale = min(r.Latest, most), false
 	}
 }
 
 // Guess returns an estimate for another path to the same peer, which its first sample will replace.
-func (r *RTT) Guess() RTT { return RTT{average: r.average, like: r.least()} }
+func (r *RTT) Guess() RTT { return RTT{average: r.average, like: r.least(), Stale: r.Stale} }
 
 // Guess returns an estimate that its first sample will replace.
 func Guess(rtt time.Duration) RTT { return RTT{average: average{rtt, rtt / 2}} }
@@ -56,7 +58,11 @@ func (r *RTT) PTO() time.Duration {
 	if !r.Known && a.Smoothed == 0 {
 		a = average{InitialRTT, InitialRTT / 2}
 	}
-	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, r.Patience())
+	limit := r.Patience()
+	if r.Stale {
+		limit = MaxPTO
+	}
+	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, limit)
 }
 
 // Patience returns the most that PTO may be. That is MaxPTO, unless the empty path takes over half as long.

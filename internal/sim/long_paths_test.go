@@ -41,13 +41,12 @@ func TestLongNarrowPathIsFitted(t *testing.T) {
 
 func TestLongPathIsNotTakenForDead(t *testing.T) {
 	eachLongTrip(t, 0, func(s scene, a, b *sim.Host) {
+		s.AddFlow(a, b, 3*second, 100)
 		s.run(10 * second)
 		before := a.Stats().Lanes.ProbeBytes
-		s.AddFlow(a, b, 3*second, 100)
 		s.run(30 * second)
-		// The periodic check may come before the first answer, and start one round.
 		probes := (a.Stats().Lanes.ProbeBytes - before) / path.ProbeOverhead
-		s.want(probes <= 4, "a path that lost nothing drew %d probes", probes)
+		s.want(probes == 0, "a path that lost nothing drew %d probes", probes)
 		var got []lanes.PingResult
 		a.Do(func(m *mesh.Mesh, now mono.Time) { m.Ping(b.Addr, now, func(r []lanes.PingResult, _ error) { got = r }) })
 		s.run(5 * second)

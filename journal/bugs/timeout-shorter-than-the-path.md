@@ -9,7 +9,9 @@ The same cap raised a search for each packet after a lull, called a pair of addr
 
 **Fix.** The cap is the path's least round trip plus 350 ms, where that is more than 700. A new path inherits it with its guess. All four places ask `RTT.Patience`. Nothing changes under 350 ms.
 
-**Cost.** If every sample so far has met a queue of over 350 ms, a failover waits for as long, until a quicker one comes.
+**Cost.** If every sample so far has met a queue of over 350 ms, a failover in the next 5 s waits for as long. After 5 s with no report the timeout is capped as before, so on a long path the first packet after such a lull still draws a few probes.
+
+**Wrong first version.** It trusted the least round trip for ever. One first probe that was 2 s late then slowed a search a minute later, which `TestAnswerThatWasOnceLateDoesNotSlowASearch` caught.
 
 **Not kept.** Lowering `RTT.Min` from the reports' upper bound: a paused host times those too short, and `Min` never rises again.
 
