@@ -16,6 +16,8 @@ import (
 const (
 	// renewGap spaces the attempts to replace a tunnel that still works.
 	renewGap = 30 * time.Second
+	// versionGap spaces those that offer a version 2 certificate to a peer that may be too old for it. Any other is asked at each check.
+	versionGap = 5 * time.Minute
 
 	// A tunnel that may have failed is tested quickTests times, about quickGap apart, before
 	// a handshake begins. Loss on a healthy path seldom takes them all.
@@ -182,12 +184,15 @@ func (t *tunnel) basePath() plane.Path {
 func (l *liveness) renew(t *tunnel, now mono.Time) {
 	version := t.own.Cert.Version()
 	stale := l.superseded(t) || t.Worn()
-	// A peer that fails to take the higher version is asked only once.
-	higher := l.self.id.InitiatingVersion() == cert.Version2 || t.cert.Cert.Version() == cert.Version2
-	if higher && version == cert.Version1 && l.self.id.Credential(cert.Version2) != nil && t.liveness.renewed == 0 {
-		version, stale = cert.Version2, true
+	gap, peerHasIt := renewGap, t.cert.Cert.Version() == cert.Version2
+	higher := version == cert.Version1 && l.self.id.Credential(cert.Version2) != nil && (peerHasIt || l.self.id.InitiatingVersion() == cert.Version2)
+	// A renewal must not depend on a version that the peer has once failed to take.
+	if higher && (!stale || t.liveness.renewed == 0) {
+		if version, stale, gap = cert.Version2, true, versionGap; peerHasIt {
+			gap = 0
+		}
 	}
-	if stale && now.Sub(t.liveness.renewed) >= renewGap {
+	if stale && now.Sub(t.liveness.renewed) >= gap {
 		if t.Activity().Heard < t.liveness.renewed {
 			l.verify(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
 		}
