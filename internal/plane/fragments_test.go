@@ -67,16 +67,25 @@ func TestLanesDoNotMixTheFragmentsOfTwoFlows(t *testing.T) {
 	expectUnmixed(t, p.b.packets(), 2*8*27)
 }
 
+// A batch may be full in the middle of a datagram, or its queue may be read faster than the kernel fills it.
 func TestBatchesForNebulaDoNotMixTheFragmentsOfTwoQueues(t *testing.T) {
+	for _, atOnce := range []int{1000, 10} {
+		batchesOfTwoQueues(t, atOnce)
+	}
+}
+
+func batchesOfTwoQueues(t *testing.T, atOnce int) {
 	w, p := newPair(t, false)
 	queues := []queue{datagramsOf(newStream(p.a, p.b), 1, 20), datagramsOf(newStream(p.a, p.b), 101, 20)}
 	ingresses := []*plane.Ingress{p.a.ingress, p.a.NewIngress()}
 	for i := 0; len(queues[0])+len(queues[1]) > 0; i = 1 - i {
-		if n, _, _ := p.a.out.Take(ingresses[i], &queues[i], w.now); n > 0 {
-			p.a.out.Flush(w.now)
-		}
-		w.pass(time.Second)
+		ready := queues[i][:min(atOnce, len(queues[i]))]
+		n, _, _ := p.a.out.Take(ingresses[i], &ready, w.now)
+		p.a.out.Flush(w.now)
+		queues[i] = queues[i][n:]
+		w.pass(2 * ms)
 	}
+	w.pass(time.Minute)
 	w.flow()
 	expectUnmixed(t, p.b.packets(), 2*20*27)
 }
@@ -92,6 +101,7 @@ func TestFragmentsDoNotWaitLongForOneThatNeverComes(t *testing.T) {
 		s := newStream(p.a, p.b)
 		sent := packettest.Fragments(s.packet(3000), 1, 1200)[:2]
 		p.a.read(offloadtest.Plain(sent[0]), offloadtest.Plain(sent[1]))
+		w.pass(20 * ms)
 		w.flow()
 		more := then(w, s)
 		if got := p.b.packets(); len(got) != 2+more || !slices.EqualFunc(got[:2], sent, slices.Equal) || p.b.Stats().HeldBytes != 0 {
@@ -111,8 +121,8 @@ func TestFragmentsThatEnterLastFirstAllArrive(t *testing.T) {
 		p.a.read(offloadtest.Plain(parts[1]))
 		p.a.ingress = ingresses[0]
 		p.a.read(offloadtest.Plain(parts[0]))
+		w.pass(20 * ms)
 		w.flow()
-		w.pass(ms)
 	}
 	w.pass(time.Second)
 	if got := len(p.b.packets()); got != 600 {

@@ -26,13 +26,14 @@ func holdCopy(d *datagram) *held {
 
 // holdTimers is the receivers that are waiting at a gap, and the caps and flows that have packets waiting.
 type holdTimers struct {
-	expiring sync.Mutex // guards in, out and unread
-	in       *Inbound
-	out      *Outbound
-	unread   order.Unread
-	flows    turn.Waitlist[*flowPacer]
-	caps     shape.Waiting[capped]
-	waiting  turn.Waitlist[*receiver]
+	expiring   sync.Mutex // guards in, out and unread
+	in         *Inbound
+	out        *Outbound
+	unread     order.Unread
+	flows      turn.Waitlist[*flowPacer]
+	unfinished turn.Waitlist[*Ingress]
+	caps       shape.Waiting[capped]
+	waiting    turn.Waitlist[*receiver]
 }
 
 // release dispatches the held datagrams whose turn has come.
@@ -121,7 +122,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
-	return min(next, t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.releaseUnfinished(now), t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

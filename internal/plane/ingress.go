@@ -27,12 +27,13 @@ const (
 // Ingress is the flows of one TUN queue. All packets of a flow must come through one Ingress.
 type Ingress struct {
 	// mu is held from reading a batch until it has its sequence numbers.
-	mu        sync.Mutex
-	flows     map[packet.Flow]*flow
-	lastKey   packet.Flow
-	last      *flow
-	fragments fragments
-	overflows *bound.Counts
+	mu         sync.Mutex
+	flows      map[packet.Flow]*flow
+	lastKey    packet.Flow
+	last       *flow
+	fragments  fragments
+	unfinished unfinished
+	overflows  *bound.Counts
 }
 
 // flow is where one flow's packets go, and what they are stamped with.

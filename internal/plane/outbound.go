@@ -16,8 +16,6 @@ const (
 	batchBytes     = 230 << 10
 	longBatchBytes = 480 << 10
 	maxRead        = offload.HeaderLen + offload.MaxPacket
-	// maxBatchBytes leaves room for the rest of a fragmented datagram, with a header on each fragment.
-	maxBatchBytes = longBatchBytes + 2*offload.MaxPacket
 	// markerCopies guards against the very congestion that a flow is leaving.
 	markerCopies = 2
 )
@@ -34,8 +32,7 @@ type Outbound struct {
 	Long bool
 
 	buf           []byte
-	used, packets int  // of buf
-	midDatagram   bool // the last packet read was a fragment with more to come
+	used, packets int // of buf
 	locked        []*Ingress
 	items         []item
 	groups        []group
@@ -83,21 +80,20 @@ type Gathered struct{ Packets, Acks, Bytes int }
 // locked until Stamp, so threads that gather from several must not share any.
 func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered, err error) {
 	if o.buf == nil {
-		o.buf = make([]byte, maxBatchBytes+maxRead)
+		o.buf = make([]byte, longBatchBytes+maxRead)
 	}
 	o.lock(q)
+	defer o.keepUnfinished(q)
 	for !o.Full() {
 		size, err := from.Read(o.buf[o.used : o.used+maxRead])
 		if size == 0 || err != nil {
-			o.midDatagram = false
 			return read, err
 		}
-		_, o.midDatagram = packet.IPv4Fragment(o.buf[o.used+min(size, offload.HeaderLen) : o.used+size])
 		read.Packets, read.Bytes = read.Packets+1, read.Bytes+size
 		if size > offload.HeaderLen && packet.IsAck(o.buf[o.used+offload.HeaderLen:o.used+size]) {
 			read.Acks++
 		}
-		o.admit(q, o.buf[o.used:o.used+size], now)
+		o.offer(q, o.buf[o.used:o.used+size], now)
 		o.used += size
 		o.packets++
 	}
@@ -111,11 +107,7 @@ func (o *Outbound) lock(q *Ingress) {
 }
 
 // Full reports whether the batch must be stamped and flushed before more is gathered.
-// It does not end inside a datagram, where another queue's fragments could come between: see order.Place.
 func (o *Outbound) Full() bool {
-	if o.midDatagram {
-		return o.used > maxBatchBytes
-	}
 	return o.packets >= batchPackets || o.used > batchBytes && !o.Long || o.used > longBatchBytes
 }
 

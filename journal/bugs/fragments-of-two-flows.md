@@ -17,15 +17,17 @@ Laneway keeps order only within a flow, and mixed two flows' fragments in four w
 - The guard gathers the fragments of a lane's datagram, if they come in order, and writes them back to back under a lock for their peer. It sits
   behind the order check, so moves and holds need nothing new. Whatever else the flow delivers, or 100 ms, ends the wait: the rest may have taken
   another gateway. Nothing is reassembled or dropped. This mends all four, for older senders too.
-- A Nebula receiver cannot gather, so a batch does not end inside a datagram, and fragments from Nebula are written at once.
+- A Nebula receiver cannot gather. So the sender keeps a datagram's fragments in their queue until it has the last, for up to 20 ms, and they join one batch.
+  Fragments from Nebula are written at once.
 
 **Tried first.** The reviewer advised mending only the sender, unless the script still failed. Cause 3 is there by design, so both were done.
-With 1 mended and not 2, a Nebula receiver still lost 1, 4 and 2 of 8,000 on three busy cores.
+The first fix at the sender only let a batch run on to the end of a datagram. That left cause 2, and a Nebula receiver still lost 1, 4 and 2 of 8,000
+on three busy cores. With the wait it lost none in three runs.
 
 **Rejected.** Gathering in front of the guard, for each leg: runs that the guard releases after a move would have passed the lock.
 Setting the sysctl: it is the host's, and protects against wrapped IDs.
 
-**Cost.** Fragments are copied once more. A gateway forwards a datagram's fragments only when it has them all, and a part of one 100 ms late.
+**Cost.** Fragments are copied once more. A gateway forwards a datagram's fragments only when it has them all, and a part of one up to 120 ms late.
 
 **Tests.** `TestLanesDoNotMixTheFragmentsOfTwoFlows`, `TestBatchesForNebulaDoNotMixTheFragmentsOfTwoQueues` and
 `TestFragmentsDoNotWaitLongForOneThatNeverComes`, in `internal/plane`.
