@@ -176,6 +176,8 @@ type Tunnel struct {
 	RelaySalt   uint64
 	RelayLapsed bool
 	Relays      []Relay
+	// FlowOwner is the last word of its flows' keys in the firewall. Zero is the one that the certificate gives.
+	FlowOwner uint64
 }
 
 // Relay is one hop's half of a relayed pair.

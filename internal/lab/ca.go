@@ -31,12 +31,14 @@ type CertOptions struct {
 	UnsafeNetworks []netip.Prefix
 	NotAfter       time.Time // a week from now, if zero
 	CA             *CA       // the lab's, if nil
+	KeyOf          *Identity // a fresh key, if nil
 }
 
 // Identity is a key and its certificates.
 type Identity struct {
 	CertPEM, KeyPEM []byte
 	Fingerprints    []string // one for each version
+	key             pki.KeyPair
 }
 
 // NewCA makes an authority with no constraints.
@@ -65,7 +67,10 @@ func (ca *CA) Issue(o CertOptions) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	id := Identity{KeyPEM: cert.MarshalPrivateKeyToPEM(curve, key.Private)}
+	if o.KeyOf != nil {
+		key = o.KeyOf.key
+	}
+	id := Identity{key: key, KeyPEM: cert.MarshalPrivateKeyToPEM(curve, key.Private)}
 	if len(o.Versions) == 0 {
 		o.Versions = []cert.Version{cert.Version1}
 		if len(only4(o.Networks)) < len(o.Networks) {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
 	"laneway/internal/wire"
@@ -40,7 +42,7 @@ type lifecycle struct {
 func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
 	spec := plane.TunnelSpec{
 		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
-		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: path,
+		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: r.filterFor(res.Peer), Path: path,
 	}
 	// An offer that we cannot read leaves a tunnel like Nebula's.
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
@@ -53,6 +55,17 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 	t := &tunnel{Tunnel: pt, cert: res.Peer, own: res.Local, peerTime: res.PeerTime, created: now}
 	r.table.insert(t)
 	return t, nil
+}
+
+// filterFor lets a peer keep its flows through a new certificate with the same key, or the same name.
+func (r *lifecycle) filterFor(c *pki.Peer) *firewall.Peer {
+	filter := firewall.PeerOf(c)
+	if p := r.table.peers[c.Addrs[0]]; p != nil && p.primary != nil {
+		if last := p.primary.cert; last.Name == c.Name || bytes.Equal(last.Cert.PublicKey(), c.Cert.PublicKey()) {
+			return filter.As(p.primary.Filter().Host())
+		}
+	}
+	return filter
 }
 
 // accept takes a tunnel on which the peer has just proved its key.

@@ -93,6 +93,9 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	}
 }
 
+// Filter returns the firewall's view of the peer.
+func (t *Tunnel) Filter() *firewall.Peer { return t.filter }
+
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel
