@@ -15,6 +15,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/offload"
 	"laneway/internal/order"
+	"laneway/internal/packet"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
@@ -46,10 +47,11 @@ func (p *Plane) Flush(now mono.Time) {
 // Save begins with a Flush.
 func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
-	sv := &Saver{Epoch: p.epochs.current.save(), order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
+	sv := &Saver{order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
 		for id, f := range q.flows {
 			if f.leg != nil && now.Sub(f.seen) < arrived {
+				p.timers.out.catchUp(f, &id, now)
 				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
 					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
 				}
@@ -60,7 +62,34 @@ func (p *Plane) Save(now mono.Time) *Saver {
 			}
 		}
 	}
+	sv.Epoch = p.epochs.current.save()
 	return sv
+}
+
+// catchUp makes now the move that a flow's next packet would. Only a lane's last leg is handed over, so a successor could send no marker on another.
+func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
+	t, l := f.tunnel, f.leg.lane
+	if f.leg == t.nebulaTx || t.removed.Load() {
+		return
+	}
+	if l.endClasses(); f.leg == t.legOf(l.number) {
+		return
+	}
+	old, wait := *f, f.moveWait(t, now)
+	if f.moveTo(t, t.legOf(l.number), wait, now); wait != 0 {
+		m := o.newItem()
+		m.Info.Flow, m.marker = *id, f.generation
+		o.assign(m, &old)
+		o.Stamp()
+		o.Flush(now)
+	}
+}
+
+// endClasses starts a new leg if there are others beside the present one. Their counters are not saved, so the successor must not go on with their keys.
+func (l *Lane) endClasses() {
+	if leg := l.tx.Load(); leg != nil && len(leg.others()) > 0 && !leg.retired.Load() && !l.Steer(leg.path, usualDrain) {
+		l.Retire(usualDrain)
+	}
 }
 
 func (e *epoch) save() handover.Epoch {
@@ -140,10 +169,7 @@ func (r *receiver) save() handover.Window {
 }
 
 func (sv *Saver) lane(l *Lane) handover.Lane {
-	// Classes' counters are not saved, so the successor must not go on with their keys.
-	if leg := l.tx.Load(); leg != nil && len(leg.others()) > 0 && !leg.retired.Load() && !l.Steer(leg.path, 0) {
-		l.Retire(0)
-	}
+	l.endClasses()
 	saved := handover.Lane{
 		LocalIndex: uint32(l.local), RemoteIndex: uint32(l.remote), Send: l.send, Recv: l.recv, FirstLeg: l.rxFloor, Ended: l.rxEnded,
 	}

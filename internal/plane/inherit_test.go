@@ -1,0 +1,60 @@
+package plane_test
+
+import (
+	"testing"
+
+	"laneway/internal/config"
+	"laneway/internal/firewall"
+	"laneway/internal/handover"
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/plane"
+)
+
+// upgrade puts a new process in a's place, as the sender of a stream.
+func (p *pair) upgrade(s *stream, edit func(*config.Firewall, *plane.Config)) {
+	saver := p.a.Save(p.w.now)
+	session := saver.Session(p.ab)
+	p.a = p.w.start(1, edit)
+	p.a.Inherit(&handover.State{Epoch: saver.Epoch})
+	p.ab = must(p.a.InheritTunnel(&session, p.b.peer.Addrs, firewall.PeerOf(p.b.peer), 8, p.w.now))
+	p.a.SetPrimary(p.ab, p.w.now)
+	s.from = p.a
+}
+
+func TestFlowThatHasNotYetFollowedItsLaneLosesNothingToAnUpgrade(t *testing.T) {
+	for name, move := range map[string]func(*pair, *plane.Lane){
+		"new leg":      func(p *pair, l *plane.Lane) { l.Steer(p.b.via(5), drain) },
+		"lane retired": func(_ *pair, l *plane.Lane) { l.Retire(drain) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, p, l, s := onLane(t)
+			s.send(10)
+			move(p, l)
+			p.upgrade(s, func(*config.Firewall, *plane.Config) {})
+			s.send(10)
+			w.arrive(w.take(0, 5)...)
+			w.flow()
+			s.expectLost(0)
+		})
+	}
+}
+
+func TestFlowWithADSCPLosesNothingToAnUpgrade(t *testing.T) {
+	w, p := newPair(t, true, inherit)
+	s := newStream(p.a, p.b)
+	send := func() {
+		b := s.packet(1200)
+		b[1] = 46 << 2
+		s.from.read(offloadtest.Super(b, 0))
+	}
+	send()
+	w.flow()
+	send()
+	slow := w.take(0)
+	p.upgrade(s, inherit)
+	markers := w.take(0)
+	send()
+	w.flow()
+	w.arrive(append(slow, markers...)...)
+	s.expectLost(0)
+}
