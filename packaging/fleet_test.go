@@ -97,8 +97,8 @@ func TestFleetPage(t *testing.T) {
 		t.Error("an enrolled host does not have both lighthouses")
 	}
 
+	f.fails("lost=rendre-2\n"+revocation, `No certificate here is named "rendre-2"`)
 	south.run(off)
-	f.fails("lost=rendre-2\n"+revocation, "rendre-2.crt")
 	f.fails("lost=render-2\n"+revocation, "Not updated: south")
 	if lost.ping(render) == nil || lost.ping(north) == nil {
 		t.Error("the revoked host is still admitted")

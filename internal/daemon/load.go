@@ -47,6 +47,9 @@ func load(path string) (*loaded, error) {
 	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())
 	}
+	if err := id.CheckOwn(time.Now()); err != nil {
+		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
+	}
 	return l, nil
 }
 

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -44,7 +43,11 @@ func loadKey(value string) ([]byte, cert.Curve, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	key, _, curve, err := cert.UnmarshalPrivateKeyFromPEM(TrimBOM(data))
+	keys, err := Keys(data)
+	if len(keys) == 0 { // with one, the rest can do no harm, since New checks it against the certificate
+		return nil, 0, fmt.Errorf("%s: not a host's private key: %w", origin, err)
+	}
+	key, _, curve, err := cert.UnmarshalPrivateKeyFromPEM(keys[0])
 	if err != nil {
 		return nil, 0, fmt.Errorf("%s: not a host's private key: %w", origin, err)
 	}
@@ -61,23 +64,4 @@ func readPEM(value string) (data []byte, origin string, err error) {
 		err = errors.New("neither a file nor PEM: inline text needs its -----BEGIN and -----END lines")
 	}
 	return data, value, err
-}
-
-// TrimBOM drops the byte-order mark that some editors put before the first PEM block.
-func TrimBOM(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
-
-// ParseCerts reads one or more PEM certificates. Text between and after the blocks is ignored.
-func ParseCerts(data []byte) ([]cert.Certificate, error) {
-	var certs []cert.Certificate
-	for rest := TrimBOM(data); bytes.Contains(rest, []byte("-----BEGIN")); {
-		c, after, err := cert.UnmarshalCertificateFromPEM(rest)
-		if err != nil {
-			return nil, fmt.Errorf("PEM block %d: %w", len(certs)+1, err)
-		}
-		certs, rest = append(certs, c), after
-	}
-	if len(certs) == 0 {
-		return nil, errors.New("holds no PEM certificate")
-	}
-	return certs, nil
 }

@@ -87,6 +87,20 @@ func (id *Identity) CAs() []cert.Certificate {
 	return cas
 }
 
+// CheckOwn says why a peer with this host's CAs and blocklist would refuse this host, or returns nil.
+// That is no reason not to start, since a host need not trust its own CA.
+func (id *Identity) CheckOwn(now time.Time) error {
+	for _, c := range id.creds {
+		switch _, err := id.pool.VerifyCertificate(now, c.Cert); {
+		case errors.Is(err, ErrUnknownCA):
+			return errors.New("its CA is not in pki.ca, so peers with the same CAs will refuse this host") // docs/fleet.md looks for these words
+		case errors.Is(err, ErrBlocklisted):
+			return errors.New("is in pki.blocklist, so peers with the same list will refuse this host")
+		}
+	}
+	return nil
+}
+
 // Claimed reads the certificate in a peer's handshake, which is not yet to be trusted. version is
 // the payload's certificate version, 0 if absent, and staticKey is the peer's Noise static key.
 // The result may alias raw and staticKey.

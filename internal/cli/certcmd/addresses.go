@@ -23,18 +23,29 @@ type member struct {
 	cert    *neighbour
 }
 
-func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []neighbour) (*addressBook, error) {
+func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []neighbour, firstRun bool) (*addressBook, error) {
 	asked, err := netip.ParsePrefix(o.network)
 	if err != nil {
 		return nil, fmt.Errorf("--network: %q is not a network such as 10.42.0.0/16", o.network)
 	}
 	book := &addressBook{network: asked.Masked()}
-	var networks []netip.Prefix
+	// During a change of CA the hosts are the next one's, and after it a revoked host is the last one's.
+	var others []member
 	for _, c := range certs {
-		if c.Issuer() == fingerprintOf(ca.cert) {
-			book.hosts, networks = append(book.hosts, member{c.Name(), c.Networks()[0], &c}), append(networks, c.Networks()[0])
+		if host := (member{c.Name(), c.Networks()[0], &c}); c.Issuer() == fingerprintOf(ca.cert) {
+			book.hosts = append(book.hosts, host)
+		} else if !firstRun {
+			others = append(others, host)
 		}
 	}
+	if len(book.hosts) == 0 {
+		book.hosts, others = others, nil
+	}
+	var networks []netip.Prefix
+	for _, host := range book.hosts {
+		networks = append(networks, host.network)
+	}
+	book.hosts = append(book.hosts, others...)
 	if len(networks) > 0 {
 		book.network = overlayOf(networks)
 	}

@@ -48,7 +48,7 @@ func openAuthority(cmd *cobra.Command, certPath, keyPath string) (*authority, er
 	if err != nil {
 		return nil, err
 	}
-	data, err := readInput(cmd, keyPath)
+	data, err := readKey(cmd, keyPath)
 	if err != nil {
 		return nil, err
 	}

@@ -27,11 +27,11 @@ func caCommand() *cobra.Command {
 		Long: `Create a certificate authority. Every host gets its certificate. Its key signs hosts into the
 network, so keep that off the hosts.`,
 		Example: `  laneway cert ca --name "Render farm"`,
-		Args:    onlyFlags("name"),
+		Args:    onlyFlags("name", "out-crt", "out-key"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	f := cmd.Flags()
-	f.SetNormalizeFunc(oldFlagNames)
+	takeOldFlags(cmd)
 	f.StringVar(&o.name, "name", "", "name of the authority (required)")
 	f.StringVar(&o.networks, "networks", "", "comma-separated networks that hosts' addresses must lie in")
 	f.StringVar(&o.unsafeNetworks, "unsafe-networks", "", "comma-separated networks that hosts' unsafe networks must lie in")

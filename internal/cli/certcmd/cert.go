@@ -9,7 +9,6 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // Cert returns the cert command with its subcommands.
@@ -19,7 +18,7 @@ func Cert() *cobra.Command {
 		Short: "Create, sign and inspect certificates",
 		Long: `Create, sign and inspect certificates. The files are Nebula's, and the flags are nebula-cert's.
 
-A path of "-" means standard input or output. No command but renew changes a file.`,
+A path of "-" means standard input or output. No command but renew changes a file, except to add to ` + issuedFile + `.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -53,15 +52,22 @@ type subject struct {
 	networks, unsafeNetworks, groups string
 }
 
-// oldFlagNames maps the spellings of nebula-cert 1.9 and earlier.
-func oldFlagNames(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-	switch name {
-	case "ip", "ips":
-		return "networks"
-	case "subnets":
-		return "unsafe-networks"
+// takeOldFlags adds the spellings of nebula-cert 1.9 and earlier. As in nebula-cert, the new one wins if both are given.
+func takeOldFlags(cmd *cobra.Command) {
+	newNames := map[string]string{"ip": "networks", "ips": "networks", "subnets": "unsafe-networks"}
+	f, checkArgs := cmd.Flags(), cmd.Args
+	for old := range newNames {
+		f.String(old, "", "")
+		f.Lookup(old).Hidden = true
 	}
-	return pflag.NormalizedName(name)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		for old, name := range newNames {
+			if value := f.Lookup(name).Value; value.String() == "" {
+				_ = value.Set(f.Lookup(old).Value.String()) // any text is a string
+			}
+		}
+		return checkArgs(cmd, args)
+	}
 }
 
 func (s subject) template() (cert.TBSCertificate, error) {

@@ -16,8 +16,8 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
+	"laneway/internal/config"
 	"laneway/internal/pki"
 )
 
@@ -74,23 +74,26 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
-	// Runs take turns, or two could give out one address. With no directory yet, only one can create ca.key.
-	if dir, err := os.Open(o.dir); err == nil {
-		defer dir.Close()
-		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
-			return &fs.PathError{Op: "lock", Path: o.dir, Err: err}
-		}
+	if err := os.MkdirAll(o.dir, 0o700); err != nil {
+		return err
 	}
+	lock, err := lockDir(o.dir) // or two runs could give out one address
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	var out outputs
 	ca, err := o.authority(cmd, &out)
 	if err != nil {
 		return err
 	}
+	firstRun := len(out.files) > 0
 	certs, err := neighbours(cmd, o.dir)
 	if err != nil {
-		return fmt.Errorf("finding the addresses in use: %w; give the network a directory of its own with --dir", err)
+		return fmt.Errorf("finding the addresses in use: %w; restore or remove a damaged file, or give the network a directory of its own with --dir", err)
 	}
-	book, err := o.addressBook(cmd, ca, certs)
+	certs = append(certs, o.halfEnrolled(ca, names, &out)...)
+	book, err := o.addressBook(cmd, ca, certs, firstRun)
 	if err != nil {
 		return err
 	}
@@ -104,28 +107,56 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	}
 
 	var summary strings.Builder
+	var issued []byte
+	out.record = func() error { return addToLedger(o.path(issuedFile), issued) }
 	for _, h := range hosts {
 		file := hostFile{Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound}
-		outcome := ""
+		path, outcome := o.path(h.name+".yml"), ""
 		if h.cert != nil {
+			if _, err := os.Stat(path); err != nil {
+				path = h.cert.path
+			}
 			outcome, err = " (enrolled before)", o.checkExisting(cmd, h.cert, file)
 		} else {
 			warnOfSharedAddress(cmd, h.name, []netip.Prefix{h.network}, certs)
-			err = o.addHost(&out, ca, file)
+			err = o.addHost(&out, ca, &file)
+			issued = append(issued, file.Cert...)
 		}
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(&summary, "%s: %s%s\n", o.path(h.name+".yml"), file.Summary(), outcome)
+		fmt.Fprintf(&summary, "%s: %s%s\n", path, file.Summary(), outcome)
 	}
 	fmt.Fprintf(&summary, "\nEach .yml holds a private key. Copy it to its host, and run there: sudo laneway -config NAME.yml\n"+
 		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.cert.NotAfter().UTC().Format(time.DateOnly))
 	out.add(stdio, []byte(summary.String()))
-	if err := os.MkdirAll(o.dir, 0o700); err != nil {
-		return err
-	}
 	return out.write(cmd)
 }
+
+// halfEnrolled finds the hosts that have a configuration but no .crt, as a run that is killed leaves one.
+// It adds that file to out for those among names.
+func (o *initOptions) halfEnrolled(ca *authority, names []string, out *outputs) (found []neighbour) {
+	entries, _ := os.ReadDir(o.dir) // as neighbours has
+	for _, entry := range entries {
+		name, isConfig := strings.CutSuffix(entry.Name(), ".yml")
+		path := o.path(name + ".crt")
+		if _, err := os.Lstat(path); !isConfig || err == nil {
+			continue
+		}
+		text, _ := config.ReadFile(o.path(entry.Name())) // what cannot be read is not init's, and is not overwritten
+		certs, _ := pki.ParseCerts(text)
+		if i := slices.IndexFunc(certs, func(c cert.Certificate) bool { return c.Name() == name && c.Issuer() == fingerprintOf(ca.cert) }); i >= 0 {
+			found = append(found, neighbour{certs[i], path})
+			if slices.Contains(names, name) {
+				out.addCerts(path, "", certs[i])
+			}
+		}
+	}
+	return found
+}
+
+// reservedNames would give a host one of the files that docs/fleet.md sends to every host.
+var reservedNames = []string{"blocklist", "trust"}
 
 func enrol(book *addressBook, names []string) ([]member, error) {
 	var hosts []member
@@ -140,6 +171,9 @@ func enrol(book *addressBook, names []string) ([]member, error) {
 		if err != nil {
 			return nil, err
 		}
+		if host.cert == nil && slices.Contains(reservedNames, name) {
+			return nil, fmt.Errorf("%q cannot be a host's name: a fleet sends %s.yml to every host", name, name)
+		}
 		hosts = append(hosts, host)
 	}
 	return hosts, nil
@@ -149,7 +183,7 @@ func enrol(book *addressBook, names []string) ([]member, error) {
 func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked hostFile) error {
 	groups := slices.Sorted(slices.Values(c.Groups()))
 	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(splitList(o.groups)))) {
-		return fmt.Errorf("--groups: %s already has the groups %q; to change them, use 'laneway cert sign'", c.path, groups)
+		return fmt.Errorf("--groups: %s already has the groups %q; to change them, add that file to "+replacedFile+", remove it, and use 'laneway cert sign'", c.path, groups)
 	}
 	asked.Cert, asked.Key = "-", "-"
 	want, err := asked.render()
@@ -167,6 +201,9 @@ func (o *initOptions) path(name string) string { return filepath.Join(o.dir, nam
 func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*authority, error) {
 	if _, err := os.Stat(o.path("ca.crt")); !errors.Is(err, fs.ErrNotExist) {
 		return o.existingAuthority(cmd)
+	}
+	if _, err := os.Lstat(o.path("ca.key")); err == nil {
+		return nil, fmt.Errorf("%s has no ca.crt beside it: restore that, or remove the key if it has signed no host", o.path("ca.key"))
 	}
 	version, err := parseVersion(o.version)
 	if err != nil {
@@ -196,7 +233,7 @@ func (o *initOptions) existingAuthority(cmd *cobra.Command) (*authority, error) 
 	return ca, nil
 }
 
-func (o *initOptions) addHost(out *outputs, ca *authority, host hostFile) error {
+func (o *initOptions) addHost(out *outputs, ca *authority, host *hostFile) error {
 	key, err := pki.NewHostKey(ca.cert.Curve(), rand.Reader)
 	if err != nil {
 		return err

@@ -2,8 +2,10 @@ package certcmd
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,18 +17,28 @@ import (
 )
 
 func printCommand() *cobra.Command {
-	var path, outQR string
+	var path, outQR, listPath string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:     "print --path PATH",
-		Short:   "Show what a certificate says",
-		Long:    `Show what each certificate in a file says. The fingerprint is what pki.blocklist takes.`,
+		Use:   "print --path PATH",
+		Short: "Show what a certificate says",
+		Long: `Show what each certificate in a file says. The fingerprint is what pki.blocklist takes.
+
+For a directory it shows all that is on record there: in .crt and .yml files, ` + issuedFile + ` and ` + replacedFile + `.`,
 		Example: "  laneway cert print --path host.crt",
 		Args:    onlyFlags("path"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			certs, err := readCerts(cmd, path)
-			if err != nil {
-				return err
+			// The sound blocks of a damaged file are shown before the failure, for a pipe that would not notice it.
+			certs, damage := readFileOrDir(cmd, path)
+			if len(certs) == 0 {
+				return cmp.Or(damage, fmt.Errorf("%s: holds no certificate", path))
+			}
+			if cmd.Flags().Changed("blocklist") {
+				list, err := readBlocklist(cmd, listPath)
+				if err != nil {
+					return err
+				}
+				certs = list.among(certs)
 			}
 			describe := describeText
 			if asJSON {
@@ -41,13 +53,21 @@ func printCommand() *cobra.Command {
 				out.add(stdio, text)
 			}
 			out.addCerts("", outQR, certs...)
-			return out.write(cmd)
+			return cmp.Or(out.write(cmd), damage)
 		},
 	}
-	cmd.Flags().StringVar(&path, "path", "", "the certificate file (required)")
+	cmd.Flags().StringVar(&path, "path", "", "the certificate file, or a directory (required)")
+	cmd.Flags().StringVar(&listPath, "blocklist", "", "show only the certificates that this `FILE` blocks, read as renew reads it")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON array, as nebula-cert does")
 	cmd.Flags().StringVar(&outQR, "out-qr", "", "also write the certificates as a QR code, in PNG")
 	return cmd
+}
+
+func readFileOrDir(cmd *cobra.Command, path string) ([]cert.Certificate, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() && path != stdio {
+		return onRecord(path)
+	}
+	return readCerts(cmd, path)
 }
 
 func describeJSON(certs []cert.Certificate) ([]byte, error) {

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -19,8 +20,8 @@ import (
 	"laneway/internal/pki"
 )
 
-// replacedFile keeps the certificates that renew has replaced. They stay valid, so revoking a host takes their fingerprints too.
-const replacedFile = "replaced.pem"
+// revokedFile is where docs/fleet.md notes each fingerprint that it revokes, since an expired one's entry may be pruned from the blocklist.
+const revokedFile = "revoked.txt"
 
 type renewOptions struct {
 	caCert, caKey, oldCA, blocklist string
@@ -37,7 +38,8 @@ configuration with its certificate inside. The host keeps its key, so only the c
 
 Only what this authority or --old-ca signed is renewed. If any file is refused, none is changed.
 The old certificates stay valid until they expire, and are added to ` + replacedFile + ` beside each file.
-A renewed certificate has a new fingerprint, so pass --blocklist if a revoked host's file may be among them.`,
+A renewed certificate has a new fingerprint, so pass --blocklist if a revoked host's file may be among them.
+A host is revoked if the list has any certificate with its key that is on record in the same directory.`,
 		Example: `  laneway cert renew --blocklist blocklist.yml *.crt
   laneway cert renew --ca-crt next/ca.crt --ca-key next/ca.key --old-ca ca.crt *.crt`,
 		Args: func(_ *cobra.Command, paths []string) error {
@@ -61,18 +63,21 @@ A renewed certificate has a new fingerprint, so pass --blocklist if a revoked ho
 type renewal struct {
 	ca       *authority
 	issuers  []cert.Certificate
-	revoked  []string
+	blocked  blocklist
+	revoked  map[string]bool // by public key
+	once     blocklist       // all that has ever been revoked
+	stuck    error           // about a certificate that only a new CA can prolong
 	now      time.Time
 	duration time.Duration
 	signed   map[string]cert.Certificate // by the old fingerprint
 	summary  strings.Builder
 }
 
-// renewedFile is a file's new text, and the certificates that it no longer holds.
+// renewedFile is a file's new text, and as PEM the certificates that it gains and loses.
 type renewedFile struct {
-	path     string
-	text     []byte
-	replaced []cert.Certificate
+	path             string
+	text             []byte
+	issued, replaced []byte
 }
 
 func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
@@ -80,24 +85,32 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
+	dirs := map[string]bool{}
+	for _, path := range paths {
+		if dir := filepath.Dir(path); !dirs[dir] && o.blocklist != "" {
+			dirs[dir] = true
+			if err := r.findRevoked(cmd, dir); err != nil {
+				return err
+			}
+		}
+	}
 	var files []renewedFile
 	for _, path := range paths {
 		f, err := r.renewFile(path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		files = append(files, f)
+		if len(f.replaced) > 0 {
+			files = append(files, f)
+		}
 	}
-	for _, f := range files {
-		if len(f.replaced) == 0 {
-			continue
-		}
-		if err := keepReplaced(filepath.Join(filepath.Dir(f.path), replacedFile), f.replaced); err != nil {
-			return err
-		}
-		if err := replace(f.path, f.text); err != nil {
-			return err
-		}
+	if len(files) == 0 && r.stuck != nil {
+		return r.stuck
+	} else if r.stuck != nil {
+		cmd.PrintErrln("warning:", logging.Escape(r.stuck.Error()))
+	}
+	if err := writeRenewed(files); err != nil {
+		return err
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), r.summary.String())
 	return err
@@ -109,6 +122,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 		return nil, err
 	}
 	r := &renewal{ca: ca, issuers: []cert.Certificate{ca.cert}, now: time.Now(), duration: o.duration, signed: map[string]cert.Certificate{}}
+	r.revoked, r.once = map[string]bool{}, blocklist{}
 	if o.oldCA != "" {
 		old, err := readCerts(cmd, o.oldCA)
 		if err != nil {
@@ -117,21 +131,50 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 		r.issuers = append(r.issuers, old...)
 	}
 	if o.blocklist != "" {
-		text, err := readInput(cmd, o.blocklist)
-		if err != nil {
-			return nil, err
-		}
-		r.revoked = anyFingerprint.FindAllString(strings.ToLower(strings.NewReplacer(":", "", " ", "").Replace(string(text))), -1)
+		r.blocked, err = readBlocklist(cmd, o.blocklist)
 	}
-	return r, nil
+	return r, err
 }
 
-var (
-	anyFingerprint = regexp.MustCompile(`[0-9a-f]{64,}`)
-	// certBlock matches a certificate with the indentation that it has in YAML.
-	certBlock = regexp.MustCompile(`(?s)([ \t]*)-----BEGIN NEBULA CERTIFICATE.*?-----END NEBULA CERTIFICATE[ V2]*-----`)
-	lineBreak = regexp.MustCompile(`[ \t]*\r?\n[ \t]*`)
-)
+// findRevoked learns from a directory's records which keys the blocklist is aimed at.
+func (r *renewal) findRevoked(cmd *cobra.Command, dir string) error {
+	once, err := readBlocklist(cmd, filepath.Join(dir, revokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	maps.Copy(r.once, once)
+	if len(r.blocked) == 0 {
+		return nil
+	}
+	certs, err := onRecord(dir)
+	for _, c := range r.blocked.among(certs) {
+		r.revoked[string(c.PublicKey())] = true
+	}
+	return err
+}
+
+// writeRenewed puts every certificate on record before it changes any file.
+func writeRenewed(files []renewedFile) error {
+	issued, replaced := map[string][]byte{}, map[string][]byte{}
+	for _, f := range files {
+		dir := filepath.Dir(f.path)
+		issued[dir], replaced[dir] = append(issued[dir], f.issued...), append(replaced[dir], f.replaced...)
+	}
+	for dir := range issued {
+		if err := addToLedgers(dir, issued[dir], replaced[dir]); err != nil {
+			return err
+		}
+	}
+	for _, f := range files {
+		if err := replace(f.path, f.text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// certBlock matches a certificate with the indentation that it has in YAML.
+var certBlock = regexp.MustCompile(`(?s)([ \t]*)-----BEGIN NEBULA CERTIFICATE.*?-----END NEBULA CERTIFICATE[ V2]*-----`)
 
 func (r *renewal) renewFile(path string) (renewedFile, error) {
 	text, err := config.ReadFile(path)
@@ -145,7 +188,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 	}
 	var trusted []string
 	for _, block := range blocks {
-		certs, err := pki.ParseCerts(lineBreak.ReplaceAll(bytes.TrimSpace(block[0]), []byte("\n")))
+		certs, err := pki.ParseCerts(block[0])
 		if err != nil {
 			return f, err
 		}
@@ -162,16 +205,17 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 		if next == nil {
 			continue
 		}
-		pem, err := next.MarshalPEM()
-		if err != nil {
-			return f, err
+		var out outputs
+		pem := out.pem(next)
+		f.issued, f.replaced = append(f.issued, pem...), append(f.replaced, out.pem(old)...)
+		if out.err != nil {
+			return f, out.err
 		}
 		indent, newline := string(block[1]), "\n"
 		if bytes.Contains(block[0], []byte("\r\n")) {
 			newline = "\r\n"
 		}
 		f.text = bytes.Replace(f.text, block[0], []byte(indent+strings.ReplaceAll(strings.TrimSpace(string(pem)), "\n", newline+indent)), 1)
-		f.replaced = append(f.replaced, old)
 	}
 	if len(f.replaced) > 0 && len(trusted) > 0 && !slices.Contains(trusted, fingerprintOf(r.ca.cert)) {
 		return f, errors.New("its pki.ca lacks this authority: add it there, on every host, before any host is renewed")
@@ -182,8 +226,11 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 // renew returns old's successor, or nil if it is to stay, and says which.
 func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome string, err error) {
 	id := fingerprintOf(old)
-	if slices.ContainsFunc(r.revoked, func(word string) bool { return strings.Contains(word, id) }) {
+	if r.blocked.names(old) || r.revoked[string(old.PublicKey())] {
 		return nil, "is on the blocklist, and is not renewed", nil
+	}
+	if r.once.names(old) && old.Expired(r.now) {
+		return nil, "was revoked and has expired, and is not renewed: put it back on the blocklist, or take it out of " + revokedFile + " to admit it", nil
 	}
 	// Otherwise whoever supplies the file would choose its addresses and groups.
 	if !slices.ContainsFunc(r.issuers, func(ca cert.Certificate) bool { return old.CheckSignature(ca.PublicKey()) }) {
@@ -212,7 +259,7 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 	case next.Issuer() != old.Issuer() || next.NotAfter().Unix() != old.NotAfter().Unix():
 		return next, "is renewed until " + until, nil
 	case old.NotAfter().Sub(r.now) < length/2:
-		return nil, "", fmt.Errorf("already ends with its CA, at %s: make a new one with 'laneway cert ca', and pass this one as --old-ca", until)
+		r.stuck = fmt.Errorf("%q already ends with its CA, at %s: make a new one with 'laneway cert ca', and pass this one as --old-ca", old.Name(), until)
 	}
 	return nil, "is unchanged: it already lasts until " + until, nil
 }
@@ -221,15 +268,4 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 func fingerprintOf(c cert.Certificate) string {
 	fingerprint, _ := c.Fingerprint()
 	return fingerprint
-}
-
-func keepReplaced(path string, certs []cert.Certificate) error {
-	var out outputs
-	text := out.pem(certs...)
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(text)
-	return errors.Join(out.err, err, f.Sync(), f.Close())
 }

@@ -5,12 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/pki"
 )
@@ -31,13 +34,14 @@ func signCommand() *cobra.Command {
 		Long: `Issue a host's certificate, and make its key. To keep the key on the host, run "cert keygen"
 there and pass the public half as --in-pub.
 
-It warns if a certificate beside the new one, or beside the authority, has the same address.`,
+It warns if a certificate beside the new one, or beside the authority, has the same address.
+The certificate is also added to ` + issuedFile + ` beside the authority, where revocation finds it.`,
 		Example: "  laneway cert sign --name render7 --networks 10.42.0.7/16 --groups render",
 		Args:    onlyFlags("name", "networks"),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	f := cmd.Flags()
-	f.SetNormalizeFunc(oldFlagNames)
+	takeOldFlags(cmd)
 	f.StringVar(&o.name, "name", "", "name of the host (required)")
 	f.StringVar(&o.networks, "networks", "", "comma-separated overlay addresses, each with its network's length (required)")
 	f.StringVar(&o.unsafeNetworks, "unsafe-networks", "", "comma-separated networks that the host may route for")
@@ -80,7 +84,22 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 		warnOfSharedAddress(cmd, t.Name, t.Networks, others)
 	}
 	out.addCerts(path, o.outQR, certs...)
+	out.record = func() error { return o.record(cmd, out.pem(certs...)) }
 	return out.write(cmd)
+}
+
+// record adds to the ledger beside the authority's certificate, unless that is a pipe or its directory is not ours to change.
+func (o *signOptions) record(cmd *cobra.Command, pem []byte) error {
+	dir := filepath.Dir(o.caCert)
+	if info, _ := os.Lstat(o.caCert); info == nil || dir == "/dev" || filepath.Base(dir) == "fd" {
+		return nil
+	}
+	err := addToLedgers(dir, pem, nil)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
+		cmd.PrintErrf("warning: the certificate is not added to %s, so keep it for revocation: %v\n", issuedFile, err)
+		return nil
+	}
+	return err
 }
 
 // publicKey reads --in-pub, or makes a key and adds its private half to out.
@@ -90,7 +109,7 @@ func (o *signOptions) publicKey(cmd *cobra.Command, curve cert.Curve, out *outpu
 		out.add(cmp.Or(o.outKey, o.name+".key"), cert.MarshalPrivateKeyToPEM(curve, key.Private))
 		return key.Public, err
 	}
-	data, err := readInput(cmd, o.inPub)
+	data, err := readKey(cmd, o.inPub)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,129 @@
+package certcmd
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/config"
+	"laneway/internal/pki"
+)
+
+// A certificate stays valid when its file is replaced or removed, so revoking a host takes the fingerprints of all
+// that it has had. Two ledgers keep them. Nothing prunes those: an expired certificate ties a listed fingerprint to its key.
+const (
+	issuedFile   = "issued.pem"   // what init, sign and renew have made
+	replacedFile = "replaced.pem" // what renew has replaced, whoever made it
+)
+
+// lockDir waits until no other command works in a directory. Closing the result lets the next one in.
+func lockDir(path string) (*os.File, error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, dir.Close())
+	}
+	return dir, nil
+}
+
+// addToLedger appends PEM whole or not at all. The caller holds the directory's lock.
+func addToLedger(path string, pem []byte) error {
+	text, err := os.ReadFile(path)
+	switch {
+	case len(pem) == 0:
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return create(path, pem)
+	case err != nil:
+		return err
+	case !bytes.HasSuffix(text, []byte("\n")):
+		text = append(text, '\n')
+	}
+	return replace(path, append(text, pem...))
+}
+
+// addToLedgers does so for each ledger of a directory, under its lock.
+func addToLedgers(dir string, issued, replaced []byte) error {
+	lock, err := lockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := addToLedger(filepath.Join(dir, issuedFile), issued); err != nil {
+		return err
+	}
+	return addToLedger(filepath.Join(dir, replacedFile), replaced)
+}
+
+// onRecord returns, once each, the certificates in a directory's ledgers, .crt files and configurations.
+func onRecord(dir string) ([]cert.Certificate, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var all []cert.Certificate
+	seen := map[string]bool{}
+	for _, entry := range entries {
+		name, path := entry.Name(), filepath.Join(dir, entry.Name())
+		ledger, yaml := name == issuedFile || name == replacedFile, config.IsYAML(name)
+		if entry.IsDir() || name[0] == '.' || !ledger && !yaml && filepath.Ext(name) != ".crt" {
+			continue
+		}
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range pki.Blocks(text) {
+			if seen[string(b.PEM)] && b.Err == nil {
+				continue
+			}
+			c, err := b.Cert()
+			switch {
+			case err == nil:
+				all, seen[string(b.PEM)] = append(all, c), true
+			case name == replacedFile && errors.Is(err, pki.ErrCutShort): // the renewal that tore it went no further, so the certificate kept its file
+			case yaml, b.Type == "CERTIFICATE": // a key, PEM in a quoted string, or a web server's certificate
+			default:
+				return nil, fmt.Errorf("%s: %w; restore the file from a backup, or delete that block", path, err)
+			}
+		}
+	}
+	return all, nil
+}
+
+// blocklist is a set of fingerprints.
+type blocklist map[string]bool
+
+func readBlocklist(cmd *cobra.Command, path string) (blocklist, error) {
+	text, err := readInput(cmd, path, config.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	fingerprints, err := config.ParseBlocklist(path, text)
+	list := blocklist{}
+	for _, f := range fingerprints {
+		list[f] = true
+	}
+	return list, err
+}
+
+// names reports whether a daemon with this list would refuse c. A P-256 signature has a twin, and so two fingerprints.
+func (l blocklist) names(c cert.Certificate) bool {
+	twin, _ := cert.CalculateAlternateFingerprint(c) // a signature with no twin is one that no daemon accepts
+	return l[fingerprintOf(c)] || l[twin]
+}
+
+// among returns the certificates that the list names.
+func (l blocklist) among(certs []cert.Certificate) []cert.Certificate {
+	return slices.DeleteFunc(slices.Clone(certs), func(c cert.Certificate) bool { return !l.names(c) })
+}

@@ -1,0 +1,148 @@
+package certcmd
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+func fingerprintIn(t *testing.T, path string) string {
+	t.Helper()
+	certs, err := readCerts(Cert(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fingerprintOf(certs[len(certs)-1])
+}
+
+// backdate makes a certificate for each name, with a start and a length, under a CA that is 100 hours into its 101.
+func backdate(t *testing.T, lives map[string][2]time.Duration) {
+	t.Helper()
+	now := time.Now()
+	ca, err := newAuthority(cert.TBSCertificate{Name: "farm", Version: cert.Version2}, now.Add(-100*time.Hour), 101*time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out outputs
+	write(t, "ca.crt", string(out.pem(ca.cert)))
+	write(t, "ca.key", string(cert.MarshalSigningPrivateKeyToPEM(cert.Curve_CURVE25519, ca.key)))
+	for name, life := range lives {
+		tbs, _ := subject{name: name, networks: "10.0.0.1/24"}.template()
+		tbs.Version, tbs.PublicKey = cert.Version2, bytes.Repeat([]byte(name[:1]), 32)
+		c, err := ca.sign(tbs, now.Add(life[0]), life[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		write(t, name+".crt", string(out.pem(c)))
+	}
+}
+
+func TestRenewLeavesOutAKeyWhoseEarlierCertificateIsListed(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(Cert)
+	run.must(t, "ca --name farm --curve P256")
+	run.must(t, "sign --name a --networks 10.0.0.1/24 --duration 1h")
+	certs, _ := readCerts(Cert(), "a.crt")
+	twin, _ := cert.CalculateAlternateFingerprint(certs[0])
+	run.must(t, "renew --duration 2h a.crt")
+	for entry, want := range map[string]string{
+		"    - " + fingerprintOf(certs[0]):   "is on the blocklist",
+		"    - " + twin:                      "is on the blocklist",
+		"#   - " + fingerprintIn(t, "a.crt"): "is renewed",
+	} {
+		write(t, "blocklist.yml", "pki:\n  blocklist:\n"+entry)
+		if out := run.must(t, "renew --blocklist blocklist.yml --duration 3h a.crt"); !strings.Contains(out, want) {
+			t.Errorf("with %q: %s", entry, out)
+		}
+	}
+	write(t, "blocklist.yml", "pki:\n  blocklist: ["+twin[1:]+"]")
+	run.refuses(t, "renew --blocklist blocklist.yml a.crt", "blocklist.yml:2")
+}
+
+func TestRenewLeavesOutARevokedCertificateThatWasPrunedOnceExpired(t *testing.T) {
+	t.Chdir(t.TempDir())
+	backdate(t, map[string][2]time.Duration{"gone": {-time.Hour, time.Minute}, "late": {-time.Hour, time.Minute}})
+	write(t, "revoked.txt", fingerprintIn(t, "gone.crt"))
+	if out := ours(Cert).must(t, "renew --blocklist /dev/null gone.crt late.crt"); !strings.Contains(out, "gone was revoked") || !strings.Contains(out, "late is renewed") {
+		t.Error(out)
+	}
+}
+
+func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
+	t.Chdir(t.TempDir())
+	backdate(t, map[string][2]time.Duration{"long": {-99 * time.Hour, 0}, "short": {-time.Minute, 10 * time.Minute}})
+	if out := ours(Cert).must(t, "renew long.crt short.crt"); !strings.Contains(out, `warning: "long" already ends`) || !strings.Contains(out, "short is renewed") {
+		t.Error(out)
+	}
+}
+
+func TestEveryCertificateStaysOnRecord(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(Cert)
+	ours(Init).must(t, "--lighthouse 192.0.2.1 a")
+	had := []string{fingerprintIn(t, "a.crt")}
+	for _, line := range []string{"renew --duration 1h a.crt", "sign --name a --networks 10.42.0.1/16"} {
+		run.must(t, line)
+		had = append(had, fingerprintIn(t, "a.crt"))
+		_, _ = os.Remove("a.crt"), os.Remove("a.yml")
+	}
+	out := run.must(t, "print --path .")
+	for _, fingerprint := range had {
+		if strings.Count(out, fingerprint) != 1 {
+			t.Errorf("want %s once in\n%s", fingerprint, out)
+		}
+	}
+}
+
+// An older renew appended in place, so a full disk left any part of a block, and the next run joined its own to that.
+func TestATornLedgerLosesNoCertificate(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(Cert)
+	ours(Init).must(t, "--lighthouse 192.0.2.1 a b")
+	files, b := directory(t), fingerprintIn(t, "b.crt")
+	for _, name := range []string{"b.crt", "b.yml", issuedFile} {
+		_ = os.Remove(name)
+	}
+	for i := range files["a.crt"] {
+		write(t, replacedFile, files["a.crt"][:i]+files["b.crt"]+files["a.crt"][:i])
+		if out := run.must(t, "print --path ."); !strings.Contains(out, b) {
+			t.Fatalf("torn at %d: %s", i, out)
+		}
+	}
+	write(t, replacedFile, files["b.crt"][:50]+files["b.crt"][51:])
+	run.refuses(t, "print --path .", "replaced.pem: PEM block 1, line 1: is damaged")
+}
+
+func TestPrintReadsAllOfALongInput(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ours(Cert).must(t, "ca --name last")
+	cmd, out := Cert(), &strings.Builder{}
+	cmd.SetArgs([]string{"print", "--path", "-"})
+	cmd.SetIn(strings.NewReader(strings.Repeat(strings.Repeat(" ", 1023)+"\n", 5<<10) + directory(t)["ca.crt"]))
+	cmd.SetOut(out)
+	if err := cmd.Execute(); err != nil || !strings.Contains(out.String(), "last") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestSignTakesNoKeyOrNetworkByChance(t *testing.T) {
+	t.Chdir(t.TempDir())
+	run := ours(Cert)
+	run.refuses(t, "ca --name farm --out-crt=", "--out-crt is required")
+	run.must(t, "ca --name farm")
+	run.must(t, "keygen --out-key a.key --out-pub a.pub")
+	run.must(t, "keygen --out-key b.key --out-pub b.pub")
+	files := directory(t)
+	for text, want := range map[string]string{files["a.pub"] + files["b.pub"]: "holds 2 keys", files["a.pub"][:50] + "\n" + files["b.pub"]: "cut short"} {
+		write(t, "both.pub", text)
+		run.refuses(t, "sign --name a --networks 10.0.0.1/24 --in-pub both.pub", want)
+	}
+	run.must(t, "sign --name a --in-pub a.pub --ip 10.0.0.1/24 --unsafe-networks 172.16.0.0/24 --subnets 0.0.0.0/0")
+	if got := loadIdentity(t, "a").UnsafeNetworks(); got[0].Bits() != 24 {
+		t.Errorf("the old spelling won: %v", got)
+	}
+}
