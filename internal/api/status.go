@@ -102,6 +102,8 @@ type Pending struct {
 	Relays     []netip.Addr     `json:"relays,omitempty"`
 	Failed     bool             `json:"failed"`               // one has timed out in the last minute
 	LastError  string           `json:"last_error,omitempty"` // why the latest reply was refused
+	// Forbidden says why this host sends nothing to the first of Remotes, if it sends to none.
+	Forbidden string `json:"forbidden,omitempty"`
 }
 
 // Lighthouse is one entry of lighthouse.hosts.
@@ -169,6 +171,8 @@ type Peer struct {
 	RxBottlenecks int `json:"rx_bottlenecks"`
 	// Condition is what a busy Laneway peer has lately said of itself.
 	Condition Condition `json:"condition,omitzero"`
+	// Forbidden says why this host sends nothing to the peer's address, if it does not.
+	Forbidden string `json:"forbidden,omitempty"`
 	// Problem is the check of the finding in Status.Health that covers this peer, if any.
 	Problem string `json:"problem,omitempty"`
 	// Verdict says what limits the traffic with this peer. It needs a query for one peer, with a sample.

@@ -128,7 +128,7 @@ func peerRow(peer api.Peer) []span {
 	}
 	note := text(dim, "")
 	switch {
-	case peer.Silent:
+	case peer.Silent && peer.Forbidden == "":
 		note = textf(bad, "silent for %s", units.Seconds(peer.HeardAgo))
 	case peer.Problem != "":
 		note = text(iffy, strings.ReplaceAll(peer.Problem, "_", " "))

@@ -41,6 +41,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		HeardAgo:    max(now.Sub(max(p.Activity.Heard, p.Since)), 0).Seconds(),
 		Silent:      p.Suspect,
 		Dropping:    p.Dropping,
+		Forbidden:   p.Forbidden,
 		FullCap:     p.FullCap,
 		Traffic:     traffic,
 		TxPackets:   p.Activity.TxPackets,
@@ -113,7 +114,7 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 func describePending(p mesh.PendingStatus, now mono.Time) api.Pending {
 	return api.Pending{
 		Addr: p.Addr, AgeSeconds: now.Sub(p.Since).Seconds(), Attempts: p.Attempts,
-		Remotes: p.Remotes, Relays: p.Relays, LastError: p.LastError, Failed: p.Failed,
+		Remotes: p.Remotes, Relays: p.Relays, LastError: p.LastError, Failed: p.Failed, Forbidden: p.Forbidden,
 	}
 }
 

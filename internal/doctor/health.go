@@ -128,6 +128,9 @@ func lighthouses(s *api.Status) api.Finding {
 		return c.ok("Still connecting to the lighthouses.")
 	}
 	fix := fmt.Sprintf("check its static_host_map entry, its UDP port and its log, then run: laneway ping %s", missing[0])
+	if attempt.Forbidden != "" {
+		fix = fixForbidden(attempt.Remotes[0])
+	}
 	who := some(missing, netip.Addr.String)
 	if len(missing) == len(all) {
 		return c.is(api.Failure, fix, "No lighthouse answers (%s). Existing tunnels go on, but new peers cannot be found.%s", who, cause)
@@ -138,6 +141,8 @@ func lighthouses(s *api.Status) api.Finding {
 // Unanswered says what has come of a handshake so far.
 func Unanswered(p api.Pending) string {
 	switch {
+	case p.Forbidden != "":
+		return fmt.Sprintf("this host sends nothing to %s at %s, because %s", p.Addr, p.Remotes[0], p.Forbidden)
 	case p.LastError != "":
 		return fmt.Sprintf("the reply from %s was refused: %s", p.Addr, p.LastError)
 	case len(p.Remotes) > 0:
@@ -159,6 +164,9 @@ func peers(s *api.Status) []api.Finding {
 	})
 	if len(stuck) > 0 {
 		fix := "run 'laneway doctor' on that host and read its log, then try: laneway ping " + stuck[0].Addr.String()
+		if stuck[0].Forbidden != "" {
+			fix = fixForbidden(stuck[0].Remotes[0])
+		}
 		found = append(found, check("handshake").is(api.Warning, fix, "Cannot make a tunnel to %s. %s",
 			some(stuck, func(p api.Pending) string { return p.Addr.String() }), sentence(Unanswered(stuck[0]))))
 	}
@@ -178,8 +186,11 @@ func peers(s *api.Status) []api.Finding {
 }
 
 func withReason(p api.Peer, c check) string {
-	if c == peerDropped {
+	switch c {
+	case peerDropped:
 		return fmt.Sprintf("%s (%s)", p.Name, p.Dropping)
+	case peerForbidden:
+		return fmt.Sprintf("%s at %s (%s)", p.Name, p.Base.Remote, p.Forbidden)
 	}
 	return p.Name
 }
@@ -192,6 +203,7 @@ var troubles = []struct {
 	format string
 	has    func(api.Host, api.Peer) bool
 }{
+	{peerForbidden, "This host sends nothing to %s.", func(_ api.Host, p api.Peer) bool { return p.Forbidden != "" }},
 	{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(_ api.Host, p api.Peer) bool { return p.Silent }},
 	{peerDropped, "This host drops all the data that comes from %s.", func(_ api.Host, p api.Peer) bool { return p.Dropping != "" }},
 	{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(_ api.Host, p api.Peer) bool {

@@ -9,6 +9,12 @@ import (
 	"laneway/internal/api"
 )
 
+const peerForbidden check = "peer_forbidden"
+
+func fixForbidden(remote netip.AddrPort) string {
+	return fmt.Sprintf("on this host, check lanes.links.never and lighthouse.remote_allow_list, and run: ip route get %s", remote.Addr().WithZone(""))
+}
+
 // Routes checks that the kernel sends peers' overlay addresses into the device, and their real
 // addresses past it. mark is listen.so_mark. The host must have a device.
 func Routes(s *api.Status, mark uint32) api.Finding {

@@ -264,7 +264,10 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		k.manager.Hasten()
 		k.manager.Opened(k.paths.get(e.From, &k.base().RTT))
 	}
-	k.echoes.add(msg, e.From, e.Stamp, now)
+	// An echo by any path would tell the peer that this one works.
+	if e.From.Relay != nil || k.paths.allow(e.From.Addr.Addr()) && !k.host.Links.Barred(e.From.Local) {
+		k.echoes.add(msg, e.From, e.Stamp, now)
+	}
 	if msg.Report != nil {
 		k.echoes.asked = true
 		k.heardReport(msg.Report, e.Stamp, now)
@@ -339,6 +342,9 @@ func (k *driver) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time
 
 // send returns when the message left.
 func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
+	if !k.paths.permitted(route) {
+		return now
+	}
 	b := msg.Append(k.host.buf[:0])
 	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
 	k.host.buf = b

@@ -199,10 +199,11 @@ func (m *Manager) inOrder() []*driver {
 
 // SetLinks takes the host's links, which have changed or whose routes have.
 func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
-	changed := !slices.Equal(m.host.Links.Offer(nil), links.Offer(nil))
+	old := m.host.Links
+	changed := !slices.Equal(old.Offer(nil), links.Offer(nil))
 	m.host.Links = links
 	for _, k := range m.inOrder() {
-		if k.obeyRoutes(now) || changed {
+		if k.obeyRoutes(old, now) || changed {
 			k.paths.refreshes = path.Backoff{}
 			k.refreshPairs(now)
 			k.wake(now)

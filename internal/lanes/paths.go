@@ -21,6 +21,8 @@ type pathSet struct {
 	// allow says whether the peer may be sent to at an address.
 	allow   func(netip.Addr) bool
 	primary plane.Path
+	// onceChosen is the last source of a primary path that was also the kernel's choice.
+	onceChosen netip.Addr
 	// listenPort and offer are what the peer has declared.
 	listenPort uint16
 	offer      []wire.Address
@@ -131,15 +133,20 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 			pr.route, pr.theirCost, pr.offered = route, theirCost, offered
 		}
 	}
+	chosen := links.Source(ps.primary.Addr)
+	if chosen == ps.primary.Local {
+		ps.onceChosen = chosen
+	}
 	for _, route := range links.Routes(ps.primary.Addr) {
-		// Another address on the primary path's link would add nothing.
-		if route.Link != ps.primary.Link || links.Cost(ps.primary) == uplink.Gone {
+		// Another address on the primary path's link adds nothing, unless the kernel has come to prefer it, as when the link is renumbered.
+		if route.Link != ps.primary.Link || route.Local == chosen && ps.onceChosen == ps.primary.Local || links.Cost(ps.primary) == uplink.Gone {
 			add(route, primary.theirCost, primary.offered)
 		}
 	}
 	theirs := []netip.AddrPort{ps.primary.Addr}
 	addRemote := func(to netip.AddrPort, theirCost int, offered bool) {
-		if !to.Addr().IsGlobalUnicast() || !ps.allow(to.Addr()) || slices.ContainsFunc(theirs, func(a netip.AddrPort) bool { return a.Addr() == to.Addr() }) {
+		if !to.Addr().IsGlobalUnicast() || !ps.allow(to.Addr()) || len(links.Routes(to)) == 0 ||
+			slices.ContainsFunc(theirs, func(a netip.AddrPort) bool { return a.Addr() == to.Addr() }) {
 			return
 		}
 		theirs = append(theirs, to)
@@ -194,16 +201,21 @@ func (ps *pathSet) ownCost(route plane.Path) uint8 {
 	return uint8(ps.host.Links.Cost(ps.listening(route)))
 }
 
-// forbidden reports whether the routing table rules a route out. The primary path's addresses may be ones that only the peer has chosen.
+// permitted reports whether anything at all may be sent on a route.
+func (ps *pathSet) permitted(route plane.Path) bool {
+	return route.Relay != nil || ps.ownCost(route) != uplink.Gone && ps.allow(route.Addr.Addr())
+}
+
+// forbidden reports whether a lane must leave a route. The primary path's addresses may be ones that only the peer has chosen.
 func (ps *pathSet) forbidden(route plane.Path) bool {
 	if samePair(route, ps.primary) {
-		return route != ps.primary && ps.ownCost(route) == uplink.Gone
+		return route != ps.primary && !ps.permitted(route)
 	}
-	return !ps.host.Links.Chosen(ps.listening(route))
+	return !ps.host.Links.Chosen(ps.listening(route)) || !ps.allow(route.Addr.Addr())
 }
 
 func (ps *pathSet) cost(pr *pair) int {
-	if pr == nil {
+	if pr == nil || pr.route.Relay == nil && !ps.allow(pr.route.Addr.Addr()) {
 		return uplink.Unusable
 	}
 	return ps.host.Links.PairCost(pr.route, pr.theirCost)
@@ -222,7 +234,7 @@ func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {
 			return old != ps.pairs[0] && len(old.learnt) > 0 && !old.offered && old.silent(now.Add(-idleClose))
 		})
 	}
-	if pr == nil && len(ps.pairs) < maxPairs && !ps.forbidden(from) && ps.allow(from.Addr.Addr()) {
+	if pr == nil && len(ps.pairs) < maxPairs && !ps.forbidden(from) {
 		pr = ps.add(ps.listening(from))
 	}
 	if pr == nil {

@@ -31,13 +31,18 @@ func (k *driver) refreshPairs(now mono.Time) {
 	k.paths.refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
 }
 
-// obeyRoutes takes the lanes off the paths that the routing table no longer allows, and reports whether any has moved.
-func (k *driver) obeyRoutes(now mono.Time) bool {
+// obeyRoutes takes the lanes off the paths that are no longer allowed, or that have
+// begun to follow the kernel onto another link since old. It reports whether there is work for a step.
+func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 	ps, moved := &k.paths, k.paths.primary != k.tunnel.Path()
 	k.followPrimary(now)
-	k.failover.resume = slices.DeleteFunc(k.failover.resume, ps.forbidden)
+	wrong := func(route plane.Path) bool {
+		listening := ps.listening(route)
+		return ps.forbidden(route) || route != ps.primary && k.host.Links.Strays(listening) && !old.Strays(listening)
+	}
+	k.failover.resume = slices.DeleteFunc(k.failover.resume, wrong)
 	for _, l := range slices.Backward(k.lanes) {
-		if l.path == nil || !ps.forbidden(l.path.Route) {
+		if l.path == nil || !wrong(l.path.Route) {
 			continue
 		}
 		var to *path.Path
@@ -49,6 +54,10 @@ func (k *driver) obeyRoutes(now mono.Time) bool {
 	}
 	if moved {
 		k.forgetPaths()
+	}
+	if !ps.permitted(k.base().Route) {
+		k.base().MarkPotentiallyFailed() // so that a search looks for another pair
+		return true
 	}
 	return moved
 }

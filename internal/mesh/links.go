@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -21,24 +22,39 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 	old := m.self.links
 	m.self.links = links
 	m.advertise(nil, now)
-	for _, t := range m.table.all() {
-		m.reroute(t, old, now)
-	}
-	m.lanes.SetLinks(links, now)
+	m.rerouteAll(old, now)
 }
 
-// reroute moves a tunnel whose route is no longer allowed, or has become worse than another.
+// rerouteAll holds the tunnels to the links and the allow list. old is the links that their paths were chosen by.
+func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
+	for _, t := range m.table.all() {
+		m.reroute(t, old, now)
+		was := t.Forbidden()
+		if t.Reconsider(); t.Forbidden() && !was && t.primary() {
+			m.nebulaPaths.check(t, now)
+			if allow(m.out.logLimit, now) {
+				m.out.log.Warn("Stopped sending to a peer's address", "peer", t.cert.Name, "remote", t.Path().Addr, "why", m.self.whyNot(t))
+			}
+		}
+	}
+	m.lanes.SetLinks(m.self.links, now)
+}
+
+// reroute moves a tunnel whose route is no longer allowed, has become worse than another, or would follow the kernel onto another link.
 // Lanes find a better route among those allowed by themselves, and prove it first.
 func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 	links, current := m.self.links, t.Path()
-	cost := links.Cost(current)
-	if cost != uplink.Gone && (t.Laneway() && links.Chosen(current) || cost <= old.Cost(current)) {
-		return
+	to := current
+	if links.Strays(current) && !old.Strays(current) {
+		to = links.Held(current)
 	}
-	switch to := m.self.cheaper(current); {
-	case to == current:
+	if cost := links.Cost(to); cost == uplink.Gone || (!t.Laneway() || !links.Chosen(to)) && cost > old.Cost(current) {
+		to = m.self.cheaper(to)
+	}
+	switch {
+	case to == current || links.Cost(to) == uplink.Gone:
 	case t.primary():
-		if cost != uplink.Gone {
+		if links.Cost(current) != uplink.Gone {
 			m.nebulaPaths.drain(t, now)
 		}
 		m.roaming.migrate(t, to, "the links or routes changed", now)
@@ -54,6 +70,7 @@ func (n *nebulaPaths) obeyRoutes(t *tunnel, now mono.Time) {
 			t.move(to, now)
 			t.nebula.monitor.Need()
 		}
+		t.Reconsider()
 	}
 }
 
@@ -112,7 +129,8 @@ func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
 		}
 	}
 	return slices.DeleteFunc(pairs, func(p plane.Path) bool {
-		return links.MayLoop(p, current) || !costly && links.PairCost(p, 0) > links.PairCost(current, 0)
+		return links.MayLoop(p, current) || !m.self.allows(t.cert.Addrs, p.Addr.Addr()) ||
+			!costly && !t.Forbidden() && links.PairCost(p, 0) > links.PairCost(current, 0)
 	})
 }
 
@@ -124,20 +142,47 @@ func (m *Mesh) remotes(pt *plane.Tunnel) []netip.AddrPort {
 	return nil
 }
 
-// cheaper returns a route to the same address from a link that costs less, or else the one given, held to no link if that is not allowed.
+// cheaper returns a route to the same address that costs less, or else the one given.
 func (l *self) cheaper(route plane.Path) plane.Path {
 	if cost := l.links.Cost(route); cost > 0 {
 		if best := l.routes(route.Addr, 1); len(best) > 0 && l.links.Cost(best[0]) < cost {
 			return best[0]
-		} else if cost == uplink.Gone {
-			route.Link = 0 // which leaves the kernel to refuse it
+		} else if answer := l.links.Answer(route); l.links.Cost(answer) < cost {
+			return answer
 		}
 	}
 	return route
 }
 
-// reachable reports whether a peer may be sent to at an underlay address, by a route that stays outside the overlay.
-func (l *self) reachable(t *tunnel, remote netip.Addr) bool {
-	return l.cfg.Lighthouse.RemoteAllow.AllowAll(t.cert.Addrs, remote) && !l.id.InOverlay(remote) &&
-		len(l.links.Routes(netip.AddrPortFrom(remote, t.Path().Addr.Port()))) > 0
+// allows reports whether the peer with some overlay addresses may be sent to at an underlay address, whatever the routes.
+func (l *self) allows(peer []netip.Addr, remote netip.Addr) bool {
+	return l.cfg.Lighthouse.RemoteAllow.AllowAll(peer, remote) && !l.id.InOverlay(remote)
+}
+
+// permits is the one test of a direct path, for the routes, lanes.links.never and the allow list. It is the plane's Permit.
+func (m *Mesh) permits(peer []netip.Addr, path plane.Path) bool {
+	if there := m.table.byUnderlay[path.Addr]; peer == nil && len(there) == 1 {
+		peer = there[0].cert.Addrs
+	}
+	return m.self.allows(peer, path.Addr.Addr()) && m.self.links.Cost(path) != uplink.Gone
+}
+
+// whyNot says why nothing is sent on a tunnel's primary path, and is empty if that is permitted.
+func (l *self) whyNot(t *tunnel) string {
+	switch to := t.Path().Addr; {
+	case !t.Forbidden():
+		return ""
+	case !l.allows(t.cert.Addrs, to.Addr()):
+		return "lighthouse.remote_allow_list refuses it"
+	default:
+		return cmp.Or(l.links.WhyNot(to), "the routes have changed")
+	}
+}
+
+// whyNone says why none of a host's addresses can be called, and is empty if one can.
+func (l *self) whyNone(remotes []netip.AddrPort) string {
+	if len(remotes) == 0 || slices.ContainsFunc(remotes, func(to netip.AddrPort) bool { return l.links.WhyNot(to) == "" }) {
+		return ""
+	}
+	return l.links.WhyNot(remotes[0])
 }

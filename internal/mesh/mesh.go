@@ -87,6 +87,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	if o.Config.Lighthouse.AmLighthouse {
 		o.Plane.SetQueryHandlers(func() plane.QueryHandler { return m.discovery.NewQueryHandler().Answer })
 	}
+	o.Plane.SetPermit(m.permits)
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
@@ -110,7 +111,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		Remotes: m.remotes,
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
-			return t != nil && m.self.reachable(t, remote)
+			return t != nil && m.self.allows(t.cert.Addrs, remote)
 		},
 	})
 	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted}
@@ -254,6 +255,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	m.self.cfg, m.self.id, m.self.host = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
+	m.rerouteAll(m.self.links, now)
 	m.relays.forwardAll()
 	for _, t := range m.table.all() {
 		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {

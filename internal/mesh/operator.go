@@ -44,7 +44,7 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(),
+		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(), Forbidden: m.self.whyNot(t),
 		Suspect:  t.liveness.symptom != healthy && t.liveness.tests > quickTests,
 		Activity: t.Activity(), Moves: slices.Clone(t.roaming.moves), FullCap: t.FullCap(now),
 	}
@@ -90,6 +90,9 @@ func (d *dialer) status(dl *dial) PendingStatus {
 	s := PendingStatus{
 		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts,
 		Remotes: slices.Clone(dl.tried), Relays: d.discovery.Relays(dl.addr),
+	}
+	if len(s.Relays) == 0 || !d.self.cfg.Relay.UseRelays {
+		s.Forbidden = d.self.whyNone(s.Remotes)
 	}
 	if dl.lastErr != nil {
 		s.LastError = dl.lastErr.Error()

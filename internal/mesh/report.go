@@ -39,6 +39,8 @@ type PeerStatus struct {
 	Relay  netip.Addr
 	// RTT is that of the handshake or the last test request, or 0 if unknown.
 	RTT time.Duration
+	// Forbidden says why this host sends nothing to Remote, if it does not.
+	Forbidden string
 	// Suspect says that a test request is overdue.
 	Suspect bool
 	// Dropping is the reason for which this host has lately dropped all the peer's data, or "".
@@ -62,6 +64,8 @@ type PendingStatus struct {
 	Relays   []netip.Addr
 	// LastError says why the latest reply was refused, if one was.
 	LastError string
+	// Forbidden says why this host sends nothing to the first of Remotes, if it sends to none.
+	Forbidden string
 	// Failed says that a handshake with Addr has timed out in the last minute.
 	Failed bool
 }

@@ -11,6 +11,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -117,7 +118,8 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 }
 
 func (r *roaming) allows(t *tunnel, from plane.Path) bool {
-	return !r.self.links.Barred(from.Local) && r.self.reachable(t, from.Addr.Addr())
+	links, remote := r.self.links, from.Addr.Addr()
+	return links.Cost(from) != uplink.Gone && r.self.allows(t.cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, t.Path().Addr.Port()))) > 0
 }
 
 // answerTest replies to a test request. One that came straight from the peer is answered that way, if it is looking for a path.

@@ -177,6 +177,7 @@ func (tb *table) insert(t *tunnel) {
 	t.peer.tunnels = append(t.peer.tunnels, t)
 	tb.byLocal[t.LocalIndex()] = t
 	tb.byRemote.add(t.RemoteIndex(), t)
+	t.Reconsider()
 }
 
 // setPrimary makes t, which may be nil, the tunnel that p is sent to on.

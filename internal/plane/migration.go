@@ -96,7 +96,7 @@ func (h *migration) keepTests(c *sendBatch, datagrams [][]byte) {
 	}
 	h.holding, h.cut, h.tests, h.drained = true, true, nil, c.leg.lane.tunnel.serial
 	for _, d := range datagrams {
-		test := &sendBatch{count: 1, path: c.path}
+		test := &sendBatch{count: 1, path: c.path, leg: c.leg}
 		test.add(d)
 		h.tests = append(h.tests, test)
 	}

@@ -14,6 +14,8 @@ type ownSender struct {
 	mu   sync.Mutex
 	out  *Outbound
 	body []byte
+	// permit is nil if all paths are permitted.
+	permit Permit
 	// waited sends what has waited for a tunnel. It is the control goroutine's, and needs no lock.
 	waited *Outbound
 }
@@ -42,7 +44,9 @@ func (t *Tunnel) SendAlong(other *Tunnel, typ wire.Type, sub wire.Subtype, body 
 
 // SendOn is Send on the given path, to which the peer may roam.
 func (t *Tunnel) SendOn(path Path, typ wire.Type, sub wire.Subtype, body []byte, now mono.Time) {
-	t.message(t.nebulaTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
+	if t.plane.permits(t.addrs, path) {
+		t.message(t.nebulaTx, &path, wire.Header{Type: typ, Subtype: sub, Reserved: t.flags(&path) &^ wire.FlagAway}, body, now)
+	}
 }
 
 // ControlOverhead is what SendControl adds to a body, beside wire.Overhead.
@@ -89,6 +93,9 @@ func (p *Plane) declareEpoch(t *Tunnel, now mono.Time) {
 
 // SendRaw sends a datagram as it is, in a frame if the path is relayed.
 func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
+	if !p.permits(nil, path) {
+		return
+	}
 	p.own.mu.Lock()
 	defer p.own.mu.Unlock()
 	w := &p.own.out.writer

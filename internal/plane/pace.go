@@ -126,7 +126,7 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *
 			return false
 		}
 		b, _ = bursts.Get().(*sendBatch)
-		b.path, b.count = of.path, 0
+		b.path, b.leg, b.count = of.path, of.leg, 0
 		*queue = append(*queue, b)
 		all.bursts.Add(1)
 	}

@@ -158,6 +158,10 @@ func (w *writer) emit(c *sendBatch, now mono.Time) {
 		clear(inner)
 		return
 	}
+	if c.leg.lane.tunnel.forbids(&c.path) {
+		w.plane.drop(DropForbidden, c.count)
+		return
+	}
 	w.transmit(&c.path, c.finish(), now)
 }
 

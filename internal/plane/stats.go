@@ -22,6 +22,7 @@ const (
 	DropRateCap
 	DropPacing
 	DropGaveWay
+	DropForbidden
 	DropSendFailed
 
 	DropBadHeader
@@ -53,7 +54,7 @@ var dropNames = [NumDrops]string{
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
-	DropRateCap: "rate_cap",
+	DropRateCap: "rate_cap", DropForbidden: "forbidden",
 }
 
 // String returns the reason's name in status and metrics.

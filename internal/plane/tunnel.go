@@ -49,6 +49,7 @@ type Tunnel struct {
 	initiator bool
 	offer     *wire.Offer
 	path      atomic.Pointer[Path]
+	forbidden atomic.Pointer[Path] // see Reconsider
 
 	// nebulaTx and nebulaRx are Nebula's session. They carry a Nebula peer's data, and any peer's messages.
 	nebulaTx *sender

@@ -37,7 +37,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	owner, own := s.ownerOn(source, sourced.Links), source == chosen.Source
 	switch {
 	case !listensOn(s.host, source):
-		return forbidden("listen.host is not of its family")
+		return forbidden(whyFamily)
 	case chosen.Unknown || sourced.Unknown:
 		return egress{unknown: true}
 	case chosen.refuses():
@@ -48,7 +48,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 		return forbidden(whyMissing)
 	case sourced.refuses():
 		return forbidden(whyRefused)
-	case owner != nil && owner.Cost == Gone && !(own && owner.Role == Down):
+	case owner != nil && owner.Cost == Gone && (!own || owner.Role != Down):
 		return owner.closed()
 	}
 	hops := s.byCost(sourced.Links)
@@ -70,10 +70,15 @@ func (s *Set) lacks(source netip.Addr) bool {
 	return !route.Local && !route.Unknown
 }
 
-const whyMissing, whyRefused = "there is no route to it", "a route or a rule refuses it"
+// Reasons why an address is not sent to.
+const (
+	whyMissing = "there is no route to it"
+	whyRefused = "a route or a rule refuses it"
+	whyFamily  = "listen.host is of the other family"
+)
 
 func (l *Link) closed() egress {
-	return forbidden("the route takes %s, and %s", l.Name, l.Why)
+	return forbidden("its route takes %s, which carries nothing (%s)", l.Name, l.Why)
 }
 
 // ownerOn returns the link that has an address, which of several is the one that a route leaves by.

@@ -76,6 +76,33 @@ func (s *Set) Cost(route underlay.Path) int {
 	return e.cost
 }
 
+// Strays reports whether a route that is held to no link may leave by another than the one that it would be held to.
+func (s *Set) Strays(route underlay.Path) bool {
+	return s.router != nil && route.Local.IsValid() && route.Relay == nil && route.Link == 0 && s.egress(route.Local, route.Addr).strays
+}
+
+// Held returns a route that Strays, held to its link.
+func (s *Set) Held(route underlay.Path) underlay.Path {
+	route.Link = s.egress(route.Local, route.Addr).link
+	return route
+}
+
+// WhyNot says why Routes has none to an address, and is empty if it has some.
+func (s *Set) WhyNot(to netip.AddrPort) string {
+	if len(s.Routes(to)) > 0 {
+		return ""
+	}
+	switch chosen := s.choice(to); {
+	case s.host != netip.IPv6Unspecified() && s.host.Is4() != to.Addr().Is4():
+		return whyFamily
+	case chosen.refuses():
+		return whyRefused
+	case chosen.Source.IsValid():
+		return cmp.Or(s.egress(chosen.Source, to).why, whyMissing)
+	}
+	return whyMissing
+}
+
 // Chosen reports whether this host may take a route unasked, and not only to answer a call.
 func (s *Set) Chosen(route underlay.Path) bool { return s.Cost(route) < strayCost }
 
@@ -138,6 +165,14 @@ func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 	}
 	slices.SortStableFunc(routes, func(a, b underlay.Path) int { return cmp.Compare(s.Cost(a), s.Cost(b)) })
 	return routes
+}
+
+// Source returns the address that the kernel would send from.
+func (s *Set) Source(to netip.AddrPort) netip.Addr {
+	if s.router == nil {
+		return netip.Addr{}
+	}
+	return s.choice(to).Source
 }
 
 // sourceFor returns the offered address that suits a destination best, if any is of its family.

@@ -1,0 +1,21 @@
+# Traffic went where the routes, `never` or the allow list forbade it
+
+**Found by** two testers, which are models: `hosts-around-refusing-route`, `hosts-never-link-carries`, `hosts-overlay-loop`, `guards-barred-address-keeps-lanes` and
+`guards-barred-address-gets-lanes`. A reviewer, also a model, listed five more places that sent to a barred address.
+
+**How it showed.** A live tunnel went on around a black hole by a source rule, over a `never` link, to an address that a reload had barred, and into its own device, where a
+Nebula peer's datagrams looped 100,000 times a second. `status` saw no problem. Where nothing was sent, it said that the peer was down.
+
+**Cause.** There was no way to stop a tunnel. One with no allowed route was "left to the kernel to refuse", which knows nothing of `never`, the allow list or loops.
+A path that was held to no link was priced by its source's link, whichever link the kernel took. The allow list was asked only of new pairs, and probes were echoed before it was.
+
+**Fix.** `Mesh.permits` is the one test of a direct path. The plane asks it before a message on a chosen path, and keeps its verdict on each tunnel's primary path, which is renewed
+when the tunnel is made, at each change of the links and at a reload. Lanes ask the same before each message, and leave what is forbidden. A path that is not held is priced by the worst link that the
+kernel may take. Drops count as `forbidden`, and `status` gives the reason.
+
+**Cost.** One atomic load for each batch sent. After a route or a carrier returns, sending resumes with the next look at the links, about 0.2 s later.
+
+**What went wrong on the way.** The pacer's copies of a batch did not name their tunnel, so the first version crashed on any Nebula peer.
+Dropping all lane control from a barred address was rejected, as the peer's reports come that way until it has moved. Only the echo is withheld.
+
+**Tests.** `TestNothingIsSentWhereItIsForbidden`, `TestProbesFromABarredAddressAreNotAnswered` and `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` (e2e).
