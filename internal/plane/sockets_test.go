@@ -149,7 +149,7 @@ func TestRelayKeepsANebulasOrderWhenItsHopChangesPath(t *testing.T) {
 		w.flow()
 	}
 	ten := func() []datagram { flow.sendPaced(10); return w.take() }
-	forwarded := func() uint64 { return s.hop.b.Stats().Traffic.TxPackets }
+	forwarded := func() uint64 { return s.hop.b.Stats().TxPackets }
 	onPort(0, ten())
 
 	slow, quick := ten(), ten()
