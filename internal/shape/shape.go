@@ -18,6 +18,8 @@ const (
 	slack = 4 * time.Millisecond
 	// maxDebt bounds the wait after traffic that was charged but never queued.
 	maxDebt = time.Second
+	// Such traffic cannot take the whole rate: what is queued keeps one part in leastShare.
+	leastShare = 8
 
 	// A queue has room for roomTime at its rate, within these bounds in bytes.
 	roomTime         = 100 * time.Millisecond
@@ -36,6 +38,8 @@ type Queue[B any] struct {
 	free mono.Time
 	// paced is the same for what has left the queue, which may be charged only later.
 	paced mono.Time
+	// owed is the same again at the least share of the rate, and so when the next batch may leave however much is charged.
+	owed mono.Time
 	// full is until when the queue counts as Full.
 	full  mono.Time
 	turns turns[*peer[B]]
@@ -97,7 +101,7 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.T
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now})
 	q.hold(f, size+batchOverhead)
-	return max(q.free, q.paced, now)
+	return max(q.due(), now)
 }
 
 func (q *Queue[B]) hold(f *Flow[B], bytes int) {
@@ -111,8 +115,10 @@ func (q *Queue[B]) Due() mono.Time {
 	if q.held == 0 {
 		return mono.Never
 	}
-	return max(q.free, q.paced)
+	return q.due()
 }
+
+func (q *Queue[B]) due() mono.Time { return max(min(q.free, q.owed), q.paced) }
 
 // Pop removes the batch whose turn it is. If its flow must slow down, the batch is first given
 // to signal, which marks or drops a packet. What is dropped does not count against the flow's share.
@@ -155,7 +161,10 @@ func (q *Queue[B]) Full(now mono.Time) bool {
 func (q *Queue[B]) Charge(bytes int, now mono.Time) { q.advance(&q.free, bytes, now) }
 
 // Pace counts bytes that have left the queue. It keeps the queue to its rate while they are held up on their way to Charge.
-func (q *Queue[B]) Pace(bytes int, now mono.Time) { q.advance(&q.paced, bytes, now) }
+func (q *Queue[B]) Pace(bytes int, now mono.Time) {
+	q.advance(&q.paced, bytes, now)
+	q.advance(&q.owed, leastShare*bytes, now)
+}
 
 func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
 	q.mu.Lock()

@@ -85,6 +85,7 @@ func startProcess(h *Host) (*process, error) {
 		Notify: func(e plane.Event) bool { p.events = append(p.events, e); return true },
 	})
 	p.plane.SetUnread(p.unread)
+	p.plane.SetCaps(cfg.Listen.RateCaps)
 	p.ingress, p.outbound, p.inbound = p.plane.NewIngress(), p.plane.NewOutbound(p), p.plane.NewInbound(p)
 	p.mesh, err = mesh.New(mesh.Options{
 		Config: &cfg, Identity: id, Plane: p.plane, Ports: p.ports, AsNebula: h.Nebula, RekeyPackets: h.RekeyPackets,
