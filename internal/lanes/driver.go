@@ -59,7 +59,7 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	k.paths.setPrimary(base.Path())
 	base.path = k.paths.get(base.Path(), &path.RTT{})
 	base.path.InUse = true
-	k.mtu.full = h.MTU(t)
+	k.fitDevice()
 	if t.Initiator() {
 		k.greeting.peer.Lanes, k.paths.listenPort = t.Offer().Lanes, t.Offer().Port
 	}
@@ -82,7 +82,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
 	k.mtu.limit, k.mtu.searched = old.mtu.limit, old.mtu.searched
-	k.tunnel.SetMTU(k.mtu.limit)
+	k.fitDevice()
 }
 
 // routes returns those that the lanes beside the base have, or last had.

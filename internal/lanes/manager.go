@@ -188,7 +188,7 @@ func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 func (m *Manager) Configure(s Settings, now mono.Time) {
 	m.host.Settings = s
 	for _, k := range m.inOrder() {
-		k.mtu.full = m.host.MTU(k.tunnel)
+		k.fitDevice()
 		k.wake(now)
 	}
 }

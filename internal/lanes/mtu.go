@@ -69,6 +69,21 @@ func (m *pathMTU) next(cheaper bool) []int {
 	return nil
 }
 
+// fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
+// are sliced too: nothing longer is sent than is probed.
+func (k *driver) fitDevice() {
+	k.mtu.full = k.host.MTU(k.tunnel)
+	k.tunnel.SetMTU(k.mtu.size())
+}
+
+// narrow returns the width of a path that is narrower than the peer's routes, or else 0.
+func (m *pathMTU) narrow() int {
+	if m.limit < m.full {
+		return m.limit
+	}
+	return 0
+}
+
 // searchMTU begins a search on a path, unless one has only just begun.
 func (k *driver) searchMTU(p *path.Path, now mono.Time) {
 	if k.mtu.on == nil && now.Sub(k.mtu.searched) > slowInterval/4 {
@@ -88,7 +103,7 @@ func (k *driver) sizeMTU(now mono.Time) {
 	}
 	if before := m.limit; m.on != nil && now >= m.due {
 		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route)), now); m.limit != before {
-			k.tunnel.SetMTU(m.limit)
+			k.tunnel.SetMTU(m.size())
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
 				if l.path != nil && l.path.Answered >= k.manager.ProbedSince(l.path) { // a silent path is no better for shorter packets

@@ -104,7 +104,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	}
 	k.readLoads(now)
 	s := Status{
-		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.limit, Base: k.laneStatus(k.lanes[0], now),
+		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
 		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
 	s.TxLoss, s.RxLoss = k.summary.txLoss.steady(now), k.summary.rxLoss.steady(now)
