@@ -237,3 +237,22 @@ func TestANewCABringsBackAnExpiredFleet(t *testing.T) {
 	b.must(fleetScript(t, "A new CA"), "skip=lost")
 	b.wantCurrent()
 }
+
+func TestADirectoryFromABackupUndoesNothing(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	const update = ". ./fleet.sh; update render"
+	b.must("echo 'pki: {blocklist: []}' >blocklist.yml; " + update + " && cp -r . ../backup")
+	b.must("rm blocklist.yml\n"+fleetScript(t, "Revocation"), "lost=lost")
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	if b.fails(update, "older than"); b.host().BlocklistEntries != 1 {
+		t.Error("the revoked host is admitted again")
+	}
+	b.must(strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), "host=render")
+	if b.must(update); b.host().BlocklistEntries != 1 {
+		t.Error("the page's way to go on lost the host's blocklist")
+	}
+	if b.must("echo 'pki: {blocklist: []}' >blocklist.yml; " + update); b.host().BlocklistEntries != 0 {
+		t.Error("the list cannot be shortened on purpose")
+	}
+}
