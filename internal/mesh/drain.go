@@ -56,9 +56,9 @@ func (n *nebulaPaths) drained(p *peer, now mono.Time) {
 // undrained ends a drain that was never answered. Its move is then a forced one.
 func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
 	if t := p.drain.tunnel; !t.primary() {
-		n.refuseStragglers(t, now)
+		t.refuseStragglers(p.primary.Path(), now)
 	} else if t.Path() != p.drain.path {
-		t.FailOver(t.Path(), false, 0, now)
+		t.failOver(t.Path(), false, 0, now)
 	}
 	n.drained(p, now)
 }
@@ -69,7 +69,7 @@ func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
 	switch {
 	case old.stage != live || old.Path() == t.Path() || old.Laneway() || t.Laneway() || n.self.asNebula:
 	case old.peer.drain.tunnel == nil:
-		n.refuseStragglers(old, now)
+		old.refuseStragglers(t.Path(), now)
 	case len(old.relays.byFar) > 0 && !t.relayed(): // so that its entries move between two hops on one path
 		old.SetPath(t.Path())
 		old.nebula.spare.Moved()
@@ -77,19 +77,29 @@ func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
 }
 
 // refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
-func (n *nebulaPaths) refuseStragglers(old *tunnel, now mono.Time) {
-	if old.flowing(path.MaxQueue, now) {
-		to := old.peer.primary.Path()
-		old.FailOver(to, false, now, now)
-		n.out.testOn(old, to, now)
+func (t *tunnel) refuseStragglers(to plane.Path, now mono.Time) {
+	if t.flowing(path.MaxQueue, now) {
+		t.FailOver(to, false, now, now)
+		t.nebula.spare.Moved()
+		t.nebula.test(to, now)
 	}
+}
+
+// failOver is FailOver for a primary. The tunnels that it has replaced may have data on the old path too.
+func (t *tunnel) failOver(to plane.Path, delivers bool, since, now mono.Time) {
+	for _, spare := range t.peer.tunnels {
+		if spare != t && spare.nebula.test != nil && spare.Path() != to && (to.Relay == nil || len(spare.relays.byFar) == 0) {
+			spare.refuseStragglers(to, now)
+		}
+	}
+	t.FailOver(to, delivers, since, now)
 }
 
 // move is SetPath for a tunnel that may carry data. Unless a drain has begun, a Nebula peer will refuse what comes late on the old path.
 func (t *tunnel) move(to plane.Path, now mono.Time) {
 	if t.nebula.monitor != nil && t.peer.drain.tunnel == nil && to != t.Path() {
 		t.relist(to)
-		t.FailOver(to, true, t.nebula.monitor.Proven(), now)
+		t.failOver(to, true, t.nebula.monitor.Proven(), now)
 	}
 	t.SetPath(to)
 }

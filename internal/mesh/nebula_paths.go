@@ -31,6 +31,8 @@ type nebulaPathState struct {
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
+	// test sends a test on a path. It is nil unless the tunnel has been the primary to a Nebula peer.
+	test func(plane.Path, mono.Time)
 }
 
 // nebulaPaths gives each primary tunnel to a Nebula peer a compat.Monitor, and carries out its plans.
@@ -66,6 +68,7 @@ func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}
+	s.test = func(to plane.Path, now mono.Time) { n.out.testOn(t, to, now) }
 	t.ExpectProbes(s.prefix)
 	s.step = n.timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.rtt)
@@ -146,7 +149,7 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 			n.drain(t, now)
 			t.Tunnel.SetPath(a.Route)
 		} else {
-			t.FailOver(a.Route, a.Delivers, a.Since, now)
+			t.failOver(a.Route, a.Delivers, a.Since, now)
 		}
 	case compat.Moved:
 		n.out.count.PortMoves++

@@ -32,6 +32,7 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
+	swept bool // it has been through one sweep
 }
 
 // Expect says that a handshake with this local index awaits its reply.
@@ -52,11 +53,11 @@ func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.put(
 // UnexpectProbes undoes ExpectProbes.
 func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.remove(prefix, t) }
 
-// keepEarly returns false if the index has just become known.
+// keepEarly returns false if no handshake awaits the index, or one has just made its tunnel.
 func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
 	e := &p.early
 	if e.expected.get(index) == nil {
-		return p.sessions.get(index) == nil
+		return false
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -64,10 +65,11 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
 		return false
 	}
 	if len(e.kept) == maxEarly {
+		p.drop(DropUnknownIndex, 1)
 		e.kept[0] = earlyDatagram{}
 		e.kept = e.kept[1:]
 	}
-	e.kept = append(e.kept, earlyDatagram{index, bytes.Clone(b), *from})
+	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from})
 	return true
 }
 
@@ -88,8 +90,17 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	return p.sessions.put(t.base.local, t.base)
 }
 
+// sweep drops what has waited since the last one.
 func (e *early) sweep() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.kept = nil
+	var young []earlyDatagram
+	for _, d := range e.kept {
+		if !d.swept {
+			d.swept = true
+			young = append(young, d)
+		}
+	}
+	e.in.plane.drop(DropUnknownIndex, len(e.kept)-len(young))
+	e.kept = young
 }

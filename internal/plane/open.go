@@ -106,11 +106,16 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		d.ecn = ecn
 	}
 	fresh := in.find(&d)
-	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram && !p.keepEarly(h.Index, b, from) {
+	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram {
+		if p.keepEarly(h.Index, b, from) {
+			p.reportStray(h, b, from, now)
+			return
+		}
 		in.find(&d)
 	}
 	if d.rx == nil {
-		p.stray(h, b, from, now)
+		p.drop(DropUnknownIndex, 1)
+		p.reportStray(h, b, from, now)
 		return
 	}
 	if _, ok := d.rx.key.AEAD.(gcm.Batcher); ok && !fresh && d.relay == nil {
@@ -207,8 +212,7 @@ func (in *Inbound) find(d *datagram) (fresh bool) {
 	return false
 }
 
-func (p *Plane) stray(h wire.Header, b []byte, from *Path, now mono.Time) {
-	p.drop(DropUnknownIndex, 1)
+func (p *Plane) reportStray(h wire.Header, b []byte, from *Path, now mono.Time) {
 	if from.Relay != nil || !p.mayReport(h.Index, now) {
 		return
 	}

@@ -1,0 +1,35 @@
+package plane_test
+
+import (
+	"testing"
+
+	"laneway/internal/firewall"
+	"laneway/internal/plane"
+)
+
+func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
+	for sweeps, lost := range []int{0, 0, 5} {
+		w := newWorld(t)
+		a, b := w.start(1), w.start(2)
+		forth, back := keys(1)
+		spec := func(peer *host) plane.TunnelSpec {
+			return plane.TunnelSpec{Addrs: peer.peer.Addrs, Peer: firewall.PeerOf(peer.peer), Path: peer.via(0)}
+		}
+		atA, atB := spec(b), spec(a)
+		atA.LocalIndex, atA.RemoteIndex, atA.Send, atA.Recv, atA.Initiator = 1, 2, forth, back, true
+		atB.LocalIndex, atB.RemoteIndex, atB.Send, atB.Recv = 2, 1, back, forth
+		a.Expect(1)
+		b.SetPrimary(must(b.AddTunnel(atB, w.now)), w.now)
+		flow := newStream(b, a)
+		flow.sendPaced(5)
+		w.flow()
+		for range sweeps {
+			a.Sweep(w.now)
+		}
+		must(a.AddTunnel(atA, w.now))
+		flow.expectLost(lost)
+		if got := a.Stats().Drops[plane.DropUnknownIndex]; got != uint64(lost) {
+			t.Errorf("after %d sweeps, %d datagrams were counted as dropped, want %d", sweeps, got, lost)
+		}
+	}
+}
