@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
+
+var relayedUDP = traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}}
 
 // relayedSite has a lighthouse, a relay, and hosts that have met both and can reach each other only through the relay.
 func relayedSite(t *testing.T, o lab.Options, relayVersion string, versions ...string) (s *site, relay node, ends []node) {
@@ -34,7 +37,7 @@ func TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown(t *testing.T) {
 		a.reach(down, patience)
 		a.reach(b, patience)
 		check(t, s.Partition([]*lab.Host{down.Host}, []*lab.Host{relay.Host}))
-		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}})
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
 		if version == "1.6.1" { // which makes no new tunnel for a new certificate
 			renew(a, relay, a)
 		} else {
@@ -71,7 +74,7 @@ func TestOldNebulaRelayRefusesAYoungHopsStragglers(t *testing.T) {
 		s, relay, ends := relayedSite(t, lab.Options{}, version, ours, binaries.Latest)
 		a, b := ends[0], ends[1]
 		a.reach(b, patience)
-		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}})
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
 		time.Sleep(time.Second)
 		check(t, s.SetPath(basePaths(s.Lab, a, relay)[0], lab.Both, lab.Path{Delay: 700 * time.Millisecond}))
 		time.Sleep(3 * time.Second)
@@ -151,4 +154,21 @@ func TestNebulaReachesASecondAddressThroughOurRelayAfterItsHostRestarts(t *testi
 		check(t, a.Stop())
 		check(t, a.Start())
 	}
+}
+
+// Nebula goes back to an older tunnel at its next check, unless that has been closed.
+func TestNebulaStaysOnTheOtherRelayWhenOneIsStopped(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.relays = []*lab.Host{s.host("relay0", lab.NoNAT), s.host("relay1", lab.NoNAT)}
+	relays := []node{s.start(s.relays[0], ours, noCallBack), s.start(s.relays[1], ours, noCallBack)}
+	nebula, a := s.add("nebula", binaries.Latest, noCallBack), s.add("a", ours, noCallBack)
+	check(t, s.Partition([]*lab.Host{nebula.Host}, []*lab.Host{a.Host}))
+	nebula.reach(a, patience)
+	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)
+	time.Sleep(3800 * time.Millisecond) // which is how long it would stay on the old one
+	check(t, relays[slices.IndexFunc(relays, func(r node) bool { return r.Host.Overlay == a.peer(nebula).Relay })].Stop())
+	time.Sleep(6 * time.Second)
+	running.finish().stallsAtMost(failoverLimit)
 }

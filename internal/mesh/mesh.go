@@ -138,7 +138,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
-		lifecycle: &m.lifecycle, ready: m.dialer.relayReady, reply: m.dialer.relayedReply,
+		lifecycle: &m.lifecycle, ready: m.dialer.relayReady, reply: m.dialer.relayedReply, reach: m.dialer.reach,
 		dial: m.dialer.startForRelay, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{

@@ -38,11 +38,22 @@ func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
 }
 
 // lose ends a tunnel whose way is gone. Its peer cannot be told, so it is called by any other way.
+// A Nebula is then sent the close, or it could go back to the lost tunnel.
 func (r *relays) lose(t *tunnel, now mono.Time) {
 	inUse := t.primary() && t.flowing(callBackWithin, now)
-	if r.lifecycle.remove(t, "its relay is gone", now); inUse && t.peer.primary == nil {
-		r.dial(t.peer.addr, now)
+	var farewell []byte
+	if inUse && !t.Laneway() {
+		farewell = t.SealClose(now)
 	}
+	if r.lifecycle.remove(t, "its relay is gone", now); !inUse {
+		return
+	}
+	r.reach(t.peer.addr, forControl, func(next *tunnel, now mono.Time) {
+		if next != nil && farewell != nil {
+			r.out.count.Tx.Close++
+			r.plane.SendRaw(next.Path(), farewell, now)
+		}
+	}, now)
 }
 
 // outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks

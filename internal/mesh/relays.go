@@ -27,7 +27,8 @@ type relays struct {
 	rand      *rand.Rand
 	lifecycle *lifecycle
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
-	dial func(netip.Addr, mono.Time)
+	dial  func(netip.Addr, mono.Time)
+	reach func(netip.Addr, purpose, waiter, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
 	// reply takes a message 2 that came from a hop under an index that we lack.

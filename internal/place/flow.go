@@ -70,6 +70,9 @@ func (f *Flow) Forget() {
 	}
 }
 
+// Restart has the flow placed as a new one is, which takes a lane without waiting for its path to be proved.
+func (f *Flow) Restart(now mono.Time) { f.began = now }
+
 // established reports whether the flow is past its start, so that its rate is what it wants.
 func (f *Flow) established(now mono.Time) bool { return now.Sub(f.began) > heavyGrace }
 

@@ -251,6 +251,13 @@ func (p *Placer) End(f *Flow, now mono.Time) {
 	}
 }
 
+// HasLanes reports whether flows can take any lane but the base.
+func (p *Placer) HasLanes() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.lanes) > 1 && slices.ContainsFunc(p.lanes[1:], func(l Lane) bool { return l.Usable })
+}
+
 func (p *Placer) usable(lane int) bool {
 	return lane != Base && lane < len(p.lanes) && p.lanes[lane].Usable
 }

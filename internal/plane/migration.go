@@ -231,6 +231,21 @@ func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
 	}
 }
 
+// SealClose returns a close for a Nebula peer, which can be sent when the tunnel has gone. It is nil if the key is used up.
+func (t *Tunnel) SealClose(now mono.Time) []byte {
+	own := &t.plane.own
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	c := own.out.begin(t.nebulaTx, 1, t.path.Load())
+	if c == nil {
+		return nil
+	}
+	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: c.first}.Append(nil)
+	sealed := t.nebulaTx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebulaTx.key, c.first), nil, header)
+	own.out.submit(t.nebulaTx, c, now) // empty, as a skip is
+	return sealed
+}
+
 // skip leaves n counters of Nebula's session unused.
 func (w *writer) skip(t *Tunnel, n int, now mono.Time) {
 	if c := w.begin(t.nebulaTx, n, t.path.Load()); c != nil {

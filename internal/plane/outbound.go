@@ -175,6 +175,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		return
 	}
 	if !pinned {
+		if t != f.tunnel && f.awaitsLanes(t, now) {
+			t, version = f.tunnel, f.version
+		}
 		f.version = version
 		if f.due(t, now) {
 			it = o.review(it, f, &key, t, now)
@@ -248,7 +251,9 @@ func (f *flow) due(t *Tunnel, now mono.Time) bool {
 // review lets f change leg before its packet it, which it returns at its new address.
 func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
 	if t != f.tunnel {
-		f.place.Forget()
+		if f.place.Forget(); f.leg != nil && f.leg.lane.number != 0 { // as the new lanes take the old ones' paths
+			f.place.Restart(now)
+		}
 	}
 	lane, turned := t.placer.Place(&f.place, now)
 	if turned && t.Laneway() {

@@ -32,3 +32,28 @@ func TestReloadThatClosesLanesLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+// One path cannot carry the four flows, so they must not meet on the new tunnel's base.
+func TestRenewalKeepsFlowsOnLanes(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes = b.Config.Lanes
+		s.Net.SetAll(sim.Link{Delay: 40 * ms, Rate: 12e6, Queue: 30 * ms})
+		s.startAll()
+		var flows []*sim.Flow
+		for range 4 {
+			flows = append(flows, s.AddFlow(a, b, 2*ms, 1200))
+		}
+		skipped := func() (n int) {
+			for _, f := range flows {
+				n += f.Skipped()
+			}
+			return n
+		}
+		s.run(12 * second)
+		before := skipped()
+		s.renew(a, b)
+		s.run(3 * second)
+		s.want(skipped() == before, "%d datagrams were lost", skipped()-before)
+		s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
+	})
+}

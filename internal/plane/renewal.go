@@ -1,0 +1,18 @@
+package plane
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// stillAnswers is how lately a replaced tunnel must have been heard, for flows to stay on it. Reports come five times as often.
+const stillAnswers = 100 * time.Millisecond
+
+// awaitsLanes reports whether f stays on a replaced tunnel's lane, as the peer's new tunnel has yet to open any. Its base
+// might not carry all the lanes' flows. The old lanes close a second after the change, which ends the wait.
+func (f *flow) awaitsLanes(next *Tunnel, now mono.Time) bool {
+	old := f.tunnel
+	return old != nil && old.peer == next.peer && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
+		next.Laneway() && next.PeerEpoch() == old.PeerEpoch() && now.Sub(old.heard.get()) < stillAnswers && !next.placer.HasLanes()
+}
