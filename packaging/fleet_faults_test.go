@@ -252,7 +252,7 @@ func TestADirectoryFromABackupUndoesNothing(t *testing.T) {
 	if b.must(update); b.host().BlocklistEntries != 1 {
 		t.Error("the page's way to go on lost the host's blocklist")
 	}
-	if b.must("echo 'pki: {blocklist: []}' >blocklist.yml; " + update); b.host().BlocklistEntries != 0 {
-		t.Error("the list cannot be shortened on purpose")
+	if out := b.must("echo 'pki: {blocklist: []}' >blocklist.yml; " + update); b.host().BlocklistEntries != 0 || !strings.Contains(out, "has lost 1 of") {
+		t.Errorf("the list cannot be shortened on purpose, or the reload does not tell of it: %s", out)
 	}
 }

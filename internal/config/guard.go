@@ -83,7 +83,7 @@ func (b *treeBuilder) noteRestrictions(y *yaml.Node, path, list string) {
 		}
 	default:
 		word := &node{kind: yaml.ScalarNode, file: b.file, line: y.Line, text: y.Value, tag: y.ShortTag()}
-		if strings.HasPrefix(path, "pki.") && longHex.MatchString(word.text) {
+		if (path == "pki" || strings.HasPrefix(path, "pki.")) && longHex.MatchString(word.text) {
 			list = cmp.Or(list, "pki.blocklist")
 		}
 		_, notBoolean := boolean(value{node: word})
@@ -93,6 +93,7 @@ func (b *treeBuilder) noteRestrictions(y *yaml.Node, path, list string) {
 		if list == "" {
 			b.noteNarrowing(word, path)
 			b.refuseSwallowed(y, path)
+			b.refuseFlattened(word, path)
 		}
 	}
 }
@@ -121,9 +122,19 @@ func (w restriction) lost() Problem {
 }
 
 var (
-	keyLine   = regexp.MustCompile(`^\s*([\w.]+):(\s|$)`)
-	listEntry = regexp.MustCompile(`(^|\s)-\s+["']?[[:xdigit:]]{64}`)
+	keyLine    = regexp.MustCompile(`^\s*([\w.]+):(\s|$)`)
+	keyAndRest = regexp.MustCompile(`^(\w+):?(.*)`)
+	listEntry  = regexp.MustCompile(`(^|\s)-\s+["']?[[:xdigit:]]{64}`)
 )
+
+// refuseFlattened fails if a restricting key and its value have become their section's one string,
+// as they do when the colon or the plain space after it is missing.
+func (b *treeBuilder) refuseFlattened(word *node, section string) {
+	m := keyAndRest.FindStringSubmatch(word.text)
+	if m != nil && known().sections[section] && restricts(section+"."+m[1]) && !isWide(strings.Trim(m[2], `"'`)) {
+		b.fail(word.problem(section, quote(word.text)+" looks meant for "+section+"."+m[1]+", but the key needs a colon and a plain space. "+admitsMore))
+	}
+}
 
 // refuseSwallowed fails if a value under pki has taken in the lines of a restricting list, as
 // inline PEM does with all that is indented like it.

@@ -107,3 +107,21 @@ func TestABrokenLinkThatMayBeAFolderIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// With a colon or its space missing, a section's only key and its value are one string.
+func TestASectionThatBecameAStringLosesNoRestriction(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"pki:\n  blocklist:\u00a0[" + sha + "]":           true,
+		"pki:\n  blocklist\n    - " + sha:                 true,
+		"pki:\n  - " + sha:                                true,
+		"listen:\n  host:127.0.0.1":                       true,
+		"lighthouse:\n  local_allow_list\n    10.0.0.0/8": true,
+		"listen:\n  host:0.0.0.0":                         false,
+		"pki:\n  blocklist":                               false,
+	} {
+		_, err := Load(writeTree(t, map[string]string{"a.yml": text, "b.yml": minimalPKI}))
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "looks meant for") {
+			t.Errorf("%q: error = %v", text, err)
+		}
+	}
+}

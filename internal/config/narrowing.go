@@ -1,7 +1,6 @@
 package config
 
 import (
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -23,8 +22,8 @@ func (b *treeBuilder) noteNarrowing(word *node, path string) {
 	if slices.Contains(restrictingScalars, path) {
 		b.narrowings = append(b.narrowings, restriction{word, path, path})
 	} else if key, ok := misplacedHosts[path]; ok {
-		host, _, err := net.SplitHostPort(word.text)
-		if addr, _ := netip.ParseAddr(word.text); err == nil && !isWide(host) || addr.IsValid() && !addr.IsUnspecified() {
+		server, err := hostPort(value{node: word})
+		if addr, _ := netip.ParseAddr(word.text); err == nil && !isWide(server.Host) || addr.IsValid() && !addr.IsUnspecified() {
 			b.narrowings = append(b.narrowings, restriction{word, path, key})
 		}
 	}

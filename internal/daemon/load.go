@@ -53,6 +53,18 @@ func load(path string) (*loaded, error) {
 	return l, nil
 }
 
+// warnOfUnblocked tells of entries that the blocklist has lost, since a folder that is not mounted looks like an empty one.
+func (l *loaded) warnOfUnblocked(before []string) {
+	kept := slices.Sorted(slices.Values(l.file.Config.PKI.Blocklist))
+	lost := slices.DeleteFunc(slices.Clone(before), func(fingerprint string) bool {
+		_, found := slices.BinarySearch(kept, fingerprint)
+		return found
+	})
+	if len(lost) > 0 {
+		l.warnings = append(l.warnings, l.file.Problem("pki.blocklist", "has lost %d of its entries, such as %s: those are admitted again", len(lost), lost[0]).String())
+	}
+}
+
 func (l *loaded) logWarnings(log *slog.Logger) {
 	for _, w := range l.warnings {
 		log.Warn("Check the configuration", "problem", w)

@@ -140,6 +140,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		return nil, l.file.Locate(refusal)
 	}
 	p.log.Reload(next.cfg.Logging)
+	l.warnOfUnblocked(old.cfg.PKI.Blocklist)
 	l.logWarnings(p.log.Logger)
 	trouble := s.noteTurnedDown(slices.Concat(
 		[]error{p.firewall.Reload(next.cfg.Firewall, next.id.Newest(), next.id.CAs())},

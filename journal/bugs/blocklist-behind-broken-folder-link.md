@@ -18,7 +18,7 @@ The cost: a host with such a link, which Nebula starts, does not start until the
 
 ## What was tried or considered
 
-The tester proposed to refuse every broken link. That would stop a host over a stale `old.crt`, which hides nothing. An empty mount point still looks like an empty folder.
+The tester proposed to refuse every broken link. That would stop a host over a stale `old.crt`, which hides nothing. An empty mount point still looks like an empty folder, so a reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`). A start has no earlier list to compare with.
 
 ## Test
 

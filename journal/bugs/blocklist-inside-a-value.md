@@ -14,10 +14,12 @@ To YAML those lines are part of the value. The guard looked at whole values, and
 
 The guard reads each value under `pki` line by line. A line that is a list's entry with a fingerprint, or the key of a restricting list, is an error at its own line. Another key of `pki` is a warning.
 
+A sample saved with a no-break space after its key led to the same loss by another way. With that, or with no colon or space, `pki:` holds one string, which a later file replaces in silence. That is an error too, for each restricting key.
+
 ## What was tried or considered
 
 Refusing any text beside a block, or any fingerprint, would stop hosts whose bundle labels each CA with its name and fingerprint. Nebula starts with those, and they lose nothing.
 
 ## Test
 
-`TestABlocklistThatBecamePartOfAValueIsRefused`.
+`TestABlocklistThatBecamePartOfAValueIsRefused` and `TestASectionThatBecameAStringLosesNoRestriction`.
