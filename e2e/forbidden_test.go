@@ -144,8 +144,8 @@ func TestALinkIsRenumbered(t *testing.T) {
 	t.Parallel()
 	_, a, b := newPair(t, lab.Options{}, ours, ours)
 	a.script(`ip link add eth1 up type veth peer name eth1 netns $B; ip address add 10.77.0.1/24 dev eth1; ip address add 10.78.0.1/24 dev eth1
-		ip route add 10.0.0.2 via 10.77.0.2; sysctl -q net.ipv4.conf.{all,eth0,eth1}.rp_filter=0`, b)
-	b.script("ip link set eth1 up; ip address add 10.77.0.2/24 dev eth1; ip address add 10.78.0.2/24 dev eth1", b)
+		ip address flush dev eth0; ip route add 10.0.0.2 via 10.77.0.2`, b)
+	b.script(`ip address flush dev eth0; ip link set eth1 up; for a in 10.0.0.2/32 10.77.0.2/24 10.78.0.2/24; do ip address add $a dev eth1; done`, b)
 	check(t, a.Configure(lab.Settings{"lighthouse.remote_allow_list": map[string]bool{"10.76.0.0/14": false}}))
 	check(t, a.Reload())
 	time.Sleep(routesApply)

@@ -45,9 +45,19 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 	addressed := func(index int) bool {
 		return slices.ContainsFunc(interfaces, func(i uplink.Interface) bool { return i.Index == index && len(i.Addrs) > 0 })
 	}
-	nic.Watch(ctx, addressed, func() bool { return failure != nil || links.Stale() }, func() {
+	stale := func() bool {
+		if failure != nil || links.Stale() {
+			return true
+		}
+		p.edge.ports.SetNarrow(links.Narrow())
+		return false
+	}
+	nic.Watch(ctx, addressed, stale, func() {
 		listed, err := nic.List(p.edge.deviceName())
 		if listed != nil {
+			if err := nic.Reannounce(interfaces, listed); err != nil {
+				p.log.Debug("Cannot probe the neighbours after the loss of a link", "error", err)
+			}
 			interfaces = listed
 		} else if failure == nil {
 			p.log.Warn("Cannot list the links, and will try again", "error", err)
@@ -55,6 +65,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		if failure = err; interfaces != nil {
 			links = p.judgeLinks(interfaces, cfg)
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) })
+			p.edge.ports.SetNarrow(links.Narrow())
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package nic
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,18 +48,20 @@ func (r Router) LookUp(q uplink.Query) uplink.Route {
 	if err != nil {
 		return noRoute(err)
 	}
-	// The entry lacks the source that the kernel would choose, and with a next-hop object it may lack the interface.
-	if route.Source = q.Source; q.Link == 0 && (!q.Source.IsValid() || route.Links == nil) {
-		chosen, err := r.get(q, 0)
-		if err != nil {
-			return noRoute(err)
-		}
-		if !q.Source.IsValid() {
-			route.Source = chosen.Source
-		}
-		if route.Links == nil {
-			route.Links = chosen.Links
-		}
+	configured := route.PathMTU
+	if route.Source, route.PathMTU = q.Source, 0; q.Link != 0 {
+		return route
+	}
+	// The entry lacks the source that the kernel would choose and what it has learnt, and with a next-hop object it may lack the interface.
+	chosen, err := r.get(q, 0)
+	if err != nil {
+		return noRoute(err)
+	}
+	if route.Source = cmp.Or(q.Source, chosen.Source); route.Links == nil {
+		route.Links = chosen.Links
+	}
+	if chosen.PathMTU != configured {
+		route.PathMTU = chosen.PathMTU
 	}
 	return route
 }
@@ -136,6 +139,12 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 			route.Metric += 4 * int64(value)
 		case unix.RTA_PREF: // RFC 4191's two signed bits, which rank IPv6 routes of one metric
 			route.Metric -= int64(int8(word[0]<<6) >> 6)
+		case unix.RTA_METRICS:
+			for metrics := a.Value; len(metrics) >= 8; metrics = metrics[min(max(int(order.Uint16(metrics)+3)&^3, 8), len(metrics)):] {
+				if order.Uint16(metrics[2:]) == unix.RTAX_MTU {
+					route.PathMTU = order.Uint32(metrics[4:])
+				}
+			}
 		case unix.RTA_PREFSRC:
 			route.Source, _ = netip.AddrFromSlice(a.Value)
 		case unix.RTA_OIF:

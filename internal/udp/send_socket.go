@@ -2,16 +2,39 @@ package udp
 
 import (
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/mono"
 )
 
 // listenSendSockets is how many send sockets of each kind share the listen port's destinations.
 const listenSendSockets = 16
+
+const (
+	// spareFiles of the process's limit are left for all but send sockets, such as the control socket's clients.
+	spareFiles = 128
+	// reopenGap is how long stand-ins serve after a send socket could not be opened.
+	reopenGap = time.Second
+)
+
+// fragmenting is how a send socket treats a datagram that is too long for its path.
+type fragmenting int
+
+const (
+	// byPathMTU leaves it to the kernel, which learns from ICMP.
+	byPathMTU fragmenting = iota
+	never
+	// byRouters needs no ICMP. IPv6 has nothing like it.
+	byRouters
+	fragmentings
+)
 
 // anchor4 is the loopback address of IPv4 send sockets. Nobody is likely to listen on it.
 var anchor4 = netip.AddrFrom4([4]byte{127, 76, 87, 1})
@@ -45,8 +68,13 @@ type sendSocket struct {
 type sendSockets struct {
 	seed maphash.Seed
 	// table has the listen port's rows, then one for each pool port. A row is
-	// indexed by family, then by whether its datagrams may be fragmented.
-	table [][2][2]atomic.Pointer[sendSocket]
+	// indexed by family, then by fragmenting.
+	table [][2][fragmentings]atomic.Pointer[sendSocket]
+	// narrow is what SetNarrow was given.
+	narrow atomic.Pointer[map[netip.Addr]bool]
+	// standIns has each slot's receiving socket. Until retryAt, no send socket is opened.
+	standIns []sendSocket
+	retryAt  atomic.Int64
 
 	mu          sync.Mutex
 	open        []int
@@ -64,6 +92,10 @@ func (p *Ports) sendSocket(r *Route) *sendSocket {
 
 // openSendSockets opens them ahead of use, so that the number of descriptors does not depend on the traffic.
 func (p *Ports) openSendSockets() {
+	p.sendSockets.standIns = make([]sendSocket, len(p.numbers))
+	for slot := range p.numbers {
+		p.sendSockets.standIns[slot] = sendSocket{fd: p.receiver(slot).fd, ipv6: p.host.Is6()}
+	}
 	for row := range p.sendSockets.table {
 		for _, to := range []netip.Addr{anchor4, netip.IPv6Loopback()} {
 			if p.reaches(to) {
@@ -81,40 +113,74 @@ func (p *Ports) reaches(to netip.Addr) bool {
 	return to.IsValid() && (to.Is4() == p.host.Is4() || p.host == netip.IPv6Unspecified())
 }
 
+// SetNarrow takes the destinations for which the kernel has learnt a path MTU. It files that under
+// the route that it would choose, so datagrams that are held to another link would go on being too long.
+func (p *Ports) SetNarrow(narrow map[netip.Addr]bool) { p.sendSockets.narrow.Store(&narrow) }
+
+func (o *sendSockets) fragmenting(r *Route) fragmenting {
+	if r.DontFragment {
+		return never
+	} else if narrow := o.narrow.Load(); r.Link != 0 && r.To.Addr().Is4() && narrow != nil && (*narrow)[r.To.Addr()] {
+		return byRouters
+	}
+	return byPathMTU
+}
+
 func (p *Ports) sendSocketIn(row int, r *Route) *sendSocket {
-	o, to, family, whole := &p.sendSockets, r.To.Addr(), 0, 0
-	if to.Is6() {
+	o, family := &p.sendSockets, 0
+	if r.To.Addr().Is6() {
 		family = 1
 	}
-	if r.DontFragment {
-		whole = 1
-	}
-	entry := &o.table[row][family][whole]
-	wanted := func(out *sendSocket) bool { return out.link.Load() == r.boundLink() }
-	if out := entry.Load().find(wanted); out != nil {
+	how := o.fragmenting(r)
+	entry := &o.table[row][family][how]
+	if out := entry.Load().find(r.fits); out != nil {
 		return out
 	}
+	if now := mono.Now(); int64(now) >= o.retryAt.Load() {
+		out, err := p.addSendSocket(entry, r, how)
+		if err == nil {
+			return out
+		}
+		o.retryAt.Store(int64(now.Add(reopenGap)))
+		p.warnOnce(&p.warnedSendSocket, "Cannot open a sending socket, so another stands in, and may reorder, fragment or take another link", err)
+	}
+	if r.Link != 0 {
+		unbound := *r
+		unbound.Link = 0
+		return p.sendSocketIn(row, &unbound)
+	}
+	return &o.standIns[r.Slot]
+}
+
+func (r *Route) fits(out *sendSocket) bool { return out.link.Load() == r.boundLink() }
+
+// addSendSocket opens the one that an entry lacks for r.
+func (p *Ports) addSendSocket(entry *atomic.Pointer[sendSocket], r *Route, how fragmenting) (*sendSocket, error) {
+	o := &p.sendSockets
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if out := entry.Load().find(wanted); out != nil {
-		return out
+	if out := entry.Load().find(r.fits); out != nil {
+		return out, nil
 	}
-	out, err := p.openSendSocket(r)
+	out, err := p.openSendSocket(r, how)
 	if err != nil {
-		p.warnOnce(&p.warnedSendSocket, "Cannot open a sending socket, so a receiving one sends, and may reorder and fragment", err)
-		out = &sendSocket{fd: p.receiver(r.Slot).fd, ipv6: p.host.Is6()}
-	} else if old := entry.Load().find((*sendSocket).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
-		// A link that redials has a new index each time. Other threads may hold the old descriptor, so it is reused.
+		return nil, err
+	}
+	// A link that redials has a new index each time. Other threads may hold the old descriptor, so it is reused.
+	if old := entry.Load().find((*sendSocket).orphaned); old != nil && unix.Dup3(out.fd, old.fd, unix.O_CLOEXEC) == nil {
 		_ = unix.Close(out.fd)
 		old.link.Store(r.boundLink())
-		return old
-	} else {
-		o.open = append(o.open, out.fd)
+		return old, nil
 	}
+	// The kernel gives out the lowest free descriptor, so its number says how many are taken.
+	if limit := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, limit) == nil && uint64(out.fd)+spareFiles >= limit.Cur {
+		return nil, errors.Join(fmt.Errorf("the limit of %d open files is near: raise it with LimitNOFILE or ulimit -n", limit.Cur), unix.Close(out.fd))
+	}
+	o.open = append(o.open, out.fd)
 	out.link.Store(r.boundLink())
 	out.next = entry.Load()
 	entry.Store(out)
-	return out
+	return out, nil
 }
 
 func (r *Route) boundLink() int32 {
@@ -138,7 +204,7 @@ func (o *sendSocket) orphaned() bool {
 	return errors.Is(err, unix.ENODEV)
 }
 
-func (p *Ports) openSendSocket(r *Route) (*sendSocket, error) {
+func (p *Ports) openSendSocket(r *Route, how fragmenting) (*sendSocket, error) {
 	out, anchor := &sendSocket{ipv6: r.To.Addr().Is6()}, anchor4
 	if out.ipv6 {
 		anchor = netip.IPv6Loopback()
@@ -152,12 +218,14 @@ func (p *Ports) openSendSocket(r *Route) (*sendSocket, error) {
 	}
 	set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	set(unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
-	// The probing mode sets DF and ignores ICMP: a path's MTU is found by probes (RFC 8899).
-	if r.DontFragment && out.ipv6 {
+	switch {
+	case how == never && out.ipv6: // The probing mode sets DF and ignores ICMP: a path's MTU is found by probes (RFC 8899).
 		set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 		set(unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
-	} else if r.DontFragment {
+	case how == never:
 		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	case how == byRouters:
+		set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
 	}
 	auto, _ := unix.GetsockoptInt(out.fd, unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL)
 	out.labels = auto != 0

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"net/netip"
 	"reflect"
 	"slices"
 	"sync"
@@ -35,6 +36,19 @@ func (s *Set) lookUp(q Query) Route {
 		}
 		return route
 	})
+}
+
+// Narrow returns the destinations asked about for which the kernel has learnt a path MTU. It may be called from any goroutine.
+func (s *Set) Narrow() map[netip.Addr]bool {
+	s.answers.mu.Lock()
+	defer s.answers.mu.Unlock()
+	narrow := map[netip.Addr]bool{}
+	for _, a := range s.answers.list {
+		if a.route.PathMTU != 0 {
+			narrow[a.query.To.Addr()] = true
+		}
+	}
+	return narrow
 }
 
 // Stale asks the kernel again all that the Set has asked, and reports whether a new Set is needed. The kernel announces

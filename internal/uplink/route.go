@@ -32,6 +32,8 @@ type Route struct {
 	// Bits is the length of the prefix. Of two entries for one prefix, the kernel takes that with the lower Metric.
 	Bits   int
 	Metric int64
+	// PathMTU is the one that the kernel has learnt for the destination, or 0.
+	PathMTU uint32
 	// Source is the Query's, or else the one that the kernel would choose.
 	Source netip.Addr
 }

@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// Set is a host's links, until they or the routes change. But for Stale, it belongs to one goroutine.
+// Set is a host's links, until they or the routes change. But for Stale and Narrow, it belongs to one goroutine.
 // Its zero value knows of none, and leaves every choice to the kernel.
 type Set struct {
 	links   []Link
