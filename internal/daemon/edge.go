@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
 	"laneway/internal/config"
@@ -21,6 +22,7 @@ import (
 	"laneway/internal/pump"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
+	"laneway/internal/upgrade"
 )
 
 // edge is what a host holds open in the kernel.
@@ -82,6 +84,8 @@ func openEdge(ctx context.Context, cfg *config.Config, id *pki.Identity, log *sl
 			return nil, fmt.Errorf("tun.dev: %w", err)
 		}
 		e.opened = append(e.opened, e.device)
+	} else if fd, stored := upgrade.StoredQueue(); stored { // whose routes would swallow their traffic
+		e.refused = append(e.refused, unix.Close(fd), upgrade.Notify(upgrade.DropQueue))
 	}
 	if e.router, err = nic.OpenRouter(); err != nil {
 		return nil, err
@@ -129,11 +133,15 @@ func (e *edge) Close() error {
 
 // reconfigure applies what the kernel can change in place. One failure does not hold back the rest.
 func (e *edge) reconfigure(cfg *config.Config, id *pki.Identity) []error {
-	errs := []error{e.ports.SetBuffers(cfg.Listen.ReadBuffer, cfg.Listen.WriteBuffer), e.ports.SetMark(cfg.Listen.SoMark)}
+	errs := e.tuneSockets(cfg)
 	if e.device != nil {
 		errs = append(errs, e.device.Reconfigure(tun.OptionsFrom(cfg.Tun, id.Networks(), len(e.device.Queues()))))
 	}
 	return errs
+}
+
+func (e *edge) tuneSockets(cfg *config.Config) []error {
+	return []error{e.ports.SetBuffers(cfg.Listen.ReadBuffer, cfg.Listen.WriteBuffer), e.ports.SetMark(cfg.Listen.SoMark)}
 }
 
 func (e *edge) deviceName() string {

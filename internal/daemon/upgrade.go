@@ -120,6 +120,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		next.Successor, err = upgrade.Start(ctx, []string{program, "-config", d.ConfigPath, "-" + HandoverFlag}, setup)
 	}
 	if err != nil {
+		_ = d.edge.tuneSockets(current.cfg) // the successor may have given them its own settings
 		d.carryOn(answer, err)
 		return nil
 	}

@@ -66,6 +66,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.lanes = nil
 	for i, saved := range s.Lanes {
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
+		l.lost = uint64(max(0, int32(l.reached-l.count)))
 		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
 			l.path, l.settled = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams
 			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise
@@ -75,6 +76,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			}
 		}
 	}
+	k.summary.toldLost, k.summary.txBefore, k.summary.inherited = k.lost(), k.lost(), true
 	k.publish(now)
 	k.stir(now)
 	m.added++

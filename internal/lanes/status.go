@@ -32,7 +32,7 @@ type Status struct {
 	Pairs   []PairStatus
 	// Moves are the latest, oldest first.
 	Moves []Move
-	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used.
+	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used in this process.
 	TxLost, RxLost uint64
 	// TxLoss and RxLoss are the shares that are being lost second after second.
 	TxLoss, RxLoss float64
@@ -105,7 +105,8 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	k.readLoads(now)
 	s := Status{
 		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
-		TxLost: k.lost(), RxLost: k.summary.peer.Lost, Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
+		TxLost: k.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
+		Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
 	s.TxLoss, s.RxLoss = k.summary.txLoss.steady(now), k.summary.rxLoss.steady(now)
 	if k.summary.fresh(now) {

@@ -17,6 +17,10 @@ type summary struct {
 	repeats  int
 	// closedLost is what lanes since closed had lost.
 	closedLost uint64
+	// The totals on the wire run on through an upgrade, and this process's figures leave out txBefore and rxBefore.
+	// While inherited is set, the peer has yet to tell the second.
+	txBefore, rxBefore uint64
+	inherited          bool
 
 	peer  wire.Summary
 	heard mono.Time
@@ -90,6 +94,9 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	s := &k.summary
 	if msg.Lost < s.peer.Lost {
 		return
+	}
+	if s.inherited {
+		s.inherited, s.rxBefore, s.peer.Lost = false, msg.Lost, msg.Lost
 	}
 	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	s.peer, s.heard = *msg, now

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"math"
 	"time"
 
 	"laneway/internal/mono"
@@ -43,12 +44,15 @@ func (l *longSent) note(c *sendBatch, now mono.Time) {
 	}
 }
 
-// Gaps returns Came and Lost, as in Counters.
+// Gaps returns Came and Lost, as in Counters. Like the others, they begin with this process.
 func (t *Tunnel) Gaps() (came, lost uint32) {
 	if both := t.nebulaRx.progress.Load(); both != 0 {
-		return uint32(both), uint32(both>>32) - uint32(both) - wire.FirstCounter
+		came, lost = uint32(both), uint32(both>>32)-uint32(both)-wire.FirstCounter
 	}
-	return 0, 0
+	if lost -= t.lostBefore; lost > math.MaxUint32-t.lostBefore { // some have come late
+		lost = 0
+	}
+	return came - t.cameBefore, lost
 }
 
 // Counters may be called from any goroutine.

@@ -231,6 +231,7 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.serial, p.added = s.Serial, max(p.added, s.Serial)
 	t.nebulaTx.inherit(s.Nebula)
 	t.nebulaRx.inherit(s.Nebula.Recv, now)
+	t.cameBefore, t.lostBefore = t.Gaps()
 	if s.Offer != nil {
 		t.offer, spec.Offer = offer, offer
 		t.peerEpoch.Store(s.PeerEpoch)

@@ -56,6 +56,8 @@ type Tunnel struct {
 	nebulaRx *receiver
 	// send and recv are its keys, kept for an upgrade.
 	send, recv secret
+	// cameBefore and lostBefore are its Gaps in earlier processes.
+	cameBefore, lostBefore uint32
 	// base names the tunnel in the index table, and carries a Laneway peer's light flows.
 	base *Lane
 

@@ -32,6 +32,8 @@ var twins = map[string]twin{
 	"the peer's CA is gone":                  {story: peersCAIsGone(false), want: "carries true, 1 tunnel at the peer"},
 	"the peer's CA is gone, and it must go":  {story: peersCAIsGone(true), want: "carries false, 0 tunnel at the peer"},
 	"the peer is blocklisted":                {story: peerIsBlocklisted, want: "0 delivered, 1 close"},
+	"loss has long ended":                    {story: lossHasEnded(false), want: "0 more lost"},
+	"loss from Nebula has long ended":        {story: lossHasEnded(true), want: "0 more lost"},
 	"the listen port was lossy":              {story: listenPortWasLossy, want: "away", needsNewState: true},
 	"paths were dead, and a host is silent":  {story: pathsWereDead, want: "wide", needsNewState: true},
 	"packets wait for a tunnel":              {story: packetsWait, want: "0 lost", needsNewState: true},
@@ -166,6 +168,35 @@ func peerIsBlocklisted(s scene, change func(*sim.Host)) string {
 	change(a)
 	s.run(second)
 	return fmt.Sprint(flows[3].Received-before, " delivered, ", len(*closes), " close")
+}
+
+// lossHasEnded reads the host's counters and the peer's, which an upgrade starts from zero, and the share that is being lost now.
+func lossHasEnded(nebula bool) func(scene, func(*sim.Host)) string {
+	return func(s scene, change func(*sim.Host)) string {
+		a, b := s.acquainted(nebula)
+		s.talk(a, b)
+		s.AddFlow(a, b, ms, 1000)
+		s.AddFlow(b, a, ms, 1000)
+		s.Net.SetAll(sim.Link{Delay: ms, Loss: 0.03})
+		s.run(2 * second)
+		s.Net.SetAll(sim.Link{Delay: ms})
+		s.run(3 * second)
+		lost := func() uint64 {
+			total, peer := a.Stats().Lanes, a.Peer(b)
+			if peer.Lanes == nil {
+				return peer.Lost
+			}
+			return total.TxLost + total.RxLost + peer.Lanes.TxLost + peer.Lanes.RxLost
+		}
+		before, share := lost(), a.Peer(b).Loss.In
+		if change(a); handshakes(a)+a.Stats().Counters.Answered == 0 {
+			before, share = 0, 0
+		}
+		if s.run(3 * second); a.Peer(b).Loss.In > share {
+			return "losing"
+		}
+		return fmt.Sprint(lost()-before, " more lost")
+	}
 }
 
 func listenPortWasLossy(s scene, change func(*sim.Host)) string {
