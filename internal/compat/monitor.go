@@ -173,6 +173,12 @@ func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
 // probesWork reports whether probes are known to be of use.
 func (w *Monitor) probesWork(v View) bool { return v.AcceptsRecvErrors && w.prober.answers }
 
+// Home returns the route that the tunnel returns to after a failover.
+func (w *Monitor) Home() plane.Path { return w.failback.primary }
+
+// AnswersProbes reports whether the peer is known to send recv_errors.
+func (w *Monitor) AnswersProbes() bool { return w.prober.answers }
+
 // RTT returns the estimate for the path in use.
 func (w *Monitor) RTT() path.RTT { return w.current.RTT }
 

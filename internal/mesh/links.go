@@ -28,7 +28,9 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 // rerouteAll holds the tunnels to the links and the allow list. old is the links that their paths were chosen by.
 func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
 	for _, t := range m.table.all() {
-		m.reroute(t, old, now)
+		if m.reroute(t, old, now); t.primary() && t.roaming.probe != nil { // which an inherited tunnel lacks until it resumes
+			m.roaming.arm(t, now)
+		}
 		was := t.Forbidden()
 		if t.Reconsider(); t.Forbidden() && !was && t.primary() {
 			m.nebulaPaths.check(t, now)
@@ -92,16 +94,21 @@ func (r *roaming) migrate(t *tunnel, to plane.Path, why string, now mono.Time) {
 	r.out.testOn(t, to, now)
 }
 
-// onStandby reports whether a tunnel with Nebula goes through a VPN although another of the peer's addresses costs less.
+// onStandby reports whether a tunnel with Nebula goes through a VPN or a backup link although another of the peer's addresses costs less.
 // Between Laneway hosts the lanes see to that.
 func (r *roaming) onStandby(t *tunnel) bool {
-	return !t.Laneway() && !r.self.links.Offered(t.Path().Local) &&
+	return !t.Laneway() && (!r.self.links.Offered(t.Path().Local) || r.self.links.Cost(t.Path()) > 0) &&
 		slices.ContainsFunc(r.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return r.leavesStandby(t, remote) })
 }
 
 func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
 	links, current, best := r.self.links, t.Path(), r.self.routes(remote, 1)
-	return !t.Laneway() && !links.Offered(current.Local) && len(best) > 0 && links.Offered(best[0].Local) &&
+	// The monitor sees to the address that a failover has left, and knows when that must be held down.
+	if monitor := t.nebula.monitor; monitor != nil && links.Offered(current.Local) {
+		current = monitor.Home()
+	}
+	elsewhere := remote.Addr() != current.Addr.Addr() && remote.Addr() != t.Path().Addr.Addr()
+	return !t.Laneway() && (elsewhere || !links.Offered(current.Local)) && len(best) > 0 && links.Offered(best[0].Local) &&
 		links.Cost(best[0]) < links.Cost(current) && links.PairCost(best[0], 0) < links.PairCost(current, 0)
 }
 

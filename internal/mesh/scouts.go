@@ -61,7 +61,7 @@ func (s *scouts) forget(t *tunnel) {
 // try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
 func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
 	c := &t.roaming.scouting
-	blind := now.Sub(max(t.created, c.blind)) >= c.gap
+	blind := now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
 	if blind {
 		c.blind = now
 	}
