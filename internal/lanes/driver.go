@@ -262,6 +262,8 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
+	}
+	if pr := k.paths.pairOf(e.From); pr != nil && pr.filtered() && k.manager.Unanswered() {
 		k.manager.Opened(k.paths.get(e.From, &k.base().RTT))
 	}
 	// An echo by any path would tell the peer that this one works.

@@ -127,7 +127,7 @@ func (k *driver) view(now mono.Time) path.View {
 func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
 	f, guess, pairs, tried := &k.failover, &k.base().RTT, k.openPairs(now), k.manager.Tried()
 	switch need {
-	case path.Replace:
+	case path.Replace, path.Explore:
 		n += len(pairs) - 1
 	case path.Open:
 		for _, route := range f.resume[:min(len(f.resume), n-1)] {
@@ -139,11 +139,13 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 			paths = k.paths.cross(pairs, n, guess)
 		}
 	}
-	fresh := k.paths.draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	fresh := k.paths.draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool {
+		return p.State(now) != path.Failed && (need != path.Explore || !slices.Contains(tried, p))
+	})
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}
-	if primary := k.paths.get(k.paths.primary, guess); need == path.Replace && !primary.InUse && k.affordable(primary, now) {
+	if primary := k.paths.get(k.paths.primary, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
 		fresh = append(fresh, primary) // which also shows the peer our address
 	}
 	return append(paths, fresh...)

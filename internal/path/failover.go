@@ -89,7 +89,11 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	if silent || round.Overdue && m.base().State(m.now) == Failed {
 		others = m.lanesInTurn((round.Others+1)/2, alive)
 	}
-	others = append(others, m.view.Draw(round.Others-len(others)+len(lanes)-1, Replace, m.now)...)
+	need := Replace
+	if m.Unanswered() && search.Rounds <= wideRounds {
+		need = Explore
+	}
+	others = append(others, m.view.Draw(round.Others-len(others)+len(lanes)-1, need, m.now)...)
 	m.try(others, Action{Kind: Seek, Urgent: silent}, round.Priority)
 	if search.Rounds > 1 && alive {
 		m.escalate(search, round, round.Overdue || len(m.answering(lanes[0], search.Began)) < len(lanes))
@@ -112,9 +116,12 @@ func (m *Manager) lanesInTurn(n int, alive bool) (paths []*Path) {
 	return paths
 }
 
-// Opened takes a path that the peer has just opened in its NAT or firewall. If nothing answers, that is tried before the next round.
+// Unanswered reports whether a search is overdue, and has brought nothing.
+func (m *Manager) Unanswered() bool { return m.failover.Overdue() && m.silentSince(m.failover.Began) }
+
+// Opened has such a search try a path before its next round, as the peer has just opened that in its NAT or firewall.
 func (m *Manager) Opened(p *Path) {
-	if m.failover.Overdue() && !p.InUse && m.silentSince(m.failover.Began) {
+	if !p.InUse && !slices.Contains(m.opened, p) {
 		m.opened = append(m.opened, p)
 	}
 }

@@ -29,8 +29,9 @@ type Need uint8
 
 // The needs.
 const (
-	// Replace is for paths in use that are in trouble.
+	// Replace is for paths in use that are in trouble. Explore is the same, where none that has been tried is of use.
 	Replace Need = iota
+	Explore
 	// Open is the first round for lanes that have no path, and Fill any later one.
 	Open
 	Fill

@@ -241,8 +241,10 @@ func (p *Path) miss(probe *Probe, usual float64, now mono.Time) {
 		p.misses++
 	}
 	// Unless a path in use is suspected, its probes are trains that follow its own bursts, and no fair sample.
+	// Nor are a spare's that are judged only now that it answers, as they left while no path did.
 	if probe.Size == 0 && !p.inLossEvent(probe) {
-		if p.missed = probe.Sent; p.suspected || !p.InUse {
+		outage := probe.Sent < p.Answered && now.Sub(probe.Left) > 2*p.RTT.PTO()
+		if p.missed = probe.Sent; p.suspected || !p.InUse && !outage {
 			p.excess += 1 - FairLoss
 		}
 	}

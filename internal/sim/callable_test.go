@@ -72,16 +72,7 @@ func TestLighthouseHandsOutAnOpenSessionAfterAFailover(t *testing.T) {
 func TestRenewalTakesThePathThatWorks(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
 		flows := s.talk(a, b)
-		out, _ := s.links(a, b)
-		for i := range s.Net.Links {
-			s.Net.Links[i].Dead = true
-		}
-		for i := range s.Net.Links {
-			if &s.Net.Links[i] != out {
-				s.Net.Links[i].Dead = false
-				break
-			}
-		}
+		s.killAllButOne(a, b)
 		s.run(5 * second)
 		before := a.Peer(b).RemoteIndex
 		a.Reissue(func(*pkitest.Host) {})

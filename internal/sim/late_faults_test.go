@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"laneway/internal/config"
@@ -45,11 +44,7 @@ func TestPathsThatDieJustAfterASlowHandshakeAreLeft(t *testing.T) {
 		s.resume(promise, flows)
 		s.run(100 * ms)
 		flows[0].Stall()
-		out, _ := s.links(a, b)
-		last := slices.IndexFunc([]int{0, 1}, func(i int) bool { return &s.Net.Links[i] != out })
-		for i := range s.Net.Links {
-			s.Net.Links[i].Dead = i != last
-		}
+		s.killAllButOne(a, b)
 		s.run(6 * second)
 		s.stallsAtMost(promise, flows)
 	})

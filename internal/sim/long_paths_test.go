@@ -48,7 +48,9 @@ func TestLongPathIsNotTakenForDead(t *testing.T) {
 		probes := (a.Stats().Lanes.ProbeBytes - before) / path.ProbeOverhead
 		s.want(probes == 0, "a path that lost nothing drew %d probes", probes)
 		var got []lanes.PingResult
-		a.Do(func(m *mesh.Mesh, now mono.Time) { m.Ping(b.Addr, now, func(r []lanes.PingResult, _ error) { got = r }) })
+		a.Do(func(m *mesh.Mesh, now mono.Time) {
+			m.Ping(b.Addr, now, func(r []lanes.PingResult, _ error) { got = r })
+		})
 		s.run(5 * second)
 		s.want(len(got) == 1 && !got[0].Lost, "a ping of the lanes gave %+v", got)
 	})

@@ -1,0 +1,33 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// Nebula follows any test that reaches it, and never goes back to a relay. It must still be led off the relay once both ways work.
+func TestNebulaStaysOnItsRelayUntilBothDirectionsWork(t *testing.T) {
+	forVersions(t, fleetReleases, func(t *testing.T, version string) {
+		s := newSite(t, lab.Options{})
+		s.addLighthouse(ours, lab.DaemonOptions{})
+		s.addRelay(ours)
+		a, b := s.addBehind(inTheOpen, "ours", ours), s.addBehind(inTheOpen, "nebula", version)
+		check(t, s.Cut([]*lab.Host{b.Host}, []*lab.Host{a.Host}))
+		b.reach(a, patience)
+		p, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 20 * time.Millisecond})
+		if check(t, err); p.Received < p.Sent*9/10 {
+			t.Errorf("%d of %d pings were answered", p.Received, p.Sent)
+		}
+		check(t, s.Heal())
+		eventually(t, patience, func() error {
+			if b.reach(a, patience); a.peer(b).Base.Remote != b.Host.Endpoint() {
+				return errors.New("the tunnel is still relayed")
+			}
+			return nil
+		})
+	})
+}

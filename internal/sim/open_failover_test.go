@@ -1,0 +1,66 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+)
+
+// Nothing that the server sends arrives, so it cannot ask for another opening.
+func TestIdlePathIntoANATIsLeftWithNoLighthouse(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		s.introduce(client, server)
+		s.run(time.Minute)
+		out, _ := s.links(server, client)
+		s.cut(server, client, out)
+		flow := s.AddFlow(server, client, 200*ms, 100)
+		s.run(2 * promise)
+		knownbug.Always(s, "nat-with-no-way-to-ask", overdue(flow))
+	})
+}
+
+// Neither host can tell the other which port it has opened.
+func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(hub)
+			s.shelter(h, sim.PreservingNAT)
+		}
+		s.introduce(a, b)
+		flow := s.AddFlow(a, b, 50*ms, 1200)
+		s.run(3 * second)
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return !direct(d, a, b) || d.From.Port() != sim.ListenPort || d.To.Port() != sim.ListenPort
+		}
+		s.run(2 * promise)
+		knownbug.Always(s, "nat-with-no-way-to-ask", overdue(flow))
+	})
+}
+
+// Nebula has one port and one path, and we hear nothing of its packets.
+func TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.introduce(ours, nebula)
+		s.run(time.Minute)
+		_, back := s.links(ours, nebula)
+		back.Dead = true
+		flow := s.AddFlow(nebula, ours, 200*ms, 100)
+		s.run(2 * promise)
+		knownbug.Always(s, "failover-with-nebula-over-3-s", overdue(flow))
+	})
+}
+
+// The search is narrow, since a silent peer with little traffic is more often a slow one.
+func TestLightTrafficToNebulaFindsTheLastPath(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.introduce(ours, nebula)
+		flow := s.AddFlow(ours, nebula, 200*ms, 100)
+		s.run(3 * second)
+		s.killAllButOne(ours, nebula)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "failover-with-nebula-over-3-s", overdue(flow))
+	})
+}

@@ -1,0 +1,10 @@
+# Open: two failovers with Nebula take over 3 s
+
+**Found by** earlier closing checks. See [the roll call](../roll-call.md) and [Nebula's probes](../nebula-probes.md) for what was tried.
+
+| Case | Why | Test, an expected failure |
+|---|---|---|
+| Nebula speaks first on an idle tunnel whose path has died | It has one port and one address for us, and asks no lighthouse until it gives the tunnel up. We hear nothing, so only a test of every idle tunnel every 2 s could help. That would keep either end from dropping it as inactive | `TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle` |
+| Light traffic meets seven dead paths of eight | A silent peer with little traffic is tried on 9 ports in 1.4 s, to spare a slow hub. Where each direction hashes apart one port in 64 works, and 88 runs of 100 outlast 3 s | `TestLightTrafficToNebulaFindsTheLastPath` |
+
+A wider search for the second was not built. A slow Nebula hub already hears several times as much from Laneway callers as from Nebulas.

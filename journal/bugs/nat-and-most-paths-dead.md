@@ -1,0 +1,14 @@
+# Open: light traffic into a NAT is slow to find the last paths
+
+**Found by** `TestShelteredPairsOutliveRandomWaves`, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended.
+
+**How it shows.** If each direction hashes apart, a light stream to a host behind a NAT outlasts 3 s in 90 runs of 200 with seven paths of eight dead. With five dead it was 1 of 600. A later round or a new handshake then finds a way.
+
+**Cause.** Only the client opens paths, and the server learns of one only if the client's direction works. So one port in 64 will do. A client that hears nothing tries 42.
+
+**Tried.** Three causes of wasted probes are mended. The rest is arithmetic: all 128 ports would still miss one time in seven.
+
+**Not built.** A wider search. A paused server looks the same, and 900 clients behind one NAT would then take 115,000 sessions to one address and port, more than it has.
+Probes that name the client's other ports would help only where the NAT keeps ports, and change the protocol.
+
+**Test.** `TestLightStreamIntoANATFindsTheLastPath`, an expected failure.

@@ -1,0 +1,10 @@
+# Open: a dead path into a NAT, with no way to ask for another
+
+**Found by** reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. Both cases show in every run, and last while the path is dead. A relay covers both.
+
+| Case | Why | What would mend it |
+|---|---|---|
+| The pair is idle, the host outside speaks first, and there is no lighthouse, or its path into the NAT is dead too | Nothing reaches the host inside, which alone can open a path. It ends when that host sends | Spare sessions kept open by every idle pair, or a probe every 2 s. Neither was built: an idle tunnel costs no sealed packet, and one session |
+| Both hosts are behind NATs, and their one path is dead both ways | A new path needs each to send to a port of the other's, and a lighthouse names only one. With one direction alive a Punch does it | Naming some pool ports ahead of time. It changes the protocol, and was not tried |
+
+**Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestTwoNATsLeaveAPathThatIsDeadBothWays`, expected failures.
