@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net"
-	"net/netip"
 	"os"
 	"strings"
 	"testing"
@@ -18,14 +17,9 @@ import (
 // upgradeTo hands over to this tree's binary, or to a release's.
 func (n node) upgradeTo(build string) {
 	n.t.Helper()
-	n.link(build)
-	n.upgrade()
-}
-
-func (n node) link(build string) {
-	n.t.Helper()
 	check(n.t, os.Remove(n.Binary()))
 	check(n.t, os.Symlink(built(n.t, build), n.Binary()))
+	n.upgrade()
 }
 
 func built(t testing.TB, build string) string {
@@ -86,13 +80,7 @@ func TestHandoverFromAReleaseAndBack(t *testing.T) {
 			b.reach(hub, patience)
 			a.awaitLanes(hub)
 
-			// Only the firewall's memory lets the server's data in.
-			listener, err := a.Host.Listen(9000)
-			check(t, err)
-			client, err := hub.Host.Dial(t.Context(), netip.AddrPortFrom(a.Host.Overlay, 9000))
-			check(t, err)
-			server, err := listener.Accept()
-			check(t, err)
+			serverSpeaks := hub.connectTo(a)
 			nonces, toA, toB := hub.watchNonces(), hub.peer(a).LocalIndex, hub.peer(b).LocalIndex
 			running := loads{startLoad(t, hub.v4(), a.v4(), modestTCP, modestUDP), startLoad(t, hub.v4(), b.v4(), modestTCP, modestUDP)}
 
@@ -103,11 +91,7 @@ func TestHandoverFromAReleaseAndBack(t *testing.T) {
 				if hub.upgradeTo(build); build == ours {
 					hub.resolves(a, b)
 				}
-				_, err = server.Write([]byte{1})
-				check(t, err)
-				check(t, client.SetReadDeadline(time.Now().Add(patience)))
-				_, err = client.Read(make([]byte, 1))
-				check(t, err)
+				serverSpeaks()
 				if !hub.routesByTunnel("172.16.9.1") || hub.peer(a).LocalIndex != toA || hub.peer(b).LocalIndex != toB {
 					t.Errorf("under %s, a tunnel was replaced or the new route is missing:\n%s", build, hub.run("ip route"))
 				}

@@ -179,22 +179,31 @@ func TestUpgradeRemembersWhatWasDeliveredAndAllowed(t *testing.T) {
 	a.reach(b, patience)
 	capture, err := a.Host.Capture()
 	check(t, err)
-	// Only the firewall's memory lets the server's data in, since it sends first after the upgrade.
-	listener, err := b.Host.Listen(9000)
-	check(t, err)
-	client, err := a.Host.Dial(t.Context(), netip.AddrPortFrom(b.Host.Overlay, 9000))
-	check(t, err)
-	server, err := listener.Accept()
-	check(t, err)
+	serverSpeaks := a.connectTo(b)
 	delivered := captured(capture.Stop(), b, wire.TypeLaneData)
 
 	a.upgrade()
 	a.dropsCounted("replayed after the upgrade", "replay|too_old", func() int { resend(t, b.Host, delivered); return len(delivered) })
-	_, err = server.Write([]byte{1})
+	serverSpeaks()
+}
+
+// connectTo opens a connection, and returns a check that its server can send first. Behind a closed firewall, only the memory of the flow allows that.
+func (n node) connectTo(other node) (serverSpeaks func()) {
+	t := n.t
+	listener, err := other.Host.Listen(9000)
 	check(t, err)
-	check(t, client.SetReadDeadline(time.Now().Add(patience)))
-	_, err = client.Read(make([]byte, 1))
+	client, err := n.Host.Dial(t.Context(), netip.AddrPortFrom(other.Host.Overlay, 9000))
 	check(t, err)
+	server, err := listener.Accept()
+	check(t, err)
+	return func() {
+		t.Helper()
+		_, err := server.Write([]byte{1})
+		check(t, err)
+		check(t, client.SetReadDeadline(time.Now().Add(patience)))
+		_, err = client.Read(make([]byte, 1))
+		check(t, err)
+	}
 }
 
 func TestUpgradeOfARelayALighthouseAndARelayedHost(t *testing.T) {
