@@ -172,3 +172,25 @@ func TestNebulaStaysOnTheOtherRelayWhenOneIsStopped(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	running.finish().stallsAtMost(failoverLimit)
 }
+
+// The relay shuts the way to b for the 60 ms that b takes to answer, which is 30 datagrams.
+func TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		s, relay, ends := relayedSite(t, lab.Options{}, version, ours, ours)
+		a, b := ends[0], ends[1]
+		check(t, s.SetPaths(lab.Path{Delay: 30 * time.Millisecond}))
+		a.reach(b, patience)
+		udp := traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}}
+		running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)}
+		if version != "1.9.5" { // whose old tunnel is closed first, so that it has no way back meanwhile
+			running = append(running, startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp))
+		}
+		renew(a, relay, a)
+		time.Sleep(2 * time.Second)
+		for _, l := range running.finish() {
+			if l.onceInOrder(); l.udp.Lost > 10 {
+				t.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost)
+			}
+		}
+	})
+}

@@ -40,6 +40,8 @@ type Result struct {
 	Initiator bool
 	// Marked says that message 1 bore the mark. A Nebula one does so once in 2^32.
 	Marked bool
+	// NamedVersion says that the peer named its certificate's version, as Nebula does from 1.10.
+	NamedVersion bool
 	// Offer is the one that message 2 carried, in either role, or nil.
 	Offer []byte
 	Keys  Keys
@@ -125,7 +127,7 @@ func (h *Host) Finish(a *Attempt, msg2 []byte, wall time.Time) (Result, error) {
 	}
 	r := Result{
 		Peer: peer, Local: a.local, LocalIndex: a.Index, PeerIndex: payload.ResponderIndex,
-		PeerTime: payload.Time, Initiator: true, Marked: a.marked, Keys: keys,
+		PeerTime: payload.Time, Initiator: true, Marked: a.marked, NamedVersion: payload.CertVersion != 0, Keys: keys,
 	}
 	if a.marked {
 		r.Offer = payload.Offer
@@ -220,6 +222,6 @@ func (h *Host) Answer(hello *Hello, p AnswerParams, rand io.Reader) (Result, []b
 	}
 	return Result{
 		Peer: peer, Local: own, LocalIndex: p.Index, PeerIndex: hello.Index,
-		PeerTime: hello.Time, Marked: hello.Marked, Offer: payload.Offer, Keys: splitKeys(first, second, false),
+		PeerTime: hello.Time, Marked: hello.Marked, NamedVersion: asked.CertVersion != 0, Offer: payload.Offer, Keys: splitKeys(first, second, false),
 	}, msg2, nil
 }

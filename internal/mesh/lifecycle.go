@@ -52,7 +52,7 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 	if err != nil {
 		return nil, fmt.Errorf("adding the tunnel: %w", err)
 	}
-	t := &tunnel{Tunnel: pt, cert: res.Peer, own: res.Local, peerTime: res.PeerTime, created: now}
+	t := &tunnel{Tunnel: pt, cert: res.Peer, own: res.Local, peerTime: res.PeerTime, namedVersion: res.NamedVersion, created: now}
 	r.table.insert(t)
 	return t, nil
 }

@@ -33,6 +33,9 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 		case e == nil: // evicted to make room for an earlier one
 			continue
 		case len(r.tunnelsVia(e)) > 0:
+			if !hop.Laneway() { // which forwards nothing to far until that has answered
+				e.relay.Hold(now)
+			}
 			r.requestOn(hop, far, now)
 		case renewed:
 			r.replay(e, now)
@@ -68,8 +71,11 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 			r.requestOn(e.hop, e.far, now)
 		}
 	})
-	e.repeat.Set(now.Add(gap + 2*e.hop.roundTrip()))
+	e.repeat.Set(now.Add(e.grantTime()))
 }
+
+// grantTime is how long a request for a moving entry is given.
+func (e *relayEntry) grantTime() time.Duration { return firstRepeat + 2*e.hop.roundTrip() }
 
 // resume goes on with the moves to an inherited primary.
 func (r *relays) resume(hop *tunnel, now mono.Time) {
@@ -80,8 +86,10 @@ func (r *relays) resume(hop *tunnel, now mono.Time) {
 	}
 }
 
-// mayBeOldNebula is false for Laneway, and for a Nebula whose certificate shows that it is 1.10 or later.
-func (t *tunnel) mayBeOldNebula() bool { return !t.Laneway() && t.cert.Cert.Version() == cert.Version1 }
+// mayBeOldNebula is false for Laneway, and for a Nebula whose handshake or certificate shows that it is 1.10 or later.
+func (t *tunnel) mayBeOldNebula() bool {
+	return !t.Laneway() && !t.namedVersion && t.cert.Cert.Version() == cert.Version1
+}
 
 // closeOlderHops precedes a request. Nebula 1.9 panics if, at its check of a replaced tunnel, one of that
 // tunnel's entries has been asked for on the new one and the far host has yet to answer.
@@ -100,11 +108,14 @@ func (r *relays) closeOlderHops(hop *tunnel, now mono.Time) {
 
 // moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
 func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
+	for _, hop := range e.hop.peer.tunnels {
+		if old := hop.relays.byFar[e.far]; old != nil && old.successor() == e {
+			old.relay.HandOff(e.relay, now)
+		}
+	}
 	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
 		if old := r.entryOf(t.Path()); old != nil && old.successor() == e {
-			if old.hop.stage == live {
-				r.lifecycle.drain(t, now)
-			}
+			r.lifecycle.drain(t, now)
 			r.moveTunnel(t, e, now)
 		}
 	}

@@ -64,11 +64,14 @@ func (r *relays) request(relay, far netip.Addr, now mono.Time) {
 	if hop == nil {
 		return
 	}
-	if e := hop.relays.byFar[far]; e != nil && e.granted != 0 && !e.middle && !hop.Laneway() {
+	if e := hop.relays.byFar[far]; e != nil && !e.middle && !hop.Laneway() {
+		if e.granted == 0 && e.repeat.Armed() && now.Sub(e.asked) < e.grantTime() { // another request could shut it on the frames that are held
+			return
+		}
 		works := func(t *tunnel) bool {
 			return t.liveness.symptom == healthy && now.Sub(t.Activity().Heard) < wayPatience
 		}
-		if now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(r.tunnelsVia(e), works) {
+		if e.granted != 0 && (now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(r.tunnelsVia(e), works)) {
 			r.ready(far, e.relay.Path(), now)
 			return
 		}

@@ -40,6 +40,8 @@ type tunnel struct {
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
 	peerTime uint64
+	// namedVersion is as in handshake.Result.
+	namedVersion bool
 	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.
 	rtt, retried time.Duration
 

@@ -92,3 +92,32 @@ func TestCloseWaitsForTheDataThatCameBeforeIt(t *testing.T) {
 	}
 	flow.expectLost(0)
 }
+
+// The two hops' frames are in different sockets.
+func TestRelayedTunnelWaitsForTheFramesOfItsOldHop(t *testing.T) {
+	for _, laneway := range []bool{false, true} {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(2), w.start(3)
+		toB, toA := w.relay(a, r, b)
+		_, newToA := w.relay(a, r, b)
+		p := w.handshake(a, b, laneway, toB, toA)
+		w.flow()
+		p.promote()
+		flow := newStream(a, b)
+		inner := func(via plane.Path) func() {
+			flow.sendPaced(10)
+			frames := w.take()
+			return func() {
+				for _, d := range frames {
+					b.in.Open(plane.GSOBatch{Data: d.data[wire.HeaderLen : len(d.data)-wire.TagLen]}, via, w.now, w.now)
+				}
+				b.in.Commit(w.now)
+			}
+		}
+		inner(toA)()
+		onOld, onNew := inner(toA), inner(newToA)
+		onNew()
+		onOld()
+		flow.expectLost(0)
+	}
+}

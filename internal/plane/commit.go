@@ -13,8 +13,12 @@ import (
 	"laneway/internal/wire"
 )
 
-// roamGap spaces out one tunnel's EventRoamed.
-const roamGap = 20 * time.Millisecond
+const (
+	// roamGap spaces out one tunnel's EventRoamed.
+	roamGap = 20 * time.Millisecond
+	// hopSkew is how long a relayed tunnel waits for the frames of its old hop, which are read from another socket.
+	hopSkew = 10 * time.Millisecond
+)
 
 // receiver is one key's receiving half: a leg, Nebula's session or lane control.
 type receiver struct {
@@ -143,7 +147,12 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			t.noteSource(d, now)
 			r.noteFrame(d, now)
 		}
-		if d.Type == wire.TypeLaneData {
+		if d.from.Relay != nil && carriesData(d.Header) {
+			if ahead && from.Relay != nil && d.from.Relay != from.Relay {
+				r.sequence.ExpectReordering(hopSkew, now.Add(hopSkew))
+			}
+			from = &d.from
+		} else if d.Type == wire.TypeLaneData {
 			// A leg keeps to one path. Only a tail that is sent again takes another, and the rest may be merely slow.
 			if ahead && from.Addr.IsValid() && d.from != *from {
 				r.sequence.ExpectReordering(stallDelay, now.Add(stallDelay))

@@ -20,6 +20,7 @@ type Relay struct {
 	forwards atomic.Bool
 	onward   atomic.Pointer[Relay]
 	used     instant
+	handoff  atomic.Pointer[handoff]
 	// newest is the highest counter of the frames that have been passed on, and from is where that one came from.
 	// The lock of the hop's receiver guards them.
 	newest uint64
@@ -101,6 +102,9 @@ func (p *Plane) deadEnd(d *datagram, now mono.Time) {
 
 // frame sends datagrams through r. A frame is authenticated, but not encrypted again.
 func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
+	if r = r.divert(datagrams, now); r == nil {
+		return
+	}
 	hop, remote := r.hop, wire.Index(r.remote.Load())
 	path := hop.route()
 	if remote == 0 || path.Relay != nil {

@@ -142,6 +142,8 @@ func TestNewHopToNebulaDoesNotOvertakeTheOld(t *testing.T) {
 		var lastLong, firstShort time.Duration
 		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
 			switch {
+			case h.Type == wire.TypeRelayControl && d.From == b.Listen() && firstShort == 0:
+				return false // a real Nebula asks only at its next check
 			case h.Type != wire.TypeData || d.To != b.Listen():
 			case d.From != hub.Listen():
 				lastLong = s.Elapsed()
@@ -152,7 +154,7 @@ func TestNewHopToNebulaDoesNotOvertakeTheOld(t *testing.T) {
 		})
 		s.AddFlow(a, b, 2*ms, 100)
 		before := hub.PlaneStats().Drops
-		s.renew(hub, b)
+		s.renew(b, hub)
 		s.run(2 * second)
 		s.want(firstShort-lastLong >= 40*ms, "frames took the short path from %v, and the long one until %v", firstShort, lastLong)
 		s.want(hub.PlaneStats().Drops == before && b.PlaneStats().Drops[plane.DropTooOld] == 0, "frames were dropped")

@@ -9,8 +9,9 @@ relay exited with `As4 called on IP zero value`. A fleet of Nebulas did not set 
 an entry whose far host has yet to answer, and goes on with a zero address. We asked on the new hop at once for every far host, and kept
 the old hop open for 5 s or more. 1.10.3 has the missing case, and 1.6.1 keeps no replaced tunnel.
 
-**Fix.** Each request to a Nebula with a version 1 certificate follows two closes of each of its older tunnels. A close is not acknowledged,
-so they are repeated with every request while we hold that tunnel. Our relayed tunnels go to the new entry when it is granted, or else when the old hop ends.
+**Fix.** Each request to a Nebula that may be 1.9 or older follows two closes of each of its older tunnels. A close is not acknowledged,
+so they are repeated with every request while we hold that tunnel. Later releases are known by a version 2 certificate, or by naming the version in their handshake, which
+an upgrade forgets. Our relayed tunnels go to the new entry when it is granted, or else when the old hop ends.
 
 An end host has the same code. There the bad state needs its relayed tunnel to end while both hops have the entry. As a relay we cannot close
 first: between the close and our request Nebula would find no way, and it then strikes the relay off that tunnel for good. So we ask first, and close
@@ -18,8 +19,8 @@ the old hop 250 ms after the last entry has moved, where it took 5 s or more. Th
 
 **Not enough.** Asking only for the entries in use: a busy far host can be slow or die, and even a prompt one leaves a round trip in which the check may fall.
 
-**Cost.** With such a relay, frames from the far host are lost for one round trip between the two. Those toward it are lost for that long with any Nebula
-relay, which shuts a way whenever it is asked for. Releases from 1.10 with version 1 certificates pay this too. A host that crashes and is back
+**Cost.** With such a relay, frames from the far host are lost for one round trip between the two. That is 35 datagrams at 500 a second and 30 ms a hop.
+A fleet of 1.9.5 loses none when its relay renews, and 66 when an end does. A host that crashes and is back
 within 5 s cannot close its old hop, and neither can a Nebula.
 
 **Test.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, in `e2e`, with 1.6.1, 1.9.5 and 1.11.1.

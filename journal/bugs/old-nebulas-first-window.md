@@ -7,7 +7,7 @@
 **Cause.** A forced move skips a window of counters, so that Nebula refuses what is still on the old path. Those releases never record a frame's
 counter, and admit any below 1,024 whose bit is clear, wherever the window stands.
 
-**Fix.** The first relay entry on a tunnel to a Nebula with a version 1 certificate moves our counter to 1,024.
+**Fix.** The first relay entry on a tunnel to a Nebula that may be 1.9 or older moves our counter to 1,024.
 
 **Cost.** That Nebula may count up to 1,024 packets as lost, once for each hop.
 

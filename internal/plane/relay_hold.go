@@ -1,0 +1,70 @@
+package plane
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// maxHeldFrames bounds the bytes that one entry holds, and frameHold the time.
+	maxHeldFrames = 1 << 20
+	frameHold     = time.Second
+)
+
+// handoff is an entry's passing of its frames to the one that replaces it.
+type handoff struct {
+	mu    sync.Mutex // held while the frames are released, so that none passes them
+	until mono.Time
+	held  [][]byte
+	size  int
+	// next takes the frames, once it is set.
+	next *Relay
+}
+
+// Hold keeps back what is sent through r, while a Nebula relay would drop it.
+func (r *Relay) Hold(now mono.Time) { r.handoff.Store(&handoff{until: now.Add(frameHold)}) }
+
+// HandOff follows a Hold, and sends through next what r has held, and all that it is given from now on. Without a Hold it does nothing.
+func (r *Relay) HandOff(next *Relay, now mono.Time) {
+	h, own := r.handoff.Load(), &r.hop.plane.own
+	if h == nil {
+		return
+	}
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, d := range h.held {
+		own.out.frame(next, [][]byte{d}, now)
+	}
+	h.held, h.next = nil, next
+}
+
+// divert returns the entry that r's datagrams are to take, or nil if it has kept them.
+func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
+	h, p := r.handoff.Load(), r.hop.plane
+	if h == nil {
+		return r
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.next != nil:
+		return h.next.divert(datagrams, now)
+	case now >= h.until:
+		p.drop(DropNoRelay, len(h.held))
+		h.held = nil
+		return r
+	}
+	for _, d := range datagrams {
+		if h.size += len(d); h.size > maxHeldFrames {
+			p.drop(DropNoRelay, 1)
+		} else {
+			h.held = append(h.held, bytes.Clone(d))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+# A renewal behind a Nebula relay lost more than Nebula ends do
+
+**Found by** the `peers` and `record` testers, models, who each saw it once, and then by a run of real releases in each of a relay's three places. Promise C4.
+
+**How it showed.** At 30 ms a hop and 500 datagrams a second, each renewal of the relay or of a Laneway end lost 40 to 150 datagrams, and stalled for up to 0.8 s.
+
+**Cause.** Asking for the way on the new hop shuts it at the relay until the far host has answered, and we went on sending. The pair's own tunnel is renewed at the same
+moment, so its handshake and its first datagrams were lost there too. The close that keeps 1.9.5 from panicking was also sent to later releases, and cut the way back.
+
+**Fix.** The old entry holds its frames from the request to the grant, and then hands them, and all later ones, to the new entry. A dial does not repeat that request meanwhile.
+Releases from 1.10 are told apart by their handshake.
+
+**A second bug behind it.** One run in six then dropped the 32 held frames as `late` at the far end. They had come on its old hop and the next ones on its new, which is another
+socket. A relayed tunnel now waits 10 ms at a gap when its hop changes.
+
+| Lost toward the far host, and back | Relay renews | Laneway end renews |
+|---|---|---|
+| 1.11.1 relay, before | 74, 36 | 80, 35 |
+| 1.11.1 relay, after | 0, 0 | 0, 0 |
+| 1.9.5 relay, before | 77, 42 | 81, 46 |
+| 1.9.5 relay, after | 0, 35 | 0, 34 |
+| Three of 1.11.1 | 0, 0 | 13, 0 |
+| Three of 1.9.5 | 0, 0 | 66, 0 |
+
+These are single runs, with a Nebula of the relay's release as the far host. "Before" already has the close.
+
+**Cost.** Up to 1 MiB for each entry that moves, for at most 1 s. An upgrade in that time drops it.
+
+**Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews. Among 1.6.1s no tunnel is ever renewed.
+
+**Tests.** `TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop`, in `e2e`, and `TestRelayedTunnelWaitsForTheFramesOfItsOldHop`, in `internal/plane`.
