@@ -22,4 +22,4 @@ The tester proposed to refuse any list that lacks one of the host's entries. Tha
 
 ## Test
 
-`TestADirectoryFromABackupUndoesNothing`.
+`TestADirectoryFromABackupUndoesNothing`. `TestInitInARestoredDirectoryGivesNoAddressTwice` is expected to fail: nothing in a restored directory tells it from the newest.
