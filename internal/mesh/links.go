@@ -79,6 +79,9 @@ func (n *nebulaPaths) obeyRoutes(t *tunnel, now mono.Time) {
 // advertise tells discovery of some names, and of our addresses but for those that would not answer.
 func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
 	local := slices.DeleteFunc(slices.Clone(m.localAddrs), m.self.links.Barred)
+	// A lighthouse keeps only the first few of each family, and a host may have more bridges for guests than that.
+	offered := slices.DeleteFunc(slices.Clone(local), func(a netip.Addr) bool { return !m.self.links.Offered(a) })
+	local = append(offered, slices.DeleteFunc(local, m.self.links.Offered)...)
 	m.discoverer.apply(m.discovery.Observe(now, lighthouse.Surroundings{Local: local, Names: names}), now)
 }
 

@@ -37,11 +37,15 @@ func List(overlay string) ([]uplink.Interface, error) {
 			byLink[a.LinkIndex] = append(byLink[a.LinkIndex], addr)
 		}
 	}
+	own := -1
+	if i := slices.IndexFunc(links, func(l netlink.Link) bool { return l.Attrs().Name == overlay }); i >= 0 {
+		own = links[i].Attrs().Index
+	}
 	interfaces := make([]uplink.Interface, len(links))
 	for i, link := range links {
 		a := link.Attrs()
 		ifc := uplink.Interface{Name: a.Name, Index: a.Index, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
-		if a.Name == overlay {
+		if a.Name == overlay || runsOver(link, own, byLink[own]) {
 			ifc.Kind = uplink.Overlay
 		} else if len(ifc.Addrs) == 0 && a.MasterIndex != 0 { // a port of something else
 			ifc.Kind, ifc.Member = uplink.Virtual, ifc.Kind < uplink.Virtual && link.Type() != "veth"
@@ -53,6 +57,22 @@ func List(overlay string) ([]uplink.Interface, error) {
 		interfaces[i] = ifc
 	}
 	return interfaces, cmp.Or(linkErr, addrErr)
+}
+
+// runsOver reports whether a link is a tunnel that is tied to a device, or to one of its addresses, as Flannel's VXLAN is.
+func runsOver(link netlink.Link, device int, addrs []netip.Addr) bool {
+	tied := func(lower int, local net.IP) bool { return lower == device || slices.Contains(addrs, toAddr(local)) }
+	switch l := link.(type) {
+	case *netlink.Vxlan:
+		return tied(l.VtepDevIndex, l.SrcAddr)
+	case *netlink.Iptun:
+		return tied(int(l.Link), l.Local)
+	case *netlink.Gretun:
+		return tied(int(l.Link), l.Local)
+	case *netlink.Gretap:
+		return tied(int(l.Link), l.Local)
+	}
+	return false
 }
 
 // kind takes a veth for a wire, since it is how a container reaches the network. It is no sign that a bridge does.

@@ -18,8 +18,10 @@ import (
 // Router looks up routes, as 'ip route get' does. Package netlink cannot name a protocol or a port, which rules may match.
 type Router struct {
 	// Mark is the firewall mark of the datagrams, and Port their source port.
-	Mark   uint32
-	Port   uint16
+	Mark uint32
+	Port uint16
+	// VRF is the index of the device that their sockets are bound to, as by 'ip vrf exec', or 0.
+	VRF    int
 	socket *routeSocket
 }
 
@@ -91,7 +93,7 @@ func (r Router) get(q uplink.Query, flags uint32) (uplink.Route, error) {
 	add(unix.RTA_SPORT, nl.BEUint16Attr(r.Port))
 	add(unix.RTA_DPORT, nl.BEUint16Attr(q.To.Port()))
 	add(unix.RTA_MARK, nl.Uint32Attr(r.Mark))
-	add(unix.RTA_OIF, nl.Uint32Attr(uint32(q.Link)))
+	add(unix.RTA_OIF, nl.Uint32Attr(uint32(cmp.Or(q.Link, r.VRF))))
 	if q.Source.IsValid() {
 		add(unix.RTA_SRC, q.Source.AsSlice())
 	}
@@ -151,7 +153,9 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 			route.Links = append(route.Links, int(value))
 		case unix.RTA_MULTIPATH:
 			for hops := a.Value; len(hops) >= unix.SizeofRtNexthop; {
-				route.Links = append(route.Links, int(order.Uint32(hops[4:])))
+				if hops[2]&unix.RTNH_F_DEAD == 0 {
+					route.Links = append(route.Links, int(order.Uint32(hops[4:])))
+				}
 				hops = hops[min(max(int(order.Uint16(hops)), unix.SizeofRtNexthop), len(hops)):]
 			}
 		}

@@ -26,7 +26,7 @@ const (
 	Virtual
 	// Loopback includes dummy devices. Routing daemons keep a host's own address there.
 	Loopback
-	// Overlay is this daemon's own device.
+	// Overlay is this daemon's own device, or a tunnel that is known to run over it.
 	Overlay
 )
 
@@ -141,7 +141,7 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 	role, cost, why := Used, 0, ""
 	switch {
 	case l.Kind == Overlay:
-		role, cost, why = Never, Gone, "it is the overlay's own device"
+		role, cost, why = Never, Gone, "it is the overlay's own device, or runs over it"
 	case matches(marks.Never, l.Name):
 		role, cost, why = Never, Gone, "it is in lanes.links.never"
 	case !l.Carrier && !l.Bare && (l.Kind < Virtual || matches(marks.Use, l.Name) || matches(marks.Backup, l.Name)):

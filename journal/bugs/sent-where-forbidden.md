@@ -19,3 +19,5 @@ kernel may take. Drops count as `forbidden`, and `status` gives the reason.
 Dropping all lane control from a barred address was rejected, as the peer's reports come that way until it has moved. Only the echo is withheld.
 
 **Tests.** `TestNothingIsSentWhereItIsForbidden`, `TestProbesFromABarredAddressAreNotAnswered` and `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` (e2e).
+Two seeded property tests make random changes: `TestRandomChangesToTheRoutes` (package nic, with every event withheld) and `TestATunnelFollowsRandomChangesOfRoutes` (e2e).
+Over 150 seeds the first found one more fault: beside a `never` next hop, a path could be held to a next hop that was dead.
