@@ -28,7 +28,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate"),
-	cmpopts.IgnoreFields(Lane{}, "MinRTT"),
+	cmpopts.IgnoreFields(Lane{}, "MinRTT", "Lost"),
 	cmpopts.IgnoreFields(SentFlow{}, "Share"),
 }
 

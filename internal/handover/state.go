@@ -288,6 +288,8 @@ type Lane struct {
 	// Before counts the datagrams of our earlier legs. Reached and Count are from the peer's last report.
 	Before         uint64
 	Reached, Count uint32
+	// Lost is how many have been counted as lost, with those that no report has covered.
+	Lost uint64
 
 	// The peer's legs below FirstLeg have ended, unless they are listed. Ended counts their datagrams.
 	FirstLeg int

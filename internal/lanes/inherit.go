@@ -33,6 +33,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	}
 	for i, l := range k.lanes {
 		saved := &s.Lanes[i]
+		saved.Lost = l.lost
 		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
 			saved.RTT, saved.MinRTT = l.path.RTT.Smoothed, l.path.RTT.Min
 		}
@@ -66,7 +67,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.lanes = nil
 	for i, saved := range s.Lanes {
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
-		l.lost = uint64(max(0, int32(l.reached-l.count)))
+		l.lost = max(saved.Lost, uint64(max(0, int32(l.reached-l.count))))
 		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
 			l.path, l.settled = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams
 			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise

@@ -32,8 +32,9 @@ var twins = map[string]twin{
 	"the peer's CA is gone":                  {story: peersCAIsGone(false), want: "carries true, 1 tunnel at the peer"},
 	"the peer's CA is gone, and it must go":  {story: peersCAIsGone(true), want: "carries false, 0 tunnel at the peer"},
 	"the peer is blocklisted":                {story: peerIsBlocklisted, want: "0 delivered, 1 close"},
-	"loss has long ended":                    {story: lossHasEnded(false), want: "0 more lost"},
-	"loss from Nebula has long ended":        {story: lossHasEnded(true), want: "0 more lost"},
+	"loss has long ended":                    {story: lossHasEnded(false, 0), want: "none", needsNewState: true},
+	"loss has long ended, but for tails":     {story: lossHasEnded(false, 8), want: "none"},
+	"loss from Nebula has long ended":        {story: lossHasEnded(true, 0), want: "none"},
 	"the listen port was lossy":              {story: listenPortWasLossy, want: "away", needsNewState: true},
 	"paths were dead, and a host is silent":  {story: pathsWereDead, want: "wide", needsNewState: true},
 	"packets wait for a tunnel":              {story: packetsWait, want: "0 lost", needsNewState: true},
@@ -67,6 +68,9 @@ func (s scene) upgradeFromARelease(h *sim.Host) {
 		for i := range p.Tunnels {
 			t := &p.Tunnels[i]
 			t.ConfirmedAfter, t.HoldDown, t.Session.Idle = 0, 0, handover.Idle{}
+			for j := range t.Session.Lanes {
+				t.Session.Lanes[j].Lost = 0
+			}
 		}
 	}
 	s.check(h.Inherit(&handover.State{Epoch: saved.Epoch, Peers: saved.Peers}, 5*ms))
@@ -171,7 +175,8 @@ func peerIsBlocklisted(s scene, change func(*sim.Host)) string {
 }
 
 // lossHasEnded reads the host's counters and the peer's, which an upgrade starts from zero, and the share that is being lost now.
-func lossHasEnded(nebula bool) func(scene, func(*sim.Host)) string {
+// A release does not hand over the lost tails, which no report has covered, so a few of those may count again.
+func lossHasEnded(nebula bool, tails uint64) func(scene, func(*sim.Host)) string {
 	return func(s scene, change func(*sim.Host)) string {
 		a, b := s.acquainted(nebula)
 		s.talk(a, b)
@@ -195,7 +200,10 @@ func lossHasEnded(nebula bool) func(scene, func(*sim.Host)) string {
 		if s.run(3 * second); a.Peer(b).Loss.In > share {
 			return "losing"
 		}
-		return fmt.Sprint(lost()-before, " more lost")
+		if more := lost() - before; more > tails {
+			return fmt.Sprint(more, " more lost")
+		}
+		return "none"
 	}
 }
 
