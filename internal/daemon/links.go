@@ -25,7 +25,7 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 func (p *parts) judgeLinks(interfaces []uplink.Interface, cfg *config.Config) *uplink.Set {
 	p.gauge.SetLinks(uplink.Carriers(interfaces))
 	router := p.edge.router
-	router.Mark, router.Port = cfg.Listen.SoMark, p.edge.listen.Port()
+	router.Mark, router.Port, router.VRF = cfg.Listen.SoMark, p.edge.listen.Port(), p.edge.ports.Device()
 	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
 }
 

@@ -177,6 +177,12 @@ func (p *Ports) receiver(slot int) *Socket {
 	return p.sockets[p.receivers+2+slot]
 }
 
+// Device returns the index of the one that the kernel has bound the sockets to, as it does under 'ip vrf exec', or 0.
+func (p *Ports) Device() int {
+	index, _ := unix.GetsockoptInt(p.sockets[0].fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX) // it fails only for a closed socket
+	return index
+}
+
 // Features reports the offloads and buffer sizes in force.
 func (p *Ports) Features() Features {
 	// The kernel doubles a request to cover its own bookkeeping.

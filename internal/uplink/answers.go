@@ -3,22 +3,24 @@ package uplink
 import (
 	"net/netip"
 	"reflect"
-	"slices"
 	"sync"
 )
 
 const (
 	// maxRemembered bounds each table of the kernel's answers.
 	maxRemembered = 1 << 15
-	// A Set with more than manyAnswers is renewed after renewAfter checks, which sheds those about peers that have gone.
+	// maxChecked bounds the look-ups of one check. That covers 1,000 peers on a host with one link, and any more take turns.
+	maxChecked = 1 << 11
+	// A Set whose answers have doubled, and grown by manyAnswers, is renewed after renewAfter checks, which sheds those about peers that have gone.
 	manyAnswers, renewAfter = 1 << 10, 60
 )
 
 // answers lists what the kernel has told a Set, for another goroutine to check.
 type answers struct {
-	mu     sync.Mutex
-	list   []answer
-	checks int
+	mu   sync.Mutex
+	list []answer
+	// first is the length of the list at the first of the checks.
+	checks, first int
 }
 
 type answer struct {
@@ -51,17 +53,27 @@ func (s *Set) Narrow() map[netip.Addr]bool {
 	return narrow
 }
 
-// Stale asks the kernel again all that the Set has asked, and reports whether a new Set is needed. The kernel announces
+// Stale asks the kernel again what the Set has asked, and reports whether a new Set is needed. The kernel announces
 // nothing when a route expires or a router stops answering. It may be called from any goroutine.
 func (s *Set) Stale() bool {
-	s.answers.mu.Lock()
-	s.answers.checks++
-	list, checks := s.answers.list, s.answers.checks
-	s.answers.mu.Unlock()
-	return len(list) == maxRemembered || len(list) > manyAnswers && checks > renewAfter || slices.ContainsFunc(list, func(old answer) bool {
-		route := s.router.LookUp(old.query)
-		return !route.Unknown && !reflect.DeepEqual(route, old.route)
-	})
+	list, turn, bloated := s.answers.next()
+	for i := range min(len(list), maxChecked) {
+		old := list[(turn*maxChecked+i)%len(list)]
+		if route := s.router.LookUp(old.query); !route.Unknown && !reflect.DeepEqual(route, old.route) {
+			return true
+		}
+	}
+	return bloated
+}
+
+// next begins a check.
+func (a *answers) next() (list []answer, turn int, bloated bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.checks++; a.checks == 1 {
+		a.first = len(a.list)
+	}
+	return a.list, a.checks, a.checks > renewAfter && len(a.list) >= min(2*a.first+manyAnswers, maxRemembered)
 }
 
 func remember[V Route | egress](known map[Query]V, key Query, ask func() V) V {

@@ -11,7 +11,7 @@ collects garbage. Also, any netlink error was remembered as a route that refuses
 **Fix.** A `Set` lists what it has asked. Once a second the watcher asks it all again, off the control goroutine, and makes a new `Set` only if an answer differs. Next hops are
 watched too. A failure to ask is "unknown", which forbids nothing and is asked again. The watcher of the system's routes looks again after the device's link or address changes, or a next hop is deleted.
 
-**Cost.** About three route look-ups a second for each peer's address.
+**Cost.** Four route look-ups a second for each peer's address, and at most 4,096. The first version had no such bound, and would have renewed the `Set` each second on a lighthouse with 16,000 hosts.
 
 **Rejected.** More events alone, as expiry has none. Asking again only when a search fails, as a forbidden path that still works never fails. Listing the whole table each second, as a host may have a full BGP feed.
 

@@ -1,0 +1,44 @@
+package uplink
+
+import (
+	"net/netip"
+	"testing"
+
+	"laneway/internal/config"
+)
+
+// counting is a table that counts its look-ups, and has lost the route to one address.
+type counting struct {
+	table
+	lookUps int
+	lost    netip.Addr
+}
+
+func (c *counting) LookUp(q Query) Route {
+	if c.lookUps++; q.To.Addr() == c.lost {
+		return Route{Missing: true}
+	}
+	return c.table.LookUp(q)
+}
+
+func TestAHostWithManyPeersChecksThemInTurn(t *testing.T) {
+	router := &counting{table: table{{"0.0.0.0/0", "eth0", 0}}}
+	s, peer := New(server()[:2], router, &config.Config{}, addr("0.0.0.0")), addr("172.16.0.0")
+	const peers, turns = 2500, 2*2500/maxChecked + 1
+	for range peers {
+		peer = peer.Next()
+		s.Routes(netip.AddrPortFrom(peer, 4242))
+	}
+	for i := range 2 * renewAfter {
+		if router.lookUps = 0; s.Stale() || router.lookUps > maxChecked {
+			t.Fatalf("with no change, check %d took %d look-ups or asked for a new Set", i, router.lookUps)
+		}
+	}
+	router.lost = peer
+	for range turns {
+		if s.Stale() {
+			return
+		}
+	}
+	t.Errorf("%d checks missed the last peer's change", turns)
+}
