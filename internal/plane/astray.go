@@ -11,7 +11,8 @@ import (
 
 // The kernel sorts what GRO has joined by its first datagram, so data can be read from another socket than its
 // own, ahead of that one's backlog. It would make the backlog late, or too old. So it is set aside until its own
-// socket has caught up with it. A close is too, which would end the tunnel ahead of its data.
+// socket has caught up with it. So is data that comes to another of our ports than the last did, and a close,
+// which would end the tunnel ahead of its data.
 
 const (
 	// maxAside bounds what one receiver sets aside. Any more takes its chance.
@@ -24,6 +25,8 @@ const (
 type aside struct {
 	byClass map[int][]*held // each in ascending sequence
 	count   int
+	// port is the slot that the last data was read from.
+	port int
 }
 
 // astray reports whether a datagram that came in one read behind first is out of its place in this host's queues.
@@ -53,10 +56,11 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 			// The next may as well be read late, from a socket that is behind.
 			r.sequence.Reorders(now)
 		}
-		if d.astray && (d.seq() != next || d.Type == wire.TypeClose) && in.setAside(r, class, d) {
+		moved := carriesData(d.Header) && d.from.Port != r.aside.port
+		if (d.astray || moved) && (d.seq() != next || d.Type == wire.TypeClose) && in.setAside(r, class, d) {
 			continue
 		}
-		in.takeBack(r, class, func(h *held) bool { return h.seq() < d.seq() })
+		in.takeBack(r, class, func(h *held) bool { return h.seq() <= d.seq() })
 		if in.sorted = append(in.sorted, *d); d.seq() == next {
 			next++
 		}

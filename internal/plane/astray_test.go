@@ -121,3 +121,22 @@ func TestRelayedTunnelWaitsForTheFramesOfItsOldHop(t *testing.T) {
 		flow.expectLost(0)
 	}
 }
+
+func TestNebulaThatRoamsToAPoolPortWaitsForTheListenPortsBacklog(t *testing.T) {
+	w, p := newPair(t, false, withSockets)
+	flow := newStream(p.a, p.b)
+	flow.sendPaced(2 * order.WindowSize)
+	backlog := w.take()
+	caughtUp := p.b.behind()
+	for range 3 {
+		flow.sendPaced(5)
+		for _, d := range w.take() {
+			p.b.in.Open(plane.GSOBatch{Data: d.data}, p.a.via(1), w.now, w.now)
+		}
+		p.b.in.Commit(w.now)
+	}
+	w.arrive(backlog...)
+	caughtUp()
+	w.pass(10 * ms)
+	flow.expectLost(0)
+}

@@ -109,7 +109,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 	}
 	r.mu.Lock()
 	defer in.unlock(r, now)
-	if astray || r.aside.count > 0 {
+	if astray || r.aside.count > 0 || r.aside.port != batch[0].from.Port {
 		batch = in.putInTurn(r, batch, now)
 		defer clear(batch)
 	}
@@ -139,6 +139,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		heard = true
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
+			r.aside.port = d.from.Port
 			packets, longest = packets+1, max(longest, uint32(len(d.body)))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
 			size += uint64(len(d.body) + wire.Overhead)

@@ -14,6 +14,7 @@ data since the close. First data that merely crosses the close is still delivere
 **Cost.** If the close is lost and Nebula does go back, its data is dropped until the close is repeated, within 2 s.
 
 **Left.** If Nebula leaves a tunnel before we have closed it and before any of its data has come, nothing on the wire tells that data from newer data: the two
-tunnels' counters are unrelated. The same holds for data that is over 1 s late on a tunnel that we still hold open.
+tunnels' counters are unrelated. A sender that went A, A, B puts the same datagrams on the wire as one that went A, B, A, so a receiver that delivers the first case
+must deliver the second. The same holds for data that is over 1 s late on a tunnel that we still hold open.
 
-**Test.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`.
+**Tests.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`. `TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` shows what is left, and is expected to fail.
