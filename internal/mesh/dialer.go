@@ -112,6 +112,8 @@ type dial struct {
 	lingerBegan mono.Time
 	// again says that the last dial to addr has just failed.
 	again bool
+	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
+	byRelay bool
 	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
 	crowded, queued bool
 	// resumed says that it said so to the last dial, whose message this one repeats.
@@ -174,6 +176,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	}
 	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), pool: d.pool}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
+	dl.byRelay = d.relayed(addr) || d.failures.triedRelays(addr)
 	d.byAddr[addr] = dl
 	d.out.count.Initiated++
 	if kept != nil {
@@ -193,7 +196,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 
 // relocate looks for a peer that has stopped answering, and calls it once it may be somewhere else.
 func (d *dialer) relocate(t *tunnel, now mono.Time) {
-	if len(d.elsewhere(t))+len(d.discovery.Relays(t.peer.addr)) > 0 {
+	if len(d.elsewhere(t))+len(d.relaysTo(t.peer.addr)) > 0 {
 		d.start(t.peer.addr, forSilence, t.own.Cert.Version(), now)
 	} else if t.liveness.queried == 0 || now.Sub(t.liveness.queried) >= relocateGap {
 		t.liveness.queried = now
@@ -291,7 +294,7 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 
 // located reports whether there is anywhere to send a message 1 for addr.
 func (d *dialer) located(addr netip.Addr) bool {
-	return d.lifecycle.table.primaries[addr] != nil || len(d.discovery.Candidates(addr))+len(d.discovery.Relays(addr)) > 0
+	return d.lifecycle.table.primaries[addr] != nil || len(d.discovery.Candidates(addr))+len(d.relaysTo(addr)) > 0
 }
 
 // sendFromAltPorts sends message 1 from alternate source ports too.
@@ -386,7 +389,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	if !d.self.cfg.Relay.UseRelays || direct && dl.purpose == forRenewal {
 		return
 	}
-	for _, relay := range d.discovery.Relays(dl.addr) {
+	for _, relay := range d.relaysTo(dl.addr) {
 		if relay != dl.addr {
 			d.relays.request(relay, dl.addr, now)
 		}

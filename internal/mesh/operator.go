@@ -89,7 +89,7 @@ func (m *Mesh) Pending() []PendingStatus {
 func (d *dialer) status(dl *dial) PendingStatus {
 	s := PendingStatus{
 		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts,
-		Remotes: slices.Clone(dl.tried), Relays: d.discovery.Relays(dl.addr),
+		Remotes: slices.Clone(dl.tried), Relays: d.relaysTo(dl.addr),
 	}
 	if len(s.Relays) == 0 || !d.self.cfg.Relay.UseRelays {
 		s.Forbidden = d.self.whyNone(s.Remotes)
@@ -120,6 +120,10 @@ func (f *failures) add(s PendingStatus, now mono.Time) {
 
 func (f *failures) has(addr netip.Addr) bool {
 	return slices.ContainsFunc(f.list, func(old failure) bool { return old.Addr == addr })
+}
+
+func (f *failures) triedRelays(addr netip.Addr) bool {
+	return slices.ContainsFunc(f.list, func(old failure) bool { return old.Addr == addr && len(old.Relays) > 0 })
 }
 
 func (f *failures) forget(addr netip.Addr) {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -45,6 +46,9 @@ func (r *relays) lose(t *tunnel, now mono.Time) {
 	if inUse && !t.Laneway() {
 		farewell = t.SealClose(now)
 	}
+	if inUse {
+		r.dial(t.peer.addr, now) // while the tunnel still shows how the peer was reached
+	}
 	if r.lifecycle.remove(t, "its relay is gone", now); !inUse {
 		return
 	}
@@ -54,6 +58,20 @@ func (r *relays) lose(t *tunnel, now mono.Time) {
 			r.plane.SendRaw(next.Path(), farewell, now)
 		}
 	}, now)
+}
+
+// relaysTo returns the relays to call a host by. One that lists none, yet was on a relay, had called us by one of ours.
+func (d *dialer) relaysTo(addr netip.Addr) []netip.Addr {
+	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
+	if len(listed) == 0 && (d.relayed(addr) || dl != nil && dl.byRelay) {
+		return slices.Clone(d.self.cfg.Relay.Relays)
+	}
+	return listed
+}
+
+func (d *dialer) relayed(addr netip.Addr) bool {
+	t := d.lifecycle.table.primaries[addr]
+	return t != nil && t.relayed()
 }
 
 // outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks

@@ -64,7 +64,11 @@ func TestSpareIsCalledOffADeadPathUntilItAnswers(t *testing.T) {
 		calls := 0
 		s.Net.Tap = func(d sim.Datagram) bool {
 			h, err := wire.ParseHeader(d.Data)
-			if err != nil || h.Index != spare || h.Type != wire.TypeTest || d.From.Addr() != a.Public || d.From.Port() != a.Peer(b).LocalPort {
+			if err != nil || h.Index != spare || h.Type != wire.TypeTest || d.From.Addr() != a.Public {
+				return true
+			}
+			// The first call leaves just before the primary moves. Later ones from other ports are detours.
+			if port := a.Peer(b).LocalPort; port != sim.ListenPort && d.From.Port() != port {
 				return true
 			}
 			calls++
