@@ -95,7 +95,8 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		lost = min(lost, 1)
 	}
 	// A transfer that has stalled loses little, so just after long datagrams any loss counts. No queue drops all of them.
-	if lost > 0 && !g.moved && (unfair || g.back.LosingLong() || now.Sub(g.lastLong) < lightInterval) {
+	// So does that of all the peer's data, however little.
+	if lost > 0 && !g.moved && (unfair || v.DataHeard <= g.read && !w.searching() || g.back.LosingLong() || now.Sub(g.lastLong) < lightInterval) {
 		w.prober.ledger.LostLong(&g.back, lost, now)
 		g.struck = now
 	}

@@ -53,11 +53,15 @@ func (m *pathMTU) answered(probe *path.Probe) {
 
 // next ends a round. It returns the sizes of another, or else ends the search and sets the limit.
 // That is not lowered while some other path still carries the present size, unless this one is cheaper.
-func (m *pathMTU) next(cheaper bool) []int {
+// In a hurry it makes do with one round, and another search soon follows.
+func (m *pathMTU) next(cheaper, hurry bool) []int {
 	switch {
 	case m.widest >= m.full:
 		m.limit = 0
-	case m.widest == 0 || m.widest <= m.size() && m.passed >= m.searched && !cheaper:
+	case m.widest == 0 || m.widest < m.size() && m.passed >= m.searched && !cheaper:
+	case hurry:
+		m.on.Validate(m.searched)
+		m.limit, m.searched = m.widest, m.searched.Add(2*slowInterval-raiseInterval)
 	case m.widest >= m.high: // the last round's probe of that size was lost by chance
 		return m.round(m.widest, m.full)
 	case m.step > 1:
@@ -102,7 +106,9 @@ func (k *driver) sizeMTU(now mono.Time) {
 		k.searchMTU(k.base(), now)
 	}
 	if before := m.limit; m.on != nil && now >= m.due {
-		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route)), now); m.limit != before {
+		fault, _ := k.base().Fault()
+		dead := k.base().State(now) == path.Failed && fault == path.Silent // so a failover waits for the width
+		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route), dead), now); m.limit != before {
 			k.tunnel.SetMTU(m.size())
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
@@ -110,7 +116,9 @@ func (k *driver) sizeMTU(now mono.Time) {
 					l.path.Reset()
 				}
 			}
-			k.forgetPaths()
+			if !dead {
+				k.forgetPaths()
+			}
 		}
 	}
 }

@@ -7,6 +7,20 @@ import (
 	"laneway/internal/sim"
 )
 
+// poll sends a short request each second, and returns the flow of long replies.
+func (s scene) poll(client, server *sim.Host, times int) *sim.Flow {
+	requests, replies := s.AddFlow(client, server, second, 40), s.AddFlow(server, client, second, 1200)
+	replies.Stop()
+	requests.Stop()
+	for range times {
+		requests.Send()
+		s.run(3 * ms)
+		replies.Send()
+		s.run(second)
+	}
+	return replies
+}
+
 // One datagram each way needs no report, so the server presumes that its reply has arrived.
 func TestLongRepliesToRareRequestsFitANarrowPath(t *testing.T) {
 	eachSeed(t, func(s scene) {
@@ -14,15 +28,7 @@ func TestLongRepliesToRareRequestsFitANarrowPath(t *testing.T) {
 		client, server := s.AddHost("client"), s.AddHost("server")
 		client.Knows(server)
 		s.introduce(client, server)
-		requests, replies := s.AddFlow(client, server, second, 40), s.AddFlow(server, client, second, 1200)
-		replies.Stop()
-		requests.Stop()
-		for range 20 {
-			requests.Send()
-			s.run(3 * ms)
-			replies.Send()
-			s.run(second)
-		}
+		replies := s.poll(client, server, 20)
 		s.want(replies.Lost() <= 3, "%d of %d replies were lost", replies.Lost(), replies.Sent)
 	})
 }
@@ -45,5 +51,36 @@ func TestNarrowPathsToManyPeersAreAllFitted(t *testing.T) {
 			flows = append(flows, s.AddFlow(hub, h, 200*ms, 1200))
 		}
 		s.resume(10*second, flows)
+	})
+}
+
+// Only one gap a second in Nebula's counter shows it.
+func TestNebulasRareLongRepliesLeaveANarrowPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		s.poll(a, b, 5)
+		narrow := a.Listen()
+		s.Net.Tap = func(d sim.Datagram) bool { return d.To != narrow || len(d.Data) < 1000 }
+		replies := s.poll(a, b, 20)
+		s.want(replies.Lost() <= 7, "%d of %d replies were lost", replies.Lost(), replies.Sent)
+	})
+}
+
+// No spare passes a full-size probe, and nothing has yet called for the width.
+func TestDeadPathIsLeftOnANarrowNetworkThatHasNotBeenMeasured(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Net.SetAll(sim.Link{Delay: 100 * ms, MaxSize: 1252})
+		a, b := s.AddHost("a"), s.AddHost("b")
+		a.Knows(b)
+		s.introduce(a, b)
+		flows := []*sim.Flow{s.AddFlow(a, b, 50*ms, 100), s.AddFlow(b, a, 50*ms, 100)}
+		s.run(5 * second)
+		out, back := s.links(a, b)
+		out.Dead, back.Dead = true, true
+		s.run(10 * second)
+		s.stallsAtMost(promise, flows)
+		s.AddFlow(a, b, 5*ms, 1200)
+		s.run(3 * second)
+		s.want(a.Peer(b).Lanes.PathMTU > 1200, "the width is taken as %d", a.Peer(b).Lanes.PathMTU)
 	})
 }

@@ -24,12 +24,7 @@ func TestIdlePathIntoANATIsLeftWithNoLighthouse(t *testing.T) {
 // Neither host can tell the other which port it has opened.
 func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
-		for _, h := range []*sim.Host{a, b} {
-			h.UseLighthouse(hub)
-			s.shelter(h, sim.PreservingNAT)
-		}
-		s.introduce(a, b)
+		a, b := s.twoNATs()
 		flow := s.AddFlow(a, b, 50*ms, 1200)
 		s.run(3 * second)
 		s.Net.Tap = func(d sim.Datagram) bool {

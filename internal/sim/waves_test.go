@@ -160,16 +160,23 @@ func TestIdlePathIntoANATIsLeftWithTheLighthousesHelp(t *testing.T) {
 	}
 }
 
+// twoNATs returns two hosts that have met through a lighthouse, each behind a NAT that keeps ports.
+func (s scene) twoNATs() (a, b *sim.Host) {
+	a, b = s.AddHost("a"), s.AddHost("b")
+	hub := s.AddHost("hub")
+	for _, h := range []*sim.Host{a, b} {
+		h.UseLighthouse(hub)
+		s.shelter(h, sim.PreservingNAT)
+	}
+	s.introduce(a, b)
+	return a, b
+}
+
 func TestLightTrafficBetweenTwoNATsLeavesADeadPath(t *testing.T) {
 	for _, bothWays := range []bool{false, true} {
 		t.Run(fmt.Sprint("both ways=", bothWays), func(t *testing.T) {
 			eachSeed(t, func(s scene) {
-				a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
-				for _, h := range []*sim.Host{a, b} {
-					h.UseLighthouse(hub)
-					s.shelter(h, sim.PreservingNAT)
-				}
-				s.introduce(a, b)
+				a, b := s.twoNATs()
 				flows := []*sim.Flow{s.AddFlow(a, b, 50*ms, 1200)}
 				if bothWays {
 					flows = append(flows, s.AddFlow(b, a, 50*ms, 1200))
