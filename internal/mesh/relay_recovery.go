@@ -13,9 +13,6 @@ import (
 // Through a relay an unknown index draws no recv_error, and no message ends a relay entry. So a Nebula goes on using
 // a tunnel or an entry that we have lost, and it falls to us to tell it, to call it, or to make the entry again.
 
-// callBackWithin is how lately a tunnel must have carried data, for its peer to be called when its relay is lost.
-const callBackWithin = 30 * time.Second
-
 // patience returns how long a tunnel may be silent before it is ended. One that is relayed, or is a hop,
 // is given as long as Nebula may give it, which spends up to two checks before its test.
 func (r *relays) patience(t *tunnel) time.Duration {
@@ -38,10 +35,10 @@ func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
 	}
 }
 
-// lose ends a tunnel whose way is gone. Its peer cannot be told, so it is called by any other way.
+// lose ends a tunnel whose way is gone. Its peer cannot be told, so if it is busy it is called by any other way.
 // A Nebula is then sent the close, or it could go back to the lost tunnel.
 func (r *relays) lose(t *tunnel, now mono.Time) {
-	inUse := t.primary() && t.flowing(callBackWithin, now)
+	inUse := t.primary() && t.flowing(relayIdle, now)
 	var farewell []byte
 	if inUse && !t.Laneway() {
 		farewell = t.SealClose(now)

@@ -3,6 +3,8 @@ package sim_test
 import (
 	"testing"
 
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
 	"laneway/internal/sim"
 )
 
@@ -58,5 +60,17 @@ func TestHostThatWasCalledByItsRelayCallsBackThatWay(t *testing.T) {
 	}
 	t.Run("to renew", func(t *testing.T) {
 		calledByRelay(t, func(s scene, caller, sheltered *sim.Host, _ *sim.Flow, _ *bool) { s.renew(sheltered, caller) })
+	})
+}
+
+func TestIdlePairIsNotCalledWhenItsRelayIsClosed(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		s.apart(hub, nil)
+		s.nothingLost(s.meet(a, b, 50*ms))
+		s.run(5 * second)
+		a.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.ClosePeer(hub.Addr, now)) })
+		s.run(second)
+		s.want(a.Peer(b).Tunnels == 0, "the tunnel was made again")
 	})
 }

@@ -9,14 +9,17 @@ cleanly stalled a Nebula caller for 18 s, where killing it cost 0.8 s.
 Nebula takes 15 to 20, and ended one whose relay had gone at once. In neither case was the peer told or called.
 
 **Fix.** A relayed tunnel or a hop is given as long as Nebula may give it: `pending_deletion_interval` and two of `connection_alive_interval`. It is then sent a close, which a
-paused relay passes on when it wakes. A peer whose tunnel carried data in the last 30 s and then loses its relay is called again.
+paused relay passes on when it wakes. A peer whose tunnel carried data in the last 5 s and then loses its relay is called again.
 
 **First attempt.** Calling again brought the pair back in 12 ms, and the script still stalled for 4 s. Nebula had the lost tunnel still, went back to it at its next check, and stayed
 until the new one's. So a close is sealed before the tunnel goes, and sent by the new one's way.
 
+**Second attempt.** With 30 s in place of the 5, `TestPromisesHoldInChaos` found tunnels left over: an operator's close of a relay made its idle pairs call each other again.
+`TestIdlePairIsNotCalledWhenItsRelayIsClosed` holds that.
+
 **Cost.** Such a tunnel to a dead host lasts 10 s longer. Calls to it start as early as before.
 
-**Left.** After a Laneway host *crashes*, a relayed Nebula that only sends still waits for its own timers, as it does after a Nebula's crash.
+**Left.** A Nebula that was idle when its relay stopped, and speaks first, waits for its own timers. After a Laneway host *crashes*, a relayed Nebula that only sends still waits for its own timers, as it does after a Nebula's crash.
 
 **Tests.** `TestNebulaResumesAsSoonAsItsPausedRelayDoes` and `TestNebulaStaysOnTheOtherRelayWhenOneIsStopped`, in `e2e`.
 `TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown`, in `internal/sim`.
