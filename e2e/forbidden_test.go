@@ -117,11 +117,21 @@ func (n node) wantExcuse(why string) {
 
 func TestAHandshakeWithNoRouteIsNotBlamedOnThePeer(t *testing.T) {
 	t.Parallel()
-	a, b := shape{onA: "ip route add prohibit 10.0.0.2"}.start(t, ours, ours)
-	if answers(t, a.v4(), b.Host.Overlay, 100*time.Millisecond) {
-		t.Error("the peer answered")
+	for why, c := range map[string]forbidding{
+		"a route or a rule refuses it": {shape: shape{onA: "ip route add prohibit 10.0.0.2"}},
+		"remote_allow_list":            {after: barsFirst},
+	} {
+		t.Run(why, func(t *testing.T) {
+			t.Parallel()
+			a, b := c.start(t, ours, ours)
+			check(t, a.Configure(c.after))
+			check(t, a.Reload())
+			if answers(t, a.v4(), b.Host.Overlay, 100*time.Millisecond) {
+				t.Error("the peer answered")
+			}
+			a.wantExcuse(why)
+		})
 	}
-	a.wantExcuse("a route or a rule refuses it")
 }
 
 // The peer cannot know of the list, and learns of it from the silence.

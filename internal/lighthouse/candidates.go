@@ -43,6 +43,11 @@ func (d *Discovery) Candidates(host netip.Addr) []netip.AddrPort {
 	return slices.Compact(addrs)
 }
 
+// Refused returns host's addresses in static_host_map that lighthouse.remote_allow_list refuses.
+func (d *Discovery) Refused(host netip.Addr) []netip.AddrPort {
+	return slices.DeleteFunc(d.appendResolved(nil, d.static[host]), func(a netip.AddrPort) bool { return d.cfg.Lighthouse.RemoteAllow.Allow(host, a.Addr()) })
+}
+
 // Relays returns the hosts that host has asked to be reached through, in order
 // and without repeats. The slice is the caller's.
 func (d *Discovery) Relays(host netip.Addr) []netip.Addr {

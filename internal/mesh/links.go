@@ -177,13 +177,15 @@ func (m *Mesh) permits(peer []netip.Addr, path plane.Path) bool {
 	return m.self.allows(peer, path.Addr.Addr()) && m.self.links.Cost(path) != uplink.Gone
 }
 
+const whyBarred = "lighthouse.remote_allow_list refuses it"
+
 // whyNot says why nothing is sent on a tunnel's primary path, and is empty if that is permitted.
 func (l *self) whyNot(t *tunnel) string {
 	switch to := t.Path().Addr; {
 	case !t.Forbidden():
 		return ""
 	case !l.allows(t.cert.Addrs, to.Addr()):
-		return "lighthouse.remote_allow_list refuses it"
+		return whyBarred
 	default:
 		return cmp.Or(l.links.WhyNot(to), "the routes have changed")
 	}

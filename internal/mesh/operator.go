@@ -93,6 +93,9 @@ func (d *dialer) status(dl *dial) PendingStatus {
 	}
 	if len(s.Relays) == 0 || !d.self.cfg.Relay.UseRelays {
 		s.Forbidden = d.self.whyNone(s.Remotes)
+		if refused := d.discovery.Refused(dl.addr); len(s.Remotes) == 0 && len(refused) > 0 {
+			s.Remotes, s.Forbidden = refused, whyBarred
+		}
 	}
 	if dl.lastErr != nil {
 		s.LastError = dl.lastErr.Error()

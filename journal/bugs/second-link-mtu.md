@@ -15,6 +15,6 @@
 **Rejected.** Clearing DF on all held datagrams would change what every host with Docker sends, and some gateways drop what they would have to fragment.
 
 **What failed for IPv6.** A socket with `IPV6_MTU` of 1280. The kernel builds the pieces, but sends them as one datagram if that fits the route's MTU (`Ip6FragOKs` stayed 0).
-A socket that is bound to the link would have the report filed rightly, but would also take the arrivals from the sockets that are read.
+A socket that is bound to the link would have the report filed rightly, but would also take the arrivals from the sockets that are read. With a source rule for the link, IPv6 works.
 
 **Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case is expected to fail.

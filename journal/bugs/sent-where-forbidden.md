@@ -12,6 +12,7 @@ A path that was held to no link was priced by its source's link, whichever link 
 **Fix.** `Mesh.permits` is the one test of a direct path. The plane asks it before a message on a chosen path, and keeps its verdict on each tunnel's primary path, which is renewed
 when the tunnel is made, at each change of the links and at a reload. Lanes ask the same before each message, and leave what is forbidden. A path that is not held is priced by the worst link that the
 kernel may take. Drops count as `forbidden`, and `status` gives the reason.
+An address from a lighthouse that the allow list refuses is never stored, so there `status` says only that no address is known.
 
 **Cost.** One atomic load for each batch sent. After a route or a carrier returns, sending resumes with the next look at the links, about 0.2 s later.
 
