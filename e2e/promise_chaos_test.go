@@ -55,9 +55,6 @@ func allowKnownMisses(r *chaos.Record) {
 			if isPair(d.Pair) {
 				d.LostAt = nil
 			}
-			d.ReorderedAt = slices.DeleteFunc(d.ReorderedAt, func(at time.Duration) bool {
-				return d.Pair == w.Pair && slices.ContainsFunc(w.Handshakes, func(h time.Duration) bool { return (d.At + at - h).Abs() < time.Second })
-			})
 		}
 		for j := range r.Transfers {
 			if t := &r.Transfers[j]; isPair(t.Pair) {
