@@ -94,7 +94,7 @@ func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 // outranks settles two handshakes that crossed between Laneway hosts: both ends
 // keep the one that the lower address began. Otherwise the newer tunnel wins.
 func (r *lifecycle) outranks(old, t *tunnel) bool {
-	if !old.Laneway() || !t.Laneway() || old.Initiator() == t.Initiator() || restarted(old, t) {
+	if !old.Laneway() || !t.Laneway() || old.Initiator() == t.Initiator() || t.PeerRestartedSince(old.Tunnel) {
 		return false
 	}
 	// Both ends must judge alike, so the time that our answer took does not count.
@@ -109,10 +109,6 @@ func (r *lifecycle) outranks(old, t *tunnel) bool {
 // leads reports whether it falls to this host to close a spare tunnel first. If
 // both did at once, each might close the one that the other sends on.
 func (r *lifecycle) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.peer.addr) }
-
-func restarted(old, t *tunnel) bool {
-	return old.PeerEpoch() != 0 && t.PeerEpoch() != 0 && old.PeerEpoch() != t.PeerEpoch()
-}
 
 func (r *lifecycle) promote(t *tunnel, now mono.Time) {
 	old := t.peer.primary
@@ -182,7 +178,7 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 // succeed hands a removed primary's place to the newest spare, if there is one.
 func (r *lifecycle) succeed(t *tunnel, now mono.Time) bool {
 	for _, spare := range slices.Backward(t.peer.tunnels) {
-		if spare.stage == live && !restarted(spare, t) {
+		if spare.stage == live && !t.PeerRestartedSince(spare.Tunnel) {
 			r.promote(spare, now)
 			return true
 		}

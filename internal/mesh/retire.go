@@ -55,7 +55,7 @@ func (d *retirement) step(now mono.Time) {
 		d.closed = now
 		d.repeats++
 	case t.stage == closing && d.toNebula && age < followTime:
-	case t.stage == closing || restarted(t, primary):
+	case t.stage == closing || primary.PeerRestartedSince(t.Tunnel):
 		d.lifecycle.remove(t, "replaced", now)
 		return
 	case t.stillRelays(now):

@@ -154,7 +154,7 @@ func (f *flow) moveTo(t *Tunnel, leg *sender, wait wire.Wait, now mono.Time) {
 func (f *flow) moveWait(t *Tunnel, now mono.Time) wire.Wait {
 	old := f.tunnel
 	if old == nil || now.Sub(f.seen) > drained || old.removed.Load() || f.leg == old.nebulaTx || !t.Laneway() ||
-		old.peer != t.peer || old.epoch != t.epoch || old.PeerEpoch() != t.PeerEpoch() {
+		old.peer != t.peer || old.epoch != t.epoch || t.PeerRestartedSince(old) {
 		return 0
 	}
 	if now.Sub(f.seen) > arrived {

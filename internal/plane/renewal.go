@@ -14,5 +14,11 @@ const stillAnswers = 100 * time.Millisecond
 func (f *flow) awaitsLanes(next *Tunnel, now mono.Time) bool {
 	old := f.tunnel
 	return old != nil && old.peer == next.peer && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
-		next.Laneway() && next.PeerEpoch() == old.PeerEpoch() && now.Sub(old.heard.get()) < stillAnswers && !next.placer.HasLanes()
+		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.heard.get()) < stillAnswers && !next.placer.HasLanes()
+}
+
+// PeerRestartedSince reports whether t is known to lead to another run of the peer than old. A responder's tunnel
+// can be in use before the peer has declared its epoch on it.
+func (t *Tunnel) PeerRestartedSince(old *Tunnel) bool {
+	return old.PeerEpoch() != 0 && t.PeerEpoch() != 0 && old.PeerEpoch() != t.PeerEpoch()
 }
