@@ -76,7 +76,7 @@ func (r *Record) inOrder() Verdict {
 			}
 		case r.laneway(d.From) && r.OrderedNetwork:
 			for _, at := range d.ReorderedAt {
-				if !slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.reorders(d.At + at) }) {
+				if !slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.reorders(d.At+at) && r.mayHaveMet(f, d.Pair, d.At+at) }) {
 					v.violate("%v: out of order on the wire at %v", d.Pair, round(d.At+at))
 				}
 			}
@@ -86,6 +86,18 @@ func (r *Record) inOrder() Verdict {
 		v.Checked += d.Received
 	}
 	return v
+}
+
+// mayHaveMet reports whether a fault of paths can have touched what a Laneway host sent to a Nebula at a time.
+// The wire shows the path only of data that came directly.
+func (r *Record) mayHaveMet(f Fault, p Pair, at time.Duration) bool {
+	i := slices.IndexFunc(r.Wire, func(w Wire) bool { return w.Pair == p })
+	if i < 0 || f.Kind == Reroute {
+		return true
+	}
+	rides := r.Wire[i].There
+	return slices.ContainsFunc(rides, func(ride Ride) bool { return ride.Path == f.Path && ride.First < at+slack && ride.Last > at-slack }) ||
+		!slices.ContainsFunc(rides, func(ride Ride) bool { return ride.First < at-slack && ride.Last > at })
 }
 
 // nebulaBacklog reports whether a flow was reordered only as its Nebula sender

@@ -106,6 +106,8 @@ func TestCheckerKeepsToEachPromisesScope(t *testing.T) {
 		"duplicate at Nebula":                    {func(r *Record) { r.Datagrams[1].Duplicates++ }, once},
 		"reordered at Nebula":                    {reordered(1, 11*sec), order},
 		"reordered at Nebula by the path":        {func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }, none},
+		"reordered at Nebula on that path":       {riding(0, func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }), none},
+		"reordered at Nebula on another path":    {riding(1, func(r *Record) { reordered(1, 11*sec)(r); r.Faults = []Fault{scramble} }), order},
 		"reordered between Nebula":               {reordered(3, 11*sec), none},
 		"foreign type":                           {func(r *Record) { r.Wire[0].Foreign = map[string]int{"type 7": 1} }, nebula},
 		"two tunnels":                            {func(r *Record) { r.Wire[0].Tunnels[0].Last = 15 * sec }, nebula},

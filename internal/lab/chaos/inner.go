@@ -12,6 +12,8 @@ import (
 
 const (
 	flagFIN = 0x01
+	flagSYN = 0x02
+	flagRST = 0x04
 	flagPSH = 0x08
 	flagACK = 0x10
 	flagCWR = 0x80
@@ -29,7 +31,10 @@ type Header struct {
 	// Data marks TCP with a payload or a FIN, which is matched by its sequence numbers.
 	Data bool `json:"data,omitempty"`
 	// Rest is a checksum of TCP's acknowledgement, window and options, or of an ICMP header.
+	// For empty TCP segments it covers the IP ID too, which alone tells duplicate acknowledgements apart.
 	Rest uint32 `json:"rest,omitempty"`
+	// Again marks a count of repeats, and not of packets.
+	Again bool `json:"again,omitempty"`
 }
 
 // inner is a packet, or a super-packet, that crossed a TUN device.
@@ -63,6 +68,9 @@ func parseInner(b []byte, length int) (p inner) {
 		p.Data = p.length > 0
 		for _, part := range [][]byte{l4[8:13], l4[14:16], l4[18:n]} {
 			p.Rest = crc32.Update(p.Rest, crc32.IEEETable, part)
+		}
+		if !p.Data {
+			p.Rest = crc32.Update(p.Rest, crc32.IEEETable, b[4:6])
 		}
 	default:
 		p.Rest, p.icmpType = crc32.ChecksumIEEE(l4[:8]), l4[0]

@@ -26,6 +26,8 @@ type Recorder struct {
 	until    time.Duration // later deliveries are left out; 0 until it is known
 	ledger   Ledger
 	balances balances
+	// The connections that are not matched exactly have their repeats booked too.
+	sentRepeats, deliveredRepeats repeats
 	// For each server of a real client: the times at which a client's kernel sent a SYN, and acknowledged more data.
 	calls, progress map[netip.AddrPort][]time.Duration
 	acked           map[[2]netip.AddrPort]uint32
@@ -87,18 +89,27 @@ func (r *Recorder) result() Ledger {
 
 func (r *Recorder) see(when time.Time, sent bool, headers []byte, length int) {
 	p, at := parseInner(headers, length), when.Sub(r.start)
-	if p.Proto == unix.IPPROTO_TCP && (p.Src.Port()+p.Dst.Port())/2%r.exactEvery != 0 { // Linux connects from even ports
-		p.Rest = 0
-	}
 	switch {
 	case p.routersError():
 	case sent:
-		r.balances.enter(&p, 1, at)
+		r.book(p, &r.sentRepeats, 1, at)
 		r.noteProgress(&p, at)
 	case r.until == 0 || at < r.until:
-		r.balances.enter(&p, -1, at)
+		r.book(p, &r.deliveredRepeats, -1, at)
 		r.ledger.Delivered++
 	}
+}
+
+func (r *Recorder) book(p inner, before *repeats, sign int64, at time.Duration) {
+	if p.Proto == unix.IPPROTO_TCP && (p.Src.Port()+p.Dst.Port())/2%r.exactEvery != 0 { // Linux connects from even ports
+		if p.Flags&(flagSYN|flagRST) == 0 { // which can be sent twice alike, at any distance
+			for _, part := range before.see(p, at) {
+				r.balances.enter(&part, sign, at)
+			}
+		}
+		p.Rest = 0
+	}
+	r.balances.enter(&p, sign, at)
 }
 
 func (r *Recorder) noteProgress(p *inner, at time.Duration) {

@@ -72,6 +72,29 @@ func (r *Record) waits() (all []wait) {
 	return all
 }
 
+// Recovery is a wait that counts from the end of an outage of one of the flow's hosts.
+type Recovery struct {
+	Pair
+	Client      string
+	After       Kind
+	At, Took    time.Duration
+	LanewayEnds int
+}
+
+// SlowRecoveries lists the waits of over 3 s after an outage, which Check allows as far as the control does.
+func (r *Record) SlowRecoveries() (slow []Recovery) {
+	for _, w := range r.waits() {
+		if ends := r.lanewayEnds(w.Pair); ends > 0 && w.after != "" && w.Last-w.First > failoverLimit {
+			slow = append(slow, Recovery{w.Pair, w.client, w.after, w.First, w.Last - w.First, ends})
+		}
+	}
+	return slow
+}
+
+func (r Recovery) String() string {
+	return fmt.Sprintf("%v: %s stalled for %v at %v, after a %s", r.Pair, r.Client, round(r.Took), round(r.At), r.After)
+}
+
 // waitClass groups the waits that are compared with each other.
 type waitClass struct {
 	after Kind
