@@ -20,6 +20,7 @@ type Exporter struct {
 	source Source
 	log    *slog.Logger
 
+	ledger  ledger // outlasts a reload, or its counters would fall
 	running config.Stats
 	stop    func()
 }
@@ -44,10 +45,10 @@ func (e *Exporter) Reload(c config.Stats) error {
 			return fmt.Errorf("stats.listen: %w", err)
 		}
 		e.log.Info("Serving Prometheus metrics", "listen", l.Addr(), "path", c.Path)
-		run = func(ctx context.Context) { servePrometheus(ctx, l, c, e.source, e.log) }
+		run = func(ctx context.Context) { servePrometheus(ctx, l, c, e.source, &e.ledger, e.log) }
 	case config.StatsGraphite:
 		e.log.Info("Sending Graphite metrics", "host", c.Host, "interval", c.Interval)
-		run = func(ctx context.Context) { feedGraphite(ctx, c, e.source, e.log) }
+		run = func(ctx context.Context) { feedGraphite(ctx, c, e.source, &e.ledger, e.log) }
 	case config.StatsNone:
 		return nil
 	}

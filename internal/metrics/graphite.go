@@ -14,17 +14,16 @@ import (
 	"laneway/internal/config"
 )
 
-func feedGraphite(ctx context.Context, c config.Stats, source Source, log *slog.Logger) {
+func feedGraphite(ctx context.Context, c config.Stats, source Source, l *ledger, log *slog.Logger) {
 	tick := time.NewTicker(c.Interval)
 	defer tick.Stop()
-	var l ledger
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 		}
-		if err := push(ctx, c, source, &l); err != nil && ctx.Err() == nil {
+		if err := push(ctx, c, source, l); err != nil && ctx.Err() == nil {
 			log.Warn("Cannot send Graphite metrics", "error", err)
 		}
 	}
@@ -33,7 +32,8 @@ func feedGraphite(ctx context.Context, c config.Stats, source Source, log *slog.
 func push(ctx context.Context, c config.Stats, source Source, l *ledger) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	status, err := source(ctx)
+	var lines []string
+	err := l.read(ctx, source, func(status *api.Status) { lines = graphiteLines(status, c, l) })
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func push(ctx context.Context, c config.Stats, source Source, l *ledger) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// A write for each line keeps lines whole when the protocol is UDP.
-	for _, line := range graphiteLines(status, c, l) {
+	for _, line := range lines {
 		if _, err := io.WriteString(conn, line); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func scrapeOf(t *testing.T, c config.Stats, s *api.Status) string {
 	t.Helper()
 	c.Path = "/metrics"
 	w := httptest.NewRecorder()
-	scrapeHandler(t.Context(), c, func(context.Context) (*api.Status, error) { return s, nil }).ServeHTTP(w, httptest.NewRequest(http.MethodGet, c.Path, nil))
+	scrapeHandler(t.Context(), c, func(context.Context) (*api.Status, error) { return s, nil }, new(ledger)).ServeHTTP(w, httptest.NewRequest(http.MethodGet, c.Path, nil))
 	if w.Code != http.StatusOK {
 		t.Fatalf("status %d: %s", w.Code, w.Body)
 	}

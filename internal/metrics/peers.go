@@ -2,8 +2,10 @@ package metrics
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"laneway/internal/api"
 	"laneway/internal/logging"
@@ -44,9 +46,22 @@ type account struct {
 // ledger turns the totals of tunnels, which come and go, into counters that only rise. What a tunnel
 // carries between the last reading and its end is missed. The zero value is ready.
 type ledger struct {
+	mu      sync.Mutex
 	tunnels map[uint32]counts // by local index
 	groups  map[string]*account
 	peers   map[[2]string]*account // by name and address
+}
+
+// read passes use a new status, in turn with other readers. A scrape can outlast the reload
+// that ends its server, and an older status after a newer one would count some traffic twice.
+func (l *ledger) read(ctx context.Context, source Source, use func(*api.Status)) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	status, err := source(ctx)
+	if err == nil {
+		use(status)
+	}
+	return err
 }
 
 // samples takes a reading. patterns is stats.peers.
@@ -56,7 +71,7 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 	}
 	previous, leftOut := l.tunnels, 0
 	l.tunnels = map[uint32]counts{}
-	l.makeRoom(s.Peers)
+	l.makeRoom(s.Peers, patterns)
 	for _, p := range s.Peers {
 		l.tunnels[p.LocalIndex] = countsOf(p)
 		accounts := l.groupAccounts(p)
@@ -85,18 +100,18 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 	return all
 }
 
-// makeRoom empties the lists of members. It closes the accounts of peers that have gone and, if
+// makeRoom empties the lists of members. It closes the accounts of peers that have gone or are not named and, if
 // there is no room for another, of groups that have no peer.
-func (l *ledger) makeRoom(peers []api.Peer) {
-	present, inUse := map[[2]string]bool{}, map[string]bool{otherGroups: true}
+func (l *ledger) makeRoom(peers []api.Peer, patterns []string) {
+	named, inUse := map[[2]string]bool{}, map[string]bool{otherGroups: true}
 	for _, p := range peers {
-		present[peerKey(p)] = true
+		named[peerKey(p)] = slices.ContainsFunc(patterns, p.Matches)
 		for _, name := range groupsOf(p) {
 			inUse[name] = true
 		}
 	}
 	full := len(l.groups) >= maxGroups
-	maps.DeleteFunc(l.peers, func(key [2]string, a *account) bool { a.members = nil; return !present[key] })
+	maps.DeleteFunc(l.peers, func(key [2]string, a *account) bool { a.members = nil; return !named[key] })
 	maps.DeleteFunc(l.groups, func(name string, a *account) bool { a.members = nil; return full && !inUse[name] })
 }
 

@@ -31,22 +31,25 @@ const (
 
 var notInName = regexp.MustCompile(`[^a-zA-Z0-9_:]`)
 
-func servePrometheus(ctx context.Context, l net.Listener, c config.Stats, source Source, log *slog.Logger) {
+func servePrometheus(ctx context.Context, listener net.Listener, c config.Stats, source Source, l *ledger, log *slog.Logger) {
 	errorLog := slog.NewLogLogger(log.Handler(), slog.LevelDebug)
 	server := &http.Server{
-		Handler: scrapeHandler(ctx, c, source), ErrorLog: errorLog,
+		Handler: scrapeHandler(ctx, c, source, l), ErrorLog: errorLog,
 		ReadTimeout: exchangeTimeout, WriteTimeout: exchangeTimeout,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(l, maxScrapers)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(netutil.LimitListener(listener, maxScrapers)); !errors.Is(err, http.ErrServerClosed) {
 		log.Error("Stopped serving Prometheus metrics", "error", err)
 	}
 }
 
-func scrapeHandler(ctx context.Context, c config.Stats, source Source) http.Handler {
+func scrapeHandler(ctx context.Context, c config.Stats, source Source, l *ledger) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		&collector{config: c, fetch: func() (*api.Status, error) { return source(ctx) }},
+		&collector{config: c, fetch: func() (all []prometheus.Metric, err error) {
+			err = l.read(ctx, source, func(status *api.Status) { all = convert(status, c, l) })
+			return all, err
+		}},
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
@@ -64,10 +67,9 @@ func scrapeHandler(ctx context.Context, c config.Stats, source Source) http.Hand
 // collector reads the status when it is scraped, so an unwatched daemon does no work for it.
 type collector struct {
 	config config.Stats
-	fetch  func() (*api.Status, error)
+	fetch  func() ([]prometheus.Metric, error)
 
 	mu      sync.Mutex
-	ledger  ledger
 	cached  []prometheus.Metric
 	expires time.Time
 }
@@ -79,12 +81,12 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !time.Now().Before(c.expires) {
-		status, err := c.fetch()
+		all, err := c.fetch()
 		if err != nil {
 			out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 			return
 		}
-		c.cached, c.expires = convert(status, c.config, &c.ledger), time.Now().Add(min(c.config.Interval, maxStaleness))
+		c.cached, c.expires = all, time.Now().Add(min(c.config.Interval, maxStaleness))
 	}
 	for _, m := range c.cached {
 		out <- m
