@@ -151,6 +151,17 @@ tests:
           - exp_labels: {instance: bad, severity: warning, check: lane_loss}
             exp_annotations: {summary: "A path of bad loses 5% or more without being full."}
 
+  - interval: 30s
+    input_series:
+      - {series: 'laneway_problem{instance="bad",check="lane_loss"}', values: 1x7 stale 1x6 stale 1x9}
+      - {series: 'laneway_problem{instance="blips",check="lane_loss"}', values: 1 stale _x8 1 stale _x8 1 1 1}
+    alert_rule_test:
+      - alertname: LanewayPathLosing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning, check: lane_loss}
+            exp_annotations: {summary: "A path of bad loses 5% or more without being full."}
+
   - interval: 1m
     input_series:
       - {series: 'laneway_host_info{job="farm",instance="good",blocklist="new",authorities="b"}', values: 1x35}

@@ -74,6 +74,10 @@ type Host struct {
 	NeedRestart []string `json:"need_restart,omitempty"`
 	// NotInForce lists what the kernel or a listener turned down at the start or the last reload.
 	NotInForce []string `json:"not_in_force,omitempty"`
+	// RouteMTU is the largest of MTU and those in tun.routes and tun.unsafe_routes.
+	RouteMTU int `json:"route_mtu,omitempty"`
+	// Distrusted says why a peer with this host's CAs and blocklist would refuse its certificate.
+	Distrusted string `json:"distrusted,omitempty"`
 	// AuthoritiesEnd is when the last of the CAs in pki.ca expires.
 	AuthoritiesEnd time.Time `json:"authorities_end"`
 	// AuthoritiesIssued is the mean of their starts, so it rises when a new CA is added, and again when the old one goes.

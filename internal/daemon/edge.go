@@ -167,7 +167,7 @@ func (e *edge) describe(h *api.Host, cfg *config.Config) {
 	if faults := e.faults.Load(); faults != nil {
 		h.NotInForce = slices.Concat(h.NotInForce, *faults)
 	}
-	h.Device, h.MTU = e.device.Name(), cfg.Tun.MTU
+	h.Device, h.MTU, h.RouteMTU = e.device.Name(), cfg.Tun.MTU, routeMTU(cfg.Tun)
 	h.Offloads = append(h.Offloads,
 		api.Offload{Key: "tun.tso", Allowed: cfg.Tun.TSO, On: device.TSO, Why: device.WhyNoTSO},
 		api.Offload{Key: "tun.uso", Allowed: cfg.Tun.USO, On: device.USO, Why: device.WhyNoUSO},
@@ -190,4 +190,9 @@ func (e *edge) socketDrops() (drops uint64) {
 		drops += uint64(s.Drops())
 	}
 	return drops
+}
+
+func routeMTU(cfg config.Tun) int {
+	mtu, _ := tun.OptionsFrom(cfg, nil, 1).DeviceMTU() // only a network can make it fail
+	return mtu
 }

@@ -24,7 +24,7 @@ func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
 	plan.Host.Time, plan.Host.Listen = time.Now(), netip.AddrPortFrom(host, cfg.Listen.Port)
 	plan.Host.Offloads = []api.Offload{{Key: "listen.gso", On: cfg.Listen.GSO}}
 	if !cfg.Tun.Disabled {
-		plan.Host.Device, plan.Host.MTU = cfg.Tun.Dev, cfg.Tun.MTU
+		plan.Host.Device, plan.Host.MTU, plan.Host.RouteMTU = cfg.Tun.Dev, cfg.Tun.MTU, routeMTU(cfg.Tun)
 	}
 	for _, h := range cfg.StaticHosts {
 		for _, remote := range h.Remotes {

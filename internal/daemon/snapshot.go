@@ -101,6 +101,9 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 	h.AmLighthouse, h.AmRelay = c.cfg.Lighthouse.AmLighthouse, c.cfg.Relay.AmRelay
 	h.Lighthouses = describeLighthouses(c.cfg.Lighthouse.Hosts, peers)
 	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
+	if err := c.id.CheckOwn(wall); err != nil {
+		h.Distrusted = err.Error()
+	}
 	h.Load = b.parts.gauge.Load()
 	b.parts.edge.describe(&h, c.cfg)
 	return h

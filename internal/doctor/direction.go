@@ -8,6 +8,9 @@ import (
 	"laneway/internal/units"
 )
 
+// traceOfLoss is what a lane's figure fades to within a second or so of its last loss.
+const traceOfLoss = 0.001
+
 // direction is the traffic one way between this host and a peer, so that one set of rules serves both ends.
 type direction struct {
 	label       string
@@ -90,6 +93,20 @@ func (d *direction) count(is func(laneView) bool) (n int) {
 func (d *direction) busyLanes() int { return d.count(func(laneView) bool { return true }) }
 func (d *direction) fullLanes() int { return d.count(func(l laneView) bool { return l.full }) }
 
+// explainsLoss reports whether the hosts' own links or sockets may be what loses packets.
+func (d *direction) explainsLoss() bool {
+	return d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops
+}
+
+// lastingLoss is the steady loss, while it goes on and no full link, path or socket explains it.
+// Under light traffic a lane's own figure swings with each packet.
+func (d *direction) lastingLoss() float64 {
+	if d.explainsLoss() || d.fullLanes() > 0 || d.count(func(l laneView) bool { return l.loss >= traceOfLoss }) == 0 {
+		return 0
+	}
+	return d.steadyLoss
+}
+
 // pathLoss is the typical loss of the lanes that lose notably, where no full link, path or socket explains it.
 func (d *direction) pathLoss() float64 {
 	var losses []float64
@@ -98,7 +115,7 @@ func (d *direction) pathLoss() float64 {
 			losses = append(losses, l.loss)
 		}
 	}
-	if len(losses) == 0 || d.from.SendLinkFull || d.to.ReceiveLinkFull || d.to.SocketDrops {
+	if len(losses) == 0 || d.explainsLoss() {
 		return 0
 	}
 	// A starved daemon sends and answers in bursts, which cost some lane a few packets now and then.

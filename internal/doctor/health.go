@@ -38,7 +38,7 @@ func rank(f api.Finding) int {
 }
 
 func health(s *api.Status) []api.Finding {
-	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, links(s.Host), peers(s))
+	return slices.Concat([]api.Finding{certificate(s.Host), configuration(s.Host), lighthouses(s), tables(s)}, trust(s.Host), links(s.Host), peers(s))
 }
 
 func tables(s *api.Status) api.Finding {
@@ -85,19 +85,33 @@ func certificate(h api.Host) api.Finding {
 	}
 }
 
+func trust(h api.Host) []api.Finding {
+	if h.Distrusted == "" {
+		return nil
+	}
+	return []api.Finding{check("distrusted").is(api.Warning, "install a current pki.cert and pki.ca, then run: laneway reload", "pki.cert: %s.", h.Distrusted)}
+}
+
 func configuration(h api.Host) api.Finding {
 	const c check = "config"
-	switch {
-	case h.ReloadError != "":
-		return c.is(api.Warning, "correct it, then run: laneway reload",
-			"The last reload was refused, and a restart may fail too: %s", oneLine(h.ReloadError))
-	case len(h.NotInForce) > 0:
-		return c.is(api.Warning, "remove the cause, then run: laneway reload",
-			"Part of the configuration is not in force: %s", oneLine(strings.Join(h.NotInForce, "; ")))
-	case len(h.NeedRestart) > 0:
-		return c.is(api.Warning, "systemctl restart laneway", "Changes to %s wait for a restart.", strings.Join(h.NeedRestart, ", "))
+	// One finding tells them all, since a check is one series of the metrics.
+	var says, fixes []string
+	if h.ReloadError != "" {
+		says = append(says, "The last reload was refused, and a restart may fail too: "+oneLine(h.ReloadError))
+		fixes = append(fixes, "correct it, then run: laneway reload")
 	}
-	return c.ok("The configuration that was last read is in force.")
+	if len(h.NotInForce) > 0 {
+		says = append(says, "Part of the configuration is not in force: "+oneLine(strings.Join(h.NotInForce, "; ")))
+		fixes = append(fixes, "remove the cause, then run: laneway reload")
+	}
+	if len(h.NeedRestart) > 0 {
+		says = append(says, fmt.Sprintf("Changes to %s wait for a restart.", strings.Join(h.NeedRestart, ", ")))
+		fixes = append(fixes, "systemctl restart laneway")
+	}
+	if len(says) == 0 {
+		return c.ok("The configuration that was last read is in force.")
+	}
+	return c.is(api.Warning, strings.Join(fixes, "; then "), "%s", strings.Join(says, ". "))
 }
 
 func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
@@ -210,7 +224,8 @@ var troubles = []struct {
 		return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
 	}},
 	{"lane_loss", "A path is losing 5%% or more of the packets to or from %s.", func(h api.Host, p api.Peer) bool {
-		return max(sending(h, p).pathLoss(), receiving(h, p).pathLoss()) >= heavyLoss
+		out, in := sending(h, p), receiving(h, p)
+		return max(out.pathLoss(), out.lastingLoss(), in.pathLoss(), in.lastingLoss()) >= heavyLoss
 	}},
 	{"path_mtu", "The path to %s is narrower than tun.mtu.", func(_ api.Host, p api.Peer) bool { return p.PathMTU > 0 }},
 }

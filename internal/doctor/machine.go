@@ -41,6 +41,15 @@ func examineNICs(h api.Host, nics []NIC) (found []api.Finding) {
 		}
 		found = append(found, hashing(nic))
 	}
+	// A route's MTU is meant for the widest link, so the others need not carry it.
+	if len(nics) > 0 && h.RouteMTU > h.MTU {
+		widest := slices.MaxFunc(nics, func(a, b NIC) int { return a.room() - b.room() })
+		if h.RouteMTU > widest.room() {
+			found = append(found, check("mtu").is(api.Warning,
+				fmt.Sprintf("set mtu: %d or less in tun.routes and tun.unsafe_routes, then run: laneway reload", widest.room()),
+				"A route's MTU of %d fits no link in use. The widest, %s, has room for %d.", h.RouteMTU, widest.Name, widest.room()))
+		}
+	}
 	return found
 }
 
@@ -96,12 +105,17 @@ func buffers(h api.Host) api.Finding {
 	return c.ok("Socket buffers are %d MiB to receive and %d MiB to send.", h.ReadBuffer>>20, h.WriteBuffer>>20)
 }
 
+// room returns the largest tunnel MTU that fits.
+func (nic NIC) room() int {
+	if nic.IPv6 {
+		return nic.MTU - sealing - 40
+	}
+	return nic.MTU - sealing - 20
+}
+
 func mtu(h api.Host, nic NIC) api.Finding {
 	const c check = "mtu"
-	fits := nic.MTU - sealing - 20
-	if nic.IPv6 {
-		fits -= 20
-	}
+	fits := nic.room()
 	if h.MTU > fits {
 		return c.is(api.Failure, fmt.Sprintf("set tun.mtu: %d, then run: laneway reload", fits),
 			"The tunnel's MTU of %d does not fit %s, whose MTU of %d leaves room for %d. Full packets are fragmented or lost.",
