@@ -164,10 +164,11 @@ func (z *zone) answer(query *dns.Msg, client netip.Addr) *dns.Msg {
 		}
 	case dns.TypeTXT:
 		// Certificates list groups and networks, so only this machine may read them.
-		if client.IsLoopback() || z.self.IsOwn(client) {
-			if text := z.certText(q.Name); text != nil {
-				reply.Answer = []dns.RR{&dns.TXT{Hdr: header, Txt: text}}
-			}
+		if !client.IsLoopback() && !z.self.IsOwn(client) {
+			return reply
+		}
+		if text := z.certText(q.Name); text != nil {
+			reply.Answer = []dns.RR{&dns.TXT{Hdr: header, Txt: text}}
 		}
 	}
 	// Resolvers take NXDOMAIN to cover every type, so a known name never gets it.
