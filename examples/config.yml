@@ -35,11 +35,11 @@ punchy:
   respond: true
 
 #lanes:
-#  # Lanes per peer, beside the base tunnel. 0 turns them off.
+#  # Example: the most lanes per peer, beside the base tunnel. The default follows demand, up to 64. 0 turns them off.
 #  count: 8
 #  # "always" opens them with the tunnel, not when it gets busy.
 #  open: on-demand
-#  # Example, for a network with stateless ACLs. The default is any free ports.
+#  # Example, for a network with stateless ACLs. The default is above the ephemeral range, from 61000 on most hosts.
 #  ports: 50000-50127
 
 tun:
