@@ -19,8 +19,6 @@ func TestFlowsOutliveAPeersNewName(t *testing.T) {
 	_, n := newFleet(t, lab.Options{}, strict, o)
 	a, b := n[0], n[1]
 	a.reach(b, patience)
-	muteKernel(t, a.Host)
-	muteKernel(t, b.Host)
 	here, there := netip.AddrPortFrom(a.Host.Overlay, 999), netip.AddrPortFrom(b.Host.Overlay, 9)
 	tapA, tapB := openTunTap(t, a.Host), openTunTap(t, b.Host)
 	reply := func(text string) {
@@ -47,4 +45,7 @@ func TestFlowsOutliveAPeersNewName(t *testing.T) {
 	reply("under the new name")
 	a.upgrade()
 	reply("after an upgrade")
+	a.command(0, "close", "renamed")
+	a.reach(b, patience)
+	reply("on a later tunnel")
 }

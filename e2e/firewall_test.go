@@ -70,6 +70,7 @@ type fwBench struct {
 	own    cert.Certificate
 	cas    []cert.Certificate
 	twin   *firewall.Firewall
+	plain  *firewall.Firewall // the twin with no adjustment for Nebula
 	routes *route.Table
 	peers  []*firewall.Peer
 
@@ -128,6 +129,7 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	b.own = fwMust(pki.ParseCerts(b.subject.Identity.CertPEM))(t)[0]
 	b.cas = id.CAs()
 	b.twin = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
+	b.plain = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
 	b.routes = route.New(id.Networks(), cfg.Tun, nil)
 	for _, d := range peers {
 		peer := fwMust(id.VerifyCert(fwMust(pki.ParseCerts(d.Identity.CertPEM))(t)[0], time.Now()))(t)
@@ -181,8 +183,8 @@ func (b *fwBench) run(reload func(*lab.Daemon)) {
 			b.t.Fatal(err)
 		}
 		reload(b.subject)
-		if err := b.twin.Reload(b.config().Firewall, b.own, b.cas); err != nil {
-			b.t.Fatal(err)
+		for _, f := range []*firewall.Firewall{b.twin, b.plain} {
+			check(b.t, f.Reload(b.config().Firewall, b.own, b.cas))
 		}
 		// Half the flows stay, to be judged again under the new rules.
 		for i := range flows {
@@ -259,6 +261,7 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	var verdict firewall.Verdict
 	if b.nebula {
 		verdict = b.nebulaVerdict(dir, *info, b.peers[peer])
+		b.compare(verdict, b.plain.Check(dir, info, b.peers[peer], mono.Now()), info)
 	} else {
 		verdict = b.twin.Check(dir, info, b.peers[peer], mono.Now())
 	}
@@ -268,6 +271,17 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	} else {
 		b.refused++
 		b.refuse(dir, from, p, info)
+	}
+}
+
+// compare holds our verdict equal to Nebula's, but for whether a rule admits a flow that has an opener. Only reloads and pings make those differ.
+func (b *fwBench) compare(nebulas, ours firewall.Verdict, info *packet.Info) {
+	if nebulas == ours {
+		return
+	}
+	b.outcomes["unlike Nebula"]++
+	if info.LaterFragment || ours != firewall.NoRule && nebulas != firewall.NoRule {
+		b.t.Errorf("Nebula says %v, and we say %v, of %+v", nebulas, ours, *info)
 	}
 }
 

@@ -143,6 +143,20 @@ func (c *conntrack) remove(hash uint64, k *key) {
 	c.shard(hash).count--
 }
 
+// each visits every entry, with its shard locked.
+func (c *conntrack) each(visit func(*entry)) {
+	for i := range c.shards {
+		c.shards[i].Lock()
+		t := c.tables[i].Load()
+		for slot := 0; t != nil && slot < len(t.entries); slot++ {
+			if t.used(slot) {
+				visit(&t.entries[slot])
+			}
+		}
+		c.shards[i].Unlock()
+	}
+}
+
 func (c *conntrack) sweep(now mono.Time) {
 	for i := range c.shards {
 		c.sweepShard(i, now)

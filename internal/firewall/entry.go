@@ -35,7 +35,7 @@ func (k *key) set(dir Direction, info *packet.Info, peer *Peer) {
 // low flagBits are zero.
 type grant uint64
 
-const flagBits = 5
+const flagBits = 6
 
 func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << flagBits }
 
@@ -46,6 +46,8 @@ type state struct {
 	opener   Direction // whose rules allowed it
 	answered bool      // a packet has gone the other way
 	closed   uint8     // a bit for each Direction of a TCP connection that has ended
+	// guessed says that the opener only spoke first: in the middle of a TCP connection, or among the later fragments of any flow.
+	guessed bool
 }
 
 const (
@@ -83,12 +85,14 @@ func slack(timeout time.Duration) time.Duration { return min(timeout/16, time.Se
 // entry holds a key and its state in one cache line.
 type entry struct {
 	key     [len(key{})]atomic.Uint64
-	flags   atomic.Uint64 // grant, savedFlag, closed, answered, opener
+	flags   atomic.Uint64 // grant, guessedFlag, savedFlag, closed, answered, opener
 	expires atomic.Int64
 }
 
 // savedFlag says that an entry has not been written since Save listed it.
 const savedFlag = 1 << 4
+
+const guessedFlag = 1 << 5
 
 func (e *entry) holds(k *key) bool {
 	return (e.key[0].Load()^k[0])|(e.key[1].Load()^k[1])|(e.key[2].Load()^k[2])|
@@ -104,14 +108,14 @@ func (e *entry) loadKey() (k key) {
 
 func (e *entry) state() state {
 	flags := e.flags.Load()
-	return state{grant(flags >> flagBits << flagBits), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed)}
+	return state{grant(flags >> flagBits << flagBits), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed), flags&guessedFlag != 0}
 }
 
 func (e *entry) store(k *key, s state) {
 	for i := range k {
 		e.key[i].Store(k[i])
 	}
-	e.flags.Store(uint64(s.grant) | uint64(s.closed)<<2 | bit(s.answered)<<1 | uint64(s.opener))
+	e.flags.Store(uint64(s.grant) | bit(s.guessed)*guessedFlag | uint64(s.closed)<<2 | bit(s.answered)<<1 | uint64(s.opener))
 	e.expires.Store(int64(s.expires))
 }
 

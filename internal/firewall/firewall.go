@@ -120,12 +120,12 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		pass = dir == s.opener || !info.Query || p.allows(dir, &c, peer)
 		s.grant, s.answered = grant, s.answered || dir != s.opener
 	// The flow has lost its rule, but its replies have one. The entry stays, with its old grant, or they would open the flow again.
-	case live && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer):
+	case live && !s.guessed && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer):
 		pass, forwarded = dir != s.opener, false
 	case p.allows(dir, &c, peer):
-		s = state{grant: grant, opener: dir}
+		s = state{grant: grant, opener: dir, guessed: info.LaterFragment || info.Proto == packet.TCP && !opens(info)}
 	case reply && p.allows(dir.opposite(), &c, peer):
-		s = state{grant: grant, opener: dir.opposite(), answered: true}
+		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: info.LaterFragment}
 	default:
 		pass = false
 		if known {

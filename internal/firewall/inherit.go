@@ -16,22 +16,15 @@ func (f *Firewall) SaveChanges(now mono.Time) []handover.Conn { return f.save(ni
 // save appends the live flows that lack the flags in skip.
 func (f *Firewall) save(saved []handover.Conn, skip uint64, now mono.Time) []handover.Conn {
 	p := f.policy.Load()
-	for i := range f.flows.shards {
-		shard := &f.flows.shards[i]
-		shard.Lock()
-		t := f.flows.tables[i].Load()
-		for slot := 0; t != nil && slot < len(t.entries); slot++ {
-			e := &t.entries[slot]
-			if !t.used(slot) || e.flags.Load()&skip != 0 {
-				continue
-			}
-			e.flags.Or(savedFlag)
-			if k, s := e.loadKey(), e.state(); s.expires > now && !voided(&k, s, p) {
-				saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed, Left: s.expires.Sub(now)})
-			}
+	f.flows.each(func(e *entry) {
+		if e.flags.Load()&skip != 0 {
+			return
 		}
-		shard.Unlock()
-	}
+		e.flags.Or(savedFlag)
+		if k, s := e.loadKey(), e.state(); s.expires > now && !voided(&k, s, p) {
+			saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed | uint8(bit(s.guessed))*handover.Guessed, Left: s.expires.Sub(now)})
+		}
+	})
 	return saved
 }
 
@@ -44,7 +37,10 @@ func (f *Firewall) Inherit(saved []handover.Conn, now mono.Time) {
 		shard := f.flows.shard(hash)
 		shard.Lock()
 		f.flows.displace(hash, &k)
-		f.flows.put(hash, &k, state{opener: Direction(bit(conn.Outbound)), answered: conn.Answered, closed: conn.Closed & bothClosed, expires: now.Add(conn.Left)}, now)
+		f.flows.put(hash, &k, state{
+			opener: Direction(bit(conn.Outbound)), answered: conn.Answered, closed: conn.Closed & bothClosed, expires: now.Add(conn.Left),
+			guessed: conn.Closed&handover.Guessed != 0 || k.laterFragment(),
+		}, now)
 		shard.Unlock()
 	}
 }
@@ -73,5 +69,7 @@ func (c *conntrack) displace(hash uint64, k *key) {
 		}
 	}
 }
+
+func (k *key) laterFragment() bool { return k[4]>>57&1 != 0 }
 
 func (k *key) proto() uint8 { return uint8(k[4] >> 48) }

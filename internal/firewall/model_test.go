@@ -32,6 +32,7 @@ type modelFlow struct {
 	dir     Direction
 	first   packet.Info
 	expires mono.Time
+	shared  bool // it was opened through another gateway
 }
 
 func ends(dir Direction, info *packet.Info) (local, remote netip.AddrPort) {
@@ -66,7 +67,8 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 		return NoRule
 	}
 	// Whoever opened a flow stays its opener, until the other side sends what can only begin one.
-	barred := known && !admitted && m.allows(flow.dir.opposite(), reversed(&flow.first), peer) &&
+	sure := !info.LaterFragment && (info.Proto != packet.TCP || flow.first.TCPFlags == packet.SYN || flow.shared)
+	barred := known && !admitted && sure && m.allows(flow.dir.opposite(), reversed(&flow.first), peer) &&
 		(dir == flow.dir || !info.Query && info.TCPFlags != packet.SYN)
 	if barred && dir == flow.dir {
 		return NoRule
@@ -75,7 +77,7 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 		delete(m.flows, name)
 		flow = modelFlow{dir: dir, first: *info}
 		if !m.allows(dir, info, peer) {
-			flow = modelFlow{dir: dir.opposite(), first: *reversed(info)}
+			flow = modelFlow{dir: dir.opposite(), first: *reversed(info), shared: true}
 			if direct || info.Query || now > m.forwarded[flow.dir.String()+tuple] || !m.allows(flow.dir, &flow.first, peer) {
 				return NoRule
 			}

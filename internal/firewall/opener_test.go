@@ -26,6 +26,7 @@ func TestAFlowThatLostItsRuleIsNotReopenedByItsReplies(t *testing.T) {
 			t.Run(name+"/"+proto, func(t *testing.T) {
 				in, out := proto+" 10.0.0.2:999 10.0.0.1:22", proto+" 10.0.0.1:22 10.0.0.2:999"
 				r := newRig(t, plainHost, prodMayLogIn)
+				r.expect(Allow, Inbound, web, "syn 10.0.0.2:999 10.0.0.1:22")
 				r.expect(Allow, Inbound, web, in)
 				r.expect(Allow, Outbound, web, out)
 				peer := revoke(r)
@@ -91,4 +92,27 @@ func TestAnUpgradeRevivesNoFlowThatAReloadEndedAtOtherGateways(t *testing.T) {
 		r.expect(NoRule, Inbound, twin, "udp 192.168.0.1:2 10.0.0.1:1")
 		r.expect(Allow, Inbound, twin, "udp 192.168.0.1:2 10.0.0.1:3")
 	}
+}
+
+// After a restart or a long silence, whichever end speaks first seems to have opened the connection.
+func TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:80 10.0.0.1:999", "tcp 10.0.0.1:999 10.0.0.2:80"
+	old := newRig(t, plainHost, "inbound: ["+anyRule+"], "+outboundOnly)
+	old.expect(Allow, Inbound, web, in)
+	next := newRig(t, plainHost, outboundOnly)
+	next.Inherit(old.Save(old.now), next.now)
+	old.reload(plainHost, outboundOnly)
+	for _, r := range []*rig{old, next} {
+		r.expect(Allow, Outbound, web, out)
+		r.expect(Allow, Inbound, web, in)
+	}
+}
+
+// All later fragments between two addresses share one entry.
+func TestALostRuleShutsNoOtherFlowsFragments(t *testing.T) {
+	r := newRig(t, plainHost, "inbound: ["+anyRule+"], "+outboundOnly)
+	r.expect(Allow, Inbound, web, "udp 10.0.0.2:1 10.0.0.1:2 later")
+	r.reload(plainHost, outboundOnly)
+	r.expect(Allow, Outbound, web, "udp 10.0.0.1:3 10.0.0.2:4 later")
+	r.expect(Allow, Inbound, web, "udp 10.0.0.2:4 10.0.0.1:3 later")
 }

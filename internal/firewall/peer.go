@@ -1,7 +1,6 @@
 package firewall
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -14,7 +13,7 @@ import (
 // Peer is what the firewall knows of the certificate at the far end of one
 // tunnel. It never changes.
 type Peer struct {
-	// host stands for the name and first address that the peer came with. Flows belong to it, so they
+	// host stands for the name and first address. Flows belong to it, so they
 	// outlast a new tunnel or a renewed certificate, and no other host sees them.
 	host uint64
 	// version stands for everything below. When it changes, the host's flows
@@ -35,16 +34,6 @@ func PeerOf(c *pki.Peer) *Peer {
 		version: digest(c.Fingerprint),
 		name:    c.Name, groups: sortedSet(c.Groups), addrs: c.Addrs, unsafe: c.UnsafeNetworks, caSha: c.CASha,
 	}
-}
-
-// Host is the name under which a peer's flows are kept.
-func (p *Peer) Host() uint64 { return p.host }
-
-// As returns p as the owner of a Host's flows, for a peer that has changed its name but not its key. Zero leaves p as it is.
-func (p *Peer) As(host uint64) *Peer {
-	same := *p
-	same.host = cmp.Or(host, p.host)
-	return &same
 }
 
 // owns reports whether the peer may use addr, seen from a host with the given

@@ -24,7 +24,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Relay{}, "Newest"),
 	cmpopts.IgnoreFields(Setup{}, "Routes"),
 	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting"),
-	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown", "FlowOwner"),
+	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown"),
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate"),

@@ -87,9 +87,12 @@ type Conn struct {
 	Key                [6]uint64
 	Outbound, Answered bool
 	Left               time.Duration
-	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound.
+	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have Guessed.
 	Closed uint8
 }
+
+// Guessed marks a Conn whose opener is not known for sure.
+const Guessed = 4
 
 // Peer is one overlay host.
 type Peer struct {
@@ -176,8 +179,6 @@ type Tunnel struct {
 	RelaySalt   uint64
 	RelayLapsed bool
 	Relays      []Relay
-	// FlowOwner is the last word of its flows' keys in the firewall. Zero is the one that the certificate gives.
-	FlowOwner uint64
 }
 
 // Relay is one hop's half of a relayed pair.

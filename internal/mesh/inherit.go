@@ -67,7 +67,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 
 func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
 	saved := handover.Tunnel{
-		Cert: saveCert(t.cert.Cert), FlowOwner: t.Filter().Host(), OwnVersion: uint8(t.own.Cert.Version()), OwnFingerprint: t.own.Fingerprint,
+		Cert: saveCert(t.cert.Cert), OwnVersion: uint8(t.own.Cert.Version()), OwnFingerprint: t.own.Fingerprint,
 		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.roundTrip(),
 		Session: saver.Session(t.Tunnel), RelaySalt: t.relays.salt, RelayLapsed: slices.Contains(m.relays.lapsed, t),
 	}
@@ -168,7 +168,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	if peer == nil {
 		return nil
 	}
-	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer).As(saved.FlowOwner), len(l.ports), now)
+	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.ports), now)
 	if errors.Is(err, plane.ErrNoWay) {
 		return nil
 	} else if err != nil {

@@ -9,7 +9,6 @@ import (
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
 	"laneway/internal/mono"
-	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
 	"laneway/internal/wire"
@@ -42,7 +41,7 @@ type lifecycle struct {
 func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
 	spec := plane.TunnelSpec{
 		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
-		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: r.filterFor(res.Peer), Path: path,
+		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: path,
 	}
 	// An offer that we cannot read leaves a tunnel like Nebula's.
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
@@ -57,20 +56,12 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 	return t, nil
 }
 
-// filterFor lets a peer keep its flows through a new certificate with the same key, or the same name.
-func (r *lifecycle) filterFor(c *pki.Peer) *firewall.Peer {
-	filter := firewall.PeerOf(c)
-	if p := r.table.peers[c.Addrs[0]]; p != nil && p.primary != nil {
-		if last := p.primary.cert; last.Name == c.Name || bytes.Equal(last.Cert.PublicKey(), c.Cert.PublicKey()) {
-			return filter.As(p.primary.Filter().Host())
-		}
-	}
-	return filter
-}
-
 // accept takes a tunnel on which the peer has just proved its key.
 func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 	t.stage, t.peer.time = live, t.peerTime
+	if old := t.peer.primary; old != nil && bytes.Equal(old.cert.Cert.PublicKey(), t.cert.Cert.PublicKey()) {
+		t.TakeFlows(old.Tunnel, now)
+	}
 	if t.Laneway() {
 		var last *plane.Tunnel
 		if t.peer.primary != nil {

@@ -93,8 +93,10 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	}
 }
 
-// Filter returns the firewall's view of the peer.
-func (t *Tunnel) Filter() *firewall.Peer { return t.filter }
+// TakeFlows gives t the firewall's flows of an older tunnel to the same host, whose certificate may have another name.
+func (t *Tunnel) TakeFlows(old *Tunnel, now mono.Time) {
+	t.plane.cfg.Firewall.Rename(old.filter, t.filter, now)
+}
 
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {

@@ -20,7 +20,16 @@ opens the flow from the other side. Both directions are treated alike. Where nei
   the twin see every packet as an opening one, and expire an entry that it refuses. A first try looked 24 h ahead for that, and failed at rule set
   48, whose TCP timeout is 49 h. The generator, its seed and Laneway's run are as they were.
 
-**Cost.** A UDP flow that has lost its rule stays shut while this host keeps sending on the same ports, as nothing marks a datagram as the
-first. Its outgoing packets take the slow path. A flow that was first seen midway, after a restart, has whichever side spoke first as its opener.
+**Two regressions,** which the `verify1` tester, a model, found in the first fix. Both came of trusting an opener that was only a guess.
+- `verify1-tightened-inbound-freezes-own-connection`: after a swap from Nebula the server spoke first, so our own connection counted as inbound, and froze when inbound was narrowed.
+- `verify1-lost-rule-shuts-new-flows-fragments`: all later fragments between two addresses share one entry, which was barred as if it were one flow.
 
-**Tests.** `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule` and `TestAgreesWithModel`, in `internal/firewall`.
+Such an entry is marked as guessed, and is not barred. The model test had copied the new rule, and so agreed with both bugs. The same tester called the differential test weaker for
+its adjustments, so its Nebula run also asks an unadjusted firewall, which must agree on every later fragment and every check of addresses.
+
+**Cost.** A UDP flow that has lost its rule stays shut while this host keeps sending on the same ports, as nothing marks a datagram as the
+first. Its outgoing packets take the slow path. A demoted peer
+keeps a TCP connection that was first seen midway, after our restart or 12 idle minutes, as nothing says who opened it. An older build's entries all count as sure.
+
+**Tests.** `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
+`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`.

@@ -7,7 +7,11 @@ The reader had nothing to send, so nothing opened the flow again. Two Nebulas ca
 
 **Cause.** A flow's key ends in a digest of the peer's name and first address, so that the next holder of an address does not inherit its flows.
 
-**Fix.** A new tunnel takes that word from the peer's present one, if the key or the name is the same. An upgrade hands the word over. The rules still judge each flow under the new certificate.
+**Fix.** When a tunnel with another name but the same key is accepted, the old name's flows are copied to the new. The rules still judge each under the new certificate.
+That waits for the peer's first sealed packet, so that a replayed handshake cannot cause a walk of the table. The few replies that come before the copy are refused.
+
+**The first fix was wrong.** It let a new tunnel keep the old name's word, and handed that over in an upgrade. The alias lived only as long as some tunnel did, so the peer's
+next restart, however much later, froze every connection opened since (`verify1-renamed-peer-loses-later-flows`, by the `verify1` tester, a model).
 
 **Rejected.** The tester's idea, to key by address alone: keys are handed over as they are, so the upgrade that installed it would lose every flow,
 and a new host at that address would get the old one's. Keying by public key would lose flows at a renewal with a new key.
