@@ -23,10 +23,29 @@ type (
 type capped struct {
 	packets [][]byte
 	// joined is how many more segments than one the first packet stands for.
-	joined  int
-	backlog *backlog
-	queue   *Ingress
-	relay   *Relay
+	joined int
+	// fragments says that the packets are of one datagram, which is lost with any of them.
+	fragments bool
+	backlog   *backlog
+	queue     *Ingress
+	relay     *Relay
+}
+
+// cappedDatagram is fragments for a Nebula that are about to join a cap. They take their turn together, since it cannot gather them: see order.Place.
+type cappedDatagram struct {
+	capped
+	flow  *flow
+	peer  netip.Addr
+	id    uint32
+	room  int // bytes, so that they do not hold up the cap for long
+	began mono.Time
+}
+
+func (o *Outbound) pushDatagram() {
+	if d := &o.datagram; d.flow != nil {
+		o.plane.push(d.peer, d.capped, d.began)
+		*d = cappedDatagram{}
+	}
 }
 
 // SetCaps puts rate caps in force. A host that has never had one keeps a nil pointer, and so skips all this.
@@ -74,6 +93,11 @@ func charge(all caps, path *Path, gsos []GSOBatch, now mono.Time) {
 
 // holds reports whether a cap has taken the item, whose bytes with their virtio header are raw.
 func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *item, raw []byte, now mono.Time) bool {
+	if d := &o.datagram; d.flow == f && it.Info.LaterFragment && it.Info.FragID == d.id && len(raw) <= d.room {
+		d.packets, d.room = append(d.packets, slices.Clone(raw)), d.room-len(raw)
+		return true
+	}
+	o.pushDatagram()
 	var c *rateCap
 	t := f.tunnel
 	if t != nil && !t.removed.Load() {
@@ -94,6 +118,11 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 		return false
 	}
 	batch := capped{backlog: f.backlog, queue: q}
+	if (it.Info.FirstFragment || it.Info.LaterFragment) && !t.Laneway() {
+		batch.packets, batch.fragments = [][]byte{slices.Clone(raw)}, true
+		o.datagram = cappedDatagram{batch, f, t.addrs[0], it.Info.FragID, int(c.Rate/8*shape.Grace.Seconds()) - len(raw), now}
+		return true
+	}
 	if len(it.Data) <= c.Quantum() || it.Segments() == 1 {
 		batch.packets, batch.joined = [][]byte{slices.Clone(raw)}, it.Segments()-1
 		o.plane.push(t.addrs[0], batch, now)
@@ -130,12 +159,15 @@ func (p *Plane) dropCapped(n int) bool {
 	return true
 }
 
-func (p *Plane) push(peer netip.Addr, batch capped, now mono.Time) {
-	size := 0
-	for _, data := range batch.packets {
+func sizeOf(packets [][]byte) (size int) {
+	for _, data := range packets {
 		size += len(data)
 	}
-	if due := p.timers.caps.Push(batch.backlog, peer, batch, size, now); due != mono.Never {
+	return size
+}
+
+func (p *Plane) push(peer netip.Addr, batch capped, now mono.Time) {
+	if due := p.timers.caps.Push(batch.backlog, peer, batch, sizeOf(batch.packets), now); due != mono.Never {
 		p.cfg.Alarm(due)
 	} else {
 		p.dropCapped(len(batch.packets) + batch.joined)
@@ -162,9 +194,13 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 		packet.SetECN(first[offload.HeaderLen:], packet.CE)
 		return batch, 0
 	}
-	p.dropCapped(1 + batch.joined)
-	batch.packets = batch.packets[1:]
-	return batch, len(first)
+	n := 1
+	if batch.fragments {
+		n = len(batch.packets)
+	}
+	p.dropCapped(n + batch.joined)
+	dropped, batch.packets = sizeOf(batch.packets[:n]), batch.packets[n:]
+	return batch, dropped
 }
 
 func (o *Outbound) sendCapped(batch capped, now mono.Time) {

@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"cmp"
+
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
 	"laneway/internal/mono"
@@ -40,6 +42,7 @@ type Outbound struct {
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
 	paced         bool     // set if they come out of their flow's pacer
+	datagram      cappedDatagram
 }
 
 // item is a packet of the batch, or a marker.
@@ -113,6 +116,7 @@ func (o *Outbound) Full() bool {
 
 // Stamp gives what was gathered its place in the order. Flush must follow.
 func (o *Outbound) Stamp() {
+	o.pushDatagram()
 	o.reserve()
 	for _, q := range o.locked {
 		q.mu.Unlock()
@@ -218,11 +222,15 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 		return t
 	}
 	standIn := p.peers.anyPrimary(others)
-	if standIn == nil {
+	// A packet that has left a cap or pacer would come back behind the rest of its flow, so it cannot wait.
+	if standIn == nil && o.releasing == nil && !o.paced {
 		return p.await(via, q, raw, now)
 	}
-	p.await(via, q, nil, now)
-	return standIn
+	t := cmp.Or(p.await(via, q, nil, now), standIn)
+	if t == nil {
+		p.drop(DropNoTunnel, it.Segments())
+	}
+	return t
 }
 
 func (o *Outbound) allow(it *item, t *Tunnel, now mono.Time) bool {

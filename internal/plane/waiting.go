@@ -39,9 +39,11 @@ func (p *Plane) sendWaiting(addr netip.Addr, now mono.Time) {
 	o := p.own.waited
 	for q := p.peers.nextQueue(addr); q != nil; q = p.peers.nextQueue(addr) {
 		o.lock(q)
+		o.paced = true // or they would join their pacers behind later packets
 		for _, b := range p.peers.take(addr, q) {
 			o.admit(q, b, now)
 		}
+		o.paced = false
 		o.Stamp()
 		o.send(now)
 	}

@@ -24,6 +24,9 @@ Laneway keeps order only within a flow, and mixed two flows' fragments in four w
 The first fix at the sender only let a batch run on to the end of a datagram. That left cause 2, and a Nebula receiver still lost 1, 4 and 2 of 8,000
 on three busy cores. With the wait it lost none in three runs.
 
+**A fifth cause** was found by the `verify2` tester, a model (`verify2-cap-mixes-fragments-to-nebula`): any rate cap serves flows in turn, a fragment at a time, and 80 flows
+to a Nebula lost 90%. A datagram's fragments for a Nebula take one turn, of up to 50 ms of the rate, and are dropped together. `TestACapDoesNotMixFragmentsForNebula` shows it.
+
 **Rejected.** Gathering in front of the guard, for each leg: runs that the guard releases after a move would have passed the lock.
 Setting the sysctl: it is the host's, and protects against wrapped IDs.
 

@@ -11,6 +11,10 @@
 directory's lock, but a queue's lock comes before that one. So the tunnel is published first, and a queue that still has packets waiting does not see it.
 Each queue is then drained once under its own lock, and adds no more.
 
+**A regression,** found by the `verify2` tester, a model (`verify2-waiting-packets-requeue-behind-a-cap`): under a busy cap, a close reordered a flow by hundreds of places.
+Packets that left the cap while there was no tunnel went to the wait list, and from there to the back of their flow's backlog. A flow's pacer would do the same.
+Such packets are dropped as `no_tunnel`, and what has waited passes the pacer. `TestOrderHoldsUnderACapWhenATunnelIsMadeAgain` shows it.
+
 **Rejected.** Draining until the list is empty and only then publishing, which a flood would keep from ending. Locking all queues, which deadlocks with workers that hold several.
 
 **Tests.** `TestPacketsThatWaitedForATunnelKeepToACap` and `TestPacketsThatWaitedAreNotOvertakenOnASecondTunnel`, in `internal/plane`.

@@ -1,0 +1,47 @@
+package plane_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet/packettest"
+)
+
+// What leaves the cap while there is no tunnel must not come back behind the rest of its flow.
+func TestOrderHoldsUnderACapWhenATunnelIsMadeAgain(t *testing.T) {
+	w, p := newPair(t, true)
+	other := w.start(3)
+	w.connect(p.a, other, true, 0)
+	p.a.SetCaps(capOn(p.b, other))
+	s := newStream(p.a, p.b)
+	s.send(100)
+	newStream(p.a, other).send(100)
+	w.pass(10 * ms)
+	w.flow()
+	p.a.RemoveTunnel(p.ab)
+	w.pass(2 * ms)
+	w.connect(p.a, p.b, true, 0)
+	s.send(1)
+	w.pass(time.Second)
+	if w.flow(); s.received() == 0 || s.got[len(s.got)-1] != s.sent-1 {
+		t.Errorf("the flow did not resume: %v", s.got)
+	}
+}
+
+func TestACapDoesNotMixFragmentsForNebula(t *testing.T) {
+	w, p := newPair(t, false)
+	caps := capOn(p.b)
+	caps[0].Rate = 10e9
+	p.a.SetCaps(caps)
+	var reads [][]byte
+	for id := range uint32(80) {
+		for _, b := range packettest.Fragments(newStream(p.a, p.b).packet(3000), id+1, 1200) {
+			reads = append(reads, offloadtest.Plain(b))
+		}
+	}
+	p.a.read(reads...)
+	w.pass(time.Second)
+	w.flow()
+	expectUnmixed(t, p.b.packets(), len(reads))
+}
