@@ -22,8 +22,8 @@ type delivery struct {
 	latest *run
 	// late says that the datagram in hand is, and regret that one was dropped for it.
 	late, regret bool
-	// unwritten says that the device has refused a write since the last run was offered.
-	unwritten bool
+	// written and unwritten say that the device has taken or refused a write since the last run was offered.
+	written, unwritten bool
 
 	onward   *Relay
 	frames   [][]byte // to be forwarded through onward
@@ -178,13 +178,13 @@ func (in *Inbound) write(r *run, now mono.Time) {
 		}
 	}
 	t := r.lane.tunnel
-	in.unwritten = false
+	in.written, in.unwritten = false, false
 	switch passed := in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now); {
 	case !passed:
 		in.dropLate(t, r.packets, now)
 	case in.unwritten:
 		t.peer.dropping.note(DropDevice, now)
-	case r.Opens == 0:
+	case in.written:
 		t.peer.dropping.end()
 	}
 	r.lane, r.packets = nil, 0
@@ -209,6 +209,8 @@ func (d *device) Deliver(parts [][]byte) {
 	if d.io.Deliver(parts) != nil {
 		d.plane.drop(DropDevice, 1)
 		d.unwritten = true
+	} else {
+		d.written = true
 	}
 }
 

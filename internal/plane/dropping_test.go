@@ -36,3 +36,18 @@ func TestAPeerWhoseDataIsAllDroppedIsKnown(t *testing.T) {
 		expect("one delivered", 1, good, false)
 	}
 }
+
+// A first fragment waits for its last, which is no delivery.
+func TestFragmentsDoNotHideThatAllIsDropped(t *testing.T) {
+	w, p := newPair(t, true)
+	p.b.deviceDown = true
+	s := newStream(p.a, p.b)
+	for id := range uint32(4) {
+		w.pass(time.Second)
+		p.a.read(datagramsOf(s, id+1, 1)...)
+		w.flow()
+	}
+	if _, dropping := p.ba.Dropping(w.now); !dropping {
+		t.Error("the drops are not known")
+	}
+}
