@@ -20,28 +20,36 @@ const (
 	lastRepeat  = 16 * time.Second
 )
 
-// migrate asks again, on a peer's new tunnel, for the ways on the old that we use. If a new certificate at either
+// migrate asks again, on a peer's new tunnel, for the ways on the older ones that we use. If a new certificate at either
 // end is the cause, it also moves those that we are the relay for, since Nebula moves only its busy ones.
 func (r *relays) migrate(old *tunnel, now mono.Time) {
 	hop := old.peer.primary
 	if hop.relayed() {
 		return
 	}
-	renewed := hop.own.Fingerprint != old.own.Fingerprint || hop.cert.Fingerprint != old.cert.Fingerprint
-	for _, far := range sortedAddrs(old.relays.byFar) {
-		switch e := old.relays.byFar[far]; {
-		case e == nil: // evicted to make room for an earlier one
+	// Handshakes that cross replace a hop twice, and the tunnels are then still on the first.
+	var entries []*relayEntry
+	renewed := false
+	for _, t := range append(slices.DeleteFunc(slices.Clone(hop.peer.tunnels), func(t *tunnel) bool { return t == hop || t == old }), old) {
+		renewed = renewed || t.stage != unconfirmed && (hop.own.Fingerprint != t.own.Fingerprint || hop.cert.Fingerprint != t.cert.Fingerprint)
+		for _, far := range sortedAddrs(t.relays.byFar) {
+			entries = append(entries, t.relays.byFar[far])
+		}
+	}
+	for _, e := range entries {
+		switch {
+		case !r.holds(e): // evicted to make room for an earlier one
 			continue
 		case len(r.tunnelsVia(e)) > 0:
 			if !hop.Laneway() { // which forwards nothing to far until that has answered
 				e.relay.Hold(now)
 			}
-			r.requestOn(hop, far, now)
+			r.requestOn(hop, e.far, now)
 		case renewed:
 			r.replay(e, now)
 		}
-		if e := hop.relays.byFar[far]; e != nil {
-			r.repeatUntilGranted(e, now)
+		if next := e.successor(); next != nil {
+			r.repeatUntilGranted(next, now)
 		}
 	}
 }

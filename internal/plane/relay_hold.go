@@ -25,7 +25,14 @@ type handoff struct {
 }
 
 // Hold keeps back what is sent through r, while a Nebula relay would drop it.
-func (r *Relay) Hold(now mono.Time) { r.handoff.Store(&handoff{until: now.Add(frameHold)}) }
+// A second Hold keeps what the first has.
+func (r *Relay) Hold(now mono.Time) {
+	r.handoff.CompareAndSwap(nil, new(handoff))
+	h := r.handoff.Load()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.until, h.next = now.Add(frameHold), nil
+}
 
 // HandOff follows a Hold, and sends through next what r has held, and all that it is given from now on. Without a Hold it does nothing.
 func (r *Relay) HandOff(next *Relay, now mono.Time) {
@@ -40,7 +47,7 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 	for _, d := range h.held {
 		own.out.frame(next, [][]byte{d}, now)
 	}
-	h.held, h.next = nil, next
+	h.held, h.size, h.next = nil, 0, next
 }
 
 // divert returns the entry that r's datagrams are to take, or nil if it has kept them.
@@ -56,7 +63,7 @@ func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
 		return h.next.divert(datagrams, now)
 	case now >= h.until:
 		p.drop(DropNoRelay, len(h.held))
-		h.held = nil
+		h.held, h.size = nil, 0
 		return r
 	}
 	for _, d := range datagrams {

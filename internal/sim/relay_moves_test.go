@@ -200,3 +200,27 @@ func TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown(t *testing.T) {
 		s.want(a.Peer(b).Relay == left.Addr, "a has not called b")
 	})
 }
+
+// That is what crossed handshakes do, before the first request can be granted.
+func TestWayIsAskedForOnAHopThatIsReplacedTwice(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		asked := map[wire.Index]int{}
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if h.Type == wire.TypeRelayControl && d.From.Addr() == a.Public {
+				asked[h.Index]++
+			}
+			return h.Type != wire.TypeRelayControl
+		})
+		// A pair that is renewed would ask by itself, so only the relay is.
+		for range 2 {
+			s.check(hub.Inherit(hub.Save(), 0)) // which forgets when it last renewed
+			s.renew(hub, a)
+			s.run(10 * ms)
+			s.want(asked[a.Peer(hub).RemoteIndex] > 0, "nothing was asked for on the new hop")
+		}
+	})
+}

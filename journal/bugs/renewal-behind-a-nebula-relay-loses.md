@@ -13,6 +13,10 @@ Releases from 1.10 are told apart by their handshake.
 **A second bug behind it.** One run in six then dropped the 32 held frames as `late` at the far end. They had come on its old hop and the next ones on its new, which is another
 socket. A relayed tunnel now waits 10 ms at a gap when its hop changes.
 
+**A regression.** The `verify3` tester, a model, renewed a relay and its hosts together (`verify3-crossed-renewal-drops-held-frames`). Their handshakes crossed, so a hop was replaced
+twice. The way was asked for on the second hop and never on the third, as only the hop just replaced was looked at, and the held frames expired: holes of 1 s, or 4.6 s behind 1.9.5.
+Every older hop's entries now move. `TestWayIsAskedForOnAHopThatIsReplacedTwice`, in `internal/sim`, shows it.
+
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
 | 1.11.1 relay, before | 74, 36 | 80, 35 |
