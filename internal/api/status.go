@@ -170,7 +170,7 @@ type Peer struct {
 	// TxLoss and RxLoss are the shares, from 0 to 1, that were lost in a typical second of the last few.
 	TxLoss float64 `json:"tx_loss"`
 	RxLoss float64 `json:"rx_loss"`
-	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's.
+	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's. Several that come and go count as 0.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`
 	// Condition is what a busy Laneway peer has lately said of itself.

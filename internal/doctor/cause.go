@@ -42,7 +42,9 @@ func (d *direction) cause() (api.Finding, bool) {
 	if 2*full <= d.busyLanes() {
 		full = 0
 	}
-	loss, lossy := d.lossBound(full > 0)
+	// Lanes whose queues do not last wait at no bottleneck.
+	passing := full > 1 && d.bottlenecks == 0
+	loss, lossy := d.lossBound(full > 0 && !passing)
 	rtt, limit, windowed := d.windowBound()
 	switch {
 	case d.outbound && d.peer.FullCap > 0:
@@ -53,11 +55,13 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.to.name, d.to.link(false))
 	case full > 1 && d.bottlenecks == 1:
 		return warn("shared_link", "more lanes or connections will not help: look for a single uplink, WAN circuit or rate limit between the hosts",
-			"%d lanes queue at one shared link in the network, and no path around it has been found.", full)
+			"%d lanes queue as at one shared link in the network, and no path around it has been found. Equal paths that are all full can look the same.", full)
 	case lossy && (loss >= notableLoss || !windowed):
 		why := " with no lasting queue"
 		if d.peer.Software == api.Nebula {
 			why = " (it is faulty or full, and Nebula does not say which)"
+		} else if passing {
+			why = " (its queue comes and goes, so it is not known whether it is faulty or full)"
 		}
 		return warn("path_loss", "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
 			"a path loses %s of the packets%s, and each loss slows TCP down.", percent(loss), why)

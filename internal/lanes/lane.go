@@ -24,6 +24,8 @@ type lane struct {
 	movedAt mono.Time
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
+	// queuedShare is how much of the last few seconds it had that queue for.
+	queuedShare float64
 	// droppedAt is when a report last showed data missing.
 	droppedAt mono.Time
 
@@ -226,8 +228,10 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
 	l.sampled, l.traffic = now, t
+	gain := path.Gain(span, 2*slowInterval)
+	l.queuedShare *= 1 - gain
 	if heavy && l.path != nil && l.path.Delay.Standing() || l.recentMarked > fullLoss*max(1, l.recentSent) {
-		l.queued = now
+		l.queued, l.queuedShare = now, l.queuedShare+gain
 	}
 	if l.queued == now || l.loss() > fullLoss {
 		l.full = now

@@ -103,18 +103,31 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	s.rxLoss.add(k.tunnel.Activity().RxPackets+msg.Lost, msg.Lost, now)
 }
 
-// bottlenecks returns how many separate queues the transfers wait in.
+// lastingShare is the least part of their time that transfers which fill their paths spend behind a queue.
+// CUBIC over 40 ms with a buffer of 20 ms does so for a third, and bursts on nearly idle paths for an eighth.
+const lastingShare = 0.25
+
+// bottlenecks returns how many separate, lasting queues the transfers wait in.
 func (k *driver) bottlenecks(now mono.Time) int {
 	if k.scheduler == nil {
 		return 0
 	}
 	var paths []*path.Path
+	var busy, queued float64
 	for _, l := range k.lanes {
-		if l.path != nil && l.isQueued(now) && l.load.Bulk > 0 {
+		if l.path == nil || l.load.Bulk == 0 {
+			continue
+		}
+		busy, queued = busy+1, queued+l.queuedShare
+		if l.isQueued(now) {
 			paths = append(paths, l.path)
 		}
 	}
-	return k.scheduler.Bottlenecks(paths)
+	// Chance gives several paths a brief queue each, but does not put them all in one.
+	if n := k.scheduler.Bottlenecks(paths); n == 1 || queued >= lastingShare*busy {
+		return n
+	}
+	return 0
 }
 
 // fresh reports whether the peer's Summary still describes the present.

@@ -1,0 +1,57 @@
+package lanes_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lanes"
+	"laneway/internal/sim"
+)
+
+var shallow = sim.Link{Delay: 5 * ms, Rate: 20e6, Queue: 50 * ms}
+
+func TestOnlyLastingQueuesAreBottlenecks(t *testing.T) {
+	eachSeed(t, 8, shallow, func(s scene) {
+		filling, light := []int{45, 55, 65, 75}, []int{15, 15, 15, 15}
+		windows := slices.Clone(filling)
+		s.start()
+		s.windows(windows...)
+		s.w.Run(5 * second)
+		if n := s.status().Bottlenecks; n < 2 {
+			s.Fatalf("transfers that fill their paths meet %d bottlenecks", n)
+		}
+		copy(windows, light)
+		s.w.Run(6 * second)
+		copy(windows, filling)
+		full := func() int {
+			return len(slices.DeleteFunc(s.status().Lanes, func(l lanes.LaneStatus) bool { return !l.Full || l.Flows == 0 }))
+		}
+		for start := s.w.Elapsed(); full() < 2 && s.w.Elapsed()-start < 5*second; {
+			s.w.Run(20 * ms)
+		}
+		copy(windows, light)
+		s.w.Run(300 * ms)
+		if n := s.status().Bottlenecks; full() < 2 || n != 0 {
+			s.Errorf("after a burst, %d lanes are full, at %d bottlenecks; want several, at none", full(), n)
+		}
+	})
+}
+
+// Equal windows keep the two queues equal, as BBR does.
+func TestTwoEqualPathsAreTwoBottlenecks(t *testing.T) {
+	eachSeed(t, 2, shallow, func(s scene) {
+		s.start()
+		flows := s.greedy(4)
+		s.w.Run(3 * second)
+		if got := s.measure(second, flows); float64(got.received)*size*8 < 1.5*shallow.Rate {
+			s.Fatalf("%d packets in a second do not fill both paths", got.received)
+		}
+		var symptom error
+		if n := s.status().Bottlenecks; n != 2 {
+			symptom = fmt.Errorf("two full paths count as %d", n)
+		}
+		knownbug.Sometimes(s, "equal-paths-look-like-one-link", symptom)
+	})
+}
