@@ -78,6 +78,9 @@ func (b *treeBuilder) noteRestrictions(y *yaml.Node, path, list string) {
 				b.noteRestrictions(pair[0], path, list)
 				b.noteRestrictions(pair[1], path, list)
 			case !strings.HasPrefix(name, "x-"):
+				if pair[1].ShortTag() == "!!null" && strings.ContainsAny(name, ":= ") { // {host:10.0.0.1} is a key with no value
+					b.refuseFlattened(&node{file: b.file, line: pair[0].Line, text: name}, path)
+				}
 				b.noteRestrictions(pair[1], joinKey(path, name), meantList(name))
 			}
 		}
@@ -123,16 +126,23 @@ func (w restriction) lost() Problem {
 
 var (
 	keyLine    = regexp.MustCompile(`^\s*([\w.]+):(\s|$)`)
-	keyAndRest = regexp.MustCompile(`^(\w+):?(.*)`)
-	listEntry  = regexp.MustCompile(`(^|\s)-\s+["']?[[:xdigit:]]{64}`)
+	keyAndRest = regexp.MustCompile(`^(\w+)[\s\p{Zs}]*[:=]?[\s\p{Zs}]*([^\s\p{Zs},]*)`)
+	wordStart  = regexp.MustCompile(`(?:^|[\s\p{Zs},])(\w)`)
+	listEntry  = regexp.MustCompile(`^(|.*?\s)-\s+["']?[[:xdigit:]]{64}`)
 )
 
-// refuseFlattened fails if a restricting key and its value have become their section's one string,
-// as they do when the colon or the plain space after it is missing.
+// refuseFlattened fails if a restricting key and its value have become part of one string in their
+// section, as they do when the colon or the plain space after it is missing.
 func (b *treeBuilder) refuseFlattened(word *node, section string) {
-	m := keyAndRest.FindStringSubmatch(word.text)
-	if m != nil && known().sections[section] && restricts(section+"."+m[1]) && !isWide(strings.Trim(m[2], `"'`)) {
-		b.fail(word.problem(section, quote(word.text)+" looks meant for "+section+"."+m[1]+", but the key needs a colon and a plain space. "+admitsMore))
+	if !known().sections[section] {
+		return
+	}
+	for _, at := range wordStart.FindAllStringSubmatchIndex(word.text, -1) {
+		m := keyAndRest.FindStringSubmatch(word.text[at[2]:])
+		if key := joinKey(section, m[1]); restricts(key) && !isWide(strings.Trim(m[2], `"'`)) {
+			b.fail(word.problem(section, quote(word.text)+" looks meant for "+key+", but the key needs a colon and a plain space. "+admitsMore))
+			return
+		}
 	}
 }
 
@@ -153,8 +163,12 @@ func (b *treeBuilder) refuseSwallowed(y *yaml.Node, path string) {
 			p.Line += 1 + i
 		}
 		list := meantList(name)
-		if listEntry.MatchString(line) {
-			list = "pki.blocklist"
+		if m := listEntry.FindStringSubmatch(line); m != nil {
+			// Where lines are kept apart, other words before the dash make a label, as in "Prod CA - FINGERPRINT".
+			folded := y.Style&(yaml.LiteralStyle|yaml.DoubleQuotedStyle|yaml.SingleQuotedStyle) == 0
+			if lead := strings.Fields(m[1]); folded || len(lead) == 0 || len(lead) == 1 && meantList(lead[0]) != "" {
+				list = "pki.blocklist"
+			}
 		}
 		if list != "" {
 			p.Cause = "its value has taken in a line that looks meant for " + list + ": check that line's place and indentation. " + admitsMore

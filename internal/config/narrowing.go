@@ -35,7 +35,7 @@ func (f *File) checkNarrowings(r *report, written []restriction) {
 		v, set := f.found[w.list]
 		blank := w.word.isNull() || w.word.text == ""
 		switch {
-		case w.list == "lighthouse.dns.host" && !f.Config.Lighthouse.ServeDNS:
+		case w.list == "lighthouse.dns.host" && (!f.Config.Lighthouse.ServeDNS || !f.Config.Lighthouse.AmLighthouse):
 		case blank && !set && strings.HasSuffix(w.list, ".host"):
 			r.warn(w.word.problem(w.under, "is empty, which means every address"))
 		case !blank && !isWide(w.word.text) && (!set || isWide(v.text) && v.file == w.word.file):

@@ -25,7 +25,7 @@ func rule(v value) (Rule, error) {
 	required(o, "proto", &r.Proto, choice(map[string]Proto{"any": ProtoAny, "tcp": ProtoTCP, "udp": ProtoUDP, "icmp": ProtoICMP}))
 	readPorts(o, &r)
 
-	listed := slices.ContainsFunc([]*node{o.fields["host"], o.fields["cidr"]}, func(n *node) bool { return n != nil && len(n.items)+len(n.names) > 0 })
+	listed := listsPeers(o.fields["host"]) || listsPeers(o.fields["cidr"])
 	peerVoid := dropVoid(o, "host", "group", "groups", "cidr")
 	caVoid, localVoid := dropVoid(o, "ca_name", "ca_sha"), dropVoid(o, "local_cidr")
 	peerGiven := readPeer(o, &r, listed)
@@ -75,6 +75,12 @@ func refuseBlank(o *object, given bool, names ...string) {
 			o.check(v.errorf("is empty, which would admit any: fill it in, or remove it"))
 		}
 	}
+}
+
+// listsPeers reports whether a field is a list or a map that names particular peers.
+func listsPeers(field *node) bool {
+	particular := func(item *node) bool { return item.text != "any" && !strings.HasSuffix(item.text, "/0") }
+	return field != nil && (len(field.names) > 0 || slices.ContainsFunc(field.items, particular))
 }
 
 // dropVoid takes out the fields that match nothing under Nebula, such as a "host:" that a template left

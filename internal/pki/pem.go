@@ -1,11 +1,11 @@
 package pki
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/slackhq/nebula/cert"
@@ -29,7 +29,7 @@ type Block struct {
 
 // Blocks accounts for every BEGIN and END line of a text, where pem.Decode passes over a block that it
 // cannot read. Indentation, byte-order marks, missing line breaks and other text between blocks do no
-// harm, and a line that starts with # is a comment.
+// harm, and a line that starts with # is a comment. A # before a BEGIN line alone retires the whole block.
 func Blocks(data []byte) []Block {
 	var blocks []Block
 	line := 1
@@ -63,14 +63,26 @@ func Blocks(data []byte) []Block {
 	return blocks
 }
 
+var retiredBegin = regexp.MustCompile(`^#[#\s]*-----BEGIN [^-]*-----$`)
+
 func withoutComments(data []byte) string {
 	var text strings.Builder
-	for line := range bytes.Lines(data) {
-		// Text joined to a comment that had no final newline leaves an END line, which is then refused.
-		if bytes.HasPrefix(bytes.TrimLeft(line, blanks), []byte("#")) {
-			line = []byte("\n")
+	retired := false // within a block whose BEGIN line is a comment
+	for line := range strings.Lines(string(data)) {
+		bare, next := strings.Trim(line, blanks), strings.Index(line, begin)
+		switch {
+		case strings.HasPrefix(bare, "#"):
+			// Text joined to a comment that had no final newline leaves an END line, which is then refused.
+			line, retired = "\n", retiredBegin.MatchString(bare) || retired && next < 0 && !strings.Contains(line, end)
+		case retired && next < 0:
+			line, retired = "\n", !strings.Contains(line, end)
+		case retired:
+			if strings.Contains(line[:next], end) {
+				line = line[next:]
+			}
+			retired = false
 		}
-		text.Write(line)
+		text.WriteString(line)
 	}
 	return text.String()
 }

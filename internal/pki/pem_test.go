@@ -80,15 +80,35 @@ func TestADamagedBundleIsRefused(t *testing.T) {
 	}
 }
 
-// FuzzBlocks checks that no text before a certificate makes it vanish in silence.
+// FuzzBlocks checks that no text before a certificate makes it vanish in silence, but for a # that retires it.
 func FuzzBlocks(f *testing.F) {
 	a, b, _ := threeCAs(f)
 	for _, seed := range []string{"", a, a[:70], "#", "-----BEGIN", "-----END X-----", "x: y"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, before string) {
-		if got, err := namesIn(before + b); err == nil && !strings.HasSuffix(got, "b") {
+		lead := before[strings.LastIndexByte(before, '\n')+1:]
+		retired := strings.Contains(lead, "#") && strings.Trim(lead, "# \t\r\f\ufeff") == ""
+		if got, err := namesIn(before + b); err == nil && !strings.HasSuffix(got, "b") && !retired {
 			t.Errorf("read %q", got)
 		}
 	})
+}
+
+func TestAMarkBeforeItsBeginLineRetiresABlock(t *testing.T) {
+	a, b, c := threeCAs(t)
+	_, headless, _ := strings.Cut(b, "\n")
+	for _, text := range []string{
+		"#" + b + a + c, a + "  ## " + b + c, a + c + "#" + b, a + "#" + strings.TrimSpace(b) + c,
+		a + "#" + b[:80] + "\n" + c, strings.ReplaceAll(a+"# "+b+c, "\n", "\r\n"),
+	} {
+		if got, err := namesIn(text); got != "ac" || err != nil {
+			t.Errorf("%q: read %q, %v", text, got, err)
+		}
+	}
+	for _, retired := range []string{"#" + a, "#" + strings.Replace(a, "-----END", "#-----END", 1)} {
+		if _, err := namesIn(retired + headless + c); err == nil {
+			t.Errorf("%q hides the damage after it", retired)
+		}
+	}
 }
