@@ -44,13 +44,14 @@ skip+=" north"
 type bench struct {
 	t   *testing.T
 	dir string
+	pid int // the daemon's
 }
 
 func newBench(t *testing.T, setup string) *bench {
 	dir, err := os.MkdirTemp("", "bench") // short enough for a socket
 	check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	b := &bench{t, dir}
+	b := &bench{t: t, dir: dir}
 	functions := strings.NewReplacer("/etc/laneway", dir+"/etc", " -g laneway", "").Replace(fleetScript(t, "The functions"))
 	check(t, os.Mkdir(dir+"/ca", 0o700))
 	check(t, os.WriteFile(dir+"/ca/fleet.sh", []byte(functions), 0o600))
@@ -61,6 +62,7 @@ func newBench(t *testing.T, setup string) *bench {
 	check(t, err)
 	daemon := exec.Command(binary, "-config", dir+"/etc")
 	check(t, daemon.Start())
+	b.pid = daemon.Process.Pid
 	t.Cleanup(func() { _, _ = daemon.Process.Kill(), daemon.Wait() })
 	eventually(t, func() error { _, err := b.try("laneway status"); return err })
 	return b

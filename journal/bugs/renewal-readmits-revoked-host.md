@@ -12,7 +12,7 @@ A host that was blocked by an earlier certificate, or whose expired entry was pr
 
 ## Fix
 
-Both read the list with package `config`, and count a host as revoked if any certificate on record with its key is listed. `hosts` prints all or nothing, since `$(hosts)` drops its status, and names whom it leaves out. `revoke` also notes its fingerprints in `revoked.txt`, and an expired certificate that is there is not renewed even if all its entries are pruned.
+Both read the list with package `config`, and count a host as revoked if any certificate on record with its key is listed (which was [too wide](revocation-skips-demoted-host.md)). `hosts` prints all or nothing, since `$(hosts)` drops its status, and names whom it leaves out. `revoke` also notes its fingerprints in `revoked.txt`, and an expired certificate that is there is not renewed even if all its entries are pruned.
 
 ## What was tried or considered
 

@@ -1,10 +1,12 @@
 package certcmd
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
@@ -56,14 +58,39 @@ func readKey(cmd *cobra.Command, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := pki.Keys(data)
+	key, err := oneKey(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return key, nil
+}
+
+func oneKey(data []byte) ([]byte, error) {
+	keys, err := pki.Keys(data)
+	if err != nil {
+		return nil, err
+	}
 	if len(keys) > 1 {
-		return nil, fmt.Errorf("%s: holds %d keys: leave the one that is meant", path, len(keys))
+		return nil, fmt.Errorf("holds %d keys: leave the one that is meant", len(keys))
 	}
 	return keys[0], nil
+}
+
+// parsePublicKey reads one public key, or takes it from a host's certificates.
+func parsePublicKey(data []byte) ([]byte, cert.Curve, error) {
+	if certs, err := pki.ParseCerts(data); err == nil {
+		key := certs[0].PublicKey()
+		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return c.IsCA() || !bytes.Equal(c.PublicKey(), key) }) {
+			return nil, 0, errors.New("holds more than the certificates of one host")
+		}
+		return key, certs[0].Curve(), nil
+	}
+	text, err := oneKey(data)
+	if err != nil {
+		return nil, 0, err
+	}
+	key, _, curve, err := cert.UnmarshalPublicKeyFromPEM(text)
+	return key, curve, err
 }
 
 const passphraseVariable = "NEBULA_CA_PASSPHRASE"

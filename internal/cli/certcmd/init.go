@@ -183,7 +183,7 @@ func enrol(book *addressBook, names []string) ([]member, error) {
 func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked hostFile) error {
 	groups := slices.Sorted(slices.Values(c.Groups()))
 	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(splitList(o.groups)))) {
-		return fmt.Errorf("--groups: %s already has the groups %q; to change them, add that file to "+replacedFile+", remove it, and use 'laneway cert sign'", c.path, groups)
+		return fmt.Errorf("--groups: %s already has the groups %q; see \"Changing a host's groups\" in the manual's fleet.md", c.path, groups)
 	}
 	asked.Cert, asked.Key = "-", "-"
 	want, err := asked.render()

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 func printCommand() *cobra.Command {
 	var path, outQR, listPath string
-	var asJSON bool
+	var asJSON, successors bool
 	cmd := &cobra.Command{
 		Use:   "print --path PATH",
 		Short: "Show what a certificate says",
@@ -38,7 +39,11 @@ For a directory it shows all that is on record there: in .crt and .yml files, ` 
 				if err != nil {
 					return err
 				}
-				certs = list.among(certs)
+				listed := listedCerts{}
+				if successors {
+					listed.add(list.among(certs))
+				}
+				certs = slices.DeleteFunc(certs, func(c cert.Certificate) bool { return !list.names(c) && !listed.bars(c) })
 			}
 			describe := describeText
 			if asJSON {
@@ -58,6 +63,7 @@ For a directory it shows all that is on record there: in .crt and .yml files, ` 
 	}
 	cmd.Flags().StringVar(&path, "path", "", "the certificate file, or a directory (required)")
 	cmd.Flags().StringVar(&listPath, "blocklist", "", "show only the certificates that this `FILE` blocks, read as renew reads it")
+	cmd.Flags().BoolVar(&successors, "successors", false, "with --blocklist, also show those that have a blocked one's key and all that it grants")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print a JSON array, as nebula-cert does")
 	cmd.Flags().StringVar(&outQR, "out-qr", "", "also write the certificates as a QR code, in PNG")
 	return cmd

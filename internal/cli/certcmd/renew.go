@@ -39,7 +39,7 @@ configuration with its certificate inside. The host keeps its key, so only the c
 Only what this authority or --old-ca signed is renewed. If any file is refused, none is changed.
 The old certificates stay valid until they expire, and are added to ` + replacedFile + ` beside each file.
 A renewed certificate has a new fingerprint, so pass --blocklist if a revoked host's file may be among them.
-A host is revoked if the list has any certificate with its key that is on record in the same directory.`,
+A certificate is also left out if the list has another on record in the same directory, with its key, that grants no more.`,
 		Example: `  laneway cert renew --blocklist blocklist.yml *.crt
   laneway cert renew --ca-crt next/ca.crt --ca-key next/ca.key --old-ca ca.crt *.crt`,
 		Args: func(_ *cobra.Command, paths []string) error {
@@ -64,9 +64,9 @@ type renewal struct {
 	ca       *authority
 	issuers  []cert.Certificate
 	blocked  blocklist
-	revoked  map[string]bool // by public key
-	once     blocklist       // all that has ever been revoked
-	stuck    error           // about a certificate that only a new CA can prolong
+	listed   listedCerts
+	once     blocklist // all that has ever been revoked
+	stuck    error     // about a certificate that only a new CA can prolong
 	now      time.Time
 	duration time.Duration
 	signed   map[string]cert.Certificate // by the old fingerprint
@@ -122,7 +122,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 		return nil, err
 	}
 	r := &renewal{ca: ca, issuers: []cert.Certificate{ca.cert}, now: time.Now(), duration: o.duration, signed: map[string]cert.Certificate{}}
-	r.revoked, r.once = map[string]bool{}, blocklist{}
+	r.listed, r.once = listedCerts{}, blocklist{}
 	if o.oldCA != "" {
 		old, err := readCerts(cmd, o.oldCA)
 		if err != nil {
@@ -136,7 +136,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 	return r, err
 }
 
-// findRevoked learns from a directory's records which keys the blocklist is aimed at.
+// findRevoked learns from a directory's records which certificates the blocklist is aimed at.
 func (r *renewal) findRevoked(cmd *cobra.Command, dir string) error {
 	once, err := readBlocklist(cmd, filepath.Join(dir, revokedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -147,9 +147,7 @@ func (r *renewal) findRevoked(cmd *cobra.Command, dir string) error {
 		return nil
 	}
 	certs, err := onRecord(dir)
-	for _, c := range r.blocked.among(certs) {
-		r.revoked[string(c.PublicKey())] = true
-	}
+	r.listed.add(r.blocked.among(certs))
 	return err
 }
 
@@ -226,7 +224,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 // renew returns old's successor, or nil if it is to stay, and says which.
 func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome string, err error) {
 	id := fingerprintOf(old)
-	if r.blocked.names(old) || r.revoked[string(old.PublicKey())] {
+	if r.blocked.names(old) || r.listed.bars(old) {
 		return nil, "is on the blocklist, and is not renewed", nil
 	}
 	if r.once.names(old) && old.Expired(r.now) {

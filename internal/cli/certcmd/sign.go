@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/config"
 	"laneway/internal/pki"
 )
 
@@ -48,7 +49,7 @@ The certificate is also added to ` + issuedFile + ` beside the authority, where 
 	f.StringVar(&o.groups, "groups", "", "comma-separated groups, for firewall rules")
 	f.StringVar(&o.caCert, "ca-crt", "ca.crt", "the authority's certificate")
 	f.StringVar(&o.caKey, "ca-key", "ca.key", "the authority's key")
-	f.StringVar(&o.inPub, "in-pub", "", "sign this public key instead of making a key")
+	f.StringVar(&o.inPub, "in-pub", "", "sign this public key, or this certificate's, instead of making a key")
 	f.DurationVar(&o.duration, "duration", 0, "how long the certificate is valid (default: as long as the authority)")
 	f.UintSliceVar(&o.versions, "version", nil, "certificate `format`: 1, 2, or 1,2 for both in one file; the authority's if not given")
 	f.StringVar(&o.outCert, "out-crt", "", "where to write the certificate (default NAME.crt)")
@@ -109,11 +110,11 @@ func (o *signOptions) publicKey(cmd *cobra.Command, curve cert.Curve, out *outpu
 		out.add(cmp.Or(o.outKey, o.name+".key"), cert.MarshalPrivateKeyToPEM(curve, key.Private))
 		return key.Public, err
 	}
-	data, err := readKey(cmd, o.inPub)
+	data, err := readInput(cmd, o.inPub, config.MaxSize)
 	if err != nil {
 		return nil, err
 	}
-	key, _, keyCurve, err := cert.UnmarshalPublicKeyFromPEM(data)
+	key, keyCurve, err := parsePublicKey(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.inPub, err)
 	}

@@ -1,0 +1,76 @@
+package packaging
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// blockRender lists the certificate that render has at that moment, and no other.
+const blockRender = `. ./fleet.sh; echo "pki:
+  blocklist:
+    - $(ask '.[0].fingerprint' render.crt)" >`
+
+func TestADemotedHostStaysInTheFleet(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	regroup := fleetScript(t, "Changing a host's groups")
+	b.fails("laneway init --lighthouse 192.0.2.1 --groups admin render", "Changing a host's groups")
+	b.must(regroup, "host=render", "groups=admin,web")
+	b.must(blockRender + "../demoted")
+	b.must(regroup, "host=render", "groups=web")
+	b.must("mv ../demoted blocklist.yml\n"+fleetScript(t, "Revocation"), "lost=lost")
+	if h := b.host(); h.BlocklistEntries != 2 || !slices.Equal(h.Certificate.Groups, []string{"web"}) {
+		t.Errorf("the demoted host is %+v", h)
+	}
+	b.fails(regroup, "revoked", "host=lost", "groups=web")
+	b.must(fleetScript(t, "A new CA"))
+	b.wantCurrent()
+}
+
+// The directory cannot tell whether such a host is live on its new certificate, or shut out on its old one.
+func TestAHostListedByAnEarlierCertificateGetsTheListsAlone(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	before := b.host().Certificate.Fingerprint
+	b.must(blockRender + "blocklist.yml\n" + renewed)
+	b.fails(fleetScript(t, "Revocation"), "revoke render", "lost=lost")
+	if h := b.host(); h.BlocklistEntries != 3 || h.Certificate.Fingerprint != before {
+		t.Errorf("the host is %+v", h)
+	}
+	b.fails(fleetScript(t, "A new CA"), "revoke render")
+	b.fails(fleetScript(t, "Changing a host's groups"), "revoked", "host=render", "groups=web")
+	b.must("rm blocklist.yml; . ./fleet.sh; update render")
+	if b.host().Certificate.Fingerprint == before {
+		t.Error("with the entry gone, the host is not given its certificate")
+	}
+}
+
+func TestADirectoryFromABackupGivesNebulaHostsNothing(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	const functions = `. ./fleet.sh; nebula=old; give_nebula() { cp "$2/blocklist.yml" ../given; }; `
+	b.must("laneway init --lighthouse 192.0.2.1 old && echo 'pki: {blocklist: []}' >blocklist.yml && cp -r . ../backup")
+	b.must("rm blocklist.yml; " + functions + "revoke lost && update $(hosts)")
+	b.must(functions+"update old", "FAULT=ssh.1") // a Laneway host that is off holds nothing up
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	for _, hosts := range []string{"$(hosts)", "old"} {
+		if b.fails(functions+"update "+hosts, "older than"); !strings.Contains(read(t, b.dir+"/given"), "# lost") {
+			t.Fatalf("update %s gave the Nebula host the older list", hosts)
+		}
+	}
+}
+
+func TestABusyHostIsNotCalledMissed(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	const stall = `laneway() {
+		case $1 in reload | status) kill -STOP $PID; { command sleep 4; kill -CONT $PID; } & ;; esac
+		run laneway "$@"
+	}; export -f laneway
+	`
+	if b.must(stall+fleetScript(t, "Revocation"), "lost=lost", fmt.Sprint("PID=", b.pid)); b.host().BlocklistEntries != 1 {
+		t.Error("the host lacks the list")
+	}
+}
