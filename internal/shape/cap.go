@@ -70,14 +70,14 @@ type Backlog[B any] struct {
 }
 
 // Join gives a flow a backlog at c, or none if that is nil. To keep order, a flow that waits at another cap keeps
-// its backlog there. If that has not emptied within maxDebt, Join fails until it has, or the old cap could hold the flow for good.
+// its backlog there. If that has not emptied within Grace, Join fails until it has, or the old cap could hold the flow for good.
 func Join[B any](b **Backlog[B], c *Cap[B], now mono.Time) bool {
 	switch {
 	case *b != nil && (*b).cap == c:
 		(*b).changed = 0
 	case !(*b).Empty():
 		(*b).changed = cmp.Or((*b).changed, now)
-		return now.Sub((*b).changed) < maxDebt
+		return now.Sub((*b).changed) < Grace
 	case c == nil:
 		*b = nil
 	default:
