@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"path"
 	"slices"
 	"syscall"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -56,23 +59,29 @@ func TestFailoverDoesNotWaitForTCPsTimeout(t *testing.T) {
 	})
 }
 
-// A Nebula peer does not repeat its acknowledgement, and only a made-up packet could draw another.
 func TestLostAcknowledgementDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
-	withSlowTCP(t, []string{ours}, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
+	withSlowTCP(t, []string{ours, binaries.Latest}, func(t *testing.T, l *lab.Lab, a, b node, from, _ net.Conn) {
 		check(t, l.Blackhole(basePaths(l, a, b)[1], lab.Reverse, true))
 		start := time.Now()
 		_, err := from.Write([]byte{1})
 		check(t, err)
 		socket, err := from.(syscall.Conn).SyscallConn()
 		check(t, err)
+		var symptom error
 		for unacknowledged := 1; unacknowledged > 0; time.Sleep(10 * time.Millisecond) {
 			if time.Since(start) > failoverLimit {
-				t.Fatal("the byte is still not acknowledged")
+				symptom = errors.New("the byte is still not acknowledged")
+				break
 			}
 			check(t, socket.Control(func(fd uintptr) { unacknowledged, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
 			check(t, err)
 		}
+		if path.Base(t.Name()) != ours {
+			knownbug.Sometimes(t, "tcp-stalls-with-nebula", symptom)
+			return
+		}
+		check(t, symptom)
 		t.Logf("the acknowledgement took %v", time.Since(start).Round(time.Millisecond))
 	})
 }

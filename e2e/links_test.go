@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"laneway/internal/api"
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -266,6 +267,30 @@ func TestALinkComesAndGoes(t *testing.T) {
 			for i, load := range running.finish() {
 				if load.stallsAtMost(failoverLimit); !c.nebula || i == 0 { // nothing stamps the order of what Nebula sends
 					load.onceInOrder()
+				}
+			}
+		})
+	}
+}
+
+func TestALinkComesAndGoesUnderFullTransfersWithNebula(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []lab.Failure{lab.Silent, lab.NoAddress} {
+		t.Run(fmt.Sprint(failure), func(t *testing.T) {
+			t.Parallel()
+			a, b := linked{a: twoLinks, b: oneLink, settingsA: backup, nebula: true}.start(t)
+			tcp := fullTCP
+			tcp.Grace = time.Minute
+			running := bothWays(a, b, tcp)
+			a.awaitShare(0, 0.01)
+			check(t, a.Host.Links[0].Fail(failure))
+			time.Sleep(failoverLimit + 200*time.Millisecond)
+			check(t, a.Host.Links[0].Restore())
+			time.Sleep(time.Second)
+			for _, load := range running.finish() {
+				knownbug.Sometimes(t, "tcp-stalls-with-nebula", load.tcpStall())
+				if gap := load.udp.LongestGap; gap > failoverLimit {
+					t.Errorf("%s: UDP stalled for %v", load.name, gap)
 				}
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 )
@@ -242,20 +243,36 @@ func TestRelayedPairGoesDirectInOrderThenGetsLanes(t *testing.T) {
 // Nebula moves only its busy relay entries to a new tunnel, and takes over 10 s to give up another.
 func TestIdleRelayedPairOutlivesTheRelaysNewTunnels(t *testing.T) {
 	forVersions(t, []string{"1.9.5", binaries.Latest, ours}, func(t *testing.T, version string) {
-		s := newSite(t, lab.Options{})
-		s.addLighthouse(ours, lab.DaemonOptions{})
-		r := s.addRelay(ours)
-		// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later, whatever the relay. So only Laneway calls back.
-		punchy := promptPunches.With(lab.Settings{"punchy.respond": version == ours})
-		a, b := s.addPunching(inTheOpen, "a", version, punchy), s.addPunching(behindRandom, "b", version, punchy)
-		check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
-		a.reach(b, patience)
-		time.Sleep(11 * time.Second) // two of Nebula's checks
-		a.reach(r, patience)
-		b.reach(r, patience)
-		renew(r, a, r)
-		time.Sleep(9 * time.Second) // until the old tunnels have gone
+		a, b := idleWhileTheRelayRenews(t, version, version == ours)
 		a.reach(b, failoverLimit)
 		b.reach(a, failoverLimit)
 	})
+}
+
+// Two Nebulas whose handshakes cross may each drop the other's tunnel 21 s later.
+func TestIdleNebulasThatCallBackOutliveTheRelaysNewTunnels(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		a, b := idleWhileTheRelayRenews(t, version, true)
+		var symptom error
+		if took := max(a.reach(b, time.Minute), b.reach(a, time.Minute)); took > failoverLimit {
+			symptom = fmt.Errorf("the first answer took %v", took)
+		}
+		knownbug.Sometimes(t, "relayed-nebulas-that-call-back", symptom)
+	})
+}
+
+func idleWhileTheRelayRenews(t *testing.T, version string, callBack bool) (a, b node) {
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	r := s.addRelay(ours)
+	punchy := promptPunches.With(lab.Settings{"punchy.respond": callBack})
+	a, b = s.addPunching(inTheOpen, "a", version, punchy), s.addPunching(behindRandom, "b", version, punchy)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	a.reach(b, patience)
+	time.Sleep(11 * time.Second) // two of Nebula's checks
+	a.reach(r, patience)
+	b.reach(r, patience)
+	renew(r, a, r)
+	time.Sleep(9 * time.Second) // until the old tunnels have gone
+	return a, b
 }

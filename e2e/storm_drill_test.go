@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -9,8 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/drill"
 )
 
 // The drill runs as an operator would run it, with three of the lab's hosts for machines.
@@ -44,4 +47,14 @@ func TestDrillOnThreeMachines(t *testing.T) {
 	}
 	check(t, group.Wait())
 	run(lanelab, checkArgs...)
+
+	out, err := exec.CommandContext(t.Context(), lanelab, append(checkArgs, "--json")...).Output()
+	check(t, err)
+	var result drill.Result
+	check(t, json.Unmarshal(out, &result))
+	var symptom error
+	if wait := result.Summary.Unaided.Max; wait > failoverLimit {
+		symptom = fmt.Errorf("a connection that Nebula opened during the blackhole waited %v", wait)
+	}
+	knownbug.Sometimes(t, "failover-with-nebula-over-3-s", symptom)
 }

@@ -1,0 +1,13 @@
+# Open: TCP with a Nebula peer can stall for over 3 s
+
+**Found by** earlier chaos runs ([K23](../closing-check-4.md)): 15 times in 1,143 faults, for up to 11.9 s, while the pair's UDP went on. CI erased these stalls from its record, or left their cases out.
+
+| Case | Why | Test, an expected failure |
+|---|---|---|
+| A dead path takes Nebula's acknowledgement | Nebula does not repeat it, and only a made-up packet could draw another. TCP waits for its own timeout | `TestLostAcknowledgementDoesNotWaitForTCPsTimeout`, with Nebula |
+| Transfers fill the pair's one path | The queue drops some connection's every retry. Nebula repeats none | `TestALinkComesAndGoesUnderFullTransfersWithNebula`, which holds UDP to 3 s |
+| A degraded path takes the retries, or a new connection or one just after an outage loses two | The next retry is at 3 s or later | `TestPromisesHoldInChaos` |
+
+The chaos test counts under this name only stalls of under 15 s in pairs with Nebula: those of the last row, and any of curl, rsync and iperf3. Others fail it.
+
+No new fix was tried. [Earlier attempts](../stock-stalls.md) mended what the Laneway end can.
