@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"laneway/internal/api"
 	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/dns"
@@ -17,6 +18,7 @@ import (
 	"laneway/internal/hostload"
 	"laneway/internal/logging"
 	"laneway/internal/mesh"
+	"laneway/internal/metrics"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/pki"
@@ -40,6 +42,7 @@ type parts struct {
 	dns      *dns.Server
 	gauge    hostload.Gauge
 	tables   *bound.Reporter
+	exporter *metrics.Exporter // nil until the parts run
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine.
@@ -80,18 +83,19 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.plane.SetCaps(cfg.Listen.RateCaps)
 	p.tables = bound.NewReporter(log.Logger, &p.plane.Overflows, &p.control.inbox.overflows, p.firewall.Overflows(), p.dns.Overflows())
 	p.mesh, err = mesh.New(mesh.Options{
-		Config:    cfg,
-		Identity:  id,
-		Plane:     p.plane,
-		Ports:     edge.ports.Numbers(),
-		Wall:      time.Now,
-		Rand:      random,
-		Entropy:   crand.Reader,
-		Log:       log.Logger,
-		Start:     func(job mesh.Job) { p.control.jobs <- job },
-		Jobs:      cap(p.control.jobs),
-		Version:   version,
-		Condition: func() uint32 { return p.gauge.Load().Pack() },
+		Config:      cfg,
+		Identity:    id,
+		Plane:       p.plane,
+		Ports:       edge.ports.Numbers(),
+		Wall:        time.Now,
+		Rand:        random,
+		Entropy:     crand.Reader,
+		Log:         log.Logger,
+		Start:       func(job mesh.Job) { p.control.jobs <- job },
+		Jobs:        cap(p.control.jobs),
+		Version:     version,
+		Condition:   func() uint32 { return p.gauge.Load().Pack() },
+		TunnelEnded: p.tunnelEnded,
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)
@@ -131,4 +135,13 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 			}
 		}
 	})
+}
+
+func (p *parts) tunnelEnded(peer *pki.Peer, localIndex uint32, carried plane.Traffic) {
+	if p.exporter != nil {
+		p.exporter.TunnelEnded(api.Peer{
+			Name: peer.Name, Addrs: peer.Addrs, Certificate: api.Certificate{Groups: peer.Cert.Groups()}, LocalIndex: localIndex,
+			Traffic: api.Traffic{TxBytes: carried.TxBytes, RxBytes: carried.RxBytes}, TxPackets: carried.TxPackets, RxPackets: carried.RxPackets,
+		})
+	}
 }

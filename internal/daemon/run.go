@@ -137,7 +137,8 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	defer halt(nil)
 	settings := newSettings(d.ConfigPath, p, current)
 	backend := &backend{parts: p, settings: settings, version: d.Version, started: d.started}
-	settings.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
+	p.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
+	settings.exporter = p.exporter
 
 	// The data path outlives the control goroutine, whose last act is to send the closes.
 	group, running := errgroup.WithContext(context.WithoutCancel(ctx))

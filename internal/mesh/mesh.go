@@ -65,6 +65,7 @@ type Mesh struct {
 	recvErrors  recvErrors
 
 	peerChanged func(*pki.Peer, bool)
+	tunnelEnded func(*pki.Peer, uint32, plane.Traffic)
 	localAddrs  []netip.Addr
 }
 
@@ -81,7 +82,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m := &Mesh{
 		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), asNebula: o.AsNebula, wall: o.Wall, entropy: o.Entropy},
 		out:   &messenger{plane: o.Plane, log: o.Log, logLimit: rate.NewLimiter(1, 10)},
-		plane: o.Plane, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged,
+		plane: o.Plane, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {
@@ -179,6 +180,9 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.responder.forget(t)
 	m.relays.forget(t, now)
 	t.endPings(0)
+	if m.tunnelEnded != nil {
+		m.tunnelEnded(t.cert, uint32(t.LocalIndex()), t.Activity().Traffic)
+	}
 	if last {
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {

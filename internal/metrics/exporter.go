@@ -59,6 +59,9 @@ func (e *Exporter) Reload(c config.Stats) error {
 	return nil
 }
 
+// TunnelEnded counts what p's tunnel carried since the last reading. It must be told of every tunnel, and any goroutine may call it.
+func (e *Exporter) TunnelEnded(p api.Peer) { e.ledger.end(p) }
+
 // Close stops the exporter and waits for it.
 func (e *Exporter) Close() {
 	e.stop()

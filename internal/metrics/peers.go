@@ -43,37 +43,74 @@ type account struct {
 	members []api.Peer // now
 }
 
-// ledger turns the totals of tunnels, which come and go, into counters that only rise. What a tunnel
-// carries between the last reading and its end is missed. The zero value is ready.
+// ledger turns the totals of tunnels, which come and go, into counters that only rise. The zero value is ready.
 type ledger struct {
-	mu      sync.Mutex
-	tunnels map[uint32]counts // by local index
-	groups  map[string]*account
-	peers   map[[2]string]*account // by name and address
+	// turn is held from the start of a status to its sums. The status waits for the goroutine that ends tunnels, so end takes only mu.
+	turn, mu sync.Mutex
+
+	tunnels map[uint32]counts // as far as they are counted, by local index
+	// ended is not nil during a reading, whose status may still list the tunnels in it.
+	ended  map[uint32]bool
+	groups map[string]*account
+	peers  map[[2]string]*account // by name and address
 }
 
 // read passes use a new status, in turn with other readers. A scrape can outlast the reload
 // that ends its server, and an older status after a newer one would count some traffic twice.
 func (l *ledger) read(ctx context.Context, source Source, use func(*api.Status)) error {
+	l.turn.Lock()
+	defer l.turn.Unlock()
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.ended = map[uint32]bool{}
+	l.mu.Unlock()
 	status, err := source(ctx)
 	if err == nil {
 		use(status)
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = nil
 	return err
+}
+
+// end counts the rest of what a tunnel carried, and forgets it. Before the first reading there are no counters.
+func (l *ledger) end(p api.Peer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ended != nil {
+		l.ended[p.LocalIndex] = true
+	}
+	if l.groups == nil {
+		return
+	}
+	if p.TxPackets+p.RxPackets > 0 {
+		accounts := l.groupAccounts(p)
+		if a := l.peers[peerKey(p)]; a != nil {
+			accounts = append(accounts, a)
+		}
+		for _, a := range accounts {
+			a.add(l.tunnels[p.LocalIndex], countsOf(p))
+		}
+	}
+	delete(l.tunnels, p.LocalIndex)
 }
 
 // samples takes a reading. patterns is stats.peers.
 func (l *ledger) samples(s *api.Status, patterns []string) []sample {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.groups == nil {
-		l.groups, l.peers = map[string]*account{}, map[[2]string]*account{}
+		l.tunnels, l.groups, l.peers = map[uint32]counts{}, map[string]*account{}, map[[2]string]*account{}
 	}
-	previous, leftOut := l.tunnels, 0
-	l.tunnels = map[uint32]counts{}
+	leftOut := 0
 	l.makeRoom(s.Peers, patterns)
 	for _, p := range s.Peers {
-		l.tunnels[p.LocalIndex] = countsOf(p)
+		before, after := l.tunnels[p.LocalIndex], countsOf(p)
+		if l.ended[p.LocalIndex] {
+			before = after
+		} else {
+			l.tunnels[p.LocalIndex] = after
+		}
 		accounts := l.groupAccounts(p)
 		if slices.ContainsFunc(patterns, p.Matches) {
 			if a := open(l.peers, peerKey(p), maxPeers); a != nil {
@@ -83,7 +120,7 @@ func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 			}
 		}
 		for _, a := range accounts {
-			a.add(previous[p.LocalIndex], l.tunnels[p.LocalIndex])
+			a.add(before, after)
 			a.members = append(a.members, p)
 		}
 	}
