@@ -1,0 +1,14 @@
+# Open: a move by choice loses packets on starved cores
+
+**Found by** chance failures of `TestOrderAcrossMoves` ([K5](../intermittent-failures.md#what-is-left)).
+
+**Repeated** with four to six of its labs on three busy cores: 22 of 48 cases that may lose nothing lost 1 to 467 datagrams in a direction. None was out of order. Run one at a time, three cases of three lost nothing, and had no gap over 180 ms.
+
+**Cause**, by correlation only. Every direction that lost had a gap of 309 ms or more, and where it was measured, 70 to 99% of frames left the lab's delay lines late. Those lines run in the test's own process.
+A move waits about 250 ms for the old path, as promise 2 says, and then drops its stragglers: most of the losses match the receiver's count of `late`. A few had no such drops, and were not traced.
+
+**Not fixed.** A longer wait would hold every flow whose old path has died. [One other cause](move-before-the-epoch-is-known.md) of loss at a renewal was mended, and the losses went on after it.
+
+**A measure that failed.** The longest time by which a frame left a line late would have shown the stall itself. It read 997 ms in every run, starved or not, which is the cap on a frame's age less one path's delay. Some frame seems to have no stamp.
+
+**Test.** `TestOrderAcrossMoves` reports the loss as an expected failure, but only if the flow had a gap of over 250 ms and over a quarter of the lab's frames were late. Order is always required.
