@@ -172,7 +172,15 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
 	other := e.other
-	if e.other, e.onward = nil, nil; other != nil && other.other == e && !other.outlivesFar(e.hop) {
+	e.other, e.onward = nil, nil
+	switch next := e.successor(); {
+	case other == nil || other.other != e:
+	case next != nil && next.granted != 0: // e was asked for on a tunnel that lost a crossing
+		if other.other = next; !r.holds(next.other) || next.other.other != next {
+			next.other = other
+		}
+		r.forward(other, next)
+	case !other.outlivesFar(e.hop):
 		r.remove(other, now)
 	}
 	for _, t := range r.tunnelsVia(e) {

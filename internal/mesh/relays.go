@@ -177,20 +177,34 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 }
 
-// forward derives where the frames of middle entries go. That is the other half once it is granted, and until then wherever they went.
+// forward derives where the frames of middle entries go, and those of the entries for the same host on their peers' other tunnels.
 func (r *relays) forward(entries ...*relayEntry) {
 	for _, e := range entries {
-		if !r.holds(e) || !e.middle {
+		if !r.holds(e) {
 			continue
 		}
-		if r.holds(e.other) && e.other.granted != 0 {
-			e.onward = e.other
+		for _, t := range e.hop.peer.tunnels {
+			if twin := t.relays.byFar[e.far]; twin != nil && twin.middle {
+				r.forwardOne(twin)
+			}
 		}
-		if r.holds(e.onward) && r.self.cfg.Relay.AmRelay {
-			e.relay.ForwardTo(e.onward.relay)
-		} else {
-			e.relay.ForwardTo(nil)
+	}
+}
+
+// forwardOne chooses the granted entry on the far host's primary, or else the other half once that is granted. Until then frames go where they went.
+func (r *relays) forwardOne(e *relayEntry) {
+	if r.holds(e.other) && e.other.granted != 0 {
+		e.onward = e.other
+	}
+	if e.onward != nil {
+		if next := e.onward.successor(); next != nil && next.granted != 0 {
+			e.onward = next
 		}
+	}
+	if r.holds(e.onward) && r.self.cfg.Relay.AmRelay {
+		e.relay.ForwardTo(e.onward.relay)
+	} else {
+		e.relay.ForwardTo(nil)
 	}
 }
 

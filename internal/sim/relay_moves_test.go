@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,19 +70,19 @@ func TestRenewedRelayForwardsFramesThatOvertakeTheirGrant(t *testing.T) {
 		s.apart(hub, nil)
 		s.meet(a, b, 50*ms)
 		s.run(2 * second)
-		late := map[*byte]bool{}
+		late, resending := 0, false
 		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
-			if h.Type != wire.TypeRelayControl || d.To.Addr() != hub.Public || late[&d.Data[0]] {
+			if h.Type != wire.TypeRelayControl || d.To.Addr() != hub.Public || resending {
 				return true
 			}
-			late[&d.Data[0]] = true
-			s.After(20*ms, func() { s.Net.Send(d) })
+			late, d.Data = late+1, slices.Clone(d.Data)
+			s.After(20*ms, func() { resending = true; s.Net.Send(d); resending = false })
 			return false
 		})
 		flows := []*sim.Flow{s.AddFlow(a, b, 2*ms, 100), s.AddFlow(b, a, 2*ms, 100)}
 		s.renew(hub, a)
 		s.run(3 * second)
-		s.want(len(late) > 0, "no grant was delayed")
+		s.want(late > 0, "no grant was delayed")
 		s.nothingLost(flows)
 	})
 }
@@ -222,5 +223,41 @@ func TestWayIsAskedForOnAHopThatIsReplacedTwice(t *testing.T) {
 			s.run(10 * ms)
 			s.want(asked[a.Peer(hub).RemoteIndex] > 0, "nothing was asked for on the new hop")
 		}
+	})
+}
+
+// An end whose handshake crosses the relay's asks for its way on the tunnel that loses, and that request is the last.
+func TestRelayAndItsHostsAreRenewedTogether(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, a, b := s.AddHost("hub"), s.AddHost("a"), s.AddHost("b")
+		b.Nebula = true
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(hub)
+			h.UseRelay(hub)
+		}
+		s.manyPaths(60 * ms)
+		s.apart(hub, nil)
+		s.startAll()
+		s.run(second)
+		s.AddFlow(a, b, 50*ms, 100)
+		s.run(2 * second)
+		flows := []*sim.Flow{s.AddFlow(a, b, 50*ms, 100), s.AddFlow(b, a, 50*ms, 100)}
+		// On the new hops, a's own request is lost, and b's request and first response.
+		toLose, first := map[*sim.Host]int{a: 1, b: 2}, map[*sim.Host]wire.Index{a: hub.Peer(a).LocalIndex, b: hub.Peer(b).LocalIndex}
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			for end, left := range toLose {
+				if left > 0 && h.Type == wire.TypeRelayControl && d.From.Addr() == end.Public && h.Index != first[end] && h.Index == hub.Peer(end).LocalIndex {
+					toLose[end]--
+					return false
+				}
+			}
+			return true
+		})
+		for _, h := range []*sim.Host{hub, a} {
+			h.Reissue(func(*pkitest.Host) {})
+			h.Reload()
+		}
+		s.run(20 * second)
+		s.stallsAtMost(600*ms, flows)
 	})
 }
