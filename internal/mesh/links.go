@@ -174,15 +174,15 @@ func (m *Mesh) permits(peer []netip.Addr, path plane.Path) bool {
 	if there := m.table.byUnderlay[path.Addr]; peer == nil && len(there) == 1 {
 		peer = there[0].cert.Addrs
 	}
-	return m.self.allows(peer, path.Addr.Addr()) && m.self.links.Cost(path) != uplink.Gone
+	return m.self.allows(peer, path.Addr.Addr()) && m.self.links.Permits(path)
 }
 
 const whyBarred = "lighthouse.remote_allow_list refuses it"
 
-// whyNot says why nothing is sent on a tunnel's primary path, and is empty if that is permitted.
+// whyNot says why nothing is sent on a tunnel's primary path, or leaves by it, and is otherwise empty.
 func (l *self) whyNot(t *tunnel) string {
 	switch to := t.Path().Addr; {
-	case !t.Forbidden():
+	case !t.Forbidden() && (t.liveness.symptom == healthy || l.links.Cost(t.Path()) != uplink.Gone):
 		return ""
 	case !l.allows(t.cert.Addrs, to.Addr()):
 		return whyBarred

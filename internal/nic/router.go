@@ -45,6 +45,37 @@ func (r Router) Close() error { return unix.Close(r.socket.fd) }
 
 // LookUp is that of uplink.Router.
 func (r Router) LookUp(q uplink.Query) uplink.Route {
+	route := r.lookUp(q)
+	if route.Links != nil || route.Unknown || route.Local || q.To.Addr().Is4() || q.Source.IsValid() || q.Link != 0 {
+		return route
+	}
+	// For a socket, IPv6 then picks a source and looks again (ip6_dst_lookup_tail). Netlink does not.
+	if q.Source = r.sourceFor(q.To); q.Source.IsValid() {
+		route = r.lookUp(q)
+		route.BySource = route.Links != nil
+	}
+	return route
+}
+
+// sourceFor returns the source that an IPv6 socket would send from, if it could send. Nothing is sent.
+func (r Router) sourceFor(to netip.AddrPort) netip.Addr {
+	fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer func() { _ = unix.Close(fd) }()
+	if r.Mark != 0 && unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, int(r.Mark)) != nil ||
+		unix.Connect(fd, &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}) != nil {
+		return netip.Addr{}
+	}
+	name, _ := unix.Getsockname(fd)
+	if local, ok := name.(*unix.SockaddrInet6); ok {
+		return netip.AddrFrom16(local.Addr)
+	}
+	return netip.Addr{}
+}
+
+func (r Router) lookUp(q uplink.Query) uplink.Route {
 	// Given an interface with no route, IPv4 assumes that the address is on its wire. Asking for the table's entry shows that up.
 	route, err := r.get(q, unix.RTM_F_FIB_MATCH)
 	if err != nil {

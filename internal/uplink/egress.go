@@ -22,6 +22,8 @@ type egress struct {
 	unknown bool
 	// why gives the reason for a cost of Gone.
 	why string
+	// unplugged says that a missing carrier is the only reason.
+	unplugged bool
 }
 
 func forbidden(format string, args ...any) egress {
@@ -49,7 +51,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	case sourced.refuses():
 		return forbidden(whyRefused)
 	case owner != nil && owner.Cost == Gone && (!own || owner.Role != Down):
-		return owner.closed()
+		return owner.closed(s.byCost(sourced.Links))
 	}
 	hops := s.byCost(sourced.Links)
 	e := s.byOwnLink(owner, source, to)
@@ -77,8 +79,11 @@ const (
 	whyFamily  = "listen.host is of the other family"
 )
 
-func (l *Link) closed() egress {
-	return forbidden("its route takes %s, which carries nothing (%s)", l.Name, l.Why)
+// closed is the egress of a route with the given next hops, where l carries nothing.
+func (l *Link) closed(hops []*Link) egress {
+	e := forbidden("its route takes %s, which carries nothing (%s)", l.Name, l.Why)
+	e.unplugged = l.Role == Down && !slices.ContainsFunc(hops, func(hop *Link) bool { return hop.Cost == Gone && hop.Role != Down })
+	return e
 }
 
 // ownerOn returns the link that has an address, which of several is the one that a route leaves by.
@@ -132,7 +137,7 @@ func (s *Set) byOwnLink(owner *Link, source netip.Addr, to netip.AddrPort) *egre
 func byKernel(hops []*Link, own, portable bool) *egress {
 	out := hops[0]
 	if out.Cost == Gone {
-		return new(out.closed())
+		return new(out.closed(hops))
 	}
 	e := &egress{cost: strayCost}
 	if out.Kind == Virtual {
@@ -156,8 +161,8 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 	// A source rule may lead out of the link, or elsewhere.
 	leads := slices.Contains(sourced.Links, l.Index)
 	switch {
-	case chosen.Links == nil:
-		return 0, leads && chosen.Missing
+	case chosen.Links == nil || chosen.BySource:
+		return 0, leads && (chosen.Missing || chosen.BySource)
 	case !leads && !sourced.samePrefix(chosen):
 		return 0, false
 	case slices.Contains(chosen.Links, l.Index):

@@ -28,7 +28,9 @@ type Route struct {
 	Missing, Local bool
 	// Unknown says that the kernel could not be asked, which forbids nothing.
 	Unknown bool
-	Table   uint32
+	// BySource says that IPv6 found it only once it had picked a source, and so has not ranked it against other links' routes.
+	BySource bool
+	Table    uint32
 	// Bits is the length of the prefix. Of two entries for one prefix, the kernel takes that with the lower Metric.
 	Bits   int
 	Metric int64
@@ -187,4 +189,10 @@ func (l *Link) sourceFor(to netip.Addr) (best netip.Addr) {
 		}
 	}
 	return best
+}
+
+// Permits reports whether anything may be sent on a route. One that is Gone only for want of a carrier is never chosen, but
+// is left to the kernel: that drops what cannot leave, and may have a way that no look-up shows, as by a mark from nftables.
+func (s *Set) Permits(route underlay.Path) bool {
+	return s.Cost(route) != Gone || route.Link == 0 && s.egress(route.Local, route.Addr).unplugged
 }

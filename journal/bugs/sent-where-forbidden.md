@@ -19,6 +19,13 @@ An address from a lighthouse that the allow list refuses is never stored, so the
 **What went wrong on the way.** The pacer's copies of a batch did not name their tunnel, so the first version crashed on any Nebula peer.
 Dropping all lane control from a barred address was rejected, as the peer's reports come that way until it has moved. Only the echo is withheld.
 
+**Three regressions** were found by the `verify5` tester, a model. Once a cost of `Gone` silenced answers too, each wrong `Gone` cut a host off.
+- `verify5-unplugged-address-stops-answering` and `verify5-marked-gateway-stops-answering`: a call to an unplugged link's address that came in by a good link, and a host whose
+  nftables marks steer around a dead link. A missing carrier is no prohibition, and the kernel drops what cannot leave, so it is not enforced. `TestAMissingCarrierForbidsNoAnswer`.
+- `verify5-ipv6-source-routed-host-cut-off`: where IPv6 finds no route without a source, it picks one and looks again, which netlink does not. The router asks a connected socket
+  for that source. That also mends an older bug, a router with a delegated prefix that never called. Taking the second look as the kernel's choice outright would have
+  dropped the other link of a host with a rule for each, so such a route ranks nothing. `TestIPv6RoutesThatNeedASource`.
+
 **Tests.** `TestNothingIsSentWhereItIsForbidden`, `TestProbesFromABarredAddressAreNotAnswered` and `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` (e2e).
 Two seeded property tests make random changes: `TestRandomChangesToTheRoutes` (package nic, with every event withheld) and `TestATunnelFollowsRandomChangesOfRoutes` (e2e).
 Over 150 seeds the first found one more fault: beside a `never` next hop, a path could be held to a next hop that was dead.
