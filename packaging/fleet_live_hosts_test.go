@@ -74,3 +74,16 @@ func TestABusyHostIsNotCalledMissed(t *testing.T) {
 		t.Error("the host lacks the list")
 	}
 }
+
+func TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(`. ./fleet.sh; laneway cert renew --duration 1s lost.crt && revoke lost &&
+		sed -i "/$(ask '.[0].fingerprint' lost.crt)/d" blocklist.yml && command sleep 2`)
+	if got := b.must(". ./fleet.sh; hosts"); got != "render" {
+		t.Errorf("the hosts are %q", got)
+	}
+	if got := b.must("rm blocklist.yml; . ./fleet.sh; hosts"); got != "lost\nrender" {
+		t.Errorf("with all its entries gone, the hosts are %q", got)
+	}
+}

@@ -20,8 +20,8 @@ The cost: one flag, and a host that is blocked by hand through a certificate wit
 
 ## What was tried or considered
 
-Looking at the `.crt` alone brings back `operator-update-readmits-blocked-host`. The tester proposed a mark for "superseded", but a directory that is in use has no such marks, and would fail until someone added them. The rule could be written again in `jq` in place of the flag, and the two would drift apart.
+Looking at the `.crt` alone brings back `operator-update-readmits-blocked-host`. The tester proposed a mark for "superseded", but a directory that is in use has no such marks, and would fail until someone added them. A first version failed every `update` once a revoked host's expired entry had been pruned, which `operator-expired-revoked-host-renewed` showed only in an exit status. So `hosts` also leaves out a barred certificate that was revoked and has expired. The rule could be written again in `jq` in place of the flag, and the two would drift apart.
 
 ## Test
 
-`TestAListedCertificateBarsOnlyThoseThatGrantAsMuch`, `TestADemotedHostStaysInTheFleet` and `TestAHostListedByAnEarlierCertificateGetsTheListsAlone`.
+`TestAListedCertificateBarsOnlyThoseThatGrantAsMuch`, `TestADemotedHostStaysInTheFleet`, `TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned` and `TestAHostListedByAnEarlierCertificateGetsTheListsAlone`.
