@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -181,16 +182,32 @@ func TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop(t *testing.T) {
 		check(t, s.SetPaths(lab.Path{Delay: 30 * time.Millisecond}))
 		a.reach(b, patience)
 		udp := traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}}
-		running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)}
-		if version != "1.9.5" { // whose old tunnel is closed first, so that it has no way back meanwhile
-			running = append(running, startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp))
-		}
+		running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp)}
 		renew(a, relay, a)
 		time.Sleep(2 * time.Second)
-		for _, l := range running.finish() {
+		for i, l := range running.finish() {
+			var loss error
 			if l.onceInOrder(); l.udp.Lost > 10 {
-				t.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost)
+				loss = fmt.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost)
+			}
+			if i == 1 && version == "1.9.5" { // whose old tunnel is closed first, so that it has no way back meanwhile
+				knownbug.Sometimes(t, "renewal-behind-a-nebula-relay-loses", loss)
+			} else {
+				check(t, loss)
 			}
 		}
 	})
+}
+
+func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
+	nebula, a := ends[0], ends[1]
+	nebula.reach(a, patience)
+	check(t, a.Restart())
+	var stall error
+	if !answers(t, nebula.v4(), a.Host.Overlay, failoverLimit) {
+		stall = fmt.Errorf("no answer in %v", failoverLimit)
+	}
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", stall)
 }

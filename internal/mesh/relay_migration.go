@@ -70,6 +70,12 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 		if e.granted != 0 || !e.hop.primary() {
 			return
 		}
+		if !e.middle && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
+			e.granted = now
+			r.moveTunnelsTo(e, now)
+			r.ready(e.far, e.relay.Path(), now)
+			return
+		}
 		if gap *= 2; gap <= lastRepeat {
 			e.repeat.Set(now.Add(gap))
 		}
@@ -81,6 +87,9 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 	})
 	e.repeat.Set(now.Add(e.grantTime()))
 }
+
+// shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
+func (e *relayEntry) shutByUs() bool { return !e.hop.Laneway() && e.granted == 0 && e.repeat.Armed() }
 
 // grantTime is how long a request for a moving entry is given.
 func (e *relayEntry) grantTime() time.Duration { return firstRepeat + 2*e.hop.roundTrip() }
@@ -123,7 +132,11 @@ func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
 	}
 	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
 		if old := r.entryOf(t.Path()); old != nil && old.successor() == e {
-			r.lifecycle.drain(t, now)
+			if old.relay.HandedOff() { // so its data is on the new way already, and a drain could only fail
+				t.SetPath(e.relay.Path())
+			} else {
+				r.lifecycle.drain(t, now)
+			}
 			r.moveTunnel(t, e, now)
 		}
 	}

@@ -65,7 +65,7 @@ func (r *relays) request(relay, far netip.Addr, now mono.Time) {
 		return
 	}
 	if e := hop.relays.byFar[far]; e != nil && !e.middle && !hop.Laneway() {
-		if e.granted == 0 && e.repeat.Armed() && now.Sub(e.asked) < e.grantTime() { // another request could shut it on the frames that are held
+		if e.shutByUs() && now.Sub(e.asked) < e.grantTime() { // another request could shut it on the frames that are held
 			return
 		}
 		works := func(t *tunnel) bool {
@@ -118,10 +118,12 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if e := r.entry(hop, msg.From, false, now); e != nil {
 		e.setRemote(msg.InitiatorIndex)
-		e.granted = now
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
-		r.moveTunnelsTo(e, now)
+		if !e.shutByUs() {
+			e.granted = now
+			r.moveTunnelsTo(e, now)
+		}
 	}
 }
 

@@ -78,3 +78,14 @@ func TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
 	}
 	knownbug.Always(t, "closed-tunnel-takes-the-top-rank", symptom)
 }
+
+func TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing(t *testing.T) {
+	w, flow, _, onBrief := thereAndBack(t)
+	w.arrive(onBrief...)
+	flow.five()
+	var symptom error
+	if lost := int(flow.sent) - flow.received(); lost > 0 {
+		symptom = fmt.Errorf("%d packets were taken for stragglers", lost)
+	}
+	knownbug.Always(t, "closed-tunnel-takes-the-top-rank", symptom)
+}

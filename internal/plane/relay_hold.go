@@ -50,6 +50,17 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 	h.held, h.size, h.next = nil, 0, next
 }
 
+// HandedOff reports whether what is sent through r takes another entry.
+func (r *Relay) HandedOff() bool {
+	h := r.handoff.Load()
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.next != nil
+}
+
 // divert returns the entry that r's datagrams are to take, or nil if it has kept them.
 func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
 	h, p := r.handoff.Load(), r.hop.plane
@@ -59,6 +70,8 @@ func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
+	case h.next != nil && h.next.remote.Load() == 0: // it has been removed
+		return r
 	case h.next != nil:
 		return h.next.divert(datagrams, now)
 	case now >= h.until:

@@ -42,6 +42,7 @@ func (s *stream) sendPaced(n int) {
 type star struct {
 	hop     *pair
 	streams []*stream
+	ways    []*plane.Relay // the sender's entries
 }
 
 func newStar(w *world, lanewayHop bool, ends int) star {
@@ -61,7 +62,7 @@ func newStar(w *world, lanewayHop bool, ends int) star {
 		ra.ForwardTo(rb)
 		rb.ForwardTo(ra)
 		w.handshake(a, b, false, ar.Path(), br.Path()).promote()
-		s.streams = append(s.streams, newStream(a, b))
+		s.streams, s.ways = append(s.streams, newStream(a, b)), append(s.ways, ar)
 	}
 	clear(w.nonces) // which go by index, and both hops' entries share theirs with an end's
 	return s

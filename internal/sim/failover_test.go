@@ -61,14 +61,18 @@ func TestSpareIsCalledOffADeadPathUntilItAnswers(t *testing.T) {
 			s.run(10 * ms)
 		}
 		const lost = 3
-		calls := 0
+		calls, firstFrom := 0, uint16(0)
 		s.Net.Tap = func(d sim.Datagram) bool {
 			h, err := wire.ParseHeader(d.Data)
 			if err != nil || h.Index != spare || h.Type != wire.TypeTest || d.From.Addr() != a.Public {
 				return true
 			}
 			// The first call leaves just before the primary moves. Later ones from other ports are detours.
-			if port := a.Peer(b).LocalPort; port != sim.ListenPort && d.From.Port() != port {
+			switch port := a.Peer(b).LocalPort; {
+			case d.From.Port() == port:
+			case port == sim.ListenPort && firstFrom == 0:
+				firstFrom = d.From.Port()
+			default:
 				return true
 			}
 			calls++
@@ -80,6 +84,7 @@ func TestSpareIsCalledOffADeadPathUntilItAnswers(t *testing.T) {
 		out.Dead, back.Dead = true, true
 		s.run(1800 * ms)
 		s.want(calls > lost && calls <= lost+2, "%d tests of the spare, of which %d were lost", calls, lost)
+		s.want(firstFrom == a.Peer(b).LocalPort, "the first came from port %d, and the primary is on %d", firstFrom, a.Peer(b).LocalPort)
 	})
 }
 

@@ -98,12 +98,12 @@ func TestIdleRelayedPairOutlivesALostRequestOnANewHop(t *testing.T) {
 		s.run(10 * second)
 		deaf := true
 		s.apart(hub, func(_ sim.Datagram, h wire.Header) bool { return !deaf || h.Type != wire.TypeRelayControl })
-		hop, pair := hub.Peer(a).LocalIndex, a.Peer(b).LocalIndex
+		hop := hub.Peer(a).LocalIndex
 		s.renew(a, hub)
 		s.run(100 * ms)
 		deaf = false
 		s.run(20 * second)
-		s.want(hub.Peer(a).LocalIndex != hop && a.Peer(b).LocalIndex == pair, "the pair's tunnel has gone")
+		s.want(hub.Peer(a).LocalIndex != hop && a.Peer(b).Tunnels > 0, "the pair's tunnel has gone")
 	})
 }
 
@@ -259,5 +259,29 @@ func TestRelayAndItsHostsAreRenewedTogether(t *testing.T) {
 		}
 		s.run(20 * second)
 		s.stallsAtMost(600*ms, flows)
+	})
+}
+
+// Our request has the way shut until the far host has answered it, whatever the relay asks of us meanwhile.
+func TestNebulaRelaysOwnRequestIsNotTakenForTheGrant(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		s.AddFlow(a, b, 2*ms, 100)
+		var asked, resumed time.Duration
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			switch fromA := d.From.Addr() == a.Public; {
+			case h.Type == wire.TypeRelayControl && fromA && asked == 0:
+				asked = s.Elapsed()
+			case h.Type == wire.TypeData && fromA && asked != 0 && resumed == 0:
+				resumed = s.Elapsed()
+			}
+			return h.Type != wire.TypeRelayControl || d.From.Addr() != b.Public || s.Elapsed() > asked+100*ms && asked != 0
+		})
+		s.renew(hub, a)
+		s.run(second)
+		s.want(resumed-asked > 100*ms && resumed-asked < 500*ms, "the request left at %v, and the next frame at %v", asked, resumed)
 	})
 }

@@ -18,3 +18,4 @@ tunnels' counters are unrelated. A sender that went A, A, B puts the same datagr
 must deliver the second. The same holds for data that is over 1 s late on a tunnel that we still hold open.
 
 **Tests.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`. `TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` shows what is left, and is expected to fail.
+So is `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, the other side of that doubt: if Nebula returns to its old tunnel before our close arrives, its data is taken for stragglers until then.

@@ -20,6 +20,7 @@ until the new one's. So a close is sealed before the tunnel goes, and sent by th
 **Cost.** Such a tunnel to a dead host lasts 10 s longer. Calls to it start as early as before.
 
 **Left.** A Nebula that was idle when its relay stopped, and speaks first, waits for its own timers. After a Laneway host *crashes*, a relayed Nebula that only sends still waits for its own timers, as it does after a Nebula's crash.
+`TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes` shows that, and is expected to fail.
 
 **Tests.** `TestNebulaResumesAsSoonAsItsPausedRelayDoes` and `TestNebulaStaysOnTheOtherRelayWhenOneIsStopped`, in `e2e`.
 `TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown`, in `internal/sim`.

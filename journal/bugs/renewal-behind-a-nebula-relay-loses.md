@@ -17,6 +17,11 @@ socket. A relayed tunnel now waits 10 ms at a gap when its hop changes.
 twice. The way was asked for on the second hop and never on the third, as only the hop just replaced was looked at, and the held frames expired: holes of 1 s, or 4.6 s behind 1.9.5.
 Every older hop's entries now move. `TestWayIsAskedForOnAHopThatIsReplacedTwice`, in `internal/sim`, shows it.
 
+**Two more from that tester.** The relay's own request can cross ours, and was taken for the grant while ours still had the way shut. A drain's test was lost there, and 1 s of data with it
+(`verify3-renewal-discards-drained-data`). The hand-off now waits for the response, or for when ours would be repeated, as Nebula may then send none: `TestNebulaRelaysOwnRequestIsNotTakenForTheGrant`.
+Crossed hops still lost that second, so a tunnel whose entry has handed off moves with no drain: its data is on the new way already. Only the scripts show that.
+By reading, an entry went on handing its frames to a successor that had been removed: `TestEntryTakesItsFramesBackWhenItsSuccessorIsRemoved`.
+
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
 | 1.11.1 relay, before | 74, 36 | 80, 35 |
@@ -30,6 +35,6 @@ These are single runs, with a Nebula of the relay's release as the far host. "Be
 
 **Cost.** Up to 1 MiB for each entry that moves, for at most 1 s. An upgrade in that time drops it.
 
-**Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews. Among 1.6.1s no tunnel is ever renewed.
+**Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 
 **Tests.** `TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop`, in `e2e`, and `TestRelayedTunnelWaitsForTheFramesOfItsOldHop`, in `internal/plane`.
