@@ -146,6 +146,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
 	peers := len(state.Peers)
+	d.edge.ports.Drain()
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served

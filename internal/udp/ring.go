@@ -3,6 +3,7 @@ package udp
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -21,6 +22,13 @@ const (
 	renewAnyway  = 900 * time.Millisecond
 	// msgProbe, with MSG_CONFIRM, makes a send look up its route and go no further.
 	msgProbe = 0x10
+)
+
+// A drain lasts at most maxDrain, and ends once nothing has left for drainPatience, as when a neighbour does not answer ARP.
+const (
+	maxDrain      = 100 * time.Millisecond
+	drainPatience = 10 * time.Millisecond
+	drainPoll     = 200 * time.Microsecond
 )
 
 var kernelReselects = sync.OnceValue(func() bool {
@@ -66,9 +74,35 @@ func (o *sendSocket) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.
 }
 
 // empty reports whether all that the send socket sent has left the host.
-func (o *sendSocket) empty() bool {
-	queued, err := unix.IoctlGetInt(o.fd, unix.SIOCOUTQ)
-	return err != nil || queued == 0
+func (o *sendSocket) empty() bool { return unsent(o.fd) == 0 }
+
+// unsent returns the memory that a socket's datagrams take while they are still in the host, or 0 if that is unknown.
+func unsent(fd int) int {
+	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	return queued
+}
+
+// Drain waits for what has been sent to leave the host, since another process's send sockets may choose other rings.
+// The threads that send must have stopped.
+func (p *Ports) Drain() {
+	p.sendSockets.mu.Lock()
+	busy := slices.Clone(p.sendSockets.open)
+	p.sendSockets.mu.Unlock()
+	began := mono.Now()
+	for last, moved := 0, began; ; time.Sleep(drainPoll) {
+		now, left := mono.Now(), 0
+		busy = slices.DeleteFunc(busy, func(fd int) bool {
+			queued := unsent(fd)
+			left += queued
+			return queued == 0
+		})
+		if left != last {
+			last, moved = left, now
+		}
+		if left == 0 || now.Sub(moved) >= drainPatience || now.Sub(began) >= maxDrain {
+			return
+		}
+	}
 }
 
 func currentCPU() int {
