@@ -26,6 +26,8 @@ type failover struct {
 	reason path.Fault
 	// narrow spaces out the searches for a wider path, as every path may be as narrow.
 	narrow path.Backoff
+	// strayed says that a search has given up, and that its tests may have left the peer at another port.
+	strayed bool
 }
 
 // source is a Monitor as its path.Manager sees it.
@@ -65,6 +67,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		case path.GiveUp:
 			w.current.Reset()
 			w.tests = tests{covered: v.Datagrams, last: now}
+			w.failover.strayed = w.prober.roamed >= w.manager.Failover().Began
 		case path.Unreachable:
 			if s := w.manager.Failover(); v.DataHeard < s.Began || s.Exhausted() {
 				w.do(Action{Kind: Overdue})
@@ -74,7 +77,20 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		case path.Recovered, path.Dead, path.Slow, path.Answering:
 		}
 	}
-	return next
+	return min(next, w.recall(now))
+}
+
+// recall draws a peer that has strayed to the path in use, once it would roam back. It awaits no reply, or the search would begin again.
+func (w *Monitor) recall(now mono.Time) mono.Time {
+	if !w.failover.strayed {
+		return mono.Never
+	}
+	if due := w.prober.roamed.Add(RoamBack + w.timeout()); now < due {
+		return due
+	}
+	w.failover.strayed = false
+	w.do(Action{Kind: Test, Route: w.current.Route})
+	return mono.Never
 }
 
 func (w *Monitor) view(v View, now mono.Time) path.View {
