@@ -23,8 +23,9 @@ const (
 type Flow struct {
 	From, To       *Host
 	Sent, Received int
-	// Route may be set before the first packet.
+	// Route and DSCP may be set before the first packet.
 	Route Route
+	DSCP  uint8
 	// Link is the one that the latest packet took.
 	Link int
 
@@ -93,6 +94,8 @@ func (f *Flow) packet(number int) []byte {
 	if f.template == nil {
 		from, to := netip.AddrPortFrom(f.source, f.port()), netip.AddrPortFrom(f.To.Addr, 9)
 		f.template = packettest.UDP(from, to, make([]byte, f.size))
+		f.template[1] = f.DSCP << 2
+		packettest.Finish(f.template)
 		// A checksum of zero means none, so the number can change without one.
 		clear(f.template[payloadAt-2 : payloadAt])
 		binary.BigEndian.PutUint32(f.template[payloadAt:], uint32(f.id))

@@ -203,8 +203,8 @@ func (h *Host) Stats() mesh.Stats { return h.proc.mesh.Stats() }
 // PlaneStats returns the figures of the running daemon's data path.
 func (h *Host) PlaneStats() plane.Stats { return h.proc.plane.Stats() }
 
-func (h *Host) send(port uint16, to netip.AddrPort, data []byte) {
-	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to, h.world.now)), To: to, Data: data}
+func (h *Host) send(port uint16, to netip.AddrPort, dscp uint8, data []byte) {
+	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to, h.world.now)), To: to, Data: data, DSCP: dscp}
 	h.pass(d, (*Host).transmit)
 }
 

@@ -39,7 +39,7 @@ func (h *Host) pass(d Datagram, then func(*Host, Datagram)) {
 	} else if wait := m.Backlog(w.now); wait <= m.Queue {
 		m.Carried++
 		m.busy = w.now.Add(wait + m.Cost)
-		kept := Datagram{d.From, d.To, bytes.Clone(d.Data)}
+		kept := Datagram{d.From, d.To, bytes.Clone(d.Data), d.DSCP}
 		w.After(wait+m.Cost, func() { then(h, kept) })
 	}
 }

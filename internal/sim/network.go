@@ -19,6 +19,7 @@ import (
 type Datagram struct {
 	From, To netip.AddrPort
 	Data     []byte
+	DSCP     uint8
 }
 
 // Network hashes each port pair, and each direction by itself, onto one link.
@@ -112,7 +113,7 @@ func (n *Network) Send(d Datagram) {
 	far := distance(from, to)
 	for _, at := range n.cross(site, n.last, size) {
 		f := n.fly(at.Add(far), next)
-		f.datagram = Datagram{d.From, d.To, append(f.datagram.Data[:0], d.Data...)}
+		f.datagram = Datagram{d.From, d.To, append(f.datagram.Data[:0], d.Data...), d.DSCP}
 	}
 }
 

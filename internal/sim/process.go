@@ -80,7 +80,7 @@ func startProcess(h *Host) (*process, error) {
 	p.initQueues()
 	p.plane = plane.New(plane.Config{
 		Cipher: cfg.Cipher, Firewall: filter, Routes: route.New(id.Networks(), cfg.Tun, nil), Networks: id.Networks(),
-		Receivers: 1, Device: true, Epoch: w.Rand.Uint64(), Alarm: p.alarm,
+		Receivers: 1, Device: true, Epoch: w.Rand.Uint64(), Alarm: p.alarm, InheritDSCP: cfg.Listen.DSCP.Inherit,
 		NewIO:  func() plane.IO { return p },
 		Notify: func(e plane.Event) bool { p.events = append(p.events, e); return true },
 	})

@@ -124,21 +124,21 @@ func (p *process) Read(buf []byte) (int, error) {
 func (p *process) Send(path plane.Path, batches []plane.GSOBatch) (dropped int) {
 	for _, batch := range batches {
 		for datagram := range slices.Chunk(batch.Data, batch.Segment) {
-			p.send(p.ports[path.Port], path.Addr, datagram)
+			p.send(p.ports[path.Port], path.Addr, batch.TOS>>2, datagram)
 		}
 	}
 	return 0
 }
 
 // send makes a lane control message wait for those before it. Data has threads of its own.
-func (p *process) send(port uint16, to netip.AddrPort, datagram []byte) {
+func (p *process) send(port uint16, to netip.AddrPort, dscp uint8, datagram []byte) {
 	if h, err := wire.ParseHeader(datagram); err != nil || h.Type != wire.TypeLaneControl || p.host.ControlTime == 0 {
-		p.host.send(port, to, datagram)
+		p.host.send(port, to, dscp, datagram)
 		return
 	}
 	leaves, kept := max(p.controlFree, p.world.now), slices.Clone(datagram)
 	p.controlFree = leaves.Add(p.host.ControlTime)
-	p.world.After(leaves.Sub(p.world.now), func() { p.host.send(port, to, kept) })
+	p.world.After(leaves.Sub(p.world.now), func() { p.host.send(port, to, dscp, kept) })
 }
 
 // Deliver implements plane.IO.

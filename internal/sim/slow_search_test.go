@@ -1,0 +1,166 @@
+package sim_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// A Nebula that kept a handshake waiting is taken to be busy, and is tried on a port or two every 700 ms.
+func TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		nebula.JobTime = 1300 * ms
+		s.startAll()
+		flow := s.AddFlow(ours, nebula, 40*ms, 100)
+		s.resume(promise, []*sim.Flow{flow})
+		flow.Stall()
+		s.killAllButOne(ours, nebula)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "slow-handshake-slows-failover", overdue(flow))
+	})
+}
+
+// Noticing the fault, each round of the search and the validation take a round trip or more each.
+func TestLongPathIsLeftInTime(t *testing.T) {
+	for trip, dead := range map[time.Duration]int{300 * ms: 7, 750 * ms: 1} {
+		t.Run(fmt.Sprint(trip), func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				s.Net.SetAll(sim.Link{Delay: trip / 2})
+				a.Config.Lanes.Open = config.OpenOnDemand
+				s.introduce(a, b)
+				flow := s.AddFlow(a, b, 20*ms, 100)
+				s.run(8 * second)
+				s.stallsAtMost(promise, []*sim.Flow{flow})
+				s.killPaths(a, b, dead)
+				s.run(2 * promise)
+				knownbug.Sometimes(s, "failover-on-long-paths", overdue(flow))
+			})
+		})
+	}
+}
+
+// The lighthouse answers the listen port, so the caller takes the peer's silence for overload.
+func TestCalmFirstContactPassesDeadPaths(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.crowd(1, func(*sim.Host, bool) {})
+		caller := c.peers[0]
+		alive := (s.Net.LinkOf(caller.Listen(), c.hub.Listen()) + 1) % len(s.Net.Links)
+		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, caller, c.hub) || s.Net.LinkOf(d.From, d.To) == alive }
+		flow := s.AddFlow(caller, c.hub, 20*ms, 100)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "callers-and-slow-hubs", overdue(flow))
+	})
+}
+
+// The hub needs 4.5 s for the key exchanges alone.
+func TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas(t *testing.T) {
+	t.Parallel()
+	const peers = 300
+	messages := func(nebulas bool) int {
+		s := newScene(t, 1)
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) { h.Nebula = isHub || nebulas })
+		c.hub.Workers, c.hub.JobTime, c.hub.Machine = 1, 15*ms, &sim.Machine{Cost: 500 * time.Microsecond, Queue: 2 * second}
+		c.hub.Start()
+		s.run(second)
+		heard := s.heard(c.hub)
+		c.meet()
+		return heard[wire.TypeHandshake]
+	}
+	var symptom error
+	if ours, theirs := messages(false), messages(true); ours > theirs*5/4 {
+		symptom = fmt.Errorf("%d callers sent %d handshake messages, where Nebulas sent %d", peers, ours, theirs)
+	}
+	knownbug.Always(t, "callers-and-slow-hubs", symptom)
+}
+
+// Nebula's own stream happens to come just after each of our datagrams, and so passes for their answers.
+func TestStreamFromNebulaIsNoAnswerToOurs(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.introduce(ours, nebula)
+		flow := s.AddFlow(ours, nebula, 400*ms, 100)
+		s.run(ms)
+		s.AddFlow(nebula, ours, 400*ms, 100)
+		s.run(2 * second)
+		s.stallsAtMost(second, []*sim.Flow{flow})
+		out, _ := s.links(ours, nebula)
+		s.cut(ours, nebula, out)
+		s.run(4 * promise)
+		knownbug.Always(s, "stream-passes-for-answers", overdue(flow))
+	})
+}
+
+// Probes take the class of the heavy flow that shares the lane, so the path answers them all.
+func TestPathThatDropsOneClassIsLeft(t *testing.T) {
+	const expedited = 46
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Listen.DSCP.Inherit, a.Config.Lanes.Count, a.Config.Lanes.CountSet = true, 0, true
+		s.introduce(a, b)
+		s.AddFlow(a, b, ms, 1200)
+		call := s.AddFlow(a, b, 20*ms, 200)
+		call.DSCP = expedited
+		s.run(second)
+		s.stallsAtMost(100*ms, []*sim.Flow{call})
+		faulty := call.Link
+		s.Net.Tap = func(d sim.Datagram) bool { return d.DSCP != expedited || s.Net.LinkOf(d.From, d.To) != faulty }
+		s.run(2 * promise)
+		knownbug.Always(s, "one-class-is-dropped", overdue(call))
+	})
+}
+
+// About 270 tunnels search at once. The hub's machine carries 10,000 datagrams a second, which is five times their data.
+func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	c := s.crowd(450, func(h *sim.Host, isHub bool) { h.Nebula = !isHub })
+	var flows []*sim.Flow
+	for _, h := range c.peers {
+		flows = append(flows, s.AddFlow(h, c.hub, 250*ms, 100))
+		s.run(5 * ms)
+	}
+	c.hub.Machine = &sim.Machine{Cost: 100 * time.Microsecond, Queue: 300 * ms}
+	s.run(6 * second)
+	s.stallsAtMost(second, flows)
+	s.killPaths(c.hub, c.peers[0], 3)
+	s.run(2 * promise)
+	var symptom error
+	if late := slices.DeleteFunc(flows, func(f *sim.Flow) bool { return overdue(f) == nil }); len(late) > 0 {
+		symptom = fmt.Errorf("%d flows stalled for over %v", len(late), promise)
+	}
+	knownbug.Sometimes(t, "crowd-of-nebulas-moves-slowly", symptom)
+}
+
+// Both hosts are often kept from running. The seeds are the four of the first 200 that showed a stall.
+func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{127, 131, 189, 200} {
+		s := newScene(t, seed)
+		a, b := s.AddHost("a"), s.AddHost("b")
+		a.Knows(b)
+		b.Knows(a)
+		a.Config.Lanes.Open = config.OpenAlways
+		flows := s.talk(a, b)
+		for _, wave := range [][]int{{0, 1, 2}, {3, 4, 5, 6}, {0, 1, 2, 4, 5, 6, 7}} {
+			for _, i := range wave {
+				s.Net.Links[i].Dead = true
+			}
+			for range 8 {
+				s.Hosts()[s.Rand.IntN(2)].Pause(s.upTo(200 * ms))
+				s.run(500 * ms)
+			}
+			s.Net.SetAll(sim.Link{Delay: ms / 2})
+			s.run(second)
+		}
+		var symptom error
+		for _, f := range flows {
+			symptom = cmp.Or(symptom, overdue(f))
+		}
+		knownbug.Sometimes(t, "waves-on-busy-hosts", symptom)
+	}
+}

@@ -1,0 +1,16 @@
+# Open: a caller sends too little for dead paths, and too much for a slow hub
+
+**Found by** earlier runs of [crowds](../crowds.md) (K21, K28), and a tester (a model), whose 300 callers sent a slow Nebula hub 31 handshake messages each where Nebulas sent 4.
+
+**Cause.** A slow peer is as silent as a dead path. Copies from other ports pass dead paths, but each is more work for a slow Nebula. So a caller whose lighthouse answers, and who knows of no dead path, tries one more port at each retry.
+
+| Dead paths of eight, with the listen port's | 1 | 3 | 4 | 7 |
+|---|---|---|---|---|
+| Such first contacts that took over 3 s, of 40 simulated | 0 | 1 | 2 | 34 |
+
+Even so, 300 simulated callers send a slow Nebula hub 3,476 handshake messages, where simulated Nebulas send 2,116. Both crowds have met after 4.6 s.
+
+**Why it is open.** Any change to the number of copies makes one of the two worse, and Nebula gives no sign that it is busy. No new fix was tried.
+The live tunnel that real storms lost, twice in about 20, was not looked for. `TestSiteRestart` requires that none is, and passes.
+
+**Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`, expected failures.

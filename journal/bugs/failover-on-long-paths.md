@@ -1,0 +1,16 @@
+# Open: on long round trips a failover takes over 3 s
+
+**Found by** earlier simulations (K21). A model measured it again, with a flow of 50 datagrams a second and 40 seeds for each cell.
+
+| Round trip | Over 3 s with one dead path: to Laneway, to Nebula | With seven dead of eight |
+|---|---|---|
+| 300 ms | 0, 0 | 23, 17 |
+| 500 ms | 4, 0 | 37, 37 |
+| 600 ms | 4, 2 | 38, 39 |
+| 750 ms | 40, 11 | 40, 40 |
+
+**Cause.** Between Laneway hosts the quickest failover takes about four round trips. Each round of the search that finds nothing adds a timeout, and the first rounds try only two to four ports.
+
+**Why it is open.** No fix was built. Wider first rounds on long paths would help the last column, but a queue looks like a long path, so they would go to overloaded peers too. The rest needs a move before the new path is validated.
+
+**Test.** `TestLongPathIsLeftInTime`, an expected failure.
