@@ -18,3 +18,6 @@
 **Test.** `TestPathsThatDieJustAfterASlowHandshakeAreLeft`.
 
 **What is left.** That 1 of 300, which is what any search misses. Toward Nebula the rule is unchanged: its searches are three times as wide, and a slow Nebula hub already hears too much.
+
+Toward Nebula, after a handshake of 1.3 s and with 25 datagrams a second, 1, 14 and 36 of 40 seeds took over 3 s with one, four and seven paths dead. No fix was tried there.
+`TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft` shows it, as an expected failure.
