@@ -91,9 +91,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a full table, and turns something away. Run laneway status."
 
-      # Loss is random, so a reading without it must not start the ten minutes again.
       - alert: LanewayPathLosing
-        expr: max_over_time(laneway_problem{check="lane_loss"}[2m])
+        expr: laneway_problem{check="lane_loss"}
         for: 10m
         labels: {severity: warning}
         annotations:

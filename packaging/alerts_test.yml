@@ -153,8 +153,8 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'laneway_problem{instance="bad",check="lane_loss"}', values: 1x7 stale 1x6 stale 1x9}
-      - {series: 'laneway_problem{instance="blips",check="lane_loss"}', values: 1 stale _x8 1 stale _x8 1 1 1}
+      - {series: 'laneway_problem{instance="bad",check="lane_loss"}', values: 1x24}
+      - {series: 'laneway_problem{instance="blips",check="lane_loss"}', values: 1 1 stale 1 stale _ 1 1 stale 1 1 stale _ 1 1 stale 1 1 stale 1 1 stale 1 1}
     alert_rule_test:
       - alertname: LanewayPathLosing
         eval_time: 11m

@@ -8,6 +8,9 @@
 between 1 and 30%. One scrape without the problem starts the rule's ten minutes again.
 
 **Fix.** The problem also goes by the median of the last five seconds, while some lane still shows a trace of loss and nothing is full. Without the trace, the
-median would blame a path for some seconds after a congested transfer had ended. The rule bridges gaps of under two minutes, so it also clears up to two minutes late.
+median would blame a path for some seconds after a congested transfer had ended.
 
-**Tests.** `TestSteadyLossIsAProblemAtEveryReading`, and a series with gaps in `packaging/alerts_test.yml`.
+**Undone.** The rule was also changed to bridge gaps of two minutes. The `verify5` tester, a model, showed that it then fired at 1% loss, since
+[a false reading](light-loss-reads-as-heavy.md) in one scrape of eight was enough. The daemon's figure alone has no gaps in the script, so the rule is as it was.
+
+**Tests.** `TestSteadyLossIsAProblemAtEveryReading`, and a series with gaps, which must not fire, in `packaging/alerts_test.yml`.
