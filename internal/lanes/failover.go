@@ -21,6 +21,8 @@ type failover struct {
 	// sought is when a lighthouse last said that the peer is looking for us.
 	sought mono.Time
 	stream stream
+	// listened is when listen last sent a probe with no data outstanding, and sent when any lane message last left.
+	listened, sent mono.Time
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }
@@ -187,7 +189,9 @@ func (k *driver) act(a path.Action, now mono.Time) {
 		if now.Sub(k.failover.sought) < giveUp { // so it is alive, and one direction may still work
 			k.askToOpen(k.manager.Tried(), batchLanes, now)
 		}
-		k.host.Suspect(k.tunnel, now)
+		if !k.listening() {
+			k.host.Suspect(k.tunnel, now)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -59,5 +60,27 @@ func (k *driver) listen(now mono.Time) {
 	if p := k.base(); !p.MayHaveFailed(now) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)
+		if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.outstanding() > 0 }) {
+			k.failover.listened = now
+		}
 	}
+}
+
+// listening reports whether no data has left, and nothing has come, since listen's probe. The peer may only be paused or cut off.
+// A host with nothing to send would not call it again, so its silence must not end the tunnel, which may be its only way to us.
+func (k *driver) listening() bool {
+	act := k.tunnel.Activity()
+	return k.failover.listened > max(act.Heard, act.DataSpoke)
+}
+
+// Listening reports whether the last that t sent was only to open paths for a silent sender.
+func (m *Manager) Listening(t *plane.Tunnel) bool {
+	k := m.links[t]
+	return k != nil && k.listening() && t.Activity().Spoke <= k.failover.sent
+}
+
+// Deserted reports whether such a sender has been silent for so long that it should have closed the lanes.
+func (m *Manager) Deserted(t *plane.Tunnel, now mono.Time) bool {
+	k := m.links[t]
+	return k != nil && len(k.lanes) > 1 && k.listening() && now.Sub(t.Activity().Heard) >= idleClose
 }

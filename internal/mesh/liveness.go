@@ -116,7 +116,9 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 		return
 	}
 	l.schedule(t, now)
-	if spoke && !heard {
+	// Only the peer can close its lanes. Where punches hold a NAT open for it, the tunnel is worth more than they cost.
+	lanes := l.lifecycle.lanes
+	if spoke && !heard && !lanes.Listening(t.Tunnel) || !l.self.cfg.Punchy.Punch && lanes.Deserted(t.Tunnel, now) {
 		l.verify(t, unheard, now)
 	}
 	l.punch(t, spoke, now)
