@@ -31,3 +31,19 @@ func TestNebulaStaysOnItsRelayUntilBothDirectionsWork(t *testing.T) {
 		})
 	})
 }
+
+// Nebula keeps the source of any direct copy of a message 1, though only the relay can bring its reply.
+func TestNebulaThatCannotAnswerDirectlyIsCalledByItsRelay(t *testing.T) {
+	forVersions(t, fleetReleases, func(t *testing.T, version string) {
+		s := newSite(t, lab.Options{})
+		s.addLighthouse(ours, lab.DaemonOptions{})
+		s.addRelay(ours)
+		a, b := s.addBehind(inTheOpen, "ours", ours), s.addBehind(inTheOpen, "nebula", version)
+		check(t, s.Cut([]*lab.Host{b.Host}, []*lab.Host{a.Host}))
+		a.reach(b, patience)
+		p, err := traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 20 * time.Millisecond})
+		if check(t, err); p.Received < p.Sent*9/10 {
+			t.Errorf("%d of %d pings were answered", p.Received, p.Sent)
+		}
+	})
+}

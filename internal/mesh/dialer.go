@@ -39,6 +39,8 @@ const (
 	queuedGap = time.Second
 	// relocateGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
 	relocateGap = 3 * time.Second
+	// relayLead is how long a relay is given, beside two round trips, before a Nebula that was on it is called directly. It covers one retry.
+	relayLead = 200 * time.Millisecond
 	// altPortRemotes is how many of a host's addresses are tried from pool ports.
 	altPortRemotes = 4
 )
@@ -366,7 +368,9 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	remotes := d.discovery.Candidates(dl.addr)
 	current := d.lifecycle.table.primaries[dl.addr]
 	direct := current != nil && !current.relayed()
-	if direct && dl.purpose == forSilence {
+	if d.relayFirst(dl, now) {
+		remotes = nil
+	} else if direct && dl.purpose == forSilence {
 		remotes = d.elsewhere(current)
 	} else if direct {
 		// A renewal must work wherever the old tunnel does.
@@ -394,6 +398,13 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 			d.relays.request(relay, dl.addr, now)
 		}
 	}
+}
+
+// relayFirst reports whether a dial must still keep to the relay that its Nebula is on. Nebula takes the source of any
+// direct copy for our address, though it may be unable to send there, and then never returns to the relay.
+func (d *dialer) relayFirst(dl *dial, now mono.Time) bool {
+	t := d.lifecycle.table.primaries[dl.addr]
+	return t != nil && t.relayed() && !t.Laneway() && !d.self.asNebula && d.self.cfg.Relay.UseRelays && now.Sub(dl.began) < relayLead+2*t.roundTrip()
 }
 
 func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {

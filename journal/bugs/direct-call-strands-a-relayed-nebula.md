@@ -1,0 +1,18 @@
+# A direct call stranded a relayed Nebula
+
+**Found by** a tester (a model) that was given the fix for [Nebula drawn to a one-way path](nebula-drawn-to-a-one-way-path.md): `verify4-blind-test-cuts-relayed-nebula-for-good`.
+
+**How it showed.** We could reach a relayed Nebula directly, but it could not reach us. Traffic stopped for good at the first blind test, after 62 s, while we made a new tunnel every 0.63 s.
+If we made the first call, the pair never connected. Nor do two Nebulas.
+
+**Cause.** Each message 1 went both directly and by relay. Nebula answers the relayed copy, so the handshake completes, but it keeps the direct copy's source as our address and sends all else there.
+
+**Why it was missed.** The simulation's Nebula is our own code with the marks off, and it recovered. The script that ran a real one ended at 30 s, before the blind test.
+
+**Fix.** While the tunnel with a Nebula is relayed, a call goes by relay alone for 200 ms and two round trips (`relayFirst` in `mesh/dialer.go`). That covers renewals too.
+A first call still goes both ways. Its tunnel is relayed and silent, and the next call mends it.
+
+**Cost.** If the relay has failed, direct calls begin about 0.3 s later. The blind test still stalls such a pair, for 0.9 to 1.1 s in the script, after a minute and then ever more rarely.
+Dropping that test was the other choice, but a Nebula that sends no recv_errors would then stay on its relay under light traffic.
+
+**Test.** `TestNebulaThatCannotAnswerDirectlyIsCalledByItsRelay` in `e2e` failed before with 1.6.1, 1.9.5 and 1.11.1. The script passes, also with `--we-call --peer 1.9.5`.
