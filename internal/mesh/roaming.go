@@ -118,8 +118,11 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 }
 
 func (r *roaming) allows(t *tunnel, from plane.Path) bool {
-	links, remote := r.self.links, from.Addr.Addr()
-	return links.Cost(from) != uplink.Gone && r.self.allows(t.cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, t.Path().Addr.Port()))) > 0
+	links, remote, port := r.self.links, from.Addr.Addr(), t.Path().Addr.Port()
+	if t.relayed() { // so it has no port of its own
+		port = from.Addr.Port()
+	}
+	return links.Cost(from) != uplink.Gone && r.self.allows(t.cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, port))) > 0
 }
 
 // answerTest replies to a test request. One that came straight from the peer is answered that way, if it is looking for a path.
