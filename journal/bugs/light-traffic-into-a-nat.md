@@ -14,7 +14,7 @@ The lighthouse did pass the server's query on, but the client answered with one 
 A sender whose search is overdue and wholly unanswered tries each path that the peer probes on at once, as its next round may be 1.3 s away. Between two NATs no search from the pool gets through,
 so a host that has had a notice sends a Punch although nothing answers: its own direction may work.
 
-**Cost.** One probe and its echo at the end of each stream, and at most one a second for a peer's queries. Both are paid from the budget. A receiver whose sender has gone now drops the tunnel after 11 s, where it kept it until it next spoke.
+**Cost.** One probe and its echo at the end of each stream, and at most one a second for a peer's queries. Both are paid from the budget. At first a receiver whose sender had gone also dropped the tunnel after 11 s, which was [a bug of its own](receiver-drops-a-paused-sender.md).
 
 **Wrong guess.** Newly opened paths were at first tried whenever the last round had brought nothing. An overloaded server then moved lanes for no fault: `TestOverloadedServerIsNoFault` failed on 12 seeds of 15.
 We suspected the base's taking of lanes' paths, and found the cause by turning each change off.

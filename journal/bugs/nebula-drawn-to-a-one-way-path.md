@@ -16,6 +16,7 @@
 
 **Cost.** Leaving a relay takes one more round trip. A Nebula that sends no recv_errors looks just like a dead way back, so it is still tested blindly, but only after a minute, or it leaves by its own test after 1,000 packets.
 On a one-way path that test costs a new handshake and a stall of under 3 s. The wait then doubles, up to an hour.
+That held only in the simulation at first: a real Nebula was [cut off for good](direct-call-strands-a-relayed-nebula.md).
 
 **Tests.** `TestNebulaIsNotDrawnToAPathThatWorksOneWay`, `TestNebulaDoesNotDrawUsToAPathThatWorksOneWay` and `TestNebulaIsLedBackFromAReplysPoolPort` failed before. `TestNebulaThatSendsNoRecvErrorsStillLeavesItsRelay` holds the fallback.
 The scripts run the real Nebula.
