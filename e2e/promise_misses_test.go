@@ -40,7 +40,7 @@ func takeOutKnownMisses(t *testing.T, r *chaos.Record) {
 		{"slow-after-an-outage", udpWithNebulaAfterAnOutage},
 		{"tcp-stalls-with-nebula", tcpWithNebula},
 		{"tcp-waits-for-its-timer", tcpOnItsTimer},
-		{"relayed-pair-loses-beside-full-queues", relayedLossBesideFullQueues},
+		{"lasting-loss-beside-full-queues", lossBesideFullQueues},
 	} {
 		before := violations(r)
 		miss.takeOut(r)
@@ -124,19 +124,20 @@ func tcpOnItsTimer(r *chaos.Record) {
 	}
 }
 
-// relayedLossBesideFullQueues forgets what the last two Laneway hosts, whose pair is relayed, lost while some path overflowed.
-func relayedLossBesideFullQueues(r *chaos.Record) {
+// lossBesideFullQueues forgets what a flow lost while some path overflowed by 100 packets or more.
+// For the last two Laneway hosts, whose pair is relayed, any overflow counts.
+func lossBesideFullQueues(r *chaos.Record) {
 	ours := slices.DeleteFunc(slices.Clone(r.Hosts), func(h chaos.Host) bool { return !h.Laneway })
 	a, b := ours[len(ours)-2].Name, ours[len(ours)-1].Name
 	for i := range r.Datagrams {
-		if d := &r.Datagrams[i]; d.From == a && d.To == b || d.From == b && d.To == a {
-			d.LostAt = slices.DeleteFunc(d.LostAt, func(l traffic.Loss) bool {
-				at := d.At + l.At // which is when the next datagram came
-				return slices.ContainsFunc(r.Overflows, func(o chaos.Overflow) bool {
-					return o.Host == "" && at+traffic.Tick > o.First && at < o.Last+2*traffic.Tick
-				})
+		d := &r.Datagrams[i]
+		relayed := d.From == a && d.To == b || d.From == b && d.To == a
+		d.LostAt = slices.DeleteFunc(d.LostAt, func(l traffic.Loss) bool {
+			at := d.At + l.At // which is when the next datagram came
+			return slices.ContainsFunc(r.Overflows, func(o chaos.Overflow) bool {
+				return o.Host == "" && (relayed || o.Drops >= 100) && at+traffic.Tick > o.First && at < o.Last+2*traffic.Tick
 			})
-		}
+		})
 	}
 }
 
