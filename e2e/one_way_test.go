@@ -9,19 +9,31 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
+// oneWayToNebula starts our host and a Nebula that share a relay. Only ours can send straight to the other.
+func oneWayToNebula(t *testing.T, version string) (s *site, a, b node) {
+	s = newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.addRelay(ours)
+	a, b = s.addBehind(inTheOpen, "ours", ours), s.addBehind(inTheOpen, "nebula", version)
+	check(t, s.Cut([]*lab.Host{b.Host}, []*lab.Host{a.Host}))
+	return s, a, b
+}
+
+// callAndStayInTouch makes a tunnel, and requires that it carries pings for the next 2 s.
+func callAndStayInTouch(t *testing.T, from, to node) {
+	t.Helper()
+	from.reach(to, patience)
+	p, err := traffic.Ping(t.Context(), from.v4(), to.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 20 * time.Millisecond})
+	if check(t, err); p.Received < p.Sent*9/10 {
+		t.Errorf("%d of %d pings were answered", p.Received, p.Sent)
+	}
+}
+
 // Nebula follows any test that reaches it, and never goes back to a relay. It must still be led off the relay once both ways work.
 func TestNebulaStaysOnItsRelayUntilBothDirectionsWork(t *testing.T) {
 	forVersions(t, fleetReleases, func(t *testing.T, version string) {
-		s := newSite(t, lab.Options{})
-		s.addLighthouse(ours, lab.DaemonOptions{})
-		s.addRelay(ours)
-		a, b := s.addBehind(inTheOpen, "ours", ours), s.addBehind(inTheOpen, "nebula", version)
-		check(t, s.Cut([]*lab.Host{b.Host}, []*lab.Host{a.Host}))
-		b.reach(a, patience)
-		p, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 20 * time.Millisecond})
-		if check(t, err); p.Received < p.Sent*9/10 {
-			t.Errorf("%d of %d pings were answered", p.Received, p.Sent)
-		}
+		s, a, b := oneWayToNebula(t, version)
+		callAndStayInTouch(t, b, a)
 		check(t, s.Heal())
 		eventually(t, patience, func() error {
 			if b.reach(a, patience); a.peer(b).Base.Remote != b.Host.Endpoint() {
@@ -35,15 +47,7 @@ func TestNebulaStaysOnItsRelayUntilBothDirectionsWork(t *testing.T) {
 // Nebula keeps the source of any direct copy of a message 1, though only the relay can bring its reply.
 func TestNebulaThatCannotAnswerDirectlyIsCalledByItsRelay(t *testing.T) {
 	forVersions(t, fleetReleases, func(t *testing.T, version string) {
-		s := newSite(t, lab.Options{})
-		s.addLighthouse(ours, lab.DaemonOptions{})
-		s.addRelay(ours)
-		a, b := s.addBehind(inTheOpen, "ours", ours), s.addBehind(inTheOpen, "nebula", version)
-		check(t, s.Cut([]*lab.Host{b.Host}, []*lab.Host{a.Host}))
-		a.reach(b, patience)
-		p, err := traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Count: 100, Interval: 20 * time.Millisecond})
-		if check(t, err); p.Received < p.Sent*9/10 {
-			t.Errorf("%d of %d pings were answered", p.Received, p.Sent)
-		}
+		_, a, b := oneWayToNebula(t, version)
+		callAndStayInTouch(t, a, b)
 	})
 }
