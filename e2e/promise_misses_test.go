@@ -99,7 +99,7 @@ func degradedWithNebula(r *chaos.Record) {
 func udpWithNebulaAfterAnOutage(r *chaos.Record) {
 	for _, d := range r.Datagrams {
 		shorten(r, d.Pair, d.At, d.Long, nearMiss, func(stall chaos.Span) bool {
-			return wireOf(r, d.Pair) != nil && afterOutage(r, d.Pair, stall, failoverLimit)
+			return wireOf(r, d.Pair) != nil && afterOutage(r, d.Pair, stall, 2*time.Second)
 		})
 	}
 }
@@ -119,19 +119,24 @@ func tcpOnItsTimer(r *chaos.Record) {
 			narrow := slices.ContainsFunc(r.Faults, func(f chaos.Fault) bool {
 				return f.Kind == chaos.SmallOnly && stall.First > f.At-time.Second && stall.First < f.At+f.For
 			})
-			return lostBriefly(&t, stall) && (opening(&t, stall) && narrow || afterOutage(r, t.Pair, stall, longTimeouts))
+			return lostBriefly(&t, stall) && (opening(&t, stall) && narrow || relayedPair(r, t.Pair) && afterOutage(r, t.Pair, stall, longTimeouts))
 		})
 	}
 }
 
-// lossBesideFullQueues forgets what a flow lost while some path overflowed by 100 packets or more.
-// For the last two Laneway hosts, whose pair is relayed, any overflow counts.
-func lossBesideFullQueues(r *chaos.Record) {
+// relayedPair reports whether p is the last two Laneway hosts, which are behind NATs.
+func relayedPair(r *chaos.Record, p chaos.Pair) bool {
 	ours := slices.DeleteFunc(slices.Clone(r.Hosts), func(h chaos.Host) bool { return !h.Laneway })
 	a, b := ours[len(ours)-2].Name, ours[len(ours)-1].Name
+	return p.From == a && p.To == b || p.From == b && p.To == a
+}
+
+// lossBesideFullQueues forgets what a flow lost while some path overflowed by 100 packets or more.
+// For the relayed pair, any overflow counts.
+func lossBesideFullQueues(r *chaos.Record) {
 	for i := range r.Datagrams {
 		d := &r.Datagrams[i]
-		relayed := d.From == a && d.To == b || d.From == b && d.To == a
+		relayed := relayedPair(r, d.Pair)
 		d.LostAt = slices.DeleteFunc(d.LostAt, func(l traffic.Loss) bool {
 			at := d.At + l.At // which is when the next datagram came
 			return slices.ContainsFunc(r.Overflows, func(o chaos.Overflow) bool {

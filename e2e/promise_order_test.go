@@ -126,7 +126,7 @@ func TestOrderAcrossMoves(t *testing.T) {
 			for _, load := range running.finish() {
 				load.onceInOrder().stallsAtMost(failoverLimit)
 				// The paths run through this process, so a starved one stalls them for longer than a move waits.
-				if r := load.udp; c.loss == byChoice && r.Lost > 0 && r.LongestGap > 250*time.Millisecond && l.Overdue() > 0.25 {
+				if r := load.udp; c.loss == byChoice && r.Lost > 0 && r.Lost <= 500 && r.LongestGap > 250*time.Millisecond && l.Overdue() > 0.25 {
 					knownbug.Sometimes(t, "moves-lose-on-starved-cores", fmt.Errorf("%s: lost %d datagrams, with a gap of %v", load.name, r.Lost, r.LongestGap))
 				} else {
 					load.losesAtMost(c.loss)

@@ -101,11 +101,13 @@ func (t *Tunnel) TakeFlows(old *Tunnel, now mono.Time) {
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel
+	// Until it is primary, a tunnel may lack its peer's flows (TakeFlows), and a reset would end them.
+	settled := !t.replaces || t.Primary()
 	var reply []byte
 	switch verdict := p.cfg.Firewall.Check(firewall.Inbound, info, t.filter, now); {
 	case verdict != firewall.Allow:
 		t.dropData(refusals[firewall.Inbound][verdict], 1, now)
-		if p.cfg.Firewall.Rejects(firewall.Inbound) {
+		if settled && p.cfg.Firewall.Rejects(firewall.Inbound) {
 			reply = packet.AppendReject(make([]byte, offload.HeaderLen), b, info)
 		}
 	case p.cfg.Device:

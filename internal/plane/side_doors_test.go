@@ -109,3 +109,19 @@ func TestAChangeOfCapDropsNothingOfAFlowBelowIt(t *testing.T) {
 	w.flow()
 	s.expectLost(0)
 }
+
+// A renamed peer's flows are copied only once the mesh has accepted its new tunnel.
+func TestATunnelThatIsYetToReplaceAnotherResetsNothing(t *testing.T) {
+	w, p := newPair(t, false, rejecting)
+	next := w.handshake(p.a, p.b, false, p.b.via(0), p.a.via(0))
+	p.a.SetPrimary(next.ab, w.now)
+	for want := range 2 {
+		refusedStream(p).send(1)
+		w.pass(10 * ms)
+		w.flow()
+		if got := len(p.a.packets()); got != want {
+			t.Errorf("%d rejects came, want %d", got, want)
+		}
+		next.promote()
+	}
+}

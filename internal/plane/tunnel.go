@@ -46,6 +46,7 @@ type Tunnel struct {
 	serial    uint64 // rises with each tunnel added
 	addrs     []netip.Addr
 	filter    *firewall.Peer
+	replaces  bool // its peer had a primary when it was made
 	initiator bool
 	offer     *wire.Offer
 	path      atomic.Pointer[Path]
@@ -111,6 +112,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		plane: p, peer: p.peers.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
 	}
+	t.replaces = t.peer.primary != nil
 	t.path.Store(&spec.Path)
 	t.asleep.Store(true)
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}

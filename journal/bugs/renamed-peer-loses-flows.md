@@ -8,7 +8,9 @@ The reader had nothing to send, so nothing opened the flow again. Two Nebulas ca
 **Cause.** A flow's key ends in a digest of the peer's name and first address, so that the next holder of an address does not inherit its flows.
 
 **Fix.** When a tunnel with another name but the same key is accepted, the old name's flows are copied to the new. The rules still judge each under the new certificate.
-That waits for the peer's first sealed packet, so that a replayed handshake cannot cause a walk of the table. The few replies that come before the copy are refused.
+That waits for the peer's first sealed packet, so that a replayed handshake cannot cause a walk of the table. The few replies that come before the copy are dropped.
+At first they were rejected like any other, which reset 1 to 6 of 8 busy connections (`verify6-rename-resets-connections`, by the `verify6` tester, a model). A tunnel that
+is to replace another sends no reject until it is primary: `TestATunnelThatIsYetToReplaceAnotherResetsNothing`.
 
 **The first fix was wrong.** It let a new tunnel keep the old name's word, and handed that over in an upgrade. The alias lived only as long as some tunnel did, so the peer's
 next restart, however much later, froze every connection opened since (`verify1-renamed-peer-loses-later-flows`, by the `verify1` tester, a model).

@@ -10,7 +10,7 @@
 No new fix was tried.
 
 **Test.** `TestPromisesHoldInChaos` has a fresh seed, and so failed for these by chance. It reports them as expected failures, if the stall is under 5 s, the connection lost segments for at most 1.1 s,
-and it was either opening during a narrow path's fault or within 10 s of an outage of one of its hosts. Any other stall between Laneway hosts fails it.
+and it was either opening during a narrow path's fault or relayed and within 10 s of an outage of one of its hosts. Any other stall between Laneway hosts fails it.
 
 A fifth attempt to simulate K16 failed too. On 40 seeds, 64 connections of each of three sizes opened in both directions as the base's path became narrow, and none stalled for over 0.34 s.
 The simulated TCP starts each connection afresh, so it cannot show the suspected cause, a round trip that Linux has cached.
