@@ -20,6 +20,7 @@ var (
 	heading  = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	unsluggy = regexp.MustCompile(`[^\pL\pN _-]`)
 	testName = regexp.MustCompile(`\b(?:Test|Fuzz|Benchmark)[A-Z]\w*`)
+	knownBug = regexp.MustCompile(`knownbug\.\w+\(\w+, "([\w.-]+)"`)
 	testFunc = regexp.MustCompile(`(?m)^func (\w+)\(`)
 )
 
@@ -86,6 +87,17 @@ func TestNamedTestsExist(t *testing.T) {
 		for _, test := range testName.FindAllString(page, -1) {
 			if !exists[test] {
 				t.Errorf("%s names %s, which no test file has", name, test)
+			}
+		}
+	}
+}
+
+func TestKnownBugsAreInTheReadme(t *testing.T) {
+	readme := read(t, ".md")["README.md"]
+	for name, code := range read(t, "_test.go") {
+		for _, m := range knownBug.FindAllStringSubmatch(code, -1) {
+			if !strings.Contains(readme, "(journal/bugs/"+m[1]+".md)") {
+				t.Errorf("%s expects the bug %s, to which the README's known issues do not link", name, m[1])
 			}
 		}
 	}

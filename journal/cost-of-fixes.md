@@ -1,0 +1,27 @@
+# What the fixes of the testers' finds cost
+
+The fixes in [bugs/](bugs) add a few loads and compares to the packet path: a replay window for each socket, a test of the path for each batch, a look at each packet's fragment bits,
+and the spell of drops. They were timed together, and none alone. Each bug's file has its cost in behaviour.
+
+b7a7fb0 and e533c97 took turns, five runs each, as plain builds on a 32-vCPU AMD EPYC that ran nothing else but has other tenants. Cells are medians, with the range.
+
+```sh
+lanelab bench main unshaped8 single udp64 stock-peer rpc-idle -b laneway=BINARY --seed 7002 --seeds 1
+```
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.4 (18.3–18.6) | 18.4 (18.3–18.5) |
+| `main`, Gbit for each CPU-second | 2.53 (2.31–2.70) | 2.52 (2.37–2.65) |
+| `unshaped8`, Gbit/s | 33.1 (32.3–38.2) | 38.4 (32.8–39.0) |
+| `single`, Gbit/s | 8.47 (8.18–9.18) | 8.68 (7.93–9.59) |
+| `udp64`, Mpps | 2.98 (2.94–3.14) | 3.02 (2.88–3.21) |
+| `stock-peer`, Gbit/s | 1.42 (1.33–1.49) | 1.36 (1.06–1.48) |
+| `rpc-idle`, median µs | 567 (529–617) | 597 (543–771) |
+
+The ranges overlap everywhere, so no cost is shown, and no gain. The worst runs toward Nebula and of `rpc-idle` were the fixed build's, so a few percent there is not ruled out.
+
+**A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
+b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
+
+Not timed: relays, rate caps, fragments and packets with IP options, whose fixes copy or sum more.
