@@ -149,7 +149,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
-	next := min(k.manager.Expire(now), k.watchStream(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }

@@ -21,8 +21,9 @@ type failover struct {
 	// sought is when a lighthouse last said that the peer is looking for us.
 	sought mono.Time
 	stream stream
-	// listened is when listen last sent a probe with no data outstanding, and sent when any lane message last left.
-	listened, sent mono.Time
+	// listened is when listen last sent a probe with no data outstanding, shown when showAddress last sent a test,
+	// and sent when that or any lane message last left.
+	listened, shown, sent mono.Time
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }

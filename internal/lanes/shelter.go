@@ -18,6 +18,8 @@ const (
 	streamGap = 1300 * time.Millisecond
 	// A peer that has been heard within soughtSilence has a way to us, and can say by itself what it lacks.
 	soughtSilence = 250 * time.Millisecond
+	// A silent sender is shown our address each showGap, for about as long as a router takes to restart.
+	showGap, showSpan = time.Second, 2 * time.Minute
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.
@@ -71,6 +73,20 @@ func (k *driver) listen(now mono.Time) {
 func (k *driver) listening() bool {
 	act := k.tunnel.Activity()
 	return k.failover.listened > max(act.Heard, act.DataSpoke)
+}
+
+// showAddress tests the tunnel's own path while listening, and returns when it is next due. Our NAT may have forgotten its sessions.
+// Only a packet on that path moves the sender to the new one, or draws a recv_error, and so a call, if it has dropped the tunnel.
+func (k *driver) showAddress(now mono.Time) mono.Time {
+	f := &k.failover
+	if !k.listening() || now.Sub(f.listened) > showSpan || k.relayed() || !k.tunnel.Primary() {
+		return mono.Never
+	}
+	if now.Sub(max(f.listened, f.shown)) >= showGap {
+		k.tunnel.SendOn(k.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
+		f.shown, f.sent = now, now
+	}
+	return max(f.listened, f.shown).Add(showGap)
 }
 
 // Listening reports whether the last that t sent was only to open paths for a silent sender.

@@ -118,7 +118,8 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 	l.schedule(t, now)
 	// Only the peer can close its lanes. Where punches hold a NAT open for it, the tunnel is worth more than they cost.
 	lanes := l.lifecycle.lanes
-	if spoke && !heard && !lanes.Listening(t.Tunnel) || !l.self.cfg.Punchy.Punch && lanes.Deserted(t.Tunnel, now) {
+	spoke = spoke && !lanes.Listening(t.Tunnel)
+	if spoke && !heard || !l.self.cfg.Punchy.Punch && lanes.Deserted(t.Tunnel, now) {
 		l.verify(t, unheard, now)
 	}
 	l.punch(t, spoke, now)

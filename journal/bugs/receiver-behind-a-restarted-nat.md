@@ -1,0 +1,19 @@
+# A receiver behind a restarted NAT never got its stream back
+
+**Found by** a tester (a model) that was given the fix for [a paused sender](receiver-drops-a-paused-sender.md), which brought it back: `verify6-receiver-behind-restarted-nat-never-returns`. The last release and Nebula fail the script too.
+
+**How it showed.** A server streamed one way to a client behind a random-port NAT, with no lighthouse. The NAT was down for 3 s or more, and forgot its sessions or changed its address. The stream never came back.
+
+**Cause.** That fix kept a receiver's search from making the tunnel suspect, to spare it the removal. But suspicion also sent the tests on the tunnel's own path, which alone move a sender to a new mapping.
+Punches and probes do not, so the sender dropped the tunnel, and had no address to call.
+
+**Fix.** From a second after its unanswered probe, the receiver tests the tunnel's own path each second, until it hears the peer or has data to send (`showAddress` in `lanes/shelter.go`).
+A sender that still has the tunnel moves. One that has dropped it answers with a recv_error, which leads to a call. These tests do not end the tunnel, or take the place of punches.
+
+**A failed attempt.** The first try sent the test wherever the search would have raised the suspicion. It passed no case: a search with no data behind it gives up before even a short outage ends.
+Keeping the suspicion and skipping only the removal was not tried, as its calls would pile up at a paused sender.
+
+**Cost and limits.** A receiver sends up to 120 small tests to a sender that has died. They end after two minutes, so with no lighthouse a longer outage still stops the stream until the receiver next sends.
+By reading, so does one that outlasts the tunnel of a sender with `listen.send_recv_error: never`.
+
+**Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.
