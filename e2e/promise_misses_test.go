@@ -18,6 +18,8 @@ const (
 	nearMiss        = 5 * time.Second
 	// longTimeouts is how long after an outage TCP may still have the timeout that it left.
 	longTimeouts = 10 * time.Second
+	// fullFleet is the number of hosts in a run that has the cores for it.
+	fullFleet = 7
 )
 
 // takeOutKnownMisses reports what open bugs did in a chaos run as expected failures, and takes only that out of the record.
@@ -133,7 +135,11 @@ func relayedPair(r *chaos.Record, p chaos.Pair) bool {
 
 // lossBesideFullQueues forgets what a flow lost while some path overflowed by 100 packets or more.
 // For the relayed pair, any overflow counts.
+// It has been seen only on starved cores, so only the small run that a small machine makes is excused.
 func lossBesideFullQueues(r *chaos.Record) {
+	if len(r.Hosts) >= fullFleet {
+		return
+	}
 	for i := range r.Datagrams {
 		d := &r.Datagrams[i]
 		relayed := relayedPair(r, d.Pair)

@@ -8,7 +8,11 @@
 | 728251854 | One flow of a direct pair lost 12 of about 54, 3 to 4 s after a path began to flap quickly | It lost one to three datagrams at a time, while another path's queue dropped 1,275 packets in its direction. The pair's other two flows lost none then |
 
 **Cause**, a guess. The flow shared a full queue with transfers, and was not on the faulty path. It could also be [K20](slow-flows-land-on-a-lossy-path.md). The checker cannot tell the two apart between Laneway hosts,
-as it does from the wire for a pair with Nebula. Whether the released code does the same as often was not measured, and no fix was tried.
+as it does from the wire for a pair with Nebula. No fix was tried.
 
-**Test.** `TestPromisesHoldInChaos` reports lasting loss as an expected failure if it fell while some path overflowed: by 100 packets or more, or at all for the relayed pair. That is much of a run, so it can hide a flow that stays on a lossy path.
-Stalls and order are still judged, `lanelab chaos` still fails on such loss, and `TestFailoverFromABadPath` has a lossy path of its own.
+**It takes starved cores, and b7a7fb0 has it too.** `lanelab chaos --real-clients`, with its control fleet, was squeezed onto 4 cores of a busy machine, on seeds 91001 to 91007. Lasting loss between Laneway hosts
+came in 3 runs of 7 with this build, and 1 of 7 with b7a7fb0. All misses came to 134 against 97, which so few runs cannot tell from chance. An eighth seed, run only with this build, had 143.
+That seed and the worst of the seven were run again on 7 cores each, and neither build missed anything.
+
+**Test.** On a machine of under 8 cores, `TestPromisesHoldInChaos` reports lasting loss as an expected failure if it fell while some path overflowed: by 100 packets or more, or at all for the relayed pair. That is much of a run, so it can hide a flow that stays on a lossy path.
+The `verify6` tester, a model, found that too wide for every machine. Stalls and order are still judged, `lanelab chaos` still fails on such loss, and `TestFailoverFromABadPath` has a lossy path of its own.

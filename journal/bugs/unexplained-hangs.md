@@ -10,6 +10,9 @@ The hang came only when the kill fell 90 to 140 ms in, while iperf3 was opening 
 In that one, the control connection and the first stream were open at both ends with nothing queued. The second stream existed at neither. That fits a connection that was half open when the server lost its
 address, and was then reset. iperf3's server waits for that stream, and its client for the server, with no time limit. No packet was captured to confirm it.
 
+It came once more, between Laneway hosts, with `lanelab chaos --real-clients --seed 91001` on starved cores. The server's daemon was killed 1.5 s after iperf3 began, before any data had flowed.
+The server then spun at 100% of a core, and the pair's other flows resumed. `TestPromisesHoldInChaos` can fail this way, rarely.
+
 ## A BBR stream that crawled after three dead paths: not repeated
 
 `TestTransfersOnFullPathsOutliveThreeDeadOnes` passed 30 runs of 30 on four busy cores. At 1 in 76 that proves little, and the bug stays open. The test shows it when it comes, as a stream that does not finish.
