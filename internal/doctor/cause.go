@@ -55,16 +55,16 @@ func (d *direction) cause() (api.Finding, bool) {
 		return warn("host_link", upgradeLink, "the link of %s is full%s.", d.to.name, d.to.link(false))
 	case full > 1 && d.bottlenecks == 1:
 		return warn("shared_link", "more lanes or connections will not help: look for a single uplink, WAN circuit or rate limit between the hosts",
-			"%d lanes queue as at one shared link in the network, and no path around it has been found. Equal paths that are all full can look the same.", full)
+			"%d lanes queue alike, and no free path has been found. It is not known whether that is one shared link, as is usual, or equal paths that are all full.", full)
 	case lossy && (loss >= notableLoss || !windowed):
-		why := " with no lasting queue"
+		why := " (it has no lasting queue, so it is not known whether it is faulty or its buffer is overrun)"
 		if d.peer.Software == api.Nebula {
 			why = " (it is faulty or full, and Nebula does not say which)"
 		} else if passing {
 			why = " (its queue comes and goes, so it is not known whether it is faulty or full)"
 		}
 		return warn("path_loss", "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
-			"a path loses %s of the packets%s, and each loss slows TCP down.", percent(loss), why)
+			"a path loses %s of the packets%s, and that slows TCP down.", percent(loss), why)
 	case windowed:
 		return warn("tcp_buffers", fmt.Sprintf(`on both hosts: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
 			"TCP's buffers are too small for the round trip of %s. They hold each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))

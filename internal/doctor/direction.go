@@ -8,8 +8,12 @@ import (
 	"laneway/internal/units"
 )
 
-// traceOfLoss is what a lane's figure fades to within a second or so of its last loss.
-const traceOfLoss = 0.001
+const (
+	// traceOfLoss is what a lane's figure fades to within a second or so of its last loss.
+	traceOfLoss = 0.001
+	// A lane's figure covers laneLossSpan seconds or more, and is chance unless it stands for leastLost packets.
+	laneLossSpan, leastLost = 0.2, 10
+)
 
 // direction is the traffic one way between this host and a peer, so that one set of rules serves both ends.
 type direction struct {
@@ -36,14 +40,16 @@ type end struct {
 type laneView struct {
 	number          int
 	rttMillis, loss float64
+	packets         float64 // the fewest that loss can be a share of
 	full            bool
 }
 
-func newDirection(p api.Peer, view func(api.Lane) (loss float64, full bool)) direction {
+func newDirection(h api.Host, p api.Peer, view func(api.Lane) (rate, loss float64, full bool)) direction {
 	d := direction{peer: p}
 	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
-		loss, full := view(l)
-		d.lanes = append(d.lanes, laneView{l.Number, l.RTTMillis, loss, full})
+		rate, loss, full := view(l)
+		packets := rate / 8 * laneLossSpan / float64(max(h.MTU, h.RouteMTU, 1))
+		d.lanes = append(d.lanes, laneView{l.Number, l.RTTMillis, loss, packets, full})
 	}
 	return d
 }
@@ -53,14 +59,14 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 }
 
 func sending(h api.Host, p api.Peer) *direction {
-	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.Loss, l.Full })
+	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.TxRate, l.Loss, l.Full })
 	d.label, d.outbound, d.bottlenecks, d.steadyLoss = "Sending", true, p.Bottlenecks, p.TxLoss
 	d.from, d.to = ends(h, p)
 	return &d
 }
 
 func receiving(h api.Host, p api.Peer) *direction {
-	d := newDirection(p, func(l api.Lane) (float64, bool) { return l.RxLoss, l.RxFull })
+	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.RxRate, l.RxLoss, l.RxFull })
 	d.label, d.bottlenecks, d.steadyLoss = "Receiving", p.RxBottlenecks, p.RxLoss
 	d.to, d.from = ends(h, p)
 	return &d
@@ -111,7 +117,7 @@ func (d *direction) lastingLoss() float64 {
 func (d *direction) pathLoss() float64 {
 	var losses []float64
 	for _, l := range d.lanes {
-		if !l.full && l.loss >= notableLoss && d.carries(l) {
+		if !l.full && l.loss >= notableLoss && l.loss*l.packets >= leastLost && d.carries(l) {
 			losses = append(losses, l.loss)
 		}
 	}

@@ -1,12 +1,10 @@
 package doctor
 
 import (
-	"fmt"
 	"testing"
 
 	"laneway/internal/api"
 	"laneway/internal/api/apitest"
-	"laneway/internal/knownbug"
 )
 
 // The peer is sent 20 pings a second, and has just lost the first of a hundred.
@@ -15,9 +13,16 @@ func TestOneLostPacketIsNoHeavyLoss(t *testing.T) {
 	p := s.Peers[0]
 	p.Lanes, p.TxPackets, p.TxLost, p.Traffic = nil, 100, 1, api.Traffic{TxRate: 20 * 8 * 116}
 	p.Base.Traffic, p.Base.Loss = p.Traffic, 0.2
-	var symptom error
 	if got := Trouble(s.Host, p); got != "" {
-		symptom = fmt.Errorf("the peer has the problem %s", got)
+		t.Errorf("the peer has the problem %s", got)
 	}
-	knownbug.Always(t, "light-loss-reads-as-heavy", symptom)
+}
+
+func TestVerdictOnASlowTransferGoesByTheSteadyLoss(t *testing.T) {
+	for _, server := range []bool{true, false} {
+		h, p, sample := transfer{connections: 4, rate: 1e6, lane: api.Lane{RTTMillis: 1, Loss: 0.06}}.seenFrom(server)
+		if got := Verdict(h, p, sample); len(got) != 1 || got[0].Check != "unlimited" {
+			t.Errorf("at the server %v, after one lost packet on each lane: got %+v", server, got)
+		}
+	}
 }

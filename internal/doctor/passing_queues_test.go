@@ -18,3 +18,17 @@ func TestPassingQueuesDoNotHideLoss(t *testing.T) {
 		}
 	}
 }
+
+// BBR overruns a small buffer with no lasting queue, and keeps equal paths' queues equal.
+func TestVerdictNamesWhatItCannotTellApart(t *testing.T) {
+	for check, tr := range map[string]transfer{
+		"path_loss":   {connections: 8, rate: 2e8, lane: api.Lane{RTTMillis: 2, Loss: 0.15}},
+		"shared_link": {connections: 8, rate: 1e7, lane: api.Lane{RTTMillis: 20, Full: true}, bottlenecks: 1},
+	} {
+		for _, server := range []bool{true, false} {
+			if got := Verdict(tr.seenFrom(server)); len(got) != 1 || got[0].Check != check || !strings.Contains(got[0].Message, "not known whether") {
+				t.Errorf("%s, at the server %v: got %+v", check, server, got)
+			}
+		}
+	}
+}

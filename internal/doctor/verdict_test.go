@@ -25,9 +25,10 @@ func (tr transfer) seenFrom(server bool) (api.Host, api.Peer, *api.Sample) {
 	h, p, sample := s.Host, s.Peers[0], new(api.Sample)
 	h.Load.Condition, p.Condition, p.Bottlenecks, p.Lanes = tr.server, api.UnpackCondition(tr.client.Pack()), tr.bottlenecks, nil
 	lane := tr.lane
+	lane.TxRate = tr.rate * float64(max(1, tr.connections/4))
 	if !server {
 		h.Load.Condition, p.Condition, p.Bottlenecks, p.RxBottlenecks = tr.client, api.UnpackCondition(tr.server.Pack()), 0, tr.bottlenecks
-		lane = api.Lane{RTTMillis: lane.RTTMillis, RxLoss: lane.Loss, RxFull: lane.Full}
+		lane = api.Lane{Traffic: api.Traffic{RxRate: lane.TxRate}, RTTMillis: lane.RTTMillis, RxLoss: lane.Loss, RxFull: lane.Full}
 	}
 	for n := 1; n <= 4; n++ {
 		lane.Number, lane.State = n, api.LaneUp
@@ -71,7 +72,8 @@ func TestVerdictIsTheSameAtBothEnds(t *testing.T) {
 		{"cpu", transfer{connections: 4, rate: 1e8, server: api.Condition{ShortOfCPU: true}, change: func(p *api.Peer) {
 			p.Lanes[0].Loss, p.Lanes[0].RxLoss = 0.2, 0.2
 		}}},
-		{"path_loss", transfer{connections: 4, rate: 1e6, lane: api.Lane{Loss: 0.08}}},
+		{"path_loss", transfer{connections: 4, rate: 1e7, lane: api.Lane{Loss: 0.08}}},
+		{"path_loss", transfer{connections: 4, rate: 1e6, lane: api.Lane{Loss: 0.08}, change: func(p *api.Peer) { p.TxLoss, p.RxLoss = 0.08, 0.08 }}},
 		{"path_loss", transfer{connections: 8, rate: 7e6, lane: wan, change: lossy}},
 		{"unlimited", transfer{connections: 8, rate: 1e6, lane: wan, change: lossy}},
 		{"unlimited", transfer{connections: 8, rate: 1e8, lane: wan, change: lossy}},

@@ -32,18 +32,22 @@ type summary struct {
 // figure covers a fraction of a second, in which loss that is enough to slow TCP on a long path seldom shows.
 type lossHistory struct {
 	shares     [5]float32 // newest first
-	sent, lost uint64     // the totals at the time at
-	at         mono.Time
+	sent, lost uint64     // the totals when the newest share ended
+	at         mono.Time  // the last Summary
 }
+
+// A share spans as many Summaries as it takes to hold one of these, or a single loss would be a large part of it.
+const shareSent, shareLost = 100, 5
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
 	if now.Sub(h.at) >= giveUp {
-		clear(h.shares[:])
-	} else if sent > h.sent {
+		*h = lossHistory{sent: sent, lost: lost}
+	} else if sent >= h.sent+shareSent || sent > h.sent && lost >= h.lost+shareLost {
 		copy(h.shares[1:], h.shares[:])
 		h.shares[0] = min(1, float32(lost-h.lost)/float32(sent-h.sent))
+		h.sent, h.lost = sent, lost
 	}
-	h.sent, h.lost, h.at = sent, lost, now
+	h.at = now
 }
 
 // steady returns the median, which leaves out the burst of a slow start or a failover.

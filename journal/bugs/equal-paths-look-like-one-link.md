@@ -5,6 +5,8 @@
 **Cause.** Two probes that wait equally long and keep their order speak for one queue. Transfers with equal, steady windows keep two equal queues equally long,
 so the probes show nothing else. The simulation shows it with no noise at all, in one seed of three.
 
-**What was done.** No new rule was tried. The verdict says that the lanes queue "as at" one link, and that equal paths can look the same. Its advice, that more lanes will not help, holds for both.
+**What was done.** The probes cannot tell, so the verdict says that it is not known which it is. Its code is still `shared_link`, and `bottlenecks` is 1. Its advice, that more lanes will not help, holds for both.
 
-**Test.** `TestTwoEqualPathsAreTwoBottlenecks`, as a known bug.
+A small buffer that BBR overruns loses packets with no lasting queue, as a faulty path does. There too the verdict says that it does not know which.
+
+**Tests.** `TestVerdictNamesWhatItCannotTellApart`, and `TestTwoEqualPathsAreTwoBottlenecks` as a known bug.

@@ -1,4 +1,4 @@
-# Loss of 1 or 2% is reported as "5% or more" under light traffic (open)
+# Loss of 1 or 2% was reported as "5% or more" under light traffic
 
 **Found by** the `verify5` tester, a model. Script: `verify5-loss-alert-fires-under-5-percent`. Promise O29.
 
@@ -6,7 +6,10 @@
 
 **Cause.** A lane's figure covers about 0.2 s. At that rate one lost packet puts it over 5%, and any one peer's figure raises the problem.
 
-**Not fixed, and not tried.** The median of five seconds would not do in its place: at 20 packets a second and 2%, it reaches 5% in about one reading of five.
-The figure needs a least number of packets behind it, which the status does not carry.
+**Fix.** A lane's own figure counts, in the problem and in the verdict, only if it stands for ten lost packets at the lane's rate. Otherwise the steady figure decides.
+That alone would not do, as the median of five seconds reached 5% in about one reading of five. So each of its five shares now lasts until it holds 100 packets or 5 losses.
 
-**Test.** `TestOneLostPacketIsNoHeavyLoss` in `internal/doctor`, as an expected failure.
+**Cost.** Light traffic must lose 15 packets, with no pause in the losses of about 7 s, before it has a figure. One lossy lane of a few Mbit/s, among clean ones, shows only in the steady figure of them all.
+Nebula's figures cover 5 s, as before, so at a few packets a second one loss can still be 5% of them.
+
+**Tests.** `TestOneLostPacketIsNoHeavyLoss` and `TestVerdictOnASlowTransferGoesByTheSteadyLoss` in `internal/doctor`, and `TestSteadyLossOfLightTrafficTellsHeavyFromLight` in `internal/lanes`.
