@@ -49,7 +49,7 @@ func findFiles(r *report, path string) ([]string, error) {
 	if !info.IsDir() {
 		return []string{path}, nil
 	}
-	w := walker{report: r}
+	w := walker{report: r, mounts: systemMounts}
 	if err := w.walk(path, []fs.FileInfo{info}); err != nil {
 		return nil, err
 	}
@@ -65,10 +65,7 @@ func distinct(paths []string) ([]string, error) {
 	var kept []string
 	seen := map[string]bool{}
 	for _, path := range slices.Backward(paths) {
-		target, err := filepath.Abs(path)
-		if err == nil {
-			target, err = filepath.EvalSymlinks(target)
-		}
+		target, err := realPath(path)
 		if err != nil {
 			return nil, err
 		}
@@ -83,6 +80,7 @@ func distinct(paths []string) ([]string, error) {
 // walker follows symbolic links, which filepath.WalkDir does not.
 type walker struct {
 	*report
+	mounts  mountTables
 	files   []string
 	entries int
 }
@@ -114,8 +112,15 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 			if slices.ContainsFunc(ancestors, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
 				continue
 			}
+			before := len(w.files)
 			if err := w.walk(path, append(ancestors, info)); err != nil {
 				return err
+			}
+			if len(w.files) > before {
+				continue
+			}
+			if table := w.mounts.awaited(path); table != "" {
+				return fmt.Errorf("%s: nothing is mounted there, as %s asks, and the folder may hold a blocklist: mount it, or remove it from the configuration", path, table)
 			}
 		case info.Mode().IsRegular() && IsYAML(path):
 			w.files = append(w.files, path)

@@ -18,8 +18,18 @@ The cost: a host with such a link, which Nebula starts, does not start until the
 
 ## What was tried or considered
 
-The tester proposed to refuse every broken link. That would stop a host over a stale `old.crt`, which hides nothing. An empty mount point still looks like an empty folder, so a reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`). A start has no earlier list to compare with.
+The tester proposed to refuse every broken link. That would stop a host over a stale `old.crt`, which hides nothing.
 
-## Test
+## An empty mount point
 
-`TestABrokenLinkThatMayBeAFolderIsRefused`.
+The unit starts before remote mounts, so a blocklist in a shared folder was missed at every boot. A folder with no YAML in it is now an error if `/etc/fstab` or a unit in
+`/etc/systemd/system` mounts something there, and nothing is mounted. systemd starts the daemon again every 2 s. The cost: if that mount needs the overlay, the host never starts.
+
+Refusing every link to an empty folder would stop hosts that have no blocklist yet, and miss a mount point inside the directory.
+
+**Still open:** a folder that is mounted by hand or by a script. Nothing on the host tells it from an empty one, and a start has no earlier list to compare with.
+A reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`).
+
+## Tests
+
+`TestABrokenLinkThatMayBeAFolderIsRefused`, `TestAFolderThatAwaitsItsMountIsRefused`, and `TestAFolderThatIsMountedByHandIsMissed` as a known bug.

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// mountTables names the files that say what should be mounted, and what is.
+type mountTables struct {
+	fstab, units, mounted string // units is a pattern
+}
+
+var systemMounts = mountTables{"/etc/fstab", "/etc/systemd/system/*.mount", "/proc/self/mounts"}
+
+var (
+	tableEntry = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*)`)
+	unitEntry  = regexp.MustCompile(`(?m)^[ \t]*Where[ \t]*=[ \t]*(/.*\S)`)
+	octalByte  = regexp.MustCompile(`\\[0-3][0-7]{2}`)
+)
+
+// awaited returns the file that expects a mount at dir, if there is none now. Otherwise it returns "".
+func (m mountTables) awaited(dir string) string {
+	dir, err := realPath(dir)
+	mounted := mountPoints(m.mounted, tableEntry)
+	if err != nil || len(mounted) == 0 || slices.Contains(mounted, dir) {
+		return ""
+	}
+	if slices.Contains(mountPoints(m.fstab, tableEntry), dir) {
+		return m.fstab
+	}
+	units, _ := filepath.Glob(m.units)
+	for _, unit := range units {
+		if slices.Contains(mountPoints(unit, unitEntry), dir) {
+			return unit
+		}
+	}
+	return ""
+}
+
+// mountPoints returns none for a file that cannot be read. It touches no mount point, as a dead server would hang that.
+func mountPoints(file string, entry *regexp.Regexp) (points []string) {
+	text, _ := ReadFile(file)
+	for _, m := range entry.FindAllStringSubmatch(string(text), -1) {
+		points = append(points, filepath.Clean(octalByte.ReplaceAllStringFunc(m[1], func(escape string) string {
+			b, _ := strconv.ParseUint(strings.TrimPrefix(escape, `\`), 8, 8)
+			return string([]byte{byte(b)})
+		})))
+	}
+	return points
+}
+
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}

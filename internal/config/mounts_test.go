@@ -1,0 +1,63 @@
+package config
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"laneway/internal/knownbug"
+)
+
+// walkBesideAShare walks a directory that links to a folder with no YAML in it. DIR in a table stands for that folder's parent.
+func walkBesideAShare(t *testing.T, tables map[string]string) error {
+	dir, err := realPath(writeTree(t, map[string]string{"etc/a.yml": minimalPKI, "the share/NOT_MOUNTED": "", "mounts": "none / tmpfs rw 0 0\n"}))
+	for name, text := range tables {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), []byte(strings.ReplaceAll(text, "DIR", dir)), 0o600))
+	}
+	if err := errors.Join(err, os.Symlink("../the share", dir+"/etc/fleet")); err != nil {
+		t.Fatal(err)
+	}
+	w := walker{report: &report{}, mounts: mountTables{dir + "/fstab", dir + "/*.mount", dir + "/mounts"}}
+	return w.walk(dir+"/etc", nil)
+}
+
+func TestAFolderThatAwaitsItsMountIsRefused(t *testing.T) {
+	const entry = "files:/fleet\tDIR/the\\040share/ nfs ro 0 0\n"
+	for name, c := range map[string]struct {
+		tables  map[string]string
+		refused bool
+	}{
+		"in fstab":          {map[string]string{"fstab": "# a note\n" + entry}, true},
+		"in a unit":         {map[string]string{"a.mount": "[Mount]\r\nWhere=DIR/the share\r\n"}, true},
+		"mounted and empty": {map[string]string{"fstab": entry, "mounts": entry}, false},
+		"commented out":     {map[string]string{"fstab": "#" + entry + "# DIR/the\\040share\n"}, false},
+		"on another mount":  {map[string]string{"fstab": "/dev/vda DIR ext4 rw 0 0"}, false},
+		"no /proc":          {map[string]string{"fstab": entry, "mounts": ""}, false},
+	} {
+		if err := walkBesideAShare(t, c.tables); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "fleet: nothing is mounted") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAFolderThatIsMountedByHandIsMissed(t *testing.T) {
+	var symptom error
+	if walkBesideAShare(t, nil) == nil {
+		symptom = errors.New("it is taken for an empty folder")
+	}
+	knownbug.Always(t, "blocklist-behind-broken-folder-link", symptom)
+}
+
+func FuzzMountPoints(f *testing.F) {
+	f.Add("a /b\\040c nfs\nWhere=/d\\777")
+	f.Fuzz(func(t *testing.T, text string) {
+		file := writeTree(t, map[string]string{"table": text}) + "/table"
+		for _, point := range append(mountPoints(file, tableEntry), mountPoints(file, unitEntry)...) {
+			if !filepath.IsAbs(point) {
+				t.Errorf("%q is no mount point", point)
+			}
+		}
+	})
+}
