@@ -149,7 +149,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning, check: lane_loss}
-            exp_annotations: {summary: "A path of bad loses 5% or more without being full."}
+            exp_annotations: {summary: "A path of bad loses 5% or more, and is not seen to be full."}
 
   - interval: 30s
     input_series:
@@ -160,7 +160,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning, check: lane_loss}
-            exp_annotations: {summary: "A path of bad loses 5% or more without being full."}
+            exp_annotations: {summary: "A path of bad loses 5% or more, and is not seen to be full."}
 
   - interval: 1m
     input_series:
@@ -186,10 +186,46 @@ tests:
         eval_time: 31m
         exp_alerts:
           - exp_labels: {instance: bad1, severity: warning, job: farm}
-            exp_annotations: {summary: "bad1 lacks the longest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad1 lacks the latest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad2, severity: warning, job: farm}
-            exp_annotations: {summary: "bad2 lacks the longest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad2 lacks the latest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad3, severity: warning, job: farm}
-            exp_annotations: {summary: "bad3 lacks the longest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad3 lacks the latest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad4, severity: warning, job: farm}
-            exp_annotations: {summary: "bad4 lacks the longest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad4 lacks the latest blocklist or the newest CAs of its fleet."}
+
+  # Each job is a fleet of its own.
+  - interval: 1m
+    input_series:
+      - {series: 'laneway_host_info{job="shortened",instance="done",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="shortened",instance="done",blocklist="short",authorities="a"}', values: _x5 1x40}
+      - {series: 'laneway_blocklist_entries{job="shortened",instance="done"}', values: 2x4 1x40}
+      - {series: 'laneway_host_info{job="shortened",instance="missed",blocklist="long",authorities="a"}', values: 1x45}
+      - {series: 'laneway_blocklist_entries{job="shortened",instance="missed"}', values: 2x45}
+      - {series: 'laneway_host_info{job="one-goes-back",instance="back",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="one-goes-back",instance="back",blocklist="short",authorities="a"}', values: _x5 1x40}
+      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="back"}', values: 2x4 1x40}
+      - {series: 'laneway_host_info{job="one-goes-back",instance="kept1",blocklist="long",authorities="a"}', values: 1x45}
+      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="kept1"}', values: 2x45}
+      - {series: 'laneway_host_info{job="one-goes-back",instance="kept2",blocklist="long",authorities="a"}', values: 1x45}
+      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="kept2"}', values: 2x45}
+      - {series: 'laneway_host_info{job="swapped",instance="back",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="swapped",instance="back",blocklist="short",authorities="a"}', values: _x5 1x40}
+      - {series: 'laneway_blocklist_entries{job="swapped",instance="back"}', values: 2x4 1x40}
+      - {series: 'laneway_host_info{job="swapped",instance="done",blocklist="short",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="swapped",instance="done",blocklist="long",authorities="a"}', values: _x5 1x40}
+      - {series: 'laneway_blocklist_entries{job="swapped",instance="done"}', values: 1x4 2x40}
+      - {series: 'laneway_host_info{job="one-is-off",instance="off",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="off"}', values: 2x4 stale}
+      - {series: 'laneway_host_info{job="one-is-off",instance="done",blocklist="long",authorities="a"}', values: 1x45}
+      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="done"}', values: 2x45}
+      - {series: 'laneway_host_info{job="one-is-off",instance="missed",blocklist="short",authorities="a"}', values: 1x45}
+      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="missed"}', values: 1x45}
+    promql_expr_test:
+      - expr: count by (job, instance) (ALERTS{alertname="LanewayMissedPush",alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{job="shortened",instance="missed"}', value: 1}
+          - {labels: '{job="one-goes-back",instance="back"}', value: 1}
+          - {labels: '{job="swapped",instance="back"}', value: 1}
+          - {labels: '{job="one-is-off",instance="missed"}', value: 1}
