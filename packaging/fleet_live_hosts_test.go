@@ -1,10 +1,13 @@
 package packaging
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"laneway/internal/knownbug"
 )
 
 // blockRender lists the certificate that render has at that moment, and no other.
@@ -86,4 +89,42 @@ func TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned(t *testing.T) {
 	if got := b.must("rm blocklist.yml; . ./fleet.sh; hosts"); got != "lost\nrender" {
 		t.Errorf("with all its entries gone, the hosts are %q", got)
 	}
+}
+
+func TestADemotedAndRevokedHostStaysOutWhenItsExpiredEntryIsPruned(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	regroup := strings.Replace(fleetScript(t, "Changing a host's groups"), "./fleet.sh", "./fleet.sh; update() { :; }", 1)
+	b.must(regroup, "host=lost", "groups=admin")
+	b.must(`. ./fleet.sh; ask '.[0].fingerprint' lost.crt >../admin`)
+	b.must(regroup, "host=lost", "groups=web")
+	b.must(`. ./fleet.sh; laneway cert renew --duration 1s lost.crt && revoke lost &&
+		echo "pki: {blocklist: [$(<../admin)]}" >blocklist.yml && command sleep 2`)
+	if got := b.must(". ./fleet.sh; hosts"); got != "render" {
+		t.Errorf("the hosts are %q", got)
+	}
+}
+
+// A new host has no record of its own to be ahead with.
+func TestADirectoryFromABackupEnrolsNobody(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must("cp -r . ../backup; . ./fleet.sh; revoke lost && update $(hosts)")
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	b.fails(`. ./fleet.sh; send() { : >../sent; }; laneway init --lighthouse 192.0.2.1 new && enrol new`, "older than")
+	b.must("[[ ! -e ../sent ]]")
+}
+
+func TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	const functions = `. ./fleet.sh; nebula=old; on() { false; }; give_nebula() { cp "$2/blocklist.yml" ../given; }; `
+	b.must("laneway init --lighthouse 192.0.2.1 old && echo 'pki: {blocklist: []}' >blocklist.yml && cp -r . ../backup")
+	b.must("rm blocklist.yml; " + functions + "revoke lost && update old")
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	var symptom error
+	if _, _ = b.try(functions + "update old"); !strings.Contains(read(t, b.dir+"/given"), "# lost") {
+		symptom = errors.New("the Nebula host was given the older list")
+	}
+	knownbug.Always(t, "restored-directory-readmits-at-nebula", symptom)
 }

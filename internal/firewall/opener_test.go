@@ -1,10 +1,13 @@
 package firewall
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/knownbug"
 )
 
 const prodMayLogIn = "inbound: [{proto: any, port: 22, group: prod}], " + outboundOnly
@@ -115,4 +118,19 @@ func TestALostRuleShutsNoOtherFlowsFragments(t *testing.T) {
 	r.reload(plainHost, outboundOnly)
 	r.expect(Allow, Outbound, web, "udp 10.0.0.1:3 10.0.0.2:4 later")
 	r.expect(Allow, Inbound, web, "udp 10.0.0.2:4 10.0.0.1:3 later")
+}
+
+// These packets are also those of a connection that we opened from port 22, which must pass.
+func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
+	guest := webHost
+	guest.Groups = nil
+	r, demoted := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest))
+	r.expect(Allow, Inbound, web, in)
+	r.expect(Allow, Outbound, demoted, out)
+	var symptom error
+	if r.Check(Inbound, build(t, in), demoted, r.now) == Allow {
+		symptom = errors.New("our server's segment has opened the connection again")
+	}
+	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
 }

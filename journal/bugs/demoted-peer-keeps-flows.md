@@ -31,5 +31,9 @@ its adjustments, so its Nebula run also asks an unadjusted firewall, which must 
 first. Its outgoing packets take the slow path. A demoted peer
 keeps a TCP connection that was first seen midway, after our restart or 12 idle minutes, as nothing says who opened it. An older build's entries all count as sure.
 
+**Still open: the connection first seen midway.** No rule over packets can mend it. The peer's connection to our port 22 and ours from port 22 give the same segments, and one must end while the
+other goes on. Barring the first speaker was the regression above. Going by port numbers would freeze NFS clients, which call from ports under 1024. Left to try: asking the kernel whether the
+local port has a listener, which a gateway cannot do, and remembering openers after their entries expire. `TestADemotedPeerLosesAConnectionFirstSeenMidway` shows it, as a known bug.
+
 **Tests.** `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
 `TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`.

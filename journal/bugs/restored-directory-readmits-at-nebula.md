@@ -23,3 +23,6 @@ Updating the Nebula hosts last needs no further call, but misses `update` of a N
 ## Test
 
 `TestADirectoryFromABackupGivesNebulaHostsNothing`.
+
+`TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers` is expected to fail. The restored directory is byte for byte one that was once the newest, and Nebula has no way to say
+what it has read. So a script that refuses it would also have refused the revocations that it sent then.

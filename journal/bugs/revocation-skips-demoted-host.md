@@ -26,5 +26,6 @@ Looking at the `.crt` alone brings back `operator-update-readmits-blocked-host`.
 
 `TestAListedCertificateBarsOnlyThoseThatGrantAsMuch`, `TestADemotedHostStaysInTheFleet`, `TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned` and `TestAHostListedByAnEarlierCertificateGetsTheListsAlone`.
 
-**Pruning.** The page briefly said to keep any one entry for each revoked host. The `verify6` tester, a model, kept the earlier certificate of a host that had lost a group, and `hosts` then
-took the host for live, so that `update` failed on it (`verify6-pruned-demoted-host-counts-as-live`). The page says again to keep the entry of the host's `.crt`. The script, which keeps the other, still fails, loudly.
+**Pruning.** The page says to keep any one entry for each revoked host. The `verify6` tester, a model, kept the earlier certificate of a host that had lost a group, and `hosts` then
+took the host for live, so that `update` failed on it (`verify6-pruned-demoted-host-counts-as-live`). `hosts` had asked whether the entry bars the `.crt`, which one with other groups does not.
+It now leaves out a `.crt` that was revoked and has expired while any certificate with its key or name is listed. `TestADemotedAndRevokedHostStaysOutWhenItsExpiredEntryIsPruned` shows it.
