@@ -41,6 +41,8 @@ type Sequencer[T any] struct {
 	needed  mono.Time // when hold last saved a datagram
 	skipped mono.Time // when a gap was last given up
 	lost    uint64
+	// unbroken is where the last gap that was given up ends.
+	unbroken uint64
 	// A gap that is seen before briefUntil is waited at until nothing has come to fill it for brief, if that is longer than hold.
 	brief      time.Duration
 	briefUntil mono.Time
@@ -54,7 +56,7 @@ type waiter[T any] struct {
 
 // Start sets the first sequence number, and the hold to begin with.
 func (s *Sequencer[T]) Start(first uint64, hold time.Duration, now mono.Time) {
-	s.next, s.hold, s.needed = first, hold, now
+	s.next, s.unbroken, s.hold, s.needed = first, first, hold, now
 }
 
 // ExpectReordering says that until a time, datagrams may be overtaken by as much as hold.
@@ -69,6 +71,9 @@ func (s *Sequencer[T]) Reorders(now mono.Time) { s.hold, s.needed = max(s.hold, 
 
 // Next returns the sequence number whose turn it is.
 func (s *Sequencer[T]) Next() uint64 { return s.next }
+
+// Unbroken returns the sequence number from which all up to Next have come.
+func (s *Sequencer[T]) Unbroken() uint64 { return s.unbroken }
 
 // Arrive places seq.
 func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
@@ -123,7 +128,7 @@ func (s *Sequencer[T]) Pop(now mono.Time) (item T, ok bool) {
 
 func (s *Sequencer[T]) skip(to uint64, now mono.Time) {
 	s.lost += to - s.next
-	s.skipped = now
+	s.skipped, s.unbroken = now, to
 	if s.hold > 0 && now.Sub(s.needed) > holdMemory {
 		s.needed = now
 		if s.hold /= 2; s.hold < minHold {

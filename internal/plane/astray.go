@@ -15,8 +15,9 @@ import (
 // which would end the tunnel ahead of its data.
 
 const (
-	// maxAside bounds what one receiver sets aside. Any more takes its chance.
-	maxAside = order.WindowSize
+	// maxAside bounds the bytes that all receivers set aside, with asideOverhead for each datagram. Any more takes its chance.
+	maxAside      = order.MaxHeldBytes
+	asideOverhead = 256
 	// closeClass is where closes are set aside, since no later message shows that the data has been read.
 	closeClass = -1
 )
@@ -57,7 +58,9 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 			r.sequence.Reorders(now)
 		}
 		moved := carriesData(d.Header) && d.from.Port != r.aside.port
-		if (d.astray || moved) && (d.seq() != next || d.Type == wire.TypeClose) && in.setAside(r, class, d) {
+		// Another class may have taken the sequence past a backlog that this one has yet to read.
+		inTurn := d.seq() == next && d.Type != wire.TypeClose && r.sequence.Unbroken() <= r.window.HighestOf(class)+1
+		if (moved || d.astray && !inTurn) && in.setAside(r, class, d) {
 			continue
 		}
 		in.takeBack(r, class, func(h *held) bool { return h.seq() <= d.seq() })
@@ -71,7 +74,7 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 // setAside reports whether it has taken care of d. What is not ahead of its class has overtaken nothing.
 func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	a := &r.aside
-	if a.count == maxAside || d.seq() <= r.window.HighestOf(class) {
+	if d.seq() <= r.window.HighestOf(class) || in.plane.timers.aside.Load() > maxAside {
 		return false
 	}
 	if d.Type == wire.TypeClose {
@@ -87,18 +90,22 @@ func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	}
 	a.byClass[class] = slices.Insert(a.byClass[class], at, holdCopy(d))
 	a.count++
+	in.plane.timers.aside.Add(asideCost(d))
 	in.plane.timers.waiting.Add(r, &r.listed)
 	in.plane.cfg.Alarm(d.stamp)
 	return true
 }
+
+func asideCost(d *datagram) int64 { return int64(len(d.body) + asideOverhead) }
 
 // takeBack appends the first of a class's datagrams to in.sorted, for as long as they are due.
 func (in *Inbound) takeBack(r *receiver, class int, due func(*held) bool) {
 	list := r.aside.byClass[class]
 	for len(list) > 0 && due(list[0]) {
 		in.sorted, in.borrowed = append(in.sorted, list[0].datagram), append(in.borrowed, list[0])
-		list = list[1:]
 		r.aside.count--
+		in.plane.timers.aside.Add(-asideCost(&list[0].datagram))
+		list = list[1:]
 	}
 	if len(list) == 0 {
 		delete(r.aside.byClass, class)

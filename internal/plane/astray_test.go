@@ -17,6 +17,14 @@ func (w *world) joined(first, second datagram) {
 	first.to.in.Commit(w.now)
 }
 
+// atPoolPort lets datagrams arrive at one of b's pool ports.
+func (p *pair) atPoolPort(all ...datagram) {
+	for _, d := range all {
+		p.b.in.Open(plane.GSOBatch{Data: d.data}, p.a.via(1), p.w.now, p.w.now)
+	}
+	p.b.in.Commit(p.w.now)
+}
+
 // behind has h's data sockets hold a backlog from now, until the function that it returns is called.
 func (h *host) behind() (caughtUp func()) {
 	since := h.w.now - 1
@@ -128,15 +136,41 @@ func TestNebulaThatRoamsToAPoolPortWaitsForTheListenPortsBacklog(t *testing.T) {
 	flow.sendPaced(2 * order.WindowSize)
 	backlog := w.take()
 	caughtUp := p.b.behind()
-	for range 3 {
-		flow.sendPaced(5)
-		for _, d := range w.take() {
-			p.b.in.Open(plane.GSOBatch{Data: d.data}, p.a.via(1), w.now, w.now)
-		}
-		p.b.in.Commit(w.now)
+	for _, n := range []int{5, 5, 2 * order.WindowSize} { // as much may come while the backlog is read
+		flow.sendPaced(n)
+		p.atPoolPort(w.take()...)
 	}
 	w.arrive(backlog...)
 	caughtUp()
 	w.pass(10 * ms)
 	flow.expectLost(0)
+}
+
+// Nebula's messages share the data's counter, and are read from another socket. So the sequence has passed the backlog.
+func TestDataThatFollowsAMessageWaitsForTheBacklogThatTheMessagePassed(t *testing.T) {
+	for name, arrive := range map[string]func(p *pair, message, data datagram){
+		"at a pool port": func(p *pair, message, data datagram) {
+			p.w.arrive(message)
+			p.atPoolPort(data)
+		},
+		"joined by GRO": func(p *pair, message, data datagram) { p.w.joined(message, data) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, p := newPair(t, false, withSockets)
+			flow := newStream(p.a, p.b)
+			flow.five()
+			backlog := flow.fiveDelayed()
+			caughtUp := p.b.behind()
+			p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
+			w.flow()
+			p.ab.Send(wire.TypeTest, wire.SubtypeTestReply, make([]byte, 1300), w.now)
+			flow.send(1)
+			sent := w.take()
+			arrive(p, sent[0], sent[1])
+			w.arrive(backlog...)
+			caughtUp()
+			w.pass(10 * ms)
+			flow.expectLost(0)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"laneway/internal/mono"
 	"laneway/internal/order"
@@ -34,6 +35,7 @@ type holdTimers struct {
 	unfinished turn.Waitlist[*Ingress]
 	caps       shape.Waiting[capped]
 	waiting    turn.Waitlist[*receiver]
+	aside      atomic.Int64 // see maxAside
 }
 
 // release dispatches the held datagrams whose turn has come.

@@ -17,7 +17,7 @@ datagram may as well be read *late*, so from the first one on the leg waits at g
 **Options left.** A TTL one off for control messages stops the joining, but only for senders that run this build, and not for a Nebula's frames. Turning GRO off on
 the control socket does nothing, as the socket is chosen after the join.
 
-**Cost.** A copy for each datagram that is set aside, at most 8,128 for a leg. On such a leg a real loss delays its successors by 8 ms. If the very first
+**Cost.** A copy for each datagram that is set aside, up to 128 MiB for the host. On such a leg a real loss delays its successors by 8 ms. If the very first
 one that goes astray is read late, it is dropped.
 
 **Tests.** `TestDataThatGROTakesToAnotherSocketWaitsForItsOwn`, `TestRelayKeepsTheOrderOfFramesThatGROTakesToAnotherEntrysSocket`,
