@@ -63,6 +63,15 @@ type State struct {
 	PathFailed time.Duration
 	// Waiting are the packets that wait for a tunnel.
 	Waiting []Waiting
+	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
+	Fragmented []Fragmented
+}
+
+// Fragmented is a datagram whose first fragment has been read from a queue of the device. Only that one has the ports.
+type Fragmented struct {
+	Flow  packet.Flow
+	ID    uint32
+	Queue uint8
 }
 
 // Name is a DNS name. One that is served expires after Left, unless its host has a tunnel.

@@ -38,7 +38,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 		}
 	}
 	saver := m.plane.Save(now)
-	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Resolved: m.discovery.SaveNames()}
+	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	if failed := m.nebulaPaths.failed; failed != 0 {
 		state.PathFailed = max(1, now.Sub(failed))
 	}

@@ -29,6 +29,9 @@ const (
 // Saver copies out the sessions of a Plane that has stopped for good.
 type Saver struct {
 	Epoch handover.Epoch
+	// Fragmented is as in handover.State.
+	Fragmented []handover.Fragmented
+
 	order map[*order.Sender]*handover.Order
 	sent  map[*sender][]handover.SentFlow
 	peers *directory
@@ -49,6 +52,7 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
 	sv := &Saver{order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
+		sv.Fragmented = q.fragments.save(sv.Fragmented, uint8(queue))
 		for id, f := range q.flows {
 			if f.leg != nil && now.Sub(f.seen) < arrived {
 				p.timers.out.catchUp(f, &id, now)
@@ -64,6 +68,16 @@ func (p *Plane) Save(now mono.Time) *Saver {
 	}
 	sv.Epoch = p.epochs.current.save()
 	return sv
+}
+
+func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fragmented {
+	for _, datagrams := range []map[datagramID]fragmented{t.older, t.newer} {
+		for id, d := range datagrams {
+			id.flow.SrcPort, id.flow.DstPort = d.srcPort, d.dstPort
+			saved = append(saved, handover.Fragmented{Flow: id.flow, ID: id.id, Queue: queue})
+		}
+	}
+	return saved
 }
 
 // catchUp makes now the move that a flow's next packet would. Only a lane's last leg is handed over, so a successor could send no marker on another.
@@ -192,10 +206,13 @@ func (r *Relay) Newest() uint64 { return r.newest }
 // Inherit takes what Newest returned in another process.
 func (r *Relay) Inherit(newest uint64) { r.newest = newest }
 
-// Inherit continues another process's generations. It comes before any tunnel is added.
+// Inherit continues another process's generations, and the datagrams that it had begun to read. It comes before any tunnel is added.
 func (p *Plane) Inherit(saved *handover.State) {
 	if saved.Epoch.ID != 0 {
 		p.epochs.current = inheritEpoch(saved.Epoch)
+	}
+	for _, d := range saved.Fragmented {
+		p.Ingress(int(d.Queue)).fragments.flowOf(&packet.Info{Flow: d.Flow, FragID: d.ID, FirstFragment: true})
 	}
 }
 

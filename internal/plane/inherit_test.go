@@ -15,7 +15,7 @@ func (p *pair) upgrade(s *stream, edit func(*config.Firewall, *plane.Config)) {
 	saver := p.a.Save(p.w.now)
 	session := saver.Session(p.ab)
 	p.a = p.w.start(1, edit)
-	p.a.Inherit(&handover.State{Epoch: saver.Epoch})
+	p.a.Inherit(&handover.State{Epoch: saver.Epoch, Fragmented: saver.Fragmented})
 	p.ab = must(p.a.InheritTunnel(&session, p.b.peer.Addrs, firewall.PeerOf(p.b.peer), 8, p.w.now))
 	p.a.SetPrimary(p.ab, p.w.now)
 	s.from = p.a
@@ -57,4 +57,18 @@ func TestFlowWithADSCPLosesNothingToAnUpgrade(t *testing.T) {
 	w.flow()
 	w.arrive(append(slow, markers...)...)
 	s.expectLost(0)
+}
+
+// A batch may be full in the middle of a datagram, and the device then keeps its later fragments for the successor.
+func TestDatagramThatAnUpgradeDividesKeepsToItsFlowsLane(t *testing.T) {
+	w, p, _, s := onLane(t)
+	p.b.packets()
+	reads := datagramsOf(s, 1, 2)
+	p.a.read(reads[:10]...)
+	p.upgrade(s, func(*config.Firewall, *plane.Config) {})
+	p.a.ingress = p.a.Ingress(0)
+	p.a.read(reads[10:]...)
+	w.arrive(w.take(1)...)
+	w.flow()
+	expectUnmixed(t, p.b.packets(), len(reads))
 }
