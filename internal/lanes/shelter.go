@@ -18,8 +18,9 @@ const (
 	streamGap = 1300 * time.Millisecond
 	// A peer that has been heard within soughtSilence has a way to us, and can say by itself what it lacks.
 	soughtSilence = 250 * time.Millisecond
-	// A silent sender is shown our address each showGap, for about as long as a router takes to restart.
-	showGap, showSpan = time.Second, 2 * time.Minute
+	// A silent sender is shown our address each showGap, or once in showRatio of its silence if that is longer.
+	showGap   = time.Second
+	showRatio = 120
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.
@@ -79,14 +80,19 @@ func (k *driver) listening() bool {
 // Only a packet on that path moves the sender to the new one, or draws a recv_error, and so a call, if it has dropped the tunnel.
 func (k *driver) showAddress(now mono.Time) mono.Time {
 	f := &k.failover
-	if !k.listening() || now.Sub(f.listened) > showSpan || k.relayed() || !k.tunnel.Primary() {
+	if !k.listening() || k.relayed() || !k.tunnel.Primary() {
 		return mono.Never
 	}
-	if now.Sub(max(f.listened, f.shown)) >= showGap {
+	if now >= f.showDue() {
 		k.tunnel.SendOn(k.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 		f.shown, f.sent = now, now
 	}
-	return max(f.listened, f.shown).Add(showGap)
+	return f.showDue()
+}
+
+func (f *failover) showDue() mono.Time {
+	last := max(f.listened, f.shown)
+	return last.Add(max(showGap, last.Sub(f.listened)/showRatio))
 }
 
 // Listening reports whether the last that t sent was only to open paths for a silent sender.

@@ -110,15 +110,17 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 	act := t.Activity()
 	heard, spoke := act.Heard != t.liveness.seen.Heard, act.Spoke != t.liveness.seen.Spoke
 	t.liveness.seen = act
-	idle := now.Sub(max(act.Heard, act.Spoke, t.created))
+	lanes, lastSpoke := l.lifecycle.lanes, act.Spoke
+	if lanes.Listening(t.Tunnel) {
+		spoke, lastSpoke = false, act.DataSpoke
+	}
+	idle := now.Sub(max(act.Heard, lastSpoke, t.created))
 	if l.self.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= l.self.cfg.Tunnels.InactivityTimeout {
 		l.lifecycle.closePeer(t.peer, "inactive", now)
 		return
 	}
 	l.schedule(t, now)
 	// Only the peer can close its lanes. Where punches hold a NAT open for it, the tunnel is worth more than they cost.
-	lanes := l.lifecycle.lanes
-	spoke = spoke && !lanes.Listening(t.Tunnel)
 	if spoke && !heard || !l.self.cfg.Punchy.Punch && lanes.Deserted(t.Tunnel, now) {
 		l.verify(t, unheard, now)
 	}

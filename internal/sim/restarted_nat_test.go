@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // With no lighthouse, only the receiver can tell the sender of its new mapping. In the longer outages the sender drops the tunnel.
 func TestReceiverBehindARestartedNATGetsItsStreamBack(t *testing.T) {
-	for _, outage := range []time.Duration{3 * second, 8 * second, 12 * second, 60 * second} {
+	for _, outage := range []time.Duration{3 * second, 8 * second, 12 * second, 60 * second, 150 * second, 5 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				server, client := s.AddHost("server"), s.AddHost("client")
@@ -24,6 +26,27 @@ func TestReceiverBehindARestartedNATGetsItsStreamBack(t *testing.T) {
 				s.Net.Tap = nil
 				s.run(10 * second)
 				s.stallsAtMost(outage+3*second, flows)
+			})
+		})
+	}
+}
+
+// The tests that a receiver sends to a sender that has died are no activity, and grow rare.
+func TestReceiverSpendsLittleOnADeadSender(t *testing.T) {
+	for name, drop := range map[string]bool{"keeps inactive tunnels": false, "drops them": true} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, sender, receiver *sim.Host) {
+				receiver.Config.Tunnels = config.Tunnels{DropInactive: drop, InactivityTimeout: time.Minute}
+				receiver.Config.Punchy.Punch = true
+				s.introduce(sender, receiver)
+				s.AddFlow(sender, receiver, 50*ms, 100)
+				s.run(3 * second)
+				sender.Kill()
+				tests := s.record(wire.TypeTest)
+				s.run(90 * second)
+				s.want((receiver.Peer(sender).Peer == nil) == drop, "the tunnel's end does not follow drop_inactive")
+				s.run(time.Hour)
+				s.want(len(*tests) < 600, "%d tests in an hour", len(*tests))
 			})
 		})
 	}
