@@ -86,8 +86,8 @@ type dialer struct {
 	discovery *lighthouse.Discovery
 	// query asks the lighthouses where a host is.
 	query func(netip.Addr, mono.Time)
-	// unanswered is told when a query that data waits for has had to be repeated.
-	unanswered func(asked, now mono.Time)
+	// unanswered is told when a query that data waits for is overdue, and reports whether some lighthouse has been silent since.
+	unanswered func(asked, now mono.Time) bool
 
 	// calm reports whether a lighthouse has answered our listen port since a time, and no path has lately been found dead.
 	calm func(since, now mono.Time) bool

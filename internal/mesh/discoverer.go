@@ -44,7 +44,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		d.dialer.learned(host, now)
 	}
 	for _, host := range out.Seekers {
-		if t := d.table.primaries[host]; t != nil && t.Laneway() {
+		if t := d.carrier(host); t != nil && t.Laneway() {
 			d.dialer.lifecycle.lanes.Sought(t.Tunnel, now)
 		}
 	}
@@ -73,6 +73,17 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 			}
 		}, now)
 	}
+}
+
+// carrier returns the tunnel on whose paths a host's datagrams arrive: its own, or its relay's. It is nil if there is none.
+func (d *discoverer) carrier(host netip.Addr) *tunnel {
+	t := d.table.primaries[host]
+	if t != nil {
+		if e := d.dialer.relays.entryOf(t.Path()); e != nil {
+			return e.hop
+		}
+	}
+	return t
 }
 
 // hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an address,

@@ -24,6 +24,8 @@ const (
 	quickTests = 4
 	quickGap   = 40 * time.Millisecond
 	slowGap    = time.Second
+	// A lighthouse's path is checked if a query for a silent peer has had no answer for queryWait. After repeatWait it has been replaced.
+	queryWait, repeatWait = 250 * time.Millisecond, 750 * time.Millisecond
 	// recvErrorGap spaces the rounds of tests that recv_errors can start.
 	recvErrorGap = 250 * time.Millisecond
 )
@@ -54,6 +56,9 @@ type livenessState struct {
 	// queried is when the lighthouses were last asked where the peer is, since the symptom began, or 0.
 	queried mono.Time
 	retest  *timer.Timer
+	// sought is when they were first asked, or 0. requery follows that up.
+	sought  mono.Time
+	requery *timer.Timer
 	// heard is Activity.Heard as it was when we last looked, while there is a symptom.
 	heard mono.Time
 	tests int
@@ -79,6 +84,7 @@ func (l *liveness) adopt(t *tunnel, now mono.Time) {
 	t.liveness.seen = t.Activity()
 	t.liveness.check = l.timers.New(func(now mono.Time) { l.check(t, now) })
 	t.liveness.retest = l.timers.New(func(now mono.Time) { l.retest(t, now) })
+	t.liveness.requery = l.timers.New(func(now mono.Time) { l.requery(t, now) })
 	l.schedule(t, now)
 	// This first test is also what confirms a tunnel that we began.
 	if t.confirmed != now {
@@ -89,7 +95,8 @@ func (l *liveness) adopt(t *tunnel, now mono.Time) {
 func (l *liveness) release(t *tunnel) {
 	t.liveness.check.Stop()
 	t.liveness.retest.Stop()
-	t.liveness.symptom = healthy
+	t.liveness.requery.Stop()
+	t.liveness.symptom, t.liveness.sought = healthy, 0
 }
 
 // onGrid puts a routine timer off a little, so that many tunnels share one wake-up.
@@ -279,6 +286,10 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 	}
 	if dial && p.symptom != gotRecvError && p.waited < path.MaxQueue {
 		l.dialer.relocate(t, now)
+		if p.sought == 0 {
+			p.sought = now
+			p.requery.Set(now.Add(queryWait))
+		}
 	} else if dial {
 		l.dialer.start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
 	}
@@ -297,10 +308,21 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 	p.retest.Set(now.Add(gap))
 }
 
+// requery repeats a query that may have met a dead path itself. Only a lighthouse can have a peer behind a NAT open another way in.
+func (l *liveness) requery(t *tunnel, now mono.Time) {
+	p := &t.liveness
+	if due := p.sought.Add(repeatWait); now >= due {
+		l.dialer.query(t.peer.addr, now)
+	} else if l.dialer.unanswered(p.sought, now) {
+		p.requery.Set(due)
+	}
+}
+
 // answered clears the symptom, and stops the tests.
 func (l *liveness) answered(t *tunnel, now mono.Time) {
 	if t.liveness.symptom != healthy {
-		t.liveness.symptom, t.liveness.queried = healthy, 0
+		t.liveness.symptom, t.liveness.queried, t.liveness.sought = healthy, 0, 0
+		t.liveness.requery.Stop()
 		t.liveness.retest.Stop()
 		l.dialer.cancelRedial(t, now)
 	}

@@ -191,12 +191,15 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	}
 }
 
-// checkLighthouses tests the paths to those that have been silent since a query.
+// checkLighthouses tests the paths to those that have been silent since a query, and reports whether any has.
 // They carry no data, so nothing else would notice a dead one in time.
-func (m *Mesh) checkLighthouses(asked, now mono.Time) {
+func (m *Mesh) checkLighthouses(asked, now mono.Time) (silent bool) {
 	for _, addr := range m.self.cfg.Lighthouse.Hosts {
 		t := m.table.primaries[addr]
-		if t == nil || t.Activity().Heard >= asked || now.Sub(t.liveness.checked) < slowGap {
+		if t == nil || t.Activity().Heard >= asked {
+			continue
+		}
+		if silent = true; now.Sub(t.liveness.checked) < slowGap {
 			continue
 		}
 		if t.liveness.checked = now; t.Laneway() {
@@ -205,6 +208,7 @@ func (m *Mesh) checkLighthouses(asked, now mono.Time) {
 			m.nebulaPaths.check(t, now)
 		}
 	}
+	return silent
 }
 
 func (m *Mesh) calm(since, now mono.Time) bool {
