@@ -4,6 +4,8 @@
 
 **How it shows.** If each direction hashes apart, a light stream to a host behind a NAT outlasts 3 s in 90 runs of 200 with seven paths of eight dead. With five dead it was 1 of 600. A later round or a new handshake then finds a way.
 
+A relayed pair behind two such NATs needs both hops. Under a steady stream, with seven paths dead, 47 of 120 runs were still stalled after about 30 s. With five dead none of 120 took over 3 s.
+
 **Cause.** Only the client opens paths, and the server learns of one only if the client's direction works. So one port in 64 will do. A client that hears nothing tries 42.
 
 **Tried.** Three causes of wasted probes are mended. The rest is arithmetic: all 128 ports would still miss one time in seven.

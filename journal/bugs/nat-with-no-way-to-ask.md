@@ -1,6 +1,7 @@
 # Open: a dead path into a NAT, with no way to ask for another
 
-**Found by** reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. Both cases show in every run, and last while the path is dead. A relay covers both.
+**Found by** reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. Both cases show in every run, and last while the path is dead. A relay covers both, unless the first case holds for its own path into the NAT.
+If the lighthouse is the relay, an idle host then waits for its own next report to it.
 
 | Case | Why | What would mend it |
 |---|---|---|

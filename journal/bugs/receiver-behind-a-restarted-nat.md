@@ -13,7 +13,10 @@ A sender that still has the tunnel moves. One that has dropped it answers with a
 **A failed attempt.** The first try sent the test wherever the search would have raised the suspicion. It passed no case: a search with no data behind it gives up before even a short outage ends.
 Keeping the suspicion and skipping only the removal was not tried, as its calls would pile up at a paused sender.
 
-**Cost and limits.** A receiver sends up to 120 small tests to a sender that has died. They end after two minutes, so with no lighthouse a longer outage still stops the stream until the receiver next sends.
-By reading, so does one that outlasts the tunnel of a sender with `listen.send_recv_error: never`.
+**A second fix.** At first the tests ended after two minutes, so a longer outage still stopped the stream. They now go on, 1/120 of the silence apart: 5 s after ten minutes, and 30 s after an hour.
+They are no activity for `tunnels.drop_inactive`.
 
-**Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.
+**Cost and limits.** A sender that has died is sent about 530 small tests in the first hour, and 900 in the first day.
+By reading, with no lighthouse the stream still waits for the receiver to send if the receiver was upgraded during the outage, or if that outlasts the tunnel of a sender with `listen.send_recv_error: never`.
+
+**Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix, and those of 150 and 300 s failed before the second. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.

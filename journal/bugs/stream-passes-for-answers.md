@@ -7,5 +7,6 @@
 **Cause.** Data that closely follows ours stands in for a test, up to 20 times in a row (`maxStandIns`), so that a ping costs no tests. A stream that keeps step does not stop when ours is lost. The slower the streams, the longer that lasts.
 
 **Why it is open.** No fix was built. A limit of 2 s would cure it, but would add a test to every other ping of every light tunnel, and slow Nebula hubs [already hear too much](callers-and-slow-hubs.md).
+`TestPingsToANebulaPeerCostLittleMoreThanThemselves` allows a ping a second a tenth more, and the two cannot both hold: until our direction dies, such a stream looks exactly like a ping.
 
 **Test.** `TestStreamFromNebulaIsNoAnswerToOurs`, an expected failure.
