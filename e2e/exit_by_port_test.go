@@ -2,24 +2,36 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
 )
 
-// The peer's real address is routed into the overlay, and nftables marks the daemon's datagrams by their port to keep them out.
+// Each exemption keeps the daemon's datagrams out of the overlay, which the peer's real address is routed into.
+const (
+	peerInOverlay = `ip route add default via 169.254.0.1 dev eth0 onlink table 7; ip rule add fwmark 7 table 7
+		ip route add 10.0.0.2 dev ` + lab.TUN + `; sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0
+		nft 'add table ip exempt; add chain ip exempt out { type route hook output priority -150; }
+			add chain ip exempt source { type nat hook postrouting priority 100; }; add rule ip exempt source meta mark 7 masquerade'
+		`
+	exemptByMark = "nft add rule ip exempt out udp sport 4242 meta mark set 7"
+	exemptByRule = "ip rule add pref 9 ipproto udp sport 4242 table 7"
+	intoOverlay  = "oifname " + lab.TUN + " ip daddr 10.0.0.2"
+)
+
 func TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		version  string
 		settings lab.Settings
-		broken   bool
 	}{
 		"Nebula":                      {version: binaries.Latest},
-		"Laneway":                     {version: ours, broken: true},
+		"Laneway":                     {version: ours},
 		"Laneway with listen.so_mark": {version: ours, settings: lab.Settings{"listen.so_mark": 7}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -28,13 +40,58 @@ func TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay(t *testing.T) {
 			options := software(t, c.version)
 			options.Settings = c.settings
 			a, b := startNode(t, l.Hosts[0], options), startNode(t, l.Hosts[1], software(t, ours))
-			a.script(`ip route add default via 169.254.0.1 dev eth0 onlink table 7; ip rule add fwmark 7 table 7
-				ip route add 10.0.0.2 dev `+lab.TUN+`; sysctl -q net.ipv4.conf.{all,eth0}.rp_filter=0
-				nft 'add table ip exempt
-					add chain ip exempt out { type route hook output priority -150; }; add rule ip exempt out udp sport 4242 meta mark set 7
-					add chain ip exempt source { type nat hook postrouting priority 100; }; add rule ip exempt source meta mark 7 masquerade'`, b)
+			a.script(peerInOverlay+exemptByMark, b)
 			time.Sleep(routesApply)
-			if !c.broken {
+			a.reach(b, patience)
+		})
+	}
+}
+
+func TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ add, remove string }{
+		"a mark": {exemptByMark, "nft flush chain ip exempt out"},
+		"a rule": {exemptByRule, "ip rule delete pref 9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := shape{onA: peerInOverlay + c.add}.start(t, ours, ours)
+			wantNone := func(during func(), matches ...string) {
+				t.Helper()
+				read := a.countDatagrams(matches...)
+				during()
+				if datagrams, _ := read(); datagrams > 0 {
+					t.Errorf("%d datagrams matched %q", datagrams, matches)
+				}
+				check(t, a.shell("nft delete table ip count"))
+			}
+			wantNone(func() {
+				a.reach(b, patience)
+				running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 8, Rate: 2000, Sizes: []int{1200}})}
+				a.awaitLanes(b)
+				time.Sleep(time.Second / 2)
+				running.finish()
+			}, intoOverlay)
+			a.script(c.remove, b)
+			a.wantExcuse("the overlay's own device")
+			wantNone(func() { answers(t, a.v4(), b.Host.Overlay, time.Second) }, intoOverlay, "oifname eth0 ip daddr 10.0.0.2")
+			a.script(c.add, b)
+			a.reach(b, patience)
+		})
+	}
+}
+
+func TestAMarkFromNftablesOverIPv6(t *testing.T) {
+	t.Parallel()
+	for _, soMark := range []int{0, 7} {
+		t.Run(fmt.Sprint("listen.so_mark=", soMark), func(t *testing.T) {
+			t.Parallel()
+			a, b := linked{a: oneLink, b: oneLink, ipv6: true, settingsA: lab.Settings{"listen.so_mark": soMark}}.start(t)
+			a.script(`ip -6 route add $(ip -6 route show default | cut -d' ' -f1-5) onlink table 7; ip -6 rule add fwmark 7 table 7
+				ip route add `+b.Host.Underlay6().String()+` dev `+lab.TUN+`
+				nft 'add table ip6 exempt; add chain ip6 exempt out { type route hook output priority -150; }; add rule ip6 exempt out udp sport 4242 meta mark set 7'`, b)
+			time.Sleep(routesApply)
+			if soMark != 0 {
 				a.reach(b, patience)
 				return
 			}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -18,14 +19,16 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 	if interfaces == nil {
 		return new(uplink.Set)
 	}
-	return p.judgeLinks(interfaces, cfg)
+	rules, _ := nic.ListRules()
+	return p.judgeLinks(interfaces, rules, cfg)
 }
 
 // judgeLinks also tells the gauge what to measure.
-func (p *parts) judgeLinks(interfaces []uplink.Interface, cfg *config.Config) *uplink.Set {
+func (p *parts) judgeLinks(interfaces []uplink.Interface, rules uplink.Rules, cfg *config.Config) *uplink.Set {
 	p.gauge.SetLinks(uplink.Carriers(interfaces))
 	router := p.edge.router
 	router.Mark, router.Port, router.VRF = cfg.Listen.SoMark, p.edge.listen.Port(), p.edge.ports.Device()
+	router.Listed, router.Try = rules, p.edge.ports.Try
 	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
 }
 
@@ -35,6 +38,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 	var (
 		links      *uplink.Set
 		interfaces []uplink.Interface
+		rules      uplink.Rules
 		failure    error
 	)
 	_ = p.control.call(ctx, func(mono.Time) { // a call fails only once ctx has ended
@@ -62,8 +66,12 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		} else if failure == nil {
 			p.log.Warn("Cannot list the links, and will try again", "error", err)
 		}
-		if failure = err; interfaces != nil {
-			links = p.judgeLinks(interfaces, cfg)
+		latest, rulesErr := nic.ListRules()
+		if rulesErr == nil {
+			rules = latest
+		}
+		if failure = cmp.Or(err, rulesErr); interfaces != nil {
+			links = p.judgeLinks(interfaces, rules, cfg)
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) })
 			p.edge.ports.SetNarrow(links.Narrow())
 		}

@@ -21,7 +21,10 @@ type Router struct {
 	Mark uint32
 	Port uint16
 	// VRF is the index of the device that their sockets are bound to, as by 'ip vrf exec', or 0.
-	VRF    int
+	VRF int
+	// Listed is what ListRules last gave, and Try is udp.Ports.Try.
+	Listed uplink.Rules
+	Try    func(source netip.Addr, to netip.AddrPort) (link int, err error)
 	socket *routeSocket
 }
 
@@ -43,8 +46,21 @@ func OpenRouter() (Router, error) {
 // Close must follow the last look-up.
 func (r Router) Close() error { return unix.Close(r.socket.fd) }
 
+// Rules is that of uplink.Router.
+func (r Router) Rules() uplink.Rules { return r.Listed }
+
 // LookUp is that of uplink.Router.
 func (r Router) LookUp(q uplink.Query) uplink.Route {
+	if q.Trial {
+		link, err := r.Try(q.Source, q.To)
+		if err != nil {
+			return uplink.Route{Unknown: true}
+		}
+		return uplink.Route{Links: []int{link}}
+	}
+	if r.Mark = cmp.Or(q.Mark, r.Mark); q.Pool {
+		r.Port = 0
+	}
 	route := r.lookUp(q)
 	if route.Links != nil || route.Unknown || route.Local || q.To.Addr().Is4() || q.Source.IsValid() || q.Link != 0 {
 		return route

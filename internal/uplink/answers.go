@@ -28,7 +28,7 @@ type answer struct {
 	route Route
 }
 
-func (s *Set) lookUp(q Query) Route {
+func (s *Set) ask(q Query) Route {
 	return remember(s.routes, q, func() Route {
 		route := s.router.LookUp(q)
 		s.answers.mu.Lock()

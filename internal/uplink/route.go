@@ -11,6 +11,7 @@ import (
 // Router answers for the kernel's routing tables and rules. It asks as a UDP datagram from the listen port would.
 type Router interface {
 	LookUp(Query) Route
+	Rules() Rules
 }
 
 // Query is a destination. Source and Link, if set, are the address to send from and the only interface to leave by.
@@ -18,6 +19,12 @@ type Query struct {
 	To     netip.AddrPort
 	Source netip.Addr
 	Link   int
+	// Pool asks as a datagram from another port would.
+	Pool bool
+	// Mark, if set, takes the place of listen.so_mark.
+	Mark uint32
+	// Trial has a real datagram sent. The Route then has only a link: the one that netfilter steered it to, or else the loopback device or 0.
+	Trial bool
 }
 
 // Route is the entry of a routing table that a Query matches.
@@ -30,7 +37,9 @@ type Route struct {
 	Unknown bool
 	// BySource says that IPv6 found it only once it had picked a source, and so has not ranked it against other links' routes.
 	BySource bool
-	Table    uint32
+	// Marked says that datagrams take it only by a mark from netfilter, and would otherwise enter the overlay.
+	Marked bool
+	Table  uint32
 	// Bits is the length of the prefix. Of two entries for one prefix, the kernel takes that with the lower Metric.
 	Bits   int
 	Metric int64
@@ -121,7 +130,7 @@ func (s *Set) MayLoop(route, current underlay.Path) bool {
 // that it came in on, if the routing table allows that, and otherwise as the kernel chooses. Into a tunnel that
 // the call did not come through, it takes the tunnel's address.
 func (s *Set) Answer(from underlay.Path) underlay.Path {
-	if !s.several && !s.unnumbered || !from.Local.IsValid() {
+	if !s.several && !s.unnumbered && !s.rules.SourcePort && s.rules.Marks == nil || !from.Local.IsValid() {
 		from.Link = 0
 		return from
 	}

@@ -22,6 +22,7 @@ type Set struct {
 	offering  []*Link
 	preferred []netip.Prefix
 	router    Router
+	rules     Rules
 	// host is the address that the sockets are bound to.
 	host netip.Addr
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
@@ -34,7 +35,7 @@ type Set struct {
 // New judges a host's interfaces.
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
-		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, host: host.WithZone(""),
+		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
 		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]Route{}, egresses: map[Query]egress{},
 	}
 	addressed := 0

@@ -46,6 +46,8 @@ type table []struct {
 	metric       int64
 }
 
+func (table) Rules() Rules { return Rules{} }
+
 func (t table) LookUp(q Query) Route {
 	for _, r := range t {
 		prefix, ifc := netip.MustParsePrefix(r.prefix), server()[slices.IndexFunc(server(), func(i Interface) bool { return i.Name == r.link })]
