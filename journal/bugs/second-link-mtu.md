@@ -15,6 +15,10 @@
 **Rejected.** Clearing DF on all held datagrams would change what every host with Docker sends, and some gateways drop what they would have to fragment.
 
 **What failed for IPv6.** A socket with `IPV6_MTU` of 1280. The kernel builds the pieces, but sends them as one datagram if that fits the route's MTU (`Ip6FragOKs` stayed 0).
-A socket that is bound to the link would have the report filed rightly, but would also take the arrivals from the sockets that are read. With a source rule for the link, IPv6 works.
+A socket that is bound and connected by the second link, tried with no Laneway code: the report was still filed under the first link, and the socket's MTU stayed 1500.
+`ip6_update_pmtu` looks the route up with the datagram's source and no socket, and the interface is then only a hint. With a source rule for the link, IPv6 works.
+
+**What is left.** Sending the fragments from a raw socket takes `CAP_NET_RAW`, which the unit withholds, and a second socket can reorder a flow. Telling the inner senders "too big" helps
+neither an inner IPv6 packet on a path under 1360 bytes nor a sender that ignores it. Neither was built.
 
 **Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case is expected to fail.
