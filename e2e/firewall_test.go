@@ -74,6 +74,8 @@ type fwBench struct {
 	routes *route.Table
 	peers  []*firewall.Peer
 
+	admitted map[fwEntry]uint64 // the version of the rules under which plain first let each flow pass
+
 	// owed counts, for each device and packet, predictions less arrivals.
 	owed     map[fwOutput]int
 	outcomes map[string]int
@@ -130,6 +132,7 @@ func newFwBench(t *testing.T, binary, peerBinary string) *fwBench {
 	b.cas = id.CAs()
 	b.twin = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
 	b.plain = fwMust(firewall.New(cfg.Firewall, b.own, b.cas))(t)
+	b.admitted = map[fwEntry]uint64{}
 	b.routes = route.New(id.Networks(), cfg.Tun, nil)
 	for _, d := range peers {
 		peer := fwMust(id.VerifyCert(fwMust(pki.ParseCerts(d.Identity.CertPEM))(t)[0], time.Now()))(t)
@@ -261,7 +264,7 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	var verdict firewall.Verdict
 	if b.nebula {
 		verdict = b.nebulaVerdict(dir, *info, b.peers[peer])
-		b.compare(verdict, b.plain.Check(dir, info, b.peers[peer], mono.Now()), info)
+		b.compare(verdict, b.plain.Check(dir, info, b.peers[peer], mono.Now()), dir, info)
 	} else {
 		verdict = b.twin.Check(dir, info, b.peers[peer], mono.Now())
 	}
@@ -274,13 +277,32 @@ func (b *fwBench) judge(dir firewall.Direction, peer int, p []byte, info *packet
 	}
 }
 
-// compare holds our verdict equal to Nebula's, but for whether a rule admits a flow that has an opener. Only reloads and pings make those differ.
-func (b *fwBench) compare(nebulas, ours firewall.Verdict, info *packet.Info) {
+// fwEntry names a flow as conntrack does.
+type fwEntry struct {
+	local, remote netip.AddrPort
+	proto         uint8
+	echoID        uint16
+}
+
+// compare holds our verdict equal to Nebula's, but for a flow that we have admitted before. We may refuse its ping, or after a reload
+// its opener, where Nebula takes the other end for the opener. So after a second reload we may admit a reply that Nebula refuses.
+func (b *fwBench) compare(nebulas, ours firewall.Verdict, dir firewall.Direction, info *packet.Info) {
+	flow := fwEntry{netip.AddrPortFrom(info.SrcAddr(), info.FilterSrcPort), netip.AddrPortFrom(info.DstAddr(), info.FilterDstPort), info.Proto, info.EchoID}
+	if dir == firewall.Inbound {
+		flow.local, flow.remote = flow.remote, flow.local
+	}
+	rules := b.plain.Stats().RulesVersion
+	since, known := b.admitted[flow]
+	if !known && ours == firewall.Allow && !info.LaterFragment {
+		b.admitted[flow] = rules
+	}
 	if nebulas == ours {
 		return
 	}
 	b.outcomes["unlike Nebula"]++
-	if info.LaterFragment || ours != firewall.NoRule && nebulas != firewall.NoRule {
+	stricter := nebulas == firewall.Allow && ours == firewall.NoRule && (info.Query || rules > since)
+	laxer := nebulas == firewall.NoRule && ours == firewall.Allow && rules > since+1
+	if info.LaterFragment || !known || !stricter && !laxer {
 		b.t.Errorf("Nebula says %v, and we say %v, of %+v", nebulas, ours, *info)
 	}
 }

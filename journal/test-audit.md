@@ -138,3 +138,18 @@ The old test's windows heard of an arrival at once, even where the way back took
 The new test's three seeds pass without the mend that came with it. `TestRateBehindAQueueThatHasGoneIsNotACapacity` now fails without it.
 
 A long way back has no test of its own. The last row is the fair one, but there an exchange gains only 28%, and the scheduler asks for 30%. So it would pass or fail by its seed, and it is left out.
+
+## Three allowances, read again
+
+A model that wrote none of these tests tried to narrow each. No seed or generator changed.
+
+| Test | It allowed | Now |
+|---|---|---|
+| `FuzzBlocks` | Anything at all after a `#` among blanks, also where those do not retire a block, and otherwise any result that ended in the last certificate | The exemption is exactly the mark that retires a block. Either way, all that is read must be what the text before gave, with or without the last certificate |
+| The twin "loss has long ended, but for tails" | 8, which is 4 datagrams, as each counts for the host and for the peer | 2. Of 150 seeds, 2 count one datagram again, and none more |
+| `TestFirewallDifferential` | Any difference from Nebula on whether a rule admits a packet, but for later fragments: 249 in a run | Only on a flow that we have admitted before. We may be stricter on its ping or after a reload, and laxer only after two. The adjustments to Nebula's twin stand, as every byte is compared with the real one's |
+
+A first draft let us be laxer only on a flow whose verdicts had already differed. Four packets showed that the openers can part while the verdicts agree.
+
+The reader also changed one fixture, which is yet to be checked by another. The lanes of the doctor's `transfer` now have their rates. Its row with 8% loss at 1 Mbit/s has the steady figure too,
+since [a lane's own no longer counts there](bugs/light-loss-reads-as-heavy.md), and a new row at 10 Mbit/s has the lane's alone.

@@ -2,6 +2,7 @@ package pki_test
 
 import (
 	"crypto/rand"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -83,14 +84,18 @@ func TestADamagedBundleIsRefused(t *testing.T) {
 // FuzzBlocks checks that no text before a certificate makes it vanish in silence, but for a # that retires it.
 func FuzzBlocks(f *testing.F) {
 	a, b, _ := threeCAs(f)
-	for _, seed := range []string{"", a, a[:70], "#", "-----BEGIN", "-----END X-----", "x: y"} {
+	retiring := regexp.MustCompile(`^[ \t\r\x{feff}]*#[#\s]*$`)
+	for _, seed := range []string{"", a, a[:70], "#", a + "#", a + "\f#", a + "#\ufeff", a + "# x", "-----BEGIN", "-----END X-----", "x: y"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, before string) {
 		lead := before[strings.LastIndexByte(before, '\n')+1:]
-		retired := strings.Contains(lead, "#") && strings.Trim(lead, "# \t\r\f\ufeff") == ""
-		if got, err := namesIn(before + b); err == nil && !strings.HasSuffix(got, "b") && !retired {
-			t.Errorf("read %q", got)
+		want, _ := namesIn(before)
+		if !retiring.MatchString(lead) {
+			want += "b"
+		}
+		if got, err := namesIn(before + b); err == nil && got != want {
+			t.Errorf("read %q, want %q", got, want)
 		}
 	})
 }

@@ -33,7 +33,7 @@ var twins = map[string]twin{
 	"the peer's CA is gone, and it must go":  {story: peersCAIsGone(true), want: "carries false, 0 tunnel at the peer"},
 	"the peer is blocklisted":                {story: peerIsBlocklisted, want: "0 delivered, 1 close"},
 	"loss has long ended":                    {story: lossHasEnded(false, 0), want: "none", needsNewState: true},
-	"loss has long ended, but for tails":     {story: lossHasEnded(false, 8), want: "none"},
+	"loss has long ended, but for tails":     {story: lossHasEnded(false, 2), want: "none"},
 	"loss from Nebula has long ended":        {story: lossHasEnded(true, 0), want: "none"},
 	"the listen port was lossy":              {story: listenPortWasLossy, want: "away", needsNewState: true},
 	"paths were dead, and a host is silent":  {story: pathsWereDead, want: "wide", needsNewState: true},
@@ -175,7 +175,7 @@ func peerIsBlocklisted(s scene, change func(*sim.Host)) string {
 }
 
 // lossHasEnded reads the host's counters and the peer's, which an upgrade starts from zero, and the share that is being lost now.
-// A release does not hand over the lost tails, which no report has covered, so a few of those may count again.
+// A release does not hand over the lost tails, which no report has covered, so one may count again, for the host and for the peer.
 func lossHasEnded(nebula bool, tails uint64) func(scene, func(*sim.Host)) string {
 	return func(s scene, change func(*sim.Host)) string {
 		a, b := s.acquainted(nebula)
