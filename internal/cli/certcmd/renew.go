@@ -65,8 +65,9 @@ type renewal struct {
 	issuers  []cert.Certificate
 	blocked  blocklist
 	listed   listedCerts
-	once     blocklist // all that has ever been revoked
-	stuck    error     // about a certificate that only a new CA can prolong
+	once     blocklist                     // all that has ever been revoked
+	earlier  map[string][]cert.Certificate // what is on record, by public key, at a change of CA
+	stuck    error                         // about a certificate that only a new CA can prolong
 	now      time.Time
 	duration time.Duration
 	signed   map[string]cert.Certificate // by the old fingerprint
@@ -87,9 +88,9 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 	}
 	dirs := map[string]bool{}
 	for _, path := range paths {
-		if dir := filepath.Dir(path); !dirs[dir] && o.blocklist != "" {
+		if dir := filepath.Dir(path); !dirs[dir] {
 			dirs[dir] = true
-			if err := r.findRevoked(cmd, dir); err != nil {
+			if err := o.readRecords(cmd, r, dir); err != nil {
 				return err
 			}
 		}
@@ -122,7 +123,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 		return nil, err
 	}
 	r := &renewal{ca: ca, issuers: []cert.Certificate{ca.cert}, now: time.Now(), duration: o.duration, signed: map[string]cert.Certificate{}}
-	r.listed, r.once = listedCerts{}, blocklist{}
+	r.listed, r.once, r.earlier = listedCerts{}, blocklist{}, map[string][]cert.Certificate{}
 	if o.oldCA != "" {
 		old, err := readCerts(cmd, o.oldCA)
 		if err != nil {
@@ -136,18 +137,23 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 	return r, err
 }
 
-// findRevoked learns from a directory's records which certificates the blocklist is aimed at.
-func (r *renewal) findRevoked(cmd *cobra.Command, dir string) error {
-	once, err := readBlocklist(cmd, filepath.Join(dir, revokedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+// readRecords learns from a directory which certificates the blocklist is aimed at, and what each key has had.
+func (o *renewOptions) readRecords(cmd *cobra.Command, r *renewal, dir string) error {
+	if o.blocklist != "" {
+		once, err := readBlocklist(cmd, filepath.Join(dir, revokedFile))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		maps.Copy(r.once, once)
 	}
-	maps.Copy(r.once, once)
-	if len(r.blocked) == 0 {
+	if len(r.blocked) == 0 && o.oldCA == "" {
 		return nil
 	}
 	certs, err := onRecord(dir)
 	r.listed.add(r.blocked.among(certs))
+	for _, c := range certs {
+		r.earlier[string(c.PublicKey())] = append(r.earlier[string(c.PublicKey())], c)
+	}
 	return err
 }
 
@@ -231,15 +237,15 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 		return nil, "was revoked and has expired, and is not renewed: put it back on the blocklist, or take it out of " + revokedFile + " to admit it", nil
 	}
 	// Otherwise whoever supplies the file would choose its addresses and groups.
-	if !slices.ContainsFunc(r.issuers, func(ca cert.Certificate) bool { return old.CheckSignature(ca.PublicKey()) }) {
+	issuer := slices.IndexFunc(r.issuers, func(ca cert.Certificate) bool { return old.CheckSignature(ca.PublicKey()) })
+	if issuer < 0 {
 		return nil, "", errors.New("was not signed by this authority: pass the one that signed it as --old-ca")
 	}
 	if old.Curve() != r.ca.cert.Curve() {
 		return nil, "", fmt.Errorf("has a %s key but the CA is %s: it needs a new key, from 'laneway cert sign'", old.Curve(), r.ca.cert.Curve())
 	}
-	length := old.NotAfter().Sub(old.NotBefore())
 	lifetime := r.duration
-	if lifetime == 0 && r.now.Add(length).Before(r.ca.cert.NotAfter()) {
+	if length := r.chosenLength(old, r.issuers[issuer]); lifetime == 0 && r.now.Add(length).Before(r.ca.cert.NotAfter()) {
 		lifetime = max(length-clockSlack, min(length, clockSlack))
 	}
 	if next = r.signed[id]; next == nil {
@@ -256,11 +262,28 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 	switch {
 	case next.Issuer() != old.Issuer() || next.NotAfter().Unix() != old.NotAfter().Unix():
 		return next, "is renewed until " + until, nil
-	case old.NotAfter().Sub(r.now) < length/2:
+	case old.NotAfter().Sub(r.now) < lengthOf(old)/2:
 		r.stuck = fmt.Errorf("%q already ends with its CA, at %s: make a new one with 'laneway cert ca', and pass this one as --old-ca", old.Name(), until)
 	}
 	return nil, "is unchanged: it already lasts until " + until, nil
 }
+
+// chosenLength returns how long c was meant to last. One that ends with its CA got only the time that was left: it stands
+// for the last of its key's that ended sooner, or else for the CA's whole life.
+func (r *renewal) chosenLength(c, issuer cert.Certificate) time.Duration {
+	endsSooner := func(c cert.Certificate) bool { return issuer.NotAfter().Sub(c.NotAfter()) > time.Second }
+	if endsSooner(c) {
+		return lengthOf(c)
+	}
+	chosen := slices.DeleteFunc(slices.Clone(r.earlier[string(c.PublicKey())]), func(e cert.Certificate) bool { return e.Issuer() != c.Issuer() || !endsSooner(e) })
+	if len(chosen) == 0 {
+		return lengthOf(issuer)
+	}
+	last := slices.MaxFunc(chosen, func(a, b cert.Certificate) int { return a.NotBefore().Compare(b.NotBefore()) })
+	return max(lengthOf(c), lengthOf(last))
+}
+
+func lengthOf(c cert.Certificate) time.Duration { return c.NotAfter().Sub(c.NotBefore()) }
 
 // fingerprintOf cannot fail for a certificate that has been parsed.
 func fingerprintOf(c cert.Certificate) string {
