@@ -1,0 +1,95 @@
+package packaging
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"laneway/internal/knownbug"
+)
+
+// renewFromABackup updates some hosts from before a revocation. The revoked host has not been updated since, so it is not ahead.
+func renewFromABackup(t *testing.T, hosts string) error {
+	b := newBench(t, "")
+	b.must("cp -r . ../backup; . ./fleet.sh; revoke lost && update $(hosts)")
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	const lostIsBehind = `. ./fleet.sh; applied() { [[ $1 == lost ]] || cat ../etc/applied-by-fleet.yml; }; push() { ls "${@:3}" >>../pushed; false; }; `
+	if b.fails(renewed+lostIsBehind+"update "+hosts, "Not updated"); strings.Contains(read(t, b.dir+"/pushed"), "renewed.yml") {
+		return errors.New("the revoked host was sent a certificate that is on no blocklist")
+	}
+	return nil
+}
+
+func TestADirectoryFromABackupSendsNoCertificate(t *testing.T) {
+	t.Parallel()
+	check(t, renewFromABackup(t, "lost render"))
+}
+
+func TestUpdateOfARevokedHostAloneSendsNoCertificate(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "restored-directory-readmits", renewFromABackup(t, "lost"))
+}
+
+func TestASlowUpdateUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(`. ./fleet.sh; echo 'pki:
+  blocklist:
+    - ` + strings.Repeat("ab", 32) + `' >blocklist.yml; mkfifo ../pushing
+		(push() { echo >../pushing; command sleep 3; command cp "${@:3}" "$2"; }; update render) & slow=$!
+		read -t 60 <>../pushing && revoke lost && update render && wait $slow`)
+	if n := b.host().BlocklistEntries; n != 2 {
+		t.Errorf("the host blocks %d certificates of 2", n)
+	}
+}
+
+func TestANewCAKeepsRulesThatNameTheCA(t *testing.T) {
+	t.Parallel()
+	b, rotation := newBench(t, "laneway cert ca --name 'a farm'"), fleetScript(t, "A new CA")
+	const addRule = `. ./fleet.sh; echo "firewall: {inbound: [{proto: tcp, port: 22, ca_sha: $(ask '.[0].fingerprint | ascii_upcase' $ca)}]}" >../etc/$file`
+	b.must(addRule, "ca=ca.crt", "file=old.yml")
+	before := b.host()
+	if b.fails(rotation, "ca_sha", "skip=lost"); b.host().AuthoritiesDigest != before.AuthoritiesDigest {
+		t.Error("the script went on")
+	}
+	b.must(addRule, "ca=next/ca.crt", "file=next.yml")
+	b.must(rotation, "skip=lost")
+	if name := b.must(`. ./fleet.sh; ask '.[0].details.name' ca.crt`); name != "a farm" {
+		t.Errorf("the new CA is named %q", name)
+	}
+}
+
+func TestANewCAKeepsTheOtherCAs(t *testing.T) {
+	t.Parallel()
+	b, rotation := newBench(t, ""), fleetScript(t, "A new CA")
+	b.must(`laneway cert ca --name other --out-crt ../other.pem --out-key ../other.key; . ./fleet.sh; inline ca ca.crt ../other.pem >../etc/site.yml; laneway reload`)
+	before := b.host()
+	if b.fails(rotation, "other-cas.pem", "skip=lost"); b.host().AuthoritiesDigest != before.AuthoritiesDigest || b.must("ls | grep -c trust.yml || :") != "0" {
+		t.Error("the script went on")
+	}
+	b.must("cp ../other.pem other-cas.pem\n"+rotation, "skip=lost")
+	want := b.must(`. ./fleet.sh; cat ca.crt ../other.pem | ask '[.[].fingerprint] | unique[]' - | sha256sum`)
+	if got := b.host().AuthoritiesDigest; got != want[:16] {
+		t.Error("the host does not trust just the new CA and the other")
+	}
+}
+
+func TestUpdateSendsACertificateThatWasSignedAgain(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(`. ./fleet.sh; laneway cert sign --name render --networks 10.42.0.2/16 --groups web --version 1,2 --in-pub render.crt --out-crt - >../new &&
+		mv ../new render.crt && echo 'pki: {initiating_version: 2}' >../etc/version.yml && update render`)
+	if c := b.host().Certificate; len(c.Groups) != 1 || c.Version != 2 {
+		t.Errorf("the daemon runs with %+v", c)
+	}
+}
+
+// OpenSSH says what it makes of each call's options. With no interval, it waits hours for a host that has died.
+func TestUpdateGivesUpOnAHostThatDies(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	out := b.must(`. ./fleet.sh; ssh() { command ssh -F none -G "$@"; }; scp() { ssh "${@:1:$#-2}" render; }; on render true; push render there here`)
+	if n := strings.Count(out, "\nserveraliveinterval 10\n"); n != 2 {
+		t.Errorf("%d calls of 2 would notice", n)
+	}
+}
