@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 // Each of the peer's addresses has its own link, so no other route to the address in use is better.
@@ -37,4 +38,29 @@ func TestNebulaTunnelLeavesABackupLinkThatItBeganOn(t *testing.T) {
 	}
 	awaitLink(known(b.Host.Links[1]), 1)
 	awaitLink(known(b.Host.Links...).With(backup), 0)
+}
+
+func TestNebulaTunnelLeavesABackupLinkThoughTheListenPortsPathIsBad(t *testing.T) {
+	t.Parallel()
+	for name, dropped := range map[string]string{"dead": "", "lossy": "numgen inc mod 3 == 0"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := linked{a: twoLinks, b: oneLink, settingsA: backup, nebula: true}.start(t)
+			running, first := bothWays(a, b, traffic.BulkOptions{}), a.Host.Links[0]
+			a.awaitShare(0, 0.01)
+			check(t, b.shell(fmt.Sprintf("nft 'table ip bad { chain in { type filter hook input priority 0; ip saddr %s udp sport %d %s drop; }; }'",
+				first.Addr(), lab.Port, dropped)))
+			eventually(t, patience, func() error {
+				if a.counter("port_moves") == 0 {
+					return errors.New("the tunnel has not left the bad path")
+				}
+				return nil
+			})
+			check(t, first.Fail(lab.Silent))
+			a.awaitShare(0.9, 1)
+			check(t, first.Restore())
+			a.awaitShare(0, 0.01)
+			running.finish()[0].onceInOrder()
+		})
+	}
 }

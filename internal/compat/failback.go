@@ -10,8 +10,15 @@ import (
 //
 // A test from there makes the peer roam even if nothing can come back. So where probes are answered, the test
 // waits for a clean run of them, the last as long as the data, which a flapping or narrow path does not pass. Only the test's reply moves the tunnel.
+//
+// One bad path is no reason to stay on a backup link, so from there the primary's link is also tried by the ports of the pool.
 type failback struct {
 	primary plane.Path
+	// port is that of this attempt.
+	port int
+	pool path.Pool
+	// narrow is until when the pool is left alone, as the whole link may drop the peer's long datagrams, which no probe shows.
+	narrow mono.Time
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
 	retry    path.Backoff
 	heldDown mono.Time
@@ -21,8 +28,19 @@ type failback struct {
 	proved bool
 }
 
+func (f *failback) on(port int) plane.Path {
+	route := f.primary
+	route.Port = port
+	return route
+}
+
 // left notes that the tunnel is leaving a path.
 func (f *failback) left(p *path.Path, why path.Fault, now mono.Time) {
+	if p.Route == f.on(p.Route.Port) {
+		if f.narrow = 0; why == path.Narrow {
+			f.narrow = now.Add(holdDown)
+		}
+	}
 	if p.Route != f.primary {
 		return
 	}
@@ -35,7 +53,7 @@ func (f *failback) left(p *path.Path, why path.Fault, now mono.Time) {
 
 // found takes an answer on another path than the one in use, and reports whether an attempt was waiting for it.
 func (f *failback) found(p *path.Path, sealed bool) bool {
-	if p.Route != f.primary || f.probes == 0 {
+	if p.Route != f.on(f.port) || f.probes == 0 {
 		return false
 	}
 	f.answers++
@@ -49,10 +67,14 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	if f.primary = v.Cheaper(f.primary); w.current.Route == f.primary {
 		return mono.Never
 	}
-	primary := pr.path(f.primary, w.current)
+	onBackup := v.Cost(w.current.Route) > v.Cost(f.primary)
+	if !onBackup && f.port != 0 { // a failover has overtaken the attempt
+		f.proved, f.port, f.probes, f.answers = false, 0, 0, 0
+	}
+	target := pr.path(f.on(f.port), w.current)
 	if f.proved {
-		f.proved, f.probes, f.answers = false, 0, 0
-		w.move(primary, "", now)
+		f.proved, f.port, f.probes, f.answers = false, 0, 0, 0
+		w.move(target, "", now)
 		return mono.Never
 	}
 	if f.retry.At == 0 {
@@ -67,13 +89,16 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		needed = firstProbes
 	}
 	switch {
-	case f.answers < f.probes || w.searching() || primary.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle:
+	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.port == 0:
+		tryPool := f.port == 0 && onBackup && now >= f.narrow && v.Ports > 1
 		// Probes are cheap, but a test that fails has cost the data a moment.
-		if f.retry.At = now.Add(failbackGap); idle || f.probes > failbackProbes {
+		if f.port, f.retry.At = 0, now.Add(failbackGap); idle || f.probes > failbackProbes {
 			f.retry.Fail(nil, failbackGap, maxBackoff, now)
+		} else if tryPool {
+			f.port, f.retry.At = f.pool.NextPooled(v.Ports), now
 		}
 		f.probes, f.answers = 0, 0
-		primary.Reset()
+		target.Reset()
 	case f.probes < needed && (probesWork || v.AcceptsRecvErrors && f.probes == 0):
 		if v.Budget.Spend(path.Handshake, 1, 0, now) {
 			if !probesWork { // its answer shows that the peer answers probes at all
@@ -84,13 +109,13 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 			if f.probes == needed-1 {
 				size = v.Longest
 			}
-			w.do(pr.probe(primary, size, now))
+			w.do(pr.probe(target, size, now))
 		}
 		f.probes++
-		f.retry.At = now.Add(max(primary.RTT.PTO(), Interval/3))
+		f.retry.At = now.Add(max(target.RTT.PTO(), Interval/3))
 	default:
 		w.do(Action{Kind: Drain})
-		w.do(pr.testElsewhere(primary, now))
+		w.do(pr.testElsewhere(target, now))
 		f.probes, f.answers, f.retry.At = failbackProbes+1, 0, now.Add(RoamBack)
 		w.tests.needed = true
 	}

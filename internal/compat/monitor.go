@@ -27,6 +27,8 @@ type View struct {
 	Ports   int
 	Pairs   func(costly bool) []plane.Path
 	Cheaper func(plane.Path) plane.Path
+	// Cost is that of a route's link.
+	Cost func(plane.Path) int
 	// AcceptsRecvErrors says that the peer's recv_errors are accepted.
 	AcceptsRecvErrors bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.

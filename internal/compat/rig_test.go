@@ -68,7 +68,7 @@ func newRig(rtt time.Duration) *rig {
 	r := &rig{now: mono.Start, rtt: rtt, out: map[int]way{}, back: map[int]way{}, rand: rand.New(rand.NewPCG(1, 1)), asleep: true}
 	r.watch = compat.NewMonitor(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
 	r.view = compat.View{
-		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget),
+		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget), Cost: func(plane.Path) int { return 0 },
 		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p },
 	}
 	r.step = r.timers.New(func(mono.Time) { r.act() })
