@@ -19,7 +19,7 @@ func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
 	if interfaces == nil {
 		return new(uplink.Set)
 	}
-	rules, _ := nic.ListRules()
+	rules, _ := nic.ListRules(p.edge.ports.Numbers())
 	return p.judgeLinks(interfaces, rules, cfg)
 }
 
@@ -66,7 +66,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		} else if failure == nil {
 			p.log.Warn("Cannot list the links, and will try again", "error", err)
 		}
-		latest, rulesErr := nic.ListRules()
+		latest, rulesErr := nic.ListRules(p.edge.ports.Numbers())
 		if rulesErr == nil {
 			rules = latest
 		}

@@ -50,7 +50,7 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 				t.Fatal(err)
 			}
 			router := testRouter(t)
-			if router.Listed, err = ListRules(); err != nil {
+			if router.Listed, err = ListRules(ports.Numbers()); err != nil {
 				t.Fatal(err)
 			}
 			router.Mark, router.Try = 0, ports.Try

@@ -58,9 +58,7 @@ func (r Router) LookUp(q uplink.Query) uplink.Route {
 		}
 		return uplink.Route{Links: []int{link}}
 	}
-	if r.Mark = cmp.Or(q.Mark, r.Mark); q.Pool {
-		r.Port = 0
-	}
+	r.Mark, r.Port = cmp.Or(q.Mark, r.Mark), cmp.Or(q.Port, r.Port)
 	route := r.lookUp(q)
 	if route.Links != nil || route.Unknown || route.Local || q.To.Addr().Is4() || q.Source.IsValid() || q.Link != 0 {
 		return route

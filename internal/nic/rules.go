@@ -11,11 +11,12 @@ import (
 	"laneway/internal/uplink"
 )
 
-// ListRules sums up the routing rules. If a change interrupts the listing, it returns what it has, and an error too.
-func ListRules() (rules uplink.Rules, err error) {
+// ListRules sums up the routing rules for some ports, of which the first is the listen port.
+// If a change interrupts the listing, it returns what it has, and an error too.
+func ListRules(ports []uint16) (rules uplink.Rules, err error) {
 	list, err := netlink.RuleList(netlink.FAMILY_ALL)
+	rules.PoolPorts = toldApart(ports, list)
 	for _, r := range list {
-		rules.SourcePort = rules.SourcePort || r.Sport != nil
 		if r.Family == unix.AF_INET && r.Mark != 0 && len(rules.Marks) < uplink.MaxMarks && !slices.Contains(rules.Marks, r.Mark) {
 			rules.Marks = append(rules.Marks, r.Mark)
 		}
@@ -25,3 +26,19 @@ func ListRules() (rules uplink.Rules, err error) {
 	}
 	return rules, nil
 }
+
+// toldApart returns each port after the first that matches other rules than all those before it.
+func toldApart(ports []uint16, list []netlink.Rule) (apart []uint16) {
+	list = slices.DeleteFunc(slices.Clone(list), func(r netlink.Rule) bool { return r.Sport == nil })
+	for _, port := range ports[1:] {
+		alike := func(other uint16) bool {
+			return !slices.ContainsFunc(list, func(r netlink.Rule) bool { return covers(r.Sport, port) != covers(r.Sport, other) })
+		}
+		if !alike(ports[0]) && !slices.ContainsFunc(apart, alike) {
+			apart = append(apart, port)
+		}
+	}
+	return apart
+}
+
+func covers(r *netlink.RulePortRange, port uint16) bool { return r.Start <= port && port <= r.End }

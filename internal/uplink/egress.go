@@ -61,7 +61,8 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
 	// What keeps the listen port out of the overlay need not hold for the pool.
-	if e.cost != Gone && (sourced.Marked || s.rules.SourcePort && s.entersOverlay(s.ask(Query{To: to, Source: source, Pool: true}))) {
+	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
+	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
 		e.link, e.strays, e.loose = cmp.Or(e.link, hops[0].Index), true, Gone
 	}
 	return *e

@@ -19,8 +19,8 @@ type Query struct {
 	To     netip.AddrPort
 	Source netip.Addr
 	Link   int
-	// Pool asks as a datagram from another port would.
-	Pool bool
+	// Port, if set, takes the place of the listen port.
+	Port uint16
 	// Mark, if set, takes the place of listen.so_mark.
 	Mark uint32
 	// Trial has a real datagram sent. The Route then has only a link: the one that netfilter steered it to, or else the loopback device or 0.
@@ -130,7 +130,7 @@ func (s *Set) MayLoop(route, current underlay.Path) bool {
 // that it came in on, if the routing table allows that, and otherwise as the kernel chooses. Into a tunnel that
 // the call did not come through, it takes the tunnel's address.
 func (s *Set) Answer(from underlay.Path) underlay.Path {
-	if !s.several && !s.unnumbered && !s.rules.SourcePort && s.rules.Marks == nil || !from.Local.IsValid() {
+	if !s.several && !s.unnumbered && s.rules.PoolPorts == nil && s.rules.Marks == nil || !from.Local.IsValid() {
 		from.Link = 0
 		return from
 	}

@@ -9,8 +9,8 @@ import (
 type Rules struct {
 	// Marks has the firewall marks that IPv4 rules name. Netfilter may set one after the kernel's first choice of a route.
 	Marks []uint32
-	// SourcePort says that a rule names one, so that the pool may be routed otherwise than the listen port.
-	SourcePort bool
+	// PoolPorts has one port for each part of the pool that rules for source ports tell from the listen port, and from each other.
+	PoolPorts []uint16
 }
 
 // MaxMarks bounds Rules.Marks.
