@@ -34,17 +34,25 @@ var changes = []string{
 	"rule add pref 20 to P table 1N", "rule add pref 20 to P prohibit", "rule delete pref 20", "rule delete pref 20",
 }
 
+// inIPv6 rewrites the commands and addresses of this file.
+var inIPv6 = strings.NewReplacer("-4", "-6", "0.0.0.0", "::", "203.0.113.", "2001:db8::", "10.", "fd0", ".0.1/24", "::1/64 nodad", ".0.", "::", "/24", "/64", "/32", "/128")
+
 // No event is heard here. A Set is renewed only if the interfaces differ, or if it finds itself stale.
 func TestRandomChangesToTheRoutes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
+			inFamily := strings.NewReplacer().Replace
+			if seed >= 4 {
+				inFamily = inIPv6.Replace
+			}
 			nstest.Enter(t)
 			plugIn(t, 3)
-			ip(t, "address add 10.0.0.1/24 dev eth0; address add 10.1.0.1/24 dev eth1; route add default via 10.0.0.254 metric 9")
+			ip(t, inFamily("address add 10.0.0.1/24 dev eth0; address add 10.1.0.1/24 dev eth1; route add default via 10.0.0.254 metric 9"))
 			const never = 12
-			random, peer, router := rand.New(rand.NewPCG(seed, 0)), netip.MustParseAddrPort("203.0.113.1:4242"), testRouter(t)
+			random, router := rand.New(rand.NewPCG(seed, 0)), testRouter(t)
+			host, peer := netip.MustParseAddr(inFamily("0.0.0.0")), netip.AddrPortFrom(netip.MustParseAddr(inFamily("203.0.113.1")), 4242)
 			var cfg config.Config
 			cfg.Lanes.Links.Never = []string{"eth2"}
 			var kept *uplink.Set
@@ -53,21 +61,21 @@ func TestRandomChangesToTheRoutes(t *testing.T) {
 			for range 200 {
 				change := strings.NewReplacer("N", fmt.Sprint(random.IntN(3)), "M", fmt.Sprint(random.IntN(3)),
 					"P", []string{"default", "203.0.113.0/24"}[random.IntN(2)]).Replace(changes[random.IntN(len(changes))])
-				if exec.Command("ip", strings.Fields(change)...).Run() != nil {
+				if change = inFamily("-4 " + change); exec.Command("ip", strings.Fields(change)...).Run() != nil {
 					continue
 				}
 				interfaces, err := List("")
 				if interfaces == nil {
 					t.Fatal(err)
 				}
-				fresh := uplink.New(interfaces, router, &cfg, netip.IPv4Unspecified())
+				fresh := uplink.New(interfaces, router, &cfg, host)
 				if !reflect.DeepEqual(interfaces, known) || kept.Stale() {
-					kept, known = uplink.New(interfaces, router, &cfg, netip.IPv4Unspecified()), interfaces
+					kept, known = uplink.New(interfaces, router, &cfg, host), interfaces
 				}
 				routes := kept.Routes(peer)
 				fail := func(what string) {
 					t.Fatalf("%s: after %q the ways are %v (%s), with\n%s%s%s", what, change, routes, kept.WhyNot(peer),
-						nstest.Run(t, "ip -4 -brief address"), nstest.Run(t, "ip -4 route show table all type unicast"), nstest.Run(t, "ip rule"))
+						nstest.Run(t, "ip -brief address"), nstest.Run(t, inFamily("ip -4 route show table all type unicast")), nstest.Run(t, inFamily("ip -4 rule")))
 				}
 				if !slices.Equal(routes, fresh.Routes(peer)) {
 					fail("a daemon started now would choose otherwise")
@@ -100,7 +108,7 @@ func TestRandomChangesToTheRoutes(t *testing.T) {
 
 // plainSource returns the address that an ordinary socket would send from.
 func plainSource(to netip.AddrPort) (netip.Addr, error) {
-	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(to))
+	c, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to))
 	if err != nil {
 		return netip.Addr{}, err
 	}
