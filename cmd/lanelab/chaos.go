@@ -42,6 +42,7 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 		Example: `  lanelab chaos
   lanelab chaos --duration 30m --real-clients --record run.json
   lanelab chaos --faults paths --binary ./laneway --nebula ./nebula-1.9.5 --nebula ./nebula-1.11.1
+  lanelab chaos --light --faults waves
   lanelab chaos --check run.json`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
@@ -53,7 +54,8 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 	flags.Float64Var(&f.mbit, "path-mbit", 50, "rate of each of the 8 paths, which also scales the load")
 	flags.StringVar(&f.options.Binary, "binary", "", "`path` of the daemon to test (default built from this tree)")
 	flags.StringArrayVar(&f.options.Nebula, "nebula", nil, "`path` of a Nebula binary; repeat it to mix releases (default the lab's four)")
-	flags.StringSliceVar(&f.faults, "faults", []string{"paths", "hosts", "links", "upgrades"}, "`list` of what happens: paths, hosts, links, upgrades")
+	flags.StringSliceVar(&f.faults, "faults", []string{"paths", "hosts", "links", "upgrades"}, "`list` of what happens: paths or waves, hosts, links, upgrades")
+	flags.BoolVar(&f.options.Light, "light", false, "send only UDP that is light, one-way or mostly idle, through NATs that forget in 15 s")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", 2*time.Millisecond, "of each plain link, before jitter; 0 makes the paths clean")
 	flags.StringVar(&f.options.Logs, "logs", "", "keep the daemons' logs in this `directory`")
 	flags.BoolVar(&f.clients, "real-clients", false, "also run those of curl, rsync and iperf3 that are installed")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"time"
 
 	"laneway/internal/lab/fabric"
 	"laneway/internal/lab/netns"
@@ -25,6 +26,8 @@ var (
 type HostOptions struct {
 	Name string // "host" and its index, if empty
 	NAT  NAT
+	// NATTimeout, if set, is how long the NAT keeps an idle UDP session, in whole seconds.
+	NATTimeout time.Duration
 	// Beside, if set, is a host behind a NAT, whose NAT and public addresses this one shares.
 	Beside *Host
 

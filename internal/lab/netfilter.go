@@ -70,7 +70,12 @@ func (h *Host) hideBehindNAT() error {
 		return err
 	}
 	h.edge = netns.Device{NS: box.ns, Name: "outside"}
+	var timeouts []string
+	if seconds := int(h.options.NATTimeout.Seconds()); seconds > 0 {
+		timeouts = []string{fmt.Sprint("net.netfilter.nf_conntrack_udp_timeout=", seconds), fmt.Sprint("net.netfilter.nf_conntrack_udp_timeout_stream=", seconds)}
+	}
 	return cmp.Or(
+		box.ns.Sysctl(timeouts...),
 		h.hangOnNAT(),
 		// A stray packet that reached the box itself would be remembered, and
 		// would take the public port that the host's own punch is about to need.

@@ -252,7 +252,7 @@ func TestScheduleIsSeededAndLeavesAPath(t *testing.T) {
 				t.Fatalf("%s has a fault of another group", g)
 			}
 		}
-		kinds := map[Kind]bool{}
+		kinds := map[Kind]bool{Schedule(seed, []Group{Waves}, 100*sec, 5, paths)[0].Kind: true}
 		for i, f := range faults {
 			kinds[f.Kind] = true
 			active := slices.DeleteFunc(slices.Clone(faults[:i]), func(g Fault) bool { return g.Host != f.Host || g.end() < f.At })
@@ -264,4 +264,33 @@ func TestScheduleIsSeededAndLeavesAPath(t *testing.T) {
 			t.Fatalf("100 s has only %v", kinds)
 		}
 	})
+}
+
+func TestWavesAddUpToHalfThePaths(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		faults, most := Schedule(rapid.Uint64().Draw(t, "seed"), []Group{Waves}, time.Minute, 5, paths), 0
+		for i, f := range faults {
+			dead := slices.DeleteFunc(slices.Clone(faults[:i]), func(g Fault) bool { return g.end() < f.At })
+			clash := func(g Fault) bool { return g.Path == f.Path || g.At != f.At && f.At-g.At <= failoverLimit }
+			if f.For <= failoverLimit || f.end() > time.Minute || slices.ContainsFunc(dead, clash) {
+				t.Fatalf("%v during %v", f, dead)
+			}
+			most = max(most, len(dead)+1)
+		}
+		if most != paths/2 {
+			t.Fatalf("at most %d paths were dead", most)
+		}
+	})
+}
+
+func TestLossOfASpellCountsFromItsOwnStart(t *testing.T) {
+	for lostAt, held := range map[time.Duration]bool{2 * sec: true, 4 * sec: false} {
+		r := clean()
+		r.Faults = []Fault{{Kind: Wave, At: 10 * sec, For: 20 * sec}}
+		d := &r.Datagrams[0]
+		d.At, d.For, d.Sent, d.LostAt = 20*sec, spell, 120, []traffic.Loss{{At: lostAt, Count: 30}}
+		if v := r.failover(); v.Held() != held {
+			t.Errorf("with loss %v into the spell: %q", lostAt, v.Violations)
+		}
+	}
 }

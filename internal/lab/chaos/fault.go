@@ -36,6 +36,8 @@ const (
 	NoAddress  Kind = "removed address"
 
 	Upgrade Kind = "upgrade"
+
+	Wave Kind = "blackhole in a wave"
 )
 
 // Group is the kinds of fault that a run has or lacks together.
@@ -48,9 +50,10 @@ const (
 	Hosts    Group = "hosts"
 	Links    Group = "links"
 	Upgrades Group = "upgrades"
+	Waves    Group = "waves"
 )
 
-// AllGroups returns every Group.
+// AllGroups returns every Group but Waves, which a run has in place of Paths.
 func AllGroups() []Group { return []Group{Paths, Hosts, Links, Upgrades} }
 
 var kindsOf = map[Group][]Kind{
@@ -58,6 +61,7 @@ var kindsOf = map[Group][]Kind{
 	Hosts:    {Kill, Pause, Partition},
 	Links:    {SilentLink, NoCarrier, NoAddress},
 	Upgrades: {Upgrade},
+	Waves:    {Wave},
 }
 
 func (k Kind) in(g Group) bool { return slices.Contains(kindsOf[g], k) }
@@ -101,6 +105,7 @@ func (f Fault) String() string {
 // Schedule draws the faults of a run, in order of their start. Faults of paths and links
 // outlast the promised 3 s, so that healing cannot pass for failover. Those of paths start
 // more than 3 s apart, so that a stall has one cause, and two may overlap, on different paths.
+// Waves are as far apart, and add up until half the paths are dead. Those then return together, and others soon die.
 // The other faults come one at a time. Every kind is dealt before any is repeated.
 // The first host has no outage, as that of a lighthouse and relay would excuse the waits of other pairs.
 func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths int) []Fault {
@@ -113,6 +118,19 @@ func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths 
 	for at := between(1, 2); slices.Contains(groups, Paths) && at < duration-failoverLimit; at += between(4, 5) {
 		path = (path + 1 + rng.IntN(paths-1)) % paths
 		faults = append(faults, Fault{Kind: draw(), Path: path, At: at, For: min(between(5, 7.5), duration-at)})
+	}
+	for at := between(2, 3); slices.Contains(groups, Waves) && at < duration-failoverLimit; at += between(1, 2) {
+		first := len(faults)
+		for left := rng.Perm(paths)[:paths/2]; len(left) > 0 && at < duration-failoverLimit; at += between(4, 5) {
+			n := 1 + rng.IntN(len(left))
+			for _, path := range left[:n] {
+				faults = append(faults, Fault{Kind: Wave, Path: path, At: at})
+			}
+			left = left[n:]
+		}
+		for i := first; i < len(faults); i++ {
+			faults[i].For = min(at, duration) - faults[i].At
+		}
 	}
 	var kinds []Kind
 	for _, g := range []Group{Hosts, Links, Upgrades} {
@@ -139,9 +157,9 @@ func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths 
 	return faults
 }
 
-func deck(rng *rand.Rand, kinds []Kind) (draw func() Kind) {
+func deck[T any](rng *rand.Rand, kinds []T) (draw func() T) {
 	var left []int
-	return func() Kind {
+	return func() T {
 		if len(left) == 0 {
 			left = rng.Perm(len(kinds))
 		}

@@ -61,6 +61,9 @@ func (r *run) startFleet() error {
 			routings := []lab.Routing{lab.Metrics, lab.SourceRules, lab.ECMP}
 			o.Links, o.Routing = make([]lab.LinkOptions, linksEach), routings[(r.Seed+uint64(i/2))%uint64(len(routings))]
 		}
+		if r.Light {
+			o.NATTimeout = natTimeout
+		}
 		if _, err := r.lab.AddHost(o); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func (f Fault) onPath(ctx context.Context, l *lab.Lab) error {
 	healthy, direction := l.Options.Path, lab.Both
 	bad := healthy
 	switch f.Kind {
-	case Blackhole, Flap:
+	case Blackhole, Flap, Wave:
 		bad.Blackhole = true
 	case Flutter:
 		bad.Blackhole, bad.Delay = true, flutterDelay

@@ -78,7 +78,7 @@ func (r *run) steadyUDP(ctx context.Context, from, to *lab.Host, o traffic.UDPOp
 	if err != nil {
 		return err
 	}
-	d := Datagrams{Pair: Pair{from.Name, to.Name}, At: result.Start.Sub(r.start), FlowResult: result.Flows[0]}
+	d := Datagrams{Pair: Pair{from.Name, to.Name}, At: result.Start.Sub(r.start), For: min(o.Duration, result.Elapsed), FlowResult: result.Flows[0]}
 	r.Locked(func() { r.record.Datagrams = append(r.record.Datagrams, d) })
 	return nil
 }

@@ -62,6 +62,8 @@ func (p Pair) String() string { return p.From + " to " + p.To }
 type Datagrams struct {
 	Pair
 	At time.Duration `json:"at_ns"`
+	// For is 0 if the flow lasted the whole run.
+	For time.Duration `json:"for_ns,omitempty"`
 	traffic.FlowResult
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	// Nebula holds binaries for the Nebula hosts to take in turn. If it is empty, they take the lab's releases.
 	Nebula []string
 	Faults []Group
+	// Light replaces the load with UDP that is light, one-way or mostly idle, and has the NATs soon forget idle sessions.
+	Light bool
 	// NoControl saves the CPU of a second fleet. A wait after an outage may then last a minute.
 	NoControl bool
 	// RoundTrip makes the paths plain links of that length, with jitter and other hosts' traffic.
@@ -53,7 +55,11 @@ func (o Options) validate() error {
 	case o.Hosts < 3 || o.Hosts > 32:
 		return fmt.Errorf("a run needs 3 to 32 hosts, not %d", o.Hosts)
 	case len(o.Faults) == 0 || slices.ContainsFunc(o.Faults, func(g Group) bool { return kindsOf[g] == nil }):
-		return fmt.Errorf("the faults must be some of %s, %s, %s and %s, not %q", Paths, Hosts, Links, Upgrades, o.Faults)
+		return fmt.Errorf("the faults must be some of %s, %s, %s, %s and %s, not %q", Paths, Waves, Hosts, Links, Upgrades, o.Faults)
+	case slices.Contains(o.Faults, Paths) && slices.Contains(o.Faults, Waves):
+		return fmt.Errorf("a run has %s or %s, not both", Paths, Waves)
+	case o.Light && len(o.Clients) > 0:
+		return errors.New("a light load has no real clients")
 	case o.Duration < MinDuration:
 		return fmt.Errorf("a run needs at least %v, not %v", MinDuration, o.Duration)
 	case o.PathRate < 10*lab.Mbit:
@@ -193,7 +199,11 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	load, stopLoad := context.WithTimeout(ctx, r.Duration)
 	defer stopLoad()
-	r.startLoad(load, group)
+	if r.Light {
+		r.startLightLoad(load, group)
+	} else {
+		r.startLoad(load, group)
+	}
 	group.Go(func() error { return r.recordQueues(load) })
 	var oneHost sync.Mutex // a fault that overruns holds up the next
 	for _, f := range Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths) {

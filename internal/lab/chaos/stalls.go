@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -184,6 +185,9 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 			continue
 		}
 		calm := Span{f.At + failoverLimit, f.end()}
+		if d.For != 0 { // it may have met the fault only as it began
+			calm = Span{max(f.At, d.At) + failoverLimit, min(f.end(), d.At+d.For)}
+		}
 		for _, g := range r.Faults {
 			if g.At > f.At || g.end() > f.At && g.Parts(d.Pair) {
 				calm.Last = min(calm.Last, g.At)
@@ -195,7 +199,7 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 				lost += l.Count
 			}
 		}
-		if due := float64(d.Sent) * (calm.Last - calm.First).Seconds() / r.Duration.Seconds(); lost >= degradedCount && float64(lost) > degradedShare*due && !r.knownClear(d.Pair, calm) {
+		if due := float64(d.Sent) * (calm.Last - calm.First).Seconds() / cmp.Or(d.For, r.Duration).Seconds(); lost >= degradedCount && float64(lost) > degradedShare*due && !r.knownClear(d.Pair, calm) {
 			v.violate("%v: UDP still lost %d of about %.0f from %v to %v, during %v", d.Pair, lost, due, round(calm.First), round(calm.Last), f)
 		}
 	}
@@ -214,7 +218,7 @@ func (r *Record) knownClear(p Pair, during Span) bool {
 	}
 	return !slices.ContainsFunc(r.Faults, func(f Fault) bool {
 		both := Span{max(f.At, during.First), min(f.end(), during.Last)}
-		return both.First < both.Last && (f.Kind.in(Links) && (f.Host == p.From || f.Host == p.To) || f.Kind.in(Paths) && f.Kind != Reroute &&
+		return both.First < both.Last && (f.Kind.in(Links) && (f.Host == p.From || f.Host == p.To) || f.Host == "" && f.Kind != Reroute &&
 			slices.ContainsFunc(rides, func(ride Ride) bool { return ride.Path == f.Path && ride.First < both.Last && ride.Last > both.First }))
 	})
 }
