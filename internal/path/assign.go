@@ -58,7 +58,12 @@ func (m *Manager) openPaths() mono.Time {
 			return mono.Never
 		}
 	}
-	if search.Exhausted() && m.now.Sub(max(m.view.Spoke, search.Began)) > maxAssignGap { // until there is data again
+	// A search must not end for want of budget, nor spend on more paths what those that answer are waiting for.
+	if !m.view.Hurry && (search.Exhausted() || search.Rounds > 0 && len(m.answering(1, search.Began)) >= need) &&
+		!m.view.Budget.affords(Handshake, need, m.view.Size, m.now) {
+		return m.now.Add(MaxPTO)
+	}
+	if search.Rounds > wideRounds && m.now.Sub(max(m.view.Spoke, search.Began)) > maxAssignGap { // until there is data again
 		return mono.Never
 	}
 	round, ok := search.Step(m.assignGap(), m.now)

@@ -29,17 +29,20 @@ type Budget struct {
 
 // Spend takes the cost of some probes, each padded to size, and reports whether they may be sent.
 func (b *Budget) Spend(why Priority, probes, size int, now mono.Time) bool {
+	if !b.affords(why, probes, size, now) {
+		return false
+	}
+	b.spent += float64(probes) * cost(size)
+	return true
+}
+
+func (b *Budget) affords(why Priority, probes, size int, now mono.Time) bool {
 	if now > b.filled {
 		income := now.Sub(b.filled).Seconds() * budgetFloor
 		b.refill(income)
 		b.spent, b.filled = max(0, b.spent-income/8), now
 	}
-	total := float64(probes) * cost(size)
-	if budgetDepth-b.spent-total < reserves[why] {
-		return false
-	}
-	b.spent += total
-	return true
+	return budgetDepth-b.spent-float64(probes)*cost(size) >= reserves[why]
 }
 
 // Answered credits the answer to a probe of some size. It pays for a lost one too, but only into the reserves.

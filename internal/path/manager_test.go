@@ -34,6 +34,8 @@ type peer struct {
 	answers []answer
 	passed  mono.Time
 	phase   path.Phase
+	// idle keeps the Manager from knowing of any data that waits for lanes.
+	idle bool
 }
 
 type answer struct {
@@ -132,10 +134,14 @@ func (p *peer) run(d time.Duration) {
 		p.manager.Expire(p.now)
 		for next := p.now; next <= p.now; {
 			var actions []path.Action
-			actions, next = p.manager.Step(path.View{
+			view := path.View{
 				Source: p, Budget: &p.budget, Lanes: p.lanes, Wanted: len(p.lanes) - 1, Hurry: true,
 				Timeout: base.RTT.PTO(), Size: fullSize, Passed: p.passed, Spoke: p.now,
-			}, p.now)
+			}
+			if p.idle {
+				view.Hurry, view.Spoke = false, 0
+			}
+			actions, next = p.manager.Step(view, p.now)
 			if p.act(actions); p.manager.Phase() != p.phase {
 				p.phase = p.manager.Phase()
 				p.say("[%v]", p.phase)

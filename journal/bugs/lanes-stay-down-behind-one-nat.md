@@ -1,13 +1,16 @@
-# Open: some lanes stay down when 900 peers share one NAT
+# Some lanes stayed down when 900 peers were behind a NAT
 
-**Found by** `check-storm --control` with `PEERS=900 WAIT=40`. After 40 s, 165 and 603 of 7,200 lanes were still down. Their base tunnels were up.
+**Found by** a tester (a model): `check-storm --control` with `PEERS=900 WAIT=40`. After 40 s, 165 and 603 of 7,200 lanes were still down. Their base tunnels were up.
 
-**Wrong guess.** None of the hub's own ports gets through a NAT, so we took it that its lost probes used up its budget. The simulation does not bear that out. With 900 peers, each behind a NAT of its own, all lanes were up after:
+**Cause**, traced on 900 real daemons with a hub that printed its searches. The NAT keeps out the probes from the hub's own ports, and they use up its budget. A round that the budget refused still counted,
+and a search with no data behind it rests after 30 s. So it ended with the budget free again and the lanes down: one had sent no probe at all, and others had eight paths that answered and were never validated.
 
-| Case | Seconds |
-|---|---|
-| No loss | 5 |
-| A hub that needs 40 µs for each datagram, and drops what waits 30 ms | 12 at most, as with no NAT |
-| 10% lost on every path | 16 at most |
+**Fix** (`path/assign.go`). A search that no flow waits for takes no round after its wide ones, and does not rest, until the budget can pay for the paths that it needs. Nor does it draw more while enough answer and wait for the budget.
 
-**What is left.** The simulation has no NAT that hosts share, so running out of its ports or sessions is still the likeliest cause. The real case needs 32 idle cores, and was not run again. No test shows it.
+With the hub on one core and the peers on four, 398 lanes were down 5 s after the last base, and the traced searches had ended. With the fix all 7,200 were up 6 s after it. That is one run each.
+The lost probes are still sent, so the lanes come later than with no NAT.
+
+**Wrong guesses.** That the NAT ran out of ports: it held 28,000 sessions, and dropped none. The budget had been suspected first, and was cleared because the simulation does not show the bug.
+It still does not, with 300 peers that are far off or paused.
+
+**Test.** `TestIdleLanesGetPathsOnceTheBudgetAllows` failed before.
