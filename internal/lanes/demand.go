@@ -82,9 +82,16 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	if !k.tunnel.Initiator() && len(k.lanes) > 1 && k.lanes[1].attempt <= g.peer.Closed {
 		k.closeLanes(now)
 	}
+	limit, deserted := k.host.Limit, k.deserted(now)
+	if deserted && len(k.lanes) > 1 { // if the peer returns, a limit of 0 has it close its ends
+		k.closeLanes(now)
+		limit = 0
+	} else if g.refusalUnheard() {
+		limit = 0
+	}
 	want, next := k.want(now)
 	hello := wire.Hello{
-		Want: uint8(want), Lanes: uint8(k.host.Limit), Port: k.host.Ports[0], Version: k.host.Version,
+		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version,
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer,
 	}
 	if g.declare(hello); k.tunnel.Initiator() {
@@ -92,13 +99,16 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed
 		g.declare(hello)
 	}
-	if g.due(k.host.Rand, k.openingTimeout(), now) {
+	if !deserted && g.due(k.host.Rand, k.openingTimeout(), now) {
 		k.retell(g.message(), g.retry.Tries, now, g.askers...)
 	} else if g.askers != nil {
 		k.tell(g.message(), now, g.askers...)
 	}
 	g.askers = nil
-	return min(next, g.deadline(), k.tunnel.RemoveClosedLanes(k.opener.drained, now))
+	if !deserted {
+		next = min(next, g.deadline())
+	}
+	return min(next, k.tunnel.RemoveClosedLanes(k.opener.drained, now))
 }
 
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {

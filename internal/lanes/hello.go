@@ -30,6 +30,9 @@ func (g *greeting) wanted() int { return min(int(max(g.own.Want, g.peer.Want)), 
 // wantHeard reports whether the peer knows that we want lanes, and so will not close them.
 func (g *greeting) wantHeard() bool { return g.own.Want > 0 && g.acked >= g.wantedSince }
 
+// refusalUnheard reports whether we allow no lanes, and the peer has yet to hear so.
+func (g *greeting) refusalUnheard() bool { return g.own.Lanes == 0 && g.acked < g.own.Serial }
+
 // declare states what this host has to say. A change is sent at once.
 func (g *greeting) declare(hello wire.Hello) {
 	if hello.Serial = g.own.Serial; hello.Equal(&g.own) {

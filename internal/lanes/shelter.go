@@ -101,8 +101,7 @@ func (m *Manager) Listening(t *plane.Tunnel) bool {
 	return k != nil && k.listening() && t.Activity().Spoke <= k.failover.sent
 }
 
-// Deserted reports whether such a sender has been silent for so long that it should have closed the lanes.
-func (m *Manager) Deserted(t *plane.Tunnel, now mono.Time) bool {
-	k := m.links[t]
-	return k != nil && len(k.lanes) > 1 && k.listening() && now.Sub(t.Activity().Heard) >= idleClose
+// deserted reports whether such a sender has been silent for so long that it should have closed the lanes.
+func (k *driver) deserted(now mono.Time) bool {
+	return k.listening() && now.Sub(k.tunnel.Activity().Heard) >= idleClose
 }

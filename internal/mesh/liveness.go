@@ -117,8 +117,8 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 	act := t.Activity()
 	heard, spoke := act.Heard != t.liveness.seen.Heard, act.Spoke != t.liveness.seen.Spoke
 	t.liveness.seen = act
-	lanes, lastSpoke := l.lifecycle.lanes, act.Spoke
-	if lanes.Listening(t.Tunnel) {
+	lastSpoke := act.Spoke
+	if l.lifecycle.lanes.Listening(t.Tunnel) {
 		spoke, lastSpoke = false, act.DataSpoke
 	}
 	idle := now.Sub(max(act.Heard, lastSpoke, t.created))
@@ -127,8 +127,7 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 		return
 	}
 	l.schedule(t, now)
-	// Only the peer can close its lanes. Where punches hold a NAT open for it, the tunnel is worth more than they cost.
-	if spoke && !heard || !l.self.cfg.Punchy.Punch && lanes.Deserted(t.Tunnel, now) {
+	if spoke && !heard {
 		l.verify(t, unheard, now)
 	}
 	l.punch(t, spoke, now)

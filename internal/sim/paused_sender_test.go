@@ -1,11 +1,11 @@
 package sim_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // The receiver has nothing to send, so it would never call again, and its punches hold the only way through its NAT.
@@ -22,30 +22,47 @@ func TestReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
 	})
 }
 
-// killSender ends a heavy flow with its sender's death, and reports it if the receiver has lanes a minute later.
-func (s scene) killSender(sender, receiver *sim.Host) error {
-	s.introduce(sender, receiver)
-	s.AddFlow(sender, receiver, 2*ms, 1200)
-	s.run(3 * second)
-	s.want(receiver.LanesUp(sender) > 0, "no lanes opened")
-	sender.Kill()
-	s.run(60 * second)
-	if lanes := receiver.Peer(sender).Lanes; lanes != nil && len(lanes.Lanes) > 1 {
-		return errors.New("the lanes remain")
-	}
-	return nil
-}
-
 func TestLanesOfAKilledSenderEnd(t *testing.T) {
-	withPair(t, false, func(s scene, sender, receiver *sim.Host) {
-		err := s.killSender(sender, receiver)
-		s.want(err == nil, "%v", err)
-	})
+	for _, punch := range []bool{false, true} {
+		t.Run(fmt.Sprint("punch=", punch), func(t *testing.T) {
+			withPair(t, false, func(s scene, sender, receiver *sim.Host) {
+				receiver.Config.Punchy.Punch = punch
+				s.introduce(sender, receiver)
+				s.AddFlow(sender, receiver, 2*ms, 1200)
+				s.run(3 * second)
+				s.want(receiver.LanesUp(sender) > 0, "no lanes opened")
+				sender.Kill()
+				s.run(35 * second)
+				s.want(receiver.PlaneStats().Indexes <= 1, "%d indexes remain", receiver.PlaneStats().Indexes)
+				heard := s.heard(sender)
+				s.run(25 * second)
+				s.want(receiver.LanesUp(sender) == 0 && heard[wire.TypeLaneControl] == 0, "%d lanes are up, and the receiver sent %v", receiver.LanesUp(sender), heard)
+			})
+		})
+	}
 }
 
-func TestLanesOfAKilledSenderEndAtAHostThatPunches(t *testing.T) {
-	withPair(t, false, func(s scene, sender, receiver *sim.Host) {
-		receiver.Config.Punchy.Punch = true
-		knownbug.Always(s, "receiver-drops-a-paused-sender", s.killSender(sender, receiver))
-	})
+// The sender still has the lanes that the receiver has closed, and must be told.
+func TestSenderThatWasOnlyPausedGetsItsLanesBack(t *testing.T) {
+	for _, senderCalls := range []bool{false, true} {
+		t.Run(fmt.Sprint("sender calls=", senderCalls), func(t *testing.T) {
+			withPair(t, false, func(s scene, sender, receiver *sim.Host) {
+				if senderCalls {
+					s.introduce(sender, receiver)
+				} else {
+					s.introduce(receiver, sender)
+				}
+				flows := []*sim.Flow{s.AddFlow(sender, receiver, 2*ms, 1200)}
+				s.run(3 * second)
+				const pause = 50 * second
+				sender.Pause(pause)
+				s.run(pause - second)
+				s.want(receiver.LanesUp(sender) == 0, "the lanes remain")
+				s.run(4 * second)
+				s.stallsAtMost(pause+second, flows)
+				s.want(sender.LanesUp(receiver) == 8 && handshakes(sender, receiver) == 1, "%d lanes after %d handshakes", sender.LanesUp(receiver), handshakes(sender, receiver))
+				s.check(sim.Agree(sender, receiver))
+			})
+		})
+	}
 }

@@ -10,8 +10,12 @@ has no reason to. Its punches ended with the tunnel, and the NAT forgot the only
 **Fix.** A search that began with no data outstanding opens paths and gives up, and does not make the tunnel suspect (`listening` in `lanes/shelter.go`). The periodic check, which tests a tunnel that has spoken and not been answered, passes over those probes too.
 Data or any other message that leaves afterwards counts as before.
 
-**Cost.** That removal was also what ended the lanes of a killed sender (`lanes-dead-sender-keeps-lanes-open`). So a tunnel with open lanes is still tested, but after 30 s of silence, and only without `punchy.punch`.
-A host that punches keeps such lanes, idle, until it next sends or the peer returns. Closing them alone was considered and not tried: a responder has no message that says so, and a sender that was only paused would go on using them.
+**A second fix.** That removal was also what ended the lanes of a killed sender (`lanes-dead-sender-keeps-lanes-open`). At first a tunnel with lanes was still removed, after 30 s and only without `punchy.punch`.
+So a host that punched kept such lanes, and one that did not never got a heavy stream back after a NAT's outage of 50 s, as another tester (a model) found: `vnet-heavy-stream-into-restarted-nat`.
 
-**Tests.** `TestReceiverKeepsTheTunnelOfAPausedSender` failed before. `TestLanesOfAKilledSenderEnd` holds the earlier fix, and `TestLanesOfAKilledSenderEndAtAHostThatPunches` shows what is left.
-The script passes as it is, and with `--cut`, `--lighthouse` and `--no-nat --pause 14`.
+Now the receiver closes only the lanes, after 30 s of silence, and keeps the tunnel. We had thought that a responder has no message for that, but a Hello that allows no lanes does it.
+It is sent only once the peer is heard again, and the usual limit follows its acknowledgement.
+
+**Cost.** A sender that wakes after over 30 s loses what it sends on its lanes until it has that Hello.
+
+**Tests.** `TestReceiverKeepsTheTunnelOfAPausedSender` failed before the first fix. `TestLanesOfAKilledSenderEnd`, `TestSenderThatWasOnlyPausedGetsItsLanesBack` and `TestHeavyStreamIntoARestartedNATResumesWithNoPunches` failed before the second.
