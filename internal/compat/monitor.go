@@ -220,6 +220,7 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 			if (now.Sub(left)-w.lastCopy).Abs() < w.lastCopy/4+suspectGap && w.lastCopy != 0 {
 				w.manager.Busy = 0
 			}
+			w.manager.Replied(now.Sub(left), now)
 			w.proven, w.lastCopy = max(w.proven, left), 0
 		}
 		w.replied, t.heard, t.silent = true, now, false

@@ -187,6 +187,11 @@ func (m *Manager) Waited(d time.Duration, now mono.Time) {
 	m.Busy = now.Add(min(busyRatio*d, MaxQueue))
 }
 
+// Replied notes how long the peer has just taken over something that waits in one queue with its handshakes. It is busy for no longer than that suggests.
+func (m *Manager) Replied(d time.Duration, now mono.Time) {
+	m.Busy = min(m.Busy, now.Add(busyRatio*d))
+}
+
 // Phase returns that of the last Step.
 func (m *Manager) Phase() Phase { return m.phase }
 

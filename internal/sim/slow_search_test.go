@@ -13,14 +13,32 @@ import (
 	"laneway/internal/wire"
 )
 
-// A Nebula that kept a handshake waiting is taken to be busy, and is tried on a port or two every 700 ms.
+// meetSlowNebula returns a flow whose tunnel has just been made, after a handshake of 1.3 s.
+func (s scene) meetSlowNebula(ours, nebula *sim.Host) *sim.Flow {
+	nebula.JobTime = 1300 * ms
+	s.startAll()
+	flow := s.AddFlow(ours, nebula, 40*ms, 100)
+	_, met := s.Until(promise, ms/10, func() bool { return ours.Peer(nebula).Peer != nil })
+	s.want(met, "there is no tunnel")
+	flow.Stall()
+	return flow
+}
+
+// A test that is answered at once shows that the crowd has gone.
 func TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		nebula.JobTime = 1300 * ms
-		s.startAll()
-		flow := s.AddFlow(ours, nebula, 40*ms, 100)
-		s.resume(promise, []*sim.Flow{flow})
-		flow.Stall()
+		flow := s.meetSlowNebula(ours, nebula)
+		s.run(10 * ms)
+		s.killPaths(ours, nebula, 4)
+		s.run(2 * promise)
+		s.stallsAtMost(promise/2, []*sim.Flow{flow})
+	})
+}
+
+// Until then the Nebula is taken to be busy, and is tried on a port or two every 700 ms.
+func TestPathsThatDieBeforeASlowNebulaAnswersATestAreLeft(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		flow := s.meetSlowNebula(ours, nebula)
 		s.killAllButOne(ours, nebula)
 		s.run(2 * promise)
 		knownbug.Sometimes(s, "slow-handshake-slows-failover", overdue(flow))

@@ -17,7 +17,14 @@
 
 **Test.** `TestPathsThatDieJustAfterASlowHandshakeAreLeft`.
 
-**What is left.** That 1 of 300, which is what any search misses. Toward Nebula the rule is unchanged: its searches are three times as wide, and a slow Nebula hub already hears too much.
+**Toward Nebula** the same rule gained nothing, as its tests are also 700 ms apart while it is busy. But a test waits in one queue with Nebula's handshakes, so each reply now cuts the busy time to four times its own round trip.
 
-Toward Nebula, after a handshake of 1.3 s and with 25 datagrams a second, 1, 14 and 36 of 40 seeds took over 3 s with one, four and seven paths dead. No fix was tried there.
-`TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft` shows it, as an expected failure.
+| Of 40 seeds, after a handshake of 1.3 s | Before | After |
+|---|---|---|
+| Four paths dead, stalled for over 1.5 s | 37 | 0 |
+| Seven dead, over 3 s | 35 | 2 |
+
+A slow simulated hub hears 1,270 tests from 300 callers, where it heard 940, and they meet as soon. `TestPathsThatDieJustAfterNebulasSlowHandshakeAreLeft` holds the first row.
+
+**What is left.** Paths that die before Nebula has answered a test promptly. With seven dead from the handshake's end, 33 seeds of 40 take over 3 s. Nothing then tells them from a hub that is still busy.
+`TestPathsThatDieBeforeASlowNebulaAnswersATestAreLeft` shows it, as an expected failure.
