@@ -128,6 +128,9 @@ func (k *driver) view(now mono.Time) path.View {
 
 // Draw implements path.Source.
 func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
+	if k.manager.Failover().Rounds > 1 {
+		k.paths.readmitPrimary()
+	}
 	f, guess, pairs, tried := &k.failover, &k.base().RTT, k.openPairs(now), k.manager.Tried()
 	switch need {
 	case path.Replace, path.Explore:

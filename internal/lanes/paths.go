@@ -171,6 +171,13 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 	ps.ownOffer = links.Offer(theirs)
 }
 
+// readmitPrimary makes the primary path's pair the last resort, if its address has left the peer's offer. A host does not offer all that work.
+func (ps *pathSet) readmitPrimary() {
+	if pr := ps.pairs[0]; pr.theirCost == uplink.Gone && !pr.offered {
+		pr.theirCost = uplink.Gone - 1
+	}
+}
+
 // behindPrimary reports whether an offered address is taken to be the primary path, before a
 // NAT: the peer has no other of that family, and has not said that the primary path costs more.
 func (ps *pathSet) behindPrimary(a wire.Address) bool {
