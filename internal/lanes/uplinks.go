@@ -128,6 +128,10 @@ func (k *driver) retryPairs(now mono.Time) {
 		}
 		pr.tried = now
 		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return true })
+		if primary := ps.get(ps.primary, &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
+			primary.Reset()
+			pr.trials = append(pr.trials, primary)
+		}
 		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {
 			for _, p := range pr.trials {
 				k.probe(p, wire.Probe{}, 0, now)
