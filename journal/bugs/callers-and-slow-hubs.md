@@ -10,7 +10,7 @@
 
 Even so, 300 simulated callers send a slow Nebula hub 3,476 handshake messages, where simulated Nebulas send 2,116. Both crowds have met after 4.6 s.
 
-**Why it is open.** Any change to the number of copies makes one of the two worse, and Nebula gives no sign that it is busy. No new fix was tried.
+**Why it is open.** Any change to the number of copies makes one of the two worse, and Nebula gives no sign that it is busy. Four more ports at each retry cut the last column from 32 to 21, and raised the messages to 5,102. One at every other retry gave 39 and 2,856.
 The live tunnel that real storms lost, twice in about 20, was not looked for. `TestSiteRestart` requires that none is, and passes.
 
 **Tests.** `TestCalmFirstContactPassesDeadPaths` and `TestSlowNebulaHubHearsNoMoreFromUsThanFromNebulas`, expected failures.

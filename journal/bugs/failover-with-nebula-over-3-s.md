@@ -7,4 +7,6 @@
 | Nebula speaks first on an idle tunnel whose path has died | It has one port and one address for us, and asks no lighthouse until it gives the tunnel up. We hear nothing, so only a test of every idle tunnel every 2 s could help. That would keep either end from dropping it as inactive | `TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle` |
 | Light traffic meets seven dead paths of eight | A silent peer with little traffic is tried on 9 ports in 1.4 s, to spare a slow hub. Where each direction hashes apart one port in 64 works, and 88 runs of 100 outlast 3 s | `TestLightTrafficToNebulaFindsTheLastPath` |
 
-A wider search for the second was not built. A slow Nebula hub already hears several times as much from Laneway callers as from Nebulas.
+The wide search was tried for the second, and cut the misses from 35 to 2 of 40. But a paused hub then hears 142 datagrams from each caller, not 31, and an overflowing one 53,000 probes, not 12,000. It was not kept.
+
+`lanelab chaos --light --faults waves` met stalls of 3.5 and 6 s in 2 runs of 12, both from a Nebula to a host behind a NAT. The longer began as Nebula spoke first. The other was not traced.

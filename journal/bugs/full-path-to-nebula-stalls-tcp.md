@@ -13,4 +13,7 @@
 **What it shows.** TCP's super-packets are not the main cause, as the loss is the same without them. The stalls are TCP's own back-off, at a queue that drops a fifth of all packets, and four lost retries in a row pass 3 s.
 Why the queue drops three times as much as behind Nebula was not found. Laneway still joins datagrams into one send with the device's offloads off, and that was not varied.
 
-**No fix was tried,** and no test shows it. [Stalls with Nebula](../stock-stalls.md) has the earlier attempts.
+**In the simulation** the sender was made to act as a Nebula, which did not help. With 64 transfers beside UDP, the longest stall was 14 to 19 s from Laneway and 13 to 20 s so. With 32 and a deeper queue only the Nebula passed 3 s.
+[Stalls with Nebula](../stock-stalls.md) has the earlier attempts.
+
+**Test.** `TestTransfersOnAFullPathToNebulaDoNotStall`, an expected failure. It shows the stalls, but not the real daemon's higher loss.

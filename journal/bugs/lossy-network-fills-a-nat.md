@@ -7,7 +7,16 @@
 **Cause**, traced in the simulation. Sooner or later the path is judged to have failed. A lossy path is left only for one that answers 37 probes in a row, which few do here, so the search lasts.
 After 0.6 s `openForSearch` asks the peer to open 48 ports, twice, and it opens two sessions for each.
 
-**Not tried.** The tester's idea is to keep to the session limit unless the path is silent. But the search cannot tell a network where all paths lose from one where most do, except by trying many.
-With 7 of 8 lossy, 22 paths miss the good one in 1 search of 19. That would trade a failover for sessions that expire by themselves. Asking in smaller steps, and stopping while all that answer lose alike, might spare both.
+**Tried**, in the simulation: a search for a path that is only lossy keeps to the session limit, and asks for fewer ports. The last column has seven paths of eight lose 30%.
+
+| It asks until this many paths answer | Runs with over 40 sessions | Streams still on a lossy path after 6 and 12 s |
+|---|---|---|
+| All, as now | 92% | 32%, 14% |
+| 1 | 0% | 65%, 53% |
+| 8 | 3% | 46%, 28% |
+| 8, or all once the paths tried lose over 15% | 11% | 41%, 17% |
+| 16, likewise | 19% | 40%, 13% |
+
+None was kept. Each slows a failover, to save sessions that expire by themselves.
 
 **Test.** `TestLightStreamOnLossyPathsTakesFewNATSessions`, marked as a known bug.

@@ -10,7 +10,12 @@ A relayed pair behind two such NATs needs both hops. Under a steady stream, with
 
 **Tried.** Three causes of wasted probes are mended. The rest is arithmetic: all 128 ports would still miss one time in seven.
 
-**Not built.** A wider search. A paused server looks the same, and 900 clients behind one NAT would then take 115,000 sessions to one address and port, more than it has.
+| Wider searches, in the simulation | Over 3 s, of 80 | Why it was not kept |
+|---|---|---|
+| None | 37 | |
+| 126 ports whenever a stream stops | 11 | A server that pauses for 4 s costs each client 118 sessions and 129 datagrams, against 43 and 54. For 900 clients behind one NAT, that is more ports than it has |
+| The same, only once a lighthouse that still works has said that the server seeks us | 11 | A pause costs no more. But by reading, a cut between two sites that both reach the lighthouse would cost as much |
+
 Probes that name the client's other ports would help only where the NAT keeps ports, and change the protocol.
 
 **Test.** `TestLightStreamIntoANATFindsTheLastPath`, an expected failure.

@@ -5,7 +5,7 @@ If the lighthouse is the relay, an idle host then waits for its own next report 
 
 | Case | Why | What would mend it |
 |---|---|---|
-| The pair is idle, the host outside speaks first, and there is no lighthouse, or its path into the NAT is dead too | Nothing reaches the host inside, which alone can open a path. It ends when that host sends | Spare sessions kept open by every idle pair, or a probe every 2 s. Neither was built: an idle tunnel costs no sealed packet, and one session |
+| The pair is idle, the host outside speaks first, and there is no lighthouse, or its path into the NAT is dead too | Nothing reaches the host inside, which alone can open a path. It ends when that host sends | A probe every 2 s on every idle tunnel. It was tried, and passed 6 runs of 6. But idle tunnels then send sealed packets and are no longer dropped as inactive, and two tests of that failed |
 | Both hosts are behind NATs, and their one path is dead both ways | A new path needs each to send to a port of the other's, and a lighthouse names only one. With one direction alive a Punch does it | Naming some pool ports ahead of time. It changes the protocol, and was not tried |
 
 **Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestTwoNATsLeaveAPathThatIsDeadBothWays`, expected failures.

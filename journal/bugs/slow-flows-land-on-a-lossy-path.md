@@ -16,3 +16,5 @@
 | That, and a quick proof in place of the excuse for a base that drops packets | 3 of 120, now all of the base and its relay frames. They were not traced | No |
 
 Neither differs from 3 of 60 by more than chance, and both slow every move by choice.
+
+**Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.

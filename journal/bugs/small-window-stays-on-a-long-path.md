@@ -4,6 +4,8 @@
 
 **How it shows.** Two transfers with windows of 200 and 90 packets fill 1.56 of two paths, where changing places would fill both. Nothing is lost or stalled.
 
-**Cause.** The exchange gains 28%, and the scheduler asks for 30%. No fix was tried: it is a matter of speed, and a lower bar means more moves.
+**Cause.** The exchange gains 28%, and the scheduler asks for 30%.
+
+**Tried.** With a bar of 15% for exchanges, all three seeds fill both paths. It was not kept: a lower bar means more moves, and what those cost real TCP was not measured.
 
 **Test.** `TestSmallWindowGetsTheShortPathWithALongWayBack` in `internal/lanes`, an expected failure. All three seeds showed it, one of them as 1.77 paths after three moves.

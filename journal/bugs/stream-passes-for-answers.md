@@ -6,7 +6,9 @@
 
 **Cause.** Data that closely follows ours stands in for a test, up to 20 times in a row (`maxStandIns`), so that a ping costs no tests. A stream that keeps step does not stop when ours is lost. The slower the streams, the longer that lasts.
 
-**Why it is open.** No fix was built. A limit of 2 s would cure it, but would add a test to every other ping of every light tunnel, and slow Nebula hubs [already hear too much](callers-and-slow-hubs.md).
-`TestPingsToANebulaPeerCostLittleMoreThanThemselves` allows a ping a second a tenth more, and the two cannot both hold: until our direction dies, such a stream looks exactly like a ping.
+**Tried.** Letting data stand in only within 1.5 s of a test cures it, on 10 seeds of 10. But 100 pings then take 300 datagrams, where `TestPingsToANebulaPeerCostLittleMoreThanThemselves` allows 220.
+An overloaded hub also hears up to 12,700 probes beside 10,000 pings, not 11,900, which fails `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` on two seeds of three.
+
+**Why it is open.** Until our direction dies, such a stream looks exactly like a ping, and slow Nebula hubs [already hear too much](callers-and-slow-hubs.md).
 
 **Test.** `TestStreamFromNebulaIsNoAnswerToOurs`, an expected failure.

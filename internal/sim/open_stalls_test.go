@@ -1,0 +1,101 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+	"laneway/internal/sim/tcp"
+)
+
+// tcpOverdue is overdue for the worst of some transfers.
+func tcpOverdue(transfers ...*sim.Transfer) error {
+	var worst time.Duration
+	for _, tr := range transfers {
+		worst = max(worst, tr.Stall())
+	}
+	if worst > promise {
+		return fmt.Errorf("a transfer stalled for %v", worst)
+	}
+	return nil
+}
+
+// The outage ends just after TCP's fifth retry, and the sixth is 6 s away.
+func TestTransferFromNebulaResumesInTimeAfterAnOutage(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
+		s.startAll()
+		tr := s.AddTransfer(nebula, ours, sim.TransferOptions{})
+		s.run(2 * second)
+		s.check(tcpOverdue(tr))
+		s.Net.Tap = func(sim.Datagram) bool { return false }
+		s.run(7 * second)
+		s.Net.Tap = nil
+		tr.Stall()
+		s.run(3 * promise)
+		knownbug.Always(s, "slow-after-an-outage", tcpOverdue(tr))
+		tr.Sender.Close()
+		s.finish(promise, tr)
+	})
+}
+
+// UDP takes two thirds of the tunnel's one path, and BBR does not yield to the loss. No path fails.
+func TestTransfersOnAFullPathToNebulaDoNotStall(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.Net.SetAll(sim.Link{Rate: 30e6, Delay: ms, Queue: 20 * ms})
+		s.introduce(ours, nebula)
+		var transfers []*sim.Transfer
+		for range 64 {
+			transfers = append(transfers, s.AddTransfer(ours, nebula, sim.TransferOptions{Algorithm: tcp.BBR}))
+		}
+		s.AddFlow(ours, nebula, ms/2, 1200)
+		s.run(20 * second)
+		knownbug.Always(s, "full-path-to-nebula-stalls-tcp", tcpOverdue(transfers...))
+	})
+}
+
+// A light stream gives little evidence, and one move in eight leaves the way back on the same path.
+func TestStreamFromNebulaLeavesEachLossyPathInTime(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.introduce(ours, nebula)
+		flow := s.AddFlow(nebula, ours, 200*ms, 200)
+		var symptom error
+		for range 10 {
+			s.run(10 * second)
+			lossy := flow.Link
+			s.Net.Links[lossy].Loss = 0.3
+			if s.run(promise); flow.Link == lossy {
+				symptom = fmt.Errorf("at %v the stream had been on a lossy path for %v", s.Elapsed(), promise)
+			}
+			s.Net.Links[lossy].Loss = 0
+		}
+		s.check(overdue(flow))
+		knownbug.Sometimes(s, "nebula-stays-on-a-degraded-path", symptom)
+	})
+}
+
+// A flow lands on a path if it sends there after a second of keeping off it. Two of the first eight seeds showed it.
+func TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 5)
+	f := newBusyFleet(s)
+	s.run(3 * second)
+	var symptom error
+	for link := 0; link < len(s.Net.Links) && symptom == nil; link++ {
+		s.Net.Links[link].Loss = 0.3
+		before := f.lastOn(link, second)
+		for seconds := 1; seconds < 4; seconds++ {
+			after := f.lastOn(link, second)
+			for i := range after {
+				if before[i] == 0 && after[i] > 0 {
+					symptom = fmt.Errorf("a flow took a path that had been lossy for over %d s", seconds)
+				}
+			}
+			before = after
+		}
+		s.Net.Links[link] = f.healthy
+	}
+	knownbug.Sometimes(t, "slow-flows-land-on-a-lossy-path", symptom)
+}
