@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -81,6 +80,28 @@ func TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts(t *testing.T) {
 	}
 }
 
+func TestATunnelWithNebulaFailsOverUnderARuleForTheListenPort(t *testing.T) {
+	t.Parallel()
+	a, b := shape{onA: peerInOverlay + exemptByRule + "; ip route delete default"}.start(t, ours, binaries.Latest)
+	a.reach(b, patience)
+	check(t, b.shell("nft 'table ip dead { chain in { type filter hook input priority 0; udp sport 4242 drop; }; }'"))
+	knownbug.Always(t, "held-pool-takes-another-gateway", a.unanswered(b, failoverLimit))
+}
+
+func TestAMarkFromNftablesThatNamesTheOverlaysDevice(t *testing.T) {
+	t.Parallel()
+	a, b := shape{onA: peerInOverlay + "nft add rule ip exempt out oifname " + lab.TUN + " udp sport 4242 meta mark set 7"}.start(t, ours, ours)
+	knownbug.Always(t, "mark-from-nftables", a.unanswered(b, time.Second))
+}
+
+// unanswered is the symptom of a peer that answers no ping in time.
+func (n node) unanswered(other node, limit time.Duration) error {
+	if answers(n.t, n.v4(), other.Host.Overlay, limit) {
+		return nil
+	}
+	return fmt.Errorf("no answer in %v", limit)
+}
+
 func TestAMarkFromNftablesOverIPv6(t *testing.T) {
 	t.Parallel()
 	for _, soMark := range []int{0, 7} {
@@ -95,11 +116,7 @@ func TestAMarkFromNftablesOverIPv6(t *testing.T) {
 				a.reach(b, patience)
 				return
 			}
-			var symptom error
-			if !answers(t, a.v4(), b.Host.Overlay, time.Second) {
-				symptom = errors.New("there is no tunnel")
-			}
-			knownbug.Always(t, "mark-from-nftables", symptom)
+			knownbug.Always(t, "mark-from-nftables", a.unanswered(b, time.Second))
 		})
 	}
 }

@@ -124,7 +124,7 @@ func layCable(t *testing.T, a, b lab.Machine) {
 }
 
 // answers reports whether a ping is answered within limit.
-func answers(t *testing.T, from traffic.Endpoint, to netip.Addr, limit time.Duration) bool {
+func answers(t testing.TB, from traffic.Endpoint, to netip.Addr, limit time.Duration) bool {
 	t.Helper()
 	const interval = 20 * time.Millisecond
 	p, err := traffic.Ping(t.Context(), from, to, traffic.PingOptions{UntilReply: true, Interval: interval, Count: int(limit / interval), Wait: 10 * interval})

@@ -198,12 +198,29 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 			route.Links = append(route.Links, int(value))
 		case unix.RTA_MULTIPATH:
 			for hops := a.Value; len(hops) >= unix.SizeofRtNexthop; {
+				end := min(max(int(order.Uint16(hops)), unix.SizeofRtNexthop), len(hops))
 				if hops[2]&unix.RTNH_F_DEAD == 0 {
 					route.Links = append(route.Links, int(order.Uint32(hops[4:])))
+					nested, _ := nl.ParseRouteAttr(hops[unix.SizeofRtNexthop : end&^3])
+					for _, a := range nested {
+						route.Gateways = appendGateway(route.Gateways, a)
+					}
 				}
-				hops = hops[min(max(int(order.Uint16(hops)), unix.SizeofRtNexthop), len(hops)):]
+				hops = hops[end:]
 			}
+		default:
+			route.Gateways = appendGateway(route.Gateways, a)
 		}
 	}
 	return route, nil
+}
+
+func appendGateway(gateways []netip.Addr, a syscall.NetlinkRouteAttr) []netip.Addr {
+	switch a.Attr.Type {
+	case unix.RTA_GATEWAY:
+		return append(gateways, toAddr(a.Value))
+	case unix.RTA_VIA: // which begins with its family
+		return append(gateways, toAddr(a.Value[min(2, len(a.Value)):]))
+	}
+	return gateways
 }

@@ -16,6 +16,8 @@ type egress struct {
 	// strays says that datagrams which are not held may take another link. loose is the cost of the worst that they may take.
 	strays bool
 	loose  int
+	// poolLoops says that the pool's datagrams enter the overlay unless they are held, and listenOnly that even then they miss the listen port's gateways.
+	poolLoops, listenOnly bool
 	// foreign says that the route is into a tunnel, which drops other sources than its own unless they were called through it.
 	foreign bool
 	// unknown says that the kernel could not be asked.
@@ -63,7 +65,15 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	// What keeps the listen port out of the overlay need not hold for the pool.
 	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
 	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
-		e.link, e.strays, e.loose = cmp.Or(e.link, hops[0].Index), true, Gone
+		e.link, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), true, true
+		// A datagram that is held takes whatever route its port has by that link.
+		astray := func(port uint16) bool {
+			held := s.ask(Query{To: to, Source: source, Link: e.link, Port: port})
+			return !held.Unknown && !held.within(sourced)
+		}
+		if e.listenOnly = slices.ContainsFunc(s.rules.PoolPorts, astray); sourced.Marked {
+			e.loose, e.listenOnly = Gone, e.listenOnly || astray(0)
+		}
 	}
 	return *e
 }

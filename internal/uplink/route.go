@@ -31,6 +31,8 @@ type Query struct {
 type Route struct {
 	// Links has the interface of each next hop, and is nil if the kernel would not send.
 	Links []int
+	// Gateways has the address of each next hop that names one.
+	Gateways []netip.Addr
 	// Missing says that no entry matched, as opposed to one that refuses. Local says that the destination is this host.
 	Missing, Local bool
 	// Unknown says that the kernel could not be asked, which forbids nothing.
@@ -53,6 +55,12 @@ type Route struct {
 const defaultTable, mainTable = 253, 254
 
 func (r Route) samePrefix(other Route) bool { return r.Table == other.Table && r.Bits == other.Bits }
+
+// within reports whether a route sends, and only by the gateways of another.
+func (r Route) within(other Route) bool {
+	return r.Links != nil && (r.Gateways == nil) == (other.Gateways == nil) &&
+		!slices.ContainsFunc(r.Gateways, func(g netip.Addr) bool { return !slices.Contains(other.Gateways, g) })
+}
 
 func (r Route) refuses() bool { return r.Links == nil && !r.Missing }
 
@@ -80,6 +88,8 @@ func (s *Set) Cost(route underlay.Path) int {
 	}
 	e := s.egress(route.Local, route.Addr)
 	switch {
+	case route.Port != 0 && (e.listenOnly || e.poolLoops && route.Link == 0):
+		return Gone
 	case route.Link == e.link || e.unknown:
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone

@@ -1,6 +1,6 @@
 # No tunnel where only an nftables mark kept it out of the overlay
 
-**Mended for IPv4. Open for IPv6.**
+**Mended for IPv4. Open for IPv6, and for rules that match the output interface.**
 
 **Found by** an earlier check, written by a model: `check-exit-by-port`.
 
@@ -21,6 +21,9 @@ For up to a second after the marking ends, datagrams still leave by the link.
 - Sending anyway, and dropping our own datagrams when the device yields them. A host that masquerades onto the overlay rewrites their address and port, so they look like a forwarded host's.
 
 **Why IPv6 is open.** It cannot route a datagram to `lo` unless the socket is bound there, which also binds the second choice. An unmarked trial would enter the overlay. `listen.so_mark` works.
+
+**Why `oifname` is open.** A tester, also a model, found it: `vnet-mark-by-interface`. The trial is routed to `lo`, so such a rule does not match it. No fix was tried.
+`TestAMarkFromNftablesThatNamesTheOverlaysDevice` is expected to fail.
 
 **Tests.** `TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay` (package nic, on the real kernel). In `e2e`, `TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay` and
 `TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts` failed before, and `TestAMarkFromNftablesOverIPv6` is expected to fail. The script passes.
