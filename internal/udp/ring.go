@@ -82,13 +82,26 @@ func unsent(fd int) int {
 	return queued
 }
 
-// Drain waits for what has been sent to leave the host, since another process's send sockets may choose other rings.
+// unguarded returns the send sockets that hold datagrams whose receiver may not keep them in order. Only lanes, which do, forbid fragments.
+func (o *sendSockets) unguarded() (fds []int) {
+	for row := range o.table {
+		for family := range o.table[row] {
+			for _, how := range []fragmenting{byPathMTU, byRouters} {
+				for out := o.table[row][family][how].Load(); out != nil; out = out.next {
+					if !out.empty() {
+						fds = append(fds, out.fd)
+					}
+				}
+			}
+		}
+	}
+	return fds
+}
+
+// Drain waits for what has been sent to Nebula to leave the host, since another process's send sockets may choose other rings.
 // The threads that send must have stopped.
 func (p *Ports) Drain() {
-	p.sendSockets.mu.Lock()
-	busy := slices.Clone(p.sendSockets.open)
-	p.sendSockets.mu.Unlock()
-	began := mono.Now()
+	busy, began := p.sendSockets.unguarded(), mono.Now()
 	for last, moved := 0, began; ; time.Sleep(drainPoll) {
 		now, left := mono.Now(), 0
 		busy = slices.DeleteFunc(busy, func(fd int) bool {

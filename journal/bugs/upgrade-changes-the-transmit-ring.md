@@ -6,9 +6,9 @@
 
 **Cause.** Send sockets are not handed over. The successor's choose a ring by its CPU, and pass what the old process has left in another.
 
-**Fix.** Before it hands over, the old process waits until its send sockets are empty (`udp.Ports.Drain`). Handing the sockets over would change the format, and an older successor would not take them.
+**Fix.** Before it hands over, the old process waits until the send sockets that serve Nebula are empty (`udp.Ports.Drain`). Handing the sockets over would change the format, and an older successor would not take them.
 
-**Cost.** The pause is longer by the host's own transmit queue, during which the link is busy anyway. The wait ends after 100 ms, or once nothing has left for 10 ms, as a neighbour that does not answer ARP keeps datagrams for seconds.
+**Cost.** The pause is longer by the host's own transmit queue, [which other flows pay for](upgrade-waits-for-a-slow-queue.md). The wait ends after 100 ms, or once nothing has left for 10 ms, as a neighbour that does not answer ARP keeps datagrams for seconds.
 
 **Test.** `TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings` failed 3 runs of 3 before, and passed 5 of 5 after.
 
