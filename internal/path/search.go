@@ -38,8 +38,8 @@ const (
 	Sparing
 )
 
-// silentWidths has the rounds of each Breadth. The last figure repeats.
-var silentWidths = [...][]int{Shared: {2, 4, 4, 6, 10, 16, 2}, Wide: {2, 4, 8, 16, 32, 64, 8}, Sparing: {2, 2, 2, 1}}
+// silentWidths has the rounds of each Breadth. The last figure repeats. On a busy host the sixth round may leave too late for the promise.
+var silentWidths = [...][]int{Shared: {2, 4, 6, 10, 14, 6, 2}, Wide: {2, 4, 8, 16, 32, 64, 8}, Sparing: {2, 2, 2, 1}}
 
 // silentWidth returns Round.Others of the latest round, for a peer that has shown no sign of life on any path.
 func (s *Search) silentWidth(b Breadth) int {

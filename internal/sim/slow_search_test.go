@@ -154,10 +154,11 @@ func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 	knownbug.Sometimes(t, "crowd-of-nebulas-moves-slowly", symptom)
 }
 
-// Both hosts are often kept from running. The seeds are the four of the first 200 that showed a stall.
+// Both hosts are often kept from running. The first three seeds stall if a search leaves many of its ports to its last round.
 func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{127, 131, 189, 200} {
+	open := []uint64{200, 514, 590}
+	for _, seed := range append([]uint64{127, 131, 189}, open...) {
 		s := newScene(t, seed)
 		a, b := s.AddHost("a"), s.AddHost("b")
 		a.Knows(b)
@@ -179,6 +180,10 @@ func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 		for _, f := range flows {
 			symptom = cmp.Or(symptom, overdue(f))
 		}
-		knownbug.Sometimes(t, "waves-on-busy-hosts", symptom)
+		if slices.Contains(open, seed) {
+			knownbug.Sometimes(t, "waves-on-busy-hosts", symptom)
+		} else {
+			s.check(symptom)
+		}
 	}
 }

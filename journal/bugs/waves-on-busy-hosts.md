@@ -4,6 +4,16 @@
 
 **How it shows.** In the simulation, one of the two hosts is paused for up to 200 ms twice a second. Of 200 seeds, 4 stalled a flow for 3.4 to 4.0 s. With no pauses, the longest of 40 was 2.6 s, which is too few to show that the pauses matter.
 
-**Cause.** Not traced, and no fix was tried. It outlives the [mended search](search-skips-the-lanes-paths.md). With seven paths dead any search misses now and then, and pauses lengthen its rounds.
+**Cause**, inferred from what helps. Pauses lengthen a search's rounds, and 16 of its 42 ports waited for the sixth, which then left too late.
 
-**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` has those four seeds, as expected failures. A change to path control redraws them, so a run that shows nothing is no proof of a fix.
+| Ports in each round | Stalls in 600 fresh seeds | Misses [into a NAT](nat-and-most-paths-dead.md), of 200 | Kept |
+|---|---|---|---|
+| 2, 4, 4, 6, 10, 16 | 18 | 90 | |
+| 2, 4, 8, 12, 10, 6 | 1 | 103, as the first four rounds pass the limit of 22 sessions and repeat ports | No |
+| 2, 4, 6, 10, 14, 6 | 2 | 90 | Yes |
+
+Rounds of 16 after the sixth gained nothing.
+
+**Cost.** A peer that pauses for a second gets up to 10 more probes from each busy peer. A longer pause costs no more than before.
+
+**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` requires three of those four seeds, which failed before. The fourth and the two fresh ones were not traced, and are expected failures. A change to path control redraws them all.
