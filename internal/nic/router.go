@@ -96,7 +96,7 @@ func (r Router) lookUp(q uplink.Query) uplink.Route {
 		return noRoute(err)
 	}
 	configured := route.PathMTU
-	if route.Source, route.PathMTU = q.Source, 0; q.Link != 0 {
+	if route.Source, route.PathMTU = q.Source, 0; q.Link != 0 && q.Source.IsValid() {
 		return route
 	}
 	// The entry lacks the source that the kernel would choose and what it has learnt, and with a next-hop object it may lack the interface.
@@ -107,7 +107,7 @@ func (r Router) lookUp(q uplink.Query) uplink.Route {
 	if route.Source = cmp.Or(q.Source, chosen.Source); route.Links == nil {
 		route.Links = chosen.Links
 	}
-	if chosen.PathMTU != configured {
+	if chosen.PathMTU != configured && q.Link == 0 {
 		route.PathMTU = chosen.PathMTU
 	}
 	return route

@@ -194,7 +194,7 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 // backupsBefore counts the links whose metric lies between the best and the one given.
 func (s *Set) backupsBefore(metric int64, to netip.AddrPort) (n int) {
 	for _, l := range s.offering {
-		if source := l.sourceFor(to.Addr()); source.IsValid() {
+		if source := s.sourceOn(l, to); source.IsValid() {
 			if other, ok := s.metric(l, source, to); ok && other > s.choice(to).Metric && other < metric {
 				n++
 			}

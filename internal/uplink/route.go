@@ -183,7 +183,7 @@ func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 	add(chosen)
 	for _, l := range s.offering {
 		if !slices.Contains(l.Addrs, chosen) {
-			add(l.sourceFor(to.Addr()))
+			add(s.sourceOn(l, to))
 		}
 	}
 	slices.SortStableFunc(routes, func(a, b underlay.Path) int { return cmp.Compare(s.Cost(a), s.Cost(b)) })
@@ -196,6 +196,17 @@ func (s *Set) Source(to netip.AddrPort) netip.Addr {
 		return netip.Addr{}
 	}
 	return s.choice(to).Source
+}
+
+// sourceOn is sourceFor, but among a link's addresses of one kind it takes the one that the route by that link has.
+func (s *Set) sourceOn(l *Link, to netip.AddrPort) netip.Addr {
+	first := l.sourceFor(to.Addr())
+	for _, a := range l.offered {
+		if first.IsValid() && a != first && alike(a, first) && a == s.lookUp(Query{To: to, Link: l.Index}).Source {
+			return a
+		}
+	}
+	return first
 }
 
 // sourceFor returns the offered address that suits a destination best, if any is of its family.
