@@ -211,3 +211,31 @@ func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "relayed-nebula-is-stranded", stall)
 }
+
+// A caller of two addresses has two entries at the relay, which both lead to the far host's one.
+func TestCallerOfTwoAddressesFollowsTheFarHostsNewHop(t *testing.T) {
+	t.Parallel()
+	s, dual := newSite(t, lab.Options{}), noCallBack
+	dual.Cert = onlyV2
+	s.addLighthouse(ours, dual)
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], ours, dual)
+	far := s.add("far", binaries.Latest, dual)
+	far.reach(relay, patience)
+	var running loads
+	for i := range 3 { // since which entry a caller keeps to is chance
+		caller := s.add(fmt.Sprint("caller", i), binaries.Latest, dual)
+		check(t, s.Partition([]*lab.Host{caller.Host}, []*lab.Host{far.Host}))
+		caller.reach(relay, patience)
+		running = append(running, startLoad(t, caller.v4(), far.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, caller.v6(), far.v6(), traffic.BulkOptions{}, relayedUDP))
+	}
+	time.Sleep(2 * time.Second)
+	old := relay.peer(far).LocalIndex
+	check(t, far.Recertify(onlyV2))
+	check(t, far.Reload())
+	awaitNewTunnel(relay, far, old)
+	time.Sleep(failoverLimit + 2*time.Second)
+	for _, l := range running.finish() {
+		l.stallsAtMost(failoverLimit)
+	}
+}

@@ -183,6 +183,7 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 	case !other.outlivesFar(e.hop):
 		r.remove(other, now)
 	}
+	r.forwardFacing(e)
 	for _, t := range r.tunnelsVia(e) {
 		if next := e.successor(); next != nil {
 			r.moveTunnel(t, next, now)

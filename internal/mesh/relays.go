@@ -179,7 +179,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 }
 
-// forward derives where the frames of middle entries go, and those of the entries for the same host on their peers' other tunnels.
+// forward derives where the frames of middle entries go, those of the entries for the same host on their peers' other tunnels, and those that come the other way.
 func (r *relays) forward(entries ...*relayEntry) {
 	for _, e := range entries {
 		if !r.holds(e) {
@@ -188,6 +188,18 @@ func (r *relays) forward(entries ...*relayEntry) {
 		for _, t := range e.hop.peer.tunnels {
 			if twin := t.relays.byFar[e.far]; twin != nil && twin.middle {
 				r.forwardOne(twin)
+			}
+		}
+		r.forwardFacing(e)
+	}
+}
+
+// forwardFacing is forward for the entries that lead to e's host from its far one. There is one for each address that has been called, and e.other is only the last.
+func (r *relays) forwardFacing(e *relayEntry) {
+	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+		for _, addr := range e.hop.cert.Addrs {
+			if facing := t.relays.byFar[addr]; facing != nil && facing.middle {
+				r.forwardOne(facing)
 			}
 		}
 	}
@@ -202,6 +214,9 @@ func (r *relays) forwardOne(e *relayEntry) {
 		if next := e.onward.successor(); next != nil && next.granted != 0 {
 			e.onward = next
 		}
+	}
+	if e.other != nil && !r.holds(e.other) && r.holds(e.onward) { // an upgrade hands over only the other half
+		e.other = e.onward
 	}
 	if r.holds(e.onward) && r.self.cfg.Relay.AmRelay {
 		e.relay.ForwardTo(e.onward.relay)
