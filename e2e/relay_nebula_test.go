@@ -199,17 +199,29 @@ func TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop(t *testing.T) {
 	})
 }
 
-func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
-	t.Parallel()
-	_, _, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
+// crashBehindRelay restarts a Nebula's relayed peer, and returns an error unless the Nebula then reaches it in time.
+func crashBehindRelay(t *testing.T, relayVersion, version string) error {
+	t.Helper()
+	_, relay, ends := relayedSite(t, lab.Options{}, relayVersion, version, ours)
 	nebula, a := ends[0], ends[1]
 	nebula.reach(a, patience)
 	check(t, a.Restart())
-	var stall error
+	a.reach(relay, patience)
 	if !answers(t, nebula.v4(), a.Host.Overlay, failoverLimit) {
-		stall = fmt.Errorf("no answer in %v", failoverLimit)
+		return fmt.Errorf("no answer in %v", failoverLimit)
 	}
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", stall)
+	return nil
+}
+
+func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		check(t, crashBehindRelay(t, ours, version))
+	})
+}
+
+func TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", crashBehindRelay(t, binaries.Latest, binaries.Latest))
 }
 
 // A caller of two addresses has two entries at the relay, which both lead to the far host's one.

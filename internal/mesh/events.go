@@ -25,10 +25,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 	case plane.EventRecvError:
 		m.recvErrors.handle(e.Header.Index, e.From, now)
 	case plane.EventUnknownIndex:
-		if e.Body != nil {
-			m.relays.revive(e.Header.Index, e.From, e.Body, now)
-		}
-		m.recvErrors.unknown(e.Header, e.From, now)
+		m.handleUnknownIndex(e, now)
 	case plane.EventWanted:
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
 			m.plane.Abandon(e.Addr)
@@ -38,6 +35,20 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 			m.handleSealed(t, e, now)
 		}
 	}
+}
+
+func (m *Mesh) handleUnknownIndex(e plane.Event, now mono.Time) {
+	switch {
+	case e.Body != nil:
+		m.relays.revive(e.Header.Index, e.From, e.Body, now)
+	case e.Framed == 0:
+	case m.relays.endedHere(e.Header.Index):
+		// Nebula ignores a recv_error for an entry, but takes one for a relayed tunnel from anywhere.
+		e.Header.Index = e.Framed
+	case m.relays.byIndex[e.Header.Index] != nil:
+		return
+	}
+	m.recvErrors.unknown(e.Header, e.From, now)
 }
 
 func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {

@@ -45,6 +45,9 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 				e.relay.Hold(now)
 			}
 			r.requestOn(hop, e.far, now)
+		case e.middle && hop.PeerRestartedSince(e.hop.Tunnel): // and so has lost the tunnel that went this way
+			r.remove(e, now)
+			continue
 		case renewed:
 			r.replay(e, now)
 		}

@@ -77,6 +77,12 @@ func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
 	return !e.hop.Laneway() && e.granted != 0 && e.far != farHop.peer.addr
 }
 
+// endedHere reports whether this host is a relay whose way under an index is gone, and not merely awaited.
+func (r *relays) endedHere(index wire.Index) bool {
+	e := r.byIndex[index]
+	return r.self.cfg.Relay.AmRelay && (e == nil || e.middle && !r.holds(e.other) && !r.holds(e.onward))
+}
+
 // revive takes a handshake datagram that came in a frame which led nowhere. For a message 1 it has the way
 // made again, so that the sender's next retry arrives. An entry at an end is known by the index that one of the sender's addresses had.
 func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now mono.Time) {

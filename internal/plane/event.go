@@ -16,7 +16,8 @@ const (
 	// EventRecvError is a direct, unauthenticated recv_error: Header and From. If it may answer a probe, also Tunnel.
 	EventRecvError
 	// EventUnknownIndex is a direct datagram for a session that we lack: Header and From.
-	// If it is a relay frame around a handshake datagram, that is the Body. Such a frame is also reported if its entry leads nowhere.
+	// If it is a relay frame around a handshake datagram, that is the Body, and if around data, Framed is set.
+	// Such frames are also reported if their entry leads nowhere.
 	EventUnknownIndex
 	// EventConfirmed is Tunnel's first sealed packet: Header and From. It comes
 	// before any other event that the tunnel's packets raise, and settles Tunnel.Laneway.
@@ -43,6 +44,8 @@ type Event struct {
 	Tunnel *Tunnel
 	From   Path
 	Header wire.Header
+	// Framed is the index of the data inside a relay frame, or 0.
+	Framed wire.Index
 	// Body follows the header, is unsealed if it was sealed, and is the receiver's to keep.
 	Body []byte
 	Addr netip.Addr

@@ -218,7 +218,7 @@ func (p *Plane) reportStray(h wire.Header, b []byte, from *Path, now mono.Time) 
 	}
 	e := Event{Kind: EventUnknownIndex, Header: h, From: *from}
 	if h.Type == wire.TypeData && h.Subtype == wire.SubtypeRelayFrame {
-		e.Body = framedHandshake(b[wire.HeaderLen : len(b)-wire.TagLen])
+		e.readFrame(b[wire.HeaderLen : len(b)-wire.TagLen])
 	}
 	p.notify(e)
 }

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,19 +85,25 @@ func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 // Framed returns when a relay frame last left on t, or 0.
 func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
 
-// framedHandshake returns a copy of the handshake datagram that a frame holds, or nil.
-func framedHandshake(framed []byte) []byte {
-	if inner, err := wire.ParseHeader(framed); err != nil || inner.Type != wire.TypeHandshake || len(framed) > maxNebulaDatagram {
-		return nil
+// readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
+func (e *Event) readFrame(framed []byte) bool {
+	switch inner, err := wire.ParseHeader(framed); {
+	case err != nil:
+	case inner.Type == wire.TypeData:
+		e.Framed = inner.Index
+	case inner.Type == wire.TypeHandshake && len(framed) <= maxNebulaDatagram:
+		e.Body = slices.Clone(framed)
 	}
-	return slices.Clone(framed)
+	return e.Framed != 0 || e.Body != nil
 }
 
-// deadEnd drops a frame that has nowhere to go. A handshake in it is reported, as its sender takes the way for made.
+// deadEnd drops a frame that has nowhere to go. It is reported, as its sender takes the way for made.
 func (p *Plane) deadEnd(d *datagram, now mono.Time) {
 	d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
-	if body := framedHandshake(d.body); body != nil && p.mayReport(d.Index, now) {
-		p.notify(Event{Kind: EventUnknownIndex, Header: d.Header, Body: body, From: d.from})
+	e := Event{Kind: EventUnknownIndex, Header: d.Header, From: d.from}
+	// Data is spaced by its own index, or a stream would hide the handshake that mends the way.
+	if e.readFrame(d.body) && p.mayReport(cmp.Or(e.Framed, d.Index), now) {
+		p.notify(e)
 	}
 }
 

@@ -19,8 +19,22 @@ until the new one's. So a close is sealed before the tunnel goes, and sent by th
 
 **Cost.** Such a tunnel to a dead host lasts 10 s longer. Calls to it start as early as before.
 
-**Left.** A Nebula that was idle when its relay stopped, and speaks first, waits for its own timers. After a Laneway host *crashes*, a relayed Nebula that only sends still waits for its own timers, as it does after a Nebula's crash.
-`TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes` shows that, and is expected to fail.
-
 **Tests.** `TestNebulaResumesAsSoonAsItsPausedRelayDoes` and `TestNebulaStaysOnTheOtherRelayWhenOneIsStopped`, in `e2e`.
 `TestPeerIsCalledByAnotherRelayWhenItsOwnShutsDown`, in `internal/sim`.
+
+## After a crash, or an eviction
+
+A Nebula still waited 15 to 20 s after its relayed peer had crashed, or a full table had dropped its entry. Nobody is left who could seal a close.
+
+**Fix.** A frame carries the inner header in clear, and Nebula takes a recv_error for a relayed tunnel from any address. So a relay whose way has ended names the inner tunnel in its recv_error.
+It used to name the entry, which Nebula ignores. The relay also ends a restarted host's entries as soon as that host is back.
+
+**Cost.** A frame that comes after its hop has been removed, and so is seconds late, costs its sender a handshake. `listen.send_recv_error` applies.
+
+**Tests.** `TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes` failed before with 1.6.1, 1.9.5 and 1.11.1. So did `TestIdleNebulaResumesAfterAFullRelayTableHasDroppedItsEntry`, in simulation.
+
+## What is left
+
+Behind a *Nebula* relay the wait remains, as among Nebulas: that relay says nothing, and the restarted host cannot tell from a frame who sent it.
+`TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` shows that, and is expected to fail. By reading, so does the wait after a Nebula *peer* crashes, since its handshake does not show a restart,
+and that of a Nebula which was idle when its relay stopped.

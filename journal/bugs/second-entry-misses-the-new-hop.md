@@ -2,7 +2,7 @@
 
 **Found by** a model that was mending the relay. Promises N1, C4.
 
-**How it showed.** Dual-stack Nebulas called both addresses of another through a Laneway relay. When that one renewed its certificate, some callers' flows stopped.
+**How it showed.** Dual-stack Nebulas called both addresses of another through a Laneway relay. When that one renewed its certificate, some callers' flows stopped: for 4.3 s in one run, until the test ended.
 
 **Cause.** The relay has an entry for each address that a caller has asked for, and both lead to the far host's one entry, which names only the last as its other half.
 Forwarding was derived again for that one alone. The other went on leading to the old hop, and then nowhere.
