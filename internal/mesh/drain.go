@@ -30,13 +30,15 @@ type drain struct {
 	limit  *timer.Timer
 }
 
+func (d *drain) nextLabel() wire.Label { return firstDrainLabel + d.label%2 }
+
 // drain begins one on a primary's path, if there may be data on it and it can be expected to answer.
 func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
 	d, monitor := &t.peer.drain, t.nebula.monitor
 	if monitor == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || monitor.Silent() || t.liveness.symptom >= gotRecvError {
 		return
 	}
-	*d = drain{tunnel: t, path: t.Path(), label: firstDrainLabel + d.label%2}
+	*d = drain{tunnel: t, path: t.Path(), label: d.nextLabel()}
 	d.limit = n.timers.New(func(now mono.Time) { n.undrained(t.peer, now) })
 	d.limit.Set(now.Add(t.roundTrip() + drainLimit))
 	t.Drain(d.label, now)

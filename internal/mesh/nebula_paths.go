@@ -31,6 +31,7 @@ type nebulaPathState struct {
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
+	fence   fenceTest
 	// test sends a test on a path. It is nil unless the tunnel has been the primary to a Nebula peer.
 	test func(plane.Path, mono.Time)
 }
@@ -195,6 +196,7 @@ func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
 func (n *nebulaPaths) replied(t *tunnel, e plane.Event, now mono.Time) {
 	label, from := wire.LabelOf(e.Body), e.From
 	if s, d := &t.nebula, &t.peer.drain; label >= firstDrainLabel {
+		t.fenceReplied(label, e.Header.Counter)
 		if d.tunnel == t && d.label == label {
 			n.drained(t.peer, now)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/knownbug"
+	"laneway/internal/wire"
 )
 
 // five sends so many packets, and lets them arrive.
@@ -64,6 +65,62 @@ func TestTunnelThatWeClosedTakesNoNewRank(t *testing.T) {
 		w.arrive(crossing...)
 		flow.five()
 		flow.expectLost(0)
+	})
+}
+
+// fence has old carry a test reply, which next had preceded.
+func (old *pair) fence(next *pair) {
+	old.ab.Send(wire.TypeTest, wire.SubtypeTestReply, nil, old.w.now)
+	reply := old.w.take()
+	old.w.arrive(reply...)
+	h, _ := wire.ParseHeader(reply[0].data)
+	old.ba.Fence(h.Counter, next.ba)
+}
+
+func TestFenceTellsAReturnFromStragglers(t *testing.T) {
+	t.Run("Nebula goes back", func(t *testing.T) {
+		w, old := newPair(t, false)
+		flow, ended := newStream(old.a, old.b), newStream(old.a, old.b)
+		flow.five()
+		flow.expectLost(0)
+		stragglers := ended.fiveDelayed()
+		old.fence(w.connect(old.a, old.b, false, 0))
+		ended.five()
+		ended.expectLost(5)
+		flow.five()
+		old.promote()
+		flow.five()
+		flow.expectLost(0)
+		w.arrive(stragglers...)
+		ended.expectLost(5)
+	})
+	t.Run("it leaves only after the fence", func(t *testing.T) {
+		w, old := newPair(t, false)
+		flow := newStream(old.a, old.b)
+		flow.five()
+		next := w.connect(old.a, old.b, false, 0)
+		old.fence(next)
+		old.promote()
+		flow.five()
+		stragglers := flow.fiveDelayed()
+		next.promote()
+		flow.five()
+		w.arrive(stragglers...)
+		flow.five()
+		flow.expectLost(5)
+	})
+	t.Run("it has gone on to a third", func(t *testing.T) {
+		w, old := newPair(t, false)
+		flow := newStream(old.a, old.b)
+		flow.five()
+		old.fence(w.connect(old.a, old.b, false, 0))
+		old.promote()
+		stragglers := flow.fiveDelayed()
+		w.connect(old.a, old.b, false, 0)
+		flow.five()
+		w.arrive(stragglers...)
+		flow.five()
+		flow.expectLost(5)
 	})
 }
 

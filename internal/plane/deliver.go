@@ -140,7 +140,7 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	t := d.rx.lane.tunnel
 	rank := t.rank.Load()
 	if d.Type == wire.TypeData {
-		rank = t.nebulaRank(&d.from, now)
+		rank = t.nebulaRank(d, now)
 	}
 	if rank == 0 || rank != t.peer.ranking.top.Load() {
 		t.reportOvertaken(now)

@@ -135,9 +135,33 @@ func (t *Tunnel) left() bool {
 	return primary != nil && primary.dataHeard.get() > closed
 }
 
+// fence parts a replaced tunnel's stragglers from the data of a Nebula that has gone back to it.
+type fence struct {
+	counter uint64
+	rank    uint64 // of the data below counter
+	next    uint64 // the serial of the tunnel that replaced it
+	// passed says that data above counter has come. The lock of nebulaRx guards it.
+	passed bool
+}
+
+// Fence says that the peer sealed t's message with this counter after it had taken up next.
+func (t *Tunnel) Fence(counter uint64, next *Tunnel) {
+	if rank := t.rank.Load(); rank != 0 {
+		t.fence.Store(&fence{counter: counter, rank: rank, next: next.serial})
+	}
+}
+
 // nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 while that cannot be told.
-func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
-	r := &t.peer.ranking
+func (t *Tunnel) nebulaRank(d *datagram, now mono.Time) uint64 {
+	r, f, from := &t.peer.ranking, t.fence.Load(), &d.from
+	if f != nil && d.Counter < f.counter {
+		return f.rank
+	}
+	// Only the first shows a return. The peer may leave again, and then the rest are stragglers.
+	returned := f != nil && !f.passed
+	if returned {
+		f.passed = true
+	}
 	if rank := t.rank.Load(); rank != 0 && rank == r.top.Load() {
 		return rank
 	}
@@ -146,7 +170,7 @@ func (t *Tunnel) nebulaRank(from *Path, now mono.Time) uint64 {
 	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
 	case r.barsNebula(t) || t.left():
 	case rank == 0 && r.epoch == 0 && since < nebulaSkew && *from != r.via:
-	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap:
+	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap || returned && r.serial == f.next:
 		r.via = *from
 		r.raise(t, 0, now)
 	}

@@ -80,6 +80,7 @@ type Tunnel struct {
 	long                        atomic.Uint32 // as in Counters
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
+	fence  atomic.Pointer[fence]
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant

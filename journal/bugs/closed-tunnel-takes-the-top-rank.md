@@ -13,9 +13,26 @@ data since the close. First data that merely crosses the close is still delivere
 
 **Cost.** If the close is lost and Nebula does go back, its data is dropped until the close is repeated, within 2 s.
 
-**Left.** If Nebula leaves a tunnel before we have closed it and before any of its data has come, nothing on the wire tells that data from newer data: the two
-tunnels' counters are unrelated. A sender that went A, A, B puts the same datagrams on the wire as one that went A, B, A, so a receiver that delivers the first case
-must deliver the second. The same holds for data that is over 1 s late on a tunnel that we still hold open.
+**Test.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`.
 
-**Tests.** `TestTunnelThatWeClosedTakesNoNewRank`, in `internal/plane`. `TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` shows what is left, and is expected to fail.
-So is `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, the other side of that doubt: if Nebula returns to its old tunnel before our close arrives, its data is taken for stragglers until then.
+## A return before the close
+
+Nebula goes back to a replaced tunnel if its check of that falls in the 250 ms before our close, its own certificate is unchanged, and its address is the lower.
+Its data then passed for stragglers. Eight of 1.11.1, checking every 2 s, lost 142 datagrams as `late` over four renewals of their peer, in holes of up to 244 ms.
+
+**Fix.** Once the peer has been heard on the new tunnel, the old one is sent a test (`mesh/fence.go`). The reply has the data's counter. Data below it keeps its old rank, however late it comes.
+The first data above it was sealed after the change, so Nebula has gone back, and the tunnel takes the top rank. The same run then lost none.
+
+**Wrong guesses,** both caught by reading. A test at the moment of the change is too early: Laneway without lanes takes a tunnel up only once it is confirmed.
+And later data above the reply shows nothing, since Nebula may have left again.
+
+**Cost.** One test for each busy tunnel that is replaced, and one atomic load for each run of a Nebula's packets. A tunnel that is taken up again is closed after 2.25 s.
+
+**Tests.** `TestFenceTellsAReturnFromStragglers`, in `internal/plane`, and `TestNebulaThatGoesBackToItsOldTunnelIsNotMuted`, in `e2e`.
+
+## What is left
+
+Before that reply, which takes two round trips, nothing on the wire orders the two tunnels' data. A sender that went A, A, B puts the same datagrams there as one that went A, B, A,
+so a receiver must treat both alike, and is wrong for one of them. No test is sent if the new tunnel has another path, since a drain then holds all that we send.
+
+`TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` and `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing` show the two sides of that doubt, and are expected to fail.

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+// Nebula goes back to a replaced tunnel if its check falls before our close, and its address is the lower.
+// These start at different times, so that the check of one or two falls there.
+func TestNebulaThatGoesBackToItsOldTunnelIsNotMuted(t *testing.T) {
+	t.Parallel()
+	const nebulas = 8
+	s := newSite(t, lab.Options{Paths: 1})
+	var hosts []*lab.Host
+	for i := range nebulas {
+		hosts = append(hosts, s.host(fmt.Sprint("nebula", i), lab.NoNAT))
+	}
+	a := s.add("a", ours, lab.DaemonOptions{})
+	o := configured(lab.Settings{"timers.connection_alive_interval": 2})
+	o.Peers = []*lab.Host{a.Host}
+	var running loads
+	var last node
+	for _, h := range hosts {
+		next := time.After(200 * time.Millisecond)
+		last = s.start(h, binaries.Latest, o)
+		last.reach(a, patience)
+		running = append(running, startLoad(t, last.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{200}}))
+		<-next
+	}
+	// A tunnel that has been taken up again is closed only after 2 s.
+	followed := false
+	for i := 0; i < 4 && !followed; i++ {
+		renew(a, last, a)
+		time.Sleep(1500 * time.Millisecond)
+		followed = a.status().Tables["tunnels"] > nebulas
+		time.Sleep(1800 * time.Millisecond)
+	}
+	var muted []error
+	for _, l := range running.finish() {
+		if l.udp.Lost > 10 {
+			muted = append(muted, fmt.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost))
+		}
+	}
+	// A return within the first two round trips is still missed, but seldom.
+	if len(muted) > 1 && !followed {
+		t.Error(errors.Join(muted...))
+	} else {
+		knownbug.Sometimes(t, "closed-tunnel-takes-the-top-rank", errors.Join(muted...))
+	}
+}
