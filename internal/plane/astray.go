@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"laneway/internal/bound"
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/wire"
@@ -74,7 +75,7 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 // setAside reports whether it has taken care of d. What is not ahead of its class has overtaken nothing.
 func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	a := &r.aside
-	if d.seq() <= r.window.HighestOf(class) || in.plane.timers.aside.Load() > maxAside {
+	if d.seq() <= r.window.HighestOf(class) || in.plane.Overflows.Full(bound.HeldBytes, int(in.plane.timers.aside.Load()), maxAside) {
 		return false
 	}
 	if d.Type == wire.TypeClose {

@@ -1,11 +1,15 @@
 package plane_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"laneway/internal/bound"
+	"laneway/internal/knownbug"
 	"laneway/internal/mono"
+	"laneway/internal/offload/offloadtest"
 	"laneway/internal/order"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -173,4 +177,29 @@ func TestDataThatFollowsAMessageWaitsForTheBacklogThatTheMessagePassed(t *testin
 			flow.expectLost(0)
 		})
 	}
+}
+
+func TestMoreAtAPoolPortThanCanBeSetAsideWaitsForTheBacklog(t *testing.T) {
+	w, p := newPair(t, false, withSockets)
+	flow := newStream(p.a, p.b)
+	backlog := flow.fiveDelayed()
+	caughtUp := p.b.behind()
+	const jumbo = 8000
+	for range order.MaxHeldBytes / jumbo {
+		p.a.read(offloadtest.Super(flow.packet(jumbo), 0))
+		w.pass(ms / 8)
+		p.atPoolPort(w.take()...)
+	}
+	w.arrive(backlog...)
+	caughtUp()
+	w.pass(10 * ms)
+	lost := int(flow.sent) - flow.received()
+	if overflows := p.b.Overflows.Of(bound.HeldBytes); overflows == 0 || lost > len(backlog) {
+		t.Errorf("%d overflows were counted, and %d packets lost; want some, and at most the backlog", overflows, lost)
+	}
+	var symptom error
+	if lost > 0 {
+		symptom = fmt.Errorf("the backlog of %d was dropped", lost)
+	}
+	knownbug.Always(t, "too-much-to-set-aside", symptom)
 }
