@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -37,8 +39,17 @@ func TestNebulaIsNotDrawnToAPathThatWorksOneWay(t *testing.T) {
 		s.stallsAtMost(50*ms, flows)
 		// A peer that sends no recv_errors looks the same, so it is tested now and then, and ever more rarely.
 		s.run(10 * time.Minute)
-		s.stallsAtMost(promise, flows)
+		var stall time.Duration
+		for _, f := range flows {
+			stall = max(stall, f.Stall())
+		}
+		s.want(stall <= promise, "a flow stalled for %v", stall)
 		s.want(handshakes(ours) <= 5, "%d handshakes", handshakes(ours))
+		var symptom error
+		if stall > 50*ms {
+			symptom = fmt.Errorf("such a test stalled the pair for %v", stall)
+		}
+		knownbug.Always(s, "direct-call-strands-a-relayed-nebula", symptom)
 	})
 }
 

@@ -16,3 +16,14 @@ A first call still goes both ways. Its tunnel is relayed and silent, and the nex
 Dropping that test was the other choice, but a Nebula that sends no recv_errors would then stay on its relay under light traffic.
 
 **Test.** `TestNebulaThatCannotAnswerDirectlyIsCalledByItsRelay` in `e2e` failed before with 1.6.1, 1.9.5 and 1.11.1. The script passes, also with `--we-call --peer 1.9.5`.
+
+## The blind test's stall is still open
+
+`TestNebulaIsNotDrawnToAPathThatWorksOneWay` reports it as an expected failure. Nebula answers only two things at the address that they came from without proof of a key: an unknown index, which it may be told to ignore,
+and a handshake, whose source it keeps. All that is sealed moves it. So a dead way back cannot be told from `send_recv_error: never` without moving it.
+
+| Option | Outcome |
+|---|---|
+| Check the tunnel right after the blind test, and call after 160 ms | Tried in simulation: the stall fell from 0.8 s to 0.18 s. Not kept. It still loses, and a relayed pair with a longer round trip would make a needless handshake, which with 1.6.1 loses data |
+| Test only while the pair is idle | A busy Nebula that sends no recv_errors would stay on its relay, which `TestNebulaThatSendsNoRecvErrorsStillLeavesItsRelay` forbids |
+| Test a spare tunnel, which Nebula roams apart | Not built. Every busy relayed pair would pay a handshake for each test, and 1.6.1 keeps no spare |

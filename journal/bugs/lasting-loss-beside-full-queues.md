@@ -16,3 +16,6 @@ That seed and the worst of the seven were run again on 7 cores each, and neither
 
 **Test.** On a machine of under 8 cores, `TestPromisesHoldInChaos` reports lasting loss as an expected failure if it fell while some path overflowed: by 100 packets or more, or at all for the relayed pair. That is much of a run, so it can hide a flow that stays on a lossy path.
 The `verify6` tester, a model, found that too wide for every machine. Stalls and order are still judged, `lanelab chaos` still fails on such loss, and `TestFailoverFromABadPath` has a lossy path of its own.
+
+**In simulation,** `TestSlowFlowsOnStarvedHostsStopLosingOnceAPathIsLeft` shows such loss on 3 seeds of 3, as an expected failure. Its hosts are frozen half the time, for about 150 ms each, and flows lose up to a third.
+They lose as much with no path dead, and none passes the limit with freezes of 40 ms. That fits the guess, but does not prove that the lab's cause is the same.

@@ -24,3 +24,4 @@ A fleet of 1.9.5 loses none when its relay renews, and 66 when an end does. A ho
 within 5 s cannot close its old hop, and neither can a Nebula.
 
 **Test.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, in `e2e`, with 1.6.1, 1.9.5 and 1.11.1.
+`TestNebulaRelayOutlivesACrashWhileAFarHostIsDown` shows the crash that is left, as an expected failure.

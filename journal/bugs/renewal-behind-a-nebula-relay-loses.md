@@ -38,3 +38,4 @@ These are single runs, with a Nebula of the relay's release as the far host. "Be
 **Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 
 **Tests.** `TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop`, in `e2e`, and `TestRelayedTunnelWaitsForTheFramesOfItsOldHop`, in `internal/plane`.
+`TestNebulaRelayAndItsHostsRenewTogetherWithoutLoss` renews all three at once. Its loss depends on how the handshakes cross, and is an expected failure.

@@ -14,8 +14,9 @@
 
 ## What is left
 
-None of these has been shown, so none has a test.
+Only the first has been shown.
 
-- A queue that outlasts those limits, and the upgrade from an earlier release, which does not wait.
+- A queue that outlasts those limits. With 200 ms in a ring, 21 of 476 datagrams were out of order: `TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings`, an expected failure.
+- The upgrade from an earlier release, which does not wait.
 - A queue that empties between our look and our send leaves a stale CPU on record. The window is between two system calls, and a test cannot aim at it.
 - After an IPv6 route changes, the ring is not remembered for up to 0.9 s. That was not tried.

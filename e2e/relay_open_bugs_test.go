@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+// Their handshakes cross, so each hop is replaced twice, and each request shuts the way for a round trip.
+func TestNebulaRelayAndItsHostsRenewTogetherWithoutLoss(t *testing.T) {
+	t.Parallel()
+	s, relay, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours)
+	a, b := ends[0], ends[1]
+	check(t, s.SetPaths(lab.Path{Delay: 30 * time.Millisecond}))
+	a.reach(b, patience)
+	udp := traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}}
+	running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp)}
+	for _, n := range []node{relay, a, b} {
+		check(t, n.Recertify(lab.CertOptions{}))
+	}
+	check(t, relay.Reload())
+	eventually(t, patience, func() error { // at its next check
+		if !strings.Contains(relay.Log(), "Re-handshaking with remote") {
+			return errors.New("the relay has begun no handshake")
+		}
+		return nil
+	})
+	check(t, errors.Join(a.Reload(), b.Reload()))
+	time.Sleep(2 * time.Second)
+	var symptom error
+	for _, l := range running.finish() {
+		if l.onceInOrder(); l.udp.Lost > 10 {
+			symptom = errors.Join(symptom, fmt.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost))
+		}
+	}
+	knownbug.Sometimes(t, "renewal-behind-a-nebula-relay-loses", symptom)
+}
+
+// The sender's hop leaves a path that has become slow, so its frames pass those that are still there.
+func TestRelayKeepsOrderForANebulaWhenTheSendersHopMoves(t *testing.T) {
+	t.Parallel()
+	for name, binary := range map[string]string{"ours": "", "0.1.0": built(t, binaries.Releases()[0])} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, lab.Options{})
+			s.addLighthouse(ours, lab.DaemonOptions{})
+			s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+			relay := s.start(s.relays[0], ours, lab.DaemonOptions{Binary: binary})
+			a, nebula := s.add("a", ours, noCallBack), s.add("nebula", binaries.Latest, noCallBack)
+			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{nebula.Host}))
+			a.reach(nebula, patience)
+			running := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}})
+			time.Sleep(time.Second)
+			slow := s.PathOf(a.Host.Endpoint(), relay.Host.Endpoint())
+			check(t, s.ChangePath(slow, lab.Both, func(p *lab.Path) { p.Delay = 800 * time.Millisecond }))
+			time.Sleep(3 * time.Second)
+			var symptom error
+			if udp := running.finish().udp; binary != "" && udp.Reordered > 0 {
+				symptom, udp.Reordered = fmt.Errorf("%d datagrams were delivered out of order", udp.Reordered), 0
+			}
+			if running.onceInOrder(); binary != "" {
+				knownbug.Sometimes(t, "first-release-relay-reorders", symptom)
+			}
+		})
+	}
+}
+
+// A host that has crashed cannot close its old hop, and Nebula 1.9 panics at its check of that if a request on the new one is unanswered.
+func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	lower := s.host("a", lab.NoNAT) // for a higher address, the relay would go back to the old hop instead
+	relay := s.addRelay("1.9.5")
+	a, down := s.start(lower, ours, noCallBack), s.addPunching(inTheOpen, "down", ours, lab.Settings{})
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{down.Host}))
+	a.reach(down, patience)
+	check(t, s.Partition([]*lab.Host{down.Host}, []*lab.Host{relay.Host}))
+	check(t, a.Restart())
+	if answers(t, a.v4(), down.Host.Overlay, 6*time.Second) {
+		t.Fatal("the host that is down has answered")
+	}
+	var symptom error
+	if !relay.Running() {
+		symptom = errors.New("the relay has exited")
+	}
+	knownbug.Sometimes(t, "nebula-relay-panics", symptom)
+}

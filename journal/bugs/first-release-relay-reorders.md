@@ -1,0 +1,11 @@
+# Open, in release 0.1.0: its relay reorders a flow to a Nebula
+
+**Found by** a model that was testing mixed fleets. Promise B2.
+
+**How it shows.** A Laneway host sends to a Nebula through a 0.1.0 relay, and its path to the relay gains 800 ms. It leaves that path, and the Nebula delivered 48 of 2,409 datagrams out of order.
+
+**Cause.** That relay passes the old path's frames on after the new one's, and Nebula's window admits them. Later relays [drop them](relay-reorders-between-nebulas.md).
+
+**Why it is open.** The fault is in the released relay, and upgrading it cures it. No fix was tried at the sender, which would have to skip the counter of every relayed tunnel whenever a hop moves.
+
+**Test.** `TestRelayKeepsOrderForANebulaWhenTheSendersHopMoves` requires order behind this build, and expects the failure behind 0.1.0.
