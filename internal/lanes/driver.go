@@ -33,6 +33,7 @@ type driver struct {
 	opener   opener
 	demand   demand
 	echoes   echoes
+	skipping skipping
 	summary  summary
 
 	paths   pathSet
@@ -159,7 +160,7 @@ func (k *driver) stir(now mono.Time) {
 	if k.nextTick == mono.Never {
 		k.nextTick = now.Add(path.ReportInterval)
 		for _, l := range k.lanes {
-			l.await(now)
+			l.await(k.reportDelay(), now)
 		}
 	}
 }
@@ -192,7 +193,7 @@ func (k *driver) tick(now mono.Time) {
 	}
 	k.manager.Carried(clean, 0)
 	k.busy = k.busy || moved > 2
-	k.report(now)
+	k.reportOrSkip(now)
 	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)
 	if k.nextTick = mono.Never; k.busy || wasBusy {
 		k.nextTick = now.Add(path.ReportInterval)
@@ -222,7 +223,7 @@ func (k *driver) report(now mono.Time) {
 	answers, back := k.echoes.take(k.base().MayHaveFailed(now))
 	report := wire.Report{Sent: int64(now)}
 	for _, l := range k.lanes {
-		if p, ok := l.Received(); ok && (p.Count != l.reported.Count || p.Intact != l.reported.Intact || asked) {
+		if p, ok := l.Received(); ok && (l.isNews(p) || asked) {
 			p.Longest = l.TakeLongest()
 			report.Progress, l.reported, l.reportedAt = append(report.Progress, p), p, now
 		}
@@ -296,7 +297,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
-		if n := l.progress(p, k.mtu.size(), now); n > 0 {
+		if n := l.progress(p, k.mtu.size(), k.reportDelay(), now); n > 0 {
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {

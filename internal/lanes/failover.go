@@ -36,7 +36,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		k.host.stats.Rekeys++
 	}
 	l.unacked.note(l.Sent().Datagrams, l.settled, now)
-	if l.await(now); l.number == 0 {
+	if l.await(k.reportDelay(), now); l.number == 0 {
 		k.probeForFrames(now)
 	}
 	if l.validateECN(now) {

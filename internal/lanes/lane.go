@@ -117,12 +117,17 @@ func (l *lane) outstanding() uint64 {
 	return l.Sent().Datagrams - l.settled
 }
 
-// await starts the timers for data that is outstanding.
-func (l *lane) await(now mono.Time) {
+// isNews reports whether the peer has yet to be told of such progress.
+func (l *lane) isNews(p wire.Progress) bool {
+	return p.Count != l.reported.Count || p.Intact != l.reported.Intact
+}
+
+// await starts the timers for data that is outstanding. The peer may report it later than usual by delay.
+func (l *lane) await(delay time.Duration, now mono.Time) {
 	if l.outstanding() == 0 {
 		return
 	}
-	if l.path.Sent(now); l.markedAt == 0 {
+	if l.path.Sent(now.Add(delay)); l.markedAt == 0 {
 		l.mark, l.markedAt = l.Sent().Datagrams, now
 	}
 }
@@ -164,7 +169,7 @@ func (l *lane) countTail(now mono.Time) bool {
 }
 
 // progress takes a report, and returns how many more datagrams it shows to have arrived than was known or presumed.
-func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived uint32) {
+func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now mono.Time) (arrived uint32) {
 	sent := l.Sent()
 	l.ecn.report(p)
 	if l.path == nil || sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
@@ -204,7 +209,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
 		if !l.path.MayHaveFailed(now) {
 			l.took, l.timed = now.Sub(l.markedAt), now
-			l.path.RTT.Bound(l.took-path.MaxAckDelay, l.took+path.MaxAckDelay)
+			l.path.RTT.Bound(l.took-path.MaxAckDelay-delay, l.took+path.MaxAckDelay)
 		}
 		l.markedAt = 0
 	}
@@ -215,7 +220,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, now mono.Time) (arrived u
 		l.settled = uint64(p.Reached)
 		l.path.Acked()
 	}
-	l.await(now)
+	l.await(delay, now)
 	return arrived - min(arrived, confirmed)
 }
 

@@ -3,6 +3,7 @@ package plane
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/mono"
@@ -70,12 +71,25 @@ func capOn(all caps, path *Path) *rateCap {
 
 // FullCap returns the rate of the cap on t's path, in bits a second, if that is holding packets up. Otherwise it returns 0.
 func (t *Tunnel) FullCap(now mono.Time) float64 {
-	if all := t.plane.caps.Load(); all != nil {
-		if c := capOn(*all, t.route()); c != nil && c.Full(now) {
-			return c.Rate
-		}
+	if c := t.rateCap(); c != nil && c.Full(now) {
+		return c.Rate
 	}
 	return 0
+}
+
+// CapDebt returns the rate of the cap on t's path, or 0, and how far ahead of that rate the host has sent.
+func (t *Tunnel) CapDebt(now mono.Time) (rate float64, debt time.Duration) {
+	if c := t.rateCap(); c != nil {
+		return c.Rate, c.Debt(now)
+	}
+	return 0, 0
+}
+
+func (t *Tunnel) rateCap() *rateCap {
+	if all := t.plane.caps.Load(); all != nil {
+		return capOn(*all, t.route())
+	}
+	return nil
 }
 
 // charge counts GSO batches as IP packets.

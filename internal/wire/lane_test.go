@@ -17,6 +17,12 @@ var laneMessages = map[string]LaneMessage{
 		Serial: 2, Heard: 1, Ask: true, Want: 8, Lanes: 64, Port: 4242, Opened: 5, Closed: 4, Version: "v",
 		Addresses: []Address{{netip.MustParseAddr("10.0.0.1"), 20}},
 	},
+	"010000000300000002020040109200000000000000000000": &Hello{
+		Serial: 3, Heard: 2, Skip: true, Lanes: 64, Port: 4242,
+	},
+	"010000000300000002040040109200000000000000000000": &Hello{
+		Serial: 3, Heard: 2, MaySkip: true, Lanes: 64, Port: 4242,
+	},
 	"020000000751":                     &Probe{ID: 7, Urgent: true, Cost: 20},
 	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
 	"0300000000000007d001020003000000640000006305a00005010000000700000000000003e8": &Report{

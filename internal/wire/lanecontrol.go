@@ -32,6 +32,8 @@ type Hello struct {
 	Heard uint32
 	// Ask requests a Hello in return.
 	Ask bool
+	// Skip asks to leave most Reports out, and MaySkip agrees that the peer does.
+	Skip, MaySkip bool
 	// Want is how many lanes the sender has use for, and Lanes the most that it allows.
 	Want, Lanes uint8
 	Port        uint16
@@ -46,7 +48,7 @@ type Hello struct {
 // Equal reports whether two say the same.
 func (m *Hello) Equal(o *Hello) bool {
 	return m.Serial == o.Serial && m.Heard == o.Heard && m.Ask == o.Ask && m.Want == o.Want && m.Lanes == o.Lanes && m.Port == o.Port &&
-		m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version && slices.Equal(m.Addresses, o.Addresses)
+		m.Skip == o.Skip && m.MaySkip == o.MaySkip && m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version && slices.Equal(m.Addresses, o.Addresses)
 }
 
 // MaxVersionLen bounds Hello.Version.
@@ -155,7 +157,7 @@ func (m *Summary) Append(b []byte) []byte {
 func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(append(b, kindHello), m.Serial)
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
-	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask), m.Want, m.Lanes), m.Port)
+	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2, m.Want, m.Lanes), m.Port)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
 	return appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
 }
@@ -211,7 +213,8 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	var m LaneMessage
 	switch c.u8() {
 	case kindHello:
-		h := &Hello{c.u32(), c.u32(), c.u8()&1 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil}
+		serial, heard, flags := c.u32(), c.u32(), c.u8()
+		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil}
 		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
 		h.Addresses = c.addresses()
 		m = h

@@ -1,4 +1,4 @@
-# A host's own reports fill a low rate cap (half open)
+# A host's own reports filled a low rate cap
 
 **Found by** the `packets` tester, a model. Script: `packets-reports-starve-a-cap`. Promise H12.
 
@@ -6,10 +6,20 @@
 
 **Cause.** A report goes to each sending peer every 20 ms, about 100 kbit/s with eight lanes. Reports are charged but never wait, so the cap stayed a second in debt and its queue was never due.
 
-**Fixed:** the starvation. What is queued keeps an eighth of the rate, however much else is charged. The script gets 20 of 20 pings.
+**Fix.** What is queued keeps an eighth of the rate, however much else is charged. That ended the starvation, but the script still sent 295 kbit/s.
+So a host whose cap is 0.8 s in debt now says in its Hello that it would skip reports. A sender that agrees waits 300 ms longer for each, and is then sent one in that time (`lanes/report_skip.go`).
 
-**Open:** the reports alone still pass the cap: 295 kbit/s in the script. Sending fewer was considered, and not tried on daemons. A sender that
-has no report within its probe timeout takes the path for dead and probes several, and the answers cost more than the reports saved. The receiver
-would have to tell the sender its interval, and the sender widen its timeout by that, within the 3 s of promise 4. Older senders would not.
+**Failed attempt.** Sending fewer without telling the sender is worse, since it takes the path for dead, and each of its probes is answered. In simulation, with three senders:
 
-**Test.** `TestAHostUnderALowCapSendsWhileItReceives` in `internal/lanes` requires the first, and expects the second to fail.
+| Reports left out for | Sender waits longer | Sent, kbit/s |
+|---|---|---|
+| No time | | 288 |
+| 40, 100, 300 ms | No | 532, 401, 458 |
+| 100, 300 ms | Yes | 108, 76 |
+
+**Cost.** Two spare bits of the Hello, which earlier releases ignore. Flows to such a host leave a dead path later, though within 1.5 s in the test. That lasts until the tunnel ends or the cap's rate changes.
+
+**Left.** An earlier release never agrees, and still draws 100 kbit/s. Answers to probes still do not wait, so with its reports a busy sender draws about 25 kbit/s. Enough senders pass any cap,
+since each needs some answer within the 3 s of promise 4.
+
+**Tests.** `TestAHostUnderALowCapSendsWhileItReceives` and `TestFlowsToAHostThatSkipsReportsLoseNothingAndLeaveADeadPath`, in `internal/lanes`. `TestManySendersKeepAHostToItsLowCap` is expected to fail.
