@@ -251,3 +251,18 @@ func TestCallerOfTwoAddressesFollowsTheFarHostsNewHop(t *testing.T) {
 		l.stallsAtMost(failoverLimit)
 	}
 }
+
+// A request would shut the way until the peer has answered it.
+func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
+	time.Sleep(1500 * time.Millisecond)
+	check(t, b.Pause())
+	time.Sleep(2500 * time.Millisecond)
+	check(t, b.Resume())
+	time.Sleep(500 * time.Millisecond)
+	running.finish().onceInOrder().losesAtMost(0)
+}

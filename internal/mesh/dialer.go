@@ -395,7 +395,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 	}
 	for _, relay := range d.relaysTo(dl.addr) {
 		if relay != dl.addr {
-			d.relays.request(relay, dl.addr, now)
+			d.relays.request(relay, dl.addr, dl.purpose, now)
 		}
 	}
 }
