@@ -212,6 +212,13 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 	}
 }
 
+// regainAddrs calls a peer by version 2 at once, if it has renewed by a version 1 certificate, which lacks its other addresses.
+func (l *liveness) regainAddrs(t, old *tunnel, now mono.Time) {
+	if t.cert.Cert.Version() < old.cert.Cert.Version() && len(t.cert.Addrs) < len(old.cert.Addrs) && !t.Initiator() && l.self.id.Credential(cert.Version2) != nil {
+		l.dialer.start(t.peer.addr, forRenewal, cert.Version2, now)
+	}
+}
+
 // onRecvError takes a recv_error. Anyone can send one, and Nebula 1.9.6 and older do for
 // every duplicate, so all it earns is a test.
 func (l *liveness) onRecvError(t *tunnel, from plane.Path, now mono.Time) {

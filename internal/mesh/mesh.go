@@ -165,6 +165,9 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)
 	m.discoverer.apply(out, now)
+	if old != nil {
+		m.liveness.regainAddrs(t, old, now)
+	}
 	if m.peerChanged != nil && (old == nil || old.cert.Fingerprint != t.cert.Fingerprint) {
 		m.peerChanged(t.cert, true)
 	}

@@ -26,3 +26,30 @@ func TestHigherVersionIsAskedForAgainAfterALostHandshake(t *testing.T) {
 		s.want(b.Peer(a).Peer.Cert.Version() == cert.Version2, "the tunnel is still version 1")
 	})
 }
+
+func TestPeerThatRenewsByVersionOneIsCalledByTwoAtOnce(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		dual := func(h *sim.Host, v6 string) {
+			h.Reissue(func(c *pkitest.Host) {
+				c.Versions, c.Networks = []cert.Version{cert.Version1, cert.Version2}, append(c.Networks, v6)
+			})
+		}
+		dual(a, "fd00::1/64")
+		a.Material.InitiatingVersion = cert.Version2
+		dual(b, "fd00::2/64")
+		s.nothingLost(s.talk(a, b))
+		flow := s.AddFlow(b, a, second, 100)
+		s.run(60 * second)
+		flow.Stop()
+		old := a.Peer(b).Peer
+		s.want(len(old.Addrs) == 2, "the tunnel has the addresses %v", old.Addrs)
+		// The simulated Nebula renews by its tunnel's version, so a restart stands in.
+		b.Kill()
+		b.Start()
+		s.AddFlow(b, a, second, 100)
+		_, renewed := s.Until(second, ms/10, func() bool { return len(a.Peer(b).Peer.Addrs) == 1 })
+		s.want(renewed, "there was no renewal by version 1")
+		s.run(100 * ms)
+		s.want(len(a.Peer(b).Peer.Addrs) == 2, "the second address is still lost")
+	})
+}
