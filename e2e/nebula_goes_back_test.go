@@ -55,3 +55,23 @@ func TestNebulaThatGoesBackToItsOldTunnelIsNotMuted(t *testing.T) {
 		knownbug.Sometimes(t, "closed-tunnel-takes-the-top-rank", errors.Join(muted...))
 	}
 }
+
+// Nebula sends on the tunnel that it has answered, whose keys the successor lacks.
+func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
+	t.Parallel()
+	_, a, nebula := newPair(t, lab.Options{Paths: 1, Path: lab.Path{Delay: 250 * time.Millisecond}}, ours, binaries.Latest)
+	a.reach(nebula, patience)
+	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)
+	check(t, a.Recertify(lab.CertOptions{}))
+	check(t, a.Reload())
+	for end := time.Now().Add(patience); a.status().Tables["pending_handshakes"] == 0 && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	a.upgrade()
+	time.Sleep(2 * time.Second)
+	var symptom error
+	if lost := running.finish().stallsAtMost(failoverLimit).udp.Lost; lost > 0 {
+		symptom = fmt.Errorf("%d datagrams were lost", lost)
+	}
+	knownbug.Sometimes(t, "upgrade-forgets-a-handshake", symptom)
+}

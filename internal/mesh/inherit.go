@@ -245,4 +245,10 @@ func (h *Successor) Resume(now mono.Time) {
 			h.liveness.trusted(t.tunnel, now)
 		}
 	}
+	// A renewal may have been under way. Nebula then sends on the tunnel that it answered, whose keys are lost.
+	for _, t := range h.tunnels {
+		if t.primary() && !t.Laneway() && h.liveness.superseded(t.tunnel) {
+			h.liveness.renew(t.tunnel, now)
+		}
+	}
 }

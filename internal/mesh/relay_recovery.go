@@ -61,7 +61,13 @@ func (r *relays) lose(t *tunnel, now mono.Time) {
 func (d *dialer) relaysTo(addr netip.Addr) []netip.Addr {
 	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
 	if len(listed) == 0 && (d.relayed(addr) || dl != nil && dl.byRelay) {
-		return slices.Clone(d.self.cfg.Relay.Relays)
+		listed = slices.Clone(d.self.cfg.Relay.Relays)
+	}
+	// A renewal must work wherever the old tunnel does.
+	if t := d.lifecycle.table.primaries[addr]; t != nil {
+		if way := d.relays.entryOf(t.Path()); way != nil && !slices.ContainsFunc(way.hop.cert.Addrs, func(a netip.Addr) bool { return slices.Contains(listed, a) }) {
+			return append(slices.Clip(listed), way.hop.peer.addr)
+		}
 	}
 	return listed
 }

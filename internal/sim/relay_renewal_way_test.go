@@ -1,0 +1,42 @@
+package sim_test
+
+import (
+	"testing"
+
+	"laneway/internal/pki/pkitest"
+	"laneway/internal/sim"
+)
+
+func TestRelayedTunnelIsRenewedByTheRelayThatCarriesIt(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		hub, other, a, b := s.AddHost("hub"), s.AddHost("other"), s.AddHost("a"), s.AddHost("b")
+		shelterBehind(hub, b)
+		a.UseLighthouse(hub)
+		a.UseRelay(other)
+		a.SetNAT(sim.SymmetricNAT)
+		s.bar(b, other)
+		flows := s.meet(a, b, promise)
+		before := a.Stats().Counters.Answered
+		b.Reissue(func(*pkitest.Host) {})
+		b.Reload()
+		s.run(10 * second)
+		s.want(a.Stats().Counters.Answered > before, "the new certificate has not reached the peer")
+		s.stallsAtMost(second, flows)
+	})
+}
+
+func TestUpgradeDuringARenewalCallsARelayedNebulaAgain(t *testing.T) {
+	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
+		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, ours, nebula) }
+		s.meet(nebula, ours, promise)
+		s.Net.SetAll(sim.Link{Delay: 5 * ms})
+		before := nebula.Stats().Counters.Answered
+		ours.Reissue(func(*pkitest.Host) {})
+		ours.Reload()
+		_, called := s.Until(10*second, ms, func() bool { return nebula.Stats().Counters.Answered > before })
+		s.want(called, "no renewal began")
+		s.upgrade(ours)
+		s.run(second)
+		s.want(nebula.Stats().Counters.Answered == before+2, "the handshake that the upgrade lost was not made again")
+	})
+}

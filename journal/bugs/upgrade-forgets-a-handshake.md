@@ -1,0 +1,14 @@
+# An upgrade forgets a handshake that is out (half open)
+
+**Found by** the `record3` tester, a model. Script: `record3-upgrade-during-handshake`. Promises O13, O14, C4.
+
+**How it showed.** An upgrade fell between a renewal's two messages, and 5.5 s of a relayed Nebula's traffic was dropped as `unknown_index`.
+
+**Cause.** Nebula sends on a tunnel as soon as it has answered. No dial is handed over, so the successor cannot read that answer, and no recv_error goes through a relay. It renewed again only at its first check.
+
+**Fixed:** the wait. The successor at once renews each tunnel to a Nebula that has an old certificate of ours. That needs nothing from the old process, so it works from earlier releases too.
+
+**Open:** the script still loses one round trip, 0.26 s. The old process would have to finish its dials first, or hand over their Noise state. Neither was built, for lack of time.
+A handshake that is out for another reason, such as worn keys, still waits for the check.
+
+**Tests.** `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`. `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`, is expected to fail.
