@@ -93,3 +93,38 @@ func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "nebula-relay-panics", symptom)
 }
+
+// If Nebula 1.10 has gone back to the old tunnel, our close takes the relay off the new one too.
+func TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses(t *testing.T) {
+	t.Parallel()
+	s, o := newSite(t, lab.Options{}), configured(noCallBack.Settings.With(lab.Settings{"timers.connection_alive_interval": 1}))
+	o.Cert = onlyV2
+	s.addLighthouse(ours, o)
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], ours, o)
+	var nebulas []node
+	for i := range 4 {
+		nebulas = append(nebulas, s.add(fmt.Sprint("nebula", i), "1.10.3", o))
+		time.Sleep(100 * time.Millisecond)
+	}
+	a := s.add("a", ours, o)
+	a.reach(relay, patience)
+	var running loads
+	for _, n := range nebulas {
+		check(t, s.Partition([]*lab.Host{n.Host}, []*lab.Host{a.Host}))
+		n.reach(a, patience)
+		running = append(running, startLoad(t, n.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP))
+	}
+	for range 4 {
+		check(t, a.Recertify(onlyV2))
+		check(t, a.Reload())
+		time.Sleep(3 * time.Second)
+	}
+	var symptom error
+	for _, l := range running.finish() {
+		if gap := l.udp.LongestGap; gap > 400*time.Millisecond && l.udp.Lost > 0 {
+			symptom = errors.Join(symptom, fmt.Errorf("%s: nothing came for %v", l.name, gap))
+		}
+	}
+	knownbug.Sometimes(t, "close-strands-relayed-nebula-1-10", symptom)
+}

@@ -88,6 +88,7 @@ func (n *nebulaPaths) release(t *tunnel) {
 	t.UnexpectProbes(s.prefix)
 	delete(n.byPrefix, s.prefix)
 	delete(n.silent, t)
+	t.rtt = t.roundTrip()
 	s.monitor = nil
 }
 

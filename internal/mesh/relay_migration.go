@@ -88,14 +88,25 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 			r.requestOn(e.hop, e.far, now)
 		}
 	})
-	e.repeat.Set(now.Add(e.grantTime()))
+	e.repeat.Set(now.Add(r.grantTime(e)))
 }
 
 // shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
 func (e *relayEntry) shutByUs() bool { return !e.hop.Laneway() && e.granted == 0 && e.repeat.Armed() }
 
-// grantTime is how long a request for a moving entry is given.
-func (e *relayEntry) grantTime() time.Duration { return firstRepeat + 2*e.hop.roundTrip() }
+// grantTime is how long a request for a moving entry is given. It goes to the far host and back, and a new hop may not have been timed.
+func (r *relays) grantTime(e *relayEntry) time.Duration {
+	var rtt time.Duration
+	for _, hop := range e.hop.peer.tunnels {
+		rtt = max(rtt, 2*hop.roundTrip())
+	}
+	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+		if t.relayed() {
+			rtt = max(rtt, t.roundTrip())
+		}
+	}
+	return firstRepeat + rtt
+}
 
 // resume goes on with the moves to an inherited primary.
 func (r *relays) resume(hop *tunnel, now mono.Time) {

@@ -65,7 +65,7 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		return
 	}
 	if e := hop.relays.byFar[far]; e != nil && !e.middle && !hop.Laneway() {
-		if e.shutByUs() && now.Sub(e.asked) < e.grantTime() { // another request could shut it on the frames that are held
+		if e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}
 		works := func(t *tunnel) bool {

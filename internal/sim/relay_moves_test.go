@@ -285,3 +285,27 @@ func TestNebulaRelaysOwnRequestIsNotTakenForTheGrant(t *testing.T) {
 		s.want(resumed-asked > 100*ms && resumed-asked < 500*ms, "the request left at %v, and the next frame at %v", asked, resumed)
 	})
 }
+
+// b has answered both the new hop's handshake and the pair's, and so has timed neither.
+func TestFarNebulaRelayIsGivenTimeToGrant(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const delay = 70 * ms
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		s.Net.SetAll(sim.Link{Delay: delay})
+		s.run(10 * second)
+		var last, held time.Duration
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if h.Type == wire.TypeData && d.From.Addr() == b.Public {
+				held, last = max(held, s.Elapsed()-last), s.Elapsed()
+			}
+			return true
+		})
+		last = s.Elapsed()
+		s.renew(hub, b)
+		s.run(2 * second)
+		s.want(held >= 4*delay, "frames were held for %v, which is less than a grant takes", held)
+	})
+}

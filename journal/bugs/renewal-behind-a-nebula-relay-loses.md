@@ -22,6 +22,10 @@ Every older hop's entries now move. `TestWayIsAskedForOnAHopThatIsReplacedTwice`
 Crossed hops still lost that second, so a tunnel whose entry has handed off moves with no drain: its data is on the new way already. Only the scripts show that.
 By reading, an entry went on handing its frames to a successor that had been removed: `TestEntryTakesItsFramesBackWhenItsSuccessorIsRemoved`.
 
+**A regression at long round trips.** The `clients3` tester, a model, put 70 ms in each hop (`clients3-repeat-shuts-far-nebula-relay`), and each renewal of the relay lost 0.4 s. A hop that we had answered was not yet timed,
+so the request was repeated after 250 ms, and shut the way just as the first grant released the held frames. The wait now goes by the longest of all the hops' round trips, and the pair's own.
+The pair's alone was tried first, and mended only the end that had called. `TestFarNebulaRelayIsGivenTimeToGrant` shows it.
+
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
 | 1.11.1 relay, before | 74, 36 | 80, 35 |
