@@ -241,8 +241,8 @@ func (h *Successor) Resume(now mono.Time) {
 		}
 	}
 	for _, t := range h.tunnels {
-		if t.stage != gone {
-			h.liveness.trusted(t.tunnel, now)
+		if t.stage != gone && h.liveness.trusted(t.tunnel, now) {
+			h.relays.finishMove(t.tunnel, now)
 		}
 	}
 	// A renewal may have been under way. Nebula then sends on the tunnel that it answered, whose keys are lost.

@@ -18,6 +18,8 @@ const (
 	// The pause before such a request is repeated doubles from firstRepeat to lastRepeat.
 	firstRepeat = 250 * time.Millisecond
 	lastRepeat  = 16 * time.Second
+	// wayLabel marks the test of tryWay. Other tests to a Laneway peer have none.
+	wayLabel wire.Label = 1
 )
 
 // migrate asks again, on a peer's new tunnel, for the ways on the older ones that we use. If a new certificate at either
@@ -74,9 +76,7 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 			return
 		}
 		if !e.middle && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
-			e.granted = now
-			r.moveTunnelsTo(e, now)
-			r.ready(e.far, e.relay.Path(), now)
+			r.open(e, now)
 			return
 		}
 		if gap *= 2; gap <= lastRepeat {
@@ -93,6 +93,31 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 
 // shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
 func (e *relayEntry) shutByUs() bool { return !e.hop.Laneway() && e.granted == 0 && e.repeat.Armed() }
+
+// tryWay sends a test through such an entry, when the relay's own request has crossed ours. If both ends
+// have asked, Nebula answers only one, so only the far host's reply can show the other that the way is open.
+func (r *relays) tryWay(e *relayEntry, now mono.Time) {
+	if t := r.lifecycle.table.primaries[e.far]; t != nil && t.relayed() && t.Laneway() {
+		r.out.count.Tx.TestRequest++
+		t.SendOn(e.relay.Path(), wire.TypeTest, wire.SubtypeTestRequest, wayLabel.Body(), now)
+	}
+}
+
+// replied takes a test reply, which stands for the grant if it answers tryWay.
+func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
+	if way := r.entryOf(t.Path()); way != nil && t.Laneway() && label == wayLabel {
+		if e := way.successor(); e != nil && e.shutByUs() && e.remote != 0 {
+			r.open(e, now)
+		}
+	}
+}
+
+// open puts an entry at an end of a pair to use.
+func (r *relays) open(e *relayEntry, now mono.Time) {
+	e.granted = now
+	r.moveTunnelsTo(e, now)
+	r.ready(e.far, e.relay.Path(), now)
+}
 
 // grantTime is how long a request for a moving entry is given. It goes to the far host and back, and a new hop may not have been timed.
 func (r *relays) grantTime(e *relayEntry) time.Duration {
@@ -113,6 +138,15 @@ func (r *relays) resume(hop *tunnel, now mono.Time) {
 	for _, far := range sortedAddrs(hop.relays.byFar) {
 		if e := hop.relays.byFar[far]; e.granted == 0 {
 			r.repeatUntilGranted(e, now)
+		}
+	}
+}
+
+// finishMove takes an inherited tunnel, whose entry's successor may have counted as granted only since the upgrade.
+func (r *relays) finishMove(t *tunnel, now mono.Time) {
+	if way := r.entryOf(t.Path()); way != nil {
+		if next := way.successor(); next != nil && next.granted != 0 {
+			r.moveTunnelsTo(next, now)
 		}
 	}
 }

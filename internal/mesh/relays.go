@@ -120,7 +120,9 @@ func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
-		if !e.shutByUs() {
+		if e.shutByUs() {
+			r.tryWay(e, now)
+		} else {
 			e.granted = now
 			r.moveTunnelsTo(e, now)
 		}
@@ -165,8 +167,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	}
 	e.setRemote(msg.ResponderIndex)
 	if e.granted = now; !e.middle {
-		r.moveTunnelsTo(e, now)
-		r.ready(e.far, e.relay.Path(), now)
+		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		in.granted = now
 		r.forward(in, e)

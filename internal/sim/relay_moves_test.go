@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
@@ -275,6 +276,8 @@ func TestNebulaRelaysOwnRequestIsNotTakenForTheGrant(t *testing.T) {
 			switch fromA := d.From.Addr() == a.Public; {
 			case h.Type == wire.TypeRelayControl && fromA && asked == 0:
 				asked = s.Elapsed()
+			case h.Type == wire.TypeData && fromA && asked != 0 && resumed == 0 && len(d.Data) < 100:
+				return s.Elapsed() > asked+100*ms // a test of the way, which Nebula has shut until then
 			case h.Type == wire.TypeData && fromA && asked != 0 && resumed == 0:
 				resumed = s.Elapsed()
 			}
@@ -298,7 +301,7 @@ func TestFarNebulaRelayIsGivenTimeToGrant(t *testing.T) {
 		s.run(10 * second)
 		var last, held time.Duration
 		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
-			if h.Type == wire.TypeData && d.From.Addr() == b.Public {
+			if h.Type == wire.TypeData && d.From.Addr() == b.Public && len(d.Data) > 100 {
 				held, last = max(held, s.Elapsed()-last), s.Elapsed()
 			}
 			return true
@@ -307,5 +310,51 @@ func TestFarNebulaRelayIsGivenTimeToGrant(t *testing.T) {
 		s.renew(hub, b)
 		s.run(2 * second)
 		s.want(held >= 4*delay, "frames were held for %v, which is less than a grant takes", held)
+	})
+}
+
+// unanswered renews a Nebula relay whose own request reaches a, but not its response. It returns a's flow 10 ms after that request.
+func (s scene) unanswered(a, b, hub *sim.Host, passesTests bool) *sim.Flow {
+	hub.Nebula = true
+	s.apart(hub, nil)
+	s.meet(a, b, 50*ms)
+	flow, told := s.AddFlow(a, b, 2*ms, 100), false
+	s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+		if h.Type == wire.TypeRelayControl && d.To.Addr() == a.Public {
+			told = true
+			return len(d.Data) <= 60 // a response has one more index
+		}
+		return passesTests || h.Type != wire.TypeData || len(d.Data) != 2*wire.Overhead+1
+	})
+	s.renew(hub, a)
+	s.run(10 * ms)
+	s.want(told, "the relay has made no request")
+	return flow
+}
+
+func TestHoldEndsOnceTheWayIsOpenThoughNebulaSendsNoGrant(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		flow := s.unanswered(a, b, hub, true)
+		s.run(second)
+		s.stallsAtMost(50*ms, []*sim.Flow{flow})
+	})
+}
+
+func TestUpgradeFinishesTheMoveOfARelayEntry(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		flow := s.unanswered(a, b, hub, false)
+		s.upgrade(a)
+		s.run(100 * ms)
+		held := flow.Skipped()
+		s.run(15 * second)
+		s.want(flow.Skipped() == held, "%d packets were lost after the upgrade", flow.Skipped()-held)
+		s.stallsAtMost(100*ms, []*sim.Flow{flow})
+		var symptom error
+		if held > 0 {
+			symptom = fmt.Errorf("the upgrade dropped %d held frames", held)
+		}
+		knownbug.Always(s, "renewal-behind-a-nebula-relay-loses", symptom)
 	})
 }

@@ -26,6 +26,14 @@ By reading, an entry went on handing its frames to a successor that had been rem
 so the request was repeated after 250 ms, and shut the way just as the first grant released the held frames. The wait now goes by the longest of all the hops' round trips, and the pair's own.
 The pair's alone was tried first, and mended only the end that had called. `TestFarNebulaRelayIsGivenTimeToGrant` shows it.
 
+**Two regressions where both ends ask,** found by the `record3` tester, a model. Nebula then answers only one, and the other held its frames until its timer. At 58 Mbit/s that overran the hold,
+and lost 670 datagrams at each renewal of the relay (`record3-relay-renewal-overflows-hold`). It now sends a test by the new entry, and takes the far host's reply for the grant. The script loses none:
+`TestHoldEndsOnceTheWayIsOpenThoughNebulaSendsNoGrant`. An upgrade in that wait took the entry for granted, but left the tunnel on the old hop, for a stall of 1.5 s (`record3-upgrade-during-relay-move`).
+The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. That script still loses the 0.2 s of frames that were held, which the test has as an expected failure.
+
+**Found and not tried,** for lack of time, and with no test. A renewal of one end still overruns the hold at 58 Mbit/s and 40 ms a hop. The held frames leave in one burst, which an untuned relay's socket may not take
+(`clients3-held-frames-swamp-nebula-relay`). A peer that was reached by its second address is renewed by its first, whose request shuts the way with no hold, for 0.1 s (`clients3-renewal-by-second-address-loses`).
+
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
 | 1.11.1 relay, before | 74, 36 | 80, 35 |
