@@ -135,6 +135,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		table: m.table, pairs: m.pairs, moved: m.roaming.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
 		overdue:      func(t *tunnel, now mono.Time) { m.liveness.verify(t, unreachable, now) },
+		proved:       m.recvErrors.proved,
 		revalidation: m.timers.New(m.nebulaPaths.revalidate),
 	}
 	m.relays = relays{

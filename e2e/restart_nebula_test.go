@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+// A Nebula with the lower address goes back, at its next check, to a tunnel that our crash has lost.
+func TestNebulaLeavesALostTunnelWhosePathIsDead(t *testing.T) {
+	t.Parallel()
+	for _, version := range binaries.Versions() {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			check(t, stallOnALostTunnel(t, version, 1))
+		})
+	}
+	t.Run("only Nebula sends", func(t *testing.T) {
+		t.Parallel()
+		knownbug.Sometimes(t, "nebula-returns-to-a-lost-tunnel", stallOnALostTunnel(t, binaries.Latest, 0))
+	})
+}
+
+// stallOnALostTunnel crashes a daemon a second before its Nebula peer's check, and has it send some flows to that peer.
+func stallOnALostTunnel(t *testing.T, version string, flows int) error {
+	_, n := newFleet(t, lab.Options{}, software(t, version), software(t, ours))
+	b, a := n[0], n[1]
+	a.reach(b, patience)
+	met := time.Now()
+	time.Sleep(4300 * time.Millisecond)
+	a.Kill()
+	check(t, a.Configure(lab.Settings{"listen.port": lab.Port + 1})) // so nothing on the old tunnel arrives, whatever its path
+	check(t, a.Start())
+	a.reach(b, patience)
+	running := loads{
+		startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 1000, Sizes: []int{64}}),
+		startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: flows, Rate: 100, Sizes: []int{64}}),
+	}
+	time.Sleep(time.Until(met.Add(11 * time.Second)))
+	if gap := running.finish()[0].udp.LongestGap; gap > failoverLimit {
+		return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap)
+	}
+	return nil
+}

@@ -1,0 +1,18 @@
+# Partly open: Nebula returns to a tunnel that our crash has lost
+
+**Found by** `TestPromisesHoldInChaos`, on seed 668030683, in 3 runs of 3. A host restarted and met Nebula 1.11.1 again. About a second later Nebula's data left for a dead path, for 3.5 to 4.5 s.
+b7a7fb0 has it too, with 1.9.5, 1.10.3 and 1.11.1. 1.6.1 does not go back.
+
+**Cause.** Nebula checks each tunnel every 5 s. If its address is the lower, it makes a primary of any that has had traffic since the last check, even the one from before the crash. It stays there until the new one's check.
+We knew of that only from packets with the lost index, and none arrive if the old path is dead. Tests show nothing, since Nebula answers each on the tunnel that brought it.
+
+**Fix.** If such a peer's stream ceases within one check of our start, while our data goes on for 600 ms and tests are answered, we make one more tunnel, which Nebula takes up at once. The gap is 0.7 s.
+That is a guess. A wrong one costs a handshake, and can come only in the first 20 s of a process.
+
+**Still open.** If we send that peer nothing meanwhile, its silence looks like the end of any transfer. Nor is the guess made before 20 packets have come, or for a peer that is relayed or is a hop of a relay.
+The lost index would let us end the old tunnel, but nothing keeps it through a crash.
+
+**Wrong guesses.** The capture looked like a roam from IPv6 to IPv4, but Nebula's log has none then: the old tunnel had been on IPv4. Our move 3.2 s later looked like a slow failover, but answered another fault.
+The first fix also counted the time in which tests went unanswered, and so called after plain failovers. `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` caught that.
+
+**Test.** `TestNebulaLeavesALostTunnelWhosePathIsDead` stalled for 4.0 to 5.3 s. Its case "only Nebula sends" is an expected failure.
