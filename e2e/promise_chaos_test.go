@@ -12,7 +12,7 @@ import (
 // The run is long enough for every kind of fault.
 func TestPromisesHoldInChaos(t *testing.T) {
 	clients, _ := chaos.InstalledClients()
-	hosts, rate := fullFleet, 50*lab.Mbit // which take four cores, as the rate scales the load
+	hosts, rate := 7, 50*lab.Mbit // which take four cores, as the rate scales the load
 	if runtime.NumCPU() < 8 {
 		hosts, rate = 5, 20*lab.Mbit // which take two, so no other test runs meanwhile
 	} else {

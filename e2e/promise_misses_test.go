@@ -18,8 +18,6 @@ const (
 	nearMiss        = 5 * time.Second
 	// longTimeouts is how long after an outage TCP may still have the timeout that it left.
 	longTimeouts = 10 * time.Second
-	// fullFleet is the number of hosts in a run that has the cores for it.
-	fullFleet = 7
 )
 
 // takeOutKnownMisses reports what open bugs did in a chaos run as expected failures, and takes only that out of the record.
@@ -42,7 +40,6 @@ func takeOutKnownMisses(t *testing.T, r *chaos.Record) {
 		{"slow-after-an-outage", udpWithNebulaAfterAnOutage},
 		{"tcp-stalls-with-nebula", tcpWithNebula},
 		{"tcp-waits-for-its-timer", tcpOnItsTimer},
-		{"lasting-loss-beside-full-queues", lossBesideFullQueues},
 	} {
 		before := violations(r)
 		miss.takeOut(r)
@@ -110,7 +107,8 @@ func tcpWithNebula(r *chaos.Record) {
 	for _, t := range r.Transfers {
 		w, isReal := wireOf(r, t.Pair), t.Client != "TCP" && t.Client != "pull"
 		shorten(r, t.Pair, t.At, t.Long, knownStallLimit, func(stall chaos.Span) bool {
-			return w != nil && (isReal || metDegradedPath(r, w, stall) || lostBriefly(&t, stall) && (opening(&t, stall) || afterOutage(r, t.Pair, stall, longTimeouts)))
+			return w != nil && (isReal || metDegradedPath(r, w, stall) || r.FullPathExplains(&t, stall) ||
+				lostBriefly(&t, stall) && (opening(&t, stall) || afterOutage(r, t.Pair, stall, longTimeouts)))
 		})
 	}
 }
@@ -131,25 +129,6 @@ func relayedPair(r *chaos.Record, p chaos.Pair) bool {
 	ours := slices.DeleteFunc(slices.Clone(r.Hosts), func(h chaos.Host) bool { return !h.Laneway })
 	a, b := ours[len(ours)-2].Name, ours[len(ours)-1].Name
 	return p.From == a && p.To == b || p.From == b && p.To == a
-}
-
-// lossBesideFullQueues forgets what a flow lost while some path overflowed by 100 packets or more.
-// For the relayed pair, any overflow counts.
-// It has been seen only on starved cores, so only the small run that a small machine makes is excused.
-func lossBesideFullQueues(r *chaos.Record) {
-	if len(r.Hosts) >= fullFleet {
-		return
-	}
-	for i := range r.Datagrams {
-		d := &r.Datagrams[i]
-		relayed := relayedPair(r, d.Pair)
-		d.LostAt = slices.DeleteFunc(d.LostAt, func(l traffic.Loss) bool {
-			at := d.At + l.At // which is when the next datagram came
-			return slices.ContainsFunc(r.Overflows, func(o chaos.Overflow) bool {
-				return o.Host == "" && (relayed || o.Drops >= 100) && at+traffic.Tick > o.First && at < o.Last+2*traffic.Tick
-			})
-		})
-	}
 }
 
 // metDegradedPath reports whether a Nebula pair was on a lossy, flapping or narrow path as a flow stalled.

@@ -143,11 +143,19 @@ func (c *Capture) Stop() []Datagram {
 // zero Datagram unless it is whole UDP. segment is 0 unless it is a super-packet.
 func parseFrame(frame []byte) (d Datagram, segment int) {
 	const headers = 10 + 14
-	if len(frame) < headers+28 {
+	if len(frame) < headers {
 		return d, 0
 	}
+	return ParseDatagram(frame[headers:]), int(binary.NativeEndian.Uint16(frame[4:]))
+}
+
+// ParseDatagram reads an IP packet or its start, and returns the zero Datagram unless it is unfragmented UDP.
+func ParseDatagram(ip []byte) Datagram {
+	if len(ip) < 28 {
+		return Datagram{}
+	}
 	var src, dst netip.Addr
-	ip, start := frame[headers:], 0
+	start := 0
 	switch {
 	case ip[0]>>4 == 4 && ip[9] == unix.IPPROTO_UDP && binary.BigEndian.Uint16(ip[6:])&0x3fff == 0:
 		src, dst, start = netip.AddrFrom4([4]byte(ip[12:])), netip.AddrFrom4([4]byte(ip[16:])), int(ip[0]&15)*4
@@ -155,7 +163,7 @@ func parseFrame(frame []byte) (d Datagram, segment int) {
 		src, dst, start = netip.AddrFrom16([16]byte(ip[8:])), netip.AddrFrom16([16]byte(ip[24:])), 40
 	}
 	if start == 0 || len(ip) < start+8 {
-		return d, 0
+		return Datagram{}
 	}
 	udp := ip[start:]
 	return Datagram{
@@ -163,5 +171,5 @@ func parseFrame(frame []byte) (d Datagram, segment int) {
 		Dst:     netip.AddrPortFrom(dst, binary.BigEndian.Uint16(udp[2:])),
 		TOS:     packet.TOS(ip),
 		Payload: udp[8:],
-	}, int(binary.NativeEndian.Uint16(frame[4:]))
+	}
 }

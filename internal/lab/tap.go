@@ -9,35 +9,54 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/lab/netns"
 )
 
 const (
 	// tapLength holds the longest IPv4 and TCP headers.
 	tapLength = 120
-	// loadDeviceType is SKF_AD_OFF + SKF_AD_HATYPE, where a socket filter finds the device's type.
-	loadDeviceType = 0xfffff000 + 28
+	// A socket filter finds these at SKF_AD_OFF plus SKF_AD_PKTTYPE, SKF_AD_IFINDEX and SKF_AD_HATYPE.
+	loadPacketType  = 0xfffff000 + 4
+	loadDeviceIndex = 0xfffff000 + 8
+	loadDeviceType  = 0xfffff000 + 28
 	// The ring holds about 15 s of a busy host's packets, for a reader that is short of CPU.
 	frameSize, blockSize, ringSize = 256, 64 << 10, 32 << 20
 )
 
-// Tap reads the headers of what crosses a machine's TUN devices, even one
-// made later. It is for one goroutine.
+// Tap reads the headers of packets. It is for one goroutine, and must not be read once the lab has closed.
 type Tap struct {
 	fd   int
 	ring []byte
 	next int // the offset of the frame to read
 }
 
-// Tap starts a Tap, which must not be read once the lab has closed.
+// Tap starts a Tap of what crosses the machine's TUN devices, even one made later.
 func (m Machine) Tap() (*Tap, error) {
-	filter := []unix.SockFilter{
+	return m.lab.tap(m.ns, []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: loadDeviceType},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.ARPHRD_NONE, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: tapLength},
 		{Code: unix.BPF_RET | unix.BPF_K},
-	}
+	})
+}
+
+// TapFabric starts a Tap of what hosts send into the fabric, before any path drops it.
+func (l *Lab) TapFabric() (*Tap, error) {
+	router, firstPort := l.fabric.Ports()
+	return l.tap(router, []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: loadPacketType},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.PACKET_OUTGOING, Jt: 3},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: loadDeviceIndex},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: firstPort, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: tapLength},
+		{Code: unix.BPF_RET | unix.BPF_K},
+	})
+}
+
+func (l *Lab) tap(ns *netns.NS, filter []unix.SockFilter) (*Tap, error) {
 	t := &Tap{}
-	err := m.Do(func() (err error) {
+	err := ns.Do(func() (err error) {
 		if t.fd, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
 			return err
 		}
@@ -57,9 +76,9 @@ func (m Machine) Tap() (*Tap, error) {
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("tap the TUN devices: %w", err)
+		return nil, fmt.Errorf("start a tap: %w", err)
 	}
-	m.lab.onClose(func() error { return errors.Join(unix.Munmap(t.ring), unix.Close(t.fd)) })
+	l.onClose(func() error { return errors.Join(unix.Munmap(t.ring), unix.Close(t.fd)) })
 	return t, nil
 }
 

@@ -8,6 +8,7 @@
 | Transfers fill the pair's one path | The queue drops some connection's every retry. Nebula repeats none | `TestALinkComesAndGoesUnderFullTransfersWithNebula`, which holds UDP to 3 s |
 | A degraded path takes the retries, or a new connection or one just after an outage loses two | The next retry is at 3 s or later | `TestPromisesHoldInChaos` |
 
-The chaos test counts under this name only stalls of under 15 s in pairs with Nebula: those of the last row, and any of curl, rsync and iperf3. Others fail it.
+The chaos test counts under this name only stalls of under 15 s in pairs with Nebula: those of the last row, and any of curl, rsync and iperf3.
+One of the second row counts only if the record proves it: each lost segment left while the pair's path had no fault and overflowed, the next retry ended the stall, and UDP went on both ways. Others fail it.
 
 No new fix was tried. [Earlier attempts](../stock-stalls.md) mended what the Laneway end can.

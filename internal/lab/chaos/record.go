@@ -23,7 +23,8 @@ type Record struct {
 	Transfers []Transfer    `json:"transfers"`
 	Ledger    Ledger        `json:"ledger"`
 	Wire      []Wire        `json:"wire"`
-	// Overflows explains losses on paths with no fault. No verdict depends on it.
+	// Hops and Overflows explain losses on paths with no fault.
+	Hops      []Hop      `json:"hops"`
 	Overflows []Overflow `json:"overflows"`
 	// Unreachable lists the pairs that could not ping once the faults were over.
 	Unreachable []Pair      `json:"unreachable"`
@@ -73,7 +74,7 @@ type Transfer struct {
 	Client string        `json:"client"`
 	At     time.Duration `json:"at_ns"`
 	traffic.StreamResult
-	// LostAt holds the times at which the tunnel lost its segments, if it ever stalled. It only explains.
+	// LostAt holds the times at which the tunnel lost its segments, if it ever stalled.
 	LostAt []time.Duration `json:"lost_at_ns,omitempty"`
 }
 
@@ -114,6 +115,16 @@ type Wire struct {
 	Back  []Ride `json:"back"`
 	// Sprayed is set if the source port changed more than moves off dead paths can explain.
 	Sprayed bool `json:"sprayed,omitempty"`
+}
+
+// Hop is the data that one host sent straight to another, whether or not it arrived.
+type Hop struct {
+	Pair
+	// Frames says that it was relay frames, to or from a relay.
+	Frames bool `json:"frames,omitempty"`
+	// Reverse is as in Queue.
+	Reverse bool   `json:"reverse,omitempty"`
+	Rides   []Ride `json:"rides"`
 }
 
 // Ride is a time in which one direction's data took one path.

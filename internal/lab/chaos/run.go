@@ -195,6 +195,10 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 	if len(silent) > 0 {
 		return fmt.Errorf("no answer from %v before any fault", silent[0])
 	}
+	hops, err := newHopRecorder(r.start, r.lab)
+	if err != nil {
+		return err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	load, stopLoad := context.WithTimeout(ctx, r.Duration)
@@ -205,6 +209,11 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 		r.startLoad(load, group)
 	}
 	group.Go(func() error { return r.recordQueues(load) })
+	group.Go(func() error {
+		all := hops.record(load)
+		r.Locked(func() { r.record.Hops = all })
+		return nil
+	})
 	var oneHost sync.Mutex // a fault that overruns holds up the next
 	for _, f := range Schedule(r.record.Seed, r.Faults, r.Duration, r.Hosts, paths) {
 		group.Go(func() error {
@@ -217,6 +226,7 @@ func (r *run) loadAndBreak(ctx context.Context) error {
 			}
 			r.Say(f.String())
 			f.At = r.Now()
+			hops.catchUp()
 			err := f.Inflict(ctx, r.lab)
 			f.For = r.Now() - f.At
 			r.Locked(func() { r.record.Faults = append(r.record.Faults, f) })

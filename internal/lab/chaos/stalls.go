@@ -179,6 +179,7 @@ func (w *wait) losses() string {
 
 // judgeLosses finds the flows that stay on a degraded path, and so lose much without ever stalling.
 // It looks from 3 s into each fault of a path or link until the fault ends or another begins.
+// If all of the pair's data kept off the faults, what it lost while it entered an overflowing queue does not count.
 func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 	for _, f := range r.Faults {
 		if f.Kind.in(Hosts) {
@@ -194,8 +195,10 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 			}
 		}
 		var lost uint64
+		keptOff := r.keptOffFaults(d.Pair, calm)
 		for _, l := range d.LostAt {
-			if at := d.At + l.At; at >= calm.First && at+traffic.Tick <= calm.Last {
+			at := d.At + l.At // the tick in which the next datagram came
+			if at >= calm.First && at+traffic.Tick <= calm.Last && (!keptOff || !r.metOverflow(d.Pair, Span{at - traffic.Tick, at + traffic.Tick})) {
 				lost += l.Count
 			}
 		}
@@ -216,9 +219,5 @@ func (r *Record) knownClear(p Pair, during Span) bool {
 	if r.Wire[i].Pair != p {
 		rides = r.Wire[i].Back
 	}
-	return !slices.ContainsFunc(r.Faults, func(f Fault) bool {
-		both := Span{max(f.At, during.First), min(f.end(), during.Last)}
-		return both.First < both.Last && (f.Kind.in(Links) && (f.Host == p.From || f.Host == p.To) || f.Host == "" && f.Kind != Reroute &&
-			slices.ContainsFunc(rides, func(ride Ride) bool { return ride.Path == f.Path && ride.First < both.Last && ride.Last > both.First }))
-	})
+	return !metFault(r.Faults, p, rides, during)
 }

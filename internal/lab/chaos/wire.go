@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"laneway/internal/lab"
-	"laneway/internal/lab/traffic"
 )
 
 // Nebula's datagram, as far as an onlooker can read it.
@@ -22,6 +21,7 @@ const (
 	typeHandshake = 0
 	typeData      = 1
 	subtypeRelay  = 1
+	typeLaneData  = 7 // Laneway's own
 
 	// One move interleaves two ports until the old path has drained, and a search
 	// tries a few ports a second. Spraying goes on without a pause this long.
@@ -77,12 +77,7 @@ func (w *WireRecorder) readHost(start time.Time, sender *lab.Host, captured []la
 		if d.Outgoing {
 			rides = &w.Back
 		}
-		recent := (*rides)[max(len(*rides)-2, 0):] // a move interleaves two paths for a moment
-		if j := slices.IndexFunc(recent, func(r Ride) bool { return r.Path == path && at-r.Last < 2*traffic.Tick }); j >= 0 {
-			recent[j].Last = at
-		} else {
-			*rides = append(*rides, Ride{path, Span{at, at}})
-		}
+		*rides = addRide(*rides, path, at)
 	}
 }
 

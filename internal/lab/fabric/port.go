@@ -19,6 +19,9 @@ type Port struct {
 	number uint32
 }
 
+// Ports returns the router, in which the devices from some index up are the ports.
+func (f *Fabric) Ports() (router *netns.NS, firstIndex uint32) { return f.router, portBase }
+
 // Attach makes the device edge, wired to the router, as a link of a host.
 func (f *Fabric) Attach(host, link int, edge netns.Device) (*Port, error) {
 	if host >= MaxPorts || link >= MaxLinks {
