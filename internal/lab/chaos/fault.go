@@ -119,17 +119,19 @@ func Schedule(seed uint64, groups []Group, duration time.Duration, hosts, paths 
 		path = (path + 1 + rng.IntN(paths-1)) % paths
 		faults = append(faults, Fault{Kind: draw(), Path: path, At: at, For: min(between(5, 7.5), duration-at)})
 	}
-	for at := between(2, 3); slices.Contains(groups, Waves) && at < duration-failoverLimit; at += between(1, 2) {
-		first := len(faults)
-		for left := rng.Perm(paths)[:paths/2]; len(left) > 0 && at < duration-failoverLimit; at += between(4, 5) {
-			n := 1 + rng.IntN(len(left))
-			for _, path := range left[:n] {
-				faults = append(faults, Fault{Kind: Wave, Path: path, At: at})
+	if slices.Contains(groups, Waves) { // a draw for a run without them would change what its seed means
+		for at := between(2, 3); at < duration-failoverLimit; at += between(1, 2) {
+			first := len(faults)
+			for left := rng.Perm(paths)[:paths/2]; len(left) > 0 && at < duration-failoverLimit; at += between(4, 5) {
+				n := 1 + rng.IntN(len(left))
+				for _, path := range left[:n] {
+					faults = append(faults, Fault{Kind: Wave, Path: path, At: at})
+				}
+				left = left[n:]
 			}
-			left = left[n:]
-		}
-		for i := first; i < len(faults); i++ {
-			faults[i].For = min(at, duration) - faults[i].At
+			for i := first; i < len(faults); i++ {
+				faults[i].For = min(at, duration) - faults[i].At
+			}
 		}
 	}
 	var kinds []Kind
