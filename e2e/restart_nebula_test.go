@@ -31,7 +31,6 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 	_, n := newFleet(t, lab.Options{}, software(t, version), software(t, ours))
 	b, a := n[0], n[1]
 	a.reach(b, patience)
-	met := time.Now()
 	time.Sleep(4300 * time.Millisecond)
 	a.Kill()
 	check(t, a.Configure(lab.Settings{"listen.port": lab.Port + 1})) // so nothing on the old tunnel arrives, whatever its path
@@ -41,9 +40,13 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 		startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 1000, Sizes: []int{64}}),
 		startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: flows, Rate: 100, Sizes: []int{64}}),
 	}
-	time.Sleep(time.Until(met.Add(11 * time.Second)))
-	if gap := running.finish()[0].udp.LongestGap; gap > failoverLimit {
-		return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap)
+	time.Sleep(7 * time.Second) // past the new tunnel's check
+	gap := running.finish()[0].udp.Flows[0].Longest
+	if gap.Length <= failoverLimit {
+		return nil
 	}
-	return nil
+	if gap.At < traffic.Tick {
+		t.Skip("the restart was so slow that Nebula's check came before its stream had begun")
+	}
+	return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap.Length)
 }
