@@ -15,7 +15,6 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/dns"
 	"laneway/internal/firewall"
-	"laneway/internal/hostload"
 	"laneway/internal/logging"
 	"laneway/internal/mesh"
 	"laneway/internal/metrics"
@@ -40,12 +39,11 @@ type parts struct {
 	mesh     *mesh.Mesh      // for the control goroutine only
 	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns      *dns.Server
-	gauge    hostload.Gauge
 	tables   *bound.Reporter
 	exporter *metrics.Exporter // nil until the parts run
 }
 
-// assemble builds the parts on an open edge. It starts no goroutine.
+// assemble builds the parts on an open edge. It starts no goroutine, and makes no netlink dump, as traffic may be waiting.
 func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, log *logging.Logger) (*parts, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // it never fails
@@ -65,7 +63,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
 		Firewall:  p.firewall,
-		Routes:    route.New(id.Networks(), cfg.Tun, edge.systemRoutes(cfg)),
+		Routes:    route.New(id.Networks(), cfg.Tun, edge.systemRoutes),
 		Networks:  id.Networks(),
 		Receivers: edge.ports.Receivers(),
 		Device:    edge.device != nil,
@@ -94,7 +92,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Start:       func(job mesh.Job) { p.control.jobs <- job },
 		Jobs:        cap(p.control.jobs),
 		Version:     version,
-		Condition:   func() uint32 { return p.gauge.Load().Pack() },
+		Condition:   func() uint32 { return edge.gauge.Load().Pack() },
 		TunnelEnded: p.tunnelEnded,
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
@@ -105,7 +103,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		},
 	}, mono.Now())
 	if err == nil {
-		p.mesh.SetLinks(p.findLinks(cfg), mono.Now())
+		p.mesh.SetLinks(edge.links, mono.Now())
 	}
 	return p, err
 }
@@ -117,7 +115,6 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
-	group.Go(func() error { p.gauge.Run(ctx, p.edge.socketDrops); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -54,8 +54,8 @@ func (p *parts) followSystemRoutes(ctx context.Context, cfg *config.Config, chan
 	}
 }
 
-// systemRoutes spares the packets that wait in the device the wait for the watcher's first look. That reports any error.
-func (e *edge) systemRoutes(cfg *config.Config) (routes []config.UnsafeRoute) {
+// findSystemRoutes spares the packets that wait in the device the wait for the watcher's first look. That reports any error.
+func (e *edge) findSystemRoutes(cfg *config.Config) (routes []config.UnsafeRoute) {
 	if cfg.Tun.UseSystemRouteTable && e.device != nil {
 		once, stop := context.WithTimeout(context.Background(), time.Second)
 		defer stop()

@@ -17,12 +17,14 @@ import (
 	"laneway/internal/api"
 	"laneway/internal/config"
 	"laneway/internal/handover"
+	"laneway/internal/hostload"
 	"laneway/internal/nic"
 	"laneway/internal/pki"
 	"laneway/internal/pump"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
 	"laneway/internal/upgrade"
+	"laneway/internal/uplink"
 )
 
 // edge is what a host holds open in the kernel.
@@ -37,6 +39,10 @@ type edge struct {
 	faults  atomic.Pointer[[]string]
 	// shared says that another process holds the descriptors too, and stale that another has configured them.
 	shared, stale bool
+	// links and systemRoutes are the latest that the parts were given. While those run, they are for the control goroutine only.
+	links        *uplink.Set
+	systemRoutes []config.UnsafeRoute
+	gauge        hostload.Gauge
 
 	controlAlarm, planeAlarm *alarm
 	opened                   []io.Closer

@@ -14,22 +14,22 @@ import (
 )
 
 // findLinks leaves every choice to the kernel if the interfaces cannot be listed.
-func (p *parts) findLinks(cfg *config.Config) *uplink.Set {
-	interfaces, _ := nic.List(p.edge.deviceName()) // followLinks tries again, and reports a failure
+func (e *edge) findLinks(cfg *config.Config) *uplink.Set {
+	interfaces, _ := nic.List(e.deviceName()) // followLinks tries again, and reports a failure
 	if interfaces == nil {
 		return new(uplink.Set)
 	}
-	rules, _ := nic.ListRules(p.edge.ports.Numbers())
-	return p.judgeLinks(interfaces, rules, cfg)
+	rules, _ := nic.ListRules(e.ports.Numbers())
+	return e.judgeLinks(interfaces, rules, cfg)
 }
 
 // judgeLinks also tells the gauge what to measure.
-func (p *parts) judgeLinks(interfaces []uplink.Interface, rules uplink.Rules, cfg *config.Config) *uplink.Set {
-	p.gauge.SetLinks(uplink.Carriers(interfaces))
-	router := p.edge.router
-	router.Mark, router.Port, router.VRF = cfg.Listen.SoMark, p.edge.listen.Port(), p.edge.ports.Device()
-	router.Listed, router.Try = rules, p.edge.ports.Try
-	return uplink.New(interfaces, router, cfg, p.edge.listen.Addr())
+func (e *edge) judgeLinks(interfaces []uplink.Interface, rules uplink.Rules, cfg *config.Config) *uplink.Set {
+	e.gauge.SetLinks(uplink.Carriers(interfaces))
+	router := e.router
+	router.Mark, router.Port, router.VRF = cfg.Listen.SoMark, e.listen.Port(), e.ports.Device()
+	router.Listed, router.Try = rules, e.ports.Try
+	return uplink.New(interfaces, router, cfg, e.listen.Addr())
 }
 
 // followLinks keeps the mesh told of the interfaces and routes until ctx ends. While the
@@ -71,8 +71,8 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 			rules = latest
 		}
 		if failure = cmp.Or(err, rulesErr); interfaces != nil {
-			links = p.judgeLinks(interfaces, rules, cfg)
-			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.SetLinks(links, now) })
+			links = p.edge.judgeLinks(interfaces, rules, cfg)
+			_ = p.control.call(ctx, func(now mono.Time) { p.edge.links = links; p.mesh.SetLinks(links, now) })
 			p.edge.ports.SetNarrow(links.Narrow())
 		}
 	})

@@ -77,6 +77,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	current := &inForce{cfg: first.file.Config, id: first.id}
+	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
 		return err

@@ -39,7 +39,6 @@ type settings struct {
 	requests chan chan reloaded
 
 	stopWatching func()
-	systemRoutes []config.UnsafeRoute // for the control goroutine only
 }
 
 type reloaded struct {
@@ -187,6 +186,7 @@ func (s *settings) noteTurnedDown(errs []error) (warnings []string) {
 }
 
 // restartServices brings the watchers and listeners into line with the current configuration.
+// Whatever may wait for the kernel's rtnl lock must be a watcher, since an upgrade ends those before it stops the traffic.
 func (s *settings) restartServices(ctx context.Context) []error {
 	p, c := s.parts, s.current.Load()
 	s.stopWatching()
@@ -200,6 +200,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
 		})
 	})
+	watchers.Go(func() { p.edge.gauge.Run(ctx, p.edge.socketDrops) })
 	watchers.Go(func() { p.followLinks(ctx, c.cfg) })
 	if p.edge.device != nil {
 		watchers.Go(func() { p.keepDevice(ctx) })
@@ -207,7 +208,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 	if c.cfg.Tun.UseSystemRouteTable && p.edge.device != nil {
 		watchers.Go(func() {
 			p.followSystemRoutes(ctx, c.cfg, func(routes []config.UnsafeRoute) {
-				_ = p.control.call(ctx, func(mono.Time) { s.systemRoutes = routes; s.publishRoutes() })
+				_ = p.control.call(ctx, func(mono.Time) { p.edge.systemRoutes = routes; s.publishRoutes() })
 			})
 		})
 	}
@@ -217,5 +218,5 @@ func (s *settings) restartServices(ctx context.Context) []error {
 // publishRoutes runs on the control goroutine.
 func (s *settings) publishRoutes() {
 	c := s.current.Load()
-	s.parts.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, s.systemRoutes))
+	s.parts.plane.SetRoutes(route.New(c.id.Networks(), c.cfg.Tun, s.parts.edge.systemRoutes))
 }

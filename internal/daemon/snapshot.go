@@ -104,7 +104,7 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 	if err := c.id.CheckOwn(wall); err != nil {
 		h.Distrusted = err.Error()
 	}
-	h.Load = b.parts.gauge.Load()
+	h.Load = b.parts.edge.gauge.Load()
 	b.parts.edge.describe(&h, c.cfg)
 	return h
 }
