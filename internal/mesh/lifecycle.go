@@ -35,6 +35,8 @@ type lifecycle struct {
 	removed func(t *tunnel, last bool, now mono.Time)
 	// trusted closes a tunnel whose certificate no longer passes, and reports whether it stays.
 	trusted func(t *tunnel, now mono.Time) bool
+	// verify tests a primary, and replaces it if there is no answer.
+	verify func(t *tunnel, why symptom, now mono.Time)
 }
 
 // install adds a tunnel that receives, but that nothing is sent on yet.

@@ -37,7 +37,7 @@ const (
 	healthy symptom = iota
 	// unheard: the tunnel is new, or what we sent brought nothing back.
 	unheard
-	// gotRecvError: an unauthenticated recv_error says that the peer has lost it.
+	// gotRecvError: an unauthenticated recv_error says that the peer has lost it, or our close of a spare may have had that effect.
 	gotRecvError
 	// unreachable: our packets do not get there, so only a test reply will do as proof.
 	unreachable

@@ -28,6 +28,8 @@ type retirement struct {
 	// closed is when the last close was sent.
 	closed  mono.Time
 	repeats int
+	// suspect says that the primary is yet to be tested since that close.
+	suspect bool
 }
 
 // retire lets a spare tunnel drain. It is closed only once the primary is known
@@ -49,6 +51,8 @@ func (d *retirement) step(now mono.Time) {
 	switch {
 	case !d.lifecycle.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
+	case d.suspect:
+		d.lifecycle.verify(primary, gotRecvError, now)
 	case d.toNebula && age < 2*followTime && t.JustTakenUp(now):
 	case t.stage == closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(drainTime/2):
 		d.lifecycle.sendClose(t, now) // the last was lost, since the peer has gone on sending on this tunnel
@@ -69,7 +73,18 @@ func (d *retirement) step(now mono.Time) {
 		d.lifecycle.stopSending(t, now)
 		d.closed = now
 	}
-	t.retirement.Set(now.Add(drainTime))
+	wait := drainTime
+	if d.suspect = d.closed == now && d.closeMayStrand(); d.suspect {
+		wait = primary.roundTrip() + quickGap // what comes sooner may have left before the close arrived
+	}
+	t.retirement.Set(now.Add(wait))
+}
+
+// closeMayStrand reports whether closing the spare can cost a Nebula its relay. The one with the lower address may have gone
+// back to the spare, unseen by us. Nebula 1.10 then takes it for the last tunnel to the second address in our certificate.
+func (d *retirement) closeMayStrand() bool {
+	t := d.spare
+	return d.toNebula && t.peer.primary.relayed() && !d.lifecycle.leads(t) && len(t.own.Cert.Networks()) > 1
 }
 
 // stopSending closes a spare tunnel, which then only receives what is on its way.
