@@ -1,0 +1,20 @@
+# Open: a few of a hub's hundreds of tunnels are slow to move when all fail at once
+
+**Found by** a tester, a model. Script: `core3-hub-loses-carrier`. Promises B4 and H3.
+
+**How it shows.** A hub sends two datagrams a second to each of 400 Laneway peers, and the first of its two links loses its carrier. In the tester's run, 14 flows stalled for over 3 s,
+the longest for 9.5 s or more. In three later runs the longest stalls were 1.5, 3.8 and 1.8 s, with three flows over 3 s in the second. If the link dies silently, none passes 1.5 s.
+
+**Cause.** Probably the probe budget, on which all the searches draw at once. It was not traced on real daemons. The simulation has no carriers, so it kills paths under flows that keep step:
+
+| Peers | Dead paths of 8 | Change | Flows that stall for over 3 s |
+|---|---|---|---|
+| 400 | 4, 5 or 6 | None | 0 |
+| 900 | 4 | None | 0 |
+| 900 | 6 | None | 13 |
+| 900 | 6 | Validation always has the first claim on the budget | 17 |
+| 900 | 6 | A budget 1,024 times as deep | 0 |
+
+The last is no fix, since the budget is what keeps probes from adding to an overload.
+
+**Test.** `TestHubMovesACrowdThatFailsAtOnce`, in `internal/sim`, an expected failure. It is the third row.
