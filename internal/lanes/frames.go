@@ -32,6 +32,9 @@ func (k *driver) probeForFrames(now mono.Time) {
 	if k.tunnel.Framed() <= *last || p.MayHaveFailed(now) {
 		return
 	}
+	if k.tunnel.LongestFrame() > k.mtu.full {
+		k.fitDevice()
+	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		// Nor that it has become narrow.
 		age := now.Sub(max(p.Validated, p.LongSent))

@@ -8,8 +8,9 @@ import (
 
 // pathMTU finds how long a packet the paths carry by probing (RFC 8899), as ICMP and fragments may both be dropped.
 type pathMTU struct {
-	// full is the longest packet that the device may yield for the peer, and limit the longest that passes, or 0 for any.
-	full, limit int
+	// device is the longest packet that the device may yield for the peer, and full is that or a longer relay frame's body.
+	// limit is the longest that passes, or 0 for any.
+	device, full, limit int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 
@@ -74,15 +75,16 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
-// are sliced too: nothing longer is sent than is probed.
+// are sliced too: nothing longer is sent than is probed. Relay frames cannot be sliced, so probes are as long as those.
 func (k *driver) fitDevice() {
-	k.mtu.full = k.host.MTU(k.tunnel)
+	k.mtu.device = k.host.MTU(k.tunnel)
+	k.mtu.full = max(k.mtu.device, k.tunnel.LongestFrame())
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
 func (m *pathMTU) narrow() int {
-	if m.limit < m.full {
+	if m.limit < m.device {
 		return m.limit
 	}
 	return 0

@@ -85,6 +85,9 @@ func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 // Framed returns when a relay frame last left on t, or 0.
 func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
 
+// LongestFrame returns the longest body of a relay frame that has left on t, up to what Nebula can send.
+func (t *Tunnel) LongestFrame() int { return min(int(t.longestFrame.Load()), maxNebulaDatagram) }
+
 // readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
 func (e *Event) readFrame(framed []byte) bool {
 	switch inner, err := wire.ParseHeader(framed); {
@@ -128,6 +131,9 @@ func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
 		h.Counter = c.first + uint64(i)
 		b := append(h.Append(c.extend(len(d)+wire.Overhead)), d...)
 		s.key.Seal(b[len(b):], w.nonce.of(&s.key, h.Counter), nil, b)
+		if n, longest := int32(len(d)), hop.longestFrame.Load(); n > longest {
+			hop.longestFrame.CompareAndSwap(longest, n)
+		}
 	}
 	r.used.touch(now)
 	hop.framed.touch(now)

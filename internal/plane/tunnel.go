@@ -82,6 +82,8 @@ type Tunnel struct {
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
 	fence  atomic.Pointer[fence]
 
+	longestFrame atomic.Int32 // see LongestFrame
+
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed

@@ -1,16 +1,18 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
 
 func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
-	for fault, loss := range map[string]float64{"dead": 1, "lossy": 0.3, "narrow": 1} {
+	for fault, loss := range map[string]float64{"dead": 1, "lossy": 0.3, "narrow": 1, "narrow for frames": 1} {
 		for _, hop := range []string{"a to hub", "hub to a", "b to hub", "hub to b"} {
 			t.Run(fault+"/"+hop, func(t *testing.T) {
 				eachTrio(t, func(s scene, a, b, hub *sim.Host) {
@@ -23,18 +25,28 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 					flows := s.meet(a, b, 20*ms)
 					s.run(5 * second)
 					ends := map[string][2]*sim.Host{"a to hub": {a, hub}, "hub to a": {hub, a}, "b to hub": {b, hub}, "hub to b": {hub, b}}[hop]
-					limit, passes := 600*ms, 0
-					if fault == "narrow" { // which only a long probe finds, about once a second
+					limit, passes, size := 600*ms, 0, 1000
+					switch fault {
+					case "narrow": // which only a long probe finds, about once a second
 						limit, passes = 2*second, 600
-						flows = append(flows, s.AddFlow(a, b, 20*ms, 1000), s.AddFlow(b, a, 20*ms, 1000))
+					case "narrow for frames": // which passes all of the hop's own packets
+						limit, passes, size = 2*second, 1300+wire.Overhead, 1300-28 // less IP and UDP
+					}
+					if passes > 0 {
+						flows = append(flows, s.AddFlow(a, b, 20*ms, size), s.AddFlow(b, a, 20*ms, size))
 					}
 					faulty = func(d sim.Datagram) bool {
 						return d.From == ends[0].Listen() && d.To == ends[1].Listen() && len(d.Data) > passes
 					}
 					made := handshakes(a, b, hub)
 					s.run(promise)
+					if fault == "narrow for frames" && ends[0].Nebula && ends[0] != hub {
+						s.run(second)
+						knownbug.Always(s, "shorter-packets-hide-nebulas-narrow-path", errors.Join(overdue(flows[2]), overdue(flows[3])))
+						return
+					}
 					s.stallsAtMost(limit, flows)
-					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)}
+					later := []*sim.Flow{s.AddFlow(a, b, 10*ms, size), s.AddFlow(b, a, 10*ms, size)}
 					s.run(second)
 					s.nothingLost(later)
 					// A move toward Nebula takes long enough for the pair to start testing its own tunnel.
