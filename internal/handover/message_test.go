@@ -21,7 +21,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Conn{}, "Closed"),
 	cmpopts.IgnoreFields(Peer{}, "Seen", "Hints"),
 	cmpopts.IgnoreFields(Window{}, "Classes", "Unused"),
-	cmpopts.IgnoreFields(Relay{}, "Newest"),
+	cmpopts.IgnoreFields(Relay{}, "Newest", "Awaited", "Holding", "Held"),
 	cmpopts.IgnoreFields(Setup{}, "Routes"),
 	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting", "Fragmented"),
 	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown"),

@@ -200,6 +200,11 @@ type Relay struct {
 	NewForm          bool
 	// Newest is the highest counter of the frames that have been passed on.
 	Newest uint64
+	// Awaited says that a Nebula relay has yet to grant the entry, whatever RemoteIndex is.
+	Awaited bool
+	// Holding says that the entry's datagrams are kept back, and Held has them.
+	Holding bool
+	Held    [][]byte
 }
 
 // Session is a tunnel's keys, and how far each has been used.

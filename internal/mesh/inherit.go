@@ -83,7 +83,9 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		relay := handover.Relay{
 			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
 			Middle: e.middle, Forwards: e.relay.Forwarding(), NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
+			Awaited: !e.middle && e.shutByUs(),
 		}
+		relay.Held, relay.Holding = e.relay.Held(now)
 		if e.other != nil {
 			relay.Other = uint32(e.other.local)
 		}
@@ -191,8 +193,11 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		if e == nil {
 			return fmt.Errorf("relay index %d is in use", r.LocalIndex)
 		}
-		if e.relay.Inherit(r.Newest); r.RemoteIndex != 0 {
+		if e.relay.Inherit(r.Newest); r.RemoteIndex != 0 && !r.Awaited {
 			e.granted = t.created
+		}
+		if r.Holding {
+			e.relay.InheritHold(r.Held, now)
 		}
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm

@@ -133,11 +133,13 @@ func (r *relays) grantTime(e *relayEntry) time.Duration {
 	return firstRepeat + rtt
 }
 
-// resume goes on with the moves to an inherited primary.
+// resume goes on with the moves to an inherited primary, and with its holds.
 func (r *relays) resume(hop *tunnel, now mono.Time) {
 	for _, far := range sortedAddrs(hop.relays.byFar) {
 		if e := hop.relays.byFar[far]; e.granted == 0 {
 			r.repeatUntilGranted(e, now)
+		} else if _, holding := e.relay.Held(now); holding {
+			r.holdUntilOpen(e, now)
 		}
 	}
 }

@@ -55,7 +55,9 @@ type relayEntry struct {
 	asked, granted mono.Time
 	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
-	inHop, inHost  *list.Element
+	// reopen ends the hold of holdUntilOpen.
+	reopen        *timer.Timer
+	inHop, inHost *list.Element
 }
 
 func (h *relayHop) indexFor(far netip.Addr) wire.Index {
@@ -163,6 +165,7 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 func (r *relays) remove(e *relayEntry, now mono.Time) {
 	e.repeat.Stop()
 	e.expiry.Stop()
+	e.reopen.Stop()
 	delete(e.hop.relays.byFar, e.far)
 	delete(r.byIndex, e.local)
 	e.hop.relays.order.Remove(e.inHop)

@@ -58,7 +58,7 @@ func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
 
 // request has ready called with a way through relay to far, for a dial. It asks even for one that it has, since the relay's
 // other hop may be new. But a Nebula relay forwards nothing to far from a request until far has answered. So a way through
-// one is first given time: after its grant, and for as long as a healthy tunnel is heard by it, or a silent one may be merely paused.
+// one is first given time: after its grant, and for as long as a healthy tunnel is heard by it, or a silent one was until lately.
 func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 	hop := r.hopTo(relay, now)
 	if hop == nil {
@@ -69,11 +69,15 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 			return
 		}
 		works := func(t *tunnel) bool {
-			return why == forSilence || t.liveness.symptom == healthy && now.Sub(t.Activity().Heard) < wayPatience
+			silence := now.Sub(t.Activity().Heard)
+			return why == forSilence && silence < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
 		}
 		if e.granted != 0 && (now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(r.tunnelsVia(e), works)) {
 			r.ready(far, e.relay.Path(), now)
 			return
+		}
+		if why == forSilence && e.granted != 0 && len(r.tunnelsVia(e)) > 0 {
+			r.holdUntilOpen(e, now)
 		}
 	}
 	r.requestOn(hop, far, now)

@@ -112,9 +112,13 @@ func (p *Plane) deadEnd(d *datagram, now mono.Time) {
 
 // frame sends datagrams through r. A frame is authenticated, but not encrypted again.
 func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
-	if r = r.divert(datagrams, now); r == nil {
-		return
+	if r = r.divert(datagrams, now); r != nil {
+		w.frameNow(r, datagrams, now)
 	}
+}
+
+// frameNow is frame, but passes any hold.
+func (w *writer) frameNow(r *Relay, datagrams [][]byte, now mono.Time) {
 	hop, remote := r.hop, wire.Index(r.remote.Load())
 	path := hop.route()
 	if remote == 0 || path.Relay != nil {

@@ -35,6 +35,7 @@ func (r *Relay) Hold(now mono.Time) {
 }
 
 // HandOff follows a Hold, and sends through next what r has held, and all that it is given from now on. Without a Hold it does nothing.
+// If next is r, it just ends the hold.
 func (r *Relay) HandOff(next *Relay, now mono.Time) {
 	h, own := r.handoff.Load(), &r.hop.plane.own
 	if h == nil {
@@ -44,10 +45,35 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 	defer own.mu.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, d := range h.held {
-		own.out.frame(next, [][]byte{d}, now)
+	send := own.out.frame
+	if h.next = next; next == r {
+		send, h.next, h.until = own.out.frameNow, nil, 0
+		defer r.handoff.Store(nil)
 	}
-	h.held, h.size, h.next = nil, 0, next
+	for _, d := range h.held {
+		send(next, [][]byte{d}, now)
+	}
+	h.held, h.size = nil, 0
+}
+
+// Held returns the datagrams that r keeps back, and whether it is in a hold.
+func (r *Relay) Held(now mono.Time) (datagrams [][]byte, holding bool) {
+	h := r.handoff.Load()
+	if h == nil {
+		return nil, false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.next != nil || now >= h.until {
+		return nil, false
+	}
+	return h.held, true
+}
+
+// InheritHold goes on with another process's hold.
+func (r *Relay) InheritHold(datagrams [][]byte, now mono.Time) {
+	r.Hold(now)
+	r.divert(datagrams, now)
 }
 
 // HandedOff reports whether what is sent through r takes another entry.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
@@ -346,15 +345,8 @@ func TestUpgradeFinishesTheMoveOfARelayEntry(t *testing.T) {
 		a, b, hub := s.lanewayTrio()
 		flow := s.unanswered(a, b, hub, false)
 		s.upgrade(a)
-		s.run(100 * ms)
-		held := flow.Skipped()
 		s.run(15 * second)
-		s.want(flow.Skipped() == held, "%d packets were lost after the upgrade", flow.Skipped()-held)
-		s.stallsAtMost(100*ms, []*sim.Flow{flow})
-		var symptom error
-		if held > 0 {
-			symptom = fmt.Errorf("the upgrade dropped %d held frames", held)
-		}
-		knownbug.Always(s, "renewal-behind-a-nebula-relay-loses", symptom)
+		s.stallsAtMost(400*ms, []*sim.Flow{flow}) // no test passes, so the hold lasts until its timer
+		s.nothingLost([]*sim.Flow{flow})
 	})
 }
