@@ -117,7 +117,7 @@ func TestNebulaResumesAsSoonAsItsPausedRelayDoes(t *testing.T) {
 }
 
 // dualStackPair is two hosts with two addresses each, which can reach each other only through a relay.
-func dualStackPair(t *testing.T, relayVersion string) (nebula, a node) {
+func dualStackPair(t *testing.T, relayVersion string) (s *site, nebula, a node) {
 	t.Helper()
 	s, dual := newSite(t, lab.Options{}), noCallBack
 	dual.Cert = onlyV2
@@ -128,13 +128,13 @@ func dualStackPair(t *testing.T, relayVersion string) (nebula, a node) {
 	check(t, s.Partition([]*lab.Host{nebula.Host}, []*lab.Host{a.Host}))
 	nebula.reach(relay, patience)
 	a.reach(relay, patience)
-	return nebula, a
+	return s, nebula, a
 }
 
 // The relay answers by the entry of the peer's first address, which we have forgotten.
 func TestPeersSecondAddressIsReachedThroughANebulaRelayAfterAnEntryHasLapsed(t *testing.T) {
 	t.Parallel()
-	nebula, a := dualStackPair(t, binaries.Latest)
+	_, nebula, a := dualStackPair(t, binaries.Latest)
 	nebula.reach(a, patience)
 	_, err := a.API().ClosePeer(t.Context(), nebula.Host.Overlay.String())
 	check(t, err)
@@ -147,7 +147,7 @@ func TestPeersSecondAddressIsReachedThroughANebulaRelayAfterAnEntryHasLapsed(t *
 // Nebula takes the way to a second address for made, for as long as it has its hop.
 func TestNebulaReachesASecondAddressThroughOurRelayAfterItsHostRestarts(t *testing.T) {
 	t.Parallel()
-	nebula, a := dualStackPair(t, ours)
+	_, nebula, a := dualStackPair(t, ours)
 	for _, when := range []string{"before", "after"} {
 		if !answers(t, nebula.v6(), a.Host.Overlay6, 2*failoverLimit) {
 			t.Fatalf("no answer %s the restart", when)
@@ -265,4 +265,16 @@ func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	check(t, b.Resume())
 	time.Sleep(500 * time.Millisecond)
 	running.finish().onceInOrder().losesAtMost(0)
+}
+
+// Only a new request makes a way to the peer's new hop.
+func TestPeerThatCrashesBehindANebulaRelayIsFoundInTime(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	_, err := traffic.Ping(t.Context(), a.v4(), b.Host.Overlay, traffic.PingOptions{Interval: 50 * time.Millisecond, Count: 30})
+	check(t, err)
+	check(t, b.Restart())
+	a.reach(b, failoverLimit)
 }

@@ -128,3 +128,74 @@ func TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "close-strands-relayed-nebula-1-10", symptom)
 }
+
+// lossOf returns an error if a load has lost datagrams.
+func lossOf(l *load) error {
+	if l.finish(); l.udp.Lost > 0 {
+		return fmt.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost)
+	}
+	return nil
+}
+
+func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
+	t.Parallel()
+	for bug, c := range map[string]struct {
+		delay      time.Duration
+		readBuffer int
+	}{
+		"held-frames-swamp-a-nebula-relay": {50 * time.Millisecond, 104 << 10}, // 0.7 MB are held, and the socket has Linux's usual size
+		"relay-hold-overflows":             {100 * time.Millisecond, 4 << 20},  // 1.5 MB would be held
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, lab.Options{})
+			s.addLighthouse(ours, lab.DaemonOptions{})
+			s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+			relay := s.start(s.relays[0], binaries.Latest, configured(lab.Settings{"listen.read_buffer": c.readBuffer}))
+			a, b := s.addPunching(inTheOpen, "a", ours, lab.Settings{}), s.addPunching(inTheOpen, "b", ours, lab.Settings{})
+			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+			check(t, s.SetPaths(lab.Path{Delay: c.delay}))
+			a.reach(b, patience)
+			running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}})
+			renew(a, relay, a)
+			time.Sleep(1500 * time.Millisecond)
+			knownbug.Sometimes(t, bug, lossOf(running))
+		})
+	}
+}
+
+// The renewal calls the peer's first address, and its request shuts the way that is named after the second.
+func TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing(t *testing.T) {
+	t.Parallel()
+	s, nebula, a := dualStackPair(t, binaries.Latest)
+	check(t, s.SetPaths(lab.Path{Delay: 30 * time.Millisecond}))
+	if !answers(t, a.v6(), nebula.Host.Overlay6, patience) {
+		t.Fatal("no answer")
+	}
+	running := startLoad(t, a.v6(), nebula.v6(), traffic.BulkOptions{}, relayedUDP)
+	old := a.peer(nebula).LocalIndex
+	check(t, a.Recertify(onlyV2))
+	check(t, a.Reload())
+	awaitNewTunnel(a, nebula, old)
+	time.Sleep(time.Second)
+	knownbug.Sometimes(t, "renewal-toward-a-second-address", lossOf(running))
+}
+
+// The receiver calls the silent Nebula again, and the new tunnel's data is behind the reply in the relay's backlog.
+func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
+	t.Parallel()
+	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
+	nebula, a := ends[0], ends[1]
+	nebula.reach(a, patience)
+	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 3, Rate: 12000, Sizes: []int{200}})
+	back := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, relayedUDP)
+	for range 2 {
+		time.Sleep(1500 * time.Millisecond)
+		check(t, relay.Pause())
+		time.Sleep(time.Second)
+		check(t, relay.Resume())
+	}
+	time.Sleep(time.Second)
+	back.finish()
+	knownbug.Sometimes(t, "paused-relay-renews-and-loses", lossOf(running))
+}

@@ -23,5 +23,8 @@ the old hop 250 ms after the last entry has moved, where it took 5 s or more. Th
 A fleet of 1.9.5 loses none when its relay renews, and 66 when an end does. A host that crashes and is back
 within 5 s cannot close its old hop, and neither can a Nebula.
 
+**A lead, not traced.** The `clients3` tester, a model, saw this panic once with no crash, when all three hosts renewed under 25% loss. The relay logged our request, but neither close before it.
+There was no run of 1.9.5 alone to compare, and no test shows it. We could ask only once a `recv_error` has confirmed the close.
+
 **Test.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, in `e2e`, with 1.6.1, 1.9.5 and 1.11.1.
 `TestNebulaRelayOutlivesACrashWhileAFarHostIsDown` shows the crash that is left, as an expected failure.

@@ -6,10 +6,16 @@
 
 **Cause.** The call to a silent peer asked again for the way that the data was on. A Nebula relay shuts that way until the far host has answered.
 
-**Fix.** Such a call uses a granted way that a tunnel is on, without asking. It asks once the tunnel is taken for lost, after 5 s.
+**Fix.** For the first 1.5 s of silence, such a call uses the granted way without asking. Then it asks, and holds the way's frames. They leave once the relay has answered or the peer is heard,
+and the last request has had time to be granted.
 
-**Not chosen.** Holding the frames until the grant: a request that is lost on a dead path would then add a second to the hop's failover.
+**A first fix was a regression.** It asked only after 5 s, so a peer that had *crashed* lost 5.6 s of traffic, against 0.6 to 0.85 s before. It now loses 1.85 to 2 s. Nothing but a request tells a crash from a pause.
+The `vrelay` tester, a model, found that it also cut a pair for 6 to over 25 s when a Nebula renewed behind a 1.6.1 relay (`vrelay-renewal-behind-old-relay-cuts`). That now loses 1.6 s, against 0.8 s with b7a7fb0.
 
-**Cost.** By reading, a peer that has *crashed* behind a Nebula relay is found after 5 s, where it took about one. Nebulas take 15 to 20.
+**Not chosen.** Holding from the first half second: a request that is lost on a dead path would slow the hop's failover, and a short pause of a busy peer would overrun the hold.
 
-**Test.** `TestPauseBehindANebulaRelayLosesNothing`, in `e2e`.
+**Left,** by reading. A longer pause loses what [overruns the hold](relay-hold-overflows.md), and one of over 5 s can lose all that was held.
+
+**Also seen.** Some seconds after such a crash, another 0.5 to 0.8 s is lost, with b7a7fb0 too. By its log, the relay is then sending on the dead run's tunnel.
+
+**Tests.** `TestPauseBehindANebulaRelayLosesNothing` and `TestPeerThatCrashesBehindANebulaRelayIsFoundInTime`, in `e2e`.

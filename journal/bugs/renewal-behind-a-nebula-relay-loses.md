@@ -29,10 +29,9 @@ The pair's alone was tried first, and mended only the end that had called. `Test
 **Two regressions where both ends ask,** found by the `record3` tester, a model. Nebula then answers only one, and the other held its frames until its timer. At 58 Mbit/s that overran the hold,
 and lost 670 datagrams at each renewal of the relay (`record3-relay-renewal-overflows-hold`). It now sends a test by the new entry, and takes the far host's reply for the grant. The script loses none:
 `TestHoldEndsOnceTheWayIsOpenThoughNebulaSendsNoGrant`. An upgrade in that wait took the entry for granted, but left the tunnel on the old hop, for a stall of 1.5 s (`record3-upgrade-during-relay-move`).
-The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. That script still loses the 0.2 s of frames that were held, which the test has as an expected failure.
+The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. That alone still lost the 0.2 s of frames that were held. They are now handed over, with the wait for the grant, and the script loses none.
 
-**Found and not tried,** for lack of time, and with no test. A renewal of one end still overruns the hold at 58 Mbit/s and 40 ms a hop. The held frames leave in one burst, which an untuned relay's socket may not take
-(`clients3-held-frames-swamp-nebula-relay`). A peer that was reached by its second address is renewed by its first, whose request shuts the way with no hold, for 0.1 s (`clients3-renewal-by-second-address-loses`).
+**Still open.** The hold [can overflow](relay-hold-overflows.md), its frames [leave in one burst](held-frames-swamp-a-nebula-relay.md), and there is none [toward a second address](renewal-toward-a-second-address.md).
 
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
@@ -45,7 +44,7 @@ The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. 
 
 These are single runs, with a Nebula of the relay's release as the far host. "Before" already has the close.
 
-**Cost.** Up to 1 MiB for each entry that moves, for at most 1 s. An upgrade in that time drops it.
+**Cost.** Up to 1 MiB for each entry that moves, for at most 1 s.
 
 **Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 

@@ -1,0 +1,15 @@
+# A pause of our relay replaces a tunnel with a Nebula, and loses packets
+
+**Found by** the `vnet` tester, a model. Script: `vnet-paused-relay-renews-and-loses`. Promises C4, C8.
+
+**How it showed.** A Nebula sent 9,000 datagrams a second to a Laneway host through a Laneway relay, which was stopped five times for 1 s. The tunnel was replaced each time, and 6 to 1,009 datagrams
+were lost, as `unknown_index` or `late`. b7a7fb0 lost about 3,200.
+
+**Cause.** A silent peer is not called where it was, unless that is a relay: only a handshake finds one that has restarted there. So message 1 waits in the paused relay, and Nebula answers it afterwards.
+The reply comes amid the relay's backlog, with the new tunnel's data right behind it. The plane keeps only `maxEarly`, 512, such datagrams while the reply is read.
+
+**Open.** The call could wait until the hop is heard again, and the pair's tunnel has had a round trip to answer.
+
+**A lead, not traced.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. Our probes may fill its socket. No test shows this.
+
+**Test.** `TestPausesOfOurRelayLoseNothingFromANebula`, in `e2e`, as an expected failure.
