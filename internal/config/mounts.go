@@ -13,10 +13,12 @@ type mountTables struct {
 	fstab, units, mounted string // units is a pattern
 }
 
-var systemMounts = mountTables{"/etc/fstab", "/etc/systemd/system/*.mount", "/proc/self/mounts"}
+// An enabled unit has a link in a folder such as remote-fs.target.wants.
+var systemMounts = mountTables{"/etc/fstab", "/etc/systemd/system/*/*.mount", "/proc/self/mounts"}
 
 var (
-	tableEntry = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*)`)
+	tableEntry = regexp.MustCompile(`(?m)^[ \t]*[^#\s]\S*[ \t]+(/\S*).*`)
+	noAuto     = regexp.MustCompile(`^\s*(\S+\s+){3}(\S*,)?noauto(,|\s|$)`)
 	unitEntry  = regexp.MustCompile(`(?m)^[ \t]*Where[ \t]*=[ \t]*(/.*\S)`)
 	octalByte  = regexp.MustCompile(`\\[0-3][0-7]{2}`)
 )
@@ -28,12 +30,20 @@ func (m mountTables) awaited(dir string) string {
 	if err != nil || len(mounted) == 0 || slices.Contains(mounted, dir) {
 		return ""
 	}
-	if slices.Contains(mountPoints(m.fstab, tableEntry), dir) {
+	// Only a likely entry has its links followed, as a dead server would hang that.
+	isDir := func(point string) bool {
+		if filepath.Base(point) != filepath.Base(dir) || slices.Contains(mounted, point) {
+			return false
+		}
+		resolved, _ := realPath(point)
+		return resolved == dir
+	}
+	if slices.ContainsFunc(mountPoints(m.fstab, tableEntry), isDir) {
 		return m.fstab
 	}
 	units, _ := filepath.Glob(m.units)
 	for _, unit := range units {
-		if slices.Contains(mountPoints(unit, unitEntry), dir) {
+		if slices.ContainsFunc(mountPoints(unit, unitEntry), isDir) {
 			return unit
 		}
 	}
@@ -44,6 +54,9 @@ func (m mountTables) awaited(dir string) string {
 func mountPoints(file string, entry *regexp.Regexp) (points []string) {
 	text, _ := ReadFile(file)
 	for _, m := range entry.FindAllStringSubmatch(string(text), -1) {
+		if noAuto.MatchString(m[0]) {
+			continue
+		}
 		points = append(points, filepath.Clean(octalByte.ReplaceAllStringFunc(m[1], func(escape string) string {
 			b, _ := strconv.ParseUint(strings.TrimPrefix(escape, `\`), 8, 8)
 			return string([]byte{byte(b)})

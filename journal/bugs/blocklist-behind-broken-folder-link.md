@@ -22,12 +22,12 @@ The tester proposed to refuse every broken link. That would stop a host over a s
 
 ## An empty mount point
 
-The unit starts before remote mounts, so a blocklist in a shared folder was missed at every boot. A folder with no YAML in it is now an error if `/etc/fstab` or a unit in
+The unit starts before remote mounts, so a blocklist in a shared folder was missed at every boot. A folder with no YAML in it is now an error if `/etc/fstab` or an enabled unit in
 `/etc/systemd/system` mounts something there, and nothing is mounted. systemd starts the daemon again every 2 s. The cost: if that mount needs the overlay, the host never starts.
 
 Refusing every link to an empty folder would stop hosts that have no blocklist yet, and miss a mount point inside the directory.
 
-**Still open:** a folder that is mounted by hand or by a script. Nothing on the host tells it from an empty one, and a start has no earlier list to compare with.
+**Still open:** a folder that is mounted by hand or by a script, or whose mount point in `fstab` is a link with another name. Nothing on the host tells it from an empty one, and a start has no earlier list to compare with.
 A reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`).
 
 ## Tests
