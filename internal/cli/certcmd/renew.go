@@ -55,7 +55,7 @@ A certificate is also left out if the list has another on record in the same dir
 	f.StringVar(&o.caKey, "ca-key", "ca.key", "the authority's key")
 	f.StringVar(&o.oldCA, "old-ca", "", "the authority that signed the present certificates, if it is another")
 	f.StringVar(&o.blocklist, "blocklist", "", "a `FILE` with pki.blocklist in it, or one fingerprint a line: those hosts are left out")
-	f.DurationVar(&o.duration, "duration", 0, "how long each is valid (default: as long as it was, but no longer than the authority)")
+	f.DurationVar(&o.duration, "duration", 0, "how long each is valid (default: as long as it was, or a full term if its authority cut it short; never past this authority's end)")
 	return cmd
 }
 
@@ -149,7 +149,7 @@ func (o *renewOptions) readRecords(cmd *cobra.Command, r *renewal, dir string) e
 	if len(r.blocked) == 0 && o.oldCA == "" {
 		return nil
 	}
-	certs, err := onRecord(dir)
+	certs, err := onRecord(cmd, dir)
 	r.listed.add(r.blocked.among(certs))
 	for _, c := range certs {
 		r.earlier[string(c.PublicKey())] = append(r.earlier[string(c.PublicKey())], c)
