@@ -1,10 +1,12 @@
 package doctor
 
 import (
+	"errors"
 	"testing"
 
 	"laneway/internal/api"
 	"laneway/internal/api/apitest"
+	"laneway/internal/knownbug"
 )
 
 // The peer is sent 20 pings a second, and has just lost the first of a hundred.
@@ -25,4 +27,17 @@ func TestVerdictOnASlowTransferGoesByTheSteadyLoss(t *testing.T) {
 			t.Errorf("at the server %v, after one lost packet on each lane: got %+v", server, got)
 		}
 	}
+}
+
+// The peer is sent 2 pings a second and loses 15%, but none in the last few seconds.
+func TestSteadyLossIsReportedBetweenTwoLosses(t *testing.T) {
+	s := apitest.Healthy(1)
+	p := s.Peers[0]
+	p.Lanes, p.TxLoss, p.Traffic = nil, 0.15, api.Traffic{TxRate: 2 * 8 * 116}
+	p.Base.Traffic, p.Base.Loss = p.Traffic, 0
+	var symptom error
+	if Trouble(s.Host, p) == "" {
+		symptom = errors.New("the peer has no problem")
+	}
+	knownbug.Always(t, "light-loss-unreported", symptom)
 }

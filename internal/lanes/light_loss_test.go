@@ -26,3 +26,21 @@ func TestSteadyLossOfLightTrafficTellsHeavyFromLight(t *testing.T) {
 		})
 	}
 }
+
+// At 2 datagrams a second, losses of 15% are often more than 5 s apart.
+func TestSteadyLossOutlastsThePausesOfLightTraffic(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms, Loss: 0.15}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 1, 500*ms)
+		s.w.Run(150 * second)
+		for range 100 {
+			before := s.status().TxLost
+			s.w.Run(second)
+			lost := s.status().TxLost > before
+			s.w.Run(2 * second)
+			if tx := s.status().TxLoss; lost && tx < 0.05 {
+				s.Fatalf("at %v, just after a loss, it reads %v", s.w.Elapsed(), tx)
+			}
+		}
+	})
+}

@@ -3,6 +3,7 @@ package lanes
 import (
 	"math"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -34,20 +35,24 @@ type lossHistory struct {
 	shares     [5]float32 // newest first
 	sent, lost uint64     // the totals when the newest share ended
 	at         mono.Time  // the last Summary
+	sentAt     uint64     // the total then
 }
 
 // A share spans as many Summaries as it takes to hold one of these, or a single loss would be a large part of it.
 const shareSent, shareLost = 100, 5
 
+// Summaries pause when losses do. Under light traffic that is chance, until a share's worth has been sent or lossMemory has passed.
+const lossMemory = time.Minute
+
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
-	if now.Sub(h.at) >= giveUp {
+	if pause := now.Sub(h.at); h.at == 0 || pause >= lossMemory || pause >= giveUp && sent >= h.sentAt+shareSent {
 		*h = lossHistory{sent: sent, lost: lost}
 	} else if sent >= h.sent+shareSent || sent > h.sent && lost >= h.lost+shareLost {
 		copy(h.shares[1:], h.shares[:])
 		h.shares[0] = min(1, float32(lost-h.lost)/float32(sent-h.sent))
 		h.sent, h.lost = sent, lost
 	}
-	h.at = now
+	h.at, h.sentAt = now, sent
 }
 
 // steady returns the median, which leaves out the burst of a slow start or a failover.

@@ -1,0 +1,13 @@
+# Steady loss under light traffic went unreported (in part open)
+
+**Found by** the `operator3` tester, a model. Script: `operator3-light-loss-unreported`.
+
+**How it showed.** At 2 packets a second and 15% loss, `lane_loss` was in 0 readings of 107. With b7a7fb0 it was in 35 of 94.
+
+**Cause.** The history was wiped after 5 s with no Summary, and [needs 15 losses](light-loss-reads-as-heavy.md).
+
+**Fix.** A pause wipes it only after 100 packets, or a minute. A first try counted them from the start of the share, and wiped too soon.
+
+**Still open.** The problem shows only for a second or so after each loss, as with b7a7fb0, so the alert cannot fire. Dropping that condition was rejected, untried: the losses of a transfer that filled its link would be blamed on the path once it ended.
+
+**Test.** `TestSteadyLossOutlastsThePausesOfLightTraffic`, and `TestSteadyLossIsReportedBetweenTwoLosses` as a known bug.
