@@ -56,6 +56,9 @@ const (
 	fwRuleSets = 60
 	fwBatch    = 60 // packets in flight, few enough for any socket buffer
 
+	// fwUnlikeNebula is how many of this seed's packets meet a documented difference. compare alone would excuse more.
+	fwUnlikeNebula = 249
+
 	fwSubject = 2 // its index among the hosts; the peers come first
 )
 
@@ -214,6 +217,9 @@ func (b *fwBench) run(reload func(*lab.Daemon)) {
 	b.settle("the last rules")
 
 	b.t.Log(b.outcomes)
+	if n := b.outcomes["unlike Nebula"]; b.nebula && n != fwUnlikeNebula {
+		b.t.Errorf("%d verdicts are unlike Nebula's, want %d", n, fwUnlikeNebula)
+	}
 	for _, outcome := range []string{
 		"malformed", "ignored", "no route", "inbound allow", "inbound no_rule", "inbound reject",
 		"outbound allow", "outbound no_rule", "outbound bad_local_addr", "outbound bad_remote_addr", "outbound reject",
