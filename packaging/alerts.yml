@@ -99,17 +99,13 @@ groups:
           summary: A path of {{ $labels.instance }} loses 5% or more, and is not seen to be full.
 
       # The longest blocklist and the newest CAs are taken to be right, however few hosts have them.
-      # But a list ranks last once as many hosts have left it in the last week as still have it.
       - alert: LanewayMissedPush
         expr: >
           max by (job, instance) (
-          (laneway_host_info unless on (job, blocklist) topk by (job) (1,
-          max by (job, blocklist) (laneway_host_info * on (job, instance) group_left laneway_blocklist_entries) - 1e6 * (
-          count by (job, blocklist) (max by (job, instance, blocklist) (max_over_time(laneway_host_info[7d:1h]) or laneway_host_info) and on (job, instance) laneway_host_info)
-          >= bool 2 * count by (job, blocklist) (laneway_host_info))))
+          (laneway_host_info unless on (job, blocklist) topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_blocklist_entries))
           or (laneway_host_info unless on (job, authorities)
           topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_authorities_issued_timestamp_seconds or laneway_host_info)))
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks the latest blocklist or the newest CAs of its fleet."
+          summary: "{{ $labels.instance }} lacks the longest blocklist or the newest CAs of its fleet."

@@ -186,46 +186,24 @@ tests:
         eval_time: 31m
         exp_alerts:
           - exp_labels: {instance: bad1, severity: warning, job: farm}
-            exp_annotations: {summary: "bad1 lacks the latest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad1 lacks the longest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad2, severity: warning, job: farm}
-            exp_annotations: {summary: "bad2 lacks the latest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad2 lacks the longest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad3, severity: warning, job: farm}
-            exp_annotations: {summary: "bad3 lacks the latest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad3 lacks the longest blocklist or the newest CAs of its fleet."}
           - exp_labels: {instance: bad4, severity: warning, job: farm}
-            exp_annotations: {summary: "bad4 lacks the latest blocklist or the newest CAs of its fleet."}
+            exp_annotations: {summary: "bad4 lacks the longest blocklist or the newest CAs of its fleet."}
 
-  # Each job is a fleet of its own.
+  # A host is revoked, admitted and revoked again, and the last push reaches one host.
   - interval: 1m
     input_series:
-      - {series: 'laneway_host_info{job="shortened",instance="done",blocklist="long",authorities="a"}', values: 1x4 stale}
-      - {series: 'laneway_host_info{job="shortened",instance="done",blocklist="short",authorities="a"}', values: _x5 1x40}
-      - {series: 'laneway_blocklist_entries{job="shortened",instance="done"}', values: 2x4 1x40}
-      - {series: 'laneway_host_info{job="shortened",instance="missed",blocklist="long",authorities="a"}', values: 1x45}
-      - {series: 'laneway_blocklist_entries{job="shortened",instance="missed"}', values: 2x45}
-      - {series: 'laneway_host_info{job="one-goes-back",instance="back",blocklist="long",authorities="a"}', values: 1x4 stale}
-      - {series: 'laneway_host_info{job="one-goes-back",instance="back",blocklist="short",authorities="a"}', values: _x5 1x40}
-      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="back"}', values: 2x4 1x40}
-      - {series: 'laneway_host_info{job="one-goes-back",instance="kept1",blocklist="long",authorities="a"}', values: 1x45}
-      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="kept1"}', values: 2x45}
-      - {series: 'laneway_host_info{job="one-goes-back",instance="kept2",blocklist="long",authorities="a"}', values: 1x45}
-      - {series: 'laneway_blocklist_entries{job="one-goes-back",instance="kept2"}', values: 2x45}
-      - {series: 'laneway_host_info{job="swapped",instance="back",blocklist="long",authorities="a"}', values: 1x4 stale}
-      - {series: 'laneway_host_info{job="swapped",instance="back",blocklist="short",authorities="a"}', values: _x5 1x40}
-      - {series: 'laneway_blocklist_entries{job="swapped",instance="back"}', values: 2x4 1x40}
-      - {series: 'laneway_host_info{job="swapped",instance="done",blocklist="short",authorities="a"}', values: 1x4 stale}
-      - {series: 'laneway_host_info{job="swapped",instance="done",blocklist="long",authorities="a"}', values: _x5 1x40}
-      - {series: 'laneway_blocklist_entries{job="swapped",instance="done"}', values: 1x4 2x40}
-      - {series: 'laneway_host_info{job="one-is-off",instance="off",blocklist="long",authorities="a"}', values: 1x4 stale}
-      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="off"}', values: 2x4 stale}
-      - {series: 'laneway_host_info{job="one-is-off",instance="done",blocklist="long",authorities="a"}', values: 1x45}
-      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="done"}', values: 2x45}
-      - {series: 'laneway_host_info{job="one-is-off",instance="missed",blocklist="short",authorities="a"}', values: 1x45}
-      - {series: 'laneway_blocklist_entries{job="one-is-off",instance="missed"}', values: 1x45}
+      - {series: 'laneway_host_info{job="farm",instance="done",blocklist="long",authorities="a"}', values: 1x4 stale _x4 1x45}
+      - {series: 'laneway_host_info{job="farm",instance="done",blocklist="short",authorities="a"}', values: _x5 1x4 stale}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="done"}', values: 1x4 0x4 1x45}
+      - {series: 'laneway_host_info{job="farm",instance="missed",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="farm",instance="missed",blocklist="short",authorities="a"}', values: _x5 1x50}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="missed"}', values: 1x4 0x50}
     promql_expr_test:
-      - expr: count by (job, instance) (ALERTS{alertname="LanewayMissedPush",alertstate="firing"})
-        eval_time: 40m
-        exp_samples:
-          - {labels: '{job="shortened",instance="missed"}', value: 1}
-          - {labels: '{job="one-goes-back",instance="back"}', value: 1}
-          - {labels: '{job="swapped",instance="back"}', value: 1}
-          - {labels: '{job="one-is-off",instance="missed"}', value: 1}
+      - expr: count by (instance) (ALERTS{alertname="LanewayMissedPush",alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{instance="missed"}', value: 1}]

@@ -9,7 +9,7 @@ import (
 	"laneway/internal/knownbug"
 )
 
-func TestMissedPushNamesTheMajorityThatLacksAShorterBlocklist(t *testing.T) {
+func TestMissedPushNamesTheHostWithoutTheShorterBlocklist(t *testing.T) {
 	var symptom error
 	switch out, err := exec.Command("promtool", "test", "rules", "testdata/shortened_blocklist.yml").CombinedOutput(); {
 	case bytes.Contains(out, []byte(`{instance="done"}`)):

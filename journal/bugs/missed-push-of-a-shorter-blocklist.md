@@ -1,16 +1,14 @@
-# `LanewayMissedPush` named the wrong hosts when a blocklist was shortened (in part open)
+# `LanewayMissedPush` names the wrong hosts when a blocklist is shortened (open)
 
 **Found by** reading: see [the fleet](../fleet.md).
 
-**Cause.** Hosts export nothing that orders two blocklists, so the rule took the longer for the newer. After a push that took entries out, it named the hosts that got it.
+**Cause.** Hosts export nothing that orders two blocklists, so the rule takes the longer for the newer. After a push that takes entries out, it names the hosts that got it.
 It still fires exactly while the fleet disagrees.
 
-**Fix.** Prometheus remembers what each host had. A list ranks last once as many hosts have left it in the last week as still have it. The dashboard has the same rule.
+**Tried and undone.** A list ranked last once as many hosts had left it in a week as still had it. The `operator3` tester, a model, revoked a host, admitted it and revoked it again
+(`operator3-missed-push-names-updated-host`): the rule named the one host that had the revocation, and not those that lacked it. That is worse. `packaging/alerts_test.yml` has the case.
 
-**Still open.** A shorter list that has reached under half the fleet names the hosts that got it, and so does any after a week. No rule can do better: the series are those of hosts that
-lost entries by accident, and those must be named. For the same reason, if most hosts lose entries by accident, the rule now names the others.
+**Not tried.** A fix needs a serial number that travels with the list. A file's time does not serve, as a late copy of an old list is the newest file. Nor does
+the time of a host's last change, which a restart loses.
 
-**Rejected.** Trusting any one host's change blames the whole fleet for one host's lost file. A file's time does not serve, as a late copy of an old list is the newest file.
-A serial number that travels with the list would, but it is a new key.
-
-**Tests.** Four fleets in `packaging/alerts_test.yml`, and `TestMissedPushNamesTheMajorityThatLacksAShorterBlocklist` as a known bug.
+**Test.** `TestMissedPushNamesTheHostWithoutTheShorterBlocklist`, as a known bug.
