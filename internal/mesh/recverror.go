@@ -103,7 +103,8 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 
 // proved takes a tunnel on which a Nebula peer has answered a test. It answers those even after it has gone back to a
 // tunnel that our restart lost, which the host with the lower address does at its next check. If that one's path
-// is dead, the only sign is that its data has ceased while ours goes on. A wrong guess costs one handshake.
+// is dead, the only sign is that its data has ceased while ours goes on. A wrong guess costs one handshake,
+// and a round trip of data with 1.6.1.
 func (r *recvErrors) proved(t *tunnel, now mono.Time) {
 	if now.Sub(r.started) >= youthTime || t.created < r.started || r.liveness.lifecycle.leads(t) {
 		return

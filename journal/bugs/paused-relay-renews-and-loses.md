@@ -8,6 +8,8 @@ were lost, as `unknown_index` or `late`. b7a7fb0 lost about 3,200.
 **Cause.** A silent peer is not called where it was, unless that is a relay: only a handshake finds one that has restarted there. So message 1 waits in the paused relay, and Nebula answers it afterwards.
 The reply comes amid the relay's backlog, with the new tunnel's data right behind it. The plane keeps only `maxEarly`, 512, such datagrams while the reply is read.
 
+**Tried.** With a bound of 65,536, none of four runs had an `unknown_index` drop. Two still lost 7 and 104 as `late`, which was not traced. The bound was left, as it limits the memory that unauthenticated datagrams take.
+
 **Open.** The call could wait until the hop is heard again, and the pair's tunnel has had a round trip to answer.
 
 **A lead, not traced.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. Our probes may fill its socket. No test shows this.
