@@ -78,6 +78,7 @@ func (in *Inbound) unlock(r *receiver, now mono.Time) {
 		h.datagram = datagram{}
 		helds.Put(h)
 	}
+	clear(in.borrowed) // or each thread would keep its longest backlog for good
 	in.borrowed = in.borrowed[:0]
 }
 
