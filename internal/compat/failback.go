@@ -34,19 +34,20 @@ func (f *failback) on(port int) plane.Path {
 	return route
 }
 
-// left notes that the tunnel is leaving a path.
-func (f *failback) left(p *path.Path, why path.Fault, now mono.Time) {
-	if p.Route == f.on(p.Route.Port) {
-		if f.narrow = 0; why == path.Narrow {
-			f.narrow = now.Add(holdDown)
-		}
+// left notes that the tunnel is leaving a path, perhaps for a costlier link.
+func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.Time) {
+	if p.Route != f.on(p.Route.Port) {
+		return
 	}
-	if p.Route != f.primary {
+	if f.narrow = 0; why == path.Narrow {
+		f.narrow = now.Add(holdDown)
+	}
+	if p.Route != f.primary && !forBackup {
 		return
 	}
 	f.retry.Forgive(2*maxBackoff, now)
 	f.retry.Fail(nil, failbackGap, maxBackoff, now)
-	if f.probes, f.answers = 0, 0; why != path.Silent {
+	if f.probes, f.answers = 0, 0; why != path.Silent && p.Route == f.primary {
 		f.heldDown = now.Add(holdDown)
 	}
 }

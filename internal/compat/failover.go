@@ -56,7 +56,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 			w.encode(v, a, now)
 		case path.Move:
 			why, _ := w.current.Fault()
-			w.failback.left(w.current, why, now)
+			w.failback.left(w.current, why, v.Cost(a.Path.Route) > v.Cost(w.current.Route), now)
 			w.move(a.Path, why, now)
 		case path.Measure: // Nebula has no slices, so the tunnel stays as it is
 			if w.manager.Failover().Overdue() {

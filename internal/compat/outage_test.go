@@ -222,3 +222,31 @@ func TestRepliesAreRecognisedAfterASearchHasNamedTheirAddress(t *testing.T) {
 		t.Errorf("an outage of %v", outage)
 	}
 }
+
+func TestReturnsToAFlappingLinkGrowRare(t *testing.T) {
+	for name, firstPort := range map[string]int{"by the listen port": 0, "by the pool": 1} {
+		r := newRig(2 * ms)
+		r.view.Pairs = func(costly bool) []plane.Path {
+			if costly {
+				return []plane.Path{{Addr: remote}, {Addr: remote, Local: backup}}
+			}
+			return nil
+		}
+		r.talk(3*time.Second, 1200)
+		r.out[0] = way{loss: 1}
+		lose := func(loss float64, d time.Duration) {
+			for port := firstPort; port < ports; port++ {
+				r.out[port] = way{loss: loss}
+			}
+			r.talk(d, 1200)
+		}
+		const flaps = 20
+		for range flaps {
+			lose(1, 2*time.Second)
+			lose(0, 4*time.Second)
+		}
+		if lose(0, 35*time.Second); r.failovers < 2 || r.failovers > flaps/2 || r.port >= ports {
+			t.Errorf("%s: %d failovers in %d flaps, ending on port %d", name, r.failovers, flaps, r.port)
+		}
+	}
+}

@@ -19,7 +19,18 @@ const (
 	ports = 129
 )
 
-var remote = netip.MustParseAddrPort("192.0.2.1:4242")
+var (
+	remote = netip.MustParseAddrPort("192.0.2.1:4242")
+	// backup is our address on a second link, whose ports the rig numbers after those of the first.
+	backup = netip.MustParseAddr("203.0.113.1")
+)
+
+func linkOf(route plane.Path) int {
+	if route.Local == backup {
+		return 1
+	}
+	return 0
+}
 
 // way is one direction of one port's path.
 type way struct {
@@ -68,7 +79,7 @@ func newRig(rtt time.Duration) *rig {
 	r := &rig{now: mono.Start, rtt: rtt, out: map[int]way{}, back: map[int]way{}, rand: rand.New(rand.NewPCG(1, 1)), asleep: true}
 	r.watch = compat.NewMonitor(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
 	r.view = compat.View{
-		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget), Cost: func(plane.Path) int { return 0 },
+		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget), Cost: linkOf,
 		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p },
 	}
 	r.step = r.timers.New(func(mono.Time) { r.act() })
@@ -115,7 +126,11 @@ func (r *rig) answer(size int, then func(from plane.Path)) {
 	r.cross(r.back[port], size, func() {
 		r.view.Came, r.highest = r.view.Came+1, max(r.highest, counter)
 		r.view.Lost = r.highest - r.view.Came
-		then(plane.Path{Port: port, Addr: remote, Local: r.local})
+		from := plane.Path{Port: port % ports, Addr: remote, Local: r.local}
+		if port >= ports {
+			from.Local = backup
+		}
+		then(from)
 	})
 }
 
@@ -152,7 +167,7 @@ func (r *rig) act() {
 	r.asleep = plan.Sleep
 	r.step.Set(plan.Next)
 	for _, a := range plan.Actions {
-		switch port := a.Route.Port; a.Kind {
+		switch port := a.Route.Port + ports*linkOf(a.Route); a.Kind {
 		case compat.Test:
 			r.note("test from port %d", port)
 			r.seal(port, 0, func() {
