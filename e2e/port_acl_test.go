@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"laneway/internal/lab"
 )
@@ -15,7 +17,16 @@ func TestTunnelLeavesItsBackupLinkWhereOnlyListenPortsPass(t *testing.T) {
 	a.awaitShare(0, 0.01)
 	check(t, a.Host.Links[0].Fail(lab.Silent))
 	a.awaitShare(0.9, 1)
+	// At first the link is back with enough loss to be left again, and with clean runs between the losses.
+	check(t, b.shell(fmt.Sprintf("nft 'table ip lossy { chain in { type filter hook input priority 0; ip saddr %s udp sport %d numgen inc mod 40 >= 36 drop; }; }'",
+		a.Host.Links[0].Addr(), lab.Port)))
 	check(t, a.Host.Links[0].Restore())
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		if sent, _ := a.secondShare(); sent < 0.5 {
+			t.Fatalf("the lossy link has %.2f of what is sent", 1-sent)
+		}
+	}
+	check(t, b.shell("nft delete table ip lossy"))
 	a.awaitShare(0, 0.01)
 	running.finish()
 }

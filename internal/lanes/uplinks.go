@@ -144,7 +144,10 @@ func (k *driver) retryPairs(now mono.Time) {
 func (k *driver) returnTo(pr *pair, now mono.Time) bool {
 	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
-	if i := slices.IndexFunc(wide, func(p *path.Path) bool { return p.Validated >= pr.tried && p.Proved(now) }); i >= 0 {
+	proved := func(p *path.Path) bool {
+		return p.Validated >= pr.tried && p.Proved(now) && (p.Route != k.paths.primary || p.Lossless())
+	}
+	if i := slices.IndexFunc(wide, proved); i >= 0 {
 		pr.narrow = 0
 		k.migrate(k.lanes[0], wide[i], reasonCheaper, k.lanes[0].drain(), now)
 		k.host.stats.Searches++

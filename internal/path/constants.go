@@ -38,7 +38,9 @@ const (
 	// A path is taken by choice only once it has answered ProofRun small probes in a row, and then one of full size.
 	// A degraded path is empty, and so looks the best of all. One that loses 30% passes once in 100 tries.
 	ProofRun = 12
-	// ProofLife is how long that vouches for it. It leaves a second of the promise for leaving one that has since degraded.
+	// A path that loses 10% answers losslessRun probes in a row once in 100,000 tries.
+	losslessRun = 110
+	// ProofLife is how long a ProofRun vouches for a path. It leaves a second of the promise for leaving one that has since degraded.
 	ProofLife = 2 * time.Second
 	// The hold-down of a failed path doubles from firstHoldDown to maxHoldDown.
 	firstHoldDown = 2 * time.Second

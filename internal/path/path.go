@@ -165,6 +165,9 @@ func (p *Path) Proved(now mono.Time) bool {
 	return p.Wide(now) && p.proof > max(p.missed, now.Add(-ProofLife)) && !p.suspected
 }
 
+// Lossless reports whether its present run of answers is too long to be a lossy path's luck, even if that is tried without end.
+func (p *Path) Lossless() bool { return p.run > losslessRun }
+
 // Proving reports whether it is too soon for another ProofRun, as the last may yet be found to have lost a probe.
 func (p *Path) Proving(now mono.Time) bool { return now.Sub(p.proofSent) <= p.RTT.PTO() }
 
