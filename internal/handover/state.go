@@ -250,6 +250,9 @@ type Agreement struct {
 	SpreadRate float64
 	// Learnt is the reverse of the paths that the peer has probed. Behind a NAT, it can be reached on no others.
 	Learnt []Learnt
+	// Streamed is how long the peer's latest run of data has lasted, unless its end has been seen.
+	// ListenedAfter is how long the peer had been silent when it was probed for that, if it still is.
+	Streamed, ListenedAfter time.Duration
 }
 
 // Learnt is a path, and what the peer says that its end of it costs.

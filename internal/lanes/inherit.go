@@ -24,6 +24,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
 		Learnt: k.paths.save(),
 	}
+	k.saveShelter(s.Agreement)
 	if k.demand.spread {
 		s.Agreement.SpreadRate = k.demand.lightRate
 	}
@@ -60,6 +61,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		k.paths.declare(peer.Port, peer.Addresses)
 	}
 	k.paths.inherit(a.Learnt, now)
+	k.inheritShelter(a)
 	if own.Want > 0 {
 		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
 	}
@@ -84,6 +86,26 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.serial, k.timer, m.links[t] = m.added, m.timers.New(k.run), k
 	k.wake(now)
 	return nil
+}
+
+// saveShelter keeps the successor from taking a sender's silence for the end of its tunnel.
+func (k *driver) saveShelter(a *handover.Agreement) {
+	if s := k.failover.stream; s.first != 0 {
+		a.Streamed = s.last.Sub(s.first)
+	}
+	if k.listening() {
+		a.ListenedAfter = k.failover.listened.Sub(k.tunnel.Activity().Heard)
+	}
+}
+
+func (k *driver) inheritShelter(a *handover.Agreement) {
+	act := k.tunnel.Activity()
+	if a.Streamed > 0 {
+		k.failover.stream = stream{first: act.DataHeard.Add(-a.Streamed), last: act.DataHeard}
+	}
+	if a.ListenedAfter > 0 {
+		k.failover.listened = act.Heard.Add(a.ListenedAfter)
+	}
 }
 
 // save returns the latest paths that the peer has opened, where our own ports do not get through.

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -11,15 +12,34 @@ import (
 // The receiver has nothing to send, so it would never call again, and its punches hold the only way through its NAT.
 func TestReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
 	eachShelter(t, func(s scene, server, client *sim.Host) {
-		s.introduce(client, server)
-		flows := []*sim.Flow{s.AddFlow(server, client, 50*ms, 1200)}
-		s.run(3 * second)
-		const pause = 70 * second
-		server.Pause(pause)
-		s.run(pause + 10*second)
-		s.stallsAtMost(pause+second, flows)
+		s.pauseSender(server, client, func() {})
 		s.want(handshakes(server, client) == 1, "%d handshakes", handshakes(server, client))
 	})
+}
+
+func TestUpgradedReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
+	for _, after := range []time.Duration{500 * ms, 10 * second} {
+		t.Run(after.String(), func(t *testing.T) {
+			eachShelter(t, func(s scene, server, client *sim.Host) {
+				s.pauseSender(server, client, func() {
+					s.run(after)
+					s.upgrade(client)
+				})
+			})
+		})
+	}
+}
+
+// pauseSender requires that a stream resumes after a long pause of its sender.
+func (s scene) pauseSender(server, client *sim.Host, meanwhile func()) {
+	s.introduce(client, server)
+	flows := []*sim.Flow{s.AddFlow(server, client, 50*ms, 1200)}
+	s.run(3 * second)
+	const pause = 70 * second
+	server.Pause(pause)
+	meanwhile()
+	s.run(pause + 10*second)
+	s.stallsAtMost(pause+second, flows)
 }
 
 func TestLanesOfAKilledSenderEnd(t *testing.T) {

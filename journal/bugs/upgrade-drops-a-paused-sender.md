@@ -1,0 +1,13 @@
+# An upgraded receiver dropped the tunnel of a paused sender
+
+**Found by** a tester (a model): `vlanes-upgrade-drops-silent-sender`. Release b7a7fb0 has it too.
+
+**How it showed.** A host streamed into a NAT and was stopped for 70 s. The receiver was upgraded meanwhile, and removed the tunnel 16 s later. The stream did not come back.
+
+**Cause.** A receiver [keeps a silent sender's tunnel](receiver-drops-a-paused-sender.md), but did not hand over that it was doing so. The successor took its own unanswered messages for a dead tunnel.
+
+**Fix.** The state has how long the stream had lasted, and when its end was probed. Earlier releases hand over neither, so the upgrade from one can still drop such a tunnel.
+
+**Rejected.** Treating every inherited tunnel as a silent sender's. A hub would test all its idle peers at once.
+
+**Test.** `TestUpgradedReceiverKeepsTheTunnelOfAPausedSender` upgrades before the stream's end is seen, and after. Both failed before.
