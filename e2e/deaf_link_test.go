@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// deafen leaves n's first link able only to send.
+func (n node) deafen() {
+	check(n.t, n.shell("nft 'table inet deaf { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }; }'"))
+}
+
+func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink}.start(t)
+	running := bothWays(a, b, traffic.BulkOptions{})
+	a.awaitShare(0, 0.01)
+	a.deafen()
+	time.Sleep(6 * time.Second)
+	running.finish()
+	var symptom error
+	if roams := b.counter("roams"); roams > 1 {
+		symptom = fmt.Errorf("the peer roamed %v times for one fault", roams)
+	}
+	knownbug.Sometimes(t, "link-that-only-sends", symptom)
+}
+
+func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: onOwnSubnets(twoLinks), b: onOwnSubnets(twoLinks), settingsA: backup, nebula: true}.start(t)
+	remotes := []string{b.Host.Links[0].Endpoint().String(), b.Host.Links[1].Endpoint().String()}
+	check(t, a.Configure(backup.With(lab.Settings{"static_host_map": map[string][]string{b.Host.Overlay.String(): remotes}})))
+	check(t, a.Reload())
+	running := bothWays(a, b, traffic.BulkOptions{})
+	a.awaitShare(0, 0.01)
+	a.deafen()
+	a.awaitShare(0.9, 1)
+	const outage = 2500 * time.Millisecond
+	check(t, a.Host.Links[1].Fail(lab.Silent))
+	time.Sleep(outage)
+	check(t, a.Host.Links[1].Restore())
+	time.Sleep(failoverLimit + time.Second)
+	var symptom error
+	if gap := running.finish()[1].udp.LongestGap; gap > outage+failoverLimit {
+		symptom = fmt.Errorf("an outage of %v stalled Nebula's flows for %v", outage, gap)
+	}
+	knownbug.Sometimes(t, "link-that-only-sends", symptom)
+}
