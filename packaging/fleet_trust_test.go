@@ -53,6 +53,9 @@ func TestANewCAKeepsRulesThatNameTheCA(t *testing.T) {
 		t.Error("the script went on")
 	}
 	b.must(addRule, "ca=next/ca.crt", "file=next.yml")
+	b.must(addRule, "ca=ca.crt", "file=old2.yml")
+	b.fails(rotation, "ca_sha", "skip=lost")
+	b.must(addRule, "ca=next/ca.crt", "file=next2.yml")
 	b.must(rotation, "skip=lost")
 	if name := b.must(`. ./fleet.sh; ask '.[0].details.name' ca.crt`); name != "a farm" {
 		t.Errorf("the new CA is named %q", name)
@@ -92,4 +95,52 @@ func TestUpdateGivesUpOnAHostThatDies(t *testing.T) {
 	if n := strings.Count(out, "\nserveraliveinterval 10\n"); n != 2 {
 		t.Errorf("%d calls of 2 would notice", n)
 	}
+}
+
+func TestARevocationChangesOnlyTheBlocklist(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	before := b.host()
+	b.must(renewed + `laneway cert ca --name other --out-crt ../other.pem --out-key ../other.key; . ./fleet.sh; inline ca ca.crt ../other.pem >trust.yml`)
+	b.must(fleetScript(t, "Revocation"), "lost=lost")
+	if h := b.host(); h.BlocklistEntries != 2 || h.Certificate.Fingerprint != before.Certificate.Fingerprint || h.AuthoritiesDigest != before.AuthoritiesDigest {
+		t.Errorf("%+v\nbecame\n%+v", before, h)
+	}
+}
+
+func TestABrokenLinkHoldsUpNoRevocation(t *testing.T) {
+	t.Parallel()
+	b, script := newBench(t, ""), fleetScript(t, "Revocation")
+	if b.fails("ln -s gone stray.crt\n"+script, "Not updated: stray\n", "lost=lost"); b.host().BlocklistEntries != 1 {
+		t.Error("the host lacks the list")
+	}
+	b.must("mv stray.crt inventory.yml\n"+script, "lost=lost")
+	b.fails("mv inventory.yml replaced.pem\n"+script, "replaced.pem", "lost=lost")
+}
+
+func TestADirectoryFromABackupUndoesNoSecondRevocation(t *testing.T) {
+	t.Parallel()
+	b, script := newBench(t, ""), fleetScript(t, "Revocation")
+	b.must(script, "lost=lost")
+	b.must(". ./fleet.sh; sed -i '/# lost/d' blocklist.yml && update render && cp -r . ../backup")
+	b.must(script, "lost=lost")
+	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	if b.fails(". ./fleet.sh; update render", "older than"); b.host().BlocklistEntries != 1 {
+		t.Error("the revoked host is admitted again")
+	}
+}
+
+func TestTakingAHostsListTellsOfARevocationThatItDrops(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must("echo 'pki: {blocklist: []}' >../etc/blocklist.yml; . ./fleet.sh; revoke lost")
+	b.fails(strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), "again: lost:", "host=render")
+}
+
+func TestANewCARefusesABundleInPlaceOfTheOldOne(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(`laneway cert ca --name other --out-crt ../other.pem --out-key ../other.key; cat ../other.pem >>ca.crt; . ./fleet.sh; inline ca ca.crt >../etc/site.yml`)
+	b.fails(fleetScript(t, "A new CA"), "holds 2 CAs", "skip=lost")
+	b.must("[[ ! -e trust.yml && ! -e next ]]")
 }
