@@ -67,7 +67,11 @@ func TestALinkThatOffersNoSourceStillCarries(t *testing.T) {
 		},
 		"a backup with two addresses": {
 			commands: numbered + "; address add 192.168.100.2/24 dev eth1; address add 10.1.0.1/24 dev eth1; route add default via 10.1.0.254 metric 200",
-			want:     "10.0.0.1@10=0 10.1.0.1@11=21",
+			want:     "10.0.0.1@10=0 10.1.0.1@11=21 192.168.100.2@11=21",
+		},
+		"a backup with a transfer network": {
+			commands: numbered + "; address add 10.9.9.9/32 dev eth1; address add 10.1.0.1/24 dev eth1; route add default via 10.1.0.254 metric 200",
+			want:     "10.0.0.1@10=0 10.1.0.1@11=21 10.9.9.9@11=21",
 		},
 		"link-local":          {commands: "address add 169.254.7.1/24 dev eth0", peer: "169.254.7.2", want: "169.254.7.1@0=0"},
 		"a forwarder":         {commands: numbered, peer: "127.0.0.1", want: "127.0.0.1@0=0"},

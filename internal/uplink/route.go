@@ -165,7 +165,7 @@ func (s *Set) hold(e egress) int {
 }
 
 // Routes returns our ways to an address from the listen port, the cheapest first: the
-// kernel's own choice, and one for each other link that the routing table holds equal or keeps as a backup.
+// kernel's own choice, and one or two for each other link that the routing table holds equal or keeps as a backup.
 func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 	if s.router == nil || s.choice(to).Unknown {
 		return []underlay.Path{{Addr: to}}
@@ -175,7 +175,7 @@ func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 			return
 		}
 		route := underlay.Path{Local: source, Link: s.hold(s.egress(source, to)), Addr: to}
-		if s.Chosen(route) {
+		if s.Chosen(route) && !slices.Contains(routes, route) {
 			routes = append(routes, route)
 		}
 	}
@@ -184,6 +184,7 @@ func (s *Set) Routes(to netip.AddrPort) (routes []underlay.Path) {
 	for _, l := range s.offering {
 		if !slices.Contains(l.Addrs, chosen) {
 			add(s.sourceOn(l, to))
+			add(l.sourceFor(to.Addr())) // only a probe shows which of the two the network carries
 		}
 	}
 	slices.SortStableFunc(routes, func(a, b underlay.Path) int { return cmp.Compare(s.Cost(a), s.Cost(b)) })

@@ -6,7 +6,7 @@
 
 **Cause.** The kernel was asked for a source only on the link that it would choose. On any other, the first address of the right kind was taken.
 
-**Fix.** Where a link has several of one kind, the kernel is asked which its route by that link has. The script's worst stall is 0.3 s.
+**Fix.** Where a link has several of one kind, the kernel is asked which its route by that link has. The script's worst stall is 0.3 s. At first that address replaced the link's first, [which was wrong](second-link-takes-transit-address.md).
 
 **Cost.** One more look-up a second for each peer's address and further link.
 
