@@ -57,6 +57,8 @@ func TestLanesOfAKilledSenderEnd(t *testing.T) {
 				heard := s.heard(sender)
 				s.run(25 * second)
 				s.want(receiver.LanesUp(sender) == 0 && heard[wire.TypeLaneControl] == 0, "%d lanes are up, and the receiver sent %v", receiver.LanesUp(sender), heard)
+				lanes := receiver.Peer(sender).Lanes
+				s.want(lanes == nil || len(lanes.Lanes) <= 1, "the lanes remain")
 			})
 		})
 	}
