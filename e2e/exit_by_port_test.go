@@ -82,10 +82,20 @@ func TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts(t *testing.T) {
 
 func TestATunnelWithNebulaFailsOverUnderARuleForTheListenPort(t *testing.T) {
 	t.Parallel()
-	a, b := shape{onA: peerInOverlay + exemptByRule + "; ip route delete default"}.start(t, ours, binaries.Latest)
+	killListenPortsPath(t, exemptByRule, "held-pool-takes-another-gateway")
+}
+
+func TestATunnelWithNebulaFailsOverUnderAMarkForEveryPort(t *testing.T) {
+	t.Parallel()
+	killListenPortsPath(t, "nft add rule ip exempt out udp dport 4242 meta mark set 7", "marked-pool-has-no-failover")
+}
+
+// killListenPortsPath expects no failover at a host whose only route to a Nebula is the one that the exemption leads to.
+func killListenPortsPath(t *testing.T, exemption, bug string) {
+	a, b := shape{onA: peerInOverlay + exemption + "; ip route delete default"}.start(t, ours, binaries.Latest)
 	a.reach(b, patience)
 	check(t, b.shell("nft 'table ip dead { chain in { type filter hook input priority 0; udp sport 4242 drop; }; }'"))
-	knownbug.Always(t, "held-pool-takes-another-gateway", a.unanswered(b, failoverLimit))
+	knownbug.Always(t, bug, a.unanswered(b, failoverLimit))
 }
 
 func TestAMarkFromNftablesThatNamesTheOverlaysDevice(t *testing.T) {

@@ -15,14 +15,15 @@ import (
 // The successor's send sockets choose their transmit rings afresh, while the old ones still hold datagrams.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	upgradeOnBusyRing(t, 30).onceInOrder()
+	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 30)
+	busy.onceInOrder()
 }
 
 // A ring of this rate holds 200 ms, which is longer than the old process waits.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	busy := upgradeOnBusyRing(t, 1)
+	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 1)
 	if n := busy.udp.Reordered; n > 0 {
 		symptom, busy.udp.Reordered = fmt.Errorf("%d datagrams were delivered out of order", n), 0
 	}
@@ -30,18 +31,30 @@ func TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings(t *testing.T) {
 	knownbug.Sometimes(t, "upgrade-changes-the-transmit-ring", symptom)
 }
 
-// upgradeOnBusyRing upgrades the sender of a flow to Nebula, each time on another CPU.
-func upgradeOnBusyRing(t *testing.T, mbit int) *load {
-	_, nodes := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, binaries.Latest))
+// The old process does not wait for its lanes' rings, and their receiver keeps the order by dropping.
+func TestLanesLoseNothingToAnUpgradeOnTransmitRings(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	busy, receiver := upgradeOnBusyRing(t, ours, 30)
+	busy.onceInOrder()
+	if n := receiver.drops("late"); n > 0 {
+		symptom = fmt.Errorf("%d datagrams were dropped as late", n)
+	}
+	knownbug.Sometimes(t, "upgrade-on-rings-loses", symptom)
+}
+
+// upgradeOnBusyRing upgrades the sender of a flow, each time on another CPU.
+func upgradeOnBusyRing(t *testing.T, version string, mbit int) (busy *load, receiver node) {
+	_, nodes := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
 	a.reach(b, patience)
 	// The flow is a quarter faster than a ring.
-	busy := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})
+	busy = startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})
 	for i, cpus := 0, netns.CPUs(); i < 4; i++ {
 		time.Sleep(400 * time.Millisecond)
 		shell(t, a.Host.Machine, fmt.Sprintf("taskset -apc %d %d", cpus[i%len(cpus)], a.Process().Pid()))
 		a.upgrade()
 	}
-	return busy.finish()
+	return busy.finish(), b
 }

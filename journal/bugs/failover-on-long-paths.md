@@ -9,6 +9,9 @@
 | 600 ms | 4, 2 | 38, 39 |
 | 750 ms | 40, 11 | 40, 40 |
 
+It begins below that. On real daemons with seven paths dead of eight, a tester (a model) saw 5 and 6 of about 24 stalls last 3.4 to 5.2 s at a round trip of 150 ms, and none at 70 ms: `vhost-seven-dead-at-150-ms`.
+With a rate cap, 5, 6 and 11 took over 3 s, and 6 at b7a7fb0. Five labs shared two cores.
+
 **Cause.** Between Laneway hosts the quickest failover takes about four round trips. Each round of the search that finds nothing adds a timeout, and the first rounds try only two to four ports.
 
 **Why it is open.** Two first rounds of 21 ports, where the least round trip is over 150 ms, cut the test's misses from 63 to 50 of 80. That was not kept: a standing queue looks like a long path, so they would go to overloaded peers too. The rest needs a move before the new path is validated.

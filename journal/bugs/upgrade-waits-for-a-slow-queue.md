@@ -8,7 +8,7 @@
 
 **Fix.** It does not wait for the lanes' sockets, as their receiver keeps the order. The script's pauses are 3 to 11 ms, and it loses nothing.
 
-**Cost.** As at b7a7fb0, a lane's datagrams that the successor passes in another ring may be dropped as late. That was not measured.
+**Cost.** As at b7a7fb0, a lane's datagrams that the successor passes in another ring [are dropped as late](upgrade-on-rings-loses.md).
 
 **What is left.** By reading, a slow queue toward a Nebula peer still lengthens the pause, and can cost a fast flow packets. Order is promised there, so the wait stays.
 Ending it as the device fills was rejected, since Linux shows that only once it drops.
