@@ -14,7 +14,7 @@
 That those three runs did so is **not shown**. [K20](slow-flows-land-on-a-lossy-path.md) would look the same, and would still fail.
 
 **The checker now tells them apart.** The record has the paths of every host's data, from a tap on the router. A loss is left out only if none of the pair's data, on either hop of a relay, met any faulty path or link in the whole time that is judged,
-and it entered a queue that was overflowing in that direction as the loss fell.
+and it entered a queue that was overflowing in that direction as the loss fell, by at least as many packets.
 
 **An earlier attempt** excused, on small machines, any loss while any path overflowed. The `verify6` tester, a model, found that too wide. It is gone.
 

@@ -21,7 +21,7 @@ func (r *Record) FullPathExplains(t *Transfer, stall Span) bool {
 	lost := slices.DeleteFunc(slices.Clone(t.LostAt), func(at time.Duration) bool { return at < stall.First || at > stall.Last-traffic.Tick })
 	for _, at := range lost {
 		then := Span{at, at + toQueue}
-		if !r.keptOffFaults(t.Pair, then) || !r.keptOffFaults(back, then) || !r.metOverflow(t.Pair, then) && !r.metOverflow(back, then) {
+		if !r.keptOffFaults(t.Pair, then) || !r.keptOffFaults(back, then) || r.dropsMet(t.Pair, then)+r.dropsMet(back, then) == 0 {
 			return false
 		}
 	}

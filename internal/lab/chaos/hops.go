@@ -126,11 +126,14 @@ func (r *Record) keptOffFaults(p Pair, during Span) bool {
 	})
 }
 
-// metOverflow reports whether a pair's data entered a path's queue while that overflowed, in a time.
-func (r *Record) metOverflow(p Pair, during Span) bool {
-	return slices.ContainsFunc(r.hopsOf(p), func(h Hop) bool {
-		return slices.ContainsFunc(r.Overflows, func(o Overflow) bool {
-			return o.Host == "" && o.Reverse == h.Reverse && rode(h.Rides, o.Path, during.common(o.Span))
-		})
-	})
+// dropsMet sums the drops of the overflows that a pair's data entered in a time.
+func (r *Record) dropsMet(p Pair, during Span) (drops uint64) {
+	hops := r.hopsOf(p)
+	for _, o := range r.Overflows {
+		entered := func(h Hop) bool { return o.Reverse == h.Reverse && rode(h.Rides, o.Path, during.common(o.Span)) }
+		if o.Host == "" && slices.ContainsFunc(hops, entered) {
+			drops += uint64(o.Drops)
+		}
+	}
+	return drops
 }

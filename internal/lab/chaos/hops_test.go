@@ -26,12 +26,13 @@ func TestLastingLossIsClearedOnlyByAFullQueueOnItsOwnWay(t *testing.T) {
 		"the other direction is full":    {func(r *Record) { r.Overflows[0].Reverse = true }, false},
 		"full at another time":           {func(r *Record) { r.Overflows[0].Span = Span{11 * sec, 12 * sec} }, false},
 		"full only after the loss":       {func(r *Record) { r.Overflows[0].Span = Span{15 * sec, 16 * sec} }, false},
+		"the queue dropped too few":      {func(r *Record) { r.Overflows[0].Drops = 1 }, false},
 		"a socket is full":               {func(r *Record) { r.Overflows[0].Host = "l2" }, false},
 	} {
 		r := clean()
 		loses(0, 14*sec, 80, Fault{Kind: Lossy, At: 10 * sec, For: 6 * sec})(r)
 		r.Hops = []Hop{{Pair: Pair{"l1", "relay"}, Frames: true, Rides: throughout(1)}, {Pair: Pair{"relay", "l2"}, Frames: true, Rides: throughout(2)}}
-		r.Overflows = []Overflow{{Queue: Queue{Path: 2}, Span: Span{13500 * ms, 14500 * ms}}}
+		r.Overflows = []Overflow{{Queue: Queue{Path: 2}, Span: Span{13500 * ms, 14500 * ms}, Drops: 80}}
 		c.plant(r)
 		if v := r.failover(); v.Held() != c.held {
 			t.Errorf("%s: %q", name, v.Violations)
@@ -57,7 +58,7 @@ func TestFullPathMustExplainEveryRetry(t *testing.T) {
 	} {
 		r := clean()
 		r.Hops = []Hop{{Pair: Pair{"l1", "s1"}, Rides: throughout(2)}}
-		r.Overflows = []Overflow{{Queue: Queue{Path: 2}, Span: Span{9 * sec, 12 * sec}}}
+		r.Overflows = []Overflow{{Queue: Queue{Path: 2}, Span: Span{9 * sec, 12 * sec}, Drops: 4}}
 		r.Transfers[1].LostAt = []time.Duration{10030 * ms, 10250 * ms, 10710 * ms, 11640 * ms}
 		if c.plant(r); r.FullPathExplains(&r.Transfers[1], Span{10 * sec, 13480 * ms}) != c.explained {
 			t.Errorf("%s: explained is %v", name, !c.explained)

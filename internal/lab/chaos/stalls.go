@@ -179,7 +179,7 @@ func (w *wait) losses() string {
 
 // judgeLosses finds the flows that stay on a degraded path, and so lose much without ever stalling.
 // It looks from 3 s into each fault of a path or link until the fault ends or another begins.
-// If all of the pair's data kept off the faults, what it lost while it entered an overflowing queue does not count.
+// If all of the pair's data kept off the faults, what it lost while it entered a queue that dropped as much does not count.
 func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 	for _, f := range r.Faults {
 		if f.Kind.in(Hosts) {
@@ -198,7 +198,7 @@ func (r *Record) judgeLosses(v *Verdict, d *Datagrams) {
 		keptOff := r.keptOffFaults(d.Pair, calm)
 		for _, l := range d.LostAt {
 			at := d.At + l.At // the tick in which the next datagram came
-			if at >= calm.First && at+traffic.Tick <= calm.Last && (!keptOff || !r.metOverflow(d.Pair, Span{at - traffic.Tick, at + traffic.Tick})) {
+			if at >= calm.First && at+traffic.Tick <= calm.Last && (!keptOff || r.dropsMet(d.Pair, Span{at - traffic.Tick, at + traffic.Tick}) < l.Count) {
 				lost += l.Count
 			}
 		}
