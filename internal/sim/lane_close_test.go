@@ -3,7 +3,9 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
 )
@@ -33,27 +35,56 @@ func TestReloadThatClosesLanesLosesNothing(t *testing.T) {
 	}
 }
 
+// fourFlows settles four flows on narrow paths, and returns a count of what they lose from then on.
+func (s scene) fourFlows(a, b *sim.Host, gap time.Duration) (lost func() int) {
+	a.Config.Lanes = b.Config.Lanes
+	s.Net.SetAll(sim.Link{Delay: 40 * ms, Rate: 12e6, Queue: 30 * ms})
+	s.startAll()
+	var flows []*sim.Flow
+	for range 4 {
+		flows = append(flows, s.AddFlow(a, b, gap, 1200))
+	}
+	skipped := func() (n int) {
+		for _, f := range flows {
+			n += f.Skipped()
+		}
+		return n
+	}
+	s.run(12 * second)
+	before := skipped()
+	return func() int { return skipped() - before }
+}
+
 // One path cannot carry the four flows, so they must not meet on the new tunnel's base.
 func TestRenewalKeepsFlowsOnLanes(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		a.Config.Lanes = b.Config.Lanes
-		s.Net.SetAll(sim.Link{Delay: 40 * ms, Rate: 12e6, Queue: 30 * ms})
-		s.startAll()
-		var flows []*sim.Flow
-		for range 4 {
-			flows = append(flows, s.AddFlow(a, b, 2*ms, 1200))
-		}
-		skipped := func() (n int) {
-			for _, f := range flows {
-				n += f.Skipped()
-			}
-			return n
-		}
-		s.run(12 * second)
-		before := skipped()
+		lost := s.fourFlows(a, b, 2*ms)
 		s.renew(a, b)
 		s.run(3 * second)
-		s.want(skipped() == before, "%d datagrams were lost", skipped()-before)
+		s.want(lost() == 0, "%d datagrams were lost", lost())
 		s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
 	})
+}
+
+func TestRenewalKeepsFlowsOnSeparatePaths(t *testing.T) {
+	for name, c := range map[string]struct{ gap, pause time.Duration }{
+		"each needs a whole path": {gap: ms},
+		"the peer stalls":         {gap: 2 * ms, pause: 200 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				lost := s.fourFlows(a, b, c.gap)
+				s.renew(a, b)
+				before := lost()
+				b.Pause(c.pause)
+				s.run(second)
+				var symptom error
+				if n := lost() - before; n > 0 {
+					symptom = fmt.Errorf("%d datagrams were lost after the renewal, and %d before it", n, before)
+				}
+				s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
+				knownbug.Sometimes(s, "renewal-crowds-flows-onto-the-base", symptom)
+			})
+		})
+	}
 }

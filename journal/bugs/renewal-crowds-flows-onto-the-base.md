@@ -1,4 +1,4 @@
-# A renewal put all flows on one path
+# Partly open: a renewal puts flows on one path
 
 **Found by** the `lanes` tester, a model. Script: `lanes-renewal-crowds-flows-onto-base`. Promises C4, O13.
 
@@ -16,3 +16,20 @@ proved. A flow that comes from a lane is now placed as a new flow is, without th
 **Cost.** Each packet of a waiting flow looks its route up again. Beyond a round trip of about 0.5 s the old lanes close first, and the flows meet on the base as before.
 
 **Test.** `TestRenewalKeepsFlowsOnLanes`, in `internal/sim`.
+
+## Still open
+
+After the fix, the script lost 143 datagrams within 0.15 s in 1 run of 4. That run kept no trace. A reviewer, a model, then ran a shorter copy 36 times on busy cores, and read the lanes' counters.
+Six runs lost 8 to about 90 on the new lanes within a second of the renewal, and two lost 83 and 264 on the new base. Several lost as much before any renewal, so these are not rates for an idle host.
+
+| Cause | In simulation | Lost |
+|---|---|---|
+| Flows take the first new lanes, and which of those share a path is not handed on. They are parted again about 0.1 s later | 10 seeds of 20, if each flow needs a whole path | 2 to 376 |
+| A peer that is silent for 100 ms ends the wait, and the flows meet on the base | 20 of 20, with a stall of 200 ms | About 57 |
+
+With no renewal, neither case loses anything. `TestRenewalKeepsFlowsOnLanes` passes on 100 seeds, as its paths have room for two flows and its hosts never stall.
+
+**Failed attempt.** A flow took the new lane that had its old route, if one was usable. 7 seeds of 20 still lost. Lanes get their routes in the order of the answers, and on real hosts a busy route was often not among them.
+A whole fix must keep those routes and have each flow wait for its own. Nothing was tried for the second cause: a longer wait would hold flows on a tunnel that may be dead.
+
+**Test.** `TestRenewalKeepsFlowsOnSeparatePaths` has both as expected failures.
