@@ -255,16 +255,27 @@ func TestCallerOfTwoAddressesFollowsTheFarHostsNewHop(t *testing.T) {
 // A request would shut the way until the peer has answered it.
 func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
+	pauseBehindRelay(t, 2500*time.Millisecond).finish().onceInOrder().losesAtMost(0)
+}
+
+func TestLongPauseBehindANebulaRelayLosesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, 7500*time.Millisecond)))
+}
+
+// pauseBehindRelay returns a running load, through a Nebula relay, whose receiver has been paused.
+func pauseBehindRelay(t *testing.T, pause time.Duration) *load {
+	t.Helper()
 	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours)
 	a, b := ends[0], ends[1]
 	a.reach(b, patience)
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
 	time.Sleep(1500 * time.Millisecond)
 	check(t, b.Pause())
-	time.Sleep(2500 * time.Millisecond)
+	time.Sleep(pause)
 	check(t, b.Resume())
 	time.Sleep(500 * time.Millisecond)
-	running.finish().onceInOrder().losesAtMost(0)
+	return running
 }
 
 // Only a new request makes a way to the peer's new hop.
@@ -277,4 +288,26 @@ func TestPeerThatCrashesBehindANebulaRelayIsFoundInTime(t *testing.T) {
 	check(t, err)
 	check(t, b.Restart())
 	a.reach(b, failoverLimit)
+}
+
+// b's request is lost beyond the relay, which leaves its way shut. a's own requests, which b then hears, do not open it.
+func TestPairBehindANebulaRelayResumesAfterOneEndIsCutOff(t *testing.T) {
+	t.Parallel()
+	s, relay, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours, ours, ours)
+	a := ends[0]
+	var running loads
+	for _, b := range ends[1:] { // since which end asks first is chance
+		a.reach(b, patience)
+		running = append(running, startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP))
+	}
+	const outage = 2500 * time.Millisecond
+	time.Sleep(1500 * time.Millisecond)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{relay.Host}))
+	time.Sleep(outage)
+	check(t, s.Heal())
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{ends[1].Host, ends[2].Host, ends[3].Host}))
+	time.Sleep(failoverLimit + 500*time.Millisecond)
+	for _, l := range running.finish() {
+		l.onceInOrder().stallsAtMost(outage + failoverLimit)
+	}
 }

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"slices"
 	"time"
 
 	"laneway/internal/mono"
@@ -18,32 +17,30 @@ const (
 	holdCheck = 50 * time.Millisecond
 )
 
-// holdUntilOpen keeps back e's frames until the far host is there again and has had time for our last request, or for path.MaxQueue.
+// askAgain requests a way that is in use. If the request is lost beyond the relay, only another of ours opens that way.
+func (r *relays) askAgain(e *relayEntry, now mono.Time) {
+	e.askedAgain, e.unanswered = now, true
+	r.requestOn(e.hop, e.far, now)
+}
+
+// holdUntilOpen asks until the relay answers. It keeps back e's frames until the last request has had its time too, or for path.MaxQueue.
 func (r *relays) holdUntilOpen(e *relayEntry, began mono.Time) {
-	if e.reopen.Armed() {
-		return
-	}
-	// The request or its grant may be lost, so the far host's own packets count too, though they can be ahead of its answer.
-	heard, lastSilent := func(t *tunnel) bool { return t.Activity().Heard > began }, began
 	e.reopen = r.timers.New(func(now mono.Time) {
-		if e.successor() != nil { // the hold is now migrate's
+		due := now.Sub(e.askedAgain) >= r.grantTime(e)
+		switch {
+		case e.successor() != nil: // the hold is now migrate's
 			return
-		}
-		if !slices.ContainsFunc(r.tunnelsVia(e), heard) {
-			lastSilent = now
-		}
-		since := e.asked
-		if e.granted <= began {
-			since = max(since, lastSilent)
-		}
-		if now.Sub(since) >= r.grantTime(e) || now.Sub(began) >= path.MaxQueue {
+		case due && !e.unanswered || now.Sub(began) >= path.MaxQueue:
 			e.relay.HandOff(e.relay, now)
-			r.ready(e.far, e.relay.Path(), now) // a full hold has dropped message 1
+			r.ready(e.far, e.relay.Path(), now)
 			return
+		case due:
+			r.askAgain(e, now)
 		}
 		e.relay.Hold(now)
 		e.reopen.Set(now.Add(holdCheck))
 	})
 	e.relay.Hold(began)
 	e.reopen.Set(began.Add(holdCheck))
+	r.askAgain(e, began)
 }

@@ -65,19 +65,24 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		return
 	}
 	if e := hop.relays.byFar[far]; e != nil && !e.middle && !hop.Laneway() {
-		if e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
+		if e.reopen.Armed() || e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}
 		works := func(t *tunnel) bool {
 			silence := now.Sub(t.Activity().Heard)
-			return why == forSilence && silence < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
+			return why == forSilence && !e.unanswered && max(silence, t.liveness.waited) < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
 		}
-		if e.granted != 0 && (now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(r.tunnelsVia(e), works)) {
+		switch via := r.tunnelsVia(e); {
+		case e.granted == 0:
+		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
 			r.ready(far, e.relay.Path(), now)
 			return
-		}
-		if why == forSilence && e.granted != 0 && len(r.tunnelsVia(e)) > 0 {
+		case len(via) > 0 && why == forSilence:
 			r.holdUntilOpen(e, now)
+			return
+		case len(via) > 0:
+			r.askAgain(e, now)
+			return
 		}
 	}
 	r.requestOn(hop, far, now)
@@ -170,7 +175,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		return
 	}
 	e.setRemote(msg.ResponderIndex)
-	if e.granted = now; !e.middle {
+	if e.granted, e.unanswered = now, false; !e.middle {
 		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		in.granted = now

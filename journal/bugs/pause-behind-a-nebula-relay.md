@@ -6,16 +6,21 @@
 
 **Cause.** The call to a silent peer asked again for the way that the data was on. A Nebula relay shuts that way until the far host has answered.
 
-**Fix.** For the first 1.5 s of silence, such a call uses the granted way without asking. Then it asks, and holds the way's frames. They leave once the relay has answered or the peer is heard,
-and the last request has had time to be granted.
+**Fix.** For the first 1.5 s of silence, such a call uses the granted way without asking. Then it asks until the relay answers, and holds the way's frames.
+They leave once the last request has had time to be granted.
 
 **A first fix was a regression.** It asked only after 5 s, so a peer that had *crashed* lost 5.6 s of traffic, against 0.6 to 0.85 s before. It now loses 1.85 to 2 s. Nothing but a request tells a crash from a pause.
 The `vrelay` tester, a model, found that it also cut a pair for 6 to over 25 s when a Nebula renewed behind a 1.6.1 relay (`vrelay-renewal-behind-old-relay-cuts`). That now loses 1.6 s, against 0.8 s with b7a7fb0.
 
+**A second fix left a way shut.** It took the peer's packets, or the relay's own request, for the answer. After one end was cut off for 2.5 s, the other's request had been lost beyond the relay,
+and nothing passed that way for the 14 s that were watched. Only a response now counts.
+
 **Not chosen.** Holding from the first half second: a request that is lost on a dead path would slow the hop's failover, and a short pause of a busy peer would overrun the hold.
 
-**Left,** by reading. A longer pause loses what [overruns the hold](relay-hold-overflows.md), and one of over 5 s can lose all that was held.
+**Left.** By reading, a longer pause loses what [overruns the hold](relay-hold-overflows.md). One of 7 s outlasts the hold, and lost 5.1 to 5.6 s: b7a7fb0 lost 6.5 s, and the first fix 1.4 s.
+What the paused peer sent itself lost 0 to 2.8 s, and once all 7 s, against 1.5 s with b7a7fb0. A pause of the relay for 3.5 s lost 1 s of two Laneways' traffic, against 3 s. Neither was traced.
 
 **Also seen.** Some seconds after such a crash, another 0.5 to 0.8 s is lost, with b7a7fb0 too. By its log, the relay is then sending on the dead run's tunnel.
 
-**Tests.** `TestPauseBehindANebulaRelayLosesNothing` and `TestPeerThatCrashesBehindANebulaRelayIsFoundInTime`, in `e2e`.
+**Tests.** `TestPauseBehindANebulaRelayLosesNothing`, `TestPeerThatCrashesBehindANebulaRelayIsFoundInTime` and `TestPairBehindANebulaRelayResumesAfterOneEndIsCutOff`, in `e2e`.
+`TestLongPauseBehindANebulaRelayLosesNothing` is an expected failure.
