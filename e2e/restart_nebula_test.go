@@ -45,7 +45,7 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 	if gap.Length <= failoverLimit {
 		return nil
 	}
-	if gap.At < traffic.Tick {
+	if gap.At < traffic.Tick && gap.Length < 6500*time.Millisecond { // the next check must still end it
 		t.Skip("the restart was so slow that Nebula's check came before its stream had begun")
 	}
 	return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap.Length)

@@ -162,6 +162,6 @@ Models that wrote none of these changes judged them. All but the last commit wer
 |---|---|
 | `08c3ed6`: the chaos checker excuses loss in a full queue | Yes for a flow that stays on a degraded path. A daemon that never leaves a lossy one drew the same 20 violations with the excuse as without, 5 of them between Laneway hosts. But **it was looser** elsewhere, as one drop excused a loss of any size. The queue must now have dropped as many |
 | `08c3ed6`: a TCP stall with Nebula may be put down to a full path | **Looser,** as one more expected failure. Each lost retry must have met an overflow on a path with no fault |
-| `5251a32`: the lost tunnel's test skips if the stream stalls from its start | Yes for its bug: without the fix it failed 6 times of 6, and never skipped. **Looser** for a stream that never arrives at all, which is skipped too |
+| `5251a32`: the lost tunnel's test skips if the stream stalls from its start | Yes for its bug: without the fix it failed 6 times of 6, and never skipped. **It was looser** for a stream that never arrives at all. It now skips only if the stall ends in 6.5 s |
 | `ee7c151`: `TestNebulaRelaysOwnRequestIsNotTakenForTheGrant` and `TestFarNebulaRelayIsGivenTimeToGrant` do not count a test of the way as a frame | Yes. The limits are the same, and both fail on every seed if the relay's request is taken for the grant |
 | `ec62228`: one BBR stream may crawl, for 90 s of grace in place of 10 | **Looser.** The `vlanes` tester judged it an honest expected failure, but it recognises its bug by lateness alone, and not by BBR's rate. A stall, a wrong byte or a second slow stream still fails |
