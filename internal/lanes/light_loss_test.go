@@ -44,3 +44,25 @@ func TestSteadyLossOutlastsThePausesOfLightTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLossDoesNotBringBackAnOldBurst(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms, Loss: 0.3}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 1, 500*ms)
+		s.w.Run(60 * second)
+		s.w.Net.SetAll(sim.Link{Delay: ms})
+		s.w.Run(40 * second)
+		before := s.status().TxLost
+		s.w.Net.SetAll(sim.Link{Delay: ms, Loss: 1})
+		s.w.Run(500 * ms)
+		s.w.Net.SetAll(sim.Link{Delay: ms})
+		for range 20 {
+			if s.w.Run(250 * ms); s.status().TxLoss >= 0.125 { // which 80 datagrams in a row disprove
+				s.Fatalf("at %v it reads %v", s.w.Elapsed(), s.status().TxLoss)
+			}
+		}
+		if s.status().TxLost == before {
+			s.Fatal("nothing was lost")
+		}
+	})
+}

@@ -41,11 +41,11 @@ type lossHistory struct {
 // A share spans as many Summaries as it takes to hold one of these, or a single loss would be a large part of it.
 const shareSent, shareLost = 100, 5
 
-// Summaries pause when losses do. Under light traffic that is chance, until a share's worth has been sent or lossMemory has passed.
+// Summaries pause when losses do. Under light traffic that is chance, until enough has been sent or lossMemory has passed.
 const lossMemory = time.Minute
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
-	if pause := now.Sub(h.at); h.at == 0 || pause >= lossMemory || pause >= giveUp && sent >= h.sentAt+shareSent {
+	if pause := now.Sub(h.at); h.at == 0 || pause >= lossMemory || pause >= giveUp && h.disproves(sent-h.sentAt) {
 		*h = lossHistory{sent: sent, lost: lost}
 	} else if sent >= h.sent+shareSent || sent > h.sent && lost >= h.lost+shareLost {
 		copy(h.shares[1:], h.shares[:])
@@ -55,11 +55,20 @@ func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
 	h.at, h.sentAt = now, sent
 }
 
+// disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the rate on record.
+func (h *lossHistory) disproves(clean uint64) bool {
+	return clean >= shareSent || float64(clean)*h.median() >= 2*shareLost
+}
+
 // steady returns the median, which leaves out the burst of a slow start or a failover.
 func (h *lossHistory) steady(now mono.Time) float64 {
 	if now.Sub(h.at) >= giveUp {
 		return 0
 	}
+	return h.median()
+}
+
+func (h *lossHistory) median() float64 {
 	shares := h.shares
 	slices.Sort(shares[:])
 	return float64(shares[len(shares)/2])

@@ -71,7 +71,7 @@ For a directory it shows all that is on record there: in .crt and .yml files, ` 
 
 func readFileOrDir(cmd *cobra.Command, path string) ([]cert.Certificate, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() && path != stdio {
-		return onRecord(cmd, path)
+		return onRecord(path)
 	}
 	return readCerts(cmd, path)
 }

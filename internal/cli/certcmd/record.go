@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/config"
-	"laneway/internal/logging"
 	"laneway/internal/pki"
 )
 
@@ -67,7 +66,7 @@ func addToLedgers(dir string, issued, replaced []byte) error {
 }
 
 // onRecord returns, once each, the certificates in a directory's ledgers, .crt files and configurations.
-func onRecord(cmd *cobra.Command, dir string) ([]cert.Certificate, error) {
+func onRecord(dir string) ([]cert.Certificate, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -81,10 +80,6 @@ func onRecord(cmd *cobra.Command, dir string) ([]cert.Certificate, error) {
 			continue
 		}
 		text, err := os.ReadFile(path)
-		if !ledger && errors.Is(err, fs.ErrNotExist) {
-			cmd.PrintErrln("warning:", logging.Escape(path), "is a broken link, and is left out")
-			continue
-		}
 		if err != nil {
 			return nil, err
 		}
