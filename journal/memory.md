@@ -102,3 +102,5 @@ Speed did not suffer. These are medians of 3 seeds in Gbit/s, for three turns ea
 | `flows1000` | 24.5, 28.6, 26.6 | 28.1, 26.7, 30.3 |
 | `stock-peer` | 1.10, 1.29, 1.26 | 1.30, 1.25, 1.42 |
 | `udp64`, in Mpps | 2.77, 3.13, 2.90 | 3.00, 2.92, 3.13 |
+
+## With held datagrams freed

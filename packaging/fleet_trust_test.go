@@ -108,14 +108,17 @@ func TestARevocationChangesOnlyTheBlocklist(t *testing.T) {
 	}
 }
 
-func TestABrokenLinkHoldsUpNoRevocation(t *testing.T) {
+// What the link led to may hold a certificate of the lost host.
+func TestRevocationNamesABrokenLinkAndFails(t *testing.T) {
 	t.Parallel()
 	b, script := newBench(t, ""), fleetScript(t, "Revocation")
-	if b.fails("ln -s gone stray.crt\n"+script, "Not updated: stray\n", "lost=lost"); b.host().BlocklistEntries != 1 {
+	for _, link := range []string{"stray.crt", "inventory.yml", "replaced.pem"} {
+		b.fails("ln -s gone "+link+"\n"+script, link, "lost=lost")
+		b.must("rm " + link)
+	}
+	if b.must(script, "lost=lost"); b.host().BlocklistEntries != 1 {
 		t.Error("the host lacks the list")
 	}
-	b.must("mv stray.crt inventory.yml\n"+script, "lost=lost")
-	b.fails("mv inventory.yml replaced.pem\n"+script, "replaced.pem", "lost=lost")
 }
 
 func TestADirectoryFromABackupUndoesNoSecondRevocation(t *testing.T) {

@@ -1,4 +1,4 @@
-# A broken link in the CA's directory stopped every revocation
+# A broken link in the CA's directory stops every revocation
 
 **Found by** the `operator3` tester, a model. Script: `operator3-stray-link-stops-revocation`.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The search for a host's certificates failed on any file that it could not read.
 
-**Fix.** A broken link is a warning, unless it is a ledger. A broken `.crt` fails the update of that host alone.
+**A fix, undone.** A broken link became a warning. The `vfleet` tester, a model, then linked a host's `.yml` into an inventory that was away: the revocation missed the certificate
+there, and exited 0 (`vfleet-broken-link-hides-certificate`). That is worse than a failure that names the file.
 
-**Test.** `TestABrokenLinkHoldsUpNoRevocation`.
+**So it is refused on purpose**, as is an empty `.crt` (`vfleet-broken-crt-link-stops-revocation`). b7a7fb0 went on in both cases, as it did not look in those files.
+
+**Test.** `TestRevocationNamesABrokenLinkAndFails`.

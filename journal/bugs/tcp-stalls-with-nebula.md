@@ -11,4 +11,6 @@
 The chaos test counts under this name only stalls of under 15 s in pairs with Nebula: those of the last row, and any of curl, rsync and iperf3.
 One of the second row counts only if the record proves it: each lost segment left while the pair's path had no fault and overflowed, the next retry ended the stall, and UDP went on both ways. Others fail it.
 
+One run in 15 on a busy machine still did, with seed 690848887. A dead path took the first losses and was left in 0.36 s, and then the new path's full queue seems to have taken two retries. No excuse was added for that.
+
 No new fix was tried. [Earlier attempts](../stock-stalls.md) mended what the Laneway end can.

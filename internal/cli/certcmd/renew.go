@@ -149,7 +149,7 @@ func (o *renewOptions) readRecords(cmd *cobra.Command, r *renewal, dir string) e
 	if len(r.blocked) == 0 && o.oldCA == "" {
 		return nil
 	}
-	certs, err := onRecord(cmd, dir)
+	certs, err := onRecord(dir)
 	r.listed.add(r.blocked.among(certs))
 	for _, c := range certs {
 		r.earlier[string(c.PublicKey())] = append(r.earlier[string(c.PublicKey())], c)
