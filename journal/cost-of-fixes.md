@@ -21,7 +21,22 @@ lanelab bench main unshaped8 single udp64 stock-peer rpc-idle -b laneway=BINARY 
 
 The ranges overlap everywhere, so no cost is shown, and no gain. The worst runs toward Nebula and of `rpc-idle` were the fixed build's, so a few percent there is not ruled out.
 
+The same was repeated at 85ff2ed, four runs each, with `relay` added.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.55 (18.3–18.6) | 18.5 (18.5–18.6) |
+| `main`, Gbit for each CPU-second | 2.76 (2.60–3.06) | 2.72 (2.65–3.00) |
+| `unshaped8`, Gbit/s | 40.7 (39.2–41.6) | 39.6 (35.4–41.8) |
+| `single`, Gbit/s | 9.86 (9.30–10.7) | 9.49 (8.58–10.4) |
+| `udp64`, Mpps | 3.29 (2.87–3.59) | 3.13 (2.85–3.36) |
+| `stock-peer`, Gbit/s | 1.51 (1.48–1.56) | 1.47 (1.35–1.58) |
+| `relay`, Gbit/s | 6.07 (5.84–6.25) | 6.36 (5.86–6.88) |
+| `rpc-idle`, median µs | 539 (495–554) | 523 (499–558) |
+
+The ranges overlap again. But the four direct cases that the CPU limits are 3 to 5% lower, and each one's worst run is the fixed build's, so a cost of that size may be real.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 
-Not timed: relays, rate caps, fragments and packets with IP options, whose fixes copy or sum more.
+Not timed: rate caps, fragments and packets with IP options, whose fixes copy or sum more.

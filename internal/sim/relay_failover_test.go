@@ -57,6 +57,34 @@ func TestRelayedPairLeavesAFaultyPathToItsRelay(t *testing.T) {
 	}
 }
 
+func TestHopFailsOverThoughItsFramesFitNoPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+		b.Nebula = true
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(hub)
+			h.UseRelay(hub)
+		}
+		dead := false
+		s.Net.SetAll(sim.Link{Delay: 190 * ms})
+		s.Net.Tap = func(d sim.Datagram) bool {
+			onPath := d.From == a.Listen() && d.To == hub.Listen() || d.From == hub.Listen() && d.To == a.Listen()
+			return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && len(d.Data) <= 1300+wire.Overhead && !(dead && onPath)
+		}
+		s.startAll()
+		s.run(2 * second)
+		short := s.AddFlow(a, b, 20*ms, 100)
+		s.run(20 * second)
+		short.Stall()
+		s.AddFlow(a, b, 20*ms, 1300-28)
+		s.run(100 * ms)
+		dead = true
+		s.run(2 * promise)
+		knownbug.Always(s, "frames-that-fit-no-path", overdue(short))
+		s.resume(second, []*sim.Flow{short})
+	})
+}
+
 // Frames keep to the tunnel that their way was made on until it is asked for again, which after crossed handshakes may be never.
 func TestReplacedTunnelThatCarriesFramesLeavesAFaultyPath(t *testing.T) {
 	for name, loses := range map[string]func(scene, sim.Datagram) bool{

@@ -13,6 +13,6 @@
 
 **Not done.** Probing only the base at that length: the search has one size for all lanes. So a hop's own lanes avoid such a path too. Nor does the length fall again until the tunnel is replaced.
 
-**Cost.** One load and compare for each frame sent.
+**Cost.** One load and compare for each frame sent. A failover is slower just after the first [frame that fits no path](frames-that-fit-no-path.md).
 
 **Test.** `TestRelayedPairLeavesAFaultyPathToItsRelay/narrow_for_frames`, in `internal/sim`. It also showed [an open bug](shorter-packets-hide-nebulas-narrow-path.md).
