@@ -255,18 +255,29 @@ func TestCallerOfTwoAddressesFollowsTheFarHostsNewHop(t *testing.T) {
 // A request would shut the way until the peer has answered it.
 func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	pauseBehindRelay(t, 2500*time.Millisecond).finish().onceInOrder().losesAtMost(0)
+	pauseBehindRelay(t, ours, 2500*time.Millisecond).finish().onceInOrder().losesAtMost(0)
 }
 
 func TestLongPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, 7500*time.Millisecond)))
+	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, ours, 7500*time.Millisecond)))
+}
+
+func TestHoldEndsSoonAfterARelayedNebulasPause(t *testing.T) {
+	t.Parallel()
+	const pause = 3500 * time.Millisecond
+	running := pauseBehindRelay(t, binaries.Latest, pause)
+	time.Sleep(failoverLimit)
+	running.finish().onceInOrder().stallsAtMost(pause + 1500*time.Millisecond)
+	if gaps := running.udp.Flows[0].Long; len(gaps) > 1 && gaps[1].Length > 1500*time.Millisecond {
+		t.Errorf("the flow stalled again: %v", gaps)
+	}
 }
 
 // pauseBehindRelay returns a running load, through a Nebula relay, whose receiver has been paused.
-func pauseBehindRelay(t *testing.T, pause time.Duration) *load {
+func pauseBehindRelay(t *testing.T, receiver string, pause time.Duration) *load {
 	t.Helper()
-	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, ours)
+	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, receiver)
 	a, b := ends[0], ends[1]
 	a.reach(b, patience)
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
@@ -276,6 +287,24 @@ func pauseBehindRelay(t *testing.T, pause time.Duration) *load {
 	check(t, b.Resume())
 	time.Sleep(500 * time.Millisecond)
 	return running
+}
+
+// The silence makes a call, which Nebula answers as it wakes, and whose keys the upgrade has lost.
+func TestUpgradeBesideAPausedRelayedNebula(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, binaries.Latest)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)}
+	time.Sleep(1500 * time.Millisecond)
+	check(t, b.Pause())
+	time.Sleep(1200 * time.Millisecond)
+	_, err := a.Upgrade(t.Context())
+	check(t, err)
+	check(t, b.Resume())
+	time.Sleep(500 * time.Millisecond)
+	b.reach(a, failoverLimit)
+	running.finish()
 }
 
 // Only a new request makes a way to the peer's new hop.

@@ -165,3 +165,5 @@ Models that wrote none of these changes judged them. All but the last commit wer
 | `5251a32`: the lost tunnel's test skips if the stream stalls from its start | Yes for its bug: without the fix it failed 6 times of 6, and never skipped. **It was looser** for a stream that never arrives at all. It now skips only if the stall ends in 6.5 s |
 | `ee7c151`: `TestNebulaRelaysOwnRequestIsNotTakenForTheGrant` and `TestFarNebulaRelayIsGivenTimeToGrant` do not count a test of the way as a frame | Yes. The limits are the same, and both fail on every seed if the relay's request is taken for the grant |
 | `ec62228`: one BBR stream may crawl, for 90 s of grace in place of 10 | **Looser.** The `vlanes` tester judged it an honest expected failure, but it recognises its bug by lateness alone, and not by BBR's rate. A stall, a wrong byte or a second slow stream still fails |
+
+The `vfinal` tester, a model, checked b59a7a9, which raised a stall limit from 100 to 400 ms, and found it sound. The old limit held only because the upgrade dropped the held frames. They now wait 276 ms, and none may be lost.

@@ -115,6 +115,8 @@ type Peer struct {
 	Seen []netip.AddrPort
 	// Hints are where else it may be reached, if its path fails.
 	Hints []Hint
+	// Called says that a handshake of ours to it was out.
+	Called bool
 }
 
 // Hint is what one source, a lighthouse or the host itself, last said of an overlay address.

@@ -46,6 +46,9 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	for _, addr := range addrs {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
+		if dl := m.dialer.byAddr[addr]; dl != nil {
+			saved.Called = dl.attempt != nil && !dl.lingering
+		}
 		if t := p.primary; t != nil {
 			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
 			m.discovery.Save(t.cert, &saved)
@@ -250,10 +253,14 @@ func (h *Successor) Resume(now mono.Time) {
 			h.relays.finishMove(t.tunnel, now)
 		}
 	}
-	// A renewal may have been under way. Nebula then sends on the tunnel that it answered, whose keys are lost.
+	// A renewal, or a call by a relay, may have been under way. Nebula then sends on the tunnel that it answered, whose keys are lost.
 	for _, t := range h.tunnels {
-		if t.primary() && !t.Laneway() && h.liveness.superseded(t.tunnel) {
+		switch {
+		case !t.primary() || t.Laneway():
+		case h.liveness.superseded(t.tunnel):
 			h.liveness.renew(t.tunnel, now)
+		case t.of.Called && t.relayed():
+			h.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
 		}
 	}
 }

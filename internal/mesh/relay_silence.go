@@ -25,8 +25,9 @@ func (r *relays) askAgain(e *relayEntry, now mono.Time) {
 
 // holdUntilOpen asks until the relay answers. It keeps back e's frames until the last request has had its time too, or for path.MaxQueue.
 func (r *relays) holdUntilOpen(e *relayEntry, began mono.Time) {
+	grant := r.grantTime(e) // taken now, as a handshake that waits out the pause gives a round trip of seconds
 	e.reopen = r.timers.New(func(now mono.Time) {
-		due := now.Sub(e.askedAgain) >= r.grantTime(e)
+		due := now.Sub(e.askedAgain) >= grant
 		switch {
 		case e.successor() != nil: // the hold is now migrate's
 			return

@@ -24,3 +24,7 @@ What the paused peer sent itself lost 0 to 2.8 s, and once all 7 s, against 1.5 
 
 **Tests.** `TestPauseBehindANebulaRelayLosesNothing`, `TestPeerThatCrashesBehindANebulaRelayIsFoundInTime` and `TestPairBehindANebulaRelayResumesAfterOneEndIsCutOff`, in `e2e`.
 `TestLongPauseBehindANebulaRelayLosesNothing` is an expected failure.
+
+**A regression of the hold.** The `vfinal` tester, a model, saw up to 51 held datagrams arrive out of order where the peer had two relays, in 7 runs of 15 (`vfinal-held-frames-come-late`). The hold's length followed the newest
+tunnel's round trip, and that tunnel's handshake had waited out the pause. It is now fixed as the hold begins, which gave none in 26. The test is `TestHoldEndsSoonAfterARelayedNebulasPause`.
+A 1.6.1 peer still loses 1.8 s of a pause of 2.5 s, as with b7a7fb0.
