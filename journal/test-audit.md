@@ -167,3 +167,4 @@ Models that wrote none of these changes judged them. All but the last commit wer
 | `ec62228`: one BBR stream may crawl, for 90 s of grace in place of 10 | **Looser.** The `vlanes` tester judged it an honest expected failure, but it recognises its bug by lateness alone, and not by BBR's rate. A stall, a wrong byte or a second slow stream still fails |
 
 The `vfinal` tester, a model, checked b59a7a9, which raised a stall limit from 100 to 400 ms, and found it sound. The old limit held only because the upgrade dropped the held frames. They now wait 276 ms, and none may be lost.
+The `vblock` tester, a model, ran ten broken firewalls against `TestFirewallDifferential` after 352e0b4. Eight fail it, and the other two passed at b7a7fb0 too. It pins how many verdicts differ, and not which.

@@ -137,7 +137,17 @@ func TestTakingAHostsListTellsOfARevocationThatItDrops(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "")
 	b.must("echo 'pki: {blocklist: []}' >../etc/blocklist.yml; . ./fleet.sh; revoke lost")
-	b.fails(strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), "again: lost:", "host=render")
+	b.fails(strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), "again: "+b.must(". ./fleet.sh; ask '.[0].fingerprint' lost.crt"), "host=render")
+}
+
+func TestBackupsReplacesNoListInSilence(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	script, byHand := strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), strings.Repeat("ab", 32)
+	b.must(". ./fleet.sh; inline ca ca.crt >trust.yml && revoke lost && update render")
+	b.fails("echo '    - "+byHand+"' >>blocklist.yml\n"+script, byHand, "host=render")
+	b.must(". ./fleet.sh; laneway cert ca --name removed --out-crt ../old.pem --out-key ../old.key && inline ca ca.crt ../old.pem >../etc/trust.yml")
+	b.fails(script, "another trust.yml", "host=render")
 }
 
 func TestANewCARefusesABundleInPlaceOfTheOldOne(t *testing.T) {

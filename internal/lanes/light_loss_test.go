@@ -3,7 +3,9 @@ package lanes_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -47,22 +49,35 @@ func TestSteadyLossOutlastsThePausesOfLightTraffic(t *testing.T) {
 
 func TestOneLossDoesNotBringBackAnOldBurst(t *testing.T) {
 	eachSeed(t, 1, sim.Link{Delay: ms, Loss: 0.3}, func(s scene) {
-		s.start()
-		s.steady(s.a, s.b, 1, 500*ms)
-		s.w.Run(60 * second)
-		s.w.Net.SetAll(sim.Link{Delay: ms})
-		s.w.Run(40 * second)
-		before := s.status().TxLost
-		s.w.Net.SetAll(sim.Link{Delay: ms, Loss: 1})
-		s.w.Run(500 * ms)
-		s.w.Net.SetAll(sim.Link{Delay: ms})
-		for range 20 {
-			if s.w.Run(250 * ms); s.status().TxLoss >= 0.125 { // which 80 datagrams in a row disprove
-				s.Fatalf("at %v it reads %v", s.w.Elapsed(), s.status().TxLoss)
-			}
-		}
-		if s.status().TxLost == before {
-			s.Fatal("nothing was lost")
+		if err := s.oneLossAfterABurst(40 * second); err != nil {
+			s.Fatal(err)
 		}
 	})
+}
+
+func TestOneLossDoesNotBringBackARecentBurst(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms, Loss: 0.3}, func(s scene) {
+		knownbug.Sometimes(s, "light-loss-unreported", s.oneLossAfterABurst(13*second))
+	})
+}
+
+func (s scene) oneLossAfterABurst(calm time.Duration) (symptom error) {
+	s.start()
+	s.steady(s.a, s.b, 1, 500*ms)
+	s.w.Run(60 * second)
+	s.w.Net.SetAll(sim.Link{Delay: ms})
+	s.w.Run(calm)
+	before := s.status().TxLost
+	s.w.Net.SetAll(sim.Link{Delay: ms, Loss: 1})
+	s.w.Run(500 * ms)
+	s.w.Net.SetAll(sim.Link{Delay: ms})
+	for range 20 {
+		if s.w.Run(250 * ms); s.status().TxLoss >= 0.125 { // which 80 datagrams in a row disprove
+			symptom = fmt.Errorf("at %v it reads %v", s.w.Elapsed(), s.status().TxLoss)
+		}
+	}
+	if s.status().TxLost == before {
+		s.Fatal("nothing was lost")
+	}
+	return symptom
 }

@@ -7,7 +7,7 @@
 **Cause.** The history was wiped after 5 s with no Summary, and [needs 15 losses](light-loss-reads-as-heavy.md).
 
 **Fix.** A pause wipes it only after 100 packets, or a minute. A first try counted them from the start of the share, and wiped too soon.
-The `vfleet` tester, a model, then saw one lost packet bring back the 35% of a burst that had ended (`vfleet-old-loss-returns`). So a pause also wipes it once ten losses were due at that rate. With five, steady loss was wiped by chance. An old figure of about 10% can still come back for a second.
+The `vfleet` tester, a model, then saw one lost packet bring back the 35% of a burst that had ended (`vfleet-old-loss-returns`). So a pause also wipes it once ten losses were due at that rate. With five, steady loss was wiped by chance. An old figure still comes back for 2 s if losses are closer than that, as one in 27 after a burst of 35% (`vblock-old-loss-returns-at-1pps`).
 
 **Still open.** The problem shows only for a second or so after each loss, as with b7a7fb0, so the alert cannot fire. Dropping that condition was rejected, untried: the losses of a transfer that filled its link would be blamed on the path once it ended.
 
