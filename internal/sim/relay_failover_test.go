@@ -69,7 +69,7 @@ func TestHopFailsOverThoughItsFramesFitNoPath(t *testing.T) {
 		s.Net.SetAll(sim.Link{Delay: 190 * ms})
 		s.Net.Tap = func(d sim.Datagram) bool {
 			onPath := d.From == a.Listen() && d.To == hub.Listen() || d.From == hub.Listen() && d.To == a.Listen()
-			return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && len(d.Data) <= 1300+wire.Overhead && !(dead && onPath)
+			return (d.From.Addr() == hub.Public || d.To.Addr() == hub.Public) && len(d.Data) <= 1300+wire.Overhead && (!dead || !onPath)
 		}
 		s.startAll()
 		s.run(2 * second)
