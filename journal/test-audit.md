@@ -168,3 +168,14 @@ Models that wrote none of these changes judged them. All but the last commit wer
 
 The `vfinal` tester, a model, checked b59a7a9, which raised a stall limit from 100 to 400 ms, and found it sound. The old limit held only because the upgrade dropped the held frames. They now wait 276 ms, and none may be lost.
 The `vblock` tester, a model, ran ten broken firewalls against `TestFirewallDifferential` after 352e0b4. Eight fail it, and the other two passed at b7a7fb0 too. It pins how many verdicts differ, and not which.
+
+## Four more
+
+A model that wrote none of these changes read each against its predecessor, and put faults into the daemon for the first and the last.
+
+| Change | Is it as strict? |
+|---|---|
+| `21db27a`: three senders must keep a host to its low cap, and the expected failure has six | Stricter for the cap, with the same 5%. Four faults in the skipping of reports each fail a test on every seed. But **it was looser** for the host's own light flow: three senders no longer fill the cap, so the cap's tests passed with no share kept for packets. That flow now runs beside the six senders too, and fails without the share |
+| `dbbe48e`: a loss is excused only by as many drops | Stricter. The drops are still those of the whole overflow and of every flow, and each tick's loss is held against all of them |
+| `9a2d00d`: the lost tunnel's test skips only if its stall ends | Stricter. It still infers the slow restart from the stall, and does not time it |
+| `09cd6c6`: a backup with two addresses has a way from each | Yes. The list is still exact and ordered, and the test fails if either address is left out |

@@ -41,16 +41,22 @@ func (s scene) sendRate() float64 {
 	return bits / span.Seconds()
 }
 
+// sendRateWithALightFlow is sendRate while a sends a flow of its own, which must get through.
+func (s scene) sendRateWithALightFlow() float64 {
+	light := s.w.AddFlow(s.a, s.b, second, 56)
+	rate := s.sendRate()
+	if light.Lost() > 1 {
+		s.Errorf("%d of %d light packets have not left", light.Lost(), light.Sent)
+	}
+	return rate
+}
+
 // Reports on what a host receives are counted by its cap, but never wait for it.
 func TestAHostUnderALowCapSendsWhileItReceives(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
 		s.receiveUnderALowCap(3)
-		light := s.w.AddFlow(s.a, s.b, second, 56)
-		if s.sendRate() > 1.05*lowCap {
+		if s.sendRateWithALightFlow() > 1.05*lowCap {
 			s.Error("the cap was passed")
-		}
-		if light.Lost() > 1 {
-			s.Errorf("%d of %d light packets have not left", light.Lost(), light.Sent)
 		}
 		s.a.Config.Listen.RateCaps = nil
 		if s.a.Reload(); s.sendRate() < 2*lowCap {
@@ -84,7 +90,7 @@ func TestManySendersKeepAHostToItsLowCap(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
 		s.receiveUnderALowCap(6)
 		var over error
-		if sent := s.sendRate(); sent > 1.05*lowCap {
+		if sent := s.sendRateWithALightFlow(); sent > 1.05*lowCap {
 			over = fmt.Errorf("%.0f bit/s were sent under a cap of %.0f", sent, lowCap)
 		}
 		knownbug.Always(s, "reports-fill-a-low-cap", over)
