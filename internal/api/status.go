@@ -170,6 +170,9 @@ type Peer struct {
 	// TxLoss and RxLoss are the shares, from 0 to 1, that were lost in a typical second of the last few.
 	TxLoss float64 `json:"tx_loss"`
 	RxLoss float64 `json:"rx_loss"`
+	// These say that the share is of traffic so light that seconds can pass between its losses. It then covers a longer time.
+	TxLossLight bool `json:"tx_loss_light,omitempty"`
+	RxLossLight bool `json:"rx_loss_light,omitempty"`
 	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's. Several that come and go count as 0.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`

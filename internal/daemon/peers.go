@@ -61,6 +61,7 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		peer.Version, peer.Condition = l.PeerVersion, api.UnpackCondition(l.PeerCondition)
 		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
 		peer.TxLoss, peer.RxLoss = l.TxLoss, l.RxLoss
+		peer.TxLossLight, peer.RxLossLight = l.TxLossLight, l.RxLossLight
 		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))
 		peer.Base = describeLane(l.Base)
 		peer.Base.RTTMillis = cmp.Or(peer.Base.RTTMillis, peer.RTTMillis)

@@ -24,6 +24,7 @@ type direction struct {
 	lanes       []laneView // the base too
 	bottlenecks int
 	steadyLoss  float64 // of all lanes together, over some seconds
+	lightLoss   bool    // that loss may go on though no lane shows it
 
 	// These come from a sample.
 	flows []api.Flow // busiest first
@@ -60,14 +61,16 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 
 func sending(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.TxRate, l.Loss, l.Full })
-	d.label, d.outbound, d.bottlenecks, d.steadyLoss = "Sending", true, p.Bottlenecks, p.TxLoss
+	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
+	d.steadyLoss, d.lightLoss = p.TxLoss, p.TxLossLight
 	d.from, d.to = ends(h, p)
 	return &d
 }
 
 func receiving(h api.Host, p api.Peer) *direction {
 	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.RxRate, l.RxLoss, l.RxFull })
-	d.label, d.bottlenecks, d.steadyLoss = "Receiving", p.RxBottlenecks, p.RxLoss
+	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
+	d.steadyLoss, d.lightLoss = p.RxLoss, p.RxLossLight
 	d.to, d.from = ends(h, p)
 	return &d
 }
@@ -107,7 +110,7 @@ func (d *direction) explainsLoss() bool {
 // lastingLoss is the steady loss, while it goes on and no full link, path or socket explains it.
 // Under light traffic a lane's own figure swings with each packet.
 func (d *direction) lastingLoss() float64 {
-	if d.explainsLoss() || d.fullLanes() > 0 || d.count(func(l laneView) bool { return l.loss >= traceOfLoss }) == 0 {
+	if d.explainsLoss() || d.fullLanes() > 0 || !d.lightLoss && d.count(func(l laneView) bool { return l.loss >= traceOfLoss }) == 0 {
 		return 0
 	}
 	return d.steadyLoss

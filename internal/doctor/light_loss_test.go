@@ -1,12 +1,10 @@
 package doctor
 
 import (
-	"errors"
 	"testing"
 
 	"laneway/internal/api"
 	"laneway/internal/api/apitest"
-	"laneway/internal/knownbug"
 )
 
 // The peer is sent 20 pings a second, and has just lost the first of a hundred.
@@ -35,9 +33,10 @@ func TestSteadyLossIsReportedBetweenTwoLosses(t *testing.T) {
 	p := s.Peers[0]
 	p.Lanes, p.TxLoss, p.Traffic = nil, 0.15, api.Traffic{TxRate: 2 * 8 * 116}
 	p.Base.Traffic, p.Base.Loss = p.Traffic, 0
-	var symptom error
-	if Trouble(s.Host, p) == "" {
-		symptom = errors.New("the peer has no problem")
+	if got := Trouble(s.Host, p); got != "" {
+		t.Errorf("the figure of a transfer that has ended gives the problem %s", got)
 	}
-	knownbug.Always(t, "light-loss-unreported", symptom)
+	if p.TxLossLight = true; Trouble(s.Host, p) != "lane_loss" {
+		t.Error("the figure of the pings gives no lane_loss")
+	}
 }

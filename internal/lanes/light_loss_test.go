@@ -35,16 +35,49 @@ func TestSteadyLossOutlastsThePausesOfLightTraffic(t *testing.T) {
 		s.start()
 		s.steady(s.a, s.b, 1, 500*ms)
 		s.w.Run(150 * second)
+		told := 0
 		for range 100 {
-			before := s.status().TxLost
-			s.w.Run(second)
-			lost := s.status().TxLost > before
-			s.w.Run(2 * second)
-			if tx := s.status().TxLoss; lost && tx < 0.05 {
-				s.Fatalf("at %v, just after a loss, it reads %v", s.w.Elapsed(), tx)
+			s.w.Run(3 * second)
+			if tx := s.status(); tx.TxLoss < 0.05 || !tx.TxLossLight {
+				s.Fatalf("at %v it reads %v, and light is %v", s.w.Elapsed(), tx.TxLoss, tx.TxLossLight)
+			}
+			if rx := s.b.Peer(s.a).Lanes; rx.RxLoss >= 0.05 && rx.RxLossLight {
+				told++
 			}
 		}
+		if told < 60 { // Summaries are lost too, and the receiver may have to start again
+			s.Errorf("the receiver has it in %d readings of 100", told)
+		}
 	})
+}
+
+// The light flow that is left needs half a minute to disprove the burst's figure.
+func TestLossOfABurstIsNotLeftToLightTraffic(t *testing.T) {
+	for _, length := range []time.Duration{second, 2 * second, 3 * second, 8 * second} {
+		eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+			s.start()
+			s.steady(s.a, s.b, 1, second)
+			s.w.Run(2 * second)
+			burst := s.steady(s.a, s.b, 1, 10*ms)[0]
+			s.loseFor(0.3, length)
+			burst.Stop()
+			for range 4 {
+				s.w.Run(20 * second)
+				s.loseFor(1, second)
+				for range 7 {
+					if s.w.Run(second); s.status().TxLoss >= 0.05 {
+						s.Fatalf("at %v, after a burst of %v, it reads %v", s.w.Elapsed(), length, s.status().TxLoss)
+					}
+				}
+			}
+		})
+	}
+}
+
+func (s scene) loseFor(share float64, length time.Duration) {
+	s.w.Net.SetAll(sim.Link{Delay: ms, Loss: share})
+	s.w.Run(length)
+	s.w.Net.SetAll(sim.Link{Delay: ms})
 }
 
 func TestOneLossDoesNotBringBackAnOldBurst(t *testing.T) {
@@ -68,9 +101,7 @@ func (s scene) oneLossAfterABurst(calm time.Duration) (symptom error) {
 	s.w.Net.SetAll(sim.Link{Delay: ms})
 	s.w.Run(calm)
 	before := s.status().TxLost
-	s.w.Net.SetAll(sim.Link{Delay: ms, Loss: 1})
-	s.w.Run(500 * ms)
-	s.w.Net.SetAll(sim.Link{Delay: ms})
+	s.loseFor(1, 500*ms)
 	for range 20 {
 		if s.w.Run(250 * ms); s.status().TxLoss >= 0.125 { // which 80 datagrams in a row disprove
 			symptom = fmt.Errorf("at %v it reads %v", s.w.Elapsed(), s.status().TxLoss)

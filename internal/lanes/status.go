@@ -36,6 +36,8 @@ type Status struct {
 	TxLost, RxLost uint64
 	// TxLoss and RxLoss are the shares that are being lost second after second.
 	TxLoss, RxLoss float64
+	// These say that the share is of traffic so light that seconds can pass between its losses.
+	TxLossLight, RxLossLight bool
 	// Bottlenecks is how many separate queues the full lanes wait in, and RxBottlenecks the same of the peer's.
 	Bottlenecks, RxBottlenecks int
 	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
@@ -108,7 +110,8 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 		TxLost: k.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
 		Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
-	s.TxLoss, s.RxLoss = k.summary.txLoss.steady(now), k.summary.rxLoss.steady(now)
+	s.TxLoss, s.TxLossLight = k.summary.txLoss.steady(t.Activity().TxPackets, now)
+	s.RxLoss, s.RxLossLight = k.summary.rxLoss.steady(k.peerSent(), now)
 	if k.summary.fresh(now) {
 		s.PeerCondition, s.RxBottlenecks = k.summary.peer.Condition, int(k.summary.peer.Bottlenecks)
 	}

@@ -32,27 +32,43 @@ type summary struct {
 // lossHistory is the share of one direction's datagrams that was lost between each of the last Summaries. A lane's own
 // figure covers a fraction of a second, in which loss that is enough to slow TCP on a long path seldom shows.
 type lossHistory struct {
-	shares     [5]float32 // newest first
-	sent, lost uint64     // the totals when the newest share ended
-	at         mono.Time  // the last Summary
-	sentAt     uint64     // the total then
+	shares         [5]float32 // newest first
+	quick          [5]bool    // which of them one Summary was enough to fill
+	sent, lost     uint64     // the totals when the newest share ended
+	at             mono.Time  // the last Summary
+	sentAt, lostAt uint64     // the totals then
 }
 
 // A share spans as many Summaries as it takes to hold one of these, or a single loss would be a large part of it.
 const shareSent, shareLost = 100, 5
 
+func fillsShare(sent, lost uint64) bool { return sent >= shareSent || lost >= shareLost }
+
 // Summaries pause when losses do. Under light traffic that is chance, until enough has been sent or lossMemory has passed.
 const lossMemory = time.Minute
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
-	if pause := now.Sub(h.at); h.at == 0 || pause >= lossMemory || pause >= giveUp && h.disproves(sent-h.sentAt) {
+	if h.isOver(sent, now) {
 		*h = lossHistory{sent: sent, lost: lost}
-	} else if sent >= h.sent+shareSent || sent > h.sent && lost >= h.lost+shareLost {
+	} else if sent > h.sent && fillsShare(sent-h.sent, lost-h.lost) {
 		copy(h.shares[1:], h.shares[:])
 		h.shares[0] = min(1, float32(lost-h.lost)/float32(sent-h.sent))
+		copy(h.quick[1:], h.quick[:])
+		h.quick[0] = fillsShare(sent-h.sentAt, lost-h.lostAt)
 		h.sent, h.lost = sent, lost
 	}
-	h.at, h.sentAt = now, sent
+	h.at, h.sentAt, h.lostAt = now, sent, lost
+}
+
+// isLight reports whether all shares but one were slow to fill, so that seconds with no loss say little.
+func (h *lossHistory) isLight() bool {
+	return !slices.Contains(h.quick[slices.Index(h.quick[:], true)+1:], true)
+}
+
+// isOver reports whether the losses on record have ended.
+func (h *lossHistory) isOver(sent uint64, now mono.Time) bool {
+	pause := now.Sub(h.at)
+	return h.at == 0 || pause >= lossMemory || pause >= giveUp && (!h.isLight() || h.disproves(sent-h.sentAt))
 }
 
 // disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the rate on record.
@@ -61,11 +77,11 @@ func (h *lossHistory) disproves(clean uint64) bool {
 }
 
 // steady returns the median, which leaves out the burst of a slow start or a failover.
-func (h *lossHistory) steady(now mono.Time) float64 {
-	if now.Sub(h.at) >= giveUp {
-		return 0
+func (h *lossHistory) steady(sent uint64, now mono.Time) (loss float64, light bool) {
+	if !h.isOver(sent, now) {
+		loss = h.median()
 	}
-	return h.median()
+	return loss, loss > 0 && h.isLight()
 }
 
 func (h *lossHistory) median() float64 {
@@ -118,8 +134,11 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	}
 	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	s.peer, s.heard = *msg, now
-	s.rxLoss.add(k.tunnel.Activity().RxPackets+msg.Lost, msg.Lost, now)
+	s.rxLoss.add(k.peerSent(), msg.Lost, now)
 }
+
+// peerSent returns how many datagrams the peer is known to have sent.
+func (k *driver) peerSent() uint64 { return k.tunnel.Activity().RxPackets + k.summary.peer.Lost }
 
 // lastingShare is the least part of their time that transfers which fill their paths spend behind a queue.
 // CUBIC over 40 ms with a buffer of 20 ms does so for a third, and bursts on nearly idle paths for an eighth.

@@ -2,13 +2,20 @@
 
 **Found by** the `operator3` tester, a model. Script: `operator3-light-loss-unreported`.
 
-**How it showed.** At 2 packets a second and 15% loss, `lane_loss` was in 0 readings of 107. With b7a7fb0 it was in 35 of 94.
+**How it showed.** At 2 packets a second and 15% loss, `lane_loss` was in 0 readings of 107. With b7a7fb0 it was in 35 of 94, so `LanewayPathLosing` could not fire.
 
-**Cause.** The history was wiped after 5 s with no Summary, and [needs 15 losses](light-loss-reads-as-heavy.md).
+**Cause.** The figure [needs 15 losses](light-loss-reads-as-heavy.md), but ended after 5 s with none. The problem also needed a loss in the last second or so. Both times suit only heavy traffic.
 
-**Fix.** A pause wipes it only after 100 packets, or a minute. A first try counted them from the start of the share, and wiped too soon.
-The `vfleet` tester, a model, then saw one lost packet bring back the 35% of a burst that had ended (`vfleet-old-loss-returns`). So a pause also wipes it once ten losses were due at that rate. With five, steady loss was wiped by chance. An old figure still comes back for 2 s if losses are closer than that, as one in 27 after a burst of 35% (`vblock-old-loss-returns-at-1pps`).
+**Fix.** The history notes which shares filled within one Summary. If two did, the figure ends as before. Otherwise it is of light traffic, and stands until ten losses were due, or for 100 packets or a minute.
+`status --json` then has `tx_loss_light` or `rx_loss_light`, and the problem needs no recent loss. The script has it in 78 readings of 84, with no break.
 
-**Still open.** The problem shows only for a second or so after each loss, as with b7a7fb0, so the alert cannot fire. Dropping that condition was rejected, untried: the losses of a transfer that filled its link would be blamed on the path once it ended.
+**Failed attempts.**
+- The 100 packets were first counted from the start of the share, which wiped the history too soon. So did five losses due in place of ten.
+- Keeping every history that long let one lost packet bring back the 35% of a burst that had ended (`vfleet-old-loss-returns` and `vblock-old-loss-returns-at-1pps`, by testers that are models).
+- Calling it light if most shares were slow kept the figure of a burst of 2 s, in 15 seeds of 60. Requiring all five lost a true figure in 6 of 60, as a run of losses is learnt at once.
+- Dropping the need for a recent loss everywhere was rejected, untried: a transfer that filled its link would be blamed on the path once it ended.
 
-**Tests.** `TestOneLossDoesNotBringBackAnOldBurst`, `TestSteadyLossOutlastsThePausesOfLightTraffic`, and `TestSteadyLossIsReportedBetweenTwoLosses` as a known bug.
+**Still open.** The figure of light traffic outlasts its fault by up to a minute, and by 300 packets if a lesser loss goes on. Before, it showed only for 2 s after each loss in that time.
+
+**Tests.** `TestSteadyLossOutlastsThePausesOfLightTraffic`, `TestSteadyLossIsReportedBetweenTwoLosses`, `TestLossOfABurstIsNotLeftToLightTraffic` and `TestOneLossDoesNotBringBackAnOldBurst`.
+`TestOneLossDoesNotBringBackARecentBurst` is a known bug.
