@@ -75,24 +75,35 @@ type lookup struct {
 	addrs         []netip.Addr
 	due           time.Time
 	failing       bool
+	// An advertised name has no timeout but the resolver's own, as in Nebula.
+	advertised bool
+	// pending brings the answer to a question that is under way.
+	pending chan answer
+}
+
+var errPending = errors.New("no answer yet")
+
+type answer struct {
+	addrs []netip.Addr
+	err   error
 }
 
 // lookups lists each name in cfg once.
 func lookups(cfg *config.Config) []*lookup {
 	var all []*lookup
 	listed := map[string]bool{}
-	add := func(remotes []config.HostPort, network string) {
+	add := func(remotes []config.HostPort, network string, advertised bool) {
 		for _, remote := range remotes {
 			if _, isAddr := remote.AddrPort(); !isAddr && !listed[remote.Host] {
 				listed[remote.Host] = true
-				all = append(all, &lookup{name: remote.Host, network: network})
+				all = append(all, &lookup{name: remote.Host, network: network, advertised: advertised})
 			}
 		}
 	}
 	for _, host := range cfg.StaticHosts {
-		add(host.Remotes, cfg.StaticMap.Network)
+		add(host.Remotes, cfg.StaticMap.Network, false)
 	}
-	add(cfg.Lighthouse.AdvertiseAddrs, "ip")
+	add(cfg.Lighthouse.AdvertiseAddrs, "ip", true)
 	return all
 }
 
@@ -106,6 +117,9 @@ func resolve(ctx context.Context, now time.Time, all []*lookup, c config.StaticM
 		}
 		group.Go(func() error {
 			err := l.refresh(ctx, now, c, resolver)
+			if errors.Is(err, errPending) {
+				return nil
+			}
 			if err != nil && !l.failing && ctx.Err() == nil {
 				log.Warn("Cannot resolve a name, and will keep trying", "name", l.name, "error", err)
 			}
@@ -124,15 +138,37 @@ func resolve(ctx context.Context, now time.Time, all []*lookup, c config.StaticM
 	return found
 }
 
-func (l *lookup) refresh(ctx context.Context, now time.Time, c config.StaticMap, resolver Resolver) error {
-	ctx, cancel := context.WithTimeout(ctx, c.LookupTimeout)
-	defer cancel()
-	answer, err := resolver.LookupNetIP(ctx, l.network, l.name)
-	if err != nil {
-		return err
+// ask returns the resolver's answer. A question with no timeout is left to a later call after wait, so that it holds up nothing else.
+func (l *lookup) ask(ctx context.Context, wait time.Duration, resolver Resolver) answer {
+	question := func(ctx context.Context) answer {
+		addrs, err := resolver.LookupNetIP(ctx, l.network, l.name)
+		return answer{addrs, err}
 	}
-	addrs := make([]netip.Addr, len(answer))
-	for i, a := range answer {
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	if !l.advertised {
+		return question(waiting)
+	}
+	if l.pending == nil {
+		l.pending = make(chan answer, 1)
+		go func() { l.pending <- question(ctx) }()
+	}
+	select {
+	case got := <-l.pending:
+		l.pending = nil
+		return got
+	case <-waiting.Done():
+		return answer{err: errPending}
+	}
+}
+
+func (l *lookup) refresh(ctx context.Context, now time.Time, c config.StaticMap, resolver Resolver) error {
+	got := l.ask(ctx, c.LookupTimeout, resolver)
+	if got.err != nil {
+		return got.err
+	}
+	addrs := make([]netip.Addr, len(got.addrs))
+	for i, a := range got.addrs {
 		addrs[i] = a.Unmap()
 	}
 	// Sorted, so that round-robin DNS does not look like a change.

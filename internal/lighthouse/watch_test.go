@@ -49,3 +49,30 @@ func TestWatchRetriesSoonAndPublishesOnlyChanges(t *testing.T) {
 		expect(t, "warnings, one for each outage", strings.Count(log.String(), "no such host"), "2")
 	})
 }
+
+// slowResolver answers each name after its delay.
+type slowResolver map[string]time.Duration
+
+func (r slowResolver) LookupNetIP(ctx context.Context, _, name string) ([]netip.Addr, error) {
+	select {
+	case <-time.After(r[name]):
+		return []netip.Addr{ip("192.0.2.1")}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestSlowAdvertisedNameResolvesAndHoldsUpNoOther(t *testing.T) {
+	cfg := parseConfig(t, "static_host_map: {10.0.0.1: ['beacon.example:1']}\n"+
+		"lighthouse: {advertise_addrs: ['home.example:1'], local_allow_list: {interfaces: {'.*': false}}}")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var published []string
+		start := time.Now()
+		Watch(ctx, cfg, slowResolver{"home.example": 6 * time.Second}, slog.New(slog.DiscardHandler), func(s Surroundings) {
+			published = append(published, fmt.Sprint(time.Since(start), len(s.Names)))
+		})
+		expect(t, "names published", strings.Join(published, "; "), "0s 0; 250ms 1; 10s 2")
+	})
+}
