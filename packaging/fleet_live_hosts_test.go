@@ -105,6 +105,25 @@ func TestADemotedAndRevokedHostStaysOutWhenItsExpiredEntryIsPruned(t *testing.T)
 	}
 }
 
+func TestBlockFailsWithNoListToSend(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(fleetScript(t, "Revocation"), "lost=lost")
+	b.fails("rm blocklist.yml; . ./fleet.sh; block render", "no blocklist.yml")
+}
+
+// Here render has missed the removal of a CA, which the host that is called lost has taken.
+func TestBackupsAsksEveryHostForItsCAs(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(`. ./fleet.sh; laneway cert ca --name other --out-crt ../other.crt --out-key ../other.key &&
+		inline ca ca.crt ../other.crt >trust.yml && update render`)
+	script := `ssh() { if [[ $* == *root@lost*trust.yml* ]]; then inline ca ca.crt; else run ssh "$@"; fi; }
+	` + fleetScript(t, "Backups")
+	b.fails(script, "lost and render differ", "host=render")
+	b.must(script, "host=render", "skip=lost")
+}
+
 // A new host has no record of its own to be ahead with.
 func TestADirectoryFromABackupEnrolsNobody(t *testing.T) {
 	t.Parallel()
