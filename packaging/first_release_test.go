@@ -5,12 +5,16 @@ import (
 	"testing"
 )
 
+const (
+	unpackOldUnit = "sed -i 's|^Environment=LANEWAY_CONFIG=.*|&/config.yml|' /usr/lib/systemd/system/laneway.service; "
+	restartUnit   = "systemctl daemon-reload; systemctl restart laneway"
+)
+
 // The unit of 0.1.0 read only config.yml, so anything may lie beside that.
 func TestPackageUpgradeFromTheUnitThatReadOneFile(t *testing.T) {
 	t.Parallel()
 	alpha, beta := bootPair(t)
-	const oldUnit = `sed -i 's|^Environment=LANEWAY_CONFIG=.*|&/config.yml|' /usr/lib/systemd/system/laneway.service
-systemctl daemon-reload; systemctl restart laneway`
+	const oldUnit = unpackOldUnit + restartUnit
 	const closedDirectory = "mkdir -m 700 /etc/laneway/ca"
 	followAdvice := func(said string) {
 		const then = "then run: "
@@ -46,4 +50,17 @@ systemctl daemon-reload; systemctl restart laneway`
 	beta.run(oldUnit + "; " + closedDirectory + "; systemctl stop laneway; " + installPackage + "; systemctl start laneway")
 	beta.run("rmdir /etc/laneway/ca; " + installPackage)
 	readsTheDirectory("a second package")
+
+	beta.run(unpackOldUnit + "/var/lib/dpkg/info/laneway.postrm upgrade 0.1.0; " + restartUnit)
+	readsTheDirectory("a rollback")
+	beta.run(installPackage + "; rmdir /etc/systemd/system/laneway.service.d")
+}
+
+func TestPackageKeepsThePathInTheOperatorsCopyOfTheUnit(t *testing.T) {
+	t.Parallel()
+	alpha, beta := bootPair(t)
+	beta.run(unpackOldUnit + `mkdir -m 755 /etc/nebula; mv /etc/laneway/config.yml /etc/nebula
+sed s,/etc/laneway/,/etc/nebula/, /usr/lib/systemd/system/laneway.service >/etc/systemd/system/laneway.service; ` + restartUnit)
+	beta.run(installPackage + "; " + restartUnit)
+	beta.reach(alpha)
 }

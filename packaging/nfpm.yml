@@ -32,6 +32,7 @@ scripts:
   preinstall: packaging/preinstall.sh
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
+  postremove: packaging/postremove.sh
 
 overrides:
   deb:

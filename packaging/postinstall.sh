@@ -5,6 +5,9 @@ getent group laneway >/dev/null || groupadd --system laneway
 getent passwd laneway >/dev/null ||
 	useradd --system --gid laneway --no-create-home --home-dir /nonexistent --shell /usr/sbin/nologin laneway
 
+own=/etc/systemd/system/laneway.service
+rm -f $own.d/00-directory.conf # see postremove.sh
+
 unit() { systemctl show --property "$1" --value laneway.service; }
 
 # This runs outside the unit's sandbox, so the program and its arguments come only from files of root's.
@@ -15,10 +18,11 @@ user=laneway
 laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 
 # See preinstall.sh.
-one_file=/etc/systemd/system/laneway.service.d/00-one-file.conf
+one_file=$own.d/00-one-file.conf
+path_is_chosen() { grep -qsE --exclude "${one_file##*/}" '^[^#;]*(LANEWAY_CONFIG=|ExecStart=.*-config[ =]/)' /etc/default/laneway $own $own.d/*.conf; }
 retry="laneway upgrade" restart="systemctl restart laneway"
 if [ -e $one_file ]; then
-	if grep -qs '^[[:space:]]*LANEWAY_CONFIG=' /etc/default/laneway || laneway -config /etc/laneway -test >/dev/null; then
+	if path_is_chosen || laneway -config /etc/laneway -test >/dev/null; then
 		rm $one_file
 		[ ! -d /run/systemd/system ] || systemctl daemon-reload
 	else
