@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/bound"
 	"laneway/internal/config"
@@ -94,6 +95,20 @@ func TestNamesResolve(t *testing.T) {
 		if got := ask(t, s, c.name, c.qtype); got != c.want {
 			t.Errorf("%s %s = %s, want %s", dns.TypeToString[c.qtype], c.name, got, c.want)
 		}
+	}
+}
+
+func TestVersionOneCertificateLeavesAHostItsIPv6Address(t *testing.T) {
+	s := start(t, serving())
+	v1 := ca.Peer(pkitest.Host{Name: "dual", Networks: []string{"10.0.0.2/24"}, Versions: []cert.Version{cert.Version1}})
+	s.PeerUp(newPeer("dual", "10.0.0.2/24", "fd00::2/64"))
+	s.PeerUp(v1)
+	if got := ask(t, s, "dual.", dns.TypeAAAA); got != "fd00::2" {
+		t.Errorf("AAAA is %s", got)
+	}
+	s.PeerDown(v1)
+	if s.Sweep(mono.Now().Add(nameLifetime)); s.Names() != 0 {
+		t.Error("the name outlives its lifetime")
 	}
 }
 

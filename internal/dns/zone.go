@@ -45,6 +45,10 @@ type record struct {
 	place   *list.Element
 }
 
+func (r *record) isOf(peer *pki.Peer) bool {
+	return r != nil && slices.Index(r.addrs, peer.Addrs[0]) == 0
+}
+
 func (z *zone) setSelf(id *pki.Identity) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
@@ -71,10 +75,15 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	if name == "" {
 		return
 	}
-	if r := z.names[name]; r != nil && r.place != nil {
+	r, addrs := z.names[name], peer.Addrs
+	if r != nil && r.place != nil {
 		z.departed.Remove(r.place)
 	}
-	z.names[name] = &record{name: name, addrs: peer.Addrs}
+	// Version 1 cannot hold the IPv6 addresses of the host's other certificate.
+	if r.isOf(peer) && peer.Cert.Version() == cert.Version1 {
+		addrs = r.addrs
+	}
+	z.names[name] = &record{name: name, addrs: addrs}
 }
 
 func (z *zone) down(peer *pki.Peer, now mono.Time) {
@@ -100,7 +109,7 @@ func (z *zone) disconnect(peer *pki.Peer, now mono.Time) {
 
 // depart starts the lifetime of peer's name, unless another host has taken it.
 func (z *zone) depart(peer *pki.Peer, now mono.Time) {
-	if r := z.names[queryName(peer.Name)]; r != nil && slices.Equal(r.addrs, peer.Addrs) && r.place == nil {
+	if r := z.names[queryName(peer.Name)]; r.isOf(peer) && r.place == nil {
 		z.expireAt(r, now.Add(nameLifetime))
 	}
 }
