@@ -3,6 +3,7 @@ package firewall
 import (
 	"laneway/internal/handover"
 	"laneway/internal/mono"
+	"laneway/internal/packet"
 )
 
 // Save lists the live flows, for the process that replaces this one.
@@ -22,7 +23,7 @@ func (f *Firewall) save(saved []handover.Conn, skip uint64, now mono.Time) []han
 		}
 		e.flags.Or(savedFlag)
 		if k, s := e.loadKey(), e.state(); s.expires > now && !voided(&k, s, p) {
-			saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed | uint8(bit(s.guessed))*handover.Guessed, Left: s.expires.Sub(now)})
+			saved = append(saved, handover.Conn{Key: k, Outbound: s.opener == Outbound, Answered: s.answered, Closed: s.closed | uint8(bit(!s.guessed))*handover.SureOpener, Left: s.expires.Sub(now)})
 		}
 	})
 	return saved
@@ -39,7 +40,7 @@ func (f *Firewall) Inherit(saved []handover.Conn, now mono.Time) {
 		f.flows.displace(hash, &k)
 		f.flows.put(hash, &k, state{
 			opener: Direction(bit(conn.Outbound)), answered: conn.Answered, closed: conn.Closed & bothClosed, expires: now.Add(conn.Left),
-			guessed: conn.Closed&handover.Guessed != 0 || k.laterFragment(),
+			guessed: k.proto() == packet.TCP && conn.Closed&handover.SureOpener == 0 || k.laterFragment(),
 		}, now)
 		shard.Unlock()
 	}

@@ -111,6 +111,18 @@ func TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt(t *testing.T) 
 	}
 }
 
+// Such a release does not say which connections it first saw midway.
+func TestAnEarlierReleasesOpenerIsOnlyAGuess(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:2049 10.0.0.1:999", "tcp 10.0.0.1:999 10.0.0.2:2049"
+	old, next := newRig(t, plainHost, "inbound: ["+anyRule+"], "+outboundOnly), newRig(t, plainHost, outboundOnly)
+	old.expect(Allow, Inbound, web, in)
+	saved := old.Save(old.now)
+	saved[0].Closed = 0
+	next.Inherit(saved, next.now)
+	next.expect(Allow, Outbound, web, out)
+	next.expect(Allow, Inbound, web, in)
+}
+
 // All later fragments between two addresses share one entry.
 func TestALostRuleShutsNoOtherFlowsFragments(t *testing.T) {
 	r := newRig(t, plainHost, "inbound: ["+anyRule+"], "+outboundOnly)

@@ -27,7 +27,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown"),
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
-	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter"),
+	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter", "PeerLost", "KnowsPeerLost"),
 	cmpopts.IgnoreFields(Lane{}, "MinRTT", "Lost"),
 	cmpopts.IgnoreFields(SentFlow{}, "Share"),
 }

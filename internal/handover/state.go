@@ -96,12 +96,12 @@ type Conn struct {
 	Key                [6]uint64
 	Outbound, Answered bool
 	Left               time.Duration
-	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have Guessed.
+	// Closed has a bit for each direction of a TCP connection that has ended: 1 inbound, 2 outbound. It may also have SureOpener.
 	Closed uint8
 }
 
-// Guessed marks a Conn whose opener is not known for sure.
-const Guessed = 4
+// SureOpener marks a Conn whose opener is no guess. An earlier release never says so.
+const SureOpener = 8
 
 // Peer is one overlay host.
 type Peer struct {
@@ -248,6 +248,9 @@ type Agreement struct {
 	MTU int
 	// ClosedLost is how many datagrams were lost on lanes that have closed.
 	ClosedLost uint64
+	// PeerLost is the total in the peer's last Summary, if KnowsPeerLost.
+	PeerLost      uint64
+	KnowsPeerLost bool
 	// SpreadRate is the rate of the light flows, in bits a second, if they are spread over the lanes.
 	SpreadRate float64
 	// Learnt is the reverse of the paths that the peer has probed. Behind a NAT, it can be reached on no others.

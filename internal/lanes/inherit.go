@@ -22,7 +22,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
-		Learnt: k.paths.save(),
+		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost, KnowsPeerLost: !k.summary.inherited,
 	}
 	k.saveShelter(s.Agreement)
 	if k.demand.spread {
@@ -79,7 +79,8 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			}
 		}
 	}
-	k.summary.toldLost, k.summary.txBefore, k.summary.inherited = k.lost(), k.lost(), true
+	k.summary.toldLost, k.summary.txBefore, k.summary.inherited = k.lost(), k.lost(), !a.KnowsPeerLost
+	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)
 	k.stir(now)
 	m.added++

@@ -102,6 +102,24 @@ func TestLossIsStillToldAfterAnUpgrade(t *testing.T) {
 	})
 }
 
+// Under light traffic, the first Summary after an upgrade comes only because of new loss.
+func TestFirstLossAfterTheReceiversUpgradeIsCounted(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 1, 50*ms)
+		for range 3 {
+			s.w.Run(10 * second)
+			before := s.status().TxLost
+			s.loseFor(1, 100*ms)
+			s.w.Run(10 * second)
+			if lost, got := s.status().TxLost-before, s.b.Peer(s.a).Lanes.RxLost; lost == 0 || got != lost || s.b.Stats().Lanes.RxLost != lost {
+				s.Errorf("%d were lost, and the receiver counts %d", lost, got)
+			}
+			s.check(s.b.Inherit(s.b.Save(), ms))
+		}
+	})
+}
+
 func TestLatePacketsAreNotShownAsLoss(t *testing.T) {
 	eachSeed(t, 1, sim.Link{Delay: 10 * ms, Reorder: 0.02, Hold: 10 * ms}, func(s scene) {
 		s.start()

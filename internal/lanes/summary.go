@@ -19,7 +19,7 @@ type summary struct {
 	// closedLost is what lanes since closed had lost.
 	closedLost uint64
 	// The totals on the wire run on through an upgrade, and this process's figures leave out txBefore and rxBefore.
-	// While inherited is set, the peer has yet to tell the second.
+	// An earlier release does not hand over the second, and inherited is then set until the peer has told it.
 	txBefore, rxBefore uint64
 	inherited          bool
 

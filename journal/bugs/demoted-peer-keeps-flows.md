@@ -29,7 +29,7 @@ its adjustments, so its Nebula run also asks an unadjusted firewall, which must 
 
 **Cost.** A UDP flow that has lost its rule stays shut while this host keeps sending on the same ports, as nothing marks a datagram as the
 first. Its outgoing packets take the slow path. A demoted peer
-keeps a TCP connection that was first seen midway, after our restart or 12 idle minutes, as nothing says who opened it. An older build's entries all count as sure.
+keeps a TCP connection that was first seen midway, after our restart or 12 idle minutes, as nothing says who opened it. So does one [from an earlier release](upgraded-connection-is-cut.md).
 
 **Still open: the connection first seen midway.** No rule over packets can mend it. The peer's connection to our port 22 and ours from port 22 give the same segments, and one must end while the
 other goes on. Barring the first speaker was the regression above. Going by port numbers would freeze NFS clients, which call from ports under 1024. Left to try: asking the kernel whether the
