@@ -42,10 +42,11 @@ type driver struct {
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
 	inbound path.Delay
 	// late is the round trip that the last report showed, at lateAt. It is forgotten once any queue would have drained.
-	late     time.Duration
-	lateAt   mono.Time
-	failover failover
-	mtu      pathMTU
+	late       time.Duration
+	lateAt     mono.Time
+	failover   failover
+	mtu        pathMTU
+	frameWidth frameWidth
 	// scheduler is nil while no lanes are wanted.
 	scheduler *schedule.Scheduler
 	survey    survey
@@ -318,6 +319,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		k.inbound.Bound(probe.Path.RTT.Latest, now)
 		k.paths.answered(probe.Path.Route)
 		k.mtu.answered(&probe)
+		k.frameWidth.answered(&probe)
 		if probe.Proof && !probe.Long { // so many at one instant would outweigh the trains
 			continue
 		}

@@ -105,7 +105,7 @@ func (k *driver) manage(now mono.Time) mono.Time {
 			return p.Route != k.paths.primary && (failed == 0 || p.Answered == 0)
 		})
 	}
-	return min(next, k.mtu.deadline())
+	return min(next, k.mtu.deadline(), k.widenForFrames(now))
 }
 
 func (k *driver) view(now mono.Time) path.View {

@@ -32,14 +32,11 @@ func (k *driver) probeForFrames(now mono.Time) {
 	if k.tunnel.Framed() <= *last || p.MayHaveFailed(now) {
 		return
 	}
-	if k.tunnel.LongestFrame() > k.mtu.full {
-		k.fitDevice()
-	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		// Nor that it has become narrow.
 		age := now.Sub(max(p.Validated, p.LongSent))
 		if age > path.RetestInterval || age.Seconds()*k.lanes[0].txRate > float64(8*framesPerLong*k.mtu.size()) && age > 2*frameProbeGap {
-			k.validate(p, path.Handshake, now)
+			k.checkFrameWidth(now)
 		}
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)

@@ -8,9 +8,8 @@ import (
 
 // pathMTU finds how long a packet the paths carry by probing (RFC 8899), as ICMP and fragments may both be dropped.
 type pathMTU struct {
-	// device is the longest packet that the device may yield for the peer, and full is that or a longer relay frame's body.
-	// limit is the longest that passes, or 0 for any.
-	device, full, limit int
+	// full is the longest packet that the device may yield for the peer. limit is the longest that passes, or 0 for any.
+	full, limit int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 
@@ -32,6 +31,9 @@ func (m *pathMTU) size() int {
 // begin returns the sizes of a search's first round.
 func (m *pathMTU) begin(on *path.Path, now mono.Time) []int {
 	m.on, m.searched, m.widest = on, now, 0
+	if on.Route.Relay != nil { // whose frames take some of the room
+		return m.round(minMTU-wire.Overhead, m.full)
+	}
 	return m.round(minMTU, m.full)
 }
 
@@ -75,16 +77,15 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
-// are sliced too: nothing longer is sent than is probed. Relay frames cannot be sliced, so probes are as long as those.
+// are sliced too: nothing longer is sent than is probed.
 func (k *driver) fitDevice() {
-	k.mtu.device = k.host.MTU(k.tunnel)
-	k.mtu.full = max(k.mtu.device, k.tunnel.LongestFrame())
+	k.mtu.full = k.host.MTU(k.tunnel)
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
 func (m *pathMTU) narrow() int {
-	if m.limit < m.device {
+	if m.limit < m.full {
 		return m.limit
 	}
 	return 0

@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"slices"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/schedule"
@@ -125,6 +127,9 @@ func (k *driver) numbers() (numbers []int) {
 }
 
 func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
+	if k.carriesLongFrames(now) { // which a quicker path may drop
+		plan.Moves = slices.DeleteFunc(plan.Moves, func(move schedule.Move) bool { return move.Lane == 0 })
+	}
 	for _, move := range plan.Moves {
 		l := k.lanes[numbers[move.Lane]]
 		k.migrate(l, move.To, string(move.Reason), l.drain(), now)

@@ -80,8 +80,7 @@ func TestHopFailsOverThoughItsFramesFitNoPath(t *testing.T) {
 		s.run(100 * ms)
 		dead = true
 		s.run(2 * promise)
-		knownbug.Always(s, "frames-that-fit-no-path", overdue(short))
-		s.resume(second, []*sim.Flow{short})
+		s.stallsAtMost(promise, []*sim.Flow{short})
 	})
 }
 

@@ -4,11 +4,20 @@
 
 The ends have `tun.mtu: 1440`, so the kernel fragments their frames. One end is a Nebula, and cannot take slices.
 
-| How it shows | Cause |
-|---|---|
-| Full-size packets are lost for as long as one path is dead, with b7a7fb0 too | The router hashes fragments by address alone, so no change of port moves them. No fix is possible at our end |
-| The hop's path dies 0.1 s after the first such frame, at a round trip of 380 ms. The failover takes 3.05 s, where it took 1.3 | [Probes are now as long as frames](relay-stays-on-a-narrow-path.md), and are not fragmented. No spare passes one until a search has measured the width |
+## Open: fragments stay on a dead path
 
-That fix is kept, since without it a pair stays cut off on default settings. The tester's idea, to prove spares at the device's size until a longer probe has passed once, was not tried.
+Full-size packets are lost for as long as one path is dead, with b7a7fb0 too. The router hashes fragments by address alone, so no change of port moves them.
 
-**Test.** `TestHopFailsOverThoughItsFramesFitNoPath`, in `internal/sim`, an expected failure, for the second row. The first has none.
+No fix is possible at our end. A frame holds one whole datagram of Nebula's, sealed end to end, and Nebula can put no pieces together but the kernel's.
+
+**Test.** `TestFragmentedFramesLeaveADeadPath`, in `internal/sim`, an expected failure. Its network models that hash. The script's `--fragments` shows it on a real kernel.
+
+## Fixed: the first such frame slowed a failover
+
+The hop's path died 0.1 s after the frame, at a round trip of 380 ms. The failover took 3.05 s, where b7a7fb0 took 1.3.
+
+**Cause.** [Probes had become as long as frames](relay-stays-on-a-narrow-path.md), and are not fragmented. No spare passed one until a search had measured the width.
+
+**Fix.** Spares are proved at the tunnel's own size again, and [frames have a check of their own](relayed-tcp-stops-on-narrow-paths.md), which no failover waits for.
+
+**Test.** `TestHopFailsOverThoughItsFramesFitNoPath`. The script now takes 1.6 s.

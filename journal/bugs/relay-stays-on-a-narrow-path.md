@@ -11,8 +11,9 @@
 
 **A wrong belief.** It was taken to be fixed with the other narrow paths. Only a rerun of every script showed that nobody had touched it.
 
-**Not done.** Probing only the base at that length: the search has one size for all lanes. So a hop's own lanes avoid such a path too. Nor does the length fall again until the tunnel is replaced.
+**That was not enough.** With one size for frames and the hop's own packets, [fitting the second ended the search for the first](relayed-tcp-stops-on-narrow-paths.md). Now the base alone is probed at the frames' length.
+The length does not fall again until the tunnel is replaced.
 
-**Cost.** One load and compare for each frame sent. A failover is slower just after the first [frame that fits no path](frames-that-fit-no-path.md).
+**Cost.** One load and compare for each frame sent.
 
 **Test.** `TestRelayedPairLeavesAFaultyPathToItsRelay/narrow_for_frames`, in `internal/sim`. It also showed [an open bug](shorter-packets-hide-nebulas-narrow-path.md).

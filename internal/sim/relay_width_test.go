@@ -1,0 +1,132 @@
+package sim_test
+
+import (
+	"testing"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+const (
+	// fullPayload fills a packet of the default tun.mtu with UDP.
+	fullPayload = 1300 - 28
+	// narrowest is the UDP payload of IPv4's 576 bytes.
+	narrowest = 576 - 28
+)
+
+// addRelayedPair returns two hosts behind NATs that leave them only their relay. None has started.
+func (s scene) addRelayedPair() (a, b, hub *sim.Host) {
+	a, b, hub = s.AddHost("a"), s.AddHost("b"), s.AddHost("hub")
+	for _, h := range []*sim.Host{a, b} {
+		h.UseLighthouse(hub)
+		h.UseRelay(hub)
+		h.SetNAT(sim.SymmetricNAT)
+	}
+	return a, b, hub
+}
+
+// fillFrames starts every host, and returns a flow of full-size packets each way.
+func (s scene) fillFrames(a, b *sim.Host) []*sim.Flow {
+	s.nothingLost(s.meet(a, b, second))
+	flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, fullPayload), s.AddFlow(b, a, 20*ms, fullPayload)}
+	s.run(2 * second)
+	return flows
+}
+
+func TestRelayedPairFitsTheNarrowestNetwork(t *testing.T) {
+	for name, nebula := range map[string]bool{"laneway relay": false, "nebula relay": true} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, hub := s.addRelayedPair()
+				hub.Nebula = nebula
+				flows := s.fillFrames(a, b)
+				for i := range s.Net.Links {
+					s.Net.Links[i].MaxSize = narrowest
+				}
+				s.run(2 * promise)
+				s.stallsAtMost(promise, flows)
+			})
+		})
+	}
+}
+
+// The NAT has no other path open, so the hop fits its own packets to this one. That does nothing for a Nebula's frames.
+func TestHopIntoANATLeavesANarrowPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		a.Nebula = true
+		flows := s.fillFrames(a, b)
+		var narrow *sim.Datagram
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.To.Addr() != b.Public || len(d.Data) <= 1000 {
+				return true
+			}
+			if narrow == nil {
+				narrow = &d
+			}
+			return d.From != narrow.From || d.To != narrow.To
+		}
+		s.run(2 * promise)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
+// The quickest paths carry all of the hop's own packets, and none of its long frames.
+func TestBusyHopKeepsItsFramesOffQuickerNarrowPaths(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		b.Nebula = true
+		flow := s.fillFrames(a, b)[0]
+		s.Net.SetAll(sim.Link{Rate: 20e6, Delay: 10 * ms, Queue: 20 * ms})
+		framed := map[int]bool{}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			framed[s.Net.LinkOf(d.From, d.To)] = true
+			return true
+		}
+		s.run(100 * ms)
+		dropped := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			fits := framed[s.Net.LinkOf(d.From, d.To)] || len(d.Data) <= 1300+wire.Overhead
+			if h, _ := wire.ParseHeader(d.Data); !fits && h.Type == wire.TypeData && d.From.Addr() == a.Public {
+				dropped++
+			}
+			return fits
+		}
+		for i := range s.Net.Links {
+			if !framed[i] {
+				s.Net.Links[i].Delay = ms
+			}
+		}
+		s.AddTransfer(a, hub, sim.TransferOptions{})
+		s.run(5 * second)
+		s.want(dropped == 0, "%d frames were sent on a path too narrow for them", dropped)
+		s.check(overdue(flow))
+	})
+}
+
+// A router hashes fragments by their addresses alone, so every port of ours sends them on one path.
+func TestFragmentedFramesLeaveADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		b.Nebula = true
+		long := s.fillFrames(a, b)[0]
+		short := s.AddFlow(a, b, 20*ms, 100)
+		fragments, dead := s.Net.LinkOf(a.Port(0), hub.Port(0)), -1
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() != a.Public {
+				return true
+			}
+			if h, _ := wire.ParseHeader(d.Data); len(d.Data) > 1300+wire.Overhead {
+				return h.Type == wire.TypeData && fragments != dead // probes have DF set
+			}
+			return s.Net.LinkOf(d.From, d.To) != dead
+		}
+		s.run(promise)
+		s.want(long.Lost() <= 1, "%d fragmented packets were lost on a sound network", long.Lost())
+		dead = fragments
+		s.run(2 * promise)
+		s.check(overdue(short))
+		knownbug.Always(s, "frames-that-fit-no-path", overdue(long))
+	})
+}
