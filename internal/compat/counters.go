@@ -78,7 +78,10 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	if longCame {
 		g.lastLong, lost = now, min(lost, 1) // the loss may have followed it
 	}
-	if longCame || now.Sub(g.struck) > 2*lightInterval {
+	// Only a long datagram shows that a move has helped, and TCP's retries are by then far apart.
+	_, failed := g.back.Fault()
+	unproved := failed > g.lastLong && g.lastLong != 0 && now.Sub(g.lastLong) < maxBackoff
+	if longCame || now.Sub(g.struck) > 2*lightInterval && !unproved {
 		g.back.Reset()
 	}
 	// An overloaded host drops bursts of acknowledgements, and few tests. With no long datagram of late, that would look the same.

@@ -59,7 +59,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 			w.failback.left(w.current, why, v.Cost(a.Path.Route) > v.Cost(w.current.Route), now)
 			w.move(a.Path, why, now)
 		case path.Measure: // Nebula has no slices, so the tunnel stays as it is
-			if w.manager.Failover().Overdue() {
+			if s := w.manager.Failover(); s.Exhausted() || s.Overdue() && !w.narrowBack(now) { // which tries one path a round
 				w.backOffNarrow(now)
 				w.current.Reset()
 				w.current.LongSent, next = 0, now

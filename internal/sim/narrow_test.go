@@ -84,3 +84,43 @@ func TestDeadPathIsLeftOnANarrowNetworkThatHasNotBeenMeasured(t *testing.T) {
 		s.want(a.Peer(b).Lanes.PathMTU > 1200, "the width is taken as %d", a.Peer(b).Lanes.PathMTU)
 	})
 }
+
+// Nothing shows a way back to be wide but Nebula's own data, so each of TCP's retries can try only one.
+func TestNebulasRetriesLeaveOneNarrowPathAfterAnother(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		stream := s.AddStream(b, a, 10*ms, 200*ms)
+		s.run(2 * second)
+		narrow := map[uint16]bool{}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			long := d.To.Addr() == a.Public && len(d.Data) > 1000
+			if long && len(narrow) < 5 {
+				narrow[d.To.Port()] = true
+			}
+			return !long || !narrow[d.To.Port()]
+		}
+		s.run(second)
+		s.resume(12*second, []*sim.Flow{stream.Acks()}) // by the sixth retry
+	})
+}
+
+// Such a search tries one path a round.
+func TestNarrowWayBackIsLeftThoughTheFirstSparesAreDead(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		flow := s.AddFlow(b, a, 20*ms, 1200)
+		s.run(2 * second)
+		dead := map[uint16]bool{}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			spare := d.From.Addr() == a.Public && d.From != a.Listen()
+			if spare && len(dead) < 4 {
+				dead[d.From.Port()] = true
+			}
+			return (!spare || !dead[d.From.Port()]) && (d.To != a.Listen() || len(d.Data) < 1000)
+		}
+		s.run(400 * ms)
+		flow.Stop()
+		s.run(promise)
+		s.want(a.Peer(b).LocalPort != sim.ListenPort, "the tunnel is still on the narrow path")
+	})
+}
