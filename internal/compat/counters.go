@@ -27,6 +27,9 @@ type gaps struct {
 	// Nothing can make the peer send a long probe, so each datagram that goes missing while only short ones come counts as one on back.
 	back             path.Path
 	struck, lastLong mono.Time
+	// lastGap is when data last went missing. awaitFull says that only a full-size datagram counts as long.
+	lastGap   mono.Time
+	awaitFull bool
 	// deep is when a deepQueue last stood.
 	deep mono.Time
 	// moved says that the next reading will see the losses of a move, which are no evidence against the new path.
@@ -74,7 +77,7 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 
 // readLengths takes some data that has gone missing on the way back.
 func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
-	g, longCame := &w.gaps, v.LongCame != w.gaps.last.LongCame
+	g, longCame := &w.gaps, w.gaps.showsWidth(v, lost, now)
 	if longCame {
 		g.lastLong, lost = now, min(lost, 1) // the loss may have followed it
 	}
@@ -107,6 +110,21 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 		g.back.Reset()
 		w.current.Fail(path.Narrow, now)
 	}
+}
+
+// showsWidth reports whether what has come clears the way back of being narrow. Loss that begins just as the full-size
+// datagrams end may be theirs, whatever else arrives. Where there was loss before, it is more likely that a transfer has ended.
+func (g *gaps) showsWidth(v View, lost int, now mono.Time) bool {
+	fullCame := v.FullCame != g.last.FullCame
+	if fullCame {
+		g.awaitFull = g.lastGap == 0 || now.Sub(g.lastGap) > memory
+	} else if g.lastGap < g.lastLong && now.Sub(g.lastLong) > lightInterval {
+		g.awaitFull = false // they ended with no loss
+	}
+	if lost > 0 {
+		g.lastGap = now
+	}
+	return fullCame || v.LongCame != g.last.LongCame && !g.awaitFull
 }
 
 // overloaded reports whether a deepQueue has stood of late, which is more likely in a host than on a path.

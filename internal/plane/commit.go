@@ -172,7 +172,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(r.accepted))
 	}
 	if long {
-		t.long.Add(1)
+		t.long.note(longest, now)
 	}
 	if longest > r.longest.Load() {
 		r.longest.Store(longest)

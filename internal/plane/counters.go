@@ -2,6 +2,7 @@ package plane
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
@@ -20,10 +21,36 @@ type Counters struct {
 	BytesOut, BytesIn    uint64
 	// Came counts the peer's datagrams of every type, and Lost the gaps in their counters. LongCame rises when long ones come.
 	Came, Lost, LongCame uint32
+	// FullCame rises when they are about as long as any of late.
+	FullCame uint32
 	// LongSent rises when long datagrams leave, and Longest is the longest of late.
 	LongSent uint32
 	Longest  int
 	Pacing   shape.Pacing
+}
+
+// A datagram is of full size if it is within fullSlack bytes of the longest in fullMemory.
+const (
+	fullSlack  = 32
+	fullMemory = 30 * time.Second
+)
+
+// longCame follows the long datagrams of Nebula's session, whose receiver's lock guards longest and at.
+type longCame struct {
+	count, full atomic.Uint32
+	longest     uint32
+	at          mono.Time
+}
+
+func (l *longCame) note(size uint32, now mono.Time) {
+	if now.Sub(l.at) > fullMemory {
+		l.longest = 0
+	}
+	if size+fullSlack >= l.longest {
+		l.longest, l.at = max(l.longest, size), now
+		l.full.Add(1)
+	}
+	l.count.Add(1)
 }
 
 // longSent follows the long datagrams that leave a pacer.
@@ -59,8 +86,8 @@ func (t *Tunnel) Gaps() (came, lost uint32) {
 func (t *Tunnel) Counters() Counters {
 	traffic, pc := t.base.Traffic(), &t.peer.pacer
 	s := Counters{
-		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.Load(),
-		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes,
+		Datagrams: traffic.TxPackets + traffic.RxPackets, DataSpoke: t.dataSpoke.get(), DataHeard: t.dataHeard.get(), LongCame: t.long.count.Load(),
+		BytesOut: traffic.TxBytes, BytesIn: traffic.RxBytes, FullCame: t.long.full.Load(),
 	}
 	s.Came, s.Lost = t.Gaps()
 	pc.mu.Lock()

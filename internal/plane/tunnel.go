@@ -77,7 +77,7 @@ type Tunnel struct {
 	confirmed, laneway, removed atomic.Bool
 	primary, asleep             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
-	long                        atomic.Uint32 // as in Counters
+	long                        longCame
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
 	fence  atomic.Pointer[fence]

@@ -124,3 +124,36 @@ func TestNarrowWayBackIsLeftThoughTheFirstSparesAreDead(t *testing.T) {
 		s.want(a.Peer(b).LocalPort != sim.ListenPort, "the tunnel is still on the narrow path")
 	})
 }
+
+func TestNebulaLeavesAPathThatNarrowsBesideShorterPackets(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		flows := []*sim.Flow{s.AddFlow(b, a, 20*ms, 1000), s.AddStream(b, a, 10*ms, 200*ms).Acks()}
+		s.run(2 * second)
+		s.Net.Tap = func(d sim.Datagram) bool { return d.To != a.Listen() || len(d.Data) < 1100 }
+		s.run(2 * promise)
+		s.stallsAtMost(promise, flows)
+	})
+}
+
+func TestTransfersThatEndBesideALossyStreamMoveNothing(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		long := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if len(d.Data) < 1000 {
+				return true
+			}
+			long++
+			return long%50 != 0
+		}
+		s.AddFlow(b, a, 10*ms, 1000)
+		for range 5 {
+			s.run(5 * second)
+			transfer := s.AddFlow(b, a, 10*ms, 1200)
+			s.run(second)
+			transfer.Stop()
+		}
+		s.want(a.Stats().Counters.PortMoves == 0, "the tunnel moved %d times", a.Stats().Counters.PortMoves)
+	})
+}
