@@ -222,7 +222,11 @@ func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 		return
 	}
 	fault, _ := from.Fault()
-	l.Resend(cmp.Or(to, k.base()).Route, uint64(l.acked), now)
+	arrived := uint64(l.acked)
+	if fault == path.Narrow { // reports of shorter datagrams have passed the tails, and every copy was lost too
+		arrived = 0
+	}
+	l.Resend(cmp.Or(to, k.base()).Route, arrived, now)
 	// The path may only have stalled, or have a sudden queue. Its last packets are waited for until
 	// the oldest is stallDrain overdue, and in any case for longer the more its delay has varied.
 	l.AwaitUntil(l.unacked.oldest(l.settled, now).Add(min(from.RTT.Min, path.InitialRTT) + stallDrain))
