@@ -1,16 +1,27 @@
 # Open: one TCP timeout can outlast 3 s between Laneway hosts
 
-**Found by** earlier chaos runs. It has two forms, and neither has been traced.
+**Found by** earlier chaos runs. Promise B4. An earlier outage can leave TCP with a timeout of seconds, so a tunnel keeps each waking connection's last datagram, its tail, and sends that again.
 
-| Form | Seen |
-|---|---|
-| A new connection's first flight meets a narrow path, which is left within 0.2 s (K16) | 3.2 s, in 1 run of 48. [Four attempts](../intermittent-failures.md#what-is-left) to simulate it all passed |
-| A relayed connection stalls just after its sender's pause, with none of its segments lost (K17) | 3.7 and 4.3 s, with seeds 241287353 and 125510656 |
+## Fixed: a narrow path that is left (K16)
 
-No new fix was tried.
+A new connection stalled for 3.2 s, in 1 run of 48, though its narrow path was left within 0.2 s.
 
-**Test.** `TestPromisesHoldInChaos` has a fresh seed, and so failed for these by chance. It reports them as expected failures, if the stall is under 5 s, the connection lost segments for at most 1.1 s,
+**Cause.** The tail's three copies were spent on the narrow path. The move sent again only what no report had reached, and reports of shorter datagrams had passed it.
+
+**Fix.** Leaving a narrow path sends all the leg's tails again.
+
+**Test.** `TestLeavingANarrowPathDoesNotWaitForTCPsTimeout`, on a real kernel with `rto_min 20s`, failed 4 runs of 4 before. [Five attempts](../intermittent-failures.md#what-is-left) in the simulation had all passed, as its TCP starts with a short timeout.
+
+## Open
+
+| Form | Cause | Test |
+|---|---|---|
+| Every path narrows, and the tunnel is fitted | The tail is sealed, so it cannot be sliced. Sealing it anew could deliver it twice, as no report says which datagram was lost | `TestFittingANarrowNetworkDoesNotWaitForTCPsTimeout`, an expected failure |
+| A relayed pair's hop leaves a narrow path | By reading, the copies are spent by then, and the pair is not told of the move | Only the chaos test |
+| A relayed connection stalls for 3.7 and 4.3 s just after its sender's pause, with none of its segments lost (K17; seeds 241287353 and 125510656) | Not traced | Only the chaos test |
+
+An attempt at K17 paused a relayed sender for 3.5 s and killed its hop's path meanwhile. With 14 connections all resumed within a second, in 3 runs of 3.
+With 48, the oldest waited 3.4 s in 2 runs of 2, probably because a peer has only 32 tails. K17 lost no segment, so that is another stall: [TCP's wait after an outage](slow-after-an-outage.md).
+
+`TestPromisesHoldInChaos` reports these as expected failures, if the stall is under 5 s, the connection lost segments for at most 1.1 s,
 and it was either opening during a narrow path's fault or relayed and within 10 s of an outage of one of its hosts. Any other stall between Laneway hosts fails it.
-
-A fifth attempt to simulate K16 failed too. On 40 seeds, 64 connections of each of three sizes opened in both directions as the base's path became narrow, and none stalled for over 0.34 s.
-The simulated TCP starts each connection afresh, so it cannot show the suspected cause, a round trip that Linux has cached.

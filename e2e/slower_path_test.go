@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+// The sender says how long its receiver is to wait for the path that it has left.
+func TestFirstReleaseLosesNothingAsItsPathGrowsLonger(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	a, b := s.add("a", ours, lab.DaemonOptions{Binary: built(t, binaries.Releases()[0])}), s.add("b", ours, lab.DaemonOptions{})
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{100}})
+	time.Sleep(time.Second)
+	slow := s.PathOf(a.Host.Endpoint(), b.Host.Endpoint())
+	check(t, s.ChangePath(slow, lab.Forward, func(p *lab.Path) { p.Delay = 100 * time.Millisecond }))
+	time.Sleep(time.Second)
+	var symptom error
+	if lost := running.finish().udp.Lost; lost > 0 {
+		symptom = fmt.Errorf("%d datagrams were lost", lost)
+	}
+	running.onceInOrder()
+	knownbug.Sometimes(t, "first-release-loses-on-a-slower-path", symptom)
+}
