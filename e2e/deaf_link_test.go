@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -23,11 +21,9 @@ func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	a.deafen()
 	time.Sleep(6 * time.Second)
 	running.finish()
-	var symptom error
 	if roams := b.counter("roams"); roams > 1 {
-		symptom = fmt.Errorf("the peer roamed %v times for one fault", roams)
+		t.Errorf("the peer roamed %v times for one fault", roams)
 	}
-	knownbug.Sometimes(t, "link-that-only-sends", symptom)
 }
 
 func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
@@ -45,9 +41,7 @@ func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
 	time.Sleep(outage)
 	check(t, a.Host.Links[1].Restore())
 	time.Sleep(failoverLimit + time.Second)
-	var symptom error
 	if gap := running.finish()[1].udp.LongestGap; gap > outage+failoverLimit {
-		symptom = fmt.Errorf("an outage of %v stalled Nebula's flows for %v", outage, gap)
+		t.Errorf("an outage of %v stalled Nebula's flows for %v", outage, gap)
 	}
-	knownbug.Sometimes(t, "link-that-only-sends", symptom)
 }

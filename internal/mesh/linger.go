@@ -1,10 +1,13 @@
 package mesh
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 )
 
 const (
@@ -34,17 +37,30 @@ func (d *dialer) linger(dl *dial, now mono.Time) {
 	}
 }
 
-// recall repeats a lingering dial's call to another of Nebula's addresses. If the way back from there is dead, it has taken the reply
+// recall repeats a lingering dial's call by another pair of addresses. If the way back from there is dead, it has taken the reply
 // and takes all of Nebula's data, while the primary answers every test. Data on the primary, once any backlog has gone, shows that it is not so.
 func (d *dialer) recall(dl *dial, now mono.Time) {
 	t, end := d.lifecycle.table.primaries[dl.addr], dl.lingerBegan.Add(lingerTime)
 	switch {
 	case now >= end:
 		d.end(dl)
-	case dl.purpose == forSilence && !dl.timedOut && t != nil && !t.Laneway() && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
-		d.sendFromPool(dl, 1, path.Handshake, now)
+	case dl.purpose <= forLostTunnel && !dl.timedOut && t != nil && !t.Laneway() && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
+		if dl.purpose == forSilence {
+			d.sendFromPool(dl, 1, path.Handshake, now)
+		}
+		// A link that only sends loses the reply at every port. Nebula repeats it to wherever a copy comes from.
+		if d.calledByOtherLink(dl, t.Path()) && d.budget.Spend(path.Handshake, 1, 0, now) {
+			d.send(dl, t.Path(), now)
+		}
 		dl.timer.Set(now.Add(recallGap))
 	default:
 		dl.timer.Set(end)
 	}
+}
+
+// calledByOtherLink reports whether message 1 has left from another of our addresses than a direct path's.
+func (d *dialer) calledByOtherLink(dl *dial, current plane.Path) bool {
+	return current.Relay == nil && current.Addr != dl.wrong && slices.ContainsFunc(dl.tried, func(remote netip.AddrPort) bool {
+		return slices.ContainsFunc(d.self.routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && r.Local != current.Local })
+	})
 }

@@ -20,6 +20,9 @@ const (
 	firstProbeGap = 100 * time.Millisecond
 	lastProbeGap  = 3200 * time.Millisecond
 	maxMoves      = 8
+	// returnLabel marks the tests of an address that the lanes have left. They are returnGap apart.
+	returnLabel = wayLabel + 1
+	returnGap   = 500 * time.Millisecond
 )
 
 // roamingState is what roaming keeps for each tunnel.
@@ -27,6 +30,10 @@ type roamingState struct {
 	left   netip.AddrPort
 	leftAt mono.Time
 	moves  []lanes.Move
+	// abandoned says that it was this host that left. back is the way there that was last tested, at tested.
+	abandoned bool
+	back      plane.Path
+	tested    mono.Time
 
 	probe    *timer.Timer
 	probeGap time.Duration
@@ -98,6 +105,15 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 		monitor != nil && monitor.Expects(from, now) || !r.allows(t, from) {
 		return
 	}
+	// Each direction has its own path, so a Laneway peer may well stay on a link that only sends.
+	if t.Laneway() && c.abandoned && from.Addr == c.left {
+		if now.Sub(c.tested) >= returnGap {
+			c.back, c.tested = from, now
+			r.out.count.Tx.TestRequest++
+			t.SendOn(from, wire.TypeTest, wire.SubtypeTestRequest, returnLabel.Body(), now)
+		}
+		return
+	}
 	why := "a direct path works"
 	if old.Relay == nil {
 		why = "the peer roamed"
@@ -106,7 +122,7 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 		}
 	}
 	r.out.count.Roams++
-	c.left, c.leftAt = old.Addr, now
+	c.left, c.leftAt, c.abandoned = old.Addr, now, false
 	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
 		r.drain(t, now)
 	}
@@ -114,6 +130,14 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 	r.moved(t, old, why, now)
 	if t.Laneway() {
 		r.lanes.Wake(t.Tunnel, now)
+	}
+}
+
+// replied returns to an abandoned address, if its test has been answered.
+func (r *roaming) replied(t *tunnel, label wire.Label, now mono.Time) {
+	if c := &t.roaming; label == returnLabel && c.abandoned && c.back.Addr == c.left {
+		c.abandoned = false
+		r.roam(t, c.back, now)
 	}
 }
 

@@ -1,6 +1,6 @@
-# A link that only sends draws the peer back
+# A link that only sends drew the peer back
 
-**Open.** Release b7a7fb0 has it too.
+Release b7a7fb0 has it.
 
 **Found by** a tester (a model): `vlanes-deaf-link-roams-for-ever` and `vlanes-deaf-link-holds-nebula`.
 
@@ -14,7 +14,12 @@ The tester also cut the backup, but the logs show the same roams before that.
 
 With Nebula, the outage starts a handshake, which gets out by the first link. Nebula makes that tunnel its primary, and sends there until its own check ends it.
 
-**Considered, and not tried.** The peer could refuse to roam to an address that does not answer its probes, but that may hold up a host that has really gone back there.
-Toward Nebula, the pending handshake could be repeated on the old tunnel's path once that answers.
+**Fix.** A packet from the address that a host's own lanes have left draws a test there, two a second at most. Only the reply makes it roam.
+A handshake with Nebula that is no longer needed, and has left from another of our addresses, is repeated on the old tunnel's path while no data comes. Nebula then repeats its reply there.
 
-**Tests.** `TestPeerStaysOffALinkThatOnlySends` and `TestNebulaStaysOffALinkThatOnlySends` are expected failures. They are end to end, as a simulated host has one link.
+**Cost.** A peer that really goes back is followed a round trip later, or 0.5 s if it was sending from there already. A host with several links may renew its tunnel with a quiet Nebula after an outage, though no copy had arrived.
+
+**Rejected.** Asking the lanes whether that pair is silent: they forget the old primary pair, and under light traffic do not probe an equal one.
+Repeating every such handshake on the old path: that would rebuild all tunnels to a paused hub that has an address out of reach.
+
+**Tests.** `TestPeerStaysOffALinkThatOnlySends` and `TestNebulaStaysOffALinkThatOnlySends`. They are end to end, as a simulated host has one link.
