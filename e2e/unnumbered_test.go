@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
 	"laneway/internal/lab/traffic"
 )
@@ -30,33 +30,57 @@ func TestAnUnnumberedHostCallsAndFailsOver(t *testing.T) {
 	}
 }
 
+// twoHops gives a host one address, on lo, and a next hop on each of its links.
+const twoHops = `ip address add 10.0.0.1/32 dev lo
+	for link in eth0 eth1; do
+		gateway=$(ip -4 neighbour show 169.254.0.1 dev $link | cut -d' ' -f3)
+		ip -4 address flush dev $link; ip -6 address flush dev $link scope global
+		ip neighbour replace 169.254.0.1 dev $link lladdr $gateway
+	done
+	ip route replace default src 10.0.0.1 nexthop via 169.254.0.1 dev eth0 onlink nexthop` + viaEth1 + "\n"
+
+// killHop has one of n's links, and no other, lose all that it sends.
+func (n node) killHop(link string) {
+	check(n.t, n.shell(`nft "add table ip dead; flush table ip dead; table ip dead { chain out { type filter hook postrouting priority 0; oif `+link+` drop; }; }"`))
+}
+
 func TestAnUnnumberedHostLeavesADeadNextHop(t *testing.T) {
 	t.Parallel()
-	for policy, hashed := range []string{"addresses", "ports"} {
-		t.Run(hashed, func(t *testing.T) {
+	const onlyListenPorts = "nft 'table ip acl { chain in { type filter hook input priority 0; iifname eth0 udp sport != 4242 drop; iifname eth0 udp dport != 4242 drop; }; }'"
+	for name, c := range map[string]struct{ version, onA, onB string }{
+		"addresses":                     {version: ours},
+		"ports":                         {version: ours, onA: "sysctl -q net.ipv4.fib_multipath_hash_policy=1"},
+		"only the listen ports":         {version: ours, onB: onlyListenPorts},
+		"Nebula":                        {version: binaries.Latest},
+		"Nebula, only the listen ports": {version: binaries.Latest, onB: onlyListenPorts},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, b := shape{a: equalPair, onA: fmt.Sprintf(`sysctl -q net.ipv4.fib_multipath_hash_policy=%d
-				ip address add 10.0.0.1/32 dev lo
-				for link in eth0 eth1; do
-					gateway=$(ip -4 neighbour show 169.254.0.1 dev $link | cut -d' ' -f3)
-					ip -4 address flush dev $link; ip -6 address flush dev $link scope global
-					ip neighbour replace 169.254.0.1 dev $link lladdr $gateway
-				done
-				ip route replace default src 10.0.0.1 nexthop via 169.254.0.1 dev eth0 onlink nexthop`, policy) + viaEth1}.start(t, ours, ours)
+			a, b := shape{a: equalPair, onA: twoHops + c.onA, onB: c.onB}.start(t, ours, c.version)
 			a.reach(b, patience)
 			running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
 			second, _ := a.secondShare()
-			check(t, a.shell(fmt.Sprintf("nft 'table ip dead { chain out { type filter hook postrouting priority 0; oif eth%.0f drop; }; }'", second)))
+			a.killHop(fmt.Sprintf("eth%.0f", second))
 			time.Sleep(outage)
-			var symptom error
 			if gap := running.finish().onceInOrder().udp.LongestGap; gap > failoverLimit {
-				symptom = fmt.Errorf("UDP stalled for %v", gap)
-			}
-			if hashed == "ports" {
-				check(t, symptom)
-			} else {
-				knownbug.Always(t, "next-hops-are-left-to-the-kernel", symptom)
+				t.Errorf("UDP stalled for %v", gap)
 			}
 		})
+	}
+}
+
+func TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{ours, binaries.Latest} {
+		for role, called := range map[string]string{"calls": "", "is called by": "10.0.0.1"} {
+			t.Run(role+" "+version, func(t *testing.T) {
+				t.Parallel()
+				a, b := shape{a: equalPair, onA: twoHops, fromB: called}.start(t, ours, version)
+				if a.killHop("$(ip route get 10.0.0.2 from 10.0.0.1 | grep -o 'eth[01]')"); called != "" {
+					a, b = b, a
+				}
+				t.Logf("reached in %v", a.reach(b, patience))
+			})
+		}
 	}
 }

@@ -167,9 +167,15 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 		n = 1
 	}
 	own.Port = 0
-	pairs := s.Pairs(s.manager.Failover().Rounds > 1 && !s.failed(path.Lossy, now)) // a backup is not for a link that still answers
+	rounds := s.manager.Failover().Rounds
+	pairs := s.Pairs(rounds > 1 && !s.failed(path.Lossy, now)) // a backup is not for a link that still answers
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
+	}
+	take := func(route plane.Path) {
+		if p := s.prober.path(route, s.current); p != s.current && p.State(now) != path.Failed && !slices.Contains(paths, p) {
+			paths = append(paths, p)
+		}
 	}
 	for tries := len(pairs) * s.Ports; tries > 0 && len(paths) < n+len(pairs)-1; tries-- {
 		if f.turn >= len(pairs) {
@@ -179,8 +185,16 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 		if f.turn, route.Port = f.turn+1, f.slot; route.Addr.Addr() != own.Addr.Addr() {
 			route.Port %= strangerPorts
 		}
-		if p := s.prober.path(route, s.current); p != s.current && p.State(now) != path.Failed && !slices.Contains(paths, p) {
-			paths = append(paths, p)
+		if rounds > 1 { // the kernel's choice of a next hop may be dead
+			route = route.ByHop(s.Hops(route))
+		}
+		take(route)
+	}
+	// A NAT or an ACL may admit only the ports in use. A reply does not show which hop its test took, so tests take turns.
+	others := s.current.Route.ByOtherHops(s.Hops(own))
+	for i, route := range others {
+		if i == rounds%len(others) || !s.migrating(s.View, now) {
+			take(route)
 		}
 	}
 	return paths

@@ -29,6 +29,8 @@ type View struct {
 	Cheaper func(plane.Path) plane.Path
 	// Cost is that of a route's link.
 	Cost func(plane.Path) int
+	// Hops returns the next hops that a route may be held to, if it has several.
+	Hops func(plane.Path) []int
 	// AcceptsRecvErrors says that the peer's recv_errors are accepted.
 	AcceptsRecvErrors bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.
@@ -205,6 +207,9 @@ func (w *Monitor) Resume() {
 // Replied takes a test reply, and the counter that it was sealed with.
 func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
 	p, own, t := w.prober.find(from), w.current.Route, &w.tests
+	if p != nil && label == 0 && w.searching() {
+		p = w.prober.lastTested(p)
+	}
 	// A peer with several addresses may answer from another. And a search may have a record of the path in use that names its local address.
 	same := from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
 	inUse := p == w.current || same && (p == nil || label != 0 && from.Addr == own.Addr)

@@ -78,6 +78,16 @@ func (pr *prober) find(from plane.Path) (found *path.Path) {
 	return found
 }
 
+// lastTested returns p, or else the path between the same ports, but by another next hop, whose unanswered test is the latest.
+func (pr *prober) lastTested(p *path.Path) *path.Path {
+	for other, id := range pr.elsewhere {
+		if other.Route.SameEnds(p.Route) && id > pr.elsewhere[p] {
+			p = other
+		}
+	}
+	return p
+}
+
 // forget drops the records that say nothing any longer.
 func (pr *prober) forget(current *path.Path, now mono.Time) {
 	maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return p != current && p.State(now) != path.Failed })

@@ -151,8 +151,10 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}
-	if primary := k.paths.get(k.paths.primary, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
-		fresh = append(fresh, primary) // which also shows the peer our address
+	for _, route := range k.paths.primaries() {
+		if primary := k.paths.get(route, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
+			fresh = append(fresh, primary) // which also shows the peer our address
+		}
 	}
 	return append(paths, fresh...)
 }

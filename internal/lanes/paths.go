@@ -35,6 +35,8 @@ type pathSet struct {
 	// refreshes spaces out the work that a peer can cause by changing its offer.
 	refreshes path.Backoff
 	turn      int
+	// byHops says that new paths are held to next hops, as the kernel's choice of one may be dead.
+	byHops bool
 
 	known map[plane.Path]*path.Path
 }
@@ -196,6 +198,21 @@ func (ps *pathSet) listening(route plane.Path) plane.Path {
 	return route
 }
 
+func (ps *pathSet) hops(route plane.Path) []int { return ps.host.Links.Hops(ps.listening(route)) }
+
+// drawn returns one of a pair's routes as it is to be tried.
+func (ps *pathSet) drawn(route plane.Path) plane.Path {
+	if !ps.byHops {
+		return route
+	}
+	return route.ByHop(ps.hops(route))
+}
+
+// primaries returns the primary path, and its like by each next hop. A NAT or an ACL may admit no other ports.
+func (ps *pathSet) primaries() []plane.Path {
+	return append(ps.primary.ByOtherHops(ps.hops(ps.primary)), ps.primary)
+}
+
 // wayBack returns the route of an answer to a message that came on a path.
 func (ps *pathSet) wayBack(from plane.Path) plane.Path {
 	back := ps.host.Links.Answer(ps.listening(from))
@@ -270,7 +287,7 @@ func (ps *pathSet) answered(route plane.Path) {
 		if !pr.proved {
 			pr.proved, pr.retry = true, path.Backoff{At: pr.retry.At}
 		}
-		if pr.asked = 0; route.Port != 0 && !slices.Contains(pr.learnt, route) { // one that the peer has opened says nothing of the rest
+		if pr.asked = 0; route.Port != 0 && !slices.ContainsFunc(pr.learnt, route.SameEnds) { // one that the peer has opened says nothing of the rest
 			pr.poolLost = 0
 		}
 	}
@@ -302,14 +319,16 @@ func (ps *pathSet) draw(pairs []*pair, n, sessions int, guess *path.RTT, tried [
 		return nil
 	}
 	take := func(route plane.Path) bool {
-		p := ps.get(route, guess)
-		ok := route != ps.primary && !p.InUse && !slices.Contains(found, p) && want(p)
+		p := ps.get(ps.drawn(route), guess)
+		ok := route != ps.primary && p.Route != ps.primary && !p.InUse && !slices.Contains(found, p) && want(p)
 		if ok {
 			found = append(found, p)
 		}
 		return ok
 	}
-	spent := func(route plane.Path) bool { return ps.losing(route) || slices.Contains(tried, ps.known[route]) }
+	spent := func(route plane.Path) bool {
+		return ps.losing(route) || slices.Contains(tried, ps.known[ps.drawn(route)])
+	}
 	first := ps.turn
 	for i := range pairs {
 		pr, left, ports := pairs[(first+i)%len(pairs)], len(pairs)-i, len(ps.host.Ports)
@@ -329,7 +348,7 @@ func (ps *pathSet) draw(pairs []*pair, n, sessions int, guess *path.RTT, tried [
 }
 
 func (ps *pathSet) losing(route plane.Path) bool {
-	p := ps.known[route]
+	p := ps.known[ps.drawn(route)]
 	return p != nil && p.Losing()
 }
 
@@ -344,7 +363,7 @@ func (ps *pathSet) lacking(n int) int {
 func (ps *pathSet) cross(pairs []*pair, n int, guess *path.RTT) (found []*path.Path) {
 	for _, pr := range pairs {
 		for _, route := range pr.crossRoutes(n/len(pairs), len(ps.host.Ports), ps.host.Rand) {
-			if p := ps.get(route, guess); !p.InUse {
+			if p := ps.get(ps.drawn(route), guess); !p.InUse {
 				found = append(found, p)
 			}
 		}
@@ -355,5 +374,5 @@ func (ps *pathSet) cross(pairs []*pair, n int, guess *path.RTT) (found []*path.P
 // nextPoolRoute returns the next route from our pool to the peer's primary path. That is a new one while it has had fewer than so many sessions.
 func (ps *pathSet) nextPoolRoute(sessions int) plane.Path {
 	pr := ps.pairs[0]
-	return pr.nextPoolRoute(pr.reach < sessions, len(ps.host.Ports), ps.listenPort)
+	return ps.drawn(pr.nextPoolRoute(pr.reach < sessions, len(ps.host.Ports), ps.listenPort))
 }

@@ -64,9 +64,16 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 
 const reasonRerouted = "the links or routes changed"
 
+// reviewHops leaves next hops to the kernel, which follows a change of routes at once, unless a search has had to look beyond its choice.
+func (k *driver) reviewHops() {
+	base := k.base().Route
+	k.paths.byHops = k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
+}
+
 // openPairs returns the pairs of addresses that new paths are drawn from.
 func (k *driver) openPairs(now mono.Time) []*pair {
 	k.refreshPairs(now)
+	k.reviewHops()
 	return k.paths.open(k.costLimit(now), now)
 }
 

@@ -116,17 +116,24 @@ func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
 }
 
 // routes returns the ways to an address for a message that is tried again and again: at first
-// only the best, then by all the links that cost as little, and from the third try by any.
+// only the best, then by all the links that cost as little, and from the third try by any, and by each next hop.
 func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
 	routes := l.links.Routes(to)
 	switch {
 	case try >= 3 || len(routes) == 0:
+		for _, r := range routes {
+			routes = append(routes, l.byOtherHops(r)...)
+		}
 		return routes
 	case try == 2:
 		least := l.links.Cost(routes[0])
 		return slices.DeleteFunc(routes, func(r plane.Path) bool { return l.links.Cost(r) > least })
 	}
 	return routes[:1]
+}
+
+func (l *self) byOtherHops(route plane.Path) []plane.Path {
+	return route.ByOtherHops(l.links.Hops(route))
 }
 
 // pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than its current path.

@@ -119,7 +119,7 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 	n.obeyRoutes(t, now)
 	view := compat.View{
 		Counters: t.Counters(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
-		AcceptsRecvErrors: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget, Cost: n.self.links.Cost,
+		AcceptsRecvErrors: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget, Cost: n.self.links.Cost, Hops: n.self.links.Hops,
 		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)

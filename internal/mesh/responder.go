@@ -251,6 +251,11 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
 		return
 	}
+	if others := r.self.byOtherHops(from); len(others) > 0 && r.budget.Spend(path.Handshake, len(others), 0, now) {
+		for _, other := range others {
+			r.send(a, other, 0, now)
+		}
+	}
 	a.copies++
 	// Nebula takes the reply's source for our address, and a firewall may keep it
 	// out there, so it is sent one from an alternate port later and more rarely.

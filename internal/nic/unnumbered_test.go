@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 	"laneway/internal/underlay"
 	"laneway/internal/uplink"
@@ -94,5 +95,68 @@ func TestALinkThatOffersNoSourceStillCarries(t *testing.T) {
 				t.Errorf("the ways are %q, want %q", got, c.want)
 			}
 		})
+	}
+}
+
+func TestAPathMayBeHeldOnlyToAnEqualNextHop(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		more  string
+		marks config.Links
+		want  []int
+	}{
+		"all three":        {want: []int{10, 11, 12}},
+		"one never":        {marks: config.Links{Never: []string{"eth1"}}, want: []int{10, 12}},
+		"one backup":       {marks: config.Links{Backup: []string{"eth0"}}, want: []int{11, 12}},
+		"one down":         {more: "; link set eth2 down", want: []int{10, 11}},
+		"a second gateway": {more: " nexthop via inet6 fe80::2 dev eth0", want: []int{10, 11, 12, 0}},
+		"a longer prefix":  {more: "; -4 route add 203.0.113.0/24 via inet6 fe80::1 dev eth1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nstest.Enter(t)
+			plugIn(t, 4)
+			const hop = " nexthop via inet6 fe80::1 dev eth"
+			ip(t, "address add 10.9.0.1/32 dev lo; -4 route add default src 10.9.0.1"+hop+"0"+hop+"1"+hop+"2"+c.more)
+			links := lookAs(t, "0.0.0.0", c.marks)
+			route := links.Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
+			if got := links.Hops(route); !slices.Equal(got, c.want) {
+				t.Errorf("the hops are %v, want %v", got, c.want)
+			}
+			for _, held := range route.ByOtherHops([]int{10, 11, 12, 13}) {
+				if links.Permits(held) != slices.Contains(c.want, held.Link) {
+					t.Errorf("a path by link %d is permitted: %t", held.Link, links.Permits(held))
+				}
+			}
+		})
+	}
+}
+
+func TestSomePathTakesEachGatewayOfALink(t *testing.T) {
+	t.Parallel()
+	nstest.Enter(t)
+	plugIn(t, 1)
+	ip(t, "address add 10.0.0.1/24 dev eth0; route add default nexthop via 10.0.0.253 nexthop via 10.0.0.254")
+	links := lookAs(t, "0.0.0.0", config.Links{})
+	route := links.Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
+	missed := func() error {
+		var taken string
+		for route.Port = range 32 {
+			query := fmt.Sprint("ip route get 203.0.113.1 from 10.0.0.1 ipproto udp dport 4242 sport ", 61000+route.Port)
+			if route.ByHop(links.Hops(route)).Link != 0 {
+				query += " oif eth0"
+			}
+			taken += nstest.Run(t, query)
+		}
+		for _, gateway := range []string{"10.0.0.253", "10.0.0.254"} {
+			if !strings.Contains(taken, gateway) {
+				return fmt.Errorf("no path takes %s", gateway)
+			}
+		}
+		return nil
+	}
+	knownbug.Always(t, "next-hops-are-left-to-the-kernel", missed())
+	if nstest.Run(t, "sysctl -q net.ipv4.fib_multipath_hash_policy=1"); missed() != nil {
+		t.Errorf("though ports are hashed, %v", missed())
 	}
 }

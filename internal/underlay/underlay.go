@@ -19,6 +19,31 @@ type Path struct {
 	Relay *Relay
 }
 
+// ByHop returns the path held to one of its route's next hops, which its ports pick. With no hops it is unchanged.
+func (p Path) ByHop(hops []int) Path {
+	if len(hops) > 0 {
+		p.Link = hops[(p.Port+int(p.Addr.Port()))%len(hops)]
+	}
+	return p
+}
+
+// ByOtherHops returns the path held to each of them but its own.
+func (p Path) ByOtherHops(hops []int) (paths []Path) {
+	own := p.Link
+	for _, p.Link = range hops {
+		if p.Link != own {
+			paths = append(paths, p)
+		}
+	}
+	return paths
+}
+
+// SameEnds reports whether two paths differ at most in their links, so that neither the peer nor a NAT can tell them apart.
+func (p Path) SameEnds(other Path) bool {
+	p.Link = other.Link
+	return p == other
+}
+
 // Relay stands for one relay entry. It is compared by address, since a later entry may have the same index.
 type Relay struct {
 	// Index is the one that the entry's frames arrive with.

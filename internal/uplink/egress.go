@@ -13,6 +13,8 @@ type egress struct {
 	// link is the interface that datagrams are held to, or 0 to leave that to the kernel. Holding them
 	// also keeps the other ports of the pool where a rule for the listen port puts that.
 	link int
+	// hops has the links that they may be held to as well, where the route has several.
+	hops []int
 	// strays says that datagrams which are not held may take another link. loose is the cost of the worst that they may take.
 	strays bool
 	loose  int
@@ -59,13 +61,14 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	e := s.byOwnLink(owner, source, to)
 	if e == nil {
 		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
+		e.hops = e.nextHops(hops, sourced)
 	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
 	// What keeps the listen port out of the overlay need not hold for the pool.
 	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
 	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
-		e.link, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), true, true
+		e.link, e.hops, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), nil, true, true
 		// A datagram that is held takes whatever route its port has by that link.
 		astray := func(port uint16) bool {
 			held := s.ask(Query{To: to, Source: source, Link: e.link, Port: port})
@@ -164,6 +167,21 @@ func byKernel(hops []*Link, own, portable bool) *egress {
 		e.cost = out.Cost
 	}
 	return e
+}
+
+// nextHops returns those of a route's links that are as good as the kernel's choice among them, if there are several.
+func (e *egress) nextHops(links []*Link, route Route) (hops []int) {
+	for _, l := range links {
+		if l.Kind < Virtual && l.Cost < backupCost {
+			hops = append(hops, l.Index)
+		}
+	}
+	if len(hops) < 2 {
+		return nil
+	} else if e.link == 0 && len(hops) < len(route.Links) {
+		return append(hops, 0) // only the kernel can choose a link's second gateway
+	}
+	return hops
 }
 
 // metric returns how the routing table ranks a link for a destination, from one of that link's addresses.

@@ -90,13 +90,22 @@ func (s *Set) Cost(route underlay.Path) int {
 	switch {
 	case route.Port != 0 && (e.listenOnly || e.poolLoops && route.Link == 0):
 		return Gone
-	case route.Link == e.link || e.unknown:
+	case route.Link == e.link || e.unknown || slices.Contains(e.hops, route.Link):
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone
 	case e.strays:
 		return max(e.cost, e.loose)
 	}
 	return e.cost
+}
+
+// Hops returns the links that a route may be held to, where one source has several next hops, as with BGP unnumbered.
+// By default the kernel hashes only the addresses, so no change of port leaves a hop that has died.
+func (s *Set) Hops(route underlay.Path) []int {
+	if s.router == nil || !route.Local.IsValid() || route.Relay != nil {
+		return nil
+	}
+	return s.egress(route.Local, route.Addr).hops
 }
 
 // Strays reports whether a route that is held to no link may leave by another than the one that it would be held to.

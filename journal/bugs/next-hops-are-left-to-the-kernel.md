@@ -1,14 +1,29 @@
-# Open: a route's dead next hop is not left unless the kernel hashes ports
+# A route's dead next hop was not left unless the kernel hashed ports
+
+**Mended for hops on different links. Open for two gateways on one link.**
 
 **Found by** a tester, which is a model: `core3-unnumbered-link-never-left`.
 
-**How it shows.** A host has its address on `lo`, and a default route with a next hop on each of two unnumbered links. All lanes take one link. When that dies with its carrier up, nothing passes
-until the route is withdrawn, and `status` blames the peer. With `net.ipv4.fib_multipath_hash_policy=1` the links share, and the stall is 0.2 s.
+**How it showed.** A host had its address on `lo`, and a default route with a next hop on each of two unnumbered links. All lanes took one link. When that died with its carrier up, nothing passed
+until the route was withdrawn, and `status` blamed the peer.
 
-**Cause.** Paths differ in their addresses and ports, and the choice among one source's equal next hops is left to the kernel. By default that hashes only the addresses.
-A path that is held to a link, [to keep the pool out of the overlay](pool-enters-the-overlay.md), takes the first hop whatever the setting.
+**Cause.** Paths differed in their addresses and ports, and the choice among one source's equal next hops was left to the kernel. By default that hashes only the addresses.
 
-**No fix was built.** Each pool port could be held to a hop. Pairs, costs and answers all take a source to have one link, so they would have to tell two apart.
-Choosing beneath them, in the sockets, would change a live path's link unknown to the guard of order. Neither helps with two gateways on one link, as a socket cannot name a gateway.
+**Fix.** A path may be held to any equal link of its route. Every search also tries the ports in use by each hop, for NATs and ACLs. From its second round it holds each other port to a hop, so it tries no fewer ports.
+A repeated handshake, and the reply to one, leave by every hop. Until there is a fault, the choice stays the kernel's.
 
-**Test.** `TestAnUnnumberedHostLeavesADeadNextHop` (e2e), whose case with the default setting is expected to fail.
+The script now stalls for 0.26 s. So do next-hop groups, a peer behind a stateful firewall, and Nebula with or without recv_errors (0.21 to 0.35 s, a run each). An upgrade then lost nothing, nor did the hop's withdrawal.
+A new tunnel beside a dead hop takes 0.7 to 2.4 s, as it begins on the kernel's.
+
+**Cost.** A search sends one more probe a round for each hop. A path that is held leaves a withdrawn hop when the daemon sees that, and not at once.
+
+**Rejected.**
+- A pair of addresses for each hop. That would split a search's probes three ways, and the paths that a sheltered peer opens belong to one pair.
+- Choosing in the sockets. That would change a live path's link unknown to the guard of order.
+- Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
+
+**What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
+A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop, and a hop in `lanes.links.backup` is not tried.
+
+**Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.
+`TestSomePathTakesEachGatewayOfALink` (package nic) is expected to fail.
