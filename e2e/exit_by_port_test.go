@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
@@ -18,9 +21,11 @@ const (
 		nft 'add table ip exempt; add chain ip exempt out { type route hook output priority -150; }
 			add chain ip exempt source { type nat hook postrouting priority 100; }; add rule ip exempt source meta mark 7 masquerade'
 		`
-	exemptByMark = "nft add rule ip exempt out udp sport 4242 meta mark set 7"
-	exemptByRule = "ip rule add pref 9 ipproto udp sport 4242 table 7"
-	intoOverlay  = "oifname " + lab.TUN + " ip daddr 10.0.0.2"
+	exemptByMark   = "nft add rule ip exempt out udp sport 4242 meta mark set 7"
+	exemptByDevice = "nft add rule ip exempt out oifname " + lab.TUN + " udp sport 4242 meta mark set 7"
+	exemptByRule   = "ip rule add pref 9 ipproto udp sport 4242 table 7"
+	// A trial, with its TTL of 1, goes no further than the daemon.
+	intoOverlay = "oifname " + lab.TUN + " ip daddr 10.0.0.2 ip ttl != 1"
 )
 
 func TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay(t *testing.T) {
@@ -49,8 +54,9 @@ func TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay(t *testing.T) {
 func TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ add, remove string }{
-		"a mark": {exemptByMark, "nft flush chain ip exempt out"},
-		"a rule": {exemptByRule, "ip rule delete pref 9"},
+		"a mark":               {exemptByMark, "nft flush chain ip exempt out"},
+		"a mark by the device": {exemptByDevice, "nft flush chain ip exempt out"},
+		"a rule":               {exemptByRule, "ip rule delete pref 9"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -82,34 +88,65 @@ func TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts(t *testing.T) {
 
 func TestATunnelWithNebulaFailsOverUnderARuleForTheListenPort(t *testing.T) {
 	t.Parallel()
-	killListenPortsPath(t, exemptByRule, "held-pool-takes-another-gateway")
+	a, b := killListenPortsPath(t, exemptByRule)
+	read := b.countDatagrams("iifname eth0 udp dport 9")
+	for _, link := range []string{"", "eth0"} {
+		check(t, a.Host.Do(func() error {
+			fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(unix.BindToDevice(fd, link), unix.Sendto(fd, []byte{0}, 0, &unix.SockaddrInet4{Addr: b.Host.Underlay4().As4(), Port: 9}), unix.Close(fd))
+		}))
+	}
+	var symptom error
+	if !answers(t, a.v4(), b.Host.Overlay, failoverLimit) {
+		symptom = fmt.Errorf("no answer in %v", failoverLimit)
+	}
+	knownbug.Always(t, "held-pool-takes-another-gateway", symptom)
+	if datagrams, _ := read(); datagrams > 0 {
+		t.Error("a plain socket on another port gets through, so a failover is possible")
+	}
 }
 
 func TestATunnelWithNebulaFailsOverUnderAMarkForEveryPort(t *testing.T) {
 	t.Parallel()
-	killListenPortsPath(t, "nft add rule ip exempt out udp dport 4242 meta mark set 7", "marked-pool-has-no-failover")
+	for _, match := range []string{"udp dport 4242", "oifname " + lab.TUN + " udp dport 4242"} {
+		t.Run(match, func(t *testing.T) {
+			t.Parallel()
+			a, b := killListenPortsPath(t, "nft add rule ip exempt out "+match+" meta mark set 7")
+			a.reach(b, failoverLimit)
+		})
+	}
 }
 
-// killListenPortsPath expects no failover at a host whose only route to a Nebula is the one that the exemption leads to.
-func killListenPortsPath(t *testing.T, exemption, bug string) {
-	a, b := shape{onA: peerInOverlay + exemption + "; ip route delete default"}.start(t, ours, binaries.Latest)
+// killListenPortsPath does so at a host whose only route to a Nebula is the one that the exemption leads to.
+func killListenPortsPath(t *testing.T, exemption string) (a, b node) {
+	a, b = shape{onA: peerInOverlay + exemption + "; ip route delete default"}.start(t, ours, binaries.Latest)
 	a.reach(b, patience)
 	check(t, b.shell("nft 'table ip dead { chain in { type filter hook input priority 0; udp sport 4242 drop; }; }'"))
-	knownbug.Always(t, bug, a.unanswered(b, failoverLimit))
+	return a, b
 }
 
 func TestAMarkFromNftablesThatNamesTheOverlaysDevice(t *testing.T) {
 	t.Parallel()
-	a, b := shape{onA: peerInOverlay + "nft add rule ip exempt out oifname " + lab.TUN + " udp sport 4242 meta mark set 7"}.start(t, ours, ours)
-	knownbug.Always(t, "mark-from-nftables", a.unanswered(b, time.Second))
+	a, b := shape{onA: peerInOverlay + exemptByDevice}.start(t, ours, ours)
+	a.reach(b, patience)
 }
 
-// unanswered is the symptom of a peer that answers no ping in time.
-func (n node) unanswered(other node, limit time.Duration) error {
-	if answers(n.t, n.v4(), other.Host.Overlay, limit) {
-		return nil
+func TestAnUnmarkedTrialEndsInTheDaemon(t *testing.T) {
+	t.Parallel()
+	a, b := shape{onA: peerInOverlay}.start(t, ours, ours)
+	read := a.countDatagrams("oifname " + lab.TUN + " ip ttl 1")
+	if answers(t, a.v4(), b.Host.Overlay, routesApply) {
+		t.Error("there is a tunnel")
 	}
-	return fmt.Errorf("no answer in %v", limit)
+	if trials, _ := read(); trials == 0 {
+		t.Error("no trial was made")
+	}
+	if drops := a.drops("no_route"); drops != 0 {
+		t.Errorf("%d trials were taken for traffic", drops)
+	}
 }
 
 func TestAMarkFromNftablesOverIPv6(t *testing.T) {
@@ -122,11 +159,7 @@ func TestAMarkFromNftablesOverIPv6(t *testing.T) {
 				ip route add `+b.Host.Underlay6().String()+` dev `+lab.TUN+`
 				nft 'add table ip6 exempt; add chain ip6 exempt out { type route hook output priority -150; }; add rule ip6 exempt out udp sport 4242 meta mark set 7'`, b)
 			time.Sleep(routesApply)
-			if soMark != 0 {
-				a.reach(b, patience)
-				return
-			}
-			knownbug.Always(t, "mark-from-nftables", a.unanswered(b, time.Second))
+			a.reach(b, patience)
 		})
 	}
 }

@@ -20,14 +20,20 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 	for name, c := range map[string]struct {
 		rule, want string
 		never      []string
-		// trialBy is the only link but lo that anything may leave by.
+		// trialBy is the only link but lo and the overlay that anything may leave by.
 		trialBy string
+		// pool says that the pool may send too.
+		pool bool
 	}{
 		"no mark":            {},
 		"another port's":     {rule: "udp sport 4243 meta mark set 7"},
 		"another address's":  {rule: "ip daddr 203.0.113.2 meta mark set 7"},
 		"the first":          {rule: "udp sport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
 		"the second":         {rule: "udp sport 4242 meta mark set 8", want: "10.1.0.1@11", trialBy: "eth1"},
+		"the pool too":       {rule: "udp dport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0", pool: true},
+		"half of the pool":   {rule: "udp sport 4242-61001 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
+		"by the device":      {rule: "oifname lw0 udp sport 4242 meta mark set 7", want: "10.0.0.1@0", trialBy: "eth0"},
+		"all by the device":  {rule: "oifname lw0 meta mark set 8", want: "10.1.0.1@0", trialBy: "eth1", pool: true},
 		"onto a never link":  {rule: "udp sport 4242 meta mark set 8", never: []string{"eth1"}},
 		"dropped after that": {rule: "udp sport 4242 meta mark set 7 drop"},
 	} {
@@ -39,8 +45,8 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 				"link add lw0 up arp off type veth peer name far; link set far up; address add 100.64.0.1/16 dev lw0; route add default dev lw0; "+
 				"route add default via 10.0.0.254 table 7; route add default via 10.1.0.254 table 8; rule add fwmark 7 table 7; rule add fwmark 8 table 8")
 			nstest.Run(t, fmt.Sprintf(`nft -- table ip t { chain out { type route hook output priority -150 ; %s ; } ;
-				chain sent { type filter hook postrouting priority 0 ; oifname != { lo, "%s" } counter ; } ; }`, c.rule, cmp.Or(c.trialBy, "lo")))
-			ports, err := udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Port: 4242, Receivers: 1, PoolSize: udp.NoPool})
+				chain sent { type filter hook postrouting priority 0 ; oifname != { lo, lw0, "%s" } counter ; } ; }`, c.rule, cmp.Or(c.trialBy, "lo")))
+			ports, err := udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Port: 4242, Receivers: 1, PoolSize: 4, PoolRange: udp.Range{First: 61000, Last: 61003}})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -59,8 +65,11 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 			links, peer := uplink.New(interfaces, router, &cfg, netip.IPv4Unspecified()), netip.MustParseAddrPort("203.0.113.1:4242")
 			var ways []string
 			for _, r := range links.Routes(peer) {
-				if ways = append(ways, fmt.Sprint(r.Local, "@", r.Link)); links.Permits(underlay.Path{Local: r.Local, Addr: peer}) {
+				if ways = append(ways, fmt.Sprint(r.Local, "@", r.Link)); r.Link != 0 && links.Permits(underlay.Path{Local: r.Local, Addr: peer}) {
 					t.Error("a path that is held to no link is permitted")
+				}
+				if r.Port = 1; links.Permits(r) != c.pool {
+					t.Errorf("the pool may send: %t", !c.pool)
 				}
 			}
 			if got := strings.Join(ways, " "); got != c.want || links.Stale() {

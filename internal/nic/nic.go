@@ -46,7 +46,7 @@ func List(overlay string) ([]uplink.Interface, error) {
 		a := link.Attrs()
 		ifc := uplink.Interface{Name: a.Name, Index: a.Index, Addrs: byLink[a.Index], Kind: kind(link, links), Carrier: a.RawFlags&unix.IFF_LOWER_UP != 0}
 		if a.Name == overlay || runsOver(link, own, byLink[own]) {
-			ifc.Kind = uplink.Overlay
+			ifc.Kind, ifc.Own = uplink.Overlay, a.Name == overlay
 		} else if len(ifc.Addrs) == 0 && a.MasterIndex != 0 { // a port of something else
 			ifc.Kind, ifc.Member = uplink.Virtual, ifc.Kind < uplink.Virtual && link.Type() != "veth"
 		} else if len(ifc.Addrs) == 0 && link.Type() == "veth" {

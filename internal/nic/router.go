@@ -24,7 +24,7 @@ type Router struct {
 	VRF int
 	// Listed is what ListRules last gave, and Try is udp.Ports.Try.
 	Listed uplink.Rules
-	Try    func(source netip.Addr, to netip.AddrPort) (link int, err error)
+	Try    func(from, to netip.AddrPort, held int) (link int, err error)
 	socket *routeSocket
 }
 
@@ -51,14 +51,14 @@ func (r Router) Rules() uplink.Rules { return r.Listed }
 
 // LookUp is that of uplink.Router.
 func (r Router) LookUp(q uplink.Query) uplink.Route {
+	r.Mark, r.Port = cmp.Or(q.Mark, r.Mark), cmp.Or(q.Port, r.Port)
 	if q.Trial {
-		link, err := r.Try(q.Source, q.To)
+		link, err := r.Try(netip.AddrPortFrom(q.Source, r.Port), q.To, q.Link)
 		if err != nil {
 			return uplink.Route{Unknown: true}
 		}
 		return uplink.Route{Links: []int{link}}
 	}
-	r.Mark, r.Port = cmp.Or(q.Mark, r.Mark), cmp.Or(q.Port, r.Port)
 	route := r.lookUp(q)
 	if route.Links != nil || route.Unknown || route.Local || q.To.Addr().Is4() || q.Source.IsValid() || q.Link != 0 {
 		return route

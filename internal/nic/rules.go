@@ -16,8 +16,11 @@ import (
 func ListRules(ports []uint16) (rules uplink.Rules, err error) {
 	list, err := netlink.RuleList(netlink.FAMILY_ALL)
 	rules.PoolPorts = toldApart(ports, list)
+	if pool := ports[1:]; len(pool) > 0 {
+		rules.PoolEnds = []uint16{slices.Min(pool), slices.Max(pool)}
+	}
 	for _, r := range list {
-		if r.Family == unix.AF_INET && r.Mark != 0 && len(rules.Marks) < uplink.MaxMarks && !slices.Contains(rules.Marks, r.Mark) {
+		if r.Mark != 0 && len(rules.Marks) < uplink.MaxMarks && !slices.Contains(rules.Marks, r.Mark) {
 			rules.Marks = append(rules.Marks, r.Mark)
 		}
 	}

@@ -153,7 +153,7 @@ func (o *Outbound) parse(b []byte) *item {
 
 func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	it := o.parse(b)
-	if it == nil {
+	if it == nil || packet.IsTrial(it.Data, &it.Info) {
 		return
 	}
 	key := q.fragments.flowOf(&it.Info)

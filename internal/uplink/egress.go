@@ -65,6 +65,9 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
+	if e.cost != Gone && sourced.Unheld {
+		return egress{cost: max(e.cost, e.loose), listenOnly: !s.poolTakes(sourced, to)}
+	}
 	// What keeps the listen port out of the overlay need not hold for the pool.
 	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
 	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
@@ -75,7 +78,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 			return !held.Unknown && !held.within(sourced)
 		}
 		if e.listenOnly = slices.ContainsFunc(s.rules.PoolPorts, astray); sourced.Marked {
-			e.loose, e.listenOnly = Gone, e.listenOnly || astray(0)
+			e.loose, e.listenOnly = Gone, (e.listenOnly || astray(0)) && !s.poolTakes(sourced, to)
 		}
 	}
 	return *e

@@ -43,6 +43,8 @@ type Interface struct {
 	Member bool
 	// Bare says that it is a veth with no address and no master. It carries what is routed to it, but a host may have hundreds, one for each container.
 	Bare bool
+	// Own says that it is the daemon's own device.
+	Own bool
 }
 
 // Carriers returns the indexes of the interfaces that a tunnel's packets can pass through. A container's veth is not one.

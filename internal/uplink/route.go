@@ -23,7 +23,7 @@ type Query struct {
 	Port uint16
 	// Mark, if set, takes the place of listen.so_mark.
 	Mark uint32
-	// Trial has a real datagram sent. The Route then has only a link: the one that netfilter steered it to, or else the loopback device or 0.
+	// Trial has a real datagram sent. The Route then has only a link: the one that netfilter steered it to, or else its first, or 0.
 	Trial bool
 }
 
@@ -40,8 +40,9 @@ type Route struct {
 	// BySource says that IPv6 found it only once it had picked a source, and so has not ranked it against other links' routes.
 	BySource bool
 	// Marked says that datagrams take it only by a mark from netfilter, and would otherwise enter the overlay.
-	Marked bool
-	Table  uint32
+	// Unheld says that they are known to get the mark only while they are held to no link.
+	Marked, Unheld bool
+	Table          uint32
 	// Bits is the length of the prefix. Of two entries for one prefix, the kernel takes that with the lower Metric.
 	Bits   int
 	Metric int64

@@ -7,10 +7,12 @@ import (
 
 // Rules is what the IPv4 and IPv6 routing rules match, of what a look-up from the listen port leaves out.
 type Rules struct {
-	// Marks has the firewall marks that IPv4 rules name. Netfilter may set one after the kernel's first choice of a route.
+	// Marks has the firewall marks that rules name. Netfilter may set one after the kernel's first choice of a route.
 	Marks []uint32
 	// PoolPorts has one port for each part of the pool that rules for source ports tell from the listen port, and from each other.
 	PoolPorts []uint16
+	// PoolEnds is the pool's lowest and highest ports. Their trials stand for all.
+	PoolEnds []uint16
 }
 
 // MaxMarks bounds Rules.Marks.
@@ -19,17 +21,40 @@ const MaxMarks = 16
 // lookUp returns the route that the listen port's datagrams take.
 func (s *Set) lookUp(q Query) Route {
 	route := s.ask(q)
-	if q.Link != 0 || !q.To.Addr().Is4() || !s.entersOverlay(route) || slices.Contains(elsewhere, q.To) {
+	if q.Link != 0 || !s.entersOverlay(route) || slices.Contains(elsewhere, q.To) {
 		return route
 	}
-	for _, marked := range s.markedRoutes(q.Source, q.To) {
-		// Only a trial shows whether netfilter sets the mark. To assume it would go around the operator's table.
-		if tried := s.ask(Query{To: q.To, Source: marked.Source, Trial: true}); tried.Links != nil && slices.Contains(marked.Links, tried.Links[0]) {
-			marked.Marked = true
-			return marked
+	routes := s.markedRoutes(q.Source, q.To)
+	// An unmarked trial must stay in this host. IPv4 can be routed to lo. IPv6 cannot, and a
+	// rule may match the overlay's device, so the next is sent as any datagram is. The daemon drops it there.
+	for _, unheld := range []bool{false, true} {
+		if !unheld && q.To.Addr().Is6() || unheld && (len(route.Links) > 1 || !s.link(route.Links[0]).Own) {
+			continue
+		}
+		for _, marked := range routes {
+			if marked.Marked, marked.Unheld = true, unheld; s.takes(marked, 0, q.To) {
+				return marked
+			}
 		}
 	}
 	return route
+}
+
+// loopbackIndex is that of lo, in every namespace.
+const loopbackIndex = 1
+
+// takes reports whether netfilter steers a port to a marked route. Only a trial shows that. To assume it would go around the operator's table.
+func (s *Set) takes(marked Route, port uint16, to netip.AddrPort) bool {
+	trial := Query{To: to, Source: marked.Source, Port: port, Trial: true}
+	if !marked.Unheld {
+		trial.Link = loopbackIndex
+	}
+	tried := s.ask(trial)
+	return tried.Links != nil && slices.Contains(marked.Links, tried.Links[0])
+}
+
+func (s *Set) poolTakes(marked Route, to netip.AddrPort) bool {
+	return !slices.ContainsFunc(s.rules.PoolEnds, func(port uint16) bool { return !s.takes(marked, port, to) })
 }
 
 func (s *Set) entersOverlay(r Route) bool {

@@ -9,9 +9,11 @@ The wrong gateway and the loss came with [holding the pool out of the overlay](p
 
 **Fix.** The pool's route by that link is looked up. Unless its gateways are among the listen port's, only the listen port sends. Under a rule, that need not be held.
 
-**Cost.** On such a host lanes take only the peer's pool. That is so too [where nftables marks the pool](marked-pool-has-no-failover.md), as only the listen port is tried.
+**Cost.** On such a host lanes take only the peer's pool.
 
-**Open.** A tunnel with Nebula then has no other port to fail over to, as before. A socket cannot name a gateway. An `ip rule` for both `listen.port` and `lanes.ports`, or `listen.so_mark`, gives it the pool.
+**Open, and no fix is possible.** A tunnel with Nebula then has no other port to fail over to, as before. Nebula has one port, and the host's rules let one of ours reach it, so there is one path.
+The test shows that a plain socket on another port gets nothing there, held to the link or not. A UDP socket cannot name a gateway, and to add a route would go around the operator's rule.
+An exemption of `lanes.ports` too, or `listen.so_mark`, gives it the pool.
 
 **Tests.** `TestThePoolTakesNoOtherGatewayThanTheListenPort` and `TestPathsAreHeldOnlyIfAPoolPortWouldEnterTheOverlay` (package nic, on the real kernel).
 `TestATunnelWithNebulaFailsOverUnderARuleForTheListenPort` (e2e) is expected to fail.

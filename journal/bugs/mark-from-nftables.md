@@ -1,7 +1,5 @@
 # No tunnel where only an nftables mark kept it out of the overlay
 
-**Mended for IPv4. Open for IPv6, and for rules that match the output interface.**
-
 **Found by** an earlier check, written by a model: `check-exit-by-port`.
 
 **How it showed.** A client routes everything to an exit node, and exempts the daemon's datagrams with `udp sport 4242 meta mark set 7` and a rule for that mark. Nebula works. Laneway sent nothing,
@@ -20,11 +18,12 @@ For up to a second after the marking ends, datagrams still leave by the link.
 - Using the mark of any rule that leads outside. That is a guess, and on a gateway with policy routing it would go around the operator's table.
 - Sending anyway, and dropping our own datagrams when the device yields them. A host that masquerades onto the overlay rewrites their address and port, so they look like a forwarded host's.
 
-**Why IPv6 is open.** It cannot route a datagram to `lo` unless the socket is bound there, which also binds the second choice. An unmarked trial would enter the overlay. `listen.so_mark` works.
-
-**Why `oifname` is open.** A tester, also a model, found it: `vnet-mark-by-interface`. The trial is routed to `lo`, so such a rule does not match it. No fix was tried.
-`TestAMarkFromNftablesThatNamesTheOverlaysDevice` is expected to fail.
+**The first fix missed two cases.** IPv6 cannot route a datagram to `lo` unless the socket is bound there, which also binds the second choice. And a rule with `oifname` does not match a trial to `lo`,
+as a tester, also a model, found: `vnet-mark-by-interface`. So if that trial shows nothing, a second is routed as any datagram is. Unmarked, it reaches the daemon's own device, and the plane drops it
+by its TTL and its one byte, which no NAT changes. If only this trial gets out, paths are not held, as that would undo the mark, and the pool sends only if it is marked too.
+That costs a comparison for each packet from the device. For up to a second after such marking ends, datagrams enter the overlay, as Nebula's do for good.
 
 **Tests.** `TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay` (package nic, on the real kernel). In `e2e`, `TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay` and
-`TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts` failed before, and `TestAMarkFromNftablesOverIPv6` is expected to fail. The script passes.
+`TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts` failed before, as did `TestAMarkFromNftablesOverIPv6` and `TestAMarkFromNftablesThatNamesTheOverlaysDevice`. The scripts pass.
+The second no longer counts trials among what enters the device. `TestAnUnmarkedTrialEndsInTheDaemon` covers those.
 The second test first allowed 2 s for the end of the marking to be noticed. That took 0.05 to 2.1 s on a machine where `ip link` took up to 1.7 s. It now waits for `status`, and the first requires that one check notices.
