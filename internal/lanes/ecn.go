@@ -39,6 +39,8 @@ const markingQueue = 2 * time.Millisecond
 // ecnCheck validates ECN on one leg, and so on one path, for as long as it lasts (RFC 9000, section 13.4.2).
 type ecnCheck struct {
 	fault ECNFault
+	// lapses says that it was found on another path, and ends with its hold-down.
+	lapses bool
 	// heard is the last report's feedback, and passed says that its count has risen on this leg.
 	heard         wire.ECNFeedback
 	known, passed bool
@@ -67,6 +69,9 @@ func (e *ecnCheck) report(p wire.Progress) {
 func (l *lane) validateECN(now mono.Time) bool {
 	e, sent := &l.ecn, l.Sent()
 	switch {
+	case e.lapses && now.Sub(e.since) >= ecnHoldDown:
+		*e = ecnCheck{heard: e.heard, known: e.known, before: sent.ECT}
+		l.ResumeECN()
 	case e.fault != "":
 	case e.fresh:
 		e.fresh, e.failed, e.before, e.ended = false, 0, sent.ECT, 0

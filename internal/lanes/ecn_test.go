@@ -1,11 +1,10 @@
 package lanes
 
 import (
-	"errors"
+	"log/slog"
 	"net/netip"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -18,16 +17,31 @@ func TestLaneThatHasLeftAFaultyPathTriesECNAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &lane{Lane: tunnel.Base(), path: new(path.Path)}
-	l.ecn = ecnCheck{fault: ECNBleached, since: mono.Start}
-	sound := &path.Path{Route: plane.Path{Port: 1, Addr: netip.MustParseAddrPort("192.0.2.1:4242")}}
-	k := &driver{tunnel: tunnel, lanes: []*lane{l}}
-	if k.migrate(l, sound, "", 0, mono.Start.Add(slowInterval)); l.path != sound {
-		t.Fatal("the lane has not moved")
+	for _, c := range []struct {
+		fault, want ECNFault
+		why         string
+	}{
+		{fault: ECNBleached},
+		{fault: ECNUnconfirmed, why: string(path.Narrow)},
+		{fault: ECNUnconfirmed, want: ECNUnconfirmed}, // another try would lose data
+		{fault: ECNBleached, why: reasonRekey, want: ECNBleached},
+	} {
+		peer := netip.MustParseAddrPort("192.0.2.1:4242")
+		l := &lane{Lane: tunnel.Base(), path: &path.Path{Route: plane.Path{Addr: peer}}}
+		l.ecn = ecnCheck{fault: c.fault, since: mono.Start}
+		to := &path.Path{Route: plane.Path{Port: 1, Addr: peer}}
+		if c.why == reasonRekey {
+			to = l.path
+		}
+		k := &driver{host: &host{Options: Options{Ports: []uint16{4242, 61000}, Log: slog.New(slog.DiscardHandler)}}, tunnel: tunnel, lanes: []*lane{l}}
+		if k.migrate(l, to, c.why, 0, mono.Start.Add(slowInterval)); l.path != to {
+			t.Fatal("the lane has not moved")
+		}
+		if l.validateECN(mono.Start.Add(ecnHoldDown / 2)); l.ecn.fault != c.fault {
+			t.Errorf("%+v: the hold-down was cut short", c)
+		}
+		if l.validateECN(mono.Start.Add(ecnHoldDown)); l.ecn.fault != c.want {
+			t.Errorf("%+v: after the hold-down the fault is %q", c, l.ecn.fault)
+		}
 	}
-	var symptom error
-	if l.validateECN(mono.Start.Add(10 * ecnHoldDown)); l.ecn.fault != "" {
-		symptom = errors.New("ECN is still off, long after the hold-down")
-	}
-	knownbug.Always(t, "ecn-fault-names-the-wrong-path", symptom)
 }

@@ -49,6 +49,8 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 		next.took, next.timed = l.reportTime(now), now
 	}
 	if e := &l.ecn; e.fault != "" && now.Sub(e.since) < ecnHoldDown {
+		// To find again that a path drops them would lose data, unless it dropped them for their length.
+		e.lapses = e.lapses || to != from && (e.fault != ECNUnconfirmed || why == string(path.Narrow))
 		next.ecn = *e
 		l.StopECN()
 	}

@@ -32,6 +32,9 @@ type ecnReceiver struct {
 // StopECN makes the current leg's datagrams Not-ECT.
 func (l *Lane) StopECN() { l.txECN.stopped.Store(true) }
 
+// ResumeECN undoes StopECN.
+func (l *Lane) ResumeECN() { l.txECN.stopped.Store(false) }
+
 // outerECN returns the ECN field for the datagrams of an item on a lane: a copy of the packet's, as in
 // RFC 6040's normal mode. Nebula would discard a mark, so its datagrams and relay frames have none.
 func (o *Outbound) outerECN(it *item, s *sender) uint8 {
