@@ -17,6 +17,8 @@
 **What failed for IPv6.** A socket with `IPV6_MTU` of 1280. The kernel builds the pieces, but sends them as one datagram if that fits the route's MTU (`Ip6FragOKs` stayed 0).
 A socket that is bound and connected by the second link, tried with no Laneway code: the report was still filed under the first link, and the socket's MTU stayed 1500.
 `ip6_update_pmtu` looks the route up with the datagram's source and no socket, and the interface is then only a hint. With a source rule for the link, IPv6 works.
+A later sweep, with no Laneway code either, sent five long datagrams by each of these: `IPV6_PMTUDISC_DONT` and `_OMIT`, each with and without `IPV6_MTU`, a corked send, `IPV6_UNICAST_IF` and `IPV6_RECVERR`.
+None arrived, against four by the first link. Linux lacks `IPV6_USE_MIN_MTU`. With `IPV6_RECVERR` the socket learns of the fault, but it still cannot fragment.
 
 **What is left.** Sending the fragments from a raw socket takes `CAP_NET_RAW`, which the unit withholds, and a second socket can reorder a flow. Telling the inner senders "too big" helps
 neither an inner IPv6 packet on a path under 1360 bytes nor a sender that ignores it. Neither was built.
