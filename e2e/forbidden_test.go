@@ -125,7 +125,7 @@ func TestAHandshakeWithNoRouteIsNotBlamedOnThePeer(t *testing.T) {
 			t.Parallel()
 			a, b := c.start(t, ours, ours)
 			check(t, a.Configure(c.after))
-			check(t, a.Reload())
+			a.command(0, "reload") // which, unlike SIGHUP, waits
 			if answers(t, a.v4(), b.Host.Overlay, 100*time.Millisecond) {
 				t.Error("the peer answered")
 			}
