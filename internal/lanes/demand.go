@@ -26,13 +26,15 @@ type demand struct {
 	lightRate  float64
 	lightBytes uint64 // as of lightAt
 	lightAt    mono.Time
+	// arriving is until when light flows may still be on a replaced tunnel, where lightRate misses them.
+	arriving mono.Time
 }
 
 func (d *demand) sampleLight(bytes uint64, now mono.Time) {
 	span := max(now.Sub(d.lightAt), 1)
 	d.lightRate += path.Gain(span, 3*rateMemory) * (8*float64(bytes-d.lightBytes)/span.Seconds() - d.lightRate)
 	d.lightBytes, d.lightAt = bytes, now
-	d.spread = d.lightRate >= spreadRate || d.spread && d.lightRate >= spreadRate/2
+	d.spread = d.lightRate >= spreadRate || d.spread && (d.lightRate >= spreadRate/2 || now < d.arriving)
 }
 
 func (k *driver) readLoads(now mono.Time) {

@@ -21,6 +21,8 @@ type driver struct {
 	name    string
 	serial  uint64
 	removed bool
+	// predecessor drives the tunnel that this one replaces, while that has lanes which this one lacks.
+	predecessor *driver
 
 	timer *timer.Timer
 	due   mono.Time
@@ -80,6 +82,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 		return // a restarted peer may have other ports
 	}
 	k.paths.declare(old.paths.listenPort, old.paths.offer)
+	k.succeed(old, now)
 	if base := old.base(); base.Route != k.base().Route && base.Stable(now) {
 		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
@@ -151,6 +154,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
+	k.takeOverPaths(now)
 	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())

@@ -70,8 +70,14 @@ func (f *Flow) Forget() {
 	}
 }
 
-// Restart has the flow placed as a new one is, which takes a lane without waiting for its path to be proved.
-func (f *Flow) Restart(now mono.Time) { f.began = now }
+// Carry is Forget for a flow that keeps its lane's number. If the other tunnel has no such lane,
+// the flow is placed as a new one is, without waiting for a path to be proved.
+func (f *Flow) Carry(lane int, now mono.Time) {
+	f.began = now
+	if m := f.heavy; m != nil {
+		f.heavy = &member{lane: lane, byteRate: m.byteRate, packetRate: m.packetRate, callRate: m.callRate, born: m.born, seen: m.seen}
+	}
+}
 
 // established reports whether the flow is past its start, so that its rate is what it wants.
 func (f *Flow) established(now mono.Time) bool { return now.Sub(f.began) > heavyGrace }

@@ -251,11 +251,11 @@ func (p *Placer) End(f *Flow, now mono.Time) {
 	}
 }
 
-// HasLanes reports whether flows can take any lane but the base.
-func (p *Placer) HasLanes() bool {
+// Usable reports whether flows can take a lane other than the base.
+func (p *Placer) Usable(lane int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.lanes) > 1 && slices.ContainsFunc(p.lanes[1:], func(l Lane) bool { return l.Usable })
+	return p.usable(lane)
 }
 
 func (p *Placer) usable(lane int) bool {

@@ -258,10 +258,10 @@ func (f *flow) due(t *Tunnel, now mono.Time) bool {
 
 // review lets f change leg before its packet it, which it returns at its new address.
 func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
-	if t != f.tunnel {
-		if f.place.Forget(); f.leg != nil && f.leg.lane.number != 0 { // as the new lanes take the old ones' paths
-			f.place.Restart(now)
-		}
+	if t != f.tunnel && f.leg != nil && f.leg.lane.number != 0 {
+		f.place.Carry(f.leg.lane.number, now)
+	} else if t != f.tunnel {
+		f.place.Forget()
 	}
 	lane, turned := t.placer.Place(&f.place, now)
 	if turned && t.Laneway() {

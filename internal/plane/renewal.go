@@ -6,15 +6,15 @@ import (
 	"laneway/internal/mono"
 )
 
-// stillAnswers is how lately a replaced tunnel must have been heard, for flows to stay on it. Reports come five times as often.
-const stillAnswers = 100 * time.Millisecond
+// stillAnswers is how lately a replaced tunnel must have been heard, for flows to stay on it. Its lanes fail over for that long.
+const stillAnswers = 700 * time.Millisecond
 
-// awaitsLanes reports whether f stays on a replaced tunnel's lane, as the peer's new tunnel has yet to open any. Its base
-// might not carry all the lanes' flows. The old lanes close a second after the change, which ends the wait.
+// awaitsLanes reports whether f stays on a replaced tunnel's lane, as the peer's new tunnel has yet to open the one that takes its path. No other
+// path may have room for it. The old lanes close a second after the change, which ends the wait.
 func (f *flow) awaitsLanes(next *Tunnel, now mono.Time) bool {
 	old := f.tunnel
 	return old != nil && old.peer == next.peer && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
-		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.heard.get()) < stillAnswers && !next.placer.HasLanes()
+		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.heard.get()) < stillAnswers && !next.placer.Usable(f.leg.lane.number)
 }
 
 // PeerRestartedSince reports whether t is known to lead to another run of the peer than old. A responder's tunnel

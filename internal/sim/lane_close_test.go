@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
 )
@@ -35,14 +35,15 @@ func TestReloadThatClosesLanesLosesNothing(t *testing.T) {
 	}
 }
 
-// fourFlows settles four flows on narrow paths, and returns a count of what they lose from then on.
-func (s scene) fourFlows(a, b *sim.Host, gap time.Duration) (lost func() int) {
+// narrowFlows settles n flows on narrow paths, and returns a count of what they lose from then on.
+func (s scene) narrowFlows(a, b *sim.Host, n int, gap time.Duration) (lost func() int) {
 	a.Config.Lanes = b.Config.Lanes
 	s.Net.SetAll(sim.Link{Delay: 40 * ms, Rate: 12e6, Queue: 30 * ms})
 	s.startAll()
 	var flows []*sim.Flow
-	for range 4 {
+	for range n {
 		flows = append(flows, s.AddFlow(a, b, gap, 1200))
+		s.run(gap / time.Duration(n))
 	}
 	skipped := func() (n int) {
 		for _, f := range flows {
@@ -58,7 +59,7 @@ func (s scene) fourFlows(a, b *sim.Host, gap time.Duration) (lost func() int) {
 // One path cannot carry the four flows, so they must not meet on the new tunnel's base.
 func TestRenewalKeepsFlowsOnLanes(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		lost := s.fourFlows(a, b, 2*ms)
+		lost := s.narrowFlows(a, b, 4, 2*ms)
 		s.renew(a, b)
 		s.run(3 * second)
 		s.want(lost() == 0, "%d datagrams were lost", lost())
@@ -67,23 +68,34 @@ func TestRenewalKeepsFlowsOnLanes(t *testing.T) {
 }
 
 func TestRenewalKeepsFlowsOnSeparatePaths(t *testing.T) {
-	for name, c := range map[string]struct{ gap, pause time.Duration }{
-		"each needs a whole path": {gap: ms},
-		"the peer stalls":         {gap: 2 * ms, pause: 200 * ms},
+	for name, c := range map[string]struct {
+		flows          int
+		gap, pause     time.Duration
+		receiver, both bool // say who renews, if not the sender
+	}{
+		"each needs a whole path": {flows: 4, gap: ms},
+		"the receiver renews":     {flows: 4, gap: ms, receiver: true},
+		"both renew":              {flows: 4, gap: ms, both: true},
+		"the peer stalls":         {flows: 4, gap: 2 * ms, pause: 200 * ms},
+		"light flows are spread":  {flows: 100, gap: 50 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withPair(t, false, func(s scene, a, b *sim.Host) {
-				lost := s.fourFlows(a, b, c.gap)
-				s.renew(a, b)
+				lost := s.narrowFlows(a, b, c.flows, c.gap)
+				if c.both {
+					b.Reissue(func(*pkitest.Host) {})
+					b.Reload()
+				}
+				if c.receiver {
+					s.renew(b, a)
+				} else {
+					s.renew(a, b)
+				}
 				before := lost()
 				b.Pause(c.pause)
-				s.run(second)
-				var symptom error
-				if n := lost() - before; n > 0 {
-					symptom = fmt.Errorf("%d datagrams were lost after the renewal, and %d before it", n, before)
-				}
+				s.run(3 * second)
+				s.want(lost() == before, "%d datagrams were lost after the renewal, and %d before it", lost()-before, before)
 				s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
-				knownbug.Sometimes(s, "renewal-crowds-flows-onto-the-base", symptom)
 			})
 		})
 	}
