@@ -5,42 +5,34 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
 	"laneway/internal/lab/traffic"
 )
 
-// The successor's send sockets choose their transmit rings afresh, while the old ones still hold datagrams.
+// New send sockets would choose their transmit rings afresh, while the old ones still hold datagrams.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
 	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 30)
 	busy.onceInOrder()
 }
 
-// A ring of this rate holds 200 ms, which is longer than the old process waits.
+// A ring of this rate holds 200 ms, which is longer than an upgrade could wait.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 1)
-	if n := busy.udp.Reordered; n > 0 {
-		symptom, busy.udp.Reordered = fmt.Errorf("%d datagrams were delivered out of order", n), 0
-	}
 	busy.onceInOrder()
-	knownbug.Sometimes(t, "upgrade-changes-the-transmit-ring", symptom)
 }
 
-// The old process does not wait for its lanes' rings, and their receiver keeps the order by dropping.
+// A Laneway receiver would keep the order by dropping.
 func TestLanesLoseNothingToAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	busy, receiver := upgradeOnBusyRing(t, ours, 30)
 	busy.onceInOrder()
 	if n := receiver.drops("late"); n > 0 {
-		symptom = fmt.Errorf("%d datagrams were dropped as late", n)
+		t.Errorf("%d datagrams were dropped as late", n)
 	}
-	knownbug.Sometimes(t, "upgrade-on-rings-loses", symptom)
 }
 
 // upgradeOnBusyRing upgrades the sender of a flow, each time on another CPU.

@@ -146,7 +146,7 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
 	peers := len(state.Peers)
-	d.edge.ports.Drain()
+	state.SendSockets = d.edge.ports.BusySendSockets()
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
@@ -196,7 +196,11 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	defer holdCollector()()
 	warmHeap(room)
 	paused := mono.Now()
-	if err := old.TakeOver(d.Version, p.inherit); err != nil {
+	install := func(state *handover.State) error {
+		d.edge.ports.InheritSendSockets(state.SendSockets)
+		return p.inherit(state)
+	}
+	if err := old.TakeOver(d.Version, install); err != nil {
 		return nil, err
 	}
 	return func(running context.Context) {

@@ -65,6 +65,17 @@ type State struct {
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
 	Fragmented []Fragmented
+	// SendSockets are those whose datagrams have yet to leave the host. Their descriptors go with the message, in this order.
+	SendSockets []SendSocket
+}
+
+// SendSocket is a socket that only sends. Row and Fragmenting are its place in package udp's table.
+type SendSocket struct {
+	FD               int
+	Row, Fragmenting int
+	IPv6             bool
+	// Link is the interface that it is bound to, or 0, and CPU the one that chose its transmit ring.
+	Link, CPU int
 }
 
 // Fragmented is a datagram whose first fragment has been read from a queue of the device. Only that one has the ports.

@@ -3,7 +3,6 @@ package udp
 import (
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -22,13 +21,6 @@ const (
 	renewAnyway  = 900 * time.Millisecond
 	// msgProbe, with MSG_CONFIRM, makes a send look up its route and go no further.
 	msgProbe = 0x10
-)
-
-// A drain lasts at most maxDrain, and ends once nothing has left for drainPatience, as when a neighbour does not answer ARP.
-const (
-	maxDrain      = 100 * time.Millisecond
-	drainPatience = 10 * time.Millisecond
-	drainPoll     = 200 * time.Microsecond
 )
 
 var kernelReselects = sync.OnceValue(func() bool {
@@ -80,42 +72,6 @@ func (o *sendSocket) empty() bool { return unsent(o.fd) == 0 }
 func unsent(fd int) int {
 	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 	return queued
-}
-
-// unguarded returns the send sockets that hold datagrams whose receiver may not keep them in order. Only lanes, which do, forbid fragments.
-func (o *sendSockets) unguarded() (fds []int) {
-	for row := range o.table {
-		for family := range o.table[row] {
-			for _, how := range []fragmenting{byPathMTU, byRouters} {
-				for out := o.table[row][family][how].Load(); out != nil; out = out.next {
-					if !out.empty() {
-						fds = append(fds, out.fd)
-					}
-				}
-			}
-		}
-	}
-	return fds
-}
-
-// Drain waits for what has been sent to Nebula to leave the host, since another process's send sockets may choose other rings.
-// The threads that send must have stopped.
-func (p *Ports) Drain() {
-	busy, began := p.sendSockets.unguarded(), mono.Now()
-	for last, moved := 0, began; ; time.Sleep(drainPoll) {
-		now, left := mono.Now(), 0
-		busy = slices.DeleteFunc(busy, func(fd int) bool {
-			queued := unsent(fd)
-			left += queued
-			return queued == 0
-		})
-		if left != last {
-			last, moved = left, now
-		}
-		if left == 0 || now.Sub(moved) >= drainPatience || now.Sub(began) >= maxDrain {
-			return
-		}
-	}
 }
 
 func currentCPU() int {

@@ -85,10 +85,21 @@ type sendSockets struct {
 // sendSocket returns the one socket that sends on r, whose family the ports must have.
 func (p *Ports) sendSocket(r *Route) *sendSocket {
 	if r.Slot == 0 {
-		return p.sendSocketIn(int(maphash.Comparable(p.sendSockets.seed, r.To)%listenSendSockets), r)
+		return p.sendSocketIn(listenRow(r.To), r)
 	}
 	return p.sendSocketIn(listenSendSockets+r.Slot-1, r)
 }
+
+// listenRow is the same in every process, so that a successor finds the socket that a destination had.
+func listenRow(to netip.AddrPort) int {
+	sum := int(to.Port())
+	for _, b := range to.Addr().As16() {
+		sum += int(b ^ b>>4)
+	}
+	return sum % listenSendSockets
+}
+
+func slotOf(row int) int { return max(0, row-listenSendSockets+1) }
 
 // openSendSockets opens them ahead of use, so that the number of descriptors does not depend on the traffic.
 func (p *Ports) openSendSockets() {
@@ -99,7 +110,7 @@ func (p *Ports) openSendSockets() {
 	for row := range p.sendSockets.table {
 		for _, to := range []netip.Addr{anchor4, netip.IPv6Loopback()} {
 			if p.reaches(to) {
-				r := Route{Slot: max(0, row-listenSendSockets+1), To: netip.AddrPortFrom(to, discardPort)}
+				r := Route{Slot: slotOf(row), To: netip.AddrPortFrom(to, discardPort)}
 				p.sendSocketIn(row, &r)
 				r.DontFragment = true
 				p.sendSocketIn(row, &r)

@@ -3,7 +3,6 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +14,7 @@ import (
 type Predecessor struct {
 	handover.Setup
 
-	line   *os.File
+	line   *line
 	stream *handover.Stream
 }
 
@@ -25,8 +24,10 @@ func Join() (*Predecessor, error) {
 	if kind, err := unix.GetsockoptInt(lineFD, unix.SOL_SOCKET, unix.SO_DOMAIN); err != nil || kind != unix.AF_UNIX {
 		return p, errors.New("no daemon is handing over to this process: start it without -handover")
 	}
-	unix.CloseOnExec(lineFD)
-	p.line = os.NewFile(lineFD, "predecessor")
+	var err error
+	if p.line, err = newLine(lineFD); err != nil {
+		return p, err
+	}
 	p.stream = handover.NewStream(p.line)
 	m, err := p.stream.Expect(handover.StepSetup)
 	if err != nil {
@@ -48,6 +49,11 @@ func (p *Predecessor) TakeOver(release string, install func(*handover.State) err
 	m, err := p.answer(handover.Message{Step: handover.StepReady, Release: release})
 	if err != nil {
 		return err
+	}
+	// The last descriptors are missing if there was no room for them.
+	m.State.SendSockets = m.State.SendSockets[:min(len(m.State.SendSockets), len(p.line.incoming))]
+	for i := range m.State.SendSockets {
+		m.State.SendSockets[i].FD = p.line.incoming[i]
 	}
 	if err := install(m.State); err != nil {
 		return err

@@ -44,7 +44,7 @@ type Successor struct {
 	Process *os.Process
 
 	pidFD  int
-	line   *os.File
+	line   *line
 	stream *handover.Stream
 }
 
@@ -54,7 +54,10 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 	if err != nil {
 		return nil, err
 	}
-	s := &Successor{line: os.NewFile(uintptr(ends[0]), "successor")}
+	s := new(Successor)
+	if s.line, err = newLine(ends[0]); err != nil {
+		return nil, errors.Join(err, unix.Close(ends[1]))
+	}
 	s.stream = handover.NewStream(s.line)
 	files := []uintptr{0, 1, 2, lineFD: uintptr(ends[1])}
 	pass := func(fds ...int) (theirs []int) {
@@ -96,6 +99,9 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 // error the successor is dead, and state is empty if it may have used them.
 func (s *Successor) Transfer(state *handover.State) error {
 	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
+	for _, socket := range state.SendSockets {
+		s.line.outgoing = append(s.line.outgoing, socket.FD)
+	}
 	if _, err := s.ask(handover.Message{Step: handover.StepState, State: state}, limit); err != nil {
 		return err
 	}

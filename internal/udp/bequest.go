@@ -1,0 +1,70 @@
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/handover"
+)
+
+// The kernel chooses a transmit ring, and a queue of fq or fq_codel, for each socket. So a successor goes on
+// with those that still have datagrams in the host, or its own would pass them.
+
+// BusySendSockets returns those. The threads that send must have stopped.
+func (p *Ports) BusySendSockets() (busy []handover.SendSocket) {
+	for row := range p.sendSockets.table {
+		for family := range p.sendSockets.table[row] {
+			for how := range fragmentings {
+				for out := p.sendSockets.table[row][family][how].Load(); out != nil; out = out.next {
+					if !out.empty() {
+						busy = append(busy, handover.SendSocket{
+							FD: out.fd, Row: row, IPv6: out.ipv6, Fragmenting: int(how), Link: int(out.link.Load()), CPU: int(out.cpu.Load()),
+						})
+					}
+				}
+			}
+		}
+	}
+	return busy
+}
+
+// InheritSendSockets puts another process's in place of our own, before anything is sent. It closes the descriptors.
+func (p *Ports) InheritSendSockets(busy []handover.SendSocket) {
+	for _, s := range busy {
+		if err := errors.Join(p.inheritSendSocket(s), unix.Close(s.FD)); err != nil {
+			p.warnOnce(&p.warnedSendSocket, "Cannot take over a sending socket, so what it has queued may be passed", err)
+		}
+	}
+}
+
+func (p *Ports) inheritSendSocket(s handover.SendSocket) error {
+	o, how := &p.sendSockets, fragmenting(s.Fragmenting)
+	if s.Row < 0 || s.Row >= len(o.table) || how < 0 || how >= fragmentings {
+		return fmt.Errorf("there is no row %d of kind %d", s.Row, how)
+	}
+	to, family := anchor4, 0
+	if s.IPv6 {
+		to, family = netip.IPv6Loopback(), 1
+	}
+	r := Route{Slot: slotOf(s.Row), To: netip.AddrPortFrom(to, discardPort), Local: to, Link: s.Link}
+	out, err := p.addSendSocket(&o.table[s.Row][family][how], &r, how)
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	// The config may have changed. Even setting a mark of 0 needs a privilege.
+	if mark, _ := unix.GetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_MARK); uint32(mark) != o.mark {
+		if err := unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_MARK, int(o.mark)); err != nil {
+			return err
+		}
+	}
+	_ = setBuffer(s.FD, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, o.writeBuffer) // SetBuffers has reported any refusal
+	_, err = unix.Getpeername(s.FD)
+	out.connected = err == nil
+	out.cpu.Store(int32(s.CPU))
+	return unix.Dup3(s.FD, out.fd, unix.O_CLOEXEC)
+}

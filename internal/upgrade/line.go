@@ -1,0 +1,56 @@
+package upgrade
+
+import (
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRights is SCM_MAX_FD, the most descriptors that one write can carry.
+const maxRights = 253
+
+// line is the stream between the two processes, which can carry descriptors too. The kernel closes those that an earlier release does not ask for.
+type line struct {
+	*net.UnixConn
+	// outgoing go with the next write, and incoming have come with all reads so far.
+	outgoing, incoming []int
+}
+
+// newLine takes over fd, which must be a Unix socket.
+func newLine(fd int) (*line, error) {
+	file := os.NewFile(uintptr(fd), "handover")
+	defer file.Close()
+	conn, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return &line{UnixConn: conn.(*net.UnixConn)}, nil
+}
+
+// Write goes on without the descriptors if the kernel refuses them.
+func (l *line) Write(b []byte) (int, error) {
+	sent := 0
+	if len(l.outgoing) > 0 {
+		if n, _, err := l.WriteMsgUnix(b, unix.UnixRights(l.outgoing[:min(len(l.outgoing), maxRights)]...), nil); err == nil {
+			sent = n
+		}
+		l.outgoing = nil
+	}
+	n, err := l.UnixConn.Write(b[sent:])
+	return sent + n, err
+}
+
+func (l *line) Read(b []byte) (int, error) {
+	control := make([]byte, unix.CmsgSpace(4*maxRights))
+	n, size, _, _, err := l.ReadMsgUnix(b, control)
+	if err != nil {
+		return 0, err
+	}
+	messages, _ := unix.ParseSocketControlMessage(control[:size]) // the kernel wrote them
+	for i := range messages {
+		fds, _ := unix.ParseUnixRights(&messages[i])
+		l.incoming = append(l.incoming, fds...)
+	}
+	return n, nil
+}
