@@ -56,7 +56,7 @@ func TestNebulaThatGoesBackToItsOldTunnelIsNotMuted(t *testing.T) {
 	}
 }
 
-// Nebula sends on the tunnel that it has answered, whose keys the successor lacks.
+// Nebula sends on the tunnel that it has answered, so the successor must be able to read that answer.
 func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
 	t.Parallel()
 	_, a, nebula := newPair(t, lab.Options{Paths: 1, Path: lab.Path{Delay: 250 * time.Millisecond}}, ours, binaries.Latest)
@@ -69,9 +69,7 @@ func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
 	}
 	a.upgrade()
 	time.Sleep(2 * time.Second)
-	var symptom error
 	if lost := running.finish().stallsAtMost(failoverLimit).udp.Lost; lost > 0 {
-		symptom = fmt.Errorf("%d datagrams were lost", lost)
+		t.Errorf("%d datagrams were lost", lost)
 	}
-	knownbug.Sometimes(t, "upgrade-forgets-a-handshake", symptom)
 }

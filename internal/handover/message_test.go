@@ -19,7 +19,7 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Conn{}, "Closed"),
-	cmpopts.IgnoreFields(Peer{}, "Called", "Seen", "Hints"),
+	cmpopts.IgnoreFields(Peer{}, "Called", "Call", "Seen", "Hints"),
 	cmpopts.IgnoreFields(Window{}, "Classes", "Unused"),
 	cmpopts.IgnoreFields(Relay{}, "Newest", "Awaited", "Holding", "Held"),
 	cmpopts.IgnoreFields(Setup{}, "Routes"),

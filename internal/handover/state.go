@@ -128,6 +128,28 @@ type Peer struct {
 	Hints []Hint
 	// Called says that a handshake of ours to it was out.
 	Called bool
+	// Call is that handshake, or one that is no longer needed, if the peer runs Nebula, which sends on a tunnel as soon as it has answered.
+	Call *Call
+}
+
+// Call is a handshake of ours that may yet be answered.
+type Call struct {
+	Attempt Attempt
+	// Version is the certificate's, or 0 for the default.
+	Version uint8
+	// Silence and LostTunnel say that it is wanted only for as long as the peer seems silent, or to have lost the tunnel.
+	Silence, LostTunnel bool
+	// Early has the datagrams that have come ahead of the reply.
+	Early []Early
+}
+
+// Attempt is a message 1, and the private half of its ephemeral key.
+type Attempt struct{ Message, Ephemeral []byte }
+
+// Early is a datagram that is still sealed.
+type Early struct {
+	Data []byte
+	From Path
 }
 
 // Hint is what one source, a lighthouse or the host itself, last said of an overlay address.

@@ -70,14 +70,18 @@ type Attempt struct {
 	marked  bool
 }
 
-// Start begins a base handshake.
-func (h *Host) Start(p StartParams, rand io.Reader) (*Attempt, error) {
-	own := h.credential(p.Version)
-	a := &Attempt{local: own, marked: !p.Unmarked, opening: opening{
+func (h *Host) newOpening() opening {
+	return opening{
 		keys:   keyring{curve: h.curve, static: h.static},
 		cipher: h.cipher,
 		config: noise.Config{Pattern: noise.HandshakeIX, Initiator: true},
-	}}
+	}
+}
+
+// Start begins a base handshake.
+func (h *Host) Start(p StartParams, rand io.Reader) (*Attempt, error) {
+	own := h.credential(p.Version)
+	a := &Attempt{local: own, marked: !p.Unmarked, opening: h.newOpening()}
 	for a.Index == 0 {
 		ephemeral, err := h.curve.generate(rand)
 		if err != nil {

@@ -176,11 +176,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	if d.self.id.IsOwn(addr) || d.plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), maxDials) {
 		return nil
 	}
-	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), pool: d.pool}
-	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
-	dl.byRelay = d.relayed(addr) || d.failures.triedRelays(addr)
-	d.byAddr[addr] = dl
-	d.out.count.Initiated++
+	dl := d.add(addr, why, version, now)
 	if kept != nil {
 		dl.crowded, dl.resumed = last.crowded, last.queued
 		d.expect(dl, kept, last.host)
@@ -193,6 +189,15 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 			d.out.test(t, now)
 		}
 	}
+	return dl
+}
+
+func (d *dialer) add(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
+	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), pool: d.pool}
+	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
+	dl.byRelay = d.relayed(addr) || d.failures.triedRelays(addr)
+	d.byAddr[addr] = dl
+	d.out.count.Initiated++
 	return dl
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"laneway/internal/firewall"
 	"laneway/internal/handover"
+	"laneway/internal/handshake"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -46,8 +47,13 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	for _, addr := range addrs {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
-		if dl := m.dialer.byAddr[addr]; dl != nil {
-			saved.Called = dl.attempt != nil && !dl.lingering
+		if dl := m.dialer.byAddr[addr]; dl != nil && dl.attempt != nil {
+			if saved.Called = !dl.lingering; p.primary != nil && !p.primary.Laneway() {
+				saved.Call = &handover.Call{
+					Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: m.plane.Early(dl.attempt.Index),
+					Silence: dl.purpose == forSilence, LostTunnel: dl.purpose == forLostTunnel,
+				}
+			}
 		}
 		if t := p.primary; t != nil {
 			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
@@ -108,6 +114,8 @@ type inherited struct {
 	*tunnel
 	saved *handover.Tunnel
 	of    *handover.Peer
+	// call is the handshake that was out, if any, beside a peer's first tunnel.
+	call *handshake.Attempt
 }
 
 // Expect checks the signatures of certificates that Inherit is likely to meet.
@@ -147,6 +155,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 		if len(h.tunnels) > before {
 			h.tunnels[before].InheritOrder(&p.Order, now)
+			h.tunnels[before].call = h.expectReply(p.Call)
 		}
 	}
 	for _, t := range h.tunnels {
@@ -160,6 +169,43 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 	h.relays.forwardAll()
 	h.plane.InheritWaiting(state.Waiting, now)
 	return nil
+}
+
+// expectReply has the plane keep the data of a handshake that was out, as that may be read before Resume. It returns nil if there is none to go on with.
+func (h *Successor) expectReply(saved *handover.Call) *handshake.Attempt {
+	if saved == nil {
+		return nil
+	}
+	attempt, err := h.self.host.Inherit(saved.Attempt)
+	if err != nil {
+		return nil
+	}
+	h.plane.InheritEarly(attempt.Index, saved.Early, len(h.self.ports))
+	return attempt
+}
+
+// inherit goes on with another process's dial. That may have read the reply, so message 1 is repeated if it is still wanted.
+func (d *dialer) inherit(t inherited, now mono.Time) {
+	if d.byAddr[t.peer.addr] != nil || t.stage == gone {
+		d.plane.Unexpect(t.call.Index)
+		return
+	}
+	why, saved := forRenewal, t.of.Call
+	if saved.Silence {
+		why = forSilence
+	} else if saved.LostTunnel {
+		why = forLostTunnel
+	}
+	dl := d.add(t.peer.addr, why, cert.Version(saved.Version), now)
+	dl.sent = now
+	if d.expect(dl, t.call, d.self.host); !t.of.Called {
+		d.linger(dl, now)
+		return
+	}
+	if why != forRenewal { // so that an answer on the old tunnel calls it off
+		d.lifecycle.verify(t.tunnel, unheard, now)
+	}
+	d.try(dl, now)
 }
 
 // HoldsUntrusted reports whether some certificate no longer passes. Resume must then come before any data moves.
@@ -190,7 +236,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		h.relays.lapsed = append(h.relays.lapsed, t)
 	}
 	h.table.insert(t)
-	h.tunnels = append(h.tunnels, inherited{t, saved, of})
+	h.tunnels = append(h.tunnels, inherited{tunnel: t, saved: saved, of: of})
 	for _, r := range saved.Relays {
 		e := h.relays.add(t, r.Far, r.Middle, wire.Index(r.LocalIndex), now)
 		if e == nil {
@@ -253,9 +299,11 @@ func (h *Successor) Resume(now mono.Time) {
 			h.relays.finishMove(t.tunnel, now)
 		}
 	}
-	// A renewal, or a call by a relay, may have been under way. Nebula then sends on the tunnel that it answered, whose keys are lost.
+	// A renewal, or a call by a relay, may have been under way. Nebula then sends on the tunnel that it answered, whose keys an earlier release does not hand over.
 	for _, t := range h.tunnels {
 		switch {
+		case t.call != nil:
+			h.dialer.inherit(t, now)
 		case !t.primary() || t.Laneway():
 		case h.liveness.superseded(t.tunnel):
 			h.liveness.renew(t.tunnel, now)

@@ -385,3 +385,23 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
 }
+
+// Early returns the data that has come for an index that is expected.
+func (p *Plane) Early(index wire.Index) (saved []handover.Early) {
+	for _, d := range p.early.kept {
+		if d.index == index {
+			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save()})
+		}
+	}
+	return saved
+}
+
+// InheritEarly is Expect, with what Early returned in another process.
+func (p *Plane) InheritEarly(index wire.Index, saved []handover.Early, ports int) {
+	p.Expect(index)
+	for _, d := range saved {
+		if from, ok := p.inheritPath(d.From, ports); ok {
+			p.keepEarly(index, d.Data, &from)
+		}
+	}
+}

@@ -27,16 +27,35 @@ func TestRelayedTunnelIsRenewedByTheRelayThatCarriesIt(t *testing.T) {
 
 func TestUpgradeDuringARenewalCallsARelayedNebulaAgain(t *testing.T) {
 	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
-		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, ours, nebula) }
-		s.meet(nebula, ours, promise)
-		s.Net.SetAll(sim.Link{Delay: 5 * ms})
-		before := nebula.Stats().Counters.Answered
-		ours.Reissue(func(*pkitest.Host) {})
-		ours.Reload()
-		_, called := s.Until(10*second, ms, func() bool { return nebula.Stats().Counters.Answered > before })
-		s.want(called, "no renewal began")
+		s.untilRenewalIsAnswered(ours, nebula)
+		before, saved := nebula.Stats().Counters.Answered, ours.Save()
+		for i := range saved.Peers {
+			saved.Peers[i].Call = nil // as from an earlier release
+		}
+		s.check(ours.Inherit(saved, 5*ms))
+		s.run(second)
+		s.want(nebula.Stats().Counters.Answered == before+1, "the handshake that the upgrade lost was not made again")
+	})
+}
+
+func TestUpgradeDuringARenewalFinishesItsHandshake(t *testing.T) {
+	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
+		s.untilRenewalIsAnswered(ours, nebula)
+		before, old := nebula.Stats().Counters.Answered, ours.Peer(nebula).LocalIndex
 		s.upgrade(ours)
 		s.run(second)
-		s.want(nebula.Stats().Counters.Answered == before+2, "the handshake that the upgrade lost was not made again")
+		s.want(ours.Peer(nebula).LocalIndex != old, "the tunnel was not replaced")
+		s.want(nebula.Stats().Counters.Answered == before, "another handshake was made")
 	})
+}
+
+func (s scene) untilRenewalIsAnswered(ours, nebula *sim.Host) {
+	s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, ours, nebula) }
+	s.meet(nebula, ours, promise)
+	s.Net.SetAll(sim.Link{Delay: 5 * ms})
+	before := nebula.Stats().Counters.Answered
+	ours.Reissue(func(*pkitest.Host) {})
+	ours.Reload()
+	_, called := s.Until(10*second, ms, func() bool { return nebula.Stats().Counters.Answered > before })
+	s.want(called, "no renewal began")
 }
