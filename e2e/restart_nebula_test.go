@@ -51,7 +51,7 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 	return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap.Length)
 }
 
-// The end of its stream looks like a return to a lost tunnel, and 1.6.1 drops its tunnel as soon as it answers our call.
+// After a crash, the end of its stream would look like a return to a lost tunnel, and 1.6.1 drops its tunnel as soon as it answers our call.
 func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart(t *testing.T) {
 	t.Parallel()
 	l, n := newFleet(t, lab.Options{}, roomyIfNebula(t, "1.6.1"), software(t, ours))
@@ -62,5 +62,5 @@ func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart(t *testing.T) {
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)
 	startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp).finish()
 	time.Sleep(2 * time.Second)
-	knownbug.Sometimes(t, "wrong-guess-loses-to-nebula-1-6", lossOf(running))
+	check(t, lossOf(running))
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,7 @@ import (
 	"time"
 )
 
-func listen(t *testing.T, dir, name string) net.Listener {
+func listen(t *testing.T, dir, name string) *Listener {
 	t.Helper()
 	l, err := ListenDefault([]string{dir}, name)
 	if err != nil {
@@ -21,8 +20,8 @@ func listen(t *testing.T, dir, name string) net.Listener {
 	return l
 }
 
-func abandon(l net.Listener) {
-	l.(*net.UnixListener).SetUnlinkOnClose(false)
+func abandon(l *Listener) {
+	l.SetUnlinkOnClose(false)
 	l.Close()
 }
 
@@ -63,7 +62,9 @@ func TestStaleSocketIsReplacedAndNeverFound(t *testing.T) {
 	if _, err := Find([]string{dir}); !errors.Is(err, ErrNotRunning) {
 		t.Errorf("Find among stale sockets: %v", err)
 	}
-	listen(t, dir, "a")
+	if !listen(t, dir, "a").Replaced || listen(t, t.TempDir(), "a").Replaced {
+		t.Error("Replaced does not tell a stale socket from none")
+	}
 	if path, err := Find([]string{dir, dir}); path != filepath.Join(dir, "a.sock") {
 		t.Errorf("Find: %q, %v", path, err)
 	}

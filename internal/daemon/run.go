@@ -82,6 +82,9 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if _, stored := upgrade.StoredQueue(); stored || d.socket.replaced {
+		p.mesh.FollowCrash()
+	}
 	began := func(context.Context) { d.announce(current); d.notify("READY=1") }
 	if old != nil {
 		if began, err = d.takeOver(old, p, current); err != nil {

@@ -24,30 +24,31 @@ type controlSocket struct {
 	path string
 	// shared says that another process has the socket too, and so it must not be removed.
 	shared bool
+	// replaced is as in api.Listener.
+	replaced bool
 	// server is the latest, and draining counts the earlier ones that still have a request.
 	server   *http.Server
 	draining sync.WaitGroup
 }
 
 func openControlSocket(c config.Control, id *pki.Identity) (*controlSocket, error) {
-	listen := func() (net.Listener, error) { return api.Listen(c.Socket) }
+	listen := func() (*api.Listener, error) { return api.Listen(c.Socket) }
 	if c.Socket == "" {
-		listen = func() (net.Listener, error) { return api.ListenDefault(api.Dirs(), id.Name()) }
+		listen = func() (*api.Listener, error) { return api.ListenDefault(api.Dirs(), id.Name()) }
 	}
 	l, err := listen()
 	if err != nil {
 		return nil, err
 	}
 	defer l.Close()
-	listener := l.(*net.UnixListener)
-	raw, _ := listener.SyscallConn() // it is open
+	raw, _ := l.SyscallConn() // it is open
 	var fd int
 	_ = raw.Control(func(own uintptr) { fd, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {
 		return nil, err
 	}
-	listener.SetUnlinkOnClose(false)
-	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: l.Addr().String()}, nil
+	l.SetUnlinkOnClose(false)
+	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: l.Addr().String(), replaced: l.Replaced}, nil
 }
 
 func inheritControlSocket(fd int) (*controlSocket, error) {

@@ -39,7 +39,11 @@ type recvErrors struct {
 	started mono.Time
 	budget  *rate.Limiter
 	told    map[wire.Index]bool
+	crashed bool
 }
+
+// FollowCrash says that the last daemon is known to have ended without closing its tunnels.
+func (m *Mesh) FollowCrash() { m.recvErrors.crashed = true }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
@@ -103,13 +107,15 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 
 // proved takes a tunnel on which a Nebula peer has answered a test. It answers those even after it has gone back to a
 // tunnel that our restart lost, which the host with the lower address does at its next check. If that one's path
-// is dead, the only sign is that its data has ceased while ours goes on. A wrong guess costs one handshake,
-// and a round trip of data with 1.6.1.
+// is dead, the only sign is that its data has ceased while ours goes on. A wrong guess costs one handshake.
 func (r *recvErrors) proved(t *tunnel, now mono.Time) {
 	if now.Sub(r.started) >= youthTime || t.created < r.started || r.liveness.lifecycle.leads(t) {
 		return
 	}
 	if t.relayed() || len(t.relays.byFar) > 0 { // whose renewal can lose packets
+		return
+	}
+	if t.mayBeOldNebula() && !r.crashed { // 1.6.1 drops its tunnel as it answers, and a round trip of our data with it
 		return
 	}
 	act, checked := t.Activity(), r.started.Add(r.self.cfg.Timers.ConnectionAlive+compat.CheckLateness)

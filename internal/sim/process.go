@@ -96,6 +96,9 @@ func startProcess(h *Host) (*process, error) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
 		},
 	}, p.Now())
+	if err == nil {
+		p.mesh.FollowCrash() // which has it guess the most
+	}
 	return p, err
 }
 
