@@ -139,14 +139,14 @@ func lossOf(l *load) error {
 
 func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	t.Parallel()
-	for bug, c := range map[string]struct {
+	for name, c := range map[string]struct {
 		delay      time.Duration
 		readBuffer int
 	}{
-		"held-frames-swamp-a-nebula-relay": {50 * time.Millisecond, 104 << 10}, // 0.7 MB are held, and the socket has Linux's usual size
-		"relay-hold-overflows":             {100 * time.Millisecond, 4 << 20},  // 1.5 MB would be held
+		"small socket": {50 * time.Millisecond, 104 << 10}, // 0.7 MB are held, and the socket has Linux's usual size
+		"long hold":    {100 * time.Millisecond, 4 << 20},  // 1.5 MB are held
 	} {
-		t.Run(bug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, lab.Options{})
 			s.addLighthouse(ours, lab.DaemonOptions{})
@@ -159,7 +159,7 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 			running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}})
 			renew(a, relay, a)
 			time.Sleep(1500 * time.Millisecond)
-			knownbug.Sometimes(t, bug, lossOf(running))
+			check(t, lossOf(running))
 		})
 	}
 }

@@ -237,7 +237,7 @@ type Relay struct {
 	Newest uint64
 	// Awaited says that a Nebula relay has yet to grant the entry, whatever RemoteIndex is.
 	Awaited bool
-	// Holding says that the entry's datagrams are kept back, and Held has them.
+	// Holding says that the entry's datagrams are kept back. Held has them, or those that have yet to leave after a hold.
 	Holding bool
 	Held    [][]byte
 }

@@ -245,8 +245,8 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		if e.relay.Inherit(r.Newest); r.RemoteIndex != 0 && !r.Awaited {
 			e.granted = t.created
 		}
-		if r.Holding {
-			e.relay.InheritHold(r.Held, now)
+		if r.Holding || len(r.Held) > 0 {
+			e.relay.InheritHold(r.Held, r.Holding, now)
 		}
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm

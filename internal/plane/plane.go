@@ -100,13 +100,14 @@ type Plane struct {
 	added    uint64 // counts tunnels
 	spread   uint32 // counts lane indexes, to share them over the receivers
 
-	own     ownSender
-	timers  holdTimers
-	pacers  pacers
-	early   early
-	strays  []instant // when EventUnknownIndex was last raised, by index
-	drops   [NumDrops]atomic.Uint64
-	retired traffic // of tunnels since removed
+	own      ownSender
+	timers   holdTimers
+	pacers   pacers
+	handoffs handoffs
+	early    early
+	strays   []instant // when EventUnknownIndex was last raised, by index
+	drops    [NumDrops]atomic.Uint64
+	retired  traffic // of tunnels since removed
 
 	mu        sync.Mutex
 	ingresses []*Ingress

@@ -47,6 +47,7 @@ func (p *Plane) RemoveRelay(r *Relay) {
 	p.relays.remove(r.name.Index, r)
 	r.SetRemote(0)
 	r.ForwardTo(nil)
+	r.discardHeld()
 	r.hop.relays = slices.DeleteFunc(r.hop.relays, func(o *Relay) bool { return o == r })
 }
 
@@ -112,7 +113,7 @@ func (p *Plane) deadEnd(d *datagram, now mono.Time) {
 
 // frame sends datagrams through r. A frame is authenticated, but not encrypted again.
 func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
-	if r = r.divert(datagrams, now); r != nil {
+	if r = w.divert(r, datagrams, now); r != nil {
 		w.frameNow(r, datagrams, now)
 	}
 }

@@ -3,33 +3,61 @@ package plane
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
+	"laneway/internal/turn"
 )
 
 const (
-	// maxHeldFrames bounds the bytes that one entry holds, and frameHold the time.
-	maxHeldFrames = 1 << 20
+	// maxHeldFrames bounds the shape.Cost of what all entries hold, beyond the sureFrames that each may always have. frameHold bounds the time.
+	maxHeldFrames = 64 << 20
+	sureFrames    = 512
 	frameHold     = time.Second
+	// After a hold, releaseFrames leave each releaseGap, and one more for each that joins them.
+	// A Nebula relay's socket may have room for fewer than 100.
+	releaseFrames = 8
+	releaseGap    = time.Millisecond
+	// releaseTime bounds the whole release, as the frames may be for a tunnel that the peer has lost, and the next waits behind them.
+	releaseTime = 500 * time.Millisecond
+	// lateGaps is how many of those a late alarm makes up for.
+	lateGaps = 2
 )
 
-// handoff is an entry's passing of its frames to the one that replaces it.
+// handoff is the frames that an entry keeps back, and its passing of them to the one that replaces it.
 type handoff struct {
-	mu    sync.Mutex // held while the frames are released, so that none passes them
-	until mono.Time
-	held  [][]byte
-	size  int
+	mu sync.Mutex // held while frames are released, so that none passes them
+	// until is when the hold runs out. If it is 0, held is on its way out, and more is due a releaseGap after released.
+	until, released mono.Time
+	held            [][]byte
+	perGap          int
+	listed          bool // in handoffs.releasing
 	// next takes the frames, once it is set.
 	next *Relay
+}
+
+// handoffs is what all of them share.
+type handoffs struct {
+	cost      atomic.Int64
+	releasing turn.Waitlist[*Relay]
+}
+
+// lockHandoff is for the control goroutine.
+func (r *Relay) lockHandoff() *handoff {
+	if r.handoff.Load() == nil {
+		r.handoff.Store(new(handoff))
+	}
+	h := r.handoff.Load()
+	h.mu.Lock()
+	return h
 }
 
 // Hold keeps back what is sent through r, while a Nebula relay would drop it.
 // A second Hold keeps what the first has.
 func (r *Relay) Hold(now mono.Time) {
-	r.handoff.CompareAndSwap(nil, new(handoff))
-	h := r.handoff.Load()
-	h.mu.Lock()
+	h := r.lockHandoff()
 	defer h.mu.Unlock()
 	h.until, h.next = now.Add(frameHold), nil
 }
@@ -37,23 +65,84 @@ func (r *Relay) Hold(now mono.Time) {
 // HandOff follows a Hold, and sends through next what r has held, and all that it is given from now on. Without a Hold it does nothing.
 // If next is r, it just ends the hold.
 func (r *Relay) HandOff(next *Relay, now mono.Time) {
-	h, own := r.handoff.Load(), &r.hop.plane.own
-	if h == nil {
+	if r.handoff.Load() == nil {
 		return
 	}
-	own.mu.Lock()
-	defer own.mu.Unlock()
-	h.mu.Lock()
+	h, p := r.lockHandoff(), r.hop.plane
 	defer h.mu.Unlock()
-	send := own.out.frame
-	if h.next = next; next == r {
-		send, h.next, h.until = own.out.frameNow, nil, 0
-		defer r.handoff.Store(nil)
+	to := h
+	switch {
+	case h.until == 0:
+		return
+	case next == r:
+		h.next, h.until = nil, 0
+	default:
+		to = next.lockHandoff()
+		defer to.mu.Unlock()
+		to.held, h.held, h.next = append(to.held, h.held...), nil, next
 	}
-	for _, d := range h.held {
-		send(next, [][]byte{d}, now)
+	if len(to.held) > 0 {
+		to.perGap = max(releaseFrames, len(to.held)/int(releaseTime/releaseGap))
+		p.handoffs.releasing.Add(next, &to.listed)
+		p.cfg.Alarm(now)
 	}
-	h.held, h.size = nil, 0
+}
+
+// releaseHeld sends the held frames that are due, and returns when more are.
+func (w *writer) releaseHeld(now mono.Time) mono.Time {
+	return w.plane.handoffs.releasing.Expire(func(r *Relay) mono.Time {
+		h := r.handoff.Load()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if gaps := int(min(now.Sub(h.released)/releaseGap, lateGaps)); gaps > 0 && h.until == 0 {
+			h.released = now
+			w.sendHeld(r, gaps*h.perGap, now)
+		}
+		if h.listed = h.until == 0 && len(h.held) > 0; !h.listed {
+			return mono.Never
+		}
+		return h.released.Add(releaseGap)
+	})
+}
+
+// sendHeld sends up to n of the frames of r, whose handoff is locked.
+func (w *writer) sendHeld(r *Relay, n int, now mono.Time) {
+	if frames := r.handoff.Load().take(w.plane, n); len(frames) > 0 {
+		w.frameNow(r, frames, now)
+		clear(frames)
+	}
+}
+
+func heldCost(datagram []byte) int64 { return int64(shape.Cost(1, len(datagram))) }
+
+func (h *handoff) keep(p *Plane, datagram []byte) {
+	p.handoffs.cost.Add(heldCost(datagram))
+	h.held = append(h.held, bytes.Clone(datagram))
+}
+
+// take removes up to n frames.
+func (h *handoff) take(p *Plane, n int) [][]byte {
+	taken := h.held[:min(n, len(h.held))]
+	for _, d := range taken {
+		p.handoffs.cost.Add(-heldCost(d))
+	}
+	if h.held = h.held[len(taken):]; len(h.held) == 0 {
+		h.held = nil
+	}
+	return taken
+}
+
+func (h *handoff) discard(p *Plane) { p.drop(DropNoRelay, len(h.take(p, len(h.held)))) }
+
+// discardHeld is for an entry that has ended.
+func (r *Relay) discardHeld() {
+	if r.handoff.Load() == nil {
+		return
+	}
+	h := r.lockHandoff()
+	defer h.mu.Unlock()
+	h.until = 0
+	h.discard(r.hop.plane)
 }
 
 // Held returns the datagrams that r keeps back, and whether it is in a hold.
@@ -64,16 +153,21 @@ func (r *Relay) Held(now mono.Time) (datagrams [][]byte, holding bool) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.next != nil || now >= h.until {
-		return nil, false
+	if holding = h.next == nil && now < h.until; holding || h.until == 0 {
+		return h.held, holding
 	}
-	return h.held, true
+	return nil, false
 }
 
-// InheritHold goes on with another process's hold.
-func (r *Relay) InheritHold(datagrams [][]byte, now mono.Time) {
+// InheritHold goes on with what Held returned in another process.
+func (r *Relay) InheritHold(datagrams [][]byte, holding bool, now mono.Time) {
 	r.Hold(now)
-	r.divert(datagrams, now)
+	for _, d := range datagrams {
+		r.handoff.Load().keep(r.hop.plane, d)
+	}
+	if !holding {
+		r.HandOff(r, now)
+	}
 }
 
 // HandedOff reports whether what is sent through r takes another entry.
@@ -88,8 +182,8 @@ func (r *Relay) HandedOff() bool {
 }
 
 // divert returns the entry that r's datagrams are to take, or nil if it has kept them.
-func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
-	h, p := r.handoff.Load(), r.hop.plane
+func (w *writer) divert(r *Relay, datagrams [][]byte, now mono.Time) *Relay {
+	h, p := r.handoff.Load(), w.plane
 	if h == nil {
 		return r
 	}
@@ -99,17 +193,24 @@ func (r *Relay) divert(datagrams [][]byte, now mono.Time) *Relay {
 	case h.next != nil && h.next.remote.Load() == 0: // it has been removed
 		return r
 	case h.next != nil:
-		return h.next.divert(datagrams, now)
+		return w.divert(h.next, datagrams, now)
+	case h.until == 0 && len(h.held) == 0:
+		return r
+	case h.until == 0:
+		for _, d := range datagrams {
+			h.keep(p, d)
+		}
+		w.sendHeld(r, len(datagrams), now)
+		return nil
 	case now >= h.until:
-		p.drop(DropNoRelay, len(h.held))
-		h.held, h.size = nil, 0
+		h.discard(p)
 		return r
 	}
 	for _, d := range datagrams {
-		if h.size += len(d); h.size > maxHeldFrames {
+		if len(h.held) >= sureFrames && p.handoffs.cost.Load() >= maxHeldFrames {
 			p.drop(DropNoRelay, 1)
 		} else {
-			h.held = append(h.held, bytes.Clone(d))
+			h.keep(p, d)
 		}
 	}
 	return nil

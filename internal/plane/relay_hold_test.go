@@ -17,3 +17,24 @@ func TestEntryTakesItsFramesBackWhenItsSuccessorIsRemoved(t *testing.T) {
 	flow.five()
 	flow.expectLost(0)
 }
+
+func TestHeldFramesLeaveInOrderAndAFewAtATime(t *testing.T) {
+	const held = 3000
+	w := newWorld(t)
+	s := newStar(w, false, 1)
+	flow, way := s.streams[0], s.ways[0]
+	for range held / burst {
+		way.Hold(w.now)
+		flow.sendPaced(burst)
+	}
+	way.HandOff(way, w.now)
+	for range 600 {
+		flow.send(2)
+		w.pass(ms)
+		if len(w.wire) > 40 {
+			t.Fatalf("%d frames left within a millisecond", len(w.wire))
+		}
+		w.flow()
+	}
+	flow.expectLost(0)
+}
