@@ -164,7 +164,7 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	}
 }
 
-// The renewal calls the peer's first address, and its request shuts the way that is named after the second.
+// The renewal calls the peer's first address, and a request for that would shut the way that is named after the second.
 func TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
 	s, nebula, a := dualStackPair(t, binaries.Latest)
@@ -178,7 +178,7 @@ func TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing(t *testing.T)
 	check(t, a.Reload())
 	awaitNewTunnel(a, nebula, old)
 	time.Sleep(time.Second)
-	knownbug.Sometimes(t, "renewal-toward-a-second-address", lossOf(running))
+	check(t, lossOf(running))
 }
 
 // The receiver calls the silent Nebula again, and the new tunnel's data is behind the reply in the relay's backlog.

@@ -64,7 +64,7 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 	if hop == nil {
 		return
 	}
-	if e := hop.relays.byFar[far]; e != nil && !e.middle && !hop.Laneway() {
+	if e := r.wayOn(hop, far); e != nil && !e.middle && !hop.Laneway() {
 		if e.reopen.Armed() || e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}
@@ -77,6 +77,7 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
 			r.ready(far, e.relay.Path(), now)
 			return
+		case e.far != far:
 		case len(via) > 0 && why == forSilence:
 			r.holdUntilOpen(e, now)
 			return
@@ -86,6 +87,17 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		}
 	}
 	r.requestOn(hop, far, now)
+}
+
+// wayOn returns hop's entry for far, or else the one that far's tunnel takes, which is named after another of its addresses.
+func (r *relays) wayOn(hop *tunnel, far netip.Addr) *relayEntry {
+	named := hop.relays.byFar[far]
+	if t := r.lifecycle.table.primaries[far]; named == nil && t != nil {
+		if e := r.entryOf(t.Path()); e != nil && e.hop == hop {
+			return e
+		}
+	}
+	return named
 }
 
 func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
