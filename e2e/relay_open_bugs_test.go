@@ -197,5 +197,5 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	back.finish()
-	knownbug.Sometimes(t, "paused-relay-renews-and-loses", lossOf(running))
+	check(t, lossOf(running))
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxEarly covers the moment that reading a handshake reply takes, at a Nebula sender's speed.
-	maxEarly          = 512
+	// maxEarly bounds the heldCost of what comes while a handshake reply is read. After a pause, that is a socket's whole backlog.
+	maxEarly = 32 << 20
+	// earlyBatch is how many are opened at once, which sizes buffers that are kept.
+	earlyBatch        = 512
 	maxNebulaDatagram = 9001
 )
 
@@ -25,6 +27,7 @@ type early struct {
 
 	mu   sync.Mutex
 	kept []earlyDatagram
+	cost int64
 	in   *Inbound
 }
 
@@ -64,8 +67,9 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
 	if p.sessions.get(index) != nil {
 		return false
 	}
-	if len(e.kept) == maxEarly {
+	for e.cost += heldCost(b); e.cost > maxEarly; {
 		p.drop(DropUnknownIndex, 1)
+		e.cost -= heldCost(e.kept[0].data)
 		e.kept[0] = earlyDatagram{}
 		e.kept = e.kept[1:]
 	}
@@ -81,7 +85,10 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.in.unlisted = t.base
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
-			e.in.Open(GSOBatch{Data: d.data}, d.from, now, now)
+			e.cost -= heldCost(d.data)
+			if e.in.Open(GSOBatch{Data: d.data}, d.from, now, now); len(e.in.opened) == earlyBatch {
+				e.in.Commit(now)
+			}
 		}
 		return d.index == t.base.local
 	})
@@ -99,6 +106,8 @@ func (e *early) sweep() {
 		if !d.swept {
 			d.swept = true
 			young = append(young, d)
+		} else {
+			e.cost -= heldCost(d.data)
 		}
 	}
 	e.in.plane.drop(DropUnknownIndex, len(e.kept)-len(young))

@@ -8,7 +8,8 @@ import (
 )
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
-	for sweeps, lost := range []int{0, 0, 5} {
+	const backlog = 5000
+	for sweeps, lost := range []int{0, 0, backlog} {
 		w := newWorld(t)
 		a, b := w.start(1), w.start(2)
 		forth, back := keys(1)
@@ -21,7 +22,7 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 		a.Expect(1)
 		b.SetPrimary(must(b.AddTunnel(atB, w.now)), w.now)
 		flow := newStream(b, a)
-		flow.sendPaced(5)
+		flow.sendPaced(backlog)
 		w.flow()
 		for range sweeps {
 			a.Sweep(w.now)
