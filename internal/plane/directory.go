@@ -19,6 +19,8 @@ const (
 
 	// wantedAgain is when EventWanted is repeated, in case its handshake ended without a word. The gap then grows with the wait.
 	wantedAgain = time.Second
+	// gatewayLead keeps a flow from starting on another gateway only because that answered first. It ends before TCP's first retry.
+	gatewayLead = 150 * time.Millisecond
 )
 
 // peer is what outlives any one of a host's tunnels.

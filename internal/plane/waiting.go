@@ -34,6 +34,14 @@ func (d *directory) open(addr netip.Addr, q *Ingress) *Tunnel {
 	return t
 }
 
+// overdue reports whether a gateway has been awaited for so long that the route's others should be called.
+func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	w := d.waiting[addr]
+	return w != nil && now.Sub(w.asked) >= gatewayLead
+}
+
 // sendWaiting sends what has waited for addr's new tunnel. A queue that has had its turn adds no more.
 func (p *Plane) sendWaiting(addr netip.Addr, now mono.Time) {
 	o := p.own.waited
