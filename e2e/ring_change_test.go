@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
@@ -14,30 +17,44 @@ import (
 // New send sockets would choose their transmit rings afresh, while the old ones still hold datagrams.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 30)
+	busy, _ := upgradeOnBusyRing(t, ours, binaries.Latest, 30)
 	busy.onceInOrder()
 }
 
 // A ring of this rate holds 200 ms, which is longer than an upgrade could wait.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 1)
+	busy, _ := upgradeOnBusyRing(t, ours, binaries.Latest, 1)
 	busy.onceInOrder()
 }
 
 // A Laneway receiver would keep the order by dropping.
 func TestLanesLoseNothingToAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, receiver := upgradeOnBusyRing(t, ours, 30)
+	busy, receiver := upgradeOnBusyRing(t, ours, ours, 30)
 	busy.onceInOrder()
 	if n := receiver.drops("late"); n > 0 {
 		t.Errorf("%d datagrams were dropped as late", n)
 	}
 }
 
+// That release hands over no send socket.
+func TestLanesLoseNothingToAnUpgradeFromAReleaseOnTransmitRings(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	busy, receiver := upgradeOnBusyRing(t, "b7a7fb0", ours, 30)
+	busy.onceInOrder()
+	if n := receiver.drops("late"); n > 0 {
+		symptom = fmt.Errorf("%d datagrams were dropped as late", n)
+	}
+	knownbug.Sometimes(t, "upgrade-on-rings-loses", symptom)
+}
+
 // upgradeOnBusyRing upgrades the sender of a flow, each time on another CPU.
-func upgradeOnBusyRing(t *testing.T, version string, mbit int) (busy *load, receiver node) {
-	_, nodes := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
+func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load, receiver node) {
+	link := filepath.Join(t.TempDir(), "laneway")
+	check(t, os.Symlink(built(t, from), link))
+	_, nodes := newFleet(t, lab.Options{}, lab.DaemonOptions{Binary: link}, roomyIfNebula(t, version))
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
 	a.reach(b, patience)
@@ -46,7 +63,7 @@ func upgradeOnBusyRing(t *testing.T, version string, mbit int) (busy *load, rece
 	for i, cpus := 0, netns.CPUs(); i < 4; i++ {
 		time.Sleep(400 * time.Millisecond)
 		shell(t, a.Host.Machine, fmt.Sprintf("taskset -apc %d %d", cpus[i%len(cpus)], a.Process().Pid()))
-		a.upgrade()
+		a.upgradeTo(ours)
 	}
 	return busy.finish(), b
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
@@ -36,9 +37,9 @@ func TestReloadThatClosesLanesLosesNothing(t *testing.T) {
 }
 
 // narrowFlows settles n flows on narrow paths, and returns a count of what they lose from then on.
-func (s scene) narrowFlows(a, b *sim.Host, n int, gap time.Duration) (lost func() int) {
+func (s scene) narrowFlows(a, b *sim.Host, n int, gap, delay time.Duration) (lost func() int) {
 	a.Config.Lanes = b.Config.Lanes
-	s.Net.SetAll(sim.Link{Delay: 40 * ms, Rate: 12e6, Queue: 30 * ms})
+	s.Net.SetAll(sim.Link{Delay: delay, Rate: 12e6, Queue: 30 * ms})
 	s.startAll()
 	var flows []*sim.Flow
 	for range n {
@@ -59,7 +60,7 @@ func (s scene) narrowFlows(a, b *sim.Host, n int, gap time.Duration) (lost func(
 // One path cannot carry the four flows, so they must not meet on the new tunnel's base.
 func TestRenewalKeepsFlowsOnLanes(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		lost := s.narrowFlows(a, b, 4, 2*ms)
+		lost := s.narrowFlows(a, b, 4, 2*ms, 40*ms)
 		s.renew(a, b)
 		s.run(3 * second)
 		s.want(lost() == 0, "%d datagrams were lost", lost())
@@ -81,7 +82,7 @@ func TestRenewalKeepsFlowsOnSeparatePaths(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withPair(t, false, func(s scene, a, b *sim.Host) {
-				lost := s.narrowFlows(a, b, c.flows, c.gap)
+				lost := s.narrowFlows(a, b, c.flows, c.gap, 40*ms)
 				if c.both {
 					b.Reissue(func(*pkitest.Host) {})
 					b.Reload()
@@ -99,4 +100,20 @@ func TestRenewalKeepsFlowsOnSeparatePaths(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The old lanes close before the new ones have opened.
+func TestRenewalKeepsFlowsOnLanesOfVeryLongPaths(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		lost := s.narrowFlows(a, b, 4, 2*ms, 300*ms)
+		s.renew(b, a)
+		before := lost()
+		s.run(4 * second)
+		var symptom error
+		if n := lost() - before; n > 0 {
+			symptom = fmt.Errorf("%d datagrams were lost after the renewal, and %d before it", n, before)
+		}
+		s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
+		knownbug.Sometimes(s, "renewal-crowds-flows-onto-the-base", symptom)
+	})
 }
