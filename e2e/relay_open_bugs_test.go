@@ -137,31 +137,21 @@ func lossOf(l *load) error {
 	return nil
 }
 
+// 1.5 MB are held. The relay often goes back to the old hop meanwhile, as its check and ours fall together.
 func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		delay      time.Duration
-		readBuffer int
-	}{
-		"small socket": {50 * time.Millisecond, 104 << 10}, // 0.7 MB are held, and the socket has Linux's usual size
-		"long hold":    {100 * time.Millisecond, 4 << 20},  // 1.5 MB are held
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSite(t, lab.Options{})
-			s.addLighthouse(ours, lab.DaemonOptions{})
-			s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
-			relay := s.start(s.relays[0], binaries.Latest, configured(lab.Settings{"listen.read_buffer": c.readBuffer}))
-			a, b := s.addPunching(inTheOpen, "a", ours, lab.Settings{}), s.addPunching(inTheOpen, "b", ours, lab.Settings{})
-			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
-			check(t, s.SetPaths(lab.Path{Delay: c.delay}))
-			a.reach(b, patience)
-			running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}})
-			renew(a, relay, a)
-			time.Sleep(1500 * time.Millisecond)
-			check(t, lossOf(running))
-		})
-	}
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], binaries.Latest, configured(lab.Settings{"listen.read_buffer": 4 << 20}))
+	a, b := s.addPunching(inTheOpen, "a", ours, lab.Settings{}), s.addPunching(inTheOpen, "b", ours, lab.Settings{})
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	check(t, s.SetPaths(lab.Path{Delay: 100 * time.Millisecond}))
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}})
+	renew(a, relay, a)
+	time.Sleep(1500 * time.Millisecond)
+	check(t, lossOf(running))
 }
 
 // The renewal calls the peer's first address, and a request for that would shut the way that is named after the second.

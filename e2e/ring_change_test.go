@@ -57,6 +57,10 @@ func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load
 	_, nodes := newFleet(t, lab.Options{}, lab.DaemonOptions{Binary: link}, roomyIfNebula(t, version))
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
+	if from != ours { // which can miss the card's route
+		a.Kill()
+		check(t, a.Start())
+	}
 	a.reach(b, patience)
 	// The flow is a quarter faster than a ring.
 	busy = startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})

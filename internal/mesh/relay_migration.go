@@ -85,6 +85,9 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 		if e.middle {
 			r.replay(e, now)
 		} else if len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
+			if old := e.predecessor(); old != nil && !e.hop.Laneway() {
+				old.relay.Hold(now)
+			}
 			r.requestOn(e.hop, e.far, now)
 		}
 	})
@@ -115,6 +118,10 @@ func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
 // open puts an entry at an end of a pair to use.
 func (r *relays) open(e *relayEntry, now mono.Time) {
 	e.granted = now
+	// A Nebula that has gone back to the replaced hop answers there, with the old entry.
+	if next := e.successor(); next != nil && next.shutByUs() {
+		e.relay.HandOff(e.relay, now)
+	}
 	r.moveTunnelsTo(e, now)
 	r.ready(e.far, e.relay.Path(), now)
 }

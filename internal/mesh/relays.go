@@ -65,6 +65,10 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		return
 	}
 	if e := r.wayOn(hop, far); e != nil && !e.middle && !hop.Laneway() {
+		if old := e.predecessor(); e.shutByUs() && old != nil && old.granted > hop.created { // the relay has gone back to that hop
+			r.ready(far, old.relay.Path(), now)
+			return
+		}
 		if e.reopen.Armed() || e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}

@@ -18,7 +18,7 @@ const (
 	frameHold     = time.Second
 	// After a hold, releaseFrames leave each releaseGap, and one more for each that joins them.
 	// A Nebula relay's socket may have room for fewer than 100.
-	releaseFrames = 8
+	releaseFrames = 4
 	releaseGap    = time.Millisecond
 	// releaseTime bounds the whole release, as the frames may be for a tunnel that the peer has lost, and the next waits behind them.
 	releaseTime = 500 * time.Millisecond
@@ -68,7 +68,7 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 	if r.handoff.Load() == nil {
 		return
 	}
-	h, p := r.lockHandoff(), r.hop.plane
+	h := r.lockHandoff()
 	defer h.mu.Unlock()
 	to := h
 	switch {
@@ -81,9 +81,14 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 		defer to.mu.Unlock()
 		to.held, h.held, h.next = append(to.held, h.held...), nil, next
 	}
-	if len(to.held) > 0 {
-		to.perGap = max(releaseFrames, len(to.held)/int(releaseTime/releaseGap))
-		p.handoffs.releasing.Add(next, &to.listed)
+	to.beginRelease(next, now)
+}
+
+// beginRelease has Expire send what h holds for its entry r.
+func (h *handoff) beginRelease(r *Relay, now mono.Time) {
+	if p := r.hop.plane; len(h.held) > 0 {
+		h.perGap = max(releaseFrames, len(h.held)/int(releaseTime/releaseGap))
+		p.handoffs.releasing.Add(r, &h.listed)
 		p.cfg.Alarm(now)
 	}
 }
@@ -189,6 +194,13 @@ func (w *writer) divert(r *Relay, datagrams [][]byte, now mono.Time) *Relay {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.next == nil && h.until != 0 && now >= h.until { // the way may be open, and only its grant lost
+		if now.Sub(h.until) >= frameHold {
+			h.discard(p)
+		}
+		h.until = 0
+		h.beginRelease(r, now)
+	}
 	switch {
 	case h.next != nil && h.next.remote.Load() == 0: // it has been removed
 		return r
@@ -202,9 +214,6 @@ func (w *writer) divert(r *Relay, datagrams [][]byte, now mono.Time) *Relay {
 		}
 		w.sendHeld(r, len(datagrams), now)
 		return nil
-	case now >= h.until:
-		h.discard(p)
-		return r
 	}
 	for _, d := range datagrams {
 		if len(h.held) >= sureFrames && p.handoffs.cost.Load() >= maxHeldFrames {

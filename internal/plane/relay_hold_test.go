@@ -1,6 +1,9 @@
 package plane_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestEntryTakesItsFramesBackWhenItsSuccessorIsRemoved(t *testing.T) {
 	w := newWorld(t)
@@ -37,4 +40,17 @@ func TestHeldFramesLeaveInOrderAndAFewAtATime(t *testing.T) {
 		w.flow()
 	}
 	flow.expectLost(0)
+}
+
+func TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale(t *testing.T) {
+	for wait, lost := range map[time.Duration]int{1100 * ms: 0, 2100 * ms: 5} {
+		w := newWorld(t)
+		s := newStar(w, false, 1)
+		flow := s.streams[0]
+		s.ways[0].Hold(w.now)
+		flow.five()
+		w.pass(wait)
+		flow.five()
+		flow.expectLost(lost)
+	}
 }
