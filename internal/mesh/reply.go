@@ -112,6 +112,9 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		d.out.test(t, now)
 	}
 	dl.release(t.peer.primary, now)
+	if !t.primary() && d.lifecycle.table.primaries[dl.addr] == nil { // it has lost a crossing to a certificate that lacks the address
+		d.start(dl.addr, dl.purpose, dl.version, now)
+	}
 	return nil
 }
 

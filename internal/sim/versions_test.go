@@ -1,10 +1,15 @@
 package sim_test
 
 import (
+	"fmt"
+	"net/netip"
 	"testing"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/config"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -51,5 +56,25 @@ func TestPeerThatRenewsByVersionOneIsCalledByTwoAtOnce(t *testing.T) {
 		s.want(renewed, "there was no renewal by version 1")
 		s.run(100 * ms)
 		s.want(len(a.Peer(b).Peer.Addrs) == 2, "the second address is still lost")
+	})
+}
+
+// The lower address's tunnel is kept, whose certificates lack the address that the other host has called.
+func TestCallForAnIPv6AddressOutlivesACrossingByVersionOne(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		for i, h := range []*sim.Host{a, b} {
+			h.Reissue(func(c *pkitest.Host) {
+				c.Versions, c.Networks = []cert.Version{cert.Version1, cert.Version2}, append(c.Networks, fmt.Sprintf("fd00::%d/64", i+1))
+			})
+		}
+		v6 := netip.MustParseAddr("fd00::1")
+		b.Config.StaticHosts = append(b.Config.StaticHosts, config.StaticHost{Addr: v6, Remotes: b.Config.StaticHosts[0].Remotes})
+		s.Net.SetAll(sim.Link{Delay: 20 * ms})
+		s.startAll()
+		a.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.Connect(b.Addr, now)) })
+		s.run(30 * ms)
+		b.Do(func(m *mesh.Mesh, now mono.Time) { s.check(m.Connect(v6, now)) })
+		s.run(300 * ms)
+		s.want(len(b.Peer(a).Peer.Addrs) == 2 && len(a.Peer(b).Peer.Addrs) == 2, "the IPv6 address has no tunnel")
 	})
 }
