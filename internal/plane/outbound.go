@@ -272,6 +272,9 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if turned && t.Laneway() {
 		t.Sleep()
 	}
+	if lane != place.Base && o.plane.pauses.justEnded(now) {
+		lane = place.Base
+	}
 	leg := t.legOf(lane).classOf(it, f.place.Heavy(), now)
 	if leg == f.leg {
 		f.stay(now)

@@ -104,6 +104,7 @@ type Plane struct {
 	timers   holdTimers
 	pacers   pacers
 	handoffs handoffs
+	pauses   pauses
 	early    early
 	strays   []instant // when EventUnknownIndex was last raised, by index
 	drops    [NumDrops]atomic.Uint64
@@ -141,6 +142,7 @@ func (p *Plane) SetRoutes(t *route.Table) {
 
 // Sweep forgets idle flows, drained legs and old tails. It may be called from any goroutine.
 func (p *Plane) Sweep(now mono.Time) {
+	p.pauses.sweep(now)
 	p.guard.Sweep(now)
 	p.early.sweep()
 	for _, q := range p.allIngresses() {

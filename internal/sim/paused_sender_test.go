@@ -88,3 +88,25 @@ func TestSenderThatWasOnlyPausedGetsItsLanesBack(t *testing.T) {
 		})
 	}
 }
+
+// It empties its queues before it can hear that the lanes are closed.
+func TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause(t *testing.T) {
+	for _, senderCalls := range []bool{false, true} {
+		t.Run(fmt.Sprint("sender calls=", senderCalls), func(t *testing.T) {
+			withPair(t, false, func(s scene, sender, receiver *sim.Host) {
+				if senderCalls {
+					s.introduce(sender, receiver)
+				} else {
+					s.introduce(receiver, sender)
+				}
+				flow := s.AddFlow(sender, receiver, ms, 1200)
+				s.run(3 * second)
+				sender.Pause(40 * second)
+				s.run(200 * ms)
+				flow.Stop()
+				s.run(45 * second)
+				s.nothingLost([]*sim.Flow{flow})
+			})
+		})
+	}
+}
