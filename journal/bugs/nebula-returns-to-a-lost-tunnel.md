@@ -7,7 +7,7 @@ b7a7fb0 has it too, with 1.9.5, 1.10.3 and 1.11.1. 1.6.1 does not go back.
 We knew of that only from packets with the lost index, and none arrive if the old path is dead. Tests show nothing, since Nebula answers each on the tunnel that brought it.
 
 **Fix.** If such a peer's stream ceases within one check of our start, while our data goes on for 600 ms and tests are answered, we make one more tunnel, which Nebula takes up at once. The gap is 0.7 s.
-That is a guess. A wrong one costs a handshake, and [with 1.6.1 a round trip of data](wrong-guess-loses-to-nebula-1-6.md). It can come only in the first 20 s of a process.
+That is a guess. A wrong one costs a handshake, and [with 1.6.1 a round trip of data](wrong-guess-loses-to-nebula-1-6.md). It can come only in the first 20 s of a process, and toward 1.9 or older only if the crash has left a sign.
 
 **Still open.** If we send that peer nothing meanwhile, its silence looks like the end of any transfer. Nor is the guess made before 20 packets have come, or for a peer that is relayed or is a hop of a relay.
 The lost index would let us end the old tunnel, but nothing keeps it through a crash.

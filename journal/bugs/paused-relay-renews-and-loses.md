@@ -1,4 +1,4 @@
-# A pause of our relay replaces a tunnel with a Nebula, and loses packets
+# A pause of our relay replaced a tunnel with a Nebula, and lost packets
 
 **Found by** the `vnet` tester, a model. Script: `vnet-paused-relay-renews-and-loses`. Promises C4, C8.
 
@@ -6,12 +6,13 @@
 were lost, as `unknown_index` or `late`. b7a7fb0 lost about 3,200.
 
 **Cause.** A silent peer is not called where it was, unless that is a relay: only a handshake finds one that has restarted there. So message 1 waits in the paused relay, and Nebula answers it afterwards.
-The reply comes amid the relay's backlog, with the new tunnel's data right behind it. The plane keeps only `maxEarly`, 512, such datagrams while the reply is read.
+The reply comes amid the relay's backlog, with the new tunnel's data right behind it. The plane kept only `maxEarly`, 512, such datagrams while the reply is read.
 
-**Tried.** With a bound of 65,536, none of four runs had an `unknown_index` drop. Two still lost 7 and 104 as `late`, which was not traced. The bound was left, as it limits the memory that unauthenticated datagrams take.
+**Fix.** The bound is 32 MiB, as a socket's is. Only datagrams with the index of a dial that is out are kept. An earlier trial with a larger bound had still lost 7 and 104 as `late`, which was not traced.
 
-**Open.** The call could wait until the hop is heard again, and the pair's tunnel has had a round trip to answer.
+**Failed attempt.** The tunnel is still replaced. Asking a relay for no way while it is silent too changed nothing on real daemons: five pauses still made five tunnels. Our guess is that the relay's own
+messages pass its backlog of frames, so that it is heard before the peer.
 
 **A lead, not traced.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. Our probes may fill its socket. No test shows this.
 
-**Test.** `TestPausesOfOurRelayLoseNothingFromANebula`, in `e2e`, as an expected failure.
+**Test.** `TestPausesOfOurRelayLoseNothingFromANebula`, in `e2e`, and `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped`, in `internal/plane`.

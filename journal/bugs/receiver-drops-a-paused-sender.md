@@ -16,6 +16,6 @@ So a host that punched kept such lanes, and one that did not never got a heavy s
 Now the receiver closes only the lanes, after 30 s of silence, and keeps the tunnel. We had thought that a responder has no message for that, but a Hello that allows no lanes does it.
 It is sent only once the peer is heard again, and the usual limit follows its acknowledgement.
 
-**Cost.** A sender that wakes after over 30 s loses what it sends on its lanes until it has that Hello.
+**Cost.** A sender that was cut off for over 30 s loses what it sends on its lanes until it has that Hello. [One that was paused](paused-sender-loses-backlog.md) keeps to the base.
 
 **Tests.** `TestReceiverKeepsTheTunnelOfAPausedSender` failed before the first fix. `TestLanesOfAKilledSenderEnd`, `TestSenderThatWasOnlyPausedGetsItsLanesBack` and `TestHeavyStreamIntoARestartedNATResumesWithNoPunches` failed before the second.

@@ -6,6 +6,11 @@
 
 **Cause.** [The hold](renewal-behind-a-nebula-relay-loses.md) lasts a round trip to the far host, but takes only 1 MiB.
 
-**Open.** No fix was tried. It needs a larger bound that all entries share. That must wait for [a paced release](held-frames-swamp-a-nebula-relay.md), or the loss only moves to the relay's socket.
+**Fix.** All entries share 64 MiB, and each may always hold 512 frames. [The release is gradual](held-frames-swamp-a-nebula-relay.md). The script loses nothing.
 
-**Test.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`, as an expected failure.
+**A second bug behind it.** The test then lost 1.2 s in 9 runs of 30. The relay had gone back to its old tunnel at its check, and so granted the way there, by the old entry. We ignored that, and the hold ran out and dropped its frames.
+Such a grant now ends the hold, each repeat of the request has its own, and a hold that runs out sends its frames. 5 runs of 30 still lost a round trip or more, as the pair's own renewal asked for the way too. It now takes the old entry, and 30 of 30 lose nothing.
+
+**Not traced.** On starved cores, 2 runs of 90 lost 11 and 129 datagrams with no return to the old hop, and no drop of ours.
+
+**Tests.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`. `TestHeldFramesLeaveInOrderAndAFewAtATime` and `TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale`, in `internal/plane`.

@@ -31,7 +31,7 @@ and lost 670 datagrams at each renewal of the relay (`record3-relay-renewal-over
 `TestHoldEndsOnceTheWayIsOpenThoughNebulaSendsNoGrant`. An upgrade in that wait took the entry for granted, but left the tunnel on the old hop, for a stall of 1.5 s (`record3-upgrade-during-relay-move`).
 The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. That alone still lost the 0.2 s of frames that were held. They are now handed over, with the wait for the grant, and the script loses none.
 
-**Still open.** The hold [can overflow](relay-hold-overflows.md), its frames [leave in one burst](held-frames-swamp-a-nebula-relay.md), and there is none [toward a second address](renewal-toward-a-second-address.md).
+**Found later.** The hold [overflowed](relay-hold-overflows.md), its frames [left in one burst](held-frames-swamp-a-nebula-relay.md), and a request shut the way [to a second address](renewal-toward-a-second-address.md).
 
 | Lost toward the far host, and back | Relay renews | Laneway end renews |
 |---|---|---|
@@ -44,7 +44,7 @@ The successor now finishes the move: `TestUpgradeFinishesTheMoveOfARelayEntry`. 
 
 These are single runs, with a Nebula of the relay's release as the far host. "Before" already has the close.
 
-**Cost.** Up to 1 MiB for each entry that moves, for at most 1 s.
+**Cost.** Up to 64 MiB for the entries that move.
 
 **Left.** 1.6.1 drops its old tunnel as soon as a new one is made, so a round trip or two are lost whenever a Laneway neighbour renews, and 2 to 6 s if both ends behind a 1.6.1 relay do so at once. Among 1.6.1s no tunnel is ever renewed.
 

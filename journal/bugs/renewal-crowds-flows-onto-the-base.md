@@ -17,7 +17,7 @@ proved. A flow that comes from a lane is now placed as a new flow is, without th
 
 **Test.** `TestRenewalKeepsFlowsOnLanes`, in `internal/sim`.
 
-## Still open
+## Two more causes
 
 After the fix, the script lost 143 datagrams within 0.15 s in 1 run of 4. That run kept no trace. A reviewer, a model, then ran a shorter copy 36 times on busy cores, and read the lanes' counters.
 Six runs lost 8 to about 90 on the new lanes within a second of the renewal, and two lost 83 and 264 on the new base. Several lost as much before any renewal, so these are not rates for an idle host.
@@ -30,6 +30,15 @@ Six runs lost 8 to about 90 on the new lanes within a second of the renewal, and
 With no renewal, neither case loses anything. `TestRenewalKeepsFlowsOnLanes` passes on 100 seeds, as its paths have room for two flows and its hosts never stall.
 
 **Failed attempt.** A flow took the new lane that had its old route, if one was usable. 7 seeds of 20 still lost. Lanes get their routes in the order of the answers, and on real hosts a busy route was often not among them.
-A whole fix must keep those routes and have each flow wait for its own. Nothing was tried for the second cause: a longer wait would hold flows on a tunnel that may be dead.
 
-**Test.** `TestRenewalKeepsFlowsOnSeparatePaths` has both as expected failures.
+**Fix.** Each new lane takes the path of the old lane with its number (`lanes/renewal.go`). A flow waits for that very lane, and keeps it. The wait now outlasts 700 ms of silence,
+as the old tunnel's own failover does. On a dead tunnel that costs at most the round trips that the new lanes take.
+
+**The same mistake.** By reading, light flows that were spread over the lanes also met on the new base, until its own rate had risen. The new tunnel now starts out spreading them.
+
+**Test.** `TestRenewalKeepsFlowsOnSeparatePaths` has both causes, light flows, and a renewal by either host or both.
+
+## Still open
+
+The old lanes close after a second. That is too soon at a round trip of 0.6 s, where 127 datagrams are lost: `TestRenewalKeepsFlowsOnLanesOfVeryLongPaths`, an expected failure. By reading, so it is at shorter ones with dozens
+of lanes, as eight open in a round trip. They cannot be kept much longer, since a released peer closes the old tunnel after 2 s.

@@ -6,6 +6,6 @@
 
 **Cause.** The renewal calls the peer's first address. No entry has that name, so `relays.request` asks for one, which shuts the way in use with no hold.
 
-**Open.** No fix was tried. The request could look for an entry under each of the peer's addresses.
+**Fix.** With no entry of that name, the call takes the one that the peer's tunnel is on, while that works.
 
-**Test.** `TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing`, in `e2e`, as an expected failure.
+**Test.** `TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing`, in `e2e`.

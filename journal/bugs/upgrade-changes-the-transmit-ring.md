@@ -6,17 +6,16 @@
 
 **Cause.** Send sockets are not handed over. The successor's choose a ring by its CPU, and pass what the old process has left in another.
 
-**Fix.** Before it hands over, the old process waits until the send sockets that serve Nebula are empty (`udp.Ports.Drain`). Handing the sockets over would change the format, and an older successor would not take them.
+**First fix.** The old process waited, for up to 100 ms, until the send sockets that serve Nebula were empty. [Other flows paid for that](upgrade-waits-for-a-slow-queue.md), and with 200 ms in a ring 21 of 476 datagrams were still out of order.
 
-**Cost.** The pause is longer by the host's own transmit queue, [which other flows pay for](upgrade-waits-for-a-slow-queue.md). The wait ends after 100 ms, or once nothing has left for 10 ms, as a neighbour that does not answer ARP keeps datagrams for seconds.
+**Fix.** [Those sockets are handed over](upgrade-on-rings-loses.md), and nothing waits.
 
-**Test.** `TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings` failed 3 runs of 3 before, and passed 5 of 5 after.
+**Test.** `TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings` failed 3 runs of 3 before, and passed 5 of 5 after. `TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings` has the longer queue.
 
 ## What is left
 
-Only the first has been shown.
+None of these has been shown toward Nebula.
 
-- A queue that outlasts those limits. With 200 ms in a ring, 21 of 476 datagrams were out of order: `TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings`, an expected failure.
-- The upgrade from an earlier release, which does not wait.
+- The upgrade from an earlier release, which hands over no send socket.
 - A queue that empties between our look and our send leaves a stale CPU on record. The window is between two system calls, and a test cannot aim at it.
 - After an IPv6 route changes, the ring is not remembered for up to 0.9 s. That was not tried.

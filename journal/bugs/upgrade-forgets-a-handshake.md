@@ -1,4 +1,4 @@
-# An upgrade forgets a handshake that is out (half open)
+# An upgrade forgot a handshake that was out
 
 **Found by** the `record3` tester, a model. Script: `record3-upgrade-during-handshake`. Promises O13, O14, C4.
 
@@ -6,13 +6,15 @@
 
 **Cause.** Nebula sends on a tunnel as soon as it has answered. No dial is handed over, so the successor cannot read that answer, and no recv_error goes through a relay. It renewed again only at its first check.
 
-**Fixed:** the wait. The successor at once renews each tunnel to a Nebula that has an old certificate of ours. That needs nothing from the old process, so it works from earlier releases too.
+**First fix.** The successor at once renews each tunnel to a Nebula that has an old certificate of ours. That needs nothing from the old process, so it works from earlier releases too.
 
-**Open:** the script still loses one round trip, 0.26 s. The old process would have to finish its dials first, or hand over their Noise state. Neither was built, for lack of time.
-On a direct tunnel, a handshake that is out for another reason, such as worn keys, still waits for the check.
+That left a loss of one round trip, 0.26 s.
 
 **Again, after a pause.** Once [a silent peer's way stayed open](pause-behind-a-nebula-relay.md), our call reached a paused Nebula's socket. An upgrade then cost 13 s of its traffic, as the `vfinal` tester, a model, showed
-with `vfinal-upgrade-beside-paused-peer-cuts`. The handover now says that a call was out, and the successor calls a relayed Nebula again. That loses 0.12 s. A first try went through `renew`, which does nothing
+with `vfinal-upgrade-beside-paused-peer-cuts`. The handover now says that a call was out, and the successor calls a relayed Nebula again. That lost 0.12 s. A first try went through `renew`, which does nothing
 for a tunnel that is not stale. The test is `TestUpgradeBesideAPausedRelayedNebula`.
 
-**Tests.** `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`. `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`, is expected to fail.
+**Fix.** A dial to a Nebula that has a tunnel is handed over: message 1, its ephemeral key, and the data that has come early. The successor repeats the message, in case the old process had read the reply.
+Both scripts lose nothing. The second call remains for an upgrade from an earlier release, and for a certificate that has changed again meanwhile. Those still lose the round trip.
+
+**Tests.** `TestUpgradeDuringARenewalFinishesItsHandshake` and `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`, and `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`.

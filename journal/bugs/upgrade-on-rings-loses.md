@@ -1,4 +1,4 @@
-# Open: an upgrade on several transmit rings loses what is queued for a Laneway peer
+# An upgrade on several transmit rings lost what was queued for a Laneway peer
 
 **Found by** a tester, which is a model: `vhost-upgrade-on-rings-loses`.
 
@@ -8,6 +8,11 @@
 
 **What was tried.** Waiting for the lanes' sockets to empty lost nothing in four runs of five. It was undone, as it [cost other peers thousands of datagrams](upgrade-waits-for-a-slow-queue.md).
 
-**Not tried.** Where a lane's socket is not empty at the handover, the successor could begin a new leg, so that the receiver waits for the old one.
+**Fix.** The send sockets that are not empty go to the successor with the state, as `SCM_RIGHTS`, and it sends through them. An older successor ignores them. With queues of 60 to 600 ms the script lost nothing in four runs.
 
-**Test.** `TestLanesLoseNothingToAnUpgradeOnTransmitRings` (e2e), an expected failure.
+**Rejected.** On a new leg, the marker would pass the old queue as the data does. Handing over only the CPU would choose the same ring with XPS alone, and not where the socket's hash chooses.
+
+**Tests.** `TestSuccessorSendsBehindWhatIsQueued` (package udp) and `TestLanesLoseNothingToAnUpgradeOnTransmitRings` (e2e).
+
+**Still open.** A released daemon hands over no send socket, so the upgrade from one loses as before: `TestLanesLoseNothingToAnUpgradeFromAReleaseOnTransmitRings`, an expected failure.
+One message carries 253 descriptors, and any further busy sockets are left behind.

@@ -6,11 +6,8 @@
 
 **Cause.** The old process waited for every send socket to empty, with its data path stopped. The device's ring lasts 51 ms at that rate.
 
-**Fix.** It does not wait for the lanes' sockets, as their receiver keeps the order. The script's pauses are 3 to 11 ms, and it loses nothing.
+**First fix.** It waited only for the sockets that serve Nebula. A lane's datagrams that the successor passed were then dropped as late.
 
-**Cost.** As at b7a7fb0, a lane's datagrams that the successor passes in another ring [are dropped as late](upgrade-on-rings-loses.md).
+**Fix.** It waits for none, and [hands the busy ones over](upgrade-on-rings-loses.md).
 
-**What is left.** By reading, a slow queue toward a Nebula peer still lengthens the pause, and can cost a fast flow packets. Order is promised there, so the wait stays.
-Ending it as the device fills was rejected, since Linux shows that only once it drops.
-
-**Test.** `TestADrainWaitsForNoLane` (package udp, on the real kernel).
+**Test.** `TestSuccessorSendsBehindWhatIsQueued` (package udp, on the real kernel).

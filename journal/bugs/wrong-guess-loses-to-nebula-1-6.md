@@ -10,4 +10,10 @@
 
 **Not chosen.** Making no guess for a Nebula that may be so old. We cannot tell it from 1.9.5, which would again lose up to 5 s after our crash.
 
-**Test.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart`, in `e2e`, as an expected failure.
+Holding data unsealed was worked through too. It would stall every Nebula up to 1.9, and then send it a round trip's data at once.
+
+**Fix.** For such a peer the guess needs a sign that we crashed: a dead daemon's control socket, or a device that systemd has kept. So a first start, a restart and an upgrade make none.
+
+**Cost.** After a crash that leaves neither sign, as in a new container, a Nebula of 1.9 or older can again use the lost tunnel for 5 s. After one that does, a wrong guess still costs 1.6.1 its round trip.
+
+**Test.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart`, in `e2e`.
