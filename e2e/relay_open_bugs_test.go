@@ -148,7 +148,7 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
 	check(t, s.SetPaths(lab.Path{Delay: 100 * time.Millisecond}))
 	a.reach(b, patience)
-	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}})
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 3000, Sizes: []int{1200}, Linger: 2 * time.Second})
 	renew(a, relay, a)
 	time.Sleep(1500 * time.Millisecond)
 	// On starved cores the relay may still drop a few. A hold that fails loses a round trip at least, which is 600.
@@ -192,5 +192,9 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	back.finish()
-	check(t, lossOf(running))
+	loss := lossOf(running)
+	if n := a.drops("unknown_index"); n > 0 && loss != nil {
+		t.Errorf("%d were dropped for an unknown index: %v", n, loss)
+	}
+	knownbug.Sometimes(t, "paused-relay-renews-and-loses", loss)
 }

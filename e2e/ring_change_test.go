@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -52,16 +50,13 @@ func TestLanesLoseNothingToAnUpgradeFromAReleaseOnTransmitRings(t *testing.T) {
 
 // upgradeOnBusyRing upgrades the sender of a flow, each time on another CPU.
 func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load, receiver node) {
-	link := filepath.Join(t.TempDir(), "laneway")
-	check(t, os.Symlink(built(t, from), link))
-	_, nodes := newFleet(t, lab.Options{}, lab.DaemonOptions{Binary: link}, roomyIfNebula(t, version))
+	_, nodes := newFleet(t, lab.Options{}, replaceable(t), roomyIfNebula(t, version))
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
-	if from != ours { // which can miss the card's route
-		a.Kill()
-		check(t, a.Start())
-	}
 	a.reach(b, patience)
+	if from != ours { // which at times makes no first contact over the card
+		a.upgradeTo(from)
+	}
 	// The flow is a quarter faster than a ring.
 	busy = startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})
 	for i, cpus := 0, netns.CPUs(); i < 4; i++ {
