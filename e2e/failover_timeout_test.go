@@ -28,19 +28,48 @@ func withSlowTCP(t *testing.T, versions []string, play func(t *testing.T, l *lab
 			a.reach(b, patience)
 			_, err := a.Host.Run(t.Context(), "ip", "route", "add", b.Host.Overlay.String(), "dev", lab.TUN, "rto_min", "20s")
 			check(t, err)
-			ln, err := b.Host.Listen(80)
-			check(t, err)
-			defer ln.Close()
-			var from net.Conn
-			check(t, a.Host.Do(func() (err error) {
-				from, err = net.Dial("tcp", netip.AddrPortFrom(b.Host.Overlay, 80).String())
-				return err
-			}))
-			defer from.Close()
-			to, err := ln.Accept()
-			check(t, err)
-			defer to.Close()
+			from, to := connectOverlay(t, a, b)
 			play(t, l, a, b, from, to)
+		})
+	}
+}
+
+// connectOverlay returns both ends of a TCP connection, which lasts as long as the test.
+func connectOverlay(t *testing.T, a, b node) (from, to net.Conn) {
+	ln, err := b.Host.Listen(80)
+	check(t, err)
+	defer ln.Close()
+	check(t, a.Host.Do(func() (err error) {
+		from, err = net.Dial("tcp", netip.AddrPortFrom(b.Host.Overlay, 80).String())
+		return err
+	}))
+	t.Cleanup(func() { from.Close() })
+	to, err = ln.Accept()
+	check(t, err)
+	t.Cleanup(func() { to.Close() })
+	return from, to
+}
+
+// Of datagrams as long as the segment only copies arrive, which a set of the counters tells apart. UDP passes through Nebula's replay window in 50 ms.
+func TestCopyOfALostRetryFitsABusyNebulasWindow(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{binaries.Versions()[0], binaries.Latest} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			_, a, b := newPair(t, lab.Options{}, ours, version)
+			a.reach(b, patience)
+			from, to := connectOverlay(t, a, b)
+			_, err := b.Host.Run(t.Context(), "nft", `table ip once { set seen { typeof @th,160,32; flags dynamic; };
+				chain in { type filter hook input priority 0; udp length 590-730 @th,160,32 != @seen add @seen { @th,160,32 } drop; }; }`)
+			check(t, err)
+			running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 20_000})
+			segment := make([]byte, 500)
+			_, err = from.Write(segment)
+			check(t, err)
+			check(t, to.SetReadDeadline(time.Now().Add(failoverLimit)))
+			_, err = to.Read(segment)
+			running.finish()
+			check(t, err)
 		})
 	}
 }

@@ -100,6 +100,16 @@ func (s *Super) HasPayload() bool {
 	return headers != 0 && headers < len(s.Data)
 }
 
+// Sequence returns the TCP sequence numbers of the payload's first byte and of the one after its last. Both are 0 if there is no TCP header.
+func (s *Super) Sequence() (first, end uint32) {
+	headers := headersLen(s.Data, &s.Info)
+	if headers == 0 || s.Info.Proto != packet.TCP {
+		return 0, 0
+	}
+	first = be.Uint32(s.Data[s.Info.L4+4:])
+	return first, first + uint32(len(s.Data)-headers)
+}
+
 // IsFin reports whether this ends one direction of a TCP connection.
 func (s *Super) IsFin() bool {
 	return s.Info.Proto == packet.TCP && headersLen(s.Data, &s.Info) != 0 && s.Data[s.Info.L4+tcpFlags]&packet.FIN != 0

@@ -42,8 +42,9 @@ type flow struct {
 	version  uint32 // of the directory, when tunnel was looked up
 	leg      *sender
 	place    place.Flow
-	postIdle int  // how many more of its packets leave a tail
-	resumed  bool // its last silence toward a Nebula peer ended with data, as TCP's retries do
+	postIdle int    // how many more of its packets leave a tail
+	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
+	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
 	backlog  *backlog
 	pacer    *flowPacer // nil until it is heavy on a long path
 

@@ -12,7 +12,7 @@ import (
 const (
 	// nebulaWindow is the largest replay window of any Nebula.
 	nebulaWindow = 8192
-	// firstWindow is that of Nebula 1.10 and older.
+	// firstWindow is that of Nebula 1.11.1 and older.
 	firstWindow = 1024
 	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
 	threadDrain = 5 * time.Millisecond

@@ -17,9 +17,9 @@ const (
 	// It counts as post-idle for postIdlePackets, by when the round trips that it has measured have brought that down.
 	idleGap         = 200 * time.Millisecond
 	postIdlePackets = 256
-	// nebulaIdleGap leaves out the first retry, which healthy transfers have too, as Nebula may answer a needless copy with a recv_error.
+	// Nebula may answer a needless copy with a recv_error. So nebulaIdleGap leaves the first retry, which healthy transfers have too, to failovers.
 	nebulaIdleGap = 2 * idleGap
-	// maxTails bounds a peer's tails. The oldest makes room.
+	// maxTails bounds a peer's tails. The oldest makes room, if need be an urgent one.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
 	tailLife = 2500 * time.Millisecond
@@ -27,6 +27,9 @@ const (
 	stallDelay = 200 * time.Millisecond
 	// tailCopies is how often a tail is sent again through a queue that may have dropped it.
 	tailCopies = 3
+	// A Nebula peer's flows cannot leave its one queue, so a retry has more. They are copySpacing counters apart, to fit its replay window.
+	retryCopies = 7
+	copySpacing = firstWindow / (retryCopies + 1)
 )
 
 // tails holds the last sealed datagram of each post-idle flow to a peer, for a tail-loss probe. Such a flow
@@ -38,6 +41,8 @@ type tails struct {
 	kept []tail // oldest first
 	// unanswered has the portBit of each such tail, so that other inbound packets need no lock.
 	unanswered atomic.Uint64
+	// urgent says that some tail is, so that other batches need no lock.
+	urgent atomic.Bool
 }
 
 type tail struct {
@@ -49,11 +54,16 @@ type tail struct {
 	ecn      uint8 // or the receiver would take it that the path had cleared the field
 	// unanswered says that it is data of a resumed flow, and that nothing of its connection has come since.
 	unanswered bool
+	// retry says that TCP sent it after a timeout.
+	retry bool
 	// maybeLost says that its path dropped data, or was left in trouble, while it was on its way.
 	maybeLost bool
 	copies    int
 	copied    mono.Time
 }
+
+// urgent reports whether k has copies left that cannot wait for a test.
+func (k *tail) urgent() bool { return k.retry && k.unanswered && k.copies < retryCopies }
 
 // tailPlan says what an item means for its flow's tail.
 type tailPlan uint8
@@ -62,6 +72,7 @@ const (
 	tailUntouched tailPlan = iota
 	tailReplaced
 	tailAwaited
+	tailRetry
 	tailDropped
 )
 
@@ -71,15 +82,25 @@ type tailNote struct {
 	seq        uint64
 	start, end int
 	ecn        uint8
-	awaited    bool
+	plan       tailPlan
 }
 
 // planTail must be called before f.seen is brought up to date.
 func (f *flow) planTail(it *item, now mono.Time) {
-	silence := now.Sub(f.seen)
-	wakes := silence >= idleGap && it.Info.Proto == packet.TCP && (silence >= nebulaIdleGap || f.tunnel.Laneway())
-	if wakes {
-		f.postIdle, f.resumed = postIdlePackets, it.HasPayload() && !f.tunnel.Laneway()
+	if it.Info.Proto != packet.TCP {
+		return
+	}
+	silence, retry := now.Sub(f.seen), false
+	if !f.tunnel.Laneway() {
+		first, end := it.Sequence()
+		if silence >= nebulaIdleGap {
+			f.resumed = it.HasPayload()
+			retry = f.resumed && f.sentTo != 0 && int32(first-f.sentTo) < 0
+		}
+		f.sentTo = end
+	}
+	if silence >= idleGap {
+		f.postIdle = postIdlePackets
 	}
 	if f.postIdle == 0 || it.Info.LaterFragment {
 		return
@@ -88,6 +109,8 @@ func (f *flow) planTail(it *item, now mono.Time) {
 	switch {
 	case f.postIdle == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
+	case retry:
+		it.tail = tailRetry
 	case f.resumed && it.HasPayload():
 		it.tail = tailAwaited
 	default:
@@ -97,7 +120,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 
 // noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
 func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
-	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, awaited: it.tail == tailAwaited}
+	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, plan: it.tail}
 	switch {
 	case it.tail == tailDropped || it.framing == asPieces:
 	case it.framing == asSlices: // of which only the head stands alone
@@ -111,7 +134,7 @@ func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
 	c.tails = append(c.tails, n)
 }
 
-// writeTailed is write for a batch that has tails. A resend that passed the batch would make all of it late.
+// writeTailed is write for a batch that has tails, or may push one out of Nebula's window. A resend that passed the batch would make all of it late.
 func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 	// A Laneway peer's order guard refuses an older tail that follows c, so its lanes need not share the lock while they send.
 	guarded := c.pacer == nil
@@ -125,9 +148,27 @@ func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 		ts.keep(&c.tails[i], c, now)
 	}
 	if !guarded {
+		due := ts.outrun(c, now)
 		ts.publish()
+		w.repeat(c.path, due, now)
 		w.write(c, now)
 	}
+}
+
+// outrun returns the unanswered retries that must go again ahead of c. A busy tunnel
+// passes through Nebula's window in a few milliseconds, long before a test could show their loss.
+func (ts *tails) outrun(c *sendBatch, now mono.Time) []*tail {
+	if len(c.data) == 0 || !c.isData() {
+		return nil
+	}
+	return ts.choose(now, func(k *tail) bool {
+		if k.leg != c.leg || !k.urgent() || k.seq >= c.first {
+			return false
+		}
+		before := k.copies
+		k.copies = max(before, (int(c.first-k.seq)+c.count)/copySpacing)
+		return k.copies > before
+	})
 }
 
 func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
@@ -136,7 +177,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 		i--
 	}
 	if i < 0 && len(ts.kept) == maxTails && n.end > 0 {
-		i = 0
+		i = max(0, slices.IndexFunc(ts.kept, func(k tail) bool { return !k.urgent() }))
 	}
 	var room []byte
 	if i >= 0 {
@@ -146,7 +187,10 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 	if n.end == 0 {
 		return
 	}
-	ts.kept = append(ts.kept, tail{flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn, unanswered: n.awaited})
+	ts.kept = append(ts.kept, tail{
+		flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn,
+		unanswered: n.plan == tailAwaited || n.plan == tailRetry, retry: n.plan == tailRetry,
+	})
 }
 
 func (ts *tails) sweep(now mono.Time) {
@@ -216,7 +260,7 @@ func (t *Tunnel) RepeatTail(before, now mono.Time) {
 	}
 	taken := false
 	t.resend(t.Path(), now, func(k *tail) bool {
-		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies == tailCopies || max(k.sent, k.copied) > before {
+		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies >= tailCopies || max(k.sent, k.copied) > before {
 			return false
 		}
 		k.copies, taken = k.copies+1, true
@@ -245,15 +289,17 @@ func (ts *tails) answer(f packet.Flow) {
 	ts.publish()
 }
 
-// publish brings ts.unanswered up to date. The caller holds the lock.
+// publish brings ts.unanswered and ts.urgent up to date. The caller holds the lock.
 func (ts *tails) publish() {
-	var bits uint64
+	bits, urgent := uint64(0), false
 	for i := range ts.kept {
 		if k := &ts.kept[i]; k.unanswered {
 			bits |= portBit(&k.flow)
+			urgent = urgent || k.urgent()
 		}
 	}
 	ts.unanswered.Store(bits)
+	ts.urgent.Store(urgent)
 }
 
 func (t *Tunnel) resend(path Path, now mono.Time, chosen func(*tail) bool) {

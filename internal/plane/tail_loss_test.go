@@ -12,6 +12,7 @@ import (
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet/packettest"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // connection is the sending half of a TCP flow from a to b.
@@ -118,11 +119,13 @@ func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
 	}
 }
 
+// answer has b acknowledge to one of a's ports.
+func answer(c *connection, port uint16) {
+	c.b.read(offloadtest.Super(tcp(portOf(c.b.v4, openPort), portOf(c.a.v4, port), 0, nil), 0))
+	c.w.flow()
+}
+
 func TestOnlyAnUnansweredTailIsRepeatedTowardNebula(t *testing.T) {
-	answer := func(c *connection, port uint16) {
-		c.b.read(offloadtest.Super(tcp(portOf(c.b.v4, openPort), portOf(c.a.v4, port), 0, nil), 0))
-		c.w.flow()
-	}
 	for name, c := range map[string]struct {
 		play   func(*connection)
 		copies int
@@ -153,7 +156,50 @@ func TestOnlyAnUnansweredTailIsRepeatedTowardNebula(t *testing.T) {
 	}
 }
 
-func TestFirstRetryHasATailOnlyTowardLaneway(t *testing.T) {
+func TestRetryIsRepeatedWithinNebulasWindow(t *testing.T) {
+	const window = 1024
+	retry := func(c *connection) { c.seq -= 100; c.send(100) }
+	for name, c := range map[string]struct {
+		silence time.Duration
+		play    func(*connection)
+		copies  int
+	}{
+		"a retry":                 {400 * ms, retry, 7},
+		"the first retry":         {200 * ms, retry, 0},
+		"new data":                {400 * ms, func(c *connection) { c.send(100) }, 0},
+		"an answered retry":       {400 * ms, func(c *connection) { retry(c); answer(c, 1) }, 0},
+		"a flow that sends again": {400 * ms, func(c *connection) { retry(c); c.send(100) }, 0},
+		"beside many new flows": {400 * ms, func(c *connection) {
+			retry(c)
+			for port := range uint16(40) {
+				(&connection{pair: c.pair, port: 2 + port}).send(0)
+			}
+		}, 7},
+	} {
+		w, p := newPair(t, false)
+		flow, busy := &connection{pair: p, port: 1, seq: 1<<32 - 50}, newStream(p.a, p.b)
+		flow.send(100)
+		w.pass(c.silence)
+		c.play(flow)
+		busy.sendPaced(2 * window)
+		var highest uint64
+		copies := 0
+		for _, d := range w.take() {
+			h, _ := wire.ParseHeader(d.data)
+			if h.Counter+window <= highest {
+				t.Errorf("%s: counter %d followed %d", name, h.Counter, highest)
+			} else if h.Counter <= highest {
+				copies++
+			}
+			highest = max(highest, h.Counter)
+		}
+		if copies != c.copies {
+			t.Errorf("%s: %d copies, want %d", name, copies, c.copies)
+		}
+	}
+}
+
+func TestFailoverResendsTheFirstRetry(t *testing.T) {
 	for _, laneway := range []bool{false, true} {
 		w, p := newPair(t, laneway)
 		flow := &connection{pair: p, port: 1}
@@ -166,8 +212,8 @@ func TestFirstRetryHasATailOnlyTowardLaneway(t *testing.T) {
 		flow.send(100)
 		w.take()
 		p.failOver()
-		if w.pass(time.Second); (len(p.b.packets()) > 0) != laneway {
-			t.Errorf("with laneway=%v, the retry was not sent again as it should be", laneway)
+		if w.pass(time.Second); len(p.b.packets()) == 0 {
+			t.Errorf("with laneway=%v, the retry was not sent again", laneway)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func TestTransfersOnAFullPathToNebulaDoNotStall(t *testing.T) {
 		}
 		s.AddFlow(ours, nebula, ms/2, 1200)
 		s.run(20 * second)
-		knownbug.Always(s, "full-path-to-nebula-stalls-tcp", tcpOverdue(transfers...))
+		s.check(tcpOverdue(transfers...))
 	})
 }
 

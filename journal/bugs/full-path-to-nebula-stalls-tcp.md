@@ -1,19 +1,38 @@
-# Open: TCP stalls on a path to Nebula that its own load fills
+# TCP stalled on a path to Nebula that its own load filled
 
-**Found by** `check-dead-paths-to-nebula`, whose control fails at times with no fault. Sixteen BBR transfers and 208 Mbit/s of UDP share one path of 300 Mbit/s, whose shaper takes super-packets whole.
+**Found by** a model's script, `check-dead-paths-to-nebula`, whose control failed at times with no fault. Sixteen BBR transfers and 208 Mbit/s of UDP share one path of 300 Mbit/s.
 
-**The question** was whether our bursts are the cause. These are runs of 32 s with no fault, on five shared cores, some of them beside other tests.
+**One stall,** from captures at both devices and `ss -ti`, with the rates cut to a fifth:
 
-| Sender | Longest TCP stall of each run, in seconds | UDP lost |
+| Seconds | Segment | Timeout after it |
 |---|---|---|
-| Laneway | 1.6, 6.9, 1.6, 3.3, 1.6 | 16 to 28% |
-| Laneway, with TSO and GSO off on its device | 1.6, 1.6, 3.3, 0.8, 1.6 | 17 to 24% |
-| Nebula 1.11.1 | 0.3, 1.6 | 7 to 8% |
+| 0.02 | A fast retransmit is lost, at a queue that drops a fifth of all retries | 216 ms |
+| 0.25 | The first retry is lost | 432 ms |
+| 0.71 | The second is lost, and no copy of it arrives | 864 ms |
+| 1.60 | The third is lost, and no copy arrives | 1,728 ms |
+| 3.36 | The fourth arrives | |
 
-**What it shows.** TCP's super-packets are not the main cause, as the loss is the same without them. The stalls are TCP's own back-off, at a queue that drops a fifth of all packets, and four lost retries in a row pass 3 s.
-Why the queue drops three times as much as behind Nebula was not found. Laneway still joins datagrams into one send with the device's offloads off, and that was not varied.
+**Cause.** Laneway [repeats an unanswered retry](../nebula-in-chaos.md#retries-lost-in-a-full-queue), but did so only after a test, 100 to 250 ms later. A copy has the counter of the original, and the replay window of
+every Nebula up to 1.11.1 is 1,024. So above about 5,000 datagrams a second Nebula refused the copies. The simulated Nebula has our own window of 8,128, which hid that.
+With many transfers there were two more causes: each test took only one copy, and a full table of tails dropped the oldest, which are the unanswered ones.
 
-**In the simulation** the sender was made to act as a Nebula, which did not help. With 64 transfers beside UDP, the longest stall was 14 to 19 s from Laneway and 13 to 20 s so. With 32 and a deeper queue only the Nebula passed 3 s.
-[Stalls with Nebula](../stock-stalls.md) has the earlier attempts.
+**Fix.** The copies of a retry follow the counter: one goes ahead of the batch that takes the tunnel another 128 past it, up to seven, until its connection answers. That needs no timer.
+A retry is data that ends 400 ms of silence and does not advance the sequence number, so a healthy connection is never copied in this way. A full table keeps retries.
 
-**Test.** `TestTransfersOnAFullPathToNebulaDoNotStall`, an expected failure. It shows the stalls, but not the real daemon's higher loss.
+| | Before | After |
+|---|---|---|
+| The script's control with `WHOLE=1`: longest stall of each run | 3.3 s, and earlier 1.6 to 6.9 | 0.8 and 0.7 s |
+| The script, with its dead paths | 3.7 s | 0.7 and 1.7 s |
+| Simulation, 64 transfers beside UDP | Stalls of 14 to 19 s | None over 3 s in 300 seeds |
+
+**Cost.** Each TCP packet to a Nebula has its sequence number read. Where 128 datagrams leave within a round trip, some copies are needless, and Nebula counts them as duplicates.
+
+**Wrong guesses and failed attempts.**
+
+- Our bursts were blamed. With TSO and GSO off on the device the stalls were as long.
+- With three copies, 2 seeds of 60 lost all nine tries and stalled for 3.1 and 3.4 s.
+- Sealing a retry anew would escape the window, but could deliver it twice. It was not built.
+
+**Not explained.** Behind a shaper that takes super-packets whole, the UDP loses 16 to 28%, and 7 to 8% from a Nebula sender.
+
+**Tests.** `TestRetryIsRepeatedWithinNebulasWindow`, `TestTransfersOnAFullPathToNebulaDoNotStall`, and with real Nebulas `TestCopyOfALostRetryFitsABusyNebulasWindow`.
