@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +27,19 @@ func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	if roams := b.counter("roams"); roams > 1 {
 		t.Errorf("the peer roamed %v times for one fault", roams)
 	}
+	if a.peer(b).Base.LocalPort != a.Host.Endpoint().Port() {
+		return // what leaves from a pool port invites no roam
+	}
+	// With no data to send, only a roam takes the peer back. It need not have left the address, if its base alone has moved.
+	check(t, a.shell("nft delete table inet deaf"))
+	eventually(t, patience, func() error {
+		a.command(0, "ping", "--count", "1", b.Host.Overlay.String())
+		moves := regexp.MustCompile(`Tunnel moved.* to=(.*)`).FindAllStringSubmatch(b.Log(), -1)
+		if len(moves) > 0 && !strings.Contains(moves[len(moves)-1][1], a.Host.Endpoint().String()) {
+			return fmt.Errorf("the peer has not returned to the mended link: %s", moves[len(moves)-1][0])
+		}
+		return nil
+	})
 }
 
 func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {

@@ -2,6 +2,7 @@ package nic
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -159,4 +160,19 @@ func TestSomePathTakesEachGatewayOfALink(t *testing.T) {
 	if nstest.Run(t, "sysctl -q net.ipv4.fib_multipath_hash_policy=1"); missed() != nil {
 		t.Errorf("though ports are hashed, %v", missed())
 	}
+}
+
+func TestSomePathTakesAnUnnumberedBackup(t *testing.T) {
+	t.Parallel()
+	nstest.Enter(t)
+	plugIn(t, 2)
+	ip(t, "address add 10.9.0.1/32 dev lo; -4 route add default src 10.9.0.1 nexthop via inet6 fe80::1 dev eth0 nexthop via inet6 fe80::1 dev eth1")
+	links := lookAs(t, "0.0.0.0", config.Links{Backup: []string{"eth1"}})
+	symptom := errors.New("no search tries eth1")
+	for _, route := range links.Routes(netip.MustParseAddrPort("203.0.113.1:4242")) {
+		if route.Link == 11 || slices.Contains(links.Hops(route), 11) {
+			symptom = nil
+		}
+	}
+	knownbug.Always(t, "next-hops-are-left-to-the-kernel", symptom)
 }

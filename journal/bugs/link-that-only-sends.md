@@ -19,6 +19,8 @@ A handshake with Nebula that is no longer needed, and has left from another of o
 
 **Cost.** A peer that really goes back is followed a round trip later, or 0.5 s if it was sending from there already. A host with several links may renew its tunnel with a quiet Nebula after an outage, though no copy had arrived.
 
+A peer that itself moves to such a link is still followed there once, which loses what any dead path does.
+
 **Rejected.** Asking the lanes whether that pair is silent: they forget the old primary pair, and under light traffic do not probe an equal one.
 Repeating every such handshake on the old path: that would rebuild all tunnels to a paused hub that has an address out of reach.
 

@@ -1,6 +1,6 @@
 # A route's dead next hop was not left unless the kernel hashed ports
 
-**Mended for hops on different links. Open for two gateways on one link.**
+**Mended for hops on equal links. Open for two gateways on one link, and for a backup.**
 
 **Found by** a tester, which is a model: `core3-unnumbered-link-never-left`.
 
@@ -23,7 +23,7 @@ A new tunnel beside a dead hop takes 0.7 to 2.4 s, as it begins on the kernel's.
 - Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
 
 **What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
-A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop, and a hop in `lanes.links.backup` is not tried.
+A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop, and a hop in `lanes.links.backup` is not tried: costs belong to pairs of addresses, so nothing would bring a lane back from it.
 
 **Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.
-`TestSomePathTakesEachGatewayOfALink` (package nic) is expected to fail.
+`TestSomePathTakesEachGatewayOfALink` and `TestSomePathTakesAnUnnumberedBackup` (package nic) are expected to fail.
