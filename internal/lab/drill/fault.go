@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -137,12 +136,16 @@ func (r *run) dropRules(f Fault) []rule {
 // restart kills a daemon, starts it at a given time, and times its return.
 func (r *run) restart(ctx context.Context, h *host, at time.Duration) error {
 	outage := Outage{Host: h.Name, At: r.Now()}
+	h.restarting.Add(1)
 	h.process.Kill()
-	if !r.until(ctx, at) {
-		return nil
+	var err error
+	if r.until(ctx, at) {
+		err = h.start(ctx)
 	}
-	err := h.start(ctx)
+	if h.restarting.Done(); err != nil || ctx.Err() != nil {
+		return err
+	}
 	outage.For = r.Now() - outage.At
 	r.Locked(func() { r.record.Outages = append(r.record.Outages, outage) })
-	return errors.Join(err, r.meet(ctx, h, AfterRestart, r.plan.WarmUp+r.plan.Load))
+	return r.meet(ctx, h, AfterRestart, r.plan.WarmUp+r.plan.Load)
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,6 +30,8 @@ type host struct {
 	config, log string
 	api         *api.Client
 	process     *lab.Process
+	// restarting can outlast its fault by many seconds, as all of a busy machine's devices share one lock.
+	restarting sync.WaitGroup
 }
 
 func (r *run) newHost(planned *Host) (*host, error) {

@@ -50,7 +50,17 @@ func (r *run) work(ctx context.Context, h *host) error {
 		_, err := traffic.SendUDP(load, h.endpoint(), to, r.udpFrom(h.Host))
 		return err
 	})
-	group.Go(func() error { r.until(load, end); return r.meet(load, h, AtEnd, end+p.Settle-time.Second) })
+	group.Go(func() error {
+		if !r.until(load, end) {
+			return nil
+		}
+		h.restarting.Wait()
+		last := end + p.Settle - time.Second
+		if late := r.Now() - last; late > 0 {
+			return fmt.Errorf("%s was not back until %v after the last pings: allow longer to settle", h.Name, late.Round(time.Millisecond))
+		}
+		return r.meet(load, h, AtEnd, last)
+	})
 	err := group.Wait()
 	if err == nil {
 		r.until(ctx, end+p.Settle) // others may still be pulling
