@@ -99,6 +99,7 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
+		t.liveness.asked = t.Activity().Heard
 		m.roaming.answerTest(t, e, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++

@@ -61,6 +61,8 @@ type livenessState struct {
 	requery *timer.Timer
 	// heard is Activity.Heard as it was when we last looked, while there is a symptom.
 	heard mono.Time
+	// asked is Activity.Heard as of the peer's last test request.
+	asked mono.Time
 	tests int
 	// waited adds up the pauses between tests, not the clock, so that a pause of
 	// this process does not count against the peer.
@@ -255,7 +257,7 @@ func (l *liveness) verify(t *tunnel, why symptom, now mono.Time) {
 // retest clears the symptom if the peer has been heard, removes a tunnel that has been silent too long, or tests again.
 func (l *liveness) retest(t *tunnel, now mono.Time) {
 	p := &t.liveness
-	if heard := t.Activity().Heard; heard != p.heard {
+	if heard := t.Activity().Heard; heard != p.heard && !t.onlyAsks() {
 		if p.symptom != unreachable || p.waited >= l.self.cfg.Timers.PendingDeletion {
 			l.answered(t, now)
 			return
@@ -271,6 +273,12 @@ func (l *liveness) retest(t *tunnel, now mono.Time) {
 		l.lifecycle.lanes.Check(t.Tunnel, now)
 	}
 	l.probe(t, now)
+}
+
+// onlyAsks reports whether a Laneway peer that we cannot reach has sent no data, and last a test. It does that for as long as it misses our stream.
+func (t *tunnel) onlyAsks() bool {
+	p, act := &t.liveness, t.Activity()
+	return p.symptom == unreachable && t.Laneway() && act.Heard == p.asked && act.DataHeard <= p.heard
 }
 
 // probe sends a test, and once several have failed also begins a handshake.
