@@ -90,7 +90,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return err
 	}
 	if !slices.Contains(res.Peer.Addrs, dl.addr) {
-		d.lifecycle.close(t, "wrong host", now)
+		d.settleWrongHost(t, now.Sub(dl.sent), now)
 		d.restartWithout(dl, path, now)
 		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
 	}
@@ -116,6 +116,19 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		d.start(dl.addr, dl.purpose, dl.version, now)
 	}
 	return nil
+}
+
+// settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,
+// so if it can stand in for that, it is kept as a renewal.
+func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
+	old := t.peer.primary
+	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path().Addr == t.Path().Addr
+	if !alike || t.Laneway() || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
+		d.lifecycle.close(t, "wrong host", now)
+		return
+	}
+	t.rtt = rtt
+	d.lifecycle.accept(t, now)
 }
 
 // restartWithout begins again with a new key, since another host has used this one.
