@@ -179,3 +179,11 @@ A model that wrote none of these changes read each against its predecessor, and 
 | `dbbe48e`: a loss is excused only by as many drops | Stricter. The drops are still those of the whole overflow and of every flow, and each tick's loss is held against all of them |
 | `9a2d00d`: the lost tunnel's test skips only if its stall ends | Stricter. It still infers the slow restart from the stall, and does not time it |
 | `09cd6c6`: a backup with two addresses has a way from each | Yes. The list is still exact and ordered, and the test fails if either address is left out |
+
+That model then changed three tests itself, which another has yet to check.
+
+| Test | Change |
+|---|---|
+| `TestReplacedTunnelEndsWithItsCertificate` | Its mock keeps the new tunnel with test replies. With requests alone it was [a deaf peer](bugs/deaf-gateway-never-left.md). It still fails if a spare's certificate is not checked |
+| `TestSteadyLossOutlastsThePausesOfLightTraffic` | The figure must be there at every reading, and not only after a loss |
+| `TestSteadyLossIsReportedBetweenTwoLosses` | No longer an expected failure. Its peer has the new `TxLossLight` |

@@ -40,7 +40,7 @@ func TestReplacedTunnelEndsWithItsCertificate(t *testing.T) {
 	renewed := r.newRogue(r.self, hub)
 	renewed.connect()
 	for range 20 {
-		renewed.say(wire.TypeTest, wire.SubtypeTestRequest, nil)
+		renewed.say(wire.TypeTest, wire.SubtypeTestReply, nil)
 		r.frame(entry)
 		r.run(second)
 	}
