@@ -86,7 +86,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 	if base := old.base(); base.Route != k.base().Route && base.Stable(now) {
 		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
-	k.mtu.limit, k.mtu.searched = old.mtu.limit, old.mtu.searched
+	k.mtu.limit, k.mtu.searched, k.mtu.unconfirmed = old.mtu.limit, old.mtu.searched, old.mtu.unconfirmed
 	k.fitDevice()
 }
 
@@ -177,6 +177,7 @@ func (k *driver) tick(now mono.Time) {
 		k.tunnel.Sleep() // before looking, so that no packet falls between
 	}
 	k.settleExchange(now)
+	k.fitHop()
 	var moved uint64
 	var clean float64 // the datagrams of the last slowInterval, on lanes that have had no loss or queue in it
 	k.busy = false

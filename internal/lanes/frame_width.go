@@ -33,7 +33,7 @@ type frameWidth struct {
 func (w *frameWidth) answered(probe *path.Probe) {
 	switch {
 	case w.base == nil || probe.Size != w.size:
-	case probe.Path == w.base:
+	case probe.Path.Route == w.base.Route:
 		w.base.Validate(probe.Sent)
 		*w = frameWidth{}
 	case w.wider == nil:
@@ -64,12 +64,13 @@ func (k *driver) widenForFrames(now mono.Time) mono.Time {
 	if w.base == nil || !base.working(now) || !k.carriesLongFrames(now) {
 		return mono.Never
 	}
-	if p := w.wider; p != nil {
+	if w.wider != nil {
 		if due := w.sent.Add(k.timeout()); now < due {
 			return due
 		}
+		p := k.paths.get(w.wider.Route, &w.wider.RTT)
 		// The answer to a small probe shows that the base lost the others for their length.
-		if w.wider = nil; w.base.Answered >= w.sent && k.paths.known[p.Route] == p && !p.InUse && p.State(now) == path.Active && k.Allows(0, p, now) {
+		if w.wider = nil; w.base.Answered >= w.sent && !p.InUse && p.State(now) == path.Active && k.Allows(0, p, now) {
 			k.migrate(base, p, string(path.Narrow), base.drain(), now)
 			k.host.stats.Searches++
 			return now
@@ -94,7 +95,8 @@ func (k *driver) probeFrameWidth(now mono.Time) {
 			return false
 		}
 		for _, p := range paths {
-			k.probe(p, wire.Probe{}, w.size, now)
+			// On p's own record, a probe that is lost for its length would count toward the peer's usual loss.
+			k.probe(&path.Path{Route: p.Route, RTT: p.RTT.Guess()}, wire.Probe{}, w.size, now)
 			if w.rounds >= baseRounds {
 				k.probe(p, wire.Probe{}, 0, now)
 			}

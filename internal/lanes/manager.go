@@ -90,6 +90,8 @@ type host struct {
 	buf   []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
 	nonces *rand.Rand
+	// drivers is Manager.links.
+	drivers map[*plane.Tunnel]*driver
 }
 
 // Manager runs the lanes of all of a host's Laneway tunnels.
@@ -112,7 +114,8 @@ func New(p *plane.Plane, opts Options) *Manager {
 	opts.Version = opts.Version[:min(len(opts.Version), wire.MaxVersionLen)]
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
-	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed))}, links: map[*plane.Tunnel]*driver{}}
+	links := map[*plane.Tunnel]*driver{}
+	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
 }
 
 // Offer returns what to add to the reply to a marked handshake.

@@ -3,6 +3,7 @@ package lanes
 import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -10,6 +11,10 @@ import (
 type pathMTU struct {
 	// full is the longest packet that the device may yield for the peer. limit is the longest that passes, or 0 for any.
 	full, limit int
+	// room, unless 0, is the longest packet whose frame the hop to our relay carries whole. It bounds full.
+	room int
+	// unconfirmed says that only one search has found the limit, which plain loss may have misled.
+	unconfirmed bool
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 
@@ -58,6 +63,7 @@ func (m *pathMTU) answered(probe *path.Probe) {
 // That is not lowered while some other path still carries the present size, unless this one is cheaper.
 // In a hurry it makes do with one round, and another search soon follows.
 func (m *pathMTU) next(cheaper, hurry bool) []int {
+	before := m.limit
 	switch {
 	case m.widest >= m.full:
 		m.limit = 0
@@ -72,15 +78,31 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 	default:
 		m.limit = m.widest
 	}
-	m.on = nil
+	m.on, m.unconfirmed = nil, m.limit != 0 && m.limit != before
 	return nil
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
 // are sliced too: nothing longer is sent than is probed.
 func (k *driver) fitDevice() {
-	k.mtu.full = k.host.MTU(k.tunnel)
+	if k.mtu.full = k.host.MTU(k.tunnel); k.mtu.room != 0 {
+		k.mtu.full = min(k.mtu.full, k.mtu.room)
+	}
 	k.tunnel.SetMTU(k.mtu.size())
+}
+
+// fitHop keeps a relayed tunnel within a hop that has found no path for longer frames. The kernel fragments those, so our own probes would pass.
+func (k *driver) fitHop() {
+	room := 0
+	if k.relayed() {
+		if hop := k.host.drivers[plane.HopOf(k.paths.primary)]; hop != nil && hop.frameWidth.rounds > promptRounds {
+			room = hop.mtu.size() - wire.Overhead
+		}
+	}
+	if room != k.mtu.room {
+		k.mtu.room = room
+		k.fitDevice()
+	}
 }
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
@@ -105,7 +127,7 @@ func (k *driver) searchMTU(p *path.Path, now mono.Time) {
 // sizeMTU runs the search.
 func (k *driver) sizeMTU(now mono.Time) {
 	m := &k.mtu
-	if m.limit != 0 && k.busy && now.Sub(m.searched) > raiseInterval {
+	if m.limit != 0 && (k.busy || m.unconfirmed) && now.Sub(m.searched) >= raiseInterval {
 		k.searchMTU(k.base(), now)
 	}
 	if before := m.limit; m.on != nil && now >= m.due {
@@ -127,10 +149,13 @@ func (k *driver) sizeMTU(now mono.Time) {
 }
 
 func (m *pathMTU) deadline() mono.Time {
-	if m.on == nil {
-		return mono.Never
+	switch {
+	case m.on != nil:
+		return m.due
+	case m.unconfirmed:
+		return m.searched.Add(raiseInterval)
 	}
-	return m.due
+	return mono.Never
 }
 
 // probeSizes sends a round. The budget is asked for a search's first only: the answers to that pay for the next,

@@ -60,6 +60,9 @@ func (r *Relay) Path() Path { return Path{Relay: &r.name} }
 // relayOf returns the entry that a relayed path goes through.
 func relayOf(path *Path) *Relay { return path.Relay.Entry.(*Relay) }
 
+// HopOf returns the tunnel that carries a relayed path's frames.
+func HopOf(path Path) *Tunnel { return relayOf(&path).hop }
+
 // SetRemote sets the index that our frames carry. Nothing is sent until it is set.
 func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }
 

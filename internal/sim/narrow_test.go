@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // poll sends a short request each second, and returns the flow of long replies.
@@ -156,4 +157,27 @@ func TestTransfersThatEndBesideALossyStreamMoveNothing(t *testing.T) {
 		}
 		s.want(a.Stats().Counters.PortMoves == 0, "the tunnel moved %d times", a.Stats().Counters.PortMoves)
 	})
+}
+
+// Plain loss can pass for a narrow path too.
+func TestQuietTunnelMeasuresAgainOnce(t *testing.T) {
+	for name, later := range map[string]int{"healed": 0, "still narrow": 1000} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				s.Net.SetAll(sim.Link{Delay: 2 * ms, MaxSize: 1000})
+				client, server := s.AddHost("client"), s.AddHost("server")
+				client.Knows(server)
+				s.introduce(client, server)
+				s.poll(client, server, 5)
+				s.want(server.Peer(client).Lanes.PathMTU != 0, "the width was not found")
+				s.Net.SetAll(sim.Link{Delay: 2 * ms, MaxSize: later})
+				s.run(35 * second)
+				probes := s.record(wire.TypeLaneControl)
+				s.run(70 * second)
+				width := server.Peer(client).Lanes.PathMTU
+				s.want((width == 0) == (later == 0), "the width is taken as %d", width)
+				s.want(len(*probes) == 0, "an idle tunnel sent %d more messages", len(*probes))
+			})
+		})
+	}
 }

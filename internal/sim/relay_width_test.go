@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"net/netip"
 	"testing"
 
 	"laneway/internal/knownbug"
@@ -128,5 +129,45 @@ func TestFragmentedFramesLeaveADeadPath(t *testing.T) {
 		s.run(2 * promise)
 		s.check(overdue(short))
 		knownbug.Always(s, "frames-that-fit-no-path", overdue(long))
+	})
+}
+
+// The kernel would fragment their frames, and so hide the width from their own probes.
+func TestRelayedPairFitsFramesThatWouldBeFragmented(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		fragmented := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			whole := len(d.Data) <= 1300+wire.Overhead
+			if !whole && h.Type == wire.TypeData {
+				fragmented++
+			}
+			return whole || h.Type == wire.TypeData
+		}
+		flows := s.fillFrames(a, b)
+		fragmented = 0
+		s.run(40 * second)
+		s.nothingLost(flows)
+		s.want(fragmented == 0, "%d frames were fragmented", fragmented)
+	})
+}
+
+func TestHopLeavesALossyPathThoughItsFramesFitNone(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		b.Nebula = true
+		var framing, lossy netip.AddrPort
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			if h.Type == wire.TypeData && d.From.Addr() == a.Public {
+				framing = d.From
+			}
+			return (h.Type == wire.TypeData || len(d.Data) <= 1300+wire.Overhead) && (d.From != lossy || s.Rand.Float64() > 0.3)
+		}
+		s.fillFrames(a, b)
+		lossy = framing
+		s.run(promise)
+		s.want(framing != lossy, "the frames are still on the lossy path")
 	})
 }
