@@ -113,7 +113,7 @@ func (k *driver) probeFrameWidth(now mono.Time) {
 	if w.rounds > urgentRounds {
 		why, w.tried = path.Optimise, nil
 	}
-	k.askToOpen(w.tried, 2*batchLanes, now)
+	k.askToOpen(w.tried, min(batchLanes, ps.lacking(2*batchLanes)/2), now) // it opens two for each
 	others := ps.draw(k.openPairs(now), batchLanes, k.sessions(), &w.base.RTT, w.tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
 	if primary := ps.get(ps.primary, &w.base.RTT); !primary.InUse && k.affordable(primary, now) {
 		others = append(others, primary)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -177,6 +178,27 @@ func TestQuietTunnelMeasuresAgainOnce(t *testing.T) {
 				width := server.Peer(client).Lanes.PathMTU
 				s.want((width == 0) == (later == 0), "the width is taken as %d", width)
 				s.want(len(*probes) == 0, "an idle tunnel sent %d more messages", len(*probes))
+			})
+		})
+	}
+}
+
+// Its NAT admits only our listen port, which is all that a lighthouse can tell it to punch.
+func TestNebulaInANATLeavesAFaultyPath(t *testing.T) {
+	for fault, passes := range map[string]int{"dead": 0, "narrow": 600} {
+		t.Run(fault, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				hub, ours, nebula := s.AddHost("hub"), s.AddHost("ours"), s.AddHost("nebula")
+				ours.UseLighthouse(hub)
+				nebula.UseLighthouse(hub)
+				nebula.Nebula = true
+				s.shelter(nebula, sim.PreservingNAT)
+				flows := s.meet(nebula, ours, second)
+				s.Net.Tap = func(d sim.Datagram) bool {
+					return d.From != nebula.Listen() || d.To != ours.Listen() || len(d.Data) <= passes
+				}
+				s.run(3 * promise)
+				knownbug.Always(s, "nebula-in-a-nat-has-one-path", overdue(flows[0]))
 			})
 		})
 	}

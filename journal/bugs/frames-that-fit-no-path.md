@@ -10,6 +10,8 @@ Full-size packets are lost for as long as one path is dead, with b7a7fb0 too. Th
 
 No fix is possible at our end. A frame holds one whole datagram of Nebula's, sealed end to end, and Nebula can put no pieces together but the kernel's.
 
+Two Laneway ends [fit their frames](relayed-pair-fragments.md) to a Laneway relay. Behind a Nebula relay they do so only if the fragments' path dies, and so, by reading, stay on one that is lossy.
+
 **Test.** `TestFragmentedFramesLeaveADeadPath`, in `internal/sim`, an expected failure. Its network models that hash. The script's `--fragments` shows it on a real kernel.
 
 ## Fixed: the first such frame slowed a failover

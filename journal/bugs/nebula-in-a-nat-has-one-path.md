@@ -1,0 +1,12 @@
+# Open: a Nebula behind a NAT cannot leave its path
+
+**Found by** `record-chaos --seed 515939`, the script of the `record` tester, a model. Promises B4, N6.
+
+**How it shows.** With seven paths of eight dead, a Nebula 1.9.5 behind a port-preserving NAT exchanged nothing with its peer or its relay for 20 s, until the faults ended. In the simulation, one dead or narrow path is enough.
+
+**Cause.** Nebula has one socket, and sends only to our listen port. Its NAT admits only that port's replies. The record has 55 datagrams from those two hosts reaching the NAT by the one live path, and no answer.
+
+**Why it is open.** No datagram of ours can open another path. Nebula would have to be told to punch toward a pool port, and it takes that only from its lighthouse, which names the addresses that we have reported.
+Reporting pool ports would draw every caller to them. It was not tried.
+
+**Test.** `TestNebulaInANATLeavesAFaultyPath`, in `internal/sim`, an expected failure.

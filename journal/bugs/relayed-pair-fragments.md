@@ -1,0 +1,15 @@
+# A relayed Laneway pair sent fragments, and stayed on their lossy path
+
+**Found by** the `record2` tester, a model. Script: `record2-relayed-fragments-stay-on-lossy-path`. Promises C13, D5.
+
+**How it showed.** With `tun.mtu: 1440` on links of 1,500 bytes, each full packet left as two fragments. Their path then lost 30%, and half the datagrams were lost for as long as it did, with b7a7fb0 too.
+
+**Cause.** Frames may be fragmented, those with the pair's probes too, so the pair saw no narrow path. Routers hash fragments by address alone, so the hop's probes took another path and saw no loss.
+
+**Fix.** While a hop has found no path for its longest frames in five rounds, the Laneway tunnels that it carries keep to its own size, less a frame's 32 bytes. The script lost nothing from 5 s on, in 8 runs of 8.
+
+**Not done.** DF on such frames, the tester's other idea: they would leave by another socket than the hop's other frames, and could pass them.
+
+**What is left.** Fragments leave for about 0.3 s at first and after each move of the hop. A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
+
+**Test.** `TestRelayedPairFitsFramesThatWouldBeFragmented`, in `internal/sim`.
