@@ -101,6 +101,10 @@ func (in *Inbound) Commit(now mono.Time) {
 	clear(in.opened)
 	in.opened = in.opened[:0]
 	in.decryptBuffer.reset()
+	for _, e := range in.handshakes {
+		in.plane.notify(e)
+	}
+	in.handshakes = nil
 }
 
 func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.Time) {

@@ -3,8 +3,10 @@ package plane_test
 import (
 	"testing"
 
+	"laneway/internal/config"
 	"laneway/internal/firewall"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
@@ -32,5 +34,29 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 		if got := a.Stats().Drops[plane.DropUnknownIndex]; got != uint64(lost) {
 			t.Errorf("after %d sweeps, %d datagrams were counted as dropped, want %d", sweeps, got, lost)
 		}
+	}
+}
+
+// The control plane may add the new tunnel at once, whose early data would then pass the old one's.
+func TestRelayedHandshakeIsReportedAfterTheDataBeforeIt(t *testing.T) {
+	w := newWorld(t)
+	var flow *stream
+	delivered := -1
+	a, r, b := w.start(1), w.start(2), w.start(3, func(_ *config.Firewall, cfg *plane.Config) {
+		cfg.Notify = func(e plane.Event) bool {
+			if e.Kind == plane.EventHandshake {
+				delivered = flow.received()
+			}
+			return true
+		}
+	})
+	toB, toA := w.relay(a, r, b)
+	w.handshake(a, b, false, toB, toA).promote()
+	flow = newStream(a, b)
+	flow.send(5)
+	a.SendRaw(toB, wire.Header{Type: wire.TypeHandshake, Index: 7, Counter: 2}.Append(nil), w.now)
+	w.flow()
+	if delivered != 5 {
+		t.Errorf("%d of 5 packets had been delivered", delivered)
 	}
 }

@@ -30,6 +30,8 @@ type Inbound struct {
 	answers *Outbound
 	// relayed takes the datagrams that arrive inside relay frames.
 	relayed *Inbound
+	// handshakes came in frames, and wait for Commit. A new tunnel's data would make what came before them late.
+	handshakes []Event
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.
 	unlisted *Lane
 	// first is the header by which the kernel sorted the GSO batch in hand, and sorted is scratch for putInTurn.
@@ -89,7 +91,12 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		p.drop(DropBadHeader, 1)
 		return
 	case h.Type == wire.TypeHandshake:
-		p.notify(Event{Kind: EventHandshake, Header: h, Body: bytes.Clone(b[wire.HeaderLen:]), From: *from})
+		e := Event{Kind: EventHandshake, Header: h, Body: bytes.Clone(b[wire.HeaderLen:]), From: *from}
+		if from.Relay != nil {
+			in.handshakes = append(in.handshakes, e)
+		} else {
+			p.notify(e)
+		}
 		return
 	case h.Type == wire.TypeRecvError:
 		if from.Relay == nil {

@@ -8,7 +8,12 @@ were lost, as `unknown_index` or `late`. b7a7fb0 lost about 3,200.
 **Cause.** A silent peer is not called where it was, unless that is a relay: only a handshake finds one that has restarted there. So message 1 waits in the paused relay, and Nebula answers it afterwards.
 The reply comes amid the relay's backlog, with the new tunnel's data right behind it. The plane kept only `maxEarly`, 512, such datagrams while the reply is read.
 
-**Fix.** The bound is 32 MiB, as a socket's is. Only datagrams with the index of a dial that is out are kept. An earlier trial with a larger bound had still lost 7 and 104 as `late`, which was not traced.
+**Fix.** The bound is 32 MiB, as a socket's is. Only datagrams with the index of a dial that is out are kept.
+
+**A second cause.** 7 runs of 56 then lost 6 to 1,051 as `late`. The reply was reported as its frame was opened, before the old tunnel's data in the same batch was delivered. The control plane could add the new tunnel
+first, and its early data took the top rank. A relayed handshake is now reported after its batch, and none of 80 runs had a drop: `TestRelayedHandshakeIsReportedAfterTheDataBeforeIt`.
+
+**Still open.** 3 of those runs lost 1 to 10 datagrams that no Laneway host dropped. The test takes such loss as an expected failure.
 
 **Failed attempt.** The tunnel is still replaced. Asking a relay for no way while it is silent too changed nothing on real daemons: five pauses still made five tunnels. Our guess is that the relay's own
 messages pass its backlog of frames, so that it is heard before the peer.
