@@ -9,3 +9,5 @@
 **Fix.** Once a flow's own gateway has been awaited for 150 ms, its next packet calls the others. Nebula calls them at once, but a flow could then start on the wrong one while both work. The script loses 3 pings of 386.
 
 **Test.** `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer`, in `internal/plane`.
+
+**Not changed.** A running flow stays on its stand-in until something else calls its own gateway, where Nebula returns it at once. That loses nothing.
