@@ -68,8 +68,12 @@ func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
 // replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
 func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
 	t := old.peer.primary
+	if old.stage != live || old.Laneway() || t.Laneway() || n.self.asNebula {
+		return
+	}
+	old.ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
 	switch {
-	case old.stage != live || old.Path() == t.Path() || old.Laneway() || t.Laneway() || n.self.asNebula:
+	case old.Path() == t.Path():
 	case old.peer.drain.tunnel == nil:
 		old.refuseStragglers(t.Path(), now)
 	case len(old.relays.byFar) > 0 && !t.relayed(): // so that its entries move between two hops on one path

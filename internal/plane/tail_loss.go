@@ -268,6 +268,11 @@ func (t *Tunnel) RepeatTail(before, now mono.Time) {
 	})
 }
 
+// ResendRetries sends the unanswered retries of a tunnel to a Nebula peer that has just been replaced, by the new one's path.
+func (t *Tunnel) ResendRetries(path Path, now mono.Time) {
+	t.resend(path, now, func(k *tail) bool { return k.leg == t.nebulaTx && k.urgent() })
+}
+
 // portBit is the same for both directions of a flow.
 func portBit(f *packet.Flow) uint64 { return 1 << ((f.SrcPort ^ f.DstPort) % 64) }
 

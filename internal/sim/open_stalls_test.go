@@ -22,22 +22,40 @@ func tcpOverdue(transfers ...*sim.Transfer) error {
 	return nil
 }
 
-// The outage ends just after TCP's fifth retry, and the sixth is 6 s away.
+// overdueAfterAnOutage cuts a transfer off for a time. TCP's fifth retry is 6.5 s into that, and the sixth 13 s.
+func (s scene) overdueAfterAnOutage(from, to *sim.Host, outage time.Duration) error {
+	s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
+	s.startAll()
+	tr := s.AddTransfer(from, to, sim.TransferOptions{})
+	s.run(2 * second)
+	s.check(tcpOverdue(tr))
+	s.Net.Tap = func(sim.Datagram) bool { return false }
+	s.run(outage)
+	s.Net.Tap = nil
+	tr.Stall()
+	s.run(3 * promise)
+	symptom := tcpOverdue(tr)
+	tr.Sender.Close()
+	s.finish(promise, tr)
+	return symptom
+}
+
 func TestTransferFromNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
-		s.Net.SetAll(sim.Link{Rate: 10e6, Delay: ms, Queue: 5 * ms})
-		s.startAll()
-		tr := s.AddTransfer(nebula, ours, sim.TransferOptions{})
-		s.run(2 * second)
-		s.check(tcpOverdue(tr))
-		s.Net.Tap = func(sim.Datagram) bool { return false }
-		s.run(7 * second)
-		s.Net.Tap = nil
-		tr.Stall()
-		s.run(3 * promise)
-		knownbug.Always(s, "slow-after-an-outage", tcpOverdue(tr))
-		tr.Sender.Close()
-		s.finish(promise, tr)
+		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(nebula, ours, 7*second))
+	})
+}
+
+func TestTransferToNebulaResumesInTimeAfterAnOutage(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.check(s.overdueAfterAnOutage(ours, nebula, 7*second))
+	})
+}
+
+// The fifth retry is by then too old to be sent again.
+func TestTransferResumesInTimeAfterALongerOutage(t *testing.T) {
+	eachPair(t, func(s scene, ours, peer *sim.Host) {
+		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms))
 	})
 }
 

@@ -4,8 +4,19 @@
 
 **Cause.** TCP doubles its timeout during the outage, and the next retry can be as far off as the outage was long. A fleet of Nebulas alone waited up to 12.5 s.
 
-In the simulation, a transfer resumes 0.7 s after a cut of 7 s between Laneway hosts, and 6 s after it to or from a Nebula. From Nebula, only a made-up packet could wake the sender. Toward Nebula no fix was tried.
+**Fixed, toward Nebula.** A Laneway sender repeats the last retry as the outage ends. But an outage of over 5 s usually ends with a new tunnel, and toward Nebula the retry was then left behind with the old one.
+It now goes by the new tunnel's path, in the moment before the old one is closed. After a cut of 7.5 s, a transfer to a real Nebula (1.6.1, 1.9.5 and 1.11.1) waited 6.2 to 6.7 s more in 6 runs of 6.
+With the two later ones it now waited at most 0.8 s, in the 6 runs that ended with a new tunnel.
 
-With Nebula, UDP also stalled for 3.6 s when a path died within 2 s of an outage's end (K24; seeds 507957271 and 70916713). That was not traced.
+**What is left.**
 
-**Tests.** `TestTransferFromNebulaResumesInTimeAfterAnOutage` is an expected failure. `TestPromisesHoldInChaos` reports each such wait as an expected failure, and K24 up to 5 s. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
+| Sender | Wait | Why |
+|---|---|---|
+| Nebula | 6 s after a cut of 7 s | We never saw its retry. Its kernel has had all our acknowledgements, so only a made-up or doubled packet could wake it |
+| Laneway, to Nebula 1.6.1 | The same, if a new tunnel ends the cut | It keeps one tunnel for a peer, so it refuses the old one's retry |
+| Laneway | 4.6 s after a cut of 9.5 s | The retry is over 2.5 s old, and [would teach TCP that round trip](../full-queues.md#left) |
+
+With Nebula, UDP also stalled for 3.6 s when a path died within 2 s of an outage's end (K24; seeds 507957271 and 70916713). That was not traced, and one more run of each seed did not show it.
+
+**Tests.** `TestTransferToNebulaResumesInTimeAfterAnOutage` holds the fix. `TestTransferFromNebulaResumesInTimeAfterAnOutage` and `TestTransferResumesInTimeAfterALongerOutage` are expected failures.
+`TestPromisesHoldInChaos` reports each such wait as an expected failure, and K24 up to 5 s. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
