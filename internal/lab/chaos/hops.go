@@ -119,9 +119,11 @@ func metFault(faults []Fault, p Pair, rides []Ride, during Span) bool {
 }
 
 // keptOffFaults reports whether no hop of a pair met a fault in a time.
-func (r *Record) keptOffFaults(p Pair, during Span) bool {
+func (r *Record) keptOffFaults(p Pair, during Span) bool { return r.keptOff(r.Faults, p, during) }
+
+func (r *Record) keptOff(faults []Fault, p Pair, during Span) bool {
 	return !slices.ContainsFunc(r.hopsOf(p), func(h Hop) bool {
-		thisWay := slices.DeleteFunc(slices.Clone(r.Faults), func(f Fault) bool { return f.Kind == OneWay && h.Reverse || f.Kind == OtherWay && !h.Reverse })
+		thisWay := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return f.Kind == OneWay && h.Reverse || f.Kind == OtherWay && !h.Reverse })
 		return metFault(thisWay, h.Pair, h.Rides, during)
 	})
 }

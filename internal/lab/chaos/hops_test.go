@@ -41,6 +41,16 @@ func TestLastingLossIsClearedOnlyByAFullQueueOnItsOwnWay(t *testing.T) {
 }
 
 func TestFullPathMustExplainEveryRetry(t *testing.T) {
+	// The pair leaves path 1 some time after that has failed.
+	leaves := func(kind Kind, after time.Duration, also ...func(*Record)) func(*Record) {
+		return func(r *Record) {
+			r.Hops[0].Rides = []Ride{{1, Span{0, 10*sec + after}}, {2, Span{10*sec + after, 100 * sec}}}
+			for _, plant := range also {
+				plant(r)
+			}
+			r.Faults = []Fault{{Kind: kind, Path: 1, At: 10 * sec, For: 4 * sec}}
+		}
+	}
 	for name, c := range map[string]struct {
 		plant     func(*Record)
 		explained bool
@@ -55,6 +65,13 @@ func TestFullPathMustExplainEveryRetry(t *testing.T) {
 		"UDP back stalled":     {stall(2, 11*sec, sec), false},
 		"no UDP":               {func(r *Record) { r.Datagrams = nil }, false},
 		"UDP lost a few":       {stall(1, 11*sec, 200*ms), true},
+
+		"after a dead path":                    {leaves(Blackhole, 360*ms), true},
+		"with UDP's gap in the failover":       {leaves(Blackhole, 600*ms, stall(1, 10*sec, 600*ms)), true},
+		"with a gap that outlasts it":          {leaves(Blackhole, 600*ms, stall(1, 10*sec, 1200*ms)), false},
+		"with no full queue after it":          {leaves(Blackhole, 360*ms, func(r *Record) { r.Overflows = nil }), false},
+		"after a dead path that was left late": {leaves(Blackhole, 1700*ms), false},
+		"after a lossy path":                   {leaves(Lossy, 360*ms), false},
 	} {
 		r := clean()
 		r.Hops = []Hop{{Pair: Pair{"l1", "s1"}, Rides: throughout(2)}}

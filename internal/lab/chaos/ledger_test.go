@@ -125,3 +125,29 @@ func FuzzRecorder(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAResetOfItsNewestConnectionEndsARealClientsWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		port      uint16
+		delivered bool
+		at, want  time.Duration
+	}{
+		"its stream":           {client.Port(), true, 4 * sec, 2 * sec},
+		"an older connection":  {client.Port() - 2, true, 4 * sec, 118 * sec},
+		"lost on the way":      {client.Port(), false, 4 * sec, 118 * sec},
+		"before its last data": {client.Port(), true, 1500 * ms, 118 * sec},
+	} {
+		start, syn, reset := time.Time{}, segment(0, 0, 0, 0), segment(0, 0, 0, 0)
+		syn[33], reset[33] = flagSYN, flagRST
+		copy(reset[12:], slices.Concat(server.Addr().AsSlice(), client.Addr().AsSlice()))
+		binary.BigEndian.PutUint32(reset[20:], uint32(server.Port())<<16|uint32(c.port))
+		r := newRecorder(start, 1)
+		r.see(start.Add(sec), true, syn, 0)
+		r.see(start.Add(sec), true, segment(0, 1, 1, 0), 0)
+		r.see(start.Add(2*sec), true, segment(0, 1, 2, 0), 0)
+		r.see(start.Add(c.at), !c.delivered, reset, 0)
+		if got := r.gaps(server, Span{0, 120 * sec}).Longest.Length; got != c.want {
+			t.Errorf("%s: the longest wait is %v, want %v", name, got, c.want)
+		}
+	}
+}

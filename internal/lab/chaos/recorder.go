@@ -31,12 +31,16 @@ type Recorder struct {
 	// For each server of a real client: the times at which a client's kernel sent a SYN, and acknowledged more data.
 	calls, progress map[netip.AddrPort][]time.Duration
 	acked           map[[2]netip.AddrPort]uint32
+	// resets holds those at which it was told that the server had lost the connection from newest.
+	resets map[netip.AddrPort][]time.Duration
+	newest map[netip.AddrPort]netip.AddrPort
 }
 
 func newRecorder(start time.Time, exactEvery uint16) *Recorder {
 	return &Recorder{
 		start: start, exactEvery: exactEvery, balances: balances{},
 		calls: map[netip.AddrPort][]time.Duration{}, progress: map[netip.AddrPort][]time.Duration{}, acked: map[[2]netip.AddrPort]uint32{},
+		resets: map[netip.AddrPort][]time.Duration{}, newest: map[netip.AddrPort]netip.AddrPort{},
 	}
 }
 
@@ -97,6 +101,9 @@ func (r *Recorder) see(when time.Time, sent bool, headers []byte, length int) {
 	case r.until == 0 || at < r.until:
 		r.book(p, &r.deliveredRepeats, -1, at)
 		r.ledger.Delivered++
+		if p.Flags == flagRST && r.newest[p.Src] == p.Dst {
+			r.resets[p.Src] = append(r.resets[p.Src], at)
+		}
 	}
 }
 
@@ -118,7 +125,7 @@ func (r *Recorder) noteProgress(p *inner, at time.Duration) {
 	}
 	connection := [2]netip.AddrPort{p.Src, p.Dst}
 	if p.Flags&flagACK == 0 {
-		r.calls[p.Dst] = append(r.calls[p.Dst], at)
+		r.calls[p.Dst], r.newest[p.Dst] = append(r.calls[p.Dst], at), p.Src
 		delete(r.acked, connection)
 		return
 	}
@@ -133,6 +140,7 @@ func (r *Recorder) noteProgress(p *inner, at time.Duration) {
 }
 
 // gaps returns the waits for data in one run of a real client, from when the program first called.
+// A reset ends the last of them, though iperf3 does not notice that its stream has gone.
 func (r *Recorder) gaps(server netip.AddrPort, run Span) (gaps traffic.Gaps) {
 	times := r.progress[server]
 	first, _ := slices.BinarySearch(times, run.First)
@@ -141,7 +149,13 @@ func (r *Recorder) gaps(server netip.AddrPort, run Span) (gaps traffic.Gaps) {
 	if i, _ := slices.BinarySearch(calls, run.First); i < len(calls) && calls[i] < run.Last {
 		previous = calls[i]
 	}
-	for _, at := range append(slices.Clone(times[first:last]), run.Last) {
+	end := run.Last
+	for _, at := range r.resets[server] {
+		if at > previous && (first == last || at > times[last-1]) {
+			end = min(end, at)
+		}
+	}
+	for _, at := range append(slices.Clone(times[first:last]), end) {
 		gap := traffic.Gap{At: previous - run.First, Length: at - previous}
 		if previous = at; gap.Length > gaps.Longest.Length {
 			gaps.Longest = gap
