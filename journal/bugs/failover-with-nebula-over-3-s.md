@@ -4,9 +4,13 @@
 
 | Case | Why | Test, an expected failure |
 |---|---|---|
-| Nebula speaks first on an idle tunnel whose path has died | It has one port and one address for us, and asks no lighthouse until it gives the tunnel up. We hear nothing, so only a test of every idle tunnel every 2 s could help. That would keep either end from dropping it as inactive | `TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle` |
+| Nebula speaks first on an idle tunnel whose path has died | It has one port and one address for us, and asks no lighthouse until it gives the tunnel up. We hear nothing, so only traffic on every idle tunnel could help | `TestNebulaSpeaksFirstOnAPathThatDiedWhileIdle` |
 | Light traffic meets seven dead paths of eight | A silent peer with little traffic is tried on 9 ports in 1.4 s, to spare a slow hub. Where each direction hashes apart one port in 64 works, and 88 runs of 100 outlast 3 s | `TestLightTrafficToNebulaFindsTheLastPath` |
 
+For the first, a probe every 2 s was tried, with a test if it went unanswered. A probe belongs to no tunnel, so it keeps none from being dropped as inactive. The misses went from 40 to 0 of 40.
+But an idle pair then exchanges 110 datagrams in 100 s, not 20, which fails `TestIdleTunnelSendsOnlyPunches`, and it would have to do so for ever. It was not kept. No cheaper fix exists, as the fault has no other sign at our end.
+
 The wide search was tried for the second, and cut the misses from 35 to 2 of 40. But a paused hub then hears 142 datagrams from each caller, not 31, and an overflowing one 53,000 probes, not 12,000. It was not kept.
+No width serves both. Until a probe is answered, a paused peer and dead paths look the same, and so draw the same number. The 56 that a pause of 3 s may draw all miss one port in 64 in 41% of searches, and 1% would take 293.
 
 `lanelab chaos --light --faults waves` met stalls of 3.5 and 6 s in 2 runs of 12, both from a Nebula to a host behind a NAT. The longer began as Nebula spoke first. The other was not traced.

@@ -28,3 +28,15 @@ A slow simulated hub hears 1,270 tests from 300 callers, where it heard 940, and
 
 **What is left.** Paths that die before Nebula has answered a test promptly. With seven dead from the handshake's end, 33 seeds of 40 take over 3 s. Nothing then tells them from a hub that is still busy.
 `TestPathsThatDieBeforeASlowNebulaAnswersATestAreLeft` shows it, as an expected failure.
+
+Both the busy time and the handshake's round trip hold the search back. None of these attempts was kept.
+
+| Attempt | Over 3 s, of 40 seeds | Tests and probes that the slow hub hears |
+|---|---|---|
+| None | 33 | 1,889 |
+| Start from a round trip of at most 100 ms | 31 | 1,835 |
+| End the busy time at 20 datagrams a second | 33 | 1,889 |
+| That, and then guess 100 ms | 20 | 1,889 |
+| Start from 100 ms, with no busy time | 3 | 2,415 |
+
+The last mends a rare coincidence by adding 28% to [the load on every slow hub](callers-and-slow-hubs.md), which is the commoner bug.
