@@ -59,6 +59,17 @@ func TestDirectoryMergesAsNebulaDoes(t *testing.T) {
 	}
 }
 
+func TestLaterFileTurnsOffECNAndDSCP(t *testing.T) {
+	const later = "listen: {ecn: false, dscp: 0}"
+	f, err := Load(writeTree(t, map[string]string{"a.yml": "pki: {ca: a, cert: b, key: c}\nlisten: {ecn: true, dscp: 46}", "b.yml": later}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := f.Config.Listen, mustParse(t, later).Config.Listen; got.ECN != want.ECN || got.DSCP != want.DSCP {
+		t.Errorf("listen is %+v", got)
+	}
+}
+
 func TestDirectoryWithoutYAML(t *testing.T) {
 	if _, err := Load(writeTree(t, map[string]string{"config.txt": ""})); err == nil || !strings.Contains(err.Error(), "no .yml or .yaml") {
 		t.Errorf("error = %v", err)
