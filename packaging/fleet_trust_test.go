@@ -52,6 +52,8 @@ func TestANewCAKeepsRulesThatNameTheCA(t *testing.T) {
 	if b.fails(rotation, "ca_sha", "skip=lost"); b.host().AuthoritiesDigest != before.AuthoritiesDigest {
 		t.Error("the script went on")
 	}
+	b.must(strings.NewReplacer("ca_sha: ", "ca_sha: [x, ", "$ca)", "$ca)]").Replace(addRule), "ca=next/ca.crt", "file=next.yml")
+	b.fails(rotation, "rules of their own", "skip=lost") // a list matches nobody
 	b.must(addRule, "ca=next/ca.crt", "file=next.yml")
 	b.must(addRule, "ca=ca.crt", "file=old2.yml")
 	b.fails(rotation, "ca_sha", "skip=lost")
@@ -146,6 +148,7 @@ func TestBackupsReplacesNoListInSilence(t *testing.T) {
 	script, byHand := strings.ReplaceAll(fleetScript(t, "Backups"), "/etc/laneway", b.dir+"/etc"), strings.Repeat("ab", 32)
 	b.must(". ./fleet.sh; inline ca ca.crt >trust.yml && revoke lost && update render")
 	b.fails("echo '    - "+byHand+"' >>blocklist.yml\n"+script, byHand, "host=render")
+	b.fails("echo '    - "+strings.Repeat("AB:", 31)+"AB' >>blocklist.yml\n"+script, byHand, "host=render")
 	b.must(". ./fleet.sh; laneway cert ca --name removed --out-crt ../old.pem --out-key ../old.key && inline ca ca.crt ../old.pem >../etc/trust.yml")
 	b.fails(script, "another trust.yml", "host=render")
 }
