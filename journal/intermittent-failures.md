@@ -54,4 +54,6 @@ Such a path now keeps its place among those to be proved, and a turn is taken fo
   and in none of 20 with two copies. With no limit on probes it was 16 of 24, so their budget is not the cause.
 - One chaos run of 48 stalled a new connection between Laneway hosts for 3.2 s. Its first flight met a narrow path, which was left within 0.2 s. We suspect that the tail's copies were used up on that path, and that Linux's cached round trip made the timeout long.
   Four attempts to set that up in the simulation all passed, so nothing was changed.
-- `TestDrillOnThreeMachines` and `TestNebulaLeavesATunnelThatARestartLost` each failed once on a shared machine, where daemons took seconds to start. Both count the restart, and the kernel's one lock on devices is the inferred cause.
+- `TestDrillOnThreeMachines` and `TestNebulaLeavesATunnelThatARestartLost` each failed once on a shared machine, where daemons took seconds to start. Both count the restart, which [waits for the kernel's one lock on devices](bugs/drill-pings-from-a-host-that-is-down.md).
+- With about 19 labs on 4 cores, `TestUpgradeUnderLoad` failed in 28 cases of 48, by stalls and loss, and `TestARateCapHoldsThroughReloadUpgradeAndRestart` in 10 of 18. With 5 labs they passed 36 of 36 and 14 of 14.
+  The cap fell short, to a fifth of its rate. It makes up for only 4 ms of a late wake-up, which would explain that. The upgrade's failures were not traced.

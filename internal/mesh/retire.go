@@ -28,7 +28,7 @@ type retirement struct {
 	// closed is when the last close was sent.
 	closed  mono.Time
 	repeats int
-	// suspect says that the primary is yet to be tested since that close.
+	// suspect says that the primary is still being tested after that close.
 	suspect bool
 }
 
@@ -74,8 +74,13 @@ func (d *retirement) step(now mono.Time) {
 		d.closed = now
 	}
 	wait := drainTime
-	if d.suspect = d.closed == now && d.closeMayStrand(); d.suspect {
-		wait = primary.roundTrip() + quickGap // what comes sooner may have left before the close arrived
+	if since := now.Sub(d.closed); d.suspect || d.closed == now && d.closeMayStrand() {
+		// What left before the close arrived may come late, and pass for an answer. So the test is repeated.
+		if d.suspect = since < drainTime/2; d.suspect {
+			wait = max(since/2, primary.roundTrip()+quickGap)
+		} else {
+			wait = max(quickGap, drainTime-since)
+		}
 	}
 	t.retirement.Set(now.Add(wait))
 }

@@ -10,7 +10,12 @@ for the last tunnel, and gives up its relay entry. Only a handshake restores tha
 **Fix.** A round trip after such a close, the primary is tested as after a `recv_error`, and replaced if it does not answer. At a round trip of 120 ms, with checks each second,
 the stall fell from 1.6–2.9 s to 0.5–0.8 s.
 
+**One test was too few.** On a busy machine the test below failed now and then. Nebula's log showed our tests arriving after the close, and no call until the next renewal.
+We infer that something sent before the close came late, and passed for the answer. The primary is now tested several times over a second.
+In 54 runs each, side by side on four overloaded cores, flows stalled for over 1.8 s 17 times before, and never after.
+
 **Left.** That much is still lost, of which the first part is [the loss on going back](closed-tunnel-takes-the-top-rank.md). Withholding the close was not tried: Nebula may go
 back while it is on its way, and with no close it can stay on the old certificate.
 
 **Test.** `TestRelayedNebulaThatGoesBackOutlivesOurClose`, in `e2e`, which expects the remaining loss. A first version renewed once, and never met the race.
+`TestRelayedNebulaThatOurCloseStrandsIsCalledThoughItWasHeardLate`, in `internal/sim`, has the late packets.
