@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"regexp"
 	"strings"
 	"testing"
@@ -59,5 +60,25 @@ func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
 	time.Sleep(failoverLimit + time.Second)
 	if gap := running.finish()[1].udp.LongestGap; gap > outage+failoverLimit {
 		t.Errorf("an outage of %v stalled Nebula's flows for %v", outage, gap)
+	}
+}
+
+func TestOneLinkOfTwoFamiliesKeepsItsTunnelToAPausedNebula(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: oneLink, b: oneLink, ipv6: true, nebula: true}.start(t)
+	check(t, b.shell("nft 'table ip closed { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }; }'"))
+	remotes := []string{b.Host.Endpoint().String(), netip.AddrPortFrom(b.Host.Underlay4(), lab.Port).String()}
+	check(t, a.Configure(lab.Settings{"static_host_map": map[string][]string{b.Host.Overlay.String(): remotes}}))
+	a.command(0, "reload")
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 20, Sizes: []int{100}})
+	time.Sleep(time.Second)
+	tunnel := a.peer(b).LocalIndex
+	check(t, b.Pause())
+	time.Sleep(failoverLimit)
+	check(t, b.Resume())
+	time.Sleep(2 * time.Second)
+	if running.finish(); a.peer(b).LocalIndex != tunnel {
+		t.Error("the tunnel was rebuilt")
 	}
 }

@@ -58,9 +58,9 @@ func (d *dialer) recall(dl *dial, now mono.Time) {
 	}
 }
 
-// calledByOtherLink reports whether message 1 has left from another of our addresses than a direct path's.
+// calledByOtherLink reports whether message 1 has left from an address of another link than a direct path's.
 func (d *dialer) calledByOtherLink(dl *dial, current plane.Path) bool {
 	return current.Relay == nil && current.Addr != dl.wrong && slices.ContainsFunc(dl.tried, func(remote netip.AddrPort) bool {
-		return slices.ContainsFunc(d.self.routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && r.Local != current.Local })
+		return slices.ContainsFunc(d.self.routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && !d.self.links.SameLink(r.Local, current.Local) })
 	})
 }

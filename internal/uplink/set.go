@@ -118,6 +118,9 @@ func (s *Set) Barred(addr netip.Addr) bool {
 	return l != nil && l.Role == Never
 }
 
+// SameLink reports whether two of our addresses belong to one link.
+func (s *Set) SameLink(a, b netip.Addr) bool { return s.owners[a] == s.owners[b] }
+
 // Offered reports whether a source address is one that this host has chosen to use, and not only the kernel.
 func (s *Set) Offered(source netip.Addr) bool {
 	l := s.owners[source]

@@ -15,7 +15,7 @@ The tester also cut the backup, but the logs show the same roams before that.
 With Nebula, the outage starts a handshake, which gets out by the first link. Nebula makes that tunnel its primary, and sends there until its own check ends it.
 
 **Fix.** A packet from the address that a host's own lanes have left draws a test there, two a second at most. Only the reply makes it roam.
-A handshake with Nebula that is no longer needed, and has left from another of our addresses, is repeated on the old tunnel's path while no data comes. Nebula then repeats its reply there.
+A handshake with Nebula that is no longer needed, and has left by another of our links, is repeated on the old tunnel's path while no data comes. Nebula then repeats its reply there.
 
 **Cost.** A peer that really goes back is followed a round trip later, or 0.5 s if it was sending from there already. A host with several links may renew its tunnel with a quiet Nebula after an outage, though no copy had arrived.
 
