@@ -39,6 +39,8 @@ const twoHops = `ip address add 10.0.0.1/32 dev lo
 	done
 	ip route replace default src 10.0.0.1 nexthop via 169.254.0.1 dev eth0 onlink nexthop` + viaEth1 + "\n"
 
+const kernelsHop = "$(ip route get 10.0.0.2 from 10.0.0.1 | grep -o 'eth[01]')"
+
 // killHop has one of n's links, and no other, lose all that it sends.
 func (n node) killHop(link string) {
 	check(n.t, n.shell(`nft "add table ip dead; flush table ip dead; table ip dead { chain out { type filter hook postrouting priority 0; oif `+link+` drop; }; }"`))
@@ -76,11 +78,25 @@ func TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop(t *testing.T) {
 			t.Run(role+" "+version, func(t *testing.T) {
 				t.Parallel()
 				a, b := shape{a: equalPair, onA: twoHops, fromB: called}.start(t, ours, version)
-				if a.killHop("$(ip route get 10.0.0.2 from 10.0.0.1 | grep -o 'eth[01]')"); called != "" {
+				if a.killHop(kernelsHop); called != "" {
 					a, b = b, a
 				}
 				t.Logf("reached in %v", a.reach(b, patience))
 			})
 		}
 	}
+}
+
+func TestARenewedTunnelWithNebulaKeepsOffADeadNextHop(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, binaries.Latest)
+	a.reach(b, patience)
+	a.killHop(kernelsHop)
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	renew(a, b, a)
+	time.Sleep(time.Second)
+	renew(a, b, b)
+	time.Sleep(time.Second)
+	running.finish().onceInOrder().stallsAtMost(600 * time.Millisecond)
 }

@@ -379,7 +379,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 		remotes = d.elsewhere(current)
 	} else if direct {
 		// A renewal must work wherever the old tunnel does.
-		if current := current.Path(); current.Addr != dl.wrong && (current.Port != 0 || !slices.Contains(remotes, current.Addr)) {
+		if current := current.Path(); current.Addr != dl.wrong && (current.Port != 0 || d.self.heldToHop(current) || !slices.Contains(remotes, current.Addr)) {
 			d.send(dl, current, now)
 		}
 		// The base's path comes second, as the reply makes a primary of it.

@@ -136,6 +136,20 @@ func (l *self) byOtherHops(route plane.Path) []plane.Path {
 	return route.ByOtherHops(l.links.Hops(route))
 }
 
+func (l *self) heldToHop(route plane.Path) bool {
+	return route.Link != 0 && slices.Contains(l.links.Hops(route), route.Link)
+}
+
+// keepHop holds a new tunnel's path to the next hop that a failover has put its peer's primary on. What arrives does not show which hop works.
+func (r *lifecycle) keepHop(peer netip.Addr, path plane.Path) plane.Path {
+	if old := r.table.primaries[peer]; old != nil {
+		if held := old.Path(); r.self.heldToHop(held) && held.Local == path.Local && held.Addr == path.Addr {
+			path.Link = held.Link
+		}
+	}
+	return path
+}
+
 // pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than its current path.
 func (m *Mesh) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
 	links, current := m.self.links, t.Path()

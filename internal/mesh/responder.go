@@ -244,7 +244,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if crowded && now.Sub(a.replied) < laterAfter {
 		return
 	}
-	a.replied = now
+	a.replied, from = now, r.lifecycle.keepHop(a.tunnel.peer.addr, from)
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port
@@ -301,7 +301,7 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
 	if !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
-		t.SetPath(e.From)
+		t.SetPath(r.lifecycle.keepHop(t.peer.addr, e.From))
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
 		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
