@@ -31,6 +31,9 @@ const (
 	anySessions   = 1 << 16
 )
 
+// maxSearchPorts bounds those that a Hello names. A search has probed from them all by the time that it is overdue.
+const maxSearchPorts = 16
+
 // A pair of addresses that is wanted but does not answer is tried on pairTrials ports, and at last every pairRetry.
 // One that has never answered may be a stranger's, so its trials begin that far apart, and slow to unprovedRetry.
 const (

@@ -93,7 +93,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	}
 	want, next := k.want(now)
 	hello := wire.Hello{
-		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version,
+		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.searchPorts,
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
 	}
 	if g.declare(hello); k.tunnel.Initiator() {

@@ -156,6 +156,9 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 			fresh = append(fresh, primary) // which also shows the peer our address
 		}
 	}
+	if need <= path.Explore {
+		fresh = k.addSeekersPaths(fresh, now)
+	}
 	return append(paths, fresh...)
 }
 

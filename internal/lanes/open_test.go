@@ -218,11 +218,11 @@ func FuzzManager(f *testing.F) {
 	})
 }
 
-// hellos counts those that each host sends from now on.
+// hellos counts those that each host sends from now on, by their length. One names a port less if its order takes in the listen port.
 func (s scene) hellos() map[netip.Addr]int {
-	sent, length := map[netip.Addr]int{}, wire.Overhead+8+len(new(wire.Hello).Append(nil))
+	sent, length := map[netip.Addr]int{}, wire.Overhead+8+len((&wire.Hello{SearchPorts: make([]uint16, 16)}).Append(nil))
 	s.w.Net.Tap = func(d sim.Datagram) bool {
-		if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeLaneControl && len(d.Data) == length {
+		if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeLaneControl && (len(d.Data) == length || len(d.Data) == length-2) {
 			sent[d.From.Addr()]++
 		}
 		return true

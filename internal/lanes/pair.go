@@ -107,6 +107,16 @@ func (pr *pair) poolRoute(place, ports int, listenPort uint16) plane.Path {
 	return route
 }
 
+// firstPorts returns the numbers of the pool's ports that come first in the order.
+func (pr *pair) firstPorts(numbers []uint16) (ports []uint16) {
+	for place := range min(maxSearchPorts, len(numbers)) {
+		if slot := pr.poolRoute(place, len(numbers), 0).Port; slot != 0 {
+			ports = append(ports, numbers[slot])
+		}
+	}
+	return ports
+}
+
 // crossRoutes returns up to n routes from our pool to the ports that the peer has probed from, other than its listen port.
 func (pr *pair) crossRoutes(n, ports int, random *rand.Rand) (routes []plane.Path) {
 	theirs := slices.DeleteFunc(slices.Clone(pr.learnt), func(route plane.Path) bool { return route.Addr == pr.route.Addr })

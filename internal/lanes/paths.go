@@ -26,8 +26,9 @@ type pathSet struct {
 	// listenPort and offer are what the peer has declared.
 	listenPort uint16
 	offer      []wire.Address
-	// ownOffer is what we declare.
-	ownOffer []wire.Address
+	// ownOffer and searchPorts are what we declare.
+	ownOffer    []wire.Address
+	searchPorts []uint16
 
 	// pairs begins with the primary path's. The rest follow from the offer and from links, which is nil if they are out of date.
 	pairs []*pair
@@ -92,6 +93,7 @@ func (ps *pathSet) setPrimary(primary plane.Path) {
 	others := slices.DeleteFunc(ps.pairs, func(other *pair) bool { return other == pr || other == ps.pairs[0] || primary.Relay != nil })
 	pr.route, pr.proved = primary, true
 	ps.primary, ps.pairs, ps.links = primary, slices.Insert(others, 0, pr), nil
+	ps.searchPorts = pr.firstPorts(ps.host.Ports)
 }
 
 // declare takes what the peer's Hello says.

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
+	"laneway/internal/plane"
 	"laneway/internal/schedule"
 	"laneway/internal/wire"
 )
@@ -60,10 +61,32 @@ func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 		if !k.host.Budget.Spend(path.Handshake, 2, 0, now) {
 			return
 		}
-		route := k.paths.primary
-		route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
+		route := k.paths.toPort(port)
 		probe := &wire.Probe{Cost: k.paths.ownCost(route)} // ID 0 is not echoed
 		k.send(route, probe, 0, now)
 		k.send(k.paths.nextPoolRoute(anySessions), probe, 0, now)
 	}
+}
+
+// addSeekersPaths adds to a round the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports.
+// A Punch would name them, but needs a path that works. A peer that is not searching has opened none, and is sent no more.
+func (k *driver) addSeekersPaths(round []*path.Path, now mono.Time) []*path.Path {
+	seeking := max(k.failover.sought, k.manager.Urged)
+	if !k.manager.Unanswered() || k.relayed() || now.Sub(seeking) >= giveUp {
+		return round
+	}
+	ports := k.greeting.peer.SearchPorts
+	for _, port := range ports[:min(len(ports), maxSearchPorts)] {
+		if p := k.paths.get(k.paths.toPort(port), &k.base().RTT); !p.InUse && !slices.Contains(round, p) {
+			round = append(round, p)
+		}
+	}
+	return round
+}
+
+// toPort returns the route from our listen port to one of the peer's pool, at its primary address.
+func (ps *pathSet) toPort(port uint16) plane.Path {
+	route := ps.primary
+	route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
+	return route
 }

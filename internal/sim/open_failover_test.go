@@ -21,7 +21,7 @@ func TestIdlePathIntoANATIsLeftWithNoLighthouse(t *testing.T) {
 	})
 }
 
-// Neither host can tell the other which port it has opened.
+// Neither host can tell the other any longer which ports it has opened.
 func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b := s.twoNATs()
@@ -31,7 +31,7 @@ func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
 			return !direct(d, a, b) || d.From.Port() != sim.ListenPort || d.To.Port() != sim.ListenPort
 		}
 		s.run(2 * promise)
-		knownbug.Always(s, "nat-with-no-way-to-ask", overdue(flow))
+		s.check(overdue(flow))
 	})
 }
 

@@ -23,6 +23,9 @@ var laneMessages = map[string]LaneMessage{
 	"010000000300000002040040109200000000000000000000": &Hello{
 		Serial: 3, Heard: 2, MaySkip: true, Lanes: 64, Port: 4242,
 	},
+	"010000000300000002080040109200000000000000000000" + "02ee48ee49": &Hello{
+		Serial: 3, Heard: 2, Lanes: 64, Port: 4242, SearchPorts: []uint16{61000, 61001},
+	},
 	"020000000751":                     &Probe{ID: 7, Urgent: true, Cost: 20},
 	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
 	"0300000000000007d001020003000000640000006305a00005010000000700000000000003e8": &Report{

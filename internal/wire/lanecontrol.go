@@ -43,12 +43,15 @@ type Hello struct {
 	Version string
 	// Addresses are where else the sender may be reached.
 	Addresses []Address
+	// SearchPorts are those that the sender will first probe from when its path fails.
+	SearchPorts []uint16
 }
 
 // Equal reports whether two say the same.
 func (m *Hello) Equal(o *Hello) bool {
 	return m.Serial == o.Serial && m.Heard == o.Heard && m.Ask == o.Ask && m.Want == o.Want && m.Lanes == o.Lanes && m.Port == o.Port &&
-		m.Skip == o.Skip && m.MaySkip == o.MaySkip && m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version && slices.Equal(m.Addresses, o.Addresses)
+		m.Skip == o.Skip && m.MaySkip == o.MaySkip && m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version &&
+		slices.Equal(m.Addresses, o.Addresses) && slices.Equal(m.SearchPorts, o.SearchPorts)
 }
 
 // MaxVersionLen bounds Hello.Version.
@@ -157,9 +160,13 @@ func (m *Summary) Append(b []byte) []byte {
 func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(append(b, kindHello), m.Serial)
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
-	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2, m.Want, m.Lanes), m.Port)
+	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2|flag(len(m.SearchPorts) > 0)<<3, m.Want, m.Lanes), m.Port)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
-	return appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
+	b = appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
+	if len(m.SearchPorts) > 0 {
+		b = appendPorts(b, m.SearchPorts)
+	}
+	return b
 }
 
 // Append adds the message to b.
@@ -199,9 +206,11 @@ func (m *LaneHandshake) Append(b []byte) []byte {
 }
 
 // Append adds the message to b. There may be 255 ports.
-func (m *Punch) Append(b []byte) []byte {
-	b = append(b, kindPunch, uint8(len(m.Ports)))
-	for _, port := range m.Ports {
+func (m *Punch) Append(b []byte) []byte { return appendPorts(append(b, kindPunch), m.Ports) }
+
+func appendPorts(b []byte, ports []uint16) []byte {
+	b = append(b, uint8(len(ports)))
+	for _, port := range ports {
 		b = binary.BigEndian.AppendUint16(b, port)
 	}
 	return b
@@ -214,9 +223,12 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	switch c.u8() {
 	case kindHello:
 		serial, heard, flags := c.u32(), c.u32(), c.u8()
-		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil}
+		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil, nil}
 		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
 		h.Addresses = c.addresses()
+		if flags&8 != 0 {
+			h.SearchPorts = list(&c, c.u16)
+		}
 		m = h
 	case kindProbe:
 		id, flags := c.u32(), c.u8()

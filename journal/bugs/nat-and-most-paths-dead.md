@@ -16,6 +16,6 @@ A relayed pair behind two such NATs needs both hops. Under a steady stream, with
 | 126 ports whenever a stream stops | 11 | A server that pauses for 4 s costs each client 118 sessions and 129 datagrams, against 43 and 54. For 900 clients behind one NAT, that is more ports than it has |
 | The same, only once a lighthouse that still works has said that the server seeks us | 11 | A pause costs no more. But by reading, a cut between two sites that both reach the lighthouse would cost as much |
 
-Probes that name the client's other ports would help only where the NAT keeps ports, and change the protocol.
+A Hello now [names 16 of the client's ports](two-nats-dead-both-ways.md). Behind a NAT that keeps ports, the misses went from 46 of 100 to 40, which may be chance. Behind one that does not, they stay at 44.
 
 **Test.** `TestLightStreamIntoANATFindsTheLastPath`, an expected failure.
