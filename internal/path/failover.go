@@ -13,6 +13,9 @@ const (
 	giveUp = 5 * time.Second
 	// A silent path that has been left is sent lastProbes more, before it is called dead.
 	lastProbes = 2 * OwnProbes
+	// For the first budgetWait of a search, a wide round waits until the Budget affords leastRound probes.
+	budgetWait = 3 * MaxPTO
+	leastRound = 8
 )
 
 // left is a silent path that a lane has left.
@@ -42,11 +45,22 @@ func (m *Manager) probeFailing() mono.Time {
 		return m.now
 	}
 	m.try(m.opened, Action{Kind: Seek}, search.Priority())
+	if m.now >= search.Due(patience) && m.awaitsBudget() {
+		return m.now.Add(firstRoundGap)
+	}
 	last := search.Last
 	if round, ok := search.Step(patience, m.now); ok {
 		m.failoverRound(lanes, round, m.silentSince(last))
 	}
 	return search.Due(patience)
+}
+
+// awaitsBudget reports whether a wide round should be put off, as it would pass with next to nothing sent.
+// When many tunnels fail at once, each that moves earns the probes for more.
+func (m *Manager) awaitsBudget() bool {
+	search := &m.failover
+	return m.view.Breadth == Shared && search.Rounds >= narrowRounds && !search.Exhausted() && m.now.Sub(search.Began) < budgetWait &&
+		!m.view.Budget.affords(Handshake, leastRound, 0, m.now)
 }
 
 // mayHaveFailed returns the lanes whose paths call for a search, and whether any has yet to be probed.

@@ -17,4 +17,12 @@ the longest for 9.5 s or more. In three later runs the longest stalls were 1.5, 
 
 The last is no fix, since the budget is what keeps probes from adding to an overload.
 
-**Test.** `TestHubMovesACrowdThatFailsAtOnce`, in `internal/sim`, an expected failure. It is the third row.
+**Mended in part.** A round that the budget refused still counted, so a search could use up its wide rounds with next to nothing sent, and then try two ports in 1.3 s.
+For its first 2.1 s, such a round now waits for the budget. With six paths dead, two seeds went from 18 and 13 late flows to none, and the longest stall from 5.5 s to 1.5.
+Making the narrow rounds wait too gained nothing, nor did waiting in searches for Nebula peers.
+
+**Cost.** While the budget is spent, a silent peer is looked for at other addresses up to 2 s later.
+
+**Still open.** With seven paths dead, too few probes are answered to pay for the rest: about 600 flows of 900 are late, as before.
+
+**Tests.** `TestHubMovesACrowdThatFailsAtOnce` is the third row. `TestHubMovesACrowdToTheLastPath` is an expected failure.
