@@ -16,6 +16,8 @@ const (
 	// For the first budgetWait of a search, a wide round waits until the Budget affords leastRound probes.
 	budgetWait = 3 * MaxPTO
 	leastRound = 8
+	// Beyond a round trip of longTrip there is no time to validate a path after it has answered, so the first rounds do both at once.
+	longTrip = MaxPTO / 2
 )
 
 // left is a silent path that a lane has left.
@@ -109,6 +111,11 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	}
 	others = append(others, m.view.Draw(round.Others-len(others)+len(lanes)-1, need, m.now)...)
 	m.try(others, Action{Kind: Seek, Urgent: silent}, round.Priority)
+	if m.view.Breadth == Shared && m.base().RTT.Min > longTrip && search.Rounds < narrowRounds {
+		for _, p := range others {
+			m.validate(p, 0, Trial)
+		}
+	}
 	if search.Rounds > 1 && alive {
 		m.escalate(search, round, round.Overdue || len(m.answering(lanes[0], search.Began)) < len(lanes))
 	}

@@ -58,7 +58,11 @@ func TestLongPathIsLeftInTime(t *testing.T) {
 				s.stallsAtMost(promise, []*sim.Flow{flow})
 				s.killPaths(a, b, dead)
 				s.run(2 * promise)
-				knownbug.Sometimes(s, "failover-on-long-paths", overdue(flow))
+				if dead == 1 {
+					s.check(overdue(flow))
+				} else {
+					knownbug.Sometimes(s, "failover-on-long-paths", overdue(flow))
+				}
 			})
 		})
 	}

@@ -14,6 +14,10 @@ With a rate cap, 5, 6 and 11 took over 3 s, and 6 at b7a7fb0. Five labs shared t
 
 **Cause.** Between Laneway hosts the quickest failover takes about four round trips. Each round of the search that finds nothing adds a timeout, and the first rounds try only two to four ports.
 
+**Mended for one dead path between Laneway hosts.** Where the least round trip is over 350 ms, the first two rounds send a full-size probe beside each small one, which saves a round trip.
+At 750 ms the misses went from 40 of 40 to none, or to 3 if only the first round did so. It costs about six full-size probes for a search, and leaves the budget's reserves alone.
+Doing so in every round from 250 ms cut the misses with seven dead paths, at 300 ms, from 24 to 9. That was not kept, as it would send a paused peer 60 kB from each sender.
+
 **Why it is open.** Two first rounds of 21 ports, where the least round trip is over 150 ms, cut the test's misses from 63 to 50 of 80. That was not kept: a standing queue looks like a long path, so they would go to overloaded peers too. The rest needs a move before the new path is validated.
 
-**Test.** `TestLongPathIsLeftInTime`, an expected failure.
+**Test.** `TestLongPathIsLeftInTime` requires it for one dead path. Its case of seven is an expected failure.
