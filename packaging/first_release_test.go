@@ -51,7 +51,7 @@ func TestPackageUpgradeFromTheUnitThatReadOneFile(t *testing.T) {
 	beta.run("rmdir /etc/laneway/ca; " + installPackage)
 	readsTheDirectory("a second package")
 
-	beta.run(unpackOldUnit + "/var/lib/dpkg/info/laneway.postrm upgrade 0.1.0; " + restartUnit)
+	beta.run(unpackOldUnit + "systemctl daemon-reload; /var/lib/dpkg/info/laneway.postrm upgrade 0.1.0; systemctl restart laneway")
 	readsTheDirectory("a rollback")
 	beta.run(installPackage + "; rmdir /etc/systemd/system/laneway.service.d")
 }

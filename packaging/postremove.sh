@@ -9,5 +9,6 @@ if { [ "$1" = upgrade ] || [ "$1" = 1 ]; } && [ ! -f $own ] && [ ! -e $own.d/00-
 	umask 022
 	mkdir -p $own.d
 	printf '[Service]\nEnvironment=LANEWAY_CONFIG=/etc/laneway\n' >$own.d/00-directory.conf
+	[ ! -d /run/systemd/system ] || systemctl daemon-reload # rpm runs no script after this one
 	echo "The unit's default stays all of /etc/laneway, by $own.d/00-directory.conf" >&2
 fi
