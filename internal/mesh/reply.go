@@ -122,7 +122,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 // so if it can stand in for that, it is kept as a renewal.
 func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
 	old := t.peer.primary
-	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path().Addr == t.Path().Addr
+	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path() == t.Path()
 	if !alike || t.Laneway() || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
 		d.lifecycle.close(t, "wrong host", now)
 		return

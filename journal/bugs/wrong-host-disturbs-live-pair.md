@@ -6,11 +6,13 @@
 
 **Cause.** Nebula takes up a tunnel as it answers. We closed that one, and its data back on the old tunnel passed for stragglers.
 
-**Fix.** If both certificates and the address are those of the live tunnel, the new one is kept as a renewal. The script lost 3,022 of 20,000, and now none with 1.9.5, 1.10.3 and 1.11.1.
+**Fix.** If both certificates and the path are those of the live tunnel, the new one is kept as a renewal. The script lost 3,022 of 20,000, and now none with 1.9.5, 1.10.3 and 1.11.1.
+
+**A first fix** compared only the peer's address. Each call then put a tunnel back on a bad path that it had left, and lost a quarter of our data (`vsteady-wrong-host-returns-to-bad-path`, by a tester that is a model).
 
 **Rejected.** Keeping the address barred, or not calling one at which another peer is heard, could keep a host that has come back unreachable.
 
 **Still open.** 1.6.1 drops its old tunnel as it answers, so each call loses a round trip of our data: 10 of 4,000, where it was 327. The tunnel is still closed
-if the call has another version of certificate, or if it would replace a relay's hop, whose renewal loses packets too. One Nebula that calls another so loses a round trip, once.
+if the call has another path or version of certificate, or if it would replace a relay's hop, whose renewal loses packets too. One Nebula that calls another so loses a round trip, once.
 
-**Test.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing`, in `e2e`. With 1.6.1 it is an expected failure.
+**Test.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing`, in `e2e`. With 1.6.1 it is an expected failure. `TestCallToAnAbsentHostLeavesANebulaOffItsBadPath`, in `internal/sim`, fails with the first fix.
