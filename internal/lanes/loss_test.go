@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -78,6 +79,39 @@ func TestLossOfTheLastPacketsIsCounted(t *testing.T) {
 		s.w.Run(5 * second)
 		s.expectLost(*lost)
 	})
+}
+
+func TestDataThatCouldNotBeReportedIsLostOnlyIfItWas(t *testing.T) {
+	for _, bothWays := range []bool{false, true} {
+		eachSeed(t, 8, sound, func(s scene) {
+			s.start()
+			s.w.Run(second)
+			flows := s.steady(s.a, s.b, 4, 2*ms)
+			s.w.Run(3 * second)
+			s.w.Net.Tap = func(d sim.Datagram) bool { return !bothWays && d.From.Addr() == s.a.Public }
+			s.w.Run(second)
+			stop(flows)
+			s.w.Run(6 * second)
+			s.w.Net.Tap = nil
+			s.w.Run(5 * second)
+			s.steady(s.a, s.b, 1, 100*ms)
+			s.w.Run(5 * second)
+			var lost uint64
+			for _, f := range flows {
+				lost += uint64(f.Lost())
+			}
+			// Tails that were repeated are lost too.
+			var wrong error
+			if got := s.a.Stats().Lanes.TxLost; got < lost || got > lost+lost/10 {
+				wrong = fmt.Errorf("%d were lost, and the sender counts %d", lost, got)
+			}
+			if bothWays {
+				s.check(wrong)
+			} else {
+				knownbug.Always(s, "delivered-counted-as-lost", wrong)
+			}
+		})
+	}
 }
 
 func TestLossIsStillToldAfterAnUpgrade(t *testing.T) {
