@@ -32,7 +32,7 @@ func (k *driver) takeOverPaths(now mono.Time) {
 		if l.steered() || was.path == nil || was.path.State(now) == path.Failed {
 			continue
 		}
-		if p := k.paths.get(was.path.Route, &was.path.RTT); !p.InUse && !p.Losing() && k.Allows(l.number, p, now) {
+		if p := k.paths.get(was.path.Route, &was.path.RTT); !p.InUse && !p.Losing() && k.affordable(p, now) {
 			k.migrate(l, p, "", 0, now)
 			if l.light = was.light; was.mayHaveFailed(now) && p.Answered == 0 {
 				p.MarkPotentiallyFailed()

@@ -34,6 +34,8 @@ With no renewal, neither case loses anything. `TestRenewalKeepsFlowsOnLanes` pas
 **Fix.** Each new lane takes the path of the old lane with its number (`lanes/renewal.go`). A flow waits for that very lane, and keeps it. The wait now outlasts 700 ms of silence,
 as the old tunnel's own failover does. On a dead tunnel that costs at most the round trips that the new lanes take.
 
+1 seed of 60 still lost, as a lane that was on the tunnel's primary path was refused it. It now keeps that too.
+
 **The same mistake.** By reading, light flows that were spread over the lanes also met on the new base, until its own rate had risen. The new tunnel now starts out spreading them.
 
 **Test.** `TestRenewalKeepsFlowsOnSeparatePaths` has both causes, light flows, and a renewal by either host or both.
