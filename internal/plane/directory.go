@@ -19,8 +19,10 @@ const (
 
 	// wantedAgain is when EventWanted is repeated, in case its handshake ended without a word. The gap then grows with the wait.
 	wantedAgain = time.Second
-	// gatewayLead keeps a flow from starting on another gateway only because that answered first. It ends before TCP's first retry.
-	gatewayLead = 150 * time.Millisecond
+	// Once a gateway has been awaited for gatewayLead, the route's others are called. They stand in only after
+	// gatewayPatience, as a connection that begins behind one gateway's NAT cannot move to another's.
+	gatewayLead     = 150 * time.Millisecond
+	gatewayPatience = 2 * time.Second
 )
 
 // peer is what outlives any one of a host's tunnels.

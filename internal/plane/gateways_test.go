@@ -27,4 +27,16 @@ func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
 	if a.events[0].Addr == a.events[1].Addr {
 		t.Error("one gateway was called twice")
 	}
+	other := b
+	if a.events[1].Addr == c.v4 {
+		other = c
+	}
+	w.connect(a, other, true, 0)
+	const waiting = 15 // the first five here join the ten, and those two seconds later do not
+	for range 2 {
+		if s.send(5); a.Stats().WaitingPackets != waiting {
+			t.Errorf("%d packets wait, want %d", a.Stats().WaitingPackets, waiting)
+		}
+		w.pass(2000 * ms)
+	}
 }

@@ -222,10 +222,12 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 		return t
 	}
 	standIn := p.peers.anyPrimary(others)
-	if standIn == nil && len(others) > 0 && p.peers.overdue(via, now) {
+	if standIn == nil && len(others) > 0 && p.peers.hedge(via, now) {
 		for _, other := range others {
 			p.await(other, q, nil, now)
 		}
+	} else if standIn != nil && p.peers.mayYetAnswer(via, now) {
+		standIn = nil
 	}
 	// A packet that has left a cap or pacer would come back behind the rest of its flow, so it cannot wait.
 	if standIn == nil && o.releasing == nil && !o.paced {

@@ -17,6 +17,7 @@ type waitList struct {
 	queues  []*Ingress // of each packet
 	// asked is when EventWanted was first raised, and again when it may be repeated.
 	asked, again mono.Time
+	hedged       bool
 }
 
 // primaryFor returns the tunnel to addr, unless a packet of q would pass others that still wait for it.
@@ -34,12 +35,24 @@ func (d *directory) open(addr netip.Addr, q *Ingress) *Tunnel {
 	return t
 }
 
-// overdue reports whether a gateway has been awaited for so long that the route's others should be called.
-func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
+// hedge reports whether a gateway has been awaited for so long that the route's others should be called, and notes that.
+func (d *directory) hedge(addr netip.Addr, now mono.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	w := d.waiting[addr]
+	if w == nil || now.Sub(w.asked) < gatewayLead {
+		return false
+	}
+	w.hedged = true
+	return true
+}
+
+// mayYetAnswer reports whether such a gateway's flows still wait for it, though another has answered.
+func (d *directory) mayYetAnswer(addr netip.Addr, now mono.Time) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	w := d.waiting[addr]
-	return w != nil && now.Sub(w.asked) >= gatewayLead
+	return w != nil && w.hedged && now.Sub(w.asked) < gatewayPatience
 }
 
 // sendWaiting sends what has waited for addr's new tunnel. A queue that has had its turn adds no more.

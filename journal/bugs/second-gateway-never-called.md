@@ -6,7 +6,10 @@
 
 **Cause.** Another gateway stood in only if it had a tunnel already.
 
-**Fix.** Once a flow's own gateway has been awaited for 150 ms, its next packet calls the others. Nebula calls them at once, but a flow could then start on the wrong one while both work. The script loses 3 pings of 386.
+**Fix.** Once a flow's own gateway has been awaited for 150 ms, its next packet calls the others.
+
+**A regression.** At first one stood in as soon as it answered. The `vloss` tester, a model, put a healthy gateway 300 ms away (`vloss-slow-gateway-reorders-and-resets`). Connections began behind the
+other's NAT, and 4 of 20 were reset when they moved. A gateway that is called so now stands in only once the flow's own has been awaited for 2 s, which is the gap after a stop.
 
 **Test.** `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer`, in `internal/plane`.
 
