@@ -17,6 +17,8 @@ import (
 const (
 	// drainLimit is how much longer than its round trip an old path may take to answer, before it is taken for dead.
 	drainLimit = 400 * time.Millisecond
+	// holdDelay is added if the test must wait for a relay hold to end, and for its frames to leave.
+	holdDelay = 1500 * time.Millisecond
 	// Drains take the two highest labels in turn, since the answer to one's last test may come during the next.
 	firstDrainLabel = compat.Labels + 1
 )
@@ -32,6 +34,8 @@ type drain struct {
 
 func (d *drain) nextLabel() wire.Label { return firstDrainLabel + d.label%2 }
 
+func (d *drain) leavesRelay() bool { return d.tunnel != nil && d.path.Relay != nil }
+
 // drain begins one on a primary's path, if there may be data on it and it can be expected to answer.
 func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
 	d, monitor := &t.peer.drain, t.nebula.monitor
@@ -39,8 +43,12 @@ func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
 		return
 	}
 	*d = drain{tunnel: t, path: t.Path(), label: d.nextLabel()}
+	limit := t.roundTrip() + drainLimit
+	if plane.HoldsFrames(t.Path(), now) {
+		limit += holdDelay
+	}
 	d.limit = n.timers.New(func(now mono.Time) { n.undrained(t.peer, now) })
-	d.limit.Set(now.Add(t.roundTrip() + drainLimit))
+	d.limit.Set(now.Add(limit))
 	t.Drain(d.label, now)
 }
 

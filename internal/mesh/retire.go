@@ -62,7 +62,7 @@ func (d *retirement) step(now mono.Time) {
 	case t.stage == closing || primary.PeerRestartedSince(t.Tunnel):
 		d.lifecycle.remove(t, "replaced", now)
 		return
-	case t.stillRelays(now):
+	case t.stillRelays(now) || t.peer.drain.leavesRelay(): // a close by the direct path would pass the data there
 		if d.toNebula {
 			t.retirement.Set(now.Add(compat.CloseAfter))
 			return

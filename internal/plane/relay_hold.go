@@ -164,6 +164,15 @@ func (r *Relay) Held(now mono.Time) (datagrams [][]byte, holding bool) {
 	return nil, false
 }
 
+// HoldsFrames reports whether what is sent on a path now must wait behind a relay entry's hold.
+func HoldsFrames(path Path, now mono.Time) bool {
+	if path.Relay == nil {
+		return false
+	}
+	held, holding := relayOf(&path).Held(now)
+	return holding || len(held) > 0
+}
+
 // InheritHold goes on with what Held returned in another process.
 func (r *Relay) InheritHold(datagrams [][]byte, holding bool, now mono.Time) {
 	r.Hold(now)

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
@@ -58,4 +59,23 @@ func (s scene) untilRenewalIsAnswered(ours, nebula *sim.Host) {
 	ours.Reload()
 	_, called := s.Until(10*second, ms, func() bool { return nebula.Stats().Counters.Answered > before })
 	s.want(called, "no renewal began")
+}
+
+// The drain's test waits behind the frames that were held during the pause.
+func TestNebulaThatWakesToADirectPathLosesNoHeldFrames(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.relayToNebula()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		s.run(2 * second)
+		flows := []*sim.Flow{s.AddFlow(a, b, 1200*time.Microsecond, 100)}
+		s.run(second)
+		b.Pause(4500 * ms)
+		s.run(4400 * ms)
+		s.Net.Tap = nil
+		s.run(5 * second)
+		s.want(a.Peer(b).Remote == b.Listen(), "the tunnel is not direct")
+		s.nothingLost(flows)
+	})
 }
