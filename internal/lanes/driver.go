@@ -64,6 +64,7 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	base.path = k.paths.get(base.Path(), &path.RTT{})
 	base.path.InUse = true
 	k.fitDevice()
+	k.fitHop()
 	if t.Initiator() {
 		k.greeting.peer.Lanes, k.paths.listenPort = t.Offer().Lanes, t.Offer().Port
 	}
@@ -86,6 +87,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 	if base := old.base(); base.Route != k.base().Route && base.Stable(now) {
 		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
+	k.frameWidth.unfit, k.frameWidth.widest = old.frameWidth.unfit, old.frameWidth.widest
 	k.mtu.limit, k.mtu.searched, k.mtu.unconfirmed = old.mtu.limit, old.mtu.searched, old.mtu.unconfirmed
 	k.fitDevice()
 }

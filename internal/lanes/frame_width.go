@@ -8,7 +8,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// The first baseRounds of a frameWidth's check probe the base's path alone. They are a timeout apart until promptRounds, and then back off.
+// The first baseRounds of a widthCheck probe the base's path alone. They are a timeout apart until promptRounds, and then back off.
 const (
 	baseRounds   = 2
 	promptRounds = 4
@@ -19,6 +19,17 @@ const (
 // frameWidth keeps the base on a path that carries the tunnel's relay frames, where those are longer than its own
 // datagrams. Frames cannot be sliced, so a path that has been fitted may still drop them.
 type frameWidth struct {
+	// longest is for the longest frame. While that fits no path, shorter is for those of other pairs.
+	longest, shorter widthCheck
+	// unfit is a length that no path has passed since it was first sought, or 0. widest is the most that any has.
+	unfit, widest int
+	// The checks last began at a time, on a path.
+	checked mono.Time
+	on      *path.Path
+}
+
+// widthCheck tests the base's path at one length, and then looks for another that passes it.
+type widthCheck struct {
 	// base is the path under test, which has passed none of so many rounds.
 	base   *path.Path
 	rounds int
@@ -30,36 +41,101 @@ type frameWidth struct {
 	tried []*path.Path
 }
 
-func (w *frameWidth) answered(probe *path.Probe) {
+func (f *frameWidth) answered(probe *path.Probe) {
+	if f.widest = max(f.widest, probe.Size); probe.Size >= f.unfit {
+		f.unfit = 0
+	}
+	f.longest.answered(probe)
+	f.shorter.answered(probe)
+}
+
+func (w *widthCheck) answered(probe *path.Probe) {
 	switch {
 	case w.base == nil || probe.Size != w.size:
 	case probe.Path.Route == w.base.Route:
 		w.base.Validate(probe.Sent)
-		*w = frameWidth{}
+		*w = widthCheck{}
 	case w.wider == nil:
 		w.wider = probe.Path
 	}
 }
 
-// carriesLongFrames reports whether the base's path must be wider than the tunnel's own probes show.
-func (k *driver) carriesLongFrames(now mono.Time) bool {
-	return k.tunnel.LongestFrame() > k.mtu.size() && now.Sub(k.tunnel.Framed()) < giveUp
+// begin reports false if there is nothing to check, or the last check of that path has yet to pass.
+func (w *widthCheck) begin(base *path.Path, size int) bool {
+	if size == 0 || w.base == base {
+		return false
+	}
+	*w = widthCheck{base: base, size: size}
+	return true
 }
 
-// checkFrameWidth tests the base's path at the length of its frames. While that goes unanswered, it does so at the tunnel's own.
+// frameSizes returns the lengths of the two checks. Each is 0 if the tunnel's own probes, or the other check, will do.
+func (k *driver) frameSizes() (longest, shorter int) {
+	f := &k.frameWidth
+	if longest = max(k.tunnel.LongestFrame(), f.unfit); longest <= k.mtu.size() {
+		return 0, 0
+	}
+	// Other pairs most likely have our own MTU.
+	if shorter = max(f.widest, k.mtu.full+wire.Overhead); f.unfit == 0 || shorter >= longest {
+		return longest, 0
+	}
+	return longest, shorter
+}
+
+// carriesLongFrames reports whether the base's path must be wider than the tunnel's own probes show.
+func (k *driver) carriesLongFrames(now mono.Time) bool {
+	longest, _ := k.frameSizes()
+	return longest != 0 && now.Sub(k.tunnel.Framed()) < giveUp
+}
+
+// widthChecked returns when the base's path was last tested for its frames. The tunnel's own data says nothing of longer ones.
+func (k *driver) widthChecked(now mono.Time) mono.Time {
+	switch p := k.base(); {
+	case !k.carriesLongFrames(now):
+		return max(p.Validated, p.LongSent)
+	case k.frameWidth.on == p:
+		return k.frameWidth.checked
+	}
+	return 0
+}
+
+// checkFrameWidth tests the base's path at the lengths of its frames. While those go unanswered, it does so at the tunnel's own.
 func (k *driver) checkFrameWidth(now mono.Time) {
-	if w := &k.frameWidth; k.carriesLongFrames(now) && w.base != k.base() {
-		*w = frameWidth{base: k.base()}
-	} else {
-		k.validate(k.base(), path.Handshake, now)
+	f, p := &k.frameWidth, k.base()
+	f.checked, f.on = now, p
+	if longest, shorter := k.frameSizes(); !f.longest.begin(p, longest) && !f.shorter.begin(p, shorter) {
+		k.validate(p, path.Handshake, now)
 	}
 }
 
-// widenForFrames runs that test, moves the base if only another path passes it, and returns when it is next due.
+// widenForFrames runs those tests, and returns when it is next due.
 func (k *driver) widenForFrames(now mono.Time) mono.Time {
-	w, base := &k.frameWidth, k.lanes[0]
-	if w.base != base.path || k.tunnel.LongestFrame() <= k.mtu.size() {
-		*w = frameWidth{}
+	f := &k.frameWidth
+	longest, shorter := k.frameSizes()
+	before := f.longest.rounds
+	next := min(k.runCheck(&f.longest, longest, now), k.runCheck(&f.shorter, shorter, now))
+	switch rounds := f.longest.rounds; {
+	case rounds > promptRounds:
+		f.unfit = longest
+	case rounds > max(before, baseRounds): // these find what the path does carry
+		low := max(f.widest, k.mtu.size())
+		for step := wire.Overhead / 4; low+step < longest && k.host.Budget.Spend(path.Handshake, 1, low+step, now); step *= 2 {
+			k.probeWidth(k.base(), low+step, now)
+		}
+	}
+	return next
+}
+
+// probeWidth keeps its probe off p's record, where one that is lost for its length would count toward the peer's usual loss.
+func (k *driver) probeWidth(p *path.Path, size int, now mono.Time) {
+	k.probe(&path.Path{Route: p.Route, RTT: p.RTT.Guess()}, wire.Probe{}, size, now)
+}
+
+// runCheck moves the base if only another path passes a size, and returns when it is next due.
+func (k *driver) runCheck(w *widthCheck, size int, now mono.Time) mono.Time {
+	base := k.lanes[0]
+	if w.base != base.path || size == 0 {
+		*w = widthCheck{}
 	}
 	if w.base == nil || !base.working(now) || !k.carriesLongFrames(now) {
 		return mono.Never
@@ -77,26 +153,25 @@ func (k *driver) widenForFrames(now mono.Time) mono.Time {
 		}
 	}
 	if now >= w.retry.At {
-		k.probeFrameWidth(now)
+		k.probeFrameWidth(w, size, now)
 	}
 	return w.retry.At
 }
 
 // probeFrameWidth sends a round.
-func (k *driver) probeFrameWidth(now mono.Time) {
-	w, ps := &k.frameWidth, &k.paths
+func (k *driver) probeFrameWidth(w *widthCheck, size int, now mono.Time) {
+	ps := &k.paths
 	if w.rounds < promptRounds {
 		w.retry.Tries = 0
 	}
 	w.retry.Fail(nil, k.timeout(), raiseInterval, now)
-	w.sent, w.size = now, k.tunnel.LongestFrame()
+	w.sent, w.size = now, size
 	send := func(why path.Priority, paths ...*path.Path) bool {
 		if !k.host.Budget.Spend(why, len(paths), w.size+path.ProbeOverhead, now) {
 			return false
 		}
 		for _, p := range paths {
-			// On p's own record, a probe that is lost for its length would count toward the peer's usual loss.
-			k.probe(&path.Path{Route: p.Route, RTT: p.RTT.Guess()}, wire.Probe{}, w.size, now)
+			k.probeWidth(p, w.size, now)
 			if w.rounds >= baseRounds {
 				k.probe(p, wire.Probe{}, 0, now)
 			}

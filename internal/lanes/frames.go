@@ -34,7 +34,7 @@ func (k *driver) probeForFrames(now mono.Time) {
 	}
 	if k.busy = true; waited >= max(frameProbeGap, pto) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		// Nor that it has become narrow.
-		age := now.Sub(max(p.Validated, p.LongSent))
+		age := now.Sub(k.widthChecked(now))
 		if age > path.RetestInterval || age.Seconds()*k.lanes[0].txRate > float64(8*framesPerLong*k.mtu.size()) && age > 2*frameProbeGap {
 			k.checkFrameWidth(now)
 		}

@@ -95,7 +95,7 @@ func (k *driver) fitDevice() {
 func (k *driver) fitHop() {
 	room := 0
 	if k.relayed() {
-		if hop := k.host.drivers[plane.HopOf(k.paths.primary)]; hop != nil && hop.frameWidth.rounds > promptRounds {
+		if hop := k.host.drivers[plane.HopOf(k.paths.primary)]; hop != nil && hop.frameWidth.unfit > hop.mtu.size() {
 			room = hop.mtu.size() - wire.Overhead
 		}
 	}

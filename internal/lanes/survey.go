@@ -128,7 +128,7 @@ func (k *driver) numbers() (numbers []int) {
 
 func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 	if k.carriesLongFrames(now) { // which a quicker path may drop
-		plan.Moves = slices.DeleteFunc(plan.Moves, func(move schedule.Move) bool { return move.Lane == 0 })
+		plan.Moves = slices.DeleteFunc(plan.Moves, func(move schedule.Move) bool { return move.Lane == 0 || move.To == k.base() })
 	}
 	for _, move := range plan.Moves {
 		l := k.lanes[numbers[move.Lane]]

@@ -203,3 +203,20 @@ func TestNebulaInANATLeavesAFaultyPath(t *testing.T) {
 		})
 	}
 }
+
+func TestLossThatBeginsAsATransferEndsMovesNothing(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		s.introduce(a, b)
+		s.AddFlow(b, a, 5*ms, 1000)
+		transfer := s.AddFlow(b, a, 10*ms, 1200)
+		s.run(2 * second)
+		transfer.Stop()
+		s.Net.Tap = func(sim.Datagram) bool { return s.Rand.Float64() > 0.02 }
+		s.run(10 * second)
+		var symptom error
+		if moves := a.Stats().Counters.PortMoves; moves > 0 {
+			symptom = fmt.Errorf("the tunnel moved %d times", moves)
+		}
+		knownbug.Sometimes(s, "shorter-packets-hide-nebulas-narrow-path", symptom)
+	})
+}

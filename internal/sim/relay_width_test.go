@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/knownbug"
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -135,7 +137,7 @@ func TestFragmentedFramesLeaveADeadPath(t *testing.T) {
 // The kernel would fragment their frames, and so hide the width from their own probes.
 func TestRelayedPairFitsFramesThatWouldBeFragmented(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		a, b, _ := s.addRelayedPair()
+		a, b, hub := s.addRelayedPair()
 		fragmented := 0
 		s.Net.Tap = func(d sim.Datagram) bool {
 			h, _ := wire.ParseHeader(d.Data)
@@ -147,7 +149,11 @@ func TestRelayedPairFitsFramesThatWouldBeFragmented(t *testing.T) {
 		}
 		flows := s.fillFrames(a, b)
 		fragmented = 0
-		s.run(40 * second)
+		for _, h := range []*sim.Host{hub, a} {
+			h.Reissue(func(*pkitest.Host) {})
+			h.Reload()
+			s.run(20 * second)
+		}
 		s.nothingLost(flows)
 		s.want(fragmented == 0, "%d frames were fragmented", fragmented)
 	})
@@ -169,5 +175,67 @@ func TestHopLeavesALossyPathThoughItsFramesFitNone(t *testing.T) {
 		lossy = framing
 		s.run(promise)
 		s.want(framing != lossy, "the frames are still on the lossy path")
+	})
+}
+
+func TestHopLeavesANarrowPathWhateverElseItCarries(t *testing.T) {
+	for name, beside := range map[string]func(s scene, b, hub, larger *sim.Host){
+		"its own packets": func(s scene, b, hub, _ *sim.Host) { s.AddFlow(hub, b, 100*ms, fullPayload) },
+		"fragments":       func(s scene, b, _, larger *sim.Host) { s.AddFlow(larger, b, 100*ms, 1440-28) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, hub := s.addRelayedPair()
+				larger := s.AddHost("larger")
+				larger.UseLighthouse(hub)
+				larger.SetNAT(sim.SymmetricNAT)
+				a.Nebula, larger.Nebula, larger.Config.Tun.MTU = true, true, 1440
+				var framing, narrow netip.AddrPort
+				s.Net.Tap = func(d sim.Datagram) bool {
+					if h, _ := wire.ParseHeader(d.Data); len(d.Data) > 1500-28 {
+						return h.Type == wire.TypeData
+					} else if h.Type == wire.TypeData && d.To.Addr() == b.Public {
+						framing = d.To
+					}
+					return d.To != narrow || len(d.Data) <= 1380-28
+				}
+				flows := s.fillFrames(a, b)
+				beside(s, b, hub, larger)
+				s.run(5 * second)
+				narrow = framing
+				s.run(2 * promise)
+				s.stallsAtMost(promise, flows)
+			})
+		})
+	}
+}
+
+// The fragments' path is the slower, so the first whole frames pass them.
+func TestRelayedPairLosesNothingAsItStopsFragmenting(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		s.nothingLost(s.meet(a, b, second))
+		delayed := false
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if delayed || len(d.Data) <= 1300+wire.Overhead {
+				return true
+			}
+			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeData {
+				s.After(30*ms, func() {
+					delayed = true
+					s.Net.Send(d)
+					delayed = false
+				})
+			}
+			return false
+		}
+		flow := s.AddFlow(a, b, 2*ms, fullPayload)
+		s.run(promise)
+		var symptom error
+		if flow.Skipped() > 0 {
+			symptom = fmt.Errorf("%d packets were lost", flow.Skipped())
+		}
+		s.check(overdue(flow))
+		knownbug.Sometimes(s, "relayed-pair-fragments", symptom)
 	})
 }

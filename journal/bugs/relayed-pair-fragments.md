@@ -1,4 +1,4 @@
-# A relayed Laneway pair sent fragments, and stayed on their lossy path
+# Open in part: a relayed Laneway pair sent fragments, and stayed on their lossy path
 
 **Found by** the `record2` tester, a model. Script: `record2-relayed-fragments-stay-on-lossy-path`. Promises C13, D5.
 
@@ -10,6 +10,11 @@
 
 **Not done.** DF on such frames, the tester's other idea: they would leave by another socket than the hop's other frames, and could pass them.
 
-**What is left.** Fragments leave for about 0.3 s at first and after each move of the hop. A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
+**The fix lost packets**, as the `vnarrow` tester, a model, found (`vnarrow-refit-loses-relayed-packets`): at each renewal or move the pair went back to fragments, and whole frames then passed those on a slower path.
+The hop now keeps its verdict until a long probe passes, and hands it to its successor. A new tunnel starts fitted.
+
+**Open.** The first switch, 0.3 s into a hop's first long frames or again after an upgrade, still loses up to the paths' difference: 7 to 17 packets in 3 runs of 5.
+A new leg with a drain changed nothing, probably as its short marker passes the fragments too. `TestRelayedPairLosesNothingAsItStopsFragmenting` is an expected failure.
+Probes that the link refuses count as `send_failed`. A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
 
 **Test.** `TestRelayedPairFitsFramesThatWouldBeFragmented`, in `internal/sim`.

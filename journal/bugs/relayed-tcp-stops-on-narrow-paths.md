@@ -21,6 +21,14 @@ The seed now has no stall, in 7 runs of 7.
 
 **It broke the leaving of a lossy path**, where frames fit none: the lost probes counted as the usual loss toward that peer. They now have a record of their own: `TestHopLeavesALossyPathThoughItsFramesFitNone`.
 
+**The `vnarrow` tester, a model, found three more.** `TestHopLeavesANarrowPathWhateverElseItCarries` has the first two.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A hop with full-size packets of its own stayed on a narrow path | Their reports put the frames' check off | It has its own clock |
+| So did one that had ever carried a frame which fits no path | Only that length was probed | A second check uses the most that has passed |
+| At 380 ms, a failover onto a narrow path took 3.3 to 3.9 s | The check began late | It begins with the move: 2.8 s |
+
 **Cost.** Where frames fit no path, a hop probes eight others in each round, and slows to one round in 30 s. A false verdict on Nebula's way back lasts longer:
 with a short stream, transfers that end and 2% loss on every path, a tunnel moved 56 times in 18 minutes, and 49 before. At 10% it was 124 and 96.
 

@@ -11,6 +11,8 @@ The first flow keeps arriving. The gaps then raise only a suspicion of loss, whi
 With half the paths narrow, a transfer beside such a stream stayed stalled for all 18 s in 5 of 60 simulated runs, and in 31 before. Without the stream it is 4.
 
 **Cost.** A comparison and an atomic add for each batch from Nebula that has a long datagram. With 2% loss on every path and transfers that end beside the stream, a tunnel moved 5 times in 18 minutes, and twice before.
+Loss on every path that begins just as a transfer ends causes 2 to 4 moves, with no loss of their own (`vnarrow-false-narrow-on-light-loss`, by a tester, a model). The fix is kept, as a stall with no end is worse.
+`TestLossThatBeginsAsATransferEndsMovesNothing` is an expected failure.
 
 **Open** if the path was narrow before the full-size flow began, or had lost data in the 10 s before it narrowed.
 The first looks the same as a policer or a full socket, which also drop data and spare tests. The second looks the same as a transfer that ends beside a lossy stream, which for shorter streams causes 56 needless moves in those 18 minutes.
