@@ -9,6 +9,7 @@ import (
 
 	"laneway/internal/handshake"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -119,11 +120,11 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 }
 
 // settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,
-// so if it can stand in for that, it is kept as a renewal.
+// so if that is in use and this can stand in for it, it is kept as a renewal.
 func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
 	old := t.peer.primary
 	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path() == t.Path()
-	if !alike || t.Laneway() || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
+	if !alike || !old.flowing(path.MaxQueue, now) || t.Laneway() || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
 		d.lifecycle.close(t, "wrong host", now)
 		return
 	}

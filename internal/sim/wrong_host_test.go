@@ -6,11 +6,29 @@ import (
 	"laneway/internal/sim"
 )
 
+// addHostAtThePeersAddress returns a host that a seeks where its only peer is.
+func (s scene) addHostAtThePeersAddress(a *sim.Host) *sim.Host {
+	absent := s.AddHost("absent")
+	a.Knows(absent)
+	a.Config.StaticHosts[1].Remotes = a.Config.StaticHosts[0].Remotes
+	return absent
+}
+
+func TestCallToAnAbsentHostRenewsNoIdleTunnel(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		absent := s.addHostAtThePeersAddress(a)
+		s.introduce(a, b)
+		s.run(20 * second)
+		before := a.Peer(b).LocalIndex
+		s.AddFlow(a, absent, 200*ms, 100)
+		s.run(2 * second)
+		s.want(a.Peer(b).LocalIndex == before && b.Stats().Counters.Answered > 1, "the tunnel's idle time began again, or nobody answered")
+	})
+}
+
 func TestCallToAnAbsentHostLeavesANebulaOffItsBadPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
-		absent := s.AddHost("absent")
-		a.Knows(absent)
-		a.Config.StaticHosts[1].Remotes = a.Config.StaticHosts[0].Remotes
+		absent := s.addHostAtThePeersAddress(a)
 		s.talk(a, b)
 		s.Net.Tap = func(d sim.Datagram) bool {
 			return d.From.Addr() != a.Public || d.From.Port() != sim.ListenPort || len(d.Data) < 900

@@ -9,6 +9,7 @@
 **Fix.** If both certificates and the path are those of the live tunnel, the new one is kept as a renewal. The script lost 3,022 of 20,000, and now none with 1.9.5, 1.10.3 and 1.11.1.
 
 **A first fix** compared only the peer's address. Each call then put a tunnel back on a bad path that it had left, and lost a quarter of our data (`vsteady-wrong-host-returns-to-bad-path`, by a tester that is a model).
+It also kept an idle tunnel from `tunnels.drop_inactive`, so only one in use is renewed.
 
 **Rejected.** Keeping the address barred, or not calling one at which another peer is heard, could keep a host that has come back unreachable.
 
