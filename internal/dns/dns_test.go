@@ -106,6 +106,12 @@ func TestVersionOneCertificateLeavesAHostItsIPv6Address(t *testing.T) {
 	if got := ask(t, s, "dual.", dns.TypeAAAA); got != "fd00::2" {
 		t.Errorf("AAAA is %s", got)
 	}
+	heir := newPeer("heir", "10.0.0.3/24", "fd00::2/64")
+	s.PeerUp(heir)
+	if got := ask(t, s, "dual.", dns.TypeAAAA); got != "NOERROR" {
+		t.Errorf("AAAA is %s, which another host has taken", got)
+	}
+	s.PeerDown(heir)
 	s.PeerDown(v1)
 	if s.Sweep(mono.Now().Add(nameLifetime)); s.Names() != 0 {
 		t.Error("the name outlives its lifetime")

@@ -192,7 +192,10 @@ func (z *zone) addrsOf(name string) []netip.Addr {
 		return z.self.Addrs()
 	}
 	if r := z.names[name]; r != nil {
-		return r.addrs
+		// An address may have been kept from an earlier certificate, and be another host's by now.
+		return slices.DeleteFunc(slices.Clone(r.addrs), func(a netip.Addr) bool {
+			return a != r.addrs[0] && z.connected[a] != nil && !r.isOf(z.connected[a])
+		})
 	}
 	return nil
 }

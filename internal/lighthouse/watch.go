@@ -91,12 +91,14 @@ type answer struct {
 // lookups lists each name in cfg once.
 func lookups(cfg *config.Config) []*lookup {
 	var all []*lookup
-	listed := map[string]bool{}
+	listed := map[string]*lookup{}
 	add := func(remotes []config.HostPort, network string, advertised bool) {
 		for _, remote := range remotes {
-			if _, isAddr := remote.AddrPort(); !isAddr && !listed[remote.Host] {
-				listed[remote.Host] = true
-				all = append(all, &lookup{name: remote.Host, network: network, advertised: advertised})
+			if l := listed[remote.Host]; l != nil {
+				l.advertised = l.advertised || advertised
+			} else if _, isAddr := remote.AddrPort(); !isAddr {
+				l = &lookup{name: remote.Host, network: network, advertised: advertised}
+				listed[remote.Host], all = l, append(all, l)
 			}
 		}
 	}

@@ -63,16 +63,16 @@ func (r slowResolver) LookupNetIP(ctx context.Context, _, name string) ([]netip.
 }
 
 func TestSlowAdvertisedNameResolvesAndHoldsUpNoOther(t *testing.T) {
-	cfg := parseConfig(t, "static_host_map: {10.0.0.1: ['beacon.example:1']}\n"+
-		"lighthouse: {advertise_addrs: ['home.example:1'], local_allow_list: {interfaces: {'.*': false}}}")
+	cfg := parseConfig(t, "static_host_map: {10.0.0.1: ['beacon.example:1', 'both.example:1']}\n"+
+		"lighthouse: {advertise_addrs: ['home.example:1', 'both.example:1'], local_allow_list: {interfaces: {'.*': false}}}")
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var published []string
 		start := time.Now()
-		Watch(ctx, cfg, slowResolver{"home.example": 6 * time.Second}, slog.New(slog.DiscardHandler), func(s Surroundings) {
+		Watch(ctx, cfg, slowResolver{"home.example": 6 * time.Second, "both.example": 6 * time.Second}, slog.New(slog.DiscardHandler), func(s Surroundings) {
 			published = append(published, fmt.Sprint(time.Since(start), len(s.Names)))
 		})
-		expect(t, "names published", strings.Join(published, "; "), "0s 0; 250ms 1; 10s 2")
+		expect(t, "names published", strings.Join(published, "; "), "0s 0; 250ms 1; 10s 3")
 	})
 }

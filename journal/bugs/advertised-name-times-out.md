@@ -8,6 +8,6 @@
 
 **Fix.** Such a question goes on, and a later round takes its answer, within 5 s. Waiting for it was rejected: with a dead resolver that would hold up the host's own addresses and the lighthouses' names.
 
-Names in `static_host_map` keep the limit, as in Nebula 1.11. Nebula 1.6.1 has none, and the manual now says so.
+A first fix missed a name that `static_host_map` has too (`vsteady-advertised-name-also-static`). Names that are only there keep the limit, as in Nebula 1.11. Nebula 1.6.1 has none, and the manual now says so.
 
 **Test.** `TestSlowAdvertisedNameResolvesAndHoldsUpNoOther`, in `internal/lighthouse`.

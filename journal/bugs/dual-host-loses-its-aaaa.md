@@ -6,6 +6,6 @@
 
 **Cause.** The host calls by version 1, which has no IPv6 address, and each tunnel replaced all of a name's addresses.
 
-**Fix.** A version 1 certificate with the same name and first address leaves them as they are.
+**Fix.** A version 1 certificate with the same name and first address leaves them as they are. A tester, a model, then saw a name keep an address that another host had taken, as at Nebula (`vsteady-stale-aaaa`). It is left out while that host is connected.
 
 **Test.** `TestVersionOneCertificateLeavesAHostItsIPv6Address`, in `internal/dns`.
