@@ -37,7 +37,7 @@ func takeOutKnownMisses(t *testing.T, r *chaos.Record) {
 		takeOut func(*chaos.Record)
 	}{
 		{"nebula-stays-on-a-degraded-path", degradedWithNebula},
-		{"slow-after-an-outage", udpWithNebulaAfterAnOutage},
+		{"pause-passes-for-a-round-trip", udpWithNebulaAfterAnOutage},
 		{"tcp-stalls-with-nebula", tcpWithNebula},
 		{"tcp-waits-for-its-timer", tcpOnItsTimer},
 	} {

@@ -44,6 +44,8 @@ const (
 	// The peer may be silent for two probe timeouts, within these bounds, before other paths are probed.
 	minSilence = 180 * time.Millisecond
 	maxSilence = 800 * time.Millisecond
+	// afterPause is the most that one silence makes of the round trip. A failover then takes under 2 s.
+	afterPause = 350 * time.Millisecond
 	// probeOnlyTime is the longest that a search only probes at a peer which has never answered that.
 	probeOnlyTime = 500 * time.Millisecond
 )

@@ -149,7 +149,7 @@ func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 	w.forgetTests()
 	w.manager.Forget()
 	w.gaps.back.Reset()
-	w.gaps.moved, w.load.stray, w.load.voided = true, 0, 0
+	w.gaps.moved, w.load.stray, w.load.voided, w.tests.resumed = true, 0, 0, 0
 	// The new path may be the old one by another name, so it starts under suspicion.
 	if why != "" {
 		p.SuspectLoss(1)
@@ -228,7 +228,7 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 			w.manager.Replied(now.Sub(left), now)
 			w.proven, w.lastCopy = max(w.proven, left), 0
 		}
-		w.replied, t.heard, t.silent = true, now, false
+		w.replied, t.heard, t.silent, t.resumed = true, now, false, min(t.resumed, now)
 	case !inUse && p != nil: // the peer has roamed there, so the path works both ways
 		w.prober.answeredElsewhere(p, now)
 		if p.State(now) != path.Failed && !w.failback.found(p, true) {
@@ -263,6 +263,7 @@ func (w *Monitor) ProbeAnswered(index wire.Index, budget *path.Budget, now mono.
 // Step returns what is due. The Actions are good until the next call.
 func (w *Monitor) Step(v View, now mono.Time) Plan {
 	w.actions = w.actions[:0]
+	w.discountPause()
 	if v.Datagrams > sparedDatagrams {
 		w.manager.Busy = 0
 	}

@@ -17,6 +17,8 @@ type tests struct {
 	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at doubted.
 	silent   bool
 	silentAt mono.Time
+	// resumed is when a sudden silence ended, or Never during it. What left before then may have waited out a pause of the peer.
+	resumed mono.Time
 	// heard is when the last reply came.
 	heard mono.Time
 	// gaps is View.Lost as of the last reply.
@@ -97,6 +99,12 @@ func (w *Monitor) retry(v View, now mono.Time) mono.Time {
 			return due
 		} else if now >= limit {
 			w.markSilent()
+			// A search with tests draws the peer away, and then only a long wait keeps the tunnel in place.
+			if rtt := &w.current.RTT; rtt.Known && max(rtt.Smoothed, rtt.Latest) < afterPause && w.probesWork(v) {
+				t.resumed = mono.Never
+			} else if t.resumed != mono.Never {
+				t.resumed = 0
+			}
 			return now
 		}
 	}
@@ -108,6 +116,13 @@ func (w *Monitor) retry(v View, now mono.Time) mono.Time {
 func (w *Monitor) markSilent() {
 	w.current.MarkPotentiallyFailed()
 	w.tests.silent, w.tests.silentAt = true, w.tests.last
+}
+
+// discountPause keeps a sudden silence out of the round trip, until a later test or a second silence shows that it was a queue.
+func (w *Monitor) discountPause() {
+	if rtt := &w.current.RTT; w.proven < w.tests.resumed {
+		rtt.Smoothed, rtt.Latest = min(rtt.Smoothed, afterPause), min(rtt.Latest, afterPause)
+	}
 }
 
 // ask sends a test on the path in use.

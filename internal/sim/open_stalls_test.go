@@ -117,3 +117,44 @@ func TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "slow-flows-land-on-a-lossy-path", symptom)
 }
+
+// The tests that waited in Nebula's socket are answered as it wakes, and look like a round trip of seconds.
+func TestPathThatDiesAsNebulaWakesIsLeft(t *testing.T) {
+	for _, pause := range []time.Duration{second, 3200 * ms} {
+		t.Run(fmt.Sprint("pause=", pause), func(t *testing.T) {
+			withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+				s.introduce(ours, nebula)
+				flow := s.AddFlow(ours, nebula, 5*ms, 1200)
+				s.run(2*second + s.upTo(second))
+				nebula.Pause(pause)
+				s.run(200 * ms)
+				s.Net.Tap = func(sim.Datagram) bool { return false } // its socket is full
+				s.run(pause - 201*ms)
+				out, _ := s.links(ours, nebula)
+				s.Net.Tap, out.Dead = nil, true
+				s.run(10 * ms)
+				flow.Stall()
+				s.run(2 * promise)
+				s.stallsAtMost(promise, []*sim.Flow{flow})
+			})
+		})
+	}
+}
+
+func TestPathToNebulaThatDiesWithADeepQueueIsLeft(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.introduce(ours, nebula)
+		flow := s.AddFlow(ours, nebula, 5*ms, 1200)
+		for queue := ms; queue < 800*ms; queue += 10 * ms {
+			s.Net.SetAll(sim.Link{Delay: queue})
+			s.run(200 * ms)
+		}
+		s.check(overdue(flow))
+		s.Net.SetAll(sim.Link{Delay: ms})
+		out, _ := s.links(ours, nebula)
+		out.Dead = true
+		later := s.AddFlow(ours, nebula, 5*ms, 100)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "pause-passes-for-a-round-trip", overdue(later))
+	})
+}

@@ -16,7 +16,7 @@ With the two later ones it now waited at most 0.8 s, in the 6 runs that ended wi
 | Laneway, to Nebula 1.6.1 | The same, if a new tunnel ends the cut | It keeps one tunnel for a peer, so it refuses the old one's retry |
 | Laneway | 4.6 s after a cut of 9.5 s | The retry is over 2.5 s old, and [would teach TCP that round trip](../full-queues.md#left) |
 
-With Nebula, UDP also stalled for 3.6 s when a path died within 2 s of an outage's end (K24; seeds 507957271 and 70916713). One more run of the second seed showed it again, for 5.5 s.
+A path that dies just after Nebula's pause (K24) is [another bug](pause-passes-for-a-round-trip.md).
 
 **Tests.** `TestTransferToNebulaResumesInTimeAfterAnOutage` holds the fix. `TestTransferFromNebulaResumesInTimeAfterAnOutage` and `TestTransferResumesInTimeAfterALongerOutage` are expected failures.
-`TestPromisesHoldInChaos` reports each such wait as an expected failure, and K24 up to 5 s. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
+`TestPromisesHoldInChaos` reports each such wait as an expected failure. UDP between Laneway hosts fails it after 15 s, and any flow after 60 s.
