@@ -98,6 +98,32 @@ func TestIdleRelayedNebulasOutliveTheRenewalOfOne(t *testing.T) {
 	})
 }
 
+// Nebula asks for its way on the new hop at its next check. The relay's requests and responses are lost until just after that.
+func TestNebulaKeepsItsRelayThroughAnOutageAtTheRelaysRenewal(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		s := newSite(t, lab.Options{})
+		s.addLighthouse(ours, lab.DaemonOptions{})
+		s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+		relay := s.start(s.relays[0], ours, configured(noCallBack.Settings.With(briskChecks)))
+		a, b := s.add("a", version, noCallBack), s.add("b", version, noCallBack)
+		check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+		a.reach(b, patience)
+		running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)}
+		const relayControl = " meta l4proto udp @th,64,8 0x16 "
+		check(t, a.shell(`nft 'table ip outage {
+			set asked { type ipv4_addr; flags dynamic; }
+			set lately { type ipv4_addr; flags dynamic, timeout; timeout 500ms; }
+			chain out { type filter hook output priority 0; oifname eth0`+relayControl+`ip daddr != @asked add @lately { ip daddr } add @asked { ip daddr }; }
+			chain in { type filter hook input priority 0; iifname eth0`+relayControl+`ip saddr != @asked drop; iifname eth0`+relayControl+`ip saddr @lately drop; }
+		}'`))
+		renew(relay, a, relay)
+		time.Sleep(9 * time.Second)
+		for _, l := range running.finish() {
+			l.stallsAtMost(failoverLimit)
+		}
+	})
+}
+
 func TestNebulaResumesAsSoonAsItsPausedRelayDoes(t *testing.T) {
 	t.Parallel()
 	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)

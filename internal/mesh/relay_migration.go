@@ -72,7 +72,7 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 	gap := firstRepeat
 	e.repeat.Stop()
 	e.repeat = r.timers.New(func(now mono.Time) {
-		if e.granted != 0 || !e.hop.primary() {
+		if e.granted != 0 && !e.unacknowledged() || !e.hop.primary() {
 			return
 		}
 		if !e.middle && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
@@ -93,6 +93,9 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 	})
 	e.repeat.Set(now.Add(r.grantTime(e)))
 }
+
+// unacknowledged reports whether, as the relay, we have granted a moving entry and its host has yet to show that it has it.
+func (e *relayEntry) unacknowledged() bool { return e.middle && e.unanswered }
 
 // shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
 func (e *relayEntry) shutByUs() bool { return !e.hop.Laneway() && e.granted == 0 && e.repeat.Armed() }
@@ -230,7 +233,7 @@ func (t *tunnel) stillRelays(now mono.Time) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.relays.byFar)), func(e *relayEntry) bool {
 		next := e.successor()
 		switch {
-		case next != nil && next.granted == 0 && now.Sub(next.hop.created) < followTime:
+		case next != nil && (next.granted == 0 || next.unacknowledged()) && now.Sub(next.hop.created) < followTime:
 			return true
 		case next != nil && next.granted != 0 && !t.Laneway(): // Nebula sends on its primary's entry, once it has one
 			return now.Sub(next.granted) < compat.CloseAfter

@@ -55,7 +55,7 @@ type relayEntry struct {
 	asked, granted mono.Time
 	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
-	// askedAgain is when askAgain last ran, and unanswered says that no response has come since.
+	// askedAgain is when askAgain last ran, and unanswered says that no response has come since, or since our own left.
 	askedAgain mono.Time
 	unanswered bool
 	// reopen ends the hold of holdUntilOpen.

@@ -194,6 +194,11 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if e.granted, e.unanswered = now, false; !e.middle {
 		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
+		// Nebula asks only once for a way that it moves, and does not say if our response is lost.
+		if in.granted == 0 && !in.hop.Laneway() && in.predecessor() != nil {
+			in.unanswered = true
+			r.repeatUntilGranted(in, now)
+		}
 		in.granted = now
 		r.forward(in, e)
 		r.send(in.hop, wire.RelayControl{
