@@ -29,18 +29,49 @@ func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
 		t.Errorf("the peer roamed %v times for one fault", roams)
 	}
 	if a.peer(b).Base.LocalPort != a.Host.Endpoint().Port() {
-		return // what leaves from a pool port invites no roam
+		t.Skip("no return to test, as what leaves from a pool port invites no roam")
+	} else if len(b.tunnelMoves()) == 0 {
+		t.Skip("no return to test, as only the peer's base has left the address")
 	}
-	// With no data to send, only a roam takes the peer back. It need not have left the address, if its base alone has moved.
+	// With no data to send, only a roam takes the peer back.
 	check(t, a.shell("nft delete table inet deaf"))
 	eventually(t, patience, func() error {
 		a.command(0, "ping", "--count", "1", b.Host.Overlay.String())
-		moves := regexp.MustCompile(`Tunnel moved.* to=(.*)`).FindAllStringSubmatch(b.Log(), -1)
-		if len(moves) > 0 && !strings.Contains(moves[len(moves)-1][1], a.Host.Endpoint().String()) {
-			return fmt.Errorf("the peer has not returned to the mended link: %s", moves[len(moves)-1][0])
+		if moves := b.tunnelMoves(); !strings.Contains(moves[len(moves)-1], a.Host.Endpoint().String()) {
+			return fmt.Errorf("the peer has not returned to the mended link: %s", moves[len(moves)-1])
 		}
 		return nil
 	})
+}
+
+func TestRenewedPeerStaysOffALinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink, settingsA: briskChecks}.start(t)
+	running := bothWays(a, b, traffic.BulkOptions{})
+	a.awaitShare(0, 0.01)
+	a.deafen()
+	time.Sleep(2 * time.Second)
+	moves := len(b.tunnelMoves())
+	if moves == 0 {
+		running.finish()
+		t.Skip("only the peer's base has left the address")
+	}
+	renew(b, a, a)
+	time.Sleep(5 * time.Second)
+	running.finish()
+	for _, to := range b.tunnelMoves()[moves:] {
+		if strings.Contains(to, a.Host.Endpoint().String()) {
+			t.Errorf("the peer moved back: %s", to)
+		}
+	}
+}
+
+// tunnelMoves returns where each move in n's log led, and why.
+func (n node) tunnelMoves() (moves []string) {
+	for _, m := range regexp.MustCompile(`Tunnel moved.* to=(.*)`).FindAllStringSubmatch(n.Log(), -1) {
+		moves = append(moves, m[1])
+	}
+	return moves
 }
 
 func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {

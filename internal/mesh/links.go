@@ -91,7 +91,10 @@ func (m *Mesh) Links() []uplink.Link { return m.self.links.Links() }
 // migrate puts a tunnel on another pair of addresses, and has the peer follow.
 func (r *roaming) migrate(t *tunnel, to plane.Path, why string, now mono.Time) {
 	old := t.Path()
-	t.roaming.left, t.roaming.leftAt, t.roaming.abandoned = old.Addr, now, old.Addr != to.Addr
+	t.roaming.left, t.roaming.leftAt = old.Addr, now
+	if old.Addr != to.Addr {
+		t.roaming.abandoned = old.Addr
+	}
 	t.move(to, now)
 	r.moved(t, old, why, now)
 	r.out.testOn(t, to, now)

@@ -155,6 +155,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	if old != nil {
 		m.liveness.release(old)
 		m.roaming.release(old)
+		t.roaming.abandoned = old.roaming.abandoned
 		m.nebulaPaths.release(old)
 		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)

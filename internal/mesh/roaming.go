@@ -30,8 +30,8 @@ type roamingState struct {
 	left   netip.AddrPort
 	leftAt mono.Time
 	moves  []lanes.Move
-	// abandoned says that it was this host that left. back is the way there that was last tested, at tested.
-	abandoned bool
+	// abandoned is the last address that this host itself left, on any tunnel to the peer. back is the way there that was last tested, at tested.
+	abandoned netip.AddrPort
 	back      plane.Path
 	tested    mono.Time
 
@@ -106,7 +106,7 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	// Each direction has its own path, so a Laneway peer may well stay on a link that only sends.
-	if t.Laneway() && c.abandoned && from.Addr == c.left {
+	if t.Laneway() && from.Addr == c.abandoned {
 		if now.Sub(c.tested) >= returnGap {
 			c.back, c.tested = from, now
 			r.out.count.Tx.TestRequest++
@@ -122,7 +122,7 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 		}
 	}
 	r.out.count.Roams++
-	c.left, c.leftAt, c.abandoned = old.Addr, now, false
+	c.left, c.leftAt = old.Addr, now
 	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
 		r.drain(t, now)
 	}
@@ -135,8 +135,8 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 
 // replied returns to an abandoned address, if its test has been answered.
 func (r *roaming) replied(t *tunnel, label wire.Label, now mono.Time) {
-	if c := &t.roaming; label == returnLabel && c.abandoned && c.back.Addr == c.left {
-		c.abandoned = false
+	if c := &t.roaming; label == returnLabel && c.abandoned.IsValid() && c.back.Addr == c.abandoned {
+		c.abandoned = netip.AddrPort{}
 		r.roam(t, c.back, now)
 	}
 }
