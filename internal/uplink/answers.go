@@ -13,14 +13,16 @@ const (
 	maxChecked = 1 << 11
 	// A Set whose answers have doubled, and grown by manyAnswers, is renewed after renewAfter checks, which sheds those about peers that have gone.
 	manyAnswers, renewAfter = 1 << 10, 60
+	// A trial counts as trialWeight answers, as each check sends it again.
+	trialWeight = 32
 )
 
 // answers lists what the kernel has told a Set, for another goroutine to check.
 type answers struct {
 	mu   sync.Mutex
 	list []answer
-	// first is the length of the list at the first of the checks.
-	checks, first int
+	// first is the weight of the list at the first of the checks.
+	checks, first, weight int
 }
 
 type answer struct {
@@ -35,6 +37,11 @@ func (s *Set) ask(q Query) Route {
 		defer s.answers.mu.Unlock()
 		if len(s.answers.list) < maxRemembered {
 			s.answers.list = append(s.answers.list, answer{q, route})
+		}
+		if q.Trial {
+			s.answers.weight += trialWeight
+		} else {
+			s.answers.weight++
 		}
 		return route
 	})
@@ -71,9 +78,9 @@ func (a *answers) next() (list []answer, turn int, bloated bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.checks++; a.checks == 1 {
-		a.first = len(a.list)
+		a.first = a.weight
 	}
-	return a.list, a.checks, a.checks > renewAfter && len(a.list) >= min(2*a.first+manyAnswers, maxRemembered)
+	return a.list, a.checks, a.checks > renewAfter && (a.weight >= 2*a.first+manyAnswers || len(a.list) >= maxRemembered)
 }
 
 func remember[V Route | egress](known map[Query]V, key Query, ask func() V) V {

@@ -42,3 +42,18 @@ func TestAHostWithManyPeersChecksThemInTurn(t *testing.T) {
 	}
 	t.Errorf("%d checks missed the last peer's change", turns)
 }
+
+func TestAFewStraysTrialsAreShedThoughTheirLookUpsAreNot(t *testing.T) {
+	for _, trial := range []bool{false, true} {
+		s := New(server()[:2], table{{"0.0.0.0/0", "eth0", 0}}, &config.Config{}, addr("0.0.0.0"))
+		for range renewAfter {
+			s.Stale()
+		}
+		for port := range uint16(100) {
+			s.ask(Query{To: netip.AddrPortFrom(addr("172.16.0.1"), port), Trial: trial})
+		}
+		if renewed := s.Stale(); renewed != trial {
+			t.Errorf("trials: %t, but renewed: %t", trial, renewed)
+		}
+	}
+}
