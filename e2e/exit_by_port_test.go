@@ -24,8 +24,8 @@ const (
 	exemptByMark   = "nft add rule ip exempt out udp sport 4242 meta mark set 7"
 	exemptByDevice = "nft add rule ip exempt out oifname " + lab.TUN + " udp sport 4242 meta mark set 7"
 	exemptByRule   = "ip rule add pref 9 ipproto udp sport 4242 table 7"
-	// A trial, with its TTL of 1, goes no further than the daemon.
-	intoOverlay = "oifname " + lab.TUN + " ip daddr 10.0.0.2 ip ttl != 1"
+	// A trial, of one byte with a TTL of 1, goes no further than the daemon.
+	intoOverlay = "oifname " + lab.TUN + " ip daddr 10.0.0.2 ip ttl . ip length != { 1 . 29 }"
 )
 
 func TestAMarkFromNftablesKeepsATunnelOutOfTheOverlay(t *testing.T) {
@@ -118,6 +118,21 @@ func TestATunnelWithNebulaFailsOverUnderAMarkForEveryPort(t *testing.T) {
 			a.reach(b, failoverLimit)
 		})
 	}
+}
+
+// The peer's search probes from its pool, and our answers go there.
+func TestAMarkForThePeersListenPortKeepsAllOutOfTheOverlay(t *testing.T) {
+	t.Parallel()
+	a, b := shape{onA: peerInOverlay + "nft add rule ip exempt out oifname " + lab.TUN + " udp dport 4242 meta mark set 7"}.start(t, ours, ours)
+	a.reach(b, patience)
+	read := a.countDatagrams(intoOverlay)
+	check(t, b.shell("nft 'table ip dead { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }; }'"))
+	answers(t, b.v4(), a.Host.Overlay, time.Second)
+	var symptom error
+	if datagrams, _ := read(); datagrams > 0 {
+		symptom = fmt.Errorf("%d datagrams entered the overlay", datagrams)
+	}
+	knownbug.Sometimes(t, "mark-by-destination-misses-the-pool", symptom)
 }
 
 // killListenPortsPath does so at a host whose only route to a Nebula is the one that the exemption leads to.
