@@ -21,6 +21,8 @@ const (
 	// A silent sender is shown our address each showGap, or once in showRatio of its silence if that is longer.
 	showGap   = time.Second
 	showRatio = 120
+	// standbyPaths share a dead path of eight with the one in use once in 512 times.
+	standbyPaths = 3
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.
@@ -56,6 +58,27 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	k.failover.sought = now
 	k.listen(now)
 	k.wake(now)
+}
+
+// Standby returns the routes to keep open in our NAT with punches, as an idle host gets neither sign unless some path is open.
+// The peer learns of each from one probe.
+func (m *Manager) Standby(t *plane.Tunnel, now mono.Time) []plane.Path {
+	k := m.links[t]
+	if k == nil || k.relayed() {
+		return nil
+	}
+	pr := k.paths.pairs[0]
+	if pr.standby == nil && k.host.Budget.Spend(path.Handshake, standbyPaths, 0, now) {
+		for range standbyPaths {
+			route := k.paths.nextPoolRoute(anySessions)
+			if route == k.paths.primary {
+				route = k.paths.nextPoolRoute(anySessions)
+			}
+			pr.standby = append(pr.standby, route)
+			k.send(route, &wire.Probe{Cost: k.paths.ownCost(route)}, 0, now)
+		}
+	}
+	return pr.standby
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.

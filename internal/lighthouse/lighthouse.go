@@ -178,3 +178,6 @@ func formOf(v cert.Version) wire.AddrForm {
 	}
 	return wire.OldForm
 }
+
+// IsStatic reports whether a host is in static_host_map, as every lighthouse is.
+func (d *Discovery) IsStatic(host netip.Addr) bool { return d.static[host] != nil }

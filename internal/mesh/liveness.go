@@ -179,6 +179,9 @@ func (l *liveness) punch(t *tunnel, spoke bool, now mono.Time) {
 			}
 		}
 	}
+	if l.self.cfg.Punchy.Punch && discovery.IsStatic(t.peer.addr) { // any other peer can have a lighthouse call us
+		paths = append(paths, l.lifecycle.lanes.Standby(t.Tunnel, now)...)
+	}
 	for _, to := range paths {
 		l.out.count.Punches++
 		l.plane.SendRaw(to, []byte{1}, now)

@@ -17,7 +17,35 @@ func TestIdlePathIntoANATIsLeftWithNoLighthouse(t *testing.T) {
 		s.cut(server, client, out)
 		flow := s.AddFlow(server, client, 200*ms, 100)
 		s.run(2 * promise)
-		knownbug.Always(s, "nat-with-no-way-to-ask", overdue(flow))
+		s.check(overdue(flow))
+	})
+}
+
+func TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		hub := s.AddHost("hub")
+		server.UseLighthouse(hub)
+		client.UseLighthouse(hub)
+		s.introduce(client, server)
+		s.run(time.Minute)
+		for _, from := range []*sim.Host{server, hub} {
+			in, _ := s.links(from, client)
+			in.Dead = true
+		}
+		flow := s.AddFlow(server, client, 200*ms, 100)
+		s.run(2 * promise)
+		s.check(overdue(flow))
+	})
+}
+
+func TestIdlePathsIntoANATAreLeftThoughAllAreDead(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		s.introduce(client, server)
+		s.run(time.Minute)
+		s.killAllButOne(server, client)
+		flow := s.AddFlow(server, client, 200*ms, 100)
+		s.run(2 * promise)
+		knownbug.Sometimes(s, "nat-with-no-way-to-ask", overdue(flow))
 	})
 }
 

@@ -1,12 +1,19 @@
-# Open: a dead path into a NAT, with no way to ask for another
+# Partly open: a dead path into a NAT, with no way to ask for another
 
-**Found by** reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. It shows in every run, and lasts while the path is dead. A relay covers it, unless the same holds for its own path into the NAT.
-If the lighthouse is the relay, an idle host then waits for its own next report to it.
+**Found by** a model's reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. So were [two NATs whose path is dead both ways](two-nats-dead-both-ways.md).
 
-| Case | Why | What would mend it |
-|---|---|---|
-| The pair is idle, the host outside speaks first, and there is no lighthouse, or its path into the NAT is dead too | Nothing reaches the host inside, which alone can open a path. It ends when that host sends | A probe every 2 s on every idle tunnel. It was tried, and passed 6 runs of 6. But idle tunnels then send sealed packets and are no longer dropped as inactive, and two tests of that failed |
+**How it showed.** A pair is idle, its path dies, and the host outside the NAT speaks first. With no lighthouse, nothing passed until the host inside sent. If the lighthouse's path was dead too, it took until the host's next report.
 
-[Two NATs whose path is dead both ways](two-nats-dead-both-ways.md) are mended.
+**Cause.** Nothing reaches the host inside, which alone can open a path.
 
-**Test.** `TestIdlePathIntoANATIsLeftWithNoLighthouse`, an expected failure.
+**First attempt.** A probe every 2 s on every idle tunnel passed 6 runs of 6. But idle tunnels then send sealed packets and are no longer dropped as inactive, and two tests of that failed.
+
+**Fix.** A host with `punchy.punch` shows each Laneway in its `static_host_map`, which has its lighthouses, three more paths, once, and keeps them open with punches. With no lighthouse, 198 of 200 simulated runs now resume in 3 s. The other two were not traced. With the lighthouse's path dead, 40 of 40 do, where none did.
+
+**Cost.** Three more sessions in the NAT for each such tunnel, and three one-byte datagrams at each check. A host does not know whether it has a NAT, so one without pays too.
+
+**Still open.** All four paths may be dead, as one in 512 are with one path of eight. The peer may miss the three probes, and forgets them at an upgrade.
+A Nebula lighthouse has only one path.
+
+**Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
+`TestIdleTunnelSendsOnlyPunches` now holds each of exactly four ports to the count that it allowed the one.
