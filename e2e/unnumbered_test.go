@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -99,4 +100,30 @@ func TestARenewedTunnelWithNebulaKeepsOffADeadNextHop(t *testing.T) {
 	renew(a, b, b)
 	time.Sleep(time.Second)
 	running.finish().onceInOrder().stallsAtMost(600 * time.Millisecond)
+}
+
+func TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead(t *testing.T) {
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
+		a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, version)
+		check(t, a.Configure(backup))
+		a.command(0, "reload")
+		a.reach(b, patience)
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 8, Rate: 2000, Sizes: []int{1200}})
+		awaitSent := func(share float64) {
+			t.Helper()
+			eventually(t, patience, func() error {
+				if sent, _ := a.secondShare(); !(math.Abs(sent-share) < 0.01) {
+					return fmt.Errorf("the backup has %.2f of what is sent, want %g", sent, share)
+				}
+				return nil
+			})
+		}
+		awaitSent(0)
+		a.killHop("eth0")
+		awaitSent(1)
+		time.Sleep(failoverLimit)
+		check(t, a.shell("nft delete table ip dead"))
+		awaitSent(0)
+		running.finish().onceInOrder().stallsAtMost(failoverLimit)
+	})
 }

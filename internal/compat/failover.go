@@ -168,7 +168,8 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	}
 	own.Port = 0
 	rounds := s.manager.Failover().Rounds
-	pairs := s.Pairs(rounds > 1 && !s.failed(path.Lossy, now)) // a backup is not for a link that still answers
+	costly := rounds > 1 && !s.failed(path.Lossy, now) // a backup is not for a link that still answers
+	pairs := s.Pairs(costly)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}
@@ -186,12 +187,12 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 			route.Port %= strangerPorts
 		}
 		if rounds > 1 { // the kernel's choice of a next hop may be dead
-			route = route.ByHop(s.Hops(route))
+			route = route.ByHop(s.Hops(route, costly))
 		}
 		take(route)
 	}
 	// A NAT or an ACL may admit only the ports in use. A reply does not show which hop its test took, so tests take turns.
-	others := s.current.Route.ByOtherHops(s.Hops(own))
+	others := s.current.Route.ByOtherHops(s.Hops(own, costly))
 	for i, route := range others {
 		if i == rounds%len(others) || !s.migrating(s.View, now) {
 			take(route)

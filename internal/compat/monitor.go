@@ -30,7 +30,7 @@ type View struct {
 	// Cost is that of a route's link.
 	Cost func(plane.Path) int
 	// Hops returns the next hops that a route may be held to, if it has several.
-	Hops func(plane.Path) []int
+	Hops func(route plane.Path, costly bool) []int
 	// AcceptsRecvErrors says that the peer's recv_errors are accepted.
 	AcceptsRecvErrors bool
 	// Crowded says that many peers are silent and no path is known to have failed, so that the cause may be an overload.

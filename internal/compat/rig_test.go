@@ -80,7 +80,7 @@ func newRig(rtt time.Duration) *rig {
 	r.watch = compat.NewMonitor(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
 	r.view = compat.View{
 		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget), Cost: linkOf,
-		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p }, Hops: func(plane.Path) []int { return nil },
+		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p }, Hops: func(plane.Path, bool) []int { return nil },
 	}
 	r.step = r.timers.New(func(mono.Time) { r.act() })
 	return r

@@ -135,6 +135,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	switch need {
 	case path.Replace, path.Explore:
 		n += len(pairs) - 1
+		k.paths.byBackups = k.paths.byBackups || k.costLimit(now) == anyCost
 	case path.Open:
 		for _, route := range f.resume[:min(len(f.resume), n-1)] {
 			paths = append(paths, k.paths.get(route, guess))

@@ -36,8 +36,8 @@ type pathSet struct {
 	// refreshes spaces out the work that a peer can cause by changing its offer.
 	refreshes path.Backoff
 	turn      int
-	// byHops says that new paths are held to next hops, as the kernel's choice of one may be dead.
-	byHops bool
+	// byHops says that new paths are held to next hops, as the kernel's choice of one may be dead. byBackups admits the hops that are backups.
+	byHops, byBackups bool
 
 	known map[plane.Path]*path.Path
 }
@@ -200,7 +200,9 @@ func (ps *pathSet) listening(route plane.Path) plane.Path {
 	return route
 }
 
-func (ps *pathSet) hops(route plane.Path) []int { return ps.host.Links.Hops(ps.listening(route)) }
+func (ps *pathSet) hops(route plane.Path) []int {
+	return ps.host.Links.Hops(ps.listening(route), ps.byBackups)
+}
 
 // drawn returns one of a pair's routes as it is to be tried.
 func (ps *pathSet) drawn(route plane.Path) plane.Path {
@@ -247,7 +249,13 @@ func (ps *pathSet) cost(pr *pair) int {
 	return ps.host.Links.PairCost(pr.route, pr.theirCost)
 }
 
-func (ps *pathSet) costOf(route plane.Path) int { return ps.cost(ps.pairOf(route)) }
+func (ps *pathSet) costOf(route plane.Path) int {
+	return ps.cost(ps.pairOf(route)) + ps.surcharge(route)
+}
+
+func (ps *pathSet) surcharge(route plane.Path) int {
+	return ps.host.Links.Surcharge(ps.listening(route))
+}
 
 // learn notes the path that an authentic probe came on, and reports whether it is new and of use.
 func (ps *pathSet) learn(from plane.Path, theirCost int, now mono.Time) bool {

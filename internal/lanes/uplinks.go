@@ -67,6 +67,7 @@ const reasonRerouted = "the links or routes changed"
 // reviewHops leaves next hops to the kernel, which follows a change of routes at once, unless a search has had to look beyond its choice.
 func (k *driver) reviewHops() {
 	base := k.base().Route
+	k.paths.byBackups = k.paths.surcharge(base) > 0
 	k.paths.byHops = k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
 }
 
@@ -84,7 +85,8 @@ func (k *driver) reviewPairs(now mono.Time) {
 	if moving || ps.ownOffer == nil {
 		k.refreshPairs(now)
 	}
-	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil || k.base().MayHaveFailed(now) || !k.tunnel.Primary() {
+	onBackupHop := slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && ps.surcharge(l.path.Route) > 0 })
+	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil && !onBackupHop || k.base().MayHaveFailed(now) || !k.tunnel.Primary() {
 		return
 	}
 	if moving {
@@ -95,6 +97,9 @@ func (k *driver) reviewPairs(now mono.Time) {
 			k.migrate(l, nil, reasonCheaper, l.drain(), now)
 			k.manager.Reassign()
 		}
+	}
+	if onBackupHop && k.scheduler != nil {
+		k.scheduler.Prune(func(p *path.Path) bool { return !k.affordable(p, now) })
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.
 	if open := ps.open(k.costLimit(now), now); !slices.Equal(open, k.drawn) {
@@ -134,7 +139,7 @@ func (k *driver) retryPairs(now mono.Time) {
 			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
 		}
 		pr.tried = now
-		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return true })
+		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.surcharge(p.Route) == 0 })
 		if primary := ps.get(ps.primary, &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
 			primary.Reset()
 			pr.trials = append(pr.trials, primary)

@@ -136,11 +136,11 @@ func (l *self) routes(to netip.AddrPort, try int) []plane.Path {
 }
 
 func (l *self) byOtherHops(route plane.Path) []plane.Path {
-	return route.ByOtherHops(l.links.Hops(route))
+	return route.ByOtherHops(l.links.Hops(route, true))
 }
 
 func (l *self) heldToHop(route plane.Path) bool {
-	return route.Link != 0 && slices.Contains(l.links.Hops(route), route.Link)
+	return route.Link != 0 && slices.Contains(l.links.Hops(route, true), route.Link)
 }
 
 // keepHop holds a new tunnel's path to the next hop that a failover has put its peer's primary on. What arrives does not show which hop works.

@@ -2,7 +2,6 @@ package nic
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -102,13 +101,14 @@ func TestALinkThatOffersNoSourceStillCarries(t *testing.T) {
 func TestAPathMayBeHeldOnlyToAnEqualNextHop(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		more  string
-		marks config.Links
-		want  []int
+		more   string
+		marks  config.Links
+		want   []int
+		backup int
 	}{
 		"all three":        {want: []int{10, 11, 12}},
 		"one never":        {marks: config.Links{Never: []string{"eth1"}}, want: []int{10, 12}},
-		"one backup":       {marks: config.Links{Backup: []string{"eth0"}}, want: []int{11, 12}},
+		"one backup":       {marks: config.Links{Backup: []string{"eth0"}}, want: []int{11, 12}, backup: 10},
 		"one down":         {more: "; link set eth2 down", want: []int{10, 11}},
 		"a second gateway": {more: " nexthop via inet6 fe80::2 dev eth0", want: []int{10, 11, 12, 0}},
 		"a longer prefix":  {more: "; -4 route add 203.0.113.0/24 via inet6 fe80::1 dev eth1"},
@@ -121,11 +121,11 @@ func TestAPathMayBeHeldOnlyToAnEqualNextHop(t *testing.T) {
 			ip(t, "address add 10.9.0.1/32 dev lo; -4 route add default src 10.9.0.1"+hop+"0"+hop+"1"+hop+"2"+c.more)
 			links := lookAs(t, "0.0.0.0", c.marks)
 			route := links.Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
-			if got := links.Hops(route); !slices.Equal(got, c.want) {
+			if got := links.Hops(route, false); !slices.Equal(got, c.want) {
 				t.Errorf("the hops are %v, want %v", got, c.want)
 			}
 			for _, held := range route.ByOtherHops([]int{10, 11, 12, 13}) {
-				if links.Permits(held) != slices.Contains(c.want, held.Link) {
+				if links.Permits(held) != (slices.Contains(c.want, held.Link) || held.Link == c.backup) {
 					t.Errorf("a path by link %d is permitted: %t", held.Link, links.Permits(held))
 				}
 			}
@@ -144,7 +144,7 @@ func TestSomePathTakesEachGatewayOfALink(t *testing.T) {
 		var taken string
 		for route.Port = range 32 {
 			query := fmt.Sprint("ip route get 203.0.113.1 from 10.0.0.1 ipproto udp dport 4242 sport ", 61000+route.Port)
-			if route.ByHop(links.Hops(route)).Link != 0 {
+			if route.ByHop(links.Hops(route, true)).Link != 0 {
 				query += " oif eth0"
 			}
 			taken += nstest.Run(t, query)
@@ -168,11 +168,9 @@ func TestSomePathTakesAnUnnumberedBackup(t *testing.T) {
 	plugIn(t, 2)
 	ip(t, "address add 10.9.0.1/32 dev lo; -4 route add default src 10.9.0.1 nexthop via inet6 fe80::1 dev eth0 nexthop via inet6 fe80::1 dev eth1")
 	links := lookAs(t, "0.0.0.0", config.Links{Backup: []string{"eth1"}})
-	symptom := errors.New("no search tries eth1")
-	for _, route := range links.Routes(netip.MustParseAddrPort("203.0.113.1:4242")) {
-		if route.Link == 11 || slices.Contains(links.Hops(route), 11) {
-			symptom = nil
-		}
+	route := links.Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
+	others := route.ByOtherHops(links.Hops(route, true))
+	if len(others) != 1 || others[0].Link != 11 || links.Surcharge(others[0]) <= 0 || links.Surcharge(route) != 0 || links.Hops(route, false) != nil {
+		t.Errorf("the last resort of %+v is %+v", route, others)
 	}
-	knownbug.Always(t, "next-hops-are-left-to-the-kernel", symptom)
 }

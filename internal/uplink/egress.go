@@ -15,6 +15,8 @@ type egress struct {
 	link int
 	// hops has the links that they may be held to as well, where the route has several.
 	hops []int
+	// backups has the route's links that are only for when those have failed.
+	backups []int
 	// strays says that datagrams which are not held may take another link. loose is the cost of the worst that they may take.
 	strays bool
 	loose  int
@@ -61,7 +63,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	e := s.byOwnLink(owner, source, to)
 	if e == nil {
 		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
-		e.hops = e.nextHops(hops, sourced)
+		e.hops, e.backups = e.nextHops(hops, sourced), e.backupHops(hops)
 	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
@@ -71,7 +73,7 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 	// What keeps the listen port out of the overlay need not hold for the pool.
 	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
 	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
-		e.link, e.hops, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), nil, true, true
+		e.link, e.hops, e.backups, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), nil, nil, true, true
 		// A datagram that is held takes whatever route its port has by that link.
 		astray := func(port uint16) bool {
 			held := s.ask(Query{To: to, Source: source, Link: e.link, Port: port})
@@ -183,6 +185,16 @@ func (e *egress) nextHops(links []*Link, route Route) (hops []int) {
 		return nil
 	} else if e.link == 0 && len(hops) < len(route.Links) {
 		return append(hops, 0) // only the kernel can choose a link's second gateway
+	}
+	return hops
+}
+
+// backupHops returns those of a route's links that are marked as backups, if it has a better one.
+func (e *egress) backupHops(links []*Link) (hops []int) {
+	for _, l := range links {
+		if l.Kind < Virtual && len(l.offered) == 0 && e.cost < backupCost && l.Cost >= backupCost && l.Cost < strayCost {
+			hops = append(hops, l.Index)
+		}
 	}
 	return hops
 }

@@ -1,6 +1,6 @@
 # A route's dead next hop was not left unless the kernel hashed ports
 
-**Mended for hops on equal links. Open for two gateways on one link, and for a backup.**
+**Mended for hops on different links. Open for two gateways on one link.**
 
 **Found by** a tester, which is a model: `core3-unnumbered-link-never-left`.
 
@@ -17,13 +17,16 @@ A new tunnel beside a dead hop takes 0.7 to 2.4 s, as it begins on the kernel's.
 
 **Cost.** A search sends one more probe a round for each hop. A path that is held leaves a withdrawn hop when the daemon sees that, and not at once.
 
+**A hop in `lanes.links.backup`** was at first left out: costs belong to pairs of addresses, so nothing would have brought a lane back from it. A path that is held to one now costs more than its pair.
+It is tried when a backup with an address would be, and left as that is. Both kinds of peer stall for 0.3 s.
+
 **Rejected.**
 - A pair of addresses for each hop. That would split a search's probes three ways, and the paths that a sheltered peer opens belong to one pair.
 - Choosing in the sockets. That would change a live path's link unknown to the guard of order.
 - Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
 
 **What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
-A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop, and a hop in `lanes.links.backup` is not tried: costs belong to pairs of addresses, so nothing would bring a lane back from it.
+A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop. By reading, an unnumbered link that has only a route of a worse metric is not tried either.
 
 **Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.
-`TestSomePathTakesEachGatewayOfALink` and `TestSomePathTakesAnUnnumberedBackup` (package nic) are expected to fail.
+For a backup, `TestSomePathTakesAnUnnumberedBackup` and `TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead`. `TestSomePathTakesEachGatewayOfALink` is expected to fail.
