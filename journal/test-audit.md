@@ -187,3 +187,13 @@ That model then changed three tests itself, which another has yet to check.
 | `TestReplacedTunnelEndsWithItsCertificate` | Its mock keeps the new tunnel with test replies. With requests alone it was [a deaf peer](bugs/deaf-gateway-never-left.md). It still fails if a spare's certificate is not checked |
 | `TestSteadyLossOutlastsThePausesOfLightTraffic` | The figure must be there at every reading, and not only after a loss |
 | `TestSteadyLossIsReportedBetweenTwoLosses` | No longer an expected failure. Its peer has the new `TxLossLight` |
+
+## Three changes to the tests of links
+
+A model that wrote none of them put faults into the daemon for the first and the last.
+
+| Change | Is it as strict? |
+|---|---|
+| `84241ce`: `TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts` does not count what enters the overlay with a TTL of 1 | A little **looser** than it need be, as that left out datagrams of any length. It now leaves out only a trial's one byte. A pool that is not kept out of the overlay fails all three cases, twice of twice. The number of trials is not bounded here |
+| `d60354e`: `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` waits for its reload | Yes, by reading. Both checks are unchanged, and the reload must now succeed too |
+| `d39aec5`: `TestPeerStaysOffALinkThatOnlySends` leaves out the return if the base is on a pool port | Yes, as the old check comes first and always runs. The new one was left out in 3 runs of 10. With the return's reply ignored, it failed 3 runs of 5 and left out the others. It passed in silence then, and if the peer had never moved. Both are now reported as skips |
