@@ -193,8 +193,16 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	time.Sleep(time.Second)
 	back.finish()
 	loss := lossOf(running)
-	if n := a.drops("unknown_index"); n > 0 && loss != nil {
-		t.Errorf("%d were dropped for an unknown index: %v", n, loss)
+	// Only a few that neither of our hosts has dropped are excused.
+	if running.udp.Lost > 100 {
+		t.Error(loss)
+	}
+	for _, n := range []node{a, relay} {
+		for reason, count := range n.status().Drops {
+			if count > 0 && loss != nil {
+				t.Errorf("%s dropped %d as %s: %v", n.Host.Name, count, reason, loss)
+			}
+		}
 	}
 	knownbug.Sometimes(t, "paused-relay-renews-and-loses", loss)
 }
