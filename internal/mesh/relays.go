@@ -142,15 +142,19 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 // accept is the target's part.
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if e := r.entry(hop, msg.From, false, now); e != nil {
+		// Nebula passes on each of the far host's repeats, though the way from us may be shut until we ask.
+		repeated := e.granted != 0 && e.remote == msg.InitiatorIndex && !hop.Laneway()
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
 		if e.shutByUs() {
 			r.tryWay(e, now)
-		} else {
-			e.granted = now
-			r.moveTunnelsTo(e, now)
+			return
 		}
+		if !repeated {
+			e.granted = now
+		}
+		r.moveTunnelsTo(e, now)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 func TestRelayedTunnelIsRenewedByTheRelayThatCarriesIt(t *testing.T) {
@@ -77,5 +78,29 @@ func TestNebulaThatWakesToADirectPathLosesNoHeldFrames(t *testing.T) {
 		s.run(5 * second)
 		s.want(a.Peer(b).Remote == b.Listen(), "the tunnel is not direct")
 		s.nothingLost(flows)
+	})
+}
+
+// A real Nebula relay whose request to a was lost forwards nothing from b until b asks again.
+func TestFarHostsRepeatsDoNotKeepUsFromAskingANebulaRelay(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		asked := 0
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			toA := d.To.Addr() == a.Public
+			if toA && h.Type == wire.TypeRelayControl && len(d.Data) <= 60 { // a response has one more index
+				asked++
+			}
+			return !toA || h.Type != wire.TypeRelayControl && h.Type != wire.TypeData
+		})
+		s.startAll()
+		s.run(second)
+		s.AddFlow(a, b, 40*ms, 100)
+		s.AddFlow(b, a, 40*ms, 100)
+		s.run(500 * ms)
+		asked = 0
+		s.run(2 * second)
+		s.want(asked > 0, "b has not asked again")
 	})
 }
