@@ -161,7 +161,7 @@ func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 // Both hosts are often kept from running. The first three seeds stall if a search leaves many of its ports to its last round.
 func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 	t.Parallel()
-	open := []uint64{200, 514, 590}
+	open := []uint64{1524}
 	for _, seed := range append([]uint64{127, 131, 189}, open...) {
 		s := newScene(t, seed)
 		a, b := s.AddHost("a"), s.AddHost("b")

@@ -21,6 +21,8 @@ The last is no fix, since the budget is what keeps probes from adding to an over
 For its first 2.1 s, such a round now waits for the budget. With six paths dead, two seeds went from 18 and 13 late flows to none, and the longest stall from 5.5 s to 1.5.
 Making the narrow rounds wait too gained nothing, nor did waiting in searches for Nebula peers.
 
+The script, with 300 peers, then stalled for 1.0 s at most. It was not run with 400, and the earlier build's run with 300 did not finish, so no gain is shown on real daemons.
+
 **Cost.** While the budget is spent, a silent peer is looked for at other addresses up to 2 s later.
 
 **Still open.** With seven paths dead, too few probes are answered to pay for the rest: about 600 flows of 900 are late, as before.

@@ -7,7 +7,7 @@
 **Cause**, by correlation only. Every direction that lost had a gap of 309 ms or more, and where it was measured, 70 to 99% of frames left the lab's delay lines late. Those lines run in the test's own process.
 A move waits about 250 ms for the old path, as promise 2 says, and then drops its stragglers: most of the losses match the receiver's count of `late`. A few had no such drops, and were not traced.
 
-**Not fixed.** A longer wait would hold every flow whose old path has died. [One other cause](move-before-the-epoch-is-known.md) of loss at a renewal was mended, and the losses went on after it.
+**Not fixed.** A longer wait would hold every flow whose old path has died. One of 900 ms in place of 200 was tried, with six labs on two cores: 19 directions of 48 still lost packets, against 27. [One other cause](move-before-the-epoch-is-known.md) of loss at a renewal was mended, and the losses went on after it.
 
 **A measure that failed.** The longest time by which a frame left a line late would have shown the stall itself. It read 997 ms in every run, starved or not, which is the cap on a frame's age less one path's delay. Some frame seems to have no stamp.
 

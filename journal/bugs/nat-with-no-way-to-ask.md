@@ -9,6 +9,7 @@
 **First attempt.** A probe every 2 s on every idle tunnel passed 6 runs of 6. But idle tunnels then send sealed packets and are no longer dropped as inactive, and two tests of that failed.
 
 **Fix.** A host with `punchy.punch` shows each Laneway in its `static_host_map`, which has its lighthouses, three more paths, once, and keeps them open with punches. With no lighthouse, 198 of 200 simulated runs now resume in 3 s. The other two were not traced. With the lighthouse's path dead, 40 of 40 do, where none did.
+On real daemons, a transfer to such an idle host took 0.4 s in two runs. Before the fix it had not ended in 9 s.
 
 **Cost.** Three more sessions in the NAT for each such tunnel, and three one-byte datagrams at each check. A host does not know whether it has a NAT, so one without pays too.
 

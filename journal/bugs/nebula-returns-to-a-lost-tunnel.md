@@ -12,6 +12,9 @@ That is a guess. A wrong one costs a handshake, and [with 1.6.1 a round trip of 
 **Still open.** If we send that peer nothing meanwhile, its silence looks like the end of any transfer. Nor is the guess made before 20 packets have come, or for a peer that is relayed or is a hop of a relay.
 The lost index would let us end the old tunnel, but nothing keeps it through a crash.
 
+**Tried.** After a crash that has left a sign, guessing though we send nothing. The gap fell to 0.7 s in 3 runs of 3. But an overloaded Nebula's answers cease in the same way:
+`TestOverloadedServerMovesFewNebulaTunnels` counted 5 to 11 handshakes, and `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` too many probes. It was not kept.
+
 **Wrong guesses.** The capture looked like a roam from IPv6 to IPv4, but Nebula's log has none then: the old tunnel had been on IPv4. Our move 3.2 s later looked like a slow failover, but answered another fault.
 The first fix also counted the time in which tests went unanswered, and so called after plain failovers. `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` caught that.
 

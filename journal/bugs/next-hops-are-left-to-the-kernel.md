@@ -15,7 +15,7 @@ A repeated handshake, and the reply to one, leave by every hop. Until there is a
 The script now stalls for 0.26 s. So do next-hop groups, a peer behind a stateful firewall, and Nebula with or without recv_errors (0.21 to 0.35 s, a run each). An upgrade then lost nothing, nor did the hop's withdrawal.
 A new tunnel beside a dead hop takes 0.7 to 2.4 s, as it begins on the kernel's.
 
-**Cost.** A search sends one more probe a round for each hop. A path that is held leaves a withdrawn hop when the daemon sees that, and not at once.
+**Cost.** A search sends one more probe a round for each hop. A path that is held leaves a withdrawn hop when the daemon sees that, and not at once. The `vhost2` tester, a model, measured 80 ms of loss: `vhost2-withdrawn-hop-loses`.
 
 **A hop in `lanes.links.backup`** was at first left out: costs belong to pairs of addresses, so nothing would have brought a lane back from it. A path that is held to one now costs more than its pair.
 It is tried when a backup with an address would be, and left as that is. Both kinds of peer stall for 0.3 s.

@@ -2,7 +2,7 @@
 
 **Found by** a model's reading, while [light traffic into a NAT](light-traffic-into-a-nat.md) was mended. Promises B4, C6.
 
-**How it showed.** With no relay, nothing passed for as long as one path of eight was dead.
+**How it showed.** In the simulation, with no relay, nothing passed for as long as one path of eight was dead.
 
 **Cause.** A new path needs each host to send to a port of the other's. A lighthouse names only one, and a Punch, which names more, could not arrive.
 
@@ -12,4 +12,4 @@
 
 **Rejected,** by reading: treating the named ports as paths that the peer has opened. They would take three quarters of each round, also where a NAT or an ACL makes them useless.
 
-**Test.** `TestTwoNATsLeaveAPathThatIsDeadBothWays` failed on every seed, and now passes 100.
+**Test.** `TestTwoNATsLeaveAPathThatIsDeadBothWays` failed on every seed, and now passes 100. Real daemons stalled for 0.85 s in two runs, and for 10.4 s in one before the fix.

@@ -16,4 +16,4 @@ Rounds of 16 after the sixth gained nothing.
 
 **Cost.** A peer that pauses for a second gets up to 10 more probes from each busy peer. A longer pause costs no more than before.
 
-**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` requires three of those four seeds, which failed before. The fourth and the two fresh ones were not traced, and are expected failures. A change to path control redraws them all.
+**Test.** `TestBusyHostsOutliveThreeWavesOfDeadPaths` requires three of those four seeds, which failed before. A change to path control redraws them all. After the latest, one of 1,700 seeds stalls, for 3.9 s. It was not traced, and is an expected failure.
