@@ -94,10 +94,10 @@ func TestStreamFromNebulaLeavesEachLossyPathInTime(t *testing.T) {
 	})
 }
 
-// A flow lands on a path if it sends there after a second of keeping off it. One of the first ten seeds shows it.
+// A flow lands on a path if it sends there after a second of keeping off it. Six of the first 24 seeds show it.
 func TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 4)
+	s := newScene(t, 7)
 	f := newBusyFleet(s)
 	s.run(3 * second)
 	var symptom error
