@@ -125,7 +125,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
 	m.responder = responder{
-		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
+		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget, extras: rate.NewLimiter(extraRate, extraBurst),
 		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
 		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}

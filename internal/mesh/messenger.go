@@ -57,8 +57,10 @@ func (m *messenger) testOn(t *tunnel, to plane.Path, now mono.Time) {
 	t.SendOn(to, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 }
 
-func allow(limiter *rate.Limiter, now mono.Time) bool {
-	return limiter.AllowN(time.Unix(0, int64(now)), 1)
+func allow(limiter *rate.Limiter, now mono.Time) bool { return allowN(limiter, 1, now) }
+
+func allowN(limiter *rate.Limiter, n int, now mono.Time) bool {
+	return limiter.AllowN(time.Unix(0, int64(now)), n)
 }
 
 func describe(p plane.Path) string {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"laneway/internal/bound"
 	"laneway/internal/handshake"
 	"laneway/internal/mesh/admit"
@@ -40,6 +42,9 @@ const (
 	altPortsPerCopy = 8
 	searchAltPorts  = 32
 	maxAltPorts     = 96
+	// Beyond one reply to each message 1, all who are unconfirmed draw extraRate datagrams a second, after extraBurst.
+	extraRate  = 200
+	extraBurst = 2000
 	// leadBackGap spaces the tests that bring Nebula back from a pool port.
 	leadBackGap = 500 * time.Millisecond
 )
@@ -57,6 +62,7 @@ type responder struct {
 	timers    *timer.Queue
 	rand      *rand.Rand
 	budget    *path.Budget
+	extras    *rate.Limiter
 	lifecycle *lifecycle
 	gate      *admit.Gate
 	relays    *relays
@@ -251,7 +257,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
 		return
 	}
-	if others := r.self.byOtherHops(from); len(others) > 0 && r.budget.Spend(path.Handshake, len(others), 0, now) {
+	if others := r.self.byOtherHops(from); len(others) > 0 && r.spendExtra(len(others), now) {
 		for _, other := range others {
 			r.send(a, other, 0, now)
 		}
@@ -269,8 +275,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 		altPorts = min(altPorts, a.copies/3, 1)
 	}
 	for range min(altPorts, maxAltPorts-int(a.altPorts)) {
-		// The copies may be forged, with a third party's address.
-		if !r.budget.Spend(path.Handshake, 1, 0, now) {
+		if !r.spendExtra(1, now) {
 			return
 		}
 		away := from
@@ -282,10 +287,16 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	}
 }
 
+// spendExtra reports whether n more datagrams may go to the source of a message 1, which may be forged. The probe
+// budget keeps them from adding to an overload, but our own traffic refills it, so they have a fixed rate too.
+func (r *responder) spendExtra(n int, now mono.Time) bool {
+	return allowN(r.extras, n, now) && r.budget.Spend(path.Handshake, n, 0, now)
+}
+
 // leadBack tests an unconfirmed tunnel from the port that Nebula called. If a reply from a pool port has reached it, it sends
 // there and calls no more, though a filter may keep that out. It follows the first test that gets through.
 func (r *responder) leadBack(a *answer, called plane.Path, now mono.Time) {
-	if r.permits(a.tunnel.cert.Addrs, called) == nil && r.budget.Spend(path.Handshake, 1, 0, now) {
+	if r.permits(a.tunnel.cert.Addrs, called) == nil && r.spendExtra(1, now) {
 		r.out.testOn(a.tunnel, called, now)
 	}
 	a.leadBack.Set(now.Add(leadBackGap))

@@ -96,8 +96,23 @@ func TestUrgentProbesAreNotMultipliedForLong(t *testing.T) {
 // Whoever has seen a certificate on the wire can make such messages, from any address.
 func TestRepeatedMessage1IsNotMultipliedForLong(t *testing.T) {
 	r, _, _ := besieged(t)
-	replies, sent := 0, 0
-	for range 100 {
+	sent, replies := r.repeatHellos(100)
+	r.want(replies >= sent && replies <= sent*3/2, "%d messages drew %d replies", sent, replies)
+}
+
+// Acknowledged data refills the probe budget, but must buy a stranger nothing.
+func TestBusyHostSendsAStrangerNoMoreReplies(t *testing.T) {
+	r, hub, honest := besieged(t)
+	r.AddFlow(hub, honest, ms/5, 1200)
+	began := r.Elapsed()
+	sent, replies := r.repeatHellos(40)
+	extra, limit := replies-sent, 2000+int(200*(r.Elapsed()-began).Seconds())
+	r.want(extra >= 2000 && extra <= limit, "%d extra replies, where %d are allowed", extra, limit)
+}
+
+// repeatHellos sends rounds of messages 1, each with copies that come late enough to draw extra replies.
+func (r *rogue) repeatHellos(rounds int) (sent, replies int) {
+	for range rounds {
 		seen := r.record(wire.TypeHandshake)
 		for range 8 {
 			r.hello()
@@ -113,7 +128,7 @@ func TestRepeatedMessage1IsNotMultipliedForLong(t *testing.T) {
 		sent += 25 * len(hellos)
 		replies += len(*seen) - 25*len(hellos)
 	}
-	r.want(replies >= sent && replies <= sent*3/2, "%d messages drew %d replies", sent, replies)
+	return sent, replies
 }
 
 func TestHintDrawsNoHandshakeToABarredAddress(t *testing.T) {
