@@ -112,3 +112,24 @@ func (s scene) oneLossAfterABurst(calm time.Duration) (symptom error) {
 	}
 	return symptom
 }
+
+func TestIdleLaneShowsNoOldLoss(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+		s.start()
+		flow := s.steady(s.a, s.b, 1, 2*ms)[0]
+		s.loseFor(0.2, 4*second)
+		flow.Stop()
+		worst := func() float64 {
+			loss := s.status().Base.Loss
+			for _, l := range s.status().Lanes {
+				loss = max(loss, l.Loss)
+			}
+			return loss
+		}
+		during := worst()
+		s.w.Run(15 * second)
+		if during < 0.05 || worst() > 0.001 {
+			s.Errorf("it reads %v during the loss, and %v when idle", during, worst())
+		}
+	})
+}

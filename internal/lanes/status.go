@@ -142,7 +142,10 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 	traffic, load := l.Traffic(), l.load
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
-		Loss: l.loss(), Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
+		Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
+	}
+	if now.Sub(l.sampled) < giveUp { // an idle lane is not sampled, so its loss does not fade
+		s.Loss = l.loss()
 	}
 	s.TxRate, s.RxRate = l.rates(traffic, max(now.Sub(l.sampled), 1))
 	if p := l.path; p != nil {
