@@ -36,6 +36,24 @@ func TestCLIFindsTheDaemonOfItsNamespace(t *testing.T) {
 	}
 }
 
+func TestDaemonRunsWithNoPlaceForItsSocket(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	b := s.add("b", ours, lab.DaemonOptions{})
+	a := s.add("a", ours, lab.DaemonOptions{
+		Binary: s.withMounts(b.Host, "mount -t tmpfs -o ro none /run && mount --rbind /tmp /tmp && mount -o remount,bind,ro /tmp"),
+		Env:    []string{"RUNTIME_DIRECTORY=", "XDG_RUNTIME_DIR="},
+		Settings: lab.Settings{
+			"control.socket":  nil,
+			"static_host_map": map[string]string{b.Host.Overlay.String(): b.Host.Underlay().String() + ":4242"},
+		},
+	})
+	converse(t, a.v4(), b.v4())
+	check(t, a.Reload())
+	check(t, a.Stop())
+	wantOutput(t, a.Log(), "Running with no control socket")
+}
+
 func TestCLIDaemonTellsSystemdAndItsPeers(t *testing.T) {
 	t.Parallel()
 	l := lab.ForTest(t, lab.Options{Hosts: 2})

@@ -160,14 +160,19 @@ func TestDiscoveryCalculatesAnAddress(t *testing.T) {
 
 // withHostsFile returns a file, and a program that runs our daemon with it for /etc/hosts, in a mount namespace of its own.
 func (s *site) withHostsFile(h *lab.Host) (hosts, wrapper string) {
-	hosts, wrapper = filepath.Join(s.Dir, "hosts"), filepath.Join(s.Dir, "with-hosts")
-	script := filepath.Join(s.Dir, "script")
+	hosts = filepath.Join(s.Dir, "hosts")
+	return hosts, s.withMounts(h, fmt.Sprintf("mount --bind %q /etc/hosts", hosts))
+}
+
+// withMounts returns a program that runs a shell command and then our daemon, in a mount namespace of their own.
+func (s *site) withMounts(h *lab.Host, mounts string) string {
+	script, wrapper := filepath.Join(s.Dir, "script"), filepath.Join(s.Dir, "with-mounts")
 	check(s.t, os.WriteFile(script, fmt.Appendf(nil, `#!/bin/sh
-exec unshare --mount sh -c 'mount --bind "$0" /etc/hosts && exec "$@"' %q %q "$@"
-`, hosts, software(s.t, ours).Binary), 0o600))
+exec unshare --mount sh -c '%s && exec "$@"' sh %q "$@"
+`, mounts, software(s.t, ours).Binary), 0o600))
 	// A child makes the copy that runs, since another test's fork may hold ours open for writing.
 	runIn(s.t, h.Machine, "install -m 700 %s %s", script, wrapper)
-	return hosts, wrapper
+	return wrapper
 }
 
 func TestDiscoveryFollowsANameInTheStaticMap(t *testing.T) {

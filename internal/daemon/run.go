@@ -38,7 +38,7 @@ type Options struct {
 type process struct {
 	Options
 	log     *logging.Logger
-	socket  *controlSocket
+	socket  *controlSocket // nil if there is no place for one, and then no upgrade can be asked for
 	edge    *edge
 	started mono.Time
 	// hangups holds a SIGHUP until it is served, and stops a SIGTERM or SIGINT for the successor.
@@ -82,7 +82,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, stored := upgrade.StoredQueue(); stored || d.socket.replaced {
+	if _, stored := upgrade.StoredQueue(); stored || d.socket != nil && d.socket.replaced {
 		p.mesh.FollowCrash()
 	}
 	began := func(context.Context) { d.announce(current); d.notify("READY=1") }
@@ -117,7 +117,10 @@ func (d *process) open(ctx context.Context, l *loaded, old *upgrade.Predecessor)
 	}
 	// The socket comes first, so that whoever sees the device can ask for the status.
 	if d.socket, err = openControlSocket(cfg.Control, id); err != nil {
-		return l.file.Locate(fmt.Errorf("control.socket: %w", err))
+		if cfg.Control.Socket != "" {
+			return l.file.Locate(fmt.Errorf("control.socket: %w", err))
+		}
+		d.log.Warn("Running with no control socket, so commands cannot reach this daemon. Set control.socket", "error", err)
 	}
 	if d.edge, err = openEdge(ctx, cfg, id, d.log.Logger, nil); err != nil {
 		return l.file.Locate(err)
@@ -164,7 +167,9 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	handler := api.Resuming(api.WithUpgrade(api.Handler(backend), upgrades.request), func(err error) bool {
 		return handingOver(ctx) && (errors.Is(err, errStopping) || errors.Is(err, context.Canceled))
 	})
-	group.Go(func() error { return d.socket.serve(running, handler) })
+	if d.socket != nil {
+		group.Go(func() error { return d.socket.serve(running, handler) })
+	}
 	var next *succession
 	settled := make(chan struct{})
 	group.Go(func() error {
@@ -217,8 +222,12 @@ func (p *parts) resume() {
 }
 
 func (d *process) announce(c *inForce) {
+	socket := "none"
+	if d.socket != nil {
+		socket = d.socket.path
+	}
 	d.log.Info("Laneway is running", "version", d.Version, "name", c.id.Name(), "networks", c.id.Networks(),
-		"device", d.edge.deviceName(), "listen", d.edge.listen, "socket", d.socket.path)
+		"device", d.edge.deviceName(), "listen", d.edge.listen, "socket", socket)
 }
 
 func (d *process) notify(state string) {
