@@ -246,7 +246,17 @@ func (ps *pathSet) cost(pr *pair) int {
 	if pr == nil || pr.route.Relay == nil && !ps.allow(pr.route.Addr.Addr()) {
 		return uplink.Unusable
 	}
-	return ps.host.Links.PairCost(pr.route, pr.theirCost)
+	links := ps.host.Links
+	cost := links.PairCost(pr.route, pr.theirCost)
+	// With no private pair to tie with, the lower cost would only shut out the other public links.
+	asPrivate := cost - uplink.PublicCost
+	ties := func(other *pair) bool {
+		return other.proved && links.PairCost(other.route, other.theirCost) == asPrivate
+	}
+	if links.JoinsPrivate(pr.route) && slices.ContainsFunc(ps.pairs, ties) {
+		return asPrivate
+	}
+	return cost
 }
 
 func (ps *pathSet) costOf(route plane.Path) int {

@@ -160,8 +160,21 @@ func (s *Set) PairCost(route underlay.Path, theirs int) int {
 	if len(s.preferred) > 0 && !slices.ContainsFunc(s.preferred, func(p netip.Prefix) bool { return p.Contains(to) }) {
 		cost += notPreferredCost
 	}
-	if l := s.owners[route.Local]; l != nil && !l.promoted && (!route.Local.IsPrivate() || !to.IsPrivate()) {
-		return 2*cost + 1
+	if s.owners[route.Local] != nil && isPublic(route) {
+		return 2*cost + PublicCost
 	}
 	return 2 * cost
+}
+
+// PublicCost is what a public address at either end adds to a PairCost.
+const PublicCost = 1
+
+// JoinsPrivate reports whether a route is public, but is to be used beside private ones, as its link is in lanes.links.use.
+func (s *Set) JoinsPrivate(route underlay.Path) bool {
+	l := s.owners[route.Local]
+	return l != nil && l.promoted && isPublic(route)
+}
+
+func isPublic(route underlay.Path) bool {
+	return !route.Local.IsPrivate() || !route.Addr.Addr().IsPrivate()
 }
