@@ -3,6 +3,7 @@ package e2e
 import (
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -124,6 +125,8 @@ func TestUpgradeKeepsNamesAndInstallsOnlyNewRoutes(t *testing.T) {
 	hub.run("ip route replace 172.16.8.0/24 dev lo")
 	hub.run("ip route add 172.16.9.0/24 dev lo")
 	check(t, hub.Configure(unsafeRoutes(stays, "172.16.8.0/24", "172.16.9.0/24")))
+	dnsSocket := func() string { return regexp.MustCompile(`ino:\d+`).FindString(hub.run("ss -Hulne sport = :53")) }
+	before := dnsSocket()
 	hub.upgrade()
 	hub.resolves(stays, leaves)
 	if hub.routesByTunnel("172.16.8.1") || !hub.routesByTunnel("172.16.9.1") {
@@ -135,4 +138,7 @@ func TestUpgradeKeepsNamesAndInstallsOnlyNewRoutes(t *testing.T) {
 		t.Error("an upgrade whose successor was killed has succeeded")
 	}
 	hub.resolves(stays, leaves)
+	if after := dnsSocket(); after == "" || after != before {
+		t.Errorf("the DNS socket was %q and is %q, so queries were refused in between", before, after)
+	}
 }

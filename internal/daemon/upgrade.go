@@ -61,6 +61,7 @@ type succession struct {
 	*upgrade.Successor
 	current *inForce
 	answer  chan<- upgraded
+	dns     *handover.DNSSocket
 }
 
 func (s *succession) abort(why error) {
@@ -124,6 +125,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		d.carryOn(answer, err)
 		return nil
 	}
+	next.dns = p.dns.SaveSocket()
 	return next
 }
 
@@ -146,13 +148,13 @@ func (d *process) handOver(stopped *parts, next *succession) (*parts, error) {
 	served := stopped.dns.Save(mono.Now())
 	state.Conntrack, state.Served = <-changed, served
 	peers := len(state.Peers)
-	state.SendSockets = d.edge.ports.BusySendSockets()
+	state.SendSockets, state.DNS = d.edge.ports.BusySendSockets(), next.dns
 	if err := next.Transfer(state); err != nil {
 		defer d.carryOn(next.answer, err)
 		state.Conntrack, state.Served = stopped.firewall.Save(mono.Now()), served
 		p, err := d.rebuild(next.current, state)
 		if err != nil { // the state itself may be what the successor refused
-			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served})
+			p, err = d.rebuild(next.current, &handover.State{Conntrack: state.Conntrack, Served: served, DNS: state.DNS})
 		}
 		return p, err
 	}
@@ -240,7 +242,11 @@ func (p *parts) inherit(state *handover.State) error {
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
 	p.dns.Inherit(state.Served, mono.Now())
-	return p.heir.Inherit(state, mono.Now())
+	if err := p.heir.Inherit(state, mono.Now()); err != nil {
+		return err
+	}
+	p.dns.InheritSocket(state.DNS)
+	return nil
 }
 
 // descriptors lists what a successor takes of the edge.

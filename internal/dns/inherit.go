@@ -1,6 +1,12 @@
 package dns
 
 import (
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/config"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 )
@@ -35,4 +41,39 @@ func (s *Server) Inherit(saved []handover.Name, now mono.Time) {
 			z.expireAt(r, now.Add(n.Left))
 		}
 	}
+}
+
+// SaveSocket returns a copy of the listener's socket, in which queries wait after Close, or nil if there is none to be had.
+func (s *Server) SaveSocket() (saved *handover.DNSSocket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listener == nil {
+		return nil
+	}
+	raw, _ := s.listener.server.PacketConn.(*net.UDPConn).SyscallConn() // it fails only for nil
+	_ = raw.Control(func(own uintptr) {
+		if fd, err := unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			saved = &handover.DNSSocket{FD: fd, Configured: s.listener.configured.String()}
+		}
+	})
+	return saved
+}
+
+// InheritSocket takes over what SaveSocket gave. The next Reload serves it, or closes it if the config has changed.
+func (s *Server) InheritSocket(saved *handover.DNSSocket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.inherited = saved
+}
+
+// replaceSocket gives up the Server's socket, and returns one for addr.
+func (s *Server) replaceSocket(addr config.HostPort) (net.PacketConn, error) {
+	if s.inherited == nil || s.inherited.Configured != addr.String() {
+		s.stop()
+		return net.ListenPacket("udp", addr.String())
+	}
+	file := os.NewFile(uintptr(s.inherited.FD), "lighthouse.dns")
+	defer file.Close()
+	s.inherited = nil
+	return net.FilePacketConn(file)
 }

@@ -10,9 +10,11 @@ import (
 	"sync"
 
 	"github.com/miekg/dns"
+	"golang.org/x/sys/unix"
 
 	"laneway/internal/bound"
 	"laneway/internal/config"
+	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 )
@@ -23,8 +25,9 @@ type Server struct {
 	log  *slog.Logger
 	zone zone
 
-	mu       sync.Mutex
-	listener *listener // nil while not serving
+	mu        sync.Mutex
+	listener  *listener           // nil while not serving
+	inherited *handover.DNSSocket // until the first Reload
 }
 
 type listener struct {
@@ -56,8 +59,8 @@ func (s *Server) Reload(cfg *config.Config, id *pki.Identity) error {
 	if wanted && s.listener != nil && s.listener.configured == c.DNS {
 		return nil
 	}
-	s.stop()
 	if !wanted {
+		s.stop()
 		return nil
 	}
 	if err := s.start(c.DNS); err != nil {
@@ -67,7 +70,7 @@ func (s *Server) Reload(cfg *config.Config, id *pki.Identity) error {
 }
 
 func (s *Server) start(addr config.HostPort) error {
-	conn, err := net.ListenPacket("udp", addr.String())
+	conn, err := s.replaceSocket(addr)
 	if err != nil {
 		return err
 	}
@@ -96,6 +99,10 @@ func (s *Server) start(addr config.HostPort) error {
 }
 
 func (s *Server) stop() {
+	if s.inherited != nil {
+		_ = unix.Close(s.inherited.FD)
+		s.inherited = nil
+	}
 	if l := s.listener; l != nil {
 		_ = l.server.Shutdown() // It fails only if the server has already stopped.
 		<-l.done

@@ -23,7 +23,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Window{}, "Classes", "Unused"),
 	cmpopts.IgnoreFields(Relay{}, "Newest", "Awaited", "Holding", "Held"),
 	cmpopts.IgnoreFields(Setup{}, "Routes"),
-	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting", "Fragmented", "SendSockets"),
+	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting", "Fragmented", "SendSockets", "DNS"),
 	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown"),
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),

@@ -67,6 +67,14 @@ type State struct {
 	Fragmented []Fragmented
 	// SendSockets are those whose datagrams have yet to leave the host. Their descriptors go with the message, in this order.
 	SendSockets []SendSocket
+	// DNS is nil unless the host serves it. Its descriptor goes ahead of those.
+	DNS *DNSSocket
+}
+
+// DNSSocket is where a lighthouse's queries wait. Configured is the address that it was opened for.
+type DNSSocket struct {
+	FD         int
+	Configured string
 }
 
 // SendSocket is a socket that only sends. Row and Fragmenting are its place in package udp's table.

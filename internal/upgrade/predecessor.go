@@ -50,16 +50,25 @@ func (p *Predecessor) TakeOver(release string, install func(*handover.State) err
 	if err != nil {
 		return err
 	}
-	// The last descriptors are missing if there was no room for them.
-	m.State.SendSockets = m.State.SendSockets[:min(len(m.State.SendSockets), len(p.line.incoming))]
-	for i := range m.State.SendSockets {
-		m.State.SendSockets[i].FD = p.line.incoming[i]
-	}
+	attach(m.State, p.line.incoming)
 	if err := install(m.State); err != nil {
 		return err
 	}
 	_, err = p.answer(handover.Message{Step: handover.StepRestored})
 	return err
+}
+
+// attach puts the descriptors that came with a state into it. The last are missing if there was no room for them.
+func attach(state *handover.State, fds []int) {
+	if len(fds) == 0 {
+		state.DNS = nil
+	} else if state.DNS != nil {
+		state.DNS.FD, fds = fds[0], fds[1:]
+	}
+	state.SendSockets = state.SendSockets[:min(len(state.SendSockets), len(fds))]
+	for i := range state.SendSockets {
+		state.SendSockets[i].FD = fds[i]
+	}
 }
 
 func (p *Predecessor) answer(m handover.Message) (next handover.Message, err error) {

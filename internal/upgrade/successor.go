@@ -99,11 +99,17 @@ func Start(ctx context.Context, command []string, setup handover.Setup) (*Succes
 // error the successor is dead, and state is empty if it may have used them.
 func (s *Successor) Transfer(state *handover.State) error {
 	limit := stepTimeout + time.Duration(len(state.Conntrack))*perConn
+	if state.DNS != nil {
+		s.line.outgoing = append(s.line.outgoing, state.DNS.FD)
+	}
 	for _, socket := range state.SendSockets {
 		s.line.outgoing = append(s.line.outgoing, socket.FD)
 	}
 	if _, err := s.ask(handover.Message{Step: handover.StepState, State: state}, limit); err != nil {
 		return err
+	}
+	if state.DNS != nil {
+		_ = unix.Close(state.DNS.FD) // an earlier release must find the port free
 	}
 	*state = handover.State{}
 	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {
