@@ -124,7 +124,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	p, t := in.plane, r.lane.tunnel
 	var heard, long bool
-	var packets, size uint64
+	var data, ownFrames Traffic
 	var longest uint32
 	from := &r.from
 	for i := range batch {
@@ -144,9 +144,14 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			r.aside.port = d.from.Port
-			packets, longest = packets+1, max(longest, uint32(len(d.body)))
+			longest = max(longest, uint32(len(d.body)))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
-			size += uint64(len(d.body) + wire.Overhead)
+			sum := &data
+			if d.relay != nil && !d.relay.forwards.Load() {
+				sum = &ownFrames
+			}
+			sum.RxPackets++
+			sum.RxBytes += uint64(len(d.body) + wire.Overhead)
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)
@@ -181,9 +186,14 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	if longest > r.longest.Load() {
 		r.longest.Store(longest)
 	}
-	if packets > 0 {
-		r.lane.traffic.rxPackets.Add(packets)
-		r.lane.traffic.rxBytes.Add(size)
+	t.countReceived(&r.lane.traffic, data, now)
+	t.countReceived(&t.ownFrames, ownFrames, now)
+}
+
+func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
+	if came.RxPackets > 0 {
+		in.rxPackets.Add(came.RxPackets)
+		in.rxBytes.Add(came.RxBytes)
 		t.dataHeard.touch(now)
 		t.noteActive()
 	}

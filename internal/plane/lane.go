@@ -252,6 +252,9 @@ func replaced(legs []*receiver) int {
 func (l *Lane) Traffic() Traffic {
 	var t Traffic
 	l.traffic.addTo(&t)
+	if l.number == 0 {
+		l.tunnel.ownFrames.addTo(&t)
+	}
 	return t
 }
 

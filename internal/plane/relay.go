@@ -145,6 +145,10 @@ func (w *writer) frameNow(r *Relay, datagrams [][]byte, now mono.Time) {
 	}
 	r.used.touch(now)
 	hop.framed.touch(now)
-	hop.base.noteSent(c, now)
+	if r.forwards.Load() {
+		hop.base.noteSent(c, now)
+	} else {
+		hop.countSent(&hop.ownFrames, c, now)
+	}
 	w.submit(s, c, now)
 }

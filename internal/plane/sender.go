@@ -193,9 +193,11 @@ func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
 }
 
 // noteSent counts a batch of data.
-func (l *Lane) noteSent(c *sendBatch, now mono.Time) {
-	l.traffic.txPackets.Add(uint64(c.count))
-	l.traffic.txBytes.Add(uint64(len(c.data)))
-	l.tunnel.dataSpoke.touch(now)
-	l.tunnel.noteActive()
+func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.traffic, c, now) }
+
+func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
+	in.txPackets.Add(uint64(c.count))
+	in.txBytes.Add(uint64(len(c.data)))
+	t.dataSpoke.touch(now)
+	t.noteActive()
 }

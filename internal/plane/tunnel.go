@@ -87,6 +87,7 @@ type Tunnel struct {
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
+	ownFrames                                          traffic  // of this host's relayed tunnels, which count the same data in the plane's totals
 	relays                                             []*Relay // belongs to the control goroutine
 	closedLanes                                        []*Lane  // likewise
 }
@@ -166,7 +167,7 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	}
 	p.sessions.remove(t.base.local, t.base)
 	p.peers.leave(t)
-	p.retired.add(t.Activity().Traffic)
+	p.retired.add(t.inTotals())
 }
 
 // confirm is called for an authentic packet, and reports whether it may be used.
@@ -238,10 +239,17 @@ type Activity struct {
 // Activity may be called from any goroutine.
 func (t *Tunnel) Activity() Activity {
 	a := Activity{Heard: t.heard.get(), Spoke: t.spoke.get(), DataHeard: t.dataHeard.get(), DataSpoke: t.dataSpoke.get()}
-	t.retired.addTo(&a.Traffic)
-	t.base.traffic.addTo(&a.Traffic)
-	t.eachLane(func(l *Lane) { l.traffic.addTo(&a.Traffic) })
+	a.Traffic = t.inTotals()
+	t.ownFrames.addTo(&a.Traffic)
 	return a
+}
+
+// inTotals returns t's share of the plane's totals.
+func (t *Tunnel) inTotals() (sum Traffic) {
+	t.retired.addTo(&sum)
+	t.base.traffic.addTo(&sum)
+	t.eachLane(func(l *Lane) { l.traffic.addTo(&sum) })
+	return sum
 }
 
 // Worn reports whether some counter is near its limit, so that a new base tunnel is due.

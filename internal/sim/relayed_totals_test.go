@@ -1,11 +1,6 @@
 package sim_test
 
-import (
-	"fmt"
-	"testing"
-
-	"laneway/internal/knownbug"
-)
+import "testing"
 
 func TestRelayedDataCountsOnceInTheTotals(t *testing.T) {
 	s := newScene(t, 1)
@@ -14,9 +9,12 @@ func TestRelayedDataCountsOnceInTheTotals(t *testing.T) {
 	s.startAll()
 	flow := s.AddFlow(a, b, 10*ms, 1000)
 	s.run(10 * second)
-	var symptom error
-	if got := a.PlaneStats().TxPackets; got > uint64(flow.Sent)*11/10 {
-		symptom = fmt.Errorf("%d packets count as %d", flow.Sent, got)
+	least, most := uint64(flow.Sent)*9/10, uint64(flow.Sent)*11/10
+	if tx, rx := a.PlaneStats().TxPackets, b.PlaneStats().RxPackets; min(tx, rx) < least || max(tx, rx) > most {
+		t.Errorf("%d packets count as %d sent and %d received", flow.Sent, tx, rx)
 	}
-	knownbug.Always(t, "relayed-data-counted-twice", symptom)
+	// A relay counts every frame that it passes on, the pair's reports too.
+	if got := hub.PlaneStats().Traffic; min(got.TxPackets, got.RxPackets) < least {
+		t.Errorf("%d packets count as %+v at the relay", flow.Sent, got)
+	}
 }
