@@ -19,6 +19,7 @@ import (
 	"laneway/internal/mesh"
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
+	"laneway/internal/nic"
 	"laneway/internal/packet"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -55,6 +56,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, err
 	}
+	p.firewall.UseListeners(nic.Listens)
 	p.firewall.OnRefusal(logRefusals(log.Logger))
 	var queueOf func(*packet.Flow) int
 	if edge.device != nil {

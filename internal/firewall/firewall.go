@@ -7,6 +7,7 @@
 package firewall
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,7 @@ type Firewall struct {
 	flows    conntrack
 	refusals refusals
 	reloadMu sync.Mutex
+	listens  func(netip.AddrPort) bool
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -84,7 +86,7 @@ func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate, cas []cert.
 }
 
 // Check judges a packet that comes from peer or goes to it, and tracks its flow
-// if it passes. It allocates only when the flow table grows.
+// if it passes. It allocates only when the flow table grows, or to look for a listener.
 func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.Time) Verdict {
 	p := f.policy.Load()
 	var k key
@@ -120,10 +122,13 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		pass = dir == s.opener || !info.Query || p.allows(dir, &c, peer)
 		s.grant, s.answered = grant, s.answered || dir != s.opener
 	// The flow has lost its rule, but its replies have one. The entry stays, with its old grant, or they would open the flow again.
-	case live && !s.guessed && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer):
-		pass, forwarded = dir != s.opener, false
+	case live && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer) && (!s.guessed || s.opener == Inbound && f.serves(&c, p)):
+		pass, forwarded, s.guessed = dir != s.opener, false, false
 	case p.allows(dir, &c, peer):
 		s = state{grant: grant, opener: dir, guessed: info.LaterFragment || info.Proto == packet.TCP && !opens(info)}
+		if s.guessed && dir == Outbound && p.allows(Inbound, &c, peer) && f.serves(&c, p) {
+			s = state{grant: grant, opener: Inbound, answered: true}
+		}
 	case reply && p.allows(dir.opposite(), &c, peer):
 		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: info.LaterFragment}
 	default:
@@ -149,6 +154,17 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 // opens reports whether a packet cannot be a reply.
 func opens(info *packet.Info) bool {
 	return info.Query || info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN
+}
+
+// UseListeners gives the firewall a way to ask whether this host has a TCP listener, which tells who opened a
+// connection that is first seen midway. It must be called before Check.
+func (f *Firewall) UseListeners(listens func(netip.AddrPort) bool) { f.listens = listens }
+
+// serves reports whether c ends at a TCP server on this host. That takes system calls, so a peer's new flows never ask.
+func (f *Firewall) serves(c *conn, p *policy) bool {
+	return f.listens != nil && c.proto == config.ProtoTCP && !c.fragment &&
+		slices.ContainsFunc(p.networks, func(own netip.Prefix) bool { return own.Addr() == c.local }) &&
+		f.listens(netip.AddrPortFrom(c.local, c.localPort))
 }
 
 // Rejects reports whether a packet refused in this direction is to be answered

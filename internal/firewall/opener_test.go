@@ -2,6 +2,7 @@ package firewall
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -132,7 +133,25 @@ func TestALostRuleShutsNoOtherFlowsFragments(t *testing.T) {
 	r.expect(Allow, Inbound, web, "udp 10.0.0.2:4 10.0.0.1:3 later")
 }
 
-// These packets are also those of a connection that we opened from port 22, which must pass.
+func TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
+	guest := webHost
+	guest.Groups = nil
+	for listener, want := range map[string]Verdict{"10.0.0.1:22": NoRule, "10.0.0.1:999": Allow} {
+		for first, segment := range map[Direction]string{Inbound: in, Outbound: out} {
+			r, demoted := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest))
+			r.UseListeners(func(at netip.AddrPort) bool { return at.String() == listener })
+			r.expect(Allow, first, web, segment)
+			r.expect(Allow, Inbound, web, in)
+			for range 2 {
+				r.expect(Allow, Outbound, demoted, out)
+				r.expect(want, Inbound, demoted, in)
+			}
+		}
+	}
+}
+
+// With no listener to go by, as on a gateway, these packets are also those of a connection that we opened from port 22, which must pass.
 func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
 	guest := webHost

@@ -28,12 +28,15 @@ Such an entry is marked as guessed, and is not barred. The model test had copied
 its adjustments, so its Nebula run also asks an unadjusted firewall, which must agree on every later fragment and every check of addresses.
 
 **Cost.** A UDP flow that has lost its rule stays shut while this host keeps sending on the same ports, as nothing marks a datagram as the
-first. Its outgoing packets take the slow path. A demoted peer
-keeps a TCP connection that was first seen midway, after our restart or 12 idle minutes, as nothing says who opened it. So does one [from an earlier release](upgraded-connection-is-cut.md).
+first. Its outgoing packets take the slow path.
 
-**Still open: the connection first seen midway.** No rule over packets can mend it. The peer's connection to our port 22 and ours from port 22 give the same segments, and one must end while the
-other goes on. Barring the first speaker was the regression above. Going by port numbers would freeze NFS clients, which call from ports under 1024. Left to try: asking the kernel whether the
-local port has a listener, which a gateway cannot do, and remembering openers after their entries expire. `TestADemotedPeerLosesAConnectionFirstSeenMidway` shows it, as a known bug.
+**The connection first seen midway,** after our restart, 12 idle minutes or [an upgrade from an earlier release](upgraded-connection-is-cut.md). The peer's connection to our port 22 and ours
+from port 22 give the same segments, and going by port numbers would freeze NFS clients. So the firewall asks the kernel whether the port has a listener. It asks when a guessed inbound flow loses its rule, and
+when we speak first on a connection that the peer may open. A connection of ours that is made from a listening port, and first seen midway, now freezes if that port loses its inbound rule.
 
-**Tests.** `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
+**Still open.** A gateway cannot ask about the hosts behind it, and a listener may have closed. A peer that was demoted before the connection was first seen keeps it too, if our server speaks.
+Barring that was rejected: a program that calls from its listening port, with no inbound rule, looks the same, and would freeze at every restart.
+`TestADemotedPeerLosesAConnectionFirstSeenMidway` shows the case with no listener, as a known bug.
+
+**Tests.** `TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
 `TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`.
