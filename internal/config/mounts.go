@@ -1,6 +1,7 @@
 package config
 
 import (
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,16 +24,17 @@ var (
 	octalByte  = regexp.MustCompile(`\\[0-3][0-7]{2}`)
 )
 
-// awaited returns the file that expects a mount at dir, if there is none now. Otherwise it returns "".
-func (m mountTables) awaited(dir string) string {
-	dir, err := realPath(dir)
+// awaited returns the file that expects a mount at path, if there is none now. Otherwise it returns "".
+func (m mountTables) awaited(path string) string {
+	dir, err := realPath(path)
 	mounted := mountPoints(m.mounted, tableEntry)
 	if err != nil || len(mounted) == 0 || slices.Contains(mounted, dir) {
 		return ""
 	}
 	// Only a likely entry has its links followed, as a dead server would hang that.
+	names := append(linkNames(path), filepath.Base(dir))
 	isDir := func(point string) bool {
-		if filepath.Base(point) != filepath.Base(dir) || slices.Contains(mounted, point) {
+		if !slices.Contains(names, filepath.Base(point)) || slices.Contains(mounted, point) {
 			return false
 		}
 		resolved, _ := realPath(point)
@@ -71,4 +73,24 @@ func realPath(path string) (string, error) {
 		return "", err
 	}
 	return filepath.EvalSymlinks(path)
+}
+
+// maxLinks is how many links Linux follows in one path.
+const maxLinks = 40
+
+// linkNames returns the name of each link in the chain that begins at path.
+func linkNames(path string) (names []string) {
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		names = append(names, filepath.Base(path))
+		if !filepath.IsAbs(target) {
+			parent, _ := realPath(filepath.Dir(path)) // the link was just read from it
+			target = filepath.Join(parent, target)
+		}
+		path = filepath.Clean(target)
+	}
+	return names
 }

@@ -16,7 +16,7 @@ func walkBesideAShare(t *testing.T, tables map[string]string) error {
 	for name, text := range tables {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), []byte(strings.ReplaceAll(text, "DIR", dir)), 0o600))
 	}
-	if err := errors.Join(err, os.Symlink("../the share", dir+"/etc/fleet"), os.Symlink(".", dir+"/link")); err != nil {
+	if err := errors.Join(err, os.Symlink("the share", dir+"/alias"), os.Symlink("../alias", dir+"/etc/fleet"), os.Symlink(".", dir+"/link")); err != nil {
 		t.Fatal(err)
 	}
 	w := walker{report: &report{}, mounts: mountTables{dir + "/fstab", strings.Replace(systemMounts.units, "/etc/systemd/system", dir+"/units", 1), dir + "/mounts"}}
@@ -35,6 +35,7 @@ func TestAFolderThatAwaitsItsMountIsRefused(t *testing.T) {
 		"noauto":             {map[string]string{"fstab": strings.Replace(entry, " ro ", " ro,noauto ", 1)}, false},
 		"noauto_da_alloc":    {map[string]string{"fstab": strings.Replace(entry, " ro ", " noauto_da_alloc ", 1)}, true},
 		"through a link":     {map[string]string{"fstab": strings.Replace(entry, "DIR", "DIR/link", 1)}, true},
+		"by another name":    {map[string]string{"fstab": "files:/fleet DIR/alias nfs ro 0 0"}, true},
 		"mounted and empty":  {map[string]string{"fstab": entry, "mounts": entry}, false},
 		"commented out":      {map[string]string{"fstab": "#" + entry + "# DIR/the\\040share\n"}, false},
 		"on another mount":   {map[string]string{"fstab": "/dev/vda DIR ext4 rw 0 0"}, false},

@@ -27,7 +27,8 @@ The unit starts before remote mounts, so a blocklist in a shared folder was miss
 
 Refusing every link to an empty folder would stop hosts that have no blocklist yet, and miss a mount point inside the directory.
 
-**Still open:** a folder that is mounted by hand or by a script, or whose mount point in `fstab` is a link with another name. Nothing on the host tells it from an empty one, and a start has no earlier list to compare with.
+**Still open:** a folder that is mounted by hand or by a script. No check at the start can find it: a host whose folder is simply empty has the same files and mount tables, and must start.
+Only a record of an earlier run could differ, and the daemon keeps none. A mount point that `fstab` names by a link with another name is found only if the configuration goes through that link, as following every entry would hang on a dead server.
 A reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`).
 
 ## Tests
