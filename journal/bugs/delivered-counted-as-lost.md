@@ -7,6 +7,8 @@
 **Cause.** What no report has covered counts as lost once the search gives up, and the counter never falls.
 
 **Tried.** Counting it only after a later report. The script then passed, but in simulation a cut of both ways counted none of 2,000 real losses, which is the commoner fault.
-Probably a new tunnel takes over when the cut heals, so the old one hears no report. The sender cannot tell the two cuts apart without one.
+
+Then also counting it when the lane closes. Both cuts then counted 2,005, for 2,000 losses and for none. A trace showed why: in both, the lanes close with no further report, and the
+sender's counts are the same. So no rule at the sender can mend it. The receiver would have to keep the counts of closed lanes and send them over the next tunnel, in a new message. That was not built.
 
 **Test.** `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas`, in `internal/lanes`, has both cuts. The first is an expected failure.

@@ -17,6 +17,8 @@ So a host whose cap is 0.8 s in debt now says in its Hello that it would skip re
 | 40, 100, 300 ms | No | 532, 401, 458 |
 | 100, 300 ms | Yes | 108, 76 |
 
+Longer waits do not bring six senders under a cap of 100 kbit/s. With 600 ms the host sent 136 kbit/s. With 1.5 s it sent 126, and flows stalled for 1.8 s on a dead path.
+
 **Cost.** Two spare bits of the Hello, which earlier releases ignore. Flows to such a host leave a dead path later, though within 1.5 s in the test. That lasts until the tunnel ends or the cap's rate changes.
 
 **Left.** An earlier release never agrees, and still draws 100 kbit/s. Answers to probes still do not wait, so with its reports a busy sender draws about 25 kbit/s. Enough senders pass any cap,
