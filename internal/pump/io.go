@@ -60,15 +60,19 @@ func (io *kernelIO) Send(path plane.Path, batches []plane.GSOBatch) (dropped int
 		return 0
 	}
 	route := udp.Route{Slot: path.Port, Local: path.Local, Link: path.Link, To: path.Addr}
+	var h wire.Header
 	if first := batches[0].Data; len(first) >= wire.HeaderLen {
-		h, _ := wire.ParseHeader(first) // we made it
+		h, _ = wire.ParseHeader(first) // we made it
 		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
 	}
 	for i, t := range batches {
 		io.batches = append(io.batches, udp.GSOBatch{Data: t.Data, Segment: t.Segment})
 		if i+1 == len(batches) || batches[i+1].TOS != t.TOS {
 			route.TOS = t.TOS
-			dropped += io.writer.Write(route, io.batches)
+			// A probe asks how wide the way is, so one that the link refuses has not failed.
+			if n := io.writer.Write(route, io.batches); n > 0 && (h.Type != wire.TypeLaneControl || !errors.Is(io.writer.Err(), unix.EMSGSIZE)) {
+				dropped += n
+			}
 			clear(io.batches)
 			io.batches = io.batches[:0]
 		}

@@ -18,8 +18,10 @@ import (
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
+	"laneway/internal/wire"
 )
 
 func must[T any](v T, err error) T {
@@ -105,5 +107,27 @@ func TestBigWritesArriveEvenIfTheKernelLacksThePages(t *testing.T) {
 	}
 	if !bytes.Equal(got, payload) {
 		t.Error("the payload changed")
+	}
+}
+
+func TestProbeThatIsTooLongForTheLinkIsNoFailure(t *testing.T) {
+	nstest.Enter(t)
+	nstest.Run(t, "ip link set lo mtu 1280")
+	ports := must(udp.Listen(udp.Options{Host: netip.IPv4Unspecified(), Receivers: 1, PoolSize: udp.NoPool}))
+	defer ports.Close()
+	io := NewIO(nil, ports, slog.New(slog.DiscardHandler))()
+	for _, c := range []struct {
+		name, to string
+		typ      wire.Type
+		want     int
+	}{
+		{"a long probe", "127.0.0.1:7000", wire.TypeLaneControl, 0},
+		{"long data", "127.0.0.1:7000", wire.TypeLaneData, 1},
+		{"a probe with no route", "192.0.2.1:7000", wire.TypeLaneControl, 1},
+	} {
+		datagram := append(wire.Header{Type: c.typ}.Append(nil), make([]byte, 1400)...)
+		if got := io.Send(plane.Path{Addr: netip.MustParseAddrPort(c.to)}, []plane.GSOBatch{{Data: datagram}}); got != c.want {
+			t.Errorf("%s: %d failures, want %d", c.name, got, c.want)
+		}
 	}
 }
