@@ -30,3 +30,10 @@ func TestUnitComesBeforeWhatNeedsTheOverlay(t *testing.T) {
 		t.Errorf("the unit waits for %v, which may need the overlay", after)
 	}
 }
+
+// The tests' containers have no memory controller, so they cannot show the kill itself.
+func TestUnitOutlivesASuccessorThatRunsOutOfMemory(t *testing.T) {
+	if policy := unitSetting(t, "OOMPolicy"); !slices.Equal(policy, []string{"continue"}) {
+		t.Errorf("OOMPolicy is %v, so systemd would stop the old daemon too", policy)
+	}
+}
