@@ -39,6 +39,10 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 		}, "lighthouse", api.Warning, "Only 1 of 2"},
 		{func(s *api.Status, _ *NIC) { s.Pending = []api.Pending{{Addr: stranger, AgeSeconds: 5}} }, "handshake", api.Warning, "has an address for 10.42.9.9"},
 		{func(s *api.Status, _ *NIC) {
+			s.Peers[0].Addrs = append(s.Peers[0].Addrs, stranger)
+			s.Pending = []api.Pending{{Addr: stranger, Failed: true}, {Addr: stranger.Next(), Failed: true}}
+		}, "handshake", api.Warning, "Cannot make a tunnel to 10.42.9.10, or renew the tunnel to 10.42.9.9."},
+		{func(s *api.Status, _ *NIC) {
 			for i := range s.Peers {
 				s.Peers[i].Silent, s.Peers[i].Lanes[0].State = true, api.LaneDown
 			}

@@ -170,6 +170,32 @@ func Unanswered(p api.Pending) string {
 
 func sentence(clause string) string { return strings.ToUpper(clause[:1]) + clause[1:] + "." }
 
+// aims says what handshakes are for. One with a peer is to replace a tunnel, which may well work.
+func aims(pending []api.Pending, peers []api.Peer) string {
+	connected := map[netip.Addr]bool{}
+	for _, p := range peers {
+		for _, addr := range p.Addrs {
+			connected[addr] = true
+		}
+	}
+	var first, renewals []netip.Addr
+	for _, p := range pending {
+		if connected[p.Addr] {
+			renewals = append(renewals, p.Addr)
+		} else {
+			first = append(first, p.Addr)
+		}
+	}
+	var clauses []string
+	if len(first) > 0 {
+		clauses = append(clauses, "make a tunnel to "+some(first, netip.Addr.String))
+	}
+	if len(renewals) > 0 {
+		clauses = append(clauses, "renew the tunnel to "+some(renewals, netip.Addr.String))
+	}
+	return strings.Join(clauses, ", or ")
+}
+
 func peers(s *api.Status) []api.Finding {
 	var found []api.Finding
 	// A lighthouse has a finding of its own.
@@ -181,8 +207,7 @@ func peers(s *api.Status) []api.Finding {
 		if stuck[0].Forbidden != "" {
 			fix = fixForbidden(stuck[0].Remotes[0])
 		}
-		found = append(found, check("handshake").is(api.Warning, fix, "Cannot make a tunnel to %s. %s",
-			some(stuck, func(p api.Pending) string { return p.Addr.String() }), sentence(Unanswered(stuck[0]))))
+		found = append(found, check("handshake").is(api.Warning, fix, "Cannot %s. %s", aims(stuck, s.Peers), sentence(Unanswered(stuck[0]))))
 	}
 
 	for _, trouble := range troubles {
