@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -152,7 +153,9 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 }
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
+	var heldDown time.Duration
 	if old != nil {
+		heldDown = old.heldDown(now)
 		m.liveness.release(old)
 		m.roaming.release(old)
 		t.roaming.abandoned = old.roaming.abandoned
@@ -162,7 +165,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	}
 	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
-	m.nebulaPaths.adopt(t, now)
+	m.nebulaPaths.adopt(t, heldDown, now)
 	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)

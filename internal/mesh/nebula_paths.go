@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"laneway/internal/compat"
@@ -63,13 +64,14 @@ type nebulaPaths struct {
 	failed mono.Time
 }
 
-func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
+func (n *nebulaPaths) adopt(t *tunnel, heldDown time.Duration, now mono.Time) {
 	if t.Laneway() || n.self.asNebula {
 		return
 	}
 	s := &t.nebula
 	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
 	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(t.Path(), t.rtt, s.prefix, n.rand), t
+	s.monitor.HoldDown(heldDown, now)
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}
@@ -94,6 +96,25 @@ func (n *nebulaPaths) release(t *tunnel) {
 	delete(n.silent, t)
 	t.rtt = t.roundTrip()
 	s.monitor = nil
+}
+
+// heldDown returns how much longer a primary to a Nebula keeps its data off the listen port's path.
+func (t *tunnel) heldDown(now mono.Time) time.Duration {
+	if t.nebula.monitor == nil {
+		return 0
+	}
+	return t.nebula.monitor.HeldDown(now)
+}
+
+// firstPath returns where a new tunnel begins. A handshake is short and is repeated, so it also
+// arrives by a narrow or lossy path. If a Nebula's primary has left that for one that works, the new tunnel joins it there.
+func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path, now mono.Time) plane.Path {
+	if old := r.table.primaries[peer]; old != nil && !laneway && old.heldDown(now) > 0 && old.flowing(path.MaxQueue, now) && !old.nebula.monitor.Silent() {
+		if used := old.Path(); arrival.Port == 0 && arrival.Addr == used.Addr && arrival.Local == cmp.Or(used.Local, arrival.Local) && !old.relayed() {
+			return used
+		}
+	}
+	return r.keepHop(peer, arrival)
 }
 
 // wake starts a monitor that waits for data.

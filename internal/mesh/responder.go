@@ -312,7 +312,7 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
 	if !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
-		t.SetPath(r.lifecycle.keepHop(t.peer.addr, e.From))
+		t.SetPath(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now))
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
 		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.

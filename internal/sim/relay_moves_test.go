@@ -121,10 +121,10 @@ func TestReplacedHopToNebulaIsClosedOnceItsEntriesHaveMoved(t *testing.T) {
 	})
 }
 
-// onALongPath drives from's tunnel to a Nebula off the listen port for minutes, to a path that is 40 ms longer.
-func (s scene) onALongPath(from, nebula *sim.Host) {
+// onALongPath drives from's tunnel to a Nebula off the listen port by some loss, to a path that is 40 ms longer.
+func (s scene) onALongPath(from, nebula *sim.Host, loss float64) {
 	short, _ := s.links(from, nebula)
-	short.Loss = 0.4
+	short.Loss = loss
 	s.run(6 * second)
 	short.Loss = 0
 	long, _ := s.links(from, nebula)
@@ -136,13 +136,17 @@ func (s scene) onALongPath(from, nebula *sim.Host) {
 func TestNewHopToNebulaDoesNotOvertakeTheOld(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.relayToNebula()
-		s.apart(hub, nil)
+		// A dead path is not held down, so a new tunnel takes it. The old one would too, if its probes there were answered.
+		invitesBack := func(d sim.Datagram, h wire.Header) bool { return h.Type == wire.TypeRecvError && d.To == hub.Listen() }
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool { return !invitesBack(d, h) })
 		s.meet(a, b, 20*ms)
 		s.AddFlow(a, b, 5*ms, 100)
-		s.onALongPath(hub, b)
+		s.onALongPath(hub, b, 1)
 		var lastLong, firstShort time.Duration
 		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
 			switch {
+			case invitesBack(d, h):
+				return false
 			case h.Type == wire.TypeRelayControl && d.From == b.Listen() && firstShort == 0:
 				return false // a real Nebula asks only at its next check
 			case h.Type != wire.TypeData || d.To != b.Listen():
@@ -166,7 +170,7 @@ func TestNebulaRefusesWhatATunnelMadeAfterACloseOvertakes(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		s.manyPaths(ms)
 		s.talk(a, b)
-		s.onALongPath(a, b)
+		s.onALongPath(a, b, 0.4)
 		flow := s.AddFlow(a, b, ms, 100)
 		s.run(100 * ms)
 		before := b.PlaneStats().Drops[plane.DropLate]

@@ -30,10 +30,7 @@ func TestCallToAnAbsentHostLeavesANebulaOffItsBadPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
 		absent := s.addHostAtThePeersAddress(a)
 		s.talk(a, b)
-		s.Net.Tap = func(d sim.Datagram) bool {
-			return d.From.Addr() != a.Public || d.From.Port() != sim.ListenPort || len(d.Data) < 900
-		}
-		s.run(promise)
+		s.narrowListenPort(a)
 		s.AddFlow(a, absent, 200*ms, 100)
 		_, back := s.Until(6*second, 10*ms, func() bool { return a.Peer(b).LocalPort == sim.ListenPort })
 		s.want(!back && b.Stats().Counters.Answered > 1, "back is %v, after %d answers", back, b.Stats().Counters.Answered)

@@ -10,6 +10,7 @@
 
 **A first fix** compared only the peer's address. Each call then put a tunnel back on a bad path that it had left, and lost a quarter of our data (`vsteady-wrong-host-returns-to-bad-path`, by a tester that is a model).
 It also kept an idle tunnel from `tunnels.drop_inactive`, so only one in use is renewed.
+A new tunnel now [keeps off a narrow or lossy path](renewal-returns-to-a-bad-path.md), so it is kept there too, and that script loses nothing.
 
 **Rejected.** Keeping the address barred, or not calling one at which another peer is heard, could keep a host that has come back unreachable.
 
