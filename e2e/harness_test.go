@@ -116,15 +116,23 @@ func startNode(t testing.TB, h *lab.Host, o lab.DaemonOptions) node {
 	return node{d, t}
 }
 
-// logKernelDrops tells what a Nebula daemon cannot: what was lost at its device and its sockets.
-func logKernelDrops(t testing.TB, d *lab.Daemon) {
+// kernelDrops tells what a Nebula daemon cannot: what was lost at its device and its sockets.
+func kernelDrops(d *lab.Daemon) (device, sockets uint64, err error) {
 	p, err := procfs.NewProc(d.Process().Pid())
 	if err != nil {
-		return
+		return 0, 0, err
 	}
-	devices, _ := p.NetDev()
-	if snmp, err := p.Snmp(); err == nil && snmp.Udp.RcvbufErrors != nil {
-		t.Logf("drops at %s: %d at the device, %.0f at sockets", d.Host.Name, devices[lab.TUN].TxDropped, *snmp.Udp.RcvbufErrors)
+	devices, err := p.NetDev()
+	if err != nil {
+		return 0, 0, err
+	}
+	full, err := d.Host.SocketDrops()
+	return devices[lab.TUN].TxDropped, uint64(full), err
+}
+
+func logKernelDrops(t testing.TB, d *lab.Daemon) {
+	if device, sockets, err := kernelDrops(d); err == nil {
+		t.Logf("drops at %s: %d at the device, %d at sockets", d.Host.Name, device, sockets)
 	}
 }
 

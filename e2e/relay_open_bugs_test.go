@@ -137,6 +137,32 @@ func lossOf(l *load) error {
 	return nil
 }
 
+// untracedLoss is lossOf, less what the test's sockets, and a Nebula's sockets and device, had no room for.
+// Such loss fails the test if it is over limit, or if a host of ours has dropped anything.
+func untracedLoss(l *load, limit uint64, nebula node, own ...node) error {
+	l.t.Helper()
+	udp := l.finish().onceInOrder().udp
+	device, sockets, err := kernelDrops(nebula.Daemon)
+	check(l.t, err)
+	overflow := uint64(udp.SocketDrops) + device + sockets
+	l.t.Logf("%s: %d overflowed the test's sockets, %d Nebula's, and %d its device", l.name, udp.SocketDrops, sockets, device)
+	if udp.Lost <= overflow {
+		return nil
+	}
+	loss := fmt.Errorf("%s: %d datagrams were lost, and only %d overflowed", l.name, udp.Lost, overflow)
+	if udp.Lost-overflow > limit {
+		l.t.Error(loss)
+	}
+	for _, n := range own {
+		for reason, count := range n.status().Drops {
+			if count > 0 {
+				l.t.Errorf("%s dropped %d as %s: %v", n.Host.Name, count, reason, loss)
+			}
+		}
+	}
+	return loss
+}
+
 // 1.5 MB are held. The relay often goes back to the old hop meanwhile, as its check and ours fall together.
 func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	t.Parallel()
@@ -152,11 +178,10 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	renew(a, relay, a)
 	time.Sleep(1500 * time.Millisecond)
 	// On starved cores the relay may still drop a few. A hold that fails loses a round trip at least, which is 600.
-	loss := lossOf(running)
-	if dropped := a.drops("no_relay"); dropped > 0 || running.udp.Lost > 500 {
-		t.Errorf("the hold dropped %d frames: %v", dropped, loss)
+	knownbug.Sometimes(t, "relay-hold-overflows", untracedLoss(running, 500, relay, a, b))
+	if dropped := a.drops("no_relay"); dropped > 0 {
+		t.Errorf("the hold dropped %d frames", dropped)
 	}
-	knownbug.Sometimes(t, "renewal-behind-a-nebula-relay-loses", loss)
 }
 
 // The renewal calls the peer's first address, and a request for that would shut the way that is named after the second.
@@ -182,7 +207,7 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
 	nebula, a := ends[0], ends[1]
 	nebula.reach(a, patience)
-	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 3, Rate: 12000, Sizes: []int{200}})
+	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 3, Rate: 12000, Sizes: []int{200}, Linger: 2 * time.Second})
 	back := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, relayedUDP)
 	for range 2 {
 		time.Sleep(1500 * time.Millisecond)
@@ -192,17 +217,5 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	back.finish()
-	loss := lossOf(running)
-	// Only a few that neither of our hosts has dropped are excused.
-	if running.udp.Lost > 100 {
-		t.Error(loss)
-	}
-	for _, n := range []node{a, relay} {
-		for reason, count := range n.status().Drops {
-			if count > 0 && loss != nil {
-				t.Errorf("%s dropped %d as %s: %v", n.Host.Name, count, reason, loss)
-			}
-		}
-	}
-	knownbug.Sometimes(t, "paused-relay-renews-and-loses", loss)
+	knownbug.Sometimes(t, "paused-relay-renews-and-loses", untracedLoss(running, 100, nebula, a, relay))
 }

@@ -197,3 +197,16 @@ A model that wrote none of them put faults into the daemon for the first and the
 | `84241ce`: `TestAnExemptionOfTheListenPortHoldsForLanesWhileItLasts` does not count what enters the overlay with a TTL of 1 | A little **looser** than it need be, as that left out datagrams of any length. It now leaves out only a trial's one byte. A pool that is not kept out of the overlay fails all three cases, twice of twice. The number of trials is not bounded here |
 | `d60354e`: `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` waits for its reload | Yes, by reading. Both checks are unchanged, and the reload must now succeed too |
 | `d39aec5`: `TestPeerStaysOffALinkThatOnlySends` leaves out the return if the base is on a pool port | Yes, as the old check comes first and always runs. The new one was left out in 3 runs of 10. With the return's reply ignored, it failed 3 runs of 5 and left out the others. It passed in silence then, and if the peer had never moved. Both are now reported as skips |
+
+## Two relay tests and a deleted one
+
+The `vrelay2` tester, a model that wrote none of them, compared them with acf952b. There both relay tests took any loss for an expected failure, so their limits are stricter.
+
+| Test | Is it as strict? |
+|---|---|
+| `TestPausesOfOurRelayLoseNothingFromANebula`: up to 100 lost are an expected failure | Stricter, and the README lists that loss. It failed 1 run of 26 on overloaded cores, with 8,133 missing. By Nebula's log it was still sending its backlog when the count ended |
+| `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`: up to 500 | Stricter, but it excused any drop of ours other than the sender's `no_relay`, and its row in the README did not cover its case. It failed 1 run of 26, with 936 lost [at the relay](bugs/relay-hold-overflows.md). Its case with a default socket is gone, so only a unit test holds the pace of a release |
+| `TestADrainWaitsForNoLane`, deleted in `d418ae4` | Yes, by reading. The wait that it tested is gone. `TestSuccessorSendsBehindWhatIsQueued` and the upgrades on transmit rings cover what replaced it |
+
+That model then changed both relay tests, which another has yet to check. The limits are the same. Loss is excused only by as many drops at the test's sockets, or at Nebula's sockets and device.
+The rest is an expected failure, and fails if either of our hosts has dropped anything. Both now require order and no duplicates, and both wait 2 s for what is in flight.

@@ -11,6 +11,9 @@
 **A second bug behind it.** The test then lost 1.2 s in 9 runs of 30. The relay had gone back to its old tunnel at its check, and so granted the way there, by the old entry. We ignored that, and the hold ran out and dropped its frames.
 Such a grant now ends the hold, each repeat of the request has its own, and a hold that runs out sends its frames. 5 runs of 30 still lost a round trip or more, as the pair's own renewal asked for the way too. It now takes the old entry, and 30 of 30 lose nothing.
 
+**Repeats that overlap.** The `vrelay2` tester, a model, lost 0.8 s in 3 renewals of 12, at round trips of 520 to 740 ms (`vrelay2-lone-renewal-behind-nebula-relay-loses`).
+The second repeat leaves 500 ms after the first, whose answer then ends the second's hold.
+
 **Not traced.** On starved cores, the relay dropped 11 datagrams in 1 run of about 100. They reached it just after our request.
 
 **Tests.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`. `TestHeldFramesLeaveInOrderAndAFewAtATime` and `TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale`, in `internal/plane`.
