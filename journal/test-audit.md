@@ -210,3 +210,19 @@ The `vrelay2` tester, a model that wrote none of them, compared them with acf952
 
 That model then changed both relay tests, which another has yet to check. The limits are the same. Loss is excused only by as many drops at the test's sockets, or at Nebula's sockets and device.
 The rest is an expected failure, and fails if either of our hosts has dropped anything. Both now require order and no duplicates, and both wait 2 s for what is in flight.
+
+## Two excuses in the chaos checker, and the tests of retries
+
+The `vtcp` tester, a model that wrote none of them, read the first two and put three faults into the daemon for the last.
+
+| Change | Is it as strict? |
+|---|---|
+| `7a98bf2`: a dead path may take some of the retries that a full queue is blamed for | **Looser,** and logged as an expected failure. A slow failover still fails, as UDP's gap must end within 1 s. One loss to the queue is now enough. The excuse also covers a Laneway sender, whose copies should prevent that stall |
+| `7a98bf2`: a reset ends a real client's wait | **It was looser** than its evidence, and is not logged as an expected failure. A reset in mid-transfer ended the wait too, and any kill in the pair during iperf3's hang then excused the error. Now the connection must have had no data, and the kill must come first |
+| `236b4dc`: `TestFailoverResendsTheFirstRetry` wants a copy toward Nebula, where it wanted none | Yes for the new behaviour: it fails without the change. But no test of tails failed when the first retry was also repeated with no failover. `TestOnlyAnUnansweredTailIsRepeatedTowardNebula` now has that case. On real daemons, the new copies cost no tunnel with Nebula 1.6.1 or 1.9.5 |
+
+Another model has yet to check those two mends.
+
+`TestMovesKeepOrderAtANebulaReceiver` failed once in 39 runs of its move by choice, and the message was lost. It then passed about 160 runs, and failed most on overloaded cores, 47 times because the tunnel had not returned in 15 s, and otherwise by loss.
+The return needs 24 probes in a row, each answered within a probe timeout or 50 ms, and one late answer puts it off by 2.5 s.
+With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and the test is unchanged.

@@ -136,6 +136,7 @@ func TestOnlyAnUnansweredTailIsRepeatedTowardNebula(t *testing.T) {
 		"data after the answer":     {func(c *connection) { c.send(100); c.w.flow(); answer(c, 1); c.send(100) }, 3},
 		"an acknowledgement":        {func(c *connection) { c.send(100); c.send(0) }, 0},
 		"a flow that began with it": {func(c *connection) { c.send(0); c.send(100) }, 0},
+		"the first retry":           {func(c *connection) { c.send(0); c.w.pass(200 * ms); c.send(100) }, 0},
 		"a failover":                {func(c *connection) { c.send(100); c.failOver() }, 0},
 	} {
 		w, p := newPair(t, false)

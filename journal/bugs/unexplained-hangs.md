@@ -10,8 +10,8 @@ The hang came only when the kill fell 90 to 140 ms in, while iperf3 was opening 
 With no tunnel, and the server's address removed for 3 s, 7 of 40 clients that started around that moment hung. A capture shows why. The stream's handshake is half done when the address goes, and the server's kernel forgets it.
 The client's next retry is answered with a reset. iperf3 3.12 does not notice that: its server waits for the stream, and its client for the server.
 
-It came once more between Laneway hosts, with `lanelab chaos --real-clients --seed 91001`, and could fail `TestPromisesHoldInChaos`. The recorder now ends a real client's last wait when the reset of its newest connection is delivered
-(`TestOnlyAResetOfItsNewestConnectionEndsARealClientsWait`). The run's error still counts, unless a daemon of the pair was killed meanwhile.
+It came once more between Laneway hosts, with `lanelab chaos --real-clients --seed 91001`, and could fail `TestPromisesHoldInChaos`. The recorder now ends a real client's run when the reset of a connection that has had no data is delivered
+(`TestOnlyAResetOfAHalfOpenConnectionEndsARealClientsWait`). The run's error still counts, unless a daemon of the pair was killed before that.
 
 ## A BBR stream that crawls: Linux's, and open
 

@@ -126,16 +126,18 @@ func FuzzRecorder(f *testing.F) {
 	})
 }
 
-func TestOnlyAResetOfItsNewestConnectionEndsARealClientsWait(t *testing.T) {
+func TestOnlyAResetOfAHalfOpenConnectionEndsARealClientsWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		port      uint16
 		delivered bool
+		received  uint32
 		at, want  time.Duration
 	}{
-		"its stream":           {client.Port(), true, 4 * sec, 2 * sec},
-		"an older connection":  {client.Port() - 2, true, 4 * sec, 118 * sec},
-		"lost on the way":      {client.Port(), false, 4 * sec, 118 * sec},
-		"before its last data": {client.Port(), true, 1500 * ms, 118 * sec},
+		"its stream":           {client.Port(), true, 0, 4 * sec, 2 * sec},
+		"an older connection":  {client.Port() - 2, true, 0, 4 * sec, 118 * sec},
+		"lost on the way":      {client.Port(), false, 0, 4 * sec, 118 * sec},
+		"before its last data": {client.Port(), true, 0, 1500 * ms, 118 * sec},
+		"a stream with data":   {client.Port(), true, 1, 4 * sec, 118 * sec},
 	} {
 		start, syn, reset := time.Time{}, segment(0, 0, 0, 0), segment(0, 0, 0, 0)
 		syn[33], reset[33] = flagSYN, flagRST
@@ -144,9 +146,14 @@ func TestOnlyAResetOfItsNewestConnectionEndsARealClientsWait(t *testing.T) {
 		r := newRecorder(start, 1)
 		r.see(start.Add(sec), true, syn, 0)
 		r.see(start.Add(sec), true, segment(0, 1, 1, 0), 0)
-		r.see(start.Add(2*sec), true, segment(0, 1, 2, 0), 0)
+		for n, at := range []time.Duration{sec, 2 * sec} {
+			control := segment(0, 1, uint32(n), 0)
+			binary.BigEndian.PutUint16(control[20:], client.Port()-2)
+			r.see(start.Add(at), true, control, 0)
+		}
+		r.see(start.Add(2*sec), true, segment(0, 1, 1+c.received, 0), 0)
 		r.see(start.Add(c.at), !c.delivered, reset, 0)
-		if got := r.gaps(server, Span{0, 120 * sec}).Longest.Length; got != c.want {
+		if got := r.gaps(server, r.untilReset(server, Span{0, 120 * sec})).Longest.Length; got != c.want {
 			t.Errorf("%s: the longest wait is %v, want %v", name, got, c.want)
 		}
 	}

@@ -31,7 +31,7 @@ type Recorder struct {
 	// For each server of a real client: the times at which a client's kernel sent a SYN, and acknowledged more data.
 	calls, progress map[netip.AddrPort][]time.Duration
 	acked           map[[2]netip.AddrPort]uint32
-	// resets holds those at which it was told that the server had lost the connection from newest.
+	// resets holds those at which it was told that the server had lost the connection from newest, which has had no data yet.
 	resets map[netip.AddrPort][]time.Duration
 	newest map[netip.AddrPort]netip.AddrPort
 }
@@ -133,14 +133,25 @@ func (r *Recorder) noteProgress(p *inner, at time.Duration) {
 	if open && int32(p.ack-acked) <= 0 {
 		return
 	}
-	r.acked[connection] = p.ack
+	if r.acked[connection] = p.ack; open && r.newest[p.Dst] == p.Src {
+		delete(r.newest, p.Dst)
+	}
 	if times := r.progress[p.Dst]; open && (len(times) == 0 || at-times[len(times)-1] > 10*time.Millisecond) {
 		r.progress[p.Dst] = append(times, at)
 	}
 }
 
+// untilReset ends a real client's run at the reset of a half-open connection, if no data followed. iperf3 does not notice that, and waits for ever.
+func (r *Recorder) untilReset(server netip.AddrPort, run Span) Span {
+	for _, reset := range r.resets[server] {
+		if reset > run.First && !slices.ContainsFunc(r.progress[server], func(at time.Duration) bool { return at >= reset && at < run.Last }) {
+			run.Last = min(run.Last, reset)
+		}
+	}
+	return run
+}
+
 // gaps returns the waits for data in one run of a real client, from when the program first called.
-// A reset ends the last of them, though iperf3 does not notice that its stream has gone.
 func (r *Recorder) gaps(server netip.AddrPort, run Span) (gaps traffic.Gaps) {
 	times := r.progress[server]
 	first, _ := slices.BinarySearch(times, run.First)
@@ -149,13 +160,7 @@ func (r *Recorder) gaps(server netip.AddrPort, run Span) (gaps traffic.Gaps) {
 	if i, _ := slices.BinarySearch(calls, run.First); i < len(calls) && calls[i] < run.Last {
 		previous = calls[i]
 	}
-	end := run.Last
-	for _, at := range r.resets[server] {
-		if at > previous && (first == last || at > times[last-1]) {
-			end = min(end, at)
-		}
-	}
-	for _, at := range append(slices.Clone(times[first:last]), end) {
+	for _, at := range append(slices.Clone(times[first:last]), run.Last) {
 		gap := traffic.Gap{At: previous - run.First, Length: at - previous}
 		if previous = at; gap.Length > gaps.Longest.Length {
 			gaps.Longest = gap

@@ -171,7 +171,8 @@ func (r *run) readRecorder(recorder *Recorder) {
 			end := netip.AddrPortFrom(overlay[t.To], t.Port)
 			if _, isReal := clientPorts[Client(t.Client)]; isReal {
 				end = netip.AddrPortFrom(overlay[t.From], t.Port)
-				t.Gaps = recorder.gaps(end, Span{t.At, t.At + t.Elapsed})
+				ran := recorder.untilReset(end, Span{t.At, t.At + t.Elapsed})
+				t.Gaps, t.Elapsed = recorder.gaps(end, ran), ran.Last-ran.First // or a kill after the reset would excuse it
 			}
 			if t.Longest.Length > failoverLimit/2 {
 				t.LostAt = slices.DeleteFunc(slices.Sorted(slices.Values(lost[end])), func(at time.Duration) bool {
