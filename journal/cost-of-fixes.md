@@ -36,6 +36,22 @@ The same was repeated at 85ff2ed, four runs each, with `relay` added.
 
 The ranges overlap again. But the four direct cases that the CPU limits are 3 to 5% lower, and each one's worst run is the fixed build's, so a cost of that size may be real.
 
+And at a4df546, five runs each. By then the path also had the copies of TCP retries toward Nebula, the count of its long packets, and the check for our own route trials.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.5 (18.4–18.6) | 18.5 (18.4–18.6) |
+| `main`, Gbit for each CPU-second | 2.56 (2.37–2.96) | 2.85 (2.46–2.94) |
+| `unshaped8`, Gbit/s | 37.5 (32.2–40.6) | 36.9 (32.1–40.4) |
+| `single`, Gbit/s | 8.62 (8.06–10.9) | 9.58 (7.88–10.8) |
+| `udp64`, Mpps | 2.81 (2.58–3.35) | 3.28 (2.98–3.39) |
+| `stock-peer`, Gbit/s | 1.36 (1.26–1.60) | 1.48 (1.30–1.52) |
+| `stock-peer`, retransmits | 933 (659–1153) | 1144 (740–4865) |
+| `relay`, Gbit/s | 5.87 (5.35–6.37) | 6.05 (5.04–6.26) |
+| `rpc-idle`, median µs | 529 (508–616) | 521 (497–587) |
+
+The 3 to 5% did not come back. The worst runs of `single` and `relay` are the fixed build's, and so is one run toward Nebula with four times the usual retransmits.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 
