@@ -226,3 +226,13 @@ Another model has yet to check those two mends.
 `TestMovesKeepOrderAtANebulaReceiver` failed once in 39 runs of its move by choice, and the message was lost. It then passed about 160 runs, and failed most on overloaded cores, 47 times because the tunnel had not returned in 15 s, and otherwise by loss.
 The return needs 24 probes in a row, each answered within a probe timeout or 50 ms, and one late answer puts it off by 2.5 s.
 With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and the test is unchanged.
+
+## Three changes that came with spare paths and backup hops
+
+A model that wrote none of them put faults into the daemon for each.
+
+| Change | Is it as strict? |
+|---|---|
+| `54d30bd`: `TestIdleTunnelSendsOnlyPunches` wants punches from four ports toward a Laneway | Yes, for the new behaviour: each port has the old bounds, and the number of ports is exact. It fails if the listen port's punch is doubled or missing, if spares are punched without `punchy.punch`, or if their probes are repeated |
+| `547a6ba`: `hellos()` counts two lengths, for 16 ports and 15 | Yes. Its tests fail if a Hello is sent twice, if waiting ones are answered singly, or if it names no ports. As before the change, `TestFirstHelloAlreadyWantsLanes` **passes if the first Hello wants none** |
+| `7be9131`: `TestAPathMayBeHeldOnlyToAnEqualNextHop` permits a path by the backup | Yes for what is permitted, which is still exact. It fails if a backup is among the ordinary hops, or a link outside the route is permitted. But it does not check the longer list that admits backups: a `never` link there passes, though nothing may be sent by it |
