@@ -30,6 +30,9 @@ const (
 	// A Nebula peer's flows cannot leave its one queue, so a retry has more. They are copySpacing counters apart, to fit its replay window.
 	retryCopies = 7
 	copySpacing = firstWindow / (retryCopies + 1)
+	// Beyond a burst of copyBurst bytes, they add at most one byte to every dataPerCopy of the peer's data.
+	copyBurst   = 32 << 10
+	dataPerCopy = 8
 )
 
 // tails holds the last sealed datagram of each post-idle flow to a peer, for a tail-loss probe. Such a flow
@@ -39,6 +42,8 @@ const (
 type tails struct {
 	mu   sync.Mutex
 	kept []tail // oldest first
+	// copyDebt is the bytes of copies of retries that data has yet to pay for.
+	copyDebt int
 	// unanswered has the portBit of each such tail, so that other inbound packets need no lock.
 	unanswered atomic.Uint64
 	// urgent says that some tail is, so that other batches need no lock.
@@ -157,17 +162,23 @@ func (w *writer) writeTailed(c *sendBatch, now mono.Time) {
 
 // outrun returns the unanswered retries that must go again ahead of c. A busy tunnel
 // passes through Nebula's window in a few milliseconds, long before a test could show their loss.
+// Copies wait in no queue of ours, so those that would take the room of other flows are skipped.
 func (ts *tails) outrun(c *sendBatch, now mono.Time) []*tail {
 	if len(c.data) == 0 || !c.isData() {
 		return nil
 	}
+	ts.copyDebt = max(0, ts.copyDebt-len(c.data)/dataPerCopy)
 	return ts.choose(now, func(k *tail) bool {
 		if k.leg != c.leg || !k.urgent() || k.seq >= c.first {
 			return false
 		}
 		before := k.copies
 		k.copies = max(before, (int(c.first-k.seq)+c.count)/copySpacing)
-		return k.copies > before
+		if k.copies == before || ts.copyDebt >= copyBurst || c.leg.lane.tunnel.FullCap(now) > 0 {
+			return false
+		}
+		ts.copyDebt += len(k.datagram)
+		return true
 	})
 }
 

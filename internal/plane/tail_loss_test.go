@@ -200,6 +200,52 @@ func TestRetryIsRepeatedWithinNebulasWindow(t *testing.T) {
 	}
 }
 
+func TestCopiesOfManyRetriesAddLittleToALightTunnel(t *testing.T) {
+	w, p := newPair(t, false)
+	for range 2 {
+		w.pass(400 * ms)
+		for port := range uint16(32) {
+			(&connection{pair: p, port: 1 + port, seq: 1}).send(1000)
+		}
+	}
+	w.take()
+	light := newStream(p.a, p.b)
+	for range 1024 {
+		p.a.read(offloadtest.Super(light.packet(100), 0))
+		w.pass(ms / 2)
+	}
+	data, copies := 0, 0
+	for _, d := range w.take() {
+		if len(d.data) > 1000 {
+			copies += len(d.data)
+		} else {
+			data += len(d.data)
+		}
+	}
+	if copies == 0 || copies > data/3 {
+		t.Errorf("%d bytes of copies beside %d of data", copies, data)
+	}
+}
+
+func TestRetryIsNotCopiedPastAFullCap(t *testing.T) {
+	w, p := newPair(t, false)
+	p.a.SetCaps(capOn(p.b))
+	for range 2 {
+		w.pass(400 * ms)
+		(&connection{pair: p, port: 1, seq: 1}).send(500)
+	}
+	w.take()
+	busy := newStream(p.a, p.b)
+	for range 50 {
+		busy.send(20)
+		w.pass(10 * ms)
+	}
+	sent := w.take()
+	if i := slices.IndexFunc(sent, func(d datagram) bool { return len(d.data) < 1000 }); i >= 0 || len(sent) < 256 {
+		t.Errorf("the first copy is at %d of %d datagrams", i, len(sent))
+	}
+}
+
 func TestFailoverResendsTheFirstRetry(t *testing.T) {
 	for _, laneway := range []bool{false, true} {
 		w, p := newPair(t, laneway)

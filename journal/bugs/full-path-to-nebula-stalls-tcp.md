@@ -27,6 +27,11 @@ A retry is data that ends 400 ms of silence and does not advance the sequence nu
 
 **Cost.** Each TCP packet to a Nebula has its sequence number read. Where 128 datagrams leave within a round trip, some copies are needless, and Nebula counts them as duplicates.
 
+**A regression.** The `vtcp` tester, a model, had 300 connections retry unanswered beside short UDP, under a cap of 8 Mbit/s (`vtcp-retry-copies`). The UDP lost 5,473 of 30,000.
+Each 128 datagrams, however short, brought up to 32 full copies, which were charged to the cap but did not wait in it.
+Beyond 32 KiB, copies now add at most an eighth to the peer's data, and none goes while its cap is full. The script loses nothing at caps of 5, 6 and 8, and the longest stall with dead paths was 0.95 s.
+`TestCopiesOfManyRetriesAddLittleToALightTunnel` and `TestRetryIsNotCopiedPastAFullCap` fail without that.
+
 **Wrong guesses and failed attempts.**
 
 - Our bursts were blamed. With TSO and GSO off on the device the stalls were as long.
