@@ -80,7 +80,7 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 			return
 		}
 		if gap *= 2; gap <= lastRepeat {
-			e.repeat.Set(now.Add(gap))
+			e.repeat.Set(now.Add(max(gap, r.grantTime(e)))) // or the answer to this repeat would end the hold of the next
 		}
 		if e.middle {
 			r.replay(e, now)

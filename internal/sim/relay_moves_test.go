@@ -316,6 +316,29 @@ func TestFarNebulaRelayIsGivenTimeToGrant(t *testing.T) {
 	})
 }
 
+// Otherwise the answer to one would end the hold of the next.
+func TestRequestsToAFarNebulaRelayAreARoundTripApart(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const delay = 160 * ms
+		a, b, hub := s.lanewayTrio()
+		hub.Nebula = true
+		s.apart(hub, nil)
+		s.meet(a, b, 50*ms)
+		s.Net.SetAll(sim.Link{Delay: delay})
+		s.run(10 * second)
+		var asked []time.Duration
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if h.Type == wire.TypeRelayControl && d.From.Addr() == b.Public {
+				asked = append(asked, s.Elapsed())
+			}
+			return h.Type != wire.TypeRelayControl
+		})
+		s.renew(hub, b)
+		s.run(3 * second)
+		s.want(len(asked) >= 3 && min(asked[1]-asked[0], asked[2]-asked[1]) > 4*delay, "requests left at %v", asked)
+	})
+}
+
 // unanswered renews a Nebula relay whose own request reaches a, but not its response. It returns a's flow 10 ms after that request.
 func (s scene) unanswered(a, b, hub *sim.Host, passesTests bool) *sim.Flow {
 	hub.Nebula = true

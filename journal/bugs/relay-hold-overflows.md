@@ -12,7 +12,8 @@
 Such a grant now ends the hold, each repeat of the request has its own, and a hold that runs out sends its frames. 5 runs of 30 still lost a round trip or more, as the pair's own renewal asked for the way too. It now takes the old entry, and 30 of 30 lose nothing.
 
 **Repeats that overlap.** The `vrelay2` tester, a model, lost 0.8 s in 3 renewals of 12, at round trips of 520 to 740 ms (`vrelay2-lone-renewal-behind-nebula-relay-loses`).
-The second repeat leaves 500 ms after the first, whose answer then ends the second's hold.
+The second repeat left 500 ms after the first, whose answer then ended the second's hold. Repeats are now at least a grant's time apart (`TestRequestsToAFarNebulaRelayAreARoundTripApart`).
+On busy cores the script then lost 0.01 s in 1 renewal of 12, which was not traced. A hold still lasts only a second, and longer round trips were not tried.
 
 **Not traced.** On starved cores, the relay dropped 11 datagrams in 1 run of about 100. They reached it just after our request.
 
