@@ -12,15 +12,17 @@ import (
 const (
 	baseRounds   = 2
 	promptRounds = 4
-	// Rounds after urgentRounds have only what the budget can spare, as every path may be too narrow.
+	// Rounds after urgentRounds try leastOthers other paths, unless the budget can spare more, as every path may be too narrow.
 	urgentRounds = 9
+	leastOthers  = 2
 )
 
 // frameWidth keeps the base on a path that carries the tunnel's relay frames, where those are longer than its own
 // datagrams. Frames cannot be sliced, so a path that has been fitted may still drop them.
 type frameWidth struct {
-	// longest is for the longest frame. While that fits no path, shorter is for those of other pairs.
-	longest, shorter widthCheck
+	// longest is for the longest frame. While that fits no path, two more are for those of other pairs:
+	// shorter at the most that a path has passed, and usual at our own MTU, which they most likely have.
+	longest, shorter, usual widthCheck
 	// unfit is a length that no path has passed since it was first sought, or 0. widest is the most that any has.
 	unfit, widest int
 	// The checks last began at a time, on a path.
@@ -47,6 +49,7 @@ func (f *frameWidth) answered(probe *path.Probe) {
 	}
 	f.longest.answered(probe)
 	f.shorter.answered(probe)
+	f.usual.answered(probe)
 }
 
 func (w *widthCheck) answered(probe *path.Probe) {
@@ -69,22 +72,24 @@ func (w *widthCheck) begin(base *path.Path, size int) bool {
 	return true
 }
 
-// frameSizes returns the lengths of the two checks. Each is 0 if the tunnel's own probes, or the other check, will do.
-func (k *driver) frameSizes() (longest, shorter int) {
+// frameSizes returns the lengths of the checks. Each is 0 if the tunnel's own probes, or another check, will do.
+func (k *driver) frameSizes() (longest, shorter, usual int) {
 	f := &k.frameWidth
 	if longest = max(k.tunnel.LongestFrame(), f.unfit); longest <= k.mtu.size() {
-		return 0, 0
+		return 0, 0, 0
 	}
-	// Other pairs most likely have our own MTU.
-	if shorter = max(f.widest, k.mtu.full+wire.Overhead); f.unfit == 0 || shorter >= longest {
-		return longest, 0
+	if usual = k.mtu.full + wire.Overhead; f.unfit == 0 || usual >= longest {
+		return longest, 0, 0
 	}
-	return longest, shorter
+	if usual < f.widest && f.widest < longest {
+		shorter = f.widest
+	}
+	return longest, shorter, usual
 }
 
 // carriesLongFrames reports whether the base's path must be wider than the tunnel's own probes show.
 func (k *driver) carriesLongFrames(now mono.Time) bool {
-	longest, _ := k.frameSizes()
+	longest, _, _ := k.frameSizes()
 	return longest != 0 && now.Sub(k.tunnel.Framed()) < giveUp
 }
 
@@ -103,7 +108,8 @@ func (k *driver) widthChecked(now mono.Time) mono.Time {
 func (k *driver) checkFrameWidth(now mono.Time) {
 	f, p := &k.frameWidth, k.base()
 	f.checked, f.on = now, p
-	if longest, shorter := k.frameSizes(); !f.longest.begin(p, longest) && !f.shorter.begin(p, shorter) {
+	longest, shorter, usual := k.frameSizes()
+	if !f.longest.begin(p, longest) && !f.shorter.begin(p, shorter) && !f.usual.begin(p, usual) {
 		k.validate(p, path.Handshake, now)
 	}
 }
@@ -111,9 +117,9 @@ func (k *driver) checkFrameWidth(now mono.Time) {
 // widenForFrames runs those tests, and returns when it is next due.
 func (k *driver) widenForFrames(now mono.Time) mono.Time {
 	f := &k.frameWidth
-	longest, shorter := k.frameSizes()
+	longest, shorter, usual := k.frameSizes()
 	before := f.longest.rounds
-	next := min(k.runCheck(&f.longest, longest, now), k.runCheck(&f.shorter, shorter, now))
+	next := min(k.runCheck(&f.longest, longest, now), k.runCheck(&f.shorter, shorter, now), k.runCheck(&f.usual, usual, now))
 	switch rounds := f.longest.rounds; {
 	case rounds > promptRounds:
 		f.unfit = longest
@@ -195,5 +201,7 @@ func (k *driver) probeFrameWidth(w *widthCheck, size int, now mono.Time) {
 	}
 	if send(why, others...) {
 		w.tried = append(w.tried, others...)
+	} else if why == path.Optimise {
+		send(path.Handshake, others[:min(len(others), leastOthers)]...)
 	}
 }

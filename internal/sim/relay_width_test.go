@@ -184,30 +184,34 @@ func TestHopLeavesANarrowPathWhateverElseItCarries(t *testing.T) {
 		"fragments":       func(s scene, b, _, larger *sim.Host) { s.AddFlow(larger, b, 100*ms, 1440-28) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachSeed(t, func(s scene) {
-				a, b, hub := s.addRelayedPair()
-				larger := s.AddHost("larger")
-				larger.UseLighthouse(hub)
-				larger.SetNAT(sim.SymmetricNAT)
-				a.Nebula, larger.Nebula, larger.Config.Tun.MTU = true, true, 1440
-				var framing, narrow netip.AddrPort
-				s.Net.Tap = func(d sim.Datagram) bool {
-					if h, _ := wire.ParseHeader(d.Data); len(d.Data) > 1500-28 {
-						return h.Type == wire.TypeData
-					} else if h.Type == wire.TypeData && d.To.Addr() == b.Public {
-						framing = d.To
-					}
-					return d.To != narrow || len(d.Data) <= 1380-28
-				}
-				flows := s.fillFrames(a, b)
-				beside(s, b, hub, larger)
-				s.run(5 * second)
-				narrow = framing
-				s.run(2 * promise)
-				s.stallsAtMost(promise, flows)
-			})
+			eachSeed(t, func(s scene) { s.narrowTheHop(1500, beside) })
 		})
 	}
+}
+
+// narrowTheHop makes the path of a Nebula's frames too narrow for them, gives the others a width, and requires the frames to move.
+func (s scene) narrowTheHop(others int, beside func(s scene, b, hub, larger *sim.Host)) {
+	a, b, hub := s.addRelayedPair()
+	larger := s.AddHost("larger")
+	larger.UseLighthouse(hub)
+	larger.SetNAT(sim.SymmetricNAT)
+	a.Nebula, larger.Nebula, larger.Config.Tun.MTU = true, true, 1440
+	var framing, narrow netip.AddrPort
+	width := 1500
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if h, _ := wire.ParseHeader(d.Data); len(d.Data) > width-28 {
+			return h.Type == wire.TypeData
+		} else if h.Type == wire.TypeData && d.To.Addr() == b.Public {
+			framing = d.To
+		}
+		return d.To != narrow || len(d.Data) <= 1380-28
+	}
+	flows := s.fillFrames(a, b)
+	beside(s, b, hub, larger)
+	s.run(5 * second)
+	narrow, width = framing, others
+	s.run(2 * promise)
+	s.stallsAtMost(promise, flows)
 }
 
 // The fragments' path is the slower, so the first whole frames pass them.
@@ -237,5 +241,41 @@ func TestRelayedPairLosesNothingAsItStopsFragmenting(t *testing.T) {
 		}
 		s.check(overdue(flow))
 		knownbug.Sometimes(s, "relayed-pair-fragments", symptom)
+	})
+}
+
+// The probes that follow frames leave a relay no budget to spare.
+func TestHopLeavesANarrowPathOnceOthersHaveMended(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		a.Nebula = true
+		flow := s.fillFrames(a, b)[0]
+		var framing, narrow sim.Datagram
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() != hub.Public || d.To.Addr() != b.Public || len(d.Data) <= 1380-28 {
+				return true
+			}
+			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeData {
+				framing = d
+			}
+			return narrow.To.IsValid() && (d.From != narrow.From || d.To != narrow.To)
+		}
+		s.run(20 * second)
+		narrow = framing
+		before := flow.Received
+		took, resumed := s.Until(35*second, 100*ms, func() bool { return flow.Received > before })
+		s.want(resumed, "the hop is still on the one narrow path")
+		var symptom error
+		if took > promise {
+			symptom = fmt.Errorf("the flow resumed after %v", took)
+		}
+		knownbug.Sometimes(s, "hop-is-slow-to-find-mended-paths", symptom)
+	})
+}
+
+// No path is as wide as the hop's once was, but the others still carry frames of the default size.
+func TestHopLeavesANarrowPathThoughAllHaveNarrowed(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.narrowTheHop(1450, func(s scene, b, _, larger *sim.Host) { s.AddFlow(larger, b, 100*ms, 1440-28) })
 	})
 }
