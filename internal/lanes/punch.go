@@ -11,6 +11,13 @@ import (
 	"laneway/internal/wire"
 )
 
+const (
+	// A Punch is sent punchCopies times if it must take a path that is in trouble, as few can follow it in time.
+	punchCopies = 3
+	// unsoughtPorts of the peer's search are tried from unsoughtRound of ours on, though nothing says that it has begun one.
+	unsoughtPorts, unsoughtRound = 4, 5
+)
+
 // sessions returns how many a search may have a pair hold in a NAT, beside those that lose probes. Most searches
 // are false alarms, raised by a host's stall or a full queue, and must make do with the paths that are open.
 func (k *driver) sessions() int {
@@ -48,7 +55,13 @@ func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	}
 	if len(msg.Ports) > 0 && now.Sub(f.punchSent) >= slowInterval/2 {
 		f.punchSent = now
-		k.tell(msg, now)
+		copies := 1
+		if k.firstWorking(now) == nil {
+			copies = punchCopies
+		}
+		for range copies {
+			k.tell(msg, now)
+		}
 	}
 }
 
@@ -69,19 +82,31 @@ func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 }
 
 // addSeekersPaths adds to a round the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports.
-// A Punch would name them, but needs a path that works. A peer that is not searching has opened none, and is sent no more.
+// A Punch would name them, but needs a path that works. A peer that is not searching has opened none, so it is sent
+// few without a sign that it is, and only if it is behind a NAT.
 func (k *driver) addSeekersPaths(round []*path.Path, now mono.Time) []*path.Path {
-	seeking := max(k.failover.sought, k.manager.Urged)
-	if !k.manager.Unanswered() || k.relayed() || now.Sub(seeking) >= giveUp {
-		return round
+	most := 0
+	switch seeking := max(k.failover.sought, k.manager.Urged); {
+	case !k.manager.Unanswered() || k.relayed():
+	case now.Sub(seeking) < giveUp:
+		most = maxSearchPorts
+	case k.manager.Failover().Rounds >= unsoughtRound && k.peerIsTranslated():
+		most = unsoughtPorts
 	}
 	ports := k.greeting.peer.SearchPorts
-	for _, port := range ports[:min(len(ports), maxSearchPorts)] {
+	for _, port := range ports[:min(len(ports), most)] {
 		if p := k.paths.get(k.paths.toPort(port), &k.base().RTT); !p.InUse && !slices.Contains(round, p) {
 			round = append(round, p)
 		}
 	}
 	return round
+}
+
+// peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.
+func (k *driver) peerIsTranslated() bool {
+	return !k.paths.pairs[0].offered && slices.ContainsFunc(k.host.Remotes(k.tunnel), func(remote netip.AddrPort) bool {
+		return remote.Addr().IsPrivate() && remote.Addr() != k.paths.primary.Addr.Addr()
+	})
 }
 
 // toPort returns the route from our listen port to one of the peer's pool, at its primary address.

@@ -209,12 +209,18 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 	case lane != 0 && p.fault == Silent && !m.base().MayHaveFailed(m.now) && m.now.Sub(since) > MaxPTO:
 		m.leave(lane, nil)
 		return true
-	case p.fault == Lossy && m.failover.Exhausted() || m.view.Fixed:
+	case p.fault == Lossy && m.foundNoBetter() || m.view.Fixed:
 		if p.Reset(); p.fault == Lossy {
 			m.raiseUsual()
 		}
 	}
 	return false
+}
+
+// foundNoBetter reports whether a search is over. Its last wide round has half of its paths, which need time to answer, be screened and be validated.
+func (m *Manager) foundNoBetter() bool {
+	search := &m.failover
+	return search.Exhausted() && (m.view.Breadth != Shared || search.Rounds > wideRounds || m.now.Sub(search.Last) > 3*m.view.Timeout)
 }
 
 func (m *Manager) leave(lane int, to *Path) {

@@ -51,9 +51,13 @@ func (m *Manager) spares(lane int, since mono.Time, run int) []*Path {
 	return slices.DeleteFunc(m.answering(lane, since), func(p *Path) bool { return p.Validated < since || p.run <= run })
 }
 
-// makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries one more than the last.
+// makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries more than the last.
 func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Search, why Priority) {
-	n += search.Rounds - 1
+	if run == lossFreeRun && m.view.Breadth == Shared { // lossy paths answer too, so the trials must widen as the rounds do
+		n += 1<<min(search.Rounds, wideRounds) - 1
+	} else {
+		n += search.Rounds - 1
+	}
 	var untried []*Path
 	for _, p := range m.answering(lane, since) {
 		switch {

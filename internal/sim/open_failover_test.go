@@ -49,6 +49,22 @@ func TestIdlePathsIntoANATAreLeftThoughAllAreDead(t *testing.T) {
 	})
 }
 
+// Neither host knows that the other is searching too.
+func TestTwoNATsLeaveADeadPathWithNoLighthouse(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.twoNATs()
+		flow := s.AddFlow(a, b, 20*ms, 100)
+		s.AddFlow(b, a, 20*ms, 100)
+		s.run(promise)
+		s.check(overdue(flow))
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return direct(d, a, b) && (d.From.Port() != sim.ListenPort || d.To.Port() != sim.ListenPort)
+		}
+		s.run(2 * promise)
+		s.check(overdue(flow))
+	})
+}
+
 // Neither host can tell the other any longer which ports it has opened.
 func TestTwoNATsLeaveAPathThatIsDeadBothWays(t *testing.T) {
 	eachSeed(t, func(s scene) {
@@ -85,5 +101,24 @@ func TestLightTrafficToNebulaFindsTheLastPath(t *testing.T) {
 		s.killAllButOne(ours, nebula)
 		s.run(2 * promise)
 		knownbug.Sometimes(s, "failover-with-nebula-over-3-s", overdue(flow))
+	})
+}
+
+func TestTwoNATsLeaveAPathThatDiesDuringAnOutage(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.twoNATs()
+		flow := s.AddFlow(a, b, 20*ms, 100)
+		s.AddFlow(b, a, 20*ms, 100)
+		s.run(promise)
+		back := s.Elapsed() + 2*second
+		s.Net.Tap = func(d sim.Datagram) bool {
+			cut := s.Elapsed() < back && (d.From.Addr() == b.Public || d.To.Addr() == b.Public)
+			return !cut && (!direct(d, a, b) || d.From.Port() != sim.ListenPort || d.To.Port() != sim.ListenPort)
+		}
+		s.run(2 * second)
+		s.check(overdue(flow))
+		later := s.AddFlow(a, b, 20*ms, 100)
+		s.run(2 * promise)
+		s.check(overdue(later))
 	})
 }

@@ -8,7 +8,13 @@
 
 **Fix.** A Hello names the first 16 ports of its sender's searches. A host whose search is overdue and unanswered probes them, if it knows that the peer is searching too.
 
-**Cost.** A Hello is up to 33 bytes longer, which earlier releases ignore. Such a search takes 16 more of a NAT's sessions. A peer that is only paused draws none of them.
+**Cost.** A Hello is up to 33 bytes longer, which earlier releases ignore. Such a search takes 16 more of a NAT's sessions.
+
+**With no lighthouse** neither host knew of the other's search, so nothing passed (`vpaths-two-nats-need-a-lighthouse`, by a tester that is a model).
+Four of the ports are now probed with no such sign, from the fifth round on, if the peer has reported a private address and is reached at one that it does not offer. A pause of such a peer costs four more sessions, and four probes in each late round.
+A first try asked for no private address. `TestPausedHubIsLeftInPeace` failed on it.
+A second probed them in one round only, which a cut of 2 s outlasts (`TestTwoNATsLeaveAPathThatDiesDuringAnOutage`).
+`TestTwoNATsLeaveADeadPathWithNoLighthouse` failed on every seed, and passes 50.
 
 **Rejected,** by reading: treating the named ports as paths that the peer has opened. They would take three quarters of each round, also where a NAT or an ACL makes them useless.
 

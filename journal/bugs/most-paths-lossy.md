@@ -1,0 +1,24 @@
+# With most paths lossy, a search missed the sound one (in part open)
+
+**Found by** `record-chaos --fleet new --faults narrow,narrow,lossy,slower,gentle`, seeds 11 and 13, the script of a tester that is a model. Promises B4, D5.
+
+**How it showed.** With seven paths of eight losing 30%, a relayed pair behind NATs now and then stalled for 3 to 5 s. It needs four searches to succeed.
+
+**Causes and fixes.** Each row adds to those above it, and counts the simulated pairs that still lost packets after 3 s.
+
+| Cause | Fix | Of 400 |
+|---|---|---|
+| | None | 153 |
+| Lossy paths answer too, and a search screened only 15 of those that did | The trials double as the rounds do | 96 |
+| The search ended as its widest round left, and a raised tolerance of loss put off the next | That round is given three timeouts | 37 |
+| A Punch went once, by the lossy path | It goes three times if no lane works | 5 |
+
+The first two apply only between Laneway hosts.
+
+**Tried in vain.** Four times as many trials as in the second row gave 100. Answering every run of probes by the way back too gave 106.
+
+**Cost.** Where every path is lossy, a search can screen 126 paths with seven small probes each, within the host's budget.
+
+**Still open.** The last misses were not traced. The test's own scene has 10 in 400, where it had 142.
+
+**Test.** `TestRelayedPairBehindNATsFindsTheOneSoundPath`, in `internal/sim`, fails at over 4 misses in 40. Any fewer are an expected failure.
