@@ -1,17 +1,15 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
-// The sender says how long its receiver is to wait for the path that it has left.
+// It asks its receiver to wait only 30 ms for the path that it has left.
 func TestFirstReleaseLosesNothingAsItsPathGrowsLonger(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, lab.Options{})
@@ -23,10 +21,8 @@ func TestFirstReleaseLosesNothingAsItsPathGrowsLonger(t *testing.T) {
 	slow := s.PathOf(a.Host.Endpoint(), b.Host.Endpoint())
 	check(t, s.ChangePath(slow, lab.Forward, func(p *lab.Path) { p.Delay = 100 * time.Millisecond }))
 	time.Sleep(time.Second)
-	var symptom error
 	if lost := running.finish().udp.Lost; lost > 0 {
-		symptom = fmt.Errorf("%d datagrams were lost", lost)
+		t.Errorf("%d datagrams were lost", lost)
 	}
 	running.onceInOrder()
-	knownbug.Sometimes(t, "first-release-loses-on-a-slower-path", symptom)
 }

@@ -116,9 +116,17 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
+		k.allowForRelease()
 	}
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
 		k.greeting.askers = append(k.greeting.askers, from)
+	}
+}
+
+// allowForRelease makes up for 0.1.0, which asks for next to no wait after a failover, though its path may only have stalled.
+func (k *driver) allowForRelease() {
+	if k.greeting.peer.Version == "0.1.0" {
+		k.tunnel.SetLeastWait(stallDrain)
 	}
 }
 

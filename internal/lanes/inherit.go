@@ -56,6 +56,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
 	k.paths.primary, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
 	k.fitDevice()
+	k.allowForRelease()
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
 		k.paths.declare(peer.Port, peer.Addresses)

@@ -1,4 +1,4 @@
-# Open, in release 0.1.0: a path that grows longer loses what is on it
+# With release 0.1.0, a path that grew longer lost what was on it (open for its relay)
 
 **Found by** `record-chaos --seed 214451`, the script of the `record` tester, a model. Promises C4, C5.
 
@@ -13,6 +13,10 @@
 **Cause.** A sender says how long its receiver is to wait for the path that it has left. After a failover 0.1.0 says 30 ms at most, so the rest are dropped as late, which keeps order.
 Its relay [passes the new path's frames on first](first-release-relay-reorders.md), with the same result until the receiver has learnt to wait.
 
-**Why it is open.** Both faults are in the released code, and upgrading cures them. No fix was tried at the receiver: waiting for longer than it is told would delay every failover from a dead path.
+**Fix.** If the peer's Hello names release 0.1.0, a flow that asks for any wait is given 215 ms, the time that our own sender allows a stalled path. A marker on the old path ends the wait at once.
 
-**Test.** `TestFirstReleaseLosesNothingAsItsPathGrowsLonger`, an expected failure, for the first row.
+**Cost.** When no marker comes, as from a dead path, the flows of a 0.1.0 sender pause for about 0.2 s longer.
+
+**Still open.** The relay's fault is in released code, and its change of path is no move of the flow's, so nothing asks the receiver to wait.
+
+**Test.** `TestFirstReleaseLosesNothingAsItsPathGrowsLonger`, for the first row, lost 15 to 17 datagrams before.

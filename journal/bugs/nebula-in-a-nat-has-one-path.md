@@ -7,6 +7,9 @@
 **Cause.** Nebula has one socket, and sends only to our listen port. Its NAT admits only that port's replies. The record has 55 datagrams from those two hosts reaching the NAT by the one live path, and no answer.
 
 **Why it is open.** No datagram of ours can open another path. Nebula would have to be told to punch toward a pool port, and it takes that only from its lighthouse, which names the addresses that we have reported.
-Reporting pool ports would draw every caller to them. It was not tried.
+
+**Tried,** in the simulation: reporting three pool ports too. In 50 runs a dead path then stalled the flow for 7 s, and a narrow one for all of the 9 s watched.
+By reading, a search would also have to ask the lighthouse at once, wait out `punchy.delay` and then try just those ports. That was not built: every caller would send
+four handshakes in place of one, and could settle on a pool port.
 
 **Test.** `TestNebulaInANATLeavesAFaultyPath`, in `internal/sim`, an expected failure.
