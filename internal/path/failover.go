@@ -220,7 +220,7 @@ func (m *Manager) replace(lane, run int) (moved bool) {
 // foundNoBetter reports whether a search is over. Its last wide round has half of its paths, which need time to answer, be screened and be validated.
 func (m *Manager) foundNoBetter() bool {
 	search := &m.failover
-	return search.Exhausted() && (m.view.Breadth != Shared || search.Rounds > wideRounds || m.now.Sub(search.Last) > 3*m.view.Timeout)
+	return search.Exhausted() && (!m.thorough() || search.Rounds > wideRounds || m.now.Sub(search.Last) > 3*m.view.Timeout)
 }
 
 func (m *Manager) leave(lane int, to *Path) {

@@ -53,7 +53,7 @@ func (m *Manager) spares(lane int, since mono.Time, run int) []*Path {
 
 // makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries more than the last.
 func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Search, why Priority) {
-	if run == lossFreeRun && m.view.Breadth == Shared { // lossy paths answer too, so the trials must widen as the rounds do
+	if run == lossFreeRun && m.thorough() { // lossy paths answer too, so the trials must widen as the rounds do
 		n += 1<<min(search.Rounds, wideRounds) - 1
 	} else {
 		n += search.Rounds - 1
@@ -83,6 +83,9 @@ func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Sear
 		}
 	}
 }
+
+// thorough reports whether a search for a path with no loss may try all that answer. Where there are lanes, their own load is the likelier cause.
+func (m *Manager) thorough() bool { return m.view.Breadth == Shared && len(m.view.Lanes) == 1 }
 
 // validate sends a run of small probes and then a full-size one, unless that is on its way.
 func (m *Manager) validate(p *Path, run int, why Priority) {

@@ -13,7 +13,7 @@
 | The search ended as its widest round left, and a raised tolerance of loss put off the next | That round is given three timeouts | 37 |
 | A Punch went once, by the lossy path | It goes three times if no lane works | 5 |
 
-The first two apply only between Laneway hosts.
+The first two apply only between Laneway hosts with no lanes open. With lanes, the wider trials left `TestLanesFollowDemand` a lane short on one full path.
 
 **Tried in vain.** Four times as many trials as in the second row gave 100. Answering every run of probes by the way back too gave 106.
 
