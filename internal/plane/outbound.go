@@ -234,11 +234,8 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 		return p.await(via, q, raw, now)
 	}
 	t := cmp.Or(p.await(via, q, nil, now), standIn)
-	switch t {
-	case nil:
+	if t == nil {
 		p.drop(DropNoTunnel, it.Segments())
-	case standIn:
-		p.drop(DropNoTunnel, p.peers.overtake(via, key))
 	}
 	return t
 }

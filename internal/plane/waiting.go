@@ -8,8 +8,6 @@ import (
 
 	"laneway/internal/bound"
 	"laneway/internal/mono"
-	"laneway/internal/offload"
-	"laneway/internal/packet"
 )
 
 // waitList is the packets for an address that has no tunnel. They leave through the
@@ -84,27 +82,14 @@ func (d *directory) nextQueue(addr netip.Addr) *Ingress {
 }
 
 // take removes q's packets for addr.
-func (d *directory) take(addr netip.Addr, q *Ingress) [][]byte {
-	return d.takeIf(addr, func(from *Ingress, _ []byte) bool { return from == q })
-}
-
-// overtake removes and counts the packets for a gateway of a flow that goes on by another. They could only arrive out of order.
-func (d *directory) overtake(addr netip.Addr, flow *packet.Flow) int {
-	var s offload.Super
-	return len(d.takeIf(addr, func(_ *Ingress, b []byte) bool { return s.Parse(b) == nil && s.Info.Flow == *flow }))
-}
-
-func (d *directory) takeIf(addr netip.Addr, chosen func(*Ingress, []byte) bool) (taken [][]byte) {
+func (d *directory) take(addr netip.Addr, q *Ingress) (taken [][]byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	w := d.waiting[addr]
-	if w == nil {
-		return nil
-	}
 	packets, queues := w.packets, w.queues
 	w.packets, w.queues = nil, nil
 	for i, b := range packets {
-		if chosen(queues[i], b) {
+		if queues[i] == q {
 			taken, d.waitingBytes = append(taken, b), d.waitingBytes-len(b)
 		} else {
 			w.packets, w.queues = append(w.packets, b), append(w.queues, queues[i])
