@@ -1,22 +1,30 @@
 package plane_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/route"
 )
 
-func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
+// awaitGateway returns a flow with ten packets that wait for its own gateway. The other has been called, and has answered.
+func awaitGateway(t *testing.T) (s *stream, own *host) {
 	w := newWorld(t)
 	b, c := w.start(2), w.start(3)
+	for _, h := range []*host{b, c} {
+		h.peer = ca.Peer(pkitest.Host{Name: h.v4.String(), Networks: []string{h.v4.String() + "/24"}, UnsafeNetworks: []string{"10.50.0.0/24"}})
+	}
 	a := w.start(1, func(_ *config.Firewall, cfg *plane.Config) {
 		via := []config.Gateway{{Addr: b.v4, Weight: 1}, {Addr: c.v4, Weight: 1}}
 		cfg.Routes = route.New(cfg.Networks, config.Tun{UnsafeRoutes: []config.UnsafeRoute{{Prefix: netip.MustParsePrefix("10.50.0.0/24"), Via: via}}}, nil)
 	})
-	s := newStream(a, b)
+	s = newStream(a, b)
 	s.dst = netip.MustParseAddrPort("10.50.0.7:80")
 	for calls := 1; calls <= 2; calls++ {
 		if s.send(5); len(a.events) != calls || a.events[calls-1].Kind != plane.EventWanted {
@@ -27,16 +35,52 @@ func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
 	if a.events[0].Addr == a.events[1].Addr {
 		t.Error("one gateway was called twice")
 	}
-	other := b
+	own, s.to = c, b
 	if a.events[1].Addr == c.v4 {
-		other = c
+		own, s.to = b, c
 	}
-	w.connect(a, other, true, 0)
-	const waiting = 15 // the first five here join the ten, and those two seconds later do not
-	for range 2 {
-		if s.send(5); a.Stats().WaitingPackets != waiting {
-			t.Errorf("%d packets wait, want %d", a.Stats().WaitingPackets, waiting)
+	w.connect(a, s.to, true, 0)
+	return s, own
+}
+
+func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
+	s, _ := awaitGateway(t)
+	for _, waiting := range []int{15, 0} {
+		if s.send(5); s.from.Stats().WaitingPackets != waiting {
+			t.Errorf("%d packets wait, want %d", s.from.Stats().WaitingPackets, waiting)
 		}
-		w.pass(2000 * ms)
+		s.from.w.pass(2000 * ms)
 	}
+}
+
+func TestWhatAFlowHasWaitingGoesFirstByTheStandIn(t *testing.T) {
+	s, own := awaitGateway(t)
+	a, w := s.from, s.from.w
+	toGateway := newStream(a, own)
+	toGateway.send(3)
+	w.pass(2000 * ms)
+	w.take()
+	a.read(offloadtest.Super(s.packet(100), 0))
+	if sent := w.take(); len(sent) != 11 || len(sent[10].data) >= len(sent[9].data) {
+		t.Errorf("%d datagrams left, want ten long ones and then a short one", len(sent))
+	}
+	w.connect(a, own, true, 0)
+	w.flow()
+	toGateway.expectLost(0)
+}
+
+// Gateways that masquerade reset a connection that moves.
+func TestFlowStaysWithTheGatewayThatItBeganBehind(t *testing.T) {
+	s, own := awaitGateway(t)
+	w := s.from.w
+	w.pass(2000 * ms)
+	s.send(1)
+	w.connect(s.from, own, true, 0)
+	w.pass(2000 * ms)
+	s.send(1)
+	var symptom error
+	if sent := w.take(); sent[len(sent)-1].to == own {
+		symptom = errors.New("the flow has moved to its own gateway")
+	}
+	knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
 }

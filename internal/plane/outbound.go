@@ -206,7 +206,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	o.assign(it, f)
 }
 
-// route returns the tunnel for a packet, or keeps or drops the packet.
+// route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.
 func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
 	p := o.plane
 	routes := p.routes.Load()
@@ -236,6 +236,9 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 	t := cmp.Or(p.await(via, q, nil, now), standIn)
 	if t == nil {
 		p.drop(DropNoTunnel, it.Segments())
+	} else if earlier := p.peers.takeFlow(via, q, *key); earlier != nil { // they go first, by the stand-in too
+		o.admitWaited(q, append(earlier, raw), now)
+		return nil
 	}
 	return t
 }

@@ -8,6 +8,8 @@ import (
 
 	"laneway/internal/bound"
 	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
 )
 
 // waitList is the packets for an address that has no tunnel. They leave through the
@@ -60,14 +62,27 @@ func (p *Plane) sendWaiting(addr netip.Addr, now mono.Time) {
 	o := p.own.waited
 	for q := p.peers.nextQueue(addr); q != nil; q = p.peers.nextQueue(addr) {
 		o.lock(q)
-		o.paced = true // or they would join their pacers behind later packets
-		for _, b := range p.peers.take(addr, q) {
-			o.admit(q, b, now)
-		}
-		o.paced = false
+		o.admitWaited(q, p.peers.take(addr, q, func([]byte) bool { return true }), now)
 		o.Stamp()
 		o.send(now)
 	}
+}
+
+func (o *Outbound) admitWaited(q *Ingress, packets [][]byte, now mono.Time) {
+	paced := o.paced
+	o.paced = true // or they would join their pacers behind later packets
+	for _, b := range packets {
+		o.admit(q, b, now)
+	}
+	o.paced = paced
+}
+
+// takeFlow removes one flow's packets for addr.
+func (d *directory) takeFlow(addr netip.Addr, q *Ingress, key packet.Flow) [][]byte {
+	return d.take(addr, q, func(b []byte) bool {
+		var s offload.Super
+		return s.Parse(b) == nil && q.fragments.flowOf(&s.Info) == key
+	})
 }
 
 // nextQueue returns a queue with packets for addr, or else ends the wait.
@@ -81,15 +96,18 @@ func (d *directory) nextQueue(addr netip.Addr) *Ingress {
 	return nil
 }
 
-// take removes q's packets for addr.
-func (d *directory) take(addr netip.Addr, q *Ingress) (taken [][]byte) {
+// take removes those of q's packets for addr that pick chooses.
+func (d *directory) take(addr netip.Addr, q *Ingress, pick func([]byte) bool) (taken [][]byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	w := d.waiting[addr]
+	if w == nil {
+		return nil
+	}
 	packets, queues := w.packets, w.queues
 	w.packets, w.queues = nil, nil
 	for i, b := range packets {
-		if queues[i] == q {
+		if queues[i] == q && pick(b) {
 			taken, d.waitingBytes = append(taken, b), d.waitingBytes-len(b)
 		} else {
 			w.packets, w.queues = append(w.packets, b), append(w.queues, queues[i])
