@@ -114,9 +114,13 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 }
 
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
+	searchPorts := k.greeting.peer.SearchPorts
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
 		k.allowForRelease()
+		if !slices.Equal(searchPorts, msg.SearchPorts) { // the peer draws them anew when it forgets our paths
+			k.paths.pairs[0].standby = nil
+		}
 	}
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
 		k.greeting.askers = append(k.greeting.askers, from)

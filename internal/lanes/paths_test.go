@@ -63,3 +63,13 @@ func TestLearntPairsAreBoundedAndMakeRoom(t *testing.T) {
 		t.Errorf("%d pairs after the old addresses fell silent, want the home's and the new one", len(ps.pairs))
 	}
 }
+
+func TestOnlyPermittedPathsAreKeptOpen(t *testing.T) {
+	k, tunnel := &driver{paths: *newPathSet()}, new(plane.Tunnel)
+	open := plane.Path{Port: 1, Addr: k.paths.primary.Addr}
+	k.paths.pairs[0].standby = []plane.Path{{Port: 2, Addr: netip.MustParseAddrPort("192.0.2.66:4242")}, open}
+	m := Manager{links: map[*plane.Tunnel]*driver{tunnel: k}}
+	if got := m.Standby(tunnel, mono.Start); len(got) != 1 || got[0] != open {
+		t.Errorf("%v are kept open, want only %v", got, open)
+	}
+}

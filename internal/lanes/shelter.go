@@ -78,7 +78,7 @@ func (m *Manager) Standby(t *plane.Tunnel, now mono.Time) []plane.Path {
 			k.send(route, &wire.Probe{Cost: k.paths.ownCost(route)}, 0, now)
 		}
 	}
-	return pr.standby
+	return slices.DeleteFunc(slices.Clone(pr.standby), func(route plane.Path) bool { return !k.paths.permitted(route) })
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -15,6 +16,22 @@ func TestIdlePathIntoANATIsLeftWithNoLighthouse(t *testing.T) {
 		s.run(time.Minute)
 		out, _ := s.links(server, client)
 		s.cut(server, client, out)
+		flow := s.AddFlow(server, client, 200*ms, 100)
+		s.run(2 * promise)
+		s.check(overdue(flow))
+	})
+}
+
+func TestIdlePathIntoANATIsLeftAfterItsAddressHasChanged(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		client.UseLighthouse(server) // so that a report moves the tunnel, and no search shows other paths
+		s.introduce(client, server)
+		s.run(time.Minute)
+		client.Move(netip.MustParseAddr("203.0.113.77"))
+		s.run(time.Minute)
+		dead := server.Peer(client).Remote
+		s.want(dead.Addr() == client.Public, "the tunnel has not roamed")
+		s.Net.Tap = func(d sim.Datagram) bool { return d.To != dead }
 		flow := s.AddFlow(server, client, 200*ms, 100)
 		s.run(2 * promise)
 		s.check(overdue(flow))

@@ -11,6 +11,12 @@
 **Fix.** A host with `punchy.punch` shows each Laneway in its `static_host_map`, which has its lighthouses, three more paths, once, and keeps them open with punches. With no lighthouse, 198 of 200 simulated runs now resume in 3 s. The other two were not traced. With the lighthouse's path dead, 40 of 40 do, where none did.
 On real daemons, a transfer to such an idle host took 0.4 s in two runs. Before the fix it had not ended in 9 s.
 
+**A gap in the fix.** The peer forgets those paths when the tunnel roams, and they were not shown again. The `vnat` tester, a model, measured 9.5 s after a NAT changed its address or restarted (`vnat-spare-paths-lapse`).
+Three are now shown anew when the peer's Hello names other search ports, as it nearly always does after a roam. Both cases take 0.4 s. The test is `TestIdlePathIntoANATIsLeftAfterItsAddressHasChanged`.
+
+**A regression,** from the same tester (`vnat-spare-punches-count-as-drops`). Where only `listen.port` has a route, each such punch counted as a `forbidden` drop. Only permitted paths are now punched.
+The test is `TestOnlyPermittedPathsAreKeptOpen`.
+
 **Cost.** Three more sessions in the NAT for each such tunnel, and three one-byte datagrams at each check. A host does not know whether it has a NAT, so one without pays too.
 
 **Still open.** All four paths may be dead, as one in 512 are with one path of eight. The peer may miss the three probes, and forgets them at an upgrade.
