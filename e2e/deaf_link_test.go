@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -64,6 +65,21 @@ func TestRenewedPeerStaysOffALinkThatOnlySends(t *testing.T) {
 			t.Errorf("the peer moved back: %s", to)
 		}
 	}
+}
+
+func TestRenewalBesideALinkThatOnlySendsLosesNothing(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink, settingsA: backup}.start(t)
+	a.reach(b, patience)
+	running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)}
+	time.Sleep(time.Second)
+	a.deafen()
+	time.Sleep(4 * time.Second)
+	during := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)
+	renew(b, a, a)
+	time.Sleep(2 * time.Second)
+	knownbug.Sometimes(t, "renewal-returns-to-a-deaf-link", lossOf(during))
+	running.finish()
 }
 
 // tunnelMoves returns where each move in n's log led, and why.

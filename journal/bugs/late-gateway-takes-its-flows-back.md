@@ -7,8 +7,9 @@
 **Cause.** After 2 s a flow went by the stand-in, but its earlier packets still waited for its own gateway. When that answered they left, and the flow moved behind another NAT.
 
 **Fix, for the order.** A flow that goes to a stand-in takes its waiting packets along, and they leave first. The script's 80 datagrams all arrive, in order.
+A first fix dropped those packets, and so lost 40. They come from the queue that is being read, so sending them needs no other lock.
 
-**Still open.** The resets, of which 9 were seen after the fix. They are the price of not waiting for ever on a dead gateway.
+**Still open.** The resets, of which 9 were seen both with the fix and without it. They are the price of not waiting for ever on a dead gateway.
 
 **Rejected, by reading.** Keeping a flow on its stand-in. An idle flow is forgotten, and would then be reset later in its life, and a gateway that returns would not get its share back.
 A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
