@@ -221,11 +221,12 @@ The `vtcp` tester, a model that wrote none of them, read the first two and put t
 | `7a98bf2`: a reset ends a real client's wait | **It was looser** than its evidence, and is not logged as an expected failure. A reset in mid-transfer ended the wait too, and any kill in the pair during iperf3's hang then excused the error. Now the connection must have had no data, and the kill must come first |
 | `236b4dc`: `TestFailoverResendsTheFirstRetry` wants a copy toward Nebula, where it wanted none | Yes for the new behaviour: it fails without the change. But no test of tails failed when the first retry was also repeated with no failover. `TestOnlyAnUnansweredTailIsRepeatedTowardNebula` now has that case. On real daemons, the new copies cost no tunnel with Nebula 1.6.1 or 1.9.5 |
 
-Another model has yet to check those two mends.
+Another model, which wrote neither, checked those two mends (`8de6469`). Both are stricter. The new case of each test fails when its fault is put in: a reset that excuses a stream with data, and copies after 200 ms of silence.
+The half-open case is no expected failure, as [it comes with no tunnel too](bugs/unexplained-hangs.md) and is not our bug. Its error still fails a run, unless nothing was received and a kill in the pair came before the reset.
 
 `TestMovesKeepOrderAtANebulaReceiver` failed once in 39 runs of its move by choice, and the message was lost. It then passed about 160 runs, and failed most on overloaded cores, 47 times because the tunnel had not returned in 15 s, and otherwise by loss.
 The return needs 24 probes in a row, each answered within a probe timeout or 50 ms, and one late answer puts it off by 2.5 s.
-With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and the test is unchanged.
+With Nebula stopped for 110 ms twice a second it took 6 to 29 s, at b7a7fb0 and on either side of `02aaf23`, and 3 s without. That is the likely cause, and [is mended](bugs/late-answers-put-off-the-return.md). The test is unchanged.
 
 ## Three changes that came with spare paths and backup hops
 

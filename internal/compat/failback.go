@@ -24,6 +24,8 @@ type failback struct {
 	heldDown mono.Time
 	// probes counts those of this attempt, and answers those that were answered.
 	probes, answers int
+	// probed is when the latest left.
+	probed mono.Time
 	// proved says that a test has been answered.
 	proved bool
 }
@@ -90,6 +92,8 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		needed = firstProbes
 	}
 	switch {
+	case 0 < f.answers && f.answers < f.probes && now.Sub(f.probed) < minSilence && !w.light(): // a hiccup, unless this is one of a slow hub's many callers
+		f.retry.At = now.Add(Interval / 3)
 	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.port == 0:
 		tryPool := f.port == 0 && onBackup && now >= f.narrow && v.Ports > 1
 		// Probes are cheap, but a test that fails has cost the data a moment.
@@ -112,7 +116,7 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 			}
 			w.do(pr.probe(target, size, now))
 		}
-		f.probes++
+		f.probes, f.probed = f.probes+1, now
 		f.retry.At = now.Add(max(target.RTT.PTO(), Interval/3))
 	default:
 		w.do(Action{Kind: Drain})

@@ -207,6 +207,20 @@ func TestTunnelDoesNotReturnToANarrowListenPort(t *testing.T) {
 	}
 }
 
+func TestLateAnswersDoNotPutOffTheReturnToTheListenPort(t *testing.T) {
+	r := newRig(2 * ms)
+	r.talk(3*time.Second, 1200)
+	r.out[0] = way{loss: 1}
+	r.talk(time.Second, 1200)
+	for i := range time.Duration(16) {
+		r.after(i*500*ms, func() { r.out[0] = way{} })
+		r.after(i*500*ms+400*ms, func() { r.out[0] = way{queue: 110 * ms} })
+	}
+	if r.talk(8*time.Second, 1200); r.failovers != 1 || r.port != 0 {
+		t.Errorf("the tunnel is on port %d after %d failovers", r.port, r.failovers)
+	}
+}
+
 // A search makes a record of the path in use under its other name, with the local address given.
 func TestRepliesAreRecognisedAfterASearchHasNamedTheirAddress(t *testing.T) {
 	r := newRig(2 * ms)
