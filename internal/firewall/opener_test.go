@@ -151,6 +151,19 @@ func TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 	}
 }
 
+func TestOurCallFromAListeningPortOutlastsThatPortsInboundRule(t *testing.T) {
+	guest := webHost
+	guest.Groups = nil
+	r := newRig(t, plainHost, prodMayLogIn)
+	r.UseListeners(func(netip.AddrPort) bool { return true })
+	r.expect(Allow, Outbound, web, "tcp 10.0.0.1:22 10.0.0.2:22")
+	var frozen error
+	if r.Check(Inbound, build(t, "tcp 10.0.0.2:22 10.0.0.1:22"), PeerOf(ca.Peer(guest)), r.now) != Allow {
+		frozen = errors.New("a reply on our own connection was refused")
+	}
+	knownbug.Always(t, "demoted-peer-keeps-flows", frozen)
+}
+
 // With no listener to go by, as on a gateway, these packets are also those of a connection that we opened from port 22, which must pass.
 func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"

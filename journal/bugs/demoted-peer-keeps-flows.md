@@ -38,5 +38,12 @@ when we speak first on a connection that the peer may open. A connection of ours
 Barring that was rejected: a program that calls from its listening port, with no inbound rule, looks the same, and would freeze at every restart.
 `TestADemotedPeerLosesAConnectionFirstSeenMidway` shows the case with no listener, as a known bug.
 
+The `vsmall` tester, a model, showed three more cases on real daemons.
+
+- Our own call from a listening port does freeze, where b7a7fb0 and Nebula carry it (`vsmall-own-call-from-listening-port-freezes`). The question to the kernel was kept, as a demoted peer that keeps its login is worse.
+  Sparing connections between equal ports was rejected, since a peer chooses its source port. `TestOurCallFromAListeningPortOutlastsThatPortsInboundRule` is an expected failure.
+- The lookup names no device, so it misses a listener that is bound to one (`vsmall-demoted-despite-listener`). Passing the device's index is left to try.
+- A flow that is inherited as a guessed outbound one is renewed without the lookup (the same script, with `--upgraded`). Asking there too is left to try. Neither of these two has a test of its own.
+
 **Tests.** `TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
 `TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`.
