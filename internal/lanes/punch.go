@@ -88,7 +88,7 @@ func (k *driver) addSeekersPaths(round []*path.Path, now mono.Time) []*path.Path
 	most := 0
 	switch seeking := max(k.failover.sought, k.manager.Urged); {
 	case !k.manager.Unanswered() || k.relayed():
-	case now.Sub(seeking) < giveUp:
+	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
 		most = maxSearchPorts
 	case k.manager.Failover().Rounds >= unsoughtRound && k.peerIsTranslated():
 		most = unsoughtPorts

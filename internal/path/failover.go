@@ -52,7 +52,7 @@ func (m *Manager) probeFailing() mono.Time {
 	}
 	last := search.Last
 	if round, ok := search.Step(patience, m.now); ok {
-		m.failoverRound(lanes, round, m.silentSince(last))
+		m.failoverRound(lanes, round, m.SilentSince(last))
 	}
 	return search.Due(patience)
 }
@@ -81,8 +81,8 @@ func (m *Manager) mayHaveFailed() (lanes []int, fresh bool) {
 	return lanes, fresh
 }
 
-// silentSince reports whether nothing is known to have reached the peer since a time. A full queue may drop whole rounds of probes, and yet pass data.
-func (m *Manager) silentSince(t mono.Time) bool { return max(m.Answered, m.Delivered) < t }
+// SilentSince reports whether nothing is known to have reached the peer since a time. A full queue may drop whole rounds of probes, and yet pass data.
+func (m *Manager) SilentSince(t mono.Time) bool { return max(m.Answered, m.Delivered) < t }
 
 // failoverRound sends one round. silent says that the one before it brought nothing.
 func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
@@ -92,7 +92,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 		lanes = []int{0}
 	}
 	// Silence on every path is the peer's, and more probes would only add to its load.
-	alive := !m.silentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
+	alive := !m.SilentSince(search.Began) || m.Urged >= search.Began.Add(-m.base().RTT.PTO())
 	if search.Rounds > 1 && !alive || m.view.Breadth == Sparing {
 		own, round.Others = 1, search.silentWidth(m.view.Breadth)
 	}
@@ -119,7 +119,7 @@ func (m *Manager) failoverRound(lanes []int, round Round, silent bool) {
 	if search.Rounds > 1 && alive {
 		m.escalate(search, round, round.Overdue || len(m.answering(lanes[0], search.Began)) < len(lanes))
 	}
-	if round.Overdue && m.silentSince(search.Began) {
+	if round.Overdue && m.SilentSince(search.Began) {
 		m.do(Action{Kind: Unreachable})
 	}
 }
@@ -138,7 +138,7 @@ func (m *Manager) lanesInTurn(n int, alive bool) (paths []*Path) {
 }
 
 // Unanswered reports whether a search is overdue, and has brought nothing.
-func (m *Manager) Unanswered() bool { return m.failover.Overdue() && m.silentSince(m.failover.Began) }
+func (m *Manager) Unanswered() bool { return m.failover.Overdue() && m.SilentSince(m.failover.Began) }
 
 // Opened has such a search try a path before its next round, as the peer has just opened that in its NAT or firewall.
 func (m *Manager) Opened(p *Path) {

@@ -204,8 +204,11 @@ func (c crowd) rebuilt() (n uint64) {
 }
 
 func TestPausedHubIsLeftInPeace(t *testing.T) {
-	for _, pause := range []time.Duration{second, 3 * second} {
-		t.Run(pause.String(), func(t *testing.T) {
+	// A hiccup of the peers makes the hub search for them, shortly before its own pause.
+	for name, test := range map[string]struct{ hiccup, pause time.Duration }{
+		"1s": {0, second}, "3s": {0, 3 * second}, "3s after a search": {600 * ms, 3 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				const peers = 100
 				c := s.crowd(peers, func(h *sim.Host, _ bool) { h.Config.Lanes.Open = config.OpenAlways })
@@ -215,10 +218,18 @@ func TestPausedHubIsLeftInPeace(t *testing.T) {
 					s.AddCalls(h, c.hub, 250*ms, sim.Route{})
 					s.run(250 * ms / peers)
 				}
+				if test.hiccup > 0 {
+					s.run(second)
+					for _, h := range c.peers {
+						h.Pause(test.hiccup)
+						s.AddFlow(c.hub, h, 250*ms, 100)
+					}
+					s.run(test.hiccup)
+				}
 				s.run(2 * second)
 				before, heard := c.rebuilt(), s.heard(c.hub)
-				c.hub.Pause(pause)
-				s.run(pause)
+				c.hub.Pause(test.pause)
+				s.run(test.pause)
 				sent := 0
 				for typ, n := range heard {
 					if typ != wire.TypeLaneData {

@@ -19,3 +19,7 @@ A second probed them in one round only, which a cut of 2 s outlasts (`TestTwoNAT
 **Rejected,** by reading: treating the named ports as paths that the peer has opened. They would take three quarters of each round, also where a NAT or an ACL makes them useless.
 
 **Test.** `TestTwoNATsLeaveAPathThatIsDeadBothWays` failed on every seed, and now passes 100. Real daemons stalled for 0.85 s in two runs, and for 10.4 s in one before the fix.
+
+**A regression: a paused hub got twice the probes.** `TestPausedHubKeepsItsTunnels` failed in about one run of six, with up to 118 probes from each peer where 52 is usual.
+The first guesses were repeated Hellos with new ports, and a young clock on which "never" looks recent. A trace showed neither: the hub had searched for a few slow peers some 4 s before its pause, and that still counted as a sign that it was searching.
+Such a sign now ends once anything of ours is known to have reached the peer. `TestPausedHubIsLeftInPeace/3s_after_a_search` counted 119 datagrams from each peer without that, and counts 57.
