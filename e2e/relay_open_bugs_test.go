@@ -219,3 +219,15 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	back.finish()
 	knownbug.Sometimes(t, "paused-relay-renews-and-loses", untracedLoss(running, 100, nebula, a, relay))
 }
+
+func TestOurRelayRenewsWithoutLossToTheOldestNebula(t *testing.T) {
+	t.Parallel()
+	s, relay, ends := relayedSite(t, lab.Options{}, ours, "1.6.1", "1.6.1")
+	a, b := ends[0], ends[1]
+	check(t, s.SetPaths(lab.Path{Delay: 10 * time.Millisecond}))
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
+	renew(relay, a, relay)
+	time.Sleep(6 * time.Second)
+	knownbug.Sometimes(t, "relays-renewal-loses-with-nebula-1-6", lossOf(running))
+}

@@ -178,3 +178,19 @@ func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 	}
 	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
 }
+
+func TestAListenerCorrectsAnEarlierReleasesOpener(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
+	guest := webHost
+	guest.Groups = nil
+	old, next := newRig(t, plainHost, prodMayLogIn), newRig(t, plainHost, prodMayLogIn)
+	next.UseListeners(func(netip.AddrPort) bool { return true })
+	old.expect(Allow, Outbound, web, out)
+	next.Inherit(old.Save(old.now), next.now)
+	next.expect(Allow, Inbound, web, in)
+	var kept error
+	if next.Check(Inbound, build(t, in), PeerOf(ca.Peer(guest)), next.now) == Allow {
+		kept = errors.New("the demoted peer has kept its connection")
+	}
+	knownbug.Always(t, "demoted-peer-keeps-flows", kept)
+}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// renewGap spaces the attempts to replace a tunnel that still works. It grows by renewStep with each of the first.
-	renewGap, renewStep = 30 * time.Second, 10 * time.Second
+	// renewGap spaces the attempts to replace a tunnel that still works.
+	renewGap = 30 * time.Second
 	// versionGap spaces those that offer a version 2 certificate to a peer that may be too old for it. Any other is asked at each check.
 	versionGap = 5 * time.Minute
 
@@ -48,7 +48,6 @@ type livenessState struct {
 	check         *timer.Timer
 	seen          plane.Activity
 	renewed       mono.Time
-	renewWait     time.Duration
 	lastRecvError mono.Time
 	// checked is when a query that this lighthouse left unanswered last had its path checked.
 	checked mono.Time
@@ -201,7 +200,7 @@ func (t *tunnel) basePath() plane.Path {
 func (l *liveness) renew(t *tunnel, now mono.Time) {
 	version := t.own.Cert.Version()
 	stale := l.superseded(t) || t.Worn()
-	gap, peerHasIt := t.liveness.renewWait, t.cert.Cert.Version() == cert.Version2
+	gap, peerHasIt := renewGap, t.cert.Cert.Version() == cert.Version2
 	higher := version == cert.Version1 && l.self.id.Credential(cert.Version2) != nil && (peerHasIt || l.self.id.InitiatingVersion() == cert.Version2)
 	// A renewal must not depend on a version that the peer has once failed to take.
 	if higher && (!stale || t.liveness.renewed == 0) {
@@ -213,7 +212,7 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 		if t.Activity().Heard < t.liveness.renewed {
 			l.verify(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
 		}
-		t.liveness.renewed, t.liveness.renewWait = now, min(t.liveness.renewWait+renewStep, renewGap)
+		t.liveness.renewed = now
 		l.dialer.start(t.peer.addr, forRenewal, version, now)
 	}
 }

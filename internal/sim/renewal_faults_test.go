@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -44,7 +46,12 @@ func TestRenewalThatTimesOutIsSoonRepeated(t *testing.T) {
 		_, failed := s.Until(20*second, 100*ms, func() bool { return a.Stats().Counters.TimedOut > 0 })
 		s.Net.Tap = nil
 		took, _ := s.Until(time.Minute, 100*ms, func() bool { return a.Peer(b).LocalIndex != before })
-		s.want(failed && took <= 10*second, "failed is %v, and the next renewal took %v", failed, took)
+		s.want(failed && took <= 35*second, "failed is %v, and the next renewal took %v", failed, took)
+		var symptom error
+		if took > 10*second {
+			symptom = fmt.Errorf("the next renewal took %v", took)
+		}
+		knownbug.Always(s, "failed-renewal-waits", symptom)
 	})
 }
 

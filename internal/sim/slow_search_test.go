@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -190,4 +191,34 @@ func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 			s.check(symptom)
 		}
 	}
+}
+
+// Their unconfirmed tunnels make the hub take itself for slow, so it replies from fewer ports.
+func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
+	t.Parallel()
+	const deaf, callers = 40, 12
+	s := newScene(t, 1)
+	c := s.crowd(deaf+callers, func(*sim.Host, bool) {})
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if d.From.Addr() != c.hub.Listen().Addr() {
+			return true
+		}
+		i := slices.IndexFunc(c.peers, func(h *sim.Host) bool { return direct(d, h, c.hub) })
+		return i < 0 || i >= deaf && s.Net.LinkOf(d.From, d.To) == 0
+	}
+	for _, h := range c.peers[:deaf] {
+		s.AddFlow(h, c.hub, second, 100)
+	}
+	s.run(2 * second)
+	var flows []*sim.Flow
+	for _, h := range c.peers[deaf:] {
+		flows = append(flows, s.AddFlow(h, c.hub, 100*ms, 100))
+		s.run(500 * ms)
+	}
+	s.run(2 * promise)
+	var symptom error
+	for _, flow := range flows {
+		symptom = errors.Join(symptom, overdue(flow))
+	}
+	knownbug.Sometimes(t, "deaf-peers-slow-first-contact", symptom)
 }

@@ -9,3 +9,5 @@
 **Fix.** The status leaves out a figure that is over 5 s old, as it does for the other direction. Path control is unchanged. No other fix was tried.
 
 **Test.** `TestIdleLaneShowsNoOldLoss`.
+
+**Still open.** The `vsmall` tester, a model, saw one ping bring the gauge back to 0.7 for 5 s, 10 s after a loss of 20% had ended, in 3 runs of 9 (`vsmall-old-loss-returns-at-a-ping`). By reading, the stream's last losses are booked after the pause, against a faded count. No fix was tried. `TestOldLossDoesNotReturnWithTheNextPacket` is the expected failure.
