@@ -119,38 +119,17 @@ func TestIdleLaneShowsNoOldLoss(t *testing.T) {
 		flow := s.steady(s.a, s.b, 1, 2*ms)[0]
 		s.loseFor(0.2, 4*second)
 		flow.Stop()
-		during := s.highestLoss()
-		s.w.Run(15 * second)
-		if during < 0.05 || s.highestLoss() > 0.001 {
-			s.Errorf("it reads %v during the loss, and %v when idle", during, s.highestLoss())
-		}
-	})
-}
-
-func TestOldLossDoesNotReturnWithTheNextPacket(t *testing.T) {
-	eachSeed(t, 6, sim.Link{Delay: ms}, func(s scene) {
-		s.start()
-		flow := s.steady(s.a, s.b, 1, 2*ms)[0]
-		s.loseFor(0.2, 4*second)
-		flow.Stop()
-		s.loseFor(0.2, second)
-		s.w.Run(10 * second)
-		s.steady(s.a, s.b, 1, second)
-		var symptom error
-		for range 12 {
-			s.w.Run(250 * ms)
-			if loss := s.highestLoss(); loss > 0.05 {
-				symptom = fmt.Errorf("it reads %v, long after the loss", loss)
+		worst := func() float64 {
+			loss := s.status().Base.Loss
+			for _, l := range s.status().Lanes {
+				loss = max(loss, l.Loss)
 			}
+			return loss
 		}
-		knownbug.Sometimes(s, "idle-lane-keeps-its-loss", symptom)
+		during := worst()
+		s.w.Run(15 * second)
+		if during < 0.05 || worst() > 0.001 {
+			s.Errorf("it reads %v during the loss, and %v when idle", during, worst())
+		}
 	})
-}
-
-func (s scene) highestLoss() float64 {
-	loss := s.status().Base.Loss
-	for _, l := range s.status().Lanes {
-		loss = max(loss, l.Loss)
-	}
-	return loss
 }

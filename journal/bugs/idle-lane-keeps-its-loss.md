@@ -10,4 +10,4 @@
 
 **Test.** `TestIdleLaneShowsNoOldLoss`.
 
-**Still open.** The `vsmall` tester, a model, saw one ping bring the gauge back to 0.7 for 5 s, 10 s after a loss of 20% had ended, in 3 runs of 9 (`vsmall-old-loss-returns-at-a-ping`). By reading, the stream's last losses are booked after the pause, against a faded count. No fix was tried. `TestOldLossDoesNotReturnWithTheNextPacket` is the expected failure.
+**Still open.** The `vsmall` tester, a model, saw one ping bring the gauge back to 0.7 for 5 s, 10 s after a loss of 20% had ended, in 3 runs of 9 (`vsmall-old-loss-returns-at-a-ping`). By reading, the stream's last losses are booked after the pause, against a faded count. No fix was tried. A simulated test of the same steps did not show it, so it has no expected failure yet.
