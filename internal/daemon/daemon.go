@@ -56,11 +56,11 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, err
 	}
-	p.firewall.UseListeners(nic.Listens)
 	p.firewall.OnRefusal(logRefusals(log.Logger))
 	var queueOf func(*packet.Flow) int
 	if edge.device != nil {
 		queueOf = edge.device.QueueOf
+		p.firewall.UseSockets((&nic.Sockets{Link: edge.device.Index()}).Accepted)
 	}
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,

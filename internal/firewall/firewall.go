@@ -54,7 +54,7 @@ type Firewall struct {
 	flows    conntrack
 	refusals refusals
 	reloadMu sync.Mutex
-	listens  func(netip.AddrPort) bool
+	accepted func(local, remote netip.AddrPort) bool
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -86,7 +86,7 @@ func (f *Firewall) Reload(cfg config.Firewall, own cert.Certificate, cas []cert.
 }
 
 // Check judges a packet that comes from peer or goes to it, and tracks its flow
-// if it passes. It allocates only when the flow table grows, or to look for a listener.
+// if it passes. It allocates only when the flow table grows, or to ask who opened a connection.
 func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.Time) Verdict {
 	p := f.policy.Load()
 	var k key
@@ -117,18 +117,20 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	shard.Lock()
 	s, known := f.flows.peek(hash, &k)
 	live, pass := known && s.expires > now, true
+	// A guess matters once it would let the peer in with no rule. Our replies may leave by a gateway that never had one.
+	unsure := live && s.guessed && s.grant != grant || !live && dir == Outbound && !opens(info)
+	if unsure && (!forwarded || live && s.opener == Inbound) && f.servesWithoutRule(&c, peer, p) {
+		s, live = state{opener: Inbound, answered: true}, true
+	}
 	switch {
 	case live && (s.grant == grant || p.allows(s.opener, &c, peer)):
 		pass = dir == s.opener || !info.Query || p.allows(dir, &c, peer)
 		s.grant, s.answered = grant, s.answered || dir != s.opener
 	// The flow has lost its rule, but its replies have one. The entry stays, with its old grant, or they would open the flow again.
-	case live && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer) && (!s.guessed || s.opener == Inbound && f.serves(&c, p)):
-		pass, forwarded, s.guessed = dir != s.opener, false, false
+	case live && !s.guessed && (dir == s.opener || !opens(info)) && p.allows(s.opener.opposite(), &c, peer):
+		pass, forwarded = dir != s.opener, false
 	case p.allows(dir, &c, peer):
 		s = state{grant: grant, opener: dir, guessed: info.LaterFragment || info.Proto == packet.TCP && !opens(info)}
-		if s.guessed && dir == Outbound && p.allows(Inbound, &c, peer) && f.serves(&c, p) {
-			s = state{grant: grant, opener: Inbound, answered: true}
-		}
 	case reply && p.allows(dir.opposite(), &c, peer):
 		s = state{grant: grant, opener: dir.opposite(), answered: true, guessed: info.LaterFragment}
 	default:
@@ -156,15 +158,19 @@ func opens(info *packet.Info) bool {
 	return info.Query || info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN
 }
 
-// UseListeners gives the firewall a way to ask whether this host has a TCP listener, which tells who opened a
-// connection that is first seen midway. It must be called before Check.
-func (f *Firewall) UseListeners(listens func(netip.AddrPort) bool) { f.listens = listens }
+// UseSockets gives the firewall a way to ask whether this host accepted a TCP connection, which tells who opened
+// one that is first seen midway. It must be called before Check.
+func (f *Firewall) UseSockets(accepted func(local, remote netip.AddrPort) bool) {
+	f.accepted = accepted
+}
 
-// serves reports whether c ends at a TCP server on this host. That takes system calls, so a peer's new flows never ask.
-func (f *Firewall) serves(c *conn, p *policy) bool {
-	return f.listens != nil && c.proto == config.ProtoTCP && !c.fragment &&
+// servesWithoutRule reports whether peer opened c to a TCP server on this host, though the rules would now let only us open it.
+// That takes system calls, so a peer's new flows never ask.
+func (f *Firewall) servesWithoutRule(c *conn, peer *Peer, p *policy) bool {
+	return f.accepted != nil && c.proto == config.ProtoTCP && !c.fragment &&
 		slices.ContainsFunc(p.networks, func(own netip.Prefix) bool { return own.Addr() == c.local }) &&
-		f.listens(netip.AddrPortFrom(c.local, c.localPort))
+		!p.allows(Inbound, c, peer) && p.allows(Outbound, c, peer) &&
+		f.accepted(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort))
 }
 
 // Rejects reports whether a packet refused in this direction is to be answered

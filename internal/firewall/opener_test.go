@@ -133,35 +133,49 @@ func TestALostRuleShutsNoOtherFlowsFragments(t *testing.T) {
 	r.expect(Allow, Inbound, web, "udp 10.0.0.2:4 10.0.0.1:3 later")
 }
 
-func TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
+func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
 	guest := webHost
 	guest.Groups = nil
-	for listener, want := range map[string]Verdict{"10.0.0.1:22": NoRule, "10.0.0.1:999": Allow} {
-		for first, segment := range map[Direction]string{Inbound: in, Outbound: out} {
-			r, demoted := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest))
-			r.UseListeners(func(at netip.AddrPort) bool { return at.String() == listener })
-			r.expect(Allow, first, web, segment)
+	for name, beforeDemotion := range map[string]func(*rig){
+		"unseen":         func(*rig) {},
+		"the peer spoke": func(r *rig) { r.expect(Allow, Inbound, web, in) },
+		"we spoke":       func(r *rig) { r.expect(Allow, Outbound, web, out) },
+		"inherited": func(r *rig) {
+			old := newRig(t, plainHost, prodMayLogIn)
+			old.expect(Allow, Outbound, web, out)
+			r.Inherit(old.Save(old.now), r.now)
 			r.expect(Allow, Inbound, web, in)
-			for range 2 {
-				r.expect(Allow, Outbound, demoted, out)
-				r.expect(want, Inbound, demoted, in)
-			}
+		},
+	} {
+		for accepted, want := range map[bool]Verdict{true: NoRule, false: Allow} {
+			t.Run(name+"/"+want.String(), func(t *testing.T) {
+				r, demoted, asked := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), ""
+				r.UseSockets(func(local, remote netip.AddrPort) bool {
+					asked += "tcp " + local.String() + " " + remote.String()
+					return accepted
+				})
+				beforeDemotion(r)
+				for range 2 {
+					r.expect(Allow, Outbound, demoted, out)
+					r.expect(want, Inbound, demoted, in)
+					r.now = r.now.Add(time.Minute)
+				}
+				if asked != out {
+					t.Errorf("asked about %q, want one question", asked)
+				}
+			})
 		}
 	}
 }
 
-func TestOurCallFromAListeningPortOutlastsThatPortsInboundRule(t *testing.T) {
-	guest := webHost
-	guest.Groups = nil
-	r := newRig(t, plainHost, prodMayLogIn)
-	r.UseListeners(func(netip.AddrPort) bool { return true })
-	r.expect(Allow, Outbound, web, "tcp 10.0.0.1:22 10.0.0.2:22")
-	var frozen error
-	if r.Check(Inbound, build(t, "tcp 10.0.0.2:22 10.0.0.1:22"), PeerOf(ca.Peer(guest)), r.now) != Allow {
-		frozen = errors.New("a reply on our own connection was refused")
-	}
-	knownbug.Always(t, "demoted-peer-keeps-flows", frozen)
+// Nebula admits what comes back by the gateway that our server's replies take.
+func TestAServersRepliesOpenTheGatewayThatTheyLeaveBy(t *testing.T) {
+	r := newRig(t, plainHost, "inbound: [{proto: tcp, port: 22, host: "+webHost.Name+"}], "+outboundOnly)
+	r.UseSockets(func(_, _ netip.AddrPort) bool { return true })
+	r.expect(Allow, Inbound, web, "syn 192.168.0.1:999 10.0.0.1:22")
+	r.expect(Allow, Outbound, twin, "synack 10.0.0.1:22 192.168.0.1:999")
+	r.expect(Allow, Inbound, twin, "tcp 192.168.0.1:999 10.0.0.1:22")
 }
 
 // With no listener to go by, as on a gateway, these packets are also those of a connection that we opened from port 22, which must pass.
@@ -177,20 +191,4 @@ func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 		symptom = errors.New("our server's segment has opened the connection again")
 	}
 	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
-}
-
-func TestAListenerCorrectsAnEarlierReleasesOpener(t *testing.T) {
-	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
-	guest := webHost
-	guest.Groups = nil
-	old, next := newRig(t, plainHost, prodMayLogIn), newRig(t, plainHost, prodMayLogIn)
-	next.UseListeners(func(netip.AddrPort) bool { return true })
-	old.expect(Allow, Outbound, web, out)
-	next.Inherit(old.Save(old.now), next.now)
-	next.expect(Allow, Inbound, web, in)
-	var kept error
-	if next.Check(Inbound, build(t, in), PeerOf(ca.Peer(guest)), next.now) == Allow {
-		kept = errors.New("the demoted peer has kept its connection")
-	}
-	knownbug.Always(t, "demoted-peer-keeps-flows", kept)
 }

@@ -217,6 +217,9 @@ func (d *Device) startOffloads(opts Options) {
 // Name returns the name that the kernel gave the device.
 func (d *Device) Name() string { return d.name }
 
+// Index returns the number that the kernel gave the device.
+func (d *Device) Index() int { return d.link.Attrs().Index }
+
 // MTU returns the device's MTU: the largest of Options.MTU and the routes' MTUs.
 func (d *Device) MTU() int { return int(d.mtu.Load()) }
 

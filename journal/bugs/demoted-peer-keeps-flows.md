@@ -31,19 +31,25 @@ its adjustments, so its Nebula run also asks an unadjusted firewall, which must 
 first. Its outgoing packets take the slow path.
 
 **The connection first seen midway,** after our restart, 12 idle minutes or [an upgrade from an earlier release](upgraded-connection-is-cut.md). The peer's connection to our port 22 and ours
-from port 22 give the same segments, and going by port numbers would freeze NFS clients. So the firewall asks the kernel whether the port has a listener. It asks when a guessed inbound flow loses its rule, and
-when we speak first on a connection that the peer may open. A connection of ours that is made from a listening port, and first seen midway, now freezes if that port loses its inbound rule.
+from port 22 give the same segments, and going by port numbers would freeze NFS clients. So where only the outbound rules allow such a connection, the firewall asks the kernel whether this host accepted it.
+It did if the port has a listener, the connection has a socket, and that socket was not given its port by `bind`. Linux clears `SOCK_BINDPORT_LOCK` when it clones a listener, and `INET_DIAG_BC_AUTO` filters on that flag.
 
-**Still open.** A gateway cannot ask about the hosts behind it, and a listener may have closed. A peer that was demoted before the connection was first seen keeps it too, if our server speaks.
-Barring that was rejected: a program that calls from its listening port, with no inbound rule, looks the same, and would freeze at every restart.
-`TestADemotedPeerLosesAConnectionFirstSeenMidway` shows the case with no listener, as a known bug.
+A first fix asked only for a listener. The `vsmall` tester, a model, showed three faults in it on real daemons, and each script now passes.
 
-The `vsmall` tester, a model, showed three more cases on real daemons.
+- Our own call from a listening port froze when that port lost its inbound rule (`vsmall-own-call-from-listening-port-freezes`). Sparing connections between equal ports was rejected, since a peer chooses its source port.
+  For fear of that freeze, a peer that was demoted before the connection was first seen had been left alone (`figures-demoted-after-restart`).
+- The lookup named no device, and so missed a listener that was bound to one (`vsmall-demoted-despite-listener`).
+- A flow that was inherited as a guessed outbound one was renewed without the lookup (the same script, with `--upgraded`).
 
-- Our own call from a listening port does freeze, where b7a7fb0 and Nebula carry it (`vsmall-own-call-from-listening-port-freezes`). The question to the kernel was kept, as a demoted peer that keeps its login is worse.
-  Sparing connections between equal ports was rejected, since a peer chooses its source port. `TestOurCallFromAListeningPortOutlastsThatPortsInboundRule` is an expected failure.
-- The lookup names no device, so it misses a listener that is bound to one (`vsmall-demoted-despite-listener`). Passing the device's index is left to try.
-- A flow that is inherited as a guessed outbound one is renewed without the lookup (the same script, with `--upgraded`). Asking there too is left to try. Neither of these two has a test of its own.
+**What asking costs.** 21 µs on the packet path for each such connection, when it is first seen and after each change of rules or certificate. Only a dump can filter on the flag. That took 1.6 ms with few sockets, so it is made
+only for a port with a listener, and kept for a second. By its source, a kernel without `tcp_diag` runs modprobe for every question, so one empty dump decides whether to ask at all.
+No such kernel was at hand. Asked about SCTP, which it lacks, the test kernel gives the error that is looked for.
 
-**Tests.** `TestAListenerTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
-`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`.
+**Rejected, by reasoning.** `tcpi_bytes_acked` counts only a caller's SYN and needs no dump, but the totals to compare it with count failed sends too, as there are during a restart.
+
+**Still open.** The kernel knows nothing of a connection that is forwarded, to a host behind a gateway or to a container. A listener alone proves nothing there, as a masqueraded call may have its port.
+Once its listener has closed, an accepted socket looks like any call. A connection from behind another gateway is asked about only if the peer spoke first, since our replies may rightly leave by a gateway that no inbound rule names.
+`TestADemotedPeerLosesAConnectionFirstSeenMidway` is the expected failure.
+
+**Tests.** `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
+`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls`, in `internal/nic`, asks the real kernel.

@@ -8,6 +8,6 @@
 
 **Fix.** It marks those that are sure. Going by the lower port was rejected, as NFS clients call from ports under 1024.
 
-**Cost.** A demoted peer keeps a TCP connection that began under an earlier release, as it would have there, unless its port has a listener on this host and that release took the peer for its opener.
+**Cost.** A demoted peer keeps a TCP connection that began under an earlier release, as it would have there, unless a listener on this host accepted it.
 
 **Test.** `TestAnEarlierReleasesOpenerIsOnlyAGuess`, in `internal/firewall`.
