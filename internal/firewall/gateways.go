@@ -1,6 +1,9 @@
 package firewall
 
-import "laneway/internal/mono"
+import (
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+)
 
 // A flow with a machine behind several gateways may leave by one and return by
 // another. So besides its entry with each gateway, it has a shared one, whose key
@@ -21,11 +24,7 @@ func (c *conntrack) shareWithGateways(k key, s state, p *policy, now mono.Time) 
 // openedAtAnyGateway reports whether a flow that opener began is live under the rules in force.
 func (c *conntrack) openedAtAnyGateway(k key, opener Direction, p *policy, now mono.Time) bool {
 	k[keyHost] = uint64(opener)
-	hash := c.hash(&k)
-	shard := c.shard(hash)
-	shard.Lock()
-	defer shard.Unlock()
-	s, ok := c.peek(hash, &k)
+	s, ok := c.read(&k)
 	return ok && s.expires > now && s.grant == sharedGrant(p)
 }
 
@@ -35,3 +34,21 @@ func voided(k *key, s state, p *policy) bool {
 }
 
 func sharedGrant(p *policy) grant { return grant(p.version) << flagBits }
+
+// Carries reports whether the flow of an outbound packet is open through peer, and if so whether we opened it and were answered that way.
+func (f *Firewall) Carries(peer *Peer, info *packet.Info, now mono.Time) (open, answered bool) {
+	var k key
+	k.set(Outbound, info, peer)
+	s, ok := f.flows.read(&k)
+	open = ok && !s.over(now)
+	return open, open && s.opener == Outbound && s.answered
+}
+
+// read is peek under the lock, which misses no entry that is being written.
+func (c *conntrack) read(k *key) (state, bool) {
+	hash := c.hash(k)
+	shard := c.shard(hash)
+	shard.Lock()
+	defer shard.Unlock()
+	return c.peek(hash, k)
+}

@@ -1,13 +1,13 @@
 package plane_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
+	"laneway/internal/packet"
+	"laneway/internal/packet/packettest"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/route"
@@ -18,7 +18,12 @@ func awaitGateway(t *testing.T) (s *stream, own *host) {
 	w := newWorld(t)
 	b, c := w.start(2), w.start(3)
 	for _, h := range []*host{b, c} {
-		h.peer = ca.Peer(pkitest.Host{Name: h.v4.String(), Networks: []string{h.v4.String() + "/24"}, UnsafeNetworks: []string{"10.50.0.0/24"}})
+		spec := pkitest.Host{Name: h.v4.String(), Networks: []string{h.v4.String() + "/24"}, UnsafeNetworks: []string{"10.50.0.0/24"}}
+		id, rules := ca.Identity(spec), config.Default().Firewall
+		h.peer, rules.Inbound, rules.Outbound = ca.Peer(spec), []config.Rule{{}}, []config.Rule{{AnyLocal: true}}
+		if err := h.filter.Reload(rules, id.Newest(), id.CAs()); err != nil {
+			t.Fatal(err)
+		}
 	}
 	a := w.start(1, func(_ *config.Firewall, cfg *plane.Config) {
 		via := []config.Gateway{{Addr: b.v4, Weight: 1}, {Addr: c.v4, Weight: 1}}
@@ -70,17 +75,30 @@ func TestWhatAFlowHasWaitingGoesFirstByTheStandIn(t *testing.T) {
 }
 
 // Gateways that masquerade reset a connection that moves.
-func TestFlowStaysWithTheGatewayThatItBeganBehind(t *testing.T) {
-	s, own := awaitGateway(t)
-	w := s.from.w
-	w.pass(2000 * ms)
-	s.send(1)
-	w.connect(s.from, own, true, 0)
-	w.pass(2000 * ms)
-	s.send(1)
-	var symptom error
-	if sent := w.take(); sent[len(sent)-1].to == own {
-		symptom = errors.New("the flow has moved to its own gateway")
+func TestConnectionStaysWithTheGatewayThatItBeganBehind(t *testing.T) {
+	for _, answer := range []uint8{packet.SYN | packet.ACK, packet.RST | packet.ACK, 0} {
+		s, own := awaitGateway(t)
+		a, w, want := s.from, s.from.w, own
+		segment := func(src, dst netip.AddrPort, flags uint8) []byte {
+			return offloadtest.Super(packettest.TCP(src, dst, packettest.Segment{Flags: flags}), 0)
+		}
+		w.pass(2000 * ms)
+		a.read(segment(s.src, s.dst, packet.SYN))
+		w.connect(a, own, true, 0)
+		if answer != 0 {
+			s.to.read(segment(s.dst, s.src, answer))
+		}
+		if answer&packet.SYN != 0 {
+			want = s.to
+		}
+		w.flow()
+		for range 2 {
+			a.read(segment(s.src, s.dst, packet.ACK))
+			if sent := w.take(); sent[len(sent)-1].to != want {
+				t.Errorf("answered with flags %#x, it went to %v, and its own gateway is %v", answer, sent[len(sent)-1].to.v4, own.v4)
+			}
+			w.pass(60_000 * ms)
+			a.Sweep(w.now)
+		}
 	}
-	knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
 }

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"cmp"
+	"net/netip"
 
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
@@ -218,7 +219,7 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 		}
 		return nil
 	}
-	if t := p.peers.primaryFor(via, q); t != nil {
+	if t := p.peers.primaryFor(p.gatewayOf(&it.Info, via, others, now), q); t != nil {
 		return t
 	}
 	standIn := p.peers.anyPrimary(others)
@@ -241,6 +242,27 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 		return nil
 	}
 	return t
+}
+
+// gatewayOf returns own, unless the packet's TCP connection was made through one of the others. Behind another NAT it would be reset.
+func (p *Plane) gatewayOf(info *packet.Info, own netip.Addr, others []netip.Addr, now mono.Time) netip.Addr {
+	if len(others) == 0 || info.Proto != packet.TCP || info.LaterFragment {
+		return own
+	}
+	carries := func(gateway netip.Addr) (open, answered bool) {
+		if t := p.peers.primary(gateway); t != nil {
+			return p.cfg.Firewall.Carries(t.filter, info, now)
+		}
+		return false, false
+	}
+	if open, _ := carries(own); !open {
+		for _, other := range others {
+			if _, answered := carries(other); answered {
+				return other
+			}
+		}
+	}
+	return own
 }
 
 func (o *Outbound) allow(it *item, t *Tunnel, now mono.Time) bool {

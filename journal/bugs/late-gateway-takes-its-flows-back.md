@@ -1,4 +1,4 @@
-# Partly open: a gateway that answers late takes its flows back
+# A gateway that answered late took its flows back
 
 **Found by** the `vrelay2` tester, a model: `vrelay2-late-gateway-reorders`. It is a regression of [calling a route's other gateways](second-gateway-never-called.md): b7a7fb0 passes the script.
 
@@ -9,10 +9,14 @@
 **Fix, for the order.** A flow that goes to a stand-in takes its waiting packets along, and they leave first. The script's 80 datagrams all arrive, in order.
 A first fix dropped those packets, and so lost 40. They come from the queue that is being read, so sending them needs no other lock.
 
-**Still open.** The resets, of which 9 were seen both with the fix and without it. They are the price of not waiting for ever on a dead gateway.
+**Fix, for the resets.** A TCP connection stays with a gateway that has answered it, unless it is open through its own too. The firewall's entries, one for each gateway, already say so,
+and they outlast 12 idle minutes and an upgrade. The script lost 9 connections of 20 without this, and none in 3 runs with it.
 
-**Rejected, by reading.** Keeping a flow on its stand-in. An idle flow is forgotten, and would then be reset later in its life, and a gateway that returns would not get its share back.
-A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
+**Cost.** A gateway that comes up gets its share of new connections, but none that were made through another, even a moment before and with no NAT. UDP flows return, as with Nebula.
+Routing a TCP flow to a weighted route takes a lookup for each gateway. That is not done for each packet.
 
-**Tests.** `TestWhatAFlowHasWaitingGoesFirstByTheStandIn`, in `internal/plane`. `TestFlowStaysWithTheGatewayThatItBeganBehind` is an expected failure.
+**Rejected, by reading.** Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
+Staying with a stand-in that has not answered would keep a SYN's retries on one that cannot forward.
+
+**Tests.** `TestWhatAFlowHasWaitingGoesFirstByTheStandIn` and `TestConnectionStaysWithTheGatewayThatItBeganBehind`, in `internal/plane`. The second replaces an expected failure that used a UDP flow with no answers.
 `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer` required that the earlier packets go on waiting, and now requires that none do.
