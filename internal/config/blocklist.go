@@ -1,6 +1,7 @@
 package config
 
 import (
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -24,11 +25,14 @@ func ParseBlocklist(name string, data []byte) ([]string, error) {
 	return f.Config.PKI.Blocklist, r.err()
 }
 
+// lineBreak matches all that end a comment for the YAML parser.
+var lineBreak = regexp.MustCompile(`\r\n|[\n\r\x{85}\x{2028}\x{2029}]`)
+
 func plainBlocklist(name, text string) ([]string, error) {
 	var list []string
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range lineBreak.Split(text, -1) {
 		line, _, _ = strings.Cut(line, "#")
-		if line = strings.Trim(line, " \t\r\ufeff-,\"'"); line == "" {
+		if line = strings.Trim(line, " \t\ufeff-,\"'"); line == "" {
 			continue
 		}
 		f, err := fingerprint(value{node: &node{kind: yaml.ScalarNode, file: name, line: i + 1, text: line}, report: &report{}})
