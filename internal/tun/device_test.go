@@ -135,6 +135,21 @@ func TestRoutesAndReload(t *testing.T) {
 	check(1440, reloaded...)
 }
 
+func TestARouteForTheWholeOverlayKeepsItsMTUThroughReloads(t *testing.T) {
+	nstest.Enter(t)
+	opts := options()
+	opts.Routes = []config.Route{{Prefix: prefix("10.9.0.0/16"), MTU: 1200}}
+	d := open(t, opts)
+	for reloads := range 3 {
+		if got := nstest.Run(t, "ip route show dev lw0"); !strings.Contains(got, "mtu 1200") {
+			t.Errorf("after %d reloads: %s", reloads, got)
+		}
+		if err := d.Reconfigure(opts); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestDeviceInUse(t *testing.T) {
 	nstest.Enter(t)
 	opts := options()

@@ -36,8 +36,7 @@ func (r route) is(entry netlink.Route) bool {
 	return r.prefix == toPrefix(entry) && r.metric == entry.Priority
 }
 
-// wantedRoutes lists the entries in the order they are installed, so that of
-// two for one prefix and metric, the later wins.
+// wantedRoutes lists one entry for each prefix and metric, with the last MTU that is given for it.
 func (d *Device) wantedRoutes(opts Options) []route {
 	var routes []route
 	add := func(r route, ipv6Metric int) {
@@ -45,7 +44,11 @@ func (d *Device) wantedRoutes(opts Options) []route {
 			r.metric = cmp.Or(r.metric, ipv6Metric)
 		}
 		r.prefix, r.mtu = r.prefix.Masked(), cmp.Or(r.mtu, opts.MTU)
-		routes = append(routes, r)
+		if i := slices.IndexFunc(routes, func(e route) bool { return e.prefix == r.prefix && e.metric == r.metric }); i >= 0 {
+			routes[i].mtu, routes[i].source = r.mtu, cmp.Or(r.source, routes[i].source)
+		} else {
+			routes = append(routes, r)
+		}
 	}
 	for _, network := range d.networks {
 		add(route{prefix: network, source: network.Addr()}, ipv6NetworkMetric)
