@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,17 +53,31 @@ func addToLedger(path string, pem []byte) error {
 	return replace(path, append(text, pem...))
 }
 
-// addToLedgers does so for each ledger of a directory, under its lock.
-func addToLedgers(dir string, issued, replaced []byte) error {
+// recordIssued takes a directory's lock, and adds to its issuedFile.
+func recordIssued(dir string, pem []byte) error {
 	lock, err := lockDir(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := addToLedger(filepath.Join(dir, issuedFile), issued); err != nil {
-		return err
+	return addToLedger(filepath.Join(dir, issuedFile), pem)
+}
+
+// dirsOf returns the files' directories, each under one name, in an order that lets two commands lock them with no deadlock.
+func dirsOf(paths []string) ([]string, error) {
+	names := map[[2]uint64]string{}
+	for _, path := range paths {
+		var stat unix.Stat_t
+		if err := unix.Stat(filepath.Dir(path), &stat); err != nil {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+		names[[2]uint64{stat.Dev, stat.Ino}] = filepath.Dir(path)
 	}
-	return addToLedger(filepath.Join(dir, replacedFile), replaced)
+	var dirs []string
+	for _, id := range slices.SortedFunc(maps.Keys(names), func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }) {
+		dirs = append(dirs, names[id])
+	}
+	return dirs, nil
 }
 
 // onRecord returns, once each, the certificates in a directory's ledgers, .crt files and configurations.

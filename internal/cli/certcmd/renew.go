@@ -86,15 +86,31 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	dirs := map[string]bool{}
-	for _, path := range paths {
-		if dir := filepath.Dir(path); !dirs[dir] {
-			dirs[dir] = true
-			if err := o.readRecords(cmd, r, dir); err != nil {
-				return err
-			}
+	dirs, err := dirsOf(paths)
+	if err != nil {
+		return err
+	}
+	for _, dir := range dirs {
+		lock, err := lockDir(dir) // or a revocation or a change of groups could be undone
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	if o.blocklist != "" {
+		if r.blocked, err = readBlocklist(cmd, o.blocklist); err != nil {
+			return err
 		}
 	}
+	for _, dir := range dirs {
+		if err := o.readRecords(cmd, r, dir); err != nil {
+			return err
+		}
+	}
+	return r.renewFiles(cmd, paths)
+}
+
+func (r *renewal) renewFiles(cmd *cobra.Command, paths []string) error {
 	var files []renewedFile
 	for _, path := range paths {
 		f, err := r.renewFile(path)
@@ -113,7 +129,7 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 	if err := writeRenewed(files); err != nil {
 		return err
 	}
-	_, err = fmt.Fprint(cmd.OutOrStdout(), r.summary.String())
+	_, err := fmt.Fprint(cmd.OutOrStdout(), r.summary.String())
 	return err
 }
 
@@ -131,10 +147,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 		}
 		r.issuers = append(r.issuers, old...)
 	}
-	if o.blocklist != "" {
-		r.blocked, err = readBlocklist(cmd, o.blocklist)
-	}
-	return r, err
+	return r, nil
 }
 
 // readRecords learns from a directory which certificates the blocklist is aimed at, and what each key has had.
@@ -165,7 +178,10 @@ func writeRenewed(files []renewedFile) error {
 		issued[dir], replaced[dir] = append(issued[dir], f.issued...), append(replaced[dir], f.replaced...)
 	}
 	for dir := range issued {
-		if err := addToLedgers(dir, issued[dir], replaced[dir]); err != nil {
+		if err := addToLedger(filepath.Join(dir, issuedFile), issued[dir]); err != nil {
+			return err
+		}
+		if err := addToLedger(filepath.Join(dir, replacedFile), replaced[dir]); err != nil {
 			return err
 		}
 	}

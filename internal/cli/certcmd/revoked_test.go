@@ -2,7 +2,9 @@ package certcmd
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +79,29 @@ func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
 	backdate(t, map[string][2]time.Duration{"long": {-99 * time.Hour, 0}, "short": {-time.Minute, 10 * time.Minute}})
 	if out := ours(Cert).must(t, "renew long.crt short.crt"); !strings.Contains(out, `warning: "long" already ends`) || !strings.Contains(out, "short is renewed") {
 		t.Error(out)
+	}
+}
+
+func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ours(Init).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
+	ours(Cert).must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
+	lost := fingerprintIn(t, "lost.crt")
+	lock, err := lockDir(".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, _ := filepath.Abs("lost.crt") // a second name for the directory
+	done := make(chan error)
+	write(t, "list", "")
+	go func() { _, err := ours(Cert)("renew --duration 1h --blocklist list demoted.crt " + whole); done <- err }()
+	time.Sleep(100 * time.Millisecond)
+	write(t, "list", lost)
+	if err := errors.Join(os.Rename("next", "demoted.crt"), lock.Close(), <-done); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(ours(Cert).must(t, "print --path demoted.crt"), "admin") || fingerprintIn(t, "lost.crt") != lost {
+		t.Error("the renewal undid a change of groups or a revocation")
 	}
 }
 

@@ -95,7 +95,7 @@ func (o *signOptions) record(cmd *cobra.Command, pem []byte) error {
 	if info, _ := os.Lstat(o.caCert); info == nil || dir == "/dev" || filepath.Base(dir) == "fd" {
 		return nil
 	}
-	err := addToLedgers(dir, pem, nil)
+	err := recordIssued(dir, pem)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS) {
 		cmd.PrintErrf("warning: the certificate is not added to %s, so keep it for revocation: %v\n", issuedFile, err)
 		return nil
