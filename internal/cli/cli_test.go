@@ -58,6 +58,14 @@ func run(args ...string) (output string, status int) {
 	return out.String(), status
 }
 
+func TestTheHostsRateCountsRelayedDataOnce(t *testing.T) {
+	s := apitest.Healthy(2)
+	s.Peers[1].Relay = s.Peers[0].Addrs[0]
+	if out, _ := run("status", "--socket", serve(t, s)); !strings.Contains(out, "sending 3.00 Gbit/s") {
+		t.Error(out)
+	}
+}
+
 func TestScreens(t *testing.T) {
 	s := apitest.Healthy(2)
 	s.Peers[1] = api.Peer{Name: "laptop", Addrs: s.Peers[1].Addrs, Software: api.Nebula, Relay: netip.MustParseAddr("10.42.0.1"), Silent: true, HeardAgo: 9}

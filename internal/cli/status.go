@@ -111,7 +111,10 @@ func drawHost(p *page, s *api.Status) {
 	var lanes int
 	var tx, rx float64
 	for _, peer := range s.Peers {
-		lanes, tx, rx = lanes+peer.LanesUp(), tx+peer.TxRate, rx+peer.RxRate
+		lanes += peer.LanesUp()
+		if !peer.Relay.IsValid() { // its relay's rates include it
+			tx, rx = tx+peer.TxRate, rx+peer.RxRate
+		}
 	}
 	p.line(textf(plain, "%s, %s up, sending %s, receiving %s",
 		units.Count(len(s.Peers), "peer"), units.Count(lanes, "lane"), units.Rate(tx), units.Rate(rx)))

@@ -13,3 +13,5 @@
 **Cost.** On a relayed host, the peers' and groups' series add up to more than the total.
 
 **Test.** `TestRelayedDataCountsOnceInTheTotals`, in `internal/sim`.
+
+**The same in `status` and `top`.** The `ops3` tester, a model, saw them show twice the host's rate (`ops3-status-doubles-relayed-rate`). Their sum now leaves out relayed peers. `TestTheHostsRateCountsRelayedDataOnce` shows it.
