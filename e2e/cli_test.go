@@ -166,6 +166,15 @@ func TestCLIDoctorFindsBadRoutes(t *testing.T) {
 	}
 }
 
+func TestCLIDoctorKnowsWhatKeepsATunnelOutOfTheOverlay(t *testing.T) {
+	t.Parallel()
+	for _, exemption := range []string{exemptByRule, exemptByMark} {
+		a, b := shape{onA: peerInOverlay + exemption}.start(t, ours, ours)
+		a.reach(b, patience)
+		wantOutput(t, a.command(0, "doctor"), "^ok +No route keeps")
+	}
+}
+
 func TestCLIProfiles(t *testing.T) {
 	t.Parallel()
 	_, nodes := newFleet(t, lab.Options{}, software(t, ours))

@@ -192,7 +192,8 @@ func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	mark := b.settings.current.Load().cfg.Listen.SoMark
+	cfg := b.settings.current.Load().cfg
+	mark := cfg.Listen.SoMark
 	nics, err := doctor.FindNICs(status, mark)
 	if err != nil {
 		return nil, err
@@ -200,7 +201,8 @@ func (b *backend) Doctor(ctx context.Context) ([]api.Finding, error) {
 	findings := append(doctor.Examine(status, nics), doctor.Kernel(status.Host))
 	findings = append(findings, doctor.Arrivals(status, mark)...)
 	if status.Host.Device != "" {
-		findings = append(findings, doctor.Routes(status, mark))
+		links := b.parts.edge.findLinks(cfg)
+		findings = append(findings, doctor.Routes(status, mark, func(to netip.AddrPort) bool { return len(links.Routes(to)) > 0 }))
 	}
 	return findings, nil
 }

@@ -16,15 +16,16 @@ func fixForbidden(remote netip.AddrPort) string {
 }
 
 // Routes checks that the kernel sends peers' overlay addresses into the device, and their real
-// addresses past it. mark is listen.so_mark. The host must have a device.
-func Routes(s *api.Status, mark uint32) api.Finding {
+// addresses past it. mark is listen.so_mark, and sends says whether the daemon has a way to an address,
+// which rules and netfilter may give to its ports alone. The host must have a device.
+func Routes(s *api.Status, mark uint32, sends func(netip.AddrPort) bool) api.Finding {
 	const c check = "routes"
 	name := s.Host.Device
 	device, err := net.InterfaceByName(name)
 	if err != nil || device.Flags&net.FlagUp == 0 {
 		return c.is(api.Failure, fmt.Sprintf("ip link set %s up && laneway reload", name), "The device %s is down, so no packet passes.", name)
 	}
-	if looped := loopedRemotes(s, device.Index, mark); len(looped) > 0 {
+	if looped := loopedRemotes(s, device.Index, mark, sends); len(looped) > 0 {
 		return c.is(api.Failure, "narrow the route that covers it, as in tun.unsafe_routes, or exempt listen.so_mark from it with 'ip rule'",
 			"The route to a peer's real address leads into %s, so the tunnel would have to carry itself: %s.", name, some(looped, netip.Addr.String))
 	}
@@ -43,10 +44,10 @@ func Routes(s *api.Status, mark uint32) api.Finding {
 
 // loopedRemotes returns the real addresses of peers that can be reached only through the device.
 // One such address among several does no harm: a gateway reports those of the networks behind it.
-func loopedRemotes(s *api.Status, device int, mark uint32) []netip.Addr {
+func loopedRemotes(s *api.Status, device int, mark uint32, sends func(netip.AddrPort) bool) []netip.Addr {
 	var looped []netip.Addr
 	note := func(remotes ...netip.AddrPort) {
-		passes := func(r netip.AddrPort) bool { return linkTo(r.Addr(), mark) != device }
+		passes := func(r netip.AddrPort) bool { return linkTo(r.Addr(), mark) != device || sends(r) }
 		if len(remotes) > 0 && !slices.ContainsFunc(remotes, passes) {
 			looped = append(looped, remotes[0].Addr())
 		}
