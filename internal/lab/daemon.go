@@ -100,10 +100,14 @@ func (d *Daemon) Log() string {
 
 // Start launches the daemon and waits until it is ready.
 func (d *Daemon) Start() error {
-	if err := d.Launch(); err != nil {
-		return err
+	for deadline := time.Now().Add(startTimeout); ; {
+		if err := d.Launch(); err != nil {
+			return err
+		}
+		if err := d.WaitReady(); err == nil || !d.gaveUpOnIPv6() || time.Now().After(deadline) {
+			return err
+		}
 	}
-	return d.WaitReady()
 }
 
 // Launch starts the daemon's process and returns at once.
@@ -155,6 +159,9 @@ func (d *Daemon) ready() bool {
 	}
 	name, _ := d.options.Settings["tun.dev"].(string)
 	device := []byte(cmp.Or(name, TUN))
+	if awaitsIPv6(string(device), table) {
+		return false
+	}
 	if networks := d.options.Cert.Networks; len(networks) > 0 && len(only4(networks)) == 0 {
 		return bytes.Contains(table("ipv6_route"), device)
 	}

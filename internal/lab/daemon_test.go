@@ -87,6 +87,24 @@ func TestDaemonLifeCycle(t *testing.T) {
 	}
 }
 
+// The wrapper ends its first run as Nebula does when the kernel is slow.
+func TestNebulaThatGivesUpOnItsIPv6AddressIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	h, wrapper := lab.ForTest(t, lab.Options{Hosts: 1}).Hosts[0], t.TempDir()+"/nebula"
+	script := fmt.Sprintf(`#!/bin/sh
+mkdir "$0.ran" || exec %s "$@"
+ip tuntap add nebula1 mode tun && ip address add 100.64.0.1/16 dev nebula1 && ip address add fd42::1/64 dev nebula1 && ip link set nebula1 up
+sleep 0.2
+ip link delete nebula1
+echo "failed to set default route MTU: failed to set mtu 1440 on the default route fd42::/64; invalid argument"`, must(binaries.Binary(binaries.Latest)))
+	// A file that this process had written could still be open in a child of another test, and so be busy.
+	check(exec.Command("sh", "-c", `echo "$1" >"$0" && chmod +x "$0"`, wrapper, script).Run())
+	d := must(h.Start(lab.DaemonOptions{Binary: wrapper, Cert: lab.CertOptions{IPv6: true}}))
+	if !strings.Contains(d.Log(), "Nebula interface is active") {
+		t.Errorf("the daemon passed for ready after:\n%s", d.Log())
+	}
+}
+
 const victimVariable = "LANELAB_TEST_VICTIM"
 
 // TestMain lets the test binary play a program that is killed with its lab running.
