@@ -137,28 +137,24 @@ func lossOf(l *load) error {
 	return nil
 }
 
-// untracedLoss is lossOf, less what the test's sockets, and a Nebula's sockets and device, had no room for.
-// Such loss fails the test if it is over limit, or if a host of ours has dropped anything.
-func untracedLoss(l *load, limit uint64, nebula node, own ...node) error {
+// untracedLoss is lossOf for a finished load, less the unsent datagrams, which never reached the sending daemon.
+// It fails the test if that is over limit, or if there is any loss and a host of ours has dropped anything.
+func untracedLoss(l *load, unsent, limit uint64, own ...node) error {
 	l.t.Helper()
-	udp := l.finish().onceInOrder().udp
-	device, sockets, err := kernelDrops(nebula.Daemon)
-	check(l.t, err)
-	overflow := uint64(udp.SocketDrops) + device + sockets
-	l.t.Logf("%s: %d overflowed the test's sockets, %d Nebula's, and %d its device", l.name, udp.SocketDrops, sockets, device)
-	if udp.Lost <= overflow {
-		return nil
-	}
-	loss := fmt.Errorf("%s: %d datagrams were lost, and only %d overflowed", l.name, udp.Lost, overflow)
-	if udp.Lost-overflow > limit {
+	udp := l.onceInOrder().udp
+	loss := fmt.Errorf("%s: %d datagrams were lost, %d at the sender's device and %d at the test's sockets", l.name, udp.Lost, unsent, udp.SocketDrops)
+	if udp.Lost > unsent+limit {
 		l.t.Error(loss)
 	}
 	for _, n := range own {
 		for reason, count := range n.status().Drops {
-			if count > 0 {
+			if count > 0 && udp.Lost > 0 {
 				l.t.Errorf("%s dropped %d as %s: %v", n.Host.Name, count, reason, loss)
 			}
 		}
+	}
+	if udp.Lost <= unsent {
+		return nil
 	}
 	return loss
 }
@@ -178,7 +174,7 @@ func TestBusyHostRenewsBehindANebulaRelayWithoutLoss(t *testing.T) {
 	renew(a, relay, a)
 	time.Sleep(1500 * time.Millisecond)
 	// On starved cores the relay may still drop a few. A hold that fails loses a round trip at least, which is 600.
-	knownbug.Sometimes(t, "relay-hold-overflows", untracedLoss(running, 500, relay, a, b))
+	knownbug.Sometimes(t, "relay-hold-overflows", untracedLoss(running.finish(), 0, 500, a, b))
 	if dropped := a.drops("no_relay"); dropped > 0 {
 		t.Errorf("the hold dropped %d frames", dropped)
 	}
@@ -217,7 +213,10 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	back.finish()
-	knownbug.Sometimes(t, "paused-relay-renews-and-loses", untracedLoss(running, 100, nebula, a, relay))
+	running.finish()
+	unsent, _, err := kernelDrops(nebula.Daemon)
+	check(t, err)
+	knownbug.Sometimes(t, "paused-relay-renews-and-loses", untracedLoss(running, unsent, 100, a, relay))
 }
 
 func TestOurRelayRenewsWithoutLossToTheOldestNebula(t *testing.T) {
