@@ -218,11 +218,18 @@ func FuzzManager(f *testing.F) {
 	})
 }
 
-// hellos counts those that each host sends from now on, by their length. One names a port less if its order takes in the listen port.
+// isHello goes by the length. One names a port less if its order takes in the listen port.
+func isHello(d sim.Datagram) bool {
+	length := wire.Overhead + 8 + len((&wire.Hello{SearchPorts: make([]uint16, 16)}).Append(nil))
+	h, err := wire.ParseHeader(d.Data)
+	return err == nil && h.Type == wire.TypeLaneControl && (len(d.Data) == length || len(d.Data) == length-2)
+}
+
+// hellos counts those that each host sends from now on.
 func (s scene) hellos() map[netip.Addr]int {
-	sent, length := map[netip.Addr]int{}, wire.Overhead+8+len((&wire.Hello{SearchPorts: make([]uint16, 16)}).Append(nil))
+	sent := map[netip.Addr]int{}
 	s.w.Net.Tap = func(d sim.Datagram) bool {
-		if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeLaneControl && (len(d.Data) == length || len(d.Data) == length-2) {
+		if isHello(d) {
 			sent[d.From.Addr()]++
 		}
 		return true
@@ -231,6 +238,25 @@ func (s scene) hellos() map[netip.Addr]int {
 }
 
 func TestFirstHelloAlreadyWantsLanes(t *testing.T) {
+	eachSeed(t, 8, sound, func(s scene) {
+		s.b.JobTime = 20 * ms
+		sent := 0
+		s.w.Net.Tap = func(d sim.Datagram) bool {
+			if !isHello(d) || d.From.Addr() != s.a.Public {
+				return true
+			}
+			sent++
+			return sent == 1
+		}
+		s.startAlways()
+		s.w.Run(35 * ms) // before the lanes are open
+		if why := s.b.Peer(s.a).Lanes.WhyNoLanes; why != "lanes are being opened" {
+			s.Errorf("after the first Hello, the responder says %q", why)
+		}
+	})
+}
+
+func TestInitiatorSendsOneHelloAndOneAnswer(t *testing.T) {
 	eachSeed(t, 8, sound, func(s scene) {
 		s.b.JobTime = 20 * ms
 		sent := s.hellos()
