@@ -59,7 +59,13 @@ func TestNebulaThatGoesBackToItsOldTunnelIsNotMuted(t *testing.T) {
 // Nebula sends on the tunnel that it has answered, so the successor must be able to read that answer.
 func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
 	t.Parallel()
-	_, a, nebula := newPair(t, lab.Options{Paths: 1, Path: lab.Path{Delay: 250 * time.Millisecond}}, ours, binaries.Latest)
+	check(t, upgradeDuringARenewal(t, ours))
+}
+
+// upgradeDuringARenewal returns what a Nebula loses if its peer leaves a build between a handshake's two messages.
+func upgradeDuringARenewal(t *testing.T, build string) error {
+	_, n := newFleet(t, lab.Options{Paths: 1, Path: lab.Path{Delay: 250 * time.Millisecond}}, replaceableBuild(t, build), software(t, binaries.Latest))
+	a, nebula := n[0], n[1]
 	a.reach(nebula, patience)
 	running := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)
 	check(t, a.Recertify(lab.CertOptions{}))
@@ -67,9 +73,9 @@ func TestUpgradeDuringARenewalLosesNothingFromNebula(t *testing.T) {
 	for end := time.Now().Add(patience); a.status().Tables["pending_handshakes"] == 0 && time.Now().Before(end); {
 		time.Sleep(10 * time.Millisecond)
 	}
-	a.upgrade()
+	a.upgradeTo(ours)
 	time.Sleep(2 * time.Second)
-	if lost := running.finish().stallsAtMost(failoverLimit).udp.Lost; lost > 0 {
-		t.Errorf("%d datagrams were lost", lost)
-	}
+	loss := lossOf(running)
+	running.stallsAtMost(failoverLimit)
+	return loss
 }

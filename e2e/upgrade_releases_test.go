@@ -33,16 +33,26 @@ func built(t testing.TB, build string) string {
 	return binary
 }
 
-// resolves requires a lighthouse to know the names of some hosts.
-func (n node) resolves(hosts ...node) {
+// resolver returns a function that asks a lighthouse once for a host's address.
+func (n node) resolver() func(node) (*dns.Msg, error) {
 	n.t.Helper()
 	var conn net.Conn
 	check(n.t, n.Host.Do(func() (err error) { conn, err = net.Dial("udp", "127.0.0.1:53"); return err }))
-	defer conn.Close()
+	n.t.Cleanup(func() { _ = conn.Close() })
+	return func(h node) (*dns.Msg, error) {
+		reply, _, err := new(dns.Client).ExchangeWithConn(new(dns.Msg).SetQuestion(h.Host.Name+".", dns.TypeA), &dns.Conn{Conn: conn})
+		return reply, err
+	}
+}
+
+// resolves requires a lighthouse to know the names of some hosts.
+func (n node) resolves(hosts ...node) {
+	n.t.Helper()
+	resolve := n.resolver()
 	for _, h := range hosts {
 		var reply *dns.Msg
 		eventually(n.t, patience, func() (err error) { // the listener closes for a moment
-			reply, _, err = new(dns.Client).ExchangeWithConn(new(dns.Msg).SetQuestion(h.Host.Name+".", dns.TypeA), &dns.Conn{Conn: conn})
+			reply, err = resolve(h)
 			return err
 		})
 		if len(reply.Answer) != 1 || dns.Field(reply.Answer[0], 1) != h.Host.Overlay.String() {
@@ -68,9 +78,7 @@ func TestHandoverFromAReleaseAndBack(t *testing.T) {
 	for _, release := range binaries.Releases() {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			s, o := newSite(t, lab.Options{}), replaceable(t)
-			check(t, os.Remove(o.Binary))
-			check(t, os.Symlink(built(t, release), o.Binary))
+			s, o := newSite(t, lab.Options{}), replaceableBuild(t, release)
 			o.Settings = lab.Settings{"lighthouse.serve_dns": true, "firewall.inbound": []map[string]string{
 				{"port": "any", "proto": "icmp", "host": "any"}, {"port": "any", "proto": "udp", "host": "any"},
 			}}

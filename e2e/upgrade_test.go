@@ -29,11 +29,15 @@ const hiccup = time.Second
 // replaceable returns the options of a daemon whose program is a link, which install changes.
 func replaceable(t testing.TB) lab.DaemonOptions {
 	t.Helper()
-	o := software(t, ours)
+	return replaceableBuild(t, ours)
+}
+
+// replaceableBuild is replaceable for this tree or a release.
+func replaceableBuild(t testing.TB, build string) lab.DaemonOptions {
+	t.Helper()
 	link := filepath.Join(t.TempDir(), "laneway")
-	check(t, os.Symlink(o.Binary, link))
-	o.Binary = link
-	return o
+	check(t, os.Symlink(built(t, build), link))
+	return lab.DaemonOptions{Binary: link}
 }
 
 // install puts a shell script where n's program was.

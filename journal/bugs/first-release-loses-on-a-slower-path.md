@@ -20,3 +20,4 @@ Its relay [passes the new path's frames on first](first-release-relay-reorders.m
 **Still open.** The relay's fault is in released code, and its change of path is no move of the flow's, so nothing asks the receiver to wait.
 
 **Test.** `TestFirstReleaseLosesNothingAsItsPathGrowsLonger`, for the first row, lost 15 to 17 datagrams before.
+`TestFirstReleasesRelayLosesNothingAsAPathGrowsLonger`, for the second, is an expected failure. It loses about 12.

@@ -13,3 +13,4 @@
 **Left.** A sender of an earlier release still loses that backlog.
 
 **Test.** `TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause`, in `internal/sim`.
+`TestReleaseLosesNoBacklogToLanesThatClosedDuringItsPause`, in `e2e`, is an expected failure: a real b7a7fb0 loses 1,098 datagrams. Paused for 30.4 s, it lost none.

@@ -15,3 +15,4 @@ The kernel closes a descriptor in a message that the reader does not ask for.
 The metrics listener is still closed and opened again.
 
 **Tests.** `TestAQueryWaitsForTheSuccessor` and `TestAnInheritedSocketMakesWayForANewAddress`, in `internal/dns`, and `TestUpgradeKeepsNamesAndInstallsOnlyNewRoutes`.
+`TestLighthouseAnswersEveryQueryInAnUpgradeFromAReleaseAndBack`, with a real b7a7fb0, is an expected failure.
