@@ -37,28 +37,34 @@ func TestLightStreamOnLossyPathsTakesFewNATSessions(t *testing.T) {
 
 // The pair needs four searches to succeed, two of them into a NAT.
 func TestRelayedPairBehindNATsFindsTheOneSoundPath(t *testing.T) {
-	const runs, mostMisses = 40, 4
-	misses := 0
-	for seed := range uint64(runs) {
-		s := newScene(t, 1+seed)
-		a, b, _ := s.addRelayedPair()
-		s.meet(a, b, second)
-		s.run(5 * second)
-		for _, i := range s.Rand.Perm(len(s.Net.Links))[1:] {
-			s.Net.Links[i].Loss = 0.3
+	const batches, runs, mostMisses = 4, 40, 4 // one batch often has no miss to show
+	for batch := range uint64(batches) {
+		misses := 0
+		for run := range uint64(runs) {
+			if !newScene(t, 1+batch*runs+run).relayedPairFindsTheOneSoundPath() {
+				misses++
+			}
 		}
-		s.run(promise)
-		out, back := s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)
-		if s.run(second); out.Lost() > 1 || back.Lost() > 1 { // one is on its way
-			misses++
+		var symptom error
+		if misses > 0 {
+			symptom = fmt.Errorf("%d pairs of %d still lost packets after %v", misses, runs, promise)
 		}
+		if misses > mostMisses {
+			t.Error(symptom)
+		}
+		knownbug.Sometimes(t, "most-paths-lossy", symptom)
 	}
-	var symptom error
-	if misses > 0 {
-		symptom = fmt.Errorf("%d pairs of %d still lost packets after %v", misses, runs, promise)
+}
+
+func (s scene) relayedPairFindsTheOneSoundPath() bool {
+	a, b, _ := s.addRelayedPair()
+	s.meet(a, b, second)
+	s.run(5 * second)
+	for _, i := range s.Rand.Perm(len(s.Net.Links))[1:] {
+		s.Net.Links[i].Loss = 0.3
 	}
-	if misses > mostMisses {
-		t.Error(symptom)
-	}
-	knownbug.Sometimes(t, "most-paths-lossy", symptom)
+	s.run(promise)
+	out, back := s.AddFlow(a, b, 10*ms, 1000), s.AddFlow(b, a, 10*ms, 1000)
+	s.run(second)
+	return out.Lost() <= 1 && back.Lost() <= 1 // one is on its way
 }

@@ -19,6 +19,6 @@ The first two apply only between Laneway hosts with no lanes open. With lanes, t
 
 **Cost.** Where every path is lossy, a search can screen 126 paths with seven small probes each, within the host's budget.
 
-**Still open.** The last misses were not traced. The test's own scene has 10 in 400, where it had 142.
+**Still open.** The last misses were not traced. The test's own scene had 10 in 400, down from 142, and now has 2 in 160.
 
-**Test.** `TestRelayedPairBehindNATsFindsTheOneSoundPath`, in `internal/sim`, fails at over 4 misses in 40. Any fewer are an expected failure.
+**Test.** `TestRelayedPairBehindNATsFindsTheOneSoundPath`, in `internal/sim`, fails at over 4 misses in any of four batches of 40. Any fewer are an expected failure.
