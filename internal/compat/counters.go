@@ -45,7 +45,8 @@ func (w *Monitor) read(v View, now mono.Time) mono.Time {
 		data := missed - float64(lost-g.lost) // a test that went unanswered may account for a gap
 		unfair := !g.moved && data > 2+pr.ledger.Tolerance()*(came+data)
 		offered := max(0, data)
-		if g.moved || w.searching() { // the gaps may be the replies to a whole search
+		// The gaps may be the replies to a whole search. They show only as it ends, if it does so on the path in use.
+		if g.moved || w.searching() || w.tests.silentAt > g.last.DataHeard {
 			offered = 0
 		}
 		l.weigh(v.Counters, g.last, offered, span, now)

@@ -9,6 +9,6 @@
 **Fix.** A run that has had an answer waits 180 ms for the next. A lost probe still ends it. Tunnels under 20 datagrams a second are unchanged, and can still be slow to return.
 
 **Failed attempts.** With a wait of 800 or 180 ms for every tunnel, `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` failed on one seed of three, which is why light tunnels are left out.
-The wait adds little there: over 16 seeds the hub heard 12,165 probes on average, and 12,115 without it. That test's limit of 12,500 is exceeded on 4 seeds of the 16 with no change at all. CI runs three, which keep to it.
+The wait adds little there: over 16 seeds the hub heard 12,165 probes on average, and 12,115 without it. That test's limit of 12,500 was exceeded on 4 seeds of the 16 with no change at all, through [another bug](outage-makes-a-light-tunnel-busy.md).
 
 **Test.** `TestLateAnswersDoNotPutOffTheReturnToTheListenPort`, in `internal/compat`.
