@@ -128,11 +128,11 @@ func TestAMarkForThePeersListenPortKeepsAllOutOfTheOverlay(t *testing.T) {
 	read := a.countDatagrams(intoOverlay)
 	check(t, b.shell("nft 'table ip dead { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }; }'"))
 	answers(t, b.v4(), a.Host.Overlay, time.Second)
-	var symptom error
 	if datagrams, _ := read(); datagrams > 0 {
-		symptom = fmt.Errorf("%d datagrams entered the overlay", datagrams)
+		t.Errorf("%d datagrams entered the overlay", datagrams)
 	}
-	knownbug.Sometimes(t, "mark-by-destination-misses-the-pool", symptom)
+	check(t, b.shell("nft delete table ip dead"))
+	b.reach(a, patience)
 }
 
 // killListenPortsPath does so at a host whose only route to a Nebula is the one that the exemption leads to.

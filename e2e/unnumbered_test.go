@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
@@ -107,23 +108,67 @@ func TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead(t *testing.T) {
 		a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, version)
 		check(t, a.Configure(backup))
 		a.command(0, "reload")
-		a.reach(b, patience)
-		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 8, Rate: 2000, Sizes: []int{1200}})
-		awaitSent := func(share float64) {
-			t.Helper()
-			eventually(t, patience, func() error {
-				if sent, _ := a.secondShare(); !(math.Abs(sent-share) < 0.01) {
-					return fmt.Errorf("the backup has %.2f of what is sent, want %g", sent, share)
-				}
-				return nil
-			})
+		failOverToSecondHopAndBack(a, b)
+	})
+}
+
+func TestAnUnnumberedLinkOfAWorseMetricIsABackup(t *testing.T) {
+	const ranked = "ip route replace default src 10.0.0.1 via 169.254.0.1 dev eth0 onlink; ip route add default src 10.0.0.1 metric 200" + viaEth1
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
+		failOverToSecondHopAndBack(shape{a: equalPair, onA: twoHops + ranked}.start(t, ours, version))
+	})
+}
+
+func TestWithdrawingANextHopLosesNothingOnceTheOtherHasMended(t *testing.T) {
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
+		check(t, lossToAWithdrawnHop(t, version, node.awaitSentShare))
+	})
+}
+
+// Held to a link that has left the route, IPv4 asks for the peer by ARP there.
+func TestWithdrawingTheNextHopOfAHeldPathLosesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "withdrawn-hop-loses", lossToAWithdrawnHop(t, ours, func(node, float64) {}))
+}
+
+// lossToAWithdrawnHop has the kernel's next hop die and mend, and then withdraws the other. wait is given the number of the kernel's link.
+func lossToAWithdrawnHop(t *testing.T, version string, wait func(a node, kernels float64)) error {
+	a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, version)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	share, _ := a.secondShare()
+	kernels := math.Round(share)
+	a.killHop(kernelsHop)
+	a.awaitSentShare(1 - kernels)
+	check(t, a.shell("nft delete table ip dead"))
+	wait(a, kernels)
+	during := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	check(t, a.shell(fmt.Sprintf("ip route replace default src 10.0.0.1 via 169.254.0.1 onlink dev eth%g", kernels)))
+	a.awaitSentShare(kernels)
+	return lossOf(during)
+}
+
+var outweighsProbes = traffic.UDPOptions{Flows: 8, Rate: 2000, Sizes: []int{1200}}
+
+func failOverToSecondHopAndBack(a, b node) {
+	a.reach(b, patience)
+	running := startLoad(a.t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes)
+	a.awaitSentShare(0)
+	a.killHop("eth0")
+	a.awaitSentShare(1)
+	time.Sleep(failoverLimit)
+	check(a.t, a.shell("nft delete table ip dead"))
+	a.awaitSentShare(0)
+	running.finish().onceInOrder().stallsAtMost(failoverLimit)
+}
+
+// awaitSentShare waits until n's second link has that share of what n sends.
+func (n node) awaitSentShare(share float64) {
+	n.t.Helper()
+	eventually(n.t, patience, func() error {
+		if sent, _ := n.secondShare(); !(math.Abs(sent-share) < 0.01) {
+			return fmt.Errorf("eth1 has %.2f of what is sent, want %g", sent, share)
 		}
-		awaitSent(0)
-		a.killHop("eth0")
-		awaitSent(1)
-		time.Sleep(failoverLimit)
-		check(t, a.shell("nft delete table ip dead"))
-		awaitSent(0)
-		running.finish().onceInOrder().stallsAtMost(failoverLimit)
+		return nil
 	})
 }

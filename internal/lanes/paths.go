@@ -231,7 +231,7 @@ func (ps *pathSet) ownCost(route plane.Path) uint8 {
 
 // permitted reports whether anything at all may be sent on a route.
 func (ps *pathSet) permitted(route plane.Path) bool {
-	return route.Relay != nil || ps.ownCost(route) != uplink.Gone && ps.allow(route.Addr.Addr())
+	return route.Relay != nil || ps.ownCost(route) != uplink.Gone && ps.allow(route.Addr.Addr()) && ps.host.Links.HoldsFor(ps.listening(route), route.Addr.Port())
 }
 
 // forbidden reports whether a lane must leave a route. The primary path's addresses may be ones that only the peer has chosen.

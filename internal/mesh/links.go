@@ -50,7 +50,8 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 	if links.Strays(current) && !old.Strays(current) {
 		to = links.Held(current)
 	}
-	if cost := links.Cost(to); cost == uplink.Gone || (!t.Laneway() || !links.Chosen(to)) && cost > old.Cost(current) {
+	demoted := links.Surcharge(to) > 0 && old.Surcharge(current) == 0
+	if cost := links.Cost(to); cost == uplink.Gone || demoted || (!t.Laneway() || !links.Chosen(to)) && cost > old.Cost(current) {
 		to = m.self.cheaper(to)
 	}
 	switch {
@@ -98,6 +99,14 @@ func (r *roaming) migrate(t *tunnel, to plane.Path, why string, now mono.Time) {
 	t.move(to, now)
 	r.moved(t, old, why, now)
 	r.out.testOn(t, to, now)
+}
+
+// abandoned returns the last of the peer's addresses that this host itself has left, if only with its base.
+func (t *tunnel) abandoned() netip.AddrPort {
+	if primary := t.Path().Addr; t.basePath().Addr.Addr() != primary.Addr() {
+		return primary
+	}
+	return t.roaming.abandoned
 }
 
 // onStandby reports whether a tunnel with Nebula goes through a VPN or a backup link although another of the peer's addresses costs less.

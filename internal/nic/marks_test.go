@@ -24,18 +24,21 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 		trialBy string
 		// pool says that the pool may send too.
 		pool bool
+		// theirListenOnly says that nothing may be sent to the peer's pool.
+		theirListenOnly bool
 	}{
-		"no mark":            {},
-		"another port's":     {rule: "udp sport 4243 meta mark set 7"},
-		"another address's":  {rule: "ip daddr 203.0.113.2 meta mark set 7"},
-		"the first":          {rule: "udp sport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
-		"the second":         {rule: "udp sport 4242 meta mark set 8", want: "10.1.0.1@11", trialBy: "eth1"},
-		"the pool too":       {rule: "udp dport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0", pool: true},
-		"half of the pool":   {rule: "udp sport 4242-61001 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
-		"by the device":      {rule: "oifname lw0 udp sport 4242 meta mark set 7", want: "10.0.0.1@0", trialBy: "eth0"},
-		"all by the device":  {rule: "oifname lw0 meta mark set 8", want: "10.1.0.1@0", trialBy: "eth1", pool: true},
-		"onto a never link":  {rule: "udp sport 4242 meta mark set 8", never: []string{"eth1"}},
-		"dropped after that": {rule: "udp sport 4242 meta mark set 7 drop"},
+		"no mark":                        {},
+		"another port's":                 {rule: "udp sport 4243 meta mark set 7"},
+		"another address's":              {rule: "ip daddr 203.0.113.2 meta mark set 7"},
+		"the first":                      {rule: "udp sport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
+		"the second":                     {rule: "udp sport 4242 meta mark set 8", want: "10.1.0.1@11", trialBy: "eth1"},
+		"the pool too":                   {rule: "udp dport 4242 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0", pool: true, theirListenOnly: true},
+		"the peer's port, by the device": {rule: "oifname lw0 udp dport 4242 meta mark set 7", want: "10.0.0.1@0", trialBy: "eth0", pool: true, theirListenOnly: true},
+		"half of the pool":               {rule: "udp sport 4242-61001 meta mark set 7", want: "10.0.0.1@10", trialBy: "eth0"},
+		"by the device":                  {rule: "oifname lw0 udp sport 4242 meta mark set 7", want: "10.0.0.1@0", trialBy: "eth0"},
+		"all by the device":              {rule: "oifname lw0 meta mark set 8", want: "10.1.0.1@0", trialBy: "eth1", pool: true},
+		"onto a never link":              {rule: "udp sport 4242 meta mark set 8", never: []string{"eth1"}},
+		"dropped after that":             {rule: "udp sport 4242 meta mark set 7 drop"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,6 +70,9 @@ func TestOnlyAMarkThatNetfilterSetsLeadsPastTheOverlay(t *testing.T) {
 			for _, r := range links.Routes(peer) {
 				if ways = append(ways, fmt.Sprint(r.Local, "@", r.Link)); r.Link != 0 && links.Permits(underlay.Path{Local: r.Local, Addr: peer}) {
 					t.Error("a path that is held to no link is permitted")
+				}
+				if links.HoldsFor(r, 62000) == c.theirListenOnly {
+					t.Errorf("the peer's pool may be sent to: %t", c.theirListenOnly)
 				}
 				if r.Port = 1; links.Permits(r) != c.pool {
 					t.Errorf("the pool may send: %t", !c.pool)

@@ -74,6 +74,9 @@ func TestALinkThatOffersNoSourceStillCarries(t *testing.T) {
 			commands: numbered + "; address add 10.9.9.9/32 dev eth1; address add 10.1.0.1/24 dev eth1; route add default via 10.1.0.254 metric 200",
 			want:     "10.0.0.1@10=0 10.1.0.1@11=21 10.9.9.9@11=21",
 		},
+		"unnumbered, behind a link with no carrier": {
+			commands: numbered + "; -4 route add default metric 200" + hop1 + "; link set far0 down", want: "10.0.0.1@11=21",
+		},
 		"link-local":          {commands: "address add 169.254.7.1/24 dev eth0", peer: "169.254.7.2", want: "169.254.7.1@0=0"},
 		"a forwarder":         {commands: numbered, peer: "127.0.0.1", want: "127.0.0.1@0=0"},
 		"also on a dead link": {commands: numbered + "; link set far1 down; address add 10.0.0.1/32 dev eth1", want: "10.0.0.1@10=0"},
@@ -128,6 +131,56 @@ func TestAPathMayBeHeldOnlyToAnEqualNextHop(t *testing.T) {
 				if links.Permits(held) != (slices.Contains(c.want, held.Link) || held.Link == c.backup) {
 					t.Errorf("a path by link %d is permitted: %t", held.Link, links.Permits(held))
 				}
+			}
+		})
+	}
+}
+
+// Each case expects the links that a search may hold the first way to, as link=cost.
+func TestAnUnnumberedLinkBehindTheKernelsChoice(t *testing.T) {
+	t.Parallel()
+	const (
+		onLo     = "address add 10.9.0.1/32 dev lo; -4 route add default metric 10 via inet6 fe80::1 dev eth0; "
+		numbered = "address add 10.0.0.1/24 dev eth0; route add default metric 10 via 10.0.0.254; "
+		second   = "-4 route add default metric 200 via inet6 fe80::1 dev eth1"
+		inIPv6   = "address add fd09::1/128 dev lo; route add default metric 10 via fe80::1 dev eth0; route add default metric 200 via fe80::1 dev eth1"
+	)
+	for name, c := range map[string]struct {
+		commands, peer, want string
+		marks                config.Links
+		veths                int
+	}{
+		"a worse metric":          {commands: onLo + second, want: "11=21"},
+		"in IPv6":                 {commands: inIPv6, peer: "2001:db8::1", want: "11=21"},
+		"beside a numbered link":  {commands: numbered + second, want: "11=21"},
+		"appended":                {commands: onLo + "-4 route append default metric 10 via inet6 fe80::1 dev eth1", want: "11=21"},
+		"marked as a backup":      {commands: onLo + second, marks: config.Links{Backup: []string{"eth1"}}, want: "11=26"},
+		"marked never":            {commands: onLo + second, marks: config.Links{Never: []string{"eth1"}}},
+		"with an address":         {commands: onLo + second + "; address add 10.1.0.1/24 dev eth1"},
+		"a shorter prefix":        {commands: onLo + second + "; -4 route add 203.0.113.0/24 via inet6 fe80::1 dev eth0"},
+		"in another table":        {commands: onLo + second + " table default"},
+		"behind one that refuses": {commands: onLo + second + "; route add blackhole default metric 100"},
+		"behind a VPN":            {commands: onLo + second + "; link add vpn0 up type vxlan id 1 dstport 4789; route add default dev vpn0"},
+		"among containers' veths": {commands: onLo + second, veths: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nstest.Enter(t)
+			plugIn(t, 3+c.veths)
+			ip(t, c.commands)
+			links := lookAs(t, "::", c.marks)
+			route := links.Routes(netip.AddrPortFrom(netip.MustParseAddr(cmp.Or(c.peer, "203.0.113.1")), 4242))[0]
+			var got []string
+			for _, held := range route.ByOtherHops(links.Hops(route, true)) {
+				if got = append(got, fmt.Sprint(held.Link, "=", links.Cost(held))); links.Surcharge(held) <= 0 {
+					t.Errorf("nothing would bring a lane back from %+v", held)
+				}
+			}
+			if strings.Join(got, " ") != c.want || links.Hops(route, false) != nil {
+				t.Errorf("the backups are %q, want %q, and the equal hops %v", got, c.want, links.Hops(route, false))
+			}
+			if route.Link = 11; links.Permits(route) != (c.want != "") {
+				t.Errorf("a path by eth1 is permitted: %t", c.want == "")
 			}
 		})
 	}

@@ -83,7 +83,7 @@ func (a *answers) next() (list []answer, turn int, bloated bool) {
 	return a.list, a.checks, a.checks > renewAfter && (a.weight >= 2*a.first+manyAnswers || len(a.list) >= maxRemembered)
 }
 
-func remember[V Route | egress](known map[Query]V, key Query, ask func() V) V {
+func remember[V any](known map[Query]V, key Query, ask func() V) V {
 	value, ok := known[key]
 	if !ok {
 		if len(known) >= maxRemembered {

@@ -17,11 +17,15 @@ type egress struct {
 	hops []int
 	// backups has the route's links that are only for when those have failed.
 	backups []int
+	// lends says that a link with no address would borrow the source, if the chosen route went.
+	lends bool
 	// strays says that datagrams which are not held may take another link. loose is the cost of the worst that they may take.
 	strays bool
 	loose  int
 	// poolLoops says that the pool's datagrams enter the overlay unless they are held, and listenOnly that even then they miss the listen port's gateways.
 	poolLoops, listenOnly bool
+	// marked is the route, if datagrams keep to it only by a mark from netfilter.
+	marked *Route
 	// foreign says that the route is into a tunnel, which drops other sources than its own unless they were called through it.
 	foreign bool
 	// unknown says that the kernel could not be asked.
@@ -65,10 +69,15 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
 		e.hops, e.backups = e.nextHops(hops, sourced), e.backupHops(hops)
 	}
+	if e.unplugged && own {
+		if others := s.byCost(s.borrowers(source, to)); others != nil {
+			e = &egress{cost: others[0].costAsBackup(), link: others[0].Index}
+		}
+	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
 	e.loose = hops[len(hops)-1].Cost
 	if e.cost != Gone && sourced.Unheld {
-		return egress{cost: max(e.cost, e.loose), listenOnly: !s.poolTakes(sourced, to)}
+		return egress{cost: max(e.cost, e.loose), listenOnly: !s.poolTakes(sourced, to), marked: &sourced}
 	}
 	// What keeps the listen port out of the overlay need not hold for the pool.
 	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
@@ -80,9 +89,12 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 			return !held.Unknown && !held.within(sourced)
 		}
 		if e.listenOnly = slices.ContainsFunc(s.rules.PoolPorts, astray); sourced.Marked {
-			e.loose, e.listenOnly = Gone, (e.listenOnly || astray(0)) && !s.poolTakes(sourced, to)
+			if e.loose = Gone; e.listenOnly || astray(0) {
+				e.listenOnly, e.marked = !s.poolTakes(sourced, to), &sourced
+			}
 		}
 	}
+	e.lends = own && e.cost < metricCost && !e.poolLoops
 	return *e
 }
 
@@ -141,7 +153,7 @@ func (s *Set) byOwnLink(owner *Link, source netip.Addr, to netip.AddrPort) *egre
 	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
 	// A link with no source of its own borrows this one, and no other pair would stand for the kernel's choice.
 	if source == chosen.Source && !slices.Contains(sourced.Links, owner.Index) {
-		if out := s.byCost(sourced.Links)[0]; out.Cost < backupCost && !slices.ContainsFunc(out.Addrs, func(a netip.Addr) bool { return a.Is4() == source.Is4() }) {
+		if out := s.byCost(sourced.Links)[0]; out.Cost < backupCost && !out.hasFamily(source) {
 			return nil
 		}
 	}

@@ -82,9 +82,14 @@ func (s *Set) link(index int) *Link {
 	return &Link{Interface: Interface{Index: index, Kind: Virtual}, Cost: unusedCost}
 }
 
+// judges reports whether the routing table has a say in a route.
+func (s *Set) judges(route underlay.Path) bool {
+	return s.router != nil && route.Local.IsValid() && route.Relay == nil
+}
+
 // Cost returns that of our end of a route. It is Gone if nothing may be sent on it, as when the link that it is held to has become the wrong one.
 func (s *Set) Cost(route underlay.Path) int {
-	if s.router == nil || !route.Local.IsValid() || route.Relay != nil {
+	if !s.judges(route) {
 		return 0
 	}
 	e := s.egress(route.Local, route.Addr)
@@ -92,8 +97,8 @@ func (s *Set) Cost(route underlay.Path) int {
 	case route.Port != 0 && (e.listenOnly || e.poolLoops && route.Link == 0):
 		return Gone
 	case route.Link == e.link || e.unknown || slices.Contains(e.hops, route.Link):
-	case slices.Contains(e.backups, route.Link):
-		return s.link(route.Link).Cost
+	case s.onBackup(route):
+		return s.link(route.Link).costAsBackup()
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone
 	case e.strays:
@@ -102,36 +107,9 @@ func (s *Set) Cost(route underlay.Path) int {
 	return e.cost
 }
 
-// Hops returns the links that a route may be held to, where one source has several next hops, as with BGP unnumbered.
-// By default the kernel hashes only the addresses, so no change of port leaves a hop that has died. costly admits the backups.
-func (s *Set) Hops(route underlay.Path, costly bool) []int {
-	if s.router == nil || !route.Local.IsValid() || route.Relay != nil {
-		return nil
-	}
-	switch e := s.egress(route.Local, route.Addr); {
-	case !costly || e.backups == nil:
-		return e.hops
-	case e.hops == nil:
-		return append([]int{e.link}, e.backups...)
-	default:
-		return slices.Concat(e.hops, e.backups)
-	}
-}
-
-// Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup.
-func (s *Set) Surcharge(route underlay.Path) int {
-	if route.Link == 0 || s.Hops(route, true) == nil {
-		return 0
-	}
-	if e := s.egress(route.Local, route.Addr); slices.Contains(e.backups, route.Link) {
-		return 2 * (s.link(route.Link).Cost - e.cost)
-	}
-	return 0
-}
-
 // Strays reports whether a route that is held to no link may leave by another than the one that it would be held to.
 func (s *Set) Strays(route underlay.Path) bool {
-	return s.router != nil && route.Local.IsValid() && route.Relay == nil && route.Link == 0 && s.egress(route.Local, route.Addr).strays
+	return s.judges(route) && route.Link == 0 && s.egress(route.Local, route.Addr).strays
 }
 
 // Held returns a route that Strays, held to its link.

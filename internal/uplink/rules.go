@@ -3,6 +3,8 @@ package uplink
 import (
 	"net/netip"
 	"slices"
+
+	"laneway/internal/underlay"
 )
 
 // Rules is what the IPv4 and IPv6 routing rules match, of what a look-up from the listen port leaves out.
@@ -55,6 +57,23 @@ func (s *Set) takes(marked Route, port uint16, to netip.AddrPort) bool {
 
 func (s *Set) poolTakes(marked Route, to netip.AddrPort) bool {
 	return !slices.ContainsFunc(s.rules.PoolEnds, func(port uint16) bool { return !s.takes(marked, port, to) })
+}
+
+// HoldsFor reports whether what keeps a route to the peer's listen port out of the overlay also does so for another of its ports.
+// The trials for the first that is asked about stand for all at that address.
+func (s *Set) HoldsFor(route underlay.Path, port uint16) bool {
+	if s.rules.Marks == nil || port == route.Addr.Port() || !s.judges(route) {
+		return true
+	}
+	marked := s.egress(route.Local, route.Addr).marked
+	if marked == nil {
+		return true
+	}
+	other := remember(s.otherPorts, Query{To: route.Addr}, func() netip.AddrPort { return netip.AddrPortFrom(route.Addr.Addr(), port) })
+	if route.Port == 0 {
+		return s.takes(*marked, 0, other)
+	}
+	return s.poolTakes(*marked, other)
 }
 
 func (s *Set) entersOverlay(r Route) bool {

@@ -15,6 +15,7 @@ import (
 type Set struct {
 	links   []Link
 	byIndex map[int]*Link
+	wires   []*Link
 	// owners has the cheapest link that holds each address.
 	owners map[netip.Addr]*Link
 	// offer is the addresses that pairs are made from, and offering their links.
@@ -29,6 +30,7 @@ type Set struct {
 	several, unnumbered bool
 	routes              map[Query]Route
 	egresses            map[Query]egress
+	otherPorts          map[Query]netip.AddrPort
 	answers             answers
 }
 
@@ -36,7 +38,7 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]Route{}, egresses: map[Query]egress{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]Route{}, egresses: map[Query]egress{}, otherPorts: map[Query]netip.AddrPort{},
 	}
 	addressed := 0
 	for i := range s.links {
@@ -53,7 +55,7 @@ func New(interfaces []Interface, router Router, cfg *config.Config, host netip.A
 			s.unnumbered = true
 		}
 	}
-	s.several = addressed > 1
+	s.several, s.wires = addressed > 1, wires(s.links)
 	s.makeOffer()
 	s.rankDefaults()
 	return s

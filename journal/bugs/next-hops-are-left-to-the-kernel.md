@@ -15,18 +15,24 @@ A repeated handshake, and the reply to one, leave by every hop. Until there is a
 The script now stalls for 0.26 s. So do next-hop groups, a peer behind a stateful firewall, and Nebula with or without recv_errors (0.21 to 0.35 s, a run each). An upgrade then lost nothing, nor did the hop's withdrawal.
 A new tunnel beside a dead hop takes 0.7 to 2.4 s, as it begins on the kernel's.
 
-**Cost.** A search sends one more probe a round for each hop. A path that is held leaves a withdrawn hop when the daemon sees that, and not at once. The `vhost2` tester, a model, measured 80 ms of loss: `vhost2-withdrawn-hop-loses`.
+**Cost.** A search sends one more probe a round for each hop. A path that is held [loses packets if its hop is withdrawn](withdrawn-hop-loses.md).
 
 **A hop in `lanes.links.backup`** was at first left out: costs belong to pairs of addresses, so nothing would have brought a lane back from it. A path that is held to one now costs more than its pair.
 It is tried when a backup with an address would be, and left as that is. Both kinds of peer stall for 0.3 s.
 
+**An unnumbered link with only a route of a worse metric** was left out too, as no look-up of the chosen route names it. Nothing passed in the 15 s that a test waited.
+Each link with no address of the source's family is now asked for a route of the same prefix, and is then such a backup. It also serves at once if the chosen link has no carrier.
+The links are asked only when a search or a third call needs them. Eight runs, over both families and with both kinds of peer, stalled for 0.2 to 0.9 s, and returned with no loss.
+
 **Rejected.**
+- Asking every veth. A node with 500 pods would make 500 look-ups for each peer, so beyond eight none is asked. Listing the routes instead would read a whole BGP table.
 - A pair of addresses for each hop. That would split a search's probes three ways, and the paths that a sheltered peer opens belong to one pair.
 - Choosing in the sockets. That would change a live path's link unknown to the guard of order.
 - Trying one hop a round, from the second. A new tunnel with Nebula then took 2.8 s.
 
 **What is left.** A UDP socket can name a link but not a gateway, and the daemon changes no route. So no fix is possible for two gateways on one link, short of `fib_multipath_hash_policy=1`.
-A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop. By reading, an unnumbered link that has only a route of a worse metric is not tried either.
+A path that is held [to keep the pool out of the overlay](pool-enters-the-overlay.md) keeps to the first hop.
 
 **Tests.** `TestAPathMayBeHeldOnlyToAnEqualNextHop` (package nic). In `e2e`, `TestAnUnnumberedHostLeavesADeadNextHop` and `TestAnUnnumberedHostMakesTunnelsBesideADeadNextHop`.
-For a backup, `TestSomePathTakesAnUnnumberedBackup` and `TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead`. `TestSomePathTakesEachGatewayOfALink` is expected to fail.
+For a backup, `TestSomePathTakesAnUnnumberedBackup` and `TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead`.
+For a worse metric, `TestAnUnnumberedLinkBehindTheKernelsChoice` and `TestAnUnnumberedLinkOfAWorseMetricIsABackup`. `TestSomePathTakesEachGatewayOfALink` is expected to fail.

@@ -1,0 +1,93 @@
+package uplink
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/underlay"
+)
+
+// With more than maxBare veths that have no address, they are taken for containers', and no route by them is looked for.
+const maxBare = 8
+
+// Hops returns the links that a route may be held to, where one source has several next hops, as with BGP unnumbered.
+// By default the kernel hashes only the addresses, so no change of port leaves a hop that has died. costly admits the backups.
+func (s *Set) Hops(route underlay.Path, costly bool) []int {
+	if !s.judges(route) {
+		return nil
+	}
+	e := s.egress(route.Local, route.Addr)
+	if !costly {
+		return e.hops
+	}
+	backups := s.backups(route)
+	if e.hops == nil && backups != nil {
+		return append([]int{s.hold(e)}, backups...)
+	}
+	return slices.Concat(e.hops, backups)
+}
+
+// MayRelease reports whether a route is held to one of several equal next hops, among which the kernel could choose.
+func (s *Set) MayRelease(route underlay.Path) bool {
+	return route.Link != 0 && slices.Contains(s.Hops(route, false), route.Link) && s.egress(route.Local, route.Addr).link == 0
+}
+
+// Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup.
+func (s *Set) Surcharge(route underlay.Path) int {
+	if !s.onBackup(route) {
+		return 0
+	}
+	return 2 * (s.Cost(route) - s.egress(route.Local, route.Addr).cost)
+}
+
+func (s *Set) onBackup(route underlay.Path) bool {
+	return route.Link != 0 && s.judges(route) && route.Link != s.egress(route.Local, route.Addr).link && slices.Contains(s.backups(route), route.Link)
+}
+
+// backups returns the links that may carry a route once the kernel's choice has failed, and that have no address to make a pair from.
+// Those of a worse metric take a look-up each, so they are not asked about until they are needed.
+func (s *Set) backups(route underlay.Path) []int {
+	e := s.egress(route.Local, route.Addr)
+	if !e.lends {
+		return e.backups
+	}
+	return slices.Concat(e.backups, s.borrowers(route.Local, route.Addr))
+}
+
+// borrowers returns the links with no address of a source's family, that the routing table ranks behind its route.
+func (s *Set) borrowers(source netip.Addr, to netip.AddrPort) (links []int) {
+	taken := s.lookUp(Query{To: to, Source: source}).Links
+	for _, l := range s.wires {
+		if l.hasFamily(source) || slices.Contains(taken, l.Index) {
+			continue
+		}
+		if _, ok := s.metric(l, source, to); ok {
+			links = append(links, l.Index)
+		}
+	}
+	return links
+}
+
+func (l *Link) hasFamily(of netip.Addr) bool {
+	return slices.ContainsFunc(l.Addrs, func(a netip.Addr) bool { return a.Is4() == of.Is4() })
+}
+
+func (l *Link) costAsBackup() int { return max(l.Cost, metricCost) }
+
+// wires returns the links that a path may be held to, though the kernel would not choose them.
+func wires(links []Link) []*Link {
+	var cards, bare []*Link
+	for i := range links {
+		switch l := &links[i]; {
+		case l.Kind >= Virtual || l.Cost == Gone || l.Role == Never || l.Role == Unused:
+		case l.Bare:
+			bare = append(bare, l)
+		default:
+			cards = append(cards, l)
+		}
+	}
+	if len(bare) > maxBare {
+		return cards
+	}
+	return append(cards, bare...)
+}
