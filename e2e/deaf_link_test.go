@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -8,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -18,21 +18,39 @@ func (n node) deafen() {
 	check(n.t, n.shell("nft 'table inet deaf { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp drop; }; }'"))
 }
 
+// deafenSteered deafens a, whose own search can then end only on the listen ports of that link. Its second link drops what matches barred.
+func deafenSteered(a node, barred string) {
+	a.awaitShare(0, 0.01)
+	check(a.t, a.shell(`nft 'table inet steer {
+		chain in { type filter hook input priority 0; iifname eth1 `+barred+` drop; }
+		chain out { type filter hook output priority 0; oifname eth0 udp sport 4242 udp dport 4242 accept; oifname "eth*" meta l4proto udp drop; }; }'`))
+	a.deafen()
+}
+
+// leaveDeafLink has b's tunnel leave a's first link. Left to chance, a's search might end on a pool
+// port, which invites no roam, and b's on the listen port, which moves only its base.
+func leaveDeafLink(a, b node) {
+	a.t.Helper()
+	deafenSteered(a, "udp sport 4242")
+	eventually(a.t, patience, func() error {
+		if len(b.tunnelMoves()) == 0 {
+			return errors.New("the peer's tunnel has not left the link")
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	check(a.t, a.shell("nft delete table inet steer"))
+}
+
 func TestPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	t.Parallel()
 	a, b := linked{a: ranked, b: oneLink}.start(t)
 	running := bothWays(a, b, traffic.BulkOptions{})
-	a.awaitShare(0, 0.01)
-	a.deafen()
-	time.Sleep(6 * time.Second)
+	leaveDeafLink(a, b)
+	time.Sleep(5 * time.Second)
 	running.finish()
 	if roams := b.counter("roams"); roams > 1 {
 		t.Errorf("the peer roamed %v times for one fault", roams)
-	}
-	if a.peer(b).Base.LocalPort != a.Host.Endpoint().Port() {
-		t.Skip("no return to test, as what leaves from a pool port invites no roam")
-	} else if len(b.tunnelMoves()) == 0 {
-		t.Skip("no return to test, as only the peer's base has left the address")
 	}
 	// With no data to send, only a roam takes the peer back.
 	check(t, a.shell("nft delete table inet deaf"))
@@ -49,14 +67,9 @@ func TestRenewedPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	t.Parallel()
 	a, b := linked{a: ranked, b: oneLink, settingsA: briskChecks}.start(t)
 	running := bothWays(a, b, traffic.BulkOptions{})
-	a.awaitShare(0, 0.01)
-	a.deafen()
-	time.Sleep(2 * time.Second)
+	leaveDeafLink(a, b)
+	time.Sleep(time.Second)
 	moves := len(b.tunnelMoves())
-	if moves == 0 {
-		running.finish()
-		t.Skip("only the peer's base has left the address")
-	}
 	renew(b, a, a)
 	time.Sleep(5 * time.Second)
 	running.finish()
@@ -69,17 +82,31 @@ func TestRenewedPeerStaysOffALinkThatOnlySends(t *testing.T) {
 
 func TestRenewalBesideALinkThatOnlySendsLosesNothing(t *testing.T) {
 	t.Parallel()
-	a, b := linked{a: ranked, b: oneLink, settingsA: backup}.start(t)
-	a.reach(b, patience)
-	running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)}
-	time.Sleep(time.Second)
-	a.deafen()
-	time.Sleep(4 * time.Second)
-	during := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)
-	renew(b, a, a)
-	time.Sleep(2 * time.Second)
-	knownbug.Sometimes(t, "renewal-returns-to-a-deaf-link", lossOf(during))
-	running.finish()
+	for name, leave := range map[string]func(a, b node){
+		"the tunnel has left": leaveDeafLink,
+		"only the base has left": func(a, b node) {
+			deafenSteered(a, "udp sport != 4242")
+			b.reach(a, patience)
+			time.Sleep(time.Second)
+			check(a.t, a.shell("nft flush chain inet steer out"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// A link with a rate has a queue of 5 ms, which any pause of the sender overflows.
+			unshaped := lab.HostOptions{Links: []lab.LinkOptions{{Filtered: true}, {Filtered: true}}}
+			a, b := linked{a: unshaped, b: oneLink, settingsA: backup}.start(t)
+			running := bothWays(a, b, traffic.BulkOptions{})
+			leave(a, b)
+			during := startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, lightUDP)
+			renew(b, a, a)
+			// Probes for more lanes take a's new tunnel from the link of its handshake back to the first.
+			running = append(running, startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes))
+			time.Sleep(3 * time.Second) // a roam back is refused for two
+			check(t, lossOf(during))
+			running.finish()
+		})
+	}
 }
 
 // tunnelMoves returns where each move in n's log led, and why.

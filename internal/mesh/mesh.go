@@ -158,7 +158,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 		heldDown = old.heldDown(now)
 		m.liveness.release(old)
 		m.roaming.release(old)
-		t.roaming.abandoned = old.roaming.abandoned
+		t.roaming.abandoned = old.abandoned()
 		m.nebulaPaths.release(old)
 		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)
