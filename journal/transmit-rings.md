@@ -27,7 +27,7 @@ IPv4 cannot set DF for one send, so each comes twice: with DF for lanes, and wit
 ## What is left
 
 - A queue that empties between our look and our send leaves the record stale. That costs one reordering, if the socket is then never empty for 400 ms.
-- After an IPv6 route changes, the ring is not remembered until the next renewal. With the loopback device down, it never is.
+- With the loopback device down, the ring is never remembered. IPv6 also [forgot it at a change of rules or addresses](bugs/ipv6-forgets-the-transmit-ring.md).
 - A connected socket has its own hash, so a fair queue on the sending host sees the peers of one outlet as one flow.
 
 ## DF

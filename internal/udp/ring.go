@@ -1,6 +1,8 @@
 package udp
 
 import (
+	"errors"
+	"net/netip"
 	"os"
 	"runtime"
 	"sync"
@@ -30,34 +32,55 @@ var kernelReselects = sync.OnceValue(func() bool {
 
 // sendmmsg sends messages through the send socket's one ring.
 func (o *sendSocket) sendmmsg(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
-	reselects := kernelReselects()
-	if reselects {
-		if cpu := currentCPU(); int32(cpu) != o.cpu.Load() && o.empty() {
-			o.cpu.Store(int32(cpu))
+	reselects, lost := kernelReselects(), false
+	if reselects || o.ipv6 {
+		switch cpu := int32(currentCPU()); {
+		case cpu == o.cpu.Load():
+		case !o.empty():
+			lost = o.connected && !o.routeless.Load() && o.lostRoute()
+		case reselects:
+			o.cpu.Store(cpu)
 		}
 	}
 	age := now.Sub(mono.Time(o.renewed.Load()))
-	if o.connected && age >= renewIfEmpty && (reselects && age >= renewAnyway || o.empty()) {
-		return o.renewAndSend(messages, now)
+	if lost || o.connected && age >= renewIfEmpty && (reselects && age >= renewAnyway || o.empty()) {
+		return o.renewAndSend(messages, lost || reselects, now)
 	}
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return sendmmsg(o.fd, messages)
 }
 
-func (o *sendSocket) renewAndSend(messages []mmsghdr, now mono.Time) (int, unix.Errno) {
+// lostRoute reports whether IPv6 has let go of the socket's route, and so of its ring. It does so when a rule changes or an address goes.
+func (o *sendSocket) lostRoute() bool {
+	if !o.ipv6 {
+		return false
+	}
+	// A probe that names its destination drops a stale route as a send would, and keeps no other.
+	var to sockaddr
+	length := to.set(netip.AddrPortFrom(netip.IPv6Loopback(), discardPort), true)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(o.fd), 0, 0, unix.MSG_CONFIRM|msgProbe, uintptr(unsafe.Pointer(&to)), uintptr(length))
+	_, err := unix.GetsockoptInt(o.fd, unix.IPPROTO_IPV6, unix.IPV6_MTU)
+	return errors.Is(err, unix.ENOTCONN)
+}
+
+// renewAndSend leaves the ring alone if there is a queue, unless it must choose again.
+func (o *sendSocket) renewAndSend(messages []mmsghdr, must bool, now mono.Time) (int, unix.Errno) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.empty() {
-		if !kernelReselects() {
-			return sendmmsg(o.fd, messages)
-		}
+	switch {
+	case o.empty():
+		o.cpu.Store(int32(currentCPU()))
+	case must:
 		defer runOn(int(o.cpu.Load()))()
+	default:
+		return sendmmsg(o.fd, messages)
 	}
 	// Setting this option drops the socket's route and ring, and the probe restores the route.
 	// Connecting again would do both, but would also change the socket's IPv6 flow label.
 	_ = unix.SetsockoptInt(o.fd, unix.SOL_SOCKET, unix.SO_DONTROUTE, 0)
 	_ = unix.Sendto(o.fd, nil, unix.MSG_CONFIRM|msgProbe, nil)
+	o.routeless.Store(o.lostRoute())
 	sent, errno := sendmmsg(o.fd, messages[:1])
 	if errno == 0 {
 		o.renewed.Store(int64(now))

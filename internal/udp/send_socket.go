@@ -62,6 +62,8 @@ type sendSocket struct {
 	mu      sync.RWMutex
 	renewed atomic.Int64
 	cpu     atomic.Int32 // whose ring is in use
+	// routeless says that the last renewal could not restore the route.
+	routeless atomic.Bool
 }
 
 // sendSockets is all the sockets that send.

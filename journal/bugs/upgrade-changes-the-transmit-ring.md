@@ -18,4 +18,3 @@ None of these has been shown toward Nebula.
 
 - The upgrade from an earlier release, which hands over no send socket.
 - A queue that empties between our look and our send leaves a stale CPU on record. The window is between two system calls, and a test cannot aim at it.
-- After an IPv6 route changes, the ring is not remembered for up to 0.9 s. That was not tried.
