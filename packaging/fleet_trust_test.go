@@ -160,3 +160,47 @@ func TestANewCARefusesABundleInPlaceOfTheOldOne(t *testing.T) {
 	b.fails(fleetScript(t, "A new CA"), "holds 2 CAs", "skip=lost")
 	b.must("[[ ! -e trust.yml && ! -e next ]]")
 }
+
+const signRender = ". ./fleet.sh; laneway cert sign --name render --in-pub render.crt --out-crt ../new --networks 10.42.0.2/16"
+
+func TestACertificateThatNeedsARestartHoldsUpNoRevocation(t *testing.T) {
+	t.Parallel()
+	for _, before := range []string{"", renewed + ". ./fleet.sh; update render"} {
+		b := newBench(t, "")
+		b.must(before)
+		running := b.host().Certificate.Fingerprint
+		b.fails(signRender+",fd42::2/64 && mv ../new render.crt && update render", "renewed.yml.next")
+		b.must(fleetScript(t, "Revocation"), "lost=lost")
+		if h := b.host(); h.BlocklistEntries == 0 || h.Certificate.Fingerprint != running {
+			t.Errorf("the host is %+v", h)
+		}
+		b.must(". ./fleet.sh; inline cert render.crt | cmp - ../etc/renewed.yml.next")
+	}
+}
+
+func TestUpdateFailsIfALaterFileHidesTheCertificate(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must("mv ../etc/config.yml ../etc/south.yml; . ./fleet.sh; update render")
+	b.must(renewed)
+	for _, daemon := range []string{"laneway", "none"} {
+		b.fails(". ./fleet.sh; update render", "overrides renewed.yml", "DAEMON="+daemon)
+	}
+}
+
+// nebula-cert adds nothing to issued.pem.
+func TestADirectoryFromABackupUndoesNoCertificateOfAnotherTool(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(". ./fleet.sh; update render && cp -r . ../backup")
+	b.must(signRender + " --groups web && mv ../new render.crt && cp ../backup/issued.pem . && update render")
+	b.fails("cd ../backup; . ./fleet.sh; update render", "older than")
+}
+
+func TestANewCAWaitsForACertificateThatTheOldOneSignedMeanwhile(t *testing.T) {
+	t.Parallel()
+	b, script := newBench(t, ""), fleetScript(t, "A new CA")
+	b.fails("sleep() { "+signRender+" && mv ../new render.crt; }\n"+script, "run this again", "skip=lost")
+	b.must(script, "skip=lost")
+	b.wantCurrent()
+}

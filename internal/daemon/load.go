@@ -85,6 +85,10 @@ func Test(path string, strict bool, out io.Writer) error {
 	for _, w := range l.warnings {
 		report += "# Warning: " + logging.Escape(w) + "\n"
 	}
+	for _, c := range l.id.Credentials() {
+		fingerprint, _ := c.Cert.Fingerprint() // it has been parsed
+		report += "# Certificate: " + fingerprint + "\n"
+	}
 	trust := l.id.Trust()
 	report += fmt.Sprintf("# Digests: blocklist %s, authorities %s\n", trust.BlocklistDigest, trust.AuthoritiesDigest)
 	_, err = fmt.Fprintf(out, "%s# The configuration is valid, for %s at %s.\n", report, logging.Escape(l.id.Name()), l.id.Networks()[0])
