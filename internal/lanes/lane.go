@@ -43,6 +43,8 @@ type lane struct {
 	// unreported is how many datagrams have been neither reported nor counted as lost, which has not changed since unchanged.
 	unreported int32
 	unchanged  mono.Time
+	// lostTail is how many countTail has counted that no report has covered.
+	lostTail uint32
 	// These fade with rateMemory.
 	recentSent, recentLost, recentMarked float64
 
@@ -163,7 +165,7 @@ func (l *lane) countTail(now mono.Time) bool {
 		l.unreported, l.unchanged = unreported, now
 	}
 	if unreported > 0 && now.Sub(l.unchanged) > path.MaxPTO {
-		l.lost, l.unreported = l.lost+uint64(unreported), 0
+		l.lost, l.lostTail, l.unreported = l.lost+uint64(unreported), l.lostTail+uint32(unreported), 0
 	}
 	return l.unreported > 0 || l.outstanding() > 0
 }
@@ -185,10 +187,12 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 	if arrived < covered {
 		l.doubt()
 	}
+	recent := covered - min(l.lostTail, covered-arrived) // the rest were lost before a pause
+	l.lostTail = 0
 	// The first report of a leg also covers the end of the last, whose losses say nothing of this path.
-	if l.recentSent += float64(covered); l.acked > 0 || sent.Before == 0 {
+	if l.recentSent += float64(recent); l.acked > 0 || sent.Before == 0 {
 		// What was only late makes up for having been missed.
-		l.recentLost = max(0, l.recentLost+float64(covered)-float64(int32(p.Count-l.count)))
+		l.recentLost = max(0, l.recentLost+float64(recent)-float64(int32(p.Count-l.count)))
 		l.recentMarked += float64(min(uint32(p.Marked-l.marked), covered))
 		if arrived < covered {
 			l.dropped, l.droppedAt = true, now

@@ -133,3 +133,20 @@ func TestIdleLaneShowsNoOldLoss(t *testing.T) {
 		}
 	})
 }
+
+// No report shows that a stream's last datagrams are missing until another follows them.
+func TestAStreamsLastLossesDoNotReturnWithTheNextPacket(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+		s.start()
+		flow := s.steady(s.a, s.b, 1, 20*ms)[0]
+		s.w.Run(2 * second)
+		s.loseFor(1, 50*ms)
+		flow.Stop()
+		s.w.Run(10 * second)
+		s.w.AddFlow(s.a, s.b, time.Hour, 100)
+		s.w.Run(2 * second)
+		if got := s.status(); got.TxLost == 0 || got.Base.Loss > 0.01 {
+			s.Errorf("%d were lost 12 s ago, and it reads %v", got.TxLost, got.Base.Loss)
+		}
+	})
+}

@@ -10,4 +10,13 @@
 
 **Test.** `TestIdleLaneShowsNoOldLoss`.
 
-**Still open.** The `vsmall` tester, a model, saw one ping bring the gauge back to 0.7 for 5 s, 10 s after a loss of 20% had ended, in 3 runs of 9 (`vsmall-old-loss-returns-at-a-ping`). By reading, the stream's last losses are booked after the pause, against a faded count. No fix was tried. A simulated test of the same steps did not show it, so it has no expected failure yet.
+## The loss came back with the next packet
+
+The `vsmall` tester, a model, saw one ping bring the gauge back to 0.7 for 5 s, 10 s after a loss of 20% had ended (`vsmall-old-loss-returns-at-a-ping`).
+
+**Cause.** No report covers a stream's last, lost datagrams until another follows them. They then counted as recent, beside that one alone.
+
+**Fix.** Those that had already been counted as lost stay out of the recent share. Path control reads that share too.
+
+**Test.** `TestAStreamsLastLossesDoNotReturnWithTheNextPacket`. An earlier simulated test of the tester's steps did not show it. This one makes sure that the last datagrams are lost, and sends a packet that gets no answer, and so draws a report.
+The script depends on chance, and proves little: with a variant, it failed 2 runs of 22 before the fix, and none of 22 after.
