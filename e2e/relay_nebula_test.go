@@ -366,3 +366,17 @@ func TestPairBehindANebulaRelayResumesAfterOneEndIsCutOff(t *testing.T) {
 		l.onceInOrder().stallsAtMost(outage + failoverLimit)
 	}
 }
+
+// The relay answers only b's second request. Our call comes between the two, and b then takes its entry for made.
+func TestCallDoesNotStrandANebulaThatAwaitsAnOldRelaysGrant(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	check(t, b.Configure(lab.Settings{"handshakes.try_interval": "300ms"}))
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
+	time.Sleep(1500 * time.Millisecond)
+	check(t, b.Restart())
+	b.reach(a, 2*failoverLimit)
+	running.finish()
+}

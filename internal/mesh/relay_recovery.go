@@ -83,6 +83,19 @@ func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
 	return !e.hop.Laneway() && e.granted != 0 && e.far != farHop.peer.addr
 }
 
+// repeatGrant precedes a call by a way that has worked. A 1.6.1 relay does not answer the first request on the far host's new hop, and
+// a Nebula that is called before its second sends with index 0 from then on. Our response has the relay answer it.
+// None is sent after a request of ours, as the relay would no longer repeat that to the far host.
+func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
+	worked := func(t *tunnel) bool { return !t.Laneway() && t.Activity().Heard > e.asked }
+	if e.granted != 0 && e.hop.mayBeOldNebula() && !r.self.asNebula && slices.ContainsFunc(via, worked) {
+		r.send(e.hop, wire.RelayControl{
+			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.self.id.Addrs()[0],
+			InitiatorIndex: e.remote, ResponderIndex: e.local,
+		}, now)
+	}
+}
+
 // endedHere reports whether this host is a relay whose way under an index is gone, and not merely awaited.
 func (r *relays) endedHere(index wire.Index) bool {
 	e := r.byIndex[index]

@@ -76,7 +76,9 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 			silence := now.Sub(t.Activity().Heard)
 			return why == forSilence && !e.unanswered && max(silence, t.liveness.waited) < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
 		}
-		switch via := r.tunnelsVia(e); {
+		via := r.tunnelsVia(e)
+		r.repeatGrant(e, via, now)
+		switch {
 		case e.granted == 0:
 		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
 			r.ready(far, e.relay.Path(), now)
