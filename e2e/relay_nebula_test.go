@@ -226,14 +226,19 @@ func TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop(t *testing.T) {
 }
 
 // crashBehindRelay restarts a Nebula's relayed peer, and returns an error unless the Nebula then reaches it in time.
-func crashBehindRelay(t *testing.T, relayVersion, version string) error {
+func crashBehindRelay(t *testing.T, relayVersion, version, peerVersion string) error {
 	t.Helper()
-	_, relay, ends := relayedSite(t, lab.Options{}, relayVersion, version, ours)
+	_, relay, ends := relayedSite(t, lab.Options{}, relayVersion, version, peerVersion)
 	nebula, a := ends[0], ends[1]
 	nebula.reach(a, patience)
 	check(t, a.Restart())
 	a.reach(relay, patience)
-	if !answers(t, nebula.v4(), a.Host.Overlay, failoverLimit) {
+	return lateAnswer(nebula, a)
+}
+
+func lateAnswer(from, to node) error {
+	from.t.Helper()
+	if !answers(from.t, from.v4(), to.Host.Overlay, failoverLimit) {
 		return fmt.Errorf("no answer in %v", failoverLimit)
 	}
 	return nil
@@ -241,13 +246,13 @@ func crashBehindRelay(t *testing.T, relayVersion, version string) error {
 
 func TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes(t *testing.T) {
 	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
-		check(t, crashBehindRelay(t, ours, version))
+		check(t, crashBehindRelay(t, ours, version, ours))
 	})
 }
 
 func TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "relayed-nebula-is-stranded", crashBehindRelay(t, binaries.Latest, binaries.Latest))
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", crashBehindRelay(t, binaries.Latest, binaries.Latest, ours))
 }
 
 // A caller of two addresses has two entries at the relay, which both lead to the far host's one.
@@ -379,4 +384,24 @@ func TestCallDoesNotStrandANebulaThatAwaitsAnOldRelaysGrant(t *testing.T) {
 	check(t, b.Restart())
 	b.reach(a, 2*failoverLimit)
 	running.finish()
+}
+
+// Its handshake does not show that it has restarted, and the sender's frames keep its old hop in use.
+func TestNebulaBehindOurRelayResumesAfterANebulaPeerCrashes(t *testing.T) {
+	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		check(t, crashBehindRelay(t, ours, version, version))
+	})
+}
+
+// Nebula keeps the tunnel, though it has no way left to send on it.
+func TestIdleNebulaResumesAfterItsRelayRestarts(t *testing.T) {
+	t.Parallel()
+	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, binaries.Latest)
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	check(t, relay.Stop())
+	check(t, relay.Start())
+	a.reach(relay, patience)
+	b.reach(relay, patience)
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(a, b))
 }

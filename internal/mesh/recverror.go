@@ -137,6 +137,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
 			r.liveness.onRecvError(t, from, now)
+			r.dialer.relays.onRecvError(t, now)
 			if t.stage == closing { // our close has arrived, so there is nothing left to call
 				t.nebula.spare.Settled()
 			}

@@ -63,6 +63,9 @@ func (d *retirement) step(now mono.Time) {
 		d.lifecycle.remove(t, "replaced", now)
 		return
 	case t.stillRelays(now) || t.peer.drain.leavesRelay(): // a close by the direct path would pass the data there
+		if t.mayBeLost() {
+			d.lifecycle.out.test(t, now)
+		}
 		if d.toNebula {
 			t.retirement.Set(now.Add(compat.CloseAfter))
 			return

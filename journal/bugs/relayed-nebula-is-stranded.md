@@ -33,8 +33,20 @@ It used to name the entry, which Nebula ignores. The relay also ends a restarted
 
 **Tests.** `TestRelayedNebulaThatOnlySendsResumesAfterItsPeerCrashes` failed before with 1.6.1, 1.9.5 and 1.11.1. So did `TestIdleNebulaResumesAfterAFullRelayTableHasDroppedItsEntry`, in simulation.
 
+## After a Nebula peer's crash
+
+Its handshake does not show a restart, and the sender's frames kept its old hop in use at our relay for the same 15 to 20 s.
+
+**Fix.** A replaced hop that is still sent frames, and has not been heard since, is tested every 250 ms. A recv_error for it then ends the entries that nobody has moved, so that their senders are told.
+
+**Not chosen.** Acting on any recv_error for an entry. 1.9.6 and older send one for each straggler, and anyone on the path can forge one. A hop that answers its test keeps its entries.
+
+**Test.** `TestNebulaBehindOurRelayResumesAfterANebulaPeerCrashes` failed before with 1.6.1, 1.9.5 and 1.11.1.
+
 ## What is left
 
-Behind a *Nebula* relay the wait remains, as among Nebulas: that relay says nothing, and the restarted host cannot tell from a frame who sent it.
-`TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` shows that, and is expected to fail. By reading, so does the wait after a Nebula *peer* crashes, since its handshake does not show a restart,
-and that of a Nebula which was idle when its relay stopped.
+Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours is possible. That relay says nothing, and the restarted host has no keys, and cannot tell from a frame who sent it.
+`TestNebulaBehindANebulaRelayResumesAfterItsPeerCrashes` is the expected failure.
+
+So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaResumesAfterItsRelayRestarts`. The relay's close takes its entry and leaves its tunnel, so it sends nothing that could be answered.
+A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
