@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// renewGap spaces the attempts to replace a tunnel that still works.
-	renewGap = 30 * time.Second
+	// renewGap spaces the attempts to replace a tunnel that still works. See renewWait.
+	renewGap, firstRenewGap = 30 * time.Second, 10 * time.Second
+	// After silentRenewals, which take a quarter of an hour, a silent peer's tunnel is tested.
+	silentRenewals = 5
 	// versionGap spaces those that offer a version 2 certificate to a peer that may be too old for it. Any other is asked at each check.
 	versionGap = 5 * time.Minute
 
@@ -49,6 +51,9 @@ type livenessState struct {
 	seen          plane.Activity
 	renewed       mono.Time
 	lastRecvError mono.Time
+	// renewals counts the attempts to replace the tunnel. replyLost says that the peer has sent on one whose reply we lacked.
+	renewals  int
+	replyLost bool
 	// checked is when a query that this lighthouse left unanswered last had its path checked.
 	checked mono.Time
 
@@ -200,7 +205,7 @@ func (t *tunnel) basePath() plane.Path {
 func (l *liveness) renew(t *tunnel, now mono.Time) {
 	version := t.own.Cert.Version()
 	stale := l.superseded(t) || t.Worn()
-	gap, peerHasIt := renewGap, t.cert.Cert.Version() == cert.Version2
+	gap, peerHasIt := t.renewWait(), t.cert.Cert.Version() == cert.Version2
 	higher := version == cert.Version1 && l.self.id.Credential(cert.Version2) != nil && (peerHasIt || l.self.id.InitiatingVersion() == cert.Version2)
 	// A renewal must not depend on a version that the peer has once failed to take.
 	if higher && (!stale || t.liveness.renewed == 0) {
@@ -209,12 +214,25 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 		}
 	}
 	if stale && now.Sub(t.liveness.renewed) >= gap {
-		if t.Activity().Heard < t.liveness.renewed {
+		if t.Activity().Heard < t.liveness.renewed && t.liveness.renewals >= silentRenewals {
 			l.verify(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
 		}
 		t.liveness.renewed = now
+		t.liveness.renewals++
 		l.dialer.start(t.peer.addr, forRenewal, version, now)
 	}
+}
+
+// renewWait returns how long after an attempt to replace t the next is due. A silent peer is called
+// ever more rarely. It may be only out of reach, and would not know if its tunnel had ended.
+func (t *tunnel) renewWait() time.Duration {
+	switch p := &t.liveness; {
+	case t.Activity().Heard < p.renewed:
+		return renewGap << (min(p.renewals, silentRenewals) - 1)
+	case p.renewals == 1 && !p.replyLost: // or each attempt loses what Nebula sends during it
+		return firstRenewGap
+	}
+	return renewGap
 }
 
 // regainAddrs calls a peer by version 2 at once, if it has renewed by a version 1 certificate, which lacks its other addresses.

@@ -49,6 +49,9 @@ func (m *Mesh) FollowCrash() { m.recvErrors.crashed = true }
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 	if dl := r.dialer.byIndex[h.Index]; dl != nil {
 		// The peer has answered, and its reply is lost or still being read.
+		if t := r.table.primaries[dl.addr]; t != nil {
+			t.liveness.replyLost = true
+		}
 		if len(dl.replies) == 0 && r.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
 			r.dialer.retransmit(dl, from, now)
 		}

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -46,12 +44,7 @@ func TestRenewalThatTimesOutIsSoonRepeated(t *testing.T) {
 		_, failed := s.Until(20*second, 100*ms, func() bool { return a.Stats().Counters.TimedOut > 0 })
 		s.Net.Tap = nil
 		took, _ := s.Until(time.Minute, 100*ms, func() bool { return a.Peer(b).LocalIndex != before })
-		s.want(failed && took <= 35*second, "failed is %v, and the next renewal took %v", failed, took)
-		var symptom error
-		if took > 10*second {
-			symptom = fmt.Errorf("the next renewal took %v", took)
-		}
-		knownbug.Always(s, "failed-renewal-waits", symptom)
+		s.want(failed && took <= 10*second, "failed is %v, and the next renewal took %v", failed, took)
 	})
 }
 
@@ -77,4 +70,45 @@ func (s scene) renewUnanswered(a, b *sim.Host) {
 	}
 	a.Reissue(func(*pkitest.Host) {})
 	a.Reload()
+}
+
+// The peer would not know that its tunnel had ended.
+func TestRenewalDuringALongOutageLeavesAnIdlePeerItsTunnel(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		before := s.renewDuringOutage(a, b, 14*time.Minute)
+		s.want(a.Peer(b).LocalIndex == before, "the tunnel has ended")
+		flow := s.AddFlow(b, a, 10*ms, 100)
+		s.run(10 * second)
+		s.nothingLost([]*sim.Flow{flow})
+		s.want(a.Peer(b).LocalIndex != before, "the tunnel was not renewed")
+	})
+}
+
+func TestRenewalReachesAPeerThatStaysIdleAfterAnOutage(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		before := s.renewDuringOutage(a, b, 2*time.Minute)
+		_, renewed := s.Until(2*time.Minute, second, func() bool { return a.Peer(b).LocalIndex != before })
+		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
+	})
+}
+
+func TestRenewalGivesUpAPeerThatHasGone(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		s.renewDuringOutage(a, b, 17*time.Minute)
+		s.want(a.Peer(b).Tunnels == 0 && handshakes(a) <= 10, "%d tunnels are left, after %d handshakes", a.Peer(b).Tunnels, handshakes(a))
+	})
+}
+
+// renewDuringOutage returns the index of the idle tunnel that a then tries to replace.
+func (s scene) renewDuringOutage(a, b *sim.Host, outage time.Duration) wire.Index {
+	a.Config.Lanes.Open = b.Config.Lanes.Open
+	s.introduce(a, b)
+	s.run(20 * second)
+	before := a.Peer(b).LocalIndex
+	s.Net.Tap = func(sim.Datagram) bool { return false }
+	a.Reissue(func(*pkitest.Host) {})
+	a.Reload()
+	s.run(outage)
+	s.Net.Tap = nil
+	return before
 }

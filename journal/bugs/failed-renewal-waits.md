@@ -1,4 +1,4 @@
-# Partly open: a renewal that times out waits 30 s, and status denied the tunnel
+# Partly open: a renewal that timed out waited 30 s or ended its tunnel, and status denied the tunnel
 
 **Found by** the `record2` tester, a model, in three chaos runs. `leads-renewal-times-out` repeats it. Promises O13, O29.
 
@@ -7,11 +7,19 @@
 **Cause.** Attempts were always 30 s apart, which suits a peer that refuses the certificate, but not a short fault. The `handshake` problem did not look at whether there was a tunnel.
 
 **Fix.** `status` says "Cannot renew the tunnel to". It still warns, as the peer may be refusing the new certificate.
+The second attempt comes after 10 s if the peer has been heard since the first, and has not sent on a tunnel whose reply we lacked.
+A silent peer is called after 30 s, 1, 2, 4 and 8 minutes. Only then is its tunnel tested, and ended.
 
 **Undone.** Gaps of 10, 20 and then 30 s mended the wait, but lost data, as the `vleads` tester, a model, showed. The second attempt tests the tunnel, so a 27 s outage ended that of an idle Nebula, which then lost up to 14 s (`vleads-renewal-in-outage-ends-tunnel`).
-With 30 s it takes an outage of about 48 s. And each attempt whose replies alone are dropped costs about 8 s of Nebula's data, with either gap (`vleads-unanswered-renewal-loses`). Neither loss has a test of its own yet.
+With 30 s it took an outage of about 48 s. And each attempt whose replies alone are dropped costs about 8 s of Nebula's data, with either gap (`vleads-unanswered-renewal-loses`).
 The same tester saw 2 datagrams dropped as `late` when a renewal lands on a path 20 ms shorter, which is not traced.
 
 **A wrong start.** With every packet cut, the script often passed before the fix: a tunnel that is itself in doubt is called again at once. It now cuts only handshakes.
 
-**Test.** `TestRenewalThatTimesOutIsSoonRepeated`, in `internal/sim`, is an expected failure. `TestRenewalThatIsNeverAnsweredBacksOff` holds the later rate. `internal/doctor` has a case for the words.
+**Cost.** After a renewal, an idle peer that has gone keeps its tunnel for 16 minutes rather than one, and `status` warns after each attempt. One that comes back and stays idle can wait 8 minutes for the new certificate.
+
+**Still open.** Nebula sends on a tunnel as soon as it has answered, and its keys cannot be had without that answer. So while only its replies are dropped, no attempt can be free of loss.
+A Nebula that is paused for longer than an attempt lasts can answer it too late, and lose a round trip: 5 datagrams after a pause of 52 s, where it was 70. So can any idle peer after an outage of over 15 minutes.
+
+**Tests.** `TestRenewalThatTimesOutIsSoonRepeated` and `TestRenewalDuringALongOutageLeavesAnIdlePeerItsTunnel`, in `internal/sim`, failed before. Three beside them hold the later rates. `internal/doctor` has a case for the words.
+`TestRenewalWhoseRepliesAreDroppedLosesNothing`, in `e2e`, is an expected failure.
