@@ -9,6 +9,7 @@ import (
 	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
 )
 
 // shelter is what stands between a host and the network.
@@ -259,6 +260,23 @@ func TestIdleNebulasThatCallBackOutliveTheRelaysNewTunnels(t *testing.T) {
 		}
 		knownbug.Sometimes(t, "relayed-nebulas-that-call-back", symptom)
 	})
+}
+
+// Both call at once, as they can with punchy.respond. The lower address then hears both tunnels, and at one check changes its primary twice.
+func TestRelayedNebulasWhoseCallsCrossKeepATunnel(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.addRelay(ours)
+	quick := lab.Settings{"timers.connection_alive_interval": 2, "timers.pending_deletion_interval": 1, "punchy.respond": false}
+	a, b := s.addPunching(inTheOpen, "a", binaries.Latest, quick), s.addPunching(inTheOpen, "b", binaries.Latest, quick)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	check(t, s.SetPaths(lab.Path{Delay: 150 * time.Millisecond}))
+	running := loads{startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, relayedUDP)}
+	a.reach(b, patience)
+	running.finish()
+	time.Sleep(9 * time.Second) // until the spares have gone
+	knownbug.Sometimes(t, "relayed-nebulas-that-call-back", lateAnswer(a, b))
 }
 
 func idleWhileTheRelayRenews(t *testing.T, version string, callBack bool) (a, b node) {

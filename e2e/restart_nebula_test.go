@@ -54,13 +54,25 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 // After a crash, the end of its stream would look like a return to a lost tunnel, and 1.6.1 drops its tunnel as soon as it answers our call.
 func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart(t *testing.T) {
 	t.Parallel()
+	check(t, lossAsAnOldNebulasStreamEnds(t, false))
+}
+
+func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurCrash(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "wrong-guess-loses-to-nebula-1-6", lossAsAnOldNebulasStreamEnds(t, true))
+}
+
+func lossAsAnOldNebulasStreamEnds(t *testing.T, crash bool) error {
 	l, n := newFleet(t, lab.Options{}, roomyIfNebula(t, "1.6.1"), software(t, ours))
 	b, a := n[0], n[1]
+	if crash {
+		check(t, a.Restart())
+	}
 	check(t, l.SetPaths(lab.Path{Delay: 40 * time.Millisecond}))
 	a.reach(b, patience)
 	udp := traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{64}}
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)
 	startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp).finish()
 	time.Sleep(2 * time.Second)
-	check(t, lossOf(running))
+	return lossOf(running)
 }

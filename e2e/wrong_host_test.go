@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -17,28 +18,75 @@ import (
 func TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing(t *testing.T) {
 	forVersions(t, []string{"1.6.1", binaries.Latest}, func(t *testing.T, version string) {
 		l, n := newFleet(t, lab.Options{Paths: 1}, software(t, ours), roomyIfNebula(t, version))
-		a, b := n[0], n[1]
-		absent, there := netip.MustParseAddr("100.64.9.9"), []string{netip.AddrPortFrom(b.Host.Underlay(), lab.Port).String()}
-		check(t, a.Configure(lab.Settings{"static_host_map": map[string][]string{absent.String(): there, b.Host.Overlay.String(): there}}))
-		check(t, a.Reload())
-		a.reach(b, patience)
-		check(t, l.SetPaths(lab.Path{Delay: 20 * time.Millisecond}))
-		udp := traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{64}}
-		running := loads{startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp), startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)}
-		time.Sleep(time.Second)
-		_, err := traffic.Ping(t.Context(), a.v4(), absent, traffic.PingOptions{Count: 1})
-		check(t, err)
-		eventually(t, patience, func() error {
-			if !strings.Contains(a.Log(), "answered for "+absent.String()) {
-				return errors.New("the wrong host has not answered")
-			}
-			return nil
-		})
-		time.Sleep(time.Second)
-		if loss := errors.Join(lossOf(running[0]), lossOf(running[1])); version == "1.6.1" {
+		check(t, l.SetPaths(wrongHostPath))
+		if loss := lossToACallAt(n[0], n[1]); version == "1.6.1" {
 			knownbug.Sometimes(t, "wrong-host-disturbs-live-pair", loss)
 		} else {
 			check(t, loss)
 		}
 	})
+}
+
+// In these cases the new tunnel cannot stand in for the old one, and is closed.
+func TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed(t *testing.T) {
+	t.Parallel()
+	for name, loss := range map[string]func(*testing.T) error{
+		"our relay": func(t *testing.T) error {
+			s, relay, ends := relayedSite(t, lab.Options{Paths: 1}, binaries.Latest, ours, ours)
+			ends[0].reach(ends[1], patience)
+			check(t, s.SetPaths(wrongHostPath))
+			return lossToACallAt(ends[0], relay, s.lighthouses...)
+		},
+		"dead path": func(t *testing.T) error {
+			l, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, binaries.Latest))
+			check(t, l.SetPaths(wrongHostPath))
+			n[0].reach(n[1], patience)
+			// The tunnel leaves the listen port, which only a call can then use.
+			check(t, n[0].shell(fmt.Sprintf(`nft 'table ip dead { chain out { type filter hook output priority 0; udp sport %d @th,64,8 != 0x10 drop; }; }'`, lab.Port)))
+			return lossToACallAt(n[0], n[1])
+		},
+		"both versions": func(t *testing.T) error {
+			a, b := software(t, ours), roomyIfNebula(t, binaries.Latest)
+			a.Cert, b.Cert = v1AndV2, v1AndV2
+			l, n := newFleet(t, lab.Options{Paths: 1}, a, b)
+			check(t, l.SetPaths(wrongHostPath))
+			if !answers(t, n[0].v6(), n[1].Host.Overlay6, patience) {
+				t.Fatal("no answer")
+			}
+			return lossToACallAt(n[0], n[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Sometimes(t, "wrong-host-disturbs-live-pair", loss(t))
+		})
+	}
+}
+
+var wrongHostPath = lab.Path{Delay: 20 * time.Millisecond}
+
+// lossToACallAt has a call an absent host at b's address, while the two send to each other. The others stay in its static map.
+func lossToACallAt(a, b node, others ...*lab.Host) error {
+	t := a.t
+	absent := netip.MustParseAddr("100.64.9.9")
+	static := map[string][]string{absent.String(): {b.Host.Endpoint().String()}}
+	for _, h := range append([]*lab.Host{b.Host}, others...) {
+		static[h.Overlay.String()] = []string{h.Endpoint().String()}
+	}
+	check(t, a.Configure(lab.Settings{"static_host_map": static}))
+	check(t, a.Reload())
+	a.reach(b, patience)
+	udp := traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{64}}
+	running := loads{startLoad(t, b.v4(), a.v4(), traffic.BulkOptions{}, udp), startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, udp)}
+	time.Sleep(time.Second)
+	_, err := traffic.Ping(t.Context(), a.v4(), absent, traffic.PingOptions{Count: 1})
+	check(t, err)
+	eventually(t, patience, func() error {
+		if !strings.Contains(a.Log(), "answered for "+absent.String()) {
+			return errors.New("the wrong host has not answered")
+		}
+		return nil
+	})
+	time.Sleep(time.Second)
+	return errors.Join(lossOf(running[0]), lossOf(running[1]))
 }

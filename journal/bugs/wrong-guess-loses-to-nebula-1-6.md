@@ -16,4 +16,4 @@ Holding data unsealed was worked through too. It would stall every Nebula up to 
 
 **Cost.** After a crash that leaves neither sign, as in a new container, a Nebula of 1.9 or older can again use the lost tunnel for 5 s. After one that does, a wrong guess still costs 1.6.1 its round trip.
 
-**Test.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart`, in `e2e`.
+**Test.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart`, in `e2e`. `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurCrash` is an expected failure.

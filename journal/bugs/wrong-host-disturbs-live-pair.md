@@ -17,4 +17,5 @@ A new tunnel now [keeps off a narrow or lossy path](renewal-returns-to-a-bad-pat
 **Still open.** 1.6.1 drops its old tunnel as it answers, so each call loses a round trip of our data: 10 of 4,000, where it was 327. The tunnel is still closed
 if the call has another path or version of certificate, or if it would replace a relay's hop, whose renewal loses packets too. One Nebula that calls another so loses a round trip, once.
 
-**Test.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing`, in `e2e`. With 1.6.1 it is an expected failure. `TestCallToAnAbsentHostLeavesANebulaOffItsBadPath`, in `internal/sim`, fails with the first fix.
+**Test.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing`, in `e2e`. With 1.6.1 it is an expected failure, as are the three cases of `TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed`.
+`TestCallToAnAbsentHostLeavesANebulaOffItsBadPath`, in `internal/sim`, fails with the first fix.
