@@ -132,8 +132,10 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 		k.paths.readmitPrimary()
 	}
 	f, guess, pairs, tried := &k.failover, &k.base().RTT, k.openPairs(now), k.manager.Tried()
+	var seekers []*path.Path
 	switch need {
 	case path.Replace, path.Explore:
+		seekers, n = k.seekersPaths(n, now)
 		n += len(pairs) - 1
 		k.paths.byBackups = k.paths.byBackups || k.costLimit(now) == anyCost
 	case path.Open:
@@ -157,10 +159,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 			fresh = append(fresh, primary) // which also shows the peer our address
 		}
 	}
-	if need <= path.Explore {
-		fresh = k.addSeekersPaths(fresh, now)
-	}
-	return append(paths, fresh...)
+	return slices.Concat(paths, fresh, slices.DeleteFunc(seekers, func(p *path.Path) bool { return slices.Contains(fresh, p) }))
 }
 
 // Allows implements path.Source. Only the base takes the primary path.

@@ -14,7 +14,7 @@ import (
 const (
 	// A Punch is sent punchCopies times if it must take a path that is in trouble, as few can follow it in time.
 	punchCopies = 3
-	// unsoughtPorts of the peer's search are tried from unsoughtRound of ours on, though nothing says that it has begun one.
+	// unsoughtPorts of the peer's search are tried in each of our rounds from unsoughtRound on, though nothing says that it has begun one.
 	unsoughtPorts, unsoughtRound = 4, 5
 )
 
@@ -81,25 +81,29 @@ func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 	}
 }
 
-// addSeekersPaths adds to a round the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports.
-// A Punch would name them, but needs a path that works. A peer that is not searching has opened none, so it is sent
-// few without a sign that it is, and only if it is behind a NAT.
-func (k *driver) addSeekersPaths(round []*path.Path, now mono.Time) []*path.Path {
-	most := 0
-	switch seeking := max(k.failover.sought, k.manager.Urged); {
+// seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,
+// and how many others the round is to have. A Punch would name them, but needs a path that works. A peer that is not searching has
+// opened none, and may be paused. So without a sign that it is, they take a few of the round's own places, and only if it is behind a NAT.
+func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
+	switch seeking, round := max(k.failover.sought, k.manager.Urged), k.manager.Failover().Rounds; {
 	case !k.manager.Unanswered() || k.relayed():
 	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
-		most = maxSearchPorts
-	case k.manager.Failover().Rounds >= unsoughtRound && k.peerIsTranslated():
-		most = unsoughtPorts
+		return k.toSearchPorts(0, maxSearchPorts), n
+	case round >= unsoughtRound && k.peerIsTranslated():
+		paths = k.toSearchPorts((round-unsoughtRound)*unsoughtPorts, min(unsoughtPorts, (n+round%2)/2))
 	}
+	return paths, n - len(paths)
+}
+
+// toSearchPorts returns up to n free paths to the ports that the peer's Hello names, in turn from the first given.
+func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
 	ports := k.greeting.peer.SearchPorts
-	for _, port := range ports[:min(len(ports), most)] {
-		if p := k.paths.get(k.paths.toPort(port), &k.base().RTT); !p.InUse && !slices.Contains(round, p) {
-			round = append(round, p)
+	for i := 0; i < len(ports) && len(paths) < n; i++ {
+		if p := k.paths.get(k.paths.toPort(ports[(first+i)%len(ports)]), &k.base().RTT); !p.InUse && !slices.Contains(paths, p) {
+			paths = append(paths, p)
 		}
 	}
-	return round
+	return paths
 }
 
 // peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.

@@ -245,6 +245,28 @@ func TestPausedHubIsLeftInPeace(t *testing.T) {
 	}
 }
 
+// Its peers also try the ports that it would open if it were searching too.
+func TestPausedHubBehindANATIsSentNoMoreProbes(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 20
+		c := s.crowd(peers, func(h *sim.Host, isHub bool) {
+			if isHub {
+				s.shelter(h, sim.PreservingNAT)
+			}
+		})
+		c.meet()
+		for _, h := range c.peers {
+			s.AddCalls(h, c.hub, 250*ms, sim.Route{})
+		}
+		s.run(10 * second)
+		heard := s.heard(c.hub)
+		c.hub.Pause(3 * second)
+		s.run(3 * second)
+		each := (heard[wire.TypeLaneControl] + heard[wire.TypeTest]) / peers
+		s.want(each <= 56, "each peer sent %d probes and tests", each)
+	})
+}
+
 // The server's machine can carry about half of what its clients ask for, and drops the rest.
 func TestOverloadedServerIsNoFault(t *testing.T) {
 	for name, nebula := range map[string]bool{"laneway": false, "nebula": true} {

@@ -11,7 +11,7 @@
 **Cost.** A Hello is up to 33 bytes longer, which earlier releases ignore. Such a search takes 16 more of a NAT's sessions.
 
 **With no lighthouse** neither host knew of the other's search, so nothing passed (`vpaths-two-nats-need-a-lighthouse`, by a tester that is a model).
-Four of the ports are now probed with no such sign, from the fifth round on, if the peer has reported a private address and is reached at one that it does not offer. A pause of such a peer costs four more sessions, and four probes in each late round.
+Four of the ports are now probed with no such sign, from the fifth round on, if the peer has reported a private address and is reached at one that it does not offer.
 A first try asked for no private address. `TestPausedHubIsLeftInPeace` failed on it.
 A second probed them in one round only, which a cut of 2 s outlasts (`TestTwoNATsLeaveAPathThatDiesDuringAnOutage`).
 `TestTwoNATsLeaveADeadPathWithNoLighthouse` failed on every seed, and passes 50.
@@ -23,3 +23,7 @@ A second probed them in one round only, which a cut of 2 s outlasts (`TestTwoNAT
 **A regression: a paused hub got twice the probes.** `TestPausedHubKeepsItsTunnels` failed in about one run of six, with up to 118 probes from each peer where 52 is usual.
 The first guesses were repeated Hellos with new ports, and a young clock on which "never" looks recent. A trace showed neither: the hub had searched for a few slow peers some 4 s before its pause, and that still counted as a sign that it was searching.
 Such a sign now ends once anything of ours is known to have reached the peer. `TestPausedHubIsLeftInPeace/3s_after_a_search` counted 119 datagrams from each peer without that, and counts 57.
+
+**Another: a paused hub behind a NAT got more probes than promised.** The four ports came on top of each round, so a pause of 3 s drew 67 probes and tests from each peer, where 56 are promised.
+They now take up to half of the round's own places, and go through all 16 in turn. So the wide rounds try 7 fewer of our own ports toward such a peer.
+`TestPausedHubBehindANATIsSentNoMoreProbes` failed on every seed before. It and the three tests of two NATs pass 100 seeds. A first version of it opened lanes, and missed the bug.
