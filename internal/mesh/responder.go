@@ -75,6 +75,8 @@ type responder struct {
 	queued map[netip.AddrPort]*answer
 	// waiting lists the unconfirmed tunnels, oldest first.
 	waiting list.List
+	// pool runs on from answer to answer, so that a caller's next handshake is answered from other ports.
+	pool path.Pool
 }
 
 // answer is one message 1 and what became of it.
@@ -91,9 +93,11 @@ type answer struct {
 	offered bool
 	copies  int
 	// steady says that a copy has come by the way of the first.
-	steady   bool
-	laters   int
-	altPorts path.Pool
+	steady bool
+	laters int
+	// altPorts counts the replies that have left from pool.
+	altPorts int
+	pool     path.Pool
 	place    *list.Element
 	expiry   *timer.Timer
 	leadBack *timer.Timer
@@ -125,7 +129,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		r.out.refuse(from, err, now)
 		return
 	}
-	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}}
+	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}, pool: r.pool}
 	r.answers[digest], r.queued[from.Addr] = a, a
 	if r.gate.Len() >= longQueue {
 		r.later(a, from, now)
@@ -274,12 +278,14 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if crowded {
 		altPorts = min(altPorts, a.copies/3, 1)
 	}
-	for range min(altPorts, maxAltPorts-int(a.altPorts)) {
+	for range min(altPorts, maxAltPorts-a.altPorts) {
 		if !r.spendExtra(1, now) {
 			return
 		}
 		away := from
-		away.Port = a.altPorts.NextPooled(len(r.self.ports))
+		away.Port = a.pool.NextPooled(len(r.self.ports))
+		r.pool.NextPooled(len(r.self.ports))
+		a.altPorts++
 		if r.send(a, away, flags, now); !a.offered && a.leadBack == nil {
 			a.leadBack = r.timers.New(func(now mono.Time) { r.leadBack(a, from, now) })
 			a.leadBack.Set(now.Add(leadBackGap))

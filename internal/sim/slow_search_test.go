@@ -222,3 +222,25 @@ func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "deaf-peers-slow-first-contact", symptom)
 }
+
+// Each of Nebula's handshakes draws replies from only a few ports, which may all be on dead paths.
+func TestRepliesToNebulasNextHandshakeLeaveFromOtherPorts(t *testing.T) {
+	withPair(t, true, func(s scene, ours, nebula *sim.Host) {
+		s.startAll()
+		dead := map[uint16]bool{}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() != ours.Public {
+				return true
+			}
+			if s.Elapsed() < 8*second {
+				dead[d.From.Port()] = true
+			}
+			return !dead[d.From.Port()]
+		}
+		flow := s.AddFlow(nebula, ours, 100*ms, 100)
+		s.run(8 * second)
+		nebula.Stop() // the simulated one would repeat its message, where a real one makes another
+		nebula.Start()
+		s.resume(promise, []*sim.Flow{flow})
+	})
+}
