@@ -112,6 +112,27 @@ func (k *driver) checkFrameWidth(now mono.Time) {
 	if !f.longest.begin(p, longest) && !f.shorter.begin(p, shorter) && !f.usual.begin(p, usual) {
 		k.validate(p, path.Handshake, now)
 	}
+	k.seekMended(now)
+}
+
+// seekMended tries one other path for a check that has backed off, at a length that once passed. Any other may be passing in
+// fragments. It goes with each test of the base, whose answer pays for one lost probe, and so takes nothing from failovers.
+func (k *driver) seekMended(now mono.Time) {
+	f := &k.frameWidth
+	checks := []*widthCheck{&f.usual, &f.shorter, &f.longest}
+	i := slices.IndexFunc(checks, func(w *widthCheck) bool { return w.rounds > promptRounds && w.size <= f.widest })
+	if i < 0 || !k.host.Budget.Spend(path.Handshake, 1, checks[i].size+path.ProbeOverhead, now) {
+		return
+	}
+	for _, p := range k.otherPaths(1, nil, now) {
+		k.probe(p, wire.Probe{}, 0, now)
+		k.probeWidth(p, checks[i].size, now)
+	}
+}
+
+// otherPaths draws n that are not held down. Those that have been tried come last.
+func (k *driver) otherPaths(n int, tried []*path.Path, now mono.Time) []*path.Path {
+	return k.paths.draw(k.openPairs(now), n, k.sessions(), &k.base().RTT, tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
 }
 
 // widenForFrames runs those tests, and returns when it is next due.
@@ -195,7 +216,7 @@ func (k *driver) probeFrameWidth(w *widthCheck, size int, now mono.Time) {
 		why, w.tried = path.Optimise, nil
 	}
 	k.askToOpen(w.tried, min(batchLanes, ps.lacking(2*batchLanes)/2), now) // it opens two for each
-	others := ps.draw(k.openPairs(now), batchLanes, k.sessions(), &w.base.RTT, w.tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	others := k.otherPaths(batchLanes, w.tried, now)
 	if primary := ps.get(ps.primary, &w.base.RTT); !primary.InUse && k.affordable(primary, now) {
 		others = append(others, primary)
 	}

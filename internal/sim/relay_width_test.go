@@ -263,13 +263,8 @@ func TestHopLeavesANarrowPathOnceOthersHaveMended(t *testing.T) {
 		s.run(20 * second)
 		narrow = framing
 		before := flow.Received
-		took, resumed := s.Until(35*second, 100*ms, func() bool { return flow.Received > before })
+		_, resumed := s.Until(promise, 100*ms, func() bool { return flow.Received > before })
 		s.want(resumed, "the hop is still on the one narrow path")
-		var symptom error
-		if took > promise {
-			symptom = fmt.Errorf("the flow resumed after %v", took)
-		}
-		knownbug.Sometimes(s, "hop-is-slow-to-find-mended-paths", symptom)
 	})
 }
 
