@@ -128,7 +128,8 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.responder = responder{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget, extras: rate.NewLimiter(extraRate, extraBurst),
 		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
-		wanted: func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
+		newcomers: rate.NewLimiter(newcomerRate, few),
+		wanted:    func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
 	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query, drain: m.nebulaPaths.drain}
 	m.roaming.scouts = &scouts{self: m.self, out: m.out, rand: o.Rand, probe: m.nebulaPaths.sendProbe, byIndex: map[wire.Index]scout{}}

@@ -45,6 +45,9 @@ const (
 	// Beyond one reply to each message 1, all who are unconfirmed draw extraRate datagrams a second, after extraBurst.
 	extraRate  = 200
 	extraBurst = 2000
+	// In a crowd, newcomerRate callers a second, after a few, are replied to in full for their first newcomerTime.
+	newcomerRate = 2
+	newcomerTime = 3 * time.Second
 	// leadBackGap spaces the tests that bring Nebula back from a pool port.
 	leadBackGap = 500 * time.Millisecond
 )
@@ -63,6 +66,7 @@ type responder struct {
 	rand      *rand.Rand
 	budget    *path.Budget
 	extras    *rate.Limiter
+	newcomers *rate.Limiter
 	lifecycle *lifecycle
 	gate      *admit.Gate
 	relays    *relays
@@ -93,8 +97,9 @@ type answer struct {
 	offered bool
 	copies  int
 	// steady says that a copy has come by the way of the first.
-	steady bool
-	laters int
+	steady   bool
+	newcomer bool
+	laters   int
 	// altPorts counts the replies that have left from pool.
 	altPorts int
 	pool     path.Pool
@@ -250,7 +255,7 @@ func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
 // reply sends message 2 to where a copy of message 1 came from, and by other paths too if the first seem to be dead.
 func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	// While many wait, a copy more likely means that this host is slow than that a path is dead.
-	crowded := r.waiting.Len() > few || a.laters > 0
+	crowded := a.laters > 0 || r.waiting.Len() > few && !r.isNewcomer(a, now)
 	if crowded && now.Sub(a.replied) < laterAfter {
 		return
 	}
@@ -291,6 +296,14 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 			a.leadBack.Set(now.Add(leadBackGap))
 		}
 	}
+}
+
+// isNewcomer reports whether a Laneway caller is one of the few that are searched for however many wait. Those who cannot hear us
+// at all keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
+func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
+	age := max(now.Sub(a.asked), r.self.wall().Sub(time.Unix(0, int64(a.tunnel.peerTime))))
+	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || allow(r.newcomers, now))
+	return a.newcomer
 }
 
 // spendExtra reports whether n more datagrams may go to the source of a message 1, which may be forged. The probe

@@ -195,9 +195,16 @@ func TestBusyHostsOutliveThreeWavesOfDeadPaths(t *testing.T) {
 
 // Their unconfirmed tunnels make the hub take itself for slow, so it replies from fewer ports.
 func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
-	t.Parallel()
+	eachSeed(t, func(s scene) { s.check(s.callBesideDeafPeers(4*second, 500*ms)) })
+}
+
+func TestPeersThatCannotHearAHubDelayNoBurstOfCallers(t *testing.T) {
+	eachSeed(t, func(s scene) { knownbug.Sometimes(s, "deaf-peers-slow-first-contact", s.callBesideDeafPeers(2*second, 100*ms)) })
+}
+
+// callBesideDeafPeers has callers with one way back of eight come a gap apart, from some time after the deaf. It names those that were late.
+func (s scene) callBesideDeafPeers(after, gap time.Duration) error {
 	const deaf, callers = 40, 12
-	s := newScene(t, 1)
 	c := s.crowd(deaf+callers, func(*sim.Host, bool) {})
 	s.Net.Tap = func(d sim.Datagram) bool {
 		if d.From.Addr() != c.hub.Listen().Addr() {
@@ -209,18 +216,18 @@ func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
 	for _, h := range c.peers[:deaf] {
 		s.AddFlow(h, c.hub, second, 100)
 	}
-	s.run(2 * second)
+	s.run(after)
 	var flows []*sim.Flow
 	for _, h := range c.peers[deaf:] {
 		flows = append(flows, s.AddFlow(h, c.hub, 100*ms, 100))
-		s.run(500 * ms)
+		s.run(gap)
 	}
 	s.run(2 * promise)
 	var symptom error
 	for _, flow := range flows {
 		symptom = errors.Join(symptom, overdue(flow))
 	}
-	knownbug.Sometimes(t, "deaf-peers-slow-first-contact", symptom)
+	return symptom
 }
 
 // Each of Nebula's handshakes draws replies from only a few ports, which may all be on dead paths.
