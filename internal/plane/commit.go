@@ -155,7 +155,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)
-			r.noteFrame(d, now)
+			r.noteFrame(d, ahead, now)
 		}
 		if d.from.Relay != nil && carriesData(d.Header) {
 			if ahead && from.Relay != nil && d.from.Relay != from.Relay {
@@ -168,6 +168,13 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 				r.sequence.ExpectReordering(stallDelay, now.Add(stallDelay))
 			}
 			from = &d.from
+		} else if from.Relay != nil && d.from.Relay == nil { // Nebula leaves a relay without waiting for what is on it
+			if ahead {
+				r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
+			}
+			if d.Type == wire.TypeData {
+				r.from, from = Path{}, &r.from
+			}
 		}
 		in.sequence(r, d, now)
 	}
@@ -217,14 +224,18 @@ func (t *Tunnel) noteSource(d *datagram, now mono.Time) {
 
 // noteFrame allows for a hop's change of path. Frames have no legs, and the host beyond a relay
 // may keep no order. A Nebula's first datagram on a new path is usually a test reply.
-func (r *receiver) noteFrame(d *datagram, now mono.Time) {
-	if d.from == r.from || d.relay == nil && (!r.from.Addr.IsValid() || r.lane.tunnel.Laneway()) {
+// A Laneway's message may overtake frames too, but does not show that they will follow it.
+func (r *receiver) noteFrame(d *datagram, ahead bool, now mono.Time) {
+	if d.from == r.from || d.relay == nil && !r.from.Addr.IsValid() {
 		return
 	}
-	if r.from.Addr.IsValid() {
+	moved := d.relay != nil || !r.lane.tunnel.Laneway()
+	if r.from.Addr.IsValid() && (moved || ahead) {
 		r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
 	}
-	r.from = d.from
+	if moved {
+		r.from = d.from
+	}
 }
 
 func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {

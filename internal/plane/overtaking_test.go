@@ -1,0 +1,63 @@
+package plane_test
+
+import (
+	"testing"
+
+	"laneway/internal/wire"
+)
+
+// A Laneway that returns to a better link sends a test there first, which takes a counter among its frames'.
+func TestRelayWaitsForTheFramesThatATestOvertakes(t *testing.T) {
+	w := newWorld(t)
+	s := newStar(w, true, 1)
+	flow := s.streams[0]
+	flow.sendPaced(10)
+	w.flow()
+	flow.sendPaced(10)
+	slow := w.take()
+	s.hop.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
+	flow.sendPaced(10)
+	s.hop.atPoolPort(w.take()...)
+	w.pass(30 * ms)
+	w.flow()
+	w.pass(10 * ms)
+	w.arrive(slow...)
+	w.pass(10 * ms)
+	w.flow()
+	flow.expectLost(0)
+}
+
+// Nebula goes direct as soon as it hears us that way, with or without a test first.
+func TestNebulaThatLeavesItsRelayLosesNothing(t *testing.T) {
+	for _, tests := range []bool{false, true} {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(2), w.start(3)
+		toB, toA := w.relay(a, r, b)
+		p := w.handshake(a, b, false, toB, toA).promote()
+		flow := newStream(a, b)
+		flow.sendPaced(10)
+		w.flow()
+		flow.sendPaced(10)
+		slow := w.take()
+		if tests {
+			p.ab.SendOn(b.via(0), wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
+		}
+		p.ab.SetPath(b.via(0))
+		flow.sendPaced(10)
+		w.flow()
+		w.pass(40 * ms)
+		w.arrive(slow...)
+		w.flow()
+		flow.send(1)
+		w.flow()
+		flow.expectLost(0)
+
+		// From then on, loss delays nothing.
+		w.pass(200 * ms)
+		flow.send(1)
+		w.take()
+		flow.send(5)
+		w.flow()
+		flow.expectLost(1)
+	}
+}
