@@ -24,6 +24,8 @@ type failover struct {
 	// listened is when listen last sent a probe with no data outstanding, shown when showAddress last sent a test,
 	// and sent when that or any lane message last left.
 	listened, shown, sent mono.Time
+	// queries spaces those of announce.
+	queries path.Backoff
 	// inUse is the room for path.View.Lanes.
 	inUse []*path.Path
 }
@@ -198,7 +200,9 @@ func (k *driver) act(a path.Action, now mono.Time) {
 		if now.Sub(k.failover.sought) < giveUp { // so it is alive, and one direction may still work
 			k.askToOpen(k.manager.Tried(), batchLanes, now)
 		}
-		if !k.listening() {
+		if k.listening() {
+			k.announce(now)
+		} else {
 			k.host.Suspect(k.tunnel, now)
 		}
 	}

@@ -71,6 +71,8 @@ type Options struct {
 	Submit func(cost int, work func() (done func(mono.Time))) bool
 	// Suspect is called, again and again, while no path answers.
 	Suspect func(*plane.Tunnel, mono.Time)
+	// Query asks the lighthouses where a tunnel's peer is.
+	Query func(*plane.Tunnel, mono.Time)
 	// PathFailed is told of each path that has proved dead.
 	PathFailed func(mono.Time)
 	// Rehome is called to make a route that works the tunnel's primary path.

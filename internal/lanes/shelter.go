@@ -87,16 +87,32 @@ func (k *driver) listen(now mono.Time) {
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)
 		if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.outstanding() > 0 }) {
-			k.failover.listened = now
+			k.failover.listened, k.failover.queries = now, path.Backoff{}
 		}
 	}
 }
 
-// listening reports whether no data has left, and nothing has come, since listen's probe. The peer may only be paused or cut off.
+// listening reports whether nothing has come since listen's probe, and nothing has left but the driver's own messages. The peer may only be paused or cut off.
 // A host with nothing to send would not call it again, so its silence must not end the tunnel, which may be its only way to us.
 func (k *driver) listening() bool {
 	act := k.tunnel.Activity()
-	return k.failover.listened > max(act.Heard, act.DataSpoke)
+	return k.failover.listened > max(act.Heard, act.DataSpoke) && act.Spoke <= k.failover.sent
+}
+
+// willSend comes before each of the driver's own messages, which would hide one that the mesh has sent, and needs an answer to.
+func (k *driver) willSend(now mono.Time) {
+	if f := &k.failover; f.listened != 0 && !k.listening() {
+		f.listened = 0
+	}
+	k.failover.sent = now
+}
+
+// announce asks the lighthouses for a silent sender, ever more rarely. That shows them our address, which may be new, and they have the sender open its NAT to it.
+func (k *driver) announce(now mono.Time) {
+	if f := &k.failover; now >= f.queries.At {
+		f.queries.Fail(nil, showGap, time.Hour, now)
+		k.host.Query(k.tunnel, now)
+	}
 }
 
 // showAddress tests the tunnel's own path while listening, and returns when it is next due. Our NAT may have forgotten its sessions.
@@ -107,8 +123,10 @@ func (k *driver) showAddress(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	if now >= f.showDue() {
+		k.willSend(now)
 		k.tunnel.SendOn(k.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
-		f.shown, f.sent = now, now
+		f.shown = now
+		k.announce(now)
 	}
 	return f.showDue()
 }
@@ -121,7 +139,7 @@ func (f *failover) showDue() mono.Time {
 // Listening reports whether the last that t sent was only to open paths for a silent sender.
 func (m *Manager) Listening(t *plane.Tunnel) bool {
 	k := m.links[t]
-	return k != nil && k.listening() && t.Activity().Spoke <= k.failover.sent
+	return k != nil && k.listening()
 }
 
 // deserted reports whether such a sender has been silent for so long that it should have closed the lanes.

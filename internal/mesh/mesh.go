@@ -99,6 +99,11 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 				m.liveness.verify(t, unreachable, now)
 			}
 		},
+		Query: func(pt *plane.Tunnel, now mono.Time) {
+			if t := m.table.find(pt); t != nil {
+				m.discoverer.query(t.peer.addr, now)
+			}
+		},
 		MTU: func(pt *plane.Tunnel) int {
 			if t := m.table.find(pt); t != nil {
 				return max(m.self.cfg.Tun.MTU, route.LargestMTU(m.self.cfg.Tun, t.cert.Addrs))

@@ -2,9 +2,11 @@ package sim_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -109,4 +111,35 @@ func TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its reports and queries need an answer, though they are not data.
+func TestReceiverOfItsLighthousesStreamCallsItAgain(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")
+		a.UseLighthouse(beacon)
+		b.UseLighthouse(beacon)
+		beacon.Config.Listen.SendRecvError = config.RecvErrorNever
+		s.introduce(a, beacon)
+		stream := s.AddFlow(beacon, a, second, 100)
+		s.run(4 * second)
+		stream.Stop()
+		beacon.Kill()
+		s.run(3 * second)
+		beacon.Start()
+		s.AddFlow(b, beacon, second, 100)
+		s.resume(15*second, []*sim.Flow{s.AddFlow(a, b, 100*ms, 100)})
+	})
+}
+
+// The sender's NAT admits nothing from the new address until a lighthouse has named it.
+func TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.twoNATs()
+		flow := s.AddFlow(a, b, 20*ms, 100)
+		s.run(9 * second)
+		b.Move(netip.MustParseAddr("203.0.113.77"))
+		s.run(4 * promise)
+		s.stallsAtMost(promise, []*sim.Flow{flow})
+	})
 }
