@@ -169,8 +169,10 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			}
 			from = &d.from
 		} else if from.Relay != nil && d.from.Relay == nil { // Nebula leaves a relay without waiting for what is on it
-			if ahead {
-				r.sequence.ExpectReordering(rerouteDelay, now.Add(rerouteDelay))
+			// It stays there after a request, and a gap before that is more often a request that was lost.
+			if ahead && (d.Type != wire.TypeTest || d.Subtype != wire.SubtypeTestRequest) {
+				wait := min(time.Duration(t.transit.Load())+hopSkew, stallDelay)
+				r.sequence.ExpectReordering(wait, now.Add(wait))
 			}
 			if d.Type == wire.TypeData {
 				r.from, from = Path{}, &r.from

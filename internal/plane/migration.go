@@ -132,6 +132,7 @@ func (pc *pacer) migrate(tunnel uint64, to Path) {
 
 // SetDrain tells the plane the longest that a datagram is expected to take to reach a Nebula peer.
 func (t *Tunnel) SetDrain(d time.Duration) {
+	t.transit.Store(int64(d))
 	pc := &t.peer.pacer
 	pc.mu.Lock()
 	defer pc.mu.Unlock()

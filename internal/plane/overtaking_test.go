@@ -27,20 +27,21 @@ func TestRelayWaitsForTheFramesThatATestOvertakes(t *testing.T) {
 	flow.expectLost(0)
 }
 
-// Nebula goes direct as soon as it hears us that way, with or without a test first.
+// Nebula goes direct as soon as it hears us that way, with or without a test to answer.
 func TestNebulaThatLeavesItsRelayLosesNothing(t *testing.T) {
 	for _, tests := range []bool{false, true} {
 		w := newWorld(t)
 		a, r, b := w.start(1), w.start(2), w.start(3)
 		toB, toA := w.relay(a, r, b)
 		p := w.handshake(a, b, false, toB, toA).promote()
+		p.ba.SetDrain(50 * ms)
 		flow := newStream(a, b)
 		flow.sendPaced(10)
 		w.flow()
 		flow.sendPaced(10)
 		slow := w.take()
 		if tests {
-			p.ab.SendOn(b.via(0), wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
+			p.ab.SendOn(b.via(0), wire.TypeTest, wire.SubtypeTestReply, nil, w.now)
 		}
 		p.ab.SetPath(b.via(0))
 		flow.sendPaced(10)

@@ -84,6 +84,7 @@ type Tunnel struct {
 	fence  atomic.Pointer[fence]
 
 	longestFrame atomic.Int32 // see LongestFrame
+	transit      atomic.Int64 // what SetDrain was last given
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant
