@@ -49,6 +49,7 @@ type migration struct {
 	tests, former    []*sendBatch
 	tested, nextTest mono.Time
 	drained          uint64 // the serial of the tunnel that the tests are on
+	relayed          bool   // whether they take a relay
 }
 
 // route returns the queue that a batch waits in, or nil if it is too late for it.
@@ -154,7 +155,7 @@ func (t *Tunnel) Drain(label wire.Label, now mono.Time) {
 	own.mu.Lock()
 	defer own.mu.Unlock()
 	pc.mu.Lock()
-	pc.migration.draining, pc.migration.cut = true, false
+	pc.migration.draining, pc.migration.cut, pc.migration.relayed = true, false, t.Path().Relay != nil
 	pc.mu.Unlock()
 	c := own.out.begin(t.nebulaTx, drainTests, t.path.Load())
 	if c == nil {
@@ -173,7 +174,7 @@ func (t *Tunnel) Drained(now mono.Time) {
 	own, pc := &t.plane.own, &t.peer.pacer
 	own.mu.Lock()
 	pc.mu.Lock()
-	took := now.Sub(cmp.Or(pc.migration.tested, now)) + rerouteDelay
+	took, relayed := now.Sub(cmp.Or(pc.migration.tested, now))+rerouteDelay, pc.migration.relayed
 	pc.migration.endDrain()
 	pc.refill(now)
 	own.out.drainOrWait(pc, now)
@@ -181,7 +182,9 @@ func (t *Tunnel) Drained(now mono.Time) {
 	own.mu.Unlock()
 	t.nebulaRx.mu.Lock()
 	defer t.nebulaRx.mu.Unlock()
-	t.nebulaRx.sequence.ExpectReordering(took, now.Add(2*took))
+	if sequence := &t.nebulaRx.sequence; !relayed || t.Path().Relay != nil || sequence.Waiting() == 0 { // or the peer has left the relay first, and that wait stands
+		sequence.ExpectReordering(took, now.Add(2*took))
+	}
 }
 
 // FailOver moves a Nebula peer's tunnel off a path that cannot be trusted to drain, though it is given the time if it still
