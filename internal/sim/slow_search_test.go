@@ -199,7 +199,9 @@ func TestPeersThatCannotHearAHubDelayNoOtherCaller(t *testing.T) {
 }
 
 func TestPeersThatCannotHearAHubDelayNoBurstOfCallers(t *testing.T) {
-	eachSeed(t, func(s scene) { knownbug.Sometimes(s, "deaf-peers-slow-first-contact", s.callBesideDeafPeers(2*second, 100*ms)) })
+	eachSeed(t, func(s scene) {
+		knownbug.Sometimes(s, "deaf-peers-slow-first-contact", s.callBesideDeafPeers(2*second, 100*ms))
+	})
 }
 
 // callBesideDeafPeers has callers with one way back of eight come a gap apart, from some time after the deaf. It names those that were late.

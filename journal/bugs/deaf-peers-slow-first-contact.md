@@ -1,11 +1,17 @@
-# Open: peers that cannot hear a hub slow the others' first contact
+# Peers that cannot hear a hub slow the others' first contact (in part open)
 
 **Found by** the `vsmall` tester, a model: `vsmall-deaf-site-slows-first-contact`. b7a7fb0 has it too.
 
 **How it showed.** 40 peers called a hub and got no replies. Other callers, with seven ways back of eight dead, took over 3 s in 18 calls of 36. Without the 40, all took 2 s at most.
 
-**Cause**, by reading. Their unconfirmed tunnels make the hub take itself for crowded, so it replies from fewer ports.
+**Cause.** Their unconfirmed tunnels make the hub take itself for crowded, so it replies from fewer ports.
 
-**Fix.** None was tried.
+**Fix** (`isNewcomer` in `mesh/responder.go`). However many wait, two Laneway callers a second, after eight, are replied to in full until their message 1 is 3 s old. A deaf peer repeats one message, so it has only one such turn.
+In the script 0 of 24 calls then took over 3 s, against 7 of 12. The deaf peers drew no more replies than before, and `TestCrowdDoesNotSlowASlowHub` counted the same messages.
 
-**Test.** `TestPeersThatCannotHearAHubDelayNoOtherCaller` is the expected failure.
+**Rejected,** by arithmetic: counting only young tunnels as the crowd. Forty deaf peers, each answered afresh every 15 s, would then draw 256 replies a second, and use up the budget.
+
+**Still open.** Callers that come faster than that, or whose clocks are over 3 s behind the hub's, are treated as before. A higher rate would take the probes that the hub's failovers need.
+
+**Tests.** `TestPeersThatCannotHearAHubDelayNoOtherCaller` passes 30 seeds. Its callers begin 4 s after the deaf peers. From 2 s, while those still have their turn, 8 calls of 360 were late, against 8 of 12 before.
+`TestPeersThatCannotHearAHubDelayNoBurstOfCallers` is the expected failure.
