@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"laneway/internal/api"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
@@ -146,6 +148,41 @@ func TestProbesFromABarredAddressAreNotAnswered(t *testing.T) {
 	running.finish()
 	if datagrams, _ := read(); datagrams > 0 {
 		t.Errorf("%d datagrams went to the barred address, or came from it in bulk", datagrams)
+	}
+}
+
+// With no file to spare, the daemon can neither list the links nor listen for the system's routes.
+func TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher(t *testing.T) {
+	t.Parallel()
+	g := newTwoGateways(t)
+	client, gateway := g.addClient(ours, lab.Settings{"tun.unsafe_routes": nil, "tun.use_system_route_table": true}.With(neverEth1)), g.gateways[0]
+	client.reach(gateway, patience)
+	client.script("ip link add eth1 up arp off type veth peer name far; ip link set far up; ip address add 10.77.0.1/24 dev eth1", gateway)
+	time.Sleep(routesApply)
+
+	var limit unix.Rlimit
+	pid, peer := client.Process().Pid(), gateway.Host.Underlay4()
+	check(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &limit))
+	check(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 64, Max: limit.Max}, nil))
+	client.script(fmt.Sprintf("ip route add %s dev eth1; ip link set %s alias changed", peer, lab.TUN), gateway)
+	eventually(t, patience, func() error {
+		for _, warning := range []string{"Cannot list the links", "Cannot follow the system's routes", "Stopped sending"} {
+			if !strings.Contains(client.Log(), warning) {
+				return fmt.Errorf("the log lacks %q", warning)
+			}
+		}
+		return nil
+	})
+	read := client.countDatagrams("oifname eth1")
+	answers(t, client.v4(), gateway.Host.Overlay, time.Second)
+	if datagrams, _ := read(); datagrams > 0 {
+		t.Errorf("%d datagrams took the link that is never to be used", datagrams)
+	}
+
+	check(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &limit, nil))
+	client.script(fmt.Sprintf("ip route delete %s; ip route add %s via %s", peer, g.network(), gateway.Host.Overlay), gateway)
+	if !answers(t, client.v4(), g.behind.Addr, patience) {
+		t.Error("a new route of the system's is not followed")
 	}
 }
 

@@ -13,3 +13,4 @@ A failed listing of the links gave an empty `Set`, which knew nothing of `lanes.
 **Cost.** One look at the device each second while it has a fault.
 
 **Tests.** `TestWatchOutlastsAFullTableOfFiles` (package nic) and `TestARepairThatFailsIsTriedAgain` (package tun).
+`TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher` (e2e) has the two that were found by reading. It was written after their fix.
