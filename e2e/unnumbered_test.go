@@ -112,6 +112,20 @@ func TestAnUnnumberedBackupServesOnlyWhileTheOtherHopIsDead(t *testing.T) {
 	})
 }
 
+// The backup is the hop that the kernel's hash takes, and the one that the peer's packets come by.
+func TestATunnelThatIsMadeByAnUnnumberedBackupLeavesIt(t *testing.T) {
+	t.Parallel()
+	const hashToEth0 = "[ " + kernelsHop + " = eth0 ] || ip route replace default src 10.0.0.1 nexthop" + viaEth1 + " nexthop via 169.254.0.1 dev eth0 onlink"
+	a, b := shape{a: equalPair, onA: twoHops + hashToEth0, fromB: "10.0.0.1"}.start(t, ours, ours)
+	check(t, a.Configure(lab.Settings{"lanes.links.backup": "eth0"}))
+	a.command(0, "reload")
+	b.reach(a, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes)
+	a.awaitLanes(b)
+	a.awaitSentShare(1)
+	running.finish().onceInOrder().stallsAtMost(failoverLimit)
+}
+
 func TestAnUnnumberedLinkOfAWorseMetricIsABackup(t *testing.T) {
 	const ranked = "ip route replace default src 10.0.0.1 via 169.254.0.1 dev eth0 onlink; ip route add default src 10.0.0.1 metric 200" + viaEth1
 	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {

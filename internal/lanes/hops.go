@@ -12,7 +12,7 @@ const reasonReleased = "the kernel's next hop works"
 func (k *driver) reviewHops() {
 	base := k.base().Route
 	k.paths.byBackups = k.paths.surcharge(base) > 0
-	k.paths.byHops = k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
+	k.paths.byHops = k.paths.byBackups || k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
 }
 
 // releaseHops gives the kernel back its choice of a next hop, once that works again. A path that is held to a

@@ -126,6 +126,9 @@ func (ps *pathSet) refresh(remotes func() []netip.AddrPort, now mono.Time) {
 		pr.offered = i >= 0
 	}
 	primary := ps.pairs[0]
+	if samePair(primary.route, ps.primary) { // after an upgrade it is the base's
+		primary.route.Link = links.ByBestHop(ps.primary).Link
+	}
 	ps.pairs = slices.DeleteFunc(ps.pairs, func(pr *pair) bool {
 		return pr != primary && (pr.theirCost == uplink.Gone || !links.Chosen(pr.route) || !ps.allow(pr.route.Addr.Addr()))
 	})

@@ -136,7 +136,7 @@ func (k *driver) retryPairs(now mono.Time) {
 		}
 		pr.tried = now
 		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.surcharge(p.Route) == 0 })
-		if primary := ps.get(ps.primary, &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
+		if primary := ps.get(k.host.Links.ByBestHop(ps.primary), &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
 			primary.Reset()
 			pr.trials = append(pr.trials, primary)
 		}

@@ -226,9 +226,7 @@ func TestSomePathTakesAnUnnumberedBackup(t *testing.T) {
 	if len(others) != 1 || others[0].Link != 11 || links.Surcharge(others[0]) <= 0 || links.Surcharge(route) != 0 || links.Hops(route, false) != nil {
 		t.Errorf("the last resort of %+v is %+v", route, others)
 	}
-	var symptom error
-	if back := links.Answer(underlay.Path{Local: route.Local, Link: 11, Addr: route.Addr}); links.Strays(back) && links.Surcharge(back) == 0 {
-		symptom = fmt.Errorf("a call by the backup is answered on %+v, which may take it at no surcharge", back)
+	if back := links.Answer(underlay.Path{Local: route.Local, Link: 11, Addr: route.Addr}); links.Surcharge(back) == 0 || links.ByBestHop(back) != route {
+		t.Errorf("a call by the backup is answered on %+v, which nothing would leave for %+v", back, route)
 	}
-	knownbug.Always(t, "tunnel-stays-on-a-backup-hop", symptom)
 }

@@ -32,12 +32,20 @@ func (s *Set) MayRelease(route underlay.Path) bool {
 	return route.Link != 0 && slices.Contains(s.Hops(route, false), route.Link) && s.egress(route.Local, route.Addr).link == 0
 }
 
-// Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup.
+// Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup, or left to a hash that may choose one.
 func (s *Set) Surcharge(route underlay.Path) int {
-	if !s.onBackup(route) {
-		return 0
+	if s.onBackup(route) || s.Strays(route) && s.egress(route.Local, route.Addr).backups != nil {
+		return 2 * (s.Cost(route) - s.Cost(s.Held(route)))
 	}
-	return 2 * (s.Cost(route) - s.egress(route.Local, route.Addr).cost)
+	return 0
+}
+
+// ByBestHop returns a route with no Surcharge.
+func (s *Set) ByBestHop(route underlay.Path) underlay.Path {
+	if s.Surcharge(route) > 0 {
+		route.Link = s.hold(s.egress(route.Local, route.Addr))
+	}
+	return route
 }
 
 func (s *Set) onBackup(route underlay.Path) bool {

@@ -1,4 +1,4 @@
-# Open: a tunnel that is made by an unnumbered backup stays there
+# A tunnel that was made by an unnumbered backup stayed there
 
 **Found by** the `vnat` tester, a model: `vnat-stays-on-backup-hop`, with `--sound --back`, `--first`, `--restart` or `--upgrade`. Promises H2, H3.
 
@@ -9,6 +9,7 @@
 **Failed attempt.** Answering by the best hop, so that only failover takes the backup. All four cases then returned within 5 s. But a tunnel that is made while that hop is dead began on it.
 A restart of the peer lost 115 to 273 packets in place of 26 to 35. That of a Nebula lost 219 in place of 43, and the script counted 5 as badly delivered. That is worse than the bug, so it was undone.
 
-**Not tried.** Holding the answer to the backup, while the pair keeps the best hop's cost.
+**Fix.** The answer is still left to the kernel, but such a path costs more than its pair, as one that is held to the backup does. The pair's other paths take the best hop, and the base moves to one once it is proved.
+Ten variants of the script all returned within 5 s. A restart of the peer lost 28 or 29 packets, against 26 to 29 before, in three runs each.
 
-**Test.** The last check of `TestSomePathTakesAnUnnumberedBackup`, in `internal/nic`, is an expected failure. It shows the cause, and not the traffic.
+**Tests.** `TestATunnelThatIsMadeByAnUnnumberedBackupLeavesIt` (e2e) failed before. `TestSomePathTakesAnUnnumberedBackup` (package nic) has the costs.
