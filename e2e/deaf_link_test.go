@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -135,6 +136,33 @@ func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
 	if gap := running.finish()[1].udp.LongestGap; gap > outage+failoverLimit {
 		t.Errorf("an outage of %v stalled Nebula's flows for %v", outage, gap)
 	}
+}
+
+// stallAtADeafNebula deafens the first of its two links. It goes on answering from that link's address, whichever is called.
+func stallAtADeafNebula(t *testing.T, settings lab.Settings, remotes ...string) error {
+	a, b := linked{a: oneLink, b: ranked, settingsB: settings, nebula: true}.start(t)
+	remotes = append(remotes, b.Host.Links[0].Endpoint().String(), b.Host.Links[1].Endpoint().String())
+	a.reach(b, patience)
+	check(t, a.Configure(lab.Settings{"static_host_map": map[string][]string{b.Host.Overlay.String(): remotes}}))
+	a.command(0, "reload")
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	time.Sleep(time.Second)
+	b.deafen()
+	time.Sleep(2 * failoverLimit)
+	if gap, roams := running.finish().udp.LongestGap, a.counter("roams"); gap > failoverLimit || roams > 0 {
+		return fmt.Errorf("the flows stalled for %v, and the tunnel roamed %v times", gap, roams)
+	}
+	return nil
+}
+
+func TestTunnelLeavesANebulasLinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	check(t, stallAtADeafNebula(t, nil))
+}
+
+func TestTunnelLeavesTheDeafOneOfThreeAddressesWithNoProbes(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "nebula-answers-from-a-deaf-address", stallAtADeafNebula(t, lab.Settings{"listen.send_recv_error": "never"}, "10.0.0.99:4242"))
 }
 
 func TestOneLinkOfTwoFamiliesKeepsItsTunnelToAPausedNebula(t *testing.T) {

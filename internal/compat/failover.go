@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"net/netip"
 	"slices"
 
 	"laneway/internal/mono"
@@ -28,6 +29,14 @@ type failover struct {
 	narrow path.Backoff
 	// strayed says that a search has given up, and that its tests may have left the peer at another port.
 	strayed bool
+	alias   alias
+}
+
+// alias says that what we send to one of the peer's addresses is answered from another. Nebula leaves its source address to the kernel.
+type alias struct{ of, is netip.AddrPort }
+
+func (w *Monitor) isAlias(addr netip.AddrPort) bool {
+	return w.failover.alias == alias{of: w.current.Route.Addr, is: addr} && addr.IsValid()
 }
 
 // source is a Monitor as its path.Manager sees it.
@@ -172,6 +181,9 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	pairs := s.Pairs(costly)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
+	}
+	if aliased := (plane.Path{Addr: f.alias.is, Local: own.Local, Link: own.Link}); s.isAlias(aliased.Addr) && !slices.Contains(pairs, aliased) {
+		pairs = append(pairs, aliased) // no roam will lead there
 	}
 	take := func(route plane.Path) {
 		if p := s.prober.path(route, s.current); p != s.current && p.State(now) != path.Failed && !slices.Contains(paths, p) {

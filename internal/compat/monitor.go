@@ -168,10 +168,10 @@ func (w *Monitor) forgetTests() {
 	w.tests.unanswered, w.tests.silent, w.judged = 0, false, w.prober.lost
 }
 
-// Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, or our tests may have drawn it there.
+// Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, our tests may have drawn it there, or it is an alias.
 func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
 	p := w.prober.find(from)
-	return p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
+	return w.isAlias(from.Addr) || p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
 }
 
 // probesWork reports whether probes are known to be of use.
@@ -210,9 +210,14 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 	if p != nil && label == 0 && w.searching() {
 		p = w.prober.lastTested(p)
 	}
+	if label == 0 && w.searching() && from.Port != own.Port && (p == nil || p.Answered < w.manager.Failover().Began) {
+		if tested := w.prober.onlyTestedFrom(from.Port); tested != nil && tested.Route.Addr != from.Addr {
+			p, w.failover.alias = tested, alias{of: tested.Route.Addr, is: from.Addr}
+		}
+	}
 	// A peer with several addresses may answer from another. And a search may have a record of the path in use that names its local address.
 	same := from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
-	inUse := p == w.current || same && (p == nil || label != 0 && from.Addr == own.Addr)
+	inUse := p == w.current || same && (p == nil || label != 0 && (from.Addr == own.Addr || w.isAlias(from.Addr)))
 	switch {
 	case inUse && label != 0 && label <= Labels:
 		var left mono.Time

@@ -88,6 +88,20 @@ func (pr *prober) lastTested(p *path.Path) *path.Path {
 	return p
 }
 
+// onlyTestedFrom returns the path with an unanswered test from a port, unless there are several.
+func (pr *prober) onlyTestedFrom(port int) (only *path.Path) {
+	for p := range pr.elsewhere {
+		if p.Route.Port != port {
+			continue
+		}
+		if only != nil {
+			return nil
+		}
+		only = p
+	}
+	return only
+}
+
 // forget drops the records that say nothing any longer.
 func (pr *prober) forget(current *path.Path, now mono.Time) {
 	maps.DeleteFunc(pr.paths, func(_ plane.Path, p *path.Path) bool { return p != current && p.State(now) != path.Failed })
