@@ -204,3 +204,12 @@ func TestANewCAWaitsForACertificateThatTheOldOneSignedMeanwhile(t *testing.T) {
 	b.must(script, "skip=lost")
 	b.wantCurrent()
 }
+
+func TestBlockFailsOnAStoppedHostThatWillReadOneFile(t *testing.T) {
+	t.Parallel()
+	b, script := newBench(t, ""), fleetScript(t, "Revocation")
+	b.must("mkdir ../laneway.service.d; echo Environment=LANEWAY_CONFIG=$BENCH/etc/config.yml >../laneway.service.d/00-one-file.conf")
+	b.fails(script, "will not read", "lost=lost", "DAEMON=none")
+	b.must(`echo "LANEWAY_CONFIG='$BENCH/etc/'" >../laneway`)
+	b.must(script, "lost=lost", "DAEMON=none")
+}

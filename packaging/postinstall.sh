@@ -39,8 +39,8 @@ pid=$(unit MainPID)
 
 config=$(unit ExecStart | sed -n 's/.* --\?config[ =]\([^ ]*\).*/\1/p')
 if [ "$config" = '${LANEWAY_CONFIG}' ]; then
-	config=$({ unit Environment | tr ' ' '\n'; cat /etc/default/laneway 2>/dev/null; } | tr -d "\"'" |
-		sed -n 's/^[[:space:]]*LANEWAY_CONFIG=//p' | tail -n 1)
+	config=$({ unit Environment | tr ' ' '\n'; cat /dev/null $(unit EnvironmentFiles | sed 's/ (.*//') 2>/dev/null; } | tr -d "\"'" |
+		sed -n 's/[[:space:]]*$//; s/^[[:space:]]*LANEWAY_CONFIG=//p' | tail -n 1)
 fi
 # A handover keeps the path, so a daemon that was started with another needs a restart, or it would miss a blocklist.
 moved=

@@ -88,6 +88,12 @@ func TestPackageUpgrade(t *testing.T) {
 		t.Error("the blocklist beside config.yml is not in force")
 	}
 
+	// systemd trims a value, and reads every EnvironmentFile.
+	beta.write("/etc/laneway.env", "LANEWAY_CONFIG=/etc/laneway/config.yml \r\n")
+	beta.write("/etc/systemd/system/laneway.service.d/env.conf", "[Service]\nEnvironmentFile=/etc/laneway.env")
+	beta.run(restartUnit)
+	install("handed over", "has taken over")
+
 	// A daemon's command line is its own to choose.
 	beta.write("/usr/local/bin/decoy", "#!/bin/sh\n[ \"$1\" = -config ] || touch /tmp/decoy-ran\nexec /usr/bin/laneway \"$@\"")
 	beta.write("/etc/systemd/system/laneway.service.d/name.conf",
