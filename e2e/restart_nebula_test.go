@@ -46,7 +46,8 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 		return nil
 	}
 	if gap.At < traffic.Tick && gap.Length < 6500*time.Millisecond { // the next check must still end it
-		t.Skip("the restart was so slow that Nebula's check came before its stream had begun")
+		knownbug.Sometimes(t, "nebula-returns-to-a-lost-tunnel", fmt.Errorf("a stream that began after Nebula's check stalled for %v", gap.Length))
+		return nil
 	}
 	return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap.Length)
 }

@@ -54,14 +54,19 @@ func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
 	a.reach(b, patience)
+	pin := func(i int) {
+		cpus := netns.CPUs()
+		shell(t, a.Host.Machine, fmt.Sprintf("taskset -apc %d %d", cpus[i%len(cpus)], a.Process().Pid()))
+	}
 	if from != ours { // which at times makes no first contact over the card
 		a.upgradeTo(from)
+		pin(1) // so that the one upgrade from it changes rings
 	}
 	// The flow is a quarter faster than a ring.
 	busy = startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})
-	for i, cpus := 0, netns.CPUs(); i < 4; i++ {
+	for i := range 4 {
 		time.Sleep(400 * time.Millisecond)
-		shell(t, a.Host.Machine, fmt.Sprintf("taskset -apc %d %d", cpus[i%len(cpus)], a.Process().Pid()))
+		pin(i)
 		a.upgradeTo(ours)
 	}
 	return busy.finish(), b

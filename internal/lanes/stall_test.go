@@ -1,19 +1,25 @@
 package lanes_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lanes"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
 )
 
-// stall holds up all that a's first lane sends for a span, as a core that is taken away does. It expects that lane to be moved, and nothing to be late.
-func (s scene) stall(span time.Duration) {
+// stall starts some flows, and holds up all that a's first lane sends for a span, as a core that is taken away does. It expects that lane to be moved, and returns an error if anything was late.
+func (s scene) stall(span time.Duration) error {
 	s.Helper()
+	s.start()
+	s.w.Run(second)
+	s.steady(s.a, s.b, 8, ms)
+	s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
 	port := s.status().Lanes[0].LocalPort
 	var held []sim.Datagram
 	s.w.Net.Tap = func(d sim.Datagram) bool {
@@ -33,18 +39,23 @@ func (s scene) stall(span time.Duration) {
 	}
 	s.w.Run(second)
 	if late := s.b.PlaneStats().Drops[plane.DropLate]; late > 0 {
-		s.Errorf("%d datagrams were late", late)
+		return fmt.Errorf("%d datagrams were late", late)
 	}
+	return nil
 }
 
 func TestPathThatIsLeftWhileItOnlyStallsLosesNothing(t *testing.T) {
 	for _, rtt := range []time.Duration{ms, 5 * ms, 15 * ms} {
 		eachSeed(t, 8, sim.Link{Delay: rtt / 2}, func(s scene) {
-			s.start()
-			s.w.Run(second)
-			s.steady(s.a, s.b, 8, ms)
-			s.w.Run(2*second + time.Duration(s.w.Rand.Int64N(int64(path.ReportInterval))))
-			s.stall(150 * ms)
+			if err := s.stall(150 * ms); err != nil {
+				s.Error(err)
+			}
 		})
 	}
+}
+
+func TestPathThatIsLeftInALongStallLosesNothing(t *testing.T) {
+	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
+		knownbug.Always(s, "moves-lose-on-starved-cores", s.stall(600*ms))
+	})
 }

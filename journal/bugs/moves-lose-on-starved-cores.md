@@ -12,3 +12,4 @@ A move waits about 250 ms for the old path, as promise 2 says, and then drops it
 **A measure that failed.** The longest time by which a frame left a line late would have shown the stall itself. It read 997 ms in every run, starved or not, which is the cap on a frame's age less one path's delay. Some frame seems to have no stamp.
 
 **Test.** `TestOrderAcrossMoves` reports the loss as an expected failure, but only if the flow had a gap of over 250 ms and over a quarter of the lab's frames were late. Order is always required.
+`TestPathThatIsLeftInALongStallLosesNothing`, in `internal/lanes`, stalls a path for 600 ms, and shows the same drop of stragglers every time. Its move is a failover.

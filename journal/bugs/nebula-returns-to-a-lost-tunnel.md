@@ -18,4 +18,4 @@ The lost index would let us end the old tunnel, but nothing keeps it through a c
 **Wrong guesses.** The capture looked like a roam from IPv6 to IPv4, but Nebula's log has none then: the old tunnel had been on IPv4. Our move 3.2 s later looked like a slow failover, but answered another fault.
 The first fix also counted the time in which tests went unanswered, and so called after plain failovers. `TestOverflowingNebulaHubIsSentLittleMoreThanItsData` caught that.
 
-**Test.** `TestNebulaLeavesALostTunnelWhosePathIsDead` stalled for 4.0 to 5.3 s. Its case "only Nebula sends" is an expected failure.
+**Test.** `TestNebulaLeavesALostTunnelWhosePathIsDead` stalled for 4.0 to 5.3 s. Its case "only Nebula sends" is an expected failure. So is a stall of under 6.5 s from the stream's start, if a slow restart lets the check come first.

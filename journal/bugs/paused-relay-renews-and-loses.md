@@ -18,6 +18,6 @@ first, and its early data took the top rank. A relayed handshake is now reported
 **Failed attempt.** The tunnel is still replaced. Asking a relay for no way while it is silent too changed nothing on real daemons: five pauses still made five tunnels. Our guess is that the relay's own
 messages pass its backlog of frames, so that it is heard before the peer.
 
-**A lead, not traced.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. Our probes may fill its socket. No test shows this.
+**A pause of the Nebula.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. [Our probes fill its socket](search-fills-a-paused-nebulas-socket.md).
 
 **Test.** `TestPausesOfOurRelayLoseNothingFromANebula`, in `e2e`, and `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped`, in `internal/plane`.

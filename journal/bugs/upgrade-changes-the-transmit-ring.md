@@ -14,7 +14,5 @@
 
 ## What is left
 
-None of these has been shown toward Nebula.
-
-- The upgrade from an earlier release, which hands over no send socket.
+- The upgrade from an earlier release, which hands over no send socket. `TestOrderAtNebulaHoldsAcrossAnUpgradeFromAReleaseOnTransmitRings` is an expected failure, with 20 to 140 datagrams out of order.
 - A queue that empties between our look and our send leaves a stale CPU on record. The window is between two system calls, and a test cannot aim at it.

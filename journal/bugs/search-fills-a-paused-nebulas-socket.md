@@ -1,0 +1,29 @@
+# Open: a search fills a paused Nebula's socket
+
+**Found by** the `clients3` tester, a model, as a lead behind our relay. Another model traced it. Promise C8.
+
+**How it shows.** An untuned Nebula 1.11.1 is sent 25 datagrams a second, and is stopped.
+
+| Sender | Pause | Lost |
+|---|---|---|
+| Laneway | 2 s | 0 |
+| Laneway | 3 s | 3 |
+| Laneway | 6 s | 78 |
+| Laneway, with 4 MiB for Nebula's `listen.read_buffer` | 6 s | 0 |
+| Nebula | 6 s | 0 |
+
+Behind our relay it loses about 64 at 20 a second, whoever the sender is. Behind a Nebula relay it loses none.
+
+**Cause.** A default socket holds about 256 short datagrams. A pause looks like dead paths, so we search. Behind our relay a capture had 150 probes in those 6 s, and some 50 tests and other messages, beside 120 of data.
+
+**Tried.** Rounds of 2, 4, 8, 16, 16, 8 and then 2 probes, in place of 2 to 64 and then 8. The pause still lost 30, and failover missed its 3 s more often:
+
+| Dead paths of eight, there and back | Misses in 1,000 simulated faults, now | With the narrower rounds |
+|---|---|---|
+| 7 and 0 | 0 | 2 |
+| 6 and 6 | 0 | 20 |
+| 7 and 7 | 148 | 429 |
+
+Only an answer tells a pause from dead paths, and it comes after the probes have left. So the search is unchanged.
+
+**Test.** `TestUntunedNebulaLosesNothingInAPause`, in `e2e`, is an expected failure.
