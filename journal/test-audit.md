@@ -208,7 +208,7 @@ The `vrelay2` tester, a model that wrote none of them, compared them with acf952
 | `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`: up to 500 | Stricter, but it excused any drop of ours other than the sender's `no_relay`, and its row in the README did not cover its case. It failed 1 run of 26, with 936 lost [at the relay](bugs/relay-hold-overflows.md). Its case with a default socket is gone, so only a unit test holds the pace of a release |
 | `TestADrainWaitsForNoLane`, deleted in `d418ae4` | Yes, by reading. The wait that it tested is gone. `TestSuccessorSendsBehindWhatIsQueued` and the upgrades on transmit rings cover what replaced it |
 
-That model then changed both relay tests, which another has yet to check. The limits are the same. Loss is excused only by as many drops at the test's sockets, or at Nebula's sockets and device.
+That model then changed both relay tests, and [that was looser](#four-changes-and-the-expected-failures). The limits were the same. Loss was excused by as many drops at the test's sockets, or at Nebula's sockets and device.
 The rest is an expected failure, and fails if either of our hosts has dropped anything. Both now require order and no duplicates, and both wait 2 s for what is in flight.
 
 ## Two excuses in the chaos checker, and the tests of retries
@@ -235,5 +235,31 @@ A model that wrote none of them put faults into the daemon for each.
 | Change | Is it as strict? |
 |---|---|
 | `54d30bd`: `TestIdleTunnelSendsOnlyPunches` wants punches from four ports toward a Laneway | Yes, for the new behaviour: each port has the old bounds, and the number of ports is exact. It fails if the listen port's punch is doubled or missing, if spares are punched without `punchy.punch`, or if their probes are repeated |
-| `547a6ba`: `hellos()` counts two lengths, for 16 ports and 15 | Yes. Its tests fail if a Hello is sent twice, if waiting ones are answered singly, or if it names no ports. As before the change, `TestFirstHelloAlreadyWantsLanes` **passes if the first Hello wants none** |
+| `547a6ba`: `hellos()` counts two lengths, for 16 ports and 15 | Yes. Its tests fail if a Hello is sent twice, if waiting ones are answered singly, or if it names no ports. As before the change, `TestFirstHelloAlreadyWantsLanes` **passed if the first Hello wanted none.** That is mended below |
 | `7be9131`: `TestAPathMayBeHeldOnlyToAnEqualNextHop` permits a path by the backup | Yes for what is permitted, which is still exact. It fails if a backup is among the ordinary hops, or a link outside the route is permitted. But it does not check the longer list that admits backups: a `never` link there passes, though nothing may be sent by it |
+
+## Four changes, and the expected failures
+
+A model that wrote none of them put faults into the daemon for all but the two relay tests.
+
+| Change | Is it as strict? |
+|---|---|
+| `e4ccfc2`: `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer` wants no packet waiting after 2 s, where it wanted 15 | Yes, with `TestWhatAFlowHasWaitingGoesFirstByTheStandIn`. The first fails if the others are not called, if one stands in early, or if the packets stay. Only the second fails if they are dropped or sent last. **Neither sees two of them swapped** |
+| `dcfd2e2`: `TestNewHopToNebulaDoesNotOvertakeTheOld` kills the short path, where it made it lossy | Yes. A new tunnel now keeps off a lossy path, so the old scene had nothing to overtake. The limits are the same. It fails with no drain, and if the old hop stays on its path. 40 seeds pass |
+| `9dad836`: `TestBusyHostRenewsBehindANebulaRelayWithoutLoss` and `TestPausesOfOurRelayLoseNothingFromANebula` | **They were looser.** Any overflow of a socket was excused, even if a burst of ours had caused it, and our own drops then went unchecked. Now the first excuses nothing. The second excuses only drops at the sending Nebula's device, which never reached us, and then still checks our drops |
+| `TestFirstHelloAlreadyWantsLanes` only counted Hellos | It now delivers the first alone, and asks the responder. A first Hello that wants none fails it. The old count is `TestInitiatorSendsOneHelloAndOneAnswer` |
+
+The relay in the first of those relay tests has room for a whole hold, so the pace of a release is still left to `TestHeldFramesLeaveInOrderAndAFewAtATime`.
+
+The same model read every skip. That of the lost tunnel's test hid a stall of up to 6.5 s, which is now an expected failure. Two in `TestUpgradePausesForNoNetlinkCall` are for a machine where `strace` does not work.
+
+It also ran each test that passes its symptom to `knownbug.Sometimes`. These bugs had no test that showed them in that run:
+
+| Bug | Now |
+|---|---|
+| [Most paths lossy](bugs/most-paths-lossy.md) | 160 seeds in place of 40, with the same limit for each 40 |
+| [Moves on starved cores](bugs/moves-lose-on-starved-cores.md) | A simulated stall shows it on every seed |
+| [Nebulas that call back](bugs/relayed-nebulas-that-call-back.md) | A new test makes their handshakes cross |
+| [An upgrade on rings](bugs/upgrade-on-rings-loses.md), also [toward Nebula](bugs/upgrade-changes-the-transmit-ring.md) | The release is held to another CPU than its successor |
+| [A few lost at a Nebula relay](bugs/relay-hold-overflows.md), [a few after our relay's pause](bugs/paused-relay-renews-and-loses.md) | Unchanged. They are not traced, and have shown in 1 and 4 runs of 100 |
+| [BBR's crawl](bugs/unexplained-hangs.md) | Unchanged. It shows about once in 76 runs |
