@@ -298,10 +298,7 @@ func (in *Inbound) laneControl(d *datagram, now mono.Time) {
 func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 	d.relay.used.touch(now)
 	if !d.relay.forwards.Load() {
-		if in.relayed == nil {
-			in.relayed = in.plane.NewInbound(in.io)
-		}
-		in.relayed.Open(GSOBatch{Data: d.body}, d.relay.Path(), d.stamp, now)
+		in.unframe(d, now)
 		return
 	}
 	onward := d.relay.onward.Load()

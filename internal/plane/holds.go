@@ -66,14 +66,12 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 	}
 }
 
-// unlock ends a turn with r. What came in its relay frames is committed only
-// now, as that may need any receiver's lock, r's included.
+// unlock ends a turn with r.
 func (in *Inbound) unlock(r *receiver, now mono.Time) {
+	in.endUnframing()
 	r.mu.Unlock()
 	in.queries.batch.Flush(func(t *Tunnel, bodies [][]byte) { in.sendReplies(t, bodies, now) })
-	if in.relayed != nil {
-		in.relayed.Commit(now)
-	}
+	in.commitUnframed(now)
 	for _, h := range in.borrowed {
 		h.datagram = datagram{}
 		helds.Put(h)

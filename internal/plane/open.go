@@ -28,8 +28,7 @@ type Inbound struct {
 	queries queries
 	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
 	answers *Outbound
-	// relayed takes the datagrams that arrive inside relay frames.
-	relayed *Inbound
+	unframing
 	// handshakes came in frames, and wait for Commit. A new tunnel's data would make what came before them late.
 	handshakes []Event
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.

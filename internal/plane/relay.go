@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/mono"
+	"laneway/internal/turn"
 	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
@@ -26,6 +27,9 @@ type Relay struct {
 	// The lock of the hop's receiver guards them.
 	newest uint64
 	from   Path
+	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
+	commits  turn.Tickets
+	ticketed bool
 
 	capping sync.Mutex // guards backlog
 	backlog *backlog

@@ -45,20 +45,21 @@ type star struct {
 	ways    []*plane.Relay // the sender's entries
 }
 
+// entries adds one at each end of a hop, under the same index.
+func (p *pair) entries(index wire.Index) (atA, atB *plane.Relay) {
+	atA, atB = must(p.a.AddRelay(p.ab, index)), must(p.b.AddRelay(p.ba, index))
+	atA.SetRemote(index)
+	atB.SetRemote(index)
+	return atA, atB
+}
+
 func newStar(w *world, lanewayHop bool, ends int) star {
 	a, r := w.start(1), w.start(2, withSockets)
 	s := star{hop: w.connect(a, r, lanewayHop, 0)}
-	entries := func(hop *pair, n int) (atEnd, atRelay *plane.Relay) {
-		index := wire.Index(1000 + n)
-		atEnd, atRelay = must(hop.a.AddRelay(hop.ab, index)), must(r.AddRelay(hop.ba, index))
-		atEnd.SetRemote(index)
-		atRelay.SetRemote(index)
-		return atEnd, atRelay
-	}
 	for n := range ends {
 		b := w.start(byte(3 + n))
-		ar, ra := entries(s.hop, n)
-		br, rb := entries(w.connect(b, r, false, 0), ends+n)
+		ar, ra := s.hop.entries(wire.Index(1000 + n))
+		br, rb := w.connect(b, r, false, 0).entries(wire.Index(1000 + ends + n))
 		ra.ForwardTo(rb)
 		rb.ForwardTo(ra)
 		w.handshake(a, b, false, ar.Path(), br.Path()).promote()
