@@ -257,8 +257,14 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		d.recall(dl, now)
 		return
 	}
-	if dl.attempts >= max(1, d.self.cfg.Handshakes.Retries) {
-		d.fail(dl, now)
+	interval := d.self.cfg.Handshakes.TryInterval
+	if n := dl.attempts; n >= max(1, d.self.cfg.Handshakes.Retries) {
+		// Jitter has shortened the waits, but a peer's call back is timed for their whole length.
+		if end := dl.began.Add(time.Duration(n*(n+1)/2) * interval); now < end && dl.attempt != nil {
+			dl.timer.Set(end)
+		} else {
+			d.fail(dl, now)
+		}
 		return
 	}
 	if dl.attempt == nil && (len(d.byAddr) <= eagerDials || d.located(dl.addr)) {
@@ -266,7 +272,6 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 		return
 	}
 	dl.attempts++
-	interval := d.self.cfg.Handshakes.TryInterval
 	if wait := time.Duration(dl.attempts) * interval; dl.attempt == nil {
 		// Dials with nothing to send share their wake-ups.
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
