@@ -132,6 +132,8 @@ type dial struct {
 	pool   path.Pool
 	sent   mono.Time
 	tried  []netip.AddrPort
+	// pooled says that a copy has left from a pool port.
+	pooled bool
 	// wrong is the last address at which another host answered.
 	wrong netip.AddrPort
 
@@ -178,7 +180,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	}
 	dl := d.add(addr, why, version, now)
 	if kept != nil {
-		dl.crowded, dl.resumed = last.crowded, last.queued
+		dl.crowded, dl.resumed, dl.pooled = last.crowded, last.queued, last.pooled
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)
@@ -421,7 +423,7 @@ func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 	if t := d.lifecycle.table.primaries[dl.addr]; t != nil && d.self.links.MayLoop(to, t.Path()) {
 		return
 	}
-	dl.sent = now
+	dl.sent, dl.pooled = now, dl.pooled || to.Port != 0
 	d.out.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }
 

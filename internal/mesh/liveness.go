@@ -56,6 +56,8 @@ type livenessState struct {
 	replyLost bool
 	// checked is when a query that this lighthouse left unanswered last had its path checked.
 	checked mono.Time
+	// lastCall is that of dialer.callLast, or nil.
+	lastCall *timer.Timer
 
 	symptom symptom
 	// queried is when the lighthouses were last asked where the peer is, since the symptom began, or 0.
@@ -101,6 +103,7 @@ func (l *liveness) adopt(t *tunnel, now mono.Time) {
 
 func (l *liveness) release(t *tunnel) {
 	t.liveness.check.Stop()
+	t.liveness.lastCall.Stop()
 	t.liveness.retest.Stop()
 	t.liveness.requery.Stop()
 	t.liveness.symptom, t.liveness.sought = healthy, 0

@@ -107,16 +107,31 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	case dl.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence: // Laneway says so if it is busy
 		t.retried = now.Sub(dl.began)
 	}
+	message := dl.attempt.Message
 	d.end(dl)
 	d.lifecycle.accept(t, now)
 	if !t.primary() {
 		d.out.test(t, now)
+	} else if dl.pooled && !t.Laneway() && !t.relayed() && !d.self.asNebula && d.discovery.IsLighthouse(dl.addr) {
+		d.callLast(t, message, now)
 	}
 	dl.release(t.peer.primary, now)
 	if !t.primary() && d.lifecycle.table.primaries[dl.addr] == nil { // it has lost a crossing to a certificate that lacks the address
 		d.start(dl.addr, dl.purpose, dl.version, now)
 	}
 	return nil
+}
+
+// callLast repeats a finished handshake's message 1 on the tunnel's path, after any other path's copy has arrived, and again in case of loss.
+// A Nebula lighthouse hands out the source of the last copy that it has read, and our NAT is kept open only at the tunnel's port.
+func (d *dialer) callLast(t *tunnel, message []byte, began mono.Time) {
+	t.liveness.lastCall = d.timers.New(func(now mono.Time) {
+		d.out.sendHandshake(t.Path(), wire.Header{Counter: 1}, message, now)
+		if again := began.Add(lingerTime); now < again {
+			t.liveness.lastCall.Set(again)
+		}
+	})
+	t.liveness.lastCall.Set(began.Add(recallGap))
 }
 
 // settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,
