@@ -54,8 +54,10 @@ type livenessState struct {
 	// renewals counts the attempts to replace the tunnel. replyLost says that the peer has sent on one whose reply we lacked.
 	renewals  int
 	replyLost bool
-	// checked is when a query that this lighthouse left unanswered last had its path checked.
+	// checked is when a message that this lighthouse or relay left unanswered last had its path checked.
 	checked mono.Time
+	// overdue is armed while a relay request awaits any sign of life.
+	overdue *timer.Timer
 	// lastCall is that of dialer.callLast, or nil.
 	lastCall *timer.Timer
 
@@ -87,6 +89,8 @@ type liveness struct {
 	dialer    *dialer
 	// checkPath has the path to a Nebula tested.
 	checkPath func(*tunnel, mono.Time)
+	// checkSilent does so for any tunnel that has left a message unanswered.
+	checkSilent func(*tunnel, mono.Time)
 }
 
 func (l *liveness) adopt(t *tunnel, now mono.Time) {
@@ -104,6 +108,7 @@ func (l *liveness) adopt(t *tunnel, now mono.Time) {
 func (l *liveness) release(t *tunnel) {
 	t.liveness.check.Stop()
 	t.liveness.lastCall.Stop()
+	t.liveness.overdue.Stop()
 	t.liveness.retest.Stop()
 	t.liveness.requery.Stop()
 	t.liveness.symptom, t.liveness.sought = healthy, 0
@@ -344,6 +349,18 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 	p.waited += gap
 	p.silent += gap
 	p.retest.Set(now.Add(gap))
+}
+
+// awaitAnswer has a primary's path checked unless the peer is soon heard. An idle hop has no data that would show a dead one.
+func (l *liveness) awaitAnswer(t *tunnel, asked mono.Time) {
+	if p := &t.liveness; t.primary() && !p.overdue.Armed() {
+		p.overdue = l.timers.New(func(now mono.Time) {
+			if t.Activity().Heard < asked {
+				l.checkSilent(t, now)
+			}
+		})
+		p.overdue.Set(asked.Add(queryWait + t.roundTrip()))
+	}
 }
 
 // requery repeats a query that may have met a dead path itself. Only a lighthouse can have a peer behind a NAT open another way in.

@@ -123,7 +123,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	})
 	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify}
 	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder}
-	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check}
+	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check, checkSilent: m.checkSilent}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.discoverer.query,
@@ -148,7 +148,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
 		lifecycle: &m.lifecycle, ready: m.dialer.relayReady, reply: m.dialer.relayedReply, reach: m.dialer.reach,
-		dial: m.dialer.startForRelay, byIndex: map[wire.Index]*relayEntry{},
+		dial: m.dialer.startForRelay, awaitAnswer: m.liveness.awaitAnswer, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,
@@ -209,20 +209,24 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 // They carry no data, so nothing else would notice a dead one in time.
 func (m *Mesh) checkLighthouses(asked, now mono.Time) (silent bool) {
 	for _, addr := range m.self.cfg.Lighthouse.Hosts {
-		t := m.table.primaries[addr]
-		if t == nil || t.Activity().Heard >= asked {
-			continue
-		}
-		if silent = true; now.Sub(t.liveness.checked) < slowGap {
-			continue
-		}
-		if t.liveness.checked = now; t.Laneway() {
-			m.lanes.Check(t.Tunnel, now)
-		} else {
-			m.nebulaPaths.check(t, now)
+		if t := m.table.primaries[addr]; t != nil && t.Activity().Heard < asked {
+			silent = true
+			m.checkSilent(t, now)
 		}
 	}
 	return silent
+}
+
+// checkSilent tests the path of a tunnel that has left a message unanswered, at most once in slowGap.
+func (m *Mesh) checkSilent(t *tunnel, now mono.Time) {
+	if now.Sub(t.liveness.checked) < slowGap {
+		return
+	}
+	if t.liveness.checked = now; t.Laneway() {
+		m.lanes.Check(t.Tunnel, now)
+	} else {
+		m.nebulaPaths.check(t, now)
+	}
 }
 
 func (m *Mesh) calm(since, now mono.Time) bool {

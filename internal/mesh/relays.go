@@ -29,6 +29,8 @@ type relays struct {
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
 	dial  func(netip.Addr, mono.Time)
 	reach func(netip.Addr, purpose, waiter, mono.Time)
+	// awaitAnswer is told of each request that leaves on a hop.
+	awaitAnswer func(*tunnel, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
 	// reply takes a message 2 that came from a hop under an index that we lack.
@@ -122,6 +124,9 @@ func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
 		r.out.count.Tx.Relay++
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
+		if msg.Type == wire.RelayRequest {
+			r.awaitAnswer(hop, now)
+		}
 	}
 }
 

@@ -1,0 +1,71 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+// The call back comes after 5 s, and the default tries add up to 5.5 s.
+func TestDialOutlastsTheWaitForACallBack(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.crowd(1, func(h *sim.Host, isHub bool) {
+			if isHub {
+				s.shelter(h, sim.SymmetricNAT)
+				h.Config.Punchy.Respond = true
+			}
+		})
+		flow := s.AddFlow(c.peers[0], c.hub, time.Hour, 100)
+		s.run(7 * second)
+		s.want(flow.Received == 1, "the datagram that waited was dropped")
+	})
+}
+
+// Nebula hands out the source of the last copy of message 1 that it has read, and a NAT keeps only the tunnel's own port open.
+func TestNebulaLighthouseIsLastCalledFromTheTunnelsPort(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, host := s.AddHost("lighthouse"), s.AddHost("host")
+		beacon.Nebula = true
+		host.UseLighthouse(beacon)
+		var last netip.AddrPort
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeHandshake && d.To == beacon.Listen() {
+				last = d.From
+			}
+			return true
+		}
+		host.Start()
+		s.run(1500 * ms)
+		beacon.Start()
+		s.run(2 * second)
+		s.want(last == beacon.Peer(host).Remote, "the last call came from %v, and the tunnel is at %v", last, beacon.Peer(host).Remote)
+	})
+}
+
+func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
+	for _, far := range []bool{false, true} {
+		t.Run(fmt.Sprint("far=", far), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				beacon, relay, a, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("a"), s.AddHost("b")
+				relay.UseLighthouse(beacon)
+				for _, h := range []*sim.Host{a, b} {
+					h.UseLighthouse(beacon)
+					h.UseRelay(relay)
+				}
+				s.introduce(a, relay)
+				s.AddFlow(b, relay, time.Hour, 100)
+				s.run(20 * second)
+				from, to := a.Listen(), relay.Listen()
+				if far {
+					from, to = relay.Listen(), b.Listen()
+				}
+				s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) && (d.From != from || d.To != to) }
+				s.resume(second, []*sim.Flow{s.AddFlow(a, b, 20*ms, 100)})
+			})
+		})
+	}
+}
