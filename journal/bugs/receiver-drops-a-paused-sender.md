@@ -23,3 +23,4 @@ It is sent only once the peer is heard again, and the usual limit follows its ac
 **A regression: the receiver of a lighthouse's stream did not call it again.** The `core3` tester, a model, found it (`core3-listening-host-loses-lighthouse`). After the lighthouse's crash, the host met no new peer for 25 to over 60 s.
 Its reports and queries should have counted, but only the last datagram was looked at, and that was nearly always one of the listener's own. Any other message now ends the listening for good.
 The script's four cases take 1.0 to 5.8 s. `TestReceiverOfItsLighthousesStreamCallsItAgain` failed on 8 seeds of 10 before.
+The same fault hid the test of `punchy.respond`, so a peer with a new address was not called back (`core3-sought-host-never-calls-back`). That takes 6.6 s again, as in b7a7fb0.

@@ -1,0 +1,15 @@
+# After a Nebula lighthouse had been away, hosts behind NATs could not be called
+
+**Found by** the `core3` tester, a model: `core3-nebula-lighthouse-keeps-pool-port`. Promises N1, D1, D4. b7a7fb0 has it too.
+
+**How it showed.** The lighthouse came up 1.5 s after six hosts behind port-keeping NATs, and none could be reached afterwards. After its restart, two could not. No path was dead.
+
+**Cause,** which the tester found. A late retry leaves from the listen port and then from a pool port. Nebula makes the tunnel for the first copy, but hands out the source of the last. The host punches only from its tunnel's port.
+
+**Fix** (`callLast` in `mesh/reply.go`). If a call to a Nebula lighthouse has used the pool, its message 1 is repeated on the tunnel's path 0.3 s after the reply, and once more at 3 s in case of loss. The script then reaches all six.
+
+**Cost.** Two more copies for that lighthouse to read. By reading, an upgrade within those 0.3 s forgets both.
+
+**Rejected,** by reading: punching from every port that the call has used. There can be 65.
+
+**Test.** `TestNebulaLighthouseIsLastCalledFromTheTunnelsPort`, in `internal/sim`, failed on every seed before. It checks what we send; what Nebula does with that is shown only by the script.

@@ -1,0 +1,25 @@
+# What the recorded chaos runs reported, and why
+
+`record-chaos`, a script by a tester that is a model, runs nine hosts of mixed software under random faults, and judges their record by the brief's words.
+A fixer, also a model, traced its reports. The records of the first six seeds had not been kept, so each was run again at under half the load.
+A seed fixes the faults but not the ports, and most reports came back.
+
+| Seed | Report | What the wire shows | Verdict |
+|---|---|---|---|
+| 405795 | Reordering from a Nebula that has just restarted | Its 46 datagrams left in the order of their counters, and were delivered in that order. It had sealed a new packet ahead of its handshake's queue | Nebula's own |
+| 475172, 436677, 34351, 614522 | The same | Each also follows a Nebula sender's handshake, and the late packets had waited for it. The counters were not compared. In 34351 the checker does not name the queue | Taken for the same |
+| 34351 | Loss with no drop, to a 1.6.1 | Its way back died. The failover took our direction from 41 to 3 ms, and Nebula did not deliver the three packets of the flow that were overtaken | Allowed: not a move by choice. The checker looks for drops in one direction only |
+| 122273, 436677 | Stalls with a 1.6.1 behind a NAT | In 122273 all that it sent took one path, and our probes from 111 other ports drew no answer. In 436677 the stalls end with the faults | [Known](bugs/nebula-in-a-nat-has-one-path.md) |
+| 614522 | Loss with no drop, to such a 1.6.1 | Its one path was dead, we called it again, and it dropped the tunnel in use | The same |
+| 122273 | The same, 0.7 s after its path mended | It did not come back. A small fleet showed such losses around each call | Probably the same |
+| 436677 | Loss with no drop from it, 0.65 s after its path mended | It did not come back. In a small fleet the pair had gone to the relay, and lost packets 0.7 s after the path mended, as it went direct. That was 20 ms of them, and the report has 560 | [Our bug](bugs/nebula-loses-as-it-leaves-a-relay.md), which may not be all of it |
+| 436677, 475172 | Stalls after a restart behind a NAT, with four to seven paths dead | The call to the lighthouse, or the relay, tried one more port at each retry, and took 9 and 3.3 s | [Known](bugs/callers-and-slow-hubs.md). 475172 also showed [a bug of ours](bugs/replies-repeat-dead-ports.md) |
+| 859951 | Stalls after a crash, with seven paths dead | The lighthouse was reached in the wide round, after 3 s. A peer behind a NAT found no port that worked both ways | Known: [first contact](bugs/callers-and-slow-hubs.md) and [NATs](bugs/nat-and-most-paths-dead.md) |
+| 1016838 | A stall of a relayed host behind a NAT, with six paths dead | Its probes reached the relay from 8 ports, and all 8 ways back were dead | [Known](bugs/nat-and-most-paths-dead.md) |
+| 1016838, 475172 | A stall on a hop between two 0.1.0 hosts | Neither sent a probe for 4 s or more, as only frames were lost | 0.1.0's own |
+| 614522 | A stall after a Nebula relay's crash | The relay and a 1.6.1 took over 5 s to meet again | Nebula's own |
+
+**Not traced.** In 1016838, a stall of 5.9 s toward a 0.1.0 behind a NAT, which did not come back. In 436677 and 859951, stalls between a Nebula and a 0.1.0, where no host ran this build.
+TCP's stalls were not looked at apart from their pairs' UDP.
+
+**Fresh seeds** after the fixes: 614522 and 859951 are above. 433451 reported nothing, and nor did 720085, 779489 and 992783 with this build on every host.
