@@ -12,4 +12,5 @@
 
 **Rejected,** by reading: punching from every port that the call has used. There can be 65.
 
-**Test.** `TestNebulaLighthouseIsLastCalledFromTheTunnelsPort`, in `internal/sim`, failed on every seed before. It checks what we send; what Nebula does with that is shown only by the script.
+**Test.** `TestNebulaLighthouseIsLastCalledFromTheTunnelsPort`, in `internal/sim`, failed on every seed before.
+`TestHostInANATCanBeCalledThoughItsNebulaLighthouseCameLate` has real lighthouses. In one run without the fix it failed with 1.9.5, and passed with 1.11.1.
