@@ -215,9 +215,10 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 			p, w.failover.alias = tested, alias{of: tested.Route.Addr, is: from.Addr}
 		}
 	}
-	// A peer with several addresses may answer from another. And a search may have a record of the path in use that names its local address.
+	// A peer with several addresses may answer from another, though just after a move that may be a late reply.
+	// And a search may have a record of the path in use that names its local address.
 	same := from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
-	inUse := p == w.current || same && (p == nil || label != 0 && (from.Addr == own.Addr || w.isAlias(from.Addr)))
+	inUse := p == w.current || same && (p == nil || label != 0 && (from.Addr == own.Addr || w.isAlias(from.Addr) || w.failover.origin == nil))
 	switch {
 	case inUse && label != 0 && label <= Labels:
 		var left mono.Time

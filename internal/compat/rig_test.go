@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -55,6 +56,8 @@ type rig struct {
 	port int
 	// local is the address that the kernel says Nebula's datagrams came to.
 	local netip.Addr
+	// source, if set, is the address that they come from.
+	source netip.AddrPort
 
 	// These are Nebula's. It is deaf if it sends no recv_error, and overflow is the share of datagrams that its socket drops.
 	remote, previous int
@@ -126,7 +129,7 @@ func (r *rig) answer(size int, then func(from plane.Path)) {
 	r.cross(r.back[port], size, func() {
 		r.view.Came, r.highest = r.view.Came+1, max(r.highest, counter)
 		r.view.Lost = r.highest - r.view.Came
-		from := plane.Path{Port: port % ports, Addr: remote, Local: r.local}
+		from := plane.Path{Port: port % ports, Addr: cmp.Or(r.source, remote), Local: r.local}
 		if port >= ports {
 			from.Local = backup
 		}

@@ -16,3 +16,9 @@ no recv_errors or a third, dead address stall for at most 0.6 s. The tunnel retu
 their order changes, and an address would be tried from more than four. An ACL that admits only the port in use has the same effect.
 
 **Tests.** `TestTunnelLeavesANebulasLinkThatOnlySends`, in `e2e`. `TestTunnelLeavesTheDeafOneOfThreeAddressesWithNoProbes` is an expected failure.
+
+## Replies from the other address counted as lost
+
+The same tester moved a Nebula's default route to its second link for 0.5 s (`ops3-nebula-answers-from-its-other-address`). With nothing lost, the tunnel failed over, and often reported `lane_loss`.
+Once that address had a record, a reply from it no longer answered a test of the path in use. A labelled reply to the port in use now does, unless the tunnel has just moved, when it may be a late one from the old path.
+The script failed 2 runs of 2 before, and none of 4 after. `TestRepliesCountFromAnAddressThatThePeerOnceRoamedTo`, in `internal/compat`, shows it. The tester's case of two equal default routes has no script, and was not run again.
