@@ -35,7 +35,7 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
-	swept bool // it has been through one sweep
+	swept bool // a sweep has found that no handshake awaits it
 }
 
 // Expect says that a handshake with this local index awaits its reply.
@@ -97,14 +97,14 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	return p.sessions.put(t.base.local, t.base)
 }
 
-// sweep drops what has waited since the last one.
+// sweep drops what no handshake has awaited since the last one. A busy host may take many seconds to read a reply.
 func (e *early) sweep() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var young []earlyDatagram
 	for _, d := range e.kept {
 		if !d.swept {
-			d.swept = true
+			d.swept = e.expected.get(d.index) == nil
 			young = append(young, d)
 		} else {
 			e.cost -= heldCost(d.data)

@@ -11,7 +11,8 @@ import (
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 	const backlog = 5000
-	for sweeps, lost := range []int{0, 0, backlog} {
+	for _, c := range []struct{ awaited, sweeps, lost int }{{0, 0, 0}, {0, 1, 0}, {0, 2, backlog}, {5, 1, 0}} {
+		sweeps, lost := c.sweeps, c.lost
 		w := newWorld(t)
 		a, b := w.start(1), w.start(2)
 		forth, back := keys(1)
@@ -26,6 +27,10 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 		flow := newStream(b, a)
 		flow.sendPaced(backlog)
 		w.flow()
+		for range c.awaited {
+			a.Sweep(w.now)
+		}
+		a.Unexpect(1)
 		for range sweeps {
 			a.Sweep(w.now)
 		}
