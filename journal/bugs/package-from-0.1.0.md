@@ -26,3 +26,8 @@ Otherwise it stays, the package prints the command that finishes the change, and
 
 The same tester saw that Nebula 1.11.1 cannot open the `multi_queue` device that the manual advises. The kernel refuses a user whose flag differs from the device's, and Nebula sets it only
 if `routines` is above 1. The operator makes that device, and its flag cannot be changed, so the advice was what was wrong. It now names the step.
+
+## One failure on a busy machine
+
+The script once found the daemon still down 8 s after its crash, and kept no log. Its first case was then run 48 times, by four machines on two loaded cores. The daemon always came back, in four runs after 9 to 11 s.
+In those, systemd saw the crash and restarted after 2 s, and the one start took 5 to 7 s. 0.1.0's had taken 4 to 6 s just before. So that is no fault of the package. Whether the start waited for CPU or for a lock of the kernel's was not traced.
