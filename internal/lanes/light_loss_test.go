@@ -150,3 +150,20 @@ func TestAStreamsLastLossesDoNotReturnWithTheNextPacket(t *testing.T) {
 		}
 	})
 }
+
+func TestALesserLossEndsTheFigureOfLightTraffic(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 1, 500*ms)
+		lose := func(times int, gap time.Duration) float64 {
+			for range times {
+				s.loseFor(1, 500*ms)
+				s.w.Run(gap)
+			}
+			return s.status().TxLoss
+		}
+		if heavy, lesser := lose(30, 2*second), lose(5, 15*second); heavy < 0.05 || lesser >= 0.05 {
+			s.Errorf("it reads %v at 20%%, and %v after 77 s at 3%%", heavy, lesser)
+		}
+	})
+}

@@ -48,7 +48,7 @@ func fillsShare(sent, lost uint64) bool { return sent >= shareSent || lost >= sh
 const lossMemory = time.Minute
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
-	if h.isOver(sent, now) {
+	if h.isOver(sent, now) || h.fellShort(sent, lost) {
 		*h = lossHistory{sent: sent, lost: lost}
 	} else if sent > h.sent && fillsShare(sent-h.sent, lost-h.lost) {
 		copy(h.shares[1:], h.shares[:])
@@ -74,6 +74,11 @@ func (h *lossHistory) isOver(sent uint64, now mono.Time) bool {
 // disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the rate on record.
 func (h *lossHistory) disproves(clean uint64) bool {
 	return clean >= shareSent || float64(clean)*h.median() >= 2*shareLost
+}
+
+// fellShort reports whether a whole share of light traffic has had three shares' worth of losses fewer than were due.
+func (h *lossHistory) fellShort(sent, lost uint64) bool {
+	return h.isLight() && sent >= h.sent+shareSent && float64(sent-h.sent)*h.median() >= float64(lost-h.lost+3*shareLost)
 }
 
 // steady returns the median, which leaves out the burst of a slow start or a failover.

@@ -9,13 +9,16 @@
 **Fix.** The history notes which shares filled within one Summary. If two did, the figure ends as before. Otherwise it is of light traffic, and stands until ten losses were due, or for 100 packets or a minute.
 `status --json` then has `tx_loss_light` or `rx_loss_light`, and the problem needs no recent loss. The script has it in 78 readings of 84, with no break.
 
+A lesser loss that goes on kept the old figure for 300 packets. It now ends after 100 that have 15 losses fewer than were due (`TestALesserLossEndsTheFigureOfLightTraffic`).
+
 **Failed attempts.**
+- Ending it at 10 losses fewer dropped a true figure in 6 runs of 120, over 60 seeds. With 15, or with no such rule, that happens in 4.
 - The 100 packets were first counted from the start of the share, which wiped the history too soon. So did five losses due in place of ten.
 - Keeping every history that long let one lost packet bring back the 35% of a burst that had ended (`vfleet-old-loss-returns` and `vblock-old-loss-returns-at-1pps`, by testers that are models).
 - Calling it light if most shares were slow kept the figure of a burst of 2 s, in 15 seeds of 60. Requiring all five lost a true figure in 6 of 60, as a run of losses is learnt at once.
 - Dropping the need for a recent loss everywhere was rejected, untried: a transfer that filled its link would be blamed on the path once it ended.
 
-**Still open.** The figure of light traffic outlasts its fault by up to a minute, and by 300 packets if a lesser loss goes on. Before, it showed only for 2 s after each loss in that time.
+**Still open.** The figure of light traffic outlasts its fault by up to a minute, as a few dozen packets cannot tell its end from chance. If a lesser loss goes on, it stands for 100 packets or more, and for 300 if the two differ by under 15 points. Before, it showed only for 2 s after each loss in that time.
 
 **Tests.** `TestSteadyLossOutlastsThePausesOfLightTraffic`, `TestSteadyLossIsReportedBetweenTwoLosses`, `TestLossOfABurstIsNotLeftToLightTraffic` and `TestOneLossDoesNotBringBackAnOldBurst`.
 `TestOneLossDoesNotBringBackARecentBurst` is a known bug.
