@@ -177,7 +177,8 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	}
 	own.Port = 0
 	rounds := s.manager.Failover().Rounds
-	costly := rounds > 1 && !s.failed(path.Lossy, now) // a backup is not for a link that still answers
+	// A link that still answers is left for a backup only if a run of probes can show that to be better.
+	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now))
 	pairs := s.Pairs(costly)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)

@@ -164,6 +164,7 @@ func (k *driver) returnTo(pr *pair, now mono.Time) bool {
 	for _, p := range wide {
 		k.prove(p, path.Handshake, now)
 	}
+	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun() }) // which may lose probes of any size
 	if len(stable) == 0 || len(wide) > 0 {
 		return false
 	}

@@ -168,6 +168,9 @@ func (p *Path) Proved(now mono.Time) bool {
 // Lossless reports whether its present run of answers is too long to be a lossy path's luck, even if that is tried without end.
 func (p *Path) Lossless() bool { return p.run > losslessRun }
 
+// AnsweredRun reports whether its present run of answers is as long as a ProofRun.
+func (p *Path) AnsweredRun() bool { return p.run >= ProofRun }
+
 // Proving reports whether it is too soon for another ProofRun, as the last may yet be found to have lost a probe.
 func (p *Path) Proving(now mono.Time) bool { return now.Sub(p.proofSent) <= p.RTT.PTO() }
 

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
+)
+
+// loseFromFirstLink has b lose a share of all that a sends by its first link.
+func loseFromFirstLink(a, b node, percent int) {
+	check(a.t, b.shell(fmt.Sprintf("nft 'table ip lossy { chain in { type filter hook input priority 0; ip saddr %s numgen random mod 100 < %d drop; }; }'",
+		a.Host.Links[0].Addr(), percent)))
+}
+
+func TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink, nebula: true}.start(t)
+	defer bothWays(a, b, traffic.BulkOptions{}).finish()
+	a.awaitShare(0, 0.01)
+	loseFromFirstLink(a, b, 20)
+	a.awaitShare(0.9, 1)
+	check(t, b.shell("nft delete table ip lossy"))
+	a.awaitShare(0, 0.01)
+}
+
+func TestLanewaysTakeTheirBackupWhileALinkIsLossy(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink}.start(t)
+	defer bothWays(a, b, traffic.BulkOptions{}).finish()
+	a.awaitShare(0, 0.01)
+	loseFromFirstLink(a, b, 15)
+	time.Sleep(failoverLimit)
+	var symptom error
+	if sent, _ := a.secondShare(); sent < 0.9 {
+		symptom = fmt.Errorf("the lossy link has %.2f of what is sent", 1-sent)
+	}
+	knownbug.Sometimes(t, "lossy-link-is-not-left", symptom)
+}
+
+func TestLossOnALinkThatHasBeenLeftNarrowsNoTunnel(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink}.start(t)
+	defer bothWays(a, b, traffic.BulkOptions{}).finish()
+	check(t, a.Host.Links[0].Fail(lab.Silent))
+	a.awaitShare(0.9, 1)
+	loseFromFirstLink(a, b, 65)
+	check(t, a.Host.Links[0].Restore())
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Second / 4) {
+		if width := a.peer(b).PathMTU; width != 0 {
+			t.Fatalf("the path's MTU is taken to be %d", width)
+		}
+	}
+}
