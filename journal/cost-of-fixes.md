@@ -52,6 +52,21 @@ And at a4df546, five runs each. By then the path also had the copies of TCP retr
 
 The 3 to 5% did not come back. The worst runs of `single` and `relay` are the fixed build's, and so is one run toward Nebula with four times the usual retransmits.
 
+And at e336767, five runs each, with the ticket for each relay entry, the wait for a relay's stragglers and the firewall's question about accepted connections.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.5 (18.4–18.6) | 18.5 (18.4–18.6) |
+| `main`, Gbit for each CPU-second | 2.90 (2.48–3.06) | 2.77 (2.64–3.00) |
+| `unshaped8`, Gbit/s | 40.4 (31.2–41.7) | 40.0 (38.6–40.7) |
+| `single`, Gbit/s | 10.4 (8.34–10.7) | 9.58 (9.38–10.1) |
+| `udp64`, Mpps | 3.37 (2.77–3.47) | 3.26 (3.07–3.41) |
+| `stock-peer`, Gbit/s | 1.45 (1.37–1.62) | 1.55 (1.50–1.57) |
+| `relay`, Gbit/s | 6.05 (5.78–6.18) | 6.32 (5.73–6.54) |
+| `rpc-idle`, median µs | 564 (532–609) | 530 (484–567) |
+
+The ranges overlap, but the median of `single` is 8% lower, and the fixed build's untimed first run of it gave 8.14. The cases use IPv4, so the check of an IPv6 socket's transmit ring is not in them.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 

@@ -120,3 +120,21 @@ No host is killed in that run. `VmRSS` and the descriptors of both Laneway hosts
 
 The two differ in more than the fix. The first shared three cores with builds and tests, so its backlogs were longer, and the second had six. The first also broke two promises,
 with 686 misses of the 3 s, and 19 reports of reordering toward Nebula. The 8 of those that were printed came about a second after a change of routes. It kept no record, so none was traced.
+
+## With links that fail, NATs and a relay
+
+```sh
+lanelab chaos --duration 42m --hosts 7 --path-mbit 20 --faults paths,links --seed 423892488
+```
+
+This ran at aef924b, on three cores. The first two hosts have two links each.
+
+| At minute | 1 | 10 | 21 | 31 | 41 |
+|---|---|---|---|---|---|
+| Resident, MiB | 42, 39, 40, 39 | 49, 45, 44, 45 | 51, 47, 45, 45 | 53, 48, 47, 47 | 54, 49, 48, 49 |
+| Descriptors of the first two | 1,061, 1,035 | 1,297, 1,291 | 1,341, 1,339 | 1,348, 1,348 | 1,351, 1,350 |
+
+The other two stayed at 779 or 780 descriptors. Memory still rose by about 0.1 MiB a minute at the end, and no profile was taken to say why.
+
+Over 16.4 million datagrams, promise 4 broke 24 times, all with Nebula: five TCP stalls of 3.2 to 4.0 s, and 19 UDP flows that went on losing. The other promises held.
+Between Laneway hosts the longest wait was 1.7 s.
