@@ -37,3 +37,14 @@ The fault starts all the timers together, and Linux rounds them to the same tick
 **What is not.** With no fault the queue drops 7.5% of retries, whether the receiver is Laneway (137 of 1,831) or Nebula (118 of 1,572). Three in a row then came in 2 runs of 6, and in none of 14 with Nebula, where that rate predicts one or two.
 Those segments never reach us, so we cannot repeat them, and we may not acknowledge them. A receiver could only keep the queue from filling, by dropping or delaying packets that have arrived. That was not built.
 [Earlier attempts](../stock-stalls.md) made the failover itself quicker.
+
+## The script fails without a fault, and without Laneway
+
+Those 2 runs of 6 left a doubt that our receiver made the stalls. So `--control` ran 30 times with each receiver, side by side on the same three cores.
+
+| Receiver | Runs with a stall over 1.4 s | Over 3 s | Longest |
+|---|---|---|---|
+| e336767 | 23 | 4 | 3.8 s |
+| Nebula 1.11.1 | 24 | 4 | 8.0 s |
+
+So no failover, however quick, can make this script pass every time: the load alone fails it in about one run of eight. The faults add to that, by taking the first retry.
