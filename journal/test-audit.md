@@ -263,3 +263,13 @@ It also ran each test that passes its symptom to `knownbug.Sometimes`. These bug
 | [An upgrade on rings](bugs/upgrade-on-rings-loses.md), also [toward Nebula](bugs/upgrade-changes-the-transmit-ring.md) | The release is held to another CPU than its successor |
 | [A few lost at a Nebula relay](bugs/relay-hold-overflows.md), [a few after our relay's pause](bugs/paused-relay-renews-and-loses.md) | Unchanged. They are not traced, and have shown in 1 and 4 runs of 100 |
 | [BBR's crawl](bugs/unexplained-hangs.md) | Unchanged. It shows about once in 76 runs |
+
+## Three changes to the firewall's and the plane's tests
+
+A model that wrote none of them put 19 faults into the daemon.
+
+| Change | Is it as strict? |
+|---|---|
+| `f1363fe`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` and `TestAcceptedTellsAServersConnectionsFromItsCalls` replace two tests and three expected failures | They fail if the kernel is not asked, is asked of the wrong port or with no device, or if a call from a listening port passes for accepted. **One case was lost:** a demoted peer that speaks before we do. It is back as `TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection`, and [found a bug](bugs/refused-packets-each-ask-the-kernel.md) |
+| `0334c62`: `TestConnectionStaysWithTheGatewayThatItBeganBehind` replaces an expected failure | Yes, for TCP. It fails if a connection moves, or stays with a gateway that refused it or never answered. **The old test's flow was UDP, and that still moves,** as with Nebula. The tests of gateways pass without the check for TCP, and without the preference for a connection's own gateway |
+| `b24efac`: `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped` ends the handshake before it sweeps | It fails if data is swept during the handshake, a sweep too soon or never, or is miscounted. **It was looser in one way:** it never added the tunnel while the index was expected, as the mesh does. Two of its cases now do |

@@ -120,7 +120,8 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	// A guess matters once it would let the peer in with no rule. Our replies may leave by a gateway that never had one.
 	unsure := live && s.guessed && s.grant != grant || !live && dir == Outbound && !opens(info)
 	if unsure && (!forwarded || live && s.opener == Inbound) && f.servesWithoutRule(&c, peer, p) {
-		s, live = state{opener: Inbound, answered: true}, true
+		s, live = state{opener: Inbound, answered: true, expires: now.Add(timeout)}, true
+		f.flows.put(hash, &k, s, now) // or each packet that is refused would ask again
 	}
 	switch {
 	case live && (s.grant == grant || p.allows(s.opener, &c, peer)):

@@ -192,3 +192,20 @@ func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
 	}
 	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
 }
+
+func TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection(t *testing.T) {
+	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
+	guest := webHost
+	guest.Groups = nil
+	old, next, demoted, asked := newRig(t, plainHost, prodMayLogIn), newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), 0
+	next.UseSockets(func(_, _ netip.AddrPort) bool { asked++; return true })
+	old.expect(Allow, Outbound, web, out)
+	next.Inherit(old.Save(old.now), next.now)
+	next.expect(Allow, Inbound, web, in)
+	for range 3 {
+		next.expect(NoRule, Inbound, demoted, in)
+	}
+	if asked != 1 {
+		t.Errorf("the kernel was asked %d times", asked)
+	}
+}

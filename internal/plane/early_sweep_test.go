@@ -11,7 +11,7 @@ import (
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 	const backlog = 5000
-	for _, c := range []struct{ awaited, sweeps, lost int }{{0, 0, 0}, {0, 1, 0}, {0, 2, backlog}, {5, 1, 0}} {
+	for _, c := range []struct{ awaited, sweeps, lost int }{{0, 0, 0}, {0, 1, 0}, {0, 2, backlog}, {5, 0, 0}, {5, 1, 0}} {
 		sweeps, lost := c.sweeps, c.lost
 		w := newWorld(t)
 		a, b := w.start(1), w.start(2)
@@ -30,8 +30,8 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 		for range c.awaited {
 			a.Sweep(w.now)
 		}
-		a.Unexpect(1)
 		for range sweeps {
+			a.Unexpect(1)
 			a.Sweep(w.now)
 		}
 		must(a.AddTunnel(atA, w.now))
