@@ -32,9 +32,14 @@ func Clock() api.Finding {
 
 // FindNICs describes the interfaces that lead to the peers, or to the default route while there are none.
 func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
-	var remotes []netip.Addr
+	var remotes, sources []netip.Addr
 	for _, p := range s.Peers {
 		remotes = append(remotes, p.Base.Remote.Addr())
+		for _, pair := range p.Pairs {
+			if pair.State == api.PairUsed {
+				sources = append(sources, pair.Local)
+			}
+		}
 	}
 	for _, p := range s.Pending {
 		for _, remote := range p.Remotes {
@@ -44,7 +49,7 @@ func FindNICs(s *api.Status, mark uint32) ([]NIC, error) {
 	ipv6 := routedLinks(remotes, mark)
 	for _, l := range s.Host.Links { // lanes also take links that the kernel would not choose
 		if link, err := net.InterfaceByName(l.Name); err == nil && l.Peers > 0 && l.Role == api.LinkUsed {
-			ipv6[link.Index] = ipv6[link.Index] || slices.ContainsFunc(remotes, netip.Addr.Is6)
+			ipv6[link.Index] = ipv6[link.Index] || slices.ContainsFunc(sources, func(a netip.Addr) bool { return a.Is6() && slices.Contains(l.Addrs, a) })
 		}
 	}
 	return findNICs(ipv6, s.Host.Device)
