@@ -37,6 +37,7 @@ for name in ssh scp pidof sleep laneway jq cat cp mv rm sed grep sync date mkdir
   eval "$name() { run $name \"\$@\"; }; export -f $name"
 done
 export -f run
+timeout() { "${@:3}"; }
 skip+=" north"
 `
 

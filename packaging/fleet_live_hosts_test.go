@@ -147,3 +147,51 @@ func TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers(t 
 	}
 	knownbug.Always(t, "restored-directory-readmits-at-nebula", symptom)
 }
+
+// The host hung answers keep-alives, so OpenSSH would wait for ever. Here a minute passes in 0.1 s.
+func TestAHungHostHoldsUpNoRevocation(t *testing.T) {
+	t.Parallel()
+	const hang = `laneway init --lighthouse 192.0.2.1 hung
+	timeout() { limit=$(($2 / 60))e-1 "${@:3}"; }
+	call() { if [[ $* == *root@hung$AT* ]]; then command timeout ${limit-0} sleep 5 && : >../waited; else run "$@"; fi; }
+	ssh() { call ssh "$@"; }; scp() { call scp "$@"; }
+	`
+	for _, at := range []string{" *applied-by-fleet", " mktemp", ":", " cd "} {
+		b := newBench(t, "")
+		b.fails(hang+fleetScript(t, "Revocation"), "Not updated: hung\n", "lost=lost", "AT="+at)
+		if _, err := b.try("[[ ! -e ../waited ]]"); err != nil || b.host().BlocklistEntries != 1 {
+			t.Errorf("a hang at %q held up the next host", at)
+		}
+	}
+}
+
+func TestBlockReplacesNoEntryThatWasAddedOnTheHost(t *testing.T) {
+	t.Parallel()
+	b, revocation := newBench(t, ""), "lost=lost\n"+fleetScript(t, "Revocation")
+	first, second := strings.Repeat("ab", 32), strings.Repeat("cd", 32)
+	b.must("echo 'pki: {blocklist: [" + first + "]}' >../etc/blocklist.yml && laneway reload")
+	b.fails(revocation, first)
+	b.must("mv ../etc/blocklist.yml ../etc/own.yml\n" + revocation)
+	b.must("echo '    - " + second + "' >>../etc/blocklist.yml && laneway reload")
+	b.fails(revocation, second)
+	if b.must("echo '    - " + strings.ToUpper(second) + "' >>blocklist.yml\n" + revocation); b.host().BlocklistEntries != 3 {
+		t.Errorf("the host has %d entries of 3", b.host().BlocklistEntries)
+	}
+}
+
+func TestAnEditorsLockHoldsUpNoRevocation(t *testing.T) {
+	t.Parallel()
+	b, revocation := newBench(t, ""), "lost=lost\n"+fleetScript(t, "Revocation")
+	b.must("ln -s root@render.1 '../etc/.#config.yml'\n" + revocation)
+	b.fails("ln -s gone ../etc/more.yml\n"+revocation, "more.yml", "DAEMON=none")
+}
+
+func TestAHostIsAdmittedAgainAfterAChangeOfCA(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	_, step, _ := strings.Cut(read(t, "../docs/fleet.md"), "If the CA has changed since, first run `")
+	step, _, _ = strings.Cut(step, "`")
+	b.must(revoked + fleetScript(t, "A new CA"))
+	b.must("sed -i '/# lost/d' blocklist.yml && "+step+" && laneway cert verify --ca ca.crt --crt lost.crt", "host=lost")
+	b.must(fleetScript(t, "Renewal"), "skip=lost")
+}

@@ -32,7 +32,7 @@ type fleet struct {
 }
 
 // adminPrelude has OpenSSH use the test's own key and names. The wait for renewed tunnels is cut to fit the hosts' timers.
-const adminPrelude = `ssh() { command ssh -F ssh_config "$@"; }; scp() { command scp -F ssh_config "$@"; }; sleep() { command sleep 3; }`
+const adminPrelude = `timeout() { command timeout "${@:1:3}" -F ssh_config "${@:4}"; }; sleep() { command sleep 3; }`
 
 func bootFleet(t *testing.T, names ...string) *fleet {
 	l := lab.ForTest(t, lab.Options{Hosts: len(names) + 1})
