@@ -26,3 +26,20 @@ func TestRenewalWhoseRepliesAreDroppedLosesNothing(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	knownbug.Sometimes(t, "failed-renewal-waits", lossOf(running))
 }
+
+// Nebula 1.6.1 ends the old tunnel as it answers, a round trip before we can send on the new one.
+func TestRenewalLosesNothingToTheOldestNebula(t *testing.T) {
+	t.Parallel()
+	o := software(t, ours)
+	o.Settings = briskChecks
+	s, n := newFleet(t, lab.Options{}, o, roomyIfNebula(t, "1.6.1"))
+	a, b := n[0], n[1]
+	check(t, s.SetPaths(lab.Path{Delay: 10 * time.Millisecond}))
+	a.reach(b, patience)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{64}})
+	old := a.peer(b).LocalIndex
+	check(t, a.Recertify(lab.CertOptions{}))
+	check(t, a.Reload())
+	awaitNewTunnel(a, b, old)
+	knownbug.Sometimes(t, "hubs-renewal-stalls-nebulas", lossOf(running))
+}

@@ -50,7 +50,7 @@ func (d *dialer) handleReply(e plane.Event, now mono.Time) {
 
 func (d *dialer) read(dl *dial) {
 	host, attempt, r, wall := d.self.host, dl.attempt, dl.replies[0], d.self.wall()
-	d.gate.Own(func() func(mono.Time) {
+	d.gate.Reply(func() func(mono.Time) {
 		res, err := host.Finish(attempt, r.body, wall)
 		return func(now mono.Time) {
 			if dl.attempt != attempt {

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -304,5 +305,38 @@ func TestLossOnEveryPathMovesNothing(t *testing.T) {
 			moves += stats.Counters.PortMoves + stats.Lanes.Failovers + stats.Lanes.Searches
 		}
 		s.want(moves == 0 && handshakes(a, b) == 1, "%d moves and %d handshakes", moves, handshakes(a, b))
+	})
+}
+
+// A real Nebula changes tunnel as it replies, so its traffic stands still until the hub has read that. This hub needs 4 s for them all.
+func TestSlowHubThatRenewsReadsEachReplyAtOnce(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c := s.crowd(100, func(h *sim.Host, isHub bool) { h.Nebula = !isHub })
+		c.meet()
+		s.run(second)
+		old, replied := map[*sim.Host]wire.Index{}, map[netip.Addr]time.Duration{}
+		for _, h := range c.peers {
+			old[h] = c.hub.Peer(h).LocalIndex
+		}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeHandshake && replied[d.From.Addr()] == 0 {
+				replied[d.From.Addr()] = s.Elapsed()
+			}
+			return true
+		}
+		c.hub.JobTime = 40 * ms
+		c.hub.Reissue(func(*pkitest.Host) {})
+		c.hub.Reload()
+		var longest time.Duration
+		_, renewed := s.Until(10*second, 50*ms, func() bool {
+			for h, index := range old {
+				if c.hub.Peer(h).LocalIndex != index {
+					longest = max(longest, s.Elapsed()-replied[h.Public])
+					delete(old, h)
+				}
+			}
+			return len(old) == 0
+		})
+		s.want(renewed && longest <= 250*ms, "%d tunnels are not renewed, and a reply waited for %v", len(old), longest)
 	})
 }

@@ -20,7 +20,4 @@ The `ops3` tester, a model, renewed a hub that shared three cores with 240 peers
 **Fix.** A datagram's age counts only from the end of its handshake. The 32 MiB bound stays. The test required a drop while the handshake lived: it now requires that drop after its end, and none before.
 With a real 1.11.1's replies held up for 4.3 s, 0.7 s of data was lost before, and none after.
 
-**The script still fails.** It counts as lost what comes 1.5 s after its last send. With 15 s and 160 peers, nothing was lost toward the hub. But that data stalls for as long as the reply waits,
-and what the hub sends a 1.6.1 meanwhile is lost. A handshake that times out [loses its data](failed-renewal-waits.md).
-
-**Not tried.** Keeping only a few renewals in flight, which needs a queue if idle tunnels are still to be replaced in 10 s. A simulated hub with slow handshakes showed no stall, so this has no expected failure of its own.
+That data still stalled for as long as the reply waited, which [is mended too](hubs-renewal-stalls-nebulas.md). A handshake that times out [loses its data](failed-renewal-waits.md).

@@ -30,8 +30,8 @@ const (
 	refillGap = 5 * time.Millisecond
 )
 
-// Gate holds jobs in three classes, and starts them in this order: handshakes
-// that this host began, messages 1 with each source taking its turn, and lanes.
+// Gate holds jobs in four classes, and starts them in this order: replies to this host's
+// handshakes, its own messages 1, those of others with each source taking its turn, and lanes.
 // It belongs to one goroutine.
 type Gate struct {
 	start         func(Job)
@@ -39,7 +39,7 @@ type Gate struct {
 	limit         int
 	running       int
 	passedOver    int
-	own           fifo[Job]
+	replies, own  fifo[Job]
 	lanes         fifo[laneJob]
 	laneSpent     int // key operations, as of refilled
 	refilled      mono.Time
@@ -64,9 +64,18 @@ func New(limit int, start func(Job), overflows *bound.Counts) *Gate {
 }
 
 // Len counts the jobs that wait or run.
-func (g *Gate) Len() int { return g.running + len(g.own) + g.strangerCount + len(g.lanes) }
+func (g *Gate) Len() int {
+	return g.running + len(g.replies) + len(g.own) + g.strangerCount + len(g.lanes)
+}
 
-// Own queues work on a handshake that this host began. The caller bounds those.
+// Reply queues the reading of a reply, ahead of any handshake that is yet to begin. A Nebula
+// changes tunnel as it replies, so its traffic stands still until this is done. The caller bounds these.
+func (g *Gate) Reply(job Job) {
+	g.replies.push(job)
+	g.pump()
+}
+
+// Own queues the writing of a message 1. The caller bounds those.
 func (g *Gate) Own(job Job) {
 	g.own.push(job)
 	g.pump()
@@ -138,7 +147,7 @@ func sourceOf(addr netip.Addr) netip.Addr {
 }
 
 func (g *Gate) pump() {
-	for g.running < g.limit && (len(g.own)+g.strangerCount > 0 || g.laneReady()) {
+	for g.running < g.limit && (len(g.replies)+len(g.own)+g.strangerCount > 0 || g.laneReady()) {
 		job := g.next()
 		g.running++
 		g.start(func() func(mono.Time) {
@@ -153,6 +162,9 @@ func (g *Gate) pump() {
 }
 
 func (g *Gate) next() Job {
+	if len(g.replies) > 0 {
+		return g.replies.pop()
+	}
 	if len(g.own) > 0 {
 		return g.own.pop()
 	}

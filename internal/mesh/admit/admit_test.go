@@ -58,7 +58,8 @@ func TestOrderOfService(t *testing.T) {
 	}
 	b.Stranger(y, b.job("y"))
 	b.Own(b.job("o"))
-	if got := b.drain(t); got != "oxyxxl" {
+	b.Reply(b.job("r"))
+	if got := b.drain(t); got != "roxyxxl" {
 		t.Errorf("served %q", got)
 	}
 }
