@@ -271,5 +271,5 @@ A model that wrote none of them put 19 faults into the daemon.
 | Change | Is it as strict? |
 |---|---|
 | `f1363fe`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` and `TestAcceptedTellsAServersConnectionsFromItsCalls` replace two tests and three expected failures | They fail if the kernel is not asked, is asked of the wrong port or with no device, or if a call from a listening port passes for accepted. **One case was lost:** a demoted peer that speaks before we do. It is back as `TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection`, and [found a bug](bugs/refused-packets-each-ask-the-kernel.md) |
-| `0334c62`: `TestConnectionStaysWithTheGatewayThatItBeganBehind` replaces an expected failure | Yes, for TCP. It fails if a connection moves, or stays with a gateway that refused it or never answered. **The old test's flow was UDP, and that still moves,** as with Nebula. The tests of gateways pass without the check for TCP, and without the preference for a connection's own gateway |
+| `0334c62`: `TestConnectionStaysWithTheGatewayThatItBeganBehind` replaces an expected failure | Yes, for TCP. It fails if a connection moves, or stays with a gateway that refused it or never answered. **The old test's flow was UDP, and that still moves,** as with Nebula. The tests of gateways pass without the check for TCP. The preference for a connection's own gateway had no test, and now has |
 | `b24efac`: `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped` ends the handshake before it sweeps | It fails if data is swept during the handshake, a sweep too soon or never, or is miscounted. **It was looser in one way:** it never added the tunnel while the index was expected, as the mesh does. Two of its cases now do |

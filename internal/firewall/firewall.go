@@ -117,9 +117,13 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	shard.Lock()
 	s, known := f.flows.peek(hash, &k)
 	live, pass := known && s.expires > now, true
-	// A guess matters once it would let the peer in with no rule. Our replies may leave by a gateway that never had one.
 	unsure := live && s.guessed && s.grant != grant || !live && dir == Outbound && !opens(info)
-	if unsure && (!forwarded || live && s.opener == Inbound) && f.servesWithoutRule(&c, peer, p) {
+	if unsure && p.allows(Inbound, &c, peer) {
+		unsure = !live // the listener may have closed by the time that it matters
+	} else if forwarded {
+		unsure = unsure && live && s.opener == Inbound // our replies may leave by a gateway that never had a rule
+	}
+	if unsure && f.serves(&c, peer, p) {
 		s, live = state{opener: Inbound, answered: true, expires: now.Add(timeout)}, true
 		f.flows.put(hash, &k, s, now) // or each packet that is refused would ask again
 	}
@@ -165,12 +169,12 @@ func (f *Firewall) UseSockets(accepted func(local, remote netip.AddrPort) bool) 
 	f.accepted = accepted
 }
 
-// servesWithoutRule reports whether peer opened c to a TCP server on this host, though the rules would now let only us open it.
+// serves reports whether peer opened c to a TCP server on this host, though the rules would let us open it.
 // That takes system calls, so a peer's new flows never ask.
-func (f *Firewall) servesWithoutRule(c *conn, peer *Peer, p *policy) bool {
+func (f *Firewall) serves(c *conn, peer *Peer, p *policy) bool {
 	return f.accepted != nil && c.proto == config.ProtoTCP && !c.fragment &&
 		slices.ContainsFunc(p.networks, func(own netip.Prefix) bool { return own.Addr() == c.local }) &&
-		!p.allows(Inbound, c, peer) && p.allows(Outbound, c, peer) &&
+		p.allows(Outbound, c, peer) &&
 		f.accepted(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort))
 }
 

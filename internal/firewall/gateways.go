@@ -41,6 +41,10 @@ func (f *Firewall) Carries(peer *Peer, info *packet.Info, now mono.Time) (open, 
 	k.set(Outbound, info, peer)
 	s, ok := f.flows.read(&k)
 	open = ok && !s.over(now)
+	if p := f.policy.Load(); open && s.grant != newGrant(p, peer) {
+		c := newConn(Outbound, info)
+		open = peer.owns(c.remote, p.networks) && p.allows(s.opener, &c, peer)
+	}
 	return open, open && s.opener == Outbound && s.answered
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/knownbug"
+	"laneway/internal/pki/pkitest"
 )
 
 const prodMayLogIn = "inbound: [{proto: any, port: 22, group: prod}], " + outboundOnly
@@ -161,8 +162,12 @@ func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 					r.expect(want, Inbound, demoted, in)
 					r.now = r.now.Add(time.Minute)
 				}
-				if asked != out {
-					t.Errorf("asked about %q, want one question", asked)
+				questions := out
+				if name == "we spoke" && !accepted { // at first sight, and at the demotion
+					questions += out
+				}
+				if asked != questions {
+					t.Errorf("asked about %q, want %q", asked, questions)
 				}
 			})
 		}
@@ -207,5 +212,33 @@ func TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection(t *testing.T) {
 	}
 	if asked != 1 {
 		t.Errorf("the kernel was asked %d times", asked)
+	}
+}
+
+// By the time of the demotion the listener has closed, and for an address behind a gateway the kernel is not asked then.
+func TestAServerThatSpeaksFirstIsKnownFromThenOn(t *testing.T) {
+	guest := webHost
+	guest.Groups = nil
+	for _, client := range []string{"10.0.0.2:999", "192.168.0.1:999"} {
+		r, demoted, listening := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), true
+		r.UseSockets(func(_, _ netip.AddrPort) bool { return listening })
+		r.expect(Allow, Outbound, web, "tcp 10.0.0.1:22 "+client)
+		listening = false
+		r.expect(Allow, Outbound, demoted, "tcp 10.0.0.1:22 "+client)
+		r.expect(NoRule, Inbound, demoted, "tcp "+client+" 10.0.0.1:22")
+	}
+}
+
+func TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused(t *testing.T) {
+	const out = "tcp 10.0.0.1:999 192.168.0.1:80"
+	narrowed, demoted, renewed := webHost, webHost, webHost
+	narrowed.UnsafeNetworks, demoted.Groups, renewed.Groups = nil, nil, []string{"prod"}
+	r := newRig(t, plainHost, "outbound: [{proto: any, port: any, group: prod}]")
+	r.expect(Allow, Outbound, web, "syn 10.0.0.1:999 192.168.0.1:80")
+	r.expect(Allow, Inbound, web, "synack 192.168.0.1:80 10.0.0.1:999")
+	for host, want := range map[*pkitest.Host]bool{&narrowed: false, &demoted: false, &renewed: true} {
+		if open, answered := r.Carries(PeerOf(ca.Peer(*host)), build(t, out), r.now); open != want || answered != want {
+			t.Errorf("%+v: open is %v, and answered %v", *host, open, answered)
+		}
 	}
 }

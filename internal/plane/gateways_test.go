@@ -1,10 +1,12 @@
 package plane_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -14,7 +16,7 @@ import (
 )
 
 // awaitGateway returns a flow with ten packets that wait for its own gateway. The other has been called, and has answered.
-func awaitGateway(t *testing.T) (s *stream, own *host) {
+func awaitGateway(t *testing.T) (s *stream, own *host, standIn *pair) {
 	w := newWorld(t)
 	b, c := w.start(2), w.start(3)
 	for _, h := range []*host{b, c} {
@@ -44,12 +46,11 @@ func awaitGateway(t *testing.T) (s *stream, own *host) {
 	if a.events[1].Addr == c.v4 {
 		own, s.to = b, c
 	}
-	w.connect(a, s.to, true, 0)
-	return s, own
+	return s, own, w.connect(a, s.to, true, 0)
 }
 
 func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
-	s, _ := awaitGateway(t)
+	s, _, _ := awaitGateway(t)
 	for _, waiting := range []int{15, 0} {
 		if s.send(5); s.from.Stats().WaitingPackets != waiting {
 			t.Errorf("%d packets wait, want %d", s.from.Stats().WaitingPackets, waiting)
@@ -59,7 +60,7 @@ func TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer(t *testing.T) {
 }
 
 func TestWhatAFlowHasWaitingGoesFirstByTheStandIn(t *testing.T) {
-	s, own := awaitGateway(t)
+	s, own, _ := awaitGateway(t)
 	a, w := s.from, s.from.w
 	toGateway := newStream(a, own)
 	toGateway.send(3)
@@ -77,28 +78,85 @@ func TestWhatAFlowHasWaitingGoesFirstByTheStandIn(t *testing.T) {
 // Gateways that masquerade reset a connection that moves.
 func TestConnectionStaysWithTheGatewayThatItBeganBehind(t *testing.T) {
 	for _, answer := range []uint8{packet.SYN | packet.ACK, packet.RST | packet.ACK, 0} {
-		s, own := awaitGateway(t)
+		s, own, _ := awaitGateway(t)
 		a, w, want := s.from, s.from.w, own
-		segment := func(src, dst netip.AddrPort, flags uint8) []byte {
-			return offloadtest.Super(packettest.TCP(src, dst, packettest.Segment{Flags: flags}), 0)
-		}
 		w.pass(2000 * ms)
-		a.read(segment(s.src, s.dst, packet.SYN))
+		a.read(bareSegment(s.src, s.dst, packet.SYN))
 		w.connect(a, own, true, 0)
 		if answer != 0 {
-			s.to.read(segment(s.dst, s.src, answer))
+			s.to.read(bareSegment(s.dst, s.src, answer))
 		}
 		if answer&packet.SYN != 0 {
 			want = s.to
 		}
 		w.flow()
 		for range 2 {
-			a.read(segment(s.src, s.dst, packet.ACK))
+			a.read(bareSegment(s.src, s.dst, packet.ACK))
 			if sent := w.take(); sent[len(sent)-1].to != want {
 				t.Errorf("answered with flags %#x, it went to %v, and its own gateway is %v", answer, sent[len(sent)-1].to.v4, own.v4)
 			}
-			w.pass(60_000 * ms)
-			a.Sweep(w.now)
+			s.idle()
 		}
 	}
+}
+
+func TestConnectionKeepsItsGatewayThoughAnotherBringsTheReplies(t *testing.T) {
+	s, own, _ := awaitGateway(t)
+	s.from.w.connect(s.from, own, true, 0)
+	s.sendSegment(packet.SYN)
+	s.answer(packet.SYN | packet.ACK)
+	if s.idle(); s.sendSegment(packet.ACK) != own {
+		t.Error("it has moved")
+	}
+}
+
+func TestConnectionStaysWithItsStandInWhateverHasRestarted(t *testing.T) {
+	for _, lost := range []string{"own gateway", "stand-in"} {
+		s, own, standIn := awaitGateway(t)
+		a, w := s.from, s.from.w
+		if lost == "own gateway" {
+			crashed := w.connect(a, own, true, 0)
+			s.sendSegment(packet.SYN)
+			a.RemoveTunnel(crashed.ab)
+			s.send(1)
+		}
+		w.pass(2000 * ms)
+		if s.sendSegment(packet.SYN) != s.to {
+			t.Fatal("the other did not stand in")
+		}
+		s.answer(packet.SYN | packet.ACK)
+		if w.connect(a, own, true, 0); lost == "stand-in" {
+			a.RemoveTunnel(standIn.ab)
+		}
+		var symptom error
+		if s.idle(); s.sendSegment(packet.ACK) == own {
+			symptom = errors.New("it moved after the loss of the tunnel to its " + lost)
+		}
+		knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
+	}
+}
+
+// sendSegment returns the gateway that it went to, or nil.
+func (s *stream) sendSegment(flags uint8) (gateway *host) {
+	s.from.w.flow()
+	s.from.read(bareSegment(s.src, s.dst, flags))
+	for _, sent := range s.from.w.take() {
+		gateway = sent.to
+	}
+	return gateway
+}
+
+func (s *stream) answer(flags uint8) {
+	s.to.read(bareSegment(s.dst, s.src, flags))
+	s.from.w.flow()
+}
+
+// idle lasts until the plane has forgotten the flow.
+func (s *stream) idle() {
+	s.from.w.pass(60_000 * ms)
+	s.from.Sweep(s.from.w.now)
+}
+
+func bareSegment(src, dst netip.AddrPort, flags uint8) []byte {
+	return offloadtest.Super(packettest.TCP(src, dst, packettest.Segment{Flags: flags}), 0)
 }

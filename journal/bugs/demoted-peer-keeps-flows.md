@@ -31,7 +31,7 @@ its adjustments, so its Nebula run also asks an unadjusted firewall, which must 
 first. Its outgoing packets take the slow path.
 
 **The connection first seen midway,** after our restart, 12 idle minutes or [an upgrade from an earlier release](upgraded-connection-is-cut.md). The peer's connection to our port 22 and ours
-from port 22 give the same segments, and going by port numbers would freeze NFS clients. So where only the outbound rules allow such a connection, the firewall asks the kernel whether this host accepted it.
+from port 22 give the same segments, and going by port numbers would freeze NFS clients. So where this host speaks first, or only the outbound rules allow such a connection, the firewall asks the kernel whether this host accepted it.
 It did if the port has a listener, the connection has a socket, and that socket was not given its port by `bind`. Linux clears `SOCK_BINDPORT_LOCK` when it clones a listener, and `INET_DIAG_BC_AUTO` filters on that flag.
 
 A first fix asked only for a listener. The `vsmall` tester, a model, showed three faults in it on real daemons, and each script now passes.
@@ -41,6 +41,9 @@ A first fix asked only for a listener. The `vsmall` tester, a model, showed thre
 - The lookup named no device, and so missed a listener that was bound to one (`vsmall-demoted-despite-listener`).
 - A flow that was inherited as a guessed outbound one was renewed without the lookup (the same script, with `--upgraded`).
 
+The second fix asked only once the inbound rule was lost, which was a step back, as the `vguard3` tester, a model, showed (`vguard3-demoted-gateway-keeps-connection`). The peer kept its connection if the listener was closed
+just then, or if it called from behind a gateway. `TestAServerThatSpeaksFirstIsKnownFromThenOn` covers both.
+
 **What asking costs.** 21 µs on the packet path for each such connection, when it is first seen and after each change of rules or certificate. Only a dump can filter on the flag. That took 1.6 ms with few sockets, so it is made
 only for a port with a listener, and kept for a second. By its source, a kernel without `tcp_diag` runs modprobe for every question, so one empty dump decides whether to ask at all.
 No such kernel was at hand. Asked about SCTP, which it lacks, the test kernel gives the error that is looked for.
@@ -48,7 +51,7 @@ No such kernel was at hand. Asked about SCTP, which it lacks, the test kernel gi
 **Rejected, by reasoning.** `tcpi_bytes_acked` counts only a caller's SYN and needs no dump, but the totals to compare it with count failed sends too, as there are during a restart.
 
 **Still open.** The kernel knows nothing of a connection that is forwarded, to a host behind a gateway or to a container. A listener alone proves nothing there, as a masqueraded call may have its port.
-Once its listener has closed, an accepted socket looks like any call. A connection from behind another gateway is asked about only if the peer spoke first, since our replies may rightly leave by a gateway that no inbound rule names.
+Once its listener has closed, an accepted socket looks like any call. A connection from behind another gateway is asked about only if an inbound rule allowed it when it was first seen, since our replies may rightly leave by a gateway that no inbound rule names.
 `TestADemotedPeerLosesAConnectionFirstSeenMidway` is the expected failure.
 
 **Tests.** `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,

@@ -1,4 +1,4 @@
-# A gateway that answered late took its flows back
+# Partly open: a gateway that answered late took its flows back
 
 **Found by** the `vrelay2` tester, a model: `vrelay2-late-gateway-reorders`. It is a regression of [calling a route's other gateways](second-gateway-never-called.md): b7a7fb0 passes the script.
 
@@ -14,6 +14,15 @@ and they outlast 12 idle minutes and an upgrade. The script lost 9 connections o
 
 **Cost.** A gateway that comes up gets its share of new connections, but none that were made through another, even a moment before and with no NAT. UDP flows return, as with Nebula.
 Routing a TCP flow to a weighted route takes a lookup for each gateway. That is not done for each packet.
+
+**A regression,** found by the `vguard3` tester, a model (`vguard3-connection-leaves-its-stand-in --narrowed`). If the stand-in's new certificate lacked the network, its 10 connections stayed there and froze.
+An entry whose certificate or rules have changed now counts only if they still allow it: `TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused`, in `internal/firewall`.
+
+**Still open,** from the same script, and on b7a7fb0 too. A connection moves, and is reset by a NAT, in two cases. `TestConnectionStaysWithItsStandInWhateverHasRestarted` is the expected failure for both.
+
+- Its first SYN went to its own gateway, which had crashed. That left an entry, which wins when the gateway returns. Counting only answered entries was tried, and mends this.
+  But it also moves every connection whose replies come by another gateway, and so undoes the weights: `TestConnectionKeepsItsGatewayThoughAnotherBringsTheReplies`.
+- The stand-in loses its tunnel while the other has one. An entry is found by the tunnel's certificate. Not tried: remembering that for each gateway, and calling the stand-in before giving it up.
 
 **Rejected, by reading.** Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
 Staying with a stand-in that has not answered would keep a SYN's retries on one that cannot forward.

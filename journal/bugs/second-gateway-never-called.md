@@ -13,4 +13,4 @@ other's NAT, and 4 of 20 were reset when they moved. A gateway that is called so
 
 **Test.** `TestOtherGatewaysAreCalledWhenAFlowsOwnDoesNotAnswer`, in `internal/plane`.
 
-**Not changed.** A running flow stays on its stand-in until something else calls its own gateway, where Nebula returns it at once. That loses nothing. A TCP connection that began there [stays for good](late-gateway-takes-its-flows-back.md).
+**Not changed.** A running flow stays on its stand-in until something else calls its own gateway, where Nebula returns it at once. That loses nothing. A TCP connection that began there [mostly stays](late-gateway-takes-its-flows-back.md).
