@@ -273,3 +273,18 @@ A model that wrote none of them put 19 faults into the daemon.
 | `f1363fe`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` and `TestAcceptedTellsAServersConnectionsFromItsCalls` replace two tests and three expected failures | They fail if the kernel is not asked, is asked of the wrong port or with no device, or if a call from a listening port passes for accepted. **One case was lost:** a demoted peer that speaks before we do. It is back as `TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection`, and [found a bug](bugs/refused-packets-each-ask-the-kernel.md) |
 | `0334c62`: `TestConnectionStaysWithTheGatewayThatItBeganBehind` replaces an expected failure | Yes, for TCP. It fails if a connection moves, or stays with a gateway that refused it or never answered. **The old test's flow was UDP, and that still moves,** as with Nebula. The tests of gateways pass without the check for TCP. The preference for a connection's own gateway had no test, and now has |
 | `b24efac`: `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped` ends the handshake before it sweeps | It fails if data is swept during the handshake, a sweep too soon or never, or is miscounted. **It was looser in one way:** it never added the tunnel while the index was expected, as the mesh does. Two of its cases now do |
+
+## Six changes to the lab, the relay tests and the expected failures
+
+A model that wrote none of them read each, and ran the changed tests, but for the upgrades on rings. None is looser than what it replaced.
+
+| Change | Is it as strict? |
+|---|---|
+| `e084fc8` adds `TestLightTunnelSearchesAsSparinglyAfterAnOutage` | It changes no other test. Without its fix it fails, though **at only one of its 84 outages,** so a change of timers could blunt it |
+| `43cdf38`: the lab starts a Nebula again if it gave up on its IPv6 route | Yes. It goes by a message that only Nebula logs, so an exit of Laneway's still fails. Its test fails without the wait, and without the second start |
+| `0000c36`: two relay tests excuse no socket's overflow | Stricter, by reading. The limits of 500 and 100 stand, and our own drops fail them whenever anything is lost |
+| `8fdddf6`: `TestFirstHelloAlreadyWantsLanes` asks the responder | Stricter. It fails if the first Hello wants no lanes. The old count is kept whole under another name |
+| `9680d8b`: 160 seeds for the one sound path | Stricter. The first 40 and their limit are the same. The third batch shows two misses |
+| `9893628`: expected failures that show their bugs | Yes. The stall of 150 ms still fails on any late datagram, and does if the wait for stragglers is cut to 15 ms. The lost tunnel's excuse has the skip's own bounds. The paused Nebula's test showed its bug, with 78 lost |
+
+`TestUntunedNebulaLosesNothingInAPause` and `TestPathThatIsLeftInALongStallLosesNothing` put no limit on their loss, so neither would notice its bug getting worse.
