@@ -133,10 +133,30 @@ func TestAnUnnumberedLinkOfAWorseMetricIsABackup(t *testing.T) {
 	})
 }
 
-func TestWithdrawingANextHopLosesNothingOnceTheOtherHasMended(t *testing.T) {
-	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
-		check(t, lossToAWithdrawnHop(t, version, node.awaitSentShare))
-	})
+func TestWithdrawingANextHopLosesNothingToNebulaOnceTheOtherHasMended(t *testing.T) {
+	t.Parallel()
+	check(t, lossToAWithdrawnHop(t, binaries.Latest, node.awaitSentShare))
+}
+
+func TestLanesDoNotLeaveASoundNextHopForALossyOne(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, ours)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	kernels := leaveKernelsHop(a)
+	a.killHop(kernelsHop + " numgen inc mod 200 == 199")
+	time.Sleep(8 * time.Second)
+	if sent, _ := a.secondShare(); math.Abs(sent-kernels) < 0.9 {
+		t.Errorf("eth%g is lossy, and eth1 has %.2f of what is sent", kernels, sent)
+	}
+}
+
+// leaveKernelsHop kills the next hop in use, and returns the number of its link.
+func leaveKernelsHop(a node) float64 {
+	share, _ := a.secondShare()
+	a.killHop(kernelsHop)
+	a.awaitSentShare(1 - math.Round(share))
+	return math.Round(share)
 }
 
 // Held to a link that has left the route, IPv4 asks for the peer by ARP there.
@@ -150,10 +170,7 @@ func lossToAWithdrawnHop(t *testing.T, version string, wait func(a node, kernels
 	a, b := shape{a: equalPair, onA: twoHops}.start(t, ours, version)
 	a.reach(b, patience)
 	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
-	share, _ := a.secondShare()
-	kernels := math.Round(share)
-	a.killHop(kernelsHop)
-	a.awaitSentShare(1 - kernels)
+	kernels := leaveKernelsHop(a)
 	check(t, a.shell("nft delete table ip dead"))
 	wait(a, kernels)
 	during := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)

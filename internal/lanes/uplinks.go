@@ -64,6 +64,13 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 
 const reasonRerouted = "the links or routes changed"
 
+// reviewHops leaves next hops to the kernel, which follows a change of routes at once, unless a search has had to look beyond its choice.
+func (k *driver) reviewHops() {
+	base := k.base().Route
+	k.paths.byBackups = k.paths.surcharge(base) > 0
+	k.paths.byHops = k.paths.byBackups || k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
+}
+
 // openPairs returns the pairs of addresses that new paths are drawn from.
 func (k *driver) openPairs(now mono.Time) []*pair {
 	k.refreshPairs(now)
@@ -77,9 +84,6 @@ func (k *driver) reviewPairs(now mono.Time) {
 	ps, moving := &k.paths, k.nextTick != mono.Never
 	if moving || ps.ownOffer == nil {
 		k.refreshPairs(now)
-	}
-	if moving {
-		k.releaseHops(now)
 	}
 	onBackupHop := slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && ps.surcharge(l.path.Route) > 0 })
 	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil && !onBackupHop || k.base().MayHaveFailed(now) || !k.tunnel.Primary() {

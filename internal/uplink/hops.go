@@ -27,11 +27,6 @@ func (s *Set) Hops(route underlay.Path, costly bool) []int {
 	return slices.Concat(e.hops, backups)
 }
 
-// MayRelease reports whether a route is held to one of several equal next hops, among which the kernel could choose.
-func (s *Set) MayRelease(route underlay.Path) bool {
-	return route.Link != 0 && slices.Contains(s.Hops(route, false), route.Link) && s.egress(route.Local, route.Addr).link == 0
-}
-
 // Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup, or left to a hash that may choose one.
 func (s *Set) Surcharge(route underlay.Path) int {
 	if s.onBackup(route) || s.Strays(route) && s.egress(route.Local, route.Addr).backups != nil {
