@@ -75,19 +75,24 @@ func (c linked) start(t *testing.T) (a, b node) {
 }
 
 // secondShare returns the share of what n sent, and of what it received, that took its second link in half a second.
-func (n node) secondShare() (sent, received float64) {
-	var bytes [2][2]float64
+func (n node) secondShare() (sent, received float64) { return n.shareOf(1) }
+
+func (n node) shareOf(link int) (sent, received float64) {
+	var allSent, allReceived float64
 	for _, sign := range []float64{-1, 1} {
 		for i, k := range n.Host.Links {
 			out, in, err := k.Carried()
 			check(n.t, err)
-			bytes[0][i], bytes[1][i] = bytes[0][i]+sign*float64(out), bytes[1][i]+sign*float64(in)
+			allSent, allReceived = allSent+sign*float64(out), allReceived+sign*float64(in)
+			if i == link {
+				sent, received = sent+sign*float64(out), received+sign*float64(in)
+			}
 		}
 		if sign < 0 {
 			time.Sleep(500 * time.Millisecond)
 		}
 	}
-	return bytes[0][1] / (bytes[0][0] + bytes[0][1]), bytes[1][1] / (bytes[1][0] + bytes[1][1])
+	return sent / allSent, received / allReceived
 }
 
 // awaitShare waits until both of those shares are within bounds.

@@ -1,6 +1,9 @@
 package compat
 
 import (
+	"cmp"
+	"slices"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -11,12 +14,15 @@ import (
 // A test from there makes the peer roam even if nothing can come back. So where probes are answered, the test
 // waits for a clean run of them, the last as long as the data, which a flapping or narrow path does not pass. Only the test's reply moves the tunnel.
 //
-// One bad path is no reason to stay on a backup link, so from there the primary's link is also tried by the ports of the pool.
+// One bad path is no reason to stay on a backup link, so from there the primary's link is also tried by the ports of the pool, and then a better backup.
 type failback struct {
 	primary plane.Path
 	// port is that of this attempt.
 	port int
 	pool path.Pool
+	// backup is the route of an attempt by a better backup. They take turns.
+	backup plane.Path
+	turn   int
 	// narrow is until when the pool is left alone, as the whole link may drop the peer's long datagrams, which no probe shows.
 	narrow mono.Time
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
@@ -36,9 +42,28 @@ func (f *failback) on(port int) plane.Path {
 	return route
 }
 
+// target returns the route of this attempt.
+func (f *failback) target() plane.Path { return cmp.Or(f.backup, f.on(f.port)) }
+
+func (f *failback) tested() bool { return f.probes > failbackProbes }
+
+func (f *failback) endAttempt() {
+	f.proved, f.port, f.backup, f.probes, f.answers = false, 0, plane.Path{}, 0, 0
+}
+
+// betterBackups returns the routes to the primary's address that cost more than it, and less than the current one.
+func (f *failback) betterBackups(v View, current plane.Path) (routes []plane.Path) {
+	for _, pair := range v.Pairs(true) {
+		if pair.Addr == f.primary.Addr {
+			routes = append(append(routes, pair), pair.ByOtherHops(v.Hops(pair, true))...)
+		}
+	}
+	return slices.DeleteFunc(routes, func(r plane.Path) bool { return v.Cost(r) <= v.Cost(f.primary) || v.Cost(r) >= v.Cost(current) })
+}
+
 // left notes that the tunnel is leaving a path, perhaps for a costlier link.
 func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.Time) {
-	if p.Route != f.on(p.Route.Port) {
+	if p.Route != f.on(p.Route.Port) && !forBackup {
 		return
 	}
 	if f.narrow = 0; why == path.Narrow {
@@ -56,10 +81,13 @@ func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.T
 
 // found takes an answer on another path than the one in use, and reports whether an attempt was waiting for it.
 func (f *failback) found(p *path.Path, sealed bool) bool {
-	if p.Route != f.on(f.port) || f.probes == 0 {
+	if p.Route != f.target() || f.probes == 0 {
 		return false
 	}
-	f.answers++
+	// The timeout may be far too long, as the first probe by a mended link waits for ARP.
+	if f.answers++; f.answers == f.probes && !f.tested() {
+		f.retry.At = min(f.retry.At, f.probed.Add(Interval/3))
+	}
 	f.proved = sealed
 	return true
 }
@@ -71,12 +99,12 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		return mono.Never
 	}
 	onBackup := v.Cost(w.current.Route) > v.Cost(f.primary)
-	if !onBackup && f.port != 0 { // a failover has overtaken the attempt
-		f.proved, f.port, f.probes, f.answers = false, 0, 0, 0
+	if f.target() != f.primary && (!onBackup || f.port == 0 && v.Cost(f.backup) >= v.Cost(w.current.Route)) { // a failover has overtaken the attempt
+		f.endAttempt()
 	}
-	target := pr.path(f.on(f.port), w.current)
+	target := pr.path(f.target(), w.current)
 	if f.proved {
-		f.proved, f.port, f.probes, f.answers = false, 0, 0, 0
+		f.endAttempt()
 		w.move(target, "", now)
 		return mono.Never
 	}
@@ -94,15 +122,20 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	switch {
 	case 0 < f.answers && f.answers < f.probes && now.Sub(f.probed) < minSilence && !w.light(): // a hiccup, unless this is one of a slow hub's many callers
 		f.retry.At = now.Add(Interval / 3)
-	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.port == 0:
-		tryPool := f.port == 0 && onBackup && now >= f.narrow && v.Ports > 1
-		// Probes are cheap, but a test that fails has cost the data a moment.
-		if f.port, f.retry.At = 0, now.Add(failbackGap); idle || f.probes > failbackProbes {
+	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.target() == f.primary:
+		tried, tested := f.target(), f.tested()
+		f.endAttempt()
+		switch f.retry.At = now.Add(failbackGap); {
+		case idle || tested: // probes are cheap, but a test that fails has cost the data a moment
 			f.retry.Fail(nil, failbackGap, maxBackoff, now)
-		} else if tryPool {
+		case !onBackup || now < f.narrow || tried != f.on(tried.Port):
+		case tried == f.primary && v.Ports > 1:
 			f.port, f.retry.At = f.pool.NextPooled(v.Ports), now
+		default:
+			if better := f.betterBackups(v, w.current.Route); len(better) > 0 {
+				f.backup, f.turn, f.retry.At = better[f.turn%len(better)], f.turn+1, now
+			}
 		}
-		f.probes, f.answers = 0, 0
 		target.Reset()
 	case f.probes < needed && (probesWork || v.AcceptsRecvErrors && f.probes == 0):
 		if v.Budget.Spend(path.Handshake, 1, 0, now) {

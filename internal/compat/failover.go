@@ -113,9 +113,11 @@ func (w *Monitor) view(v View, now mono.Time) path.View {
 		Source: source{w, v}, Budget: v.Budget, Lanes: []*path.Path{w.current}, Breadth: breadth, Migrating: w.migrating(v, now),
 		Timeout: patience, Slowest: w.timeout() - path.MaxAckDelay*2/3, // Nebula delays no reply on purpose
 		Guessed: w.narrowBack(now) && now.Sub(w.gaps.lastLong) > memory || rtt.Latest-rtt.Min >= standingQueue, // a narrow path has no queue
-		Size:    max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard),
+		Size:    max(v.Longest, wire.Overhead), Passed: mono.Never, Spoke: max(v.DataSpoke, v.DataHeard), Costlier: source{w, v}.costlier,
 	}
 }
+
+func (s source) costlier(p *path.Path) bool { return s.Cost(p.Route) > s.Cost(s.current.Route) }
 
 func (w *Monitor) light() bool { return w.load.peak < lightRate }
 
@@ -154,10 +156,12 @@ func (w *Monitor) encode(v View, a path.Action, now mono.Time) {
 	}
 	// Any Nebula answers a probe, and private addresses overlap, so at another address only a sealed reply shows who is there.
 	stranger := size > 0 && (p.Route.Addr != own.Addr || p.Route.Local != own.Local || p.Route.Link != own.Link)
+	// A test would draw the peer to a backup whose run may yet lose a probe.
+	unproved := stranger && w.failed(path.Lossy, now) && source{w, v}.costlier(p)
 	switch {
 	case p == w.current && (size == 0 || !w.probesWork(v)):
 		w.ask(v, now)
-	case a.Kind == path.Seek && w.migrating(v, now), stranger && (size == wire.Overhead || !w.probesWork(v)):
+	case a.Kind == path.Seek && w.migrating(v, now), stranger && (size == wire.Overhead && !unproved || !w.probesWork(v)):
 		w.do(pr.testElsewhere(p, now))
 	case stranger:
 		w.do(pr.probeBeforeTest(p, size, now))
@@ -177,8 +181,8 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	}
 	own.Port = 0
 	rounds := s.manager.Failover().Rounds
-	// A link that still answers is left for a backup only if a run of probes can show that to be better.
-	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now))
+	// A link that still answers is left for a backup only if a run of probes can show that to be better, and not for being full.
+	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now) && !queued(&s.current.RTT))
 	pairs := s.Pairs(costly)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)

@@ -40,13 +40,17 @@ func (l *load) weigh(s, last plane.Counters, missed float64, span time.Duration,
 
 // fills brings the conclusion up to date. A delay that comes with no rise in the rate is others' queue, or a longer route.
 func (l *load) fills(rtt *path.RTT, now mono.Time) bool {
-	queued := rtt.Known && max(rtt.Smoothed, rtt.Latest)-rtt.Min >= standingQueue
-	if queued && rtt.Latest-rtt.Min >= standingQueue {
+	if rtt.Known && rtt.Latest-rtt.Min >= standingQueue {
 		l.queued = now
 	}
 	if l.stray > maxStray {
 		l.stray, l.voided = 0, now.Add(2*lightInterval)
 	}
-	l.filling = queued && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
+	l.filling = queued(rtt) && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
 	return l.filling
+}
+
+// queued reports whether a path has a standing queue, whoever fills it.
+func queued(rtt *path.RTT) bool {
+	return rtt.Known && max(rtt.Smoothed, rtt.Latest)-rtt.Min >= standingQueue
 }

@@ -180,6 +180,15 @@ func (w *Monitor) probesWork(v View) bool { return v.AcceptsRecvErrors && w.prob
 // Home returns the route that the tunnel returns to after a failover.
 func (w *Monitor) Home() plane.Path { return w.failback.primary }
 
+// SetHome reports whether a route's listen port is a new Home, which is then tried at once.
+func (w *Monitor) SetHome(route plane.Path, now mono.Time) bool {
+	if route.Port = 0; route == w.failback.primary {
+		return false
+	}
+	w.failback = failback{primary: route, retry: path.Backoff{At: now}}
+	return true
+}
+
 // AnswersProbes reports whether the peer is known to send recv_errors.
 func (w *Monitor) AnswersProbes() bool { return w.prober.answers }
 
@@ -207,7 +216,7 @@ func (w *Monitor) Resume() {
 // Replied takes a test reply, and the counter that it was sealed with.
 func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now mono.Time) {
 	p, own, t := w.prober.find(from), w.current.Route, &w.tests
-	if p != nil && label == 0 && w.searching() {
+	if p != nil && label == 0 && (w.searching() || w.failback.tested()) {
 		p = w.prober.lastTested(p)
 	}
 	if label == 0 && w.searching() && from.Port != own.Port && (p == nil || p.Answered < w.manager.Failover().Began) {

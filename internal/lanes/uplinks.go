@@ -114,6 +114,8 @@ func (k *driver) reviewPairs(now mono.Time) {
 	primary, used := ps.pairs[0], ps.pairOf(k.base().Route)
 	if used != nil && used != primary && used.asked == 0 && used.poolLost == 0 && (primary.silent(now) || ps.cost(primary) > ps.cost(used)) {
 		k.host.Rehome(k.tunnel, used.route, now)
+	} else if used == primary && ps.surcharge(ps.primary) > 0 && ps.surcharge(k.base().Route) == 0 {
+		k.host.Rehome(k.tunnel, k.host.Links.ByBestHop(ps.primary), now)
 	}
 }
 
@@ -132,10 +134,13 @@ func (k *driver) retryPairs(now mono.Time) {
 		if now < pr.retry.At {
 			continue
 		}
-		if pr.proved {
+		switch {
+		case pr.proved:
 			pr.retry.Forgive(maxRetry, now)
 			pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
-		} else {
+		case samePair(pr.route, ps.former): // it has answered, though all else about it is forgotten
+			pr.retry.At = now.Add(pairRetry)
+		default:
 			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
 		}
 		pr.tried = now
@@ -144,6 +149,7 @@ func (k *driver) retryPairs(now mono.Time) {
 			primary.Reset()
 			pr.trials = append(pr.trials, primary)
 		}
+		pr.trials = append(pr.trials, k.betterBackups(pr)...)
 		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {
 			for _, p := range pr.trials {
 				k.probe(p, wire.Probe{}, 0, now)
@@ -152,9 +158,28 @@ func (k *driver) retryPairs(now mono.Time) {
 	}
 }
 
+// betterBackups returns a fresh path by each of a pair's backup next hops that costs less than the base's.
+func (k *driver) betterBackups(pr *pair) (paths []*path.Path) {
+	ps := &k.paths
+	for _, route := range pr.route.ByOtherHops(k.host.Links.Hops(pr.route, true)) {
+		if ps.surcharge(route) == 0 || !k.cheaper(route) {
+			continue
+		}
+		if p := ps.get(route, &k.base().RTT); !p.InUse {
+			p.Reset()
+			paths = append(paths, p)
+		}
+	}
+	return paths
+}
+
+func (k *driver) cheaper(route plane.Path) bool {
+	return k.paths.costOf(route) < k.paths.costOf(k.base().Route)
+}
+
 // returnTo moves the base to one of a cheaper pair's trials once that is proved, and reports whether it has.
 func (k *driver) returnTo(pr *pair, now mono.Time) bool {
-	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse })
+	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.cheaper(p.Route) })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
 	proved := func(p *path.Path) bool {
 		return p.Validated >= pr.tried && p.Proved(now) && (p.Route != k.paths.primary || p.Lossless())

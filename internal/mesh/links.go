@@ -43,16 +43,25 @@ func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
 }
 
 // reroute moves a tunnel whose route is no longer allowed, has become worse than another, or would follow the kernel onto another link.
-// Lanes find a better route among those allowed by themselves, and prove it first.
+// Lanes find a better route among those allowed by themselves, and prove it first. So does a monitor, once it is told of one.
 func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
-	links, current := m.self.links, t.Path()
-	to := current
-	if links.Strays(current) && !old.Strays(current) {
-		to = links.Held(current)
+	links, current, monitor := m.self.links, t.Path(), t.nebula.monitor
+	held := func(route plane.Path) plane.Path {
+		if links.Strays(route) && !old.Strays(route) {
+			return links.Held(route)
+		}
+		return route
 	}
-	demoted := links.Surcharge(to) > 0 && old.Surcharge(current) == 0
-	if cost := links.Cost(to); cost == uplink.Gone || demoted || (!t.Laneway() || !links.Chosen(to)) && cost > old.Cost(current) {
+	to := held(current)
+	worse := links.Cost(to) > old.Cost(current) || links.Surcharge(to) > 0 && old.Surcharge(current) == 0
+	switch {
+	case links.Cost(to) == uplink.Gone, worse && (!links.Chosen(to) || !t.Laneway() && (monitor == nil || to != current)):
 		to = m.self.cheaper(to)
+	case monitor == nil:
+	case worse && m.self.cheaper(to) != to:
+		m.nebulaPaths.prefer(t, m.self.cheaper(to), now)
+	default:
+		m.nebulaPaths.prefer(t, held(monitor.Home()), now)
 	}
 	switch {
 	case to == current || links.Cost(to) == uplink.Gone:
@@ -63,6 +72,13 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 		m.roaming.migrate(t, to, "the links or routes changed", now)
 	default:
 		t.SetPath(to)
+	}
+}
+
+// prefer has a tunnel's monitor move it to a route once that is proved.
+func (n *nebulaPaths) prefer(t *tunnel, route plane.Path, now mono.Time) {
+	if s := &t.nebula; s.monitor.SetHome(route, now) {
+		s.step.Set(now)
 	}
 }
 

@@ -31,13 +31,17 @@ func plugIn(t *testing.T, links int) {
 }
 
 func lookAs(t *testing.T, host string, marks config.Links) *uplink.Set {
+	var cfg config.Config
+	cfg.Lanes.Links = marks
+	return lookWith(t, host, &cfg)
+}
+
+func lookWith(t *testing.T, host string, cfg *config.Config) *uplink.Set {
 	interfaces, err := List("")
 	if err != nil {
 		t.Fatal(err)
 	}
-	var cfg config.Config
-	cfg.Lanes.Links = marks
-	return uplink.New(interfaces, testRouter(t), &cfg, netip.MustParseAddr(host))
+	return uplink.New(interfaces, testRouter(t), cfg, netip.MustParseAddr(host))
 }
 
 // Each case expects the ways to a peer, as source@link=cost. Link 0 is left to the kernel.

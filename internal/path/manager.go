@@ -62,6 +62,8 @@ type View struct {
 	Migrating bool
 	// Guessed says that a Narrow verdict may be plain loss.
 	Guessed bool
+	// Costlier, if set, reports whether a path is on a worse link than the one in use.
+	Costlier func(*Path) bool
 	// Timeout is how long an answer may take, and Slowest how long data now takes to be reported on a lane that works.
 	Timeout, Slowest time.Duration
 	// Size is that of a full-size probe, and Passed when something so long last got through.

@@ -27,8 +27,16 @@ func (m *Manager) runToReplace(p *Path) int {
 	return p.Caution * (batchLength - 1)
 }
 
+// runOf returns what a run comes to on one path. Where all lose 10%, one in 50 answers a lossFreeRun, which must not be a backup.
+func (m *Manager) runOf(p *Path, run int) int {
+	if run == lossFreeRun && m.view.Costlier != nil && m.view.Costlier(p) {
+		return losslessRun
+	}
+	return run
+}
+
 // Outdoes reports whether a path has answered enough probes in a row to take the place of a failed one.
-func (m *Manager) Outdoes(p, failed *Path) bool { return p.run > m.runToReplace(failed) }
+func (m *Manager) Outdoes(p, failed *Path) bool { return p.run > m.runOf(p, m.runToReplace(failed)) }
 
 // answering returns the paths that a search has tried, which have answered since a time and which a lane may take.
 // The base cannot do without a path, so once the search is overdue it may take another lane's. Those come last.
@@ -48,7 +56,7 @@ func (m *Manager) answering(lane int, since mono.Time) []*Path {
 
 // spares returns those of them that have been validated since then, after a run of so many answers.
 func (m *Manager) spares(lane int, since mono.Time, run int) []*Path {
-	return slices.DeleteFunc(m.answering(lane, since), func(p *Path) bool { return p.Validated < since || p.run <= run })
+	return slices.DeleteFunc(m.answering(lane, since), func(p *Path) bool { return p.Validated < since || p.run <= m.runOf(p, run) })
 }
 
 // makeSpares validates paths, so that n will be spares or on trial in this round. Each round tries more than the last.
@@ -61,14 +69,14 @@ func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Sear
 	var untried []*Path
 	for _, p := range m.answering(lane, since) {
 		switch {
-		case p.Validated >= since && p.run <= run:
+		case p.Validated >= since && p.run <= m.runOf(p, run):
 		case p.Validated >= since || p.LongSent >= max(since, search.Last):
 			n--
 		case p.LongSent >= since:
 		case p.screened < since:
 			untried = append(untried, p)
 		case p.run > screenRun:
-			m.validate(p, max(0, run-screenRun), why)
+			m.validate(p, max(0, m.runOf(p, run)-screenRun), why)
 			n--
 		case p.screened >= search.Last:
 			n--

@@ -70,11 +70,12 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 		e.hops, e.backups = e.nextHops(hops, sourced), e.backupHops(hops)
 	}
 	if e.unplugged && own {
-		if others := s.byCost(s.borrowers(source, to)); others != nil {
-			e = &egress{cost: others[0].costAsBackup(), link: others[0].Index}
-		}
+		e = cmp.Or(s.byBorrowers(source, to), e)
 	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
+	if own && e.link == 0 && e.cost != Gone && len(sourced.Links) == 1 && s.passesOver(source, to) {
+		e.link, e.strays = hops[0].Index, true
+	}
 	e.loose = hops[len(hops)-1].Cost
 	if e.cost != Gone && sourced.Unheld {
 		return egress{cost: max(e.cost, e.loose), listenOnly: !s.poolTakes(sourced, to), marked: &sourced}
@@ -238,12 +239,19 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 
 // backupsBefore counts the links whose metric lies between the best and the one given.
 func (s *Set) backupsBefore(metric int64, to netip.AddrPort) (n int) {
+	chosen := s.choice(to)
+	count := func(l *Link, source netip.Addr) {
+		if other, ok := s.metric(l, source, to); ok && other > chosen.Metric && other < metric {
+			n++
+		}
+	}
 	for _, l := range s.offering {
 		if source := s.sourceOn(l, to); source.IsValid() {
-			if other, ok := s.metric(l, source, to); ok && other > s.choice(to).Metric && other < metric {
-				n++
-			}
+			count(l, source)
 		}
+	}
+	for _, link := range s.borrowers(chosen.Source, to) {
+		count(s.link(link), chosen.Source)
 	}
 	return min(n, backupCost-metricCost-1)
 }

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -75,14 +76,51 @@ func (l *Link) hasFamily(of netip.Addr) bool {
 	return slices.ContainsFunc(l.Addrs, func(a netip.Addr) bool { return a.Is4() == of.Is4() })
 }
 
-func (l *Link) costAsBackup() int { return max(l.Cost, metricCost) }
+// costAsBackup returns that of a link that borrows a source. It ranks among those that have their own.
+func (s *Set) costAsBackup(link int, source netip.Addr, to netip.AddrPort) int {
+	l := s.link(link)
+	metric, _ := s.metric(l, source, to)
+	return max(l.Cost, metricCost+s.backupsBefore(metric, to))
+}
+
+// byBorrowers returns the way by the links that stand in for one with no carrier, or nil if there are none.
+func (s *Set) byBorrowers(source netip.Addr, to netip.AddrPort) *egress {
+	links := s.borrowers(source, to)
+	if links == nil {
+		return nil
+	}
+	cost := func(link int) int { return s.costAsBackup(link, source, to) }
+	best := slices.MinFunc(s.byCost(links), func(a, b *Link) int { return cmp.Compare(cost(a.Index), cost(b.Index)) }).Index
+	e := &egress{cost: cost(best), link: best}
+	for _, link := range links {
+		if cost(link) == e.cost {
+			e.hops = append(e.hops, link)
+		} else {
+			e.backups = append(e.backups, link)
+		}
+	}
+	if len(e.hops) == 1 {
+		e.hops = nil
+	}
+	return e
+}
+
+// passesOver reports whether the kernel has chosen a route though another link's has a better metric.
+// IPv6 does so while that one's router does not answer, and goes back to it unannounced each time that it asks again.
+func (s *Set) passesOver(source netip.Addr, to netip.AddrPort) bool {
+	chosen := s.choice(to)
+	return source.Is6() && chosen.Gateways != nil && slices.ContainsFunc(s.wires, func(l *Link) bool {
+		metric, ok := s.metric(l, source, to)
+		return ok && metric < chosen.Metric && !chosen.BySource
+	})
+}
 
 // wires returns the links that a path may be held to, though the kernel would not choose them.
 func wires(links []Link) []*Link {
 	var cards, bare []*Link
 	for i := range links {
 		switch l := &links[i]; {
-		case l.Kind >= Virtual || l.Cost == Gone || l.Role == Never || l.Role == Unused:
+		case l.Kind >= Virtual || l.Cost == Gone || l.Role == Never || l.Role == Unused || l.leftOut:
 		case l.Bare:
 			bare = append(bare, l)
 		default:

@@ -103,6 +103,8 @@ type Link struct {
 	offered []netip.Addr
 	// promoted says that it is in lanes.links.use.
 	promoted bool
+	// leftOut says that lighthouse.local_allow_list leaves out its name, which Role shows only if it has an address.
+	leftOut bool
 }
 
 // Listed reports whether an operator would want to know of the link.
@@ -141,6 +143,7 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 	bound := slices.DeleteFunc(slices.Clone(l.Addrs), func(a netip.Addr) bool { return !listensOn(host, a) })
 	allowed := slices.DeleteFunc(slices.Clone(bound), func(a netip.Addr) bool { return !allow.Allow(a) })
 	role, cost, why := Used, 0, ""
+	l.leftOut = !allow.AllowInterface(l.Name)
 	switch {
 	case l.Kind == Overlay:
 		role, cost, why = Never, Gone, "it is the overlay's own device, or runs over it"
@@ -148,7 +151,7 @@ func (l *Link) decide(cfg *config.Config, host netip.Addr) {
 		role, cost, why = Never, Gone, "it is in lanes.links.never"
 	case !l.Carrier && !l.Bare && (l.Kind < Virtual || matches(marks.Use, l.Name) || matches(marks.Backup, l.Name)):
 		role, cost, why = Down, Gone, "it is down, or has no carrier"
-	case len(bound) > 0 && (len(allowed) == 0 || !allow.AllowInterface(l.Name)):
+	case len(bound) > 0 && (len(allowed) == 0 || l.leftOut):
 		role, cost, why = Unused, unusedCost, "lighthouse.local_allow_list leaves it out"
 	case matches(marks.Backup, l.Name):
 		role, cost, why = Backup, backupCost, "it is in lanes.links.backup"

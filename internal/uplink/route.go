@@ -98,7 +98,7 @@ func (s *Set) Cost(route underlay.Path) int {
 		return Gone
 	case route.Link == e.link || e.unknown || slices.Contains(e.hops, route.Link):
 	case s.onBackup(route):
-		return s.link(route.Link).costAsBackup()
+		return s.costAsBackup(route.Link, route.Local, route.Addr)
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone
 	case e.strays:

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+	"laneway/internal/lab/traffic"
+)
+
+func TestTheBetterOfTwoBackupsIsTakenOnceItWorks(t *testing.T) {
+	t.Parallel()
+	const unnumbered = `ip address add 10.0.0.1/32 dev lo
+		for i in 0 1 2; do
+			gateway=$(ip -4 neighbour show 169.254.0.1 dev eth$i | cut -d' ' -f3)
+			ip -4 address flush dev eth$i; ip -6 address flush dev eth$i scope global
+			ip neighbour replace 169.254.0.1 dev eth$i lladdr $gateway
+			ip route add default src 10.0.0.1 metric 1$i via 169.254.0.1 dev eth$i onlink
+		done`
+	for _, version := range []string{ours, binaries.Latest} {
+		for name, script := range map[string]string{"numbered": "", "unnumbered": unnumbered} {
+			t.Run(name+" to "+version, func(t *testing.T) {
+				t.Parallel()
+				a, b := shape{a: lab.HostOptions{Links: make([]lab.LinkOptions, 3)}, onA: script}.start(t, ours, version)
+				a.reach(b, patience)
+				running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes)
+				a.killHop("{ eth0, eth1 }")
+				a.awaitSendingBy(2)
+				a.killHop("eth0")
+				a.awaitSendingBy(1)
+				running.finish().onceInOrder().stallsAtMost(failoverLimit)
+			})
+		}
+	}
+}
+
+func TestABetterRouteByADeadLinkDrawsNoTunnel(t *testing.T) {
+	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
+		a, b := shape{a: rankedPair}.start(t, ours, version)
+		a.reach(b, patience)
+		a.killHop("eth1")
+		running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+		a.script("ip route add default metric 1"+viaEth1, b)
+		time.Sleep(routesApply)
+		check(t, lossOf(running))
+	})
+}
+
+// Were it taken for one that has never answered, its trials would come 6 and 14 s after it was left.
+func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: rankedPair, b: oneLink}.start(t)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	a.awaitSendingBy(0)
+	a.killHop("eth0")
+	a.awaitSendingBy(1)
+	time.Sleep(7 * time.Second)
+	check(t, a.shell("nft delete table ip dead"))
+	mended := time.Now()
+	if a.awaitSendingBy(0); time.Since(mended) > 5*time.Second {
+		t.Errorf("the return took %v", time.Since(mended))
+	}
+}
+
+// awaitSendingBy waits until one of n's links has nearly all that n sends.
+func (n node) awaitSendingBy(link int) {
+	n.t.Helper()
+	eventually(n.t, patience, func() error {
+		if sent, _ := n.shareOf(link); !(sent > 0.95) {
+			return fmt.Errorf("eth%d has %.2f of what is sent", link, sent)
+		}
+		return nil
+	})
+}
