@@ -47,4 +47,4 @@ Those 2 runs of 6 left a doubt that our receiver made the stalls. So `--control`
 | e336767 | 23 | 4 | 3.8 s |
 | Nebula 1.11.1 | 24 | 4 | 8.0 s |
 
-So no failover, however quick, can make this script pass every time: the load alone fails it in about one run of eight. The faults add to that, by taking the first retry.
+So no failover, however quick, can make this script pass every time: the load alone fails it in about one run of eight. The faults take the first retry too, and with them 16 runs of 30 failed, by up to 7.8 s.
