@@ -360,7 +360,6 @@ func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono
 	b := msg.Append(k.host.buf[:0])
 	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
 	k.host.buf = b
-	k.willSend(now)
 	return k.tunnel.SendControl(route, b, now)
 }
 

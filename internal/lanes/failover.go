@@ -22,8 +22,8 @@ type failover struct {
 	sought mono.Time
 	stream stream
 	// listened is when listen last sent a probe with no data outstanding, shown when showAddress last sent a test,
-	// and sent when that or any lane message last left.
-	listened, shown, sent mono.Time
+	// missed when a stream was last found to have stopped, and requested when the mesh last asked for an answer.
+	listened, shown, missed, requested mono.Time
 	// queries spaces those of announce.
 	queries path.Backoff
 	// inUse is the room for path.View.Lanes.

@@ -106,7 +106,8 @@ func (k *driver) inheritShelter(a *handover.Agreement) {
 		k.failover.stream = stream{first: act.DataHeard.Add(-a.Streamed), last: act.DataHeard}
 	}
 	if a.ListenedAfter > 0 {
-		k.failover.listened, k.failover.sent = act.Heard.Add(a.ListenedAfter), act.Spoke
+		k.failover.listened = act.Heard.Add(a.ListenedAfter)
+		k.failover.missed = k.failover.listened
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// A silent sender is shown our address each showGap, or once in showRatio of its silence if that is longer.
 	showGap   = time.Second
 	showRatio = 120
+	// Each of the announcements costs the sender a search. After them, our reports show the lighthouses our address.
+	announcements = 3
 	// standbyPaths share a dead path of eight with the one in use once in 512 times.
 	standbyPaths = 3
 )
@@ -44,6 +46,7 @@ func (k *driver) watchStream(now mono.Time) mono.Time {
 		return due
 	}
 	if s.first = 0; now.Sub(act.Heard) >= soughtSilence {
+		k.failover.missed, k.failover.queries = now, path.Backoff{}
 		k.listen(now)
 	}
 	return mono.Never
@@ -87,29 +90,29 @@ func (k *driver) listen(now mono.Time) {
 		k.probe(p, wire.Probe{}, 0, now)
 		p.Sent(now)
 		if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.outstanding() > 0 }) {
-			k.failover.listened, k.failover.queries = now, path.Backoff{}
+			k.failover.listened = now
 		}
 	}
 }
 
-// listening reports whether nothing has come since listen's probe, and nothing has left but the driver's own messages. The peer may only be paused or cut off.
+// listening reports whether nothing has come since listen's probe, no data has left, and no request is unanswered. The peer may only be paused or cut off.
 // A host with nothing to send would not call it again, so its silence must not end the tunnel, which may be its only way to us.
 func (k *driver) listening() bool {
 	act := k.tunnel.Activity()
-	return k.failover.listened > max(act.Heard, act.DataSpoke) && act.Spoke <= k.failover.sent
+	return k.failover.listened > max(act.Heard, act.DataSpoke) && k.failover.requested <= act.Heard
 }
 
-// willSend comes before each of the driver's own messages, which would hide one that the mesh has sent, and needs an answer to.
-func (k *driver) willSend(now mono.Time) {
-	if f := &k.failover; f.listened != 0 && !k.listening() {
-		f.listened = 0
+// Requested takes word that t has sent a message that needs an answer, as data does. From now on the peer's silence counts against it.
+func (m *Manager) Requested(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil {
+		k.failover.requested = now
 	}
-	k.failover.sent = now
 }
 
-// announce asks the lighthouses for a silent sender, ever more rarely. That shows them our address, which may be new, and they have the sender open its NAT to it.
+// announce asks the lighthouses for a silent sender. That shows them our address, which may be new, and they have the sender open its NAT to it.
+// Only the end of a stream is a reason: if being sought were one, two idle hosts would seek each other for ever.
 func (k *driver) announce(now mono.Time) {
-	if f := &k.failover; now >= f.queries.At {
+	if f := &k.failover; f.missed > k.tunnel.Activity().Heard && f.queries.Tries < announcements && now >= f.queries.At {
 		f.queries.Fail(nil, showGap, time.Hour, now)
 		k.host.Query(k.tunnel, now)
 	}
@@ -123,7 +126,6 @@ func (k *driver) showAddress(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	if now >= f.showDue() {
-		k.willSend(now)
 		k.tunnel.SendOn(k.tunnel.Path(), wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 		f.shown = now
 		k.announce(now)

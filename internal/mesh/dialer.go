@@ -65,6 +65,8 @@ const (
 	forLostTunnel
 	// forRenewal: the primary works, but its keys or certificate are old.
 	forRenewal
+	// forCallBack: a lighthouse has said that the peer is looking for us.
+	forCallBack
 	forControl
 	forData
 )
@@ -157,6 +159,9 @@ func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time)
 func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
 	last := d.byAddr[addr]
 	if last != nil && !last.lingering {
+		if last.purpose == forCallBack && why > forCallBack {
+			defer d.query(addr, now)
+		}
 		spared := last.purpose == forSilence
 		if last.purpose = max(last.purpose, why); spared && why != forSilence && last.attempt != nil {
 			last.tried = nil
@@ -184,7 +189,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)
-	d.query(addr, now)
+	d.ask(dl, now)
 	// The peer may have just reached us, and had nothing to send since.
 	for _, t := range d.lifecycle.table.tunnelsTo(addr) {
 		if t.stage == unconfirmed && !t.answer.offered {
@@ -299,10 +304,17 @@ func (d *dialer) try(dl *dial, now mono.Time) {
 	// Nebula too asks again at the fifth.
 	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.purpose != forSilence && dl.attempts%2 == 1
 	if overdue && (dl.attempts == 5 || d.budget.Spend(priority, 1, 0, now)) {
-		d.query(dl.addr, now)
+		d.ask(dl, now)
 	}
 	if overdue && dl.purpose == forData {
 		d.unanswered(dl.began, now)
+	}
+}
+
+// ask queries the lighthouses for a dial. A call back has been told the address, and its query would draw the peer's call back, and so on without end.
+func (d *dialer) ask(dl *dial, now mono.Time) {
+	if dl.purpose != forCallBack || !d.located(dl.addr) {
+		d.query(dl.addr, now)
 	}
 }
 

@@ -37,6 +37,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		d.dialer.reach(send.To, forControl, func(t *tunnel, now mono.Time) {
 			if t != nil {
 				t.Send(wire.TypeLighthouse, 0, send.Payload, now)
+				d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
 			}
 		}, now)
 	}
@@ -67,9 +68,10 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		if slices.ContainsFunc(d.discovery.Candidates(host), come) {
 			continue
 		}
-		d.dialer.reach(host, forControl, func(t *tunnel, now mono.Time) {
+		d.dialer.reach(host, forCallBack, func(t *tunnel, now mono.Time) {
 			if t != nil {
 				d.out.test(t, now)
+				d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
 			}
 		}, now)
 	}

@@ -124,6 +124,7 @@ func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
 		r.out.count.Tx.Relay++
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
+		r.lifecycle.lanes.Requested(hop.Tunnel, now)
 		if msg.Type == wire.RelayRequest {
 			r.awaitAnswer(hop, now)
 		}

@@ -143,3 +143,54 @@ func TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress(t *testing.T) {
 		s.stallsAtMost(promise, []*sim.Flow{flow})
 	})
 }
+
+// Each query has the peer listen, or call back. Neither may draw a query in return.
+func TestIdlePairThatIsCutOffFallsQuiet(t *testing.T) {
+	for _, respond := range []bool{false, true} {
+		t.Run(fmt.Sprint("respond=", respond), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")
+				for _, h := range []*sim.Host{a, b} {
+					h.UseLighthouse(beacon)
+					h.Config.Punchy.Respond = respond
+				}
+				s.introduce(a, b)
+				stream := s.AddFlow(a, b, 50*ms, 100)
+				s.run(4 * second)
+				stream.Stop()
+				s.run(500 * ms)
+				sent := 0
+				s.Net.Tap = func(d sim.Datagram) bool {
+					if d.From.Addr() == beacon.Listen().Addr() || d.To.Addr() == beacon.Listen().Addr() {
+						return true
+					}
+					sent++
+					return false
+				}
+				s.run(140 * second)
+				sent = 0
+				s.run(60 * second)
+				if sent > 240 {
+					s.Errorf("they sent each other %d datagrams in a minute", sent)
+				}
+			})
+		})
+	}
+}
+
+// The test that shows its peers the new address needs no answer.
+func TestReceiverThatMovesInAnOutageKeepsItsSilentSender(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.AddHost("a"), s.AddHost("b")
+		b.Knows(a)
+		s.introduce(b, a)
+		flow := s.AddFlow(a, b, 50*ms, 100)
+		s.run(8 * second)
+		s.Net.Tap = func(sim.Datagram) bool { return false }
+		s.run(5 * second)
+		b.Move(netip.MustParseAddr("203.0.113.77"))
+		s.run(20 * second)
+		s.Net.Tap = nil
+		s.resume(promise, []*sim.Flow{flow})
+	})
+}

@@ -21,6 +21,10 @@ It is sent only once the peer is heard again, and the usual limit follows its ac
 **Tests.** `TestReceiverKeepsTheTunnelOfAPausedSender` failed before the first fix. `TestLanesOfAKilledSenderEnd`, `TestSenderThatWasOnlyPausedGetsItsLanesBack` and `TestHeavyStreamIntoARestartedNATResumesWithNoPunches` failed before the second.
 
 **A regression: the receiver of a lighthouse's stream did not call it again.** The `core3` tester, a model, found it (`core3-listening-host-loses-lighthouse`). After the lighthouse's crash, the host met no new peer for 25 to over 60 s.
-Its reports and queries should have counted, but only the last datagram was looked at, and that was nearly always one of the listener's own. Any other message now ends the listening for good.
+Its reports and queries should have counted, but only the last datagram was looked at, and that was nearly always one of the listener's own. So any other message was made to end the listening.
 The script's four cases take 1.0 to 5.8 s. `TestReceiverOfItsLighthousesStreamCallsItAgain` failed on 8 seeds of 10 before.
 The same fault hid the test of `punchy.respond`, so a peer with a new address was not called back (`core3-sought-host-never-calls-back`). That takes 6.6 s again, as in b7a7fb0.
+
+**A regression of that: a receiver that lost an address during an outage dropped its sender.** The `vchaos3` tester, a model, found it (`vchaos3-moved-receiver-drops-silent-sender`). The stream never came back.
+The test that shows each peer a new address counted as such a message. Now the mesh says which messages need an answer (`Requested` in `lanes/shelter.go`): those of lighthouses and relays, and the call back.
+`TestReceiverThatMovesInAnOutageKeepsItsSilentSender` failed on every seed before.

@@ -6,9 +6,16 @@
 
 **Cause,** which the tester found. The receiver missed the stream and probed the sender, whose NAT admits nothing from the new address. A receiver [does not suspect the tunnel](receiver-drops-a-paused-sender.md), so it sent its lighthouse nothing.
 
-**Fix** (`announce` in `lanes/shelter.go`). Once its search is overdue, it asks the lighthouses for the sender, and again after 1 s, 2 s, 4 s and so on. They learn its address, and tell the sender to punch.
+**Fix** (`announce` in `lanes/shelter.go`). Once its search is overdue, it asks the lighthouses for the sender, and again after 1 s and 2 s more. They learn its address, and tell the sender to punch.
 The stream now stops for 1.8 s. The download stalls for 3.2 s, which fits TCP's fourth retry, and was not traced.
 
-**Cost.** A dozen queries in the first hour after a sender has died.
+**Cost.** Three queries after a sender has died, and up to three searches by one that is only cut off.
 
 **Test.** `TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress`, in `internal/sim`, stalled for over 10 s on every seed before.
+
+**A regression: an idle pair that was cut off searched without end.** The `vchaos3` tester, a model, found it (`vchaos3-idle-pair-queries`). Each sent the other about 30 datagrams a second, and 30 such peers took a hub's whole budget of probes (`vchaos3-idle-searches-starve-a-hub`).
+A query makes the peer listen, and listening made it query. Now only the end of a stream starts the queries.
+They first went on at doubling gaps, but each cost the sender 100 probes, so there are three.
+
+With `punchy.respond` there was a second loop: a call back began with a query, which drew the peer's call back. It now makes none if it has an address, as the lighthouse's notice gives it.
+`TestIdlePairThatIsCutOffFallsQuiet` failed on every seed for both loops.
