@@ -105,6 +105,7 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 		count.Rx.TestResponse++
 		t.endPings(now)
 		m.liveness.answered(t, now)
+		m.dialer.replied(t, now)
 		m.nebulaPaths.replied(t, e, now)
 		m.roaming.replied(t, wire.LabelOf(e.Body), now)
 		m.relays.replied(t, wire.LabelOf(e.Body), now)

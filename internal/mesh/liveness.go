@@ -58,8 +58,9 @@ type livenessState struct {
 	checked mono.Time
 	// overdue is armed while a relay request awaits any sign of life.
 	overdue *timer.Timer
-	// lastCall is that of dialer.callLast, or nil.
+	// lastCall is that of dialer.callLast, or nil. owedCall is its message, while that waits for a test reply.
 	lastCall *timer.Timer
+	owedCall []byte
 
 	symptom symptom
 	// queried is when the lighthouses were last asked where the peer is, since the symptom began, or 0.

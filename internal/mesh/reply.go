@@ -126,12 +126,21 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 // A Nebula lighthouse hands out the source of the last copy that it has read, and our NAT is kept open only at the tunnel's port.
 func (d *dialer) callLast(t *tunnel, message []byte, began mono.Time) {
 	t.liveness.lastCall = d.timers.New(func(now mono.Time) {
-		d.out.sendHandshake(t.Path(), wire.Header{Counter: 1}, message, now)
-		if again := began.Add(lingerTime); now < again {
-			t.liveness.lastCall.Set(again)
+		t.liveness.owedCall = message
+		d.out.test(t, now)
+		if next := 3 * now.Sub(began); next < lingerTime {
+			t.liveness.lastCall.Set(began.Add(next))
 		}
 	})
 	t.liveness.lastCall.Set(began.Add(recallGap))
+}
+
+// replied sends the copy that callLast has held for a test reply. A lighthouse that had restarted would make a tunnel of it, whose keys we lack.
+func (d *dialer) replied(t *tunnel, now mono.Time) {
+	if message := t.liveness.owedCall; message != nil && t.primary() {
+		t.liveness.owedCall = nil
+		d.out.sendHandshake(t.Path(), wire.Header{Counter: 1}, message, now)
+	}
 }
 
 // settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,

@@ -46,6 +46,30 @@ func TestNebulaLighthouseIsLastCalledFromTheTunnelsPort(t *testing.T) {
 	})
 }
 
+// It would make a tunnel of the copy, whose keys the host lacks.
+func TestRestartedNebulaLighthouseIsSentNoFinishedHandshake(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, host := s.AddHost("lighthouse"), s.AddHost("host")
+		beacon.Nebula = true
+		host.UseLighthouse(beacon)
+		finished, restarted := map[string]bool{}, false
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeHandshake && d.To == beacon.Listen() {
+				s.want(!restarted || !finished[string(d.Data)], "a finished handshake was repeated after the restart")
+				finished[string(d.Data)] = !restarted
+			}
+			return true
+		}
+		host.Start()
+		s.run(1500 * ms)
+		beacon.Start()
+		s.run(2 * second)
+		restarted = true
+		beacon.Start()
+		s.run(5 * second)
+	})
+}
+
 func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 	for _, far := range []bool{false, true} {
 		t.Run(fmt.Sprint("far=", far), func(t *testing.T) {
