@@ -3,6 +3,7 @@ package lanes
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -16,6 +17,8 @@ const (
 	punchCopies = 3
 	// unsoughtPorts of the peer's search are tried in each of our rounds from unsoughtRound on, though nothing says that it has begun one.
 	unsoughtPorts, unsoughtRound = 4, 5
+	// A peer that stops for no more than briefPause is sent no extra probes for them.
+	briefPause = 3 * time.Second
 )
 
 // sessions returns how many a search may have a pair hold in a NAT, beside those that lose probes. Most searches
@@ -83,14 +86,18 @@ func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
 
 // seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,
 // and how many others the round is to have. A Punch would name them, but needs a path that works. A peer that is not searching has
-// opened none, and may be paused. So without a sign that it is, they take a few of the round's own places, and only if it is behind a NAT.
+// opened none, and may be paused. So without a sign that it is, only a few are tried, and only if it is behind a NAT.
 func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others int) {
 	switch seeking, round := max(k.failover.sought, k.manager.Urged), k.manager.Failover().Rounds; {
 	case !k.manager.Unanswered() || k.relayed():
 	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
 		return k.toSearchPorts(0, maxSearchPorts), n
 	case round >= unsoughtRound && k.peerIsTranslated():
-		paths = k.toSearchPorts((round-unsoughtRound)*unsoughtPorts, min(unsoughtPorts, (n+round%2)/2))
+		first := (round - unsoughtRound) * unsoughtPorts
+		if now.Sub(k.manager.Failover().Began) >= briefPause { // the rounds are now rare, and too narrow to share
+			return k.toSearchPorts(first, unsoughtPorts), n
+		}
+		paths = k.toSearchPorts(first, min(unsoughtPorts, (n+round%2)/2))
 	}
 	return paths, n - len(paths)
 }

@@ -190,3 +190,23 @@ func TestLightTrafficBetweenTwoNATsLeavesADeadPath(t *testing.T) {
 		})
 	}
 }
+
+// Each of those ports is one path, so a search that skipped some could miss the only one that works.
+func TestLateRoundsTryEverySearchPortOfANAT(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.twoNATs()
+		s.AddFlow(a, b, 50*ms, 100)
+		s.run(promise)
+		tried := map[uint16]bool{}
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From == a.Listen() && d.To.Addr() == b.Public && d.To != b.Listen() {
+				tried[d.To.Port()] = true
+			}
+			return false
+		}
+		s.run(4 * second)
+		clear(tried)
+		s.run(6 * second)
+		s.want(len(tried) >= 16, "it tried %d ports", len(tried))
+	})
+}

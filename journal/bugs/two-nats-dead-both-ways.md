@@ -25,5 +25,9 @@ The first guesses were repeated Hellos with new ports, and a young clock on whic
 Such a sign now ends once anything of ours is known to have reached the peer. `TestPausedHubIsLeftInPeace/3s_after_a_search` counted 119 datagrams from each peer without that, and counts 57.
 
 **Another: a paused hub behind a NAT got more probes than promised.** The four ports came on top of each round, so a pause of 3 s drew 67 probes and tests from each peer, where 56 are promised.
-They now take up to half of the round's own places, and go through all 16 in turn. So the wide rounds try 7 fewer of our own ports toward such a peer.
+They now take up to half of the round's own places. So the wide rounds try 7 fewer of our own ports toward such a peer.
 `TestPausedHubBehindANATIsSentNoMoreProbes` failed on every seed before. It and the three tests of two NATs pass 100 seeds. A first version of it opened lanes, and missed the bug.
+
+**A regression of that: two NATs were slower after a cut of 4 s.** The `vchaos3` tester, a model, found it (`vchaos3-two-nats-after-a-blip`): 7 pairs of 60 took over 3 s.
+A late round has two places, so it tried one such port, and only every fourth. From 3 s into a search all four come on top of the round again, and 0 pairs of 20 took so long.
+`TestLateRoundsTryEverySearchPortOfANAT` counted 4 ports of 16 before.
