@@ -189,6 +189,15 @@ func (m *Manager) Check(t *plane.Tunnel, now mono.Time) {
 	}
 }
 
+// Resend repeats a replaced tunnel's unreported tails by its successor's route, as a failover would have done.
+func (m *Manager) Resend(t *plane.Tunnel, route plane.Path, now mono.Time) {
+	if k := m.links[t]; k != nil {
+		for _, l := range k.lanes {
+			l.Resend(route, uint64(l.acked), now)
+		}
+	}
+}
+
 // Configure changes the settings of all tunnels.
 func (m *Manager) Configure(s Settings, now mono.Time) {
 	m.host.Settings = s

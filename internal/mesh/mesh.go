@@ -162,6 +162,9 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	var heldDown time.Duration
 	if old != nil {
 		heldDown = old.heldDown(now)
+		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {
+			m.lanes.Resend(old.Tunnel, t.Path(), now)
+		}
 		m.liveness.release(old)
 		m.roaming.release(old)
 		t.roaming.abandoned = old.abandoned()

@@ -194,3 +194,21 @@ func TestReceiverThatMovesInAnOutageKeepsItsSilentSender(t *testing.T) {
 		s.resume(promise, []*sim.Flow{flow})
 	})
 }
+
+// A new tunnel ends the outage just after TCP's third retry, and the fourth would come too late.
+func TestTransferBetweenTwoNATsFollowsTheReceiversNewAddress(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		s.Net.SetAll(sim.Link{Rate: 1e6, Delay: ms, Queue: 20 * ms})
+		a, b := s.twoNATs()
+		tr := s.AddTransfer(a, b, sim.TransferOptions{})
+		s.run(9 * second)
+		s.Net.Tap = func(d sim.Datagram) bool { return len(d.Data) < 1000 } // so that b has nothing outstanding
+		s.run(150 * ms)
+		s.Net.Tap = nil
+		b.Move(netip.MustParseAddr("203.0.113.77"))
+		s.run(2 * promise)
+		s.check(tcpOverdue(tr))
+		tr.Sender.Close()
+		s.finish(10*promise, tr)
+	})
+}
