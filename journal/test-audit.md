@@ -288,3 +288,16 @@ A model that wrote none of them read each, and ran the changed tests, but for th
 | `9893628`: expected failures that show their bugs | Yes. The stall of 150 ms still fails on any late datagram, and does if the wait for stragglers is cut to 15 ms. The lost tunnel's excuse has the skip's own bounds. The paused Nebula's test showed its bug, with 78 lost |
 
 `TestUntunedNebulaLosesNothingInAPause` and `TestPathThatIsLeftInALongStallLosesNothing` put no limit on their loss, so neither would notice its bug getting worse.
+
+## The split of the test of deaf peers
+
+A model that wrote neither `163d4ae` nor `5ba26b4` ran 20 seeds of each scene, with `isNewcomer` and without.
+
+| Callers begin after, and come every | Seeds that fail with it | Without | Test |
+|---|---|---|---|
+| 4 s, 500 ms | 0 | 20 | `TestPeersThatCannotHearAHubDelayNoOtherCaller`, now a plain test |
+| 2 s, 100 ms | 20 | 20 | `TestPeersThatCannotHearAHubDelayNoBurstOfCallers`, an expected failure |
+| 2 s, 500 ms | 5 | 20 | The old scene, which neither kept |
+
+The limit is the same, and the split is stricter in that the old test could not fail. But **it was looser** in its workload: the old name went to an easier scene, and the old scene, which still fails, had no test and lay outside the README's row.
+It is back as an expected failure, `TestPeersThatHaveJustCalledAHubInVainDelayNoOtherCaller`, and the row covers it.

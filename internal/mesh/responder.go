@@ -299,7 +299,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 }
 
 // isNewcomer reports whether a Laneway caller is one of the few that are searched for however many wait. Those who cannot hear us
-// at all keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
+// at all may keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
 func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
 	age := max(now.Sub(a.asked), r.self.wall().Sub(time.Unix(0, int64(a.tunnel.peerTime))))
 	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || allow(r.newcomers, now))

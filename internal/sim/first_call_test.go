@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -92,4 +93,22 @@ func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its notice of the caller draws no answer, so only its periodic check shows the loss.
+func TestLighthousesNoticeLeavesADeadPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, a, b := s.AddHost("lighthouse"), s.AddHost("a"), s.AddHost("b")
+		for _, h := range []*sim.Host{a, b} {
+			h.UseLighthouse(beacon)
+			s.shelter(h, sim.PreservingNAT)
+		}
+		s.startAll()
+		s.run(12 * second)
+		dead := beacon.Peer(b).Remote
+		s.Net.Tap = func(d sim.Datagram) bool { return d.From != beacon.Listen() || d.To != dead }
+		flow := s.AddFlow(a, b, 100*ms, 100)
+		s.run(5 * promise)
+		knownbug.Always(s, "notice-on-a-dead-path", overdue(flow))
+	})
 }

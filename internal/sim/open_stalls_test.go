@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
@@ -156,5 +158,30 @@ func TestPathToNebulaThatDiesWithADeepQueueIsLeft(t *testing.T) {
 		later := s.AddFlow(ours, nebula, 5*ms, 100)
 		s.run(2 * promise)
 		knownbug.Sometimes(s, "pause-passes-for-a-round-trip", overdue(later))
+	})
+}
+
+// The relay has given both up. Our host takes the pair for idle, and a real Nebula goes on using the tunnel.
+func TestBusyNebulaIsCalledAfterBothWerePaused(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		ours, nebula, hub := s.relayToNebula()
+		hub.Config.Listen.SendRecvError = config.RecvErrorNever
+		s.apart(hub, nil)
+		s.introduce(ours, nebula)
+		flow := s.AddFlow(nebula, ours, 50*ms, 100)
+		s.run(4 * second)
+		s.check(overdue(flow))
+		flow.Stop()
+		s.run(10 * ms)
+		for _, h := range []*sim.Host{ours, nebula} {
+			h.Pause(45 * second)
+			s.AddFlow(hub, h, time.Hour, 100)
+		}
+		s.run(45*second + promise)
+		var symptom error
+		if ours.Peer(nebula).Relay != hub.Addr {
+			symptom = errors.New("our host has ended its tunnel, and made no other")
+		}
+		knownbug.Always(s, "paused-pair-behind-our-relay", symptom)
 	})
 }

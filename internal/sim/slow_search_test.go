@@ -204,6 +204,16 @@ func TestPeersThatCannotHearAHubDelayNoBurstOfCallers(t *testing.T) {
 	})
 }
 
+// The deaf peers' calls are then new too, and take the turns.
+func TestPeersThatHaveJustCalledAHubInVainDelayNoOtherCaller(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed+1), func(t *testing.T) {
+			t.Parallel()
+			knownbug.Sometimes(t, "deaf-peers-slow-first-contact", newScene(t, seed+1).callBesideDeafPeers(2*second, 500*ms))
+		})
+	}
+}
+
 // callBesideDeafPeers has callers with one way back of eight come a gap apart, from some time after the deaf. It names those that were late.
 func (s scene) callBesideDeafPeers(after, gap time.Duration) error {
 	const deaf, callers = 40, 12
