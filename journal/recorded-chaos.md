@@ -18,10 +18,11 @@ A seed fixes the faults but not the ports, and most reports came back.
 | 1016838 | A stall of a relayed host behind a NAT, with six paths dead | Its probes reached the relay from 8 ports, and all 8 ways back were dead | [Known](bugs/nat-and-most-paths-dead.md) |
 | 1016838, 475172 | A stall on a hop between two 0.1.0 hosts | Neither sent a probe for 4 s or more, as only frames were lost | 0.1.0's own |
 | 614522 | A stall after a Nebula relay's crash | The relay and a 1.6.1 took over 5 s to meet again | Nebula's own |
-| 862996 | A stall of 4.9 s toward an idle, relayed host behind a NAT, with four paths dead | The relay's and the lighthouse's paths into it were both dead. The host opened its spare paths to the lighthouse a second into the stall, but the lighthouse searched only 6 s later | [Known](bugs/nat-with-no-way-to-ask.md) in kind. The wait fits [a notice that nothing awaits](bugs/notice-on-a-dead-path.md), though this seed was not run again |
+| 862996 | A stall of 4.9 s toward an idle, relayed host behind a NAT, with four paths dead | The relay's and the lighthouse's paths into it were both dead. The host opened its spare paths to the lighthouse a second into the stall, but the lighthouse searched only 6 s later | [Known](bugs/nat-with-no-way-to-ask.md) in kind. The wait fits [a notice that nothing awaits](bugs/notice-on-a-dead-path.md), but was not followed in this seed |
 | 862996 | A stall of 6 s after a crash behind a NAT | It took 2 s to reach its lighthouse, and 3 s more until data passed | [First contact](bugs/callers-and-slow-hubs.md), for the first part. The second was not traced |
 
 **Not traced.** In 1016838, a stall of 5.9 s toward a 0.1.0 behind a NAT, which did not come back. In 436677 and 859951, stalls between a Nebula and a 0.1.0, where no host ran this build.
+In 9103 (`--seconds 100 --load 0.03 --gap 2`), one lane datagram to a host that had become a Nebula, in two runs of three, and a report of B2 in the other, on overloaded cores.
 TCP's stalls were not looked at apart from their pairs' UDP.
 
 **Fresh seeds** after the fixes: 614522, 859951 and 862996 are above. 433451 reported nothing, and nor did 621243, 683424, 720085, 779489 and 992783 with this build on every host.

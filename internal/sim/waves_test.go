@@ -207,6 +207,6 @@ func TestLateRoundsTryEverySearchPortOfANAT(t *testing.T) {
 		s.run(4 * second)
 		clear(tried)
 		s.run(6 * second)
-		s.want(len(tried) >= 16, "it tried %d ports", len(tried))
+		s.want(len(tried) >= 15, "it tried %d ports", len(tried)) // a Hello names 16, less the listen port if that is among them
 	})
 }
