@@ -17,6 +17,9 @@ With 160 peers on two cores, in three renewals each:
 | Lost toward each 1.6.1 | 1.6 to 6.8 s | Up to 0.3 s |
 | Lost with other peers | In two renewals, up to 6.8 s | Nothing |
 
+The script itself has 240 peers on three cores. It was run only on two, which they overload, and **failed both runs.** Handshakes took 2.2 to 6.6 s on average, and a 1.6.1 lost up to 2.7 s.
+Of the six renewals, three lost nothing with other peers. Two dropped one datagram to a Nebula as `late`, and one of those also lost single ones of many pairs. In the last, one Nebula's final 1.7 s had not come when the count ended. None of that is traced.
+
 **Rejected, by reading.** A limit of 16 renewals in flight. Peers that have gone would each hold a place for a whole handshake's time, and the others would miss their 10 s.
 
 **A wrong start.** A simulation that looked for a stall found none. The test times each reply's wait instead.
