@@ -54,6 +54,8 @@ type livenessState struct {
 	// renewals counts the attempts to replace the tunnel. replyLost says that the peer has sent on one whose reply we lacked.
 	renewals  int
 	replyLost bool
+	// offered has the fingerprints that this host had at those attempts.
+	offered string
 	// checked is when a message that this lighthouse or relay left unanswered last had its path checked.
 	checked mono.Time
 	// overdue is armed while a relay request awaits any sign of life.
@@ -212,6 +214,13 @@ func (t *tunnel) basePath() plane.Path {
 
 // renew starts a handshake beside a tunnel whose keys or certificate are old.
 func (l *liveness) renew(t *tunnel, now mono.Time) {
+	var held string
+	for _, c := range l.self.id.Credentials() {
+		held += c.Fingerprint
+	}
+	if p := &t.liveness; p.offered != held { // the peer may have refused only the last certificate
+		p.offered, p.renewals = held, 0
+	}
 	version := t.own.Cert.Version()
 	stale := l.superseded(t) || t.Worn()
 	gap, peerHasIt := t.renewWait(), t.cert.Cert.Version() == cert.Version2
@@ -236,6 +245,8 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 // ever more rarely. It may be only out of reach, and would not know if its tunnel had ended.
 func (t *tunnel) renewWait() time.Duration {
 	switch p := &t.liveness; {
+	case p.renewals == 0:
+		return 0
 	case t.Activity().Heard < p.renewed:
 		return renewGap << (min(p.renewals, silentRenewals) - 1)
 	case p.renewals == 1 && !p.replyLost: // or each attempt loses what Nebula sends during it

@@ -112,3 +112,13 @@ func (s scene) renewDuringOutage(a, b *sim.Host, outage time.Duration) wire.Inde
 	s.Net.Tap = nil
 	return before
 }
+
+func TestAnotherCertificateDoesNotWaitOutTheLastOnesFailures(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		before := s.renewDuringOutage(a, b, 2*time.Minute)
+		a.Reissue(func(*pkitest.Host) {})
+		a.Reload()
+		_, renewed := s.Until(10*second, second, func() bool { return a.Peer(b).LocalIndex != before })
+		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
+	})
+}
