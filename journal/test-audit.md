@@ -301,3 +301,17 @@ A model that wrote neither `163d4ae` nor `5ba26b4` ran 20 seeds of each scene, w
 
 The limit is the same, and the split is stricter in that the old test could not fail. But **it was looser** in its workload: the old name went to an easier scene, and the old scene, which still fails, had no test and lay outside the README's row.
 It is back as an expected failure, `TestPeersThatHaveJustCalledAHubInVainDelayNoOtherCaller`, and the row covers it.
+
+## The tests of a link that only sends
+
+A model that did not write `46fc3ac` read its changes to `e2e/deaf_link_test.go`, and put faults into the daemon. **The tests are at least as strict as before.**
+
+Three skips are gone, and the test of loss, which was an expected failure, now allows none. It sends 800 long datagrams a second for 3 s, where it sent 100 short ones for 2 s.
+Its links no longer have a rate. That load is a fifth of the old rate, so the only loss that it can no longer see is a burst into a queue of 5 ms, which it never failed on.
+The searches are now steered, so the limit of one roam is no longer checked where a search ends on a pool port, or moves only the base.
+
+| Fault | Result |
+|---|---|
+| An address that was given up is roamed to untested | All three tests fail, in 2 runs of 2 |
+| An address that only the base has left is not remembered | Its case loses 80 datagrams, in 2 runs of 2 |
+| A tunnel that an Away packet confirms stays where message 1 came from | **Not caught,** in 7 runs, nor in 2 at that commit, all on busy cores. The old test could not fail on it either |

@@ -29,3 +29,4 @@ Dropping all lane control from a barred address was rejected, as the peer's repo
 **Tests.** `TestNothingIsSentWhereItIsForbidden`, `TestProbesFromABarredAddressAreNotAnswered` and `TestAHandshakeWithNoRouteIsNotBlamedOnThePeer` (e2e).
 Two seeded property tests make random changes: `TestRandomChangesToTheRoutes` (package nic, with every event withheld) and `TestATunnelFollowsRandomChangesOfRoutes` (e2e).
 Over 150 seeds the first found one more fault: beside a `never` next hop, a path could be held to a next hop that was dead.
+`TestAProbeOnANeverLinkIsNotEchoed` (package lanes) was written after its fix, and fails with that taken out.

@@ -13,4 +13,5 @@ A failed listing of the links gave an empty `Set`, which knew nothing of `lanes.
 **Cost.** One look at the device each second while it has a fault.
 
 **Tests.** `TestWatchOutlastsAFullTableOfFiles` (package nic) and `TestARepairThatFailsIsTriedAgain` (package tun).
-`TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher` (e2e) has the two that were found by reading. It was written after their fix.
+`TestAFullTableOfFilesLiftsNoBanAndEndsNoWatcher` (e2e) has the two that were found by reading. It was written after their fix, and fails with either fault put back.
+`TestAnInterruptedListingIsKeptAndReported` (package nic) fails if a listing that a change interrupts passes for a whole one. The other callers that meet such a listing have no test of it.
