@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -48,21 +49,32 @@ func TestABetterRouteByADeadLinkDrawsNoTunnel(t *testing.T) {
 	})
 }
 
-// Were it taken for one that has never answered, its trials would come 6 and 14 s after it was left.
 func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {
 	t.Parallel()
+	check(t, slowReturn(t, func(_, _ node) {}))
+}
+
+func TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, func(a, b node) { renew(b, a, a) }))
+}
+
+// slowReturn mends a link between the trials of one that has never answered, which come after 6 and 14 s.
+func slowReturn(t *testing.T, onBackup func(a, b node)) error {
 	a, b := linked{a: rankedPair, b: oneLink}.start(t)
 	a.reach(b, patience)
 	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
 	a.awaitSendingBy(0)
 	a.killHop("eth0")
 	a.awaitSendingBy(1)
+	onBackup(a, b)
 	time.Sleep(7 * time.Second)
 	check(t, a.shell("nft delete table ip dead"))
 	mended := time.Now()
 	if a.awaitSendingBy(0); time.Since(mended) > 5*time.Second {
-		t.Errorf("the return took %v", time.Since(mended))
+		return fmt.Errorf("the return took %v", time.Since(mended))
 	}
+	return nil
 }
 
 // awaitSendingBy waits until one of n's links has nearly all that n sends.

@@ -74,9 +74,14 @@ func TestRenewedPeerStaysOffALinkThatOnlySends(t *testing.T) {
 	renew(b, a, a)
 	time.Sleep(5 * time.Second)
 	running.finish()
-	for _, to := range b.tunnelMoves()[moves:] {
-		if strings.Contains(to, a.Host.Endpoint().String()) {
-			t.Errorf("the peer moved back: %s", to)
+	b.wantNoMoveTo(a.Host.Endpoint(), moves)
+}
+
+// wantNoMoveTo looks at n's moves after the first so many.
+func (n node) wantNoMoveTo(left netip.AddrPort, first int) {
+	for _, to := range n.tunnelMoves()[first:] {
+		if strings.Contains(to, left.String()) {
+			n.t.Errorf("the tunnel moved back: %s", to)
 		}
 	}
 }
@@ -110,6 +115,24 @@ func TestRenewalBesideALinkThatOnlySendsLosesNothing(t *testing.T) {
 	}
 }
 
+// a's base can end only on a pool port of b's, which is where its renewal then calls.
+func TestRenewalBesideALinkThatOnlyReceivesLosesNothing(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: rankedPair, b: oneLink}.start(t)
+	defer bothWays(a, b, traffic.BulkOptions{}).finish()
+	a.awaitShare(0, 0.01)
+	check(t, a.shell("nft 'table ip steer { chain out { type filter hook output priority 0; oifname eth1 udp dport 4242 drop; }; }'"))
+	a.killHop("eth0")
+	a.awaitSendingBy(1)
+	const handshakes = "@th,64,8 0x10"
+	check(t, a.shell("nft 'flush chain ip steer out; add rule ip steer out udp dport 4242 "+handshakes+" drop'"))
+	time.Sleep(2 * time.Second)
+	during := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	renew(b, a, a)
+	time.Sleep(time.Second)
+	check(t, lossOf(during))
+}
+
 // tunnelMoves returns where each move in n's log led, and why.
 func (n node) tunnelMoves() (moves []string) {
 	for _, m := range regexp.MustCompile(`Tunnel moved.* to=(.*)`).FindAllStringSubmatch(n.Log(), -1) {
@@ -138,13 +161,19 @@ func TestNebulaStaysOffALinkThatOnlySends(t *testing.T) {
 	}
 }
 
-// stallAtADeafNebula deafens the first of its two links. It goes on answering from that link's address, whichever is called.
-func stallAtADeafNebula(t *testing.T, settings lab.Settings, remotes ...string) error {
-	a, b := linked{a: oneLink, b: ranked, settingsB: settings, nebula: true}.start(t)
+// reachNebulaOfTwoLinks makes a tunnel to its first, and then tells a of both.
+func reachNebulaOfTwoLinks(t *testing.T, settings lab.Settings, remotes ...string) (a, b node) {
+	a, b = linked{a: oneLink, b: ranked, settingsB: settings, nebula: true}.start(t)
 	remotes = append(remotes, b.Host.Links[0].Endpoint().String(), b.Host.Links[1].Endpoint().String())
 	a.reach(b, patience)
 	check(t, a.Configure(lab.Settings{"static_host_map": map[string][]string{b.Host.Overlay.String(): remotes}}))
 	a.command(0, "reload")
+	return a, b
+}
+
+// stallAtADeafNebula deafens the first of its two links. It goes on answering from that link's address, whichever is called.
+func stallAtADeafNebula(t *testing.T, settings lab.Settings, remotes ...string) error {
+	a, b := reachNebulaOfTwoLinks(t, settings, remotes...)
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
 	time.Sleep(time.Second)
 	b.deafen()
@@ -158,6 +187,27 @@ func stallAtADeafNebula(t *testing.T, settings lab.Settings, remotes ...string) 
 func TestTunnelLeavesANebulasLinkThatOnlySends(t *testing.T) {
 	t.Parallel()
 	check(t, stallAtADeafNebula(t, nil))
+}
+
+func TestTunnelStaysOffANebulasLinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(a, b node){
+		"after a renewal":  func(a, b node) { renew(a, b, a) },
+		"after an upgrade": func(a, _ node) { a.command(0, "upgrade") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := reachNebulaOfTwoLinks(t, nil)
+			defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP).finish()
+			b.deafen()
+			a.reach(b, patience)
+			time.Sleep(time.Second)
+			moves := len(a.tunnelMoves())
+			change(a, b)
+			time.Sleep(2 * time.Second)
+			a.wantNoMoveTo(b.Host.Endpoint(), moves)
+		})
+	}
 }
 
 func TestTunnelLeavesTheDeafOneOfThreeAddressesWithNoProbes(t *testing.T) {

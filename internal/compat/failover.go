@@ -35,7 +35,8 @@ type failover struct {
 // alias says that what we send to one of the peer's addresses is answered from another. Nebula leaves its source address to the kernel.
 type alias struct{ of, is netip.AddrPort }
 
-func (w *Monitor) isAlias(addr netip.AddrPort) bool {
+// IsAlias reports whether the peer answers the path in use from another address, which is the one given.
+func (w *Monitor) IsAlias(addr netip.AddrPort) bool {
 	return w.failover.alias == alias{of: w.current.Route.Addr, is: addr} && addr.IsValid()
 }
 
@@ -187,7 +188,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}
-	if aliased := (plane.Path{Addr: f.alias.is, Local: own.Local, Link: own.Link}); s.isAlias(aliased.Addr) && !slices.Contains(pairs, aliased) {
+	if aliased := (plane.Path{Addr: f.alias.is, Local: own.Local, Link: own.Link}); s.IsAlias(aliased.Addr) && !slices.Contains(pairs, aliased) {
 		pairs = append(pairs, aliased) // no roam will lead there
 	}
 	take := func(route plane.Path) {

@@ -171,7 +171,7 @@ func (w *Monitor) forgetTests() {
 // Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, our tests may have drawn it there, or it is an alias.
 func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
 	p := w.prober.find(from)
-	return w.isAlias(from.Addr) || p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
+	return w.IsAlias(from.Addr) || p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
 }
 
 // probesWork reports whether probes are known to be of use.
@@ -227,7 +227,7 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 	// A peer with several addresses may answer from another, though just after a move that may be a late reply.
 	// And a search may have a record of the path in use that names its local address.
 	same := from.Port == own.Port && cmp.Or(own.Local, from.Local) == from.Local && from.Relay == own.Relay
-	inUse := p == w.current || same && (p == nil || label != 0 && (from.Addr == own.Addr || w.isAlias(from.Addr) || w.failover.origin == nil))
+	inUse := p == w.current || same && (p == nil || label != 0 && (from.Addr == own.Addr || w.IsAlias(from.Addr) || w.failover.origin == nil))
 	switch {
 	case inUse && label != 0 && label <= Labels:
 		var left mono.Time

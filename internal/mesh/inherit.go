@@ -83,6 +83,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 	saved.ConfirmedAfter = max(0, t.confirmed.Sub(t.created))
 	if monitor := t.nebula.monitor; monitor != nil {
 		saved.HoldDown = monitor.HeldDown(now)
+		saved.AliasOf, saved.Alias = monitor.Alias()
 	}
 	m.lanes.Save(t.Tunnel, &saved.Session)
 	// The event that confirms a tunnel may still have been waiting its turn.
@@ -288,6 +289,7 @@ func (h *Successor) Resume(now mono.Time) {
 			h.relays.resume(t.tunnel, now)
 			if monitor := t.nebula.monitor; monitor != nil {
 				monitor.HoldDown(t.saved.HoldDown, now)
+				monitor.SetAlias(t.saved.AliasOf, t.saved.Alias)
 			}
 		}
 		if t.confirmed = 0; t.Confirmed() {

@@ -25,10 +25,10 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
+	"laneway/internal/compat"
 	"laneway/internal/config"
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
@@ -159,9 +159,9 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 }
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
-	var heldDown time.Duration
+	var former *compat.Monitor
 	if old != nil {
-		heldDown = old.heldDown(now)
+		former = old.nebula.monitor
 		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {
 			m.lanes.Resend(old.Tunnel, t.Path(), now)
 		}
@@ -174,7 +174,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	}
 	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
-	m.nebulaPaths.adopt(t, heldDown, now)
+	m.nebulaPaths.adopt(t, former, now)
 	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)

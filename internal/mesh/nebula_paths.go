@@ -64,14 +64,18 @@ type nebulaPaths struct {
 	failed mono.Time
 }
 
-func (n *nebulaPaths) adopt(t *tunnel, heldDown time.Duration, now mono.Time) {
+// adopt gives a primary its monitor. former is that of the tunnel that it replaces, if any.
+func (n *nebulaPaths) adopt(t *tunnel, former *compat.Monitor, now mono.Time) {
 	if t.Laneway() || n.self.asNebula {
 		return
 	}
 	s := &t.nebula
 	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
 	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(t.Path(), t.rtt, s.prefix, n.rand), t
-	s.monitor.HoldDown(heldDown, now)
+	if former != nil {
+		s.monitor.HoldDown(former.HeldDown(now), now)
+		s.monitor.SetAlias(former.Alias())
+	}
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}
@@ -114,7 +118,15 @@ func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path,
 			return used
 		}
 	}
+	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() {
+		return old.Path()
+	}
 	return r.keepHop(peer, arrival)
+}
+
+// hasAlias reports whether a primary, which may be nil, has left an address of a Nebula that still answers from it.
+func (t *tunnel) hasAlias(addr netip.AddrPort) bool {
+	return t != nil && t.nebula.monitor != nil && t.nebula.monitor.IsAlias(addr)
 }
 
 // wake starts a monitor that waits for data.

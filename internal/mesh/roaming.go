@@ -30,7 +30,7 @@ type roamingState struct {
 	left   netip.AddrPort
 	leftAt mono.Time
 	moves  []lanes.Move
-	// abandoned is the last address that this host itself left, on any tunnel to the peer. back is the way there that was last tested, at tested.
+	// abandoned is the last address that this host itself left, on any tunnel to the peer. back is the path whose test is out, since tested.
 	abandoned netip.AddrPort
 	back      plane.Path
 	tested    mono.Time
@@ -99,14 +99,18 @@ func (r *roaming) name(path plane.Path) string {
 }
 
 // roam follows an authentic packet that came straight from a new address, or to another of ours.
-func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
+func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) { r.follow(t, from, false, now) }
+
+// follow is roam, for a path that may just have answered a test.
+func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Time) {
 	c, old, monitor := &t.roaming, t.Path(), t.nebula.monitor
 	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
-		monitor != nil && monitor.Expects(from, now) || !r.allows(t, from) {
+		monitor != nil && monitor.Expects(from, now) || t.peer.primary.hasAlias(from.Addr) || !r.allows(t, from) {
 		return
 	}
-	// Each direction has its own path, so a Laneway peer may well stay on a link that only sends.
-	if t.Laneway() && from.Addr == c.abandoned {
+	// Each direction has its own path, so a Laneway peer may well stay on a link of its own that only sends, or on one of ours that only receives.
+	otherLink := old.Relay == nil && old.Link != 0 && from.Addr.Addr() == old.Addr.Addr() && !r.self.links.SameLink(from.Local, old.Local)
+	if t.Laneway() && !answered && (from.Addr == c.abandoned || otherLink) {
 		if now.Sub(c.tested) >= returnGap {
 			c.back, c.tested = from, now
 			r.out.count.Tx.TestRequest++
@@ -133,12 +137,16 @@ func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) {
 	}
 }
 
-// replied returns to an abandoned address, if its test has been answered.
+// replied takes the path that roam had doubted, if its test has been answered.
 func (r *roaming) replied(t *tunnel, label wire.Label, now mono.Time) {
-	if c := &t.roaming; label == returnLabel && c.abandoned.IsValid() && c.back.Addr == c.abandoned {
-		c.abandoned = netip.AddrPort{}
-		r.roam(t, c.back, now)
+	c, back := &t.roaming, t.roaming.back
+	if label != returnLabel || !back.Addr.IsValid() {
+		return
 	}
+	if c.back = (plane.Path{}); back.Addr == c.abandoned {
+		c.abandoned = netip.AddrPort{}
+	}
+	r.follow(t, back, true, now)
 }
 
 func (r *roaming) allows(t *tunnel, from plane.Path) bool {

@@ -1,4 +1,4 @@
-# A mended link was slow to be taken again
+# Partly open: a mended link was slow to be taken again
 
 **Found by** the `vlinks3` tester, a model: `vlinks3-mended-link-waits-30-s`. The model that mended it met the second case. Promise H3.
 
@@ -10,5 +10,8 @@ Toward Nebula, 24 probes were each a timeout apart, and the first had stretched 
 **Fix.** The pair that the primary path last left is tried every 2 s. Toward Nebula, a probe that has been answered is followed 50 ms after it left.
 
 **Failed attempt.** Starting the estimate afresh when its mean was far above a sample. It was the variation that had grown.
+
+**Still open.** A tunnel that is made during the outage, as by a renewal, has never heard from that pair, and an upgrade does not hand over which was left. Trying every such pair each 2 s was rejected, as its far address may be a stranger's.
+Passing the pair on to the next tunnel was not tried. `TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften` is an expected failure.
 
 **Tests.** `TestTheLinkThatATunnelHasLeftIsStillTriedOften` (e2e) and `TestOneDelayedProbeDoesNotSlowTheReturn` (package compat). Both failed before.

@@ -22,3 +22,9 @@ their order changes, and an address would be tried from more than four. An ACL t
 The same tester moved a Nebula's default route to its second link for 0.5 s (`ops3-nebula-answers-from-its-other-address`). With nothing lost, the tunnel failed over, and often reported `lane_loss`.
 Once that address had a record, a reply from it no longer answered a test of the path in use. A labelled reply to the port in use now does, unless the tunnel has just moved, when it may be a late one from the old path.
 The script failed 2 runs of 2 before, and none of 4 after. `TestRepliesCountFromAnAddressThatThePeerOnceRoamedTo`, in `internal/compat`, shows it. The tester's case of two equal default routes has no script, and was not run again.
+
+## A renewal or an upgrade forgot the alias
+
+The `vlinks3` tester, a model, saw each lose 0.25 to 1 s, as the tunnel roamed back to the deaf address (`vlinks3-renewal-forgets-alias`). The alias now passes to the next tunnel and the next process, and the first address is still returned to once it works.
+That alone mended only the upgrade. A new tunnel began at the source of the handshake's reply, and the old one, with no monitor, roamed there. The new one now joins the old, and neither follows the primary's alias.
+The script's three variants lose nothing. Both cases of `TestTunnelStaysOffANebulasLinkThatOnlySends` (e2e) fail if the alias is not passed on.
