@@ -11,7 +11,7 @@ With backups admitted to both kinds, the script lost nothing after its first sec
 
 **Two regressions of the first fix,** which asked for 37 answers, whatever the cause of the loss.
 
-- With 10% lost at the Nebula's own end, a backup passed by luck, in 4 runs of 8 (the `vlinks3` tester, a model: `vlinks3-equal-loss-takes-metered-link`). Hence the longer run, for a costlier link only.
+- With 10% lost at the Nebula's own end, a backup passed by luck, in 4 runs of 8 (the `vlinks3` tester, a model: `vlinks3-equal-loss-takes-metered-link`). Hence the longer run, for a costlier link only. One run in ten still had a spell on the backup, which was not traced.
 - A link that other traffic overloaded was left for a marked backup. Backups are now left out while the path has a standing queue. With 35 and 120 ms of queue, the backup was taken in 2 runs of 2, and now in none of 6.
 
 A burst of lost tests still counts as silence, and then any link that answers may be taken. So it was before either fix, under an overload with 12 ms of queue.
