@@ -294,6 +294,11 @@ func TestLongPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, ours, 7500*time.Millisecond)))
 }
 
+func TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing(t *testing.T) {
+	t.Parallel()
+	pauseBehindRelay(t, "1.6.1", 1300*time.Millisecond).finish().losesAtMost(0)
+}
+
 func TestHoldEndsSoonAfterARelayedNebulasPause(t *testing.T) {
 	t.Parallel()
 	const pause = 3500 * time.Millisecond

@@ -82,6 +82,8 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		r.repeatGrant(e, via, now)
 		switch {
 		case e.granted == 0:
+		case why == forSilence && slices.ContainsFunc(via, func(t *tunnel) bool { return t.mayBeOldNebula() && works(t) }):
+			return // a paused 1.6.1 would end the tunnel as it read the call, with our later data still in its socket
 		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
 			r.ready(far, e.relay.Path(), now)
 			return

@@ -27,4 +27,7 @@ What the paused peer sent itself lost 0 to 2.8 s, and once all 7 s, against 1.5 
 
 **A regression of the hold.** The `vfinal` tester, a model, saw up to 51 held datagrams arrive out of order where the peer had two relays, in 7 runs of 15 (`vfinal-held-frames-come-late`). The hold's length followed the newest
 tunnel's round trip, and that tunnel's handshake had waited out the pause. It is now fixed as the hold begins, which gave none in 26. The test is `TestHoldEndsSoonAfterARelayedNebulasPause`.
-A 1.6.1 peer still loses 1.8 s of a pause of 2.5 s, as with b7a7fb0.
+
+**A paused 1.6.1** lost all that was sent after 0.7 s, as with b7a7fb0. The `wrelays3` tester, a model, traced it (`wrelays3-short-pause-of-161-loses`): it ends the old tunnel as it reads our call, with our later data still in its socket.
+A Nebula that may be 1.9 or older is now not called by the way in use for those first 1.5 s. The script then lost nothing in pauses of 1.3 and 2.5 s. By reading, one that has lost its tunnel but kept its way is found that much later.
+The test is `TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing`.
