@@ -1,13 +1,49 @@
 package plane_test
 
 import (
+	"fmt"
 	"testing"
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
+	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
+
+const awaitedIndex = 91
+
+// answerUnread has b send on a new tunnel, which a has yet to add.
+func answerUnread(w *world, a, b *host) plane.TunnelSpec {
+	forth, back := keys(91)
+	spec := func(peer *host) plane.TunnelSpec {
+		return plane.TunnelSpec{Addrs: peer.peer.Addrs, Peer: firewall.PeerOf(peer.peer), Path: peer.via(0)}
+	}
+	atA, atB := spec(b), spec(a)
+	atA.LocalIndex, atA.RemoteIndex, atA.Send, atA.Recv, atA.Initiator = awaitedIndex, 92, forth, back, true
+	atB.LocalIndex, atB.RemoteIndex, atB.Send, atB.Recv = 92, awaitedIndex, back, forth
+	a.Expect(awaitedIndex)
+	b.SetPrimary(must(b.AddTunnel(atB, w.now)), w.now)
+	return atA
+}
+
+func TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
+	w, old := newPair(t, false)
+	flow := newStream(old.b, old.a)
+	flow.five()
+	next := answerUnread(w, old.a, old.b)
+	flow.five()
+	w.pass(2000 * ms)
+	old.promote()
+	flow.five()
+	flow.expectLost(5)
+	must(old.a.AddTunnel(next, w.now))
+	var symptom error
+	if n := len(flow.to.packets()); n > 0 {
+		symptom = fmt.Errorf("%d packets were delivered after later ones", n)
+	}
+	knownbug.Always(t, "early-data-comes-late", symptom)
+}
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 	const backlog = 5000
@@ -15,15 +51,7 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 		sweeps, lost := c.sweeps, c.lost
 		w := newWorld(t)
 		a, b := w.start(1), w.start(2)
-		forth, back := keys(1)
-		spec := func(peer *host) plane.TunnelSpec {
-			return plane.TunnelSpec{Addrs: peer.peer.Addrs, Peer: firewall.PeerOf(peer.peer), Path: peer.via(0)}
-		}
-		atA, atB := spec(b), spec(a)
-		atA.LocalIndex, atA.RemoteIndex, atA.Send, atA.Recv, atA.Initiator = 1, 2, forth, back, true
-		atB.LocalIndex, atB.RemoteIndex, atB.Send, atB.Recv = 2, 1, back, forth
-		a.Expect(1)
-		b.SetPrimary(must(b.AddTunnel(atB, w.now)), w.now)
+		atA := answerUnread(w, a, b)
 		flow := newStream(b, a)
 		flow.sendPaced(backlog)
 		w.flow()
@@ -31,7 +59,7 @@ func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 			a.Sweep(w.now)
 		}
 		for range sweeps {
-			a.Unexpect(1)
+			a.Unexpect(awaitedIndex)
 			a.Sweep(w.now)
 		}
 		must(a.AddTunnel(atA, w.now))
