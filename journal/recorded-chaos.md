@@ -22,7 +22,20 @@ A seed fixes the faults but not the ports, and most reports came back.
 | 862996 | A stall of 6 s after a crash behind a NAT | It took 2 s to reach its lighthouse, and 3 s more until data passed | [First contact](bugs/callers-and-slow-hubs.md), for the first part. The second was not traced |
 
 **Not traced.** In 1016838, a stall of 5.9 s toward a 0.1.0 behind a NAT, which did not come back. In 436677 and 859951, stalls between a Nebula and a 0.1.0, where no host ran this build.
-In 9103 (`--seconds 100 --load 0.03 --gap 2`), one lane datagram to a host that had become a Nebula, in two runs of three, and a report of B2 in the other, on overloaded cores.
 TCP's stalls were not looked at apart from their pairs' UDP.
 
 **Fresh seeds** after the fixes: 614522, 859951 and 862996 are above. 433451 reported nothing, and nor did 621243, 683424, 720085, 779489 and 992783 with this build on every host.
+
+## At 8cc0b06
+
+These were judged from the faults' times and the logs, and not on the wire. Of six fresh seeds, 601376 reported nothing, and nor did 397944 and 93035 with this build on every host.
+
+| Seed | Report | Beside it | Taken for |
+|---|---|---|---|
+| 466539 | Stalls of 3.1 s with a Nebula behind a NAT | Seven paths were dead for just that time | [Known](bugs/nebula-in-a-nat-has-one-path.md) |
+| 46641 | Stalls of 3.1 s after a restart behind a NAT | Seven paths were dead | [Known](bugs/callers-and-slow-hubs.md) |
+| 896585 | Stalls toward a host that had crashed behind a NAT | It took 4 s to reach its lighthouse, and 45 s to reach its relay | [New](bugs/host-does-not-call-its-relay.md). The flow at 19 s failed in 3 runs of 5 with this build or aef924b, and in neither of two with b7a7fb0 |
+| 896585 | Stalls of up to 17 s after the lighthouse's crash | Seven paths were dead for 12 s more | [Known](bugs/nat-and-most-paths-dead.md). b7a7fb0 stalled for up to 10 s, and not between the two NATs, so part may be a regression |
+| 9103, with `--seconds 100 --load 0.03 --gap 2` | One lane datagram to a Nebula, in two runs of three | The host had been swapped to Nebula 25 s before, and the run was ending | Allowed by promise 3 |
+| 9103 | Two fragments out of order at a paused Nebula, in one run | They left while the network swapped packets | Allowed by promise 2 |
+| 9103 | A TCP stall of 4 s toward a Nebula, in two runs | It began under 2 s after that host's outage | [Known](bugs/slow-after-an-outage.md) |
