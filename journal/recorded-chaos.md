@@ -34,8 +34,8 @@ These were judged from the faults' times and the logs, and not on the wire. Of s
 |---|---|---|---|
 | 466539 | Stalls of 3.1 s with a Nebula behind a NAT | Seven paths were dead for just that time | [Known](bugs/nebula-in-a-nat-has-one-path.md) |
 | 46641 | Stalls of 3.1 s after a restart behind a NAT | Seven paths were dead | [Known](bugs/callers-and-slow-hubs.md) |
-| 896585 | Stalls toward a host that had crashed behind a NAT | It took 4 s to reach its lighthouse, and 45 s to reach its relay | [New](bugs/host-does-not-call-its-relay.md). The flow at 19 s failed in 3 runs of 5 with this build or aef924b, and in neither of two with b7a7fb0 |
-| 896585 | Stalls of up to 17 s after the lighthouse's crash | Seven paths were dead for 12 s more | [Known](bugs/nat-and-most-paths-dead.md). b7a7fb0 stalled for up to 10 s, and not between the two NATs, so part may be a regression |
+| 896585 | Stalls toward a host that had crashed behind a NAT | It took 4 s to reach its lighthouse, and 45 s to reach its relay | [New](bugs/host-does-not-call-its-relay.md). Two runs of b7a7fb0 lacked it, which suggested a regression, but three more all had it |
+| 896585 | Stalls of up to 17 s after the lighthouse's crash | Seven paths were dead for 12 s more | [Known](bugs/nat-and-most-paths-dead.md). b7a7fb0 stalled as long |
 | 9103, with `--seconds 100 --load 0.03 --gap 2` | One lane datagram to a Nebula, in two runs of three | The host had been swapped to Nebula 25 s before, and the run was ending | Allowed by promise 3 |
 | 9103 | Two fragments out of order at a paused Nebula, in one run | They left while the network swapped packets | Allowed by promise 2 |
 | 9103 | A TCP stall of 4 s toward a Nebula, in two runs | It began under 2 s after that host's outage | [Known](bugs/slow-after-an-outage.md) |
