@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/wire"
@@ -15,6 +16,8 @@ const (
 	// earlyBatch is how many are opened at once, which sizes buffers that are kept.
 	earlyBatch        = 512
 	maxNebulaDatagram = 9001
+	// Data that follows on the old tunnel after so long is no straggler: Nebula has gone back to it.
+	earlyLead = 250 * time.Millisecond
 )
 
 // early keeps the latest data for the indexes of handshakes under way. A Nebula responder sends on a
@@ -35,6 +38,7 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
+	read  mono.Time
 	swept bool // a sweep has found that no handshake awaits it
 }
 
@@ -57,7 +61,7 @@ func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.put(
 func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.remove(prefix, t) }
 
 // keepEarly returns false if no handshake awaits the index, or one has just made its tunnel.
-func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
+func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, now mono.Time) bool {
 	e := &p.early
 	if e.expected.get(index) == nil {
 		return false
@@ -73,7 +77,7 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path) bool {
 		e.kept[0] = earlyDatagram{}
 		e.kept = e.kept[1:]
 	}
-	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from})
+	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, read: now})
 	return true
 }
 
@@ -86,7 +90,9 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
 			e.cost -= heldCost(d.data)
-			if e.in.Open(GSOBatch{Data: d.data}, d.from, now, now); len(e.in.opened) == earlyBatch {
+			if old := t.peer.primary; old != nil && d.read < old.dataHeard.get().Add(-earlyLead) {
+				p.drop(DropLate, 1)
+			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, now, now); len(e.in.opened) == earlyBatch {
 				e.in.Commit(now)
 			}
 		}

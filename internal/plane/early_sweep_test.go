@@ -1,12 +1,10 @@
 package plane_test
 
 import (
-	"fmt"
 	"testing"
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
-	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -38,11 +36,7 @@ func TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
 	flow.five()
 	flow.expectLost(5)
 	must(old.a.AddTunnel(next, w.now))
-	var symptom error
-	if n := len(flow.to.packets()); n > 0 {
-		symptom = fmt.Errorf("%d packets were delivered after later ones", n)
-	}
-	knownbug.Always(t, "early-data-comes-late", symptom)
+	flow.expectLost(5)
 }
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {

@@ -401,7 +401,7 @@ func (p *Plane) InheritEarly(index wire.Index, saved []handover.Early, ports int
 	p.Expect(index)
 	for _, d := range saved {
 		if from, ok := p.inheritPath(d.From, ports); ok {
-			p.keepEarly(index, d.Data, &from)
+			p.keepEarly(index, d.Data, &from, mono.Never)
 		}
 	}
 }
