@@ -38,8 +38,8 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
-	read  mono.Time
-	swept bool // a sweep has found that no handshake awaits it
+	read  mono.Time // or Never, if another process read it
+	swept bool      // a sweep has found that no handshake awaits it
 }
 
 // Expect says that a handshake with this local index awaits its reply.
@@ -87,10 +87,11 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.in.unlisted = t.base
+	passed := e.passed(t)
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
 			e.cost -= heldCost(d.data)
-			if old := t.peer.primary; old != nil && d.read < old.dataHeard.get().Add(-earlyLead) {
+			if d.read <= passed {
 				p.drop(DropLate, 1)
 			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, now, now); len(e.in.opened) == earlyBatch {
 				e.in.Commit(now)
@@ -101,6 +102,15 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.in.unlisted = nil
 	e.in.Commit(now)
 	return p.sessions.put(t.base.local, t.base)
+}
+
+// passed returns the time of the old tunnel's latest data if the peer has gone back to it from t, or else 0.
+func (e *early) passed(t *Tunnel) mono.Time {
+	first := slices.IndexFunc(e.kept, func(d earlyDatagram) bool { return d.index == t.base.local && d.read != mono.Never })
+	if old := t.peer.primary; old != nil && first >= 0 && old.dataHeard.get().Sub(e.kept[first].read) > earlyLead {
+		return old.dataHeard.get()
+	}
+	return 0
 }
 
 // sweep drops what no handshake has awaited since the last one. A busy host may take many seconds to read a reply.

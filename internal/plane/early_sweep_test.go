@@ -2,6 +2,7 @@ package plane_test
 
 import (
 	"testing"
+	"time"
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
@@ -26,17 +27,35 @@ func answerUnread(w *world, a, b *host) plane.TunnelSpec {
 }
 
 func TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
+	for _, gap := range []time.Duration{100 * ms, 2000 * ms} {
+		w, old := newPair(t, false)
+		flow := newStream(old.b, old.a)
+		flow.five()
+		next := answerUnread(w, old.a, old.b)
+		for range 4 {
+			flow.five()
+			w.pass(gap)
+		}
+		old.promote()
+		flow.five()
+		flow.expectLost(20)
+		must(old.a.AddTunnel(next, w.now))
+		flow.expectLost(20)
+	}
+}
+
+func TestEarlyDataOutlivesTheOldTunnelsStragglers(t *testing.T) {
 	w, old := newPair(t, false)
 	flow := newStream(old.b, old.a)
 	flow.five()
+	stragglers := flow.fiveDelayed()
 	next := answerUnread(w, old.a, old.b)
 	flow.five()
+	w.pass(200 * ms)
+	w.arrive(stragglers...)
 	w.pass(2000 * ms)
-	old.promote()
-	flow.five()
-	flow.expectLost(5)
 	must(old.a.AddTunnel(next, w.now))
-	flow.expectLost(5)
+	flow.expectLost(0)
 }
 
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {

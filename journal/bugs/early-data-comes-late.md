@@ -7,9 +7,12 @@ With 12 Nebulas it was 1,166, against 52 with b7a7fb0, so [keeping early data lo
 
 **Cause.** What comes before a reply is read is kept, and opened as if it had just arrived. A tunnel's first data takes the top rank, though the old tunnel has since delivered later data.
 
-**Fix.** A kept datagram is dropped as `late` if it was read over 250 ms before the last data on the peer's primary. In one run with those 12 Nebulas, 5 were then out of order, and 1,111 were lost, where b7a7fb0 lost 1,356.
+**Fix.** Data on the peer's primary over 250 ms after the first kept datagram shows that Nebula has gone back. All that was kept before that data is then dropped as `late`.
+In three runs with those 12 Nebulas none was out of order, and 827 to 1,196 were lost, where b7a7fb0 lost 1,356.
 
-**Left.** A return within those 250 ms [still reorders](closed-tunnel-takes-the-top-rank.md), which is the likely cause of the 5.
-By reading, a host that is 250 ms further behind on the old tunnel's socket than on the new one's drops early data that it could have delivered.
+**A first fix** judged each kept datagram alone, and so still delivered the last 250 ms of them. Two runs had 5 and 2 out of order.
 
-**Test.** `TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered`, in `internal/plane`.
+**Left.** A return that is seen within 250 ms of the first kept datagram [still reorders](closed-tunnel-takes-the-top-rank.md). By reading, so can data that was kept across an upgrade, which has no times.
+Also by reading, a host that is 250 ms further behind on the old tunnel's socket than on the new one's drops early data that it could have delivered.
+
+**Tests.** `TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered` and `TestEarlyDataOutlivesTheOldTunnelsStragglers`, in `internal/plane`.
