@@ -72,10 +72,11 @@ func TestRestartedNebulaLighthouseIsSentNoFinishedHandshake(t *testing.T) {
 }
 
 func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
-	for _, far := range []bool{false, true} {
-		t.Run(fmt.Sprint("far=", far), func(t *testing.T) {
+	for _, hop := range []string{"near", "far", "to a Nebula"} {
+		t.Run(hop, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				beacon, relay, a, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("a"), s.AddHost("b")
+				relay.Nebula = hop == "to a Nebula"
 				relay.UseLighthouse(beacon)
 				for _, h := range []*sim.Host{a, b} {
 					h.UseLighthouse(beacon)
@@ -85,14 +86,54 @@ func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 				s.AddFlow(b, relay, time.Hour, 100)
 				s.run(20 * second)
 				from, to := a.Listen(), relay.Listen()
-				if far {
+				if hop == "far" {
 					from, to = relay.Listen(), b.Listen()
 				}
 				s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) && (d.From != from || d.To != to) }
-				s.resume(second, []*sim.Flow{s.AddFlow(a, b, 20*ms, 100)})
+				flow := s.AddFlow(a, b, 20*ms, 100)
+				if relay.Nebula {
+					s.run(2 * promise)
+					knownbug.Sometimes(s, "relay-request-stays-on-a-dead-path", overdue(flow))
+					return
+				}
+				s.resume(second, []*sim.Flow{flow})
 			})
 		})
 	}
+}
+
+// A default socket holds about 256 short datagrams, and the relay's running traffic needs its share.
+func TestCallersLeaveRoomInASilentNebulaRelaysSocket(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		beacon, relay, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("b")
+		relay.Nebula = true
+		relay.UseLighthouse(beacon)
+		b.UseLighthouse(beacon)
+		b.UseRelay(relay)
+		var callers []*sim.Host
+		for i := range 12 {
+			h := s.AddHost(fmt.Sprint("caller", i))
+			h.UseLighthouse(beacon)
+			callers = append(callers, h)
+		}
+		s.introduce(b, relay)
+		for _, h := range callers {
+			s.AddFlow(h, relay, time.Hour, 100)
+		}
+		s.run(20 * second)
+		queued := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.To == relay.Listen() {
+				queued++
+			}
+			return d.From.Addr() == beacon.Listen().Addr() || d.To.Addr() == beacon.Listen().Addr()
+		}
+		for _, h := range callers {
+			s.AddFlow(h, b, 200*ms, 100)
+		}
+		s.run(2 * second)
+		s.want(queued >= len(callers) && queued <= 200, "the relay was sent %d datagrams", queued)
+	})
 }
 
 // Its notice of the caller draws no answer, so only its periodic check shows the loss.
