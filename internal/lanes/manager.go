@@ -73,6 +73,8 @@ type Options struct {
 	Suspect func(*plane.Tunnel, mono.Time)
 	// Query asks the lighthouses where a tunnel's peer is.
 	Query func(*plane.Tunnel, mono.Time)
+	// UpdateLighthouses shows them our address, without a word to any peer.
+	UpdateLighthouses func(mono.Time)
 	// PathFailed is told of each path that has proved dead.
 	PathFailed func(mono.Time)
 	// Rehome is called to make a route that works the tunnel's primary path.

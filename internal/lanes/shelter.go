@@ -21,7 +21,7 @@ const (
 	// A silent sender is shown our address each showGap, or once in showRatio of its silence if that is longer.
 	showGap   = time.Second
 	showRatio = 120
-	// Each of the announcements costs the sender a search. After them, our reports show the lighthouses our address.
+	// Each of the announcements costs the sender a search. After them, early updates show the lighthouses our address.
 	announcements = 3
 	// standbyPaths share a dead path of eight with the one in use once in 512 times.
 	standbyPaths = 3
@@ -112,9 +112,13 @@ func (m *Manager) Requested(t *plane.Tunnel, now mono.Time) {
 // announce asks the lighthouses for a silent sender. That shows them our address, which may be new, and they have the sender open its NAT to it.
 // Only the end of a stream is a reason: if being sought were one, two idle hosts would seek each other for ever.
 func (k *driver) announce(now mono.Time) {
-	if f := &k.failover; f.missed > k.tunnel.Activity().Heard && f.queries.Tries < announcements && now >= f.queries.At {
+	if f := &k.failover; f.missed > k.tunnel.Activity().Heard && now >= f.queries.At {
 		f.queries.Fail(nil, showGap, time.Hour, now)
-		k.host.Query(k.tunnel, now)
+		if f.queries.Tries <= announcements {
+			k.host.Query(k.tunnel, now)
+		} else {
+			k.host.UpdateLighthouses(now)
+		}
 	}
 }
 

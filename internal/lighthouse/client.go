@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/bound"
 	"laneway/internal/mono"
@@ -43,6 +44,9 @@ func (d *Discovery) reports() bool {
 	c := &d.cfg.Lighthouse
 	return !c.AmLighthouse && c.Interval > 0 && len(c.Hosts) > 0
 }
+
+// UpdateSoon makes an update due within a second, so that many callers share one.
+func (d *Discovery) UpdateSoon(now mono.Time) { d.nextUpdate = min(d.nextUpdate, now.Add(time.Second)) }
 
 func (d *Discovery) update(out *Output, lighthouse netip.Addr) {
 	m := wire.Meta{Type: wire.MetaUpdate, Form: d.formFor(lighthouse), Addrs: d.Advertised(), Relays: d.cfg.Relay.Relays}

@@ -104,6 +104,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 				m.discoverer.query(t.peer.addr, now)
 			}
 		},
+		UpdateLighthouses: func(now mono.Time) { m.discovery.UpdateSoon(now) },
 		MTU: func(pt *plane.Tunnel) int {
 			if t := m.table.find(pt); t != nil {
 				return max(m.self.cfg.Tun.MTU, route.LargestMTU(m.self.cfg.Tun, t.cert.Addrs))

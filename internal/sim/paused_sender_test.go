@@ -144,6 +144,22 @@ func TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress(t *testing.T) {
 	})
 }
 
+// The receiver's queries are over by then, and its next periodic report is far off.
+func TestReceiverReportsAnAddressThatChangesLateInAnOutage(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.twoNATs()
+		b.Config.Lighthouse.Interval = time.Hour
+		b.Reload()
+		flow := s.AddFlow(a, b, 50*ms, 100)
+		s.run(9 * second)
+		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) }
+		s.run(9 * second)
+		b.Move(netip.MustParseAddr("203.0.113.77"))
+		s.Net.Tap = nil
+		s.resume(15*second, []*sim.Flow{flow})
+	})
+}
+
 // Each query has the peer listen, or call back. Neither may draw a query in return.
 func TestIdlePairThatIsCutOffFallsQuiet(t *testing.T) {
 	for _, respond := range []bool{false, true} {

@@ -13,7 +13,7 @@ The stream now stops for 1.8 s.
 It now goes by the new tunnel's path (`Resend` in `lanes/manager.go`), and the stall was at most 1.9 s in five runs. `TestTransferBetweenTwoNATsFollowsTheReceiversNewAddress` failed on every seed before.
 A first version of that test missed the bug, as a receiver with acknowledgements outstanding asks at once.
 
-**Cost.** Three queries after a sender has died, and up to three searches by one that is only cut off.
+**Cost.** Three queries and about nine early updates in the hour after a sender has died, and up to three searches by one that is only cut off.
 
 **Test.** `TestStreamBetweenTwoNATsFollowsTheReceiversNewAddress`, in `internal/sim`, stalled for over 10 s on every seed before.
 
@@ -23,3 +23,8 @@ They first went on at doubling gaps, but each cost the sender 100 probes, so the
 
 With `punchy.respond` there was a second loop: a call back began with a query, which drew the peer's call back. It now makes none if it has an address, as the lighthouse's notice gives it.
 `TestIdlePairThatIsCutOffFallsQuiet` failed on every seed for both loops.
+
+**A regression of that: an address that changed after the three queries waited for `lighthouse.interval`.** The `wnat3` tester, a model, found it (`wnat3-redialled-nat-waits-for-report`). The stream resumed 20.7 s after an outage of 30 s.
+Now the doubling gaps go on with updates to the lighthouses, which cost the sender nothing. All silent senders together cause at most one a second. The script takes 4.9 s.
+As the gaps double, the wait can still be as long as the silence before it, up to that interval.
+`TestReceiverReportsAnAddressThatChangesLateInAnOutage` failed on every seed before.
