@@ -105,35 +105,52 @@ func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 // A default socket holds about 256 short datagrams, and the relay's running traffic needs its share.
 func TestCallersLeaveRoomInASilentNebulaRelaysSocket(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		beacon, relay, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("b")
-		relay.Nebula = true
-		relay.UseLighthouse(beacon)
-		b.UseLighthouse(beacon)
-		b.UseRelay(relay)
-		var callers []*sim.Host
-		for i := range 12 {
-			h := s.AddHost(fmt.Sprint("caller", i))
-			h.UseLighthouse(beacon)
-			callers = append(callers, h)
-		}
-		s.introduce(b, relay)
-		for _, h := range callers {
-			s.AddFlow(h, relay, time.Hour, 100)
-		}
-		s.run(20 * second)
-		queued := 0
-		s.Net.Tap = func(d sim.Datagram) bool {
-			if d.To == relay.Listen() {
-				queued++
-			}
-			return d.From.Addr() == beacon.Listen().Addr() || d.To.Addr() == beacon.Listen().Addr()
-		}
-		for _, h := range callers {
-			s.AddFlow(h, b, 200*ms, 100)
-		}
-		s.run(2 * second)
-		s.want(queued >= len(callers) && queued <= 200, "the relay was sent %d datagrams", queued)
+		queued := s.callSilentRelay(12, 20*second)
+		s.want(queued >= 12 && queued <= 200, "the relay was sent %d datagrams", queued)
 	})
+}
+
+// Here the hops' periodic checks fall into the silence.
+func TestMoreCallersFitASilentNebulaRelaysSocket(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		var symptom error
+		if queued := s.callSilentRelay(20, 21*second); queued > 256 {
+			symptom = fmt.Errorf("the relay was sent %d datagrams", queued)
+		}
+		knownbug.Sometimes(s, "search-fills-a-paused-nebulas-socket", symptom)
+	})
+}
+
+// callSilentRelay returns how many datagrams a Nebula relay is sent in 2 s, as n hosts that were idle begin flows through it.
+func (s scene) callSilentRelay(n int, idle time.Duration) int {
+	beacon, relay, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("b")
+	relay.Nebula = true
+	relay.UseLighthouse(beacon)
+	b.UseLighthouse(beacon)
+	b.UseRelay(relay)
+	var callers []*sim.Host
+	for i := range n {
+		h := s.AddHost(fmt.Sprint("caller", i))
+		h.UseLighthouse(beacon)
+		callers = append(callers, h)
+	}
+	s.introduce(b, relay)
+	for _, h := range callers {
+		s.AddFlow(h, relay, time.Hour, 100)
+	}
+	s.run(idle)
+	queued := 0
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if d.To == relay.Listen() {
+			queued++
+		}
+		return d.From.Addr() == beacon.Listen().Addr() || d.To.Addr() == beacon.Listen().Addr()
+	}
+	for _, h := range callers {
+		s.AddFlow(h, b, 200*ms, 100)
+	}
+	s.run(2 * second)
+	return queued
 }
 
 // Its notice of the caller draws no answer, so only its periodic check shows the loss.
