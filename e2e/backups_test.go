@@ -11,20 +11,23 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
+const threeUnnumbered = `ip address add 10.0.0.1/32 dev lo
+	for i in 0 1 2; do
+		gateway=$(ip -4 neighbour show 169.254.0.1 dev eth$i | cut -d' ' -f3)
+		ip -4 address flush dev eth$i; ip -6 address flush dev eth$i scope global
+		ip neighbour replace 169.254.0.1 dev eth$i lladdr $gateway
+		ip route add default src 10.0.0.1 metric 1$i via 169.254.0.1 dev eth$i onlink
+	done`
+
+var rankedThree = lab.HostOptions{Links: make([]lab.LinkOptions, 3)}
+
 func TestTheBetterOfTwoBackupsIsTakenOnceItWorks(t *testing.T) {
 	t.Parallel()
-	const unnumbered = `ip address add 10.0.0.1/32 dev lo
-		for i in 0 1 2; do
-			gateway=$(ip -4 neighbour show 169.254.0.1 dev eth$i | cut -d' ' -f3)
-			ip -4 address flush dev eth$i; ip -6 address flush dev eth$i scope global
-			ip neighbour replace 169.254.0.1 dev eth$i lladdr $gateway
-			ip route add default src 10.0.0.1 metric 1$i via 169.254.0.1 dev eth$i onlink
-		done`
 	for _, version := range []string{ours, binaries.Latest} {
-		for name, script := range map[string]string{"numbered": "", "unnumbered": unnumbered} {
+		for name, script := range map[string]string{"numbered": "", "unnumbered": threeUnnumbered} {
 			t.Run(name+" to "+version, func(t *testing.T) {
 				t.Parallel()
-				a, b := shape{a: lab.HostOptions{Links: make([]lab.LinkOptions, 3)}, onA: script}.start(t, ours, version)
+				a, b := shape{a: rankedThree, onA: script}.start(t, ours, version)
 				a.reach(b, patience)
 				running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes)
 				a.killHop("{ eth0, eth1 }")
@@ -33,6 +36,22 @@ func TestTheBetterOfTwoBackupsIsTakenOnceItWorks(t *testing.T) {
 				a.awaitSendingBy(1)
 				running.finish().onceInOrder().stallsAtMost(failoverLimit)
 			})
+		}
+	}
+}
+
+func TestALossyBackupDrawsNoLanesFromASoundOne(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: rankedThree, onA: threeUnnumbered}.start(t, ours, ours)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	check(t, a.shell("nft 'table ip lossy { chain out { type filter hook postrouting priority 1; oif eth1 numgen inc mod 50 0 drop; }; }'"))
+	a.killHop("{ eth0, eth1 }")
+	a.awaitSendingBy(2)
+	a.killHop("eth0")
+	for range 16 {
+		if sent, _ := a.shareOf(1); sent > 0.9 {
+			t.Fatalf("the lossy link has %.2f of what is sent", sent)
 		}
 	}
 }
@@ -51,17 +70,26 @@ func TestABetterRouteByADeadLinkDrawsNoTunnel(t *testing.T) {
 
 func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {
 	t.Parallel()
-	check(t, slowReturn(t, func(_, _ node) {}))
+	check(t, slowReturn(t, rankedPair, func(_, _ node) {}))
 }
 
 func TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, func(a, b node) { renew(b, a, a) }))
+	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, rankedPair, func(a, b node) { renew(b, a, a) }))
+}
+
+func TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, rankedThree, func(a, _ node) {
+		time.Sleep(3 * time.Second) // the primary path follows the base
+		a.killHop("{ eth0, eth1 }")
+		a.awaitSendingBy(2)
+	}))
 }
 
 // slowReturn mends a link between the trials of one that has never answered, which come after 6 and 14 s.
-func slowReturn(t *testing.T, onBackup func(a, b node)) error {
-	a, b := linked{a: rankedPair, b: oneLink}.start(t)
+func slowReturn(t *testing.T, links lab.HostOptions, onBackup func(a, b node)) error {
+	a, b := linked{a: links, b: oneLink}.start(t)
 	a.reach(b, patience)
 	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
 	a.awaitSendingBy(0)

@@ -1,10 +1,12 @@
 package compat_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 )
 
@@ -20,9 +22,11 @@ func newRigWithBackup() *rig {
 	return r
 }
 
-func (r *rig) setFirstLink(w way) {
+func (r *rig) setFirstLink(w way) { r.setLink(0, w) }
+
+func (r *rig) setLink(link int, w way) {
 	for port := range ports {
-		r.out[port] = w
+		r.out[link*ports+port] = w
 	}
 }
 
@@ -73,4 +77,61 @@ func TestABackupThatIsAsLossyIsNotTaken(t *testing.T) {
 			t.Errorf("seed %d takes the backup\n%s", seed, r.transcript(0, "OVE"))
 		}
 	}
+}
+
+// newRigOnThirdLink has links of the given costs, of which the first two have died.
+func newRigOnThirdLink(t *testing.T, deaf bool, costs ...int) *rig {
+	r := newRig(2 * ms)
+	r.deaf = deaf
+	r.view.Cost = func(route plane.Path) int { return costs[linkOf(route)] }
+	r.view.Pairs = func(costly bool) (pairs []plane.Path) {
+		for link := 1; link < len(links); link++ {
+			if costly || costs[link] == 0 {
+				pairs = append(pairs, plane.Path{Addr: remote, Local: links[link]})
+			}
+		}
+		return pairs
+	}
+	r.exchange(2 * time.Second)
+	r.setLink(0, way{loss: 1})
+	r.setLink(1, way{loss: 1})
+	if err := r.settlesOn(2); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func (r *rig) settlesOn(link int) error {
+	if r.exchange(time.Minute); r.port/ports != link {
+		return fmt.Errorf("the tunnel is on link %d, want %d", r.port/ports, link)
+	}
+	return nil
+}
+
+func TestABetterBackupIsTakenOnlyOnceItsLossEnds(t *testing.T) {
+	r := newRigOnThirdLink(t, false, 0, 1, 2)
+	r.setLink(1, way{loss: 0.08})
+	r.transcript(0, "")
+	r.exchange(5 * time.Minute)
+	if moves := r.transcript(0, "MOVE to"); moves != "" {
+		t.Errorf("the sound link is left\n%s", moves)
+	}
+	r.setLink(1, way{})
+	if err := r.settlesOn(1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABackupIsLeftForTheFirstLinksEqual(t *testing.T) {
+	r := newRigOnThirdLink(t, false, 0, 0, 1)
+	r.setLink(1, way{})
+	if err := r.settlesOn(1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABetterBackupIsTakenThoughNoProbeIsAnswered(t *testing.T) {
+	r := newRigOnThirdLink(t, true, 0, 1, 2)
+	r.setLink(1, way{})
+	knownbug.Always(t, "quiet-nebula-keeps-the-worse-backup", r.settlesOn(1))
 }

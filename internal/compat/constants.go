@@ -93,6 +93,8 @@ const (
 	failbackGap = 2500 * time.Millisecond
 	// A path that is down a third of the time answers failbackProbes in a row less than once in 1,000 tries.
 	failbackProbes = 24
+	// A backup is tried without end and is not held down. One that loses 8% answers backupProbes in a row once in 10,000 tries.
+	backupProbes = 111
 	// firstProbes will do where the path has never failed.
 	firstProbes = 8
 	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.

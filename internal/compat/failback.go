@@ -3,6 +3,7 @@ package compat
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -45,20 +46,28 @@ func (f *failback) on(port int) plane.Path {
 // target returns the route of this attempt.
 func (f *failback) target() plane.Path { return cmp.Or(f.backup, f.on(f.port)) }
 
-func (f *failback) tested() bool { return f.probes > failbackProbes }
+// run returns how many probes in a row this attempt takes at most.
+func (f *failback) run() int {
+	if f.backup != (plane.Path{}) {
+		return backupProbes
+	}
+	return failbackProbes
+}
+
+func (f *failback) tested() bool { return f.probes > f.run() }
 
 func (f *failback) endAttempt() {
 	f.proved, f.port, f.backup, f.probes, f.answers = false, 0, plane.Path{}, 0, 0
 }
 
-// betterBackups returns the routes to the primary's address that cost more than it, and less than the current one.
+// betterBackups returns the other routes to the primary's address that cost less than the current one.
 func (f *failback) betterBackups(v View, current plane.Path) (routes []plane.Path) {
 	for _, pair := range v.Pairs(true) {
 		if pair.Addr == f.primary.Addr {
 			routes = append(append(routes, pair), pair.ByOtherHops(v.Hops(pair, true))...)
 		}
 	}
-	return slices.DeleteFunc(routes, func(r plane.Path) bool { return v.Cost(r) <= v.Cost(f.primary) || v.Cost(r) >= v.Cost(current) })
+	return slices.DeleteFunc(routes, func(r plane.Path) bool { return r == f.primary || v.Cost(r) >= v.Cost(current) })
 }
 
 // left notes that the tunnel is leaving a path, perhaps for a costlier link.
@@ -86,7 +95,7 @@ func (f *failback) found(p *path.Path, sealed bool) bool {
 	}
 	// The timeout may be far too long, as the first probe by a mended link waits for ARP.
 	if f.answers++; f.answers == f.probes && !f.tested() {
-		f.retry.At = min(f.retry.At, f.probed.Add(Interval/3))
+		f.retry.At = min(f.retry.At, f.probed.Add(Interval/3*failbackProbes/time.Duration(f.run()))) // a longer run takes no longer
 	}
 	f.proved = sealed
 	return true
@@ -115,8 +124,8 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		return f.retry.At
 	}
 	idle, probesWork := !flowing(v, 2*memory, now), w.probesWork(v)
-	needed := failbackProbes
-	if f.retry.Tries == 0 { // only a handshake has left it, perhaps for a slow peer
+	needed := f.run()
+	if f.retry.Tries == 0 && needed == failbackProbes { // only a handshake has left it, perhaps for a slow peer
 		needed = firstProbes
 	}
 	switch {
@@ -154,7 +163,7 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	default:
 		w.do(Action{Kind: Drain})
 		w.do(pr.testElsewhere(target, now))
-		f.probes, f.answers, f.retry.At = failbackProbes+1, 0, now.Add(RoamBack)
+		f.probes, f.answers, f.retry.At = f.run()+1, 0, now.Add(RoamBack)
 		w.tests.needed = true
 	}
 	return f.retry.At

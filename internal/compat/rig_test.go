@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,14 +25,11 @@ var (
 	remote = netip.MustParseAddrPort("192.0.2.1:4242")
 	// backup is our address on a second link, whose ports the rig numbers after those of the first.
 	backup = netip.MustParseAddr("203.0.113.1")
+	// links holds our address on each link. The first is left to the kernel.
+	links = []netip.Addr{{}, backup, netip.MustParseAddr("203.0.113.129")}
 )
 
-func linkOf(route plane.Path) int {
-	if route.Local == backup {
-		return 1
-	}
-	return 0
-}
+func linkOf(route plane.Path) int { return max(0, slices.Index(links, route.Local)) }
 
 // way is one direction of one port's path.
 type way struct {
@@ -131,7 +129,7 @@ func (r *rig) answer(size int, then func(from plane.Path)) {
 		r.view.Lost = r.highest - r.view.Came
 		from := plane.Path{Port: port % ports, Addr: cmp.Or(r.source, remote), Local: r.local}
 		if port >= ports {
-			from.Local = backup
+			from.Local = links[port/ports]
 		}
 		then(from)
 	})

@@ -182,7 +182,7 @@ func (k *driver) returnTo(pr *pair, now mono.Time) bool {
 	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.cheaper(p.Route) })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
 	proved := func(p *path.Path) bool {
-		return p.Validated >= pr.tried && p.Proved(now) && (p.Route != k.paths.primary || p.Lossless())
+		return p.Validated >= pr.tried && p.Proved(now) && (p.Route != k.paths.primary && k.paths.surcharge(p.Route) == 0 || p.Lossless())
 	}
 	if i := slices.IndexFunc(wide, proved); i >= 0 {
 		pr.narrow = 0

@@ -1,11 +1,13 @@
 package nic
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 	"laneway/internal/uplink"
 )
@@ -76,4 +78,17 @@ func TestAPathDoesNotFollowIPv6BackToADeadRouter(t *testing.T) {
 	if links := lookAs(t, "::", config.Links{}); !links.Permits(route) || links.Surcharge(route) <= 0 {
 		t.Errorf("once the kernel has gone back, the path costs %d", links.Cost(route))
 	}
+}
+
+func TestAMarkedLinkHidesNoUnnumberedOne(t *testing.T) {
+	t.Parallel()
+	nstest.Enter(t)
+	plugIn(t, 3)
+	ip(t, threeRanks+"address add 10.9.0.1/32 dev lo")
+	costs := costsByLink(lookAs(t, "::", config.Links{Backup: []string{"eth0"}}), "203.0.113.1")
+	var hidden error
+	if _, ok := costs[12]; !ok {
+		hidden = fmt.Errorf("eth2 is not among the links %v", costs)
+	}
+	knownbug.Always(t, "marked-link-hides-unnumbered-ones", hidden)
 }
