@@ -210,6 +210,29 @@ func TestTunnelStaysOffANebulasLinkThatOnlySends(t *testing.T) {
 	}
 }
 
+func TestARestartedNebulaIsAnsweredWhereItCalledFrom(t *testing.T) {
+	t.Parallel()
+	a, b := reachNebulaOfTwoLinks(t, nil)
+	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	b.deafen()
+	a.reach(b, patience)
+	time.Sleep(time.Second)
+	running.finish()
+	time.Sleep(2 * time.Second)
+	// As in a crash, no close is heard.
+	check(t, b.shell("nft 'table inet deaf { chain out { type filter hook output priority 0; meta l4proto udp drop; }; }'"))
+	check(t, b.Restart())
+	check(t, b.shell("nft 'flush table inet deaf; add rule inet deaf in iifname eth1 meta l4proto udp drop'"))
+	moves := len(a.tunnelMoves())
+	took := b.reach(a, patience)
+	time.Sleep(time.Second)
+	var stale error
+	if later := a.tunnelMoves()[moves:]; len(later) > 0 && took > 200*time.Millisecond {
+		stale = fmt.Errorf("the first answer took %v, and moves to %q", took, later)
+	}
+	knownbug.Sometimes(t, "restarted-nebula-gets-a-stale-alias", stale)
+}
+
 func TestTunnelLeavesTheDeafOneOfThreeAddressesWithNoProbes(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, "nebula-answers-from-a-deaf-address", stallAtADeafNebula(t, lab.Settings{"listen.send_recv_error": "never"}, "10.0.0.99:4242"))
