@@ -164,9 +164,9 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	return slices.Concat(paths, fresh, slices.DeleteFunc(seekers, func(p *path.Path) bool { return slices.Contains(fresh, p) }))
 }
 
-// Allows implements path.Source. Only the base takes the primary path.
+// Allows implements path.Source. Only the base takes the primary path, or its one way to a better backup.
 func (k *driver) Allows(lane int, p *path.Path, now mono.Time) bool {
-	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.primary)
+	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.primary && (p.Route.Port != 0 || !k.betterBackup(p.Route)))
 }
 
 func (k *driver) act(a path.Action, now mono.Time) {

@@ -162,7 +162,7 @@ func (k *driver) retryPairs(now mono.Time) {
 func (k *driver) betterBackups(pr *pair) (paths []*path.Path) {
 	ps := &k.paths
 	for _, route := range pr.route.ByOtherHops(k.host.Links.Hops(pr.route, true)) {
-		if ps.surcharge(route) == 0 || !k.cheaper(route) {
+		if !k.betterBackup(route) {
 			continue
 		}
 		if p := ps.get(route, &k.base().RTT); !p.InUse {
@@ -171,6 +171,10 @@ func (k *driver) betterBackups(pr *pair) (paths []*path.Path) {
 		}
 	}
 	return paths
+}
+
+func (k *driver) betterBackup(route plane.Path) bool {
+	return k.paths.surcharge(route) > 0 && k.cheaper(route)
 }
 
 func (k *driver) cheaper(route plane.Path) bool {

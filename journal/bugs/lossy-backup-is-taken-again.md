@@ -10,7 +10,8 @@
 
 **Cost.** A tunnel with Nebula takes at least 111 round trips to reach a better backup. Lanes keep probing a lossy one, within the probe budget.
 
-**Failed attempt.** With the probes still 50 ms apart, a Nebula took over 4 s longer to reach a sound backup. They now follow more closely.
+**Failed attempts.** With the probes still 50 ms apart, a Nebula took over 4 s longer to reach a sound backup. They now follow more closely.
+The longer proof also gave another lane time to take the path on trial, after which the base never moved. `TestTheBetterOfTwoBackupsIsTakenOnceItWorks` failed 6 runs of 23, and 1 of 18 before the change. That path is now kept for the base.
 
 **Not tried.** Holding down a backup that was left for loss. A link that loses 4% still passes one run in 100, and probes do not show one that loses only under load.
 
