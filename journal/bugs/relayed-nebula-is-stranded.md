@@ -50,3 +50,5 @@ Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours i
 
 So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaResumesAfterItsRelayRestarts`. The relay's close takes its entry and leaves its tunnel, so it sends nothing that could be answered.
 A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
+
+The `wrelays3` tester, a model, showed that our relay learns nothing from a restarted Nebula with `listen.send_recv_error` set to `never` or `private`. The sender then still loses 12 s (`wrelays3-quiet-nebulas-crash-strands-sender`). That case has no test of its own.
