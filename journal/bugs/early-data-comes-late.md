@@ -16,3 +16,6 @@ In three runs with those 12 Nebulas none was out of order, and 827 to 1,196 were
 Also by reading, a host that is 250 ms further behind on the old tunnel's socket than on the new one's drops early data that it could have delivered.
 
 **Tests.** `TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered` and `TestEarlyDataOutlivesTheOldTunnelsStragglers`, in `internal/plane`.
+
+**A lead.** `wrelays3-renewal-among-dead-paths-reorders` had 96 to 583 datagrams from a relayed Nebula out of order, in 4 runs of 53. After these fixes it failed 5 runs of 40, each with exactly 100.
+That is the size of Nebula's own queue for a handshake, which it seals behind newer packets. The counters were not compared.
