@@ -67,6 +67,21 @@ And at e336767, five runs each, with the ticket for each relay entry, the wait f
 
 The ranges overlap, but the median of `single` is 8% lower, and the fixed build's untimed first run of it gave 8.14. The cases use IPv4, so the check of an IPv6 socket's transmit ring is not in them.
 
+And at 121a909, five runs each, after the last changes to the firewall and to early data.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.5 (18.3–18.6) | 18.5 (18.1–18.5) |
+| `main`, Gbit for each CPU-second | 2.65 (2.49–2.80) | 2.55 (2.47–2.67) |
+| `unshaped8`, Gbit/s | 38.3 (37.5–39.1) | 37.8 (34.6–39.2) |
+| `single`, Gbit/s | 9.24 (8.63–9.94) | 9.43 (9.05–10.0) |
+| `udp64`, Mpps | 3.22 (2.84–3.31) | 3.20 (3.10–3.30) |
+| `stock-peer`, Gbit/s | 1.46 (1.05–1.50) | 1.45 (1.39–1.46) |
+| `relay`, Gbit/s | 5.67 (5.44–6.40) | 5.56 (5.54–6.46) |
+| `rpc-idle`, median µs | 589 (540–664) | 551 (540–574) |
+
+The 8% did not come back. `main` moved about 4% less for each CPU-second in both sets, within the ranges, so a cost of that size may be real.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 

@@ -52,3 +52,6 @@ So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaRes
 A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
 
 The `wrelays3` tester, a model, showed that our relay learns nothing from a restarted Nebula with `listen.send_recv_error` set to `never` or `private`. The sender then still loses 12 s (`wrelays3-quiet-nebulas-crash-strands-sender`). That case has no test of its own.
+
+The `vrelays3` tester, a model, found that too, and one more case without a test: a Nebula that reloads a new certificate and then crashes. Its sender lost 11 s, or all of the 19 s watched with 1.9.5.
+By reading, `migrate` has replayed the entry, so `unmoved` is empty and the sender is not told. No fix has been tried.
