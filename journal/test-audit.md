@@ -315,3 +315,17 @@ The searches are now steered, so the limit of one roam is no longer checked wher
 | An address that was given up is roamed to untested | All three tests fail, in 2 runs of 2 |
 | An address that only the base has left is not remembered | Its case loses 80 datagrams, in 2 runs of 2 |
 | A tunnel that an Away packet confirms stays where message 1 came from | **Not caught,** in 7 runs, nor in 2 at that commit, all on busy cores. The old test could not fail on it either |
+
+## Search ports, unnumbered links and four smaller changes
+
+A model that wrote none of them read each against its predecessor. It put in faults for the first and the fifth. No seed changed.
+
+| Change | Is it as strict? |
+|---|---|
+| `8cc0b06`: `TestLateRoundsTryEverySearchPortOfANAT` wants 15 ports, where it wanted 16 | **Looser.** The old count failed 13 seeds of 100, but CI's three all try 16, so a search that never tries the last port now passes. It should want the ports that the peer's Hello names |
+| `da7c00c`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` wants two questions in one case of eight | Yes. The verdicts are the same, and the questions are still exact, so one for each packet fails it |
+| `d6218e9`: the test of a withdrawn next hop keeps only its half with Nebula | **Looser,** as the fix that the other half tested [was undone](bugs/withdrawn-hop-loses.md). The README lists the bug. Its expected failure puts no limit on the loss, where the README says 0.2 s, and neither half checks order |
+| `c08f010`, `87fbdb0`: the other changes to `e2e/unnumbered_test.go` | Yes. The backup's steps and limits moved into a helper unchanged, and the rest is new |
+| `92fddf1`: `TestKnownIssuesAndExpectedFailuresMatch` replaces the check that the README names each expected failure | Stricter. The link must be among the known issues. It fails if a row is taken out, and now also if one has no test |
+| `c153712`: `upgradeDuringARenewal` and `lossAsAPathGrowsLonger` return their loss through `lossOf` | Yes. The old tests still fail on one lost datagram, and keep their checks of stalls and of order |
+| `ac29541`: the fleet's tests stand in for `timeout` | Yes. The bench still counts and fails each `ssh` and `scp`, and `TestFleetPage` runs the real `timeout` with the page's limits. No test covers the limit in `checked` |
