@@ -29,7 +29,7 @@ run() {
     "scp "*) command cp "${@:5:$#-5}" "${to#*:}" ;;
     "pidof "*) [[ $2 == "${DAEMON-laneway}" ]] ;;
     "sleep "*) ;;
-    "laneway reload" | "laneway status") command "$@" --socket "$BENCH/sock" ;;
+    "laneway reload" | "laneway status") command "$@" --socket "$BENCH/$([[ ${DAEMON-laneway} == laneway* ]] || echo no)sock" ;;
     *) command "$@" ;;
   esac
 }
@@ -196,7 +196,7 @@ func TestRevocationOnListsAsPeopleSaveThem(t *testing.T) {
 			t.Errorf("%q was changed", list)
 		}
 	}
-	b.must("rm blocklist.yml; . ./fleet.sh; revoke lost && enrol lost render && sed -i '/# lost/s/^/#/' blocklist.yml")
+	b.must(": >blocklist.yml; . ./fleet.sh; revoke lost && enrol lost render && sed -i '/# lost/s/^/#/' blocklist.yml")
 	if got := b.must(". ./fleet.sh; hosts"); got != "lost\nrender" {
 		t.Errorf("with an entry commented out, the hosts are %q", got)
 	}

@@ -44,7 +44,7 @@ func TestAHostListedByAnEarlierCertificateGetsTheListsAlone(t *testing.T) {
 	}
 	b.fails(fleetScript(t, "A new CA"), "revoke render")
 	b.fails(fleetScript(t, "Changing a host's groups"), "revoked", "host=render", "groups=web")
-	b.must("rm blocklist.yml; . ./fleet.sh; update render")
+	b.must(": >blocklist.yml; . ./fleet.sh; update render")
 	if b.host().Certificate.Fingerprint == before {
 		t.Error("with the entry gone, the host is not given its certificate")
 	}
@@ -86,7 +86,7 @@ func TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned(t *testing.T) {
 	if got := b.must(". ./fleet.sh; hosts"); got != "render" {
 		t.Errorf("the hosts are %q", got)
 	}
-	if got := b.must("rm blocklist.yml; . ./fleet.sh; hosts"); got != "lost\nrender" {
+	if got := b.must(": >blocklist.yml; . ./fleet.sh; hosts"); got != "lost\nrender" {
 		t.Errorf("with all its entries gone, the hosts are %q", got)
 	}
 }
@@ -194,4 +194,55 @@ func TestAHostIsAdmittedAgainAfterAChangeOfCA(t *testing.T) {
 	b.must(revoked + fleetScript(t, "A new CA"))
 	b.must("sed -i '/# lost/d' blocklist.yml && "+step+" && laneway cert verify --ca ca.crt --crt lost.crt", "host=lost")
 	b.must(fleetScript(t, "Renewal"), "skip=lost")
+}
+
+// A host's shell outlives the ssh that gave up on it. Here it hangs in the trial, or just before it installs.
+func TestACallThatWasGivenUpUndoesNoRevocation(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"laneway", "install"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			b := newBench(t, "")
+			b.must(`. ./fleet.sh; mkfifo ../hung ../wake ../ended; exec 5<>../hung 6<>../wake 7<>../ended; revoke north
+				hang="$HANGS() { $HANGS() { run $HANGS \"\$@\"; }; echo >&5; read -t 5 <&6; $HANGS \"\$@\"; }"
+				(on() { if [[ $2 == cd* ]]; then (bash -c "$hang; $2"; echo >&7) 8>&- & read -t 60 <&5; false; else bash -c "${*:2}"; fi; }; ! block render) &&
+				revoke lost && { block render || block render; } && echo >&6 && read -t 60 <&7`, "HANGS="+command)
+			if n := b.host().BlocklistEntries; n != 2 {
+				t.Errorf("the host blocks %d certificates of 2", n)
+			}
+		})
+	}
+}
+
+func TestBlockReloadsADaemonWhoseFileHasAnotherName(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	if b.must(fleetScript(t, "Revocation"), "lost=lost", "DAEMON=laneway-canary"); b.host().BlocklistEntries != 1 {
+		t.Error("the daemon lacks the list")
+	}
+}
+
+func TestEnrolmentDropsNoBlocklistThatWasAddedOnTheHost(t *testing.T) {
+	t.Parallel()
+	b, entry := newBench(t, ""), strings.Repeat("ab", 32)
+	const enrol = "; . ./fleet.sh; enrol render"
+	add := "echo '  blocklist: [" + entry + "]' >>"
+	b.must("cp ../etc/config.yml render.yml; echo 'firewall: {inbound: [{proto: any, port: any, ca_sha: " + entry + "}]}' >>../etc/config.yml" + enrol)
+	b.fails(add+"../etc/config.yml"+enrol, entry)
+	b.must(add + "render.yml" + enrol)
+	if b.must("sed -i /blocklist/d render.yml" + enrol); b.host().BlocklistEntries != 0 {
+		t.Error("an entry that came from here cannot be taken out")
+	}
+}
+
+func TestADeletedBlocklistAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	b, revocation := newBench(t, ""), fleetScript(t, "Revocation")
+	b.must(revocation, "lost=lost")
+	b.fails("rm blocklist.yml\n"+revocation, "blocklist.yml", "lost=north")
+	b.fails(fleetScript(t, "Renewal"), "blocklist.yml")
+	b.must("touch blocklist.yml\n"+fleetScript(t, "Backups"), "host=render")
+	if b.must(revocation, "lost=north"); b.host().BlocklistEntries != 2 {
+		t.Error("the page's way to go on lost an entry")
+	}
 }

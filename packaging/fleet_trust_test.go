@@ -213,3 +213,52 @@ func TestBlockFailsOnAStoppedHostThatWillReadOneFile(t *testing.T) {
 	b.must(`echo "LANEWAY_CONFIG='$BENCH/etc/'" >../laneway`)
 	b.must(script, "lost=lost", "DAEMON=none")
 }
+
+func TestBlockFailsOnAStoppedHostThatWillReadAnotherPath(t *testing.T) {
+	t.Parallel()
+	b, script := newBench(t, ""), fleetScript(t, "Revocation")
+	b.must("cp -r ../etc ../etc.old; ln -s etc ../link")
+	for unit, reads := range map[string]bool{
+		"Environment=LANEWAY_CONFIG=@/etc.old":                                         false,
+		"ExecStart=laneway -config @/etc/config.yml\nEnvironment=LANEWAY_CONFIG=@/etc": false,
+		`ExecStart=laneway --config="@/etc/%H.yml"`:                                    false,
+		`Environment="LANEWAY_CONFIG=@/link" TZ=Europe/Oslo`:                           true,
+		"ExecStart=laneway -config @/etc\nEnvironment=LANEWAY_CONFIG=@/etc/config.yml": true,
+		"ExecStart=laneway -config \"${LANEWAY_CONFIG}\"\n#ExecStart=x -config /old":   true,
+	} {
+		b.must(`echo "$UNIT" >../laneway.service`, "UNIT="+strings.ReplaceAll(unit, "@", b.dir))
+		if _, err := b.try(script, "lost=lost", "DAEMON=none"); (err == nil) != reads || err != nil && !strings.Contains(err.Error(), "will not read") {
+			t.Errorf("with %q: %v", unit, err)
+		}
+	}
+}
+
+func TestALaterUpdateRemovesTheCertificateThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.fails(signRender+",fd42::2/64 --groups admin && mv ../new render.crt && update render", "renewed.yml.next")
+	b.must(signRender + " && mv ../new render.crt && update render")
+	if files := b.must("ls ../etc"); strings.Contains(files, ".next") {
+		t.Error("the command that the first update printed would bring its certificate back")
+	}
+}
+
+// Signing can take as long as a person does to type the CA's passphrase.
+func TestRegroupSavesNothingThatWasOvertaken(t *testing.T) {
+	t.Parallel()
+	for heading, c := range map[string]struct{ sign, says string }{
+		"Revocation": {`other && command laneway "$@"`, "render is revoked"},
+		"A new CA":   {`command laneway "$@" && other`, "run this again"},
+	} {
+		t.Run(heading, func(t *testing.T) {
+			t.Parallel()
+			b := newBench(t, "")
+			regroup := fleetScript(t, "Changing a host's groups")
+			b.must(regroup, "host=render", "groups=admin")
+			b.fails(`plain=$(declare -f laneway timeout); other() { bash -c "$plain; $OTHER" >&2 && cp render.crt ../left; }
+				laneway() { if [[ $2 == sign ]]; then `+c.sign+`; else run laneway "$@"; fi; }; `+regroup,
+				c.says, "host=render", "groups=web", "lost=render", "skip=lost north", "OTHER="+strings.Replace(fleetScript(t, heading), " && block $(hosts)", "", 1))
+			b.must("cmp render.crt ../left")
+		})
+	}
+}

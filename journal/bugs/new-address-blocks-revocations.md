@@ -9,6 +9,8 @@
 **Fix.** If the reload asks for a restart over the certificate, `update` keeps it as `renewed.yml.next`, puts the earlier one back, reloads, and prints the command that finishes the change.
 `enrol` leaves its files, as they hold a new key too. A daemon that it finds running under another address still needs its restart before any reload.
 
+That fix left `renewed.yml.next` in place, so the printed command could bring it back after a later certificate (the `vguard3` tester, a model, by reading). Each new certificate now removes it.
+
 **Rejected.** Refusing outright would leave no way to change the address of a host that is reached only through the overlay.
 
-**Test.** `TestACertificateThatNeedsARestartHoldsUpNoRevocation`, in `packaging`.
+**Tests.** `TestACertificateThatNeedsARestartHoldsUpNoRevocation` and `TestALaterUpdateRemovesTheCertificateThatWasSetAside`, in `packaging`.

@@ -7,7 +7,8 @@ if `LANEWAY_CONFIG` had trailing space or came from another `EnvironmentFile`.
 
 **Cause.** `block` checked only a running daemon. The package read `/etc/default/laneway` alone, and did not trim as systemd does.
 
-**Fix.** On a stopped host, `update` and `block` fail if the last `LANEWAY_CONFIG` in the unit's files names a YAML file. The package asks systemd for the files to read.
-A stopped host that is started in some other way, such as by a path in `ExecStart`, is still not checked. No other fix was tried.
+**Fix.** On a stopped host, `update` and `block` fail if the unit's files name any path but `/etc/laneway`, in `ExecStart` or else in the last `LANEWAY_CONFIG`. The package asks systemd for the files to read.
+The first fix looked only for a YAML file in `LANEWAY_CONFIG`, and so passed another directory (the `vguard3` and `ops4` testers, models: `ops4-stopped-host-reads-another-folder`).
+The files read are the operator's copy of the unit, its drop-ins and `/etc/default/laneway`. A stopped host that gets its path in some other way is not checked.
 
-**Tests.** `TestBlockFailsOnAStoppedHostThatWillReadOneFile` and `TestPackageUpgrade`, in `packaging`.
+**Tests.** `TestBlockFailsOnAStoppedHostThatWillReadOneFile`, `TestBlockFailsOnAStoppedHostThatWillReadAnotherPath` and `TestPackageUpgrade`, in `packaging`.

@@ -1,0 +1,11 @@
+# After `blocklist.yml` was deleted, the next revocation let all earlier hosts back in
+
+**Found by** the `ops4` tester, a model: `ops4-deleted-list-readmits`.
+
+**How it showed.** The revocation began a new list, which replaced the hosts'. It exited 0, with the reload's warning. Renewal renewed the revoked hosts too.
+
+**Cause.** A missing list was taken for an empty one.
+
+**Fix.** It is an error once `revoked.txt` shows that there has been one. Three tests that cleared the list by deleting it now empty it, as the page asks.
+
+**Test.** `TestADeletedBlocklistAdmitsNobody`, in `packaging`.
