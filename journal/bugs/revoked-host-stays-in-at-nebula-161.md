@@ -1,13 +1,20 @@
-# A revoked host stayed in at a Nebula 1.6.1
+# Partly open: a revoked host stays in at a Nebula 1.6.1
 
 **Found by** the `ops3` tester, a model: `ops3-revoked-host-stays-in-at-nebula-161`.
 
-**How it showed.** The Nebula got its blocklist and a SIGHUP, as `block` asked. 30 s later the revoked host still reached it through its old tunnel.
+**How it showed.** The Nebula ran from `init`'s file, and got its blocklist and a SIGHUP, as `block` asked. 30 s later the revoked host still reached it through its old tunnel.
 
-**Cause.** 1.6.1 closes such a tunnel only under `pki.disconnect_invalid`, which is off by default. By its source, 1.7.2 always does. So the script asked for too little.
+**Cause.** 1.6.1 closes such a tunnel only under `pki.disconnect_invalid`, which is off by default, and which it reads only at the start. By its source, 1.7.2 always closes it.
 
-**Fix.** It asks for a restart of a 1.6. As with the files, it cannot check that this was done.
+**Fix.** `init` sets that key in each new file with a version 1 certificate, the only kind that 1.6 can run. The tester's script then passes. The tunnel closes at Nebula's next check of it, not at once.
+For other configurations, `block` asks for a restart of a 1.6.
 
-**Rejected.** Sending a file that sets the key: 1.6.1 reads it only at the start. Having `init` write it: a later file could not turn it off, and most such hosts have a configuration of their own.
+**Cost.** A later file's `false` does not override a `true`, so the key must be turned off in that file. Such a 1.6 or 1.7 also drops expired peers, as later releases do.
 
-**Test.** None in the repository, as the step is the operator's. The tester's script passes with a restart in place of the SIGHUP.
+**Still open:** a 1.6 that was started without the key, and is only reloaded. No file can mend that: its firewall never asks the blocklist, and nothing else that a SIGHUP reloads looks at its tunnels.
+
+**Failed attempts,** together on a real 1.6.1, each with a SIGHUP: a file that sets the key, a changed firewall, and a new certificate for the Nebula. The revoked host stayed in.
+
+**Rejected.** Restarting it from the script, which does not reach Nebula hosts or know how they are run.
+
+**Tests,** in `packaging`, on a real 1.6.1: `TestRevocationAtAnOldNebulaFromInit`, `TestRevocationAtAnOldNebulaThatIsRestarted`, and `TestRevocationAtAnOldNebulaThatIsOnlyReloaded` as an expected failure.

@@ -25,6 +25,8 @@ type hostFile struct {
 	CA, Cert, Key string
 	Lighthouses   []lighthouse
 	Inbound       []opening
+	// Version1 is set if the certificate has the format that old releases of Nebula can run with.
+	Version1 bool
 }
 
 type opening struct {

@@ -110,7 +110,10 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	var issued []byte
 	out.record = func() error { return addToLedger(o.path(issuedFile), issued) }
 	for _, h := range hosts {
-		file := hostFile{Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound}
+		file := hostFile{
+			Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound,
+			Version1: ca.cert.Version() == cert.Version1,
+		}
 		path, outcome := o.path(h.name+".yml"), ""
 		if h.cert != nil {
 			if _, err := os.Stat(path); err != nil {
