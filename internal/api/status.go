@@ -82,6 +82,8 @@ type Host struct {
 	AuthoritiesEnd time.Time `json:"authorities_end"`
 	// AuthoritiesIssued is the mean of their starts, so it rises when a new CA is added, and again when the old one goes.
 	AuthoritiesIssued time.Time `json:"authorities_issued"`
+	// IssuerEnd is when the CA of this host's certificate expires, or zero if pki.ca lacks it.
+	IssuerEnd time.Time `json:"issuer_end,omitzero"`
 	// The digests are equal on hosts that have the same blocklist, and the same CAs.
 	BlocklistDigest   string `json:"blocklist_digest"`
 	AuthoritiesDigest string `json:"authorities_digest"`

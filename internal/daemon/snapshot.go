@@ -123,6 +123,9 @@ func describeIdentity(id *pki.Identity) api.Host {
 		if ca.NotAfter().After(h.AuthoritiesEnd) {
 			h.AuthoritiesEnd = ca.NotAfter()
 		}
+		if fingerprint, err := ca.Fingerprint(); err == nil && fingerprint == own.Cert.Issuer() {
+			h.IssuerEnd = ca.NotAfter()
+		}
 	}
 	for _, held := range id.Credentials() {
 		if end := held.Cert.NotAfter(); end.Before(h.Certificate.NotAfter) {

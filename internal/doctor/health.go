@@ -71,6 +71,8 @@ func certificate(h api.Host) api.Finding {
 	renew := "renew it with 'laneway cert renew' where the CA's key is, install it as pki.cert, then run: laneway reload"
 	if h.AuthoritiesEnd.Sub(h.Time) < notice { // no certificate can outlast its CA
 		renew = "its CA ends too, so make a new one with 'laneway cert ca' and add it to pki.ca on every host; then " + renew
+	} else if !h.IssuerEnd.IsZero() && h.IssuerEnd.Sub(h.Time) < notice {
+		renew = "its CA ends too, so make a new one with 'laneway cert ca', unless every host's pki.ca already has its successor; then " + renew
 	}
 	switch left := until.Sub(h.Time); {
 	case left < 0:
