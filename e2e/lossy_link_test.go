@@ -29,7 +29,16 @@ func TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy(t *testing.T) {
 
 func TestLanewaysTakeTheirBackupWhileALinkIsLossy(t *testing.T) {
 	t.Parallel()
-	a, b := linked{a: ranked, b: oneLink}.start(t)
+	expectStayOnLossyLink(t, linked{a: ranked, b: oneLink})
+}
+
+func TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy(t *testing.T) {
+	t.Parallel()
+	expectStayOnLossyLink(t, linked{a: ranked, b: oneLink, nebula: true, settingsB: lab.Settings{"listen.send_recv_error": "never"}})
+}
+
+func expectStayOnLossyLink(t *testing.T, pair linked) {
+	a, b := pair.start(t)
 	defer bothWays(a, b, traffic.BulkOptions{}).finish()
 	a.awaitShare(0, 0.01)
 	loseFromFirstLink(a, b, 15)

@@ -23,6 +23,9 @@ func TestLongPacketsReachNebulaByABackupLink(t *testing.T) {
 				return a.shell(fmt.Sprintf("ping -c 5 -i 0.2 -W 1 -s 1300 -M do %s | grep ' 5 received'", b.Host.Overlay))
 			}
 			if !ipv6 {
+				// By the kernel's own route, only the first of these would be lost.
+				knownbug.Sometimes(t, "second-link-mtu", a.shell(fmt.Sprintf(
+					"ping -c 20 -i 0.05 -W 1 -s 1300 -M do %s | awk '/received/ { print >\"/dev/stderr\"; exit $4 < 19 }'", b.Host.Overlay)))
 				eventually(t, patience, pings)
 				return
 			}

@@ -23,3 +23,4 @@ A burst of lost tests still counts as silence, and then any link that answers ma
 It would also slow each return on a long path, so it was not taken.
 
 **Tests.** `TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy`, whose tunnel stayed in six runs of six before. `TestLanewaysTakeTheirBackupWhileALinkIsLossy` is an expected failure, and showed it in 18 of 18.
+So is `TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy`, for a Nebula that sends no recv_errors, which showed it in 5 of 5.

@@ -1,6 +1,6 @@
 # After a failover to a second link, long packets to Nebula were lost for good
 
-**Mended for IPv4. Open for IPv6.**
+**Mended for IPv4, but for a second of loss. Open for IPv6.**
 
 **Found by** a tester, which is a model: `hosts-second-link-mtu`.
 
@@ -23,4 +23,4 @@ None arrived, against four by the first link. Linux lacks `IPV6_USE_MIN_MTU`. Wi
 **What is left.** Sending the fragments from a raw socket takes `CAP_NET_RAW`, which the unit withholds, and a second socket can reorder a flow. Telling the inner senders "too big" helps
 neither an inner IPv6 packet on a path under 1360 bytes nor a sender that ignores it. Neither was built.
 
-**Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case is expected to fail.
+**Test.** `TestLongPacketsReachNebulaByABackupLink` (e2e), whose IPv6 case is expected to fail. So is its check of the first second over IPv4, which lost 13 or 14 pings of 20 in five runs.
