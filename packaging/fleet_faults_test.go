@@ -53,7 +53,8 @@ func newBench(t *testing.T, setup string) *bench {
 	check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	b := &bench{t: t, dir: dir}
-	functions := strings.NewReplacer("/etc/laneway", dir+"/etc", "/etc/default", dir, "/etc/systemd/system", dir, " -g laneway", "").Replace(fleetScript(t, "The functions"))
+	functions := strings.NewReplacer("/etc/laneway", dir+"/etc", "/etc/default", dir, "/etc/systemd/system", dir,
+		"/usr/lib/systemd/system", dir+"/lib", " -g laneway", "").Replace(fleetScript(t, "The functions"))
 	check(t, os.Mkdir(dir+"/ca", 0o700))
 	check(t, os.WriteFile(dir+"/ca/fleet.sh", []byte(functions), 0o600))
 	b.must(setup + `

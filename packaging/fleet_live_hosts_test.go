@@ -246,3 +246,14 @@ func TestADeletedBlocklistAdmitsNobody(t *testing.T) {
 		t.Error("the page's way to go on lost an entry")
 	}
 }
+
+func TestAHostIsAdmittedAgainAfterItsCAHasExpired(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	_, steps, _ := strings.Cut(read(t, "../docs/fleet.md"), "take out all its entries and run `")
+	steps, _, _ = strings.Cut(steps, "`")
+	b.must(`. ./fleet.sh; laneway cert ca --name old --duration 1s --out-crt ../old.pem --out-key ../old.key && inline ca ../old.pem >../etc/trust.yml &&
+		inline ca ca.crt >trust.yml && touch blocklist.yml && command sleep 2`)
+	b.must(". ./fleet.sh; "+steps, "host=render", "skip=lost")
+	b.wantCurrent()
+}

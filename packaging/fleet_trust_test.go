@@ -208,6 +208,10 @@ func TestANewCAWaitsForACertificateThatTheOldOneSignedMeanwhile(t *testing.T) {
 func TestBlockFailsOnAStoppedHostThatWillReadOneFile(t *testing.T) {
 	t.Parallel()
 	b, script := newBench(t, ""), fleetScript(t, "Revocation")
+	b.fails("echo LANEWAY_CONFIG = $BENCH/etc/config.yml >../laneway\n"+script, "will not read", "lost=lost", "DAEMON=none")
+	b.must("rm ../laneway; mkdir ../lib; echo Environment=LANEWAY_CONFIG=$BENCH/etc/config.yml >../lib/laneway.service") // as 0.1.0's
+	b.fails(script, "will not read", "lost=lost", "DAEMON=none")
+	b.must("sed -i s,/config.yml,, ../lib/laneway.service\n"+script, "lost=lost", "DAEMON=none")
 	b.must("mkdir ../laneway.service.d; echo Environment=LANEWAY_CONFIG=$BENCH/etc/config.yml >../laneway.service.d/00-one-file.conf")
 	b.fails(script, "will not read", "lost=lost", "DAEMON=none")
 	b.must(`echo "LANEWAY_CONFIG='$BENCH/etc/'" >../laneway`)

@@ -19,7 +19,7 @@ laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 
 # See preinstall.sh.
 one_file=$own.d/00-one-file.conf
-path_is_chosen() { grep -qsE --exclude "${one_file##*/}" '^[^#;]*(LANEWAY_CONFIG=|ExecStart=.*-config[ =]/)' /etc/default/laneway $own $own.d/*.conf; }
+path_is_chosen() { grep -qsE --exclude "${one_file##*/}" '^[^#;]*(LANEWAY_CONFIG[[:space:]]*=|ExecStart=.*-config[ =]/)' /etc/default/laneway $own $own.d/*.conf; }
 retry="laneway upgrade" restart="systemctl restart laneway"
 if [ -e $one_file ]; then
 	if path_is_chosen || laneway -config /etc/laneway -test >/dev/null; then
@@ -39,8 +39,8 @@ pid=$(unit MainPID)
 
 config=$(unit ExecStart | sed -n 's/.* --\?config[ =]\([^ ]*\).*/\1/p')
 if [ "$config" = '${LANEWAY_CONFIG}' ]; then
-	config=$({ unit Environment | tr ' ' '\n'; cat /dev/null $(unit EnvironmentFiles | sed 's/ (.*//') 2>/dev/null; } | tr -d "\"'" |
-		sed -n 's/[[:space:]]*$//; s/^[[:space:]]*LANEWAY_CONFIG=//p' | tail -n 1)
+	config=$({ unit Environment | tr ' ' '\n'; grep -ahs '' /dev/null $(unit EnvironmentFiles | sed 's/ (.*//'); } | tr -d "\"'" |
+		sed -n 's/[[:space:]]*$//; s/^[[:space:]]*LANEWAY_CONFIG[[:space:]]*=[[:space:]]*//p' | tail -n 1)
 fi
 # A handover keeps the path, so a daemon that was started with another needs a restart, or it would miss a blocklist.
 moved=

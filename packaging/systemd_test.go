@@ -93,6 +93,8 @@ func TestPackageUpgrade(t *testing.T) {
 	beta.write("/etc/systemd/system/laneway.service.d/env.conf", "[Service]\nEnvironmentFile=/etc/laneway.env")
 	beta.run(restartUnit)
 	install("handed over", "has taken over")
+	beta.run("printf '#no newline' >>/etc/default/laneway; echo 'LANEWAY_CONFIG = /etc/laneway/config.yml' >/etc/laneway.env; " + restartUnit)
+	install("handed over", "has taken over")
 
 	// A daemon's command line is its own to choose.
 	beta.write("/usr/local/bin/decoy", "#!/bin/sh\n[ \"$1\" = -config ] || touch /tmp/decoy-ran\nexec /usr/bin/laneway \"$@\"")
