@@ -127,6 +127,9 @@ func (d *Discovery) learn(out *Output, now mono.Time, from *pki.Peer, m *wire.Me
 	if punchy.Respond {
 		d.responds.push(delayed{due: now.Add(punchy.RespondDelay), host: m.Host})
 	}
+	if len(d.cfg.Relay.Relays) > 0 {
+		d.expected.push(delayed{due: now.Add(d.Patience()), host: m.Host})
+	}
 	return nil
 }
 

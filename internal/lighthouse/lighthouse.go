@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
 
@@ -28,6 +29,8 @@ type Output struct {
 	Learned []netip.Addr
 	// Seekers have just asked a lighthouse where this host is.
 	Seekers []netip.Addr
+	// Expected hosts were Seekers a Patience ago, and so have had time to get through.
+	Expected []netip.Addr
 	// Punches each get the single byte 0x00.
 	Punches []netip.AddrPort
 	// Reach hosts each get a test request, which starts a handshake if need be.
@@ -64,8 +67,8 @@ type Discovery struct {
 	names   map[string][]netip.Addr // the last good answer for each name in cfg
 	local   []netip.Addr
 
-	nextUpdate        mono.Time
-	punches, responds delayQueue
+	nextUpdate                  mono.Time
+	punches, responds, expected delayQueue
 
 	stats   Stats
 	handled struct{ queries, replies, punches atomic.Uint64 }
@@ -76,7 +79,7 @@ type Discovery struct {
 // that the listen socket was really bound to.
 func New(now mono.Time, cfg *config.Config, id *pki.Identity, port uint16, overflows *bound.Counts) *Discovery {
 	d := &Discovery{port: port, tunnels: tunnelTable{}, hints: hintTable{byHost: map[netip.Addr]*hint{}, overflows: overflows}}
-	d.punches.overflows, d.responds.overflows = overflows, overflows
+	d.punches.overflows, d.responds.overflows, d.expected.overflows = overflows, overflows, overflows
 	d.handler = d.NewQueryHandler()
 	d.Reload(now, cfg, id)
 	return d
@@ -125,7 +128,16 @@ func (d *Discovery) Handle(now mono.Time, from *pki.Peer, payload []byte) (Outpu
 
 // Deadline is when Tick next has work to do. Any other call may bring it forward.
 func (d *Discovery) Deadline() mono.Time {
-	return min(d.nextUpdate, d.hints.deadline(), d.punches.deadline(), d.responds.deadline())
+	return min(d.nextUpdate, d.hints.deadline(), d.punches.deadline(), d.responds.deadline(), d.expected.deadline())
+}
+
+// Patience is how long a seeker or its relay may take to get through: the wait for our punch and any call back, and then for Nebula's next retries.
+func (d *Discovery) Patience() time.Duration {
+	wait := d.cfg.Punchy.Delay
+	if d.cfg.Punchy.Respond {
+		wait = max(wait, d.cfg.Punchy.RespondDelay)
+	}
+	return wait + 2*time.Second
 }
 
 // Tick does whatever is due.
@@ -145,6 +157,9 @@ func (d *Discovery) Tick(now mono.Time) Output {
 	}
 	for d.responds.deadline() <= now {
 		out.Reach = append(out.Reach, d.responds.pop().host)
+	}
+	for d.expected.deadline() <= now {
+		out.Expected = append(out.Expected, d.expected.pop().host)
 	}
 	d.hints.expire(now)
 	return out

@@ -61,20 +61,35 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		}
 	}
 	for _, host := range out.Reach {
-		// Only the host's own tunnels count, as another peer may have the same private address.
-		come := func(remote netip.AddrPort) bool {
-			return d.hasCome(remote, d.table.tunnelsTo(host), d.self.cfg.Punchy.RespondDelay, now)
-		}
-		if slices.ContainsFunc(d.discovery.Candidates(host), come) {
-			continue
-		}
-		d.dialer.reach(host, forCallBack, func(t *tunnel, now mono.Time) {
-			if t != nil {
-				d.out.test(t, now)
-				d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
-			}
-		}, now)
+		d.callBack(host, d.self.cfg.Punchy.RespondDelay, now)
 	}
+	// A seeker that has not come may be waiting at a relay which our NAT does not let in.
+	// One that can get in is not called, as Nebula would finish its own call too, and a second hop loses data.
+	ago := d.discovery.Patience() + queryWait
+	missing := func(host netip.Addr) bool {
+		t := d.table.primaries[host]
+		return t == nil || now.Sub(t.Activity().Heard) >= ago
+	}
+	if slices.ContainsFunc(out.Expected, missing) {
+		for _, relay := range d.self.cfg.Relay.Relays {
+			d.callBack(relay, ago, now)
+		}
+	}
+}
+
+// callBack tests the tunnel to a host that has been wanted for some time, and makes one if need be.
+func (d *discoverer) callBack(host netip.Addr, ago time.Duration, now mono.Time) {
+	// Only the host's own tunnels count, as another peer may have the same private address.
+	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.table.tunnelsTo(host), ago, now) }
+	if slices.ContainsFunc(d.discovery.Candidates(host), come) {
+		return
+	}
+	d.dialer.reach(host, forCallBack, func(t *tunnel, now mono.Time) {
+		if t != nil {
+			d.out.test(t, now)
+			d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
+		}
+	}, now)
 }
 
 // carrier returns the tunnel on whose paths a host's datagrams arrive: its own, or its relay's. It is nil if there is none.

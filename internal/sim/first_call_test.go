@@ -170,20 +170,3 @@ func TestLighthousesNoticeLeavesADeadPath(t *testing.T) {
 		knownbug.Always(s, "notice-on-a-dead-path", overdue(flow))
 	})
 }
-
-// The relay cannot get into that NAT, and the host has no reason of its own to call.
-func TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled(t *testing.T) {
-	eachSeed(t, func(s scene) {
-		beacon, relay, caller, sheltered := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("caller"), s.AddHost("sheltered")
-		for _, h := range []*sim.Host{relay, caller, sheltered} {
-			h.UseLighthouse(beacon)
-		}
-		sheltered.UseRelay(relay)
-		s.shelter(sheltered, sim.SymmetricNAT)
-		s.startAll()
-		s.run(12 * second)
-		flow := s.AddFlow(caller, sheltered, 100*ms, 100)
-		s.run(20 * promise)
-		knownbug.Always(s, "host-does-not-call-its-relay", overdue(flow))
-	})
-}

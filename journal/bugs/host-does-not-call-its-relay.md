@@ -1,15 +1,24 @@
-# Open: a host behind a random-port NAT does not call its relay
+# Partly open: a host behind a random-port NAT did not call its relay
 
 **Found by** the `core3` tester, a model, as a lead in `core3-recovery` 155, 578 and 602, and again in `record-chaos --seed 896585 --load 0.15`.
 
 **How it showed.** In that seed such a host crashed, and was back in 1.4 s. Its relayed peers had no answer for 40 s. It had `punchy.respond`, but its only lighthouse died before the call-back was due.
-Without that setting, in the simulation, it is never reached, with no fault at all.
+Without that setting, in the simulation, it was never reached, with no fault at all.
 
-**Cause.** The relay is asked for the host, and calls it, but the NAT lets nothing in. The host makes a tunnel to its relay only when it has something to send that way.
+**Cause.** The relay is asked for the host, and calls it, but the NAT lets nothing in. The host made a tunnel to its relay only when it had something to send that way.
 A fleet of Nebula 1.11.1 fails the three scripts alike. A relay that is also the host's lighthouse always has a tunnel.
 
-**Tried, and left to finish.** In `discoverer.apply`, a notice of a seeker starts a call to each relay in `relay.relays` that has no tunnel. That cures the test, and the rest of the simulation passes.
-In four runs of the seed, whose relay is a 1.9.5, the stall ended within 7.3 s of the restart.
-It was not kept yet, as that call crosses the relay's own. A second tunnel to a Nebula relay has [lost data](renewal-behind-a-nebula-relay-loses.md) and [made 1.9.5 panic](nebula-relay-panics.md), so it must first be tried on each real release.
+**Fix.** If a seeker has not been heard 2 s after our punch and any call back, each relay in `relay.relays` is called back. One that has a tunnel is tested, as it may have restarted.
 
-**Test.** `TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled`, in `internal/sim`, is an expected failure.
+**Two attempts that lost data.** A Nebula relay goes on with its own call after ours has come, and so makes a second hop. With 1.9.5 the move to that [loses a round trip](renewal-behind-a-nebula-relay-loses.md), which can hold all the packets that waited.
+A call at each notice connected within 1 s, and one at the punch in 1.4 to 2.7 s. Each lost packets in one of four runs with a 1.9.5 relay and such a NAT.
+They would also call from behind a port-preserving NAT, where the punch is enough and nothing is lost. So the call waits until that has failed.
+
+**Tried on** Laneway and Nebula 1.6.1, 1.9.5, 1.10.3 and 1.11.1 as the relay, at round trips of 40 ms. No relay panicked, and a port-preserving NAT got no second hop.
+
+**Cost.** A relay that is down is called for as long as somebody seeks the host in vain, and `status` then warns of it.
+
+**Still open.** First contact takes 3.3 to 4.7 s. With a 1.9.5 relay it can lose that round trip. With a 1.6.1 whose address was the higher it took 5.6 s, and the waiting packets were lost.
+After the host's crash, a flow to it lost 5 to 6 s behind a Laneway relay, and 8 to 11 s behind a Nebula.
+
+**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled` requires that nothing is lost, and has the wait of over 3 s as an expected failure.

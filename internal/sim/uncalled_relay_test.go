@@ -1,0 +1,83 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+)
+
+// uncalledRelay starts a fleet whose relay is no lighthouse, so that the sheltered host has no reason of its own to call it.
+func (s scene) uncalledRelay(nat sim.NATKind) (relay, caller, sheltered *sim.Host) {
+	beacon := s.AddHost("lighthouse")
+	relay, caller, sheltered = s.AddHost("relay"), s.AddHost("caller"), s.AddHost("sheltered")
+	for _, h := range []*sim.Host{relay, caller, sheltered} {
+		h.UseLighthouse(beacon)
+	}
+	sheltered.UseRelay(relay)
+	s.shelter(sheltered, nat)
+	s.startAll()
+	s.run(12 * second)
+	return relay, caller, sheltered
+}
+
+func TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		_, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
+		flow := s.AddFlow(caller, sheltered, 100*ms, 100)
+		s.run(4 * second)
+		s.nothingLost([]*sim.Flow{flow})
+		knownbug.Always(s, "host-does-not-call-its-relay", overdue(flow))
+	})
+}
+
+// The host still has a tunnel to the relay, and only a test shows that it is lost.
+func TestHostBehindARandomPortNATIsReachedAfterItsRelayHasCrashed(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		relay, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
+		s.AddFlow(sheltered, relay, time.Hour, 100)
+		s.run(20 * second)
+		relay.Kill()
+		relay.Start()
+		s.run(second)
+		flow := s.AddFlow(caller, sheltered, 100*ms, 100)
+		s.run(5 * second)
+		s.nothingLost([]*sim.Flow{flow})
+	})
+}
+
+// The call would cross the relay's own.
+func TestRelayIsNotCalledIfAPunchLetsItIn(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		_, caller, sheltered := s.uncalledRelay(sim.PreservingNAT)
+		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, caller, sheltered) }
+		before, flow := handshakes(sheltered), s.AddFlow(caller, sheltered, 100*ms, 100)
+		s.run(10 * second)
+		s.nothingLost([]*sim.Flow{flow})
+		s.want(caller.Peer(sheltered).Relay.IsValid(), "the pair is not relayed")
+		s.want(handshakes(sheltered) == before, "the host made %d calls", handshakes(sheltered)-before)
+	})
+}
+
+func TestRelayThatIsDownIsCalledOnlyWhileTheHostIsSought(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		relay, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
+		relay.Kill()
+		sent := 0
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() != caller.Public && d.From.Addr() != s.Hosts()[0].Public && d.To.Addr() == relay.Public {
+				sent++
+			}
+			return true
+		}
+		flow := s.AddFlow(caller, sheltered, 100*ms, 100)
+		s.run(time.Minute)
+		s.want(sent > 0 && sent <= 4*60, "%d datagrams went to the relay in a minute", sent)
+		flow.Stop()
+		s.run(20 * second)
+		sent = 0
+		s.run(time.Minute)
+		s.want(sent == 0, "%d more went when nobody sought the host", sent)
+	})
+}
