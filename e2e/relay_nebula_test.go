@@ -226,11 +226,14 @@ func TestRenewalBehindANebulaRelayHoldsWhatTheRelayWouldDrop(t *testing.T) {
 }
 
 // crashBehindRelay restarts a Nebula's relayed peer, and returns an error unless the Nebula then reaches it in time.
-func crashBehindRelay(t *testing.T, relayVersion, version, peerVersion string) error {
+func crashBehindRelay(t *testing.T, relayVersion, version, peerVersion string, before ...func(peer node) error) error {
 	t.Helper()
 	_, relay, ends := relayedSite(t, lab.Options{}, relayVersion, version, peerVersion)
 	nebula, a := ends[0], ends[1]
 	nebula.reach(a, patience)
+	for _, change := range before {
+		check(t, change(a))
+	}
 	check(t, a.Restart())
 	a.reach(relay, patience)
 	return lateAnswer(nebula, a)
@@ -395,6 +398,18 @@ func TestCallDoesNotStrandANebulaThatAwaitsAnOldRelaysGrant(t *testing.T) {
 func TestNebulaBehindOurRelayResumesAfterANebulaPeerCrashes(t *testing.T) {
 	forVersions(t, []string{"1.6.1", "1.9.5", binaries.Latest}, func(t *testing.T, version string) {
 		check(t, crashBehindRelay(t, ours, version, version))
+	})
+}
+
+func TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewed(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		check(t, crashBehindRelay(t, ours, version, version, func(peer node) error { return peer.Recertify(lab.CertOptions{}) }))
+	})
+}
+
+func TestNebulaBehindOurRelayResumesAfterAPeerThatSendsNoRecvErrorsCrashes(t *testing.T) {
+	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
+		check(t, crashBehindRelay(t, ours, version, version, func(peer node) error { return peer.Configure(lab.Settings{"listen.send_recv_error": "never"}) }))
 	})
 }
 

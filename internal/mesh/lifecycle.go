@@ -37,6 +37,8 @@ type lifecycle struct {
 	trusted func(t *tunnel, now mono.Time) bool
 	// verify tests a primary, and replaces it if there is no answer.
 	verify func(t *tunnel, why symptom, now mono.Time)
+	// checkHop is given a spare at each step until it is closed.
+	checkHop func(t *tunnel, now mono.Time)
 }
 
 // install adds a tunnel that receives, but that nothing is sent on yet.

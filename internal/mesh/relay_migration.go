@@ -50,7 +50,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 		case e.middle && hop.PeerRestartedSince(e.hop.Tunnel): // and so has lost the tunnel that went this way
 			r.remove(e, now)
 			continue
-		case renewed:
+		case renewed && (r.self.asNebula || !e.hop.renewedByNebula()): // which is left to checkReplaced
 			r.replay(e, now)
 		}
 		if next := e.successor(); next != nil {
@@ -233,6 +233,8 @@ func (t *tunnel) stillRelays(now mono.Time) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.relays.byFar)), func(e *relayEntry) bool {
 		next := e.successor()
 		switch {
+		case next == nil && e.middle && t.renewedByNebula() && now.Sub(t.peer.primary.created) < proofTime:
+			return true
 		case next != nil && (next.granted == 0 || next.unacknowledged()) && now.Sub(next.hop.created) < followTime:
 			return true
 		case next != nil && next.granted != 0 && !t.Laneway(): // Nebula sends on its primary's entry, once it has one

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -94,31 +93,6 @@ func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
 			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.self.id.Addrs()[0],
 			InitiatorIndex: e.remote, ResponderIndex: e.local,
 		}, now)
-	}
-}
-
-// unmoved returns the entries of a replaced hop that we are the relay for, and that nobody has asked for on the new one.
-func (t *tunnel) unmoved() (entries []*relayEntry) {
-	for _, far := range sortedAddrs(t.relays.byFar) {
-		if e := t.relays.byFar[far]; e.middle && e.successor() == nil {
-			entries = append(entries, e)
-		}
-	}
-	return entries
-}
-
-// mayBeLost reports whether frames still leave on a replaced hop, on which Nebula has been silent since. Its handshake does not show a restart.
-func (t *tunnel) mayBeLost() bool {
-	p := t.peer.primary
-	return p != nil && p != t && !t.Laneway() && t.Activity().Heard < p.confirmed && p.confirmed < t.Framed() && len(t.unmoved()) > 0
-}
-
-// onRecvError ends the ways on such a hop, once a test of it has had time to be answered. Their senders are then told, as in endedHere.
-func (r *relays) onRecvError(hop *tunnel, now mono.Time) {
-	if p := hop.peer.primary; hop.mayBeLost() && now.Sub(p.confirmed) >= compat.CloseAfter+quickGap+2*p.roundTrip() {
-		for _, e := range hop.unmoved() {
-			r.remove(e, now)
-		}
 	}
 }
 

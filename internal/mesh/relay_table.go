@@ -36,6 +36,9 @@ type relayHop struct {
 	order list.List // of *relayEntry, next to be considered for eviction first
 	// salt is random, and makes the hop's indexes unpredictable. It is 0 until the first entry.
 	salt uint64
+	// tested is when checkReplaced last tested the hop, and misses how often only its successor has answered.
+	tested mono.Time
+	misses int
 }
 
 // relayEntry is one hop's half of a relayed pair.

@@ -48,6 +48,9 @@ func (r *lifecycle) retire(t *tunnel, now mono.Time) {
 
 func (d *retirement) step(now mono.Time) {
 	t, primary, age := d.spare, d.spare.peer.primary, now.Sub(d.since)
+	if t.stage == live {
+		d.lifecycle.checkHop(t, now)
+	}
 	switch {
 	case !d.lifecycle.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
@@ -63,9 +66,6 @@ func (d *retirement) step(now mono.Time) {
 		d.lifecycle.remove(t, "replaced", now)
 		return
 	case t.stillRelays(now) || t.peer.drain.leavesRelay(): // a close by the direct path would pass the data there
-		if t.mayBeLost() {
-			d.lifecycle.out.test(t, now)
-		}
 		if d.toNebula {
 			t.retirement.Set(now.Add(compat.CloseAfter))
 			return

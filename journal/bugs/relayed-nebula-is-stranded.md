@@ -43,6 +43,22 @@ Its handshake does not show a restart, and the sender's frames kept its old hop 
 
 **Test.** `TestNebulaBehindOurRelayResumesAfterANebulaPeerCrashes` failed before with 1.6.1, 1.9.5 and 1.11.1.
 
+## If that peer is renewed, or sends no recv_errors
+
+The `vrelays3` and `wrelays3` testers, models, found both (`vrelays3-crash-behind-our-relay-still-strands`, `wrelays3-quiet-nebulas-crash-strands-sender`). The sender lost 11 to 19 s.
+
+**Cause.** A new certificate was taken for a reload, so the ways moved to a host that had lost their tunnels. And only a recv_error counted as an answer.
+
+**Fix.** When only Nebula's certificate is new, its ways move once the old hop has been heard, or after 2 s without an outcome.
+Both hops are tested, and a busy old one counts as lost after four rounds in which only the new one is heard. With a restart of 0.5 s the sender now loses 1.1 and 2 s, with each of the four releases.
+
+**Not chosen.** Moving at once and ending the moved ways later: by reading, the restarted Nebula would keep an entry that leads nowhere, and never ask again.
+Nor does silence end an idle way, as loss can look the same, and nobody would be told.
+
+**Cost.** After a real renewal the ways move up to 0.5 s later. Under heavy loss a busy pair can pay for a wrong guess with a handshake.
+
+**Tests.** `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewed` and `TestNebulaBehindOurRelayResumesAfterAPeerThatSendsNoRecvErrorsCrashes` failed before.
+
 ## What is left
 
 Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours is possible. That relay says nothing, and the restarted host has no keys, and cannot tell from a frame who sent it.
@@ -51,7 +67,4 @@ Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours i
 So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaResumesAfterItsRelayRestarts`. The relay's close takes its entry and leaves its tunnel, so it sends nothing that could be answered.
 A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
 
-The `wrelays3` tester, a model, showed that our relay learns nothing from a restarted Nebula with `listen.send_recv_error` set to `never` or `private`. The sender then still loses 12 s (`wrelays3-quiet-nebulas-crash-strands-sender`). That case has no test of its own.
-
-The `vrelays3` tester, a model, found that too, and one more case without a test: a Nebula that reloads a new certificate and then crashes. Its sender lost 11 s, or all of the 19 s watched with 1.9.5.
-By reading, `migrate` has replayed the entry, so `unmoved` is empty and the sender is not told. No fix has been tried.
+A peer that comes back renewed *and* sends no recv_errors still strands a Nebula that is idle meanwhile, by reading: its ways move as they did before.

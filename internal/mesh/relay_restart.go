@@ -1,0 +1,81 @@
+package mesh
+
+import (
+	"time"
+
+	"laneway/internal/compat"
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// A Nebula's handshake does not show a restart. So its relay tests the hop that has been replaced,
+// and ends the ways of one that is lost. Their senders are then told, as in endedHere.
+
+const (
+	// lostAfter is how many rounds of tests only the new hop must answer, before the old one counts as lost.
+	lostAfter = 4
+	// proofTime is how long the ways of a renewed Nebula wait for the outcome, before they move anyway.
+	proofTime = 2 * time.Second
+)
+
+// unmoved returns the entries of a replaced hop that we are the relay for, and that nobody has asked for on the new one.
+func (t *tunnel) unmoved() (entries []*relayEntry) {
+	for _, far := range sortedAddrs(t.relays.byFar) {
+		if e := t.relays.byFar[far]; e.middle && e.successor() == nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// mayBeLost reports whether Nebula has been silent on a hop since it was replaced, though frames still leave on it or its ways are to move.
+func (t *tunnel) mayBeLost() bool {
+	p := t.peer.primary
+	return p != nil && p != t && !t.Laneway() && t.Activity().Heard < p.confirmed && (p.confirmed < t.Framed() || t.renewedByNebula()) && len(t.unmoved()) > 0
+}
+
+// renewedByNebula reports whether a hop's Nebula has come with another certificate, as it may after a reload or a restart alike.
+func (t *tunnel) renewedByNebula() bool {
+	p := t.peer.primary
+	return t.stage == live && !t.Laneway() && !p.Laneway() && !p.relayed() && t.own.Fingerprint == p.own.Fingerprint && t.cert.Fingerprint != p.cert.Fingerprint
+}
+
+// checkReplaced is one round of those tests. It moves a renewed Nebula's ways once it has shown that it still has its tunnels.
+func (r *relays) checkReplaced(hop *tunnel, now mono.Time) {
+	h, p := &hop.relays, hop.peer.primary
+	if hop.renewedByNebula() && (!hop.mayBeLost() || now.Sub(p.created) >= proofTime) {
+		for _, e := range hop.unmoved() {
+			r.replay(e, now)
+			if next := e.successor(); next != nil {
+				r.repeatUntilGranted(next, now)
+			}
+		}
+	}
+	if !hop.mayBeLost() {
+		return
+	}
+	if h.tested != 0 && p.Activity().Heard >= h.tested {
+		h.misses++
+	}
+	if h.misses >= lostAfter && hop.Framed() >= h.tested { // loss can look the same, and only a busy sender would make the way again
+		r.endUnmoved(hop, now)
+		return
+	}
+	h.tested = now
+	r.out.count.Tx.TestRequest++
+	hop.SendAlong(hop.guide().Tunnel, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
+	r.out.test(p, now)
+}
+
+// onRecvError shows the loss sooner, once a test has had time to be answered.
+func (r *relays) onRecvError(hop *tunnel, now mono.Time) {
+	if p := hop.peer.primary; hop.mayBeLost() && now.Sub(p.confirmed) >= compat.CloseAfter+quickGap+2*p.roundTrip() {
+		r.endUnmoved(hop, now)
+	}
+}
+
+func (r *relays) endUnmoved(hop *tunnel, now mono.Time) {
+	for _, e := range hop.unmoved() {
+		r.remove(e, now)
+	}
+}
