@@ -230,3 +230,19 @@ func TestOurRelayRenewsWithoutLossToTheOldestNebula(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	knownbug.Sometimes(t, "relays-renewal-loses-with-nebula-1-6", lossOf(running))
 }
+
+// The second request has the relay make its entries anew, and a later Nebula refuses another index for one.
+func TestCallsThatCrossAtTheOldestNebulaRelayMakeATunnel(t *testing.T) {
+	t.Parallel()
+	s, _, ends := relayedSite(t, lab.Options{}, "1.6.1", ours, binaries.Latest)
+	a, b := ends[0], ends[1]
+	check(t, s.SetPaths(lab.Path{Delay: 40 * time.Millisecond}))
+	pinging := make(chan error)
+	go func() {
+		_, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{Interval: 100 * time.Millisecond, Count: 10})
+		pinging <- err
+	}()
+	symptom := lateAnswer(a, b)
+	check(t, <-pinging)
+	knownbug.Sometimes(t, "calls-cross-at-a-1-6-relay", symptom)
+}

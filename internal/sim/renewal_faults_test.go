@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -96,6 +98,22 @@ func TestRenewalGivesUpAPeerThatHasGone(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
 		s.renewDuringOutage(a, b, 17*time.Minute)
 		s.want(a.Peer(b).Tunnels == 0 && handshakes(a) <= 10, "%d tunnels are left, after %d handshakes", a.Peer(b).Tunnels, handshakes(a))
+	})
+}
+
+// The peer does not know that it has been given up.
+func TestIdlePeerLosesNothingAfterARenewalHasGivenItUp(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		s.renewDuringOutage(a, b, 17*time.Minute)
+		flow := s.AddFlow(b, a, 10*ms, 100)
+		s.run(2 * promise)
+		s.check(overdue(flow))
+		flow.Stop()
+		var symptom error
+		if s.run(second); flow.Lost() > 0 {
+			symptom = fmt.Errorf("%d packets were lost", flow.Lost())
+		}
+		knownbug.Always(s, "failed-renewal-waits", symptom)
 	})
 }
 

@@ -25,4 +25,4 @@ The count of attempts now begins again with each certificate: `TestAnotherCertif
 A Nebula that is paused for longer than an attempt lasts can answer it too late, and lose a round trip: 5 datagrams after a pause of 52 s, where it was 70. So can any idle peer after an outage of over 15 minutes.
 
 **Tests.** `TestRenewalThatTimesOutIsSoonRepeated` and `TestRenewalDuringALongOutageLeavesAnIdlePeerItsTunnel`, in `internal/sim`, failed before. Three beside them hold the later rates. `internal/doctor` has a case for the words.
-`TestRenewalWhoseRepliesAreDroppedLosesNothing`, in `e2e`, is an expected failure.
+`TestRenewalWhoseRepliesAreDroppedLosesNothing`, in `e2e`, is an expected failure. So is `TestIdlePeerLosesNothingAfterARenewalHasGivenItUp`, in `internal/sim`, which loses 0.17 s.
