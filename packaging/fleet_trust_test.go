@@ -8,12 +8,12 @@ import (
 	"laneway/internal/knownbug"
 )
 
-// renewFromABackup updates some hosts from before a revocation. The revoked host has not been updated since, so it is not ahead.
-func renewFromABackup(t *testing.T, hosts string) error {
+// renewFromABackup updates some hosts from before a revocation. The hosts that match behind have not been updated since.
+func renewFromABackup(t *testing.T, hosts, behind string) error {
 	b := newBench(t, "")
 	b.must("cp -r . ../backup; . ./fleet.sh; revoke lost && update $(hosts)")
 	b.must("mv ../ca ../newest && mv ../backup ../ca")
-	const lostIsBehind = `. ./fleet.sh; applied() { [[ $1 == lost ]] || cat ../etc/applied-by-fleet.yml; }; push() { ls "${@:3}" >>../pushed; false; }; `
+	lostIsBehind := `. ./fleet.sh; applied() { [[ $1 == ` + behind + ` ]] || cat ../etc/applied-by-fleet.yml; }; push() { ls "${@:3}" >>../pushed; false; }; `
 	if b.fails(renewed+lostIsBehind+"update "+hosts, "Not updated"); strings.Contains(read(t, b.dir+"/pushed"), "renewed.yml") {
 		return errors.New("the revoked host was sent a certificate that is on no blocklist")
 	}
@@ -22,12 +22,17 @@ func renewFromABackup(t *testing.T, hosts string) error {
 
 func TestADirectoryFromABackupSendsNoCertificate(t *testing.T) {
 	t.Parallel()
-	check(t, renewFromABackup(t, "lost render"))
+	check(t, renewFromABackup(t, "lost render", "lost"))
 }
 
 func TestUpdateOfARevokedHostAloneSendsNoCertificate(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "restored-directory-readmits", renewFromABackup(t, "lost"))
+	check(t, renewFromABackup(t, "lost", "lost"))
+}
+
+func TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "restored-directory-readmits", renewFromABackup(t, "lost", "*"))
 }
 
 func TestASlowUpdateUndoesNoRevocation(t *testing.T) {

@@ -24,4 +24,4 @@ The tester proposed to refuse any list that lacks one of the host's entries. Tha
 
 `TestADirectoryFromABackupUndoesNothing`. `TestInitInARestoredDirectoryGivesNoAddressTwice` is expected to fail: nothing in a restored directory tells it from the newest.
 `enrol` [asks the hosts](restored-renewal-readmits.md), but the one that has the address is unknown here, so that stops it only if another has been updated since.
-`TestUpdateOfARevokedHostAloneSendsNoCertificate` is expected to fail too.
+`TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead` is expected to fail too: only a host that has had the revocation can tell.
