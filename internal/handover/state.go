@@ -158,6 +158,8 @@ type Attempt struct{ Message, Ephemeral []byte }
 type Early struct {
 	Data []byte
 	From Path
+	// Age is how long ago it was read.
+	Age time.Duration
 }
 
 // Hint is what one source, a lighthouse or the host itself, last said of an overlay address.

@@ -50,7 +50,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 		if dl := m.dialer.byAddr[addr]; dl != nil && dl.attempt != nil {
 			if saved.Called = !dl.lingering; p.primary != nil && !p.primary.Laneway() {
 				saved.Call = &handover.Call{
-					Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: m.plane.Early(dl.attempt.Index),
+					Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: m.plane.Early(dl.attempt.Index, now),
 					Silence: dl.purpose == forSilence, LostTunnel: dl.purpose == forLostTunnel,
 				}
 			}
@@ -156,7 +156,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 		if len(h.tunnels) > before {
 			h.tunnels[before].InheritOrder(&p.Order, now)
-			h.tunnels[before].call = h.expectReply(p.Call)
+			h.tunnels[before].call = h.expectReply(p.Call, now)
 		}
 	}
 	for _, t := range h.tunnels {
@@ -173,7 +173,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 }
 
 // expectReply has the plane keep the data of a handshake that was out, as that may be read before Resume. It returns nil if there is none to go on with.
-func (h *Successor) expectReply(saved *handover.Call) *handshake.Attempt {
+func (h *Successor) expectReply(saved *handover.Call, now mono.Time) *handshake.Attempt {
 	if saved == nil {
 		return nil
 	}
@@ -181,7 +181,7 @@ func (h *Successor) expectReply(saved *handover.Call) *handshake.Attempt {
 	if err != nil {
 		return nil
 	}
-	h.plane.InheritEarly(attempt.Index, saved.Early, len(h.self.ports))
+	h.plane.InheritEarly(attempt.Index, saved.Early, len(h.self.ports), now)
 	return attempt
 }
 

@@ -38,8 +38,8 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
-	read  mono.Time // or Never, if another process read it
-	swept bool      // a sweep has found that no handshake awaits it
+	read  mono.Time
+	swept bool // a sweep has found that no handshake awaits it
 }
 
 // Expect says that a handshake with this local index awaits its reply.
@@ -106,7 +106,7 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 
 // passed returns the time of the old tunnel's latest data if the peer has gone back to it from t, or else 0.
 func (e *early) passed(t *Tunnel) mono.Time {
-	first := slices.IndexFunc(e.kept, func(d earlyDatagram) bool { return d.index == t.base.local && d.read != mono.Never })
+	first := slices.IndexFunc(e.kept, func(d earlyDatagram) bool { return d.index == t.base.local })
 	if old := t.peer.primary; old != nil && first >= 0 && old.dataHeard.get().Sub(e.kept[first].read) > earlyLead {
 		return old.dataHeard.get()
 	}

@@ -106,3 +106,36 @@ func TestRelayedHandshakeIsReportedAfterTheDataBeforeIt(t *testing.T) {
 		t.Errorf("%d of 5 packets had been delivered", delivered)
 	}
 }
+
+func TestEarlyDataKeepsItsAgeAcrossAnUpgrade(t *testing.T) {
+	for name, c := range map[string]struct {
+		backBefore, backAfter bool
+		lost                  int
+	}{"Nebula stays": {}, "it has gone back": {backBefore: true, lost: 5}, "it goes back later": {backAfter: true, lost: 5}} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newPair(t, false)
+			flow := newStream(old.b, old.a)
+			goBackIf := func(now bool) {
+				if now {
+					old.promote()
+					flow.five()
+					flow.expectLost(c.lost)
+				}
+			}
+			flow.five()
+			flow.expectLost(0)
+			next := answerUnread(w, old.a, old.b)
+			flow.five()
+			w.pass(time.Second)
+			goBackIf(c.backBefore)
+
+			kept := old.a.Early(awaitedIndex, w.now)
+			old.upgrade(newStream(old.a, old.b), func(*config.Firewall, *plane.Config) {})
+			old.a.InheritEarly(awaitedIndex, kept, 1, w.now)
+			flow.to = old.a
+			goBackIf(c.backAfter)
+			must(old.a.AddTunnel(next, w.now))
+			flow.expectLost(c.lost)
+		})
+	}
+}

@@ -387,21 +387,21 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 }
 
 // Early returns the data that has come for an index that is expected.
-func (p *Plane) Early(index wire.Index) (saved []handover.Early) {
+func (p *Plane) Early(index wire.Index, now mono.Time) (saved []handover.Early) {
 	for _, d := range p.early.kept {
 		if d.index == index {
-			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save()})
+			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save(), Age: now.Sub(d.read)})
 		}
 	}
 	return saved
 }
 
 // InheritEarly is Expect, with what Early returned in another process.
-func (p *Plane) InheritEarly(index wire.Index, saved []handover.Early, ports int) {
+func (p *Plane) InheritEarly(index wire.Index, saved []handover.Early, ports int, now mono.Time) {
 	p.Expect(index)
 	for _, d := range saved {
 		if from, ok := p.inheritPath(d.From, ports); ok {
-			p.keepEarly(index, d.Data, &from, mono.Never)
+			p.keepEarly(index, d.Data, &from, now.Add(-d.Age))
 		}
 	}
 }

@@ -12,7 +12,7 @@ In three runs with those 12 Nebulas none was out of order, and 827 to 1,196 were
 
 **A first fix** judged each kept datagram alone, and so still delivered the last 250 ms of them. Two runs had 5 and 2 out of order.
 
-**Left.** A return that is seen within 250 ms of the first kept datagram [still reorders](closed-tunnel-takes-the-top-rank.md). By reading, so can data that was kept across an upgrade, which has no times.
+**Left.** A return that is seen within 250 ms of the first kept datagram [still reorders](closed-tunnel-takes-the-top-rank.md). So [did data that was kept across an upgrade](upgrade-reorders-early-data.md).
 Also by reading, a host that is 250 ms further behind on the old tunnel's socket than on the new one's drops early data that it could have delivered.
 
 **Tests.** `TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered` and `TestEarlyDataOutlivesTheOldTunnelsStragglers`, in `internal/plane`.
