@@ -21,3 +21,5 @@ The script then lost nothing in 12 runs of 12. A peer that was killed and restar
 **Tests.** `TestRenewedPeerStaysOffALinkThatOnlySends` failed 5 times of 5 before the first fix. `TestRenewalBesideALinkThatOnlySendsLosesNothing` has a case for each way, and they failed 3 runs of 3 and 2 of 2 before. [A later audit](../test-audit.md#the-tests-of-a-link-that-only-sends) could not make the first fail.
 These tests used to leave it to chance where each host's search ended, and skipped a run that missed its case. Filters now steer the searches, and with the test of a given-up address taken out, both tests of roams fail 3 runs of 3.
 On one crowded core the test of loss still lost a few packets in 1 run of 5. The first packets of the new tunnel were suspected, wrongly: it was the 5 ms queue of the test's links, which now have no rate.
+
+Those tests pass with only the second half of the fix. `TestAnsweredRenewalDoesNotBeginOnAnAddressThatOnlySends`, in `internal/sim`, drops the packets that are not Away. Without the first half it fails on 30 seeds of 30.
