@@ -3,6 +3,8 @@ package plane
 import (
 	"net/netip"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"laneway/internal/config"
@@ -20,7 +22,7 @@ type (
 	backlog = shape.Backlog[capped]
 )
 
-// capped is packets of one flow, each with its virtio header, or else frames to pass on through relay.
+// capped is packets of one flow, each with its virtio header, or else frames that a relay passes on.
 type capped struct {
 	packets [][]byte
 	// joined is how many more segments than one the first packet stands for.
@@ -29,7 +31,25 @@ type capped struct {
 	fragments bool
 	backlog   *backlog
 	queue     *Ingress
-	relay     *Relay
+	relay     *cappedFrames
+}
+
+// cappedFrames is one direction of a relayed pair. An entry shares it with the one that it replaces, so that its frames do not pass that one's.
+type cappedFrames struct {
+	mu      sync.Mutex // guards backlog
+	backlog *backlog
+	// via is the entry that frames now take. Those that wait take it too, as their own may be slower, or gone.
+	via atomic.Pointer[Relay]
+}
+
+// takeCapped prepares r to pass on the frames that went through old, which may be nil.
+func (r *Relay) takeCapped(old *Relay) {
+	if r.capped == nil && old != nil && old.hop.peer == r.hop.peer {
+		r.capped = old.capped
+	} else if r.capped == nil {
+		r.capped = new(cappedFrames)
+	}
+	r.capped.via.Store(r)
 }
 
 // cappedDatagram is fragments for a Nebula that are about to join a cap. They take their turn together, since it cannot gather them: see order.Place.
@@ -155,15 +175,17 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 
 // holdsFrames is holds for the frames that a relay passes on through r.
 func (p *Plane) holdsFrames(all caps, r *Relay, frames [][]byte, now mono.Time) bool {
-	r.capping.Lock()
-	defer r.capping.Unlock()
+	q := r.capped
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.via.Store(r)
 	c := capOn(all, r.hop.route())
-	if !shape.Join(&r.backlog, c, now) {
+	if !shape.Join(&q.backlog, c, now) {
 		return p.dropCapped(len(frames))
 	}
-	c = r.backlog.Cap()
+	c = q.backlog.Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
-		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: r.backlog, relay: r}, now)
+		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlog, relay: q}, now)
 	}
 	return c != nil
 }
@@ -219,8 +241,8 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 
 func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 	if batch.relay != nil && len(batch.packets) > 0 {
-		if batch.backlog.Leave(capOn(*o.plane.caps.Load(), batch.relay.hop.route()), len(batch.packets[0]), now) {
-			o.frame(batch.relay, batch.packets, now)
+		if via := batch.relay.via.Load(); batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
+			o.frame(via, batch.packets, now)
 		} else {
 			o.plane.dropCapped(len(batch.packets))
 		}

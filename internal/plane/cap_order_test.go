@@ -45,3 +45,36 @@ func TestACapDoesNotMixFragmentsForNebula(t *testing.T) {
 	w.flow()
 	expectUnmixed(t, p.b.packets(), len(reads))
 }
+
+func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {
+	for _, oldEntryEnds := range []bool{false, true} {
+		w := newWorld(t)
+		a, r, b := w.start(1), w.start(2), w.start(3)
+		ar, ra := w.connect(a, r, false, 0).entries(1000)
+		br, rb := w.connect(b, r, false, 0).entries(1001)
+		ra.ForwardTo(rb)
+		rb.ForwardTo(ra)
+		w.handshake(a, b, false, ar.Path(), br.Path()).promote()
+		r.SetCaps(capOn(b))
+		s := newStream(a, b)
+		overfill := func() {
+			for range 5 {
+				s.send(5)
+				w.pass(ms)
+				w.flow()
+			}
+		}
+		overfill()
+
+		_, renewed := w.connect(b, r, false, 0).entries(1002)
+		if ra.ForwardTo(renewed); oldEntryEnds {
+			r.RemoveRelay(rb)
+		}
+		overfill()
+		for range 100 {
+			w.pass(ms)
+			w.flow()
+		}
+		s.expectLost(0)
+	}
+}

@@ -3,7 +3,6 @@ package plane
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"laneway/internal/mono"
@@ -31,8 +30,8 @@ type Relay struct {
 	commits  turn.Tickets
 	ticketed bool
 
-	capping sync.Mutex // guards backlog
-	backlog *backlog
+	// capped is set once, before any frame is passed on through this entry.
+	capped *cappedFrames
 }
 
 // AddRelay makes an entry for frames that arrive on hop under the local index.
@@ -73,6 +72,9 @@ func (r *Relay) SetRemote(i wire.Index) { r.remote.Store(uint32(i)) }
 // ForwardTo passes arriving frames on through another entry, or with nil drops
 // them. Until it is called, what they hold is for this host.
 func (r *Relay) ForwardTo(onward *Relay) {
+	if old := r.onward.Load(); onward != nil && onward != old {
+		onward.takeCapped(old)
+	}
 	r.onward.Store(onward)
 	r.forwards.Store(true)
 }
