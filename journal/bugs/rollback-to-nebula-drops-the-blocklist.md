@@ -1,0 +1,9 @@
+# The manual's rollback to Nebula dropped the fleet's blocklist
+
+**Found by** a tester (a model), by reading.
+
+**How it would show.** `docs/migrating.md` said to start Nebula's unit again. That reads `/etc/nebula/config.yml`, while the fleet's scripts put the blocklist, the CAs and renewed certificates in `/etc/laneway`. Hosts that were revoked meanwhile would be let in.
+
+**Fix.** The page says to run Nebula from the directory `/etc/laneway`. The program did not change.
+
+**Test.** None in CI. The tester ran 1.6.1, 1.9.5, 1.10.3 and 1.11.1 from such a directory, and each kept a revoked host out.
