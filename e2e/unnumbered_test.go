@@ -176,7 +176,9 @@ func lossToAWithdrawnHop(t *testing.T, version string, wait func(a node, kernels
 	during := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
 	check(t, a.shell(fmt.Sprintf("ip route replace default src 10.0.0.1 via 169.254.0.1 onlink dev eth%g", kernels)))
 	a.awaitSentShare(kernels)
-	return lossOf(during)
+	loss := lossOf(during)
+	during.onceInOrder().stallsAtMost(failoverLimit)
+	return loss
 }
 
 var outweighsProbes = traffic.UDPOptions{Flows: 8, Rate: 2000, Sizes: []int{1200}}

@@ -329,3 +329,5 @@ A model that wrote none of them read each against its predecessor. It put in fau
 | `92fddf1`: `TestKnownIssuesAndExpectedFailuresMatch` replaces the check that the README names each expected failure | Stricter. The link must be among the known issues. It fails if a row is taken out, and now also if one has no test |
 | `c153712`: `upgradeDuringARenewal` and `lossAsAPathGrowsLonger` return their loss through `lossOf` | Yes. The old tests still fail on one lost datagram, and keep their checks of stalls and of order |
 | `ac29541`: the fleet's tests stand in for `timeout` | Yes. The bench still counts and fails each `ssh` and `scp`, and `TestFleetPage` runs the real `timeout` with the page's limits. No test covers the limit in `checked` |
+
+Both looser tests have been tightened. The first wants 16 ports again, and 15 only if they lie beside the listen port's place. The second checks order, and fails on a stall of over 3 s.

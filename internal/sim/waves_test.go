@@ -207,6 +207,8 @@ func TestLateRoundsTryEverySearchPortOfANAT(t *testing.T) {
 		s.run(4 * second)
 		clear(tried)
 		s.run(6 * second)
-		s.want(len(tried) >= 15, "it tried %d ports", len(tried)) // a Hello names 16, less the listen port if that is among them
+		// A Hello names 16 in a row, less the listen port, whose place is between the pool's last and its first.
+		besideListen := tried[61127] || tried[61000]
+		s.want(len(tried) >= 16 || besideListen && len(tried) == 15, "it tried %d ports", len(tried))
 	})
 }
