@@ -1,13 +1,12 @@
 package nic
 
 import (
-	"fmt"
 	"maps"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 	"laneway/internal/uplink"
 )
@@ -64,12 +63,14 @@ func TestAnUnnumberedLinkThatTheAllowListLeavesOutIsNoBackup(t *testing.T) {
 	}
 }
 
+const firstRouterDead = "address add fd09::1/128 dev lo nodad; route add default metric 100 via fe80::1 dev eth0; route add default metric 200 via fe80::1 dev eth1; " +
+	"neighbour add fe80::1 dev eth1 lladdr 02:00:00:00:00:01; neighbour add fe80::1 dev eth0 lladdr 02:00:00:00:00:01; neighbour change fe80::1 dev eth0 nud failed"
+
 func TestAPathDoesNotFollowIPv6BackToADeadRouter(t *testing.T) {
 	t.Parallel()
 	nstest.Enter(t)
 	plugIn(t, 2)
-	ip(t, "address add fd09::1/128 dev lo nodad; route add default metric 100 via fe80::1 dev eth0; route add default metric 200 via fe80::1 dev eth1; "+
-		"neighbour add fe80::1 dev eth1 lladdr 02:00:00:00:00:01; neighbour add fe80::1 dev eth0 lladdr 02:00:00:00:00:01; neighbour change fe80::1 dev eth0 nud failed")
+	ip(t, firstRouterDead)
 	route := lookAs(t, "::", config.Links{}).Routes(netip.MustParseAddrPort("[2001:db8::1]:4242"))[0]
 	if route.Link != 11 {
 		t.Errorf("the path is held to link %d, want 11", route.Link)
@@ -82,13 +83,69 @@ func TestAPathDoesNotFollowIPv6BackToADeadRouter(t *testing.T) {
 
 func TestAMarkedLinkHidesNoUnnumberedOne(t *testing.T) {
 	t.Parallel()
+	const (
+		onLo = "address add 10.9.0.1/32 dev lo"
+		vpn  = onLo + "; tuntap add vpn0 mode tun; link set vpn0 up; route add default dev vpn0 metric 50"
+	)
+	backup, never := config.Links{Backup: []string{"eth0", "vpn0"}}, config.Links{Never: []string{"eth0", "vpn0"}}
+	for name, c := range map[string]struct {
+		marks    config.Links
+		commands string
+		want     map[int]int
+	}{
+		"backup":                    {backup, onLo, map[int]int{12: 21, 11: 22, 10: 26}},
+		"never":                     {never, onLo, map[int]int{12: 21, 11: 22}},
+		"all are backups":           {config.Links{Backup: []string{"eth*"}}, onLo, map[int]int{0: 26, 12: 26, 11: 26}},
+		"the backup has the source": {backup, "address add 10.0.0.1/24 dev eth0", map[int]int{0: 26, 12: 26, 11: 26}},
+		"the second has the source": {backup, "address add 10.2.0.1/24 dev eth2", map[int]int{12: 21, 11: 22, 10: 26}},
+		"the third has the source":  {backup, "address add 10.1.0.1/24 dev eth1", map[int]int{12: 21, 11: 22, 10: 26}},
+		"never has the source":      {never, "address add 10.0.0.1/24 dev eth0", nil},
+		"a VPN that is a backup":    {backup, vpn, nil}, // nothing has it open, so it has no carrier
+		"a VPN that is never used":  {never, vpn, nil},
+		"a longer prefix":           {backup, onLo + "; -4 route add 203.0.113.0/24 via inet6 fe80::1 dev eth0", map[int]int{0: 26}},
+		"a refusal in between":      {never, onLo + "; route add blackhole default metric 150", nil},
+		"a source rule":             {never, onLo + "; rule add from 10.9.0.1 lookup 7; -4 route add default via inet6 fe80::1 dev eth0 table 7", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nstest.Enter(t)
+			plugIn(t, 3)
+			ip(t, threeRanks+c.commands)
+			if got := costsByLink(lookAs(t, "::", c.marks), "203.0.113.1"); !maps.Equal(got, c.want) {
+				t.Errorf("the links cost %v, want %v", got, c.want)
+			}
+		})
+	}
+}
+
+func TestALinkWhoseIPv6RouterIsDeadDoesNotStandInForAMarkedOne(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []string{"lo", "eth0"} {
+		t.Run("from "+owner, func(t *testing.T) {
+			t.Parallel()
+			nstest.Enter(t)
+			plugIn(t, 3)
+			ip(t, strings.Replace(firstRouterDead, "dev lo", "dev "+owner, 1)+"; route add default metric 300 via fe80::1 dev eth2")
+			links := lookAs(t, "::", config.Links{Backup: []string{"eth1"}})
+			route := links.Routes(netip.MustParseAddrPort("[2001:db8::1]:4242"))[0]
+			unheld := route
+			if unheld.Link = 0; route.Link != 12 || links.Held(unheld) != route {
+				t.Errorf("a new path is held to link %d and an old one to %d, want 12", route.Link, links.Held(unheld).Link)
+			}
+		})
+	}
+}
+
+func TestAPathLeavesAMarkedLinkUnprovedOnlyIfItMust(t *testing.T) {
+	t.Parallel()
 	nstest.Enter(t)
 	plugIn(t, 3)
 	ip(t, threeRanks+"address add 10.9.0.1/32 dev lo")
-	costs := costsByLink(lookAs(t, "::", config.Links{Backup: []string{"eth0"}}), "203.0.113.1")
-	var hidden error
-	if _, ok := costs[12]; !ok {
-		hidden = fmt.Errorf("eth2 is not among the links %v", costs)
+	route := lookAs(t, "::", config.Links{}).Routes(netip.MustParseAddrPort("203.0.113.1:4242"))[0]
+	if links := lookAs(t, "::", config.Links{Backup: []string{"eth0"}}); links.Held(route) != route || links.ByBestHop(route).Link != 12 {
+		t.Errorf("from a backup it is held to link %d and tries %d, want 0 and 12", links.Held(route).Link, links.ByBestHop(route).Link)
 	}
-	knownbug.Always(t, "marked-link-hides-unnumbered-ones", hidden)
+	if links := lookAs(t, "::", config.Links{Never: []string{"eth0"}}); links.Permits(route) || links.Held(route).Link != 12 {
+		t.Errorf("on a link that carries nothing it costs %d, and is held to %d, want 12", links.Cost(route), links.Held(route).Link)
+	}
 }

@@ -69,21 +69,21 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 		e = byKernel(hops, own, sourced.samePrefix(chosen) && (owner == nil || owner.Kind == Loopback))
 		e.hops, e.backups = e.nextHops(hops, sourced), e.backupHops(hops)
 	}
-	if e.unplugged && own {
-		e = cmp.Or(s.byBorrowers(source, to), e)
+	e.lends = own && e.cost < strayCost
+	// A route that must be held out of the overlay gets only one link, so it keeps the kernel's while that has a carrier.
+	if own && (e.unplugged || hops[0].Cost >= backupCost && !s.poolLoops(source, to)) {
+		e = s.beforeLastResorts(e, owner, source, to)
 	}
 	e.strays = e.link != 0 && slices.ContainsFunc(sourced.Links, func(i int) bool { return i != e.link })
-	if own && e.link == 0 && e.cost != Gone && len(sourced.Links) == 1 && s.passesOver(source, to) {
+	if own && e.link == 0 && e.cost != Gone && len(sourced.Links) == 1 && s.passesOverAny(source, to) {
 		e.link, e.strays = hops[0].Index, true
 	}
 	e.loose = hops[len(hops)-1].Cost
 	if e.cost != Gone && sourced.Unheld {
 		return egress{cost: max(e.cost, e.loose), listenOnly: !s.poolTakes(sourced, to), marked: &sourced}
 	}
-	// What keeps the listen port out of the overlay need not hold for the pool.
-	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
-	if e.cost != Gone && (sourced.Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)) {
-		e.link, e.hops, e.backups, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), nil, nil, true, true
+	if e.cost != Gone && s.poolLoops(source, to) {
+		e.link, e.hops, e.backups, e.lends, e.strays, e.poolLoops = cmp.Or(e.link, hops[0].Index), nil, nil, false, true, true
 		// A datagram that is held takes whatever route its port has by that link.
 		astray := func(port uint16) bool {
 			held := s.ask(Query{To: to, Source: source, Link: e.link, Port: port})
@@ -95,8 +95,13 @@ func (s *Set) findEgress(source netip.Addr, to netip.AddrPort) egress {
 			}
 		}
 	}
-	e.lends = own && e.cost < metricCost && !e.poolLoops
 	return *e
+}
+
+// poolLoops reports whether what keeps the listen port out of the overlay may not hold for the pool.
+func (s *Set) poolLoops(source netip.Addr, to netip.AddrPort) bool {
+	loops := func(port uint16) bool { return s.entersOverlay(s.ask(Query{To: to, Source: source, Port: port})) }
+	return s.lookUp(Query{To: to, Source: source}).Marked || slices.ContainsFunc(s.rules.PoolPorts, loops)
 }
 
 // lacks reports whether an address is not ours. One that is on no interface still is, if 'ip route add local' has made it so.
@@ -154,7 +159,7 @@ func (s *Set) byOwnLink(owner *Link, source netip.Addr, to netip.AddrPort) *egre
 	chosen, sourced := s.choice(to), s.lookUp(Query{To: to, Source: source})
 	// A link with no source of its own borrows this one, and no other pair would stand for the kernel's choice.
 	if source == chosen.Source && !slices.Contains(sourced.Links, owner.Index) {
-		if out := s.byCost(sourced.Links)[0]; out.Cost < backupCost && !out.hasFamily(source) {
+		if out := s.byCost(sourced.Links)[0]; (out.Cost < backupCost || out.Cost != Gone && s.passesOver(owner, source, to)) && !out.hasFamily(source) {
 			return nil
 		}
 	}

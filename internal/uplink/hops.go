@@ -31,7 +31,7 @@ func (s *Set) Hops(route underlay.Path, costly bool) []int {
 // Surcharge returns what a route adds to its pair's PairCost, by being held to a next hop that is a backup, or left to a hash that may choose one.
 func (s *Set) Surcharge(route underlay.Path) int {
 	if s.onBackup(route) || s.Strays(route) && s.egress(route.Local, route.Addr).backups != nil {
-		return 2 * (s.Cost(route) - s.Cost(s.Held(route)))
+		return 2 * (s.Cost(route) - s.egress(route.Local, route.Addr).cost)
 	}
 	return 0
 }
@@ -79,11 +79,30 @@ func (l *Link) hasFamily(of netip.Addr) bool {
 // costAsBackup returns that of a link that borrows a source. It ranks among those that have their own.
 func (s *Set) costAsBackup(link int, source netip.Addr, to netip.AddrPort) int {
 	l := s.link(link)
+	if s.passesOver(l, source, to) {
+		return backupCost
+	}
 	metric, _ := s.metric(l, source, to)
 	return max(l.Cost, metricCost+s.backupsBefore(metric, to))
 }
 
-// byBorrowers returns the way by the links that stand in for one with no carrier, or nil if there are none.
+// beforeLastResorts returns the way from the kernel's source, where each link of its route is marked or has no carrier.
+// That is by the borrowers if they cost less than e. What is passed over stays as a backup.
+func (s *Set) beforeLastResorts(e *egress, owner *Link, source netip.Addr, to netip.AddrPort) *egress {
+	best := e
+	// Answers to a backup's own address would come by the backup anyway.
+	if lent := s.byBorrowers(source, to); lent != nil && lent.cost < e.cost && (owner == nil || owner.Cost != backupCost || e.cost == Gone) {
+		best = lent
+	}
+	for _, l := range s.byCost(append([]int{e.link}, s.lookUp(Query{To: to, Source: source}).Links...)) {
+		if best.cost < backupCost && l.Index != best.link && l.Kind < Virtual && l.Cost != Gone {
+			best.backups = append(best.backups, l.Index)
+		}
+	}
+	return best
+}
+
+// byBorrowers returns the way by the links that stand in for the kernel's choice, or nil if there are none.
 func (s *Set) byBorrowers(source netip.Addr, to netip.AddrPort) *egress {
 	links := s.borrowers(source, to)
 	if links == nil {
@@ -105,14 +124,19 @@ func (s *Set) byBorrowers(source netip.Addr, to netip.AddrPort) *egress {
 	return e
 }
 
-// passesOver reports whether the kernel has chosen a route though another link's has a better metric.
+// passesOver reports whether the kernel has chosen another route though a link's has a better metric.
 // IPv6 does so while that one's router does not answer, and goes back to it unannounced each time that it asks again.
-func (s *Set) passesOver(source netip.Addr, to netip.AddrPort) bool {
+func (s *Set) passesOver(l *Link, source netip.Addr, to netip.AddrPort) bool {
 	chosen := s.choice(to)
-	return source.Is6() && chosen.Gateways != nil && slices.ContainsFunc(s.wires, func(l *Link) bool {
-		metric, ok := s.metric(l, source, to)
-		return ok && metric < chosen.Metric && !chosen.BySource
-	})
+	if !source.Is6() || chosen.Gateways == nil || chosen.BySource {
+		return false
+	}
+	metric, ok := s.metric(l, source, to)
+	return ok && metric < chosen.Metric
+}
+
+func (s *Set) passesOverAny(source netip.Addr, to netip.AddrPort) bool {
+	return slices.ContainsFunc(s.wires, func(l *Link) bool { return s.passesOver(l, source, to) })
 }
 
 // wires returns the links that a path may be held to, though the kernel would not choose them.

@@ -98,7 +98,7 @@ func (s *Set) Cost(route underlay.Path) int {
 		return Gone
 	case route.Link == e.link || e.unknown || slices.Contains(e.hops, route.Link):
 	case s.onBackup(route):
-		return s.costAsBackup(route.Link, route.Local, route.Addr)
+		return max(e.cost, s.costAsBackup(route.Link, route.Local, route.Addr))
 	case route.Link != 0 || e.foreign && s.several:
 		return Gone
 	case e.strays:
@@ -112,9 +112,13 @@ func (s *Set) Strays(route underlay.Path) bool {
 	return s.judges(route) && route.Link == 0 && s.egress(route.Local, route.Addr).strays
 }
 
-// Held returns a route that Strays, held to its link.
+// Held returns a route that Strays, held to its link. One that the kernel sends only by backups is left there, as that link
+// is not yet proved, unless the kernel may take it back to a dead router.
 func (s *Set) Held(route underlay.Path) underlay.Path {
-	route.Link = s.egress(route.Local, route.Addr).link
+	e, taken := s.egress(route.Local, route.Addr), s.lookUp(Query{To: route.Addr, Source: route.Local}).Links
+	if slices.ContainsFunc(taken, func(link int) bool { return !slices.Contains(e.backups, link) }) || s.passesOverAny(route.Local, route.Addr) {
+		route.Link = e.link
+	}
 	return route
 }
 

@@ -1,13 +1,21 @@
-# Open: a marked link with the best metric hides the unnumbered ones
+# A marked link with the best metric hid the unnumbered ones
 
 **Found by** the `wlinks3` tester, a model: `wlinks3-marked-link-hides-unnumbered-backup`. Promises H2, H3.
 
-**How it shows.** The second of three unnumbered links is in `lanes.links.backup`. When the first one's route goes, or IPv6 passes over its router, the tunnel leaves the third for the second. If that dies, all is lost, though the third works.
-With the second in `lanes.links.never`, all is dropped at once. Numbered links are not affected.
+**How it showed.** The second of three unnumbered links was in `lanes.links.backup`. When the first one's route went, or IPv6 passed over its router, the tunnel left the third for the second. If that died, all was lost, though the third worked.
+With the second in `lanes.links.never`, all was dropped at once.
 
-**Cause.** In `uplink.findEgress`, the kernel's choice lends its source to other links only if it costs less than `metricCost`. A marked link costs more.
+**Cause.** In `uplink.findEgress`, the kernel's choice lent its source to other links only if it cost less than `metricCost`. A marked link costs more.
+The same mistake hid an unnumbered backup that the kernel had chosen, if the source belonged to another link.
 
-**Left to try.** No fix has been attempted. Treat a marked link like one with no carrier: take `byBorrowers` if that is cheaper, with a backup that the kernel chose among its backups, and lend even if all are marked.
-The same condition must still keep datagrams from going round a VPN.
+**Fix.** Whatever is chosen lends its source. Where all the route's links are marked, the cheapest borrower stands in, as it did for a link with no carrier, and a marked backup comes last.
+`metric` still keeps borrowers from going around a VPN, a longer prefix or a rule. The script loses nothing after its first failover, with either kind of peer.
 
-**Test.** `TestAMarkedLinkHidesNoUnnumberedOne` (package nic) is an expected failure.
+Two cases keep the kernel's choice first. A backup's own address would be answered by the backup anyway. A route that is held out of the overlay by a port rule or a mark has only one link.
+
+**Failed attempts.** Holding a live path to the stand-in at once lost 0.24 s when a link was marked while the other was dead. It now stays until that is proved.
+That in turn let a path follow IPv6 back to a dead router, for 0.2 to 0.4 s each time, so there it is still held at once. A link whose router IPv6 passes over costs as much as a marked one.
+
+**Seen, and not changed.** An IPv6 look-up by one link does not see a `blackhole` route of the same prefix whose metric lies between the chosen route's and that link's. So the link still serves, numbered or not. IPv4 stops there.
+
+**Tests.** In package nic: `TestAMarkedLinkHidesNoUnnumberedOne`, of whose 12 cases six failed before and six guard what must stay shut, `TestALinkWhoseIPv6RouterIsDeadDoesNotStandInForAMarkedOne` and `TestAPathLeavesAMarkedLinkUnprovedOnlyIfItMust`.
