@@ -226,11 +226,9 @@ func TestARestartedNebulaIsAnsweredWhereItCalledFrom(t *testing.T) {
 	moves := len(a.tunnelMoves())
 	took := b.reach(a, patience)
 	time.Sleep(time.Second)
-	var stale error
 	if later := a.tunnelMoves()[moves:]; len(later) > 0 && took > 200*time.Millisecond {
-		stale = fmt.Errorf("the first answer took %v, and moves to %q", took, later)
+		t.Errorf("the first answer took %v, and moves to %q", took, later)
 	}
-	knownbug.Sometimes(t, "restarted-nebula-gets-a-stale-alias", stale)
 }
 
 func TestTunnelLeavesTheDeafOneOfThreeAddressesWithNoProbes(t *testing.T) {

@@ -1,11 +1,16 @@
-# Open: a restarted Nebula's new tunnel is put on a stale alias
+# A restarted Nebula's new tunnel was put on a stale alias
 
-**Found by** the `wlinks3` tester, a model: `wlinks3-restarted-nebula-gets-stale-alias`. It came with [passing the alias on](nebula-answers-from-a-deaf-address.md), which is kept, as without it every renewal lost packets.
+**Found by** the `wlinks3` tester, a model: `wlinks3-restarted-nebula-gets-stale-alias`. It came with [passing the alias on](nebula-answers-from-a-deaf-address.md).
 
-**How it shows.** An idle tunnel has left a Nebula's deaf first address. The Nebula crashes, and returns with that one mended and the second dead. Pings are lost for 1 s, or 1.8 s if it sends no recv_errors.
+**How it showed.** An idle tunnel had left a Nebula's deaf first address. The Nebula crashed, and returned with that one mended and the second dead. Pings were lost for 1 s, or 1.8 s if it sent no recv_errors.
 
-**Cause.** `firstPath` puts the new tunnel on the old one's path unless that is known to be silent. Nothing is known of an idle path.
+**Cause.** `firstPath` put the new tunnel on the old one's path unless that was known to be silent. Nothing is known of an idle path.
 
-**Left to try.** No fix has been attempted. The tester's is to require `old.flowing` there too. By reading, an idle tunnel's renewal would then begin at the deaf address, which is the commoner case. So require it only if the peer began the handshake.
+**Fix.** A tunnel that the peer began joins the old path only if that was proved in the last second. Our reply goes to the caller's address, so the tunnel is confirmed only if that address hears.
+The script loses at most one ping, as its control does.
 
-**Test.** `TestARestartedNebulaIsAnsweredWhereItCalledFrom` (e2e) is an expected failure.
+**Failed attempt.** Asking whether the old tunnel carried data. That passed once, and then lost 1.8 s again: most likely the answer to the first ping leaves on the old tunnel before the new one is confirmed.
+
+**Seen, and not changed.** A Nebula that restarts while its first address is still deaf calls from there, and hears no reply. Release b7a7fb0 does the same.
+
+**Test.** `TestARestartedNebulaIsAnsweredWhereItCalledFrom` (e2e).
