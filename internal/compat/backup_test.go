@@ -80,8 +80,8 @@ func TestABackupThatIsAsLossyIsNotTaken(t *testing.T) {
 }
 
 // newRigOnThirdLink has links of the given costs, of which the first two have died.
-func newRigOnThirdLink(t *testing.T, deaf bool, costs ...int) *rig {
-	r := newRig(2 * ms)
+func newRigOnThirdLink(t *testing.T, rtt time.Duration, deaf bool, costs ...int) *rig {
+	r := newRig(rtt)
 	r.deaf = deaf
 	r.view.Cost = func(route plane.Path) int { return costs[linkOf(route)] }
 	r.view.Pairs = func(costly bool) (pairs []plane.Path) {
@@ -109,7 +109,7 @@ func (r *rig) settlesOn(link int) error {
 }
 
 func TestABetterBackupIsTakenOnlyOnceItsLossEnds(t *testing.T) {
-	r := newRigOnThirdLink(t, false, 0, 1, 2)
+	r := newRigOnThirdLink(t, 2*ms, false, 0, 1, 2)
 	r.setLink(1, way{loss: 0.08})
 	r.transcript(0, "")
 	r.exchange(5 * time.Minute)
@@ -123,7 +123,7 @@ func TestABetterBackupIsTakenOnlyOnceItsLossEnds(t *testing.T) {
 }
 
 func TestABackupIsLeftForTheFirstLinksEqual(t *testing.T) {
-	r := newRigOnThirdLink(t, false, 0, 0, 1)
+	r := newRigOnThirdLink(t, 2*ms, false, 0, 0, 1)
 	r.setLink(1, way{})
 	if err := r.settlesOn(1); err != nil {
 		t.Error(err)
@@ -131,7 +131,42 @@ func TestABackupIsLeftForTheFirstLinksEqual(t *testing.T) {
 }
 
 func TestABetterBackupIsTakenThoughNoProbeIsAnswered(t *testing.T) {
-	r := newRigOnThirdLink(t, true, 0, 1, 2)
+	r := newRigOnThirdLink(t, 2*ms, true, 0, 1, 2)
 	r.setLink(1, way{})
 	knownbug.Always(t, "quiet-nebula-keeps-the-worse-backup", r.settlesOn(1))
+}
+
+func TestABackupsProofDoesNotHoldUpTheReturnOnALongPath(t *testing.T) {
+	r := newRigOnThirdLink(t, 300*ms, false, 0, 1, 2)
+	r.setLink(1, way{})
+	r.exchange(6 * time.Second)
+	r.setFirstLink(way{})
+	if r.exchange(20 * time.Second); r.port != 0 {
+		t.Errorf("the tunnel is still on link %d", r.port/ports)
+	}
+}
+
+func TestABackupIsFoundWhereOnlyTheListenPortPasses(t *testing.T) {
+	r := newRigWithBackup()
+	r.setLink(0, way{loss: 1})
+	r.setLink(1, way{loss: 1})
+	r.out[ports] = way{}
+	if !r.exchange(time.Second) {
+		t.Errorf("the backup is not taken\n%s", r.transcript(0, ""))
+	}
+}
+
+func TestALossyFirstLinkIsTakenAgainOnlyOnceItsLossEnds(t *testing.T) {
+	r := newRigWithBackup()
+	r.setFirstLink(way{loss: 0.1})
+	r.exchange(30 * time.Second)
+	r.transcript(0, "")
+	r.exchange(4 * time.Minute)
+	if moves := r.transcript(0, "MOVE to"); moves != "" || r.port < ports {
+		t.Errorf("the tunnel does not stay on the sound link\n%s", moves)
+	}
+	r.setFirstLink(way{})
+	if err := r.settlesOn(0); err != nil {
+		t.Error(err)
+	}
 }

@@ -93,7 +93,7 @@ const (
 	failbackGap = 2500 * time.Millisecond
 	// A path that is down a third of the time answers failbackProbes in a row less than once in 1,000 tries.
 	failbackProbes = 24
-	// A backup is tried without end and is not held down. One that loses 8% answers backupProbes in a row once in 10,000 tries.
+	// A better backup is tried without end, and so is a link that was left for loss. One that loses 8% answers backupProbes in a row once in 10,000 tries.
 	backupProbes = 111
 	// firstProbes will do where the path has never failed.
 	firstProbes = 8

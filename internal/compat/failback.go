@@ -26,6 +26,8 @@ type failback struct {
 	turn   int
 	// narrow is until when the pool is left alone, as the whole link may drop the peer's long datagrams, which no probe shows.
 	narrow mono.Time
+	// lossy says that loss has driven the tunnel to a backup.
+	lossy bool
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
 	retry    path.Backoff
 	heldDown mono.Time
@@ -48,10 +50,17 @@ func (f *failback) target() plane.Path { return cmp.Or(f.backup, f.on(f.port)) }
 
 // run returns how many probes in a row this attempt takes at most.
 func (f *failback) run() int {
-	if f.backup != (plane.Path{}) {
+	if f.backup != (plane.Path{}) || f.lossy {
 		return backupProbes
 	}
 	return failbackProbes
+}
+
+// gap is the least time between probes, and burst how many may leave in one round trip. Together they make a longer run take no longer.
+func (f *failback) gap() time.Duration { return Interval / 3 * failbackProbes / time.Duration(f.run()) }
+
+func (f *failback) burst(rtt time.Duration) int {
+	return 1 + min(int(rtt/f.gap()), (f.run()-1)/failbackProbes)
 }
 
 func (f *failback) tested() bool { return f.probes > f.run() }
@@ -81,6 +90,7 @@ func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.T
 	if p.Route != f.primary && !forBackup {
 		return
 	}
+	f.lossy = forBackup && why == path.Lossy
 	f.retry.Forgive(2*maxBackoff, now)
 	f.retry.Fail(nil, failbackGap, maxBackoff, now)
 	if f.probes, f.answers = 0, 0; why != path.Silent && p.Route == f.primary {
@@ -95,7 +105,7 @@ func (f *failback) found(p *path.Path, sealed bool) bool {
 	}
 	// The timeout may be far too long, as the first probe by a mended link waits for ARP.
 	if f.answers++; f.answers == f.probes && !f.tested() {
-		f.retry.At = min(f.retry.At, f.probed.Add(Interval/3*failbackProbes/time.Duration(f.run()))) // a longer run takes no longer
+		f.retry.At = min(f.retry.At, f.probed.Add(f.gap()))
 	}
 	f.proved = sealed
 	return true
@@ -147,18 +157,20 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		}
 		target.Reset()
 	case f.probes < needed && (probesWork || v.AcceptsRecvErrors && f.probes == 0):
-		if v.Budget.Spend(path.Handshake, 1, 0, now) {
-			if !probesWork { // its answer shows that the peer answers probes at all
-				w.do(pr.probe(&path.Path{Route: w.current.Route}, 0, now))
-				f.answers++
+		for range min(f.burst(w.current.RTT.Min), needed-f.probes) {
+			if v.Budget.Spend(path.Handshake, 1, 0, now) {
+				if !probesWork { // its answer shows that the peer answers probes at all
+					w.do(pr.probe(&path.Path{Route: w.current.Route}, 0, now))
+					f.answers++
+				}
+				size := 0
+				if f.probes == needed-1 {
+					size = v.Longest
+				}
+				w.do(pr.probe(target, size, now))
 			}
-			size := 0
-			if f.probes == needed-1 {
-				size = v.Longest
-			}
-			w.do(pr.probe(target, size, now))
+			f.probes, f.probed = f.probes+1, now
 		}
-		f.probes, f.probed = f.probes+1, now
 		f.retry.At = now.Add(max(target.RTT.PTO(), Interval/3))
 	default:
 		w.do(Action{Kind: Drain})

@@ -211,6 +211,12 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	}
 	// A NAT or an ACL may admit only the ports in use. A reply does not show which hop its test took, so tests take turns.
 	others := s.current.Route.ByOtherHops(s.Hops(own, costly))
+	for _, pair := range pairs {
+		if rounds > 1 && pair.Addr == own.Addr && pair.Local != own.Local {
+			pair.Port = s.current.Route.Port
+			others = append(others, pair)
+		}
+	}
 	for i, route := range others {
 		if i == rounds%len(others) || !s.migrating(s.View, now) {
 			take(route)

@@ -8,7 +8,7 @@
 
 **Fix.** It must answer 111. Both forms of the script then lose nothing in 45 s.
 
-**Cost.** A tunnel with Nebula takes at least 111 round trips to reach a better backup. Lanes keep probing a lossy one, within the probe budget.
+**Cost.** A tunnel with Nebula took 111 round trips to reach a better backup, until [that was mended](backups-proof-delays-the-return.md). Lanes keep probing a lossy one, within the probe budget.
 
 **Failed attempts.** With the probes still 50 ms apart, a Nebula took over 4 s longer to reach a sound backup. They now follow more closely.
 The longer proof also gave another lane time to take the path on trial, after which the base never moved. `TestTheBetterOfTwoBackupsIsTakenOnceItWorks` failed 6 runs of 23, and 1 of 18 before the change. That path is now kept for the base.
