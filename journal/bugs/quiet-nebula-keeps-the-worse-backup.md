@@ -6,6 +6,9 @@
 
 **Cause.** Such a peer answers no probe, so each attempt at the first link is a test. After a failed test `failBack` backs off, and never reaches the pool or the better backups.
 
-**Left to try.** No fix has been attempted. Let the target take turns after the back-off too. Without probes, nothing would then keep the tunnel off [a lossy backup](lossy-backup-is-taken-again.md), so that needs a hold-down.
+**Failed attempt.** Letting the first link and the better backups take turns after the back-off. The test below then passed. But in that package's rig the slowest of 40 returns to the first link took 63 s, against 31 s.
+And one answered test moved the tunnel from a sound backup to one that lost 10%, where it spent 252 of 300 s. That loses data, which the bug does not, so it was undone.
+
+**Left to try.** A proof of a link that needs no recv_error and does not make the peer roam. None is known.
 
 **Test.** `TestABetterBackupIsTakenThoughNoProbeIsAnswered` (package compat) is an expected failure.
