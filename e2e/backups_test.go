@@ -80,7 +80,7 @@ func TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften(t *testing.T) {
 
 func TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, rankedThree, func(a, _ node) {
+	check(t, slowReturn(t, rankedThree, func(a, _ node) {
 		time.Sleep(3 * time.Second) // the primary path follows the base
 		a.killHop("{ eth0, eth1 }")
 		a.awaitSendingBy(2)

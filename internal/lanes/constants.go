@@ -19,8 +19,10 @@ const (
 const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
-	maxLearnt     = 96
-	maxPairs      = 32
+	maxLearnt = 96
+	maxPairs  = 32
+	// maxFormer bounds the earlier primary paths that are remembered.
+	maxFormer     = 8
 	maxUnanswered = 1024
 	maxMoves      = 16
 )

@@ -138,7 +138,7 @@ func (k *driver) retryPairs(now mono.Time) {
 		case pr.proved:
 			pr.retry.Forgive(maxRetry, now)
 			pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
-		case samePair(pr.route, ps.former): // it has answered, though all else about it is forgotten
+		case slices.ContainsFunc(ps.former, func(old plane.Path) bool { return samePair(pr.route, old) }): // it has answered, though all else about it is forgotten
 			pr.retry.At = now.Add(pairRetry)
 		default:
 			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)

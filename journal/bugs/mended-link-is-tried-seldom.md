@@ -14,7 +14,7 @@ Toward Nebula, 24 probes were each a timeout apart, and the first had stretched 
 **Still open.** A tunnel that is made during the outage, as by a renewal, has never heard from that pair, and an upgrade does not hand over which was left. Trying every such pair each 2 s was rejected, as its far address may be a stranger's.
 Passing the pair on to the next tunnel was not tried. `TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften` is an expected failure.
 
-Only one pair is remembered, so the first link also waits if the second has died since. The `wlinks3` tester, a model, saw 15 to 28 s (`wlinks3-mended-link-of-three-waits`), and release b7a7fb0 has it too.
-Left to try: remember every pair that has been primary, or try any cheaper pair to the address in use each 2 s. `TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften` is an expected failure.
+At first only one pair was remembered, so the first link also waited if the second had died since. The `wlinks3` tester, a model, saw 15 to 28 s (`wlinks3-mended-link-of-three-waits`), and release b7a7fb0 has it too.
+The last eight are now remembered. `TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften` (e2e) shows it.
 
 **Tests.** `TestTheLinkThatATunnelHasLeftIsStillTriedOften` (e2e) and `TestOneDelayedProbeDoesNotSlowTheReturn` (package compat). Both failed before.
