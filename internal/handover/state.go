@@ -279,8 +279,8 @@ type Session struct {
 }
 
 // Idle is how long ago a session last received and sent anything, and data. It is negative for never.
-// An older release leaves it zero, so its sessions count as just used.
-type Idle struct{ Heard, Spoke, DataHeard, DataSpoke time.Duration }
+// An older release leaves it zero, so its sessions count as just used. OwnHeard is DataHeard without relay frames.
+type Idle struct{ Heard, Spoke, DataHeard, DataSpoke, OwnHeard time.Duration }
 
 // Agreement is what two hosts have told each other about a tunnel's lanes.
 type Agreement struct {

@@ -123,7 +123,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 // admit checks a batch for replay and passes it on. The caller has locked r.
 func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	p, t := in.plane, r.lane.tunnel
-	var heard, long bool
+	var heard, own, long bool
 	var data, ownFrames Traffic
 	var longest uint32
 	from := &r.from
@@ -146,6 +146,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			r.aside.port = d.from.Port
 			longest = max(longest, uint32(len(d.body)))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
+			own = own || d.relay == nil
 			sum := &data
 			if d.relay != nil && !d.relay.forwards.Load() {
 				sum = &ownFrames
@@ -188,6 +189,9 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		t.heard.touch(now)
 		r.used.touch(now)
 		r.progress.Store((r.window.Highest()+1)<<32 | uint64(r.accepted))
+	}
+	if own {
+		t.ownHeard.touch(now)
 	}
 	if long {
 		t.long.note(longest, now)

@@ -107,8 +107,8 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 // passed returns the time of the old tunnel's latest data if the peer has gone back to it from t, or else 0.
 func (e *early) passed(t *Tunnel) mono.Time {
 	first := slices.IndexFunc(e.kept, func(d earlyDatagram) bool { return d.index == t.base.local })
-	if old := t.peer.primary; old != nil && first >= 0 && old.dataHeard.get().Sub(e.kept[first].read) > earlyLead {
-		return old.dataHeard.get()
+	if old := t.peer.primary; old != nil && first >= 0 && old.ownHeard.get().Sub(e.kept[first].read) > earlyLead {
+		return old.ownHeard.get()
 	}
 	return 0
 }

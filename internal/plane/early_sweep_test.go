@@ -58,6 +58,23 @@ func TestEarlyDataOutlivesTheOldTunnelsStragglers(t *testing.T) {
 	flow.expectLost(0)
 }
 
+// Nebula's relay frames stay on the old tunnel until their entry has moved.
+func TestEarlyDataOutlivesTheOldTunnelsRelayFrames(t *testing.T) {
+	w, old := newPair(t, false)
+	_, way := old.entries(77)
+	flow := newStream(old.b, old.a)
+	flow.five()
+	next := answerUnread(w, old.a, old.b)
+	flow.five()
+	w.pass(time.Second)
+	old.b.SendRaw(way.Path(), make([]byte, 100), w.now)
+	if w.flow(); old.ab.Activity().DataHeard != w.now {
+		t.Fatal("the frame did not arrive")
+	}
+	must(old.a.AddTunnel(next, w.now))
+	flow.expectLost(0)
+}
+
 func TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped(t *testing.T) {
 	const backlog = 5000
 	for _, c := range []struct{ awaited, sweeps, lost int }{{0, 0, 0}, {0, 1, 0}, {0, 2, backlog}, {5, 0, 0}, {5, 1, 0}} {

@@ -160,7 +160,7 @@ func (sv *Saver) Session(t *Tunnel) handover.Session {
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
 		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
-		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now)},
+		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now), OwnHeard: t.ownHeard.age(sv.now)},
 	}
 	if t.offer == nil {
 		return s
@@ -264,6 +264,7 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.heard.inherit(s.Idle.Heard, now)
 	t.spoke.inherit(s.Idle.Spoke, now)
 	t.dataHeard.inherit(s.Idle.DataHeard, now)
+	t.ownHeard.inherit(s.Idle.OwnHeard, now)
 	t.dataSpoke.inherit(s.Idle.DataSpoke, now)
 	return t, nil
 }

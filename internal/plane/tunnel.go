@@ -87,6 +87,7 @@ type Tunnel struct {
 	transit      atomic.Int64 // what SetDrain was last given
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
+	ownHeard                                           instant // as dataHeard, without relay frames
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
 	ownFrames                                          traffic  // of this host's relayed tunnels, which count the same data in the plane's totals
