@@ -36,8 +36,13 @@ func TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled(t *testing.
 func TestHostBehindARandomPortNATIsReachedAfterItsRelayHasCrashed(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		relay, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
+		relay.Kill()
+		relay.Nebula = true
+		relay.Start()
+		s.run(second)
 		s.AddFlow(sheltered, relay, time.Hour, 100)
-		s.run(20 * second)
+		s.run(11 * time.Minute) // until an idle tunnel is tested no more
+		s.want(sheltered.Peer(relay).Tunnels > 0, "the host has no tunnel to its relay")
 		relay.Kill()
 		relay.Start()
 		s.run(second)
