@@ -219,6 +219,9 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 		held += c.Fingerprint
 	}
 	if p := &t.liveness; p.offered != held { // the peer may have refused only the last certificate
+		if p.renewals > 0 && l.dialer.sending(t.peer.addr) != nil { // which is still being offered
+			return
+		}
 		p.offered, p.renewals = held, 0
 	}
 	version := t.own.Cert.Version()

@@ -140,3 +140,21 @@ func TestAnotherCertificateDoesNotWaitOutTheLastOnesFailures(t *testing.T) {
 		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
 	})
 }
+
+// The call that is under way has the earlier certificate.
+func TestCertificateThatComesDuringAFailingCallIsOfferedNext(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		a.Config.Handshakes.Retries = 11 // so that it outlasts a check
+		s.renewDuringOutage(a, b, 20*second)
+		s.run(time.Minute)
+		before, calls := a.Peer(b).LocalIndex, handshakes(a)
+		s.Net.Tap = func(sim.Datagram) bool { return handshakes(a) != calls+1 }
+		for range 2 {
+			a.Reissue(func(*pkitest.Host) {})
+			a.Reload()
+			s.Until(10*second, second, func() bool { return handshakes(a) > calls })
+		}
+		_, renewed := s.Until(12*second, second, func() bool { return a.Peer(b).LocalIndex != before })
+		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
+	})
+}
