@@ -125,27 +125,27 @@ func charge(all caps, path *Path, gsos []GSOBatch, now mono.Time) {
 	}
 }
 
-// holds reports whether a cap has taken the item, whose bytes with their virtio header are raw.
+// holds reports whether a cap, or the search for its route, has taken the item, whose bytes with their virtio header are raw.
 func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *item, raw []byte, now mono.Time) bool {
 	if d := &o.datagram; d.flow == f && it.Info.LaterFragment && it.Info.FragID == d.id && len(raw) <= d.room {
 		d.packets, d.room = append(d.packets, slices.Clone(raw)), d.room-len(raw)
 		return true
 	}
 	o.pushDatagram()
+	if o.releasing != nil {
+		// If its flow was forgotten, later packets may have passed it.
+		return o.releasing != f.backlog && o.plane.dropCapped(it.Segments())
+	}
 	var c *rateCap
 	t := f.tunnel
 	if t != nil && !t.removed.Load() {
 		c = capOn(all, f.leg.dataPath())
-	} else if via, _, ok := o.plane.routes.Load().Lookup(key); ok {
-		if t = o.plane.peers.primaryFor(via, q); t != nil {
-			c = capOn(all, t.route())
-		}
+	} else if t = o.route(q, f, it, key, raw, now); t != nil {
+		c = capOn(all, t.route())
+	} else {
+		return true
 	}
-	if o.releasing != nil {
-		// If its flow was forgotten, later packets may have passed it.
-		return (o.releasing != f.backlog || !o.releasing.Leave(c, len(it.Data), now)) && o.plane.dropCapped(it.Segments())
-	}
-	if t == nil && !f.backlog.Empty() || !shape.Join(&f.backlog, c, now) {
+	if !shape.Join(&f.backlog, c, now) {
 		return o.plane.dropCapped(it.Segments())
 	}
 	if c = f.backlog.Cap(); c == nil {

@@ -1,11 +1,14 @@
 package plane_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet/packettest"
+	"laneway/internal/plane"
 )
 
 // What leaves the cap while there is no tunnel must not come back behind the rest of its flow.
@@ -76,5 +79,46 @@ func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {
 			w.flow()
 		}
 		s.expectLost(0)
+	}
+}
+
+func TestRefusedPacketsTakeNoShareOfACap(t *testing.T) {
+	w, p := newPair(t, true, func(rules *config.Firewall, _ *plane.Config) { rules.Outbound = rules.Inbound })
+	p.a.SetCaps(capOn(p.b))
+	allowed, refused := newStream(p.a, p.b), newStream(p.a, p.b)
+	refused.dst = netip.AddrPortFrom(p.b.v4, openPort+1)
+	for range 500 {
+		allowed.send(1)
+		refused.send(2)
+		w.pass(1200 * time.Microsecond)
+		w.flow()
+	}
+	w.pass(5 * ms)
+	w.flow()
+	allowed.expectLost(0)
+	p.a.expectDrops(drops{plane.DropOutNoRule: uint64(refused.sent)})
+}
+
+func TestACapHoldsFlowsThatTakeAStandInGateway(t *testing.T) {
+	s, _, standIn := awaitGateway(t)
+	a, w := s.from, s.from.w
+	w.pass(2000 * ms)
+	w.take()
+	a.SetCaps(capOn(standIn.b))
+	a.read(offloadtest.Super(s.packet(100), 0))
+	w.pass(20 * ms)
+	if sent := w.take(); len(sent) != 11 || len(sent[10].data) >= len(sent[9].data) {
+		t.Errorf("%d datagrams left, want the ten that had waited and then a short one", len(sent))
+	}
+	const flows = 60
+	for range flows {
+		brief := newStream(a, s.to)
+		brief.dst = s.dst
+		brief.send(1)
+	}
+	w.pass(10 * ms)
+	first := len(w.take())
+	if w.pass(100 * ms); first > 16 || first+len(w.take()) != flows {
+		t.Errorf("%d packets left in 10 ms, or some never did", first)
 	}
 }

@@ -162,17 +162,15 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if o.paces(q, f, &key, it, b, now) {
 		return
 	}
-	if caps := o.plane.caps.Load(); caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
+	caps := o.plane.caps.Load()
+	if caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
 		return
 	}
 	t, version := f.tunnel, o.plane.peers.version.Load()
 	// A datagram's fragments keep to one leg, where the receiver can relate them.
 	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
 	if !pinned && (t == nil || f.version != version) {
-		if t = o.route(q, it, &key, b, now); t == nil {
-			if it.Info.Proto == packet.TCP {
-				f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
-			}
+		if t = o.route(q, f, it, &key, b, now); t == nil {
 			return
 		}
 	}
@@ -192,6 +190,10 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		o.plane.drop(DropGaveWay, it.Segments())
 		return
 	}
+	if o.releasing != nil && !o.releasing.Leave(capOn(*caps, f.leg.dataPath()), len(it.Data), now) {
+		o.plane.dropCapped(it.Segments())
+		return
+	}
 	f.planTail(it, now)
 	f.seen = now
 	f.place.Count(len(it.Data), it.Segments())
@@ -208,7 +210,18 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 }
 
 // route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.
-func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
+func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
+	// A packet that has left a cap or pacer would come back behind the rest of its flow, and one with others still in a cap could pass them.
+	mayWait := o.releasing == nil && !o.paced && f.backlog.Empty()
+	tcp := it.Info.Proto == packet.TCP
+	t := o.findTunnel(q, it, key, raw, mayWait, now)
+	if t == nil && tcp {
+		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
+	}
+	return t
+}
+
+func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte, mayWait bool, now mono.Time) *Tunnel {
 	p := o.plane
 	routes := p.routes.Load()
 	via, others, ok := routes.Lookup(key)
@@ -230,8 +243,7 @@ func (o *Outbound) route(q *Ingress, it *item, key *packet.Flow, raw []byte, now
 	} else if standIn != nil && p.peers.mayYetAnswer(via, now) {
 		standIn = nil
 	}
-	// A packet that has left a cap or pacer would come back behind the rest of its flow, so it cannot wait.
-	if standIn == nil && o.releasing == nil && !o.paced {
+	if standIn == nil && mayWait {
 		return p.await(via, q, raw, now)
 	}
 	t := cmp.Or(p.await(via, q, nil, now), standIn)
