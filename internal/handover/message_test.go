@@ -27,7 +27,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown", "Alias", "AliasOf"),
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
-	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter", "PeerLost", "KnowsPeerLost"),
+	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter", "PeerLost", "KnowsPeerLost", "UnfitFrame", "WidestFrame"),
 	cmpopts.IgnoreFields(Lane{}, "MinRTT", "Lost"),
 	cmpopts.IgnoreFields(SentFlow{}, "Share"),
 }

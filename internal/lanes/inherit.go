@@ -23,6 +23,10 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
 		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost, KnowsPeerLost: !k.summary.inherited,
+		UnfitFrame: k.frameWidth.unfit, WidestFrame: k.frameWidth.widest,
+	}
+	if k.mtu.room != 0 { // an earlier release does not ask the hop
+		s.Agreement.MTU = k.mtu.size()
 	}
 	k.saveShelter(s.Agreement)
 	if k.demand.spread {
@@ -55,6 +59,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
 	k.paths.primary, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
+	k.frameWidth.unfit, k.frameWidth.widest = a.UnfitFrame, a.WidestFrame
 	k.fitDevice()
 	k.allowForRelease()
 	k.summary.closedLost = a.ClosedLost

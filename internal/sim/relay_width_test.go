@@ -154,6 +154,8 @@ func TestRelayedPairFitsFramesThatWouldBeFragmented(t *testing.T) {
 			h.Reload()
 			s.run(20 * second)
 		}
+		s.upgrade(a)
+		s.run(20 * second)
 		s.nothingLost(flows)
 		s.want(fragmented == 0, "%d frames were fragmented", fragmented)
 	})
@@ -273,4 +275,27 @@ func TestHopLeavesANarrowPathThoughAllHaveNarrowed(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		s.narrowTheHop(1450, func(s scene, b, _, larger *sim.Host) { s.AddFlow(larger, b, 100*ms, 1440-28) })
 	})
+}
+
+func TestUpgradeKeepsARelayedPairFittedToItsHop(t *testing.T) {
+	for _, toEarlier := range []bool{false, true} {
+		t.Run(fmt.Sprint("to an earlier release=", toEarlier), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				a, b, _ := s.addRelayedPair()
+				s.fillFrames(a, b)
+				s.Net.SetAll(sim.Link{Delay: 10 * ms, MaxSize: 1300 - 28})
+				s.run(40 * second)
+				during := []*sim.Flow{s.AddFlow(a, b, 10*ms, fullPayload)}
+				saved := a.Save()
+				for _, p := range saved.Peers {
+					if agreed := p.Tunnels[0].Session.Agreement; toEarlier {
+						agreed.UnfitFrame, agreed.WidestFrame = 0, 0
+					}
+				}
+				s.check(a.Inherit(saved, 5*ms))
+				s.run(40 * second)
+				s.nothingLost(during)
+			})
+		})
+	}
 }

@@ -1,0 +1,13 @@
+# An upgrade forgot that a relayed pair's hop was narrow
+
+No release has it. It came with [the fitting of a pair to its hop](relayed-pair-fragments.md).
+
+**Found by** the `record4` tester, a model. Script: `record4-upgrade-forgets-narrow-hop`. Promises O14, O15 and C13.
+
+**How it showed.** Every path dropped packets of over 1,300 bytes. Each upgrade of an end lost its long packets for 0.3 to 0.5 s, and a rollback for 0.7 s.
+
+**Cause.** The pair takes its width from what its hop has learnt about frames, and its own limit then lapses. Only that limit was handed over.
+
+**Fix.** What the hop has learnt is handed over too. The pair's width is saved as its limit, which an earlier release reads. The script then lost nothing at widths of 1,000, 1,300 and 1,380.
+
+**Tests.** `TestUpgradeKeepsARelayedPairFittedToItsHop` lost 31 packets before, and `TestRelayedPairFitsFramesThatWouldBeFragmented` now has an upgrade too. Both are in `internal/sim`.
