@@ -73,7 +73,10 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 
 // inherit starts a tunnel on the paths of the one that it is to replace, and with its demand.
 func (k *driver) inherit(old *driver, now mono.Time) {
-	if k.relayed() || k.paths.primary.Addr != old.paths.primary.Addr {
+	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
+	to, was := k.paths.primary.Addr, old.paths.primary.Addr
+	working := old.base().Stable(now) && now.Sub(old.base().Answered) <= path.MaxPTO
+	if k.relayed() || to.Addr() != was.Addr() || to != was && !working {
 		return
 	}
 	k.base().RTT = old.base().RTT.Guess()

@@ -104,3 +104,22 @@ func TestFarHostsRepeatsDoNotKeepUsFromAskingANebulaRelay(t *testing.T) {
 		s.want(asked > 0, "b has not asked again")
 	})
 }
+
+// The handshake gets through from another port than the last one did.
+func TestRenewedHopKeepsOffPathsThatHaveLongBeenDead(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.lanewayTrio()
+		s.apart(hub, nil)
+		s.Net.SetAll(sim.Link{Delay: 10 * ms})
+		s.meet(a, b, second)
+		s.apart(hub, func(d sim.Datagram, _ wire.Header) bool { return d.From.Port() != sim.ListenPort })
+		s.run(6 * second)
+		during := []*sim.Flow{s.AddFlow(a, b, 20*ms, 100), s.AddFlow(b, a, 20*ms, 100)}
+		for _, h := range []*sim.Host{a, b, hub} {
+			h.Reissue(func(*pkitest.Host) {})
+			h.Reload()
+			s.run(15 * second)
+		}
+		s.nothingLost(during)
+	})
+}
