@@ -30,6 +30,8 @@ to a Nebula lost 90%. A datagram's fragments for a Nebula take one turn, of up t
 **Rejected.** Gathering in front of the guard, for each leg: runs that the guard releases after a move would have passed the lock.
 Setting the sysctl: it is the host's, and protects against wrapped IDs.
 
+**A loss of one datagram** on a busy machine fits [a network that reorders](veth-reorders-beside-rps.md).
+
 **Cost.** Fragments are copied once more. A gateway forwards a datagram's fragments only when it has them all, and a part of one up to 120 ms late.
 
 **Tests.** `TestLanesDoNotMixTheFragmentsOfTwoFlows`, `TestBatchesForNebulaDoNotMixTheFragmentsOfTwoQueues` and

@@ -13,7 +13,7 @@ The thread that reads the next frames could commit first.
 
 **Cost.** Two uncontended locks for each entry in a batch, at the ends of a relayed pair.
 
-**Not explained.** The reading began when `packets-relay-to-nebulas-late` once counted 1 `late` frame in 519 MiB, on a busy machine. That was at the relay, which forwards under the hop's lock, so it has another cause.
-A build that logs each such frame had none in 61 runs. Plain UDP on the same network kept its order, in 200,000 datagrams.
+**Another cause.** The reading began when `packets-relay-to-nebulas-late` once counted 1 `late` frame in 519 MiB, on a busy machine. That was at the relay, which forwards under the hop's lock, so this was not it.
+A build that logs each such frame had none in 61 runs. Plain UDP on the same network kept its order, in 200,000 datagrams. But [that network reorders beside other scripts](veth-reorders-beside-rps.md).
 
 **Test.** `TestFramesDoNotOvertakeThoseThatAnotherThreadHasReleased`, in `internal/plane`.

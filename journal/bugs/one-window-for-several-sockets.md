@@ -23,6 +23,8 @@ refuses everything up to the highest counter. A relay compares a frame only with
 **Wrong turn.** The first handover wrote a session that had seen only messages in the old form. The successor seeded the data class from
 it, and refused the backlog after all. The seed of unused classes is saved as well.
 
+**Later losses** by two of these scripts on a busy machine fit [a network that reorders](veth-reorders-beside-rps.md).
+
 **Cost.** 1 KiB for each class that a tunnel uses: one more for a Nebula peer, and up to one for each socket for a hop.
 
 **Tests.** `TestOrderInWhichARelayReadsItsSocketsDropsNothing` and `TestMessageThatIsReadFirstLeavesABacklogFreshAcrossUpgrades`, in `internal/plane`.
