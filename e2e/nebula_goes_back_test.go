@@ -79,3 +79,20 @@ func upgradeDuringARenewal(t *testing.T, build string) error {
 	running.stallsAtMost(failoverLimit)
 	return loss
 }
+
+func TestUpgradeDuringAFirstCallLosesNothingFromNebula(t *testing.T) {
+	t.Parallel()
+	_, n := newFleet(t, lab.Options{Paths: 1}, replaceableBuild(t, ours), software(t, binaries.Latest))
+	a, nebula := n[0], n[1]
+	check(t, a.shell(`nft 'table inet replies { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp @th,64,8 0x10 counter drop; }; }'`))
+	calling := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, lightUDP)
+	eventually(t, patience, func() error { return a.shell("nft list table inet replies | grep -q 'packets [1-9]'") })
+	early := startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, lightUDP)
+	time.Sleep(500 * time.Millisecond)
+	a.upgradeTo(ours)
+	check(t, a.shell("nft delete table inet replies"))
+	a.reach(nebula, patience)
+	time.Sleep(time.Second)
+	knownbug.Always(t, "upgrade-forgets-a-handshake", lossOf(early))
+	calling.finish()
+}

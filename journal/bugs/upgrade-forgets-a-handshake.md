@@ -19,3 +19,14 @@ Both scripts lose nothing. The second call remains for an upgrade from an earlie
 
 **Tests.** `TestUpgradeDuringARenewalFinishesItsHandshake` and `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`, and `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`.
 `TestUpgradeFromAReleaseDuringARenewalLosesNothingFromNebula` begins with a real b7a7fb0, and is an expected failure.
+
+## Open: a first contact
+
+**Found by** a developer, a model, by reading. Script: `loss4-upgrade-at-first-contact-loses`.
+
+A Nebula 1.11.1 answered our first call and began to send, while its reply was dropped. An upgrade 0.7 s later lost all that it had sent until then: 76 or 77 datagrams, and 74 to 77 with b7a7fb0. With no upgrade none was lost.
+The successor calls again at once, so a prompt reply leaves about a round trip to lose. One run on a crowded core lost all 4 s, and kept no log. In another, the upgrade itself was starved for 3 s.
+
+A call is handed over with its peer's tunnels, and this peer has none. **No fix was tried.** It needs a list of calls in the handover, and a dial that is resumed with no tunnel, relay entry or addresses to go by.
+
+`TestUpgradeDuringAFirstCallLosesNothingFromNebula`, in `e2e`, is an expected failure. The simulation's Nebula sends nothing so early.
