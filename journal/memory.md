@@ -134,7 +134,22 @@ This ran at aef924b, on three cores. The first two hosts have two links each.
 | Resident, MiB | 42, 39, 40, 39 | 49, 45, 44, 45 | 51, 47, 45, 45 | 53, 48, 47, 47 | 54, 49, 48, 49 |
 | Descriptors of the first two | 1,061, 1,035 | 1,297, 1,291 | 1,341, 1,339 | 1,348, 1,348 | 1,351, 1,350 |
 
-The other two stayed at 779 or 780 descriptors. Memory still rose by about 0.1 MiB a minute at the end, and no profile was taken to say why.
+The other two stayed at 779 or 780 descriptors. Memory still rose by about 0.1 MiB a minute at the end, and no profile was taken to say why. [Fast churn](#under-fast-churn) then showed no leak.
 
 Over 16.4 million datagrams, promise 4 broke 24 times, all with Nebula: five TCP stalls of 3.2 to 4.0 s, and 19 UDP flows that went on losing. The other promises held.
 Between Laneway hosts the longest wait was 1.7 s.
+
+## Under fast churn
+
+`loss4-churn-soak` ran seven hosts for 32 minutes on one core, at 4da4872, with light UDP on ever new flows and firewall timeouts of 20 s. Three Laneways lived throughout: a lighthouse and relay, a direct host and a relayed one.
+The fleet met 2,595 renewals, 3,533 `close` commands, 2,409 reloads, 613 restarts, 914 changes of dead paths, and 2,076 rounds of `status`, `ping` and metrics. Profiles used `GODEBUG=memprofilerate=1024`.
+
+| At minute | 2 | 14 | 22 | 32 |
+|---|---|---|---|---|
+| Live heap, MiB | 6.4, 6.1, 5.8 | 6.9, 6.2, 7.0 | 6.8, 6.4, 7.0 | 7.1, 6.6, 6.9 |
+| Resident and anonymous, MiB | 17, 17, 17 | 22, 22, 22 | 23, 22, 23 | 25, 22, 28 |
+
+**No leak was found.** From minute 6 to 32 no site grew by more than 48 kB in the first two hosts. Goroutines ended at 22, as they began, and descriptors at 446.
+
+Resident memory still rose by about 0.2 MiB a minute on average, unevenly, while the live heap was level. So that rise is not objects that are kept. What it is was not measured, and here the profiler's own tables add to it.
+The run had no heavy transfers, NATs or second links.

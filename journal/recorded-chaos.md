@@ -39,3 +39,13 @@ These were judged from the faults' times and the logs, and not on the wire. Of s
 | 9103, with `--seconds 100 --load 0.03 --gap 2` | One lane datagram to a Nebula, in two runs of three | The host had been swapped to Nebula 25 s before, and the run was ending | Allowed by promise 3 |
 | 9103 | Two fragments out of order at a paused Nebula, in one run | They left while the network swapped packets | Allowed by promise 2 |
 | 9103 | A TCP stall of 4 s toward a Nebula, in two runs | It began under 2 s after that host's outage | [Known](bugs/slow-after-an-outage.md) |
+
+## Seed 382291
+
+It broke B4 and C7 at b3d6fa5, and again in two later runs, with `--load` 0.15 and 0.4. Every report concerns one Nebula 1.9.5 behind a random-port NAT.
+
+| Report | What the record shows | Verdict |
+|---|---|---|
+| Its long packets to us stalled for 6.0 s, and TCP for 4.0 | Its path was narrow for just those 6 s. All its 1,607 datagrams took that path, though we sent to it by 33 port pairs | [Known](bugs/nebula-in-a-nat-has-one-path.md) |
+| In the other run, TCP took up to 19 s to connect | Its path flapped for 18 s. All its 8,775 datagrams took that path, though we sent by 129 port pairs | The same |
+| In both, a relayed flow to it stalled for 4.3 s after its restart | In the first run's logs, the 1.10.3 relay had our requests throughout, and its call into the NAT timed out. The pair was back once the 1.9.5 called the relay itself | Nebula's own: [it does not call its relay](bugs/host-does-not-call-its-relay.md) |

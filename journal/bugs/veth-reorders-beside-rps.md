@@ -8,11 +8,12 @@
 |---|---|---|---|
 | Three busy loops, and two or four other such scripts | 0 of 23 | 0 of 34 | 0 of 8 |
 | Two other such scripts, and plain TCP in other namespaces, whose veths use RPS | 6 of 7, up to 56 datagrams | 6 of 6, up to 509 | 8 of 8, up to 232 |
+| The same, with RPS on the script's own veths too | 0 of 6 | 0 of 6 | 0 of 8 |
 
 In the second row every capture of the first sender had its data in order, and the receivers' had not. In the runs that were added up, the loss was exactly the receiving daemon's count of `late`. No socket or device dropped anything.
 
 A veth puts a packet in the sending CPU's backlog, which all namespaces share. That is usually emptied before the send returns. The likely mechanism is that it is not while others' RPS fills it, so the next send, from another CPU, overtakes.
-These three scripts set no RPS of their own, and those with rates or delays do. 27 datagrams are about one batch at that script's rate.
+RPS keeps each flow in one backlog. These three scripts set none, and those with rates or delays do. 27 datagrams are about one batch at that script's rate.
 
 **Not changed.** A receiver [waits at gaps](../../docs/protocol.md#cases) only once it has had to drop a late packet, so the first reordering costs a batch. To wait from the start would hold up every flow of a lane at each plain loss.
 
