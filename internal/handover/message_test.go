@@ -24,7 +24,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Relay{}, "Newest", "Awaited", "Holding", "Held"),
 	cmpopts.IgnoreFields(Setup{}, "Routes"),
 	cmpopts.IgnoreFields(State{}, "Served", "Resolved", "PathFailed", "Waiting", "Fragmented", "SendSockets", "DNS"),
-	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown", "Alias", "AliasOf"),
+	cmpopts.IgnoreFields(Tunnel{}, "ConfirmedAfter", "HoldDown", "Watched", "Alias", "AliasOf"),
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter", "PeerLost", "KnowsPeerLost", "UnfitFrame", "WidestFrame"),

@@ -229,6 +229,8 @@ type Tunnel struct {
 	ConfirmedAfter time.Duration
 	// HoldDown is how much longer a Nebula peer's data is kept off the listen port's path, which was lossy.
 	HoldDown time.Duration
+	// Watched says that the path to a Nebula peer had just carried data, or had left a test unanswered.
+	Watched bool
 	// Alias is the address from which a Nebula peer answers what is sent to AliasOf.
 	Alias, AliasOf netip.AddrPort
 	// RelaySalt gives the indexes of its relay entries, and RelayLapsed says that one has expired that Nebula may still use.

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/compat"
 	"laneway/internal/firewall"
 	"laneway/internal/handover"
 	"laneway/internal/handshake"
@@ -83,6 +85,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 	saved.ConfirmedAfter = max(0, t.confirmed.Sub(t.created))
 	if monitor := t.nebula.monitor; monitor != nil {
 		saved.HoldDown = monitor.HeldDown(now)
+		saved.Watched = t.flowing(2*time.Second, now) || monitor.Unproven() || monitor.Silent()
 		saved.AliasOf, saved.Alias = monitor.Alias()
 	}
 	m.lanes.Save(t.Tunnel, &saved.Session)
@@ -301,6 +304,7 @@ func (h *Successor) Resume(now mono.Time) {
 			h.relays.finishMove(t.tunnel, now)
 		}
 	}
+	h.resumeTests(now)
 	// A renewal, or a call by a relay, may have been under way. Nebula then sends on the tunnel that it answered, whose keys an earlier release does not hand over.
 	for _, t := range h.tunnels {
 		switch {
@@ -311,6 +315,18 @@ func (h *Successor) Resume(now mono.Time) {
 			h.liveness.renew(t.tunnel, now)
 		case t.of.Called && t.relayed():
 			h.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
+		}
+	}
+}
+
+// resumeTests tests the paths to Nebula peers that were being watched. If one has died, no more data may come to wake its monitor.
+func (h *Successor) resumeTests(now mono.Time) {
+	at, paths := now.Add(compat.Interval), &h.nebulaPaths
+	for _, each := range h.tunnels {
+		if t := each.tunnel; each.saved.Watched {
+			// A timer of its own, or the monitor would do nothing until its turn.
+			h.timers.New(func(now mono.Time) { paths.check(t, now) }).Set(at)
+			at = at.Add(revalidationGap)
 		}
 	}
 }

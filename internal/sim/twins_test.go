@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/handover"
+	"laneway/internal/knownbug"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -27,6 +29,8 @@ type twin struct {
 var twins = map[string]twin{
 	"tunnels fall idle":                      {story: tunnelsFallIdle, want: "1 tunnel, then 0"},
 	"the path of idle Nebulas dies":          {story: pathOfIdleNebulasDies, want: "0 stranded"},
+	"a sending Nebula was long cut off":      {story: senderIsCutOff(2 * second), want: "resumed true", needsNewState: true},
+	"a sending Nebula was just cut off":      {story: senderIsCutOff(20 * ms), want: "resumed true", needsNewState: true},
 	"the peer restarts":                      {story: peerRestarts, want: "0 lost"},
 	"the peer is renewing":                   {story: peerIsRenewing, want: "renewed"},
 	"the peer's CA is gone":                  {story: peersCAIsGone(false), want: "carries true, 1 tunnel at the peer"},
@@ -61,13 +65,23 @@ func TestAnUpgradeIsAReloadAndAPause(t *testing.T) {
 	}
 }
 
+func TestUpgradeFromAReleaseFindsASendingNebulaAgain(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		var symptom error
+		if got := senderIsCutOff(2*second)(s, s.upgradeFromARelease); got != "resumed true" {
+			symptom = errors.New(got)
+		}
+		knownbug.Always(s, "upgrade-ends-the-watch-on-a-nebula", symptom)
+	})
+}
+
 // upgradeFromARelease leaves out what b7a7fb0 does not hand over.
 func (s scene) upgradeFromARelease(h *sim.Host) {
 	saved := h.Save()
 	for _, p := range saved.Peers {
 		for i := range p.Tunnels {
 			t := &p.Tunnels[i]
-			t.ConfirmedAfter, t.HoldDown, t.Session.Idle = 0, 0, handover.Idle{}
+			t.ConfirmedAfter, t.HoldDown, t.Watched, t.Session.Idle = 0, 0, false, handover.Idle{}
 			for j := range t.Session.Lanes {
 				t.Session.Lanes[j].Lost = 0
 			}
@@ -122,6 +136,25 @@ func pathOfIdleNebulasDies(s scene, change func(*sim.Host)) string {
 		}
 	}
 	return fmt.Sprint(stranded, " stranded")
+}
+
+// No data moves after the change, and Nebula cannot find the path that has mended.
+func senderIsCutOff(since time.Duration) func(scene, func(*sim.Host)) string {
+	return func(s scene, change func(*sim.Host)) string {
+		a, b := s.acquainted(true)
+		s.startAll()
+		f := s.AddFlow(b, a, 10*ms, 100)
+		s.run(3 * second)
+		_, back := s.links(a, b)
+		s.Net.SetAll(sim.Link{Dead: true})
+		s.run(since)
+		change(a)
+		s.Net.SetAll(sim.Link{Delay: ms})
+		back.Dead = true
+		before := f.Received
+		s.run(promise)
+		return fmt.Sprint("resumed ", f.Received > before)
+	}
 }
 
 func peerRestarts(s scene, change func(*sim.Host)) string {
