@@ -330,7 +330,7 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 // confirm takes the first sealed packet on a tunnel that we answered.
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
-	if !away(e.Header) && r.permits(t.cert.Addrs, e.From) == nil {
+	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.cert.Addrs, e.From) == nil {
 		t.SetPath(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), t.Initiator(), e.From, now))
 	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == old.abandoned() {
 		t.SetPath(old.Path()) // nothing shows that our reply arrived where the first copy came from

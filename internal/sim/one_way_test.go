@@ -102,3 +102,18 @@ func TestNebulaDoesNotDrawUsToAPathThatWorksOneWay(t *testing.T) {
 		s.stallsAtMost(50*ms, flows)
 	})
 }
+
+// The direct copy of message 1 comes first, and the tunnel's first sealed packet is data.
+func TestRenewalKeepsARelayedPairOffItsOneWayPath(t *testing.T) {
+	relayedToNebula(t, func(s scene, a, b *sim.Host) {
+		b.Nebula = false
+		s.bar(a, b)
+		s.nothingLost(s.meet(a, b, promise)[1:])
+		flows := []*sim.Flow{s.AddFlow(a, b, 10*ms, 100), s.AddFlow(b, a, 10*ms, 100)}
+		s.renew(b, a)
+		s.run(5 * second)
+		s.renew(a, b)
+		s.run(5 * second)
+		s.nothingLost(flows)
+	})
+}
