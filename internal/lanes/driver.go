@@ -73,6 +73,9 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 
 // inherit starts a tunnel on the paths of the one that it is to replace, and with its demand.
 func (k *driver) inherit(old *driver, now mono.Time) {
+	if k.relayed() && old.relayed() {
+		k.inheritMTU(old)
+	}
 	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
 	to, was := k.paths.primary.Addr, old.paths.primary.Addr
 	working := old.base().Stable(now) && now.Sub(old.base().Answered) <= path.MaxPTO
@@ -91,8 +94,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
 	}
 	k.frameWidth.unfit, k.frameWidth.widest = old.frameWidth.unfit, old.frameWidth.widest
-	k.mtu.limit, k.mtu.searched, k.mtu.unconfirmed = old.mtu.limit, old.mtu.searched, old.mtu.unconfirmed
-	k.fitDevice()
+	k.inheritMTU(old)
 }
 
 // routes returns those that the lanes beside the base have, or last had.

@@ -91,6 +91,11 @@ func (k *driver) fitDevice() {
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
+func (k *driver) inheritMTU(old *driver) {
+	k.mtu.limit, k.mtu.searched, k.mtu.unconfirmed = old.mtu.limit, old.mtu.searched, old.mtu.unconfirmed
+	k.fitDevice()
+}
+
 // fitHop keeps a relayed tunnel within a hop that has found no path for longer frames. The kernel fragments those, so our own probes would pass.
 func (k *driver) fitHop() {
 	room := 0

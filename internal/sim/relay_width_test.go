@@ -299,3 +299,21 @@ func TestUpgradeKeepsARelayedPairFittedToItsHop(t *testing.T) {
 		})
 	}
 }
+
+// Only the pair's own probes show a the width of b's hop.
+func TestRelayedPairKeepsItsWidthAtARenewal(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		s.fillFrames(a, b)
+		s.Net.Tap = func(d sim.Datagram) bool {
+			return len(d.Data) <= 1000 || d.From.Addr() != b.Public && d.To.Addr() != b.Public
+		}
+		s.run(2 * promise)
+		flows := []*sim.Flow{s.AddFlow(a, b, 20*ms, fullPayload), s.AddFlow(b, a, 20*ms, fullPayload)}
+		s.renew(a, b)
+		s.run(5 * second)
+		s.renew(b, a)
+		s.run(5 * second)
+		s.nothingLost(flows)
+	})
+}
