@@ -254,6 +254,8 @@ func TestAHostIsAdmittedAgainAfterItsCAHasExpired(t *testing.T) {
 	steps, _, _ = strings.Cut(steps, "`")
 	b.must(`. ./fleet.sh; laneway cert ca --name old --duration 1s --out-crt ../old.pem --out-key ../old.key && inline ca ../old.pem >../etc/trust.yml &&
 		inline ca ca.crt >trust.yml && touch blocklist.yml && command sleep 2`)
-	b.must(". ./fleet.sh; "+steps, "host=render", "skip=lost")
+	// SSH goes by the overlay, so render is out of reach until the other host has the shorter list.
+	b.must(`. ./fleet.sh; eval "real_$(declare -f send)"
+		send() { if [[ $1 == render ]]; then [[ -e unblocked ]] && real_send "$@"; else touch unblocked; fi; }; `+steps, "host=render")
 	b.wantCurrent()
 }

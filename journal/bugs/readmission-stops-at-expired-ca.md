@@ -6,6 +6,8 @@
 
 **Cause.** A revoked host misses each change of CA, and `block` sends it none.
 
-**Fix.** The page has `update $host` first.
+**Fix.** `block` leaves that host out, and `update` then gives it everything.
+
+**A failed attempt** put `update $host` first. Where SSH goes by the overlay, that host is out of reach until the others have the shorter list, so it stayed out (`vguard4-readmission-never-unblocks`, from another model).
 
 **Test.** `TestAHostIsAdmittedAgainAfterItsCAHasExpired`, in `packaging`.

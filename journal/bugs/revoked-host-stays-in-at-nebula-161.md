@@ -7,7 +7,10 @@
 **Cause.** 1.6.1 closes such a tunnel only under `pki.disconnect_invalid`, which is off by default, and which it reads only at the start. By its source, 1.7.2 always closes it.
 
 **Fix.** `init` sets that key in each new file with a version 1 certificate, the only kind that 1.6 can run. The tester's script then passes. The tunnel closes at Nebula's next check of it, not at once.
-For other configurations, `block` asks for a restart of a 1.6.
+`block` asks for a restart of every 1.6.
+
+**A wrong guess.** For a while the page excused a 1.6 with the key from that restart. Another tester, a model, showed that an idle tunnel is not checked: a minute after the revocation,
+the revoked host opened a new connection, and had 6 s before the tunnel closed (`vguard4-161-from-init-keeps-revoked-host`). Files from an earlier `init` lack the key, too.
 
 **Cost.** A later file's `false` does not override a `true`, so the key must be turned off in that file. Such a 1.6 or 1.7 also drops expired peers, as later releases do.
 
