@@ -289,23 +289,28 @@ func TestCallerOfTwoAddressesFollowsTheFarHostsNewHop(t *testing.T) {
 // A request would shut the way until the peer has answered it.
 func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	pauseBehindRelay(t, ours, 2500*time.Millisecond).finish().onceInOrder().losesAtMost(0)
+	pauseBehindRelay(t, binaries.Latest, ours, 2500*time.Millisecond).finish().onceInOrder().losesAtMost(0)
 }
 
 func TestLongPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, ours, 7500*time.Millisecond)))
+	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, binaries.Latest, ours, 7500*time.Millisecond)))
 }
 
 func TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	pauseBehindRelay(t, "1.6.1", 1300*time.Millisecond).finish().losesAtMost(0)
+	pauseBehindRelay(t, binaries.Latest, "1.6.1", 1300*time.Millisecond).finish().losesAtMost(0)
+}
+
+func TestPauseOfTheOldestNebulaBehindARelayAsOldLosesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, "1.6.1", "1.6.1", 2500*time.Millisecond)))
 }
 
 func TestHoldEndsSoonAfterARelayedNebulasPause(t *testing.T) {
 	t.Parallel()
 	const pause = 3500 * time.Millisecond
-	running := pauseBehindRelay(t, binaries.Latest, pause)
+	running := pauseBehindRelay(t, binaries.Latest, binaries.Latest, pause)
 	time.Sleep(failoverLimit)
 	running.finish().onceInOrder().stallsAtMost(pause + 1500*time.Millisecond)
 	if gaps := running.udp.Flows[0].Long; len(gaps) > 1 && gaps[1].Length > 1500*time.Millisecond {
@@ -314,9 +319,9 @@ func TestHoldEndsSoonAfterARelayedNebulasPause(t *testing.T) {
 }
 
 // pauseBehindRelay returns a running load, through a Nebula relay, whose receiver has been paused.
-func pauseBehindRelay(t *testing.T, receiver string, pause time.Duration) *load {
+func pauseBehindRelay(t *testing.T, relay, receiver string, pause time.Duration) *load {
 	t.Helper()
-	_, _, ends := relayedSite(t, lab.Options{}, binaries.Latest, ours, receiver)
+	_, _, ends := relayedSite(t, lab.Options{}, relay, ours, receiver)
 	a, b := ends[0], ends[1]
 	a.reach(b, patience)
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP)
@@ -411,6 +416,39 @@ func TestNebulaBehindOurRelayResumesAfterAPeerThatSendsNoRecvErrorsCrashes(t *te
 	forVersions(t, []string{"1.9.5", binaries.Latest}, func(t *testing.T, version string) {
 		check(t, crashBehindRelay(t, ours, version, version, func(peer node) error { return peer.Configure(lab.Settings{"listen.send_recv_error": "never"}) }))
 	})
+}
+
+// It drops its old hop as it answers our call, and only then shows a certificate that it has reloaded.
+func TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain(t *testing.T) {
+	t.Parallel()
+	for _, renewed := range []bool{true, false} {
+		t.Run(fmt.Sprint("renewed=", renewed), func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, lab.Options{})
+			s.addLighthouse(ours, lab.DaemonOptions{})
+			relay := s.addRelay(ours)
+			patient := configured(noCallBack.Settings.With(lab.Settings{"timers.connection_alive_interval": 60})) // so that only the relay acts
+			a, b := s.add("a", binaries.Latest, patient), s.add("b", "1.6.1", patient)
+			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+			a.reach(relay, patience)
+			b.reach(relay, patience)
+			b.reach(a, patience)
+			if renewed {
+				check(t, b.Recertify(lab.CertOptions{}))
+				check(t, b.Reload())
+			}
+			running, old := startLoad(t, relay.v4(), b.v4(), traffic.BulkOptions{}, relayedUDP), relay.peer(b).LocalIndex
+			check(t, b.shell(`nft 'table ip calls { chain in { type filter hook input priority 0; iifname eth0 meta l4proto udp @th,64,8 != 0x10 drop; }; }'`))
+			awaitNewTunnel(relay, b, old)
+			check(t, b.shell("nft delete table ip calls"))
+			if symptom := lateAnswer(b, a); renewed {
+				check(t, symptom)
+			} else {
+				knownbug.Sometimes(t, "relayed-nebula-is-stranded", symptom)
+			}
+			running.finish()
+		})
+	}
 }
 
 // Nebula keeps the tunnel, though it has no way left to send on it.

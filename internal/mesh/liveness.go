@@ -51,6 +51,8 @@ type livenessState struct {
 	seen          plane.Activity
 	renewed       mono.Time
 	lastRecvError mono.Time
+	// disowned says that an unrefuted recv_error came while we had no call under way that could explain it.
+	disowned bool
 	// renewals counts the attempts to replace the tunnel. replyLost says that the peer has sent on one whose reply we lacked.
 	renewals  int
 	replyLost bool
@@ -278,6 +280,7 @@ func (l *liveness) onRecvError(t *tunnel, from plane.Path, now mono.Time) {
 		return
 	}
 	t.liveness.lastRecvError = now
+	t.liveness.disowned = t.liveness.disowned || l.dialer.byAddr[t.peer.addr] == nil
 	if (t.liveness.symptom == unreachable || t.liveness.symptom == gotRecvError && t.liveness.tests > quickTests) && t.Activity().Heard == t.liveness.heard {
 		l.dialer.start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
 	}
@@ -392,7 +395,7 @@ func (l *liveness) requery(t *tunnel, now mono.Time) {
 // answered clears the symptom, and stops the tests.
 func (l *liveness) answered(t *tunnel, now mono.Time) {
 	if t.liveness.symptom != healthy {
-		t.liveness.symptom, t.liveness.queried, t.liveness.sought = healthy, 0, 0
+		t.liveness.symptom, t.liveness.queried, t.liveness.sought, t.liveness.disowned = healthy, 0, 0, false
 		t.liveness.requery.Stop()
 		t.liveness.retest.Stop()
 		l.dialer.cancelRedial(t, now)

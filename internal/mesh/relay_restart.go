@@ -37,6 +37,9 @@ func (t *tunnel) mayBeLost() bool {
 // renewedByNebula reports whether a hop's Nebula has come with another certificate, as it may after a reload or a restart alike.
 func (t *tunnel) renewedByNebula() bool {
 	p := t.peer.primary
+	if p.Initiator() && p.mayBeOldNebula() && !t.liveness.disowned { // 1.6.1 drops its hop as it answers, so a test would prove nothing
+		return false
+	}
 	return t.stage == live && !t.Laneway() && !p.Laneway() && !p.relayed() && t.own.Fingerprint == p.own.Fingerprint && t.cert.Fingerprint != p.cert.Fingerprint
 }
 

@@ -31,3 +31,6 @@ tunnel's round trip, and that tunnel's handshake had waited out the pause. It is
 **A paused 1.6.1** lost all that was sent after 0.7 s, as with b7a7fb0. The `wrelays3` tester, a model, traced it (`wrelays3-short-pause-of-161-loses`): it ends the old tunnel as it reads our call, with our later data still in its socket.
 A Nebula that may be 1.9 or older is now not called by the way in use for those first 1.5 s. The script then lost nothing in pauses of 1.3 and 2.5 s. By reading, one that has lost its tunnel but kept its way is found that much later.
 The test is `TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing`.
+
+Behind a 1.6.1 relay it still loses all that is sent after 1.5 s, as the `clients4` tester, a model, found (`clients4-short-pause-behind-161-relay-loses`). By reading, that relay grants a way that it has without asking the far host, so our call goes after all.
+No fix was tried. A longer hold would also delay the recovery from a crash. `TestPauseOfTheOldestNebulaBehindARelayAsOldLosesNothing` is the expected failure.

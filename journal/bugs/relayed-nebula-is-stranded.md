@@ -59,6 +59,9 @@ Nor does silence end an idle way, as loss can look the same, and nobody would be
 
 **Tests.** `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewed` and `TestNebulaBehindOurRelayResumesAfterAPeerThatSendsNoRecvErrorsCrashes` failed before.
 
+**A regression,** found by the `vrelays4` tester, a model (`vrelays4-renewed-161-loses-its-ways`). A 1.6.1 drops its old hop as it answers our call, so one that had reloaded a certificate passed for restarted, and lost 10 s more after a cut of 6 s.
+If we began the new hop to a Nebula of 1.9 or older, and no recv_error came first, its ways move at once again: `TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain`.
+
 ## What is left
 
 Behind a *Nebula* relay the wait remains, as among Nebulas, and no fix of ours is possible. That relay says nothing, and the restarted host has no keys, and cannot tell from a frame who sent it.
@@ -68,3 +71,6 @@ So it does for a Nebula that was idle when its relay stopped: `TestIdleNebulaRes
 A stopping relay could name each inner tunnel in a recv_error, if it kept every entry's last inner index. That was not built: it would also end tunnels that have a second relay, and lose their packets in flight.
 
 A peer that comes back renewed *and* sends no recv_errors still strands a Nebula that is idle meanwhile, by reading: its ways move as they did before.
+
+A 1.6.1 that has *not* been renewed loses those 10 s, since no way moves then. That case of the test is an expected failure.
+Moving them was not tried: we cannot tell 1.6.1 from 1.9.5, which [can panic](nebula-relay-panics.md) if its relayed tunnel ends meanwhile, as it may after a cut.
