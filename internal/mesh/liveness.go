@@ -370,9 +370,8 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 }
 
 // awaitAnswer has a primary's path checked unless the peer is soon heard. An idle hop has no data that would show a dead one.
-// A Nebula is spared: if it is only paused, the searches of a dozen callers overflow its socket.
 func (l *liveness) awaitAnswer(t *tunnel, asked mono.Time) {
-	if p := &t.liveness; t.primary() && t.Laneway() && !p.overdue.Armed() {
+	if p := &t.liveness; t.primary() && !p.overdue.Armed() {
 		p.overdue = l.timers.New(func(now mono.Time) {
 			if t.Activity().Heard < asked {
 				l.checkSilent(t, now)

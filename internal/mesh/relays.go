@@ -29,7 +29,7 @@ type relays struct {
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
 	dial  func(netip.Addr, mono.Time)
 	reach func(netip.Addr, purpose, waiter, mono.Time)
-	// awaitAnswer is told of each request that leaves on a hop.
+	// awaitAnswer has a hop's path checked if a request brings nothing back.
 	awaitAnswer func(*tunnel, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
 	ready func(netip.Addr, plane.Path, mono.Time)
@@ -127,7 +127,8 @@ func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		r.out.count.Tx.Relay++
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
 		r.lifecycle.lanes.Requested(hop.Tunnel, now)
-		if msg.Type == wire.RelayRequest {
+		// A Nebula relay is spared: if it is only paused, the searches of a dozen callers overflow its socket.
+		if msg.Type == wire.RelayRequest && (hop.Laneway() || !r.self.id.IsOwn(msg.From)) {
 			r.awaitAnswer(hop, now)
 		}
 	}

@@ -72,11 +72,11 @@ func TestRestartedNebulaLighthouseIsSentNoFinishedHandshake(t *testing.T) {
 }
 
 func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
-	for _, hop := range []string{"near", "far", "to a Nebula"} {
+	for _, hop := range []string{"near", "far", "far, to a Nebula", "to a Nebula"} {
 		t.Run(hop, func(t *testing.T) {
 			eachSeed(t, func(s scene) {
 				beacon, relay, a, b := s.AddHost("lighthouse"), s.AddHost("relay"), s.AddHost("a"), s.AddHost("b")
-				relay.Nebula = hop == "to a Nebula"
+				relay.Nebula, b.Nebula = hop == "to a Nebula", hop == "far, to a Nebula"
 				relay.UseLighthouse(beacon)
 				for _, h := range []*sim.Host{a, b} {
 					h.UseLighthouse(beacon)
@@ -86,7 +86,7 @@ func TestRelayRequestLeavesTheDeadPathOfAnIdleHop(t *testing.T) {
 				s.AddFlow(b, relay, time.Hour, 100)
 				s.run(20 * second)
 				from, to := a.Listen(), relay.Listen()
-				if hop == "far" {
+				if hop == "far" || b.Nebula {
 					from, to = relay.Listen(), b.Listen()
 				}
 				s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, a, b) && (d.From != from || d.To != to) }

@@ -17,6 +17,9 @@ The script takes 0.7 s for either hop, and loses nothing.
 At first hops to a Nebula were checked too, so every caller searched. The relay's socket dropped about 90 datagrams, and a stream between two Nebulas lost 9.
 That is worse than the stall, so the check is undone toward Nebula, and the script loses nothing. `TestCallersLeaveRoomInASilentNebulaRelaysSocket` counted 324 datagrams before, and counts 108. The socket holds about 256.
 
+That undid too much, as the `clients4` tester, a model, showed (`clients4-our-relay-stays-on-dead-path-to-nebula`): our relay's hop to a Nebula host stalled too, and lost up to 5.6 s.
+Only the relay searches there, however many call, so that hop is checked again. The script takes 0.6 s, and the first test has the case.
+
 **Tried,** in the simulation: a later check toward Nebula. Both delays end the stall within 3 s, but only move the overflow. With 1.25 s, a silence of 2 s draws 276 datagrams. With 2 s, one of 2.8 s draws 312, in place of 108.
 
 **Left to try.** Send each repeat of the request by another path, in place of a search. Nebula roams to the source of each, so the tunnel must follow its answer. Or send no repeats during the search, and keep its rounds at two probes.
