@@ -131,6 +131,9 @@ func (d *Discovery) Deadline() mono.Time {
 	return min(d.nextUpdate, d.hints.deadline(), d.punches.deadline(), d.responds.deadline(), d.expected.deadline())
 }
 
+// Expects reports whether a host has been among the Seekers within the last Patience.
+func (d *Discovery) Expects(host netip.Addr) bool { return d.expected.byHost[host] > 0 }
+
 // Patience is how long a seeker or its relay may take to get through: the wait for our punch and any call back, and then for Nebula's next retries.
 func (d *Discovery) Patience() time.Duration {
 	wait := d.cfg.Punchy.Delay

@@ -72,7 +72,11 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 	if slices.ContainsFunc(out.Expected, missing) {
 		for _, relay := range d.self.cfg.Relay.Relays {
-			d.callBack(relay, ago, now)
+			onItsWay := d.discovery.Expects(relay) && !slices.Contains(out.Expected, relay)
+			answered := slices.ContainsFunc(d.table.tunnelsTo(relay), func(t *tunnel) bool { return t.stage == unconfirmed })
+			if !onItsWay && !answered {
+				d.callBack(relay, ago, now)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"laneway/internal/knownbug"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // uncalledRelay starts a fleet whose relay is no lighthouse, so that the sheltered host has no reason of its own to call it.
@@ -63,6 +64,35 @@ func TestRelayIsNotCalledIfAPunchLetsItIn(t *testing.T) {
 		s.want(caller.Peer(sheltered).Relay.IsValid(), "the pair is not relayed")
 		s.want(handshakes(sheltered) == before, "the host made %d calls", handshakes(sheltered)-before)
 	})
+}
+
+func TestRelayIsNotCalledWhileItsOwnCallIsUnderWay(t *testing.T) {
+	for _, askedLate := range []bool{true, false} {
+		eachSeed(t, func(s scene) {
+			relay, caller, sheltered := s.uncalledRelay(sim.PreservingNAT)
+			s.AddFlow(caller, relay, time.Hour, 100) // so that a late request still comes within the host's patience
+			s.run(second)
+			cut := askedLate
+			s.Net.Tap = func(d sim.Datagram) bool {
+				if direct(d, relay, sheltered) { // Nebula may send nothing on a new tunnel for a while
+					return hasType(d, wire.TypeHandshake) || len(d.Data) == 1
+				}
+				return !direct(d, caller, sheltered) && (!cut || !direct(d, caller, relay))
+			}
+			before := handshakes(sheltered)
+			s.AddFlow(caller, sheltered, 100*ms, 100)
+			s.run(2 * second)
+			cut = false
+			s.run(4 * second)
+			s.want(relay.Peer(sheltered).Tunnels > 0, "the relay did not get in")
+			s.want(handshakes(sheltered) == before, "the host made %d calls", handshakes(sheltered)-before)
+		})
+	}
+}
+
+func hasType(d sim.Datagram, typ wire.Type) bool {
+	h, err := wire.ParseHeader(d.Data)
+	return err == nil && h.Type == typ
 }
 
 func TestRelayThatIsDownIsCalledOnlyWhileTheHostIsSought(t *testing.T) {

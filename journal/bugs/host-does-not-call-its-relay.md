@@ -16,9 +16,13 @@ They would also call from behind a port-preserving NAT, where the punch is enoug
 
 **Tried on** Laneway and Nebula 1.6.1, 1.9.5, 1.10.3 and 1.11.1 as the relay, at round trips of 40 ms. No relay panicked, and a port-preserving NAT got no second hop.
 
+**A regression,** found by the `vrelays4` tester, a model (`vrelays4-call-crosses-far-relays-own`). At round trips of 200 ms, a relay had got into a port-preserving NAT but had yet to use that tunnel. It was called all the same, and first contact lost 5.6 s.
+A relay is now not called while it has an unconfirmed tunnel, or before its own notice has had the same time.
+
 **Cost.** A relay that is down is called for as long as somebody seeks the host in vain, and `status` then warns of it.
 
-**Still open.** First contact takes 3.3 to 4.7 s. With a 1.9.5 relay it can lose that round trip. With a 1.6.1 whose address was the higher it took 5.6 s, and the waiting packets were lost.
+**Still open.** First contact takes 3.3 to 5.5 s. At round trips of 200 ms it takes 6.6 s, and the first 5.6 s of packets are lost. With a 1.9.5 relay it can lose that round trip. With a 1.6.1 whose address was the higher it took 5.6 s, and the waiting packets were lost.
 After the host's crash, a flow to it lost 5 to 6 s behind a Laneway relay, and 8 to 11 s behind a Nebula.
+The three recovery scripts now have gaps of at most 3.4 s. The chaos seed no longer has the 40 s, but still has stalls of up to 18 s toward that host while most paths are dead. Those were not traced.
 
 **Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled` requires that nothing is lost, and has the wait of over 3 s as an expected failure.
