@@ -111,6 +111,7 @@ func (r *relays) tryWay(e *relayEntry, now mono.Time) {
 
 // replied takes a test reply, which stands for the grant if it answers tryWay.
 func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
+	t.relays.answered = now
 	if way := r.entryOf(t.Path()); way != nil && t.Laneway() && label == wayLabel {
 		if e := way.successor(); e != nil && e.shutByUs() && e.remote != 0 {
 			r.open(e, now)

@@ -57,12 +57,11 @@ func (r *relays) checkReplaced(hop *tunnel, now mono.Time) {
 	if !hop.mayBeLost() {
 		return
 	}
-	if h.tested != 0 && p.Activity().Heard >= h.tested {
+	if h.tested != 0 && p.relays.answered >= h.tested {
 		h.misses++
 	}
-	if h.misses >= lostAfter && hop.Framed() >= h.tested { // loss can look the same, and only a busy sender would make the way again
-		r.endUnmoved(hop, now)
-		return
+	if h.misses >= lostAfter { // loss can look the same, and only a busy sender would make its way again
+		r.endUnmoved(hop, h.tested, now)
 	}
 	h.tested = now
 	r.out.count.Tx.TestRequest++
@@ -73,12 +72,14 @@ func (r *relays) checkReplaced(hop *tunnel, now mono.Time) {
 // onRecvError shows the loss sooner, once a test has had time to be answered.
 func (r *relays) onRecvError(hop *tunnel, now mono.Time) {
 	if p := hop.peer.primary; hop.mayBeLost() && now.Sub(p.confirmed) >= compat.CloseAfter+quickGap+2*p.roundTrip() {
-		r.endUnmoved(hop, now)
+		r.endUnmoved(hop, 0, now)
 	}
 }
 
-func (r *relays) endUnmoved(hop *tunnel, now mono.Time) {
+func (r *relays) endUnmoved(hop *tunnel, usedSince, now mono.Time) {
 	for _, e := range hop.unmoved() {
-		r.remove(e, now)
+		if e.relay.LastUsed() >= usedSince {
+			r.remove(e, now)
+		}
 	}
 }

@@ -39,6 +39,8 @@ type relayHop struct {
 	// tested is when checkReplaced last tested the hop, and misses how often only its successor has answered.
 	tested mono.Time
 	misses int
+	// answered is when a test reply last came on it.
+	answered mono.Time
 }
 
 // relayEntry is one hop's half of a relayed pair.

@@ -158,3 +158,30 @@ func TestCertificateThatComesDuringAFailingCallIsOfferedNext(t *testing.T) {
 		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
 	})
 }
+
+// Its own data on the new hop does not show that the relay's tests reach it.
+func TestOneWayOutageAtANebulasRenewalEndsNoWay(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, nebula, hub := s.relayToNebula()
+		s.apart(hub, nil)
+		s.introduce(a, nebula)
+		s.AddFlow(a, nebula, 20*ms, 100)
+		s.AddFlow(nebula, hub, 20*ms, 100)
+		before := hub.Peer(nebula).LocalIndex
+		called := false
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			if direct(d, hub, nebula) && hasType(d, wire.TypeHandshake) {
+				called = true
+				return true
+			}
+			// A real Nebula would neither use the old hop nor ask for its ways so soon.
+			return !direct(d, a, nebula) && (!called || d.To.Addr() != nebula.Public && h.Index != before && h.Type != wire.TypeRelayControl)
+		}
+		nebula.Reissue(func(*pkitest.Host) {})
+		nebula.Reload()
+		_, renewed := s.Until(10*second, 10*ms, func() bool { return hub.Peer(nebula).LocalIndex != before })
+		_, ended := s.Until(1900*ms, 10*ms, func() bool { return hub.Stats().Tables.Relays < 2 })
+		s.want(renewed && !ended, "renewed is %v, and ended is %v", renewed, ended)
+	})
+}

@@ -50,7 +50,7 @@ The `vrelays3` and `wrelays3` testers, models, found both (`vrelays3-crash-behin
 **Cause.** A new certificate was taken for a reload, so the ways moved to a host that had lost their tunnels. And only a recv_error counted as an answer.
 
 **Fix.** When only Nebula's certificate is new, its ways move once the old hop has been heard, or after 2 s without an outcome.
-Both hops are tested, and a busy old one counts as lost after four rounds in which only the new one is heard. With a restart of 0.5 s the sender now loses 1.1 and 2 s, with each of the four releases.
+Both hops are tested, and the old one's busy ways end after four rounds in which only the new one answers. With a restart of 0.5 s the sender now loses 1.1 and 2 s, with each of the four releases.
 
 **Not chosen.** Moving at once and ending the moved ways later: by reading, the restarted Nebula would keep an entry that leads nowhere, and never ask again.
 Nor does silence end an idle way, as loss can look the same, and nobody would be told.
@@ -61,6 +61,9 @@ Nor does silence end an idle way, as loss can look the same, and nobody would be
 
 **A regression,** found by the `vrelays4` tester, a model (`vrelays4-renewed-161-loses-its-ways`). A 1.6.1 drops its old hop as it answers our call, so one that had reloaded a certificate passed for restarted, and lost 10 s more after a cut of 6 s.
 If we began the new hop to a Nebula of 1.9 or older, and no recv_error came first, its ways move at once again: `TestOldestNebulaKeepsItsWaysWhenOurRelayCallsItAgain`.
+
+**Another** (`vrelays4-blip-at-renewal-ends-ways`). Any packet on the new hop counted as an answer, so 1.2 s of a one-way outage at a renewal passed for a restart. That ended the idle ways too, and stranded their Nebula for 12 s.
+Only a test reply now counts, and only busy ways end: `TestOneWayOutageAtANebulasRenewalEndsNoWay`.
 
 ## What is left
 
