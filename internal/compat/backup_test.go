@@ -3,9 +3,11 @@ package compat_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
+	"laneway/internal/compat"
 	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 )
@@ -168,5 +170,19 @@ func TestALossyFirstLinkIsTakenAgainOnlyOnceItsLossEnds(t *testing.T) {
 	r.setFirstLink(way{})
 	if err := r.settlesOn(0); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
+	for to, want := range map[netip.AddrPort]bool{remote: false, netip.MustParseAddrPort("[2001:db8::1]:4242"): true} {
+		r := newRig(2 * ms)
+		r.source, r.watch = to, compat.NewMonitor(plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
+		r.view.Hops = func(plane.Path, bool) []int { return []int{10, 11} }
+		r.exchange(2 * time.Second)
+		r.out[0] = way{loss: 1}
+		r.exchange(2 * time.Second)
+		if held := r.watch.Home().Link != 0; held != want || r.port == 0 {
+			t.Errorf("to %v, the tunnel is on port %d, and returns to a held path: %t", to, r.port, held)
+		}
 	}
 }

@@ -98,6 +98,17 @@ func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.T
 	}
 }
 
+// holdToHop holds an IPv6 primary to one of its route's next hops, if possible the one in use. Left to the kernel it would pass
+// its probes by another hop while its own is known to be dead, and go back to that each time that the kernel forgets.
+func (f *failback) holdToHop(v View, inUse int) {
+	if f.primary.Link != 0 || !f.primary.Addr.Addr().Is6() {
+		return
+	}
+	if hops := v.Hops(f.primary, false); len(hops) > 0 {
+		f.primary.Link = hops[max(0, slices.Index(hops, inUse))]
+	}
+}
+
 // found takes an answer on another path than the one in use, and reports whether an attempt was waiting for it.
 func (f *failback) found(p *path.Path, sealed bool) bool {
 	if p.Route != f.target() || f.probes == 0 {

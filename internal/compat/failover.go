@@ -67,7 +67,9 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 		case path.Move:
 			why, _ := w.current.Fault()
 			w.failback.left(w.current, why, v.Cost(a.Path.Route) > v.Cost(w.current.Route), now)
-			w.move(a.Path, why, now)
+			if w.move(a.Path, why, now); w.failover.reason == path.Silent {
+				w.failback.holdToHop(v, a.Path.Route.Link)
+			}
 		case path.Measure: // Nebula has no slices, so the tunnel stays as it is
 			if s := w.manager.Failover(); s.Exhausted() || s.Overdue() && !w.narrowBack(now) { // which tries one path a round
 				w.backOffNarrow(now)

@@ -14,7 +14,7 @@ Such loss is too little to move a lane, so it lasts, which is worse than 80 ms o
 - A surcharge for a held path, as a backup has. Lanes could then not take one beside a base that works.
 - Looking at the routes at the first event, and not 200 ms later. That would only shorten the loss, and would stop traffic between a `route delete` and the `route add` that follows.
 
-**Extent.** A path loses if it is held when its route goes. Lanes are held from a failover until the route is down to one hop, and a tunnel with Nebula until it returns.
+**Extent.** A path loses if it is held when its route goes. Lanes are held from a failover until the route is down to one hop, and a tunnel with Nebula until it returns, which [over IPv6 it does not](ipv6-returns-to-a-dead-next-hop.md).
 A path is always held on a host with several numbered links, which lost 90 ms to a Laneway and 200 ms to a Nebula in three runs each.
 No fix is possible short of a look-up with each send, as the kernel announces a change only after making it. Raising the route's metric first leaves the link a route, and lost nothing.
 
