@@ -119,7 +119,7 @@ func (r *lifecycle) firstPath(peer netip.Addr, laneway, initiator bool, arrival 
 		}
 	}
 	// A caller confirms only if our reply has reached the alias, which is more than is known of an idle path.
-	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() && (initiator || now.Sub(old.nebula.monitor.Proven()) < time.Second) {
+	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() && initiator {
 		return old.Path()
 	}
 	return r.keepHop(peer, arrival)

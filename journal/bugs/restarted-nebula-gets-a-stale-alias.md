@@ -6,10 +6,11 @@
 
 **Cause.** `firstPath` put the new tunnel on the old one's path unless that was known to be silent. Nothing is known of an idle path.
 
-**Fix.** A tunnel that the peer began joins the old path only if that was proved in the last second. Our reply goes to the caller's address, so the tunnel is confirmed only if that address hears.
+**Fix.** A tunnel that the peer began stays at the address that it called from. Our reply goes to the caller's address, so the tunnel is confirmed only if that address hears.
 The script loses at most one ping, as its control does.
 
-**Failed attempt.** Asking whether the old tunnel carried data. That passed once, and then lost 1.8 s again: most likely the answer to the first ping leaves on the old tunnel before the new one is confirmed.
+**Failed attempts.** Asking whether the old tunnel carried data. That passed once, and then lost 1.8 s again: most likely the answer to the first ping leaves on the old tunnel before the new one is confirmed.
+Asking whether the old path was proved in the last second. The script passed, but the test failed 12 runs of 18.
 
 **Seen, and not changed.** A Nebula that restarts while its first address is still deaf calls from there, and hears no reply. Release b7a7fb0 does the same.
 
