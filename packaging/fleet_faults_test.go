@@ -247,7 +247,7 @@ func TestADirectoryFromABackupUndoesNothing(t *testing.T) {
 	b := newBench(t, "")
 	const update = ". ./fleet.sh; update render"
 	b.must("echo 'pki: {blocklist: []}' >blocklist.yml; " + update + " && cp -r . ../backup")
-	b.must("rm blocklist.yml\n"+fleetScript(t, "Revocation"), "lost=lost")
+	b.must(": >blocklist.yml\n"+fleetScript(t, "Revocation"), "lost=lost")
 	b.must("mv ../ca ../newest && mv ../backup ../ca")
 	if b.fails(update, "older than"); b.host().BlocklistEntries != 1 {
 		t.Error("the revoked host is admitted again")

@@ -247,6 +247,13 @@ func TestADeletedBlocklistAdmitsNobody(t *testing.T) {
 	}
 }
 
+func TestADeletedBlocklistThatRevokeNeverWroteAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, "")
+	b.must(". ./fleet.sh; revoke lost && rm revoked.txt && block $(hosts)")
+	b.fails("rm blocklist.yml\n"+fleetScript(t, "Revocation"), "blocklist.yml", "lost=north")
+}
+
 func TestAHostIsAdmittedAgainAfterItsCAHasExpired(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "")

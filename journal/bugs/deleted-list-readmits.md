@@ -8,4 +8,7 @@
 
 **Fix.** It is an error once `revoked.txt` shows that there has been one. Three tests that cleared the list by deleting it now empty it, as the page asks.
 
-**Test.** `TestADeletedBlocklistAdmitsNobody`, in `packaging`.
+At first only `revoke` wrote that file, so a list that was made by hand, by a demotion or by an earlier release's page was not missed (`vguard4-lost-list-still-readmits`, from another model). Sending a list now creates it too.
+A directory that has sent nothing since the upgrade is unguarded, and its hosts take an old entry for their own, which refuses a readmission. The changelog's upgrade step, to revoke each host again, mends both.
+
+**Tests.** `TestADeletedBlocklistAdmitsNobody` and `TestADeletedBlocklistThatRevokeNeverWroteAdmitsNobody`, in `packaging`.
