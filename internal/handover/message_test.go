@@ -28,7 +28,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Session{}, "Idle"),
 	cmpopts.IgnoreFields(Order{}, "Held"),
 	cmpopts.IgnoreFields(Agreement{}, "Learnt", "SpreadRate", "Streamed", "ListenedAfter", "PeerLost", "KnowsPeerLost", "UnfitFrame", "WidestFrame"),
-	cmpopts.IgnoreFields(Lane{}, "MinRTT", "Lost"),
+	cmpopts.IgnoreFields(Lane{}, "MinRTT", "Lost", "Unanswered"),
 	cmpopts.IgnoreFields(SentFlow{}, "Share"),
 }
 

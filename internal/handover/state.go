@@ -362,6 +362,8 @@ type Lane struct {
 	Reached, Count uint32
 	// Lost is how many have been counted as lost, with those that no report has covered.
 	Lost uint64
+	// Unanswered is how long ago the path of an idle lane into a NAT was last known to work.
+	Unanswered time.Duration
 
 	// The peer's legs below FirstLeg have ended, unless they are listed. Ended counts their datagrams.
 	FirstLeg int

@@ -161,7 +161,7 @@ func (k *driver) publish(now mono.Time) {
 		delay := &l.path.Delay
 		l.light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (l.light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l), Full: l.isFull(now), Light: l.light, Unproved: !k.proved(l, now), Penalty: l.penalty,
+			Usable: mayUse && k.ready(l) && now < k.lapses(l), Full: l.isFull(now), Light: l.light, Unproved: !k.proved(l, now), Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
 		if l.mayHaveFailed(now) {

@@ -162,7 +162,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	}
 	k.reviewPairs(now)
 	k.takeOverPaths(now)
-	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.manage(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.retestLapsed(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Save adds to a tunnel's saved session what the two hosts have agreed about its lanes.
-func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
+func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	k := m.links[t]
 	if k == nil {
 		return
@@ -39,6 +39,9 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session) {
 	for i, l := range k.lanes {
 		saved := &s.Lanes[i]
 		saved.Lost = l.lost
+		if at := k.lapses(l); at != mono.Never {
+			saved.Unanswered = sessionLife - at.Sub(now)
+		}
 		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
 			saved.RTT, saved.MinRTT = l.path.RTT.Smoothed, l.path.RTT.Min
 		}
@@ -77,7 +80,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
 		l.lost = max(saved.Lost, uint64(max(0, int32(l.reached-l.count))))
 		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
-			l.path, l.settled = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams
+			l.path, l.settled, l.timed = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams, now.Add(-saved.Unanswered)
 			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise
 			if l.path.InUse = true; saved.RTT > 0 {
 				l.path.RTT.Sample(saved.RTT)

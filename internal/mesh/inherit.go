@@ -88,7 +88,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		saved.Watched = t.flowing(2*time.Second, now) || monitor.Unproven() || monitor.Silent()
 		saved.AliasOf, saved.Alias = monitor.Alias()
 	}
-	m.lanes.Save(t.Tunnel, &saved.Session)
+	m.lanes.Save(t.Tunnel, &saved.Session, now)
 	// The event that confirms a tunnel may still have been waiting its turn.
 	saved.Session.Confirmed = saved.Session.Confirmed && !saved.Unconfirmed
 	for _, far := range sortedAddrs(t.relays.byFar) {

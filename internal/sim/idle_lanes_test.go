@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -30,7 +29,7 @@ func TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT(t *testing.T) {
 					return nil
 				}
 				s.check(lossAfter(10 * second))
-				knownbug.Always(s, "idle-lanes-lapse-at-a-nat", lossAfter(50*second))
+				s.check(lossAfter(50*second))
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -210,5 +211,22 @@ func TestLateRoundsTryEverySearchPortOfANAT(t *testing.T) {
 		// A Hello names 16 in a row, less the listen port, whose place is between the pool's last and its first.
 		besideListen := tried[61127] || tried[61000]
 		s.want(len(tried) >= 16 || besideListen && len(tried) == 15, "it tried %d ports", len(tried))
+	})
+}
+
+func TestHeavyFlowAvoidsIdleLanesThatANATHasForgotten(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		server.Config.Lanes.Open, client.Config.Lanes.Open = config.OpenAlways, config.OpenAlways
+		s.introduce(client, server)
+		for _, upgraded := range []bool{false, true} {
+			if s.run(time.Minute); upgraded {
+				s.upgrade(server)
+				s.run(second)
+			}
+			flows := []*sim.Flow{s.AddFlow(server, client, ms/2, 1200)}
+			s.run(promise)
+			s.want(server.Peer(client).Lanes.Base.TxRate < 1e6, "the flow has no lane of its own")
+			s.nothingLost(flows)
+		}
 	})
 }

@@ -1,10 +1,14 @@
-# Open: a NAT forgets lanes that are always open
+# A heavy flow was moved to an idle lane that a NAT had forgotten
 
-**Found by** the `record4` tester, a model. Script: `record4-idle-lanes-lapse-at-a-nat`. Promises C4, C11 and D1.
+**Found by** the `record4` tester, a model: `record4-idle-lanes-lapse-at-a-nat`. Promises C4, C11, D1. Release b7a7fb0 has it too.
 
-**How it shows.** With `lanes.open: always`, a heavy flow began after 40 s of light traffic to a host behind Linux's masquerading. It lost 283 to 348 datagrams, and all eight lanes were logged as dead. b7a7fb0 does the same.
+**How it showed.** With `lanes.open: always`, a heavy flow to a host behind a NAT began 40 s after the lanes had opened. It lost 0.2 s, with no fault in the network.
 
-**Cause.** Nothing is sent on an idle lane, so its session lapses. The lane still counts as usable.
+**Cause.** Nothing keeps an idle lane's session open, yet the lane stayed usable, so the flow moved there unprobed.
+
+**Fix.** Where the peer is behind a filter, a lane with no flow takes none once its path has been unanswered for 25 s. The next heavy flow stays on the base, and has such lanes probed or replaced. The script loses nothing, with either kind of NAT.
+
+**Cost.** That flow gets its lane only after a search, much as with lanes that open on demand. The log still calls the old paths dead.
 
 **Two attempts,** neither of them kept. Each probed an idle lane every 10 s, while the tunnel carried anything.
 
@@ -13,6 +17,6 @@
 | Of full size | In simulation the loss went from 160 packets to none, or to 15 after a wholly idle time | It failed `TestSmallFilesAreNotOutweighedByProbes`. It was not limited to `always` |
 | Short, and only with `always` | The script lost nothing in three runs | The simulation still lost 160 after five minutes. Its NAT, unlike Linux's, is refreshed only by what leaves |
 
-**Untried.** Punches on each lane's path from the end behind the NAT, or making an idle lane unusable until a probe is answered.
+**Rejected.** Punching each lane's path. Only the sender knows which paths its lanes have, and a NAT need not keep a session for what comes in.
 
-**Test.** `TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT`, in `internal/sim`, is an expected failure.
+**Tests.** `TestHeavyFlowAvoidsIdleLanesThatANATHasForgotten` and `TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT` lost packets before. The first also upgrades the sender, which hands over how long each lane has been unanswered.
