@@ -82,7 +82,7 @@ func TestNamedTestsExist(t *testing.T) {
 		}
 	}
 	for name, page := range read(t, ".md") {
-		if strings.HasPrefix(name, "journal/") { // which also records designs that have gone, with their tests
+		if strings.HasPrefix(name, "journal/") && !strings.HasPrefix(name, "journal/bugs/") { // which also records designs that have gone, with their tests
 			continue
 		}
 		for _, test := range testName.FindAllString(page, -1) {

@@ -3,14 +3,15 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
 
-// poll sends a short request each second, and returns the flow of long replies.
-func (s scene) poll(client, server *sim.Host, times int) *sim.Flow {
+// poll sends short requests a gap apart, and returns the flow of long replies.
+func (s scene) poll(client, server *sim.Host, times int, gap time.Duration) *sim.Flow {
 	requests, replies := s.AddFlow(client, server, second, 40), s.AddFlow(server, client, second, 1200)
 	replies.Stop()
 	requests.Stop()
@@ -18,7 +19,7 @@ func (s scene) poll(client, server *sim.Host, times int) *sim.Flow {
 		requests.Send()
 		s.run(3 * ms)
 		replies.Send()
-		s.run(second)
+		s.run(gap)
 	}
 	return replies
 }
@@ -30,7 +31,7 @@ func TestLongRepliesToRareRequestsFitANarrowPath(t *testing.T) {
 		client, server := s.AddHost("client"), s.AddHost("server")
 		client.Knows(server)
 		s.introduce(client, server)
-		replies := s.poll(client, server, 20)
+		replies := s.poll(client, server, 20, second)
 		s.want(replies.Lost() <= 3, "%d of %d replies were lost", replies.Lost(), replies.Sent)
 	})
 }
@@ -59,13 +60,25 @@ func TestNarrowPathsToManyPeersAreAllFitted(t *testing.T) {
 // Only one gap a second in Nebula's counter shows it.
 func TestNebulasRareLongRepliesLeaveANarrowPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
-		s.introduce(a, b)
-		s.poll(a, b, 5)
-		narrow := a.Listen()
-		s.Net.Tap = func(d sim.Datagram) bool { return d.To != narrow || len(d.Data) < 1000 }
-		replies := s.poll(a, b, 20)
-		s.want(replies.Lost() <= 7, "%d of %d replies were lost", replies.Lost(), replies.Sent)
+		s.check(s.pollAsTheWayBackNarrows(a, b, second))
 	})
+}
+
+func TestNebulasRarerLongRepliesLeaveANarrowPath(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		knownbug.Always(s, "nebulas-rare-long-replies", s.pollAsTheWayBackNarrows(a, b, 3*second))
+	})
+}
+
+func (s scene) pollAsTheWayBackNarrows(client, server *sim.Host, gap time.Duration) error {
+	s.introduce(client, server)
+	s.poll(client, server, 5, gap)
+	narrow := client.Listen()
+	s.Net.Tap = func(d sim.Datagram) bool { return d.To != narrow || len(d.Data) < 1000 }
+	if replies := s.poll(client, server, 20, gap); replies.Lost() > 7 {
+		return fmt.Errorf("%d of %d replies were lost", replies.Lost(), replies.Sent)
+	}
+	return nil
 }
 
 // No spare passes a full-size probe, and nothing has yet called for the width.
@@ -169,7 +182,7 @@ func TestQuietTunnelMeasuresAgainOnce(t *testing.T) {
 				client, server := s.AddHost("client"), s.AddHost("server")
 				client.Knows(server)
 				s.introduce(client, server)
-				s.poll(client, server, 5)
+				s.poll(client, server, 5, second)
 				s.want(server.Peer(client).Lanes.PathMTU != 0, "the width was not found")
 				s.Net.SetAll(sim.Link{Delay: 2 * ms, MaxSize: later})
 				s.run(35 * second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // The receiver has nothing to send, so it would never call again, and its punches hold the only way through its NAT.
 func TestReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
 	eachShelter(t, func(s scene, server, client *sim.Host) {
-		s.pauseSender(server, client, func() {})
+		s.check(s.pauseSender(server, client, func() {}))
 		s.want(handshakes(server, client) == 1, "%d handshakes", handshakes(server, client))
 	})
 }
@@ -23,25 +24,34 @@ func TestUpgradedReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
 	for _, after := range []time.Duration{500 * ms, 10 * second} {
 		t.Run(after.String(), func(t *testing.T) {
 			eachShelter(t, func(s scene, server, client *sim.Host) {
-				s.pauseSender(server, client, func() {
+				s.check(s.pauseSender(server, client, func() {
 					s.run(after)
 					s.upgrade(client)
-				})
+				}))
 			})
 		})
 	}
 }
 
-// pauseSender requires that a stream resumes after a long pause of its sender.
-func (s scene) pauseSender(server, client *sim.Host, meanwhile func()) {
+func TestReceiverUpgradedFromAReleaseKeepsTheTunnelOfAPausedSender(t *testing.T) {
+	eachShelter(t, func(s scene, server, client *sim.Host) {
+		knownbug.Always(s, "upgrade-drops-a-paused-sender", s.pauseSender(server, client, func() {
+			s.run(10 * second)
+			s.upgradeFromARelease(client)
+		}))
+	})
+}
+
+// pauseSender returns an error unless a stream resumes after a long pause of its sender.
+func (s scene) pauseSender(server, client *sim.Host, meanwhile func()) error {
 	s.introduce(client, server)
-	flows := []*sim.Flow{s.AddFlow(server, client, 50*ms, 1200)}
+	flow := s.AddFlow(server, client, 50*ms, 1200)
 	s.run(3 * second)
 	const pause = 70 * second
 	server.Pause(pause)
 	meanwhile()
 	s.run(pause + 10*second)
-	s.stallsAtMost(pause+second, flows)
+	return stalledOver(pause+second, flow)
 }
 
 func TestLanesOfAKilledSenderEnd(t *testing.T) {

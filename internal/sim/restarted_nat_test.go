@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -13,30 +14,39 @@ import (
 func TestReceiverBehindARestartedNATGetsItsStreamBack(t *testing.T) {
 	for _, outage := range []time.Duration{3 * second, 8 * second, 12 * second, 60 * second, 150 * second, 5 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
-			eachSeed(t, func(s scene) { s.restartNAT(outage, 50*ms, true) })
+			eachSeed(t, func(s scene) { s.check(s.restartNAT(s.AddHost("server"), outage, 50*ms, true)) })
 		})
 	}
 }
 
 // The receiver closes the lanes of a sender that has been silent for so long, and must keep the tunnel.
 func TestHeavyStreamIntoARestartedNATResumesWithNoPunches(t *testing.T) {
-	eachSeed(t, func(s scene) { s.restartNAT(50*second, 2*ms, false) })
+	eachSeed(t, func(s scene) { s.check(s.restartNAT(s.AddHost("server"), 50*second, 2*ms, false)) })
 }
 
-func (s scene) restartNAT(outage, gap time.Duration, punch bool) {
-	server, client := s.AddHost("server"), s.AddHost("client")
+// Only a recv_error tells the receiver that its sender has dropped the tunnel.
+func TestReceiverBehindARestartedNATGetsAQuietSendersStreamBack(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		server := s.AddHost("server")
+		server.Config.Listen.SendRecvError = config.RecvErrorNever
+		knownbug.Always(s, "receiver-behind-a-restarted-nat", s.restartNAT(server, time.Minute, 50*ms, true))
+	})
+}
+
+func (s scene) restartNAT(server *sim.Host, outage, gap time.Duration, punch bool) error {
+	client := s.AddHost("client")
 	client.Knows(server)
 	s.shelter(client, sim.SymmetricNAT)
 	client.Config.Punchy.Punch = punch
 	s.introduce(client, server)
-	flows := []*sim.Flow{s.AddFlow(server, client, gap, 1200)}
+	flow := s.AddFlow(server, client, gap, 1200)
 	s.run(5 * second)
 	s.Net.Tap = func(sim.Datagram) bool { return false }
 	s.run(outage)
 	client.SetNAT(sim.SymmetricNAT)
 	s.Net.Tap = nil
 	s.run(10 * second)
-	s.stallsAtMost(outage+3*second, flows)
+	return stalledOver(outage+3*second, flow)
 }
 
 // The tests that a receiver sends to a sender that has died are no activity, and grow rare.

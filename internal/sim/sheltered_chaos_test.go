@@ -94,8 +94,10 @@ func (s scene) killAllButOne(a, b *sim.Host) {
 }
 
 // overdue returns an error if a flow has stalled for longer than the promise.
-func overdue(f *sim.Flow) error {
-	if stall := f.Stall(); stall > promise {
+func overdue(f *sim.Flow) error { return stalledOver(promise, f) }
+
+func stalledOver(limit time.Duration, f *sim.Flow) error {
+	if stall := f.Stall(); stall > limit {
 		return fmt.Errorf("a flow stalled for %v", stall)
 	}
 	return nil

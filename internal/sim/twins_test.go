@@ -67,12 +67,26 @@ func TestAnUpgradeIsAReloadAndAPause(t *testing.T) {
 
 func TestUpgradeFromAReleaseFindsASendingNebulaAgain(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		var symptom error
-		if got := senderIsCutOff(2*second)(s, s.upgradeFromARelease); got != "resumed true" {
-			symptom = errors.New(got)
-		}
-		knownbug.Always(s, "upgrade-ends-the-watch-on-a-nebula", symptom)
+		knownbug.Always(s, "upgrade-ends-the-watch-on-a-nebula", s.tellOfARelease(twins["a sending Nebula was long cut off"]))
 	})
+}
+
+// tellOfARelease tells a story with an upgrade from a release, and returns its end if that is wrong.
+func (s scene) tellOfARelease(tw twin) error {
+	if got := tw.story(s, s.upgradeFromARelease); got != tw.want {
+		return errors.New(got)
+	}
+	return nil
+}
+
+func TestUpgradeFromAReleaseForgetsNothing(t *testing.T) {
+	for _, name := range []string{
+		"the listen port was lossy", "paths were dead, and a host is silent", "packets wait for a tunnel", "the resolver fails before a first call",
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) { knownbug.Always(s, "upgrade-forgets-last-use", s.tellOfARelease(twins[name])) })
+		})
+	}
 }
 
 // upgradeFromARelease leaves out what b7a7fb0 does not hand over.
@@ -82,6 +96,9 @@ func (s scene) upgradeFromARelease(h *sim.Host) {
 		for i := range p.Tunnels {
 			t := &p.Tunnels[i]
 			t.ConfirmedAfter, t.HoldDown, t.Watched, t.Session.Idle = 0, 0, false, handover.Idle{}
+			if t.Session.Agreement != nil {
+				t.Session.Agreement.Streamed, t.Session.Agreement.ListenedAfter = 0, 0
+			}
 			for j := range t.Session.Lanes {
 				t.Session.Lanes[j].Lost = 0
 			}

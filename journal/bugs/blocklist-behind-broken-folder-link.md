@@ -1,4 +1,4 @@
-# A blocklist behind a broken link to a folder was dropped in silence
+# Partly open: a blocklist behind a broken link to a folder was dropped in silence
 
 Found by a tester, which is a model. Scripts: `guards-blocklist-behind-broken-folder-link`.
 

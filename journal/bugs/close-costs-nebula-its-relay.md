@@ -1,4 +1,4 @@
-# Closing a replaced tunnel cut off a relayed Nebula 1.10
+# Partly open: closing a replaced tunnel cut off a relayed Nebula 1.10
 
 **Found by** a tester, a model. Script: `clients3-renewal-strands-relayed-nebula-110`. Promises N1, C4 and O13.
 

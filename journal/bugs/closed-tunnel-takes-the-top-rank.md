@@ -1,4 +1,4 @@
-# Stragglers on a tunnel that we had closed were delivered, and muted the live one
+# Partly open: stragglers on a tunnel that we had closed were delivered, and muted the live one
 
 **Found by** simulation (K2), and repeated by the `record` tester, a model. Script: `record-k2-stall-across-renewal`. Promise B2.
 

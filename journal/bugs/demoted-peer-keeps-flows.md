@@ -1,4 +1,4 @@
-# A peer that lost its group kept its connections
+# Partly open: a peer that lost its group kept its connections
 
 **Found by** the `guards` tester, a model. Script: `guards-demoted-peer-keeps-flows`. Promise S4.
 

@@ -1,4 +1,4 @@
-# A direct call stranded a relayed Nebula
+# Partly open: a direct call stranded a relayed Nebula
 
 **Found by** a tester (a model) that was given the fix for [Nebula drawn to a one-way path](nebula-drawn-to-a-one-way-path.md): `verify4-blind-test-cuts-relayed-nebula-for-good`.
 

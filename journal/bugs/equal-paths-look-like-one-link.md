@@ -1,6 +1,6 @@
 # Two equal, full paths can be called one shared link (open)
 
-**Found by** measuring the verdict: see [the verdict](../verdict.md), which has the rules that were tried. With BBR it happens 3 times in 10.
+**Found by** measuring the verdict (K29): see [the verdict](../verdict.md), which has the rules that were tried. With BBR it happens 3 times in 10.
 
 **Cause.** Two probes that wait equally long and keep their order speak for one queue. Transfers with equal, steady windows keep two equal queues equally long,
 so the probes show nothing else. The simulation shows it with no noise at all, in one seed of three.

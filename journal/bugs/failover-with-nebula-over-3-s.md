@@ -1,6 +1,6 @@
 # Open: two failovers with Nebula take over 3 s
 
-**Found by** earlier closing checks. See [the roll call](../roll-call.md) and [Nebula's probes](../nebula-probes.md) for what was tried.
+**Found by** earlier closing checks (K26). See [the roll call](../roll-call.md) and [Nebula's probes](../nebula-probes.md) for what was tried.
 
 | Case | Why | Test, an expected failure |
 |---|---|---|
@@ -14,3 +14,4 @@ The wide search was tried for the second, and cut the misses from 35 to 2 of 40.
 No width serves both. Until a probe is answered, a paused peer and dead paths look the same, and so draw the same number. The 56 that a pause of 3 s may draw all miss one port in 64 in 41% of searches, and 1% would take 293.
 
 `lanelab chaos --light --faults waves` met stalls of 3.5 and 6 s in 2 runs of 12, both from a Nebula to a host behind a NAT. The longer began as Nebula spoke first. The other was not traced.
+`TestDrillOnThreeMachines` also has an expected failure under this name.

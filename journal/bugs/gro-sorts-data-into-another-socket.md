@@ -14,7 +14,7 @@ roams to a pool port passes the listen port's backlog too.
 in turn. It is taken back when its own socket reaches a later one, or when all that came before it has been read. So is data that comes to another port than the last did, and a close waits for the second. The same
 datagram may as well be read *late*, so from the first one on the leg waits at gaps, as it does on a path that reorders.
 
-**Options left.** A TTL one off for control messages stops the joining, but only for senders that run this build, and not for a Nebula's frames. Turning GRO off on
+**Not chosen.** A TTL one off for control messages stops the joining, but only for senders that run this build, and not for a Nebula's frames. Turning GRO off on
 the control socket does nothing, as the socket is chosen after the join.
 
 **Cost.** A copy for each datagram that is set aside, up to 128 MiB for the host. On such a leg a real loss delays its successors by 8 ms. If the very first

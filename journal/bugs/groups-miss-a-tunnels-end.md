@@ -1,6 +1,6 @@
 # Group counters missed what a tunnel carried last
 
-**Found by** reading. The manual admitted it.
+**Found by** reading (K30). The manual admitted it.
 
 **How it showed.** What a tunnel carried between the last scrape and its end was in no group's counters. One that began and ended between two scrapes was not counted at all.
 

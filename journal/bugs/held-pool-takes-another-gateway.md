@@ -1,4 +1,4 @@
-# The pool went around a rule for the listen port
+# Partly open: the pool went around a rule for the listen port
 
 **Found by** a tester, which is a model: `vnet-pool-goes-around-the-rule`, `vnet-held-pool-has-no-route` and `vnet-upgrade-with-sport-rule-loses`.
 The wrong gateway and the loss came with [holding the pool out of the overlay](pool-enters-the-overlay.md), and no release has them.

@@ -1,4 +1,4 @@
-# A tunnel with Nebula kept returning to a lossy first link
+# Partly open: a tunnel with Nebula kept returning to a lossy first link
 
 **Found by** the `core4` tester, a model: `core4-lossy-first-link-is-taken-again`. Promise N7.
 
@@ -8,7 +8,8 @@
 
 **Fix.** A link that was left for loss must answer 111, as the backup did.
 
-**What remains.** Loss can look like silence. A link that is left for that needs only 24, so it may be taken again before it is left for its loss. That happened in one run of the script's three, which then fails.
+**Still open.** Loss can look like silence. A link that is left for that needs only 24, so it may be taken again before it is left for its loss. That happened in one run of the script's three, which then fails.
+`TestAFirstLinkThatComesBackLossyIsNotTakenAgain` is an expected failure. Its link dies and then loses 10%, and all five seeds take it again within 35 s.
 
 **Rejected.** Asking for 111 after any attempt that was partly answered. Where all links lose a few percent, that would keep a tunnel on a metered backup for minutes after an outage.
 

@@ -1,6 +1,6 @@
-# A light stream on a lossy network takes many of a NAT's sessions
+# Open: a light stream on a lossy network takes many of a NAT's sessions
 
-**Open. Found by** a tester (a model): `verify4-light-stream-on-lossy-network-fills-nat`. Release b7a7fb0 has it too.
+**Found by** a tester (a model): `verify4-light-stream-on-lossy-network-fills-nat`. Release b7a7fb0 has it too.
 
 **How it shows.** Every path loses 3 to 5%, and a server sends 20 datagrams a second to a client behind a NAT. Within 35 s the client holds about 160 sessions, where it needs one. The simulation gives 162 to 201.
 

@@ -1,6 +1,6 @@
 # `LanewayMissedPush` names the wrong hosts when a blocklist is shortened (open)
 
-**Found by** reading: see [the fleet](../fleet.md).
+**Found by** reading (K30): see [the fleet](../fleet.md).
 
 **Cause.** Hosts export nothing that orders two blocklists, so the rule takes the longer for the newer. After a push that takes entries out, it names the hosts that got it.
 It still fires exactly while the fleet disagrees.

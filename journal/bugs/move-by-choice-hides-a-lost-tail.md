@@ -1,6 +1,6 @@
 # A move by choice hid the loss of a flow's last segment
 
-**Found by** a link test that stalled TCP for 3.2 s, once in 36 runs ([full queues](../full-queues.md#left)).
+**Found by** a link test that stalled TCP for 3.2 s, once in 36 runs (K15; see [full queues](../full-queues.md#left)).
 
 **Cause.** A move starts a new leg, and nothing waits for a report of the old one's end. If its path had just died and the flow had nothing more to send, no timeout ran, and TCP waited for its own.
 

@@ -1,4 +1,4 @@
-# A link in `lanes.links.use` took all the traffic
+# Partly open: a link in `lanes.links.use` took all the traffic
 
 **Found by** a tester (a model): `manual-use-takes-all-traffic`. Release b7a7fb0 has it too.
 

@@ -1,4 +1,4 @@
-# A Nebula 1.9.5 relay panicked at a renewal
+# Partly open: a Nebula 1.9.5 relay panicked at a renewal
 
 **Found by** the `peers` tester, a model. Script: `peers-crashes-old-nebula-relay`, also with `--end-renews` and `--outage`. Promises N1, B3.
 

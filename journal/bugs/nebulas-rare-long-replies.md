@@ -1,4 +1,4 @@
-# A lightly used tunnel never left a path that dropped Nebula's long packets
+# Partly open: a lightly used tunnel never left a path that dropped Nebula's long packets
 
 **Found by** a tester (a model): `ledger-nebulas-long-replies-stay-on-narrow-path`.
 
@@ -12,4 +12,5 @@
 
 **Test.** `TestNebulasRareLongRepliesLeaveANarrowPath` lost 20 of 20 replies before.
 
-**What is left.** At one reply a second the evidence takes over 3 s to come, and replies that are over 2 s apart never add up to it.
+**Still open.** At one reply a second the evidence takes over 3 s to come, and replies that are over 2 s apart never add up to it. No fix was tried for that.
+A real 1.11.1 had 16 of 20 long pings answered when they were a second apart, and none when they were 3 s apart, in one run each. `TestNebulasRarerLongRepliesLeaveANarrowPath` is an expected failure.

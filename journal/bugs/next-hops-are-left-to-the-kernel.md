@@ -1,4 +1,4 @@
-# A route's dead next hop was not left unless the kernel hashed ports
+# Partly open: a route's dead next hop was not left unless the kernel hashed ports
 
 **Mended for hops on different links. Open for two gateways on one link.**
 

@@ -15,7 +15,7 @@ modulo the number of sockets. The tag covers type and index, so a copy meets the
 class, and keeps the number of sockets. The single window of an older release seeds every class, and an older release is given one that
 refuses everything up to the highest counter. A relay compares a frame only with its own entry's newest, which is handed over too.
 
-**Options left.**
+**Not chosen.**
 - One socket for all of a session: inherited sockets keep their sorting program, and tests would queue behind data.
 - A window for each relay entry: 256 MiB for a full table, and an entry that is made again would admit copies.
 - Only a high-water mark for each class: Nebula's threads reorder within a class, so a backlog would still lose some.

@@ -1,4 +1,4 @@
-# A pause behind a Nebula relay lost what was sent during it
+# Partly open: a pause behind a Nebula relay lost what was sent during it
 
 **Found by** the `clients3` tester, a model. Script: `clients3-pause-behind-nebula-relay-loses`. Promises N1, C5, C8.
 

@@ -1,4 +1,4 @@
-# Nebula's pause was taken for a round trip, and slowed the next failover
+# Partly open: Nebula's pause was taken for a round trip, and slowed the next failover
 
 **Found by** chaos runs (K24; seeds 507957271 and 70916713). A model ran the second again: a path died a second after Nebula's pause of 3.2 s, and UDP stalled for the whole fault, 5.5 s.
 

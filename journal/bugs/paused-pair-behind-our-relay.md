@@ -19,5 +19,4 @@ With `always` it fell to 0.3 s, but two packets came out of order, in both runs.
 
 **Test.** `TestBusyNebulaIsCalledAfterBothWerePaused`, in `internal/sim`, is the expected failure. It shows only the missing call, as its Nebula is our own code and does not stall. The stall has no test on a real Nebula.
 
-**A related lead is as in Nebula.** A host behind a NAT with random ports does not call a relay that is not its lighthouse, so after that relay's restart it cannot be reached without `punchy.respond`.
-In `core3-recovery` 155, 578 and 602 nothing arrived in 40 s, with Nebula 1.11.1 on every host too.
+**A related lead,** from `core3-recovery` 155, 578 and 602, is [a host that did not call its relay](host-does-not-call-its-relay.md).

@@ -1,4 +1,4 @@
-# A pause of our relay replaced a tunnel with a Nebula, and lost packets
+# Partly open: a pause of our relay replaced a tunnel with a Nebula, and lost packets
 
 **Found by** the `vnet` tester, a model. Script: `vnet-paused-relay-renews-and-loses`. Promises C4, C8.
 

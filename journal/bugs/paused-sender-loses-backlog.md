@@ -1,4 +1,4 @@
-# A sender that was paused for over 30 s lost its backlog
+# Partly open: a sender that was paused for over 30 s lost its backlog
 
 **Found by** the `record2` tester, a model: `record2-paused-sender-loses-backlog`. No release has it.
 

@@ -13,6 +13,6 @@ Why the tunnel then stayed was not traced. Lost trials raise the loss that count
 
 **Cost.** A return by that path takes nine runs of probes, a timeout apart, where it took one.
 
-**Unchanged.** With no ACL, the tester saw a tunnel stay on a link that loses 10 to 30% on every port, as b7a7fb0 does. The manual has a backup carry traffic only while no better link reaches the peer.
+**Unchanged.** With no ACL, the tester saw a tunnel stay on a link that loses 10 to 30% on every port, as b7a7fb0 does. That is [an open bug](lossy-link-is-not-left.md).
 
 **Test.** `TestTunnelLeavesItsBackupLinkWhereOnlyListenPortsPass` brings the link back lossy at first, and failed before.

@@ -1,4 +1,4 @@
-# A receiver behind a restarted NAT never got its stream back
+# Partly open: a receiver behind a restarted NAT never got its stream back
 
 **Found by** a tester (a model) that was given the fix for [a paused sender](receiver-drops-a-paused-sender.md), which brought it back: `verify6-receiver-behind-restarted-nat-never-returns`. The last release and Nebula fail the script too.
 
@@ -17,6 +17,9 @@ Keeping the suspicion and skipping only the removal was not tried, as its calls 
 They are no activity for `tunnels.drop_inactive`.
 
 **Cost and limits.** A sender that has died is sent about 530 small tests in the first hour, and 900 in the first day.
-By reading, with no lighthouse the stream still waits for the receiver to send if the receiver was upgraded during the outage, or if that outlasts the tunnel of a sender with `listen.send_recv_error: never`.
+
+**Still open.** With no lighthouse, the stream waits for the receiver to send if the outage outlasts the tunnel of a sender with `listen.send_recv_error: never`. No fix was tried for that.
+On real daemons it had not resumed 65 s after an outage of 50 s, and with recv_errors it did at once, in one run each. `TestReceiverBehindARestartedNATGetsAQuietSendersStreamBack` is an expected failure.
+An upgrade of the receiver during the outage is [another bug](upgrade-drops-a-paused-sender.md).
 
 **Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix, and those of 150 and 300 s failed before the second. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.

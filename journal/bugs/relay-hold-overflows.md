@@ -1,4 +1,4 @@
-# A busy pair overruns the hold behind a Nebula relay
+# Partly open: a busy pair overruns the hold behind a Nebula relay
 
 **Found by** the `record3` tester, a model. Script: `record3-relay-renewal-overflows-hold --end`. Promises C4, O13.
 

@@ -1,4 +1,4 @@
-# A relayed Nebula was left on a tunnel that we had ended
+# Partly open: a relayed Nebula was left on a tunnel that we had ended
 
 **Found by** the `peers` and `mixed` testers, models. Scripts: `peers-relayed-nebula-stranded-after-pause`, `mixed-relay-stopped-cleanly-stalls-nebula`. Promises C7, N11.
 

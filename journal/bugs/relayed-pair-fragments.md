@@ -15,6 +15,6 @@ The hop now keeps its verdict until a long probe passes, and hands it to its suc
 
 **Open.** The first switch, 0.3 s into a hop's first long frames or again after an upgrade, still loses up to the paths' difference: 7 to 17 packets in 3 runs of 5.
 A new leg with a drain changed nothing, probably as its short marker passes the fragments too. `TestRelayedPairLosesNothingAsItStopsFragmenting` is an expected failure.
-Probes that the link refuses count as `send_failed`. A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
+A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
 
 **Test.** `TestRelayedPairFitsFramesThatWouldBeFragmented`, in `internal/sim`.

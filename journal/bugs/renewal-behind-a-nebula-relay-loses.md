@@ -1,4 +1,4 @@
-# A renewal behind a Nebula relay lost more than Nebula ends do
+# Partly open: a renewal behind a Nebula relay lost more than Nebula ends do
 
 **Found by** the `peers` and `record` testers, models, who each saw it once, and then by a run of real releases in each of a relay's three places. Promise C4.
 

@@ -1,4 +1,4 @@
-# A host's own reports filled a low rate cap
+# Partly open: a host's own reports filled a low rate cap
 
 **Found by** the `packets` tester, a model. Script: `packets-reports-starve-a-cap`. Promise H12.
 

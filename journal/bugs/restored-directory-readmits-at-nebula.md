@@ -1,4 +1,4 @@
-# A restored directory still undid a revocation on Nebula hosts
+# Partly open: a restored directory still undid a revocation on Nebula hosts
 
 Found by a tester, which is a model. Script: `verify1-restored-directory-readmits-at-nebula`.
 

@@ -1,4 +1,4 @@
-# A CA's directory restored from a backup let revoked hosts back in
+# Partly open: a CA's directory restored from a backup let revoked hosts back in
 
 Found by a tester, which is a model. Scripts: `ops-restored-directory-readmits`.
 

@@ -1,4 +1,4 @@
-# After a failover to a second link, long packets to Nebula were lost for good
+# Partly open: after a failover to a second link, long packets to Nebula were lost for good
 
 **Mended for IPv4, but for a second of loss. Open for IPv6.**
 

@@ -1,6 +1,6 @@
-# Paths that died just after a slow handshake were left late
+# Partly open: paths that died just after a slow handshake were left late
 
-**Found by** an earlier closing check, which narrowed the promise.
+**Found by** an earlier closing check (K18), which narrowed the promise.
 
 **Cause.** A peer that kept a handshake waiting is taken to be busy for up to 5 s. For all that time a search tried one or two ports every 700 ms, which cannot pass seven dead paths of eight.
 

@@ -1,4 +1,4 @@
-# Three hangs that were long unexplained
+# Partly open: three hangs that were long unexplained
 
 **Found by** earlier chaos runs ([K9](../closing-check-3.md)), with no script. A model has since repeated the first two with no tunnel at all.
 

@@ -1,4 +1,4 @@
-# An upgrade reordered a flow to Nebula on a card with several rings
+# Partly open: an upgrade reordered a flow to Nebula on a card with several rings
 
 **Found by** reading, when [the rings](../transmit-rings.md) were first dealt with (K3). It had not been shown.
 

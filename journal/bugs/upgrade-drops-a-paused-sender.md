@@ -1,4 +1,4 @@
-# An upgraded receiver dropped the tunnel of a paused sender
+# Partly open: an upgraded receiver dropped the tunnel of a paused sender
 
 **Found by** a tester (a model): `vlanes-upgrade-drops-silent-sender`. Release b7a7fb0 has it too.
 
@@ -6,7 +6,10 @@
 
 **Cause.** A receiver [keeps a silent sender's tunnel](receiver-drops-a-paused-sender.md), but did not hand over that it was doing so. The successor took its own unanswered messages for a dead tunnel.
 
-**Fix.** The state has how long the stream had lasted, and when its end was probed. Earlier releases hand over neither, so the upgrade from one can still drop such a tunnel.
+**Fix.** The state has how long the stream had lasted, and when its end was probed.
+
+**Still open.** Earlier releases hand over neither, so the upgrade from one drops such a tunnel. From a real b7a7fb0, the stream had not resumed 40 s after its sender woke, in one run.
+`TestReceiverUpgradedFromAReleaseKeepsTheTunnelOfAPausedSender` is an expected failure.
 
 **Rejected.** Treating every inherited tunnel as a silent sender's. A hub would test all its idle peers at once.
 

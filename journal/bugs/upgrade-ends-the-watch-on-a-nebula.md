@@ -1,4 +1,4 @@
-# An upgrade during an outage ended the watch on a Nebula that only sends
+# Partly open: an upgrade during an outage ended the watch on a Nebula that only sends
 
 **Found by** the `core4` tester, a model: `core4-upgrade-ends-the-watch-on-a-nebula`. Promises O15, N6, H3. Release b7a7fb0 has it too.
 

@@ -1,4 +1,4 @@
-# An upgrade forgot a handshake that was out
+# Partly open: an upgrade forgot a handshake that was out
 
 **Found by** the `record3` tester, a model. Script: `record3-upgrade-during-handshake`. Promises O13, O14, C4.
 

@@ -1,4 +1,4 @@
-# An upgrade on several transmit rings lost what was queued for a Laneway peer
+# Partly open: an upgrade on several transmit rings lost what was queued for a Laneway peer
 
 **Found by** a tester, which is a model: `vhost-upgrade-on-rings-loses`.
 

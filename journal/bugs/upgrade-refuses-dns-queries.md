@@ -1,4 +1,4 @@
-# A lighthouse refused DNS queries during an upgrade
+# Partly open: a lighthouse refused DNS queries during an upgrade
 
 **Found by** the `peers2` tester, a model: `peers2-lighthouse-dns`. Promise O14. b7a7fb0 has it too.
 

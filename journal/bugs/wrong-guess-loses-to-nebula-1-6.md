@@ -1,4 +1,4 @@
-# A call soon after our start loses a round trip to Nebula 1.6.1
+# Partly open: a call soon after our start loses a round trip to Nebula 1.6.1
 
 **Found by** the `vrelay` tester, a model. Script: `vrelay-wrong-guess-loses-to-161`. Promises N1, C4. It is a regression: b7a7fb0 loses nothing.
 
