@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/sim/tcp"
 )
@@ -42,18 +44,28 @@ func TestOnePathTakesFewNATSessions(t *testing.T) {
 }
 
 func TestDownloadThroughANATFindsEveryPath(t *testing.T) {
-	eachSeed(t, func(s scene) {
-		s.Net.SetAll(sim.Link{Rate: 20e6, Delay: 2 * ms, Queue: 20 * ms})
-		transfers, sessions := s.download(8, config.OpenOnDemand)
-		s.run(2 * second)
-		used := map[int]bool{}
-		for _, tr := range transfers {
-			link, _ := tr.Links()
-			used[link] = true
-		}
-		s.want(len(used) == 8, "8 transfers are on %d paths, with %d of the NAT's sessions", len(used), len(sessions))
-		s.Log(len(sessions), "sessions")
-	})
+	eachSeed(t, func(s scene) { s.check(s.downloadOnEveryPath()) })
+}
+
+// A change to path control redraws this seed.
+func TestDownloadThroughANATNeverMissesAPath(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "lanes-miss-by-chance", newScene(t, 23).downloadOnEveryPath())
+}
+
+func (s scene) downloadOnEveryPath() error {
+	s.Net.SetAll(sim.Link{Rate: 20e6, Delay: 2 * ms, Queue: 20 * ms})
+	transfers, sessions := s.download(8, config.OpenOnDemand)
+	s.run(2 * second)
+	used := map[int]bool{}
+	for _, tr := range transfers {
+		link, _ := tr.Links()
+		used[link] = true
+	}
+	if len(used) != 8 {
+		return fmt.Errorf("8 transfers are on %d paths, with %d of the NAT's sessions", len(used), len(sessions))
+	}
+	return nil
 }
 
 // Each round of slow start leaves as one clump. Unpaced, that overflows this queue while the window is a fraction of what the path holds.

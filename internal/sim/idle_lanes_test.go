@@ -29,7 +29,7 @@ func TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT(t *testing.T) {
 					return nil
 				}
 				s.check(lossAfter(10 * second))
-				s.check(lossAfter(50*second))
+				s.check(lossAfter(50 * second))
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -104,20 +105,34 @@ func TestAModestLoadOpensNoMoreLanes(t *testing.T) {
 	} {
 		for _, jitter := range []time.Duration{0, ms} {
 			t.Run(fmt.Sprint(name, "/jitter=", jitter), func(t *testing.T) {
-				eachSeed(t, func(s scene) {
-					s.Net.SetAll(sim.Link{Delay: ms, Jitter: jitter})
-					a, b := s.AddHost("a"), s.AddHost("b")
-					a.Knows(b)
-					s.startAll()
-					for range 16 {
-						s.AddFlow(a, b, 2*ms, 1200)
-					}
-					s.run(second)
-					trouble(s)
-					s.run(4 * second)
-					s.want(a.LanesUp(b) == 8, "%d lanes are up", a.LanesUp(b))
-				})
+				eachSeed(t, func(s scene) { s.check(s.modestLoad(jitter, trouble)) })
 			})
 		}
 	}
+}
+
+// A change to path control redraws these seeds.
+func TestStalledHostsNeverOpenMoreLanes(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{14, 32} {
+		knownbug.Sometimes(t, "lanes-miss-by-chance", newScene(t, seed).modestLoad(ms, func(s scene) { s.stall(5 * second) }))
+	}
+}
+
+// modestLoad returns an error unless the usual lanes are up after the trouble.
+func (s scene) modestLoad(jitter time.Duration, trouble func(scene)) error {
+	s.Net.SetAll(sim.Link{Delay: ms, Jitter: jitter})
+	a, b := s.AddHost("a"), s.AddHost("b")
+	a.Knows(b)
+	s.startAll()
+	for range 16 {
+		s.AddFlow(a, b, 2*ms, 1200)
+	}
+	s.run(second)
+	trouble(s)
+	s.run(4 * second)
+	if n := a.LanesUp(b); n != 8 {
+		return fmt.Errorf("%d lanes are up", n)
+	}
+	return nil
 }
