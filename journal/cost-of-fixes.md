@@ -82,6 +82,21 @@ And at 121a909, five runs each, after the last changes to the firewall and to ea
 
 The 8% did not come back. `main` moved about 4% less for each CPU-second in both sets, within the ranges, so a cost of that size may be real.
 
+And at 61193b8, five runs each, after the changes to rate caps and to what counts as a Nebula's return.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.5 (17.8–18.6) | 18.5 (18.3–18.5) |
+| `main`, Gbit for each CPU-second | 2.64 (2.41–2.93) | 2.60 (2.50–2.80) |
+| `unshaped8`, Gbit/s | 38.2 (37.6–41.1) | 38.7 (37.9–40.7) |
+| `single`, Gbit/s | 9.09 (8.26–9.91) | 9.35 (8.46–11.0) |
+| `udp64`, Mpps | 3.18 (2.90–3.36) | 2.95 (2.73–3.23) |
+| `stock-peer`, Gbit/s | 1.45 (1.36–1.60) | 1.47 (1.28–1.55) |
+| `relay`, Gbit/s | 5.79 (5.53–6.81) | 5.99 (5.87–6.15) |
+| `rpc-idle`, median µs | 551 (500–689) | 556 (541–566) |
+
+The ranges overlap again, but the median of `udp64` is 7% lower, which may be real.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 
