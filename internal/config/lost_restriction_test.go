@@ -72,6 +72,9 @@ func TestALostBindAddressIsRefused(t *testing.T) {
 	if _, err := Load(writeTree(t, map[string]string{"a.yml": listen + minimalPKI, "b.yml": "listen: {host: 0.0.0.0}"})); err != nil {
 		t.Errorf("a later file may widen the address: %v", err)
 	}
+	if _, err := Load(writeTree(t, map[string]string{"a.yml": "listen: {host: 0.0.0.0}\n" + minimalPKI, "b.yml": listen + "listen: {port: 1}"})); err == nil {
+		t.Error("an earlier file's wide address hides the loss of a later one's")
+	}
 }
 
 func TestAnyBesideAListIsRefused(t *testing.T) {

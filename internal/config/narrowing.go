@@ -29,7 +29,7 @@ func (b *treeBuilder) noteNarrowing(word *node, path string) {
 	}
 }
 
-// checkNarrowings fails for each narrow value that left its key at the widest, unless another file overrides it.
+// checkNarrowings fails for each narrow value that left its key at the widest, unless a later file overrides it.
 func (f *File) checkNarrowings(r *report, written []restriction) {
 	for _, w := range written {
 		v, set := f.found[w.list]
@@ -38,7 +38,7 @@ func (f *File) checkNarrowings(r *report, written []restriction) {
 		case w.list == "lighthouse.dns.host" && (!f.Config.Lighthouse.ServeDNS || !f.Config.Lighthouse.AmLighthouse):
 		case blank && !set && strings.HasSuffix(w.list, ".host"):
 			r.warn(w.word.problem(w.under, "is empty, which means every address"))
-		case !blank && !isWide(w.word.text) && (!set || isWide(v.text) && v.file == w.word.file):
+		case !blank && !isWide(w.word.text) && (!set || isWide(v.text) && v.file <= w.word.file):
 			r.fail(w.lost())
 		}
 	}

@@ -21,3 +21,6 @@ Each narrow value is noted as written, and it is an error if its key ends up uns
 ## Test
 
 `TestALostBindAddressIsRefused`.
+
+**A gap in that fix.** Any other file's wide value excused the loss, where only a later file's should. Every file from `init` says `0.0.0.0`, so a slip in a file after it drew only a warning, and the daemon listened everywhere.
+The model that checked the manual found it (`manual4-later-file-loses-bind-address`). `TestALostBindAddressIsRefused` now has that case.
