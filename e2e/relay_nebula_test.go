@@ -463,3 +463,23 @@ func TestIdleNebulaResumesAfterItsRelayRestarts(t *testing.T) {
 	b.reach(relay, patience)
 	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(a, b))
 }
+
+// The same, when it is Nebula that gives up its hop. Its timers are short, so that the outage can be.
+func TestIdleNebulaResumesAfterItGaveUpOurRelay(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	relay := s.addRelay(ours)
+	hasty := configured(noCallBack.Settings.With(lab.Settings{"timers.connection_alive_interval": 1, "timers.pending_deletion_interval": 4}))
+	a, b := s.add("a", binaries.Latest, noCallBack), s.add("b", binaries.Latest, hasty)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	b.reach(a, patience)
+	time.Sleep(3 * time.Second) // past its checks of the tunnel to a
+	check(t, b.shell(`nft 'table ip deaf { chain in { type filter hook input priority 0; iifname eth0 drop; }; }'`))
+	if answers(t, b.v4(), relay.Host.Overlay, 8*time.Second) {
+		t.Fatal("b is not cut off")
+	}
+	check(t, b.shell("nft delete table ip deaf"))
+	b.reach(relay, patience)
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(b, a))
+}

@@ -78,5 +78,6 @@ A peer that comes back renewed *and* sends no recv_errors still strands a Nebula
 A 1.6.1 that has *not* been renewed loses those 10 s, since no way moves then. That case of the test is an expected failure.
 Moving them was not tried: we cannot tell 1.6.1 from 1.9.5, which [can panic](nebula-relay-panics.md) if its relayed tunnel ends meanwhile, as it may after a cut.
 
-**A lead, from one run** by the `vrelays4` tester, a model. A 1.11.1 that was renewed during a cut of 20 s dropped its old hop, kept an idle relayed tunnel, and then lost 14.4 s on that.
-It looks just like a restart, so its ways now end where they used to move. By reading, one that is not renewed has always fared so. No test shows it.
+A Nebula that gives up its hop in an outage, after about 18 s, keeps its idle relayed tunnels too, and then loses 12 to 18 s on each. It does so behind a 1.11.1 relay as well.
+The `vrelays4` and `wrelays4` testers, models, showed it (`wrelays4-renewed-nebula-that-gave-up-its-hop`). `TestIdleNebulaResumesAfterItGaveUpOurRelay` is the expected failure.
+To the relay that looks just like a restart, so it must choose. Moving the ways cures this case and strands the senders to a restarted host. **That is a cost of the fix above:** a Nebula that was renewed in an outage of 18 to 20 s had lost nothing.
