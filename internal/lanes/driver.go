@@ -205,6 +205,7 @@ func (k *driver) tick(now mono.Time) {
 		}
 	}
 	k.manager.Carried(clean, 0)
+	k.manager.CarriedClean(clean * float64(path.ReportInterval) / float64(slowInterval))
 	k.busy = k.busy || moved > 2
 	k.reportOrSkip(now)
 	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)

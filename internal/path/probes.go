@@ -57,6 +57,9 @@ func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }
 // Carried notes what some paths have lately lost of some data. The usual loss is no more than that may be by chance.
 func (ps *Probes) Carried(sent, lost float64) { ps.usual = min(ps.usual, 2*(lost+lossyExcess)/sent) }
 
+// CarriedClean counts datagrams of paths that are losing none toward the usual loss. Of a slow flow, Carried sees too few at once to tell.
+func (ps *Probes) CarriedClean(n float64) { ps.usual *= usualLossMemory / (usualLossMemory + n) }
+
 // LostLong takes some datagrams that a path has lost, which for all that is known were of full size.
 func (ps *Probes) LostLong(p *Path, n int, now mono.Time) { p.lostLong(n, ps.usual, now) }
 
