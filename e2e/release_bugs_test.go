@@ -85,3 +85,52 @@ func TestReleaseLosesNoBacklogToLanesThatClosedDuringItsPause(t *testing.T) {
 	knownbug.Sometimes(t, "paused-sender-loses-backlog", lossOf(running))
 	running.onceInOrder()
 }
+
+// streamsBehindRelease has a host of ours and a Nebula send to each other through a relay of an earlier release.
+func streamsBehindRelease(t *testing.T, release string) (s *site, relay node, running loads) {
+	t.Helper()
+	s = newSite(t, lab.Options{})
+	check(t, s.SetPaths(lab.Path{Delay: 5 * time.Millisecond}))
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay = s.start(s.relays[0], ours, lab.DaemonOptions{Binary: built(t, release)})
+	a, nebula := s.add("a", ours, noCallBack), s.add("nebula", binaries.Latest, noCallBack)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{nebula.Host}))
+	a.reach(nebula, patience)
+	light := traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{64, 1200}}
+	running = loads{startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, light), startLoad(t, nebula.v4(), a.v4(), traffic.BulkOptions{}, light)}
+	time.Sleep(2 * time.Second)
+	return s, relay, running
+}
+
+func TestPausesOfAReleasesRelayLoseNothingToANebula(t *testing.T) {
+	t.Parallel()
+	_, relay, running := streamsBehindRelease(t, "b7a7fb0")
+	for range 2 {
+		check(t, relay.Pause())
+		time.Sleep(3 * time.Second)
+		check(t, relay.Resume())
+		time.Sleep(3 * time.Second)
+	}
+	knownbug.Sometimes(t, "paused-relay-renews-and-loses", lossOf(running.finish()[0]))
+}
+
+func TestFirstReleasesRelayFindsTheOnePathLeft(t *testing.T) {
+	t.Parallel()
+	s, _, running := streamsBehindRelease(t, binaries.Releases()[0])
+	for alive := range 3 {
+		for path := range 8 {
+			check(t, s.Blackhole(path, lab.Both, path != alive))
+		}
+		time.Sleep(failoverLimit + time.Second)
+	}
+	check(t, s.SetPaths(lab.Path{}))
+	time.Sleep(time.Second)
+	var symptom error
+	for _, l := range running.finish() {
+		if gap := l.udp.Flows[0].Longest.Length; gap > failoverLimit {
+			symptom = fmt.Errorf("%s: UDP stalled for %v", l.name, gap)
+		}
+	}
+	knownbug.Sometimes(t, "first-release-relay-fails-over-slowly", symptom)
+}

@@ -1,10 +1,13 @@
 package shape_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/shape"
 )
@@ -22,4 +25,37 @@ func TestAFlowSoonStopsQueueingAtACapThatIsGone(t *testing.T) {
 	if shape.Join(&backlog, nil, now.Add(shape.Grace)) {
 		t.Error("the flow goes on filling the old queue")
 	}
+}
+
+// On a busy host, the thread that releases the queue waits for a core.
+func TestAHalfUsedCapDropsNothingWhenItsAlarmIsLate(t *testing.T) {
+	if n := signalsAtHalfTheRate(4 * time.Millisecond); n > 0 {
+		t.Errorf("%d packets were dropped with a prompt alarm", n)
+	}
+	var symptom error
+	if n := signalsAtHalfTheRate(20 * time.Millisecond); n > 0 {
+		symptom = fmt.Errorf("%d packets were dropped", n)
+	}
+	knownbug.Always(t, "busy-host-drops-under-its-cap", symptom)
+}
+
+// signalsAtHalfTheRate returns how often a flow of 1,000 packets is told to slow down, if its cap is served once in each gap.
+func signalsAtHalfTheRate(gap time.Duration) (signals int) {
+	const size, apart = 1250, 2 * time.Millisecond
+	var waiting shape.Waiting[int]
+	var backlog *shape.Backlog[int]
+	c := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 10e6}})[0]
+	shape.Join(&backlog, c, mono.Start)
+	drop := func(bytes int) (rest, dropped int) {
+		signals++
+		return 0, bytes
+	}
+	for elapsed := apart; elapsed <= 1000*apart; elapsed += apart {
+		now := mono.Start.Add(elapsed)
+		waiting.Push(backlog, netip.Addr{}, size, size, now)
+		if elapsed%gap == 0 {
+			waiting.Release(drop, func(bytes int) { backlog.Leave(c, bytes, now) }, now)
+		}
+	}
+	return signals
 }

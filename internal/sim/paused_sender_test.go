@@ -123,6 +123,24 @@ func TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause(t *testing.T) {
 	}
 }
 
+// A peer whose own data goes unanswered gives the tunnel up.
+func TestSenderLosesNoBacklogToATunnelThatEndedDuringItsPause(t *testing.T) {
+	withPair(t, false, func(s scene, sender, peer *sim.Host) {
+		s.introduce(sender, peer)
+		flow := s.AddFlow(sender, peer, 50*ms, 1200)
+		s.AddFlow(peer, sender, 50*ms, 1200)
+		s.run(3 * second)
+		sender.Pause(13 * second)
+		s.run(13*second + promise)
+		s.resume(second, []*sim.Flow{flow})
+		var symptom error
+		if flow.Skipped() > 0 {
+			symptom = fmt.Errorf("%d packets were lost", flow.Skipped())
+		}
+		knownbug.Always(s, "paused-sender-loses-backlog", symptom)
+	})
+}
+
 // Its reports and queries need an answer, though they are not data.
 func TestReceiverOfItsLighthousesStreamCallsItAgain(t *testing.T) {
 	eachSeed(t, func(s scene) {

@@ -21,3 +21,11 @@ messages pass its backlog of frames, so that it is heard before the peer.
 **A pause of the Nebula.** The `clients3` tester, a model, paused a Nebula behind our relay for 6 s. It lost 2.4 s of a flow of 20 datagrams a second, in both runs, and none behind a Nebula relay. [Our probes fill its socket](search-fills-a-paused-nebulas-socket.md).
 
 **Test.** `TestPausesOfOurRelayLoseNothingFromANebula`, in `e2e`, and `TestEarlyDataOutlivesASweepAndIsCountedOnlyIfDropped`, in `internal/plane`.
+
+## Open, in release b7a7fb0: its relay drops a backlog for a Nebula
+
+**Found by** the `record4` tester, a model. Paused for 3 s, that relay dropped up to 253 of 300 datagrams to a Nebula as `late`, and up to 115 if their sender was paused. This build's relay lost none.
+
+**Why it is open.** The released relay drops them, whatever the sender's release, and upgrading it cures that. The cause there was not traced, and no fix was tried at the sender.
+
+**Test.** `TestPausesOfAReleasesRelayLoseNothingToANebula`, in `e2e`, is an expected failure. It loses about 90.

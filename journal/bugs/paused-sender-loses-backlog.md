@@ -1,4 +1,4 @@
-# Partly open: a sender that was paused for over 30 s lost its backlog
+# Partly open: a sender that was paused for long lost its backlog (in part open)
 
 **Found by** the `record2` tester, a model: `record2-paused-sender-loses-backlog`. No release has it.
 
@@ -14,3 +14,20 @@
 
 **Test.** `TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause`, in `internal/sim`.
 `TestReleaseLosesNoBacklogToLanesThatClosedDuringItsPause`, in `e2e`, is an expected failure: a real b7a7fb0 loses 1,098 datagrams. Paused for 30.4 s, it lost none.
+
+## Open: a peer that is sending gives the tunnel up
+
+**Found by** the `record4` tester, a model: `record4-pause-of-13-s-loses-backlog`. Release b7a7fb0 has it too.
+
+**How it shows.** Two hosts of this build send each other 20 datagrams a second. One is paused for 13 s, and all 260 that it had queued are lost. Traffic then resumes. With a silent peer, none is lost.
+
+**Cause.** The peer's data goes unanswered, so it tests the tunnel, and removes it after `timers.pending_deletion_interval`. The sender wakes, and empties its queues onto that tunnel.
+
+| Tried, on real daemons | Result |
+|---|---|
+| A Laneway peer has two checks more to answer, as a relayed one has | Nothing is lost at 13 s. But that only moves the limit by 10 s, keeps a dead peer's tunnel twice as long, and overrules a documented timer |
+| A daemon that wakes from a pause of 10 s waits 0.5 s, or 2 s, before it reads its device | 270 and 300 are lost. The wait was in a worker that reads sockets too, which probably kept the peer's new handshake waiting |
+
+Neither was kept. Not tried: holding each peer's packets, after a pause, until its tunnel has answered a test or been replaced.
+
+**Test.** `TestSenderLosesNoBacklogToATunnelThatEndedDuringItsPause`, in `internal/sim`, is an expected failure.
