@@ -483,3 +483,18 @@ func TestIdleNebulaResumesAfterItGaveUpOurRelay(t *testing.T) {
 	b.reach(relay, patience)
 	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(b, a))
 }
+
+// By then our relay is calling the peer, and takes the hop that it begins itself for a renewal.
+func TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate(t *testing.T) {
+	t.Parallel()
+	_, _, ends := relayedSite(t, lab.Options{}, ours, "1.9.5", "1.9.5")
+	a, b := ends[0], ends[1]
+	a.reach(b, patience)
+	b.Kill()
+	check(t, b.Recertify(lab.CertOptions{}))
+	if answers(t, a.v4(), b.Host.Overlay, 7*time.Second) {
+		t.Fatal("b is not down")
+	}
+	check(t, b.Start())
+	knownbug.Sometimes(t, "relayed-nebula-is-stranded", lateAnswer(a, b))
+}

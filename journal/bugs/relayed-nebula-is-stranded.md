@@ -81,3 +81,7 @@ Moving them was not tried: we cannot tell 1.6.1 from 1.9.5, which [can panic](ne
 A Nebula that gives up its hop in an outage, after about 18 s, keeps its idle relayed tunnels too, and then loses 12 to 18 s on each. It does so behind a 1.11.1 relay as well.
 The `vrelays4` and `wrelays4` testers, models, showed it (`wrelays4-renewed-nebula-that-gave-up-its-hop`). `TestIdleNebulaResumesAfterItGaveUpOurRelay` is the expected failure.
 To the relay that looks just like a restart, so it must choose. Moving the ways cures this case and strands the senders to a restarted host. **That is a cost of the fix above:** a Nebula that was renewed in an outage of 18 to 20 s had lost nothing.
+
+A Nebula that returns renewed after 6 s or more, or at a round trip of 300 ms, still strands its sender for about 20 s (`wrelays4-slow-renewed-restart`). The relay has begun the new hop itself by then,
+so its 2 s have run out, or the unconfirmed hop passes for proof. The tester tried waiting for confirmation and counting from it. That cured 8 runs of 8 with 1.10.3 and 1.11.1, but cannot help 1.9 or older,
+and by reading it widens the cost just described, so it was not kept. `TestNebulaBehindOurRelayResumesAfterItsPeerComesBackRenewedAndLate` is the expected failure.
