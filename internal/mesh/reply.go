@@ -81,10 +81,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return errWrongRelay
 	}
 	if r.altPort && res.Offer != nil {
-		sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == path.Addr.Addr() }
-		if i := slices.IndexFunc(dl.tried, sameHost); i >= 0 {
-			path.Addr = dl.tried[i]
-		}
+		path.Addr = d.called(dl, path.Addr)
 	}
 	t, err := d.lifecycle.install(res, path, now)
 	if err != nil {
@@ -120,6 +117,19 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		d.start(dl.addr, dl.purpose, dl.version, now)
 	}
 	return nil
+}
+
+// called returns where a dial has reached a peer that answers from a pool port. A renewal
+// keeps the old tunnel's port, as a NAT may keep us out of the one that a lighthouse sees.
+func (d *dialer) called(dl *dial, pool netip.AddrPort) netip.AddrPort {
+	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
+	if old := d.lifecycle.table.primaries[dl.addr]; dl.purpose == forRenewal && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
+		return old.Path().Addr
+	}
+	if i := slices.IndexFunc(dl.tried, sameHost); i >= 0 {
+		return dl.tried[i]
+	}
+	return pool
 }
 
 // callLast repeats a finished handshake's message 1 on the tunnel's path, after any other path's copy has arrived, and again in case of loss.

@@ -1,0 +1,49 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"laneway/internal/sim"
+)
+
+// offTheListenPath returns a pair that has left the dead path from the client's listen port.
+// The client's NAT has given the lighthouse a lower port than the server.
+func (s scene) offTheListenPath() (server, client *sim.Host) {
+	server, client = s.AddHost("server"), s.AddHost("client")
+	hub := s.AddHost("hub")
+	server.UseLighthouse(hub)
+	client.UseLighthouse(hub)
+	s.shelter(client, sim.SymmetricNAT)
+	s.introduce(server, client) // which only asks the lighthouse
+	flows := []*sim.Flow{s.AddFlow(server, client, 20*ms, 100), s.AddFlow(client, server, 20*ms, 100)}
+	s.run(second)
+	mapped := server.Peer(client).Remote
+	s.Net.Tap = func(d sim.Datagram) bool { return d.From != mapped || d.To != server.Port(sim.ListenPort) }
+	s.run(3 * second)
+	for _, f := range flows {
+		f.Stop()
+	}
+	return server, client
+}
+
+func TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT(t *testing.T) {
+	for _, idle := range []bool{false, true} {
+		t.Run(fmt.Sprint("idle=", idle), func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				server, client := s.offTheListenPath()
+				if idle {
+					s.run(3 * second)
+					s.renew(server, client)
+				}
+				flows := []*sim.Flow{s.AddFlow(server, client, 20*ms, 100)}
+				if !idle {
+					flows = append(flows, s.AddFlow(client, server, 20*ms, 100))
+					s.renew(server, client)
+				}
+				s.run(3 * second)
+				s.nothingLost(flows)
+			})
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A renewal took the port that a NAT had given the lighthouse
+
+**Found by** the `vloss4` tester, a model. Script: `vloss4-renewal-takes-lighthouses-nat-port`. Promises C4, B4 and O13. Release b7a7fb0 has it too.
+
+**How it showed.** One of two Laneways was behind a random-port NAT. The path from its listen port was dead, and had been left. The public host renewed, lost all that it sent for 10.3 s, and did so again 16 s later.
+
+**Cause.** Only a reply from a pool port got through. The caller then took the first port that it had tried at that address. That was the lighthouse's whenever it was the lower, and the NAT lets nobody else in there.
+
+**Fix.** Such a renewal keeps the old tunnel's port. The script then lost nothing in five runs, among them one with the other host renewing and one with a b7a7fb0 peer.
+
+**Not chosen.** Keeping the reply's source, which a filter may close to us. Keeping the old port in calls to a silent peer too, whose NAT may really have changed it.
+
+**Test.** `TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT`, in `internal/sim`, failed on 30 seeds of 30 before, busy or idle. A first form passed without the fix, as its server had never asked the lighthouse.
