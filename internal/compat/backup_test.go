@@ -173,6 +173,63 @@ func TestALossyFirstLinkIsTakenAgainOnlyOnceItsLossEnds(t *testing.T) {
 	}
 }
 
+func TestLossThatEveryLinkSharesDoesNotKeepATunnelOnTheBackup(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRigWithBackup()
+		r.rand = rand.New(rand.NewPCG(seed, 1))
+		r.setFirstLink(way{loss: 0.12})
+		if err := r.settlesOn(1); err != nil {
+			t.Fatal(err)
+		}
+		r.setLink(0, way{loss: 0.03})
+		r.setLink(1, way{loss: 0.03})
+		if r.exchange(30 * time.Second); r.port >= ports {
+			t.Errorf("seed %d is still on the backup", seed)
+		}
+	}
+}
+
+func TestALinkThatLosesInBurstsIsNotTakenAgain(t *testing.T) {
+	for _, burst := range []time.Duration{20 * ms, 50 * ms, 100 * ms} {
+		r := newRigWithBackup()
+		r.setFirstLink(way{loss: 0.12})
+		if err := r.settlesOn(1); err != nil {
+			t.Fatal(err)
+		}
+		r.transcript(0, "")
+		for range time.Minute / (10 * burst) {
+			r.setFirstLink(way{loss: 1})
+			r.exchange(burst)
+			r.setFirstLink(way{})
+			r.exchange(9 * burst)
+		}
+		if moves := r.transcript(0, "MOVE to"); moves != "" {
+			t.Errorf("with bursts of %v, the sound link is left\n%s", burst, moves)
+		}
+	}
+}
+
+func TestTheNextMonitorStaysOffALossyFirstLink(t *testing.T) {
+	r := newRigWithBackup()
+	r.setFirstLink(way{loss: 0.12})
+	if err := r.settlesOn(1); err != nil {
+		t.Fatal(err)
+	}
+	former := r.watch
+	r.view.Cheaper = func(plane.Path) plane.Path { return former.Home() }
+	r.watch = compat.NewMonitor(plane.Path{Addr: remote, Local: backup, Port: r.port % ports}, r.rtt, 2<<20, r.rand)
+	r.watch.HoldDown(former.HeldDown(r.now), r.now)
+	r.transcript(0, "")
+	r.exchange(time.Minute)
+	if moves := r.transcript(0, "MOVE to"); moves != "" {
+		t.Errorf("the sound link is left\n%s", moves)
+	}
+	r.setFirstLink(way{})
+	if err := r.settlesOn(0); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 	for to, want := range map[netip.AddrPort]bool{remote: false, netip.MustParseAddrPort("[2001:db8::1]:4242"): true} {
 		r := newRig(2 * ms)

@@ -95,6 +95,8 @@ const (
 	failbackProbes = 24
 	// A better backup is tried without end, and so is a link that was left for loss. One that loses 8% answers backupProbes in a row once in 10,000 tries.
 	backupProbes = 111
+	// The link that was left for loss may miss forgivenProbes of them, as every link may lose a little. At 4% it then passes one try in 3, and at 10% one in 300.
+	forgivenProbes = 3
 	// firstProbes will do where the path has never failed.
 	firstProbes = 8
 	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.

@@ -31,8 +31,8 @@ type failback struct {
 	// retry is when the next attempt begins, and shunned until when none does while data flows.
 	retry    path.Backoff
 	heldDown mono.Time
-	// probes counts those of this attempt, and answers those that were answered.
-	probes, answers int
+	// probes counts those of this attempt, and answers those that were answered or forgiven.
+	probes, answers, forgiven int
 	// probed is when the latest left.
 	probed mono.Time
 	// proved says that a test has been answered.
@@ -66,7 +66,12 @@ func (f *failback) burst(rtt time.Duration) int {
 func (f *failback) tested() bool { return f.probes > f.run() }
 
 func (f *failback) endAttempt() {
-	f.proved, f.port, f.backup, f.probes, f.answers = false, 0, plane.Path{}, 0, 0
+	f.proved, f.port, f.backup, f.probes, f.answers, f.forgiven = false, 0, plane.Path{}, 0, 0, 0
+}
+
+// lenient reports whether the run may go on without a few answers. Its last probe, which is long, needs its own.
+func (f *failback) lenient() bool {
+	return f.lossy && f.backup == (plane.Path{}) && f.answers > 0 && f.probes < f.run()
 }
 
 // betterBackups returns the other routes to the primary's address that cost less than the current one.
@@ -93,7 +98,7 @@ func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.T
 	f.lossy = forBackup && why == path.Lossy
 	f.retry.Forgive(2*maxBackoff, now)
 	f.retry.Fail(nil, failbackGap, maxBackoff, now)
-	if f.probes, f.answers = 0, 0; why != path.Silent && p.Route == f.primary {
+	if f.probes, f.answers, f.forgiven = 0, 0, 0; why != path.Silent && p.Route == f.primary {
 		f.heldDown = now.Add(holdDown)
 	}
 }
@@ -129,6 +134,8 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		return mono.Never
 	}
 	onBackup := v.Cost(w.current.Route) > v.Cost(f.primary)
+	// A hold-down with no failure has come through a renewal or an upgrade, which keep no reason.
+	f.lossy = f.lossy || onBackup && f.retry.Tries == 0 && now < f.heldDown && f.probes == 0
 	if f.target() != f.primary && (!onBackup || f.port == 0 && v.Cost(f.backup) >= v.Cost(w.current.Route)) { // a failover has overtaken the attempt
 		f.endAttempt()
 	}
@@ -149,7 +156,9 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	if f.retry.Tries == 0 && needed == failbackProbes { // only a handshake has left it, perhaps for a slow peer
 		needed = firstProbes
 	}
-	switch {
+	switch missed := f.probes - f.answers; {
+	case missed > 0 && f.lenient() && f.forgiven+missed <= forgivenProbes:
+		f.forgiven, f.answers, f.retry.At = f.forgiven+missed, f.probes, now
 	case 0 < f.answers && f.answers < f.probes && now.Sub(f.probed) < minSilence && !w.light(): // a hiccup, unless this is one of a slow hub's many callers
 		f.retry.At = now.Add(Interval / 3)
 	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.target() == f.primary:
@@ -183,6 +192,9 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 			f.probes, f.probed = f.probes+1, now
 		}
 		f.retry.At = now.Add(max(target.RTT.PTO(), Interval/3))
+		if f.lenient() && probesWork { // a longer wait would count a burst of loss as one probe
+			f.retry.At = min(f.retry.At, now.Add(max(2*target.RTT.Latest, f.gap())))
+		}
 	default:
 		w.do(Action{Kind: Drain})
 		w.do(pr.testElsewhere(target, now))
