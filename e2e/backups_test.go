@@ -68,6 +68,45 @@ func TestABetterRouteByADeadLinkDrawsNoTunnel(t *testing.T) {
 	})
 }
 
+func TestAReloadOfMarksKeepsATunnelOffADeadStandIn(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: rankedThree, onA: threeUnnumbered + "\nip route delete default metric 12"}.start(t, ours, ours)
+	mark := func(backups ...string) {
+		check(t, a.Configure(lab.Settings{"lanes.links.backup": backups}))
+		a.command(0, "reload")
+	}
+	mark("eth0")
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	a.awaitSendingBy(1)
+	a.killHop("eth1")
+	a.awaitSendingBy(0)
+	time.Sleep(time.Second)
+	during := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
+	for _, backups := range [][]string{{"eth0", "eth1"}, {"eth0"}} {
+		mark(backups...)
+		time.Sleep(routesApply)
+	}
+	check(t, lossOf(during))
+}
+
+func TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: rankedThree, onA: threeUnnumbered}.start(t, ours, ours)
+	check(t, a.Configure(neverEth1))
+	a.command(0, "reload")
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP).finish()
+	carried := a.countDatagrams("oifname eth1")
+	a.script("ip route delete default metric 10", b)
+	time.Sleep(routesApply)
+	var symptom error
+	if datagrams, _ := carried(); datagrams > 0 {
+		symptom = fmt.Errorf("it carried %d datagrams", datagrams)
+	}
+	knownbug.Sometimes(t, "never-link-carries-for-a-moment", symptom)
+}
+
 func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {
 	t.Parallel()
 	check(t, slowReturn(t, rankedPair, func(_, _ node) {}))

@@ -38,7 +38,7 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 	k.followPrimary(now)
 	wrong := func(route plane.Path) bool {
 		listening := ps.listening(route)
-		return ps.forbidden(route) || route != ps.primary && k.host.Links.Strays(listening) && !old.Strays(listening)
+		return ps.forbidden(route) || route != ps.primary && k.host.Links.Strays(listening) && !old.Strays(listening) && k.host.Links.Held(listening) != listening
 	}
 	k.failover.resume = slices.DeleteFunc(k.failover.resume, wrong)
 	for _, l := range slices.Backward(k.lanes) {
@@ -47,7 +47,7 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 		}
 		var to *path.Path
 		if l.number == 0 {
-			to = ps.get(ps.primary, &l.path.RTT)
+			to = ps.get(k.replacement(l.path.Route), &l.path.RTT)
 		}
 		k.migrate(l, to, reasonRerouted, l.path.RTT.PTO(), now)
 		moved = true
@@ -60,6 +60,17 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 		return true
 	}
 	return moved
+}
+
+// replacement returns where the base goes from a route that it must leave. That is the primary path, unless a failover
+// has left the next hop which that is held to, and the kernel's choice costs no more.
+func (k *driver) replacement(left plane.Path) plane.Path {
+	links, primary, unheld := k.host.Links, k.paths.primary, k.paths.primary
+	unheld.Link = 0
+	if samePair(left, primary) && left.Link != 0 && left.Link != primary.Link && !links.Strays(unheld) && links.Cost(unheld) <= links.Cost(primary) {
+		return unheld
+	}
+	return primary
 }
 
 const reasonRerouted = "the links or routes changed"

@@ -16,6 +16,8 @@ Two cases keep the kernel's choice first. A backup's own address would be answer
 **Failed attempts.** Holding a live path to the stand-in at once lost 0.24 s when a link was marked while the other was dead. It now stays until that is proved.
 That in turn let a path follow IPv6 back to a dead router, for 0.2 to 0.4 s each time, so there it is still held at once. A link whose router IPv6 passes over costs as much as a marked one.
 
-**Seen, and not changed.** An IPv6 look-up by one link does not see a `blackhole` route of the same prefix whose metric lies between the chosen route's and that link's. So the link still serves, numbered or not. IPv4 stops there.
+**A regression, mended.** The `vlinks4` tester, a model, showed that lanes which had left a dead stand-in went back to it at a reload of the marks, and lost 0.2 s (`vlinks4-reload-returns-to-dead-stand-in`).
+`obeyRoutes` sent the base to the primary path, which was still held to the stand-in. It now leaves a path on a backup alone, as `Held` does, and otherwise prefers the kernel's choice if that costs no more.
+`TestAReloadOfMarksKeepsATunnelOffADeadStandIn` (e2e) failed before.
 
 **Tests.** In package nic: `TestAMarkedLinkHidesNoUnnumberedOne`, of whose 12 cases six failed before and six guard what must stay shut, `TestALinkWhoseIPv6RouterIsDeadDoesNotStandInForAMarkedOne` and `TestAPathLeavesAMarkedLinkUnprovedOnlyIfItMust`.
