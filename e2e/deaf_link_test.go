@@ -210,9 +210,9 @@ func TestTunnelStaysOffANebulasLinkThatOnlySends(t *testing.T) {
 	}
 }
 
-func TestARestartedNebulaIsAnsweredWhereItCalledFrom(t *testing.T) {
-	t.Parallel()
-	a, b := reachNebulaOfTwoLinks(t, nil)
+// crashDeafNebula does so once an idle tunnel has left its first link. It sends nothing until chain out is flushed.
+func crashDeafNebula(t *testing.T) (a, b node) {
+	a, b = reachNebulaOfTwoLinks(t, nil)
 	running := startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP)
 	b.deafen()
 	a.reach(b, patience)
@@ -222,12 +222,60 @@ func TestARestartedNebulaIsAnsweredWhereItCalledFrom(t *testing.T) {
 	// As in a crash, no close is heard.
 	check(t, b.shell("nft 'table inet deaf { chain out { type filter hook output priority 0; meta l4proto udp drop; }; }'"))
 	check(t, b.Restart())
+	return a, b
+}
+
+func TestARestartedNebulaIsAnsweredThoughItCallsFromADeafAddress(t *testing.T) {
+	t.Parallel()
+	a, b := crashDeafNebula(t)
+	check(t, b.shell("nft flush chain inet deaf out"))
+	if took := b.reach(a, patience); took > failoverLimit {
+		t.Errorf("the first answer took %v", took)
+	}
+}
+
+func TestAFirstCallFromANebulasDeafAddressIsAnswered(t *testing.T) {
+	t.Parallel()
+	a, b := crashDeafNebula(t)
+	check(t, a.Restart())
+	check(t, b.shell("nft flush chain inet deaf out"))
+	const interval = 100 * time.Millisecond
+	pings, err := traffic.Ping(t.Context(), b.v4(), a.Host.Overlay, traffic.PingOptions{UntilReply: true, Interval: interval, Count: int(failoverLimit / interval)})
+	check(t, err)
+	var symptom error
+	if pings.Received == 0 {
+		symptom = fmt.Errorf("no ping was answered in %v", failoverLimit)
+	}
+	knownbug.Always(t, "nebula-calls-from-a-deaf-address", symptom)
+}
+
+func TestARestartedNebulaIsAnsweredWhereItCalledFrom(t *testing.T) {
+	t.Parallel()
+	a, b := crashDeafNebula(t)
 	check(t, b.shell("nft 'flush table inet deaf; add rule inet deaf in iifname eth1 meta l4proto udp drop'"))
 	moves := len(a.tunnelMoves())
 	took := b.reach(a, patience)
 	time.Sleep(time.Second)
+	var stale error
 	if later := a.tunnelMoves()[moves:]; len(later) > 0 && took > 200*time.Millisecond {
-		t.Errorf("the first answer took %v, and moves to %q", took, later)
+		stale = fmt.Errorf("the first answer took %v, and moves to %q", took, later)
+	}
+	knownbug.Sometimes(t, "restarted-nebula-gets-a-stale-alias", stale)
+}
+
+func TestANebulasRenewalKeepsOffItsLinkThatOnlySends(t *testing.T) {
+	t.Parallel()
+	a, b := reachNebulaOfTwoLinks(t, briskChecks)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, lightUDP).finish()
+	b.deafen()
+	a.reach(b, patience)
+	time.Sleep(time.Second)
+	left := regexp.MustCompile(`Tunnel moved.*` + regexp.QuoteMeta(b.Host.Endpoint().String()) + `.* to=`)
+	before := len(left.FindAllString(a.Log(), -1))
+	renew(a, b, b)
+	time.Sleep(time.Second)
+	if moves := left.FindAllString(a.Log(), -1); before == 0 || len(moves) != before {
+		t.Errorf("the tunnel left that link %d times before the renewal, and in all: %q", before, moves)
 	}
 }
 

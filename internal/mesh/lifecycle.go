@@ -45,7 +45,7 @@ type lifecycle struct {
 func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
 	spec := plane.TunnelSpec{
 		LocalIndex: res.LocalIndex, RemoteIndex: res.PeerIndex, Send: res.Keys.Send, Recv: res.Keys.Recv,
-		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: r.firstPath(res.Peer.Addrs[0], res.Offer != nil, res.Initiator, path, now),
+		Initiator: res.Initiator, Addrs: res.Peer.Addrs, Peer: firewall.PeerOf(res.Peer), Path: r.firstPath(res.Peer.Addrs[0], res.Offer != nil, path, now),
 	}
 	// An offer that we cannot read leaves a tunnel like Nebula's.
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {

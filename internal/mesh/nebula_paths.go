@@ -112,14 +112,13 @@ func (t *tunnel) heldDown(now mono.Time) time.Duration {
 
 // firstPath returns where a new tunnel begins. A handshake is short and is repeated, so it also
 // arrives by a narrow or lossy path. If a Nebula's primary has left that for one that works, the new tunnel joins it there.
-func (r *lifecycle) firstPath(peer netip.Addr, laneway, initiator bool, arrival plane.Path, now mono.Time) plane.Path {
+func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path, now mono.Time) plane.Path {
 	if old := r.table.primaries[peer]; old != nil && !laneway && old.heldDown(now) > 0 && old.flowing(path.MaxQueue, now) && !old.nebula.monitor.Silent() {
 		if used := old.Path(); arrival.Port == 0 && arrival.Addr == used.Addr && arrival.Local == cmp.Or(used.Local, arrival.Local) && !old.relayed() {
 			return used
 		}
 	}
-	// A caller confirms only if our reply has reached the alias, which is more than is known of an idle path.
-	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() && initiator {
+	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() {
 		return old.Path()
 	}
 	return r.keepHop(peer, arrival)

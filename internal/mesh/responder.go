@@ -266,7 +266,11 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
 		return
 	}
-	if others := r.self.byOtherHops(from); len(others) > 0 && r.spendExtra(len(others), now) {
+	others := r.self.byOtherHops(from)
+	if old := a.tunnel.peer.primary; old.hasAlias(from.Addr) { // Nebula calls from there though it cannot hear
+		others = append(others, old.Path())
+	}
+	if len(others) > 0 && r.spendExtra(len(others), now) {
 		for _, other := range others {
 			r.send(a, other, 0, now)
 		}
@@ -331,7 +335,7 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
 	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.cert.Addrs, e.From) == nil {
-		t.SetPath(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), t.Initiator(), e.From, now))
+		t.SetPath(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now))
 	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == old.abandoned() {
 		t.SetPath(old.Path()) // nothing shows that our reply arrived where the first copy came from
 	}
