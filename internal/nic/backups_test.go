@@ -3,6 +3,7 @@ package nic
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,5 +148,40 @@ func TestAPathLeavesAMarkedLinkUnprovedOnlyIfItMust(t *testing.T) {
 	}
 	if links := lookAs(t, "::", config.Links{Never: []string{"eth0"}}); links.Permits(route) || links.Held(route).Link != 12 {
 		t.Errorf("on a link that carries nothing it costs %d, and is held to %d, want 12", links.Cost(route), links.Held(route).Link)
+	}
+}
+
+func TestNoLinkServesBehindARouteThatRefuses(t *testing.T) {
+	t.Parallel()
+	all, two := []int{0, 21, 22}, []int{0, 21}
+	for family, f := range map[string]struct{ peer, other, unnumbered, numbered string }{
+		"-4": {"203.0.113.1", "198.51.100.0/24", "address add 10.9.0.1/32 dev lo", "address add 10.N.0.1/24 dev ethN; "},
+		"-6": {"2001:db8::1", "2001:db8:1::/48", "address add fd09::1/128 dev lo nodad", "address add fd0N::1/64 dev ethN nodad; "},
+	} {
+		numbered := ""
+		for _, link := range []string{"0", "1", "2"} {
+			numbered += strings.ReplaceAll(f.numbered, "N", link)
+		}
+		for refusal, want := range map[string][]int{
+			"blackhole default metric 150":         {0},
+			"unreachable default metric 250":       two,
+			"prohibit default metric 250":          two,
+			"throw default metric 250":             two,
+			"unreachable default metric 400":       all,
+			"blackhole default metric 150 table 7": all,
+			"blackhole " + f.other + " metric 150": all,
+		} {
+			for kind, addresses := range map[string]string{"unnumbered": f.unnumbered + "; ", "numbered": numbered} {
+				t.Run(family+" "+kind+" "+refusal, func(t *testing.T) {
+					t.Parallel()
+					nstest.Enter(t)
+					plugIn(t, 3)
+					ip(t, strings.ReplaceAll(threeRanks+addresses+"-4 route add "+refusal, "-4", family))
+					if got := slices.Sorted(maps.Values(costsByLink(lookAs(t, "::", config.Links{}), f.peer))); !slices.Equal(got, want) {
+						t.Errorf("the links cost %v, want %v", got, want)
+					}
+				})
+			}
+		}
 	}
 }

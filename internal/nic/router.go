@@ -169,10 +169,17 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 	} else if kind != unix.RTM_NEWROUTE {
 		return route, unix.EBADMSG
 	}
+	route, _, err = parseEntry(body)
+	return route, err
+}
+
+// parseEntry reads the body of an RTM_NEWROUTE. A default route has no address.
+func parseEntry(body []byte) (route uplink.Route, to netip.Addr, err error) {
+	order := binary.NativeEndian
 	// The parser slices to aligned lengths, so it is given only whole words.
-	attrs, err := syscall.ParseNetlinkRouteAttr(&syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: kind}, Data: body[:len(body)&^3]})
+	attrs, err := syscall.ParseNetlinkRouteAttr(&syscall.NetlinkMessage{Header: syscall.NlMsghdr{Type: unix.RTM_NEWROUTE}, Data: body[:len(body)&^3]})
 	if err != nil {
-		return route, err
+		return route, to, err
 	}
 	header := nl.DeserializeRtMsg(body)
 	route.Bits, route.Local = int(header.Dst_len), header.Type == unix.RTN_LOCAL
@@ -180,6 +187,8 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 		var word [4]byte
 		copy(word[:], a.Value)
 		switch value := order.Uint32(word[:]); a.Attr.Type {
+		case unix.RTA_DST:
+			to, _ = netip.AddrFromSlice(a.Value)
 		case unix.RTA_TABLE:
 			route.Table = value
 		case unix.RTA_PRIORITY:
@@ -212,7 +221,7 @@ func parseRoute(reply []byte) (route uplink.Route, err error) {
 			route.Gateways = appendGateway(route.Gateways, a)
 		}
 	}
-	return route, nil
+	return route, to, nil
 }
 
 func appendGateway(gateways []netip.Addr, a syscall.NetlinkRouteAttr) []netip.Addr {

@@ -41,7 +41,11 @@ func lookWith(t *testing.T, host string, cfg *config.Config) *uplink.Set {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return uplink.New(interfaces, testRouter(t), cfg, netip.MustParseAddr(host))
+	router := testRouter(t)
+	if router.Listed, err = ListRules([]uint16{router.Port}); err != nil {
+		t.Fatal(err)
+	}
+	return uplink.New(interfaces, router, cfg, netip.MustParseAddr(host))
 }
 
 // Each case expects the ways to a peer, as source@link=cost. Link 0 is left to the kernel.

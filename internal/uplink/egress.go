@@ -236,7 +236,8 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 	case s.link(chosen.Links[0]).Kind >= Virtual:
 		return 0, false
 	}
-	if own := s.lookUp(Query{To: to, Link: l.Index}); slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) {
+	own := s.lookUp(Query{To: to, Link: l.Index})
+	if slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) && !s.rules.refusedBetween(chosen, own, to.Addr()) {
 		return own.Metric, true
 	}
 	return chosen.Metric, leads && sourced.Bits >= chosen.Bits && (chosen.Table == mainTable || chosen.Table == defaultTable)

@@ -15,6 +15,20 @@ type Rules struct {
 	PoolPorts []uint16
 	// PoolEnds is the pool's lowest and highest ports. Their trials stand for all.
 	PoolEnds []uint16
+	// Refusals has the metrics of the IPv6 routes that refuse. A look-up by one link passes over them, where IPv4's stops.
+	Refusals map[Destination][]int64
+}
+
+// Destination is a prefix in one routing table.
+type Destination struct {
+	Table  uint32
+	Prefix netip.Prefix
+}
+
+// refusedBetween reports whether an IPv6 route that refuses ranks between two routes of one prefix.
+func (r Rules) refusedBetween(better, worse Route, to netip.Addr) bool {
+	prefix, _ := to.Prefix(better.Bits)
+	return slices.ContainsFunc(r.Refusals[Destination{better.Table, prefix}], func(metric int64) bool { return better.Metric < metric && metric < worse.Metric })
 }
 
 // MaxMarks bounds Rules.Marks.
@@ -42,14 +56,14 @@ func (s *Set) lookUp(q Query) Route {
 	return route
 }
 
-// loopbackIndex is that of lo, in every namespace.
-const loopbackIndex = 1
+// LoopbackIndex is that of lo, in every namespace.
+const LoopbackIndex = 1
 
 // takes reports whether netfilter steers a port to a marked route. Only a trial shows that. To assume it would go around the operator's table.
 func (s *Set) takes(marked Route, port uint16, to netip.AddrPort) bool {
 	trial := Query{To: to, Source: marked.Source, Port: port, Trial: true}
 	if !marked.Unheld {
-		trial.Link = loopbackIndex
+		trial.Link = LoopbackIndex
 	}
 	tried := s.ask(trial)
 	return tried.Links != nil && slices.Contains(marked.Links, tried.Links[0])
