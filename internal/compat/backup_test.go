@@ -243,3 +243,23 @@ func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 		}
 	}
 }
+
+func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
+	r, to := newRig(2*ms), netip.MustParseAddrPort("[2001:db8::1]:4242")
+	r.deaf, r.source, r.watch = true, to, compat.NewMonitor(plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
+	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: to, Local: backup}} }
+	r.view.Hops = func(route plane.Path, _ bool) []int { return [][]int{{10, 11}, nil}[linkOf(route)] }
+	r.exchange(2 * time.Second)
+	r.setFirstLink(way{loss: 1})
+	if err := r.settlesOn(1); err != nil {
+		t.Fatal(err)
+	}
+	tried := map[int]bool{}
+	for range 70 {
+		r.exchange(time.Second)
+		tried[r.watch.Home().Link] = true
+	}
+	if !tried[10] || !tried[11] {
+		t.Errorf("the hops that are tried: %v", tried)
+	}
+}

@@ -114,6 +114,14 @@ func (f *failback) holdToHop(v View, inUse int) {
 	}
 }
 
+// nextHop gives a held primary's turn to another of its route's next hops.
+func (f *failback) nextHop(v View) {
+	hops := slices.DeleteFunc(slices.Clone(v.Hops(f.primary, false)), func(link int) bool { return link == 0 })
+	if i := slices.Index(hops, f.primary.Link); i >= 0 {
+		f.primary.Link = hops[(i+1)%len(hops)]
+	}
+}
+
 // found takes an answer on another path than the one in use, and reports whether an attempt was waiting for it.
 func (f *failback) found(p *path.Path, sealed bool) bool {
 	if p.Route != f.target() || f.probes == 0 {
@@ -167,6 +175,9 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		switch f.retry.At = now.Add(failbackGap); {
 		case idle || tested: // probes are cheap, but a test that fails has cost the data a moment
 			f.retry.Fail(nil, failbackGap, maxBackoff, now)
+			if onBackup && !probesWork { // betterBackups needs probes
+				f.nextHop(v)
+			}
 		case !onBackup || now < f.narrow || tried != f.on(tried.Port):
 		case tried == f.primary && v.Ports > 1:
 			f.port, f.retry.At = f.pool.NextPooled(v.Ports), now

@@ -11,4 +11,7 @@
 
 **Cost.** The path stays held, as lanes do, so [withdrawing that hop](withdrawn-hop-loses.md) later loses 0.2 s.
 
+**A regression, mended.** The `vlinks4` tester, a model, showed that from a backup, a Nebula that answers no probes was tried only by the first hop, and never by one that had mended (`vlinks4-ipv6-return-is-held-to-the-wrong-hop`).
+The hops now take turns, so after a long outage each dead one can add 30 s. `TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered` failed before.
+
 **Test.** `TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop` (package compat). It failed before. Only the script shows the kernel's part.
