@@ -2,7 +2,7 @@
 
 **Found by** the model that worked on [the stale alias](restarted-nebula-gets-a-stale-alias.md). Release b7a7fb0 has it too.
 
-**How it showed.** A tunnel had left a Nebula's first address, which could send but not receive. The Nebula restarted and called us, and no ping of its was answered in 3 s.
+**How it showed.** A tunnel had left a Nebula's first address, which could send but not receive. The Nebula restarted and called us, and its first ping was answered after 12 s.
 
 **Cause.** Nebula leaves its source address to the kernel, and a reply went only to a call's source.
 
