@@ -6,10 +6,11 @@ Earlier checks, also by models, found [contradictions](bugs/documents-disagree.m
 | Part | How |
 |---|---|
 | The changelog's first three upgrade steps, the fleet's page and the rollback | Four hosts with OpenSSH were set up by b7a7fb0 and its page, and upgraded. They then went through a change of groups, a demotion, a lost blocklist, a new CA, a readmission and a revocation, and one went back to Nebula 1.11.1. Nine of the testers' scripts passed too |
-| The changelog's latest fixes | 13 of the testers' scripts passed, and failed with b7a7fb0. In two, that release got no tunnel to begin with. The commits that undid a fix were looked for by their messages, and none is claimed |
-| Links | Nine layouts, with marked and unnumbered links, and a Nebula with and without recv_errors |
+| The changelog's latest fixes | 14 of the testers' scripts passed, and failed with b7a7fb0. In two, that release got no tunnel to begin with. The commits that undid a fix were looked for by their messages, and none is claimed |
+| Links | 15 cases, with marked, lossy and unnumbered links, routes that refuse, and a Nebula with and without recv_errors |
 | `relay.relays` | A host behind a random-port NAT was reached in 3.3 s, or 5.2 s with `punchy.respond`, through a Laneway relay and through a 1.11.1 |
 | Commands, exit statuses, JSON keys, metric names, drop reasons and tables | On a running daemon, but for `top`, `profile` and `completion`. Each flag that the manual names is in a `--help` |
+| Mistakes, and the YAML in the pages | 25 mistakes, each in a file after one from `init`, by `-test` and `-strict`. **One showed [a bug](bugs/lost-bind-address.md)**, which is fixed |
 | The example | `-test` by Laneway, 1.6.1 and 1.11.1, as it is and with its commented keys set |
 | The demo, the tuning recipes and the protocol's vectors | The first was run, and the others' tests |
 | Keys, defaults, reloads, bounds and timers | Read against the table of settings and the constants. Not every figure in the architecture was traced |
@@ -24,4 +25,4 @@ Earlier checks, also by models, found [contradictions](bugs/documents-disagree.m
 **Seen, and left.** As eight BBR transfers began on paths of 20 Mbit/s, `status` reported `lane_loss` for up to 2 s of the first 4, in all 5 runs, and in 3 of 3 with b7a7fb0.
 The loss was real, but it came from their own full queues, which the manual says do not count.
 
-**Not checked.** The figures of speed and scale, packages and systemd, Graphite, ECN, DSCP, the tables of mistakes and of differences from Nebula, and the lab's other commands.
+**Not checked.** The figures of speed and scale, packages and systemd, Graphite, ECN, DSCP, the mistakes with links and mounts, the differences from Nebula, and the lab's other commands.
