@@ -9,8 +9,11 @@ import (
 	"net/netip"
 	"regexp"
 	"testing"
+	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
+	"laneway/internal/lab/traffic"
 )
 
 func TestGroupCountersIncludeATunnelThatEndedBetweenScrapes(t *testing.T) {
@@ -41,4 +44,22 @@ func TestGroupCountersIncludeATunnelThatEndedBetweenScrapes(t *testing.T) {
 		}
 		return fmt.Errorf("the tunnel's packets are in no group:\n%s", text)
 	})
+}
+
+func TestGroupCountersIncludeTheLastLossesOfATunnel(t *testing.T) {
+	t.Parallel()
+	_, n := newFleet(t, lab.Options{}, software(t, ours), withMetrics(software(t, ours)))
+	a, b := n[0], n[1]
+	a.reach(b, patience)
+	runIn(t, b.Host.Machine, "nft add table ip loss { chain in { type filter hook input priority 0 ; iifname eth0 udp length 1200-1400 numgen inc mod 10 == 5 drop ; } ; }")
+	sent, err := traffic.UDP(t.Context(), a.v4(), b.v4(), traffic.UDPOptions{Rate: 500, Sizes: []int{1200}, Duration: time.Second})
+	check(t, err)
+	time.Sleep(time.Second) // for the receiver to give the last ones up
+	b.command(0, "close", a.Host.Name)
+	b.reach(a, patience)
+	var symptom error
+	if got := b.lostMetric("rx"); got < sent.Lost {
+		symptom = fmt.Errorf("%d datagrams were lost, and the group counts %d", sent.Lost, got)
+	}
+	knownbug.Always(t, "groups-miss-a-tunnels-end", symptom)
 }

@@ -96,3 +96,30 @@ func TestUpgradeDuringAFirstCallLosesNothingFromNebula(t *testing.T) {
 	knownbug.Always(t, "upgrade-forgets-a-handshake", lossOf(early))
 	calling.finish()
 }
+
+// The relay has the lower address, and its replies are dropped for 0.4 s of each renewal. It checks its tunnels often, so that a check may fall then.
+func TestRenewalWithASlowReplyLosesNothingOfANebulaRelaysOwnData(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{Paths: 1, Path: lab.Path{Delay: 5 * time.Millisecond}})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], "1.10.3", configured(briskChecks))
+	a, far := s.add("a", ours, configured(briskChecks.With(noCallBack.Settings))), s.add("far", "1.10.3", noCallBack)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{far.Host}))
+	far.reach(a, patience)
+	relay.reach(a, patience)
+	steady := traffic.UDPOptions{Flows: 1, Rate: 100, Sizes: []int{200}}
+	own, relayed := startLoad(t, relay.v4(), a.v4(), traffic.BulkOptions{}, steady), startLoad(t, far.v4(), a.v4(), traffic.BulkOptions{}, steady)
+	for range 3 {
+		old := a.peer(relay).LocalIndex
+		check(t, a.shell(fmt.Sprintf(`nft 'table ip replies { chain in { type filter hook input priority 0; ip saddr %v meta l4proto udp @th,64,8 0x10 counter drop; }; }'`, relay.Host.Underlay4())))
+		check(t, errors.Join(a.Recertify(lab.CertOptions{}), a.Reload()))
+		eventually(t, patience, func() error { return a.shell("nft list table ip replies | grep -q 'packets [1-9]'") })
+		time.Sleep(400 * time.Millisecond)
+		check(t, a.shell("nft delete table ip replies"))
+		awaitNewTunnel(a, relay, old)
+		time.Sleep(2 * time.Second)
+	}
+	knownbug.Sometimes(t, "early-data-comes-late", lossOf(own))
+	relayed.finish()
+}

@@ -10,14 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 )
 
-func TestSecondUpgradeWaitsForTheFirst(t *testing.T) {
-	t.Parallel()
-	_, a, b := newPair(t, lab.Options{}, ours, ours)
-	a.reach(b, patience)
-	old, first := a.Process(), make(chan error, 1)
+// upgradeTwice asks for an upgrade as soon as another's successor has taken over. It returns the last process, and the first upgrade's outcome.
+func upgradeTwice(t *testing.T, a node) (*os.Process, error) {
+	first := make(chan error, 1)
 	go func() { _, err := a.Upgrade(t.Context()); first <- err }()
 	eventually(t, patience, func() error {
 		if !strings.Contains(a.Log(), "Took over") {
@@ -29,7 +28,32 @@ func TestSecondUpgradeWaitsForTheFirst(t *testing.T) {
 	check(t, err)
 	last, _ := os.FindProcess(second.PID) // it never fails on Linux
 	t.Cleanup(func() { _ = last.Kill(); _, _ = last.Wait() })
-	check(t, <-first)
+	return last, <-first
+}
+
+// A release serves the second request while it is still proving itself, which takes 200 ms.
+func TestTwoQuickRollbacksLeaveOneDaemon(t *testing.T) {
+	t.Parallel()
+	_, n := newFleet(t, lab.Options{}, replaceable(t))
+	a, old := n[0], n[0].Process()
+	check(t, os.Remove(a.Binary()))
+	check(t, os.Symlink(built(t, "b7a7fb0"), a.Binary()))
+	last, err := upgradeTwice(t, a)
+	if err != nil {
+		time.Sleep(time.Second)
+		check(t, errors.Join(old.Signal(syscall.Signal(0)), last.Signal(syscall.Signal(0))))
+		err = fmt.Errorf("processes %d and %d both run on: %w", old.Pid(), last.Pid, err)
+	}
+	knownbug.Sometimes(t, "two-daemons-after-two-upgrades", err)
+}
+
+func TestSecondUpgradeWaitsForTheFirst(t *testing.T) {
+	t.Parallel()
+	_, a, b := newPair(t, lab.Options{}, ours, ours)
+	a.reach(b, patience)
+	old := a.Process()
+	_, err := upgradeTwice(t, a)
+	check(t, err)
 	check(t, old.Wait())
 	check(t, a.Process().Wait())
 	converse(t, a.v4(), b.v4())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -78,4 +79,31 @@ func TestRevocationAtAnOldNebulaThatIsRestarted(t *testing.T) {
 func TestRevocationAtAnOldNebulaThatIsOnlyReloaded(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, "revoked-host-stays-in-at-nebula-161", revokeAtOldNebula(t, ownConfiguration, false))
+}
+
+func TestTheManualsRollbackToNebulaKeepsARevokedHostOut(t *testing.T) {
+	t.Parallel()
+	command := regexp.MustCompile("(?s)\n## Rollback\n.*?`(nebula -config [^`]+)`").FindStringSubmatch(read(t, "../docs/migrating.md"))
+	if command == nil {
+		t.Fatal("migrating.md does not say what Nebula is to read")
+	}
+	nebula, err := binaries.Binary(binaries.Latest)
+	check(t, err)
+	f := bootFleet(t, "north", "lost")
+	north, lost := f.machines["north"], f.machines["lost"]
+	f.must(fmt.Sprintf(". ./fleet.sh; laneway init --lighthouse %s north lost && enrol north lost && push north /usr/bin/nebula %s", north.Underlay4(), nebula))
+	north.run("systemctl start laneway")
+	lost.run("systemctl start laneway")
+	lost.reach(north)
+	f.must("lost=lost\n" + fleetScript(t, "Revocation"))
+
+	north.run("systemctl stop laneway; systemd-run --unit nebula " + command[1])
+	lost.run("systemctl restart laneway") // so that it calls at once
+	eventually(t, func() error {
+		if _, err := lost.try("ping -c 1 -W 0.5 10.42.0.1"); err == nil {
+			t.Fatal("the revoked host is let in")
+		}
+		_, err := north.try("journalctl -u nebula | grep 'certificate is in the block list'")
+		return err
+	})
 }

@@ -1,8 +1,13 @@
 package plane_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/offload/offloadtest"
+	"laneway/internal/plane"
 )
 
 // A full queue holds most of a second of the cap's traffic, which must not leave on top of that second's own.
@@ -65,4 +70,68 @@ func TestACapOnOnePeerDropsNothingThatIsPacedToAnother(t *testing.T) {
 		t.Errorf("%d packets came at once and %d later, of %d", atOnce, later, 30*bursts)
 	}
 	p.a.expectDrops(drops{})
+}
+
+func TestAChangeOfCapDropsNoRelayedFrames(t *testing.T) {
+	w := newWorld(t)
+	a, r, b := w.start(1), w.start(2), w.start(3)
+	toB, toA := w.relay(a, r, b)
+	w.handshake(a, b, false, toB, toA).promote()
+	s, higher := newStream(a, b), capOn(b)
+	higher[0].Rate *= 2
+	r.SetCaps(capOn(b))
+	for _, next := range [][]config.RateCap{higher, capOn(b), nil} {
+		s.send(20)
+		if w.flow(); s.received() == int(s.sent) {
+			t.Fatal("no frame waits in the cap")
+		}
+		r.SetCaps(next)
+		s.send(5)
+		w.flow()
+		w.pass(100 * ms)
+		w.flow()
+		s.expectLost(0)
+	}
+}
+
+func TestAPathThatMovesToAnotherCapDropsNothing(t *testing.T) {
+	w, p := newPair(t, false)
+	second := netip.MustParseAddrPort("203.0.113.9:4242")
+	w.hosts[second] = p.b
+	p.a.SetCaps(append(capOn(p.b), config.RateCap{Rate: 2 * capRate, Ranges: []netip.Prefix{netip.PrefixFrom(second.Addr(), 32)}}))
+	s := newStream(p.a, p.b)
+	for _, next := range []plane.Path{{Addr: second}, p.b.via(0)} {
+		s.send(20)
+		before, _ := p.ab.CapDebt(w.now)
+		p.ab.SetPath(next)
+		if after, _ := p.ab.CapDebt(w.now); after == before {
+			t.Fatal("the tunnel is under the same cap")
+		}
+		s.send(5)
+		w.pass(100 * ms)
+		w.flow()
+		s.expectLost(0)
+	}
+}
+
+func TestASendersFullTableKeepsTheFlowsThatWaitInACap(t *testing.T) {
+	w, p := newPair(t, true)
+	free := w.start(3)
+	w.connect(p.a, free, true, 0)
+	p.a.SetCaps(capOn(p.b))
+	const flows, each = 30, 3
+	for range flows {
+		newStream(p.a, p.b).send(each)
+	}
+	brief := newStream(p.a, free)
+	for n := range 1 << 17 { // twice what the table holds
+		brief.src, brief.dst = netip.AddrPortFrom(p.a.v4, uint16(n)), netip.AddrPortFrom(free.v4, openPort+uint16(n>>16))
+		p.a.read(offloadtest.Plain(brief.packet(4)))
+		w.take()
+	}
+	w.pass(time.Second)
+	w.flow()
+	if got := len(p.b.packets()); got != flows*each {
+		t.Errorf("%d of %d packets arrived", got, flows*each)
+	}
 }

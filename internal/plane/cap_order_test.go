@@ -82,11 +82,16 @@ func TestCappedRelayKeepsOrderWhenTheOnwardHopIsRenewed(t *testing.T) {
 	}
 }
 
-func TestRefusedPacketsTakeNoShareOfACap(t *testing.T) {
+func cappedBehindRules(t *testing.T) (*world, *pair, *stream, *stream) {
 	w, p := newPair(t, true, func(rules *config.Firewall, _ *plane.Config) { rules.Outbound = rules.Inbound })
 	p.a.SetCaps(capOn(p.b))
 	allowed, refused := newStream(p.a, p.b), newStream(p.a, p.b)
 	refused.dst = netip.AddrPortFrom(p.b.v4, openPort+1)
+	return w, p, allowed, refused
+}
+
+func TestRefusedPacketsTakeNoShareOfACap(t *testing.T) {
+	w, p, allowed, refused := cappedBehindRules(t)
 	for range 500 {
 		allowed.send(1)
 		refused.send(2)

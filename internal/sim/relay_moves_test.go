@@ -377,3 +377,29 @@ func TestUpgradeFinishesTheMoveOfARelayEntry(t *testing.T) {
 		s.nothingLost([]*sim.Flow{flow})
 	})
 }
+
+func TestUpgradedRelayRepeatsItsUnansweredRequest(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.relayToNebula()
+		a.Nebula = true
+		s.apart(hub, nil)
+		for _, f := range s.meet(a, b, 50*ms) {
+			f.Stop()
+		}
+		asked := map[wire.Index]bool{}
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			if h.Type == wire.TypeRelayControl && d.From.Addr() == hub.Public {
+				asked[h.Index] = true
+			}
+			return h.Type != wire.TypeRelayControl
+		})
+		s.renew(hub, b)
+		s.run(100 * ms)
+		s.upgrade(hub)
+		clear(asked)
+		s.run(second)
+		for _, end := range []*sim.Host{a, b} {
+			s.want(asked[hub.Peer(end).RemoteIndex], "%s was not asked again on its new hop", end.Name)
+		}
+	})
+}

@@ -15,4 +15,4 @@ had been removed dropped up to 16,579 packets (`verify2-removed-cap-goes-on-drop
 Changing the rate in place was the review's advice. It would have mended a new rate, but not a removal, a new range or a change of path.
 
 **Test.** `TestAChangeOfCapDropsNothingOfAFlowBelowIt` in `internal/plane`. `TestOrderHoldsWhenACapIsLifted` expected the one drop, and now expects none.
-Neither has relayed frames, or a path that moves to another cap.
+`TestAChangeOfCapDropsNoRelayedFrames` and `TestAPathThatMovesToAnotherCapDropsNothing` also fail with the old rule.

@@ -20,6 +20,7 @@ Also by reading, a host that is 250 ms further behind on the old tunnel's socket
 **A regression,** found by the `clients4` tester, a model (`clients4-frames-drop-early-data`). Nebula's relay frames stay on the old tunnel until their entries move, and passed for a return.
 So a relay or a relayed host lost all of that Nebula's early data, if it read the reply over 250 ms late. Only the tunnel's own data now counts: `TestEarlyDataOutlivesTheOldTunnelsRelayFrames`.
 With a 1.10.3 as our relay the script still lost up to 0.24 s in 6 fleets of 12, where b7a7fb0 lost up to 0.74 s in 10. That relay has the lower address, so it may really have gone back. It was not traced.
+`TestRenewalWithASlowReplyLosesNothingOfANebulaRelaysOwnData` expects that failure. Over three renewals it lost 3 to 66 datagrams at 100 a second, all as `late`, in 3 runs of 5.
 
 **A lead.** `wrelays3-renewal-among-dead-paths-reorders` had 96 to 583 datagrams from a relayed Nebula out of order, in 4 runs of 53. After these fixes it failed 5 runs of 40, each with exactly 100.
 That is the size of Nebula's own queue for a handshake, which it seals behind newer packets. The counters were not compared.

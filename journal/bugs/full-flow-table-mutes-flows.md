@@ -12,4 +12,4 @@ stays about a second behind at that rate. A sender's queue evicted at random too
 
 Letting a moved flow refresh its generation was the tester's other idea. The receiver would then wait for a marker that never comes.
 
-**Test.** `TestAFullGuardMutesNoSteadyFlow` in `internal/order` dropped 2,257 packets before. The sender's rule has no test of its own.
+**Test.** `TestAFullGuardMutesNoSteadyFlow` in `internal/order` dropped 2,257 packets before. `TestASendersFullTableKeepsTheFlowsThatWaitInACap`, in `internal/plane`, loses most of its packets if the sender evicts at random.

@@ -12,5 +12,6 @@ so tunnels that end during a reading are not counted from it.
 **Not done.** A list of ended tunnels in the status would have kept certificates after their tunnels, and needed a bound that a rare scrape could pass.
 
 **What is left.** The last interval's count of lost packets is still missed, and a peer's own series end with its last tunnel.
+`TestGroupCountersIncludeTheLastLossesOfATunnel` expects the first: the group counts none of about 45. No fix was tried.
 
 **Tests.** `TestGroupCountersIncludeATunnelThatEndedBetweenScrapes`, end to end, and `TestEachTunnelIsCountedOnceToItsEnd`.

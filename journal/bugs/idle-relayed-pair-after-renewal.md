@@ -14,4 +14,4 @@ hop to Nebula is closed 250 ms after its entries have moved, and is kept for up 
 **Cost.** A host that restarts with a new certificate is offered ways that it has no tunnels for. They are idle, and go as any other does.
 
 **Tests.** `TestIdleRelayedNebulasOutliveTheRenewalOfOne`, in `e2e`. `TestIdleRelayedPairOutlivesALostRequestOnANewHop` and
-`TestReplacedHopToNebulaIsClosedOnceItsEntriesHaveMoved`, in `internal/sim`. None of these has an upgrade, and `TestUpgradeFinishesTheMoveOfARelayEntry` has one at an end.
+`TestReplacedHopToNebulaIsClosedOnceItsEntriesHaveMoved`, in `internal/sim`. `TestUpgradeFinishesTheMoveOfARelayEntry` has an upgrade at an end, and `TestUpgradedRelayRepeatsItsUnansweredRequest` at the relay.

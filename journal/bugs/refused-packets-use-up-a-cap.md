@@ -10,6 +10,6 @@
 
 **Not chosen.** Asking the firewall before the queue too. A check changes its table, and would be made twice for each packet.
 
-**Left.** While allowed flows fill the cap, refused packets still wait in it, and some are counted as `rate_cap`.
+**Left.** While allowed flows fill the cap, refused packets still wait in it, and some are counted as `rate_cap`. `TestRefusedPacketsAreCountedAsSuchUnderAFullCap` expects that failure: 665 of 2,000.
 
 **Test.** `TestRefusedPacketsTakeNoShareOfACap`, in `internal/plane`.

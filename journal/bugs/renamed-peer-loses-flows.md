@@ -18,6 +18,6 @@ next restart, however much later, froze every connection opened since (`verify1-
 **Rejected.** The tester's idea, to key by address alone: keys are handed over as they are, so the upgrade that installed it would lose every flow,
 and a new host at that address would get the old one's. Keying by public key would lose flows at a renewal with a new key.
 
-**What is left.** A peer that stops cleanly, and so closes its tunnel, and then starts under a new name, is a new host to the firewall.
+**What is left.** A peer that stops cleanly, and so closes its tunnel, and then starts under a new name, is a new host to the firewall. `TestFlowsOutliveAPeersRestart` expects that failure.
 
 **Test.** `TestFlowsOutliveAPeersNewName`, end to end.

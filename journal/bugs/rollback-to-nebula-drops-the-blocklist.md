@@ -6,4 +6,4 @@
 
 **Fix.** The page says to run Nebula from the directory `/etc/laneway`. The program did not change.
 
-**Test.** None in CI. The tester ran 1.6.1, 1.9.5, 1.10.3 and 1.11.1 from such a directory, and each kept a revoked host out.
+**Test.** `TestTheManualsRollbackToNebulaKeepsARevokedHostOut` revokes a host by the fleet's scripts, and then runs a real Nebula by the page's command. The tester ran 1.6.1, 1.9.5, 1.10.3 and 1.11.1 from such a directory, and each kept a revoked host out.

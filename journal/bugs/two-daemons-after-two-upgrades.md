@@ -12,4 +12,4 @@ predecessor that it had carried traffic. The predecessor took that for a failure
 
 **Cost.** Such a request waits up to 200 ms. The fault is in the middle process, so two quick upgrades *to* b7a7fb0 or 0.1.0 can still meet it.
 
-**Test.** `TestSecondUpgradeWaitsForTheFirst` in `e2e`.
+**Test.** `TestSecondUpgradeWaitsForTheFirst` in `e2e`. `TestTwoQuickRollbacksLeaveOneDaemon` expects the failure with b7a7fb0.

@@ -9,3 +9,4 @@ have grant 0, which is also the shared grant of a new process's first rules. So 
 such an entry. The present rules must allow the flow in any case.
 
 **Test.** `TestAnUpgradeRevivesNoFlowThatAReloadEndedAtOtherGateways` in `internal/firewall`.
+`TestAnUpgradeFromAReleaseRevivesNoFlowAtOtherGateways` expects what is left. It runs no release, but inherits the entries that one would save.

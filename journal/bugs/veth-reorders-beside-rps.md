@@ -19,4 +19,4 @@ RPS keeps each flow in one backlog. These three scripts set none, and those with
 
 **Wrong guesses.** Starved threads, a full queue of the device, and a race as the relay wakes.
 
-**Test.** `TestOrderOnPathsThatSwapAndDouble` covers a path that reorders.
+**Test.** `TestOrderOnPathsThatSwapAndDouble` covers a path that reorders. `TestAPathsFirstReorderingLosesNothing` expects the loss of the first batch, and requires that the second is kept.

@@ -1,0 +1,50 @@
+package plane_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"laneway/internal/knownbug"
+	"laneway/internal/plane"
+)
+
+func TestRefusedPacketsAreCountedAsSuchUnderAFullCap(t *testing.T) {
+	w, p, flood, refused := cappedBehindRules(t)
+	for range 1000 {
+		flood.send(2)
+		refused.send(2)
+		w.pass(ms)
+	}
+	w.pass(5 * time.Second)
+	var symptom error
+	if d := p.a.Stats().Drops; d[plane.DropOutNoRule] != uint64(refused.sent) {
+		symptom = fmt.Errorf("%d of %d refused packets count as out_no_rule", d[plane.DropOutNoRule], refused.sent)
+	}
+	knownbug.Always(t, "refused-packets-use-up-a-cap", symptom)
+}
+
+func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
+	for _, laneway := range []bool{true, false} {
+		w, p := newPair(t, laneway)
+		s := newStream(p.a, p.b)
+		s.five()
+		w.pass(2 * time.Second)
+		swap := func() {
+			overtaken := s.fiveDelayed()
+			s.five()
+			w.pass(ms)
+			w.arrive(overtaken...)
+			w.pass(200 * ms)
+		}
+		swap()
+		lost := int(s.sent) - s.received()
+		swap()
+		s.expectLost(lost)
+		var symptom error
+		if lost > 0 {
+			symptom = fmt.Errorf("%d packets were lost", lost)
+		}
+		knownbug.Always(t, "veth-reorders-beside-rps", symptom)
+	}
+}
