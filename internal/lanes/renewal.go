@@ -29,7 +29,8 @@ func (k *driver) takeOverPaths(now mono.Time) {
 	}
 	for _, l := range k.lanes[1:min(len(k.lanes), len(old.lanes))] {
 		was := old.lanes[l.number]
-		if l.steered() || was.path == nil || was.path.State(now) == path.Failed {
+		stale := old.lapses(was).Sub(now) < sessionLife-path.MaxQueue // a new lane would be trusted for longer than a NAT keeps it
+		if l.steered() || was.path == nil || was.path.State(now) == path.Failed || stale {
 			continue
 		}
 		if p := k.paths.get(was.path.Route, &was.path.RTT); !p.InUse && !p.Losing() && k.affordable(p, now) {

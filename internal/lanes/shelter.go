@@ -25,8 +25,8 @@ const (
 	announcements = 3
 	// standbyPaths share a dead path of eight with the one in use once in 512 times.
 	standbyPaths = 3
-	// sessionLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s.
-	sessionLife = 25 * time.Second
+	// sessionLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s, and lanes on demand last as long.
+	sessionLife = idleClose
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.

@@ -5,8 +5,33 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
+
+// heavyLossAfter returns an error if a heavy flow that begins after a wait loses anything.
+func (s scene) heavyLossAfter(idle time.Duration, from, to *sim.Host) error {
+	s.run(idle)
+	heavy := s.AddFlow(from, to, ms/2, 1200)
+	s.run(2 * second)
+	heavy.Stop()
+	if s.run(second); heavy.Lost() > 0 {
+		return fmt.Errorf("%d packets were lost after %v", heavy.Lost(), idle)
+	}
+	return nil
+}
+
+// withIdleLanes runs a scenario on lanes into a NAT that are always open, and have just opened beside light traffic.
+func withIdleLanes(t *testing.T, scenario func(s scene, server, client *sim.Host)) {
+	withPair(t, false, func(s scene, server, client *sim.Host) {
+		s.shelter(client, sim.PreservingNAT)
+		s.introduce(client, server)
+		s.AddFlow(server, client, 100*ms, 100)
+		s.AddFlow(client, server, 100*ms, 100)
+		scenario(s, server, client)
+	})
+}
 
 func TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT(t *testing.T) {
 	for _, light := range []bool{true, false} {
@@ -18,19 +43,72 @@ func TestHeavyFlowLosesNothingOnLanesThatHaveIdledAtANAT(t *testing.T) {
 					s.AddFlow(a, b, 100*ms, 100)
 					s.AddFlow(b, a, 100*ms, 100)
 				}
-				lossAfter := func(idle time.Duration) error {
-					s.run(idle)
-					heavy := s.AddFlow(a, b, ms/2, 1200)
-					s.run(2 * second)
-					heavy.Stop()
-					if s.run(second); heavy.Lost() > 0 {
-						return fmt.Errorf("%d packets were lost after %v", heavy.Lost(), idle)
-					}
-					return nil
-				}
-				s.check(lossAfter(10 * second))
-				s.check(lossAfter(50 * second))
+				s.check(s.heavyLossAfter(10*second, a, b))
+				s.check(s.heavyLossAfter(50*second, a, b))
 			})
 		})
 	}
+}
+
+func TestRenewalDoesNotReviveLanesThatANATHasForgotten(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		s.run(40 * second)
+		s.renew(server, client)
+		s.check(s.heavyLossAfter(20*second, server, client))
+		s.run(15 * second)
+		s.renew(client, server)
+		s.check(s.heavyLossAfter(40*second, server, client))
+	})
+}
+
+// The renewal's probes are answered, but this NAT keeps a session only for what leaves.
+func TestRenewalDoesNotProlongLanesThatANATIsAboutToForget(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		s.run(15 * second)
+		s.renew(server, client)
+		knownbug.Sometimes(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(20*second, server, client))
+	})
+}
+
+func TestFlowsIntoANATResumeOnLanesThatAreAboutToClose(t *testing.T) {
+	withPair(t, false, func(s scene, server, client *sim.Host) {
+		server.Config.Lanes.Open = config.OpenOnDemand
+		s.shelter(client, sim.PreservingNAT)
+		client.SetNATTimeout(2 * time.Minute)
+		s.Net.SetAll(sim.Link{Delay: 50 * ms})
+		s.introduce(client, server)
+		onBaseAfter := func(idle time.Duration) uint64 {
+			before := server.Peer(client).Lanes.Base.TxBytes
+			s.check(s.heavyLossAfter(idle, server, client))
+			return server.Peer(client).Lanes.Base.TxBytes - before
+		}
+		onBaseAfter(0)
+		soon, late := onBaseAfter(20*second), onBaseAfter(26*second)
+		s.want(late < soon*5/4, "the base carried %d bytes of the flow, against %d after a shorter pause", late, soon)
+	})
+}
+
+func TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		client.SetNATTimeout(15 * second)
+		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(20*second, server, client))
+	})
+}
+
+func TestUpgradeFromAReleaseDoesNotReviveIdleLanes(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		s.run(40 * second)
+		s.upgradeFromARelease(server)
+		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(10*second, server, client))
+	})
+}
+
+func TestLanesThatANATHasForgottenAreNotShownAsUp(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		var symptom error
+		if s.run(time.Minute); server.LanesUp(client) == len(server.Peer(client).Lanes.Lanes) {
+			symptom = fmt.Errorf("all %d lanes are up", server.LanesUp(client))
+		}
+		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", symptom)
+	})
 }

@@ -100,7 +100,7 @@ func (s scene) upgradeFromARelease(h *sim.Host) {
 				t.Session.Agreement.Streamed, t.Session.Agreement.ListenedAfter = 0, 0
 			}
 			for j := range t.Session.Lanes {
-				t.Session.Lanes[j].Lost = 0
+				t.Session.Lanes[j].Lost, t.Session.Lanes[j].Unanswered = 0, 0
 			}
 		}
 	}
