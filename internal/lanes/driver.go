@@ -78,7 +78,7 @@ func (k *driver) inherit(old *driver, now mono.Time) {
 	}
 	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
 	to, was := k.paths.primary.Addr, old.paths.primary.Addr
-	working := old.base().Stable(now) && now.Sub(old.base().Answered) <= path.MaxPTO
+	working := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO
 	if k.relayed() || to.Addr() != was.Addr() || to != was && !working {
 		return
 	}

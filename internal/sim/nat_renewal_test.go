@@ -2,9 +2,12 @@ package sim_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
+	"laneway/internal/knownbug"
 	"laneway/internal/sim"
+	"laneway/internal/wire"
 )
 
 // offTheListenPath returns a pair that has left the dead path from the client's listen port.
@@ -46,4 +49,42 @@ func TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRenewalFromANewMappingKeepsTheWayBackThatWorks(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		server, client := s.offTheListenPath()
+		flows := []*sim.Flow{s.AddFlow(server, client, 20*ms, 100), s.AddFlow(client, server, 20*ms, 100)}
+		var deaf netip.AddrPort // the first that message 1 gets through from
+		passes := s.Net.Tap
+		s.Net.Tap = func(d sim.Datagram) bool {
+			h, _ := wire.ParseHeader(d.Data)
+			if h.Type == wire.TypeHandshake && h.Counter == 1 && d.To == server.Listen() && passes(d) && !deaf.IsValid() {
+				deaf = d.From
+			}
+			return passes(d) && (d.To != deaf || h.Type == wire.TypeHandshake)
+		}
+		s.renew(client, server)
+		s.run(3 * second)
+		s.nothingLost(flows)
+	})
+}
+
+func TestCallToACrashedHostKeepsItsPortAtANAT(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		server, client := s.offTheListenPath()
+		s.AddFlow(server, client, 20*ms, 100)
+		s.run(second)
+		old := server.Peer(client)
+		client.Kill()
+		s.run(100 * ms)
+		client.Start()
+		_, replaced := s.Until(10*second, 10*ms, func() bool { return server.Peer(client).LocalIndex != old.LocalIndex })
+		s.want(replaced, "the server kept its tunnel")
+		var symptom error
+		if remote := server.Peer(client).Remote; remote != old.Remote {
+			symptom = fmt.Errorf("the new tunnel goes to %v, and only %v is open", remote, old.Remote)
+		}
+		knownbug.Always(s, "renewal-takes-the-lighthouses-nat-port", symptom)
+	})
 }

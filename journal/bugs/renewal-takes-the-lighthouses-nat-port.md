@@ -11,3 +11,6 @@
 **Not chosen.** Keeping the reply's source, which a filter may close to us. Keeping the old port in calls to a silent peer too, whose NAT may really have changed it.
 
 **Test.** `TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT`, in `internal/sim`, failed on 30 seeds of 30 before, busy or idle. A first form passed without the fix, as its server had never asked the lighthouse.
+
+**Open: the call after a crash.** It makes the same mistake, and a host that only receives then stays out of reach, or for 6 s with `punchy.respond`. This was seen only in simulation: `TestCallToACrashedHostKeepsItsPortAtANAT` is its expected failure.
+Keeping the old port in that call too had the stream resume after 6.5 s. It was not kept, as a host with `listen.port: 0` comes back on another port, where the present choice is right.
