@@ -26,7 +26,8 @@
 **A renewal revived such lanes** (`vwatch4-renewal-revives-lapsed-lanes`: 0.14 s lost, where b7a7fb0 loses nothing). New lanes took over the old paths unprobed, and that counted as an answer. Now an idle lane into a filter passes its path on only if that was answered in the last 5 s. `TestRenewalDoesNotReviveLanesThatANATHasForgotten` lost 179 packets before.
 
 **Sound lanes were withheld** (`vwatch4-sound-lanes-are-withheld`). The limit was first 25 s, and lanes on demand close after 30 s. Two flows that resumed in between overflowed the base, and lost 49 to 82 datagrams with default settings. The two times are now the same. In `TestFlowsIntoANATResumeOnLanesThatAreAboutToClose` the base carried ten times as much before.
-That gives up the margin under Linux's 30 s. With `always`, flows still wait for a probe after a longer pause, even if the NAT has kept their lanes.
+The script, which had lost in four runs of four, then lost 35 and 42 datagrams in two of twelve. Release b7a7fb0 lost 34 in one of twelve, on shared cores. Those losses were not traced.
+The longer limit gives up the margin under Linux's 30 s. With `always`, flows still wait for a probe after a longer pause, even if the NAT has kept their lanes.
 
 ## Open
 
