@@ -313,6 +313,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		l := k.lanes[p.Lane]
 		if n := l.progress(p, k.mtu.size(), k.reportDelay(), now); n > 0 {
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
+			k.mtu.delivered(l.path, int(p.Longest))
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {
 				k.inbound.Bound(l.took+path.ReportInterval, now)

@@ -23,6 +23,9 @@ type pathMTU struct {
 	searched, due      mono.Time
 	on                 *path.Path
 	step, high, widest int
+	// relayed is the longest packet that the peer has reported during the search, if that is of a relayed path.
+	// Probes travel there just as data does, so one that is no longer was not lost for its length.
+	relayed int
 }
 
 // size returns the size at which a path must be validated.
@@ -35,7 +38,7 @@ func (m *pathMTU) size() int {
 
 // begin returns the sizes of a search's first round.
 func (m *pathMTU) begin(on *path.Path, now mono.Time) []int {
-	m.on, m.searched, m.widest = on, now, 0
+	m.on, m.searched, m.widest, m.relayed = on, now, 0, 0
 	if on.Route.Relay != nil { // whose frames take some of the room
 		return m.round(minMTU-wire.Overhead, m.full)
 	}
@@ -59,6 +62,12 @@ func (m *pathMTU) answered(probe *path.Probe) {
 	}
 }
 
+func (m *pathMTU) delivered(on *path.Path, longest int) {
+	if on == m.on && on.Route.Relay != nil {
+		m.relayed = max(m.relayed, longest)
+	}
+}
+
 // next ends a round. It returns the sizes of another, or else ends the search and sets the limit.
 // That is not lowered while some other path still carries the present size, unless this one is cheaper.
 // In a hurry it makes do with one round, and another search soon follows.
@@ -75,7 +84,7 @@ func (m *pathMTU) next(cheaper, hurry bool) []int {
 		return m.round(m.widest, m.full)
 	case m.step > 1:
 		return m.round(m.widest, min(m.widest+m.step, m.full))
-	default:
+	case m.widest >= m.relayed:
 		m.limit = m.widest
 	}
 	m.on, m.unconfirmed = nil, m.limit != 0 && m.limit != before

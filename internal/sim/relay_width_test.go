@@ -317,3 +317,30 @@ func TestRelayedPairKeepsItsWidthAtARenewal(t *testing.T) {
 		s.nothingLost(flows)
 	})
 }
+
+func TestPairForgetsItsHopsWidthOnADirectPathAfterAnUpgrade(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, hub := s.addRelayedPair()
+		a.SetNAT(sim.NoNAT)
+		b.SetNAT(sim.NoNAT)
+		direct := false
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if d.From.Addr() != hub.Public && d.To.Addr() != hub.Public {
+				return direct
+			}
+			h, _ := wire.ParseHeader(d.Data)
+			return len(d.Data) <= 1300+wire.Overhead || h.Type == wire.TypeData
+		}
+		s.fillFrames(a, b)
+		s.upgrade(a)
+		direct = true
+		_, stepped := s.Until(20*second, 100*ms, func() bool { return a.Peer(b).Remote.Addr() == b.Public })
+		s.want(stepped, "the pair is still relayed")
+		s.run(promise)
+		var symptom error
+		if width := a.Peer(b).Lanes.PathMTU; width != 0 {
+			symptom = fmt.Errorf("a wide direct path has a width of %d", width)
+		}
+		knownbug.Always(s, "upgrade-forgets-a-narrow-hop", symptom)
+	})
+}

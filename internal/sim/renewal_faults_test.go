@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -142,20 +143,28 @@ func TestAnotherCertificateDoesNotWaitOutTheLastOnesFailures(t *testing.T) {
 }
 
 // The call that is under way has the earlier certificate.
+func (s scene) renewDuringAFailingCall(a, b *sim.Host, retries int) error {
+	a.Config.Handshakes.Retries = retries
+	s.renewDuringOutage(a, b, 20*second)
+	s.run(time.Minute)
+	before, calls := a.Peer(b).LocalIndex, handshakes(a)
+	s.Net.Tap = func(sim.Datagram) bool { return handshakes(a) != calls+1 }
+	for range 2 {
+		a.Reissue(func(*pkitest.Host) {})
+		a.Reload()
+		s.Until(10*second, second, func() bool { return handshakes(a) > calls })
+	}
+	_, renewed := s.Until(12*second, second, func() bool { return a.Peer(b).LocalIndex != before })
+	s.want(a.Peer(b).Tunnels > 0, "the idle tunnel was lost")
+	if !renewed {
+		return errors.New("the idle tunnel was not renewed")
+	}
+	return nil
+}
+
 func TestCertificateThatComesDuringAFailingCallIsOfferedNext(t *testing.T) {
 	eachPair(t, func(s scene, a, b *sim.Host) {
-		a.Config.Handshakes.Retries = 11 // so that it outlasts a check
-		s.renewDuringOutage(a, b, 20*second)
-		s.run(time.Minute)
-		before, calls := a.Peer(b).LocalIndex, handshakes(a)
-		s.Net.Tap = func(sim.Datagram) bool { return handshakes(a) != calls+1 }
-		for range 2 {
-			a.Reissue(func(*pkitest.Host) {})
-			a.Reload()
-			s.Until(10*second, second, func() bool { return handshakes(a) > calls })
-		}
-		_, renewed := s.Until(12*second, second, func() bool { return a.Peer(b).LocalIndex != before })
-		s.want(renewed && a.Peer(b).Tunnels > 0, "the idle tunnel was not renewed")
+		s.check(s.renewDuringAFailingCall(a, b, 11)) // so that it outlasts a check
 	})
 }
 
@@ -183,5 +192,11 @@ func TestOneWayOutageAtANebulasRenewalEndsNoWay(t *testing.T) {
 		_, renewed := s.Until(10*second, 10*ms, func() bool { return hub.Peer(nebula).LocalIndex != before })
 		_, ended := s.Until(1900*ms, 10*ms, func() bool { return hub.Stats().Tables.Relays < 2 })
 		s.want(renewed && !ended, "renewed is %v, and ended is %v", renewed, ended)
+	})
+}
+
+func TestCorrectedCertificateDoesNotWaitForALongCall(t *testing.T) {
+	eachPair(t, func(s scene, a, b *sim.Host) {
+		knownbug.Always(s, "corrected-certificate-waits-for-a-long-call", s.renewDuringAFailingCall(a, b, 30))
 	})
 }

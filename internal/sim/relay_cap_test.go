@@ -1,0 +1,48 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"laneway/internal/config"
+	"laneway/internal/knownbug"
+	"laneway/internal/sim"
+)
+
+// meetUnderARelaysCap returns a relayed pair whose relay sends at most 1 Mbit/s.
+func (s scene) meetUnderARelaysCap(nebulas bool) (a, b *sim.Host) {
+	a, b, hub := s.addRelayedPair()
+	a.Nebula, b.Nebula = nebulas, nebulas
+	hub.Config.Listen.RateCaps = []config.RateCap{{Rate: 1e6, Ranges: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}}}
+	s.nothingLost(s.meet(a, b, second))
+	return a, b
+}
+
+func TestFullCapAtARelayIsNotANarrowPath(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.meetUnderARelaysCap(false)
+		stream := s.AddFlow(a, b, 5*ms/2, 1000)
+		s.AddFlow(b, a, 100*ms, 100)
+		var symptom error
+		if _, narrowed := s.Until(40*second, 100*ms, func() bool { return a.Peer(b).Lanes.PathMTU != 0 }); narrowed {
+			symptom = fmt.Errorf("the path's width is given as %d", a.Peer(b).Lanes.PathMTU)
+		}
+		s.run(30 * second)
+		s.stallsAtMost(second, []*sim.Flow{stream})
+		knownbug.Sometimes(s, "full-relay-cap-passes-for-a-narrow-path", symptom)
+	})
+}
+
+func TestHandshakeDoesNotWaitInARelaysFullCap(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b := s.meetUnderARelaysCap(true)
+		stream, back := s.AddFlow(a, b, ms, 1000), s.AddFlow(b, a, 100*ms, 100)
+		s.run(4 * second)
+		s.stallsAtMost(second, []*sim.Flow{stream, back})
+		b.Kill()
+		b.Start()
+		s.run(15 * second)
+		knownbug.Always(s, "handshake-waits-in-a-relays-cap", overdue(back))
+	})
+}
