@@ -129,9 +129,17 @@ func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 
 // allowForRelease makes up for 0.1.0, which asks for next to no wait after a failover, though its path may only have stalled.
 func (k *driver) allowForRelease() {
-	if k.greeting.peer.Version == "0.1.0" {
+	if k.firstRelease() {
 		k.tunnel.SetLeastWait(stallDrain)
 	}
+}
+
+func (k *driver) firstRelease() bool { return k.greeting.peer.Version == "0.1.0" }
+
+// FirstRelease reports whether t's peer has said that it runs 0.1.0.
+func (m *Manager) FirstRelease(t *plane.Tunnel) bool {
+	k := m.links[t]
+	return k != nil && k.firstRelease()
 }
 
 // ready reports whether both ends have installed l.

@@ -59,7 +59,7 @@ func (s *scouts) forget(t *tunnel) {
 }
 
 // try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
-func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
+func (s *scouts) try(t *tunnel, routes []plane.Path, followsTests bool, now mono.Time) {
 	c := &t.roaming.scouting
 	blind := now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
 	if blind {
@@ -70,7 +70,7 @@ func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
 		c.indexes = c.indexes[1:]
 	}
 	for _, route := range routes {
-		if t.Laneway() || s.self.asNebula || blind { // Laneway stays where it is until its own test is answered
+		if !followsTests || s.self.asNebula || blind {
 			s.out.testOn(t, route, now)
 			continue
 		}

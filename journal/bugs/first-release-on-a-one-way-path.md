@@ -1,4 +1,4 @@
-# Open: release 0.1.0 leaves its relay for a path that works one way
+# Partly open: release 0.1.0 leaves its relay for a path that works one way
 
 **Found by** a chaos run (K7). It is [mended](../leaving-a-relay.md) between later builds, and [toward Nebula](nebula-drawn-to-a-one-way-path.md).
 
@@ -6,7 +6,12 @@
 
 **Cause.** It takes the source of any authentic packet for its peer's address, so our test for a direct path draws it there. The tunnel falls silent, a new one comes through the relay, and that one's test draws it again.
 
-**Why it is open.** No fix was built. The probe that protects Nebula would have to come before the test to every Laneway peer, as the code that looks for a direct path does not know a peer's release.
-Every Laneway pair would then leave its relay a round trip later, or a minute later with recv_errors off. Upgrading the peer cures it.
+**Fix.** A relayed peer whose Hello names 0.1.0 is probed first, as Nebula is. An earlier note here held that nothing tells a peer's release, which was wrong.
+When the real 0.1.0 called, all 150 pings were answered at delays of 0 to 250 ms a hop, and when we called, at 0 to 150 ms. Before, it was 11 to 30 at 0 to 40 ms. Each case ran once.
 
-**Test.** `TestFirstReleaseStaysOnItsRelayWhileOneDirectionIsDead`, an expected failure.
+**Cost.** Once both ways worked, the pair left its relay after 2.6 to 3.6 s, also with recv_errors off. The [blind test](direct-call-strands-a-relayed-nebula.md) applies as well: a run of 70 s lost 25 pings of 3,500.
+
+**Still open.** If we call at 250 ms a hop, no ping is answered in 15 s, with the fix or without. That was not traced. By reading, a caller's first tests leave before the peer's Hello has come.
+To probe until then would delay every Laneway pair, and was not tried.
+
+**Tests.** `TestFirstReleaseStaysOnItsRelayWhileOneDirectionIsDead` showed the bug before. `TestDistantFirstReleaseIsReachedWhileOneDirectionIsDead` is an expected failure.

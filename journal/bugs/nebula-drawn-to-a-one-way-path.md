@@ -21,4 +21,4 @@ That held only in the simulation at first: a real Nebula was [cut off for good](
 **Tests.** `TestNebulaIsNotDrawnToAPathThatWorksOneWay`, `TestNebulaDoesNotDrawUsToAPathThatWorksOneWay` and `TestNebulaIsLedBackFromAReplysPoolPort` failed before. `TestNebulaThatSendsNoRecvErrorsStillLeavesItsRelay` holds the fallback.
 The scripts run the real Nebula.
 
-**What is left.** Release 0.1.0 follows a test as Nebula does, and [is still sent them](first-release-on-a-one-way-path.md).
+**What is left.** Release 0.1.0 follows a test as Nebula does, and [is now probed first too](first-release-on-a-one-way-path.md).
