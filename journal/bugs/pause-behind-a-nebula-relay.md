@@ -33,4 +33,6 @@ A Nebula that may be 1.9 or older is now not called by the way in use for those 
 The test is `TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing`.
 
 Behind a 1.6.1 relay it still loses all that is sent after 1.5 s, as the `clients4` tester, a model, found (`clients4-short-pause-behind-161-relay-loses`). By reading, that relay grants a way that it has without asking the far host, so our call goes after all.
-No fix was tried. A longer hold would also delay the recovery from a crash. `TestPauseOfTheOldestNebulaBehindARelayAsOldLosesNothing` is the expected failure.
+An attempt kept the call off that way for 5 s where both may be that old. The script then lost nothing in three fleets, against 0.65 to 1 s.
+But a 1.6.1 that had crashed lost 4.85 to 5.2 s in three fleets, against 1.9 to 1.95 s, as only the call brings it back. So it was not kept.
+`TestPauseOfTheOldestNebulaBehindARelayAsOldLosesNothing` is the expected failure.

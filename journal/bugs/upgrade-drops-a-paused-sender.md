@@ -11,6 +11,8 @@
 **Still open.** Earlier releases hand over neither, so the upgrade from one drops such a tunnel. From a real b7a7fb0, the stream had not resumed 40 s after its sender woke, in one run.
 `TestReceiverUpgradedFromAReleaseKeepsTheTunnelOfAPausedSender` is an expected failure.
 
-**Rejected.** Treating every inherited tunnel as a silent sender's. A hub would test all its idle peers at once.
+**An attempt.** Every tunnel from an earlier release was taken for a silent sender's, until its peer was heard. The expected failure then passed, and from a real b7a7fb0 the tunnel was kept and the stream resumed, in one run.
+But the state does not tell such a sender from an idle peer that has gone. In simulation, a dead peer's tunnel was still there after an hour and 529 tests, where it now ends after 13.
+An upgraded hub would do that for each peer that had left, so it was not kept. Doing it only for tunnels that this host began was not tried.
 
 **Test.** `TestUpgradedReceiverKeepsTheTunnelOfAPausedSender` upgrades before the stream's end is seen, and after. Both failed before.

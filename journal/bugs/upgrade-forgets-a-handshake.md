@@ -27,6 +27,9 @@ Both scripts lose nothing. The second call remains for an upgrade from an earlie
 A Nebula 1.11.1 answered our first call and began to send, while its reply was dropped. An upgrade 0.7 s later lost all that it had sent until then: 76 or 77 datagrams, and 74 to 77 with b7a7fb0. With no upgrade none was lost.
 The successor calls again at once, so a prompt reply leaves about a round trip to lose. One run on a crowded core lost all 4 s, and kept no log. In another, the upgrade itself was starved for 3 s.
 
-A call is handed over with its peer's tunnels, and this peer has none. **No fix was tried.** It needs a list of calls in the handover, and a dial that is resumed with no tunnel, relay entry or addresses to go by.
+A call is handed over with its peer's tunnels, and this peer has none.
+
+**An attempt** added a list of such calls to the handover, each with its early data, and resumed them as calls for data. In the test below it lost none of the Nebula's 1,400 datagrams, in three runs of three.
+It was not kept, though no fault was seen in it: it changes the state that every upgrade passes on, and came too late to be tried with relays, lighthouses, a crowd of calls or a return to an earlier release.
 
 `TestUpgradeDuringAFirstCallLosesNothingFromNebula`, in `e2e`, is an expected failure. The simulation's Nebula sends nothing so early.
