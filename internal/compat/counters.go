@@ -85,6 +85,8 @@ func (w *Monitor) readLengths(v View, lost int, unfair bool, now mono.Time) {
 	// Only a long datagram shows that a move has helped, and TCP's retries are by then far apart.
 	_, failed := g.back.Fault()
 	unproved := failed > g.lastLong && g.lastLong != 0 && now.Sub(g.lastLong) < maxBackoff
+	// Replies to rare polls are far apart too, so the evidence stands while none of the peer's data arrives. A relayed tunnel has no path to leave.
+	unproved = unproved || w.current.Route.Relay == nil && v.DataHeard < g.struck && now.Sub(g.struck) < maxBackoff
 	if longCame || now.Sub(g.struck) > 2*lightInterval && !unproved {
 		g.back.Reset()
 	}

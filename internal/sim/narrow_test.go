@@ -66,7 +66,13 @@ func TestNebulasRareLongRepliesLeaveANarrowPath(t *testing.T) {
 
 func TestNebulasRarerLongRepliesLeaveANarrowPath(t *testing.T) {
 	withPair(t, true, func(s scene, a, b *sim.Host) {
-		knownbug.Always(s, "nebulas-rare-long-replies", s.pollAsTheWayBackNarrows(a, b, 3*second))
+		s.check(s.pollAsTheWayBackNarrows(a, b, 3*second))
+	})
+}
+
+func TestNebulasLongRepliesLeaveANarrowPathThoughAMinuteApart(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		knownbug.Always(s, "nebulas-rare-long-replies", s.pollAsTheWayBackNarrows(a, b, time.Minute))
 	})
 }
 

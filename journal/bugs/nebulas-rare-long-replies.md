@@ -12,5 +12,20 @@
 
 **Test.** `TestNebulasRareLongRepliesLeaveANarrowPath` lost 20 of 20 replies before.
 
-**Still open.** At one reply a second the evidence takes over 3 s to come, and replies that are over 2 s apart never add up to it. No fix was tried for that.
-A real 1.11.1 had 16 of 20 long pings answered when they were a second apart, and none when they were 3 s apart, in one run each. `TestNebulasRarerLongRepliesLeaveANarrowPath` is an expected failure.
+**A second fix.** Replies that were over 2 s apart never added up: a real 1.11.1 had none of 20 long pings answered when they were 3 s apart (`audit4-nebulas-rare-long-replies`).
+On a direct path the evidence now stands for up to 30 s while none of the peer's data arrives. That script then had 16 of 20 answered, in one run. `TestNebulasRarerLongRepliesLeaveANarrowPath` failed before.
+
+The first form of it covered relayed tunnels too, and failed `TestIdleNebulaResumesAfterAFullRelayTableHasDroppedItsEntry`. Gaps in an idle Nebula's counter added up there. By reading, the tests that followed kept its entry in the full table.
+
+To look for needless moves, 54 simulated pairs ran for ten minutes each, with light traffic and plain loss on every way back. The fix lost none of our data.
+
+| Loss | Changes of our port, before | After |
+|---|---|---|
+| 1% | 0 | 0 |
+| 5% | 81 | 82 |
+| 15% | 19 | 25 |
+
+After such a gap the counters are also read for up to 30 s, where it was 2 s.
+
+**Still open.** The first four replies are lost. Those that are over 30 s apart never add up, and by reading nor do those over 2 s apart with short data between them.
+`TestNebulasLongRepliesLeaveANarrowPathThoughAMinuteApart` is an expected failure.
