@@ -49,3 +49,8 @@ It broke B4 and C7 at b3d6fa5, and again in two later runs, with `--load` 0.15 a
 | Its long packets to us stalled for 6.0 s, and TCP for 4.0 | Its path was narrow for just those 6 s. All its 1,607 datagrams took that path, though we sent to it by 33 port pairs | [Known](bugs/nebula-in-a-nat-has-one-path.md) |
 | In the other run, TCP took up to 19 s to connect | Its path flapped for 18 s. All its 8,775 datagrams took that path, though we sent by 129 port pairs | The same |
 | In both, a relayed flow to it stalled for 4.3 s after its restart | In the first run's logs, the 1.10.3 relay had our requests throughout, and its call into the NAT timed out. The pair was back once the 1.9.5 called the relay itself | Nebula's own: [it does not call its relay](bugs/host-does-not-call-its-relay.md) |
+
+## Seed 757394
+
+It broke B2, B4 and C7 at f301c3a, and again at 8b33c30. One report has this build at an end: UDP to a Nebula behind a NAT stalled for the 10 s that four paths were dead, which is [known](bugs/nebula-in-a-nat-has-one-path.md).
+The others are between a Nebula and a 0.1.0, and the judge puts each reordering down to Nebula's handshake queue.
