@@ -1,6 +1,6 @@
 # Checking the manual against the program
 
-A model that wrote none of the manual checked it after the last fixes, on four cores of a busy machine. Each case ran once.
+A model that wrote none of the manual checked it at commits from c025841 to 053f8e8, on four cores of a busy machine. Most cases ran once, and the fleet's at both ends of that range.
 Earlier checks, also by models, found [contradictions](bugs/documents-disagree.md) and three bugs: of [a named link](bugs/named-link-takes-all-traffic.md), [an empty image](bugs/no-start-without-a-socket.md) and [a gauge](bugs/idle-lane-keeps-its-loss.md).
 
 | Part | How |
@@ -25,4 +25,5 @@ Earlier checks, also by models, found [contradictions](bugs/documents-disagree.m
 **Seen, and left.** As eight BBR transfers began on paths of 20 Mbit/s, `status` reported `lane_loss` for up to 2 s of the first 4, in all 5 runs, and in 3 of 3 with b7a7fb0.
 The loss was real, but it came from their own full queues, which the manual says do not count.
 
-**Not checked.** The figures of speed and scale, packages and systemd, Graphite, ECN, DSCP, the mistakes with links and mounts, the differences from Nebula, and the lab's other commands.
+**Not checked.** The fixes for a relayed 0.1.0, for a Nebula's rare long replies or deaf address, and for a slow flow's loss were only read.
+Nothing was done for the figures of speed and scale, packages and systemd, Graphite, ECN, DSCP, the mistakes with links and mounts, the differences from Nebula, and the lab's other commands.
