@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
+	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -90,6 +91,20 @@ func TestVerdictNamesEachPlantedCauseAtBothEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTransfersThatOverfillTheirQueuesAsTheyBeginAreNoLaneLoss(t *testing.T) {
+	t.Parallel()
+	_, server, client := newPair(t, lab.Options{Path: lab.Path{Rate: 20 * lab.Mbit, Queue: 10 * time.Millisecond}}, ours, ours)
+	server.reach(client, patience)
+	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 8, Congestion: "bbr", Grace: time.Minute}, traffic.UDPOptions{}).finish()
+	var symptom error
+	for began := time.Now(); symptom == nil && time.Since(began) < 5*time.Second; time.Sleep(250 * time.Millisecond) {
+		if server.hasProblem("lane_loss") {
+			symptom = fmt.Errorf("lane_loss is reported after %v", time.Since(began))
+		}
+	}
+	knownbug.Sometimes(t, "lane-loss-as-transfers-begin", symptom)
 }
 
 func TestVerdictOnLightLossOverALongPath(t *testing.T) {

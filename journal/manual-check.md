@@ -23,7 +23,7 @@ Earlier checks, also by models, found [contradictions](bugs/documents-disagree.m
 | Scale | `punches` stands for three queues |
 
 **Seen, and left.** As eight BBR transfers began on paths of 20 Mbit/s, `status` reported `lane_loss` for up to 2 s of the first 4, in all 5 runs, and in 3 of 3 with b7a7fb0.
-The loss was real, but it came from their own full queues, which the manual says do not count.
+The loss was real, but it came from their own full queues, which the manual says do not count. It is [a known issue](bugs/lane-loss-as-transfers-begin.md).
 
 **Not checked.** The fixes for a relayed 0.1.0, for a Nebula's rare long replies or deaf address, and for a slow flow's loss were only read.
 Nothing was done for the figures of speed and scale, packages and systemd, Graphite, ECN, DSCP, the mistakes with links and mounts, the differences from Nebula, and the lab's other commands.
