@@ -1,6 +1,7 @@
 package nic
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"laneway/internal/config"
+	"laneway/internal/knownbug"
 	"laneway/internal/nstest"
 	"laneway/internal/uplink"
 )
@@ -183,5 +185,34 @@ func TestNoLinkServesBehindARouteThatRefuses(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestASourceRuleKeepsItsLinkABackupBehindARouteThatRefuses(t *testing.T) {
+	t.Parallel()
+	for family, f := range map[string]struct{ peer, addresses, source string }{
+		"-4": {"203.0.113.1", "address add 10.0.0.1/24 dev eth0; address add 10.2.0.1/24 dev eth2", "10.2.0.1"},
+		"-6": {"2001:db8::1", "address add fd00::1/64 dev eth0 nodad; address add fd02::1/64 dev eth2 nodad", "fd02::1"},
+	} {
+		t.Run(family, func(t *testing.T) {
+			t.Parallel()
+			nstest.Enter(t)
+			plugIn(t, 3)
+			ip(t, strings.ReplaceAll(threeRanks+f.addresses+"; -4 route add blackhole default metric 150; "+
+				"-4 route add default table 7 via inet6 fe80::1 dev eth2; -4 rule add table 7 from "+f.source, "-4", family))
+			costs := slices.Sorted(maps.Values(costsByLink(lookAs(t, "::", config.Links{}), f.peer)))
+			if len(costs) != 2 || costs[0] != 0 {
+				t.Fatalf("the links cost %v, want the first and one other", costs)
+			}
+			var symptom error
+			if costs[1] != 21 {
+				symptom = fmt.Errorf("the backup costs %d, want 21", costs[1])
+			}
+			if family == "-4" {
+				knownbug.Always(t, "refusal-promotes-a-backup", symptom)
+			} else if symptom != nil {
+				t.Error(symptom)
+			}
+		})
 	}
 }

@@ -237,7 +237,7 @@ func (s *Set) metric(l *Link, source netip.Addr, to netip.AddrPort) (int64, bool
 		return 0, false
 	}
 	own := s.lookUp(Query{To: to, Link: l.Index})
-	if slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) && !s.rules.refusedBetween(chosen, own, to.Addr()) {
+	if slices.Contains(own.Links, l.Index) && own.samePrefix(chosen) && (leads || !s.rules.refusedBetween(chosen, own, to.Addr())) {
 		return own.Metric, true
 	}
 	return chosen.Metric, leads && sourced.Bits >= chosen.Bits && (chosen.Table == mainTable || chosen.Table == defaultTable)

@@ -12,6 +12,8 @@
 
 **Cost.** The kernel walks its IPv6 tables at each look, off the packet path. That took 40 ms with 200,000 routes.
 
+**A regression, mended.** It [made an equal of a backup with a source rule](refusal-promotes-a-backup.md).
+
 **Wrong guess.** That a blackhole next-hop object acts alike. With one behind both links, the kernel itself refuses the look-up by the second.
 
 **Test.** `TestNoLinkServesBehindARouteThatRefuses` (package nic). Eight of its IPv6 cases failed before.
