@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,50 @@ func TestAReloadOfMarksKeepsATunnelOffADeadStandIn(t *testing.T) {
 		time.Sleep(routesApply)
 	}
 	check(t, lossOf(during))
+}
+
+func TestANebulasRenewalKeepsOffOurNarrowLink(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: rankedPair, b: oneLink, settingsB: briskChecks, nebula: true}.start(t)
+	a.reach(b, patience)
+	long := traffic.UDPOptions{Flows: 1, Rate: 200, Sizes: []int{1250}}
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, long).finish()
+	a.awaitSendingBy(0)
+	check(t, a.shell("nft 'table ip narrow { chain out { type filter hook postrouting priority 1; oif eth0 meta length > 1280 drop; }; }'"))
+	a.awaitSendingBy(1)
+	// Nebula calls both addresses, and either call could win.
+	check(t, a.shell("nft 'table ip calls { chain in { type filter hook input priority 0; iifname eth1 meta l4proto udp @th,64,8 0x10 drop; }; }'"))
+	before := a.tunnelMoves()
+	renew(a, b, b)
+	time.Sleep(2 * time.Second)
+	var roam error
+	switch later := a.tunnelMoves()[len(before):]; {
+	case len(later) == 0:
+	case strings.Contains(later[0], "roamed"):
+		roam = fmt.Errorf("the new tunnel moved to %q", later)
+	case strings.Contains(before[0], "long packets") && strings.Contains(later[0], "long packets"):
+		t.Errorf("the new tunnel began on the narrow link, and moved to %q", later)
+	}
+	knownbug.Sometimes(t, "nebulas-renewal-returns-to-our-bad-link", roam)
+}
+
+func TestARestartedNebulasTunnelKeepsOffOurLinkThatOnlyReceives(t *testing.T) {
+	t.Parallel()
+	a, b := shape{a: rankedThree, onA: threeUnnumbered}.start(t, ours, binaries.Latest)
+	a.reach(b, patience)
+	defer startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, outweighsProbes).finish()
+	a.killHop("eth0")
+	a.awaitSendingBy(1)
+	moves := len(a.tunnelMoves())
+	check(t, b.Stop())
+	check(t, b.Start())
+	b.reach(a, patience)
+	time.Sleep(failoverLimit)
+	var symptom error
+	if later := a.tunnelMoves()[moves:]; len(later) > 0 {
+		symptom = fmt.Errorf("the new tunnel had to move to %q", later)
+	}
+	knownbug.Sometimes(t, "new-tunnel-begins-on-a-mute-link", symptom)
 }
 
 func TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest(t *testing.T) {

@@ -244,7 +244,8 @@ func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 	}
 }
 
-func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
+// newRigOffTwoHops has left both IPv6 hops of a route for a backup. Its peer answers no probes.
+func newRigOffTwoHops(t *testing.T) *rig {
 	r, to := newRig(2*ms), netip.MustParseAddrPort("[2001:db8::1]:4242")
 	r.deaf, r.source, r.watch = true, to, compat.NewMonitor(plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
 	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: to, Local: backup}} }
@@ -254,7 +255,11 @@ func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
 	if err := r.settlesOn(1); err != nil {
 		t.Fatal(err)
 	}
-	tried := map[int]bool{}
+	return r
+}
+
+func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
+	r, tried := newRigOffTwoHops(t), map[int]bool{}
 	for range 70 {
 		r.exchange(time.Second)
 		tried[r.watch.Home().Link] = true
@@ -262,4 +267,23 @@ func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
 	if !tried[10] || !tried[11] {
 		t.Errorf("the hops that are tried: %v", tried)
 	}
+}
+
+func TestEachHeldHopIsTriedAsOftenAsASingleLink(t *testing.T) {
+	r := newRigOffTwoHops(t)
+	r.exchange(2 * time.Minute)
+	turns := 0
+	for range 240 {
+		before := r.watch.Home().Link
+		if r.exchange(time.Second); before == 10 && r.watch.Home().Link != before {
+			turns++
+		}
+	}
+	var symptom error
+	if turns == 0 {
+		t.Fatal("the hops take no turns")
+	} else if turns < 7 {
+		symptom = fmt.Errorf("the first hop is tried %d times in four minutes", turns)
+	}
+	knownbug.Always(t, "hops-take-turns-slowly", symptom)
 }

@@ -114,7 +114,7 @@ func (t *tunnel) heldDown(now mono.Time) time.Duration {
 // arrives by a narrow or lossy path. If a Nebula's primary has left that for one that works, the new tunnel joins it there.
 func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path, now mono.Time) plane.Path {
 	if old := r.table.primaries[peer]; old != nil && !laneway && old.heldDown(now) > 0 && old.flowing(path.MaxQueue, now) && !old.nebula.monitor.Silent() {
-		if used := old.Path(); arrival.Port == 0 && arrival.Addr == used.Addr && arrival.Local == cmp.Or(used.Local, arrival.Local) && !old.relayed() {
+		if used := old.Path(); arrival.Port == 0 && arrival.Addr == used.Addr && !old.relayed() {
 			return used
 		}
 	}

@@ -17,6 +17,7 @@
 A link that goes on losing 10% was taken again within 30 s in one run of 40, and in most not within 4 minutes.
 
 **A renewal or an upgrade forgot the loss**, and lost up to 356 packets (`vlinks4-upgrade-returns-to-lossy-link`). Both already pass on the hold-down, so on a backup that now asks for the longer run.
+A renewal that the Nebula begins is [another bug](nebulas-renewal-returns-to-our-bad-link.md).
 
 **Still open.** Loss can look like silence. A link that is left for that needs only 24 answers, so it is taken again until it is left for its loss. That happened in one run of the first script's three.
 Asking for the longer run after any attempt that was partly answered was tried, and mends it. But where all links lose 6%, a tunnel then stayed on the backup for over 30 s after a plain outage in 32 runs of 120, against 7. It was undone.

@@ -20,4 +20,7 @@ That in turn let a path follow IPv6 back to a dead router, for 0.2 to 0.4 s each
 `obeyRoutes` sent the base to the primary path, which was still held to the stand-in. It now leaves a path on a backup alone, as `Held` does, and otherwise prefers the kernel's choice if that costs no more.
 `TestAReloadOfMarksKeepsATunnelOffADeadStandIn` (e2e) failed before.
 
+**Cost of that.** Lanes on pool ports follow the kernel onto a dead `backup` link whose route becomes the best, and stay until they fail over.
+The `wlinks4` tester, a model, counted 64 to 68 packets lost against 40 to 43, and at a round trip of 200 ms 174 to 232 against 81 to 173 (`wlinks4-lanes-follow-onto-a-dead-backup`). At 4da4872 it was 998. The cause is from reading the code.
+
 **Tests.** In package nic: `TestAMarkedLinkHidesNoUnnumberedOne`, of whose 12 cases six failed before and six guard what must stay shut, `TestALinkWhoseIPv6RouterIsDeadDoesNotStandInForAMarkedOne` and `TestAPathLeavesAMarkedLinkUnprovedOnlyIfItMust`.

@@ -1,0 +1,14 @@
+# Open: from a backup, IPv6's next hops are tried too seldom
+
+**Found by** the `wlinks4` tester, a model: `wlinks4-hops-take-turns-slowly`. Promise H3.
+
+**How it shows.** Two equal IPv6 hops die for 25 s, and the first mends. A tunnel with a Nebula that sends no `recv_error` leaves the backup after about 49 s. Nothing is lost.
+It took 18 s before [the hops took turns](ipv6-returns-to-a-dead-next-hop.md), so this is a regression.
+
+**Cause.** `failBack` tests one hop for each back-off, which grows to 30 s.
+
+**Rejected.** Neither was tried.
+- Undoing the turns. If only the second hop mends, the tunnel would stay on the backup for good.
+- Dividing the back-off by the number of hops. A test by a link that only sends loses some of the peer's packets, so more tests would trade a late return for lost data.
+
+**Test.** `TestEachHeldHopIsTriedAsOftenAsASingleLink` (package compat) is an expected failure.
