@@ -81,7 +81,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		return errWrongRelay
 	}
 	if r.altPort && res.Offer != nil {
-		path.Addr = d.called(dl, path.Addr)
+		path.Addr = d.called(dl, res, path.Addr)
 	}
 	t, err := d.lifecycle.install(res, path, now)
 	if err != nil {
@@ -121,10 +121,12 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 
 // called returns where a dial has reached a peer that answers from a pool port. A renewal
 // keeps the old tunnel's port, as a NAT may keep us out of the one that a lighthouse sees.
-func (d *dialer) called(dl *dial, pool netip.AddrPort) netip.AddrPort {
+func (d *dialer) called(dl *dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
 	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
 	if old := d.lifecycle.table.primaries[dl.addr]; dl.purpose == forRenewal && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
-		return old.Path().Addr
+		if offer, err := wire.ParseOffer(res.Offer); err != nil || old.PeerEpoch() == 0 || old.PeerEpoch() == offer.Epoch { // a restarted peer may have left it
+			return old.Path().Addr
+		}
 	}
 	if i := slices.IndexFunc(dl.tried, sameHost); i >= 0 {
 		return dl.tried[i]

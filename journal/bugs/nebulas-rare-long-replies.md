@@ -25,6 +25,8 @@ To look for needless moves, 54 simulated pairs ran for ten minutes each, with li
 | 5% | 81 | 82 |
 | 15% | 19 | 25 |
 
+On real daemons, with a one-way stream and 2 to 5% loss on every way back, a tester (a model) counted 35 needless moves with the fix and 19 without, in 17 runs each. None lost data.
+
 After such a gap the counters are also read for up to 30 s, where it was 2 s.
 
 **Still open.** The first four replies are lost. Those that are over 30 s apart never add up, and by reading nor do those over 2 s apart with short data between them.

@@ -12,5 +12,8 @@
 
 **Test.** `TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT`, in `internal/sim`, failed on 30 seeds of 30 before, busy or idle. A first form passed without the fix, as its server had never asked the lighthouse.
 
+**A regression,** found by the `wlast4` tester, a model (`wlast4-renewal-keeps-a-crashed-peers-port`). An idle peer that had crashed and come back on another port was sent a second of data at the old one.
+The port is now kept only if the reply's epoch shows no restart. `TestRenewalFollowsACrashedPeerToItsNewPort` failed before.
+
 **Open: the call after a crash.** It makes the same mistake, and a host that only receives then stays out of reach, or for 6 s with `punchy.respond`. This was seen only in simulation: `TestCallToACrashedHostKeepsItsPortAtANAT` is its expected failure.
 Keeping the old port in that call too had the stream resume after 6.5 s. It was not kept, as a host with `listen.port: 0` comes back on another port, where the present choice is right.
