@@ -198,6 +198,6 @@ func (l *Lane) noteSent(c *sendBatch, now mono.Time) { l.tunnel.countSent(&l.tra
 func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txPackets.Add(uint64(c.count))
 	in.txBytes.Add(uint64(len(c.data)))
-	t.dataSpoke.touch(now)
+	t.dataSpoke.follow(&t.dataHeard, now)
 	t.noteActive()
 }

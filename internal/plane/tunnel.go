@@ -106,6 +106,14 @@ func (i *instant) touch(now mono.Time) {
 	}
 }
 
+// follow is touch, but never leaves i before other, since data that was heard after ours passes for its answer.
+func (i *instant) follow(other *instant, now mono.Time) {
+	if last := i.get(); last < other.get() && last < now {
+		i.Store(int64(now))
+	}
+	i.touch(now)
+}
+
 // AddTunnel installs a tunnel. It receives at once, and sends data once it is primary.
 func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	if len(spec.Addrs) == 0 {
