@@ -97,6 +97,21 @@ And at 61193b8, five runs each, after the changes to rate caps and to what count
 
 The ranges overlap again, but the median of `udp64` is 7% lower, which may be real.
 
+And at 2c735f4, three runs each, after the last change to the packet path.
+
+| Case | b7a7fb0 | With the fixes |
+|---|---|---|
+| `main`, Gbit/s | 18.5 (18.5–18.5) | 18.5 (18.4–18.5) |
+| `main`, Gbit for each CPU-second | 2.72 (2.70–2.82) | 2.58 (2.54–2.79) |
+| `unshaped8`, Gbit/s | 37.5 (35.3–39.0) | 38.8 (37.3–39.0) |
+| `single`, Gbit/s | 9.40 (9.11–9.48) | 9.68 (8.39–9.98) |
+| `udp64`, Mpps | 3.02 (2.99–3.10) | 3.15 (3.09–3.24) |
+| `stock-peer`, Gbit/s | 1.39 (1.25–1.52) | 1.53 (1.29–1.55) |
+| `relay`, Gbit/s | 5.53 (5.29–5.87) | 5.87 (5.40–6.20) |
+| `rpc-idle`, median µs | 566 (566–586) | 587 (547–595) |
+
+The 7% did not come back. `main` has now moved 2 to 5% less for each CPU-second in four sets, so that cost is probably real.
+
 **A false alarm.** In an earlier set of three, at 8b293f7, one run of `main` gave 15.9 Gbit/s with 70 moves, where the others gave 18.4 with about 8. In 24 more trials of each build,
 b7a7fb0 was under 17 Gbit/s in 8 and the fixed one in 2. All but one of b7a7fb0's fell in rounds where the virtual CPUs waited for their host, and that one gave 15.8 with 44 moves. So such runs are older than the fixes.
 

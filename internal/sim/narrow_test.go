@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"laneway/internal/config"
 	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -238,4 +239,37 @@ func TestLossThatBeginsAsATransferEndsMovesNothing(t *testing.T) {
 		}
 		knownbug.Sometimes(s, "shorter-packets-hide-nebulas-narrow-path", symptom)
 	})
+}
+
+// A change to path control redraws these seeds.
+func TestBurstsLeaveSevenNarrowPaths(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{12, 27, 30} {
+		s := newScene(t, seed)
+		a, b := s.AddHost("a"), s.AddHost("b")
+		a.Knows(b)
+		b.Knows(a)
+		a.Config.Lanes.Open = config.OpenAlways
+		for i, delay := range []time.Duration{16, 20, 13, 4, 36, 39, 28, 5} {
+			s.Net.Links[i].Delay = delay * ms
+		}
+		s.introduce(a, b)
+		s.AddFlow(b, a, 50*ms, 200)
+		s.AddFlow(a, b, 20*ms, 1272)
+		bursts := s.AddFlow(a, b, second, 1200)
+		for wide := range s.Net.Links {
+			for step := range 30 {
+				for i := range s.Net.Links {
+					if s.Net.Links[i].MaxSize = 0; i != wide && step >= 10 {
+						s.Net.Links[i].MaxSize = 1200
+					}
+				}
+				for range 30 {
+					bursts.Send()
+				}
+				s.run(500 * ms)
+			}
+		}
+		knownbug.Sometimes(s, "bursts-stay-on-a-narrow-path", overdue(bursts))
+	}
 }
