@@ -64,3 +64,18 @@ func TestLossOnALinkThatHasBeenLeftNarrowsNoTunnel(t *testing.T) {
 		}
 	}
 }
+
+func TestLeavingALossyLinkNarrowsNoTunnel(t *testing.T) {
+	t.Parallel()
+	a, b := linked{a: ranked, b: oneLink}.start(t)
+	defer bothWays(a, b, traffic.BulkOptions{}).finish()
+	a.awaitShare(0, 0.01)
+	loseFromFirstLink(a, b, 70)
+	check(t, a.shell("nft 'table ip lossy { chain in { type filter hook input priority 0; iifname eth0 numgen random mod 100 < 70 drop; }; }'"))
+	time.Sleep(failoverLimit)
+	var symptom error
+	if width := max(a.peer(b).PathMTU, b.peer(a).PathMTU); width != 0 {
+		symptom = fmt.Errorf("the path's MTU is taken to be %d", width)
+	}
+	knownbug.Sometimes(t, "lossy-link-narrows-the-tunnel", symptom)
+}

@@ -54,3 +54,5 @@ It broke B4 and C7 at b3d6fa5, and again in two later runs, with `--load` 0.15 a
 
 It broke B2, B4 and C7 at f301c3a, and again at 8b33c30. One report has this build at an end: UDP to a Nebula behind a NAT stalled for the 10 s that four paths were dead, which is [known](bugs/nebula-in-a-nat-has-one-path.md).
 The others are between a Nebula and a 0.1.0, and the judge puts each reordering down to Nebula's handshake queue.
+
+Seed 37593, at 2c735f4, reported only reordering by a Nebula's handshake queue when it was run again.
