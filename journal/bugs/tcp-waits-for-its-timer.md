@@ -25,3 +25,7 @@ With 48, the oldest waited 3.4 s in 2 runs of 2, probably because a peer has onl
 
 `TestPromisesHoldInChaos` reports these as expected failures, if the stall is under 5 s, the connection lost segments for at most 1.1 s,
 and it was either opening during a narrow path's fault or relayed and within 10 s of an outage of one of its hosts. Any other stall between Laneway hosts fails it.
+
+**It can outlast that limit, and so fail CI.** At bf418b6, seed 455136391 had a relayed connection stall for 6.65 s. It lost one segment, 1.8 s after its sender's pause of 3.7 s, while a path was narrow.
+That looks like the table's second form with a timeout that the pause had lengthened, but it was not traced. `lanelab chaos` on that seed did not show it again, in one run each of that build and 4da4872.
+Eight runs at once said nothing, as they starved the machine and its control. The test's limit is unchanged.
