@@ -119,7 +119,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         linux:
           list-mode: lax
-          files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns}/**"]
+          files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns,statedir}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm

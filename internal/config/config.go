@@ -33,6 +33,7 @@ type Config struct {
 	Stats           Stats
 	Lanes           Lanes
 	Control         Control
+	State           State
 }
 
 // PKI names this host's credentials. CA, Cert and Key each hold a path or inline PEM.
@@ -264,6 +265,11 @@ const (
 // Control configures the local API.
 type Control struct {
 	Socket string // empty when unset: the daemon then picks a path
+}
+
+// State says where the daemon keeps what outlasts a restart.
+type State struct {
+	Dir string // empty when unset: the daemon then picks one, or has none
 }
 
 // Default returns the configuration of an empty file.

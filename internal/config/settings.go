@@ -150,6 +150,7 @@ func settings(c *Config) []setting {
 		live("lanes.links.never", &c.Lanes.Links.Never, oneOrMore(linkPattern)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
+		fixed("state.dir", &c.State.Dir, text),
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"laneway/internal/nic"
 	"laneway/internal/pki"
 	"laneway/internal/pump"
+	"laneway/internal/statedir"
 	"laneway/internal/tun"
 	"laneway/internal/udp"
 	"laneway/internal/upgrade"
@@ -29,6 +30,7 @@ import (
 
 // edge is what a host holds open in the kernel.
 type edge struct {
+	state    statedir.Dir
 	ports    *udp.Ports
 	listen   netip.AddrPort
 	router   nic.Router

@@ -12,6 +12,7 @@ import (
 	"laneway/internal/firewall"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
+	"laneway/internal/statedir"
 	"laneway/internal/tun"
 )
 
@@ -19,6 +20,7 @@ import (
 type loaded struct {
 	file     *config.File
 	id       *pki.Identity
+	state    statedir.Dir // to read from: it may not exist yet
 	warnings []string
 }
 
@@ -43,7 +45,7 @@ func load(path string) (*loaded, error) {
 	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
 		return nil, file.Locate(err)
 	}
-	l := &loaded{file: file, id: id, warnings: []string{}}
+	l := &loaded{file: file, id: id, state: statedir.Find(file.Config.State.Dir, path), warnings: []string{}}
 	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())
 	}
@@ -63,6 +65,15 @@ func (l *loaded) warnOfUnblocked(before []string) {
 	if len(lost) > 0 {
 		l.warnings = append(l.warnings, l.file.Problem("pki.blocklist", "has lost %d of its entries, such as %s: those are admitted again", len(lost), lost[0]).String())
 	}
+}
+
+// createState returns the state directory, or none if it cannot be used.
+func (l *loaded) createState(log *slog.Logger) statedir.Dir {
+	if err := l.state.Create(); err != nil {
+		log.Warn("Running with no state directory, so nothing is remembered across a restart. Check state.dir", "error", err)
+		return statedir.None
+	}
+	return l.state
 }
 
 func (l *loaded) logWarnings(log *slog.Logger) {

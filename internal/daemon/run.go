@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err := d.open(ctx, first, old); err != nil {
 		return err
 	}
+	d.edge.state = first.createState(d.log.Logger)
 	current := &inForce{cfg: first.file.Config, id: first.id}
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
@@ -227,7 +229,7 @@ func (d *process) announce(c *inForce) {
 		socket = d.socket.path
 	}
 	d.log.Info("Laneway is running", "version", d.Version, "name", c.id.Name(), "networks", c.id.Networks(),
-		"device", d.edge.deviceName(), "listen", d.edge.listen, "socket", socket)
+		"device", d.edge.deviceName(), "listen", d.edge.listen, "socket", socket, "state", cmp.Or(string(d.edge.state), "none"))
 }
 
 func (d *process) notify(state string) {

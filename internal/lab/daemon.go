@@ -121,7 +121,9 @@ func (d *Daemon) Launch() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(d.options.Binary, "-config", d.ConfigPath())
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), d.options.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	// A daemon's state outlasts its restarts, as under systemd, and goes with the lab.
+	cmd.Env = append(append(os.Environ(), "STATE_DIRECTORY="+d.File("")), d.options.Env...)
 	p, err := d.Host.spawn(cmd, d.options.Limits)
 	if err != nil {
 		return fmt.Errorf("start the daemon of %s: %w", d.Host.Name, err)
