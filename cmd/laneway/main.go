@@ -3,6 +3,7 @@ package main
 
 import (
 	"os"
+	"runtime/debug"
 
 	"laneway/internal/cli"
 )
@@ -11,5 +12,22 @@ import (
 var version = "0.1.0+dev"
 
 func main() {
-	os.Exit(cli.Main(version, os.Args[1:], os.Stdout, os.Stderr))
+	os.Exit(cli.Main(version+commit(), os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// commit is the version's suffix for a build from a Git checkout, such as ".da8302b.dirty".
+// Go records no commit under -buildvcs=false, which releases use.
+func commit() (suffix string) {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return ""
+	}
+	for _, s := range info.Settings {
+		if s.Key == "vcs.revision" {
+			suffix = "." + s.Value[:min(len(s.Value), 7)] + suffix
+		} else if s.Key == "vcs.modified" && s.Value == "true" {
+			suffix += ".dirty"
+		}
+	}
+	return suffix
 }
