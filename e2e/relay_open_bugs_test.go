@@ -46,30 +46,19 @@ func TestNebulaRelayAndItsHostsRenewTogetherWithoutLoss(t *testing.T) {
 // The sender's hop leaves a path that has become slow, so its frames pass those that are still there.
 func TestRelayKeepsOrderForANebulaWhenTheSendersHopMoves(t *testing.T) {
 	t.Parallel()
-	for name, binary := range map[string]string{"ours": "", "0.1.0": built(t, binaries.Releases()[0])} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSite(t, lab.Options{})
-			s.addLighthouse(ours, lab.DaemonOptions{})
-			s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
-			relay := s.start(s.relays[0], ours, lab.DaemonOptions{Binary: binary})
-			a, nebula := s.add("a", ours, noCallBack), s.add("nebula", binaries.Latest, noCallBack)
-			check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{nebula.Host}))
-			a.reach(nebula, patience)
-			running := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}})
-			time.Sleep(time.Second)
-			slow := s.PathOf(a.Host.Endpoint(), relay.Host.Endpoint())
-			check(t, s.ChangePath(slow, lab.Both, func(p *lab.Path) { p.Delay = 800 * time.Millisecond }))
-			time.Sleep(3 * time.Second)
-			var symptom error
-			if udp := running.finish().udp; binary != "" && udp.Reordered > 0 {
-				symptom, udp.Reordered = fmt.Errorf("%d datagrams were delivered out of order", udp.Reordered), 0
-			}
-			if running.onceInOrder(); binary != "" {
-				knownbug.Sometimes(t, "first-release-relay-reorders", symptom)
-			}
-		})
-	}
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	s.relays = []*lab.Host{s.host("relay", lab.NoNAT)}
+	relay := s.start(s.relays[0], ours, lab.DaemonOptions{})
+	a, nebula := s.add("a", ours, noCallBack), s.add("nebula", binaries.Latest, noCallBack)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{nebula.Host}))
+	a.reach(nebula, patience)
+	running := startLoad(t, a.v4(), nebula.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 500, Sizes: []int{200}})
+	time.Sleep(time.Second)
+	slow := s.PathOf(a.Host.Endpoint(), relay.Host.Endpoint())
+	check(t, s.ChangePath(slow, lab.Both, func(p *lab.Path) { p.Delay = 800 * time.Millisecond }))
+	time.Sleep(3 * time.Second)
+	running.finish().onceInOrder()
 }
 
 // A host that has crashed cannot close its old hop, and Nebula 1.9 panics at its check of that if a request on the new one is unanswered.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/netns"
@@ -15,41 +14,29 @@ import (
 // New send sockets would choose their transmit rings afresh, while the old ones still hold datagrams.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, _ := upgradeOnBusyRing(t, ours, binaries.Latest, 30)
+	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 30)
 	busy.onceInOrder()
 }
 
 // A ring of this rate holds 200 ms, which is longer than an upgrade could wait.
 func TestOrderAtNebulaHoldsAcrossAnUpgradeOnSlowTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, _ := upgradeOnBusyRing(t, ours, binaries.Latest, 1)
+	busy, _ := upgradeOnBusyRing(t, binaries.Latest, 1)
 	busy.onceInOrder()
 }
 
 // A Laneway receiver would keep the order by dropping.
 func TestLanesLoseNothingToAnUpgradeOnTransmitRings(t *testing.T) {
 	t.Parallel()
-	busy, receiver := upgradeOnBusyRing(t, ours, ours, 30)
+	busy, receiver := upgradeOnBusyRing(t, ours, 30)
 	busy.onceInOrder()
 	if n := receiver.drops("late"); n > 0 {
 		t.Errorf("%d datagrams were dropped as late", n)
 	}
 }
 
-// That release hands over no send socket.
-func TestLanesLoseNothingToAnUpgradeFromAReleaseOnTransmitRings(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	busy, receiver := upgradeOnBusyRing(t, "b7a7fb0", ours, 30)
-	busy.onceInOrder()
-	if n := receiver.drops("late"); n > 0 {
-		symptom = fmt.Errorf("%d datagrams were dropped as late", n)
-	}
-	knownbug.Sometimes(t, "upgrade-on-rings-loses", symptom)
-}
-
 // upgradeOnBusyRing upgrades the sender of a flow, each time on another CPU.
-func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load, receiver node) {
+func upgradeOnBusyRing(t *testing.T, version string, mbit int) (busy *load, receiver node) {
 	_, nodes := newFleet(t, lab.Options{}, replaceable(t), roomyIfNebula(t, version))
 	a, b := nodes[0], nodes[1]
 	addCard(t, a, b, mbit)
@@ -57,10 +44,6 @@ func upgradeOnBusyRing(t *testing.T, from, version string, mbit int) (busy *load
 	pin := func(i int) {
 		cpus := netns.CPUs()
 		shell(t, a.Host.Machine, fmt.Sprintf("taskset -apc %d %d", cpus[i%len(cpus)], a.Process().Pid()))
-	}
-	if from != ours { // which at times makes no first contact over the card
-		a.upgradeTo(from)
-		pin(1) // so that the one upgrade from it changes rings
 	}
 	// The flow is a quarter faster than a ring.
 	busy = startLoad(t, a.v4(), b.v4(), traffic.BulkOptions{}, traffic.UDPOptions{Flows: 1, Rate: 120 * float64(mbit), Sizes: []int{1200}})

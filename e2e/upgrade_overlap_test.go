@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 )
 
@@ -29,22 +28,6 @@ func upgradeTwice(t *testing.T, a node) (*os.Process, error) {
 	last, _ := os.FindProcess(second.PID) // it never fails on Linux
 	t.Cleanup(func() { _ = last.Kill(); _, _ = last.Wait() })
 	return last, <-first
-}
-
-// A release serves the second request while it is still proving itself, which takes 200 ms.
-func TestTwoQuickRollbacksLeaveOneDaemon(t *testing.T) {
-	t.Parallel()
-	_, n := newFleet(t, lab.Options{}, replaceable(t))
-	a, old := n[0], n[0].Process()
-	check(t, os.Remove(a.Binary()))
-	check(t, os.Symlink(built(t, "b7a7fb0"), a.Binary()))
-	last, err := upgradeTwice(t, a)
-	if err != nil {
-		time.Sleep(time.Second)
-		check(t, errors.Join(old.Signal(syscall.Signal(0)), last.Signal(syscall.Signal(0))))
-		err = fmt.Errorf("processes %d and %d both run on: %w", old.Pid(), last.Pid, err)
-	}
-	knownbug.Sometimes(t, "two-daemons-after-two-upgrades", err)
 }
 
 func TestSecondUpgradeWaitsForTheFirst(t *testing.T) {

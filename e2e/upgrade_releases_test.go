@@ -73,48 +73,43 @@ func unsafeRoutes(via node, prefixes ...string) lab.Settings {
 	return lab.Settings{"tun.unsafe_routes": routes}
 }
 
-// Releases hand over nothing that was added since, so the successor alone must make up for that.
 func TestHandoverFromAReleaseAndBack(t *testing.T) {
-	for _, release := range binaries.Releases() {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			s, o := newSite(t, lab.Options{}), replaceableBuild(t, release)
-			o.Settings = lab.Settings{"lighthouse.serve_dns": true, "firewall.inbound": []map[string]string{
-				{"port": "any", "proto": "icmp", "host": "any"}, {"port": "any", "proto": "udp", "host": "any"},
-			}}
-			hub := s.addLighthouse(ours, o)
-			a := s.add("a", ours, configured(lab.Settings{"lanes.open": "always"}))
-			b := s.add("b", binaries.Latest, lab.DaemonOptions{})
-			a.reach(hub, patience)
-			b.reach(hub, patience)
-			a.awaitLanes(hub)
+	const release = binaries.LastRelease
+	t.Parallel()
+	s, o := newSite(t, lab.Options{}), replaceableBuild(t, release)
+	o.Settings = lab.Settings{"lighthouse.serve_dns": true, "firewall.inbound": []map[string]string{
+		{"port": "any", "proto": "icmp", "host": "any"}, {"port": "any", "proto": "udp", "host": "any"},
+	}}
+	hub := s.addLighthouse(ours, o)
+	a := s.add("a", ours, configured(lab.Settings{"lanes.open": "always"}))
+	b := s.add("b", binaries.Latest, lab.DaemonOptions{})
+	a.reach(hub, patience)
+	b.reach(hub, patience)
+	a.awaitLanes(hub)
 
-			serverSpeaks := hub.connectTo(a)
-			nonces, toA, toB := hub.watchNonces(), hub.peer(a).LocalIndex, hub.peer(b).LocalIndex
-			running := loads{startLoad(t, hub.v4(), a.v4(), modestTCP, modestUDP), startLoad(t, hub.v4(), b.v4(), modestTCP, modestUDP)}
+	serverSpeaks := hub.connectTo(a)
+	nonces, toA, toB := hub.watchNonces(), hub.peer(a).LocalIndex, hub.peer(b).LocalIndex
+	running := loads{startLoad(t, hub.v4(), a.v4(), modestTCP, modestUDP), startLoad(t, hub.v4(), b.v4(), modestTCP, modestUDP)}
 
-			hub.run("ip route add 172.16.9.0/24 dev lo")
-			check(t, hub.Configure(unsafeRoutes(a, "172.16.9.0/24")))
-			for _, build := range []string{ours, release, ours} {
-				time.Sleep(300 * time.Millisecond)
-				if hub.upgradeTo(build); build == ours {
-					hub.resolves(a, b)
-				}
-				serverSpeaks()
-				if !hub.routesByTunnel("172.16.9.1") || hub.peer(a).LocalIndex != toA || hub.peer(b).LocalIndex != toB {
-					t.Errorf("under %s, a tunnel was replaced or the new route is missing:\n%s", build, hub.run("ip route"))
-				}
-			}
-			a.awaitLanes(hub)
-			for _, load := range running.finish() {
-				load.onceInOrder().losesAtMost(0.01).stallsAtMost(hiccup)
-			}
-			nonces()
-			a.Kill()
-			check(t, a.Start())
-			a.reach(hub, patience)
-		})
+	hub.run("ip route add 172.16.9.0/24 dev lo")
+	check(t, hub.Configure(unsafeRoutes(a, "172.16.9.0/24")))
+	for _, build := range []string{ours, release, ours} {
+		time.Sleep(300 * time.Millisecond)
+		hub.upgradeTo(build)
+		hub.resolves(a, b)
+		serverSpeaks()
+		if !hub.routesByTunnel("172.16.9.1") || hub.peer(a).LocalIndex != toA || hub.peer(b).LocalIndex != toB {
+			t.Errorf("under %s, a tunnel was replaced or the new route is missing:\n%s", build, hub.run("ip route"))
+		}
 	}
+	a.awaitLanes(hub)
+	for _, load := range running.finish() {
+		load.onceInOrder().losesAtMost(0.01).stallsAtMost(hiccup)
+	}
+	nonces()
+	a.Kill()
+	check(t, a.Start())
+	a.reach(hub, patience)
 }
 
 func TestUpgradeKeepsNamesAndInstallsOnlyNewRoutes(t *testing.T) {

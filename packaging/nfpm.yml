@@ -29,10 +29,8 @@ contents:
   - {src: packaging/dashboard.json, dst: /usr/share/doc/laneway/examples/dashboard.json}
 
 scripts:
-  preinstall: packaging/preinstall.sh
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
-  postremove: packaging/postremove.sh
 
 overrides:
   deb:

@@ -5,9 +5,6 @@ getent group laneway >/dev/null || groupadd --system laneway
 getent passwd laneway >/dev/null ||
 	useradd --system --gid laneway --no-create-home --home-dir /nonexistent --shell /usr/sbin/nologin laneway
 
-own=/etc/systemd/system/laneway.service
-rm -f $own.d/00-directory.conf # see postremove.sh
-
 unit() { systemctl show --property "$1" --value laneway.service; }
 
 # This runs outside the unit's sandbox, so the program and its arguments come only from files of root's.
@@ -16,21 +13,6 @@ cd /
 user=laneway
 [ ! -d /run/systemd/system ] || { systemctl daemon-reload; user=$(unit User); }
 laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
-
-# See preinstall.sh.
-one_file=$own.d/00-one-file.conf
-path_is_chosen() { grep -qsE --exclude "${one_file##*/}" '^[^#;]*(LANEWAY_CONFIG[[:space:]]*=|ExecStart=.*-config[ =]/)' /etc/default/laneway $own $own.d/*.conf; }
-retry="laneway upgrade" restart="systemctl restart laneway"
-if [ -e $one_file ]; then
-	if path_is_chosen || laneway -config /etc/laneway -test >/dev/null; then
-		rm $one_file
-		[ ! -d /run/systemd/system ] || systemctl daemon-reload
-	else
-		restart="rm $one_file && systemctl daemon-reload && $restart"
-		echo "laneway goes on reading only /etc/laneway/config.yml, and no blocklist beside it. Remove the cause, then run: $restart" >&2
-	fi
-	retry=$restart # after a handover by hand from 0.1.0, systemd would not wait for the daemon to stop
-fi
 
 # A first install starts nothing, since there is no configuration yet.
 [ -d /run/systemd/system ] || exit 0
@@ -45,17 +27,13 @@ fi
 # A handover keeps the path, so a daemon that was started with another needs a restart, or it would miss a blocklist.
 moved=
 tr '\0=' '\n\n' <"/proc/$pid/cmdline" | grep -qxF -- "$config" || moved=${config:+yes}
+retry="laneway upgrade" restart="systemctl restart laneway"
 [ -z "$moved" ] || retry=$restart
 
 # Status 4 asks for a restart, and 3 says that the daemon's socket is elsewhere.
 status=0
 laneway upgrade || status=$?
-if [ "$status" = 0 ]; then
-	# The successor of 0.1.0 is systemd's child only once the old process has gone, and this makes systemd notice.
-	timeout 10 tail --pid "$pid" --sleep-interval 0.05 -f /dev/null || true
-	systemctl daemon-reload
-	[ -n "$moved" ] || exit 0
-fi
+[ "$status" != 0 ] || [ -n "$moved" ] || exit 0
 if [ "$status" != 1 ] && laneway -config "$config" -test >/dev/null; then
 	systemctl try-restart laneway.service || echo "laneway did not restart: see journalctl -u laneway" >&2
 elif [ "$status" = 1 ]; then

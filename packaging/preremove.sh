@@ -4,5 +4,4 @@ set -e
 # For a removal, as opposed to an upgrade, dpkg passes "remove" and rpm passes 0.
 if [ "$1" = remove ] || [ "$1" = 0 ]; then
 	[ ! -d /run/systemd/system ] || systemctl disable --now laneway.service || true
-	rm -f /etc/systemd/system/laneway.service.d/00-one-file.conf
 fi

@@ -74,7 +74,7 @@ func TestPackageUpgrade(t *testing.T) {
 	beta.write("/etc/laneway/more.yml", "tun: {tx_queue: 777}")
 	install("restarted", "needs a restart")
 
-	// The unit of 0.1.0 read one file, which a handover would go on doing.
+	// A daemon that was started with one file would go on reading only that after a handover.
 	const fromOneFile = "echo LANEWAY_CONFIG=/etc/laneway/config.yml >>/etc/default/laneway; systemctl restart laneway"
 	const undo = "sed -i '$d' /etc/default/laneway"
 	beta.run(fromOneFile)
@@ -130,4 +130,15 @@ func TestReleaseHasTheNoticeOfAllThatItLinks(t *testing.T) {
 			}
 		}
 	}
+}
+
+const restartUnit = "systemctl daemon-reload; systemctl restart laneway"
+
+func TestPackageKeepsThePathInTheOperatorsCopyOfTheUnit(t *testing.T) {
+	t.Parallel()
+	alpha, beta := bootPair(t)
+	beta.run(`mkdir -m 755 /etc/nebula; mv /etc/laneway/config.yml /etc/nebula
+sed 's,^Environment=LANEWAY_CONFIG=.*,Environment=LANEWAY_CONFIG=/etc/nebula/config.yml,' /usr/lib/systemd/system/laneway.service >/etc/systemd/system/laneway.service; ` + restartUnit)
+	beta.run(installPackage + "; " + restartUnit)
+	beta.reach(alpha)
 }

@@ -22,7 +22,7 @@ var ecnFaults = []struct{ name, text string }{
 	{"marked", "the path marks every datagram as congested"},
 	{"bleached", "the path clears the field, or the peer has listen.ecn: false"},
 	{"remarked", "the path rewrites the field"},
-	{"unconfirmed", "the path drops datagrams that use it or long ones, or the peer runs 0.1.0"},
+	{"unconfirmed", "the path drops datagrams that use it or long ones"},
 }
 
 // drawPeers details each peer in s. Several can share a name.

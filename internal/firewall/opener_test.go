@@ -99,21 +99,6 @@ func TestAnUpgradeRevivesNoFlowThatAReloadEndedAtOtherGateways(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeFromAReleaseRevivesNoFlowAtOtherGateways(t *testing.T) {
-	const reply = "udp 192.168.0.1:2 10.0.0.1:1"
-	old, next := newRig(t, plainHost, outboundOnly), newRig(t, plainHost, prodMayLogIn)
-	old.expect(Allow, Outbound, web, "udp 10.0.0.1:1 192.168.0.1:2")
-	saved := old.Save(old.now) // a release saves the same after the reload
-	old.reload(plainHost, prodMayLogIn)
-	old.expect(NoRule, Inbound, twin, reply)
-	next.Inherit(saved, next.now)
-	var symptom error
-	if next.Check(Inbound, build(t, reply), twin, next.now) == Allow {
-		symptom = errors.New("the reply passes another gateway again")
-	}
-	knownbug.Always(t, "upgrade-revives-gateway-flows", symptom)
-}
-
 // After a restart or a long silence, whichever end speaks first seems to have opened the connection.
 func TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt(t *testing.T) {
 	const in, out = "tcp 10.0.0.2:80 10.0.0.1:999", "tcp 10.0.0.1:999 10.0.0.2:80"

@@ -47,8 +47,6 @@ type Stream struct {
 	writer *bufio.Writer
 	in     *gob.Decoder
 	out    *gob.Encoder
-	// pack says that the other end has set ReadsPacked.
-	pack bool
 }
 
 // NewStream returns a Stream over a connection.
@@ -60,7 +58,7 @@ func NewStream(conn io.ReadWriter) *Stream {
 
 // Send writes a message.
 func (s *Stream) Send(m Message) error {
-	m.Version, m.ReadsPacked, m.Packed = Version, true, s.pack && m.State != nil
+	m.Version, m.ReadsPacked, m.Packed = Version, true, m.State != nil
 	var lists []list
 	if m.Packed {
 		lists = slices.Collect(m.State.eachList)
@@ -98,7 +96,7 @@ func (s *Stream) Expect(step Step) (Message, error) {
 	case m.Step != step || step == StepSetup && m.Setup == nil || step == StepState && m.State == nil:
 		return m, fmt.Errorf("step %d of the handover is missing or incomplete", step)
 	}
-	if s.pack = m.ReadsPacked; m.Packed && m.State != nil {
+	if m.Packed && m.State != nil {
 		for l := range m.State.eachList {
 			if err := l.read(s.reader); err != nil {
 				return m, fmt.Errorf("the flows of the handover are incomplete: %w", err)

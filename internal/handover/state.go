@@ -23,7 +23,7 @@ type Setup struct {
 	Certs []Cert
 	// Conntrack is the firewall's flows. State then adds those that have changed.
 	Conntrack []Conn
-	// Routes are those that the config has asked for on the device. There is always one, but not from an older release.
+	// Routes are those that the config has asked for on the device.
 	Routes []Route
 }
 
@@ -119,7 +119,7 @@ type Conn struct {
 	Closed uint8
 }
 
-// SureOpener marks a Conn whose opener is no guess. An earlier release never says so.
+// SureOpener marks a Conn whose opener is no guess.
 const SureOpener = 8
 
 // Peer is one overlay host.
@@ -243,10 +243,10 @@ type Tunnel struct {
 type Relay struct {
 	Far                     netip.Addr
 	LocalIndex, RemoteIndex uint32
-	// Middle says that this host is the relay. Other is then the local index of the other half, and Forwards says that frames pass.
-	Middle, Forwards bool
-	Other            uint32
-	NewForm          bool
+	// Middle says that this host is the relay. Other is then the local index of the other half.
+	Middle  bool
+	Other   uint32
+	NewForm bool
 	// Newest is the highest counter of the frames that have been passed on.
 	Newest uint64
 	// Awaited says that a Nebula relay has yet to grant the entry, whatever RemoteIndex is.
@@ -281,7 +281,7 @@ type Session struct {
 }
 
 // Idle is how long ago a session last received and sent anything, and data. It is negative for never.
-// An older release leaves it zero, so its sessions count as just used. OwnHeard is DataHeard without relay frames.
+// OwnHeard is DataHeard without relay frames.
 type Idle struct{ Heard, Spoke, DataHeard, DataSpoke, OwnHeard time.Duration }
 
 // Agreement is what two hosts have told each other about a tunnel's lanes.
@@ -297,9 +297,8 @@ type Agreement struct {
 	UnfitFrame, WidestFrame int
 	// ClosedLost is how many datagrams were lost on lanes that have closed.
 	ClosedLost uint64
-	// PeerLost is the total in the peer's last Summary, if KnowsPeerLost.
-	PeerLost      uint64
-	KnowsPeerLost bool
+	// PeerLost is the total in the peer's last Summary.
+	PeerLost uint64
 	// SpreadRate is the rate of the light flows, in bits a second, if they are spread over the lanes.
 	SpreadRate float64
 	// Learnt is the reverse of the paths that the peer has probed. Behind a NAT, it can be reached on no others.

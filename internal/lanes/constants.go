@@ -6,7 +6,7 @@ import "time"
 const (
 	// idleClose is how long lanes stay open after the last heavy flow.
 	idleClose = 30 * time.Second
-	// spareClose is how long a replaced tunnel keeps its lanes, for the packets and markers still on them.
+	// spareClose is the least time that a replaced tunnel keeps its lanes, for the packets and markers still on them.
 	spareClose = time.Second
 	// batchLanes is how many lanes one attempt opens in a datagram of minMTU.
 	batchLanes = 8

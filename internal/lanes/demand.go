@@ -69,7 +69,7 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 		if d.replaced == 0 && k.greeting.own.Want > 0 {
 			d.replaced = now
 		}
-		until = min(until, d.replaced.Add(spareClose))
+		until = min(until, d.replaced.Add(k.overlap()))
 	}
 	if now >= until || k.relayed() {
 		d.extra = 0
@@ -117,7 +117,6 @@ func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	searchPorts := k.greeting.peer.SearchPorts
 	if k.greeting.heard(msg) {
 		k.paths.declare(msg.Port, msg.Addresses)
-		k.allowForRelease()
 		if !slices.Equal(searchPorts, msg.SearchPorts) { // the peer draws them anew when it forgets our paths
 			k.paths.pairs[0].standby = nil
 		}
@@ -125,21 +124,6 @@ func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {
 		k.greeting.askers = append(k.greeting.askers, from)
 	}
-}
-
-// allowForRelease makes up for 0.1.0, which asks for next to no wait after a failover, though its path may only have stalled.
-func (k *driver) allowForRelease() {
-	if k.firstRelease() {
-		k.tunnel.SetLeastWait(stallDrain)
-	}
-}
-
-func (k *driver) firstRelease() bool { return k.greeting.peer.Version == "0.1.0" }
-
-// FirstRelease reports whether t's peer has said that it runs 0.1.0.
-func (m *Manager) FirstRelease(t *plane.Tunnel) bool {
-	k := m.links[t]
-	return k != nil && k.firstRelease()
 }
 
 // ready reports whether both ends have installed l.

@@ -16,7 +16,7 @@ const (
 	ECNMarked   ECNFault = "marked"
 	ECNBleached ECNFault = "bleached"
 	ECNRemarked ECNFault = "remarked"
-	// ECNUnconfirmed is a path that drops them, or a peer of release 0.1.0, which does not count them.
+	// ECNUnconfirmed is a path that drops them.
 	ECNUnconfirmed ECNFault = "unconfirmed"
 )
 

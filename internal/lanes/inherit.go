@@ -22,7 +22,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
-		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost, KnowsPeerLost: !k.summary.inherited,
+		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost,
 		UnfitFrame: k.frameWidth.unfit, WidestFrame: k.frameWidth.widest,
 	}
 	if k.mtu.room != 0 { // an earlier release does not ask the hop
@@ -64,7 +64,6 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.paths.primary, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
 	k.frameWidth.unfit, k.frameWidth.widest = a.UnfitFrame, a.WidestFrame
 	k.fitDevice()
-	k.allowForRelease()
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
 		k.paths.declare(peer.Port, peer.Addresses)
@@ -88,7 +87,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 			}
 		}
 	}
-	k.summary.toldLost, k.summary.txBefore, k.summary.inherited = k.lost(), k.lost(), !a.KnowsPeerLost
+	k.summary.toldLost, k.summary.txBefore = k.lost(), k.lost()
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)
 	k.stir(now)

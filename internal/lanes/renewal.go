@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"time"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 )
@@ -14,8 +16,11 @@ func (k *driver) succeed(old *driver, now mono.Time) {
 		old = old.predecessor
 	}
 	k.predecessor = old
-	k.demand.spread, k.demand.arriving = old.demand.spread, now.Add(spareClose)
+	k.demand.spread, k.demand.arriving = old.demand.spread, now.Add(old.overlap())
 }
+
+// overlap is how long a replaced tunnel keeps its lanes. Its flows stay on them until its successor's are open, which takes round trips.
+func (k *driver) overlap() time.Duration { return max(spareClose, 3*k.pto()) }
 
 // takeOverPaths gives each new lane its predecessor's path, if the peer is still heard there.
 func (k *driver) takeOverPaths(now mono.Time) {

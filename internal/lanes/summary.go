@@ -19,9 +19,7 @@ type summary struct {
 	// closedLost is what lanes since closed had lost.
 	closedLost uint64
 	// The totals on the wire run on through an upgrade, and this process's figures leave out txBefore and rxBefore.
-	// An earlier release does not hand over the second, and inherited is then set until the peer has told it.
 	txBefore, rxBefore uint64
-	inherited          bool
 
 	peer  wire.Summary
 	heard mono.Time
@@ -133,9 +131,6 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 	s := &k.summary
 	if msg.Lost < s.peer.Lost {
 		return
-	}
-	if s.inherited {
-		s.inherited, s.rxBefore, s.peer.Lost = false, msg.Lost, msg.Lost
 	}
 	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
 	s.peer, s.heard = *msg, now

@@ -95,7 +95,7 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		e := t.relays.byFar[far]
 		relay := handover.Relay{
 			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
-			Middle: e.middle, Forwards: e.relay.Forwarding(), NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
+			Middle: e.middle, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
 			Awaited: !e.middle && e.shutByUs(),
 		}
 		relay.Held, relay.Holding = e.relay.Held(now)

@@ -189,8 +189,8 @@ func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
 				routes = append(routes, r.self.routes(remote, 1)...)
 			}
 		}
-		// Laneway after 0.1.0 stays where it is until its own test is answered.
-		r.scouts.try(t, routes, !t.Laneway() || t.relayed() && r.lanes.FirstRelease(t.Tunnel), now)
+		// A Laneway stays where it is until its own test is answered.
+		r.scouts.try(t, routes, !t.Laneway(), now)
 		if now.Sub(c.queried) >= r.self.cfg.Timers.RequeryWait {
 			c.queried = now
 			r.query(t.peer.addr, now)

@@ -39,7 +39,7 @@ func (w *Window) Inherit(next uint64, missing []uint64) {
 	w.ring[top%windowWords] &= ^uint64(0) >> (63 - w.highest%64)
 }
 
-// Save returns what ws has accepted. To a reader that knows no classes, it refuses at least as much.
+// Save returns what ws has accepted.
 func (ws *Windows) Save() handover.Window {
 	var first handover.Seen
 	if first.Next, first.Missing = ws.first.Save(); len(ws.others) == 0 {
@@ -55,12 +55,9 @@ func (ws *Windows) Save() handover.Window {
 	return saved
 }
 
-// Inherit makes new Windows refuse what those that were saved would. The one window of a release that knew no classes stands for each.
+// Inherit makes new Windows refuse what those that were saved would.
 func (ws *Windows) Inherit(saved handover.Window) {
 	ws.highest, ws.unused = max(saved.Next, 1)-1, saved.Unused
-	if saved.Unused.Next == 0 {
-		ws.unused = handover.Seen{Next: saved.Next, Missing: saved.Missing}
-	}
 	if len(saved.Classes) == 0 {
 		ws.first.Inherit(saved.Next, saved.Missing)
 	}

@@ -2,7 +2,6 @@ package plane
 
 import (
 	"cmp"
-	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/flowcount"
@@ -164,16 +163,10 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
 	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
-	if r.Wait != 0 {
-		r.Wait = max(r.Wait, time.Duration(t.leastWait.Load()))
-	}
 	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 1
 	in.latest = r
 	return r
 }
-
-// SetLeastWait has a flow that asks us to wait for its old leg do so for at least d.
-func (t *Tunnel) SetLeastWait(d time.Duration) { t.leastWait.Store(int64(d)) }
 
 // write offers a run to the guard.
 func (in *Inbound) write(r *run, now mono.Time) {

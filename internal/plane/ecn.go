@@ -9,8 +9,8 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxQueuedMarking is how long a run of marks is believed if none is known to be forged. A sender that
-// validates ECN has judged them long before, by its path's delay, but one of release 0.1.0 does not.
+// maxQueuedMarking is how long a run of marks is believed if none is known to be forged. The sender judges them long
+// before, by its path's delay, and stops using ECN. A path that marks every datagram goes on all the same.
 const maxQueuedMarking = 30 * time.Second
 
 // ecnSender is the use of ECN on a lane's current leg.

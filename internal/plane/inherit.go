@@ -197,9 +197,6 @@ func (sv *Saver) lane(l *Lane) handover.Lane {
 	return saved
 }
 
-// Forwarding reports whether frames that arrive on r are passed on.
-func (r *Relay) Forwarding() bool { return r.onward.Load() != nil }
-
 // Newest returns the highest counter of the frames that r has passed on.
 func (r *Relay) Newest() uint64 { return r.newest }
 

@@ -8,7 +8,6 @@ import (
 
 	"laneway/internal/config"
 	"laneway/internal/firewall"
-	"laneway/internal/handover"
 	"laneway/internal/order"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -104,10 +103,9 @@ func TestMessageThatIsReadFirstLeavesABacklogFreshAcrossUpgrades(t *testing.T) {
 	p.ab.Send(wire.TypeTest, wire.SubtypeTestRequest, nil, w.now)
 	seen := w.take()
 	w.arrive(seen...)
-	upgrade := func(edit func(*handover.Window)) {
+	upgrade := func() {
 		saver := p.b.Save(w.now)
 		session, delivered := saver.Session(p.ba), saver.Order(p.ba)
-		edit(&session.Nebula.Recv)
 		p.b = w.start(2, withSockets)
 		for _, all := range [][]datagram{data, seen} {
 			for i := range all {
@@ -127,14 +125,14 @@ func TestMessageThatIsReadFirstLeavesABacklogFreshAcrossUpgrades(t *testing.T) {
 		}
 	}
 	for part := range slices.Chunk(data, order.WindowSize) {
-		upgrade(func(*handover.Window) {})
+		upgrade()
 		refused()
 		w.arrive(part...)
 		flow.received()
 		seen = append(seen, part...)
 	}
 	flow.expectLost(0)
-	upgrade(func(saved *handover.Window) { *saved = handover.Window{Next: saved.Next, Missing: saved.Missing} }) // all that 0.1.0 reads or writes
+	upgrade()
 	refused()
 }
 

@@ -95,14 +95,6 @@ func TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner(t *testing.T) {
 	})
 }
 
-func TestUpgradeFromAReleaseDoesNotReviveIdleLanes(t *testing.T) {
-	withIdleLanes(t, func(s scene, server, client *sim.Host) {
-		s.run(40 * second)
-		s.upgradeFromARelease(server)
-		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(10*second, server, client))
-	})
-}
-
 func TestLanesThatANATHasForgottenAreNotShownAsUp(t *testing.T) {
 	withIdleLanes(t, func(s scene, server, client *sim.Host) {
 		var symptom error

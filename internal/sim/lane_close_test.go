@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
@@ -102,18 +101,14 @@ func TestRenewalKeepsFlowsOnSeparatePaths(t *testing.T) {
 	}
 }
 
-// The old lanes close before the new ones have opened.
+// The new lanes take more than a second to open.
 func TestRenewalKeepsFlowsOnLanesOfVeryLongPaths(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
 		lost := s.narrowFlows(a, b, 4, 2*ms, 300*ms)
 		s.renew(b, a)
 		before := lost()
 		s.run(4 * second)
-		var symptom error
-		if n := lost() - before; n > 0 {
-			symptom = fmt.Errorf("%d datagrams were lost after the renewal, and %d before it", n, before)
-		}
+		s.want(lost() == before, "%d datagrams were lost after the renewal, and %d before it", lost()-before, before)
 		s.want(a.LanesUp(b) > 0, "the new tunnel has no lanes")
-		knownbug.Sometimes(s, "renewal-crowds-flows-onto-the-base", symptom)
 	})
 }

@@ -33,15 +33,6 @@ func TestUpgradedReceiverKeepsTheTunnelOfAPausedSender(t *testing.T) {
 	}
 }
 
-func TestReceiverUpgradedFromAReleaseKeepsTheTunnelOfAPausedSender(t *testing.T) {
-	eachShelter(t, func(s scene, server, client *sim.Host) {
-		knownbug.Always(s, "upgrade-drops-a-paused-sender", s.pauseSender(server, client, func() {
-			s.run(10 * second)
-			s.upgradeFromARelease(client)
-		}))
-	})
-}
-
 // pauseSender returns an error unless a stream resumes after a long pause of its sender.
 func (s scene) pauseSender(server, client *sim.Host, meanwhile func()) error {
 	s.introduce(client, server)

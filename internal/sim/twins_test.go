@@ -1,15 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/handover"
-	"laneway/internal/knownbug"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
@@ -22,27 +19,25 @@ import (
 type twin struct {
 	story func(s scene, change func(*sim.Host)) string
 	want  string
-	// needsNewState says that an older release does not hand over what the story depends on.
-	needsNewState bool
 }
 
 var twins = map[string]twin{
 	"tunnels fall idle":                      {story: tunnelsFallIdle, want: "1 tunnel, then 0"},
 	"the path of idle Nebulas dies":          {story: pathOfIdleNebulasDies, want: "0 stranded"},
-	"a sending Nebula was long cut off":      {story: senderIsCutOff(2 * second), want: "resumed true", needsNewState: true},
-	"a sending Nebula was just cut off":      {story: senderIsCutOff(20 * ms), want: "resumed true", needsNewState: true},
+	"a sending Nebula was long cut off":      {story: senderIsCutOff(2 * second), want: "resumed true"},
+	"a sending Nebula was just cut off":      {story: senderIsCutOff(20 * ms), want: "resumed true"},
 	"the peer restarts":                      {story: peerRestarts, want: "0 lost"},
 	"the peer is renewing":                   {story: peerIsRenewing, want: "renewed"},
 	"the peer's CA is gone":                  {story: peersCAIsGone(false), want: "carries true, 1 tunnel at the peer"},
 	"the peer's CA is gone, and it must go":  {story: peersCAIsGone(true), want: "carries false, 0 tunnel at the peer"},
 	"the peer is blocklisted":                {story: peerIsBlocklisted, want: "0 delivered, 1 close"},
-	"loss has long ended":                    {story: lossHasEnded(false, 0), want: "none", needsNewState: true},
+	"loss has long ended":                    {story: lossHasEnded(false, 0), want: "none"},
 	"loss has long ended, but for tails":     {story: lossHasEnded(false, 2), want: "none"},
 	"loss from Nebula has long ended":        {story: lossHasEnded(true, 0), want: "none"},
-	"the listen port was lossy":              {story: listenPortWasLossy, want: "away", needsNewState: true},
-	"paths were dead, and a host is silent":  {story: pathsWereDead, want: "wide", needsNewState: true},
-	"packets wait for a tunnel":              {story: packetsWait, want: "0 lost", needsNewState: true},
-	"the resolver fails before a first call": {story: resolverFails, want: "0 lost", needsNewState: true},
+	"the listen port was lossy":              {story: listenPortWasLossy, want: "away"},
+	"paths were dead, and a host is silent":  {story: pathsWereDead, want: "wide"},
+	"packets wait for a tunnel":              {story: packetsWait, want: "0 lost"},
+	"the resolver fails before a first call": {story: resolverFails, want: "0 lost"},
 }
 
 func TestAnUpgradeIsAReloadAndAPause(t *testing.T) {
@@ -50,9 +45,6 @@ func TestAnUpgradeIsAReloadAndAPause(t *testing.T) {
 		changes := map[string]func(scene, *sim.Host){
 			"reload":  func(_ scene, h *sim.Host) { h.Reload(); h.Pause(5 * ms) },
 			"upgrade": scene.upgrade,
-		}
-		if !tw.needsNewState {
-			changes["upgrade from a release"] = scene.upgradeFromARelease
 		}
 		for kind, change := range changes {
 			t.Run(name+"/"+kind, func(t *testing.T) {
@@ -63,48 +55,6 @@ func TestAnUpgradeIsAReloadAndAPause(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestUpgradeFromAReleaseFindsASendingNebulaAgain(t *testing.T) {
-	eachSeed(t, func(s scene) {
-		knownbug.Always(s, "upgrade-ends-the-watch-on-a-nebula", s.tellOfARelease(twins["a sending Nebula was long cut off"]))
-	})
-}
-
-// tellOfARelease tells a story with an upgrade from a release, and returns its end if that is wrong.
-func (s scene) tellOfARelease(tw twin) error {
-	if got := tw.story(s, s.upgradeFromARelease); got != tw.want {
-		return errors.New(got)
-	}
-	return nil
-}
-
-func TestUpgradeFromAReleaseForgetsNothing(t *testing.T) {
-	for _, name := range []string{
-		"the listen port was lossy", "paths were dead, and a host is silent", "packets wait for a tunnel", "the resolver fails before a first call",
-	} {
-		t.Run(name, func(t *testing.T) {
-			eachSeed(t, func(s scene) { knownbug.Always(s, "upgrade-forgets-last-use", s.tellOfARelease(twins[name])) })
-		})
-	}
-}
-
-// upgradeFromARelease leaves out what b7a7fb0 does not hand over.
-func (s scene) upgradeFromARelease(h *sim.Host) {
-	saved := h.Save()
-	for _, p := range saved.Peers {
-		for i := range p.Tunnels {
-			t := &p.Tunnels[i]
-			t.ConfirmedAfter, t.HoldDown, t.Watched, t.Session.Idle = 0, 0, false, handover.Idle{}
-			if t.Session.Agreement != nil {
-				t.Session.Agreement.Streamed, t.Session.Agreement.ListenedAfter = 0, 0
-			}
-			for j := range t.Session.Lanes {
-				t.Session.Lanes[j].Lost, t.Session.Lanes[j].Unanswered = 0, 0
-			}
-		}
-	}
-	s.check(h.Inherit(&handover.State{Epoch: saved.Epoch, Peers: saved.Peers}, 5*ms))
 }
 
 // acquainted returns two hosts that know each other, and have not started.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vishvananda/netlink"
-
 	"laneway/internal/handover"
 )
 
@@ -25,9 +23,6 @@ func Inherit(opts Options, fds []int, before []handover.Route) (*Device, error) 
 		return nil, errors.Join(err, d.Close())
 	}
 	d.mtu.Store(int64(d.link.Attrs().MTU))
-	if before == nil {
-		before = d.installedRoutes()
-	}
 	d.routes = slices.DeleteFunc(d.wantedRoutes(opts), func(r route) bool { return !r.source.IsValid() && !slices.Contains(before, r.save()) })
 	d.startOffloads(opts)
 	// The steering program stays too, so that no flow changes queue.
@@ -51,16 +46,6 @@ func (d *Device) Routes() (saved []handover.Route) {
 }
 
 func (r route) save() handover.Route { return handover.Route{Prefix: r.prefix, Metric: r.metric} }
-
-// installedRoutes stands in for a list that was not handed over. A route that the operator has replaced then
-// counts as new, and is taken back as at a start. The other mistake would leave a new route's traffic unencrypted.
-func (d *Device) installedRoutes() (saved []handover.Route) {
-	installed, _ := d.netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: d.link.Attrs().Index}, netlink.RT_FILTER_OIF)
-	for _, entry := range installed {
-		saved = append(saved, handover.Route{Prefix: toPrefix(entry), Metric: entry.Priority})
-	}
-	return saved
-}
 
 // Reopen is Open for a device that a supervisor has kept alive through one queue. It
 // returns nil, having closed the queue, if that device is gone or has another name than opts asks for.

@@ -109,7 +109,7 @@ func (s *Successor) Transfer(state *handover.State) error {
 		return err
 	}
 	if state.DNS != nil {
-		_ = unix.Close(state.DNS.FD) // an earlier release must find the port free
+		_ = unix.Close(state.DNS.FD) // the successor has its own copy, and a rebuild from here on binds the port anew
 	}
 	*state = handover.State{}
 	if _, err := s.ask(handover.Message{Step: handover.StepGo}, limit); err != nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// ECNFeedback is what has become of a lane's ECN-capable datagrams. Release 0.1.0 sends none.
+// ECNFeedback is what has become of a lane's ECN-capable datagrams.
 type ECNFeedback struct {
 	// Intact counts those that came with the ECN field of the packet inside, modulo 2^16.
 	Intact uint16

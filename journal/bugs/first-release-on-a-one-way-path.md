@@ -1,4 +1,6 @@
-# Partly open: release 0.1.0 leaves its relay for a path that works one way
+# Release 0.1.0 leaves its relay for a path that works one way
+
+**Closed.** What is called open below needs one of [the older builds](../older-builds.md), which are not supported.
 
 **Found by** a chaos run (K7). It is [mended](../leaving-a-relay.md) between later builds, and [toward Nebula](nebula-drawn-to-a-one-way-path.md).
 
@@ -14,4 +16,4 @@ When the real 0.1.0 called, all 150 pings were answered at delays of 0 to 250 ms
 **Still open.** If we call at 250 ms a hop, no ping is answered in 15 s, with the fix or without. That was not traced. By reading, a caller's first tests leave before the peer's Hello has come.
 To probe until then would delay every Laneway pair, and was not tried. Each of our renewals also loses 1.6 s of what the peer sends, in 7 runs of 7, probably for the same reason.
 
-**Tests.** `TestFirstReleaseStaysOnItsRelayWhileOneDirectionIsDead` showed the bug before. `TestDistantFirstReleaseIsReachedWhileOneDirectionIsDead` is an expected failure.
+**Tests.** `FirstReleaseStaysOnItsRelayWhileOneDirectionIsDead` (a test that went with [the older builds](../older-builds.md)) showed the bug before. `DistantFirstReleaseIsReachedWhileOneDirectionIsDead` (a test that went with [the older builds](../older-builds.md)) is an expected failure.

@@ -1,4 +1,6 @@
-# Open, in release 0.1.0: its relay reorders a flow to a Nebula
+# In release 0.1.0: its relay reorders a flow to a Nebula
+
+**Closed.** What is called open below needs one of [the older builds](../older-builds.md), which are not supported.
 
 **Found by** a model that was testing mixed fleets. Promise B2.
 

@@ -35,7 +35,7 @@ Each has an expected failure in `internal/sim`. These fixes were considered, and
 
 | Case | Test | Why it stays |
 |---|---|---|
-| An earlier release hands over no age, so its lanes are trusted for 30 s | `TestUpgradeFromAReleaseDoesNotReviveIdleLanes` | To take no age for lapsed would withhold busy lanes too, until their load has been read |
+| An earlier release hands over no age, so its lanes are trusted for 30 s | `UpgradeFromAReleaseDoesNotReviveIdleLanes` (a test that went with [the older builds](../older-builds.md)) | To take no age for lapsed would withhold busy lanes too, until their load has been read |
 | A NAT that forgets sooner | `TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner` | A lower limit withholds sound lanes, as above |
 | A NAT that only what leaves keeps open. An answered probe, as at a renewal, prolongs our trust but not its session | `TestRenewalDoesNotProlongLanesThatANATIsAboutToForget` | The sender cannot tell this NAT from Linux's |
 | `status` shows lapsed lanes as `up` | `TestLanesThatANATHasForgottenAreNotShownAsUp` | They may work, so `down` would be a false alarm at every idle peer, and `opening` would never end |

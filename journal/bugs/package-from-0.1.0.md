@@ -20,7 +20,7 @@ Otherwise it stays, the package prints the command that finishes the change, and
 
 **Cost.** Until the operator acts, such a host reads no blocklist beside `config.yml`, as under 0.1.0. Its blocklist digest then differs from the fleet's.
 
-**Test.** `TestPackageUpgradeFromTheUnitThatReadOneFile` in `packaging`.
+**Test.** `PackageUpgradeFromTheUnitThatReadOneFile` (a test that went with [the older builds](../older-builds.md)) in `packaging`.
 
 ## A persistent device and a rollback
 

@@ -28,4 +28,4 @@ messages pass its backlog of frames, so that it is heard before the peer.
 
 **Why it is open.** The released relay drops them, whatever the sender's release, and upgrading it cures that. The cause there was not traced, and no fix was tried at the sender.
 
-**Test.** `TestPausesOfAReleasesRelayLoseNothingToANebula`, in `e2e`, is an expected failure. It loses about 90.
+**Test.** `PausesOfAReleasesRelayLoseNothingToANebula` (a test that went with [the older builds](../older-builds.md)), in `e2e`, is an expected failure. It loses about 90.

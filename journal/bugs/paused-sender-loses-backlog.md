@@ -13,7 +13,7 @@
 **Left.** A sender of an earlier release still loses that backlog.
 
 **Test.** `TestSenderLosesNoBacklogToLanesThatClosedDuringItsPause`, in `internal/sim`.
-`TestReleaseLosesNoBacklogToLanesThatClosedDuringItsPause`, in `e2e`, is an expected failure: a real b7a7fb0 loses 1,098 datagrams. Paused for 30.4 s, it lost none.
+`ReleaseLosesNoBacklogToLanesThatClosedDuringItsPause` (a test that went with [the older builds](../older-builds.md)), in `e2e`, is an expected failure: a real b7a7fb0 loses 1,098 datagrams. Paused for 30.4 s, it lost none.
 
 ## Open: a peer that is sending gives the tunnel up
 

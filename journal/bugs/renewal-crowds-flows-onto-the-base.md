@@ -1,4 +1,4 @@
-# Partly open: a renewal puts flows on one path
+# A renewal put flows on one path
 
 **Found by** the `lanes` tester, a model. Script: `lanes-renewal-crowds-flows-onto-base`. Promises C4, O13.
 
@@ -40,7 +40,11 @@ as the old tunnel's own failover does. On a dead tunnel that costs at most the r
 
 **Test.** `TestRenewalKeepsFlowsOnSeparatePaths` has both causes, light flows, and a renewal by either host or both.
 
-## Still open
+## Very long paths
 
-The old lanes close after a second. That is too soon at a round trip of 0.6 s, where 127 datagrams are lost: `TestRenewalKeepsFlowsOnLanesOfVeryLongPaths`, an expected failure. By reading, so it is at shorter ones with dozens
-of lanes, as eight open in a round trip. They cannot be kept much longer, since a released peer closes the old tunnel after 2 s.
+The old lanes closed after a fixed second. That is too soon at a round trip of 0.6 s, where 127 datagrams were lost on each of 3 seeds.
+
+**Fix.** They stay for three probe timeouts, if that is longer (`driver.overlap`). `TestRenewalKeepsFlowsOnLanesOfVeryLongPaths` then loses nothing.
+
+**Wrong guess.** This was left undone because a peer closes the old tunnel after 2 s. But a probe timeout is at most 0.7 s, so the lanes need no more time than the tunnel has.
+Beyond a round trip of 0.7 s, which nothing here is built for, flows can still meet on the base. Dozens of lanes, which open eight to a round trip, were not tried.

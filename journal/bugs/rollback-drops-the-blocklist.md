@@ -9,4 +9,4 @@
 **Fix.** As our package leaves, it looks at the unit that has replaced its own. If that reads one file, and the host read the directory, a drop-in keeps the directory. A later package removes it.
 The unit is looked at because rpm does not tell a script the next version. The first fix left the reload of systemd to the new package's script, which rpm runs earlier (`vsteady-rpm-rollback-drops-blocklist`, by a tester that is a model).
 
-**Test.** The rollback in `TestPackageUpgradeFromTheUnitThatReadOneFile`, which calls the script last, as rpm does. The tester's script uses the real package of 0.1.0.
+**Test.** The rollback in `PackageUpgradeFromTheUnitThatReadOneFile` (a test that went with [the older builds](../older-builds.md)), which calls the script last, as rpm does. The tester's script uses the real package of 0.1.0.

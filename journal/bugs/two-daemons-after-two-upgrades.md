@@ -1,5 +1,7 @@
 # Two upgrades at once left two daemons on one device
 
+**Closed.** What is called open below needs one of [the older builds](../older-builds.md), which are not supported.
+
 **Found by** a tester, which is a model: `upgrade-twice-two-daemons`.
 
 **How it showed.** Two `laneway upgrade` commands 0.1 s apart. The first exited 1 and the second 0. Two processes then read the same queues and
@@ -12,4 +14,4 @@ predecessor that it had carried traffic. The predecessor took that for a failure
 
 **Cost.** Such a request waits up to 200 ms. The fault is in the middle process, so two quick upgrades *to* b7a7fb0 or 0.1.0 can still meet it.
 
-**Test.** `TestSecondUpgradeWaitsForTheFirst` in `e2e`. `TestTwoQuickRollbacksLeaveOneDaemon` expects the failure with b7a7fb0.
+**Test.** `TestSecondUpgradeWaitsForTheFirst` in `e2e`. `TwoQuickRollbacksLeaveOneDaemon` (a test that went with [the older builds](../older-builds.md)) expects the failure with b7a7fb0.

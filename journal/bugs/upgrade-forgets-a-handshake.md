@@ -18,7 +18,7 @@ for a tunnel that is not stale. The test is `TestUpgradeBesideAPausedRelayedNebu
 Both scripts lose nothing. The second call remains for an upgrade from an earlier release, and for a certificate that has changed again meanwhile. Those still lose the round trip.
 
 **Tests.** `TestUpgradeDuringARenewalFinishesItsHandshake` and `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`, and `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`.
-`TestUpgradeFromAReleaseDuringARenewalLosesNothingFromNebula` begins with a real b7a7fb0, and is an expected failure.
+`UpgradeFromAReleaseDuringARenewalLosesNothingFromNebula` (a test that went with [the older builds](../older-builds.md)) begins with a real b7a7fb0, and is an expected failure.
 
 ## Open: a first contact
 

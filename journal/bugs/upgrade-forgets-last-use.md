@@ -1,4 +1,6 @@
-# Partly open: an upgrade forgot when tunnels were last used, and more
+# An upgrade forgot when tunnels were last used, and more
+
+**Closed.** What is called open below needs one of [the older builds](../older-builds.md), which are not supported.
 
 **Found by** a tester, which is a model: `upgrade-closes-tunnels-in-use` and `upgrade-slows-failover-of-idle-nebula`. A reviewing model found the rest by reading, and a test showed each before it was mended.
 
@@ -18,7 +20,7 @@ Fields that were not handed over had been judged safe at zero. But zero meant "n
 | Packets that waited for a handshake | They vanished, and were not counted | `State.Waiting`, and the successor calls again |
 
 The times go as ages, with a negative one for "never". So the zero that an older release leaves means "just now", and the upgrade that installs the fix is covered too.
-The last four cannot be made up for in the successor, and are lost that one time. `TestUpgradeFromAReleaseForgetsNothing` has them as expected failures.
+The last four cannot be made up for in the successor, and are lost that one time. `UpgradeFromAReleaseForgetsNothing` (a test that went with [the older builds](../older-builds.md)) has them as expected failures.
 
 **Cost.** After an upgrade from an older release, an idle tunnel lasts up to one more `inactivity_timeout`. Up to 32 MiB of waiting packets cross during the pause.
 

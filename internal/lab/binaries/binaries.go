@@ -72,8 +72,8 @@ var laneway = sync.OnceValues(func() (string, error) {
 	})
 })
 
-// Releases returns the commits of Laneway's own releases, oldest first. The first is 0.1.0.
-func Releases() []string { return []string{"805f6e7", "b7a7fb0"} }
+// LastRelease is the commit of the Laneway that this one must keep lanes with, and take over from.
+const LastRelease = "da8302b"
 
 // Released builds ./cmd/laneway as it was at a commit of this repository, and returns its path.
 func Released(commit string) (string, error) {
