@@ -72,7 +72,7 @@ func TestReplyMayReturnThroughAnotherGatewayThatTheRulesAllow(t *testing.T) {
 	// Nor can a gateway to everything join a flow with a host of the overlay.
 	exit := PeerOf(ca.Peer(pkitest.Host{Name: "exit", Networks: []string{"10.0.0.5/24"}, UnsafeNetworks: []string{"0.0.0.0/0"}}))
 	r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
-	r.expect(NoRule, Inbound, exit, "udp 10.0.0.2:2 10.0.0.1:1")
+	r.expect(BadRemoteAddr, Inbound, exit, "udp 10.0.0.2:2 10.0.0.1:1")
 
 	r = newRig(t, plainHost, "outbound: [{proto: udp, port: 2, host: web}]")
 	r.expect(Allow, Outbound, web, request)

@@ -50,7 +50,7 @@ func within(addr netip.Addr, networks []netip.Prefix) bool {
 func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono.Time) Verdict {
 	local, remote := ends(dir, info)
 	direct := slices.Contains(peer.Addrs, remote.Addr()) && within(remote.Addr(), m.own.Networks())
-	if !direct && !within(remote.Addr(), peer.UnsafeNetworks) {
+	if !direct && (!within(remote.Addr(), peer.UnsafeNetworks) || within(remote.Addr(), m.own.Networks())) {
 		return BadRemoteAddr
 	}
 	mine := slices.ContainsFunc(m.own.Networks(), func(n netip.Prefix) bool { return n.Addr() == local.Addr() })

@@ -44,7 +44,8 @@ func (p *Peer) owns(addr netip.Addr, overlay []netip.Prefix) bool {
 		// wider unsafe network holds it, as in Nebula.
 		return contains(overlay, addr) || slices.Contains(p.unsafe, netip.PrefixFrom(addr, addr.BitLen()))
 	}
-	return contains(p.unsafe, addr)
+	// An exit node's 0.0.0.0/0 holds the overlay too, where only a host's own certificate vouches for its address.
+	return contains(p.unsafe, addr) && !contains(overlay, addr)
 }
 
 func contains(networks []netip.Prefix, addr netip.Addr) bool {
