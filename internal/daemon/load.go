@@ -49,6 +49,9 @@ func load(path string) (*loaded, error) {
 	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())
 	}
+	for _, skipped := range id.Skipped() {
+		l.warnings = append(l.warnings, file.Locate(skipped).Error())
+	}
 	if err := id.CheckOwn(time.Now()); err != nil {
 		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
 	}

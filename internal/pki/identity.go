@@ -25,7 +25,9 @@ type Identity struct {
 	initiating *Credential
 	key        []byte
 	pool       *cert.CAPool
+	blocklist  []string
 	trust      Trust
+	skipped    []error
 }
 
 // Material is what an Identity is made from.
@@ -36,6 +38,7 @@ type Material struct {
 	Curve             cert.Curve
 	Blocklist         []string
 	InitiatingVersion cert.Version // 0 means the lowest version held
+	Skipped           []error      // for each certificate of a newer kind that was left out
 }
 
 // New checks that the parts belong together and are usable at now.
@@ -50,7 +53,7 @@ func New(m Material, now time.Time) (*Identity, error) {
 				fingerprint, ca.Certificate.Name())
 		}
 	}
-	id := &Identity{key: m.Key, pool: pool, trust: summarise(pool, m.Blocklist)}
+	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, trust: summarise(pool, m.Blocklist), skipped: m.Skipped}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {
 			return nil, fmt.Errorf("pki.cert: %w", err)
@@ -123,6 +126,9 @@ func (id *Identity) Credential(v cert.Version) *Credential {
 
 // Credentials returns this host's one or two certificates, lowest version first.
 func (id *Identity) Credentials() []*Credential { return id.creds }
+
+// Skipped warns of each certificate of a newer kind that the files held. Each begins with its key.
+func (id *Identity) Skipped() []error { return id.skipped }
 
 // Initiating returns the certificate that starts handshakes by default.
 func (id *Identity) Initiating() *Credential { return id.initiating }

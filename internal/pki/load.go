@@ -14,10 +14,10 @@ import (
 func Load(c config.PKI, now time.Time) (*Identity, error) {
 	m := Material{Blocklist: c.Blocklist, InitiatingVersion: cert.Version(c.InitiatingVersion)}
 	var err error
-	if m.CAs, err = loadCerts(c.CA); err != nil {
+	if m.CAs, err = m.loadCerts("pki.ca", c.CA); err != nil {
 		return nil, fmt.Errorf("pki.ca: %w", err)
 	}
-	if m.Certs, err = loadCerts(c.Cert); err != nil {
+	if m.Certs, err = m.loadCerts("pki.cert", c.Cert); err != nil {
 		return nil, fmt.Errorf("pki.cert: %w", err)
 	}
 	if m.Key, m.Curve, err = loadKey(c.Key); err != nil {
@@ -26,14 +26,17 @@ func Load(c config.PKI, now time.Time) (*Identity, error) {
 	return New(m, now)
 }
 
-func loadCerts(value string) ([]cert.Certificate, error) {
+func (m *Material) loadCerts(key, value string) ([]cert.Certificate, error) {
 	data, origin, err := readPEM(value)
 	if err != nil {
 		return nil, err
 	}
-	certs, err := ParseCerts(data)
+	certs, skipped, err := UsableCerts(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", origin, err)
+	}
+	for _, why := range skipped {
+		m.Skipped = append(m.Skipped, fmt.Errorf("%s: %s: %w", key, origin, why))
 	}
 	return certs, nil
 }

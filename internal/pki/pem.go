@@ -124,8 +124,10 @@ func (b Block) Cert() (cert.Certificate, error) {
 
 // ParseCerts reads one or more PEM certificates. If any block is not one it fails, with the first
 // such block's error, and still returns the others.
-func ParseCerts(data []byte) (certs []cert.Certificate, err error) {
-	for _, b := range Blocks(data) {
+func ParseCerts(data []byte) ([]cert.Certificate, error) { return certsOf(Blocks(data)) }
+
+func certsOf(blocks []Block) (certs []cert.Certificate, err error) {
+	for _, b := range blocks {
 		if c, bad := b.Cert(); bad == nil {
 			certs = append(certs, c)
 		} else if err == nil {

@@ -50,10 +50,30 @@ func NewPool(cas []cert.Certificate, blocklist []string, now time.Time) (*cert.C
 	if !slices.ContainsFunc(cas, func(ca cert.Certificate) bool { return !ca.Expired(now) }) {
 		return nil, fmt.Errorf("no CA is valid: %w", CheckValidity(cas[0], now))
 	}
-	for _, fingerprint := range blocklist {
-		pool.BlocklistFingerprint(fingerprint)
-	}
+	block(pool, blocklist)
 	return pool, nil
+}
+
+// block takes an entry of twice the usual length as two. It is either a post-quantum certificate's, which no peer
+// of ours has, or two entries that have lost the line break between them.
+func block(pool *cert.CAPool, blocklist []string) {
+	for _, entry := range blocklist {
+		for fingerprint := range slices.Chunk([]byte(entry), hex.EncodedLen(sha256.Size)) {
+			pool.BlocklistFingerprint(string(fingerprint))
+		}
+	}
+}
+
+// Blocking returns this identity with more on its blocklist. It passes over the fingerprint of a CA, which New refuses.
+func (id *Identity) Blocking(fingerprints []string) *Identity {
+	next := *id
+	all := slices.DeleteFunc(slices.Concat(id.blocklist, fingerprints), func(f string) bool { return id.pool.CAs[f] != nil })
+	slices.Sort(all)
+	next.blocklist, next.pool = slices.Compact(all), cert.NewCAPool()
+	next.pool.CAs = id.pool.CAs
+	block(next.pool, next.blocklist)
+	next.trust = summarise(next.pool, next.blocklist)
+	return &next
 }
 
 // Trust sums up whom a host trusts, so that hosts can be compared. Each digest is the first 16 hex digits

@@ -41,11 +41,26 @@ func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
 
 // readCerts fails if a block is damaged, and still returns the others.
 func readCerts(cmd *cobra.Command, path string) ([]cert.Certificate, error) {
+	return readCertsWith(cmd, path, pki.ParseCerts)
+}
+
+// readUsableCerts leaves out certificates of a newer kind, with a warning, as a daemon does.
+func readUsableCerts(cmd *cobra.Command, path string) ([]cert.Certificate, error) {
+	return readCertsWith(cmd, path, func(data []byte) ([]cert.Certificate, error) {
+		certs, skipped, err := pki.UsableCerts(data)
+		for _, why := range skipped {
+			cmd.PrintErrf("warning: %s: %v\n", path, why)
+		}
+		return certs, err
+	})
+}
+
+func readCertsWith(cmd *cobra.Command, path string, parse func([]byte) ([]cert.Certificate, error)) ([]cert.Certificate, error) {
 	data, err := readInput(cmd, path, maxCertsSize)
 	if err != nil {
 		return nil, err
 	}
-	certs, err := pki.ParseCerts(data)
+	certs, err := parse(data)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}

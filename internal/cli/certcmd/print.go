@@ -73,7 +73,7 @@ func readFileOrDir(cmd *cobra.Command, path string) ([]cert.Certificate, error) 
 	if info, err := os.Stat(path); err == nil && info.IsDir() && path != stdio {
 		return onRecord(path)
 	}
-	return readCerts(cmd, path)
+	return readUsableCerts(cmd, path)
 }
 
 func describeJSON(certs []cert.Certificate) ([]byte, error) {

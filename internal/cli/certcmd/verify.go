@@ -18,11 +18,11 @@ func verifyCommand() *cobra.Command {
 		Example: "  laneway cert verify --ca ca.crt --crt host.crt",
 		Args:    onlyFlags("ca", "crt"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cas, err := readCerts(cmd, caPath)
+			cas, err := readUsableCerts(cmd, caPath)
 			if err != nil {
 				return err
 			}
-			certs, err := readCerts(cmd, certPath)
+			certs, err := readUsableCerts(cmd, certPath)
 			if err != nil {
 				return err
 			}
