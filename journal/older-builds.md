@@ -12,9 +12,9 @@ Workarounds had been tried for three, and did other harm. Two cures of other bug
 | Unpacked lists of flows in a handover, `KnowsPeerLost`, `Relay.Forwards`, one replay window that stands for every class | Predecessors and successors that lacked later fields |
 | Reading the installed routes at an upgrade | A predecessor that listed none |
 | The package's `preinstall` and `postremove`, two drop-ins, and a wait for the old process | 0.1.0's unit, which read one file, and whose successor was not systemd's child |
-| 19 tests, 16 of them expected failures | The above |
+| 18 tests, and 17 marks of expected failures | The above |
 
-The handover's golden message was written again by da8302b's code, so it now pins every field, where it had ignored 36.
+The handover's golden message was written again by da8302b's code, so it now pins every field, where it had ignored 38.
 
 ## What looked deletable, and is not
 

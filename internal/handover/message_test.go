@@ -69,7 +69,7 @@ func TestTheReleasedFormatIsRead(t *testing.T) {
 	}
 	data, _ := os.ReadFile(released)
 	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
-	if diff := cmp.Diff(want, got, addedLater, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" {
+	if diff := cmp.Diff(want, got, addedLater, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{}, netip.Prefix{})); err != nil || diff != "" {
 		t.Errorf("%v\n%s", err, diff)
 	}
 }
@@ -88,7 +88,7 @@ func packed(t testing.TB) (Message, []byte) {
 func TestPackedFlowsKeepEveryField(t *testing.T) {
 	want, data := packed(t)
 	got, err := NewStream(bytes.NewBuffer(data)).Expect(StepState)
-	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{})); err != nil || diff != "" || len(want.State.Conntrack) == 0 {
+	if diff := cmp.Diff(want, got, cmpopts.EquateComparable(netip.Addr{}, netip.AddrPort{}, netip.Prefix{})); err != nil || diff != "" || len(want.State.Conntrack) == 0 {
 		t.Errorf("%v\n%s", err, diff)
 	}
 	if _, err := NewStream(bytes.NewBuffer(data[:len(data)-1])).Expect(StepState); err == nil {
