@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -57,9 +56,7 @@ func TestGroupCountersIncludeTheLastLossesOfATunnel(t *testing.T) {
 	time.Sleep(time.Second) // for the receiver to give the last ones up
 	b.command(0, "close", a.Host.Name)
 	b.reach(a, patience)
-	var symptom error
 	if got := b.lostMetric("rx"); got < sent.Lost {
-		symptom = fmt.Errorf("%d datagrams were lost, and the group counts %d", sent.Lost, got)
+		t.Errorf("%d datagrams were lost, and the group counts %d", sent.Lost, got)
 	}
-	knownbug.Always(t, "groups-miss-a-tunnels-end", symptom)
 }

@@ -182,10 +182,18 @@ type Peer struct {
 	Condition Condition `json:"condition,omitzero"`
 	// Forbidden says why this host sends nothing to the peer's address, if it does not.
 	Forbidden string `json:"forbidden,omitempty"`
+	// Duplicate is there if several machines have used the peer's overlay address in the last five minutes.
+	Duplicate *Duplicate `json:"duplicate,omitempty"`
 	// Problem is the check of the finding in Status.Health that covers this peer, if any.
 	Problem string `json:"problem,omitempty"`
 	// Verdict says what limits the traffic with this peer. It needs a query for one peer, with a sample.
 	Verdict []Finding `json:"verdict,omitempty"`
+}
+
+// Duplicate describes machines that take one tunnel from each other in turn.
+type Duplicate struct {
+	Remotes    []string `json:"remotes"`     // underlay addresses, or "a relay"
+	AgoSeconds float64  `json:"ago_seconds"` // since the last turn
 }
 
 // Matches reports whether the peer's name fits a shell pattern, or it has that address, or one in that network.

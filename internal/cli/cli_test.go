@@ -91,9 +91,9 @@ files  10.42.200.1/16 (nebula1, MTU 1300)  UDP 0.0.0.0:4242  laneway 1.2.3, up 1
 warn  No answer lately.
       fix: laneway ping laptop
 
-PEER      ADDRESS    RUNS           PATH             LANES      SENDING  RECEIVING      RTT
-laptop    10.42.0.2  nebula         relay 10.42.0.1      -            -          -        -  silent for 9 s
-render-1  10.42.0.1  laneway 0.1.0  198.18.0.1:4242    2/2  3.00 Gbit/s          -  0.25 ms  lighthouse
+PEER      ADDRESS    RUNS           PATH             LANES      SENDING  RECEIVING      RTT  HEARD
+laptop    10.42.0.2  nebula         relay 10.42.0.1      -            -          -        -    9 s  silent
+render-1  10.42.0.1  laneway 0.1.0  198.18.0.1:4242    2/2  3.00 Gbit/s          -  0.25 ms    0 s  lighthouse
 
 Dropped since the start: in_no_rule=40 replay=3
 `},

@@ -29,7 +29,8 @@ func newStatus() *cobra.Command {
 
 RUNS is nebula, or laneway with its version. PATH is the peer's underlay address,
 or its relay. LANES counts the lanes that are up beside the base tunnel; "idle"
-means that they will open when the pair gets busy.
+means that they will open when the pair gets busy. HEARD is the time since the
+peer's last packet.
 
 With PEER, a name or an overlay address, watch its traffic for half a second and
 say what limits it, with the fix. Then show each lane and the latest moves.
@@ -121,7 +122,7 @@ func drawHost(p *page, s *api.Status) {
 }
 
 func peerTitles() []string {
-	return []string{"PEER", "ADDRESS", "RUNS", "PATH", ">LANES", ">SENDING", ">RECEIVING", ">RTT", ""}
+	return []string{"PEER", "ADDRESS", "RUNS", "PATH", ">LANES", ">SENDING", ">RECEIVING", ">RTT", ">HEARD", ""}
 }
 
 func peerRow(peer api.Peer) []span {
@@ -132,7 +133,7 @@ func peerRow(peer api.Peer) []span {
 	note := text(dim, "")
 	switch {
 	case peer.Silent && peer.Forbidden == "":
-		note = textf(bad, "silent for %s", units.Seconds(peer.HeardAgo))
+		note = text(bad, "silent")
 	case peer.Problem != "":
 		note = text(iffy, strings.ReplaceAll(peer.Problem, "_", " "))
 	case peer.Lighthouse:
@@ -140,7 +141,7 @@ func peerRow(peer api.Peer) []span {
 	}
 	return []span{
 		text(bold, peer.Name), text(plain, peer.Addrs[0].String()), text(plain, runsVersion(peer)), path,
-		laneCount(peer), rate(peer.TxRate), rate(peer.RxRate), millis(peer.RTTMillis), note,
+		laneCount(peer), rate(peer.TxRate), rate(peer.RxRate), millis(peer.RTTMillis), text(plain, units.Seconds(peer.HeardAgo)), note,
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"laneway/internal/api"
 	"laneway/internal/bound"
 	"laneway/internal/config"
 	"laneway/internal/dns"
@@ -136,11 +135,8 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	})
 }
 
-func (p *parts) tunnelEnded(peer *pki.Peer, localIndex uint32, carried plane.Traffic) {
+func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {
 	if p.exporter != nil {
-		p.exporter.TunnelEnded(api.Peer{
-			Name: peer.Name, Addrs: peer.Addrs, Certificate: api.Certificate{Groups: peer.Cert.Groups()}, LocalIndex: localIndex,
-			Traffic: api.Traffic{TxBytes: carried.TxBytes, RxBytes: carried.RxBytes}, TxPackets: carried.TxPackets, RxPackets: carried.RxPackets,
-		})
+		p.exporter.TunnelEnded(describePeer(last, now, time.Now()))
 	}
 }

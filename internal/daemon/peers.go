@@ -55,6 +55,9 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 	}
 	peer.RxLost, peer.Base.RxLost, peer.Base.RxLoss, peer.Base.Loss = p.Lost, p.Lost, p.Loss.In, p.Loss.Out
 	peer.TxLoss, peer.RxLoss = p.Loss.Out, p.Loss.In
+	if d := p.Duplicate; d.Remotes != nil {
+		peer.Duplicate = &api.Duplicate{Remotes: d.Remotes, AgoSeconds: now.Sub(d.Last).Seconds()}
+	}
 	moves := p.Moves
 	if l := p.Lanes; l != nil {
 		peer.LanesWanted, peer.WhyNoLanes, peer.PathMTU = l.Wanted, l.WhyNoLanes, l.PathMTU

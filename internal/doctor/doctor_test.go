@@ -47,6 +47,9 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 				s.Peers[i].Silent, s.Peers[i].Lanes[0].State = true, api.LaneDown
 			}
 		}, "peer_silent", api.Warning, "render-3 and 997 more"},
+		{func(s *api.Status, _ *NIC) {
+			s.Peers[4].Duplicate = &api.Duplicate{Remotes: []string{"192.0.2.1:4242", "192.0.2.2:4242"}, AgoSeconds: 12}
+		}, "peer_duplicate", api.Warning, "render-5 (from 192.0.2.1:4242, 192.0.2.2:4242, last 12 s ago)"},
 		{func(s *api.Status, _ *NIC) { s.Peers[4].Dropping = "no_epoch" }, "peer_dropped", api.Warning, "from render-5 (no_epoch)"},
 		{func(s *api.Status, _ *NIC) { s.Peers[4].Lanes[1].State = api.LaneDown }, "lane_down", api.Warning, "laneway status 10.42.0.5"},
 		{func(s *api.Status, _ *NIC) { s.Peers[4].Lanes[1].Loss = 0.3 }, "lane_loss", api.Warning, "5% or more of the packets to or from render-5"},

@@ -230,13 +230,21 @@ func withReason(p api.Peer, c check) string {
 	switch c {
 	case peerDropped:
 		return fmt.Sprintf("%s (%s)", p.Name, p.Dropping)
+	case peerDuplicate:
+		remotes := some(p.Duplicate.Remotes, func(remote string) string { return remote })
+		return fmt.Sprintf("%s (from %s, last %s ago)", p.Name, remotes, units.Seconds(p.Duplicate.AgoSeconds))
 	case peerForbidden:
 		return fmt.Sprintf("%s at %s (%s)", p.Name, p.Base.Remote, p.Forbidden)
 	}
 	return p.Name
 }
 
-const peerDropped check = "peer_dropped"
+const (
+	peerDropped   check = "peer_dropped"
+	peerDuplicate check = "peer_duplicate"
+
+	duplicateFormat = "Several machines seem to use one overlay address, as clones of one image do. They take turns at the tunnel of %s."
+)
 
 // troubles are what can be wrong with a peer. It is listed under the first that applies, since that explains the rest.
 var troubles = []struct {
@@ -245,6 +253,7 @@ var troubles = []struct {
 	has    func(api.Host, api.Peer) bool
 }{
 	{peerForbidden, "This host sends nothing to %s.", func(_ api.Host, p api.Peer) bool { return p.Forbidden != "" }},
+	{peerDuplicate, duplicateFormat, func(_ api.Host, p api.Peer) bool { return p.Duplicate != nil }},
 	{"peer_silent", "No answer lately from %s: the host is down, or every path to it is.", func(_ api.Host, p api.Peer) bool { return p.Silent }},
 	{peerDropped, "This host drops all the data that comes from %s.", func(_ api.Host, p api.Peer) bool { return p.Dropping != "" }},
 	{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(_ api.Host, p api.Peer) bool {

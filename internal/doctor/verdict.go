@@ -25,6 +25,9 @@ func Verdict(h api.Host, p api.Peer, sample *api.Sample) []api.Finding {
 	if p.Forbidden != "" {
 		return []api.Finding{peerForbidden.is(api.Failure, fixForbidden(p.Base.Remote), "This host sends nothing to %s at %s, because %s.", p.Name, p.Base.Remote, p.Forbidden)}
 	}
+	if p.Duplicate != nil {
+		return []api.Finding{peerDuplicate.is(api.Failure, "give each machine its own certificate and overlay address", duplicateFormat, withReason(p, peerDuplicate))}
+	}
 	if p.Silent {
 		return []api.Finding{check("peer_silent").is(api.Failure, "check that it is up, then run: laneway ping "+p.Addrs[0].String(),
 			"%s has not answered for %s: it is down, or every path to it is.", p.Name, units.Seconds(p.HeardAgo))}

@@ -29,7 +29,7 @@ func (d *Discovery) Inherit(peer *pki.Peer, saved *handover.Peer, now mono.Time)
 	d.served.Lock()
 	defer d.served.Unlock()
 	if t := d.tunnels.of(peer); t != nil {
-		t.reported, t.relays = saved.Addrs, saved.Relays
+		t.reported, t.relays, t.updated = saved.Addrs, saved.Relays, len(saved.Addrs) > 0
 		for _, addr := range saved.Seen {
 			t.see(addr)
 		}

@@ -98,7 +98,7 @@ func (d *Discovery) record(out *Output, from *pki.Peer, update *wire.Meta) error
 	}
 	d.served.Lock()
 	t.reported = d.appendUsable(t.reported[:0], from.Addrs[0], update)
-	t.relays = slices.Clone(update.Relays)
+	t.relays, t.updated = slices.Clone(update.Relays), true
 	d.served.Unlock()
 
 	ack := wire.Meta{Type: wire.MetaUpdateAck, Form: update.Form}

@@ -20,6 +20,7 @@ type tunnel struct {
 	// From the peer's last update. Only a lighthouse has these.
 	reported []netip.AddrPort
 	relays   []netip.Addr
+	updated  bool
 }
 
 // tunnelTable lists a tunnel under each of its peer's addresses. The caller's own
@@ -82,6 +83,12 @@ func (d *Discovery) TunnelUp(now mono.Time, peer *pki.Peer, ownVersion cert.Vers
 		d.update(&out, peer.Addrs[i])
 	}
 	return out
+}
+
+// SendsUpdates reports whether this host is a lighthouse, and has had an update from peer.
+func (d *Discovery) SendsUpdates(peer *pki.Peer) bool {
+	t := d.tunnels.of(peer)
+	return t != nil && t.updated
 }
 
 // Roamed records that peer's base tunnel has moved to remote. Lane ports must

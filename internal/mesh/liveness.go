@@ -65,6 +65,9 @@ type livenessState struct {
 	// lastCall is that of dialer.callLast, or nil. owedCall is its message, while that waits for a test reply.
 	lastCall *timer.Timer
 	owedCall []byte
+	// polls counts those that a lighthouse has sent since Activity.Heard was polledAfter.
+	polls       int
+	polledAfter mono.Time
 
 	symptom symptom
 	// queried is when the lighthouses were last asked where the peer is, since the symptom began, or 0.
@@ -146,11 +149,16 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 		l.lifecycle.closePeer(t.peer, "inactive", now)
 		return
 	}
+	if t.absent() && now.Sub(act.Heard) >= l.self.cfg.Tunnels.InactivityTimeout {
+		l.lifecycle.closePeer(t.peer, "no answer", now)
+		return
+	}
 	l.schedule(t, now)
 	if spoke && !heard {
 		l.verify(t, unheard, now)
 	}
 	l.punch(t, spoke, now)
+	l.poll(t, now)
 	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
 	if heard || l.superseded(t) {
 		l.renew(t, now)

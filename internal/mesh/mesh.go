@@ -66,7 +66,7 @@ type Mesh struct {
 	recvErrors  recvErrors
 
 	peerChanged func(*pki.Peer, bool)
-	tunnelEnded func(*pki.Peer, uint32, plane.Traffic)
+	tunnelEnded func(PeerStatus, mono.Time)
 	localAddrs  []netip.Addr
 }
 
@@ -163,6 +163,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	var former *compat.Monitor
 	if old != nil {
 		former = old.nebula.monitor
+		m.noteHolder(old, now)
 		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {
 			m.lanes.Resend(old.Tunnel, t.Path(), now)
 		}
@@ -189,6 +190,9 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 }
 
 func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
+	if m.tunnelEnded != nil {
+		m.tunnelEnded(m.status(t, now), now)
+	}
 	m.liveness.release(t)
 	m.roaming.release(t)
 	m.nebulaPaths.release(t)
@@ -198,9 +202,6 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.responder.forget(t)
 	m.relays.forget(t, now)
 	t.endPings(0)
-	if m.tunnelEnded != nil {
-		m.tunnelEnded(t.cert, uint32(t.LocalIndex()), t.Activity().Traffic)
-	}
 	if last {
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {

@@ -45,15 +45,18 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
 		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(), Forbidden: m.self.whyNot(t),
-		Suspect:  t.liveness.symptom != healthy && t.liveness.tests > quickTests,
+		Suspect: t.liveness.symptom != healthy && t.liveness.tests > quickTests || t.absent(), Duplicate: t.peer.holders.duplicate(now),
 		Activity: t.Activity(), Moves: slices.Clone(t.roaming.moves), FullCap: t.FullCap(now),
 	}
 	if why, dropping := t.Dropping(now); dropping {
 		s.Dropping = why.String()
 	}
-	if monitor := t.nebula.monitor; monitor != nil {
+	if !t.Laneway() {
 		_, lost := t.Gaps()
-		s.Loss, s.Lost = monitor.Loss(now), uint64(lost)
+		s.Lost = uint64(lost)
+	}
+	if monitor := t.nebula.monitor; monitor != nil {
+		s.Loss = monitor.Loss(now)
 	}
 	if e := m.relays.entryOf(path); e != nil {
 		s.Relay = e.hop.peer.addr

@@ -41,8 +41,8 @@ type Options struct {
 	// PeerChanged, if set, is told when a peer gets its first confirmed tunnel or
 	// a new certificate (up), and when it loses its last tunnel.
 	PeerChanged func(peer *pki.Peer, up bool)
-	// TunnelEnded, if set, is told all that a tunnel carried.
-	TunnelEnded func(peer *pki.Peer, localIndex uint32, carried plane.Traffic)
+	// TunnelEnded, if set, is given the last figures of each tunnel, primary or not.
+	TunnelEnded func(last PeerStatus, now mono.Time)
 
 	// These are as in lanes.Options. The simulation lowers RekeyPackets.
 	Version      string

@@ -42,7 +42,8 @@ type PeerStatus struct {
 	// Forbidden says why this host sends nothing to Remote, if it does not.
 	Forbidden string
 	// Suspect says that a test request is overdue.
-	Suspect bool
+	Suspect   bool
+	Duplicate Duplicate
 	// Dropping is the reason for which this host has lately dropped all the peer's data, or "".
 	Dropping string
 	Activity plane.Activity

@@ -115,6 +115,7 @@ type peer struct {
 	// rehandshaken says that an unknown index has caused a handshake, which it may do once.
 	rehandshaken bool
 	drain        drain
+	holders      holders
 }
 
 // table finds tunnels. Only lifecycle adds and removes them.

@@ -55,6 +55,12 @@ type ledger struct {
 	peers  map[[2]string]*account // by name and address
 }
 
+func (l *ledger) makeTables() {
+	if l.groups == nil {
+		l.tunnels, l.groups, l.peers = map[uint32]counts{}, map[string]*account{}, map[[2]string]*account{}
+	}
+}
+
 // read passes use a new status, in turn with other readers. A scrape can outlast the reload
 // that ends its server, and an older status after a newer one would count some traffic twice.
 func (l *ledger) read(ctx context.Context, source Source, use func(*api.Status)) error {
@@ -73,16 +79,14 @@ func (l *ledger) read(ctx context.Context, source Source, use func(*api.Status))
 	return err
 }
 
-// end counts the rest of what a tunnel carried, and forgets it. Before the first reading there are no counters.
+// end counts the rest of what a tunnel carried, and forgets it.
 func (l *ledger) end(p api.Peer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ended != nil {
 		l.ended[p.LocalIndex] = true
 	}
-	if l.groups == nil {
-		return
-	}
+	l.makeTables()
 	if p.TxPackets+p.RxPackets > 0 {
 		accounts := l.groupAccounts(p)
 		if a := l.peers[peerKey(p)]; a != nil {
@@ -99,9 +103,7 @@ func (l *ledger) end(p api.Peer) {
 func (l *ledger) samples(s *api.Status, patterns []string) []sample {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.groups == nil {
-		l.tunnels, l.groups, l.peers = map[uint32]counts{}, map[string]*account{}, map[[2]string]*account{}
-	}
+	l.makeTables()
 	leftOut := 0
 	l.makeRoom(s.Peers, patterns)
 	for _, p := range s.Peers {

@@ -11,7 +11,9 @@ so tunnels that end during a reading are not counted from it.
 
 **Not done.** A list of ended tunnels in the status would have kept certificates after their tunnels, and needed a bound that a rare scrape could pass.
 
-**What is left.** The last interval's count of lost packets is still missed, and a peer's own series end with its last tunnel.
-`TestGroupCountersIncludeTheLastLossesOfATunnel` expects the first: the group counts none of about 45. No fix was tried.
+**Lost packets were still missed:** 50 lost, and 0 counted. The report of an end was a second, shorter description of a tunnel, which had no losses. It is now the same description that a status has.
+That alone still counted 0, as there was a second cause: the ledger ignored every tunnel that ended before its first reading. It now counts from the start.
 
-**Tests.** `TestGroupCountersIncludeATunnelThatEndedBetweenScrapes`, end to end, and `TestEachTunnelIsCountedOnceToItsEnd`.
+**What is left.** A peer's own series end with its last tunnel.
+
+**Tests.** `TestGroupCountersIncludeATunnelThatEndedBetweenScrapes` and `TestGroupCountersIncludeTheLastLossesOfATunnel`, end to end, and `TestEachTunnelIsCountedOnceToItsEnd`.

@@ -1,0 +1,18 @@
+# A lighthouse listed a dead host as well
+
+**Found by** a model that tried the product as a new user. Three minutes after a host lost power, its lighthouse showed a round trip of 0.03 ms, `silent: false` and "No problems".
+
+**Cause.** A tunnel is tested when something that we sent brings nothing back. A lighthouse only answers, so it never sent anything. The entry stayed until someone asked for that host, or its certificate ended.
+
+**Fix** (`mesh/absence.go`). A lighthouse sends a test request at each check to a host that has sent updates and has been silent for 20 s. Two unanswered ones make it `peer_silent`, about 35 s after its last packet.
+Its tunnel ends after `tunnels.inactivity_timeout`. `status` has a HEARD column for every peer. A host with the default interval is never polled while it lives.
+
+| Not chosen | Why |
+|---|---|
+| Calling a host silent after a fixed time, with no packet | The lighthouse does not know its `lighthouse.interval`, which may be an hour |
+| Learning that interval from the gaps | Updates also follow reloads, new addresses and failovers, so the gaps mislead. A test measures |
+| The ordinary liveness test, which is one line | It ends the tunnel after 10 s and calls the host. One that reports rarely and was cut off for 15 s could not be found until its next update. A dead host would also leave the list before anyone saw it |
+
+**A wrong guess.** The first test upgraded the lighthouse after the host had died, and expected it to stay listed. A successor tests its Laneway tunnels, so the dead one was gone in 16 s, which is right too.
+
+**Tests.** `TestALighthouseShowsADeadHostAsSilentAndThenForgetsIt` and `TestALighthouseKeepsAHostThatReportsRarelyThroughAnOutage`.
