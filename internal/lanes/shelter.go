@@ -144,6 +144,14 @@ func (f *failover) showDue() mono.Time {
 	return last.Add(max(showGap, last.Sub(f.listened)/showRatio))
 }
 
+// ListenPort returns the port that t's peer says it listens on. A NAT may show another.
+func (m *Manager) ListenPort(t *plane.Tunnel) (port uint16, known bool) {
+	if k := m.links[t]; k != nil {
+		port = k.paths.listenPort
+	}
+	return port, port != 0
+}
+
 // Listening reports whether the last that t sent was only to open paths for a silent sender.
 func (m *Manager) Listening(t *plane.Tunnel) bool {
 	k := m.links[t]

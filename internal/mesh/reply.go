@@ -119,12 +119,13 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	return nil
 }
 
-// called returns where a dial has reached a peer that answers from a pool port. A renewal
-// keeps the old tunnel's port, as a NAT may keep us out of the one that a lighthouse sees.
+// called returns where a dial has reached a peer that answers from a pool port, and so does not show which copy it got.
+// A NAT may keep us out of the port that a lighthouse sees. So the old tunnel's port comes first, if it was called and the peer listens where it did.
 func (d *dialer) called(dl *dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
 	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
-	if old := d.lifecycle.table.primaries[dl.addr]; dl.purpose == forRenewal && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
-		if offer, err := wire.ParseOffer(res.Offer); err != nil || old.PeerEpoch() == 0 || old.PeerEpoch() == offer.Epoch { // a restarted peer may have left it
+	if old := d.lifecycle.table.primaries[dl.addr]; dl.purpose != forSilence && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
+		was, known := d.lifecycle.lanes.ListenPort(old.Tunnel)
+		if offer, err := wire.ParseOffer(res.Offer); err != nil || !known || offer.Port == was {
 			return old.Path().Addr
 		}
 	}

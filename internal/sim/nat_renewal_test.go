@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -81,10 +80,10 @@ func TestCallToACrashedHostKeepsItsPortAtANAT(t *testing.T) {
 		client.Start()
 		_, replaced := s.Until(10*second, 10*ms, func() bool { return server.Peer(client).LocalIndex != old.LocalIndex })
 		s.want(replaced, "the server kept its tunnel")
-		var symptom error
-		if remote := server.Peer(client).Remote; remote != old.Remote {
-			symptom = fmt.Errorf("the new tunnel goes to %v, and only %v is open", remote, old.Remote)
-		}
-		knownbug.Always(s, "renewal-takes-the-lighthouses-nat-port", symptom)
+		remote := server.Peer(client).Remote
+		s.want(remote == old.Remote, "the new tunnel goes to %v, and only %v is open", remote, old.Remote)
+		flow := s.AddFlow(server, client, 20*ms, 100)
+		s.run(2 * promise)
+		s.check(overdue(flow))
 	})
 }

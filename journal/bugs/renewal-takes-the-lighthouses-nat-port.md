@@ -13,7 +13,15 @@
 **Test.** `TestRenewalAnsweredFromThePoolKeepsItsPortAtANAT`, in `internal/sim`, failed on 30 seeds of 30 before, busy or idle. A first form passed without the fix, as its server had never asked the lighthouse.
 
 **A regression,** found by the `wlast4` tester, a model (`wlast4-renewal-keeps-a-crashed-peers-port`). An idle peer that had crashed and come back on another port was sent a second of data at the old one.
-The port is now kept only if the reply's epoch shows no restart. `TestRenewalFollowsACrashedPeerToItsNewPort` failed before.
+The port was then kept only if the reply's epoch shows no restart. `TestRenewalFollowsACrashedPeerToItsNewPort` failed before.
 
-**Open: the call after a crash.** It makes the same mistake, and a host that only receives then stays out of reach, or for 6 s with `punchy.respond`. This was seen only in simulation: `TestCallToACrashedHostKeepsItsPortAtANAT` is its expected failure.
-Keeping the old port in that call too had the stream resume after 6.5 s. It was not kept, as a host with `listen.port: 0` comes back on another port, where the present choice is right.
+**The handshake after a crash** made the same mistake. A host that only receives then stayed out of reach, or for 6 s with `punchy.respond`. This was seen only in simulation.
+
+| Option | Result |
+|---|---|
+| Always keep the old port | The stream resumed, but a host with `listen.port: 0` comes back on another port |
+| Test every candidate port, and take the one that is answered | Not built. The answer leaves from the listen port, whose path is the dead one, so it needs repeats and a state of its own |
+| Keep the old port if the peer's offer names the listen port that it had | Chosen. It replaces the test of the epoch, which asked the wrong question: whether the peer had restarted, and not whether it had moved |
+
+`TestCallToACrashedHostKeepsItsPortAtANAT` failed on every seed, and passes on 20, as does the regression's test.
+By reading, the choice is now wrong if the NAT has also given the host another port and the reply's first path is dead. That tunnel ends after 10 s of silence, and the next takes the lighthouse's port.
