@@ -69,7 +69,7 @@ func TestReloadOfABrokenFileChangesNothing(t *testing.T) {
 	before, tunnel := a.status().Host, a.peer(b).LocalIndex
 
 	// Each attempt also holds good changes, which would stop the load if they got through.
-	check(t, a.Configure(lab.Settings{"firewall.inbound": nil, "firewall.outbound": nil, "tun.mtu": 1000, "pki.blocklist": b.Identity.Fingerprints}))
+	check(t, a.Configure(lab.Settings{"firewall.inbound": nil, "firewall.outbound": nil, "tun.mtu": 1000}))
 	check(t, os.WriteFile(a.File("host.key"), b.Identity.KeyPEM, 0o600))
 	wantOutput(t, a.command(1, "reload"), `nothing has changed: .*pki\.`)
 	check(t, a.Recertify(lab.CertOptions{Networks: []netip.Prefix{netip.MustParsePrefix("100.64.9.9/16")}}))
@@ -97,7 +97,7 @@ func TestReloadOfABrokenFileChangesNothing(t *testing.T) {
 		t.Errorf("the host went from %+v to %+v, or the tunnel was replaced", before, after)
 	}
 
-	check(t, a.Configure(lab.Settings{"firewall.inbound": nil}))
+	check(t, a.Configure(lab.Settings{"firewall.inbound": nil, "pki.blocklist": b.Identity.Fingerprints}))
 	a.command(0, "reload")
 	if a.hasProblem("config") || len(a.status().Peers) > 0 {
 		t.Error("the mended file did not clear the problem and end the blocklisted tunnel")

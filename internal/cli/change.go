@@ -39,7 +39,7 @@ func newReload() *cobra.Command {
 		Long: `Make the daemon read its configuration and certificates again, as SIGHUP does,
 and list the keys that were applied and those that need a restart.
 
-If anything in them is wrong, nothing changes and the exit status is 1.`,
+If anything in them is wrong, only new blocklist entries are applied, and the exit status is 1.`,
 		Args: cobra.NoArgs,
 	}, func(cmd *cobra.Command, c *api.Client, _ []string) error {
 		report, err := c.Reload(cmd.Context())

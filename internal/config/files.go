@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -41,6 +42,7 @@ func IsInlinePEM(value string) bool { return strings.Contains(value, "-----BEGIN
 func IsYAML(path string) bool { return filepath.Ext(path) == ".yml" || filepath.Ext(path) == ".yaml" }
 
 // findFiles returns path itself, or the YAML files below it in the order in which they merge.
+// If it fails, it still returns those that it found.
 func findFiles(r *report, path string) ([]string, error) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -50,13 +52,12 @@ func findFiles(r *report, path string) ([]string, error) {
 		return []string{path}, nil
 	}
 	w := walker{report: r, mounts: systemMounts}
-	if err := w.walk(path, []fs.FileInfo{info}); err != nil {
-		return nil, err
-	}
-	if len(w.files) == 0 {
+	failure := w.walk(path, []fs.FileInfo{info})
+	if failure == nil && len(w.files) == 0 {
 		return nil, fmt.Errorf("%s: the directory holds no .yml or .yaml file", path)
 	}
-	return distinct(w.files)
+	paths, err := distinct(w.files)
+	return paths, cmp.Or(failure, err)
 }
 
 // distinct sorts paths, and keeps one for each file that links give several names: the last, whose values win the merge.
@@ -85,6 +86,7 @@ type walker struct {
 	entries int
 }
 
+// walk goes on past a failure, and returns the first.
 func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -94,37 +96,43 @@ func (w *walker) walk(dir string, ancestors []fs.FileInfo) error {
 		return fmt.Errorf("%s: the configuration directory holds more than %d entries", dir, maxEntries)
 	}
 	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		info, err := os.Stat(path)
-		ext, broken := filepath.Ext(path), errors.Is(err, fs.ErrNotExist)
-		switch {
-		// A Kubernetes volume keeps its versions under such names, and has a link to each current file beside them.
-		case strings.HasPrefix(entry.Name(), ".."):
-		case broken && strings.HasPrefix(entry.Name(), "."): // an editor's lock
-		case broken && entry.Type() != fs.ModeSymlink && !IsYAML(path): // a temporary file, renamed since the listing
-		case broken && (IsYAML(path) || ext == "" || ext == ".d"):
-			return fmt.Errorf("%s: the link leads nowhere, and its file or folder may hold a blocklist: mend it or remove it", path)
-		case broken:
-			w.warn(Problem{File: path, Cause: "the link leads nowhere: if it led to a folder, the files there are not read"})
-		case err != nil:
-			return err
-		case info.IsDir():
-			if slices.ContainsFunc(ancestors, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
-				continue
-			}
-			before := len(w.files)
-			if err := w.walk(path, append(ancestors, info)); err != nil {
-				return err
-			}
-			if len(w.files) > before {
-				continue
-			}
-			if table := w.mounts.awaited(path); table != "" {
-				return fmt.Errorf("%s: nothing is mounted there, as %s asks, and the folder may hold a blocklist: mount it, or remove it from the configuration", path, table)
-			}
-		case info.Mode().IsRegular() && IsYAML(path):
-			w.files = append(w.files, path)
+		if w.entries <= maxEntries {
+			err = cmp.Or(err, w.visit(filepath.Join(dir, entry.Name()), entry, ancestors))
 		}
+	}
+	return err
+}
+
+func (w *walker) visit(path string, entry fs.DirEntry, ancestors []fs.FileInfo) error {
+	info, err := os.Stat(path)
+	ext, broken := filepath.Ext(path), errors.Is(err, fs.ErrNotExist)
+	switch {
+	// A Kubernetes volume keeps its versions under such names, and has a link to each current file beside them.
+	case strings.HasPrefix(entry.Name(), ".."):
+	case broken && strings.HasPrefix(entry.Name(), "."): // an editor's lock
+	case broken && entry.Type() != fs.ModeSymlink && !IsYAML(path): // a temporary file, renamed since the listing
+	case broken && (IsYAML(path) || ext == "" || ext == ".d"):
+		return fmt.Errorf("%s: the link leads nowhere, and its file or folder may hold a blocklist: mend it or remove it", path)
+	case broken:
+		w.warn(Problem{File: path, Cause: "the link leads nowhere: if it led to a folder, the files there are not read"})
+	case err != nil:
+		return err
+	case info.IsDir():
+		if slices.ContainsFunc(ancestors, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
+			return nil
+		}
+		before := len(w.files)
+		if err := w.walk(path, append(ancestors, info)); err != nil {
+			return err
+		}
+		if len(w.files) > before {
+			return nil
+		}
+		if table := w.mounts.awaited(path); table != "" {
+			return fmt.Errorf("%s: nothing is mounted there, as %s asks, and the folder may hold a blocklist: mount it, or remove it from the configuration", path, table)
+		}
+	case info.Mode().IsRegular() && IsYAML(path):
+		w.files = append(w.files, path)
 	}
 	return nil
 }

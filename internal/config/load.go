@@ -9,11 +9,13 @@ import (
 
 // File is a configuration as it was loaded.
 type File struct {
-	Config   *Config
-	Warnings []Problem // in file order
+	Config     *Config
+	Warnings   []Problem // in file order
+	Blocklists FolderBlocklists
 
-	path  string
-	found map[string]value
+	path   string
+	found  map[string]value
+	filled map[string]bool // the folders that have YAML in or below them, by relative path
 }
 
 // Load reads a file, or merges the .yml and .yaml files below a directory. It reports every mistake
@@ -24,19 +26,32 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	var sources []source
+	sources, err := readFiles(path, paths)
+	if err != nil {
+		return nil, err
+	}
+	f, err := load(r, path, sources)
+	if err == nil {
+		f.noteFolders(paths)
+	}
+	return f, err
+}
+
+// readFiles fails if any file cannot be read, and still returns the others.
+func readFiles(root string, paths []string) (sources []source, failure error) {
 	size := 0
 	for _, p := range paths {
 		data, err := ReadFile(p)
 		if err != nil {
-			return nil, err
+			failure = cmp.Or(failure, err)
+			continue
 		}
 		if size += len(data); size > MaxSize {
-			return nil, fmt.Errorf("%s: the files are larger than %d MiB together", path, MaxSize>>20)
+			return sources, fmt.Errorf("%s: the files are larger than %d MiB together", root, MaxSize>>20)
 		}
 		sources = append(sources, source{p, data})
 	}
-	return load(r, path, sources)
+	return sources, failure
 }
 
 // Parse is Load for the text of one file. Problems call it name.

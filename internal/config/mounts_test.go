@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"laneway/internal/knownbug"
 )
 
 // walkBesideAShare walks a directory that links to a folder with no YAML in it. DIR in a table stands for that folder's parent.
@@ -45,14 +43,6 @@ func TestAFolderThatAwaitsItsMountIsRefused(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-}
-
-func TestAFolderThatIsMountedByHandIsMissed(t *testing.T) {
-	var symptom error
-	if walkBesideAShare(t, nil) == nil {
-		symptom = errors.New("it is taken for an empty folder")
-	}
-	knownbug.Always(t, "blocklist-behind-broken-folder-link", symptom)
 }
 
 func FuzzMountPoints(f *testing.F) {

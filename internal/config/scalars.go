@@ -171,14 +171,15 @@ func bindHost(v value) (string, error) {
 
 var (
 	hostName       = regexp.MustCompile(`^[\w.-]+$`)
-	hexFingerprint = regexp.MustCompile(`^[0-9a-f]{64}$`)
+	hexFingerprint = regexp.MustCompile(`^([0-9a-f]{64}){1,2}$`) // a post-quantum certificate's is twice as long
 )
 
 // fingerprint also takes the forms that other tools print: upper case, and groups parted by colons or spaces.
 func fingerprint(v value) (string, error) {
 	groups := strings.FieldsFunc(strings.ToLower(v.text), func(r rune) bool { return r == ':' || unicode.IsSpace(r) || r == '\ufeff' })
 	f := strings.TrimPrefix(strings.Join(groups, ""), "sha256")
-	if !hexFingerprint.MatchString(f) {
+	another := func(group string) bool { return group != f && hexFingerprint.MatchString(group) } // as when an entry lacks its dash
+	if !hexFingerprint.MatchString(f) || slices.ContainsFunc(groups, another) {
 		what := "a certificate's fingerprint, which is 64 hex digits"
 		if longHex.MatchString(f) {
 			what += ", not " + strconv.Itoa(len(f))
@@ -186,7 +187,7 @@ func fingerprint(v value) (string, error) {
 		return "", v.expected(what)
 	}
 	if f != v.text {
-		v.warnf("matched here, but not by Nebula: write it in lower case, with no spaces or colons")
+		v.warnf("matched here, but not by every Nebula: write it in lower case, with no spaces or colons")
 	}
 	return f, nil
 }

@@ -52,22 +52,11 @@ func load(path string) (*loaded, error) {
 	for _, skipped := range id.Skipped() {
 		l.warnings = append(l.warnings, file.Locate(skipped).Error())
 	}
-	if err := id.CheckOwn(time.Now()); err != nil {
+	l.recallBlocklists()
+	if err := l.id.CheckOwn(time.Now()); err != nil {
 		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
 	}
 	return l, nil
-}
-
-// warnOfUnblocked tells of entries that the blocklist has lost, since a folder that is not mounted looks like an empty one.
-func (l *loaded) warnOfUnblocked(before []string) {
-	kept := slices.Sorted(slices.Values(l.file.Config.PKI.Blocklist))
-	lost := slices.DeleteFunc(slices.Clone(before), func(fingerprint string) bool {
-		_, found := slices.BinarySearch(kept, fingerprint)
-		return found
-	})
-	if len(lost) > 0 {
-		l.warnings = append(l.warnings, l.file.Problem("pki.blocklist", "has lost %d of its entries, such as %s: those are admitted again", len(lost), lost[0]).String())
-	}
 }
 
 // createState returns the state directory, or none if it cannot be used.

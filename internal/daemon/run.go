@@ -78,7 +78,8 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	d.edge.state = first.createState(d.log.Logger)
-	current := &inForce{cfg: first.file.Config, id: first.id}
+	first.storeBlocklists(d.edge.state, d.log.Logger)
+	current := &inForce{cfg: first.file.Config, id: first.id, blocklists: first.file.Blocklists}
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {

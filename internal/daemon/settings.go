@@ -24,6 +24,7 @@ import (
 type inForce struct {
 	cfg         *config.Config
 	id          *pki.Identity
+	blocklists  config.FolderBlocklists
 	needRestart []string
 	turnedDown  []string // what the kernel or a listener would not do
 	refusal     string   // why the latest reload failed, if it did
@@ -104,6 +105,10 @@ func (s *settings) reload(ctx context.Context) reloaded {
 		unchanged := *s.current.Load()
 		unchanged.refusal = err.Error()
 		s.current.Store(&unchanged)
+		if added := s.revoke(ctx); added > 0 {
+			s.parts.log.Error("Reload refused, but its new blocklist entries are in force", "entries", added, "error", err)
+			return reloaded{err: fmt.Errorf("reload refused, and only the blocklist has grown, by %d: %w", added, err)}
+		}
 		s.parts.log.Error("Reload refused, and nothing has changed", "error", err)
 		return reloaded{err: fmt.Errorf("reload refused, and nothing has changed: %w", err)}
 	}
@@ -122,8 +127,9 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	if err := old.id.CheckReload(l.id); err != nil {
 		return nil, l.file.Locate(err)
 	}
+	l.keepUnmounted(old.blocklists)
 	changes := config.Diff(old.cfg, l.file.Config)
-	next := &inForce{cfg: config.Reloaded(old.cfg, l.file.Config), id: l.id, needRestart: changes.NeedRestart}
+	next := &inForce{cfg: config.Reloaded(old.cfg, l.file.Config), id: l.id, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
 
 	var refusal error
 	if err := p.control.call(ctx, func(now mono.Time) {
@@ -139,6 +145,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		return nil, l.file.Locate(refusal)
 	}
 	p.log.Reload(next.cfg.Logging)
+	l.storeBlocklists(p.edge.state, p.log.Logger)
 	l.warnOfUnblocked(old.cfg.PKI.Blocklist)
 	l.logWarnings(p.log.Logger)
 	trouble := s.noteTurnedDown(slices.Concat(

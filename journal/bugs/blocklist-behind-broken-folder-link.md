@@ -1,4 +1,4 @@
-# Partly open: a blocklist behind a broken link to a folder was dropped in silence
+# A blocklist behind a broken link to a folder was dropped in silence
 
 Found by a tester, which is a model. Scripts: `guards-blocklist-behind-broken-folder-link`.
 
@@ -27,10 +27,19 @@ The unit starts before remote mounts, so a blocklist in a shared folder was miss
 
 Refusing every link to an empty folder would stop hosts that have no blocklist yet, and miss a mount point inside the directory.
 
-**Still open:** a folder that is mounted by hand or by a script. No check at the start can find it: a host whose folder is simply empty has the same files and mount tables, and must start.
-Only a record of an earlier run could differ, and the daemon keeps none. A mount point that `fstab` names by a link with another name is found only if the configuration goes through that link, as following every entry would hang on a dead server.
-A reload warns when the blocklist loses an entry (`TestADirectoryFromABackupUndoesNothing`).
+A mount point that `fstab` names by a link with another name is found only if the configuration goes through that link, as following every entry would hang on a dead server.
+
+## A folder that is mounted by hand
+
+No check of the files can find it: a host whose folder is simply empty looks the same, and must start. So the daemon records, in its [state directory](../state-directory.md),
+the entries that each subfolder gave. If the folder, or what is left of its path, is still there but holds no YAML, they stay in force, with a warning. Any `.yml` there, or removing the folder, ends that.
+
+Rejected, by reasoning: keeping every entry that was ever seen, since a host could never be admitted again; and keeping those of any file that vanishes, since deleting `blocklist.yml` is how Nebula's users clear it.
+Refusing to start would strand a host whose mount needs the overlay. The check of `fstab` stays, because the record knows nothing of a first start, or of entries added while the host was off.
+
+**Limits.** With no state directory the record lasts through reloads only. YAML that lies under the mount point hides the loss.
 
 ## Tests
 
-`TestABrokenLinkThatMayBeAFolderIsRefused`, `TestAFolderThatAwaitsItsMountIsRefused`, and `TestAFolderThatIsMountedByHandIsMissed` as a known bug.
+`TestABrokenLinkThatMayBeAFolderIsRefused`, `TestAFolderThatAwaitsItsMountIsRefused`, `TestAFolderThatLostItsYAMLKeepsItsBlocklist` and `TestABlocklistOutlastsItsFoldersMount`.
+The last replaces an expected failure that asked for every empty folder to be refused.

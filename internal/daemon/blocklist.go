@@ -1,0 +1,80 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"laneway/internal/config"
+	"laneway/internal/mono"
+	"laneway/internal/statedir"
+)
+
+// blocklistsFile holds the config.FolderBlocklists last in force, as JSON.
+var blocklistsFile = statedir.File{Name: "blocklists", Version: 1}
+
+// recallBlocklists keeps the entries that an earlier run read from folders that now seem not to be mounted.
+func (l *loaded) recallBlocklists() {
+	var earlier config.FolderBlocklists
+	data, err := l.state.Read(blocklistsFile)
+	if err == nil {
+		err = json.Unmarshal(data, &earlier)
+	}
+	// Any user may test a configuration, and a daemon that is shut out of its state directory says so elsewhere.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+		l.warnings = append(l.warnings, "the last blocklist is forgotten: "+err.Error())
+	}
+	l.keepUnmounted(earlier)
+}
+
+func (l *loaded) keepUnmounted(earlier config.FolderBlocklists) {
+	for _, w := range l.file.KeepUnmounted(earlier) {
+		l.id, l.warnings = l.id.Blocking(l.file.Config.PKI.Blocklist), append(l.warnings, w.String())
+	}
+}
+
+// storeBlocklists is called once the configuration is in force.
+func (l *loaded) storeBlocklists(dir statedir.Dir, log *slog.Logger) {
+	var err error
+	if len(l.file.Blocklists) == 0 {
+		err = dir.Remove(blocklistsFile)
+	} else {
+		data, _ := json.Marshal(l.file.Blocklists) // it holds only strings
+		err = dir.Write(blocklistsFile, data)
+	}
+	if err != nil && !errors.Is(err, statedir.ErrNone) {
+		log.Warn("Cannot remember the blocklist", "error", err)
+	}
+}
+
+// warnOfUnblocked tells of entries that the blocklist has lost, as when an older file has replaced a newer.
+func (l *loaded) warnOfUnblocked(before []string) {
+	kept := slices.Sorted(slices.Values(l.file.Config.PKI.Blocklist))
+	lost := slices.DeleteFunc(slices.Clone(before), func(fingerprint string) bool {
+		_, found := slices.BinarySearch(kept, fingerprint)
+		return found
+	})
+	if len(lost) > 0 {
+		l.warnings = append(l.warnings, l.file.Problem("pki.blocklist", "has lost %d of its entries, such as %s: those are admitted again", len(lost), lost[0]).String())
+	}
+}
+
+// revoke adds the sound blocklist entries of a configuration that was refused, and returns how many were new.
+// It takes none away, and so admits nobody.
+func (s *settings) revoke(ctx context.Context) (added int) {
+	entries := config.Revocations(s.path)
+	_ = s.parts.control.call(ctx, func(now mono.Time) { // it fails only if the daemon is stopping
+		old := s.current.Load()
+		next, cfg := *old, *old.cfg
+		cfg.PKI.Blocklist = slices.Compact(slices.Sorted(slices.Values(slices.Concat(cfg.PKI.Blocklist, entries))))
+		next.cfg, next.id = &cfg, old.id.Blocking(entries)
+		if n := next.id.Trust().BlocklistEntries - old.id.Trust().BlocklistEntries; n > 0 && s.parts.mesh.Reload(next.cfg, next.id, now) == nil {
+			s.current.Store(&next)
+			added = n
+		}
+	})
+	return added
+}
