@@ -98,11 +98,24 @@ groups:
         annotations:
           summary: A path of {{ $labels.instance }} loses 5% or more, and is not seen to be full.
 
-      # The longest blocklist and the newest CAs are taken to be right, however few hosts have them.
+      # Nothing orders two lists if one was made by taking entries out. The alert holds itself up until they agree.
+      - alert: LanewayBlocklistsDiffer
+        expr: >
+          count by (job) (count by (job, blocklist) (laneway_host_info)) > 1 and on (job) (
+          resets(laneway_blocklist_entries[5m]) > 0
+          or count by (job) (count by (job, blocklist) (laneway_host_info)) > count by (job) (count_values by (job) ("entries", laneway_blocklist_entries))
+          or last_over_time(ALERTS{alertname="LanewayBlocklistsDiffer"}[1h]))
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The hosts of {{ $labels.job }} have {{ $value }} different blocklists. Send the newest to all.
+
+      # Otherwise the longest blocklist and the newest CAs are taken to be right, however few hosts have them.
       - alert: LanewayMissedPush
         expr: >
           max by (job, instance) (
-          (laneway_host_info unless on (job, blocklist) topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_blocklist_entries))
+          (laneway_host_info unless on (job, blocklist) topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_blocklist_entries)
+          unless on (job) ALERTS{alertname="LanewayBlocklistsDiffer"})
           or (laneway_host_info unless on (job, authorities)
           topk by (job) (1, laneway_host_info * on (job, instance) group_left laneway_authorities_issued_timestamp_seconds or laneway_host_info)))
         for: 30m

@@ -194,6 +194,25 @@ tests:
           - exp_labels: {instance: bad4, severity: warning, job: farm}
             exp_annotations: {summary: "bad4 lacks the longest blocklist or the newest CAs of its fleet."}
 
+  # A shorter blocklist reaches "done", and never "missed". In the office, one of the same length does.
+  - interval: 1m
+    input_series:
+      - {series: 'laneway_host_info{job="farm",instance="done",blocklist="long",authorities="a"}', values: 1x4 stale}
+      - {series: 'laneway_host_info{job="farm",instance="done",blocklist="short",authorities="a"}', values: _x5 1x195}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="done"}', values: 2x4 1x195}
+      - {series: 'laneway_host_info{job="farm",instance="missed",blocklist="long",authorities="a"}', values: 1x200}
+      - {series: 'laneway_blocklist_entries{job="farm",instance="missed"}', values: 2x200}
+      - {series: 'laneway_host_info{job="office",instance="a",blocklist="one",authorities="a"}', values: 1x200}
+      - {series: 'laneway_host_info{job="office",instance="b",blocklist="other",authorities="a"}', values: 1x200}
+      - {series: 'laneway_blocklist_entries{job="office",instance="a"}', values: 1x200}
+      - {series: 'laneway_blocklist_entries{job="office",instance="b"}', values: 1x200}
+    promql_expr_test:
+      - expr: count by (alertname, job, instance) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples:
+          - {labels: '{alertname="LanewayBlocklistsDiffer",job="farm"}', value: 1}
+          - {labels: '{alertname="LanewayBlocklistsDiffer",job="office"}', value: 1}
+
   # A host is revoked, admitted and revoked again, and the last push reaches one host.
   - interval: 1m
     input_series:

@@ -1,4 +1,4 @@
-# `LanewayMissedPush` names the wrong hosts when a blocklist is shortened (open)
+# `LanewayMissedPush` named the wrong hosts when a blocklist was shortened
 
 **Found by** reading (K30): see [the fleet](../fleet.md).
 
@@ -8,7 +8,10 @@ It still fires exactly while the fleet disagrees.
 **Tried and undone.** A list ranked last once as many hosts had left it in a week as still had it. The `operator3` tester, a model, revoked a host, admitted it and revoked it again
 (`operator3-missed-push-names-updated-host`): the rule named the one host that had the revocation, and not those that lacked it. That is worse. `packaging/alerts_test.yml` has the case.
 
-**Not tried.** A fix needs a serial number that travels with the list. A file's time does not serve, as a late copy of an old list is the newest file. Nor does
-the time of a host's last change, which a restart loses.
+**Fix.** No host is named where length says nothing of age: after any host's list has shrunk, or when two lists are of one length. `LanewayBlocklistsDiffer` fires for the job instead.
+It reads its own `ALERTS` series to last until the lists agree. A week-long `resets` would scan every host's week at each evaluation, and then lapse into naming the wrong hosts.
 
-**Test.** `TestMissedPushNamesTheHostWithoutTheShorterBlocklist`, as a known bug.
+**Limit.** It must see a list shrink, so it is fooled if Prometheus was down then, or later for over an hour. Naming the right hosts takes a serial number that travels with the list. A file's time does not serve,
+as a late copy of an old list is the newest file. Nor does the time of a host's last change, which a restart loses.
+
+**Test.** In `packaging/alerts_test.yml`. The expected failure that it replaces asked for the missed host to be named, which this does not do.
