@@ -1,13 +1,10 @@
 package packaging
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
-
-	"laneway/internal/knownbug"
 )
 
 // blockRender lists the certificate that render has at that moment, and no other.
@@ -130,7 +127,7 @@ func TestADirectoryFromABackupEnrolsNobody(t *testing.T) {
 	b := newBench(t, "")
 	b.must("cp -r . ../backup; . ./fleet.sh; revoke lost && update $(hosts)")
 	b.must("mv ../ca ../newest && mv ../backup ../ca")
-	b.fails(`. ./fleet.sh; send() { : >../sent; }; laneway init --lighthouse 192.0.2.1 new && enrol new`, "older than")
+	b.fails(`. ./fleet.sh; send() { : >../sent; }; rm original.stamp; laneway init --lighthouse 192.0.2.1 new && enrol new`, "older than")
 	b.must("[[ ! -e ../sent ]]")
 }
 
@@ -141,11 +138,10 @@ func TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers(t 
 	b.must("laneway init --lighthouse 192.0.2.1 old && echo 'pki: {blocklist: []}' >blocklist.yml && cp -r . ../backup")
 	b.must("rm blocklist.yml; " + functions + "revoke lost && update old")
 	b.must("mv ../ca ../newest && mv ../backup ../ca")
-	var symptom error
-	if _, _ = b.try(functions + "update old"); !strings.Contains(read(t, b.dir+"/given"), "# lost") {
-		symptom = errors.New("the Nebula host was given the older list")
+	if b.fails(functions+"update old", "is a copy"); !strings.Contains(read(t, b.dir+"/given"), "# lost") {
+		t.Error("the Nebula host was given the older list")
 	}
-	knownbug.Always(t, "restored-directory-readmits-at-nebula", symptom)
+	b.must(functions + "rm original.stamp && update old && laneway init --lighthouse 192.0.2.1 new")
 }
 
 // The host hung answers keep-alives, so OpenSSH would wait for ever. Here a minute passes in 0.1 s.

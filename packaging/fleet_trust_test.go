@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"laneway/internal/knownbug"
 )
 
 // renewFromABackup updates some hosts from before a revocation. The hosts that match behind have not been updated since.
@@ -13,6 +11,9 @@ func renewFromABackup(t *testing.T, hosts, behind string) error {
 	b := newBench(t, "")
 	b.must("cp -r . ../backup; . ./fleet.sh; revoke lost && update $(hosts)")
 	b.must("mv ../ca ../newest && mv ../backup ../ca")
+	if behind != "*" {
+		b.must("rm original.stamp") // so that only the hosts can tell
+	}
 	lostIsBehind := `. ./fleet.sh; applied() { [[ $1 == ` + behind + ` ]] || cat ../etc/applied-by-fleet.yml; }; push() { ls "${@:3}" >>../pushed; false; }; `
 	if b.fails(renewed+lostIsBehind+"update "+hosts, "Not updated"); strings.Contains(read(t, b.dir+"/pushed"), "renewed.yml") {
 		return errors.New("the revoked host was sent a certificate that is on no blocklist")
@@ -32,7 +33,7 @@ func TestUpdateOfARevokedHostAloneSendsNoCertificate(t *testing.T) {
 
 func TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "restored-directory-readmits", renewFromABackup(t, "lost", "*"))
+	check(t, renewFromABackup(t, "lost", "*"))
 }
 
 func TestASlowUpdateUndoesNoRevocation(t *testing.T) {

@@ -1,4 +1,4 @@
-# Partly open: a restored directory still undid a revocation on Nebula hosts
+# A restored directory still undid a revocation on Nebula hosts
 
 Found by a tester, which is a model. Script: `verify1-restored-directory-readmits-at-nebula`.
 
@@ -14,7 +14,7 @@ The check from [restored-directory-readmits](restored-directory-readmits.md) rea
 
 If any host named runs Nebula, `each` first asks every Laneway host of the directory, named or not. If one is ahead, no Nebula host gets anything.
 
-The cost is one more SSH call for each Laneway host, in a mixed fleet only. If no Laneway host answers, the Nebula hosts are still unguarded, and the page says so.
+The cost is one more SSH call for each Laneway host, in a mixed fleet only. If no Laneway host answers, the directory's [stamp](restored-directory-readmits.md) still shows that it is a copy.
 
 ## What was tried or considered
 
@@ -22,7 +22,4 @@ Updating the Nebula hosts last needs no further call, but misses `update` of a N
 
 ## Test
 
-`TestADirectoryFromABackupGivesNebulaHostsNothing`.
-
-`TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers` is expected to fail. The restored directory is byte for byte one that was once the newest, and Nebula has no way to say
-what it has read. So a script that refuses it would also have refused the revocations that it sent then.
+`TestADirectoryFromABackupGivesNebulaHostsNothing` and `TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers`.

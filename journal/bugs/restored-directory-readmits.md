@@ -1,4 +1,4 @@
-# Partly open: a CA's directory restored from a backup let revoked hosts back in
+# A CA's directory restored from a backup let revoked hosts back in
 
 Found by a tester, which is a model. Scripts: `ops-restored-directory-readmits`.
 
@@ -14,14 +14,19 @@ After a restore, a revocation exited 0. Its older list replaced the hosts', so a
 
 Each `update` leaves on the host a hash of the blocklist, the CAs and `issued.pem`, and the directory keeps every hash that it has sent in `sent.txt`. A host with a hash that is not there is refused, and the page says how to catch up.
 
-The cost is one more SSH call for each host. `init` asks no host, so in a restored directory it can still give out an address that was given since the backup.
+The cost is one more SSH call for each host.
+
+That left `init`, which asks no host, and the case in which no host that answers is ahead. We believed that nothing in a restored directory tells it from the newest. Its bytes do not, but its inodes do.
+`original.stamp` holds its own inode number and time of birth, and is made anew by each `init` and `update`. In a copy the two differ, and those commands fail closed until the operator removes the file.
+The number alone would not do, as ext4 gives a freed one out again.
+
+**Limits.** A snapshot of a disk keeps both, so there only the hosts can tell. So it is with a backup from before the first stamp. Moving the directory to another machine asks for the override once, and FAT, which has no lasting inode numbers, may ask after each mount.
 
 ## What was tried or considered
 
 The tester proposed to refuse any list that lacks one of the host's entries. That also refuses shortening on purpose, and misses the unknown certificate. A counter in place of the hashes is fooled once the restored directory has made as many changes.
+Refusing whenever no host confirms was rejected too: hosts that are all behind confirm an old copy, and a fleet of Nebulas would need the override every time.
 
-## Test
+## Tests
 
-`TestADirectoryFromABackupUndoesNothing`. `TestInitInARestoredDirectoryGivesNoAddressTwice` is expected to fail: nothing in a restored directory tells it from the newest.
-`enrol` [asks the hosts](restored-renewal-readmits.md), but the one that has the address is unknown here, so that stops it only if another has been updated since.
-`TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead` is expected to fail too: only a host that has had the revocation can tell.
+`TestADirectoryFromABackupUndoesNothing`, `TestInitInARestoredDirectoryGivesNoAddressTwice` and `TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead`.

@@ -108,7 +108,15 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 
 	var summary strings.Builder
 	var issued []byte
-	out.record = func() error { return addToLedger(o.path(issuedFile), issued) }
+	out.record = func() error {
+		if len(issued) == 0 {
+			return nil
+		}
+		if err := restamp(o.dir); err != nil { // an older copy would give out addresses that are in use
+			return err
+		}
+		return addToLedger(o.path(issuedFile), issued)
+	}
 	for _, h := range hosts {
 		file := hostFile{
 			Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound,

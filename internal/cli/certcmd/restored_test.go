@@ -1,27 +1,32 @@
 package certcmd
 
 import (
-	"errors"
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
-
-	"laneway/internal/knownbug"
 )
 
 func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
-	t.Chdir(t.TempDir())
-	run := ours(Init)
-	run.must(t, "--dir farm --lighthouse 192.0.2.1 north")
-	if err := os.CopyFS("backup", os.DirFS("farm")); err != nil {
-		t.Fatal(err)
+	for _, restore := range []string{"rm -r farm && cp -a backup farm", "rm farm/since.* && cp -a backup/* farm"} {
+		t.Chdir(t.TempDir())
+		const add = "--dir farm --lighthouse 192.0.2.1 "
+		run := ours(Init)
+		sh := func(script string) {
+			if out, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
+				t.Fatal(err, string(out))
+			}
+		}
+		run.must(t, add+"north")
+		sh("cp -a farm backup")
+		run.must(t, add+"since")
+		sh(restore)
+		run.must(t, add+"north")
+		_, err := run(add + "after")
+		if _, missing := os.Stat("farm/after.crt"); err == nil || !strings.Contains(err.Error(), "remove farm/"+stampFile) || missing == nil {
+			t.Errorf("after %q, init returned %v", restore, err)
+		}
+		sh("rm farm/" + stampFile)
+		run.must(t, add+"after")
 	}
-	run.must(t, "--dir farm --lighthouse 192.0.2.1 since")
-	run.must(t, "--dir backup --lighthouse 192.0.2.1 after")
-	_, since := loadHost(t, "farm/since")
-	_, after := loadHost(t, "backup/after")
-	var symptom error
-	if since.Networks()[0] == after.Networks()[0] {
-		symptom = errors.New("a host enrolled since the backup has the same address")
-	}
-	knownbug.Always(t, "restored-directory-readmits", symptom)
 }

@@ -1,0 +1,49 @@
+package certcmd
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// stampFile tells a network's directory from a copy of it, which may be older. It holds its format's version, and
+// its own inode number and time of birth, which no copy keeps. docs/fleet.md writes the same with stat.
+const stampFile = "original.stamp"
+
+func stampOf(path string) (string, error) {
+	var st unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st); err != nil {
+		return "", &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return fmt.Sprintf("1 %d %d.%09d\n", st.Ino, st.Btime.Sec, st.Btime.Nsec), nil
+}
+
+// restamp fails in a copy of the directory. Otherwise it makes a new stamp, so that a backup that is
+// copied over this directory is found out too. The caller holds the directory's lock.
+func restamp(dir string) error {
+	path := filepath.Join(dir, stampFile)
+	if written, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		actual, statErr := stampOf(path)
+		if err := errors.Join(err, statErr); err != nil {
+			return err
+		}
+		if string(written) != actual {
+			return fmt.Errorf(`this directory is a copy, and may lack hosts and revocations that were added since: see "Backups" in the manual's fleet.md. `+
+				"If it is the newest, remove %s", path)
+		}
+	}
+	return putInPlace(path, nil, func(temp string) error {
+		stamp, err := stampOf(temp)
+		if err == nil {
+			err = os.WriteFile(temp, []byte(stamp), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		return os.Rename(temp, path)
+	})
+}
