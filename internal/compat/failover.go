@@ -182,7 +182,10 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	if s.narrowBack(now) { // the first of several to answer may share that way back, which has no queue
 		n = 1
 	}
-	own.Port = 0
+	own.Port, own.Whole = 0, false
+	// The kernel goes on fragmenting for ten minutes after a path was last narrow, and many networks drop fragments.
+	// So once a search has found no wider path, the next ones try every other port without them.
+	whole := s.failed(path.Narrow, now) && !s.narrowBack(now) && f.narrow.Tries > 0
 	rounds := s.manager.Failover().Rounds
 	// A link that still answers is left for a backup only if a run of probes can show that to be better, and not for being full.
 	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now) && !queued(&s.current.RTT))
@@ -209,6 +212,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 		if rounds > 1 { // the kernel's choice of a next hop may be dead
 			route = route.ByHop(s.Hops(route, costly))
 		}
+		route.Whole = whole && f.slot%2 == 1
 		take(route)
 	}
 	// A NAT or an ACL may admit only the ports in use. A reply does not show which hop its test took, so tests take turns.

@@ -135,7 +135,7 @@ func (w *Monitor) Waited(d time.Duration, now mono.Time) {
 func (w *Monitor) Roamed(route plane.Path) {
 	w.use(w.prober.path(route, w.current), "", 0)
 	w.failover.origin = nil
-	route.Port = 0
+	route.Port, route.Whole = 0, false
 	w.failback = failback{primary: route}
 }
 
@@ -182,7 +182,7 @@ func (w *Monitor) Home() plane.Path { return w.failback.primary }
 
 // SetHome reports whether a route's listen port is a new Home, which is then tried at once.
 func (w *Monitor) SetHome(route plane.Path, now mono.Time) bool {
-	if route.Port = 0; route == w.failback.primary {
+	if route.Port, route.Whole = 0, false; route == w.failback.primary {
 		return false
 	}
 	w.failback = failback{primary: route, retry: path.Backoff{At: now}}

@@ -71,7 +71,7 @@ func (pr *prober) find(from plane.Path) (found *path.Path) {
 		return p
 	}
 	for route, p := range pr.paths {
-		if route.Link = from.Link; route == from && (found == nil || p.InUse) {
+		if route.SameEnds(from) && (found == nil || p.InUse) {
 			found = p
 		}
 	}

@@ -17,7 +17,9 @@ import (
 // released is a message as the last release writes it, with every field set. Fields added since go in addedLater.
 const released = "testdata/version1.gob"
 
-var addedLater = cmp.Options{}
+var addedLater = cmp.Options{
+	cmpopts.IgnoreFields(Path{}, "Whole"),
+}
 
 var write = flag.Bool("handover.write", false, "write "+released+", which is wrong once that format has been released")
 

@@ -382,5 +382,6 @@ type Path struct {
 	Local netip.Addr
 	Link  int
 	Addr  netip.AddrPort
+	Whole bool
 	Relay uint32
 }

@@ -105,11 +105,15 @@ func (k *driver) inheritMTU(old *driver) {
 	k.fitDevice()
 }
 
-// fitHop keeps a relayed tunnel within a hop that has found no path for longer frames. The kernel fragments those, so our own probes would pass.
+// fitHop keeps a relayed tunnel within what a Nebula relay reads, and within a hop that has found no path for longer
+// frames. The kernel fragments those, so our own probes would pass.
 func (k *driver) fitHop() {
 	room := 0
 	if k.relayed() {
-		if hop := k.host.drivers[plane.HopOf(k.paths.primary)]; hop != nil && hop.frameWidth.unfit > hop.mtu.size() {
+		switch hop := k.host.drivers[plane.HopOf(k.paths.primary)]; {
+		case hop == nil:
+			room = plane.NebulaRelayedMTU
+		case hop.frameWidth.unfit > hop.mtu.size():
 			room = hop.mtu.size() - wire.Overhead
 		}
 	}

@@ -76,12 +76,12 @@ func parse4(b []byte, info *Info) error {
 
 // IPv4Fragment returns where an IPv4 packet's data lies in its datagram, and whether more follows. For anything else it returns zeros.
 func IPv4Fragment(b []byte) (offset int, more bool) {
-	const moreFragments, offsetMask = 0x2000, 0x1fff
+	const offsetMask = 0x1fff
 	if len(b) < IPv4HeaderLen || b[0]>>4 != 4 {
 		return 0, false
 	}
 	frag := be.Uint16(b[6:])
-	return int(frag&offsetMask) * 8, frag&moreFragments != 0
+	return int(frag&offsetMask) * 8, frag&v4MoreFragments != 0
 }
 
 func parse6(b []byte, info *Info) error {

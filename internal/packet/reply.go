@@ -29,6 +29,21 @@ func AppendReject(dst, b []byte, info *Info) []byte {
 	}
 }
 
+// AppendTooBig appends the ICMP error that tells the sender of b to keep to an MTU (RFC 1191, RFC 8201). It returns
+// dst unchanged for an ICMP error or a later IPv4 fragment. Its other arguments are as for AppendReject.
+func AppendTooBig(dst, b []byte, info *Info, mtu int) []byte {
+	const tooBigV6, unreachable, fragmentationNeeded = 2, 3, 4
+	high, low := byte(mtu>>8), byte(mtu)
+	switch {
+	case info.LaterFragment && !info.V6, !info.LaterFragment && isICMPError(b[info.L4:], info):
+		return dst
+	case info.V6:
+		return appendICMP(dst, info, [ICMPHeaderLen]byte{tooBigV6, 6: high, low}, b[:min(len(b), maxQuoteV6)])
+	default:
+		return appendICMP(dst, info, [ICMPHeaderLen]byte{unreachable, fragmentationNeeded, 6: high, low}, b[:min(len(b), info.L4+8)])
+	}
+}
+
 // AppendEchoReply appends the answer to b if it is an unfragmented ping, and
 // otherwise returns dst unchanged. Its arguments are as for AppendReject.
 func AppendEchoReply(dst, b []byte, info *Info) []byte {

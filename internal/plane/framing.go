@@ -14,6 +14,8 @@ type framing uint8
 const (
 	// asNebula is whole packets with their checksums, in Nebula's datagrams.
 	asNebula framing = iota
+	// asFragments is the same for packets that are longer than Nebula reads, cut into IPv4 fragments.
+	asFragments
 	// asPackets and asBare are whole packets on a lane, with and without checksums.
 	asPackets
 	asBare
@@ -36,8 +38,7 @@ const (
 func (it *item) plan(leg *sender) int {
 	t := leg.lane.tunnel
 	if leg == t.nebulaTx {
-		it.framing = asNebula
-		return it.Segments()
+		return it.planForNebula(t.nebulaMTU())
 	}
 	if it.marker != 0 {
 		it.framing = asMarker
@@ -73,6 +74,8 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 	case asNebula:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
 		return seq + o.sealPackets(it, s, c, h)
+	case asFragments:
+		return o.sealFragments(it, s, c, wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq})
 	case asPackets:
 		h.Subtype = wire.LaneSubtype(wire.PayloadPacket, it.wait)
 		h.Counter += o.sealPackets(it, s, c, h)

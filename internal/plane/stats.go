@@ -18,6 +18,7 @@ const (
 	DropOutLocalAddr
 	DropOutRemoteAddr
 	DropOutNoRule
+	DropTooLong
 	DropKeyExhausted
 	DropRateCap
 	DropPacing
@@ -54,7 +55,7 @@ var dropNames = [NumDrops]string{
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
-	DropRateCap: "rate_cap", DropForbidden: "forbidden",
+	DropRateCap: "rate_cap", DropForbidden: "forbidden", DropTooLong: "too_long",
 }
 
 // String returns the reason's name in status and metrics.

@@ -63,7 +63,7 @@ func (io *kernelIO) Send(path plane.Path, batches []plane.GSOBatch) (dropped int
 	var h wire.Header
 	if first := batches[0].Data; len(first) >= wire.HeaderLen {
 		h, _ = wire.ParseHeader(first) // we made it
-		route.DontFragment = h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
+		route.DontFragment = path.Whole || h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl
 	}
 	for i, t := range batches {
 		io.batches = append(io.batches, udp.GSOBatch{Data: t.Data, Segment: t.Segment})

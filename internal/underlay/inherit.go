@@ -7,10 +7,10 @@ func (p Path) Save() handover.Path {
 	if p.Relay != nil {
 		return handover.Path{Relay: uint32(p.Relay.Index)}
 	}
-	return handover.Path{Port: p.Port, Local: p.Local, Link: p.Link, Addr: p.Addr}
+	return handover.Path{Port: p.Port, Local: p.Local, Link: p.Link, Addr: p.Addr, Whole: p.Whole}
 }
 
 // InheritDirect undoes Save for a path that has no relay, and reports whether it is valid on a host with so many port slots.
 func InheritDirect(saved handover.Path, ports int) (Path, bool) {
-	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr}, saved.Addr.IsValid() && saved.Port >= 0 && saved.Port < ports
+	return Path{Port: saved.Port, Local: saved.Local, Link: saved.Link, Addr: saved.Addr, Whole: saved.Whole}, saved.Addr.IsValid() && saved.Port >= 0 && saved.Port < ports
 }

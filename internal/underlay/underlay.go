@@ -15,6 +15,8 @@ type Path struct {
 	Local netip.Addr
 	Link  int
 	Addr  netip.AddrPort
+	// Whole sends Nebula's datagrams unfragmented, whatever MTU the kernel has learnt for Addr. A lane's always go so.
+	Whole bool
 	// Relay, if set, carries the datagrams, and the other fields mean nothing.
 	Relay *Relay
 }
@@ -38,9 +40,9 @@ func (p Path) ByOtherHops(hops []int) (paths []Path) {
 	return paths
 }
 
-// SameEnds reports whether two paths differ at most in their links, so that neither the peer nor a NAT can tell them apart.
+// SameEnds reports whether two paths differ at most in Link and Whole, so that neither the peer nor a NAT can tell them apart.
 func (p Path) SameEnds(other Path) bool {
-	p.Link = other.Link
+	p.Link, p.Whole = other.Link, other.Whole
 	return p == other
 }
 

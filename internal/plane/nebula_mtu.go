@@ -1,0 +1,50 @@
+package plane
+
+import (
+	"laneway/internal/packet"
+	"laneway/internal/wire"
+)
+
+// Nebula reads only the start of a long datagram, which then fails its tag, and nobody is told. The device's MTU is one for all
+// peers, and may rightly be larger for the Laneways. So toward a Nebula this host acts as a router before a narrower link does.
+
+const (
+	// NebulaMTU is the longest packet that Nebula reads from a direct peer.
+	NebulaMTU = maxNebulaDatagram - wire.Overhead
+	// NebulaRelayedMTU is the longest that it reads in a relay's frame, as the relay or as an end.
+	NebulaRelayedMTU = NebulaMTU - wire.Overhead
+)
+
+func (t *Tunnel) nebulaMTU() int {
+	if t.path.Load().Relay != nil {
+		return NebulaRelayedMTU
+	}
+	return NebulaMTU
+}
+
+// planForNebula is plan for Nebula's session.
+func (it *item) planForNebula(mtu int) int {
+	if it.SegmentLen() <= mtu || !packet.MayFragment(it.Data, &it.Info) {
+		it.framing = asNebula
+		return it.Segments()
+	}
+	it.framing, it.slice = asFragments, mtu
+	if it.tail != tailUntouched { // one fragment alone is of no use to TCP
+		it.tail = tailDropped
+	}
+	return (it.Segments()-1)*packet.Fragments(it.SegmentLen(), &it.Info, mtu) + packet.Fragments(it.LastSegmentLen(), &it.Info, mtu)
+}
+
+// sealFragments adds an item's fragments to c from h's counter on, and returns the next counter.
+func (o *Outbound) sealFragments(it *item, s *sender, c *sendBatch, h wire.Header) uint64 {
+	o.cutter.Reset(&it.Super, false)
+	for range it.Segments() {
+		b := o.cutter.Next()
+		for i := range packet.Fragments(len(b), &it.Info, it.slice) {
+			o.body = packet.AppendFragment(o.body[:0], b, &it.Info, it.slice, i)
+			o.seal(s, c, h, o.body)
+			h.Counter++
+		}
+	}
+	return h.Counter
+}
