@@ -22,5 +22,18 @@ The test is `TestOnlyPermittedPathsAreKeptOpen`.
 **Still open.** All four paths may be dead, as one in 512 are with one path of eight. The peer may miss the three probes, and forgets them at an upgrade.
 A Nebula lighthouse has only one path.
 
+**An attempt at the cause: a keep-alive that asks for an answer.** `Standby` was made to send one awaited probe at each routine check, in place of the three spare paths.
+Each row has 60 simulated runs, with both kinds of NAT and no lighthouse. "Never" is not within a minute.
+
+| Idle host sends | One path dead: median, worst | Seven dead: never | Datagrams and bytes a minute, both ways |
+|---|---|---|---|
+| Punches on four paths, as now | 0.5 s, 0.5 s | 42 | 44; 44 |
+| A probe at each check, 5.5 s apart | 2.7 s, 5.7 s | 17 | 22; 1,700 |
+| A probe every 2 s | 1.3 s, 2.1 s | 17 | 60; 4,700 |
+
+It was not kept. At the routine interval it breaks the promise in 25 runs of 60 with one dead path, which is far likelier. At 2 s, 10,000 idle hosts would send a lighthouse's control goroutine 5,000 probes a second.
+**The guess that it would cure the bug was wrong too.** 17 runs never resumed. They were not traced; [a search with no data behind it](nat-and-most-paths-dead.md) probably opens too few paths.
+The cure needs probes that the data threads answer, a host that knows whether it has a NAT, and a wider search, together.
+
 **Tests.** `TestIdlePathIntoANATIsLeftWithNoLighthouse` and `TestIdlePathIntoANATIsLeftThoughTheLighthousesIsDeadToo` failed on every seed. `TestIdlePathsIntoANATAreLeftThoughAllAreDead` is an expected failure.
 `TestIdleTunnelSendsOnlyPunches` now holds each of exactly four ports to the count that it allowed the one.
