@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/config"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -22,6 +24,8 @@ const (
 var (
 	oneSeed = flag.Uint64("sim.seed", 0, "run only this seed, with the hosts' logs")
 	seeds   = flag.Uint64("sim.seeds", 3, "how many seeds each scenario runs")
+	digests = flag.Bool("sim.digests", false, "print a digest of each scenario's traffic")
+	v1      = flag.Bool("sim.v1", false, "issue version 1 certificates, with which a Nebula counts as 1.9 or older")
 )
 
 // scene is a world under test. It is checked for broken promises when the test ends.
@@ -36,6 +40,12 @@ func newScene(t *testing.T, seed uint64) scene {
 		s.LogTo(t.Output(), s.Elapsed)
 	}
 	t.Cleanup(func() { s.check(s.Faults()) })
+	if *digests {
+		t.Cleanup(func() { fmt.Printf("digest %s#%d %08x %d\n", t.Name(), seed, s.Net.Trace(), s.Net.Sent) })
+	}
+	if *v1 {
+		s.Versions = []cert.Version{cert.Version1}
+	}
 	return s
 }
 

@@ -74,7 +74,7 @@ func (w *World) AddHost(name string) *Host {
 
 // Reissue gives the host a new key and certificate.
 func (h *Host) Reissue(edit func(*pkitest.Host)) {
-	spec := pkitest.Host{Name: h.Name, Networks: []string{h.Addr.String() + "/16"}}
+	spec := pkitest.Host{Name: h.Name, Networks: []string{h.Addr.String() + "/16"}, Versions: h.world.Versions}
 	edit(&spec)
 	h.Material = h.world.CA.Issue(spec)
 }

@@ -17,6 +17,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/mono"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/timer"
@@ -29,6 +31,8 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type World struct {
 	Net *Network
 	CA  *pkitest.CA
+	// Versions are those of the certificates that hosts are issued. None means version 2.
+	Versions []cert.Version
 	// Rand is for the scenario's own choices.
 	Rand *rand.Rand
 	// Logs takes the logs of the hosts that start after it is set.
