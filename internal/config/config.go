@@ -276,7 +276,7 @@ type State struct {
 func Default() *Config {
 	return &Config{
 		PKI:        PKI{DisconnectInvalid: true},
-		StaticMap:  StaticMap{Cadence: 30 * time.Second, LookupTimeout: 250 * time.Millisecond, Network: "ip4"},
+		StaticMap:  StaticMap{Cadence: 30 * time.Second, LookupTimeout: 5 * time.Second, Network: "ip4"},
 		Lighthouse: Lighthouse{Interval: 10 * time.Second, DNS: HostPort{Port: 53}},
 		Listen:     Listen{Host: "0.0.0.0", GSO: true, GRO: true, ECN: true},
 		Punchy:     Punchy{Delay: time.Second, RespondDelay: 5 * time.Second},

@@ -29,6 +29,9 @@ import (
 // sweepPeriod is how often idle flows and buffers are given back.
 const sweepPeriod = 2 * time.Second
 
+// maxWantedNames bounds the names that wait to be looked up early. Any more wait for static_map.cadence.
+const maxWantedNames = 256
+
 // parts are the pieces of a running host. The fields are fixed once assembled.
 type parts struct {
 	log      *logging.Logger
@@ -39,6 +42,7 @@ type parts struct {
 	mesh     *mesh.Mesh      // for the control goroutine only
 	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
 	dns      *dns.Server
+	names    chan string // to look up again
 	tables   *bound.Reporter
 	exporter *metrics.Exporter // nil until the parts run
 }
@@ -49,7 +53,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	_, _ = crand.Read(seed[:]) // it never fails
 	random := rand.New(rand.NewChaCha8(seed))
 
-	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger)}
+	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
 	p.dns.SetHost(cfg, id)
 	var err error
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
@@ -95,6 +99,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Version:     version,
 		Condition:   func() uint32 { return edge.gauge.Load().Pack() },
 		TunnelEnded: p.tunnelEnded,
+		Resolve:     p.resolve,
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)
@@ -133,6 +138,13 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 			}
 		}
 	})
+}
+
+func (p *parts) resolve(name string) {
+	select {
+	case p.names <- name:
+	default:
+	}
 }
 
 func (p *parts) tunnelEnded(last mesh.PeerStatus, now mono.Time) {

@@ -203,7 +203,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 
 	// A call fails only when its watcher is being stopped.
 	watchers.Go(func() {
-		lighthouse.Watch(ctx, c.cfg, net.DefaultResolver, p.log.Logger, func(seen lighthouse.Surroundings) {
+		lighthouse.Watch(ctx, c.cfg, net.DefaultResolver, p.names, p.log.Logger, func(seen lighthouse.Surroundings) {
 			_ = p.control.call(ctx, func(now mono.Time) { p.mesh.Observe(seen, now) })
 		})
 	})

@@ -13,9 +13,14 @@ import (
 	"laneway/internal/wire"
 )
 
-// Query asks every lighthouse where host is. The caller paces its queries.
+// Query asks every lighthouse where host is, and the DNS if static_host_map names it. The caller paces its queries.
 func (d *Discovery) Query(host netip.Addr) Output {
 	var out Output
+	for _, remote := range d.static[host] {
+		if _, isName := d.names[remote.Host]; isName {
+			out.Resolve = append(out.Resolve, remote.Host)
+		}
+	}
 	if d.cfg.Lighthouse.AmLighthouse || d.IsLighthouse(host) {
 		return out
 	}

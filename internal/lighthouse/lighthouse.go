@@ -35,6 +35,8 @@ type Output struct {
 	Punches []netip.AddrPort
 	// Reach hosts each get a test request, which starts a handshake if need be.
 	Reach []netip.Addr
+	// Resolve holds names for Watch to look up again, since their host is sought.
+	Resolve []string
 }
 
 // Send is a lighthouse message for the primary tunnel to a host. If there is no

@@ -1,18 +1,18 @@
 package lighthouse
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"laneway/internal/config"
 )
@@ -23,7 +23,9 @@ const (
 	// maxNameAddrs bounds the addresses kept for one name.
 	maxNameAddrs = 32
 	// parallelLookups bounds the lookups in flight.
-	parallelLookups = 16
+	parallelLookups = 64
+	// lookupGap spaces the lookups of one name that handshakes ask for.
+	lookupGap = time.Second
 )
 
 // Surroundings is what Discovery needs from the operating system. Nobody changes
@@ -31,7 +33,7 @@ const (
 type Surroundings struct {
 	// Local holds the interface addresses that may be advertised.
 	Local []netip.Addr
-	// Names holds the names that have resolved. For one that is absent, Discovery
+	// Names holds the names that have a new answer. For one that is absent, Discovery
 	// keeps the addresses that it has.
 	Names map[string][]netip.Addr
 }
@@ -41,51 +43,56 @@ type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-// Watch publishes the surroundings at once, then whenever they change, until ctx
-// ends. Hand each to Discovery.Observe. After a reload, stop it and start another.
-func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, log *slog.Logger, publish func(Surroundings)) {
+// Watch publishes the surroundings at once, then whenever they change, until ctx ends. Hand each to
+// Discovery.Observe, and send wanted the names in Output.Resolve. After a reload, stop it and start another.
+func Watch(ctx context.Context, cfg *config.Config, resolver Resolver, wanted <-chan string, log *slog.Logger, publish func(Surroundings)) {
+	r := resolving{cfg: cfg.StaticMap, resolver: resolver, log: log, slots: semaphore.NewWeighted(parallelLookups), answers: make(chan answer)}
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	wake := map[string]chan struct{}{}
+	for _, l := range lookups(cfg) {
+		woken := make(chan struct{}, 1)
+		wake[l.name] = woken
+		followers.Go(func() { r.follow(ctx, l, woken) })
+	}
+
 	var s Surroundings
-	names := lookups(cfg)
-	ticker := time.NewTicker(min(watchPeriod, cmp.Or(cfg.StaticMap.Cadence, watchPeriod)))
-	defer ticker.Stop()
-	// Each round is timed by its tick, so that a cadence of whole periods is exact.
-	for now, first := time.Now(), true; ; first = false {
-		local, err := LocalAddrs(cfg.Lighthouse.LocalAllow)
-		if err != nil {
+	listLocal := func(first bool) {
+		if local, err := LocalAddrs(cfg.Lighthouse.LocalAllow); err != nil {
 			log.Warn("Cannot list the addresses to advertise", "error", err)
 		} else if first || !slices.Equal(local, s.Local) {
 			s.Local = local
 			publish(s)
 		}
-		if found := resolve(ctx, now, names, cfg.StaticMap, resolver, log); !maps.EqualFunc(found, s.Names, slices.Equal) {
-			s.Names = found
-			publish(s)
-		}
+	}
+	listLocal(true)
+	for tick := time.Tick(watchPeriod); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case now = <-ticker.C:
+		case <-tick:
+			listLocal(false)
+		case name := <-wanted:
+			select {
+			case wake[name] <- struct{}{}:
+			default:
+			}
+		case a := <-r.answers:
+			publish(Surroundings{Local: s.Local, Names: map[string][]netip.Addr{a.name: a.addrs}})
 		}
 	}
 }
 
-// lookup is one name and its last good answer.
+// lookup is one name of the configuration.
 type lookup struct {
 	name, network string
-	addrs         []netip.Addr
-	due           time.Time
-	failing       bool
 	// An advertised name has no timeout but the resolver's own, as in Nebula.
 	advertised bool
-	// pending brings the answer to a question that is under way.
-	pending chan answer
 }
 
-var errPending = errors.New("no answer yet")
-
 type answer struct {
+	name  string
 	addrs []netip.Addr
-	err   error
 }
 
 // lookups lists each name in cfg once.
@@ -109,74 +116,63 @@ func lookups(cfg *config.Config) []*lookup {
 	return all
 }
 
-// resolve refreshes the lookups that are due, and returns every known answer.
-func resolve(ctx context.Context, now time.Time, all []*lookup, c config.StaticMap, resolver Resolver, log *slog.Logger) map[string][]netip.Addr {
-	var group errgroup.Group
-	group.SetLimit(parallelLookups)
-	for _, l := range all {
-		if now.Before(l.due) {
-			continue
-		}
-		group.Go(func() error {
-			err := l.refresh(ctx, now, c, resolver)
-			if errors.Is(err, errPending) {
-				return nil
-			}
-			if err != nil && !l.failing && ctx.Err() == nil {
-				log.Warn("Cannot resolve a name, and will keep trying", "name", l.name, "error", err)
-			}
-			l.failing = err != nil
-			return nil
-		})
-	}
-	_ = group.Wait() // Each failure has been logged.
-
-	found := map[string][]netip.Addr{}
-	for _, l := range all {
-		if len(l.addrs) > 0 {
-			found[l.name] = l.addrs
-		}
-	}
-	return found
+// resolving is what the lookups of one Watch share. Each name has a goroutine, so that a slow one holds up no other.
+type resolving struct {
+	cfg      config.StaticMap
+	resolver Resolver
+	log      *slog.Logger
+	slots    *semaphore.Weighted
+	answers  chan answer
 }
 
-// ask returns the resolver's answer. A question with no timeout is left to a later call after wait, so that it holds up nothing else.
-func (l *lookup) ask(ctx context.Context, wait time.Duration, resolver Resolver) answer {
-	question := func(ctx context.Context) answer {
-		addrs, err := resolver.LookupNetIP(ctx, l.network, l.name)
-		return answer{addrs, err}
+// follow looks a name up on its cadence and when woken, and sends each answer that differs from the last.
+func (r *resolving) follow(ctx context.Context, l *lookup, woken <-chan struct{}) {
+	var (
+		known   []netip.Addr
+		lastErr error
+	)
+	for pace := rate.NewLimiter(rate.Every(min(lookupGap, r.cfg.Cadence)), 1); pace.Wait(ctx) == nil; {
+		addrs, err := r.ask(ctx, l)
+		wait := r.cfg.Cadence
+		if err != nil {
+			wait = min(wait, watchPeriod)
+			if lastErr == nil && ctx.Err() == nil {
+				r.log.Warn("Cannot resolve a name, and will keep trying", "name", l.name, "error", err)
+			}
+		} else if !slices.Equal(addrs, known) {
+			select {
+			case r.answers <- answer{l.name, addrs}:
+				known = addrs
+			case <-ctx.Done():
+			}
+		}
+		lastErr = err
+		select {
+		case <-time.After(wait):
+		case <-woken:
+		case <-ctx.Done():
+		}
 	}
-	waiting, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
+}
+
+func (r *resolving) ask(ctx context.Context, l *lookup) ([]netip.Addr, error) {
+	if err := r.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.slots.Release(1)
 	if !l.advertised {
-		return question(waiting)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.cfg.LookupTimeout)
+		defer cancel()
 	}
-	if l.pending == nil {
-		l.pending = make(chan answer, 1)
-		go func() { l.pending <- question(ctx) }()
-	}
-	select {
-	case got := <-l.pending:
-		l.pending = nil
-		return got
-	case <-waiting.Done():
-		return answer{err: errPending}
-	}
-}
-
-func (l *lookup) refresh(ctx context.Context, now time.Time, c config.StaticMap, resolver Resolver) error {
-	got := l.ask(ctx, c.LookupTimeout, resolver)
-	if got.err != nil {
-		return got.err
-	}
-	addrs := make([]netip.Addr, len(got.addrs))
-	for i, a := range got.addrs {
+	found, err := r.resolver.LookupNetIP(ctx, l.network, l.name)
+	addrs := make([]netip.Addr, len(found))
+	for i, a := range found {
 		addrs[i] = a.Unmap()
 	}
 	// Sorted, so that round-robin DNS does not look like a change.
 	slices.SortFunc(addrs, netip.Addr.Compare)
-	l.addrs, l.due = addrs[:min(len(addrs), maxNameAddrs)], now.Add(c.Cadence)
-	return nil
+	return addrs[:min(len(addrs), maxNameAddrs)], err
 }
 
 // LocalAddrs lists the interface addresses that allow admits, leaving out loopback

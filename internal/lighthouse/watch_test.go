@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"laneway/internal/mono"
 )
 
 // scriptedResolver gives each answer once, then repeats the last. Nil is a failure.
@@ -40,7 +42,7 @@ func TestWatchRetriesSoonAndPublishesOnlyChanges(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 89*time.Second)
 		defer cancel()
 		start := time.Now()
-		Watch(ctx, cfg, resolver, slog.New(slog.NewTextHandler(&log, nil)), func(s Surroundings) {
+		Watch(ctx, cfg, resolver, nil, slog.New(slog.NewTextHandler(&log, nil)), func(s Surroundings) {
 			published = append(published, fmt.Sprint(time.Since(start), s))
 		})
 		expect(t, "published", strings.Join(published, "; "),
@@ -70,9 +72,32 @@ func TestSlowAdvertisedNameResolvesAndHoldsUpNoOther(t *testing.T) {
 		defer cancel()
 		var published []string
 		start := time.Now()
-		Watch(ctx, cfg, slowResolver{"home.example": 6 * time.Second, "both.example": 6 * time.Second}, slog.New(slog.DiscardHandler), func(s Surroundings) {
+		Watch(ctx, cfg, slowResolver{"beacon.example": 400 * time.Millisecond, "home.example": 6 * time.Second, "both.example": 6 * time.Second}, nil, slog.New(slog.DiscardHandler), func(s Surroundings) {
 			published = append(published, fmt.Sprint(time.Since(start), len(s.Names)))
 		})
-		expect(t, "names published", strings.Join(published, "; "), "0s 0; 250ms 1; 10s 3")
+		expect(t, "names published", strings.Join(published, "; "), "0s 0; 400ms 1; 6s 1; 6s 1")
+	})
+}
+
+func TestASoughtHostsNameIsLookedUpAgain(t *testing.T) {
+	cfg := parseConfig(t, "static_host_map: {10.0.0.1: ['beacon.example:1', '192.0.2.9:1']}\n"+
+		"lighthouse: {hosts: [10.0.0.1], local_allow_list: {interfaces: {'.*': false}}}")
+	d := New(mono.Start, cfg, nil, 1, nil)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		resolver, wanted := &scriptedResolver{answers: [][]netip.Addr{{ip("192.0.2.1")}, {ip("192.0.2.2")}}}, make(chan string)
+		time.AfterFunc(3*time.Second, func() {
+			for range 100 {
+				for _, name := range d.Query(ip("10.0.0.1")).Resolve {
+					wanted <- name
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+		start, last := time.Now(), ""
+		Watch(ctx, cfg, resolver, wanted, slog.New(slog.DiscardHandler), func(s Surroundings) { last = fmt.Sprint(time.Since(start), s.Names) })
+		expect(t, "published", last, "3s map[beacon.example:[192.0.2.2]]")
+		expect(t, "lookups", resolver.calls, "4")
 	})
 }

@@ -20,6 +20,7 @@ type discoverer struct {
 	dialer    *dialer
 	table     *table
 	responder *responder
+	resolve   func(name string)
 }
 
 func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery.Query(host), now) }
@@ -34,12 +35,12 @@ func (d *discoverer) handle(t *tunnel, body []byte, now mono.Time) {
 
 func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	for _, send := range out.Sends {
-		d.dialer.reach(send.To, forControl, func(t *tunnel, now mono.Time) {
-			if t != nil {
-				t.Send(wire.TypeLighthouse, 0, send.Payload, now)
-				d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
-			}
-		}, now)
+		d.send(send, now)
+	}
+	if d.resolve != nil {
+		for _, name := range out.Resolve {
+			d.resolve(name)
+		}
 	}
 	for _, host := range out.Learned {
 		d.dialer.learned(host, now)
@@ -78,6 +79,29 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 				d.callBack(relay, ago, now)
 			}
 		}
+	}
+}
+
+// send delivers a message to a lighthouse, after a handshake if need be. A handshake that made its last try before
+// the message came says nothing of the network since, which may have just come up. So the message then gets another.
+func (d *discoverer) send(m lighthouse.Send, asked mono.Time) {
+	joined := d.dialer.sending(m.To)
+	d.dialer.reach(m.To, forControl, func(t *tunnel, now mono.Time) {
+		if t != nil || joined == nil || joined.sent >= asked {
+			d.deliver(m, t, now)
+			return
+		}
+		// By a timer, which never fires if the handshake ended because the mesh is closing.
+		d.dialer.timers.New(func(now mono.Time) {
+			d.dialer.reach(m.To, forControl, func(t *tunnel, now mono.Time) { d.deliver(m, t, now) }, now)
+		}).Set(now)
+	}, asked)
+}
+
+func (d *discoverer) deliver(m lighthouse.Send, t *tunnel, now mono.Time) {
+	if t != nil {
+		t.Send(wire.TypeLighthouse, 0, m.Payload, now)
+		d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
 	}
 }
 

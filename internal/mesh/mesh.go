@@ -123,7 +123,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 	})
 	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
-	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder}
+	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder, resolve: o.Resolve}
 	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check, checkSilent: m.checkSilent}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,

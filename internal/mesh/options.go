@@ -41,6 +41,8 @@ type Options struct {
 	// PeerChanged, if set, is told when a peer gets its first confirmed tunnel or
 	// a new certificate (up), and when it loses its last tunnel.
 	PeerChanged func(peer *pki.Peer, up bool)
+	// Resolve, if set, is told of each name that should be looked up again. It must not wait.
+	Resolve func(name string)
 	// TunnelEnded, if set, is given the last figures of each tunnel, primary or not.
 	TunnelEnded func(last PeerStatus, now mono.Time)
 
