@@ -120,6 +120,8 @@ func TestRenewalWithASlowReplyLosesNothingOfANebulaRelaysOwnData(t *testing.T) {
 		awaitNewTunnel(a, relay, old)
 		time.Sleep(2 * time.Second)
 	}
-	knownbug.Sometimes(t, "early-data-comes-late", lossOf(own))
+	// Our relay request on the new tunnel can end a return within 100 ms.
+	knownbug.Sometimes(t, "closed-tunnel-takes-the-top-rank", lossOf(own))
+	own.onceInOrder()
 	relayed.finish()
 }

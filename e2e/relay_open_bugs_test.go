@@ -109,13 +109,9 @@ func TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses(t *testing.T) {
 		check(t, a.Reload())
 		time.Sleep(3 * time.Second)
 	}
-	var symptom error
 	for _, l := range running.finish() {
-		if gap := l.udp.LongestGap; gap > 400*time.Millisecond && l.udp.Lost > 0 {
-			symptom = errors.Join(symptom, fmt.Errorf("%s: nothing came for %v", l.name, gap))
-		}
+		lossAtBriefReturns(l)
 	}
-	knownbug.Sometimes(t, "close-strands-relayed-nebula-1-10", symptom)
 }
 
 // lossOf returns an error if a load has lost datagrams.

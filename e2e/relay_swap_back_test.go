@@ -10,8 +10,8 @@ import (
 	"laneway/internal/lab/traffic"
 )
 
-// Nebula checks each second here, so one in four goes back to the old tunnel before our close arrives.
-// With two addresses, 1.10.3 then takes that tunnel for its last, and gives up the relay.
+// Nebula checks each second here, so it soon goes back to the old tunnel.
+// If a close finds it there and we have two addresses, 1.10.3 takes that tunnel for its last, and gives up the relay.
 func TestRelayedNebulaThatGoesBackOutlivesOurClose(t *testing.T) {
 	forVersions(t, []string{"1.10.3"}, func(t *testing.T, version string) {
 		s, dual := newSite(t, lab.Options{Paths: 1}), configured(noCallBack.Settings.With(briskChecks))
@@ -39,12 +39,24 @@ func TestRelayedNebulaThatGoesBackOutlivesOurClose(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		time.Sleep(2 * time.Second)
-		var loss error
 		for _, l := range running.finish() {
-			if l.stallsAtMost(1800 * time.Millisecond); l.udp.Lost > 0 {
-				loss = fmt.Errorf("%s: %d datagrams were lost", l.name, l.udp.Lost)
-			}
+			l.stallsAtMost(1800 * time.Millisecond)
+			lossAtBriefReturns(l)
 		}
-		knownbug.Sometimes(t, "close-costs-nebula-its-relay", loss)
 	})
+}
+
+// lossAtBriefReturns fails the test if a finished load of relayedUDP has lost its relay, which costs half a second.
+// What Nebula sends during a return of under 100 ms is still taken for stragglers.
+func lossAtBriefReturns(l *load) {
+	l.t.Helper()
+	var loss error
+	if l.onceInOrder(); l.udp.Lost > 0 {
+		loss = fmt.Errorf("%s: %d datagrams were lost, and nothing came for %v", l.name, l.udp.Lost, l.udp.LongestGap)
+	}
+	if l.udp.Lost >= 40 {
+		l.t.Error(loss)
+	} else {
+		knownbug.Sometimes(l.t, "closed-tunnel-takes-the-top-rank", loss)
+	}
 }

@@ -255,7 +255,7 @@ func (d *dialer) write(dl *dial) {
 
 func (d *dialer) expect(dl *dial, attempt *handshake.Attempt, host *handshake.Host) {
 	dl.attempt, dl.host, d.byIndex[attempt.Index] = attempt, host, dl
-	d.plane.Expect(attempt.Index)
+	d.plane.Expect(attempt.Index, dl.addr)
 }
 
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.

@@ -57,7 +57,6 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 		if t.confirmed = now; t.stage == unconfirmed {
 			m.responder.confirm(t, e, now)
 		}
-		m.nebulaPaths.fenceSpares(t, now)
 	case t.stage == unconfirmed:
 	case e.Kind == plane.EventMessage:
 		m.handleMessage(t, e, now)

@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -159,7 +160,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 		if len(h.tunnels) > before {
 			h.tunnels[before].InheritOrder(&p.Order, now)
-			h.tunnels[before].call = h.expectReply(p.Call, now)
+			h.tunnels[before].call = h.expectReply(p.Call, h.tunnels[before].peer.addr, now)
 		}
 	}
 	for _, t := range h.tunnels {
@@ -176,7 +177,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 }
 
 // expectReply has the plane keep the data of a handshake that was out, as that may be read before Resume. It returns nil if there is none to go on with.
-func (h *Successor) expectReply(saved *handover.Call, now mono.Time) *handshake.Attempt {
+func (h *Successor) expectReply(saved *handover.Call, addr netip.Addr, now mono.Time) *handshake.Attempt {
 	if saved == nil {
 		return nil
 	}
@@ -184,7 +185,7 @@ func (h *Successor) expectReply(saved *handover.Call, now mono.Time) *handshake.
 	if err != nil {
 		return nil
 	}
-	h.plane.InheritEarly(attempt.Index, saved.Early, len(h.self.ports), now)
+	h.plane.InheritEarly(attempt.Index, addr, saved.Early, len(h.self.ports), now)
 	return attempt
 }
 

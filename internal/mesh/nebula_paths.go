@@ -32,7 +32,6 @@ type nebulaPathState struct {
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
-	fence   fenceTest
 	// wasSilent is when the peer last left its tests unanswered.
 	wasSilent mono.Time
 	// test sends a test on a path. It is nil unless the tunnel has been the primary to a Nebula peer.
@@ -238,7 +237,6 @@ func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
 func (n *nebulaPaths) replied(t *tunnel, e plane.Event, now mono.Time) {
 	label, from := wire.LabelOf(e.Body), e.From
 	if s, d := &t.nebula, &t.peer.drain; label >= firstDrainLabel {
-		t.fenceReplied(label, e.Header.Counter)
 		if d.tunnel == t && d.label == label {
 			n.drained(t.peer, now)
 		}

@@ -28,8 +28,6 @@ type retirement struct {
 	// closed is when the last close was sent.
 	closed  mono.Time
 	repeats int
-	// suspect says that the primary is still being tested after that close.
-	suspect bool
 }
 
 // retire lets a spare tunnel drain. It is closed only once the primary is known
@@ -54,8 +52,6 @@ func (d *retirement) step(now mono.Time) {
 	switch {
 	case !d.lifecycle.trusted(t, now): // a peer can keep a spare busy for as long as it likes
 		return
-	case d.suspect:
-		d.lifecycle.verify(primary, gotRecvError, now)
 	case d.toNebula && age < 2*followTime && t.JustTakenUp(now):
 	case t.stage == closing && d.repeats < maxRepeats && t.Activity().DataHeard > d.closed.Add(drainTime/2):
 		d.lifecycle.sendClose(t, now) // the last was lost, since the peer has gone on sending on this tunnel
@@ -72,27 +68,24 @@ func (d *retirement) step(now mono.Time) {
 		}
 	case primary.Activity().Heard < d.since:
 		d.lifecycle.out.test(primary, now)
+	case d.closeMayStrand(now):
+		d.lifecycle.out.test(primary, now)
+		t.retirement.Set(now.Add(max(compat.CloseAfter, d.lifecycle.self.cfg.Timers.ConnectionAlive/2)))
+		return
 	case d.toNebula || d.lifecycle.leads(t) || age >= followTime:
 		d.lifecycle.stopSending(t, now)
 		d.closed = now
 	}
-	wait := drainTime
-	if since := now.Sub(d.closed); d.suspect || d.closed == now && d.closeMayStrand() {
-		// What left before the close arrived may come late, and pass for an answer. So the test is repeated.
-		if d.suspect = since < drainTime/2; d.suspect {
-			wait = max(since/2, primary.roundTrip()+quickGap)
-		} else {
-			wait = max(quickGap, drainTime-since)
-		}
-	}
-	t.retirement.Set(now.Add(wait))
+	t.retirement.Set(now.Add(drainTime))
 }
 
-// closeMayStrand reports whether closing the spare can cost a Nebula its relay. The one with the lower address may have gone
-// back to the spare, unseen by us. Nebula 1.10 then takes it for the last tunnel to the second address in our certificate.
-func (d *retirement) closeMayStrand() bool {
-	t := d.spare
-	return d.toNebula && t.peer.primary.relayed() && !d.lifecycle.leads(t) && len(t.own.Cert.Networks()) > 1
+// closeMayStrand reports whether closing the spare now could cost a Nebula its relay. The one with the lower address may go back to the
+// spare while our close is on its way, and Nebula 1.10 then takes it for the last tunnel to the second address in our certificate.
+// Left alone, Nebula comes forward at its next check of a new tunnel that has had traffic, and drops the spare once that has been idle for long enough.
+func (d *retirement) closeMayStrand(now mono.Time) bool {
+	t, timers := d.spare, d.lifecycle.self.cfg.Timers
+	return d.toNebula && t.peer.primary.relayed() && !d.lifecycle.leads(t) && len(t.own.Cert.Networks()) > 1 &&
+		now.Sub(max(d.since, t.Activity().Heard)) < 2*timers.ConnectionAlive+timers.PendingDeletion
 }
 
 // stopSending closes a spare tunnel, which then only receives what is on its way.

@@ -21,6 +21,8 @@ const (
 	asideOverhead = 256
 	// closeClass is where closes are set aside, since no later message shows that the data has been read.
 	closeClass = -1
+	// changeClass is where a Nebula's data waits for its turn among that peer's tunnels.
+	changeClass = -2
 )
 
 // aside is the datagrams that a receiver has set aside. The replay window has yet to see them.
@@ -29,6 +31,8 @@ type aside struct {
 	count   int
 	// port is the slot that the last data was read from.
 	port int
+	// newest is when the last datagram of changeClass arrived.
+	newest mono.Time
 }
 
 // astray reports whether a datagram that came in one read behind first is out of its place in this host's queues.
@@ -54,6 +58,10 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 	for i := range batch {
 		d := &batch[i]
 		class := in.plane.replayClass(d)
+		if r.waitsForOthers(d) && in.setAside(r, changeClass, d) {
+			r.aside.newest = d.stamp
+			continue
+		}
 		if d.astray && carriesData(d.Header) {
 			// The next may as well be read late, from a socket that is behind.
 			r.sequence.Reorders(now)
@@ -72,10 +80,20 @@ func (in *Inbound) putInTurn(r *receiver, batch []datagram, now mono.Time) []dat
 	return in.sorted
 }
 
+// waitsForOthers reports whether d belongs in changeClass. It notes the arrival of a new tunnel's data that does.
+func (r *receiver) waitsForOthers(d *datagram) bool {
+	t := r.lane.tunnel
+	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && t.turnAmongTunnels(d) != 0)
+	if waits && !t.Ranked() {
+		t.peer.ranking.noteUnranked(d.stamp, nebulaSkew)
+	}
+	return waits
+}
+
 // setAside reports whether it has taken care of d. What is not ahead of its class has overtaken nothing.
 func (in *Inbound) setAside(r *receiver, class int, d *datagram) bool {
 	a := &r.aside
-	if d.seq() <= r.window.HighestOf(class) || in.plane.Overflows.Full(bound.HeldBytes, int(in.plane.timers.aside.Load()), maxAside) {
+	if d.seq() <= r.window.HighestOf(in.plane.replayClass(d)) || in.plane.Overflows.Full(bound.HeldBytes, int(in.plane.timers.aside.Load()), maxAside) {
 		return false
 	}
 	if d.Type == wire.TypeClose {
@@ -117,21 +135,29 @@ func (in *Inbound) takeBack(r *receiver, class int, due func(*held) bool) {
 
 // expireAside commits the datagrams that came before all that is unread, and returns when to look again.
 func (in *Inbound) expireAside(r *receiver, unread order.Unread, now mono.Time) mono.Time {
-	next := mono.Never
+	t, next := r.lane.tunnel, mono.Never
 	in.sorted = in.sorted[:0]
 	for class := range r.aside.byClass {
 		in.takeBack(r, class, func(h *held) bool {
-			due := unread.Extend(min(h.stamp, now), now)
+			turn := min(h.stamp, now)
+			if class == changeClass {
+				turn = max(turn, t.turnAmongTunnels(&h.datagram))
+			}
+			due := unread.Extend(turn, now)
 			if due > now {
-				next = due
+				next = min(next, due)
 			}
 			return due <= now
 		})
 	}
-	if len(in.sorted) > 0 && !r.lane.tunnel.removed.Load() {
+	rank := t.rank.Load()
+	if len(in.sorted) > 0 && !t.removed.Load() {
 		slices.SortFunc(in.sorted, func(a, b datagram) int { return cmp.Compare(a.seq(), b.seq()) })
 		in.admit(r, in.sorted, now)
 	}
 	clear(in.sorted)
+	if t.rank.Load() != rank { // so the rest need not wait
+		return in.expireAside(r, unread, now)
+	}
 	return next
 }

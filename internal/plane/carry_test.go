@@ -194,7 +194,7 @@ func TestNebulaDataThatOvertakesItsHandshakeIsDeliveredOnce(t *testing.T) {
 	s := newStream(p.a, p.b)
 	s.send(5)
 	early := w.take()
-	p.b.Expect(p.ba.LocalIndex())
+	p.b.Expect(p.ba.LocalIndex(), p.a.v4)
 	w.arrive(early...)
 	must(p.b.AddTunnel(plane.TunnelSpec{
 		LocalIndex: p.ba.LocalIndex(), Recv: p.abKey, Addrs: p.a.peer.Addrs, Peer: firewall.PeerOf(p.a.peer), Path: p.a.via(0),

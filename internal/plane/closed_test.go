@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"laneway/internal/knownbug"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
@@ -68,38 +70,54 @@ func TestTunnelThatWeClosedTakesNoNewRank(t *testing.T) {
 	})
 }
 
-// fence has old carry a test reply, which next had preceded.
-func (old *pair) fence(next *pair) {
-	old.ab.Send(wire.TypeTest, wire.SubtypeTestReply, nil, old.w.now)
-	reply := old.w.take()
-	old.w.arrive(reply...)
-	h, _ := wire.ParseHeader(reply[0].data)
-	old.ba.Fence(h.Counter, next.ba)
+// keepSending sends for longer than stragglers are taken to last.
+func (s *stream) keepSending() {
+	for range 12 {
+		s.five()
+	}
+	s.from.w.pass(ms)
 }
 
-func TestFenceTellsAReturnFromStragglers(t *testing.T) {
+func TestLastingDataTellsAReturnFromStragglers(t *testing.T) {
 	t.Run("Nebula goes back", func(t *testing.T) {
 		w, old := newPair(t, false)
 		flow, ended := newStream(old.a, old.b), newStream(old.a, old.b)
 		flow.five()
 		flow.expectLost(0)
 		stragglers := ended.fiveDelayed()
-		old.fence(w.connect(old.a, old.b, false, 0))
+		w.connect(old.a, old.b, false, 0)
+		ended.five()
+		w.arrive(stragglers...)
+		ended.expectLost(5)
+		flow.five()
+		flow.expectLost(0)
+		w.pass(100 * ms)
+		ended.expectLost(5)
+		old.promote()
+		flow.keepSending()
+		flow.expectLost(0)
+	})
+	t.Run("a straggler comes after it has gone back", func(t *testing.T) {
+		w, old := newPair(t, false)
+		flow, ended := newStream(old.a, old.b), newStream(old.a, old.b)
+		flow.five()
+		flow.expectLost(0)
+		stragglers := ended.fiveDelayed()
+		w.connect(old.a, old.b, false, 0)
 		ended.five()
 		ended.expectLost(5)
 		flow.five()
 		old.promote()
-		flow.five()
+		flow.keepSending()
 		flow.expectLost(0)
 		w.arrive(stragglers...)
 		ended.expectLost(5)
 	})
-	t.Run("it leaves only after the fence", func(t *testing.T) {
+	t.Run("it has come forward again", func(t *testing.T) {
 		w, old := newPair(t, false)
 		flow := newStream(old.a, old.b)
 		flow.five()
 		next := w.connect(old.a, old.b, false, 0)
-		old.fence(next)
 		old.promote()
 		flow.five()
 		stragglers := flow.fiveDelayed()
@@ -107,23 +125,46 @@ func TestFenceTellsAReturnFromStragglers(t *testing.T) {
 		flow.five()
 		w.arrive(stragglers...)
 		flow.five()
+		w.pass(time.Second)
 		flow.expectLost(5)
 	})
 	t.Run("it has gone on to a third", func(t *testing.T) {
 		w, old := newPair(t, false)
 		flow := newStream(old.a, old.b)
 		flow.five()
-		old.fence(w.connect(old.a, old.b, false, 0))
+		w.connect(old.a, old.b, false, 0)
 		old.promote()
 		stragglers := flow.fiveDelayed()
 		w.connect(old.a, old.b, false, 0)
 		flow.five()
 		w.arrive(stragglers...)
 		flow.five()
+		w.pass(time.Second)
 		flow.expectLost(5)
 	})
 }
 
+// The new tunnel's socket is read while the old one's has a backlog.
+func TestNewTunnelWaitsForTheOldOnesSocket(t *testing.T) {
+	w, old := newPair(t, false, withSockets)
+	flow := newStream(old.a, old.b)
+	flow.five()
+	backlog := flow.fiveDelayed()
+	arrived := w.now
+	old.b.SetUnread(func(mono.Time) mono.Time { return arrived })
+	w.connect(old.a, old.b, false, 0)
+	flow.five()
+	w.pass(300 * ms)
+	for _, d := range backlog {
+		d.to.in.Open(plane.GSOBatch{Data: d.data}, d.from.via(0), arrived, w.now)
+	}
+	old.b.in.Commit(w.now)
+	old.b.SetUnread(nil)
+	flow.five()
+	flow.expectLost(0)
+}
+
+// Its datagrams are those of a sender that went forward only, whose old tunnel's path is the slower.
 func TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
 	w, flow, _, stragglers := thereAndBack(t)
 	flow.five()
@@ -140,9 +181,21 @@ func TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing(t *testing.T) {
 	w, flow, _, onBrief := thereAndBack(t)
 	w.arrive(onBrief...)
 	flow.five()
-	var symptom error
-	if lost := int(flow.sent) - flow.received(); lost > 0 {
-		symptom = fmt.Errorf("%d packets were taken for stragglers", lost)
+	flow.keepSending()
+	flow.expectLost(0)
+}
+
+func TestDataThatWaitsForItsTunnelsTurnDoesNotLookLost(t *testing.T) {
+	w, old := newPair(t, false)
+	flow := newStream(old.a, old.b)
+	flow.five()
+	w.connect(old.a, old.b, false, 0)
+	flow.five()
+	old.promote()
+	flow.five()
+	old.ab.Send(wire.TypeTest, wire.SubtypeTestReply, nil, w.now)
+	w.flow()
+	if came, lost := old.ba.Gaps(); lost != 0 {
+		t.Errorf("%d came, and %d count as lost", came, lost)
 	}
-	knownbug.Always(t, "closed-tunnel-takes-the-top-rank", symptom)
 }

@@ -37,6 +37,9 @@ type receiver struct {
 	opened    uint64 // the generation that the last marker named
 	listed    bool   // in holdTimers
 	from      Path   // where the newest relay frame came from, or a leg's last datagram
+	// returned has the counter at which a Nebula last went back to this tunnel, and the rank of the data below it.
+	returned order.Stamp
+	dataFrom Path // where a Nebula's data last came from, while this was its top tunnel
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
@@ -113,7 +116,7 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 	}
 	r.mu.Lock()
 	defer in.unlock(r, now)
-	if astray || r.aside.count > 0 || r.aside.port != batch[0].from.Port {
+	if astray || r.aside.count > 0 || r.aside.port != batch[0].from.Port || batch[0].mayWaitForOthers() {
 		batch = in.putInTurn(r, batch, now)
 		defer clear(batch)
 	}
@@ -123,7 +126,8 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 // admit checks a batch for replay and passes it on. The caller has locked r.
 func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	p, t := in.plane, r.lane.tunnel
-	var heard, own, long bool
+	var heard, long bool
+	var nebulaData *datagram // the last
 	var data, ownFrames Traffic
 	var longest uint32
 	from := &r.from
@@ -146,7 +150,9 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			r.aside.port = d.from.Port
 			longest = max(longest, uint32(len(d.body)))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
-			own = own || d.relay == nil
+			if d.isNebulaData() {
+				nebulaData = d
+			}
 			sum := &data
 			if d.relay != nil && !d.relay.forwards.Load() {
 				sum = &ownFrames
@@ -188,10 +194,12 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	if heard {
 		t.heard.touch(now)
 		r.used.touch(now)
-		r.progress.Store((r.window.Highest()+1)<<32 | uint64(r.accepted))
+		// Messages pass the data that waits for its turn among tunnels, which must not look lost.
+		came := r.accepted + uint32(len(r.aside.byClass[changeClass]))
+		r.progress.Store((r.window.Highest()+1)<<32 | uint64(came))
 	}
-	if own {
-		t.ownHeard.touch(now)
+	if nebulaData != nil {
+		t.noteArrival(nebulaData)
 	}
 	if long {
 		t.long.note(longest, now)

@@ -2,9 +2,9 @@ package plane
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/wire"
@@ -16,15 +16,14 @@ const (
 	// earlyBatch is how many are opened at once, which sizes buffers that are kept.
 	earlyBatch        = 512
 	maxNebulaDatagram = 9001
-	// Data that follows on the old tunnel after so long is no straggler: Nebula has gone back to it.
-	earlyLead = 250 * time.Millisecond
 )
 
 // early keeps the latest data for the indexes of handshakes under way. A Nebula responder sends on a
 // new tunnel straight after its reply, and that data is here before the reply
 // has been read.
 type early struct {
-	expected indexTable[wire.Index]
+	// expected has the overlay address that each handshake is for.
+	expected indexTable[netip.Addr]
 	// probes has the other indexes that are expected, though no session has them: the prefixes of our probes.
 	probes indexTable[Tunnel]
 
@@ -38,12 +37,14 @@ type earlyDatagram struct {
 	index wire.Index
 	data  []byte
 	from  Path
-	read  mono.Time
+	stamp mono.Time
 	swept bool // a sweep has found that no handshake awaits it
 }
 
-// Expect says that a handshake with this local index awaits its reply.
-func (p *Plane) Expect(index wire.Index) { _ = p.early.expected.put(index, &index) } // an index that is there stays
+// Expect says that a handshake with this local index awaits the reply of the host with an overlay address.
+func (p *Plane) Expect(index wire.Index, addr netip.Addr) {
+	_ = p.early.expected.put(index, &addr) // an index that is there stays
+}
 
 // Unexpect undoes Expect. If the handshake has made a tunnel, that must have been added first.
 func (p *Plane) Unexpect(index wire.Index) {
@@ -61,9 +62,10 @@ func (t *Tunnel) ExpectProbes(prefix wire.Index) { _ = t.plane.early.probes.put(
 func (t *Tunnel) UnexpectProbes(prefix wire.Index) { t.plane.early.probes.remove(prefix, t) }
 
 // keepEarly returns false if no handshake awaits the index, or one has just made its tunnel.
-func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, now mono.Time) bool {
+func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Time) bool {
 	e := &p.early
-	if e.expected.get(index) == nil {
+	addr := e.expected.get(index)
+	if addr == nil {
 		return false
 	}
 	e.mu.Lock()
@@ -77,7 +79,10 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, now mono.Time)
 		e.kept[0] = earlyDatagram{}
 		e.kept = e.kept[1:]
 	}
-	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, read: now})
+	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, stamp: stamp})
+	if old := p.peers.primary(*addr); old != nil {
+		old.peer.ranking.noteUnranked(stamp, replyWait)
+	}
 	return true
 }
 
@@ -87,13 +92,13 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.in.unlisted = t.base
-	passed := e.passed(t)
+	passed := t.peer.ranking.latest.get()
 	e.kept = slices.DeleteFunc(e.kept, func(d earlyDatagram) bool {
 		if d.index == t.base.local {
 			e.cost -= heldCost(d.data)
-			if d.read <= passed {
+			if d.stamp < passed {
 				p.drop(DropLate, 1)
-			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, now, now); len(e.in.opened) == earlyBatch {
+			} else if e.in.Open(GSOBatch{Data: d.data}, d.from, d.stamp, now); len(e.in.opened) == earlyBatch {
 				e.in.Commit(now)
 			}
 		}
@@ -102,15 +107,6 @@ func (p *Plane) install(t *Tunnel, now mono.Time) error {
 	e.in.unlisted = nil
 	e.in.Commit(now)
 	return p.sessions.put(t.base.local, t.base)
-}
-
-// passed returns the time of the old tunnel's latest data if the peer has gone back to it from t, or else 0.
-func (e *early) passed(t *Tunnel) mono.Time {
-	first := slices.IndexFunc(e.kept, func(d earlyDatagram) bool { return d.index == t.base.local })
-	if old := t.peer.primary; old != nil && first >= 0 && old.ownHeard.get().Sub(e.kept[first].read) > earlyLead {
-		return old.ownHeard.get()
-	}
-	return 0
 }
 
 // sweep drops what no handshake has awaited since the last one. A busy host may take many seconds to read a reply.

@@ -21,7 +21,7 @@ func answerUnread(w *world, a, b *host) plane.TunnelSpec {
 	atA, atB := spec(b), spec(a)
 	atA.LocalIndex, atA.RemoteIndex, atA.Send, atA.Recv, atA.Initiator = awaitedIndex, 92, forth, back, true
 	atB.LocalIndex, atB.RemoteIndex, atB.Send, atB.Recv = 92, awaitedIndex, back, forth
-	a.Expect(awaitedIndex)
+	a.Expect(awaitedIndex, b.v4)
 	b.SetPrimary(must(b.AddTunnel(atB, w.now)), w.now)
 	return atA
 }
@@ -38,24 +38,30 @@ func TestEarlyDataOfATunnelThatNebulaHasLeftIsNotDelivered(t *testing.T) {
 		}
 		old.promote()
 		flow.five()
+		w.pass(time.Second)
 		flow.expectLost(20)
 		must(old.a.AddTunnel(next, w.now))
 		flow.expectLost(20)
 	}
 }
 
-func TestEarlyDataOutlivesTheOldTunnelsStragglers(t *testing.T) {
-	w, old := newPair(t, false)
-	flow := newStream(old.b, old.a)
-	flow.five()
-	stragglers := flow.fiveDelayed()
-	next := answerUnread(w, old.a, old.b)
-	flow.five()
-	w.pass(200 * ms)
-	w.arrive(stragglers...)
-	w.pass(2000 * ms)
-	must(old.a.AddTunnel(next, w.now))
-	flow.expectLost(0)
+func TestOldTunnelsLaterDataWaitsBehindEarlyData(t *testing.T) {
+	for _, sockets := range []int{1, dataSockets} {
+		for _, gap := range []time.Duration{0, 200 * ms, 600 * ms} {
+			w, old := newPair(t, false, func(_ *config.Firewall, c *plane.Config) { c.Receivers = sockets })
+			flow := newStream(old.b, old.a)
+			flow.five()
+			next := answerUnread(w, old.a, old.b)
+			flow.five()
+			w.pass(gap)
+			old.promote()
+			flow.five()
+			w.pass(200 * ms)
+			must(old.a.AddTunnel(next, w.now))
+			flow.keepSending()
+			flow.expectLost(0)
+		}
+	}
 }
 
 // Nebula's relay frames stay on the old tunnel until their entry has moved.
@@ -148,7 +154,7 @@ func TestEarlyDataKeepsItsAgeAcrossAnUpgrade(t *testing.T) {
 
 			kept := old.a.Early(awaitedIndex, w.now)
 			old.upgrade(newStream(old.a, old.b), func(*config.Firewall, *plane.Config) {})
-			old.a.InheritEarly(awaitedIndex, kept, 1, w.now)
+			old.a.InheritEarly(awaitedIndex, old.b.v4, kept, 1, w.now)
 			flow.to = old.a
 			goBackIf(c.backAfter)
 			must(old.a.AddTunnel(next, w.now))

@@ -39,15 +39,6 @@ func (e *epochs) get(id uint64) *epoch {
 	return e.current
 }
 
-// A Nebula peer declares no order among its tunnels, so we go by when their data comes.
-const (
-	// nebulaOverlap is how long after it changes tunnel its packets on the old
-	// one count as stragglers. After that it has gone back.
-	nebulaOverlap = time.Second
-	// nebulaSkew is how long first data on one path may be overtaken by that on another.
-	nebulaSkew = 100 * time.Millisecond
-)
-
 // overtakenGap spaces out one tunnel's EventOvertaken.
 const overtakenGap = 100 * time.Millisecond
 
@@ -61,7 +52,12 @@ type ranking struct {
 	epoch  uint64 // the one that top belongs to, if any
 	raised mono.Time
 	serial uint64 // of the tunnel that raised top
-	via    Path   // of the Nebula data that raised top
+	via    Path   // of the latest data on a Nebula's top tunnel
+
+	// These order a Nebula's tunnels (nebula_order.go). latest is when the top one's last data
+	// arrived, and contested is a copy of unranked.until for threads that take no lock.
+	latest, contested instant
+	unranked          unranked
 }
 
 func (r *ranking) raise(t *Tunnel, epoch uint64, now mono.Time) {
@@ -111,68 +107,4 @@ func (t *Tunnel) reportOvertaken(now mono.Time) {
 		t.reportedOvertaken.touch(now)
 		t.plane.notify(Event{Kind: EventOvertaken, Tunnel: t})
 	}
-}
-
-// JustTakenUp reports whether a Nebula peer changed to t so lately that its data on an earlier tunnel would be taken for stragglers.
-func (t *Tunnel) JustTakenUp(now mono.Time) bool {
-	r := &t.peer.ranking
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.serial == t.serial && now.Sub(r.raised) <= nebulaOverlap
-}
-
-// Closed says that the peer has been sent a close for t, and so will not go back to it.
-func (t *Tunnel) Closed(now mono.Time) { t.closed.CompareAndSwap(0, int64(now)) }
-
-// left reports whether the data on a tunnel that is not the top one must be stragglers, however late they
-// come. If they are its first, that takes data on the primary since the close, which may have been sent after them.
-func (t *Tunnel) left() bool {
-	closed := mono.Time(t.closed.Load())
-	if closed == 0 || t.Ranked() {
-		return closed != 0
-	}
-	primary := t.plane.peers.primary(t.addrs[0])
-	return primary != nil && primary.dataHeard.get() > closed
-}
-
-// fence parts a replaced tunnel's stragglers from the data of a Nebula that has gone back to it.
-type fence struct {
-	counter uint64
-	rank    uint64 // of the data below counter
-	next    uint64 // the serial of the tunnel that replaced it
-	// passed says that data above counter has come. The lock of nebulaRx guards it.
-	passed bool
-}
-
-// Fence says that the peer sealed t's message with this counter after it had taken up next.
-func (t *Tunnel) Fence(counter uint64, next *Tunnel) {
-	if rank := t.rank.Load(); rank != 0 {
-		t.fence.Store(&fence{counter: counter, rank: rank, next: next.serial})
-	}
-}
-
-// nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 while that cannot be told.
-func (t *Tunnel) nebulaRank(d *datagram, now mono.Time) uint64 {
-	r, f, from := &t.peer.ranking, t.fence.Load(), &d.from
-	if f != nil && d.Counter < f.counter {
-		return f.rank
-	}
-	// Only the first shows a return. The peer may leave again, and then the rest are stragglers.
-	returned := f != nil && !f.passed
-	if returned {
-		f.passed = true
-	}
-	if rank := t.rank.Load(); rank != 0 && rank == r.top.Load() {
-		return rank
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch rank, since := t.rank.Load(), now.Sub(r.raised); {
-	case r.barsNebula(t) || t.left():
-	case rank == 0 && r.epoch == 0 && since < nebulaSkew && *from != r.via:
-	case rank == 0 || rank != r.top.Load() && since > nebulaOverlap || returned && r.serial == f.next:
-		r.via = *from
-		r.raise(t, 0, now)
-	}
-	return t.rank.Load()
 }

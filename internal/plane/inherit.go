@@ -160,7 +160,7 @@ func (sv *Saver) Session(t *Tunnel) handover.Session {
 		Serial: t.serial, LocalIndex: uint32(t.base.local), RemoteIndex: uint32(t.base.remote),
 		Initiator: t.initiator, Confirmed: t.Confirmed(), Laneway: t.Laneway(), Send: t.send, Recv: t.recv,
 		Home: t.Path().Save(), Nebula: saveCounters(t.nebulaTx, t.nebulaRx), Rank: t.rank.Load(),
-		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now), OwnHeard: t.ownHeard.age(sv.now)},
+		Idle: handover.Idle{Heard: t.heard.age(sv.now), Spoke: t.spoke.age(sv.now), DataHeard: t.dataHeard.age(sv.now), DataSpoke: t.dataSpoke.age(sv.now), OwnHeard: t.peer.ranking.latest.age(sv.now)},
 	}
 	if t.offer == nil {
 		return s
@@ -261,7 +261,9 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.heard.inherit(s.Idle.Heard, now)
 	t.spoke.inherit(s.Idle.Spoke, now)
 	t.dataHeard.inherit(s.Idle.DataHeard, now)
-	t.ownHeard.inherit(s.Idle.OwnHeard, now)
+	if latest := &t.peer.ranking.latest; now.Add(-s.Idle.OwnHeard) > latest.get() {
+		latest.inherit(s.Idle.OwnHeard, now)
+	}
 	t.dataSpoke.inherit(s.Idle.DataSpoke, now)
 	return t, nil
 }
@@ -388,15 +390,15 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 func (p *Plane) Early(index wire.Index, now mono.Time) (saved []handover.Early) {
 	for _, d := range p.early.kept {
 		if d.index == index {
-			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save(), Age: now.Sub(d.read)})
+			saved = append(saved, handover.Early{Data: d.data, From: d.from.Save(), Age: now.Sub(d.stamp)})
 		}
 	}
 	return saved
 }
 
 // InheritEarly is Expect, with what Early returned in another process.
-func (p *Plane) InheritEarly(index wire.Index, saved []handover.Early, ports int, now mono.Time) {
-	p.Expect(index)
+func (p *Plane) InheritEarly(index wire.Index, addr netip.Addr, saved []handover.Early, ports int, now mono.Time) {
+	p.Expect(index, addr)
 	for _, d := range saved {
 		if from, ok := p.inheritPath(d.From, ports); ok {
 			p.keepEarly(index, d.Data, &from, now.Add(-d.Age))

@@ -113,7 +113,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	}
 	fresh := in.find(&d)
 	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram {
-		if p.keepEarly(h.Index, b, from, now) {
+		if p.keepEarly(h.Index, b, from, stamp) {
 			p.reportStray(h, b, from, now)
 			return
 		}

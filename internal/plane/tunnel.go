@@ -80,13 +80,11 @@ type Tunnel struct {
 	long                        longCame
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
-	fence  atomic.Pointer[fence]
 
 	longestFrame atomic.Int32 // see LongestFrame
 	transit      atomic.Int64 // what SetDrain was last given
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
-	ownHeard                                           instant // as dataHeard, without relay frames
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
 	ownFrames                                          traffic  // of this host's relayed tunnels, which count the same data in the plane's totals

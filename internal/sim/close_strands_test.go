@@ -7,11 +7,10 @@ import (
 
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
-	"laneway/internal/wire"
 )
 
-// The simulated Nebula keeps its relay, so it is muted here, once what it sent before our close has come late.
-func TestRelayedNebulaThatOurCloseStrandsIsCalledThoughItWasHeardLate(t *testing.T) {
+// Nebula 1.10 would give up its relay if the close found it on the old tunnel, to which it may go back at either of its next two checks.
+func TestRelayedNebulaIsSentNoCloseWhileItMayGoBack(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		hub, nebula, ours := s.AddHost("hub"), s.AddHost("nebula"), s.AddHost("ours")
 		nebula.Nebula = true
@@ -23,21 +22,13 @@ func TestRelayedNebulaThatOurCloseStrandsIsCalledThoughItWasHeardLate(t *testing
 		s.startAll()
 		s.resume(promise, []*sim.Flow{s.AddFlow(nebula, ours, 10*ms, 100)})
 		s.run(10 * second)
-		closes := ours.Stats().Counters.Tx.Close
+		closes := nebula.Stats().Counters.Rx.Close
 		old := ours.Peer(nebula).LocalIndex
 		ours.Reissue(dual)
 		ours.Reload()
-		_, closed := s.Until(10*second, ms, func() bool {
-			return ours.Peer(nebula).LocalIndex != old && ours.Stats().Counters.Tx.Close > closes
-		})
-		s.want(closed, "the old tunnel was not closed")
-		s.run(150 * ms)
-		s.Net.Tap = func(d sim.Datagram) bool {
-			h, err := wire.ParseHeader(d.Data)
-			return err != nil || d.From.Addr() != nebula.Public || h.Type != wire.TypeData
-		}
-		before := handshakes(ours)
-		s.run(500 * ms)
-		s.want(handshakes(ours) > before, "Nebula was not called")
+		_, renewed := s.Until(10*second, ms, func() bool { return ours.Peer(nebula).LocalIndex != old })
+		s.want(renewed, "the tunnel was not renewed")
+		s.run(15 * second)
+		s.want(nebula.Stats().Counters.Rx.Close == closes, "Nebula was sent a close")
 	})
 }

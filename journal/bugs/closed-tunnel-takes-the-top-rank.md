@@ -20,19 +20,21 @@ data since the close. First data that merely crosses the close is still delivere
 Nebula goes back to a replaced tunnel if its check of that falls in the 250 ms before our close, its own certificate is unchanged, and its address is the lower.
 Its data then passed for stragglers. Eight of 1.11.1, checking every 2 s, lost 142 datagrams as `late` over four renewals of their peer, in holes of up to 244 ms.
 
-**Fix.** Once the peer has been heard on the new tunnel, the old one is sent a test (`mesh/fence.go`). The reply has the data's counter. Data below it keeps its old rank, however late it comes.
-The first data above it was sealed after the change, so Nebula has gone back, and the tunnel takes the top rank. The same run then lost none.
+**First fix.** A test of the old tunnel, whose reply's counter parted stragglers from a return. The same run then lost none. It left the first two round trips, and did nothing for first data that was read after later data.
 
-**Wrong guesses,** both caught by reading. A test at the moment of the change is too early: Laneway without lanes takes a tunnel up only once it is confirmed.
-And later data above the reply shows nothing, since Nebula may have left again.
+**Fix.** The tunnels are [merged by the kernel's arrival stamps](../nebula-tunnel-order.md), where the options are too.
 
-**Cost.** One test for each busy tunnel that is replaced, and one atomic load for each run of a Nebula's packets. A tunnel that is taken up again is closed after 2.25 s.
-
-**Tests.** `TestFenceTellsAReturnFromStragglers`, in `internal/plane`, and `TestNebulaThatGoesBackToItsOldTunnelIsNotMuted`, in `e2e`.
+**Tests.** `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, `TestLastingDataTellsAReturnFromStragglers` and `TestNewTunnelWaitsForTheOldOnesSocket`, in `internal/plane`,
+and `TestNebulaThatGoesBackToItsOldTunnelIsNotMuted`, in `e2e`.
 
 ## What is left
 
-Before that reply, which takes two round trips, nothing on the wire orders the two tunnels' data. A sender that went A, A, B puts the same datagrams there as one that went A, B, A,
-so a receiver must treat both alike, and is wrong for one of them. No test is sent if the new tunnel has another path, since a drain then holds all that we send.
+Where the network itself reorders, a sender that went A, A, B and one that went A, B, A put the same datagrams on the wire. A receiver is wrong for one of them.
 
-`TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` and `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing` show the two sides of that doubt, and are expected to fail.
+| Case | Outcome |
+|---|---|
+| B's first data is overtaken by A's later data, as on two paths | It is delivered out of order. `TestFirstDataOnATunnelThatNebulaHasLeftIsNotDelivered` is an expected failure |
+| One path delays over 100 ms of A's last data past B's first, and the peer then sends nothing for that long | It is delivered out of order. The first fix dropped it |
+| Nebula is back on A for under 100 ms, or sends there for less than that and then nothing for 1 s | That data is dropped as late, if its flow had used B |
+| Nebula goes back while our close is on its way | That data is dropped: a round trip's at most |
+| It goes back and comes forward again, all before we have its reply | What it sent on A is dropped |

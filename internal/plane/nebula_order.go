@@ -1,0 +1,162 @@
+package plane
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// Nebula declares no order among its tunnels. It sends on a new one at once, and may go back to an older one at its next check.
+// So its tunnels are ranked by when their data reached this host's kernel. They are read from different sockets, so data
+// that could change the order is set aside (astray.go) until all that arrived before it has been read.
+// See journal/nebula-tunnel-order.md.
+
+const (
+	// nebulaSkew is how far data on one tunnel may be overtaken by that on another. Nebula has gone
+	// back to an older tunnel if that brings data for so long, by the top one's path, while the top one brings none.
+	nebulaSkew = 100 * time.Millisecond
+	// nebulaOverlap is how long after a change of tunnel any other data on an older one counts as stragglers.
+	nebulaOverlap = time.Second
+	// replyWait is the longest that data waits behind that of a tunnel whose handshake reply has not been read.
+	replyWait = time.Second
+)
+
+// unranked is the data of a new tunnel that has arrived and has not been delivered. The zero value is none.
+type unranked struct {
+	// since is when the first arrived, and until is when to stop waiting for it.
+	since, until mono.Time
+}
+
+// noteUnranked has the data that arrives after stamp on the peer's other tunnels wait, for so long at most.
+func (r *ranking) noteUnranked(stamp mono.Time, wait time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stamp > r.unranked.until {
+		r.unranked.since = stamp
+	}
+	r.unranked.until = max(r.unranked.until, stamp.Add(wait))
+	r.contested.Store(int64(r.unranked.until))
+}
+
+// isNebulaData leaves out relay frames, which stay on a replaced tunnel until their entry has moved.
+func (d *datagram) isNebulaData() bool { return d.Type == wire.TypeData && d.relay == nil }
+
+func (t *Tunnel) top() bool { return t.rank.Load() == t.peer.ranking.top.Load() }
+
+// mayWaitForOthers reports whether a batch that begins with d has to ask turnAmongTunnels. It takes no lock.
+func (d *datagram) mayWaitForOthers() bool {
+	t := d.rx.lane.tunnel
+	return !t.Laneway() && (!t.top() || d.stamp <= t.peer.ranking.contested.get())
+}
+
+// turnAmongTunnels returns the time up to which the sockets must have been read before d is ranked, or 0 if it need not wait.
+func (t *Tunnel) turnAmongTunnels(d *datagram) mono.Time {
+	r, stamp := &t.peer.ranking, d.stamp
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.epoch != 0 || r.top.Load() == 0:
+		return 0
+	case t.top():
+		if r.unranked.since < stamp && stamp <= r.unranked.until {
+			return min(r.unranked.until, stamp.Add(replyWait))
+		}
+	case !t.Ranked() || stamp.Sub(r.raised) > nebulaOverlap:
+		if t.plane.cfg.Receivers > 1 && d.from.Relay == nil { // or all the peer's tunnels share a socket
+			return stamp
+		}
+	case !r.mayTakeTop(t, d):
+	case r.persists(d):
+		return min(d.rx.aside.newest, stamp.Add(nebulaSkew))
+	default:
+		return stamp.Add(nebulaOverlap)
+	}
+	return 0
+}
+
+// persists reports whether the data on d's tunnel has gone on for too long to be stragglers. The caller holds r.mu, and d's receiver's.
+func (r *ranking) persists(d *datagram) bool {
+	newest := max(d.stamp, d.rx.aside.newest)
+	return newest.Sub(d.stamp) >= nebulaSkew || newest.Sub(r.raised) > nebulaOverlap
+}
+
+// mayTakeTop reports whether d may have been sent after all that the top tunnel has brought. The caller holds r.mu.
+func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
+	switch since := d.stamp.Sub(r.raised); {
+	case r.barsNebula(t) || t.left():
+		return false
+	case r.epoch != 0: // Nebula has taken a Laneway's place
+		return true
+	case d.stamp < r.latest.get():
+		return false
+	case t.Ranked():
+		return d.from == r.via || since > nebulaOverlap
+	default:
+		return d.from == r.via || since >= nebulaSkew
+	}
+}
+
+// nebulaRank returns the rank of data arriving on a Nebula peer's tunnel, or 0 if it has no place in the order.
+func (t *Tunnel) nebulaRank(d *datagram, now mono.Time) uint64 {
+	if d.Counter < d.rx.returned.Counter {
+		return d.rx.returned.Rank
+	}
+	if t.Ranked() && t.top() {
+		return t.rank.Load()
+	}
+	r := &t.peer.ranking
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if (!t.Ranked() || !t.top() && r.persists(d)) && r.mayTakeTop(t, d) {
+		if t.Ranked() {
+			d.rx.returned = order.Stamp{Rank: t.rank.Load(), Counter: d.Counter}
+		} else if r.unranked != (unranked{}) {
+			r.unranked = unranked{}
+			t.plane.cfg.Alarm(now) // for the data that has waited behind this
+		}
+		r.via = d.from
+		r.raise(t, 0, d.stamp)
+	}
+	return t.rank.Load()
+}
+
+// noteArrival takes the last of a batch of a Nebula's data that has been passed on. The caller has locked its receiver.
+func (t *Tunnel) noteArrival(d *datagram) {
+	if !t.top() {
+		return
+	}
+	r := &t.peer.ranking
+	r.latest.Store(int64(d.stamp))
+	if d.from != d.rx.dataFrom {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.via, d.rx.dataFrom = d.from, d.from
+	}
+}
+
+// JustTakenUp reports whether a Nebula peer may be changing to t, or did so lately that its data on an earlier tunnel could be taken for stragglers.
+func (t *Tunnel) JustTakenUp(now mono.Time) bool {
+	t.nebulaRx.mu.Lock()
+	waiting := len(t.nebulaRx.aside.byClass[changeClass]) > 0
+	t.nebulaRx.mu.Unlock()
+	r := &t.peer.ranking
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return waiting || r.serial == t.serial && now.Sub(r.raised) <= nebulaOverlap
+}
+
+// Closed says that the peer has been sent a close for t, and so will not go back to it.
+func (t *Tunnel) Closed(now mono.Time) { t.closed.CompareAndSwap(0, int64(now)) }
+
+// left reports whether the data on a tunnel that is not the top one must be stragglers, however late they
+// come. If they are its first, that takes data on the primary since the close, which may have been sent after them.
+func (t *Tunnel) left() bool {
+	closed := mono.Time(t.closed.Load())
+	if closed == 0 || t.Ranked() {
+		return closed != 0
+	}
+	primary := t.plane.peers.primary(t.addrs[0])
+	return primary != nil && primary.dataHeard.get() > closed
+}
