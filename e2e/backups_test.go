@@ -145,11 +145,9 @@ func TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest(t *testing.T) {
 	carried := a.countDatagrams("oifname eth1")
 	a.script("ip route delete default metric 10", b)
 	time.Sleep(routesApply)
-	var symptom error
 	if datagrams, _ := carried(); datagrams > 0 {
-		symptom = fmt.Errorf("it carried %d datagrams", datagrams)
+		t.Errorf("it carried %d datagrams", datagrams)
 	}
-	knownbug.Sometimes(t, "never-link-carries-for-a-moment", symptom)
 }
 
 func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"time"
 
 	"laneway/internal/api"
 	"laneway/internal/config"
@@ -12,6 +13,10 @@ import (
 	"laneway/internal/nic"
 	"laneway/internal/uplink"
 )
+
+// linkSettle is the wait between a change of routes and the look at them. A path whose route has gone loses all that it is sent
+// meanwhile. But a look between a 'route delete' and the 'route add' after it would move tunnels for nothing.
+const linkSettle = 10 * time.Millisecond
 
 // findLinks leaves every choice to the kernel if the interfaces cannot be listed.
 func (e *edge) findLinks(cfg *config.Config) *uplink.Set {
@@ -40,6 +45,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		interfaces []uplink.Interface
 		rules      uplink.Rules
 		failure    error
+		unfiltered error
 	)
 	_ = p.control.call(ctx, func(mono.Time) { // a call fails only once ctx has ended
 		for _, l := range p.mesh.Links() {
@@ -56,7 +62,7 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		p.edge.ports.SetNarrow(links.Narrow())
 		return false
 	}
-	nic.Watch(ctx, addressed, stale, func() {
+	nic.Watch(ctx, linkSettle, addressed, stale, func() {
 		listed, err := nic.List(p.edge.deviceName())
 		if listed != nil {
 			if err := nic.Reannounce(interfaces, listed); err != nil {
@@ -66,6 +72,11 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 		} else if failure == nil {
 			p.log.Warn("Cannot list the links, and will try again", "error", err)
 		}
+		refusal := p.edge.ports.Forbid(cfg.Lanes.Links.Never, linkNames(interfaces))
+		if refusal != nil && unfiltered == nil {
+			p.log.Warn("The kernel will not enforce lanes.links.never, so such a link may carry datagrams for a moment when the routes change", "error", refusal)
+		}
+		unfiltered = refusal
 		latest, rulesErr := nic.ListRules(p.edge.ports.Numbers())
 		if rulesErr == nil {
 			rules = latest
@@ -76,6 +87,13 @@ func (p *parts) followLinks(ctx context.Context, cfg *config.Config) {
 			p.edge.ports.SetNarrow(links.Narrow())
 		}
 	})
+}
+
+func linkNames(interfaces []uplink.Interface) (names []string) {
+	for _, i := range interfaces {
+		names = append(names, i.Name)
+	}
+	return names
 }
 
 // describeLinks also sums up what the peers show of each link.

@@ -164,7 +164,7 @@ func TestContainersPromptNoLook(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		looks := 0
-		Watch(ctx, func(link int) bool { return link == eth0 }, func() bool { return false }, func() {
+		Watch(ctx, MinSettle, func(link int) bool { return link == eth0 }, func() bool { return false }, func() {
 			if looks++; looks > 1 {
 				cancel()
 				return
@@ -173,7 +173,7 @@ func TestContainersPromptNoLook(t *testing.T) {
 				nstest.Run(t, "ip "+command)
 			}
 			if time.AfterFunc(time.Minute, cancel); !c.want {
-				time.AfterFunc(2*maxSettle, cancel)
+				time.AfterFunc(2*maxRest, cancel)
 			}
 		})
 		if cancel(); looks > 1 != c.want {

@@ -11,45 +11,51 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The wait before the next look lets a burst of changes end. It is restRatio times as long as the last
-// look took, within bounds, so that a host whose many containers come and go spends little on them.
+// MinSettle is a wait that lets nearly any burst of changes end.
+const MinSettle = 200 * time.Millisecond
+
+// Each look earns a rest of restRatio times what it took, within bounds, so that a host whose many containers come and go spends
+// little on them. A watcher may owe up to maxRest, so the first few looks of a burst are not put off.
 const (
-	MinSettle, maxSettle = 200 * time.Millisecond, time.Second
-	restRatio            = 100
+	minRest, maxRest = 200 * time.Millisecond, time.Second
+	restRatio        = 100
 )
 
 // CheckGap is how often a watcher looks for a change that has passed unannounced, or tries again what has failed.
 const CheckGap = time.Second
 
-// Watch calls changed at once, and then after each change of an interface, address, route, next hop, rule or forwarding, until ctx ends.
+// Watch calls changed at once, and then settle after each change of an interface, address, route, next hop, rule or forwarding, until ctx ends.
 // It passes over link-local addresses and routes, and over each veth unless addressed says that it has an address.
 // Once a second it calls changed if stale says so, or if it cannot listen to the kernel.
-func Watch(ctx context.Context, addressed func(link int) bool, stale func() bool, changed func()) {
+func Watch(ctx context.Context, settle time.Duration, addressed func(link int) bool, stale func() bool, changed func()) {
+	var rested time.Time
 	for ctx.Err() == nil {
 		// An event is only a prompt to look, so a fresh socket for each look loses nothing.
 		events, err := nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_LINK, unix.RTNLGRP_NEXTHOP, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV4_ROUTE,
 			unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_IPV6_NETCONF)
 		began := time.Now()
 		changed()
-		rested, settle := time.Now().Add(min(restRatio*time.Since(began), maxSettle)), CheckGap
+		rest := min(max(restRatio*time.Since(began), minRest), maxRest)
+		rested = time.Now().Add(max(0, time.Until(rested)) + rest)
+		wait := CheckGap
 		if err == nil {
-			settle = await(ctx, events, addressed, stale)
+			wait = await(ctx, events, settle, addressed, stale)
 		}
 		select {
-		case <-time.After(max(settle, time.Until(rested))):
+		case <-time.After(max(wait, time.Until(rested)-maxRest)):
 		case <-ctx.Done():
 		}
 	}
 }
 
 // await closes events once there is cause for a look, and returns how long to wait for the changes to end.
-func await(ctx context.Context, events *nl.NetlinkSocket, addressed func(link int) bool, stale func() bool) (settle time.Duration) {
+func await(ctx context.Context, events *nl.NetlinkSocket, settle time.Duration, addressed func(link int) bool, stale func() bool) time.Duration {
 	prompted, stop := Prompt(events, func(m syscall.NetlinkMessage) bool { return matters(&m, addressed) })
 	defer stop()
 	for tick := time.Tick(CheckGap); ; {
 		select {
 		case <-prompted:
-			return MinSettle
+			return settle
 		case <-ctx.Done():
 			return 0
 		case <-tick:

@@ -38,7 +38,7 @@ func (d *Device) KeepUp(ctx context.Context, report func(Repair)) {
 	budget := rate.NewLimiter(rate.Every(repairGap), repairBurst)
 	var faults []string
 	// No event says that a repair which has failed could now succeed.
-	nic.Watch(ctx, func(int) bool { return false }, func() bool { return len(faults) > 0 }, func() {
+	nic.Watch(ctx, nic.MinSettle, func(int) bool { return false }, func() bool { return len(faults) > 0 }, func() {
 		r, pause := d.repair(), time.Duration(0)
 		if len(r.Restored) > 0 {
 			if pause = budget.Reserve().Delay(); pause > 0 {

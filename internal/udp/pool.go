@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,14 +36,18 @@ func (p *Ports) bindPool(opts Options) error {
 	if size < 0 {
 		return nil
 	}
-	ranges, margin := []Range{opts.PoolRange}, 0
+	// An operator who names a range may well have reserved it for this pool.
+	ranges, margin, reserved := []Range{opts.PoolRange}, 0, []Range(nil)
 	if opts.PoolRange == (Range{}) {
-		ranges, margin = rangesAround(ephemeralRange()), neighbourhood
+		ranges, margin, reserved = rangesAround(ephemeralRange()), neighbourhood, reservedRanges()
 	} else if opts.PoolRange.First == 0 || opts.PoolRange.First > opts.PoolRange.Last {
 		return fmt.Errorf("%s is not a range of ports", opts.PoolRange)
 	}
 	for port := range candidates(opts.PoolSeed, ranges) {
 		if distance := int(port) - int(p.numbers[0]); max(distance, -distance) <= margin {
+			continue
+		}
+		if slices.ContainsFunc(reserved, func(r Range) bool { return r.First <= port && port <= r.Last }) {
 			continue
 		}
 		err := p.bind(netip.AddrPortFrom(opts.Host, port), Pool, len(p.numbers), false)
@@ -84,6 +90,18 @@ func ephemeralRange() Range {
 		return Range{32768, 60999}
 	}
 	return r
+}
+
+// reservedRanges returns the ports that the host keeps for services which may not have started yet. The kernel prints them as "1,3-5".
+func reservedRanges() (ranges []Range) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_reserved_ports") // none, where a sandbox hides /proc/sys
+	for item := range strings.SplitSeq(string(text), ",") {
+		var r Range
+		if n, _ := fmt.Sscanf(item, "%d-%d", &r.First, &r.Last); n > 0 {
+			ranges = append(ranges, Range{r.First, max(r.First, r.Last)})
+		}
+	}
+	return ranges
 }
 
 // candidates yields each range's ports in turn, in an order fixed by the seed.

@@ -75,7 +75,7 @@ type Features struct {
 }
 
 // Ports is every socket of one daemon. The receiving ones are fixed from Listen to Close,
-// and all methods but Close are safe from any thread.
+// and all methods but Forbid and Close are safe from any thread.
 type Ports struct {
 	sockets     []*Socket // Data sockets, Control, Handshake, Punch, then the pool
 	receivers   int
@@ -84,6 +84,7 @@ type Ports struct {
 	zone        int // the index of host's interface, if it names one
 	sendSockets sendSockets
 	features    Features
+	filter      egressFilter
 
 	log                           *slog.Logger
 	warnedSendSocket, warnedSplit atomic.Bool
@@ -261,5 +262,6 @@ func (p *Ports) Close() error {
 		errs = append(errs, unix.Close(fd))
 	}
 	p.sendSockets.open = nil
+	p.filter.close()
 	return errors.Join(errs...)
 }

@@ -1,0 +1,83 @@
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/nstest"
+)
+
+func TestTheKernelKeepsOurDatagramsOffAForbiddenLink(t *testing.T) {
+	for _, c := range []struct {
+		pattern string
+		known   []string
+	}{{"eth12", nil}, {"eth12*", nil}, {"e?h1[2]", []string{"eth1", "eth12"}}} {
+		t.Run(c.pattern, func(t *testing.T) {
+			nstest.Enter(t)
+			addLink(t, 1)
+			opts := options()
+			opts.Host = netip.IPv6Unspecified()
+			p := listen(t, opts)
+			forbid := func(patterns ...string) {
+				if err := p.Forbid(patterns, c.known); err != nil {
+					t.Fatal(err)
+				}
+			}
+			sends := func(when string, want error) {
+				for slot := range p.Numbers() {
+					for _, to := range []string{"198.51.100.1:9", "[fd01::1]:9"} {
+						w := p.NewWriter()
+						w.Write(Route{Slot: slot, To: netip.MustParseAddrPort(to)}, []GSOBatch{{Data: make([]byte, 200), Segment: 100}})
+						if !errors.Is(w.Err(), want) {
+							t.Errorf("%s, a send from slot %d to %s gave %v, want %v", when, slot, to, w.Err(), want)
+						}
+					}
+				}
+			}
+			forbid(c.pattern, "longer-than-any-name")
+			addLink(t, 12)
+			sends("by the other link", nil)
+			nstest.Run(t, "ip route delete default dev eth1")
+			nstest.Run(t, "ip -6 route delete default dev eth1")
+			nstest.Run(t, "nft flush ruleset")
+			sends("once its route is the best", unix.EPERM)
+
+			other, err := net.Dial("udp", "198.51.100.1:9")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer other.Close()
+			if _, err := other.Write([]byte{1}); err != nil {
+				t.Errorf("another program cannot use the link: %v", err)
+			}
+
+			forbid("eth3")
+			sends("once it is allowed", nil)
+			_ = p.Close()
+			if left := nstest.Run(t, "nft list tables"); left != "" {
+				t.Errorf("%s outlived the ports", left)
+			}
+		})
+	}
+}
+
+func TestThePoolLeavesReservedPortsAloneUnlessItIsGivenThem(t *testing.T) {
+	nstest.Enter(t)
+	if err := os.WriteFile("/proc/sys/net/ipv4/ip_local_reserved_ports", []byte("61000-65000,65002,65004-65535"), 0); err != nil {
+		t.Fatal(err)
+	}
+	opts := options()
+	if got := slices.Sorted(slices.Values(listen(t, opts).Numbers()[1:])); !slices.Equal(got, []uint16{65001, 65003}) {
+		t.Errorf("the pool is %v", got)
+	}
+	opts.PoolRange = Range{62000, 62001}
+	if got := listen(t, opts).Numbers()[1:]; len(got) != 2 {
+		t.Errorf("the pool in %v is %v", opts.PoolRange, got)
+	}
+}
