@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/api"
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -98,13 +97,11 @@ func TestTransfersThatOverfillTheirQueuesAsTheyBeginAreNoLaneLoss(t *testing.T) 
 	_, server, client := newPair(t, lab.Options{Path: lab.Path{Rate: 20 * lab.Mbit, Queue: 10 * time.Millisecond}}, ours, ours)
 	server.reach(client, patience)
 	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 8, Congestion: "bbr", Grace: time.Minute}, traffic.UDPOptions{}).finish()
-	var symptom error
-	for began := time.Now(); symptom == nil && time.Since(began) < 5*time.Second; time.Sleep(250 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(250 * time.Millisecond) {
 		if server.hasProblem("lane_loss") {
-			symptom = fmt.Errorf("lane_loss is reported after %v", time.Since(began))
+			t.Fatalf("lane_loss is reported after %v", time.Since(began))
 		}
 	}
-	knownbug.Sometimes(t, "lane-loss-as-transfers-begin", symptom)
 }
 
 func TestVerdictOnLightLossOverALongPath(t *testing.T) {

@@ -61,6 +61,7 @@ type Host struct {
 	WriteBuffer  int            `json:"write_buffer"`
 	AmLighthouse bool           `json:"am_lighthouse"`
 	AmRelay      bool           `json:"am_relay"`
+	Punches      bool           `json:"punches"` // punchy.punch and punchy.respond are both set
 	Lighthouses  []Lighthouse   `json:"lighthouses"`
 	// Certificate is the one that starts handshakes. Of two, NotAfter is the earlier.
 	Certificate   Certificate `json:"certificate"`
@@ -169,15 +170,23 @@ type Peer struct {
 	// TxLost and RxLost count the datagrams lost on all the paths that the tunnel has used. Nebula does not report TxLost.
 	TxLost uint64 `json:"tx_lost"`
 	RxLost uint64 `json:"rx_lost"`
+	// TxUnconfirmed counts those that a Laneway peer could not report, as in an outage. They may or may not have arrived.
+	TxUnconfirmed uint64 `json:"tx_unconfirmed"`
 	// TxLoss and RxLoss are the shares, from 0 to 1, that were lost in a typical second of the last few.
 	TxLoss float64 `json:"tx_loss"`
 	RxLoss float64 `json:"rx_loss"`
 	// These say that the share is of traffic so light that seconds can pass between its losses. It then covers a longer time.
 	TxLossLight bool `json:"tx_loss_light,omitempty"`
 	RxLossLight bool `json:"rx_loss_light,omitempty"`
+	// These say when a Laneway peer's shares were measured, unless they are 0.
+	TxLossAge Age `json:"tx_loss_age,omitzero"`
+	RxLossAge Age `json:"rx_loss_age,omitzero"`
 	// Bottlenecks counts the separate ones that the full lanes meet, and RxBottlenecks those of the peer's. Several that come and go count as 0.
 	Bottlenecks   int `json:"bottlenecks"`
 	RxBottlenecks int `json:"rx_bottlenecks"`
+	// Equal, full paths look like one. So the true counts are known only to lie between those and these.
+	MaxBottlenecks   int `json:"bottlenecks_max"`
+	RxMaxBottlenecks int `json:"rx_bottlenecks_max"`
 	// Condition is what a busy Laneway peer has lately said of itself.
 	Condition Condition `json:"condition,omitzero"`
 	// Forbidden says why this host sends nothing to the peer's address, if it does not.
@@ -188,6 +197,12 @@ type Peer struct {
 	Problem string `json:"problem,omitempty"`
 	// Verdict says what limits the traffic with this peer. It needs a query for one peer, with a sample.
 	Verdict []Finding `json:"verdict,omitempty"`
+}
+
+// Age says how many seconds ago a measurement began and ended.
+type Age struct {
+	From float64 `json:"from_seconds"`
+	To   float64 `json:"to_seconds"`
 }
 
 // Duplicate describes machines that take one tunnel from each other in turn.
@@ -250,6 +265,9 @@ type Lane struct {
 	RxLoss      float64 `json:"rx_loss"` // of what the peer sent
 	TxLost      uint64  `json:"tx_lost"` // datagrams, since the lane opened
 	RxLost      uint64  `json:"rx_lost"`
+	// These say that a transfer or its path is too new to tell whether the path is full.
+	FullUnknown   bool `json:"full_unknown,omitempty"`
+	RxFullUnknown bool `json:"rx_full_unknown,omitempty"`
 	// ECNFault is why ECN is off on the path that we send on: marked, bleached, remarked or unconfirmed.
 	ECNFault string `json:"ecn_fault,omitempty"`
 }

@@ -65,6 +65,8 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 		peer.TxLost, peer.RxLost, peer.Bottlenecks, peer.RxBottlenecks = l.TxLost, l.RxLost, l.Bottlenecks, l.RxBottlenecks
 		peer.TxLoss, peer.RxLoss = l.TxLoss, l.RxLoss
 		peer.TxLossLight, peer.RxLossLight = l.TxLossLight, l.RxLossLight
+		peer.TxLossAge, peer.RxLossAge = lossAge(l.TxLoss, l.TxLossPeriod, now), lossAge(l.RxLoss, l.RxLossPeriod, now)
+		peer.TxUnconfirmed, peer.MaxBottlenecks, peer.RxMaxBottlenecks = l.TxUnconfirmed, l.MaxBottlenecks, l.RxMaxBottlenecks
 		peer.RTTMillis = api.Millis(cmp.Or(l.RTT, p.RTT))
 		peer.Base = describeLane(l.Base)
 		peer.Base.RTTMillis = cmp.Or(peer.Base.RTTMillis, peer.RTTMillis)
@@ -87,6 +89,13 @@ func describePeer(p mesh.PeerStatus, now mono.Time, wall time.Time) api.Peer {
 	return peer
 }
 
+func lossAge(loss float64, measured lanes.Period, now mono.Time) api.Age {
+	if loss == 0 {
+		return api.Age{}
+	}
+	return api.Age{From: now.Sub(measured.From).Seconds(), To: now.Sub(measured.To).Seconds()}
+}
+
 func software(p mesh.PeerStatus) api.Software {
 	if p.Laneway {
 		return api.Laneway
@@ -96,22 +105,24 @@ func software(p mesh.PeerStatus) api.Software {
 
 func describeLane(l lanes.LaneStatus) api.Lane {
 	return api.Lane{
-		Number:      l.Number,
-		State:       api.LaneState(l.State),
-		Local:       l.Local,
-		LocalPort:   l.LocalPort,
-		Remote:      l.Remote,
-		Traffic:     api.Traffic{TxBytes: l.TxBytes, RxBytes: l.RxBytes, TxRate: l.TxRate, RxRate: l.RxRate},
-		RTTMillis:   api.Millis(l.RTT),
-		QueueMillis: api.Millis(l.Queue),
-		Loss:        l.Loss,
-		Flows:       l.Flows,
-		Full:        l.Full,
-		RxFull:      l.RxFull,
-		RxLoss:      l.RxLoss,
-		TxLost:      l.TxLost,
-		RxLost:      l.RxLost,
-		ECNFault:    string(l.ECNFault),
+		Number:        l.Number,
+		State:         api.LaneState(l.State),
+		Local:         l.Local,
+		LocalPort:     l.LocalPort,
+		Remote:        l.Remote,
+		Traffic:       api.Traffic{TxBytes: l.TxBytes, RxBytes: l.RxBytes, TxRate: l.TxRate, RxRate: l.RxRate},
+		RTTMillis:     api.Millis(l.RTT),
+		QueueMillis:   api.Millis(l.Queue),
+		Loss:          l.Loss,
+		Flows:         l.Flows,
+		Full:          l.Full,
+		RxFull:        l.RxFull,
+		FullUnknown:   l.FullUnknown,
+		RxFullUnknown: l.RxFullUnknown,
+		RxLoss:        l.RxLoss,
+		TxLost:        l.TxLost,
+		RxLost:        l.RxLost,
+		ECNFault:      string(l.ECNFault),
 	}
 }
 

@@ -99,6 +99,7 @@ func (b *backend) describeHost(peers []api.Peer, now mono.Time, wall time.Time) 
 	h.Version, h.Time, h.UptimeSeconds = b.version, wall, now.Sub(b.started).Seconds()
 	h.LaneCount, h.LaneOpen, h.Cipher = c.cfg.Lanes.Count, string(c.cfg.Lanes.Open), string(c.cfg.Cipher)
 	h.AmLighthouse, h.AmRelay = c.cfg.Lighthouse.AmLighthouse, c.cfg.Relay.AmRelay
+	h.Punches = c.cfg.Punchy.Punch && c.cfg.Punchy.Respond
 	h.Lighthouses = describeLighthouses(c.cfg.Lighthouse.Hosts, peers)
 	h.ReloadError, h.NeedRestart, h.NotInForce = c.refusal, c.needRestart, c.turnedDown
 	if err := c.id.CheckOwn(wall); err != nil {
@@ -192,6 +193,7 @@ func addMesh(s *api.Status, stats mesh.Stats) {
 	s.Counters["path_searches"] = l.Searches
 	s.Counters["rekeys"] = l.Rekeys
 	s.Counters["tx_lost_packets"], s.Counters["rx_lost_packets"] = l.TxLost, l.RxLost
+	s.Counters["tx_unconfirmed_packets"] = l.TxUnconfirmed
 	s.Counters["probe_bytes"] = l.ProbeBytes
 	addMessages(s.Counters, "rx", c.Rx, c.LighthouseRx[:])
 	addMessages(s.Counters, "tx", c.Tx, c.LighthouseTx[:])

@@ -46,6 +46,7 @@ func (d *direction) cause() (api.Finding, bool) {
 	passing := full > 1 && d.bottlenecks == 0
 	loss, lossy := d.lossBound(full > 0 && !passing)
 	rtt, limit, windowed := d.windowBound()
+	lossy = lossy && (loss >= notableLoss || !windowed)
 	switch {
 	case d.outbound && d.peer.FullCap > 0:
 		return warn("rate_cap", "raise it in listen.rate_caps, then run: laneway reload", "the rate cap of %s on the peer's range is full.", units.Rate(d.peer.FullCap))
@@ -56,7 +57,10 @@ func (d *direction) cause() (api.Finding, bool) {
 	case full > 1 && d.bottlenecks == 1:
 		return warn("shared_link", "more lanes or connections will not help: look for a single uplink, WAN circuit or rate limit between the hosts",
 			"%d lanes queue alike, and no free path has been found. It is not known whether that is one shared link, as is usual, or equal paths that are all full.", full)
-	case lossy && (loss >= notableLoss || !windowed):
+	case lossy && d.peer.Relay.IsValid():
+		c, fix, why := d.onePath()
+		return warn(c, fix, "%s, which loses %s of the packets. It is not known whether that path or the relay is full, or faulty.", why, percent(loss))
+	case lossy:
 		why := " (it has no lasting queue, so it is not known whether it is faulty or its buffer is overrun)"
 		if d.peer.Software == api.Nebula {
 			why = " (it is faulty or full, and Nebula does not say which)"
@@ -84,8 +88,11 @@ func (d *direction) cause() (api.Finding, bool) {
 func (d *direction) onePath() (c check, fix, why string) {
 	switch {
 	case d.peer.Relay.IsValid():
-		return "relayed", "open UDP to listen.port at either host, or set punchy.punch and punchy.respond at both",
-			fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
+		fix = "set punchy.punch and punchy.respond at both hosts, or open UDP to listen.port at either"
+		if d.punches {
+			fix = "open or forward UDP to listen.port at either host: this one punches holes, so a NAT or firewall defeats that, or the peer does not punch"
+		}
+		return "relayed", fix, fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
 	case d.peer.Software == api.Nebula:
 		return "nebula", "run Laneway on the peer", "the peer runs Nebula, so all connections share one receive queue and one path"
 	case d.flows[0].Rate >= loneShare*d.rate:

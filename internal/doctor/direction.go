@@ -20,6 +20,7 @@ type direction struct {
 	label       string
 	outbound    bool
 	peer        api.Peer
+	punches     bool // as in api.Host
 	from, to    end
 	lanes       []laneView // the base too
 	bottlenecks int
@@ -39,18 +40,18 @@ type end struct {
 }
 
 type laneView struct {
-	number          int
-	rttMillis, loss float64
-	packets         float64 // the fewest that loss can be a share of
-	full            bool
+	number            int
+	rttMillis, loss   float64
+	packets           float64 // the fewest that loss can be a share of
+	full, fullUnknown bool
 }
 
-func newDirection(h api.Host, p api.Peer, view func(api.Lane) (rate, loss float64, full bool)) direction {
-	d := direction{peer: p}
+func newDirection(h api.Host, p api.Peer, view func(api.Lane) (rate, loss float64, full, fullUnknown bool)) direction {
+	d := direction{peer: p, punches: h.Punches}
 	for _, l := range append([]api.Lane{p.Base}, p.Lanes...) {
-		rate, loss, full := view(l)
+		rate, loss, full, fullUnknown := view(l)
 		packets := rate / 8 * laneLossSpan / float64(max(h.MTU, h.RouteMTU, 1))
-		d.lanes = append(d.lanes, laneView{l.Number, l.RTTMillis, loss, packets, full})
+		d.lanes = append(d.lanes, laneView{l.Number, l.RTTMillis, loss, packets, full, fullUnknown})
 	}
 	return d
 }
@@ -60,7 +61,7 @@ func ends(h api.Host, p api.Peer) (here, there end) {
 }
 
 func sending(h api.Host, p api.Peer) *direction {
-	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.TxRate, l.Loss, l.Full })
+	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.TxRate, l.Loss, l.Full, l.FullUnknown })
 	d.label, d.outbound, d.bottlenecks = "Sending", true, p.Bottlenecks
 	d.steadyLoss, d.lightLoss = p.TxLoss, p.TxLossLight
 	d.from, d.to = ends(h, p)
@@ -68,7 +69,7 @@ func sending(h api.Host, p api.Peer) *direction {
 }
 
 func receiving(h api.Host, p api.Peer) *direction {
-	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool) { return l.RxRate, l.RxLoss, l.RxFull })
+	d := newDirection(h, p, func(l api.Lane) (float64, float64, bool, bool) { return l.RxRate, l.RxLoss, l.RxFull, l.RxFullUnknown })
 	d.label, d.bottlenecks = "Receiving", p.RxBottlenecks
 	d.steadyLoss, d.lightLoss = p.RxLoss, p.RxLossLight
 	d.to, d.from = ends(h, p)
@@ -116,11 +117,11 @@ func (d *direction) lastingLoss() float64 {
 	return d.steadyLoss
 }
 
-// pathLoss is the typical loss of the lanes that lose notably, where no full link, path or socket explains it.
+// pathLoss is the typical loss of the lanes that lose notably, where no full link, path or socket can explain it.
 func (d *direction) pathLoss() float64 {
 	var losses []float64
 	for _, l := range d.lanes {
-		if !l.full && l.loss >= notableLoss && l.loss*l.packets >= leastLost && d.carries(l) {
+		if !l.full && !l.fullUnknown && l.loss >= notableLoss && l.loss*l.packets >= leastLost && d.carries(l) {
 			losses = append(losses, l.loss)
 		}
 	}

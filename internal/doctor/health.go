@@ -233,13 +233,26 @@ func withReason(p api.Peer, c check) string {
 	case peerDuplicate:
 		remotes := some(p.Duplicate.Remotes, func(remote string) string { return remote })
 		return fmt.Sprintf("%s (from %s, last %s ago)", p.Name, remotes, units.Seconds(p.Duplicate.AgoSeconds))
+	case laneLoss:
+		if age, light := lightLossAge(p); light {
+			return fmt.Sprintf("%s (between %s and %s ago)", p.Name, units.Seconds(age.From), units.Seconds(age.To))
+		}
 	case peerForbidden:
 		return fmt.Sprintf("%s at %s (%s)", p.Name, p.Base.Remote, p.Forbidden)
 	}
 	return p.Name
 }
 
+// lightLossAge says when heavy loss was measured, if the traffic is too light to tell whether it goes on.
+func lightLossAge(p api.Peer) (_ api.Age, light bool) {
+	if p.TxLossLight && p.TxLoss >= heavyLoss {
+		return p.TxLossAge, true
+	}
+	return p.RxLossAge, p.RxLossLight && p.RxLoss >= heavyLoss
+}
+
 const (
+	laneLoss      check = "lane_loss"
 	peerDropped   check = "peer_dropped"
 	peerDuplicate check = "peer_duplicate"
 
@@ -259,7 +272,7 @@ var troubles = []struct {
 	{"lane_down", "Lanes are down to %s. Their flows use the others while new ports are tried.", func(_ api.Host, p api.Peer) bool {
 		return slices.ContainsFunc(p.Lanes, func(l api.Lane) bool { return l.State == api.LaneDown })
 	}},
-	{"lane_loss", "A path is losing 5%% or more of the packets to or from %s.", func(h api.Host, p api.Peer) bool {
+	{laneLoss, "A path has lost 5%% or more of the packets to or from %s.", func(h api.Host, p api.Peer) bool {
 		out, in := sending(h, p), receiving(h, p)
 		return max(out.pathLoss(), out.lastingLoss(), in.pathLoss(), in.lastingLoss()) >= heavyLoss
 	}},

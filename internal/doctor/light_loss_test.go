@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"strings"
 	"testing"
 
 	"laneway/internal/api"
@@ -38,5 +39,14 @@ func TestSteadyLossIsReportedBetweenTwoLosses(t *testing.T) {
 	}
 	if p.TxLossLight = true; Trouble(s.Host, p) != "lane_loss" {
 		t.Error("the figure of the pings gives no lane_loss")
+	}
+}
+
+func TestLossOfLightTrafficIsReportedWithItsAge(t *testing.T) {
+	s := apitest.Healthy(1)
+	p := &s.Peers[0]
+	p.RxLoss, p.RxLossLight, p.RxLossAge = 0.3, true, api.Age{From: 55, To: 14}
+	if got := Problems(s); len(got) != 1 || !strings.Contains(got[0].Message, "has lost 5% or more of the packets to or from render-1 (between 55 s and 14 s ago)") {
+		t.Errorf("got %+v", got)
 	}
 }

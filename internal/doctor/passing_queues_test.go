@@ -32,3 +32,29 @@ func TestVerdictNamesWhatItCannotTellApart(t *testing.T) {
 		}
 	}
 }
+
+func TestLossIsNotBlamedOnAPathThatMayYetProveFull(t *testing.T) {
+	begun := func(p *api.Peer) {
+		for i := range p.Lanes {
+			p.Lanes[i].FullUnknown, p.Lanes[i].RxFullUnknown = true, true
+		}
+	}
+	for _, server := range []bool{true, false} {
+		h, p, _ := transfer{connections: 4, rate: 1e7, lane: api.Lane{Loss: 0.2}, change: begun}.seenFrom(server)
+		if got := Trouble(h, p); got != "" {
+			t.Errorf("at the server %v: the peer has the problem %s", server, got)
+		}
+	}
+}
+
+func TestVerdictOnARelayedPairNamesTheRelayAndNoSettingThatIsSet(t *testing.T) {
+	for _, lane := range []api.Lane{{}, {Full: true}, {Loss: 0.08}} {
+		h, p, sample := transfer{connections: 1, rate: 1e7, lane: lane, change: func(p *api.Peer) { p.Relay = p.Addrs[0].Next() }}.seenFrom(true)
+		for _, h.Punches = range []bool{true, false} {
+			got := Verdict(h, p, sample)[0]
+			if got.Check != "relayed" || !strings.Contains(got.Message, p.Relay.String()) || strings.Contains(got.Fix, "set punchy") == h.Punches {
+				t.Errorf("with %+v, and punching %v: got %+v", lane, h.Punches, got)
+			}
+		}
+	}
+}

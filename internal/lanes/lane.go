@@ -26,6 +26,9 @@ type lane struct {
 	queued, full mono.Time
 	// queuedShare is how much of the last few seconds it had that queue for.
 	queuedShare float64
+	// transfers is load.Bulk at the last sample, and joined when that last rose.
+	transfers int
+	joined    mono.Time
 	// droppedAt is when a report last showed data missing.
 	droppedAt mono.Time
 
@@ -43,7 +46,9 @@ type lane struct {
 	// unreported is how many datagrams have been neither reported nor counted as lost, which has not changed since unchanged.
 	unreported int32
 	unchanged  mono.Time
-	// lostTail is how many countTail has counted that no report has covered.
+	// cutOff says that a search has given up, and no report has come since. The data may have arrived, and only the reports been lost.
+	cutOff bool
+	// lostTail is how many countTail has written off that no report has covered.
 	lostTail uint32
 	// These fade with rateMemory.
 	recentSent, recentLost, recentMarked float64
@@ -91,6 +96,11 @@ func (l *lane) loss() float64 { return min(1, l.recentLost/max(1, l.recentSent))
 // isQueued and isFull outlast the lull that follows each of TCP's losses.
 func (l *lane) isQueued(now mono.Time) bool { return now.Sub(l.queued) < 2*slowInterval }
 func (l *lane) isFull(now mono.Time) bool   { return now.Sub(l.full) < slowInterval }
+
+// isNewlyLoaded reports whether a transfer or a path is so new that a queue could have overflowed before it was seen to stand.
+func (l *lane) isNewlyLoaded(now mono.Time) bool {
+	return now.Sub(l.joined) < queueUnknown || l.transfers > 0 && now.Sub(l.movedAt) < queueUnknown
+}
 
 // steered reports whether the lane has ever had a path.
 func (l *lane) steered() bool { return l.path != nil || l.movedAt != 0 }
@@ -154,13 +164,31 @@ func (l *lane) judgeLastLeg(now mono.Time) {
 // giveUp ends a search for a lane's path, until its next packet raises another.
 func (l *lane) giveUp() {
 	l.path.Reset()
+	l.cutOff = true
 	l.settle(l.Sent().Datagrams)
+}
+
+// unaccounted returns how many datagrams are known neither to have arrived nor to be lost. It is negative once lost ones have come late.
+func (l *lane) unaccounted() int32 {
+	sent := l.Sent()
+	return int32(uint32(sent.Before+sent.Datagrams-l.lost) - l.count - l.presumed)
+}
+
+// unconfirmed returns how many of those there are, beside some that are still awaited.
+func (l *lane) unconfirmed(awaited uint64) uint64 {
+	if !l.steered() {
+		return 0
+	}
+	return uint64(max(0, int64(l.unaccounted())-int64(awaited)))
 }
 
 // countTail counts as lost what no later datagram will show to be missing, once it has had time to arrive. It reports whether it is waiting for that.
 func (l *lane) countTail(now mono.Time) bool {
-	sent := l.Sent()
-	unreported := int32(uint32(sent.Before+sent.Datagrams-l.lost) - l.count - l.presumed)
+	unreported := l.unaccounted()
+	if l.cutOff {
+		l.lostTail = uint32(max(0, unreported))
+		return l.outstanding() > 0
+	}
 	if unreported != l.unreported || l.outstanding() > 0 {
 		l.unreported, l.unchanged = unreported, now
 	}
@@ -174,6 +202,7 @@ func (l *lane) countTail(now mono.Time) bool {
 func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now mono.Time) (arrived uint32) {
 	sent := l.Sent()
 	l.ecn.report(p)
+	l.cutOff = false
 	if l.path == nil || sent.Leg != p.Leg || p.Reached <= l.acked || uint64(p.Reached) > sent.Datagrams {
 		if late := int32(p.Count - l.count); late > 0 {
 			l.count, l.recentLost = p.Count, max(0, l.recentLost-float64(late))
@@ -237,6 +266,10 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	keep := 1 - path.Gain(span, 2*l.memory())
 	l.recentSent, l.recentLost, l.recentMarked = keep*l.recentSent, keep*l.recentLost, keep*l.recentMarked
 	l.sampled, l.traffic = now, t
+	if l.load.Bulk > l.transfers {
+		l.joined = now
+	}
+	l.transfers = l.load.Bulk
 	gain := path.Gain(span, 2*slowInterval)
 	l.queuedShare *= 1 - gain
 	if heavy && l.path != nil && l.path.Delay.Standing() || l.recentMarked > fullLoss*max(1, l.recentSent) {

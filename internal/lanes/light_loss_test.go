@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
+	"laneway/internal/mesh"
+	"laneway/internal/mono"
 	"laneway/internal/sim"
 )
 
@@ -88,9 +89,27 @@ func TestOneLossDoesNotBringBackAnOldBurst(t *testing.T) {
 	})
 }
 
-func TestOneLossDoesNotBringBackARecentBurst(t *testing.T) {
+// A few dozen datagrams cannot tell the end of a fault from chance, so the figure stands, and must say what it is of.
+func TestTheFigureOfARecentBurstSaysWhenItWasMeasured(t *testing.T) {
 	eachSeed(t, 1, sim.Link{Delay: ms, Loss: 0.3}, func(s scene) {
-		knownbug.Sometimes(s, "light-loss-unreported", s.oneLossAfterABurst(13*second))
+		s.start()
+		s.steady(s.a, s.b, 1, 500*ms)
+		s.w.Run(60 * second)
+		s.w.Net.SetAll(sim.Link{Delay: ms})
+		var ended mono.Time
+		s.a.Do(func(_ *mesh.Mesh, now mono.Time) { ended = now })
+		s.w.Run(13 * second)
+		s.loseFor(1, 500*ms)
+		for range 70 {
+			s.w.Run(second)
+			got := s.status()
+			if during, after := ended.Sub(got.TxLossPeriod.From), got.TxLossPeriod.To.Sub(ended); got.TxLoss > 0 && (during < after || during > 61*second || after > 16*second) {
+				s.Fatalf("a loss of %v is dated from %v before the end of the fault to %v after it", got.TxLoss, during, after)
+			}
+		}
+		if loss := s.status().TxLoss; loss > 0 {
+			s.Errorf("it still reads %v", loss)
+		}
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -101,14 +100,10 @@ func TestDataThatCouldNotBeReportedIsLostOnlyIfItWas(t *testing.T) {
 				lost += uint64(f.Lost())
 			}
 			// Tails that were repeated are lost too.
-			var wrong error
-			if got := s.a.Stats().Lanes.TxLost; got < lost || got > lost+lost/10 {
-				wrong = fmt.Errorf("%d were lost, and the sender counts %d", lost, got)
-			}
-			if bothWays {
-				s.check(wrong)
-			} else {
-				knownbug.Always(s, "delivered-counted-as-lost", wrong)
+			const sentInTheCut = 2000
+			got := s.a.Stats().Lanes
+			if sum := got.TxLost + got.TxUnconfirmed; got.TxLost > lost+lost/10 || sum < lost || sum < sentInTheCut || sum > sentInTheCut*11/10 {
+				s.Errorf("%d were lost, and the sender counts %d, and %d as unconfirmed", lost, got.TxLost, got.TxUnconfirmed)
 			}
 		})
 	}

@@ -156,6 +156,9 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	delete(m.links, t)
 	k.timer.Stop()
 	k.removed = true
+	for _, l := range k.lanes {
+		k.closeAccount(l)
+	}
 	k.endPings(mono.Never)
 }
 

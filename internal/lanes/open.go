@@ -254,7 +254,8 @@ func (k *driver) closeLanes(now mono.Time) {
 
 // release frees the path of a lane that has ended.
 func (k *driver) release(l *lane) {
-	if k.summary.closedLost += l.lost; l.path != nil {
+	k.closeAccount(l)
+	if l.path != nil {
 		l.path.Leave()
 	}
 }

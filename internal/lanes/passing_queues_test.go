@@ -1,11 +1,9 @@
 package lanes_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lanes"
 	"laneway/internal/sim"
 )
@@ -40,7 +38,7 @@ func TestOnlyLastingQueuesAreBottlenecks(t *testing.T) {
 }
 
 // Equal windows keep the two queues equal, as BBR does.
-func TestTwoEqualPathsAreTwoBottlenecks(t *testing.T) {
+func TestTwoEqualPathsAreNotSaidToBeOneBottleneck(t *testing.T) {
 	eachSeed(t, 2, shallow, func(s scene) {
 		s.start()
 		flows := s.greedy(4)
@@ -48,10 +46,11 @@ func TestTwoEqualPathsAreTwoBottlenecks(t *testing.T) {
 		if got := s.measure(second, flows); float64(got.received)*size*8 < 1.5*shallow.Rate {
 			s.Fatalf("%d packets in a second do not fill both paths", got.received)
 		}
-		var symptom error
-		if n := s.status().Bottlenecks; n != 2 {
-			symptom = fmt.Errorf("two full paths count as %d", n)
+		tx, rx := s.status(), s.b.Peer(s.a).Lanes
+		for _, bounds := range [][2]int{{tx.Bottlenecks, tx.MaxBottlenecks}, {rx.RxBottlenecks, rx.RxMaxBottlenecks}} {
+			if least, most := bounds[0], bounds[1]; least < 1 || least > 2 || most < 2 || most > len(flows) {
+				s.Errorf("two full paths count as %d to %d", least, most)
+			}
 		}
-		knownbug.Sometimes(s, "equal-paths-look-like-one-link", symptom)
 	})
 }

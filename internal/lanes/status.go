@@ -18,6 +18,9 @@ const (
 	StateDown = "down"
 )
 
+// queueUnknown is how long a new transfer may take to show a standing queue. Slow start overflows a queue, and then drains it.
+const queueUnknown = 3 * time.Second
+
 // Status describes a tunnel's lanes.
 type Status struct {
 	// Wanted is how many lanes the hosts have agreed on.
@@ -34,16 +37,25 @@ type Status struct {
 	Moves []Move
 	// TxLost and RxLost count the datagrams lost in each direction, on every path that the tunnel has used in this process.
 	TxLost, RxLost uint64
+	// TxUnconfirmed counts those whose reports never came, so that they may or may not have arrived.
+	TxUnconfirmed uint64
 	// TxLoss and RxLoss are the shares that are being lost second after second.
 	TxLoss, RxLoss float64
 	// These say that the share is of traffic so light that seconds can pass between its losses.
 	TxLossLight, RxLossLight bool
+	// These say when each share was measured.
+	TxLossPeriod, RxLossPeriod Period
 	// Bottlenecks is how many separate queues the full lanes wait in, and RxBottlenecks the same of the peer's.
-	Bottlenecks, RxBottlenecks int
+	// Queues that stay equally long look like one, so there may be more, up to MaxBottlenecks.
+	Bottlenecks, RxBottlenecks       int
+	MaxBottlenecks, RxMaxBottlenecks int
 	// PeerVersion is the peer's own text. PeerCondition is its Options.Condition, or 0 if that is not known.
 	PeerVersion   string
 	PeerCondition uint32
 }
+
+// Period is a span of time.
+type Period struct{ From, To mono.Time }
 
 // LaneStatus describes a lane. Its ports, queue, loss and flows are those of the sending direction.
 type LaneStatus struct {
@@ -61,6 +73,8 @@ type LaneStatus struct {
 	Flows int
 	// Full says that the path has a standing queue.
 	Full bool
+	// FullUnknown says that it is too soon to tell, and RxFullUnknown the same of the other direction.
+	FullUnknown, RxFullUnknown bool
 	// ECNFault is empty unless the path has failed ECN validation.
 	ECNFault ECNFault
 	// TxLost counts lost datagrams, through all of the lane's moves.
@@ -79,6 +93,8 @@ type Stats struct {
 	Handshakes, Failovers, Searches, Rekeys, ProbeBytes uint64
 	// TxLost and RxLost count data datagrams lost to and from Laneway peers.
 	TxLost, RxLost uint64
+	// TxUnconfirmed counts those that no report had covered when their lane ended.
+	TxUnconfirmed uint64
 }
 
 // Stats takes time in proportion to the number of lanes.
@@ -108,6 +124,7 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	s := Status{
 		Wanted: max(min(k.host.Count, k.greeting.limit()), len(k.lanes)-1), PathMTU: k.mtu.narrow(), Base: k.laneStatus(k.lanes[0], now),
 		TxLost: k.lost() - k.summary.txBefore, RxLost: k.summary.peer.Lost - k.summary.rxBefore,
+		TxUnconfirmed: k.unconfirmed(), TxLossPeriod: k.summary.txLoss.period(), RxLossPeriod: k.summary.rxLoss.period(),
 		Bottlenecks: k.bottlenecks(now), PeerVersion: k.greeting.peer.Version,
 	}
 	s.TxLoss, s.TxLossLight = k.summary.txLoss.steady(t.Activity().TxPackets, now)
@@ -122,10 +139,22 @@ func (m *Manager) Status(t *plane.Tunnel, now mono.Time) (Status, bool) {
 	for _, l := range k.lanes[1:] {
 		s.Lanes = append(s.Lanes, k.laneStatus(l, now))
 	}
+	s.MaxBottlenecks = s.atMost(s.Bottlenecks, func(l LaneStatus) bool { return l.Full && l.Flows > 0 })
+	s.RxMaxBottlenecks = s.atMost(s.RxBottlenecks, func(l LaneStatus) bool { return l.RxFull && l.RxFlows > 0 })
 	if !slices.ContainsFunc(s.Lanes, func(l LaneStatus) bool { return l.State == StateUp }) {
 		s.WhyNoLanes = k.whyNoLanes()
 	}
 	return s, true
+}
+
+// atMost returns how many bottlenecks there are if each lane that waits has its own, given how many are known.
+func (s *Status) atMost(known int, waits func(LaneStatus) bool) (n int) {
+	for _, l := range append([]LaneStatus{s.Base}, s.Lanes...) {
+		if known > 0 && waits(l) {
+			n++
+		}
+	}
+	return max(n, known)
 }
 
 func (k *driver) state(l *lane) string {
@@ -144,6 +173,7 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
 		Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
 	}
+	s.FullUnknown = !s.Full && l.isNewlyLoaded(now)
 	if now.Sub(l.sampled) < giveUp { // an idle lane is not sampled, so its loss does not fade
 		s.Loss = l.loss()
 	}
@@ -158,6 +188,7 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 		t := theirs[l.number]
 		if s.RxLost = uint64(t.Lost); k.summary.fresh(now) {
 			s.RxFull, s.RxFlows, s.RxLoss = t.Full, int(t.Flows), float64(t.Loss)/wire.LossScale
+			s.RxFullUnknown = !t.Full && now.Sub(k.summary.peerJoined) < queueUnknown
 		}
 	}
 	return s

@@ -16,13 +16,15 @@ type summary struct {
 	told     mono.Time
 	toldLost uint64
 	repeats  int
-	// closedLost is what lanes since closed had lost.
-	closedLost uint64
+	// closedLost is what lanes since closed had lost, and closedUnconfirmed what no report of them covered.
+	closedLost, closedUnconfirmed uint64
 	// The totals on the wire run on through an upgrade, and this process's figures leave out txBefore and rxBefore.
 	txBefore, rxBefore uint64
 
 	peer  wire.Summary
 	heard mono.Time
+	// peerJoined is when the peer last told of a lane that had gained a heavy flow.
+	peerJoined mono.Time
 
 	txLoss, rxLoss lossHistory
 }
@@ -30,11 +32,12 @@ type summary struct {
 // lossHistory is the share of one direction's datagrams that was lost between each of the last Summaries. A lane's own
 // figure covers a fraction of a second, in which loss that is enough to slow TCP on a long path seldom shows.
 type lossHistory struct {
-	shares         [5]float32 // newest first
-	quick          [5]bool    // which of them one Summary was enough to fill
-	sent, lost     uint64     // the totals when the newest share ended
-	at             mono.Time  // the last Summary
-	sentAt, lostAt uint64     // the totals then
+	shares         [5]float32   // newest first
+	quick          [5]bool      // which of them one Summary was enough to fill
+	bounds         [6]mono.Time // when each ended, and then when the oldest began
+	sent, lost     uint64       // the totals when the newest share ended
+	at             mono.Time    // the last Summary
+	sentAt, lostAt uint64       // the totals then
 }
 
 // A share spans as many Summaries as it takes to hold one of these, or a single loss would be a large part of it.
@@ -47,13 +50,14 @@ const lossMemory = time.Minute
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
 	if h.isOver(sent, now) || h.fellShort(sent, lost) {
-		*h = lossHistory{sent: sent, lost: lost}
+		*h = lossHistory{sent: sent, lost: lost, bounds: [6]mono.Time{now, now, now, now, now, now}}
 	} else if sent > h.sent && fillsShare(sent-h.sent, lost-h.lost) {
 		copy(h.shares[1:], h.shares[:])
 		h.shares[0] = min(1, float32(lost-h.lost)/float32(sent-h.sent))
 		copy(h.quick[1:], h.quick[:])
 		h.quick[0] = fillsShare(sent-h.sentAt, lost-h.lostAt)
-		h.sent, h.lost = sent, lost
+		copy(h.bounds[1:], h.bounds[:])
+		h.bounds[0], h.sent, h.lost = now, sent, lost
 	}
 	h.at, h.sentAt, h.lostAt = now, sent, lost
 }
@@ -87,6 +91,9 @@ func (h *lossHistory) steady(sent uint64, now mono.Time) (loss float64, light bo
 	return loss, loss > 0 && h.isLight()
 }
 
+// period returns the time that the shares cover.
+func (h *lossHistory) period() Period { return Period{From: h.bounds[len(h.shares)], To: h.bounds[0]} }
+
 func (h *lossHistory) median() float64 {
 	shares := h.shares
 	slices.Sort(shares[:])
@@ -100,6 +107,23 @@ func (k *driver) lost() uint64 {
 		lost += l.lost
 	}
 	return lost
+}
+
+// closeAccount keeps the totals of a lane that has ended.
+func (k *driver) closeAccount(l *lane) {
+	unconfirmed := l.unconfirmed(0)
+	k.summary.closedLost += l.lost
+	k.summary.closedUnconfirmed += unconfirmed
+	k.host.stats.TxUnconfirmed += unconfirmed
+}
+
+// unconfirmed returns how many of our datagrams are no longer awaited, though the peer has not said what became of them.
+func (k *driver) unconfirmed() uint64 {
+	n := k.summary.closedUnconfirmed
+	for _, l := range k.lanes {
+		n += l.unconfirmed(l.outstanding())
+	}
+	return n
 }
 
 // summarise sends a Summary now and then, while there are heavy flows or new losses.
@@ -133,6 +157,11 @@ func (k *driver) heardSummary(msg *wire.Summary, now mono.Time) {
 		return
 	}
 	k.host.stats.RxLost += min(msg.Lost-s.peer.Lost, math.MaxUint32) // or one peer could wrap the host's counter
+	for i, l := range msg.Lanes {
+		if l.Flows > 0 && (!s.fresh(now) || i >= len(s.peer.Lanes) || l.Flows > s.peer.Lanes[i].Flows) {
+			s.peerJoined = now
+		}
+	}
 	s.peer, s.heard = *msg, now
 	s.rxLoss.add(k.peerSent(), msg.Lost, now)
 }
