@@ -1,4 +1,4 @@
-# Delivered data can count as lost (open)
+# Delivered data counted as lost
 
 **Found by** the `record2` tester, a model: `record2-delivered-counted-as-lost`. b7a7fb0 has it too.
 
@@ -11,4 +11,9 @@
 Then also counting it when the lane closes. Both cuts then counted 2,005, for 2,000 losses and for none. A trace showed why: in both, the lanes close with no further report, and the
 sender's counts are the same. So no rule at the sender can mend it. The receiver would have to keep the counts of closed lanes and send them over the next tunnel, in a new message. That was not built.
 
-**Test.** `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas`, in `internal/lanes`, has both cuts. The first is an expected failure.
+**Fix.** The sender says that it does not know. Once a search has given up, nothing more counts as lost until a report comes. What no report has covered is the peer's `tx_unconfirmed`,
+and joins the counter `tx_unconfirmed_packets` when its lane ends. That also takes in what was in flight as a lane or tunnel closed, which was in no count before.
+
+**Cost.** What a long cut of both ways really lost is now unconfirmed too, where it was counted as lost by luck. Lost and unconfirmed together bound the true loss.
+
+**Test.** `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas`, in `internal/lanes`, has both cuts. It required the count of the second to be the true loss. For both it now requires that no more is lost than truly was, and that the two counts add up to what was sent in the cut.

@@ -1,4 +1,4 @@
-# Two equal, full paths can be called one shared link (open)
+# Two equal, full paths were counted as one bottleneck
 
 **Found by** measuring the verdict (K29): see [the verdict](../verdict.md), which has the rules that were tried. With BBR it happens 3 times in 10.
 
@@ -10,6 +10,9 @@ so the probes show nothing else. The simulation shows it with no noise at all, i
 
 **What was done.** The probes cannot tell, so the verdict says that it is not known which it is. Its code is still `shared_link`, and `bottlenecks` is 1. Its advice, that more lanes will not help, holds for both.
 
+The JSON still stated that 1 as a fact, though any count is only a lower bound. It now also has `bottlenecks_max` and `rx_bottlenecks_max`, the number of full lanes with transfers, so it states a range.
+A flag for "unknown" at a count of 1 was not chosen: three queues can pass for two in the same way. The probes are no better than they were.
+
 A small buffer that BBR overruns loses packets with no lasting queue, as a faulty path does. There too the verdict says that it does not know which.
 
-**Tests.** `TestVerdictNamesWhatItCannotTellApart`, and `TestTwoEqualPathsAreTwoBottlenecks` as a known bug.
+**Tests.** `TestVerdictNamesWhatItCannotTellApart`, and `TestTwoEqualPathsAreNotSaidToBeOneBottleneck`. That requires the range to hold the truth at both ends, and replaces an expected failure that asked for exactly 2.

@@ -1,4 +1,4 @@
-# Steady loss under light traffic went unreported (in part open)
+# Steady loss under light traffic went unreported
 
 **Found by** the `operator3` tester, a model. Script: `operator3-light-loss-unreported`.
 
@@ -18,7 +18,9 @@ A lesser loss that goes on kept the old figure for 300 packets. It now ends afte
 - Calling it light if most shares were slow kept the figure of a burst of 2 s, in 15 seeds of 60. Requiring all five lost a true figure in 6 of 60, as a run of losses is learnt at once.
 - Dropping the need for a recent loss everywhere was rejected, untried: a transfer that filled its link would be blamed on the path once it ended.
 
-**Still open.** The figure of light traffic outlasts its fault by up to a minute, as a few dozen packets cannot tell its end from chance. If a lesser loss goes on, it stands for 100 packets or more, and for 300 if the two differ by under 15 points. Before, it showed only for 2 s after each loss in that time.
+**The figure is of the past.** The figure of light traffic outlasts its fault by up to a minute, as a few dozen packets cannot tell its end from chance. If a lesser loss goes on, it stands for 100 packets or more, and for 300 if the two differ by under 15 points. Before, it showed only for 2 s after each loss in that time.
+Five rules for ending it sooner had each lost true figures, so no sixth was tried. What was false was the present tense. `status` now says that a path "has lost" packets "between 55 s and 14 s ago", and the JSON has `tx_loss_age` and `rx_loss_age`.
+The time of the last loss was not chosen as its age, as one stray loss would make an old figure look new.
 
 **Tests.** `TestSteadyLossOutlastsThePausesOfLightTraffic`, `TestSteadyLossIsReportedBetweenTwoLosses`, `TestLossOfABurstIsNotLeftToLightTraffic` and `TestOneLossDoesNotBringBackAnOldBurst`.
-`TestOneLossDoesNotBringBackARecentBurst` is a known bug.
+`TestTheFigureOfARecentBurstSaysWhenItWasMeasured` replaces an expected failure that wanted the figure gone 13 s after its fault. `TestLossOfLightTrafficIsReportedWithItsAge` has the words.

@@ -1,10 +1,23 @@
-# Open: a `never` link carries datagrams for a moment after the routes change
+# A `never` link carried datagrams for a moment after the routes changed
 
 **Found by** the `vlinks4` tester, a model: `vlinks4-never-link-carries-as-a-vpn-goes`. Promise H2, though within the 2 s that a change of routes may take.
 
 **How it shows.** The route by a `never` link becomes the best, as when the link is plugged in, or a better route or a VPN goes. About 0.2 s of datagrams leave by it.
 
-**Cause.** A path that is held to no link follows the kernel at once. The kernel announces a change after making it, and the daemon looks 200 ms later.
+**Cause.** A path that is held to no link follows the kernel at once. The kernel announces a change after making it, and the daemon looked 200 ms later.
+
+**Fix** (`udp/egress_filter.go`). While `lanes.links.never` is set, the daemon holds an nftables table that drops UDP from its own user and ports on those links. The test's 115 datagrams became 0, in 4 runs of 4.
+The rule is in postrouting, after a mark has rerouted the datagram and before source NAT changes its port. It compares names and prefixes, so it covers a link that has yet to be plugged in.
+The table belongs to a netlink socket, so a crash leaves nothing behind, and a firewall's `flush ruleset` passes it by. That flag needs v0.4.0 of the library.
+
+| Not chosen, and not built | Why |
+|---|---|
+| A `tc` filter | It needs a `clsact` qdisc on the operator's link, outlives a crash, and cannot be there before the link is |
+| A TCX or cgroup program | The first needs Linux 6.6 and the link, the second a cgroup of our own, and both `CAP_BPF` |
+| A routing rule | None matches the link that a look-up ends at, short of putting links in groups |
+| [Looking sooner](withdrawn-hop-loses.md), alone | It only shortens the leak |
+
+**What is left.** Linux 5.10 and 5.11 have no such tables. There the daemon logs a warning, and the link carries until the next look. So does a new link that only a pattern such as `eth[12]` names.
 
 **Failed attempt.** Forbidding a tunnel's unheld paths whenever its held primary path is forbidden. The script still counted 1 to 4 datagrams at three changes of eight, and it cannot help where the tunnel was working.
 
@@ -13,4 +26,4 @@
 **Not explained.** `hosts-never-link-carries`, which counts from 3 s after the change, failed once on a loaded machine. Its output was not kept, so it is not known whether a `never` link or a backup carried.
 Beside 12 busy loops on two cores, 12 runs of it and 60 shorter ones counted no byte.
 
-**Test.** `TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest` (e2e) is an expected failure.
+**Tests.** `TestANeverLinkCarriesNothingAsItsRouteBecomesTheBest` (e2e), and `TestTheKernelKeepsOurDatagramsOffAForbiddenLink`.

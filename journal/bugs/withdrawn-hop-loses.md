@@ -12,10 +12,13 @@ Such loss is too little to move a lane, so it lasts, which is worse than 80 ms o
 
 **Rejected.**
 - A surcharge for a held path, as a backup has. Lanes could then not take one beside a base that works.
-- Looking at the routes at the first event, and not 200 ms later. That would only shorten the loss, and would stop traffic between a `route delete` and the `route add` that follows.
+
+**Shortened.** The daemon now looks 10 ms after the first event, and not 200. The test's loss fell from 41 datagrams in one earlier run to 8 in each of four, which is 10 ms of its traffic.
+This had been rejected, as a look between a `route delete` and its `route add` would stop traffic until the next look, 200 ms later. So the rest between looks is now a debt of up to a second: the first few of a burst
+are not put off, and a flood still gets five a second at most (`TestAFloodOfChangesEarnsFewLooks`). The repair of our own device keeps its 200 ms, so as not to race an operator who is replacing a route.
 
 **Extent.** A path loses if it is held when its route goes. Lanes are held from a failover until the route is down to one hop, and a tunnel with Nebula until it returns, which [over IPv6 it does not](ipv6-returns-to-a-dead-next-hop.md).
-A path is always held on a host with several numbered links, which lost 90 ms to a Laneway and 200 ms to a Nebula in three runs each.
+A path is always held on a host with several numbered links, which lost 90 ms to a Laneway and 200 ms to a Nebula in three runs each, with the late look.
 No fix is possible short of a look-up with each send, as the kernel announces a change only after making it. Raising the route's metric first leaves the link a route, and lost nothing.
 
 **Tests.** `TestWithdrawingTheNextHopOfAHeldPathLosesNothing` is an expected failure. `TestLanesDoNotLeaveASoundNextHopForALossyOne` failed 3 runs of 3 with the attempt.
