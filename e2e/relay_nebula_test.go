@@ -294,7 +294,7 @@ func TestPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 
 func TestLongPauseBehindANebulaRelayLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, binaries.Latest, ours, 7500*time.Millisecond)))
+	check(t, lossOf(pauseBehindRelay(t, binaries.Latest, ours, 7500*time.Millisecond)))
 }
 
 func TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing(t *testing.T) {
@@ -304,7 +304,7 @@ func TestShortPauseOfTheOldestNebulaBehindANebulaRelayLosesNothing(t *testing.T)
 
 func TestPauseOfTheOldestNebulaBehindARelayAsOldLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "pause-behind-a-nebula-relay", lossOf(pauseBehindRelay(t, "1.6.1", "1.6.1", 2500*time.Millisecond)))
+	check(t, lossOf(pauseBehindRelay(t, "1.6.1", "1.6.1", 2500*time.Millisecond)))
 }
 
 func TestHoldEndsSoonAfterARelayedNebulasPause(t *testing.T) {

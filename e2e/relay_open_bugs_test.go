@@ -182,7 +182,7 @@ func TestRenewalTowardASecondAddressBehindANebulaRelayLosesNothing(t *testing.T)
 	check(t, lossOf(running))
 }
 
-// The receiver calls the silent Nebula again, and the new tunnel's data is behind the reply in the relay's backlog.
+// The receiver must not call the silent Nebula again, which would drop a few packets of its own as it answered.
 func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	t.Parallel()
 	_, relay, ends := relayedSite(t, lab.Options{}, ours, binaries.Latest, ours)
@@ -201,7 +201,7 @@ func TestPausesOfOurRelayLoseNothingFromANebula(t *testing.T) {
 	running.finish()
 	unsent, _, err := kernelDrops(nebula.Daemon)
 	check(t, err)
-	knownbug.Sometimes(t, "paused-relay-renews-and-loses", untracedLoss(running, unsent, 100, a, relay))
+	check(t, untracedLoss(running, unsent, 100, a, relay))
 }
 
 func TestOurRelayRenewsWithoutLossToTheOldestNebula(t *testing.T) {

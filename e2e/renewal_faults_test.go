@@ -41,5 +41,5 @@ func TestRenewalLosesNothingToTheOldestNebula(t *testing.T) {
 	check(t, a.Recertify(lab.CertOptions{}))
 	check(t, a.Reload())
 	awaitNewTunnel(a, b, old)
-	knownbug.Sometimes(t, "hubs-renewal-stalls-nebulas", lossOf(running))
+	check(t, lossOf(running))
 }

@@ -8,26 +8,21 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
-// Nebula takes up the tunnel as it answers, though the call was for another host.
+// Nebula would take up the tunnel as it answered, though the call was for another host.
 func TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing(t *testing.T) {
 	forVersions(t, []string{"1.6.1", binaries.Latest}, func(t *testing.T, version string) {
 		l, n := newFleet(t, lab.Options{Paths: 1}, software(t, ours), roomyIfNebula(t, version))
 		check(t, l.SetPaths(wrongHostPath))
-		if loss := lossToACallAt(n[0], n[1]); version == "1.6.1" {
-			knownbug.Sometimes(t, "wrong-host-disturbs-live-pair", loss)
-		} else {
-			check(t, loss)
-		}
+		check(t, lossToACallAt(n[0], n[1]))
 	})
 }
 
-// In these cases the new tunnel cannot stand in for the old one, and is closed.
+// In these cases the new tunnel could not stand in for the old one, and would be closed.
 func TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed(t *testing.T) {
 	t.Parallel()
 	for name, loss := range map[string]func(*testing.T) error{
@@ -58,7 +53,7 @@ func TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Sometimes(t, "wrong-host-disturbs-live-pair", loss(t))
+			check(t, loss(t))
 		})
 	}
 }
@@ -82,11 +77,10 @@ func lossToACallAt(a, b node, others ...*lab.Host) error {
 	_, err := traffic.Ping(t.Context(), a.v4(), absent, traffic.PingOptions{Count: 1})
 	check(t, err)
 	eventually(t, patience, func() error {
-		if !strings.Contains(a.Log(), "answered for "+absent.String()) {
-			return errors.New("the wrong host has not answered")
+		if !strings.Contains(a.Log(), "the address of "+absent.String()) {
+			return errors.New("the handshake has not timed out and named the wrong host")
 		}
 		return nil
 	})
-	time.Sleep(time.Second)
 	return errors.Join(lossOf(running[0]), lossOf(running[1]))
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -41,6 +42,10 @@ const (
 	relocateGap = 3 * time.Second
 	// relayLead is how long a relay is given, beside two round trips, before a Nebula that was on it is called directly. It covers one retry.
 	relayLead = 200 * time.Millisecond
+	// stillThere is how lately a peer must have been heard, for its underlay address to be taken as still its own. A Nebula with data is tested each second.
+	stillThere = 2 * time.Second
+	// backlogTime is how long a relay that has been paused is given to forward the frames in its sockets.
+	backlogTime = 250 * time.Millisecond
 	// altPortRemotes is how many of a host's addresses are tried from pool ports.
 	altPortRemotes = 4
 )
@@ -138,6 +143,9 @@ type dial struct {
 	pooled bool
 	// wrong is the last address at which another host answered.
 	wrong netip.AddrPort
+
+	// afterBacklog is that of relayReady, or nil.
+	afterBacklog *timer.Timer
 
 	// replies holds messages 2. A job is reading the first.
 	replies []reply
@@ -435,8 +443,30 @@ func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 	if t := d.lifecycle.table.primaries[dl.addr]; t != nil && d.self.links.MayLoop(to, t.Path()) {
 		return
 	}
+	reached := d.lifecycle.table.primaries[dl.addr]
+	if other := d.otherNebulaAt(to, dl.addr); other != nil {
+		// It would leave its tunnel for the one that it answers with, and data on either would be lost.
+		if other.flowing(path.MaxQueue, now) && now.Sub(other.Activity().Heard) < stillThere {
+			dl.lastErr = fmt.Errorf("%q (%s) is at %s, the address of %s", other.cert.Name, other.peer.addr, to.Addr, dl.addr)
+			return
+		}
+		reached = other
+	}
+	if reached != nil {
+		reached.mayEndByHandshake()
+	}
 	dl.sent, dl.pooled = now, dl.pooled || to.Port != 0
 	d.out.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
+}
+
+// otherNebulaAt returns the primary to a Nebula that is at a path's far end and is not the called host, or nil.
+func (d *dialer) otherNebulaAt(to plane.Path, called netip.Addr) *tunnel {
+	for _, t := range d.lifecycle.table.byUnderlay[to.Addr] {
+		if !t.Laneway() && !d.self.asNebula && !slices.Contains(t.cert.Addrs, called) {
+			return t
+		}
+	}
+	return nil
 }
 
 // sending returns the dial to addr if it has a message 1 and still wants a reply.
@@ -460,9 +490,23 @@ func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 }
 
 // relayReady sends message 1 through a relay that has just said yes.
+//
+// A Nebula behind a Laneway relay may have been silent only because one of them was paused. The relay's yes then passes its
+// backlog of frames, which is given time to call the dial off: Nebula drops its own packets for a moment as it takes a relayed handshake.
 func (d *dialer) relayReady(addr netip.Addr, via plane.Path, now mono.Time) {
-	if dl := d.sending(addr); dl != nil {
+	dl, t := d.sending(addr), d.lifecycle.table.primaries[addr]
+	switch {
+	case dl == nil:
+	case dl.purpose > forLostTunnel || t == nil || t.Laneway() || t.Path() != via || !plane.HopOf(via).Laneway() || t.liveness.disowned:
 		d.send(dl, via, now)
+	case !dl.afterBacklog.Armed():
+		d.out.test(t, now)
+		dl.afterBacklog = d.timers.New(func(now mono.Time) {
+			if d.sending(addr) == dl {
+				d.send(dl, via, now)
+			}
+		})
+		dl.afterBacklog.Set(now.Add(backlogTime + t.roundTrip()))
 	}
 }
 

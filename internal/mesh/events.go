@@ -30,7 +30,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
 			m.plane.Abandon(e.Addr)
 		}
-	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken:
+	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated:
 		if t := m.table.find(e.Tunnel); t != nil {
 			m.handleSealed(t, e, now)
 		}
@@ -64,6 +64,8 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 		m.roaming.roam(t, e.From, now)
 	case e.Kind == plane.EventOvertaken:
 		m.replaceOvertaken(t, now)
+	case e.Kind == plane.EventUnvalidated:
+		m.validator.begin(t, now)
 	case t.Laneway():
 		m.lanes.Handle(e, now)
 	case e.Kind == plane.EventActive:
@@ -104,6 +106,7 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 		count.Rx.TestResponse++
 		t.endPings(now)
 		m.liveness.answered(t, now)
+		m.validator.replied(t, e, now)
 		m.dialer.replied(t, now)
 		m.nebulaPaths.replied(t, e, now)
 		m.roaming.replied(t, wire.LabelOf(e.Body), now)

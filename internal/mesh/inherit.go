@@ -251,7 +251,7 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 			e.granted = t.created
 		}
 		if r.Holding || len(r.Held) > 0 {
-			e.relay.InheritHold(r.Held, r.Holding, now)
+			e.relay.InheritHold(r.Held, now)
 		}
 		if e.setRemote(wire.Index(r.RemoteIndex)); r.NewForm {
 			e.form = wire.NewForm

@@ -12,9 +12,11 @@
 //	responder    handshakes that others begin
 //	lifecycle    which of a peer's tunnels is primary, and how each ends
 //	liveness     tests, trust and renewal
+//	validator    whether the peer still has a tunnel that data waits for
 //	roaming      following a peer that moves, and looking for a better address
 //	nebulaPaths  the driver of compat.Monitor, which keeps Nebula peers on paths that work
 //	relays       relay set-up, in all three roles
+//	ownRelays    the tunnels to the relays that this host is sought at
 //	discoverer   the driver of lighthouse.Discovery
 //	recvErrors   the unauthenticated "unknown index", in both directions
 package mesh
@@ -59,9 +61,11 @@ type Mesh struct {
 	dialer      dialer
 	responder   responder
 	liveness    liveness
+	validator   validator
 	roaming     roaming
 	nebulaPaths nebulaPaths
 	relays      relays
+	ownRelays   ownRelays
 	discoverer  discoverer
 	recvErrors  recvErrors
 
@@ -90,6 +94,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		o.Plane.SetQueryHandlers(func() plane.QueryHandler { return m.discovery.NewQueryHandler().Answer })
 	}
 	o.Plane.SetPermit(m.permits)
+	o.Plane.WatchPauses(now)
 	m.lanes = lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
@@ -125,6 +130,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
 	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder, resolve: o.Resolve}
 	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check, checkSilent: m.checkSilent}
+	m.validator = validator{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, verify: m.liveness.verify}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.discoverer.query,
@@ -156,6 +162,8 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
+	m.ownRelays = ownRelays{dialer: &m.dialer}
+	m.ownRelays.start(now)
 	return m, nil
 }
 
@@ -288,6 +296,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
 	m.rerouteAll(m.self.links, now)
 	m.relays.forwardAll()
+	m.ownRelays.start(now)
 	for _, t := range m.table.all() {
 		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {
 			m.roaming.arm(t, now)

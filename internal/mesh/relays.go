@@ -88,11 +88,8 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 			r.ready(far, e.relay.Path(), now)
 			return
 		case e.far != far:
-		case len(via) > 0 && why == forSilence:
+		default:
 			r.holdUntilOpen(e, now)
-			return
-		case len(via) > 0:
-			r.askAgain(e, now)
 			return
 		}
 	}
@@ -206,7 +203,9 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		return
 	}
 	e.setRemote(msg.ResponderIndex)
-	if e.granted, e.unanswered = now, false; !e.middle {
+	if e.granted, e.unanswered = now, false; !e.middle && e.reopen.Armed() {
+		e.reopen.Set(now)
+	} else if !e.middle {
 		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		// Nebula asks only once for a way that it moves, and does not say if our response is lost.

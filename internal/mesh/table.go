@@ -49,6 +49,7 @@ type tunnel struct {
 	retirement *timer.Timer
 	answer     *answer
 	liveness   livenessState
+	validation validationState
 	roaming    roamingState
 	nebula     nebulaPathState
 	relays     relayHop

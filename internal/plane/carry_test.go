@@ -140,12 +140,12 @@ func TestPacketsWaitForTheirTunnel(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.start(1), w.start(2)
 	s := newStream(a, b)
-	if s.send(120); len(a.events) != 1 || a.events[0].Kind != plane.EventWanted || a.events[0].Addr != b.v4 {
+	if s.send(1024 + 20); len(a.events) != 1 || a.events[0].Kind != plane.EventWanted || a.events[0].Addr != b.v4 {
 		t.Fatalf("events are %+v", a.events)
 	}
 	w.connect(a, b, true, 0)
 	s.send(10)
-	w.flow()
+	w.settle()
 	s.expectLost(20)
 	a.expectDrops(drops{plane.DropNoTunnel: 20})
 }

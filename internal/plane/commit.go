@@ -287,7 +287,7 @@ func (in *Inbound) dispatch(d *datagram, now mono.Time) {
 		in.relayFrame(d, now)
 	case in.handleQuery(d, now):
 	case d.Type != wire.TypeData:
-		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from})
+		in.plane.notify(Event{Kind: EventMessage, Tunnel: t, Header: d.Header, Body: bytes.Clone(d.body), From: d.from, Stamp: d.stamp})
 	case t.Laneway(): // which stamps all its data
 		t.dropData(DropBadHeader, 1, now)
 	default:

@@ -5,24 +5,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/replies"
-)
-
-// Bounds on the packets that wait for a handshake.
-const (
-	maxWaitingPackets = 100 // for one address
-	maxWaitingAddrs   = 8192
-	maxWaitingBytes   = 32 << 20
-
-	// wantedAgain is when EventWanted is repeated, in case its handshake ended without a word. The gap then grows with the wait.
-	wantedAgain = time.Second
-	// Once a gateway has been awaited for gatewayLead, the route's others are called. They stand in only after
-	// gatewayPatience, as a connection that begins behind one gateway's NAT cannot move to another's.
-	gatewayLead     = 150 * time.Millisecond
-	gatewayPatience = 2 * time.Second
+	"laneway/internal/turn"
 )
 
 // peer is what outlives any one of a host's tunnels.
@@ -37,21 +23,26 @@ type peer struct {
 	primary *Tunnel
 }
 
-// directory says which tunnel carries data to each overlay address, and keeps
-// the packets for addresses that have none.
+// directory says which tunnel carries data to each overlay address, and has their gates.
 type directory struct {
 	// version rises when any answer may have changed, so that flows can cache theirs.
 	version atomic.Uint32
+	// running is when this process was last seen to run, and paused is the time.Duration of all its pauses.
+	running instant
+	paused  atomic.Int64
 
-	mu           sync.RWMutex
-	peers        map[netip.Addr]*peer // by identity
-	primaries    map[netip.Addr]*Tunnel
-	waiting      map[netip.Addr]*waitList
-	waitingBytes int
+	mu        sync.RWMutex
+	peers     map[netip.Addr]*peer // by identity
+	primaries map[netip.Addr]*Tunnel
+	gates     map[netip.Addr]*gate
+	gateBytes int
+	// watched is the gates that Expire looks at: all but those that wait for SetPrimary.
+	watched turn.Waitlist[*gate]
 }
 
 func (d *directory) init() {
-	d.peers, d.primaries, d.waiting = map[netip.Addr]*peer{}, map[netip.Addr]*Tunnel{}, map[netip.Addr]*waitList{}
+	d.peers, d.primaries, d.gates = map[netip.Addr]*peer{}, map[netip.Addr]*Tunnel{}, map[netip.Addr]*gate{}
+	d.version.Store(1) // a new flow has 0
 }
 
 func (d *directory) primary(addr netip.Addr) *Tunnel {
@@ -103,8 +94,8 @@ func (d *directory) demote(pr *peer) {
 func (d *directory) size() (peers, waiting int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	for _, w := range d.waiting {
-		waiting += len(w.packets)
+	for _, g := range d.gates {
+		waiting += g.packets
 	}
 	return len(d.peers), waiting
 }
@@ -116,13 +107,12 @@ func (p *Plane) SetPrimary(t *Tunnel, now mono.Time) {
 		p.declareEpoch(t, now)
 	}
 	if p.peers.promote(t) {
-		for _, addr := range t.addrs {
-			p.sendWaiting(addr, now)
-		}
+		p.cfg.Alarm(now)
 	}
 }
 
-func (d *directory) promote(t *Tunnel) bool {
+// promote reports whether packets wait for t.
+func (d *directory) promote(t *Tunnel) (awaited bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if t.removed.Load() || t.peer.primary == t {
@@ -134,9 +124,13 @@ func (d *directory) promote(t *Tunnel) bool {
 	t.primary.Store(true)
 	for _, addr := range t.addrs {
 		d.primaries[addr] = t
+		if g := d.gates[addr]; g != nil {
+			g.asked, g.again, g.hedged, awaited = 0, 0, false, true
+			d.watched.Add(g, &g.listed)
+		}
 	}
 	d.version.Add(1)
-	return true
+	return awaited
 }
 
 // Primary reports whether t carries the data to its peer.

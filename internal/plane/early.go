@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"laneway/internal/mono"
+	"laneway/internal/shape"
 	"laneway/internal/wire"
 )
 
@@ -125,3 +126,5 @@ func (e *early) sweep() {
 	e.in.plane.drop(DropUnknownIndex, len(e.kept)-len(young))
 	e.kept = young
 }
+
+func heldCost(datagram []byte) int64 { return int64(shape.Cost(1, len(datagram))) }

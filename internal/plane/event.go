@@ -23,7 +23,7 @@ const (
 	// before any other event that the tunnel's packets raise, and settles Tunnel.Laneway.
 	EventConfirmed
 	// EventMessage is a lighthouse, test, close or relay control message:
-	// Tunnel, Header, Body and From.
+	// Tunnel, Header, Body, From and Stamp.
 	EventMessage
 	// EventLaneControl is a lane control message: Tunnel, Body, From and Stamp.
 	EventLaneControl
@@ -36,6 +36,8 @@ const (
 	EventActive
 	// EventOvertaken says that the peer has sent on Tunnel, which is Overtaken.
 	EventOvertaken
+	// EventUnvalidated says that packets are waiting for Tunnel to be Validated.
+	EventUnvalidated
 )
 
 // Event is something for the control plane. Its Tunnel may since have been removed.

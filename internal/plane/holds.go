@@ -105,7 +105,8 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t := &p.timers
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
-	return min(p.expireQueues(now), p.guard.Expire((*device)(t.in), t.unread, now))
+	p.peers.noticePause(now)
+	return min(t.out.releaseGates(now), p.expireQueues(now), p.guard.Expire((*device)(t.in), t.unread, now))
 }
 
 func (p *Plane) expireQueues(now mono.Time) mono.Time {
@@ -123,7 +124,7 @@ func (p *Plane) expireQueues(now mono.Time) mono.Time {
 		return min(r.sequence.Deadline(), again)
 	})
 	p.notices.Flush(&t.in.queries.batch, func(to *Tunnel, bodies [][]byte) { t.in.sendReplies(to, bodies, now) })
-	return min(next, t.out.releaseUnfinished(now), t.out.releaseFlows(now), t.out.releaseCapped(now), t.in.releaseHeld(now), p.pacers.expire(&t.in.writer, now))
+	return min(next, t.out.releaseUnfinished(now), t.out.releaseFlows(now), t.out.releaseCapped(now), p.pacers.expire(&t.in.writer, now))
 }
 
 func (t *holdTimers) held() int {

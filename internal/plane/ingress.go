@@ -40,6 +40,7 @@ type Ingress struct {
 type flow struct {
 	tunnel   *Tunnel
 	version  uint32 // of the directory, when tunnel was looked up
+	passed   uint32 // and when its gate was last found open
 	leg      *sender
 	place    place.Flow
 	postIdle int    // how many more of its packets leave a tail

@@ -110,23 +110,32 @@ func (e *epoch) save() handover.Epoch {
 	return handover.Epoch{ID: e.id, Generation: e.generation.Load()}
 }
 
-// Waiting returns the packets that wait for a tunnel.
+// Waiting returns the packets at the gates.
 func (sv *Saver) Waiting() (saved []handover.Waiting) {
-	for _, addr := range slices.SortedFunc(maps.Keys(sv.peers.waiting), netip.Addr.Compare) {
-		saved = append(saved, handover.Waiting{Addr: addr, Packets: sv.peers.waiting[addr].packets})
+	for _, addr := range slices.SortedFunc(maps.Keys(sv.peers.gates), netip.Addr.Compare) {
+		w := handover.Waiting{Addr: addr}
+		for _, line := range sv.peers.gates[addr].lines {
+			for _, b := range line.packets {
+				w.Packets = append(w.Packets, b.raw)
+			}
+		}
+		saved = append(saved, w)
 	}
 	return saved
 }
 
-// InheritWaiting asks for their tunnels again. It follows InheritTunnel, and comes before the device is read.
+// InheritWaiting has their tunnels made or validated. It follows InheritTunnel, and comes before the device is read.
 func (p *Plane) InheritWaiting(saved []handover.Waiting, now mono.Time) {
 	for _, w := range saved {
+		if t := p.peers.primary(w.Addr); t != nil {
+			t.Invalidate()
+		}
 		var pieces fragments
 		for _, b := range w.Packets {
 			var s offload.Super
 			if s.Parse(b) == nil {
 				key := pieces.flowOf(&s.Info)
-				p.await(w.Addr, p.ingressOf(&key), b, now)
+				p.await(w.Addr, p.ingressOf(&key), gated{b, s.Segments()}, now)
 			}
 		}
 	}

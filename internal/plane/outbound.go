@@ -43,6 +43,7 @@ type Outbound struct {
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
 	paced         bool     // set if they come out of their flow's pacer
+	gated         bool     // set if they come out of a gate
 	datagram      cappedDatagram
 }
 
@@ -86,6 +87,7 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 	if o.buf == nil {
 		o.buf = make([]byte, longBatchBytes+maxRead)
 	}
+	o.plane.peers.noticePause(now)
 	o.lock(q)
 	defer o.keepUnfinished(q)
 	for !o.Full() {
@@ -159,6 +161,13 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	}
 	key := q.fragments.flowOf(&it.Info)
 	f := q.flowOf(&key)
+	t, routed, version := f.tunnel, f.version, o.plane.peers.version.Load()
+	if f.passed != version && !o.pastGate() {
+		if t = o.route(q, f, it, &key, b, now); t == nil {
+			return
+		}
+		f.passed, routed = version, version
+	}
 	if o.paces(q, f, &key, it, b, now) {
 		return
 	}
@@ -166,10 +175,11 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if caps != nil && o.holds(*caps, q, f, &key, it, b, now) {
 		return
 	}
-	t, version := f.tunnel, o.plane.peers.version.Load()
 	// A datagram's fragments keep to one leg, where the receiver can relate them.
-	pinned := it.Info.LaterFragment && key != it.Info.Flow && t != nil && now.Sub(f.seen) < drained && !t.removed.Load()
-	if !pinned && (t == nil || f.version != version) {
+	pinned := it.Info.LaterFragment && key != it.Info.Flow && f.tunnel != nil && now.Sub(f.seen) < drained && !f.tunnel.removed.Load()
+	if pinned {
+		t = f.tunnel
+	} else if t == nil || routed != version {
 		if t = o.route(q, f, it, &key, b, now); t == nil {
 			return
 		}
@@ -211,17 +221,15 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 
 // route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.
 func (o *Outbound) route(q *Ingress, f *flow, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
-	// A packet that has left a cap or pacer would come back behind the rest of its flow, and one with others still in a cap could pass them.
-	mayWait := o.releasing == nil && !o.paced && f.backlog.Empty()
 	tcp := it.Info.Proto == packet.TCP
-	t := o.findTunnel(q, it, key, raw, mayWait, now)
+	t := o.findTunnel(q, it, key, raw, now)
 	if t == nil && tcp {
 		f.postIdle = postIdlePackets // it may wait and leave a tail, which the next packet must replace
 	}
 	return t
 }
 
-func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte, mayWait bool, now mono.Time) *Tunnel {
+func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte, now mono.Time) *Tunnel {
 	p := o.plane
 	routes := p.routes.Load()
 	via, others, ok := routes.Lookup(key)
@@ -232,25 +240,36 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 		}
 		return nil
 	}
-	if t := p.peers.primaryFor(p.gatewayOf(&it.Info, via, others, now), q); t != nil {
+	addr, b := p.gatewayOf(&it.Info, via, others, now), gated{raw, it.Segments()}
+	switch t, passes := p.peers.lookup(addr, q, now); {
+	case t == nil:
+	case passes || o.pastGate():
 		return t
+	default:
+		return p.await(addr, q, b, now)
 	}
 	standIn := p.peers.anyPrimary(others)
 	if standIn == nil && len(others) > 0 && p.peers.hedge(via, now) {
 		for _, other := range others {
-			p.await(other, q, nil, now)
+			p.await(other, q, gated{}, now)
 		}
 	} else if standIn != nil && p.peers.mayYetAnswer(via, now) {
 		standIn = nil
 	}
-	if standIn == nil && mayWait {
-		return p.await(via, q, raw, now)
+	if standIn == nil && !o.pastGate() {
+		return p.await(via, q, b, now)
 	}
-	t := cmp.Or(p.await(via, q, nil, now), standIn)
+	t := cmp.Or(p.await(via, q, gated{}, now), standIn)
 	if t == nil {
 		p.drop(DropNoTunnel, it.Segments())
-	} else if earlier := p.peers.takeFlow(via, q, *key); earlier != nil { // they go first, by the stand-in too
-		o.admitWaited(q, append(earlier, raw), now)
+	}
+	if o.pastGate() {
+		return t
+	}
+	if earlier := p.peers.takeFlow(via, q, *key); earlier != nil { // they go first, by the stand-in too
+		for _, b := range append(earlier, b) {
+			o.admitGated(q, b, now)
+		}
 		return nil
 	}
 	return t
@@ -310,9 +329,6 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	lane, turned := t.placer.Place(&f.place, now)
 	if turned && t.Laneway() {
 		t.Sleep()
-	}
-	if lane != place.Base && o.plane.pauses.justEnded(now) {
-		lane = place.Base
 	}
 	leg := t.legOf(lane).classOf(it, f.place.Heavy(), now)
 	if leg == f.leg {

@@ -16,8 +16,6 @@ type ownSender struct {
 	body []byte
 	// permit is nil if all paths are permitted.
 	permit Permit
-	// waited sends what has waited for a tunnel. It is the control goroutine's, and needs no lock.
-	waited *Outbound
 }
 
 // flags returns the reserved field for anything but lane data sent on path.

@@ -48,6 +48,12 @@ func (t *Tunnel) SetRate(rate float64) {
 
 func (pc *pacer) refill(now mono.Time) { pc.bucket.Refill(len(pc.queue) > 0, now) }
 
+func (pc *pacer) isDraining() bool {
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	return pc.migration.draining
+}
+
 func (c *sendBatch) cost() float64 { return shape.Cost(c.count, len(c.data)) }
 
 // pace sends c, or a copy of it later.
@@ -139,6 +145,9 @@ func (pc *pacer) keep(queue *[]*sendBatch, datagram []byte, of *sendBatch, all *
 func (w *writer) drain(pc *pacer, now mono.Time) mono.Time {
 	for len(pc.queue) > 0 {
 		b := pc.queue[0]
+		if HoldsFrames(b.path, now) { // the relay entry has little room, and would release them in one burst
+			return now.Add(gateCheck)
+		}
 		if !pc.bucket.Spend(b.cost()) {
 			return pc.bucket.Due(b.cost())
 		}

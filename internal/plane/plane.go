@@ -100,15 +100,13 @@ type Plane struct {
 	added    uint64 // counts tunnels
 	spread   uint32 // counts lane indexes, to share them over the receivers
 
-	own      ownSender
-	timers   holdTimers
-	pacers   pacers
-	handoffs handoffs
-	pauses   pauses
-	early    early
-	strays   []instant // when EventUnknownIndex was last raised, by index
-	drops    [NumDrops]atomic.Uint64
-	retired  traffic // of tunnels since removed
+	own     ownSender
+	timers  holdTimers
+	pacers  pacers
+	early   early
+	strays  []instant // when EventUnknownIndex was last raised, by index
+	drops   [NumDrops]atomic.Uint64
+	retired traffic // of tunnels since removed
 
 	mu        sync.Mutex
 	ingresses []*Ingress
@@ -124,7 +122,6 @@ func New(cfg Config) *Plane {
 	p.peers.init()
 	p.strays = make([]instant, strayBuckets)
 	p.own.out = p.NewOutbound(cfg.NewIO())
-	p.own.waited = p.NewOutbound(cfg.NewIO())
 	p.timers.in = p.NewInbound(cfg.NewIO())
 	p.timers.out = p.NewOutbound(p.timers.in.io)
 	p.early.in = p.NewInbound(cfg.NewIO())
@@ -142,7 +139,7 @@ func (p *Plane) SetRoutes(t *route.Table) {
 
 // Sweep forgets idle flows, drained legs and old tails. It may be called from any goroutine.
 func (p *Plane) Sweep(now mono.Time) {
-	p.pauses.sweep(now)
+	p.peers.noticePause(now)
 	p.guard.Sweep(now)
 	p.early.sweep()
 	for _, q := range p.allIngresses() {

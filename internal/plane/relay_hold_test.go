@@ -42,8 +42,8 @@ func TestHeldFramesLeaveInOrderAndAFewAtATime(t *testing.T) {
 	flow.expectLost(0)
 }
 
-func TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale(t *testing.T) {
-	for wait, lost := range map[time.Duration]int{1100 * ms: 0, 2100 * ms: 5} {
+func TestHoldThatRunsOutSendsItsFrames(t *testing.T) {
+	for _, wait := range []time.Duration{1100 * ms, 2100 * ms} {
 		w := newWorld(t)
 		s := newStar(w, false, 1)
 		flow := s.streams[0]
@@ -51,6 +51,6 @@ func TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale(t *testing.T) {
 		flow.five()
 		w.pass(wait)
 		flow.five()
-		flow.expectLost(lost)
+		flow.expectLost(0)
 	}
 }

@@ -13,7 +13,7 @@ const stillAnswers = 700 * time.Millisecond
 // path may have room for it. The old lanes close a second after the change, which ends the wait.
 func (f *flow) awaitsLanes(next *Tunnel, now mono.Time) bool {
 	old := f.tunnel
-	return old != nil && old.peer == next.peer && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
+	return old != nil && old.peer == next.peer && old.valid() && f.leg.lane.number != 0 && !f.leg.retired.Load() &&
 		next.Laneway() && !next.PeerRestartedSince(old) && now.Sub(old.heard.get()) < stillAnswers && !next.placer.Usable(f.leg.lane.number)
 }
 

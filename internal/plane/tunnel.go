@@ -78,6 +78,7 @@ type Tunnel struct {
 	primary, asleep             atomic.Bool
 	peerEpoch, rank             atomic.Uint64
 	long                        longCame
+	validation                  validation
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
 
@@ -125,6 +126,8 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
 	}
 	t.replaces = t.peer.primary != nil
+	p.peers.noticePause(now)
+	t.validation.paused.Store(p.peers.paused.Load())
 	t.path.Store(&spec.Path)
 	t.asleep.Store(true)
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}

@@ -276,6 +276,7 @@ func (w *world) connect(a, b *host, laneway bool, port int) *pair {
 func (p *pair) promote() *pair {
 	p.a.SetPrimary(p.ab, p.w.now)
 	p.b.SetPrimary(p.ba, p.w.now)
+	p.w.pass(0) // for the gates
 	return p
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -32,6 +31,6 @@ func TestNebulaThatWakesToADirectCallLosesNothing(t *testing.T) {
 				symptom = errors.Join(symptom, fmt.Errorf("%s lost %d packets", f.From.Name, f.Lost()))
 			}
 		}
-		knownbug.Sometimes(s, "paused-nebula-wakes-to-a-direct-call", symptom)
+		s.check(symptom)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -124,11 +123,7 @@ func TestSenderLosesNoBacklogToATunnelThatEndedDuringItsPause(t *testing.T) {
 		sender.Pause(13 * second)
 		s.run(13*second + promise)
 		s.resume(second, []*sim.Flow{flow})
-		var symptom error
-		if flow.Skipped() > 0 {
-			symptom = fmt.Errorf("%d packets were lost", flow.Skipped())
-		}
-		knownbug.Always(s, "paused-sender-loses-backlog", symptom)
+		s.nothingLost([]*sim.Flow{flow})
 	})
 }
 

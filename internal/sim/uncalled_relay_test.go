@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
 
-// uncalledRelay starts a fleet whose relay is no lighthouse, so that the sheltered host has no reason of its own to call it.
+// uncalledRelay starts a fleet whose relay is no lighthouse, so that only relay.relays has the sheltered host call it.
 func (s scene) uncalledRelay(nat sim.NATKind) (relay, caller, sheltered *sim.Host) {
 	beacon := s.AddHost("lighthouse")
 	relay, caller, sheltered = s.AddHost("relay"), s.AddHost("caller"), s.AddHost("sheltered")
@@ -23,13 +22,13 @@ func (s scene) uncalledRelay(nat sim.NATKind) (relay, caller, sheltered *sim.Hos
 	return relay, caller, sheltered
 }
 
-func TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled(t *testing.T) {
+func TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		_, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
 		flow := s.AddFlow(caller, sheltered, 100*ms, 100)
 		s.run(4 * second)
+		s.stallsAtMost(200*ms, []*sim.Flow{flow})
 		s.nothingLost([]*sim.Flow{flow})
-		knownbug.Always(s, "host-does-not-call-its-relay", overdue(flow))
 	})
 }
 
@@ -53,10 +52,18 @@ func TestHostBehindARandomPortNATIsReachedAfterItsRelayHasCrashed(t *testing.T) 
 	})
 }
 
+// restartInGoodOrder leaves no host a tunnel to h.
+func (s scene) restartInGoodOrder(h *sim.Host) {
+	h.Stop()
+	h.Start()
+	s.run(100 * ms)
+}
+
 // The call would cross the relay's own.
 func TestRelayIsNotCalledIfAPunchLetsItIn(t *testing.T) {
 	eachSeed(t, func(s scene) {
-		_, caller, sheltered := s.uncalledRelay(sim.PreservingNAT)
+		relay, caller, sheltered := s.uncalledRelay(sim.PreservingNAT)
+		s.restartInGoodOrder(relay)
 		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, caller, sheltered) }
 		before, flow := handshakes(sheltered), s.AddFlow(caller, sheltered, 100*ms, 100)
 		s.run(10 * second)
@@ -70,6 +77,7 @@ func TestRelayIsNotCalledWhileItsOwnCallIsUnderWay(t *testing.T) {
 	for _, askedLate := range []bool{true, false} {
 		eachSeed(t, func(s scene) {
 			relay, caller, sheltered := s.uncalledRelay(sim.PreservingNAT)
+			s.restartInGoodOrder(relay)
 			s.AddFlow(caller, relay, time.Hour, 100) // so that a late request still comes within the host's patience
 			s.run(second)
 			cut := askedLate
@@ -95,7 +103,7 @@ func hasType(d sim.Datagram, typ wire.Type) bool {
 	return err == nil && h.Type == typ
 }
 
-func TestRelayThatIsDownIsCalledOnlyWhileTheHostIsSought(t *testing.T) {
+func TestRelayThatIsDownIsCalledSeldomUnlessTheHostIsSought(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		relay, caller, sheltered := s.uncalledRelay(sim.SymmetricNAT)
 		relay.Kill()
@@ -110,9 +118,12 @@ func TestRelayThatIsDownIsCalledOnlyWhileTheHostIsSought(t *testing.T) {
 		s.run(time.Minute)
 		s.want(sent > 0 && sent <= 4*60, "%d datagrams went to the relay in a minute", sent)
 		flow.Stop()
-		s.run(20 * second)
+		s.run(5 * time.Minute)
 		sent = 0
-		s.run(time.Minute)
-		s.want(sent == 0, "%d more went when nobody sought the host", sent)
+		s.run(10 * time.Minute)
+		s.want(sent <= 10*10, "%d more went in ten minutes when nobody sought the host", sent)
+		relay.Start()
+		s.run(190 * second)
+		s.want(sheltered.Peer(relay).Tunnels == 1, "the host has no tunnel to a relay that has come back")
 	})
 }

@@ -33,6 +33,18 @@ func TestCallToAnAbsentHostLeavesANebulaOffItsBadPath(t *testing.T) {
 		s.narrowListenPort(a)
 		s.AddFlow(a, absent, 200*ms, 100)
 		_, back := s.Until(6*second, 10*ms, func() bool { return a.Peer(b).LocalPort == sim.ListenPort })
-		s.want(!back && b.Stats().Counters.Answered > 1, "back is %v, after %d answers", back, b.Stats().Counters.Answered)
+		s.want(!back && b.Stats().Counters.Answered == 1, "back is %v, after %d answers", back, b.Stats().Counters.Answered)
+	})
+}
+
+func TestHostThatTakesABusyNebulasAddressIsReached(t *testing.T) {
+	withPair(t, true, func(s scene, a, b *sim.Host) {
+		absent := s.addHostAtThePeersAddress(a)
+		s.talk(a, b)
+		flow := s.AddFlow(a, absent, 200*ms, 100)
+		s.run(7 * second)
+		b.Kill()
+		absent.Move(b.Public)
+		s.resume(4*second, []*sim.Flow{flow})
 	})
 }

@@ -25,4 +25,4 @@ A relay is now not called while it has an unconfirmed tunnel, or before its own 
 After the host's crash, a flow to it lost 5 to 6 s behind a Laneway relay, and 8 to 11 s behind a Nebula.
 The three recovery scripts now have gaps of at most 3.4 s. The chaos seed no longer has the 40 s, but still has stalls of up to 18 s toward that host while most paths are dead. Those were not traced.
 
-**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedByARelayThatItHasNotCalled` requires that nothing is lost, and has the wait of over 3 s as an expected failure.
+**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` requires that nothing is lost, and has the wait of over 3 s as an expected failure.

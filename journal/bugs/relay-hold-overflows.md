@@ -17,4 +17,4 @@ On busy cores the script then lost 0.01 s in 1 renewal of 12, which was not trac
 
 **Not traced.** On starved cores, the relay dropped 11 datagrams in 1 run of about 100. They reached it just after our request.
 
-**Tests.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`. `TestHeldFramesLeaveInOrderAndAFewAtATime` and `TestHoldThatRunsOutSendsItsFramesUnlessTheyAreStale`, in `internal/plane`.
+**Tests.** `TestBusyHostRenewsBehindANebulaRelayWithoutLoss`, in `e2e`. `TestHeldFramesLeaveInOrderAndAFewAtATime` and `TestHoldThatRunsOutSendsItsFrames`, in `internal/plane`.

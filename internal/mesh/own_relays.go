@@ -1,0 +1,50 @@
+package mesh
+
+import (
+	"net/netip"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/timer"
+)
+
+const (
+	// ownRelayCheck is how often the tunnels to this host's relays are looked at.
+	ownRelayCheck = 5 * time.Second
+	// The gap between the handshakes with a relay that does not answer doubles from firstRelayRetry to lastRelayRetry.
+	firstRelayRetry, lastRelayRetry = 10 * time.Second, 2 * time.Minute
+)
+
+// ownRelays keeps a tunnel to each of relay.relays. Peers seek this host there, and its NAT may not let a relay's own handshake in.
+type ownRelays struct {
+	dialer  *dialer
+	check   *timer.Timer
+	retries map[netip.Addr]path.Backoff
+}
+
+// start follows each change of the configuration.
+func (o *ownRelays) start(now mono.Time) {
+	o.check.Stop()
+	o.check, o.retries = o.dialer.timers.New(o.dialMissing), map[netip.Addr]path.Backoff{}
+	if len(o.dialer.self.cfg.Relay.Relays) > 0 && !o.dialer.self.asNebula {
+		o.check.Set(now)
+	}
+}
+
+func (o *ownRelays) dialMissing(now mono.Time) {
+	d := o.dialer
+	for _, relay := range d.self.cfg.Relay.Relays {
+		switch retry := o.retries[relay]; {
+		case d.lifecycle.table.primaries[relay] != nil:
+			delete(o.retries, relay)
+		case d.discovery.Expects(relay) || len(d.lifecycle.table.tunnelsTo(relay)) > 0:
+			// Its own handshake is under way. A Nebula would finish both, and the move to the second tunnel can lose data.
+		case now >= retry.At:
+			retry.Fail(d.rand, firstRelayRetry, lastRelayRetry, now)
+			o.retries[relay] = retry
+			d.start(relay, forControl, 0, now)
+		}
+	}
+	o.check.Set(onGrid(now.Add(ownRelayCheck)))
+}

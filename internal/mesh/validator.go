@@ -1,0 +1,129 @@
+package mesh
+
+import (
+	"time"
+
+	"laneway/internal/lanes"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/timer"
+	"laneway/internal/wire"
+)
+
+// A peer may have ended a tunnel unknown to us. Any peer does so if this process is stopped for long, and
+// Nebula 1.6 as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
+// was sent afterwards, or the tunnel is replaced. See journal/gate.md.
+
+// Data waits no longer than these, as only the way back may be dead.
+const (
+	// pauseWait allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
+	pauseWait = path.MaxQueue + 3*time.Second
+	// handshakeWait is within the 3 s in which flows must resume.
+	handshakeWait = 2500 * time.Millisecond
+)
+
+type validationStage uint8
+
+const (
+	// notValidating: no data waits for the tunnel.
+	notValidating validationStage = iota
+	validating
+	// validationExpired: data has waited in vain, and no handshake holds it up again until the peer has answered a test.
+	validationExpired
+)
+
+// validationState is what the validator keeps for each tunnel.
+type validationState struct {
+	stage           validationStage
+	began, deadline mono.Time
+	// unanswered counts its tests, and stale those of them that left ahead of the last message 1.
+	unanswered, stale int
+	// paused is how long this process had been stopped, as the validation began.
+	paused  time.Duration
+	retries int
+	label   wire.Label
+	retry   *timer.Timer
+}
+
+// validator finds out whether the peer still has a tunnel that data waits for.
+type validator struct {
+	self   *self
+	out    *messenger
+	timers *timer.Queue
+	lanes  *lanes.Manager
+	// verify has a primary replaced if it stays silent.
+	verify func(t *tunnel, why symptom, now mono.Time)
+}
+
+// begin takes an EventUnvalidated.
+func (v *validator) begin(t *tunnel, now mono.Time) {
+	s := &t.validation
+	if v.self.asNebula {
+		t.Validated(t.Paused(), now)
+		return
+	}
+	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(handshakeWait), retry: v.timers.New(func(now mono.Time) { v.retest(t, now) })}
+	// All labels have owners, so it borrows the one that the next drain will not use.
+	s.label = firstDrainLabel + t.peer.drain.nextLabel()%2
+	if s.paused > 0 {
+		s.deadline = now.Add(pauseWait)
+		v.lanes.Paused(t.Tunnel, now)
+	}
+	v.test(t, now)
+}
+
+// mayEndByHandshake precedes each message 1 that t's peer may answer.
+func (t *tunnel) mayEndByHandshake() {
+	if s := &t.validation; t.mayBeOldNebula() && s.stage != validationExpired {
+		t.Invalidate()
+		s.stale = s.unanswered
+	}
+}
+
+func (v *validator) test(t *tunnel, now mono.Time) {
+	s := &t.validation
+	s.unanswered++
+	v.out.count.Tx.TestRequest++
+	t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
+	gap := min(slowGap, (quickTests*quickGap+t.roundTrip())<<min(s.retries, quickTests))
+	s.retry.Set(min(s.deadline, now.Add(gap)))
+}
+
+func (v *validator) retest(t *tunnel, now mono.Time) {
+	switch s := &t.validation; {
+	case t.stage != live: // its data goes by another tunnel now
+	case now >= s.deadline:
+		v.end(t, validationExpired, now)
+	case !t.primary() && len(t.relays.byFar) == 0: // no data waits for it, unless it becomes primary again
+		s.retry.Set(s.deadline)
+	default:
+		s.retries++
+		v.test(t, now)
+		v.verify(t, unheard, now)
+	}
+}
+
+// replied takes a test reply. Even one that proves nothing shows that the peer is in reach, so the next test need not wait.
+func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
+	s := &t.validation
+	ours := wire.LabelOf(e.Body) == s.label && e.Stamp >= s.began
+	switch {
+	case s.stage != validating:
+		s.stage = notValidating
+	case ours && s.stale == 0:
+		v.end(t, notValidating, now)
+	case ours:
+		s.stale, s.unanswered = s.stale-1, s.unanswered-1
+		v.test(t, now)
+	case s.retries > 0:
+		s.retries = 0
+		v.test(t, now)
+	}
+}
+
+func (v *validator) end(t *tunnel, stage validationStage, now mono.Time) {
+	t.validation.retry.Stop()
+	t.validation.stage = stage
+	t.Validated(t.validation.paused, now)
+}
