@@ -15,6 +15,13 @@ die() {
 
 command -v go >/dev/null || die "needs Go on PATH: go.mod names the version"
 
+# take_turn PATH waits until no other script is making that entry of the tools' folder, and keeps others out until this one ends.
+take_turn() {
+	mkdir -p "$tools"
+	exec 9>"$1.lock"
+	flock 9
+}
+
 # go_tool PACKAGE VERSION builds a pinned tool once, outside go.mod, and puts it first on PATH.
 go_tool() {
 	local name=${1##*/}
