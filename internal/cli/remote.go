@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/logging"
 )
 
@@ -126,6 +127,6 @@ func (d *positiveDuration) Set(text string) error {
 	if err != nil || value <= 0 {
 		return fmt.Errorf("%s is not a duration above zero, such as 500ms or 2s", logging.Escape(text))
 	}
-	*d = positiveDuration(value)
+	*d = positiveDuration(min(value, config.MaxDuration))
 	return nil
 }

@@ -141,11 +141,20 @@ func readPeer(o *object, r *Rule, listed bool) bool {
 
 // groupNames fails as a whole if one name does, since a rule with fewer groups admits more peers.
 func groupNames(v value) ([]string, error) {
-	names, err := oneOrMore(text)(v)
+	names, err := oneOrMore(groupName)(v)
 	if len(names) < len(v.items) {
 		return nil, errReported
 	}
 	return names, err
+}
+
+// groupName keeps a name as it is written. Nebula reads an unquoted one as a YAML value, and prints that.
+func groupName(v value) (string, error) {
+	var number int64
+	if v.tag == "!!int" && (&yaml.Node{Kind: yaml.ScalarNode, Value: v.text}).Decode(&number) == nil && strconv.FormatInt(number, 10) != v.text {
+		v.warnf(`matches the group %s here, but "%d" in Nebula: put the one that is meant in quotes`, quote(v.text), number)
+	}
+	return text(v)
 }
 
 func readPorts(o *object, r *Rule) {

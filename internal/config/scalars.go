@@ -70,6 +70,9 @@ var (
 	positive = integer(1, math.MaxInt32)
 )
 
+// MaxDuration is what any longer duration is read as. It outlasts a daemon, and sums and small multiples of it fit the clock.
+const MaxDuration = 20 * 365 * 24 * time.Hour
+
 // duration refuses a number with no unit, since "100" may mean milliseconds or seconds.
 func duration(least time.Duration) parser[time.Duration] {
 	return func(v value) (time.Duration, error) {
@@ -80,7 +83,7 @@ func duration(least time.Duration) parser[time.Duration] {
 		case d < least:
 			return 0, v.expected("at least " + least.String())
 		}
-		return d, nil
+		return min(d, MaxDuration), nil
 	}
 }
 
@@ -88,7 +91,7 @@ func duration(least time.Duration) parser[time.Duration] {
 func seconds(least time.Duration) parser[time.Duration] {
 	return func(v value) (time.Duration, error) {
 		if i, ok := v.whole(); ok && i >= int64(least/time.Second) && i <= math.MaxInt32 {
-			return time.Duration(i) * time.Second, nil
+			return min(time.Duration(i)*time.Second, MaxDuration), nil
 		}
 		d, err := duration(max(least, time.Second))(v)
 		if err != nil {

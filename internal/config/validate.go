@@ -77,6 +77,10 @@ func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
 	if f.Config.Tun.Disabled {
 		return r.warnings, nil
 	}
+	if f.Config.shutsOutDNS(networks) {
+		r.warn(f.Problem("lighthouse.serve_dns", "no peer can ask it over the overlay: add {proto: udp, port: %d, host: any} to firewall.inbound, "+
+			"or set lighthouse.dns.host to an address outside the overlay", f.Config.Lighthouse.DNS.Port))
+	}
 	for _, route := range f.Config.Tun.Routes {
 		if !inside(route.Prefix.Addr(), route.Prefix.Bits()) {
 			r.fail(f.Problem("tun.routes", "%s is outside the overlay %v: use tun.unsafe_routes", route.Prefix, networks))
@@ -93,6 +97,17 @@ func (f *File) CheckOverlay(networks []netip.Prefix) ([]Problem, error) {
 		}
 	}
 	return r.warnings, r.err()
+}
+
+// shutsOutDNS reports whether the DNS server listens on the overlay, where no rule admits a query.
+func (c *Config) shutsOutDNS(networks []netip.Prefix) bool {
+	dns := c.Lighthouse.DNS
+	listen, _ := dns.AddrPort()
+	onOverlay := dns.Host == "" || listen.Addr().IsUnspecified() || slices.ContainsFunc(networks, func(n netip.Prefix) bool { return n.Addr() == listen.Addr() })
+	admits := func(r Rule) bool {
+		return (r.Proto == ProtoAny || r.Proto == ProtoUDP) && !r.Fragment && (r.Ports.Any() || r.Ports.First <= dns.Port && dns.Port <= r.Ports.Last)
+	}
+	return c.Lighthouse.ServeDNS && c.Lighthouse.AmLighthouse && onOverlay && !slices.ContainsFunc(c.Firewall.Inbound, admits)
 }
 
 // CheckGateway warns if the certificate has unsafe networks that no rule opens. That is how a

@@ -84,15 +84,13 @@ func describe(cfg config.Firewall) string {
 }
 
 func (p *policy) timeout(proto uint8) time.Duration {
-	// The cap keeps a timeout meant as "forever" from overflowing the clock.
-	const century = 100 * 365 * 24 * time.Hour
 	switch proto {
 	case packet.TCP:
-		return min(p.timeouts.TCPTimeout, century)
+		return p.timeouts.TCPTimeout
 	case packet.UDP:
-		return min(p.timeouts.UDPTimeout, century)
+		return p.timeouts.UDPTimeout
 	}
-	return min(p.timeouts.DefaultTimeout, century)
+	return p.timeouts.DefaultTimeout
 }
 
 // allows reports whether a rule lets c be opened in the given direction.
