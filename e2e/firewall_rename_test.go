@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/packet/packettest"
 )
@@ -56,7 +55,7 @@ func TestFlowsOutliveAPeersRestart(t *testing.T) {
 	}
 	check(t, restart("under the same name"))
 	check(t, b.Recertify(lab.CertOptions{Name: "renamed", KeyOf: &b.Identity}))
-	knownbug.Always(t, "renamed-peer-loses-flows", restart("under a new name"))
+	check(t, restart("under a new name"))
 }
 
 func TestFlowsOutliveAPeersNewName(t *testing.T) {

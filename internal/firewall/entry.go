@@ -35,9 +35,14 @@ func (k *key) set(dir Direction, info *packet.Info, peer *Peer) {
 // low flagBits are zero.
 type grant uint64
 
-const flagBits = 6
+const flagBits = 7
 
 func newGrant(p *policy, peer *Peer) grant { return grant(peer.version+p.version) << flagBits }
+
+// isFor reports whether g was given to the peer's present certificate, under p or an earlier policy.
+func (g grant) isFor(peer *Peer, p *policy) bool {
+	return uint64(newGrant(p, peer)-g)>>flagBits <= p.version
+}
 
 // state is what is remembered about a flow.
 type state struct {
@@ -48,6 +53,8 @@ type state struct {
 	closed   uint8     // a bit for each Direction of a TCP connection that has ended
 	// guessed says that the opener only spoke first: in the middle of a TCP connection, or among the later fragments of any flow.
 	guessed bool
+	// contested says of a guessed TCP connection that the rules of its grant would have let the peer open it.
+	contested bool
 }
 
 const (
@@ -85,14 +92,17 @@ func slack(timeout time.Duration) time.Duration { return min(timeout/16, time.Se
 // entry holds a key and its state in one cache line.
 type entry struct {
 	key     [len(key{})]atomic.Uint64
-	flags   atomic.Uint64 // grant, guessedFlag, savedFlag, closed, answered, opener
+	flags   atomic.Uint64 // grant, contestedFlag, guessedFlag, savedFlag, closed, answered, opener
 	expires atomic.Int64
 }
 
 // savedFlag says that an entry has not been written since Save listed it.
 const savedFlag = 1 << 4
 
-const guessedFlag = 1 << 5
+const (
+	guessedFlag   = 1 << 5
+	contestedFlag = 1 << 6
+)
 
 func (e *entry) holds(k *key) bool {
 	return (e.key[0].Load()^k[0])|(e.key[1].Load()^k[1])|(e.key[2].Load()^k[2])|
@@ -108,14 +118,14 @@ func (e *entry) loadKey() (k key) {
 
 func (e *entry) state() state {
 	flags := e.flags.Load()
-	return state{grant(flags >> flagBits << flagBits), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed), flags&guessedFlag != 0}
+	return state{grant(flags >> flagBits << flagBits), mono.Time(e.expires.Load()), Direction(flags & 1), flags&2 != 0, uint8(flags >> 2 & bothClosed), flags&guessedFlag != 0, flags&contestedFlag != 0}
 }
 
 func (e *entry) store(k *key, s state) {
 	for i := range k {
 		e.key[i].Store(k[i])
 	}
-	e.flags.Store(uint64(s.grant) | bit(s.guessed)*guessedFlag | uint64(s.closed)<<2 | bit(s.answered)<<1 | uint64(s.opener))
+	e.flags.Store(uint64(s.grant) | bit(s.contested)*contestedFlag | bit(s.guessed)*guessedFlag | uint64(s.closed)<<2 | bit(s.answered)<<1 | uint64(s.opener))
 	e.expires.Store(int64(s.expires))
 }
 

@@ -7,7 +7,6 @@
 package firewall
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,8 +52,9 @@ type Firewall struct {
 	policy   atomic.Pointer[policy]
 	flows    conntrack
 	refusals refusals
+	departed departed
 	reloadMu sync.Mutex
-	accepted func(local, remote netip.AddrPort) bool
+	sockets  Sockets
 }
 
 // New returns the firewall of the host that holds the certificate own, and trusts cas.
@@ -117,13 +117,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 	shard.Lock()
 	s, known := f.flows.peek(hash, &k)
 	live, pass := known && s.expires > now, true
-	unsure := live && s.guessed && s.grant != grant || !live && dir == Outbound && !opens(info)
-	if unsure && p.allows(Inbound, &c, peer) {
-		unsure = !live // the listener may have closed by the time that it matters
-	} else if forwarded {
-		unsure = unsure && live && s.opener == Inbound // our replies may leave by a gateway that never had a rule
-	}
-	if unsure && f.serves(&c, peer, p) {
+	if f.peerOpened(s, live, dir, info, &c, peer, p) {
 		s, live = state{opener: Inbound, answered: true, expires: now.Add(timeout)}, true
 		f.flows.put(hash, &k, s, now) // or each packet that is refused would ask again
 	}
@@ -149,6 +143,7 @@ func (f *Firewall) Check(dir Direction, info *packet.Info, peer *Peer, now mono.
 		return f.refusals.note(NoRule, dir, info, peer, now)
 	}
 	s.expires = now.Add(timeout + slack(timeout))
+	s.contested = s.guessed && c.isConnection() && p.allows(Inbound, &c, peer)
 	s.follow(dir, info.TCPFlags)
 	f.flows.put(hash, &k, s, now)
 	shard.Unlock()
@@ -163,28 +158,16 @@ func opens(info *packet.Info) bool {
 	return info.Query || info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN
 }
 
-// UseSockets gives the firewall a way to ask whether this host accepted a TCP connection, which tells who opened
-// one that is first seen midway. It must be called before Check.
-func (f *Firewall) UseSockets(accepted func(local, remote netip.AddrPort) bool) {
-	f.accepted = accepted
-}
-
-// serves reports whether peer opened c to a TCP server on this host, though the rules would let us open it.
-// That takes system calls, so a peer's new flows never ask.
-func (f *Firewall) serves(c *conn, peer *Peer, p *policy) bool {
-	return f.accepted != nil && c.proto == config.ProtoTCP && !c.fragment &&
-		slices.ContainsFunc(p.networks, func(own netip.Prefix) bool { return own.Addr() == c.local }) &&
-		p.allows(Outbound, c, peer) &&
-		f.accepted(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort))
-}
-
 // Rejects reports whether a packet refused in this direction is to be answered
 // with packet.AppendReject.
 func (f *Firewall) Rejects(dir Direction) bool { return f.policy.Load().reject[dir] }
 
 // Sweep frees the memory of expired flows. Verdicts do not depend on it. It is
 // cheap enough to call every second.
-func (f *Firewall) Sweep(now mono.Time) { f.flows.sweep(now) }
+func (f *Firewall) Sweep(now mono.Time) {
+	f.flows.sweep(now)
+	f.departed.sweep(now)
+}
 
 // Stats describes a firewall for monitoring.
 type Stats struct {

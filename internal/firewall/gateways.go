@@ -48,6 +48,19 @@ func (f *Firewall) Carries(peer *Peer, info *packet.Info, now mono.Time) (open, 
 	return open, open && s.opener == Outbound && s.answered
 }
 
+// Withdraw forgets that we tried to open a connection through peer, now that its SYN is leaving by another gateway.
+func (f *Firewall) Withdraw(peer *Peer, syn *packet.Info) {
+	var k key
+	k.set(Outbound, syn, peer)
+	hash := f.flows.hash(&k)
+	shard := f.flows.shard(hash)
+	shard.Lock()
+	defer shard.Unlock()
+	if s, ok := f.flows.peek(hash, &k); ok && s.opener == Outbound && !s.answered {
+		f.flows.remove(hash, &k)
+	}
+}
+
 // read is peek under the lock, which misses no entry that is being written.
 func (c *conntrack) read(k *key) (state, bool) {
 	hash := c.hash(k)

@@ -33,6 +33,8 @@ type modelFlow struct {
 	first   packet.Info
 	expires mono.Time
 	shared  bool // it was opened through another gateway
+	// rival is the certificate that could have opened it, when it last passed.
+	rival string
 }
 
 func ends(dir Direction, info *packet.Info) (local, remote netip.AddrPort) {
@@ -62,6 +64,16 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 	name := peer.Name + tuple
 	flow, known := m.flows[name]
 	known = known && now <= flow.expires
+	inbound := info
+	if dir == Outbound {
+		inbound = reversed(info)
+	}
+	midway := known && info.Proto == packet.TCP && !info.LaterFragment && flow.first.TCPFlags != packet.SYN && !flow.shared
+	if midway && flow.rival != "" && flow.rival != peer.Fingerprint && !m.allows(Inbound, inbound, peer) && m.allows(Outbound, reversed(inbound), peer) {
+		flow = modelFlow{dir: Inbound, first: *inbound, expires: now.Add(m.cfg.Conntrack.TCPTimeout)}
+		flow.first.TCPFlags = packet.SYN
+		m.flows[name] = flow
+	}
 	admitted := known && m.allows(flow.dir, &flow.first, peer)
 	if admitted && info.Query && dir != flow.dir && !m.allows(dir, info, peer) {
 		return NoRule
@@ -87,7 +99,10 @@ func (m *model) check(dir Direction, info *packet.Info, peer *pki.Peer, now mono
 	if !ok {
 		timeout = m.cfg.Conntrack.DefaultTimeout
 	}
-	flow.expires = now.Add(timeout)
+	flow.expires, flow.rival = now.Add(timeout), ""
+	if m.allows(Inbound, inbound, peer) {
+		flow.rival = peer.Fingerprint
+	}
 	m.flows[name] = flow
 	if !direct && !barred {
 		m.forwarded[flow.dir.String()+tuple] = flow.expires

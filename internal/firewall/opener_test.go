@@ -1,14 +1,12 @@
 package firewall
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/slackhq/nebula/cert"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 )
 
@@ -152,9 +150,9 @@ func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 		for accepted, want := range map[bool]Verdict{true: NoRule, false: Allow} {
 			t.Run(name+"/"+want.String(), func(t *testing.T) {
 				r, demoted, asked := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), ""
-				r.UseSockets(func(local, remote netip.AddrPort) bool {
+				r.UseSockets(func(local, remote netip.AddrPort) (bool, bool) {
 					asked += "tcp " + local.String() + " " + remote.String()
-					return accepted
+					return accepted, true
 				})
 				beforeDemotion(r)
 				for range 2 {
@@ -177,25 +175,34 @@ func TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway(t *testing.T) {
 // Nebula admits what comes back by the gateway that our server's replies take.
 func TestAServersRepliesOpenTheGatewayThatTheyLeaveBy(t *testing.T) {
 	r := newRig(t, plainHost, "inbound: [{proto: tcp, port: 22, host: "+webHost.Name+"}], "+outboundOnly)
-	r.UseSockets(func(_, _ netip.AddrPort) bool { return true })
+	r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return true, true })
 	r.expect(Allow, Inbound, web, "syn 192.168.0.1:999 10.0.0.1:22")
 	r.expect(Allow, Outbound, twin, "synack 10.0.0.1:22 192.168.0.1:999")
 	r.expect(Allow, Inbound, twin, "tcp 192.168.0.1:999 10.0.0.1:22")
 }
 
-// With no listener to go by, as on a gateway, these packets are also those of a connection that we opened from port 22, which must pass.
+// The kernel has no socket for a connection to a container, or to a machine behind this host.
 func TestADemotedPeerLosesAConnectionFirstSeenMidway(t *testing.T) {
-	const in, out = "tcp 10.0.0.2:999 10.0.0.1:22", "tcp 10.0.0.1:22 10.0.0.2:999"
+	const rules = prodMayLogIn + ", default_local_cidr_any: true"
 	guest := webHost
 	guest.Groups = nil
-	r, demoted := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest))
-	r.expect(Allow, Inbound, web, in)
-	r.expect(Allow, Outbound, demoted, out)
-	var symptom error
-	if r.Check(Inbound, build(t, in), demoted, r.now) == Allow {
-		symptom = errors.New("our server's segment has opened the connection again")
+	for _, server := range []string{"10.0.0.1:22", "172.16.0.1:22"} {
+		packets := []string{Inbound: "tcp 10.0.0.2:999 " + server, Outbound: "tcp " + server + " 10.0.0.2:999"}
+		for first, text := range packets {
+			r, renewed, demoted := newRig(t, gatewayHost, rules), PeerOf(ca.Peer(webHost)), PeerOf(ca.Peer(guest))
+			r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return false, false })
+			r.expect(Allow, Direction(first), web, text)
+			r.expect(Allow, Inbound, renewed, packets[Inbound])
+			for range 2 { // before and after an upgrade
+				r.expect(NoRule, Inbound, demoted, packets[Inbound])
+				r.expect(Allow, Outbound, demoted, packets[Outbound])
+				r.expect(NoRule, Inbound, demoted, packets[Inbound])
+				saved := r.Save(r.now)
+				r = newRig(t, gatewayHost, rules)
+				r.Inherit(saved, r.now)
+			}
+		}
 	}
-	knownbug.Always(t, "demoted-peer-keeps-flows", symptom)
 }
 
 func TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection(t *testing.T) {
@@ -203,7 +210,7 @@ func TestADemotedPeerThatSpeaksFirstLosesAnInheritedConnection(t *testing.T) {
 	guest := webHost
 	guest.Groups = nil
 	old, next, demoted, asked := newRig(t, plainHost, prodMayLogIn), newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), 0
-	next.UseSockets(func(_, _ netip.AddrPort) bool { asked++; return true })
+	next.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { asked++; return true, true })
 	old.expect(Allow, Outbound, web, out)
 	next.Inherit(old.Save(old.now), next.now)
 	next.expect(Allow, Inbound, web, in)
@@ -221,7 +228,7 @@ func TestAServerThatSpeaksFirstIsKnownFromThenOn(t *testing.T) {
 	guest.Groups = nil
 	for _, client := range []string{"10.0.0.2:999", "192.168.0.1:999"} {
 		r, demoted, listening := newRig(t, plainHost, prodMayLogIn), PeerOf(ca.Peer(guest)), true
-		r.UseSockets(func(_, _ netip.AddrPort) bool { return listening })
+		r.UseSockets(func(_, _ netip.AddrPort) (bool, bool) { return listening, true })
 		r.expect(Allow, Outbound, web, "tcp 10.0.0.1:22 "+client)
 		listening = false
 		r.expect(Allow, Outbound, demoted, "tcp 10.0.0.1:22 "+client)

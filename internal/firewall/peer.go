@@ -20,6 +20,7 @@ type Peer struct {
 	// are judged again.
 	version uint64
 
+	key    string // the public key
 	name   string
 	groups []string // sorted
 	addrs  []netip.Addr
@@ -32,6 +33,7 @@ func PeerOf(c *pki.Peer) *Peer {
 	return &Peer{
 		host:    digest(fmt.Sprintf("%q %v", c.Name, c.Addrs[:1])),
 		version: digest(c.Fingerprint),
+		key:     string(c.Cert.PublicKey()),
 		name:    c.Name, groups: sortedSet(c.Groups), addrs: c.Addrs, unsafe: c.UnsafeNetworks, caSha: c.CASha,
 	}
 }

@@ -2,27 +2,27 @@ package firewall
 
 import "laneway/internal/mono"
 
-// Rename gives a peer's flows to the same host under another name. The old entries stay until they expire, for the old tunnel's last packets.
-func (f *Firewall) Rename(from, to *Peer, now mono.Time) {
-	if from.host == to.host {
-		return
-	}
+// renames reports whether p is the holder of old's key under another name. old may be nil.
+func (p *Peer) renames(old *Peer) bool { return old != nil && p.host != old.host && p.key == old.key }
+
+// copyHost gives one host's flows to another. The old entries stay until they expire, for the old tunnel's last packets.
+func (c *conntrack) copyHost(from, to uint64, now mono.Time) {
 	type flow struct {
 		key
 		state
 	}
 	var flows []flow
-	f.flows.each(func(e *entry) {
-		if k := e.loadKey(); k[keyHost] == from.host {
-			k[keyHost] = to.host
+	c.each(func(e *entry) {
+		if k := e.loadKey(); k[keyHost] == from {
+			k[keyHost] = to
 			flows = append(flows, flow{k, e.state()})
 		}
 	})
 	for _, flow := range flows {
-		hash := f.flows.hash(&flow.key)
-		shard := f.flows.shard(hash)
+		hash := c.hash(&flow.key)
+		shard := c.shard(hash)
 		shard.Lock()
-		f.flows.put(hash, &flow.key, flow.state, now)
+		c.put(hash, &flow.key, flow.state, now)
 		shard.Unlock()
 	}
 }

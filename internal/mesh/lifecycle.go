@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -63,14 +62,12 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 // accept takes a tunnel on which the peer has just proved its key.
 func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 	t.stage, t.peer.time = live, t.peerTime
-	if old := t.peer.primary; old != nil && bytes.Equal(old.cert.Cert.PublicKey(), t.cert.Cert.PublicKey()) {
-		t.TakeFlows(old.Tunnel, now)
+	var last *plane.Tunnel
+	if t.peer.primary != nil {
+		last = t.peer.primary.Tunnel
 	}
+	t.TakeFlows(last, now)
 	if t.Laneway() {
-		var last *plane.Tunnel
-		if t.peer.primary != nil {
-			last = t.peer.primary.Tunnel
-		}
 		r.lanes.Add(t.Tunnel, last, t.cert.Name, t.retried, now)
 	}
 	if old := t.peer.primary; old != nil && r.outranks(old, t) {
@@ -161,6 +158,7 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 	r.table.delete(t)
 	last := t.primary() && !r.succeed(t, now)
 	if last {
+		t.LeaveFlows(now)
 		r.out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
 	}
 	r.removed(t, last, now)

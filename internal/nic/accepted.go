@@ -55,24 +55,28 @@ type socketAnswer struct {
 }
 
 // Accepted reports whether a connection is known to have come from a listener, which must still be open.
-func (s *Sockets) Accepted(local, remote netip.AddrPort) bool {
+// found is false if the kernel has no socket for it, or cannot say.
+func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) {
 	s.probe.Do(func() {
 		_, err := socketQuery{Family: unix.AF_INET}.ask(unix.NLM_F_DUMP, nil) // of no state, so nothing is walked
 		s.absent = errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPROTONOSUPPORT)
 	})
-	if s.absent || s.state(local, netip.AddrPort{}) != netlink.TCP_LISTEN {
-		return false
+	if s.absent {
+		return false, false
 	}
 	// A masqueraded connection may have a listener's port, but has no socket.
 	if state := s.state(local, remote); state == 0 || state == netlink.TCP_LISTEN {
-		return false
+		return false, false
+	}
+	if s.state(local, netip.AddrPort{}) != netlink.TCP_LISTEN {
+		return false, true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if mono.Now() >= s.stale {
 		s.calls, s.stale = callsFromChosenPorts(), mono.Now().Add(callsKept)
 	}
-	return s.calls != nil && !s.calls[connection{local, remote}]
+	return s.calls != nil && !s.calls[connection{local, remote}], true
 }
 
 // state returns that of the socket which would get a segment from remote, or 0. It is one lookup, however many sockets there are.

@@ -47,8 +47,8 @@ func TestAcceptedTellsAServersConnectionsFromItsCalls(t *testing.T) {
 				{server, client}: true, {server, listeningClient}: true,
 				{client, server}: false, {listeningClient, server}: false, {listeningClient, client}: false,
 			} {
-				if got := sockets.Accepted(ends[0], ends[1]); got != want {
-					t.Errorf("%v, where %v is the server: got %v", ends, server, got)
+				if got, found := sockets.Accepted(ends[0], ends[1]); got != want || found != (ends[0] == server || ends[1] == server) {
+					t.Errorf("%v, where %v is the server: got %v, found %v", ends, server, got, found)
 				}
 			}
 		})

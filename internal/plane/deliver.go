@@ -93,16 +93,23 @@ func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	}
 }
 
-// TakeFlows gives t the firewall's flows of an older tunnel to the same host, whose certificate may have another name.
-func (t *Tunnel) TakeFlows(old *Tunnel, now mono.Time) {
-	t.plane.cfg.Firewall.Rename(old.filter, t.filter, now)
+// TakeFlows gives t the firewall's flows with its host, whose certificate may have had another name. primary may be nil.
+func (t *Tunnel) TakeFlows(primary *Tunnel, now mono.Time) {
+	var current *firewall.Peer
+	if primary != nil {
+		current = primary.filter
+	}
+	t.plane.cfg.Firewall.Arrive(t.filter, current, now)
 }
+
+// LeaveFlows tells the firewall that t was the last tunnel to its host.
+func (t *Tunnel) LeaveFlows(now mono.Time) { t.plane.cfg.Firewall.Depart(t.filter, now) }
 
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel
 	// Until it is primary, a tunnel may lack its peer's flows (TakeFlows), and a reset would end them.
-	settled := !t.replaces || t.Primary()
+	settled := t.Primary() || !t.replaces && !p.cfg.Firewall.AwaitsFlows(t.filter)
 	var reply []byte
 	switch verdict := p.cfg.Firewall.Check(firewall.Inbound, info, t.filter, now); {
 	case verdict != firewall.Allow:

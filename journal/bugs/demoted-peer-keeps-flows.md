@@ -1,4 +1,4 @@
-# Partly open: a peer that lost its group kept its connections
+# A peer that lost its group kept its connections
 
 **Found by** the `guards` tester, a model. Script: `guards-demoted-peer-keeps-flows`. Promise S4.
 
@@ -50,9 +50,14 @@ No such kernel was at hand. Asked about SCTP, which it lacks, the test kernel gi
 
 **Rejected, by reasoning.** `tcpi_bytes_acked` counts only a caller's SYN and needs no dump, but the totals to compare it with count failed sends too, as there are during a restart.
 
-**Still open.** The kernel knows nothing of a connection that is forwarded, to a host behind a gateway or to a container. A listener alone proves nothing there, as a masqueraded call may have its port.
-Once its listener has closed, an accepted socket looks like any call. A connection from behind another gateway is asked about only if an inbound rule allowed it when it was first seen, since our replies may rightly leave by a gateway that no inbound rule names.
-`TestADemotedPeerLosesAConnectionFirstSeenMidway` is the expected failure.
+**A forwarded connection,** to a host behind a gateway or to a container, has no socket to ask about. There the firewall fails closed. An entry notes whether the peer could have opened it, whoever spoke first.
+If the peer's new certificate loses that right, it loses the connection. The price is that a container's own call to that peer freezes, if it was first seen midway and the peer's old rule covered its source port.
+A change of our own rules bars no such flow, as that would bring back the first regression above on every gateway. The model test has learned this rule.
 
-**Tests.** `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
+**Rejected, by reading.** Asking the kernel's conntrack: a gateway that only routes has none running, and one that picked the connection up midway has guessed too.
+
+**Limits.** Nothing is known of a forwarded connection that is first seen after the demotion, so our server's next segment opens it by the outbound rules, as under Nebula.
+And once its listener has closed, an accepted socket that was not yet asked about looks like any call. The blocklist ends both.
+
+**Tests.** `TestADemotedPeerLosesAConnectionFirstSeenMidway`, `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
 `TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls`, in `internal/nic`, asks the real kernel.

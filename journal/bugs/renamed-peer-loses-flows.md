@@ -18,6 +18,7 @@ next restart, however much later, froze every connection opened since (`verify1-
 **Rejected.** The tester's idea, to key by address alone: keys are handed over as they are, so the upgrade that installed it would lose every flow,
 and a new host at that address would get the old one's. Keying by public key would lose flows at a renewal with a new key.
 
-**What is left.** A peer that stops cleanly, and so closes its tunnel, and then starts under a new name, is a new host to the firewall. `TestFlowsOutliveAPeersRestart` expects that failure.
+**A restart under a new name** left no old tunnel to compare with. The firewall now remembers a peer that has lost its last tunnel, for as long as a flow can last, and compares with that.
+The memory is not handed over, so an upgrade between the peer's stop and its start loses it.
 
-**Test.** `TestFlowsOutliveAPeersNewName`, end to end.
+**Tests.** `TestFlowsOutliveAPeersNewName` and `TestFlowsOutliveAPeersRestart`, end to end, and `TestOnlyTheSameKeyTakesADepartedPeersFlows`.

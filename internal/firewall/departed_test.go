@@ -1,0 +1,29 @@
+package firewall
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyTheSameKeyTakesADepartedPeersFlows(t *testing.T) {
+	next := webHost
+	next.Name = "next"
+	stranger := PeerOf(ca.Peer(next))
+	renamed := *stranger
+	renamed.key = web.key
+	for peer, want := range map[*Peer]Verdict{stranger: NoRule, &renamed: Allow} {
+		r := newRig(t, plainHost, outboundOnly)
+		r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
+		r.Depart(web, r.now)
+		r.Sweep(r.now)
+		if r.AwaitsFlows(peer) != (want == Allow) {
+			t.Errorf("AwaitsFlows is %v where the verdict will be %v", r.AwaitsFlows(peer), want)
+		}
+		r.Arrive(peer, nil, r.now)
+		r.expect(want, Inbound, peer, "udp 10.0.0.2:2 10.0.0.1:1")
+		r.Depart(peer, r.now)
+		if r.Sweep(r.now.Add(time.Hour)); r.departed.byAddr != nil {
+			t.Error("a departed peer outlasts its flows")
+		}
+	}
+}
