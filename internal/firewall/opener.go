@@ -8,7 +8,7 @@ import (
 	"laneway/internal/packet"
 )
 
-// Sockets reports whether a TCP connection has a socket on this host, and if so whether that came from a listener.
+// Sockets reports whether the kernel knows a TCP connection, and if so whether the remote end opened it.
 type Sockets func(local, remote netip.AddrPort) (accepted, found bool)
 
 // UseSockets gives the firewall a way to tell who opened a connection that is first seen midway. It must be called before Check.
@@ -30,11 +30,11 @@ func (f *Firewall) peerOpened(s state, live bool, dir Direction, info *packet.In
 	if admitted && rejudged || !admitted && !hadRule && !slices.Contains(peer.addrs, c.remote) {
 		return false
 	}
-	if f.sockets != nil && slices.ContainsFunc(p.networks, func(own netip.Prefix) bool { return own.Addr() == c.local }) {
+	if f.sockets != nil {
 		if accepted, found := f.sockets(netip.AddrPortFrom(c.local, c.localPort), netip.AddrPortFrom(c.remote, c.remotePort)); found {
 			return accepted
 		}
 	}
-	// Nobody knows who opened a forwarded connection. A peer whose new certificate has lost the rule loses it.
+	// Nobody knows who opened it. A peer whose new certificate has lost the rule loses it.
 	return rejudged && s.contested && !s.grant.isFor(peer, p)
 }

@@ -23,6 +23,8 @@ type Sockets struct {
 	// Link is the index of the device that the connections use.
 	Link int
 
+	conntrack conntrack
+
 	probe  sync.Once
 	absent bool // the kernel has no tcp_diag, and would run modprobe for each question
 
@@ -54,9 +56,12 @@ type socketAnswer struct {
 	ID                  socketID
 }
 
-// Accepted reports whether a connection is known to have come from a listener, which must still be open.
-// found is false if the kernel has no socket for it, or cannot say.
+// Accepted reports whether a connection is known to have been opened by remote: conntrack saw its SYN,
+// or it came from a listener that is still open. found is false if the kernel has neither that entry nor a socket.
 func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) {
+	if byRemote, known := s.conntrack.openedByRemote(local, remote); known {
+		return byRemote, true
+	}
 	s.probe.Do(func() {
 		_, err := socketQuery{Family: unix.AF_INET}.ask(unix.NLM_F_DUMP, nil) // of no state, so nothing is walked
 		s.absent = errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPROTONOSUPPORT)

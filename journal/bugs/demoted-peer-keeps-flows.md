@@ -50,14 +50,16 @@ No such kernel was at hand. Asked about SCTP, which it lacks, the test kernel gi
 
 **Rejected, by reasoning.** `tcpi_bytes_acked` counts only a caller's SYN and needs no dump, but the totals to compare it with count failed sends too, as there are during a restart.
 
-**A forwarded connection,** to a host behind a gateway or to a container, has no socket to ask about. There the firewall fails closed. An entry notes whether the peer could have opened it, whoever spoke first.
-If the peer's new certificate loses that right, it loses the connection. The price is that a container's own call to that peer freezes, if it was first seen midway and the peer's old rule covered its source port.
+**A forwarded connection,** to a host behind a gateway or to a container, has no socket to ask about. But any NAT runs conntrack, which keeps a connection for five days, so that is asked first. It also outlasts a closed listener.
+We first rejected it, since conntrack too guesses at a connection that it picks up midway. It marks those `IP_CT_TCP_FLAG_BE_LIBERAL`, though, and they count as unknown.
+A question took 25 to 29 µs, or 40 to 47 µs if it went on to the sockets, over 1,000 calls for each address family on a busy machine.
+
+**Where the kernel knows nothing,** the firewall fails closed. An entry notes whether the peer could have opened it, whoever spoke first.
+If the peer's new certificate loses that right, it loses the connection. The price is that a forwarded call to that peer freezes, if it was first seen midway and the peer's old rule covered its source port.
 A change of our own rules bars no such flow, as that would bring back the first regression above on every gateway. The model test has learned this rule.
 
-**Rejected, by reading.** Asking the kernel's conntrack: a gateway that only routes has none running, and one that picked the connection up midway has guessed too.
-
-**Limits.** Nothing is known of a forwarded connection that is first seen after the demotion, so our server's next segment opens it by the outbound rules, as under Nebula.
+**Limits,** on a host with no conntrack. Nobody has a record of a forwarded connection that is first seen after the demotion, so our server's next segment opens it by the outbound rules, as under Nebula.
 And once its listener has closed, an accepted socket that was not yet asked about looks like any call. The blocklist ends both.
 
 **Tests.** `TestADemotedPeerLosesAConnectionFirstSeenMidway`, `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway`, `TestAServersRepliesOpenTheGatewayThatTheyLeaveBy`, `TestAFlowThatLostItsRuleIsNotReopenedByItsReplies`, `TestOurOwnSYNOpensAFlowThatLostItsRule`,
-`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls`, in `internal/nic`, asks the real kernel.
+`TestAConnectionFirstSeenMidwayLastsWhileEitherEndCouldOpenIt`, `TestALostRuleShutsNoOtherFlowsFragments` and `TestAgreesWithModel`, in `internal/firewall`. `TestAcceptedTellsAServersConnectionsFromItsCalls` and `TestConntrackTellsWhoOpenedATranslatedConnection`, in `internal/nic`, ask the real kernel.
