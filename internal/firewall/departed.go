@@ -1,10 +1,10 @@
 package firewall
 
 import (
-	"maps"
 	"net/netip"
 	"sync"
 
+	"laneway/internal/config"
 	"laneway/internal/mono"
 )
 
@@ -19,12 +19,12 @@ type departed struct {
 
 type departure struct {
 	peer  *Peer
-	until mono.Time // when its last flow has expired
+	until mono.Time // when its last flow has expired. The first sweep sets it
 }
 
 // Depart records that a peer has lost its last tunnel.
-func (f *Firewall) Depart(peer *Peer, now mono.Time) {
-	d, t := &f.departed, f.policy.Load().timeouts
+func (f *Firewall) Depart(peer *Peer) {
+	d := &f.departed
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.byAddr == nil {
@@ -33,7 +33,7 @@ func (f *Firewall) Depart(peer *Peer, now mono.Time) {
 	for _, addr := range peer.addrs {
 		delete(d.byAddr, addr)
 		if len(d.byAddr) < maxDeparted {
-			d.byAddr[addr] = departure{peer, now.Add(max(t.TCPTimeout, t.UDPTimeout, t.DefaultTimeout))}
+			d.byAddr[addr] = departure{peer: peer}
 		}
 	}
 }
@@ -64,10 +64,16 @@ func (f *Firewall) Arrive(peer, current *Peer, now mono.Time) {
 // AwaitsFlows reports whether Arrive will give a peer the flows of one that has departed.
 func (f *Firewall) AwaitsFlows(peer *Peer) bool { return peer.renames(f.Departed(peer.addrs[0])) }
 
-func (d *departed) sweep(now mono.Time) {
+func (d *departed) sweep(t config.Conntrack, now mono.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.byAddr, func(_ netip.Addr, left departure) bool { return left.until <= now })
+	for addr, left := range d.byAddr {
+		if left.until == 0 {
+			d.byAddr[addr] = departure{left.peer, now.Add(max(t.TCPTimeout, t.UDPTimeout, t.DefaultTimeout))}
+		} else if left.until <= now {
+			delete(d.byAddr, addr)
+		}
+	}
 	if len(d.byAddr) == 0 {
 		d.byAddr = nil
 	}

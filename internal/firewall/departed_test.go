@@ -14,14 +14,15 @@ func TestOnlyTheSameKeyTakesADepartedPeersFlows(t *testing.T) {
 	for peer, want := range map[*Peer]Verdict{stranger: NoRule, &renamed: Allow} {
 		r := newRig(t, plainHost, outboundOnly)
 		r.expect(Allow, Outbound, web, "udp 10.0.0.1:1 10.0.0.2:2")
-		r.Depart(web, r.now)
+		r.Depart(web)
 		r.Sweep(r.now)
 		if r.AwaitsFlows(peer) != (want == Allow) {
 			t.Errorf("AwaitsFlows is %v where the verdict will be %v", r.AwaitsFlows(peer), want)
 		}
 		r.Arrive(peer, nil, r.now)
 		r.expect(want, Inbound, peer, "udp 10.0.0.2:2 10.0.0.1:1")
-		r.Depart(peer, r.now)
+		r.Depart(peer)
+		r.Sweep(r.now)
 		if r.Sweep(r.now.Add(time.Hour)); r.departed.byAddr != nil {
 			t.Error("a departed peer outlasts its flows")
 		}

@@ -166,7 +166,7 @@ func (f *Firewall) Rejects(dir Direction) bool { return f.policy.Load().reject[d
 // cheap enough to call every second.
 func (f *Firewall) Sweep(now mono.Time) {
 	f.flows.sweep(now)
-	f.departed.sweep(now)
+	f.departed.sweep(f.policy.Load().timeouts, now)
 }
 
 // Stats describes a firewall for monitoring.

@@ -158,7 +158,6 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 	r.table.delete(t)
 	last := t.primary() && !r.succeed(t, now)
 	if last {
-		t.LeaveFlows(now)
 		r.out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
 	}
 	r.removed(t, last, now)

@@ -102,9 +102,6 @@ func (t *Tunnel) TakeFlows(primary *Tunnel, now mono.Time) {
 	t.plane.cfg.Firewall.Arrive(t.filter, current, now)
 }
 
-// LeaveFlows tells the firewall that t was the last tunnel to its host.
-func (t *Tunnel) LeaveFlows(now mono.Time) { t.plane.cfg.Firewall.Depart(t.filter, now) }
-
 // allow reports whether a packet is for the device. It answers those that are not, if they are due an answer.
 func (in *Inbound) allow(d *datagram, b []byte, info *packet.Info, now mono.Time) bool {
 	p, t := in.plane, d.rx.lane.tunnel

@@ -1,12 +1,10 @@
 package plane_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/packet/packettest"
@@ -128,11 +126,12 @@ func TestConnectionStaysWithItsStandInWhateverHasRestarted(t *testing.T) {
 		if w.connect(a, own, true, 0); lost == "stand-in" {
 			a.RemoveTunnel(standIn.ab)
 		}
-		var symptom error
 		if s.idle(); s.sendSegment(packet.ACK) == own {
-			symptom = errors.New("it moved after the loss of the tunnel to its " + lost)
+			t.Errorf("it moved after the loss of the tunnel to its %s", lost)
 		}
-		knownbug.Always(t, "late-gateway-takes-its-flows-back", symptom)
+		if w.pass(2000 * ms); (s.sendSegment(packet.ACK) == own) != (lost == "stand-in") {
+			t.Errorf("it must move only if its stand-in stays away, and it was its %s that was lost", lost)
+		}
 	}
 }
 

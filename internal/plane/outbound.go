@@ -248,6 +248,12 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	default:
 		return p.await(addr, q, b, now)
 	}
+	if addr != via { // the connection's gateway has lost its tunnel, and is called before any other is used
+		if !o.pastGate() && !p.peers.overdue(addr, now) {
+			return p.await(addr, q, b, now)
+		}
+		via, others = addr, append([]netip.Addr{via}, others...)
+	}
 	standIn := p.peers.anyPrimary(others)
 	if standIn == nil && len(others) > 0 && p.peers.hedge(via, now) {
 		for _, other := range others {
@@ -273,27 +279,6 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 		return nil
 	}
 	return t
-}
-
-// gatewayOf returns own, unless the packet's TCP connection was made through one of the others. Behind another NAT it would be reset.
-func (p *Plane) gatewayOf(info *packet.Info, own netip.Addr, others []netip.Addr, now mono.Time) netip.Addr {
-	if len(others) == 0 || info.Proto != packet.TCP || info.LaterFragment {
-		return own
-	}
-	carries := func(gateway netip.Addr) (open, answered bool) {
-		if t := p.peers.primary(gateway); t != nil {
-			return p.cfg.Firewall.Carries(t.filter, info, now)
-		}
-		return false, false
-	}
-	if open, _ := carries(own); !open {
-		for _, other := range others {
-			if _, answered := carries(other); answered {
-				return other
-			}
-		}
-	}
-	return own
 }
 
 func (o *Outbound) allow(it *item, t *Tunnel, now mono.Time) bool {

@@ -177,6 +177,9 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 		p.RemoveRelay(t.relays[0])
 	}
 	p.sessions.remove(t.base.local, t.base)
+	if t.Primary() { // so no other has taken its place
+		p.cfg.Firewall.Depart(t.filter)
+	}
 	p.peers.leave(t)
 	p.retired.add(t.inTotals())
 }

@@ -1,4 +1,4 @@
-# Partly open: a gateway that answered late took its flows back
+# A gateway that answered late took its flows back
 
 **Found by** the `vrelay2` tester, a model: `vrelay2-late-gateway-reorders`. It is a regression of [calling a route's other gateways](second-gateway-never-called.md): b7a7fb0 passes the script.
 
@@ -18,13 +18,15 @@ Routing a TCP flow to a weighted route takes a lookup for each gateway. That is 
 **A regression,** found by the `vguard3` tester, a model (`vguard3-connection-leaves-its-stand-in --narrowed`). If the stand-in's new certificate lacked the network, its 10 connections stayed there and froze.
 An entry whose certificate or rules have changed now counts only if they still allow it: `TestAGatewayCarriesNoFlowThatItsNewCertificateIsRefused`, in `internal/firewall`.
 
-**Still open,** from the same script, and on b7a7fb0 too. A connection moves, and is reset by a NAT, in two cases. `TestConnectionStaysWithItsStandInWhateverHasRestarted` is the expected failure for both.
+**Two more cases** came from the same script. `TestConnectionStaysWithItsStandInWhateverHasRestarted` covers both.
 
 - Its first SYN went to its own gateway, which had crashed. That left an entry, which wins when the gateway returns. Counting only answered entries was tried, and mends this.
   But it also moves every connection whose replies come by another gateway, and so undoes the weights: `TestConnectionKeepsItsGatewayThoughAnotherBringsTheReplies`.
-- The stand-in loses its tunnel while the other has one. An entry is found by the tunnel's certificate. Not tried: remembering that for each gateway, and calling the stand-in before giving it up.
+  Instead, a SYN that is routed removes the unanswered entries of earlier ones.
+- The stand-in loses its tunnel while the other has one. An entry is found by the tunnel's certificate. The firewall now remembers a departed peer, as it must for [a new name](renamed-peer-loses-flows.md) too,
+  and the connection waits 2 s for its gateway. Where there is no NAT and that gateway has stopped for good, this is a stall that it did not have before.
 
-**Rejected, by reading.** Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
+**Rejected, by reading.** A new entry that names the gateway of the answered SYN: connections inherited from da8302b would have none, and would move. Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
 Staying with a stand-in that has not answered would keep a SYN's retries on one that cannot forward.
 
 **Tests.** `TestWhatAFlowHasWaitingGoesFirstByTheStandIn` and `TestConnectionStaysWithTheGatewayThatItBeganBehind`, in `internal/plane`. The second replaces an expected failure that used a UDP flow with no answers.

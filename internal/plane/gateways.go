@@ -1,0 +1,64 @@
+package plane
+
+import (
+	"net/netip"
+
+	"laneway/internal/firewall"
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+)
+
+// Gateways that masquerade reset a TCP connection that moves between them. The firewall has an entry for
+// each gateway that a connection has used, and those say where it was made.
+
+// gatewayOf returns own, unless the packet's connection was made through one of the others, whose tunnel may have ended since.
+// A SYN withdraws those that went before it unanswered.
+func (p *Plane) gatewayOf(info *packet.Info, own netip.Addr, others []netip.Addr, now mono.Time) netip.Addr {
+	if len(others) == 0 || info.Proto != packet.TCP || info.LaterFragment {
+		return own
+	}
+	if info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN {
+		p.withdraw(info, own)
+		p.withdraw(info, others...)
+	}
+	if t := p.peers.primary(own); t != nil {
+		if open, _ := p.cfg.Firewall.Carries(t.filter, info, now); open {
+			return own
+		}
+	}
+	gateway := own
+	for _, other := range others {
+		if peer, up := p.lastPeer(other); peer != nil {
+			if _, answered := p.cfg.Firewall.Carries(peer, info, now); answered && up {
+				return other
+			} else if answered {
+				gateway = other
+			}
+		}
+	}
+	return gateway
+}
+
+func (p *Plane) withdraw(syn *packet.Info, gateways ...netip.Addr) {
+	for _, gateway := range gateways {
+		if peer, _ := p.lastPeer(gateway); peer != nil {
+			p.cfg.Firewall.Withdraw(peer, syn)
+		}
+	}
+}
+
+// lastPeer returns the peer whose flows go by an address, or nil, and whether it has a tunnel.
+func (p *Plane) lastPeer(addr netip.Addr) (peer *firewall.Peer, up bool) {
+	if t := p.peers.primary(addr); t != nil {
+		return t.filter, true
+	}
+	return p.cfg.Firewall.Departed(addr), false
+}
+
+// overdue reports whether a gateway has been awaited for all of gatewayPatience.
+func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	g := d.gates[addr]
+	return g != nil && g.asked != 0 && now.Sub(g.asked) >= gatewayPatience
+}
