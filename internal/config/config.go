@@ -34,6 +34,7 @@ type Config struct {
 	Lanes           Lanes
 	Control         Control
 	State           State
+	Fleet           Fleet
 }
 
 // PKI names this host's credentials. CA, Cert and Key each hold a path or inline PEM.
@@ -291,6 +292,7 @@ func Default() *Config {
 		}},
 		Logging: Logging{Level: slog.LevelInfo},
 		Stats:   Stats{Type: StatsNone, Protocol: "tcp", Prefix: "nebula"},
+		Fleet:   Fleet{SharedRules: true},
 		Lanes:   Lanes{Count: 8, Open: OpenOnDemand},
 	}
 }

@@ -21,6 +21,8 @@ const (
 	maxEntries = 10_000
 )
 
+var errNoFiles = errors.New("the directory holds no .yml or .yaml file")
+
 // ReadFile reads a configuration or PEM file of at most MaxSize bytes.
 func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
@@ -54,7 +56,7 @@ func findFiles(r *report, path string) ([]string, error) {
 	w := walker{report: r, mounts: systemMounts}
 	failure := w.walk(path, []fs.FileInfo{info})
 	if failure == nil && len(w.files) == 0 {
-		return nil, fmt.Errorf("%s: the directory holds no .yml or .yaml file", path)
+		return nil, fmt.Errorf("%s: %w", path, errNoFiles)
 	}
 	paths, err := distinct(w.files)
 	return paths, cmp.Or(failure, err)

@@ -111,6 +111,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true, Links{[]string{"wg0"}, []string{"eth1", "wwan*"}, []string{"eth0.7"}}},
 		Control: Control{"/run/x.sock"},
 		State:   State{"/srv/state"},
+		Fleet:   Fleet{Policy: "pinned", Authorities: []HostPort{{"fleet.example.org", 4280}}},
 	}
 	if diff := cmp.Diff(want, f.Config, compare); diff != "" {
 		t.Error(diff)

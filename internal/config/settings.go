@@ -151,6 +151,10 @@ func settings(c *Config) []setting {
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 		fixed("state.dir", &c.State.Dir, text),
+
+		live("fleet.policy", &c.Fleet.Policy, text),
+		live("fleet.authorities", &c.Fleet.Authorities, wordsOf(hostPort)),
+		live("fleet.shared_rules", &c.Fleet.SharedRules, boolean),
 	}
 }
 

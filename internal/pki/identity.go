@@ -28,6 +28,7 @@ type Identity struct {
 	blocklist  []string
 	trust      Trust
 	skipped    []error
+	admit      func(*Peer) error
 }
 
 // Material is what an Identity is made from.
@@ -39,6 +40,8 @@ type Material struct {
 	Blocklist         []string
 	InitiatingVersion cert.Version // 0 means the lowest version held
 	Skipped           []error      // for each certificate of a newer kind that was left out
+	// Admit, if set, has the last word on a certificate that a handshake brings. It does not judge live tunnels.
+	Admit func(*Peer) error
 }
 
 // New checks that the parts belong together and are usable at now.
@@ -53,7 +56,7 @@ func New(m Material, now time.Time) (*Identity, error) {
 				fingerprint, ca.Certificate.Name())
 		}
 	}
-	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, trust: summarise(pool, m.Blocklist), skipped: m.Skipped}
+	id := &Identity{key: m.Key, pool: pool, blocklist: m.Blocklist, trust: summarise(pool, m.Blocklist), skipped: m.Skipped, admit: m.Admit}
 	for _, c := range m.Certs {
 		if err := id.add(c, now); err != nil {
 			return nil, fmt.Errorf("pki.cert: %w", err)

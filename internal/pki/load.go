@@ -10,20 +10,29 @@ import (
 	"laneway/internal/config"
 )
 
-// Load reads the certificates and key that c names. Its errors begin with the key at fault.
+// Load is Read, and then New.
 func Load(c config.PKI, now time.Time) (*Identity, error) {
+	m, err := Read(c)
+	if err != nil {
+		return nil, err
+	}
+	return New(m, now)
+}
+
+// Read reads the certificates and key that c names. Its errors begin with the key at fault.
+func Read(c config.PKI) (Material, error) {
 	m := Material{Blocklist: c.Blocklist, InitiatingVersion: cert.Version(c.InitiatingVersion)}
 	var err error
 	if m.CAs, err = m.loadCerts("pki.ca", c.CA); err != nil {
-		return nil, fmt.Errorf("pki.ca: %w", err)
+		return m, fmt.Errorf("pki.ca: %w", err)
 	}
 	if m.Certs, err = m.loadCerts("pki.cert", c.Cert); err != nil {
-		return nil, fmt.Errorf("pki.cert: %w", err)
+		return m, fmt.Errorf("pki.cert: %w", err)
 	}
 	if m.Key, m.Curve, err = loadKey(c.Key); err != nil {
-		return nil, fmt.Errorf("pki.key: %w", err)
+		return m, fmt.Errorf("pki.key: %w", err)
 	}
-	return New(m, now)
+	return m, nil
 }
 
 func (m *Material) loadCerts(key, value string) ([]cert.Certificate, error) {

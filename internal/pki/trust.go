@@ -139,6 +139,16 @@ func (id *Identity) Claimed(version cert.Version, raw, staticKey []byte) (cert.C
 
 // VerifyCert checks that c is a host's certificate that this host trusts at wall time now.
 func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error) {
+	peer, err := id.verify(c, now)
+	if err == nil && id.admit != nil {
+		if err := id.admit(peer); err != nil {
+			return nil, err
+		}
+	}
+	return peer, err
+}
+
+func (id *Identity) verify(c cert.Certificate, now time.Time) (*Peer, error) {
 	if c.IsCA() || len(c.Networks()) == 0 {
 		return nil, fmt.Errorf("certificate %q is not a host's", c.Name())
 	}
@@ -151,7 +161,7 @@ func (id *Identity) VerifyCert(c cert.Certificate, now time.Time) (*Peer, error)
 
 // Readmit makes a Peer of a certificate that an earlier process verified, whatever has become of its CA. Recheck says whether it is still acceptable.
 func (id *Identity) Readmit(c cert.Certificate) (*Peer, error) {
-	if peer, err := id.VerifyCert(c, c.NotBefore()); !errors.Is(err, ErrBlocklisted) && !errors.Is(err, ErrUnknownCA) {
+	if peer, err := id.verify(c, c.NotBefore()); !errors.Is(err, ErrBlocklisted) && !errors.Is(err, ErrUnknownCA) {
 		return peer, err
 	}
 	fingerprint, err := c.Fingerprint()

@@ -106,3 +106,7 @@ stats:
 lanes: {give_way: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, count: 16, open: always, ports: 50000-50127}
 control: {socket: /run/x.sock}
 state: {dir: /srv/state}
+fleet:
+  policy: pinned
+  authorities: ["fleet.example.org:4280"]
+  shared_rules: false

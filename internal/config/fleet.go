@@ -1,0 +1,112 @@
+package config
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+)
+
+// Fleet makes this host follow an authority. The zero Policy means that it follows none.
+type Fleet struct {
+	Policy      string     // as PEM: the one that the host joined under, which pins the key of all later ones
+	Authorities []HostPort // beside those that the policy names
+	SharedRules bool
+}
+
+// NamesNoHost reports whether Load has failed because no file names a host's credentials.
+func NamesNoHost(err error) bool {
+	first, _ := errors.AsType[Problem](err)
+	return errors.Is(err, errNoFiles) || first.Line == 0 && first.Key == "pki.ca"
+}
+
+// SharedRules is the file that "laneway fleet policy" publishes. It gives hosts by name or by overlay address.
+type SharedRules struct {
+	Lighthouses map[string][]HostPort
+	Relays      []string
+	Cipher      Cipher
+	Firewall    RuleSet            // for every host
+	Groups      map[string]RuleSet // for the hosts of one group
+}
+
+// RuleSet is some firewall rules.
+type RuleSet struct{ Inbound, Outbound []Rule }
+
+// ParseSharedRules reads the text of a file. Problems call it name. The rules go to every host,
+// where nobody would see a warning, so what a host's own file is only warned of is an error.
+func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
+	r := &report{}
+	root, err := (&treeBuilder{report: r}).parse(name, data)
+	if err != nil {
+		return nil, err
+	}
+	s := &SharedRules{Cipher: CipherAES}
+	readers, keys := map[string]func(value){}, []string{}
+	for _, key := range []setting{
+		live("lighthouses", &s.Lighthouses, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, wordsOf(lighthouseAddress)) }),
+		live("relays", &s.Relays, wordsOf(word)),
+		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
+		live("firewall", &s.Firewall, ruleSet),
+		live("groups", &s.Groups, func(v value) (map[string]RuleSet, error) { return mapOf(v, word, ruleSet) }),
+	} {
+		readers[key.key], keys = key.read, append(keys, key.key)
+	}
+	for key, v := range (value{node: root, report: r}).entries() {
+		if read := readers[key.text]; read == nil {
+			r.fail(v.problem(v.key, "unknown key: the shared rules have "+strings.Join(keys, ", ")+didYouMean(nearest(key.text, keys))))
+		} else if !v.isNull() {
+			read(v)
+		}
+	}
+	for _, w := range r.warnings {
+		w.Cause = strings.Replace(w.Cause, "; ignored", "", 1)
+		r.fail(w)
+	}
+	sortProblems(r.errors)
+	return s, r.err()
+}
+
+func word(v value) (string, error) {
+	t, err := text(v)
+	return strings.TrimSpace(t), err
+}
+
+func ruleSet(v value) (s RuleSet, err error) {
+	if v.isNull() {
+		return s, nil
+	}
+	o, err := v.object("inbound", "outbound")
+	if err != nil {
+		return s, err
+	}
+	optional(o, "inbound", &s.Inbound, listOf(rule))
+	optional(o, "outbound", &s.Outbound, listOf(rule))
+	return s, o.err()
+}
+
+func lighthouseAddress(v value) (HostPort, error) {
+	h, err := hostPort(v)
+	if err == nil && !h.Reachable() {
+		err = v.errorf("other hosts cannot send to %s: give the lighthouse's real address and port", quote(v.text))
+	}
+	return h, err
+}
+
+// Reachable reports whether h has the form of an address that another machine can send to.
+func (h HostPort) Reachable() bool {
+	if addr, err := netip.ParseAddr(h.Host); err == nil {
+		return h.Port != 0 && !addr.IsUnspecified()
+	}
+	return h.Port != 0 && hostName.MatchString(h.Host) && strings.Trim(h.Host, "0123456789.") != "" // digits alone are a mistyped address
+}
+
+// MarshalText returns what String does.
+func (h HostPort) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText reads HOST:PORT.
+func (h *HostPort) UnmarshalText(text []byte) (err error) {
+	if *h, err = hostPort(value{node: &node{text: string(text)}, report: &report{}}); err != nil {
+		return &net.AddrError{Err: "expected HOST:PORT", Addr: quote(string(text))}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+// Records is what a CA's directory has on its hosts.
+type Records struct {
+	// Stamp differs for any other state of the directory.
+	Stamp string
+	// Certs has each host's certificates. Those that are used together are in one slice, and those in use come first.
+	Certs     [][]cert.Certificate
+	Blocklist []string // sorted
+	// Barred reports whether a certificate would undo an entry of the blocklist.
+	Barred func(cert.Certificate) bool
+}
+
+// Network is what a CA's directory tells of the network as a whole.
+type Network struct {
+	CA          *pki.Signer
+	OtherCAs    []cert.Certificate
+	Overlay     netip.Prefix
+	Lighthouses []policy.Lighthouse
+	Cipher      config.Cipher
+}
+
+// Found fills an empty database from a CA's directory, and does nothing to any other. lost says that
+// the directory has had a database before, so that the lighthouses may know more.
+func (a Admin) Found(ctx context.Context, keys *keyring.Keyring, n Network, r Records, lost bool) error {
+	return a.Store.Update(ctx, func(tx *store.Tx) error {
+		if _, err := tx.Trust(); !errors.Is(err, store.ErrEmpty) {
+			return err
+		}
+		// These settings have no time of change, so any from a lighthouse outrank them.
+		trust := &store.Trust{Key: keys.Public(), Network: n.Overlay, CAs: []store.CA{keys.Entry(n.CA, store.CASigning)}}
+		for _, ca := range n.OtherCAs {
+			if !trust.Has(pki.Fingerprint(ca)) {
+				trust.CAs = append(trust.CAs, store.CA{Certificate: pki.EncodeCerts(ca), Fingerprint: pki.Fingerprint(ca), State: store.CAForeign})
+			}
+		}
+		if err := tx.PutTrust(trust); err != nil {
+			return err
+		}
+		if err := a.importRecords(tx, r); err != nil {
+			return err
+		}
+		rules := &policy.Rules{Cipher: n.Cipher, Lighthouses: n.Lighthouses}
+		if err := writeFirstRules(tx, rules); err != nil {
+			return err
+		}
+		if err := tx.PutRules(rules); err != nil || !lost {
+			return err
+		}
+		return expectLedgers(tx)
+	})
+}
+
+func expectLedgers(tx *store.Tx) error {
+	lighthouses, err := tx.Lighthouses()
+	for _, h := range lighthouses {
+		h.Witness = true
+		err = errors.Join(err, tx.PutHost(h))
+	}
+	return err
+}
+
+const firstRules = `# The rules that every host of the fleet shares. Publish a change with: laneway fleet policy FILE
+
+# Each lighthouse, with the real addresses at which the other hosts reach it.
+lighthouses:
+%s
+# Hosts that carry the traffic of those that cannot reach each other.
+relays: []
+%s
+# These add to the firewall rules in each host's own files, and are written as those are.
+firewall:
+  inbound: []
+
+# The same, for the hosts of one group alone.
+groups:
+#  files:
+#    inbound:
+#      - {proto: tcp, port: 445, group: render}
+`
+
+func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {
+	var lighthouses strings.Builder
+	for _, l := range rules.Lighthouses {
+		name := l.Addr.String()
+		at, err := tx.HostsAt(l.Addr)
+		if err != nil {
+			return err
+		}
+		if len(at) == 1 && pki.CheckName(at[0].Current.Name) == nil {
+			name = at[0].Current.Name
+		}
+		fmt.Fprintf(&lighthouses, "  %s: %s\n", name, strings.ReplaceAll(fmt.Sprintf("%q", l.Remotes), " ", ", "))
+	}
+	if len(rules.Lighthouses) == 0 {
+		lighthouses.WriteString("#  north: [\"192.0.2.1:4242\"]\n")
+	}
+	cipher := ""
+	if rules.Cipher != config.CipherAES {
+		cipher = fmt.Sprintf("\n# For the configuration of each host that joins.\ncipher: %s\n", rules.Cipher)
+	}
+	rules.Text = fmt.Sprintf(firstRules, &lighthouses, cipher)
+	return nil
+}
+
+// HasImported reports whether Import or Found has been given the records with a stamp.
+func (a Admin) HasImported(ctx context.Context, stamp string) (bool, error) {
+	stamps, err := store.Read(ctx, a.Store, (*store.Tx).Imported)
+	return slices.Contains(stamps, stamp), err
+}
+
+// Import adds the certificates and revocations that were made without the authority. It never takes one away.
+func (a Admin) Import(ctx context.Context, r Records) error {
+	return a.Store.Update(ctx, func(tx *store.Tx) error { return a.importRecords(tx, r) })
+}
+
+func (a Admin) importRecords(tx *store.Tx, r Records) (err error) {
+	hosts, listed := map[string]*store.Host{}, &policy.Policy{Blocklist: r.Blocklist}
+	for _, certs := range r.Certs {
+		id := store.HostID(certs[0].PublicKey())
+		if hosts[id] == nil {
+			if hosts[id], err = tx.Host(id); err != nil {
+				return err
+			}
+		}
+		if hosts[id] == nil {
+			hosts[id] = &store.Host{ID: id}
+		}
+		hosts[id].Learn(certs)
+		for _, c := range certs { // Block would miss an entry for the twin of a P-256 signature
+			if listed.Blocks(c) {
+				hosts[id].Find(c).Blocked = true
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(hosts)) {
+		h := hosts[id]
+		certs, err := h.Certs()
+		if err != nil {
+			return err
+		}
+		h.Revoked = h.Revoked || slices.ContainsFunc(certs, listed.Blocks) || slices.ContainsFunc(certs, r.Barred)
+		if err := tx.PutHost(h); err != nil {
+			return err
+		}
+	}
+	if err := tx.Block(r.Blocklist); err != nil {
+		return err
+	}
+	return tx.NoteImported(r.Stamp)
+}

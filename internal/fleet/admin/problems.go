@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/units"
+)
+
+const (
+	// caNotice is how long before its end a CA is a problem, unless that is over a quarter of its life.
+	caNotice = 60 * 24 * time.Hour
+	// expiryNotice is the same for a certificate that is not renewed by itself.
+	expiryNotice = 14 * 24 * time.Hour
+)
+
+// The severities of "laneway status".
+const (
+	warning = "warning"
+	failure = "failure"
+)
+
+type problems []protocol.Problem
+
+func (p *problems) add(check, severity, fix, format string, args ...any) {
+	*p = append(*p, protocol.Problem{Check: check, Severity: severity, Message: fmt.Sprintf(format, args...), Fix: fix})
+}
+
+func (c *census) anyAuthority(phase store.Phase) bool {
+	return slices.ContainsFunc(c.authorities, func(a *store.Authority) bool { return a.Phase == phase })
+}
+
+func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
+	found := problems{}
+	switch {
+	case c.anyAuthority(store.Signing):
+	case c.anyAuthority(store.CatchingUp):
+		found.add("authority", failure, "start a lighthouse, or if you are sure of the database, run 'laneway fleet serve' with --trust-database",
+			"The authority signs nothing until a lighthouse has confirmed that its database is the newest.")
+	default:
+		found.add("authority", failure, "start 'laneway fleet serve'",
+			"No authority is running. Tunnels go on, but joins, renewals and changes wait, and no host can report.")
+	}
+	if left := ca.NotAfter().Sub(c.now); stageOf(c.trust) != Settled {
+		found.add("ca", warning, "laneway fleet rotate-ca", "A change of CA has not been finished.")
+	} else if left < min(caNotice, keyring.Lifetime(ca)/4) {
+		found.add("ca", severityOf(left), "laneway fleet rotate-ca", "The CA %s, and no certificate outlasts it.", expiry(left))
+	}
+	if len(c.rules.Lighthouses) == 0 {
+		found.add("lighthouse", warning, "add one with 'laneway fleet policy'", "The rules name no lighthouse, so no new host can join.")
+	} else if !slices.ContainsFunc(c.hosts, func(h *store.Host) bool { return h.Witness && !h.ShutOut() }) {
+		found.add("lighthouse", warning, "run 'laneway join' on each lighthouse",
+			"No lighthouse follows the fleet. None can pass policy on, or bring a restored database up to date.")
+	}
+	return found
+}
+
+// hostProblems returns those that the host cannot report itself.
+func (c *census) hostProblems(h HostStatus) (found problems) {
+	switch {
+	case !h.Joined && h.Online:
+		found.add("not_joined", warning, "run 'laneway join' there again", "It follows the fleet, but its join is not on record, so its certificate is not renewed.")
+	case !h.Joined:
+		found.add("not_covered", warning, "run 'laneway join' there, or give it the file from 'laneway fleet export'", "It has not joined, so no revocation or rule reaches it.")
+	case h.Online, !c.anyAuthority(store.Signing):
+	case h.LastSeen.IsZero():
+		found.add("offline", warning, "start its daemon, and check that it can reach the authority by TCP", "It has joined, but has not reported since.")
+	case !h.Ephemeral:
+		found.add("offline", warning, "start it, or check that it can reach the authority by TCP", "It was last heard from %s ago.", units.Span(time.Since(h.LastSeen)))
+	}
+	if left := h.Expires.Sub(c.now); !h.Joined && !h.Online && left < expiryNotice {
+		found.add("certificate", severityOf(left), "laneway fleet export "+h.Address.String(), "Its certificate %s.", expiry(left))
+	}
+	holders := c.holders[h.Address]
+	if i := slices.IndexFunc(holders, func(other *store.Host) bool { return other.Current.Name != h.Name }); i >= 0 && len(holders) > 1 {
+		found.add("address", failure, "revoke one of them, and join that machine again", "%s has the same address.", holders[i].Current.Name)
+	}
+	return found
+}
+
+func severityOf(left time.Duration) string {
+	if left < 0 {
+		return failure
+	}
+	return warning
+}
+
+func expiry(left time.Duration) string {
+	if left < 0 {
+		return "expired " + units.Span(-left) + " ago"
+	}
+	return "expires in " + units.Span(left)
+}

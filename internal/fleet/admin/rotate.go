@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+// Stage is how far a change of CA has got. It follows from the states of the CAs, so a change that is interrupted can go on.
+type Stage int
+
+const (
+	// Settled fleets have one CA of their own.
+	Settled Stage = iota
+	// Trusting hosts learn of the new CA, which signs nothing yet.
+	Trusting
+	// Renewing hosts get certificates from the new CA, and still trust the old.
+	Renewing
+)
+
+func stageOf(t *store.Trust) Stage {
+	switch {
+	case t.In(store.CANext) != nil:
+		return Trusting
+	case t.In(store.CAFormer) != nil:
+		return Renewing
+	}
+	return Settled
+}
+
+// Rotation is a change of CA.
+type Rotation struct {
+	Admin
+	Keys *keyring.Keyring
+	// Lifetime is the new CA's, or 0 for that of the old one.
+	Lifetime time.Duration
+}
+
+// Stage returns the present one, and the CA that is signing.
+func (r Rotation) Stage(ctx context.Context) (Stage, *pki.Signer, error) {
+	trust, err := store.Read(ctx, r.Store, (*store.Tx).Trust)
+	if err != nil {
+		return 0, nil, err
+	}
+	signer, err := r.Keys.Signer(trust)
+	return stageOf(trust), signer, err
+}
+
+// Advance goes from a stage to the next, and returns once that is published.
+func (r Rotation) Advance(ctx context.Context, from Stage) error {
+	head, err := r.update(ctx, func(tx *store.Tx) error {
+		trust, err := tx.Trust()
+		if err != nil {
+			return err
+		}
+		if stageOf(trust) != from {
+			return errors.New("another 'laneway fleet rotate-ca' is at work")
+		}
+		switch from {
+		case Settled:
+			if err := r.addSuccessor(trust); err != nil {
+				return err
+			}
+		case Trusting:
+			trust.In(store.CASigning).State = store.CAFormer
+			trust.In(store.CANext).State = store.CASigning
+		case Renewing:
+			for old := trust.In(store.CAFormer); old != nil; old = trust.In(store.CAFormer) {
+				old.State, old.SealedKey = store.CARetired, nil
+			}
+		}
+		trust.Changed = r.later(trust.Changed)
+		return tx.PutTrust(trust)
+	})
+	if err == nil {
+		_, err = r.AwaitPublished(ctx, head)
+	}
+	return err
+}
+
+// addSuccessor makes a CA with the same name, version, curve and limits, so that rules with ca_name and old Nebula hosts go on working.
+func (r Rotation) addSuccessor(trust *store.Trust) error {
+	old, err := r.Keys.Signer(trust)
+	if err != nil {
+		return err
+	}
+	next, err := pki.NewSigner(pki.Subject(old.Cert), r.Now(), cmp.Or(r.Lifetime, keyring.Lifetime(old.Cert)))
+	if err == nil {
+		trust.CAs = append(trust.CAs, r.Keys.Entry(next, store.CANext))
+	}
+	return err
+}
+
+// AwaitHosts waits for up to limit until every online host has done its part in the present stage.
+func (r Rotation) AwaitHosts(ctx context.Context, limit time.Duration) (Tally, error) {
+	var head int64
+	trust, err := store.Read(ctx, r.Store, func(tx *store.Tx) (*store.Trust, error) { head = tx.Head(); return tx.Trust() })
+	if err != nil {
+		return Tally{}, err
+	}
+	serial, err := r.AwaitPublished(ctx, head)
+	if err != nil {
+		return Tally{}, err
+	}
+	signing := trust.In(store.CASigning).Fingerprint
+	return r.awaitHosts(ctx, limit, func(report *store.Report) bool { return report.Serial >= serial && report.Issuer == signing })
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
+)
+
+// MaxRules bounds the rules as a policy carries them, which leaves most of that to the blocklist.
+const MaxRules = 1 << 20
+
+// RulesFile is a file of shared rules.
+type RulesFile struct {
+	Name string
+	Text []byte // UTF-8
+	// Force allows a change that would cut hosts off, and Test only checks the file.
+	Force, Test bool
+}
+
+// SetRules checks a file against the fleet, and makes it the shared rules.
+func (a Admin) SetRules(ctx context.Context, f RulesFile) (head int64, warnings []string, err error) {
+	parsed, err := config.ParseSharedRules(f.Name, f.Text)
+	if err != nil {
+		return 0, nil, err
+	}
+	head, err = a.update(ctx, func(tx *store.Tx) error {
+		old, err := tx.Rules()
+		if err != nil {
+			return err
+		}
+		rules, err := resolve(tx, parsed)
+		if err == nil && !f.Force {
+			err = checkContinuity(tx, old, rules)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.Name, err)
+		}
+		rules.Text, rules.Changed = string(f.Text), old.Changed
+		if encoded, err := json.Marshal(rules); err != nil || len(encoded) > MaxRules {
+			return fmt.Errorf("%s: the rules take more than %d MiB", f.Name, MaxRules>>20)
+		}
+		if warnings, err = unknownGroups(tx, rules); err != nil || f.Test || reflect.DeepEqual(rules, old) {
+			return err
+		}
+		rules.Changed = a.later(old.Changed)
+		return tx.PutRules(rules)
+	})
+	return head, warnings, err
+}
+
+// resolve puts overlay addresses in the place of names.
+func resolve(tx *store.Tx, s *config.SharedRules) (*policy.Rules, error) {
+	trust, err := tx.Trust()
+	if err != nil {
+		return nil, err
+	}
+	rules := &policy.Rules{Cipher: s.Cipher}
+	for _, name := range slices.Sorted(maps.Keys(s.Lighthouses)) {
+		l, err := resolveLighthouse(tx, trust, name, s.Lighthouses[name])
+		if err == nil && rules.IsLighthouse(l.Addr) {
+			err = fmt.Errorf("%q is there twice, by its name and by its address", name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("lighthouses: %w", err)
+		}
+		rules.Lighthouses = append(rules.Lighthouses, l)
+	}
+	for _, name := range s.Relays {
+		h, err := findLive(tx, name)
+		if err != nil {
+			return nil, fmt.Errorf("relays: %w", err)
+		}
+		rules.Relays = append(rules.Relays, h.Current.Addrs[0])
+	}
+	addFirewall(rules, "", s.Firewall)
+	for _, group := range slices.Sorted(maps.Keys(s.Groups)) {
+		if group == "" || group == "any" {
+			return nil, fmt.Errorf("groups: %q is not a group: put the rules for every host under firewall", group)
+		}
+		addFirewall(rules, group, s.Groups[group])
+	}
+	return rules, nil
+}
+
+func resolveLighthouse(tx *store.Tx, trust *store.Trust, name string, remotes []config.HostPort) (l policy.Lighthouse, err error) {
+	h, err := findLive(tx, name)
+	if err != nil {
+		return l, err
+	}
+	if len(remotes) == 0 {
+		return l, fmt.Errorf("%q has no address", name)
+	}
+	for _, remote := range remotes {
+		if addr, ok := remote.AddrPort(); ok && trust.Network.Contains(addr.Addr()) {
+			return l, fmt.Errorf("%s lies in the overlay %s: give the real address of %q", addr.Addr(), trust.Network, name)
+		}
+	}
+	return policy.Lighthouse{Addr: h.Current.Addrs[0], Remotes: remotes}, nil
+}
+
+func addFirewall(rules *policy.Rules, group string, set config.RuleSet) {
+	convert := func(list []config.Rule) (converted []policy.Rule) {
+		for _, r := range list {
+			converted = append(converted, policy.Rule(r))
+		}
+		return converted
+	}
+	if len(set.Inbound)+len(set.Outbound) > 0 {
+		rules.Firewall = append(rules.Firewall, policy.GroupRules{Group: group, Inbound: convert(set.Inbound), Outbound: convert(set.Outbound)})
+	}
+}
+
+// checkContinuity refuses a change after which a host that missed it would find no lighthouse, or a new host no peer.
+func checkContinuity(tx *store.Tx, old, next *policy.Rules) error {
+	live, err := tx.Lighthouses()
+	if err != nil || len(live) == 0 {
+		return err
+	}
+	if len(next.Lighthouses) == 0 {
+		return errors.New("lighthouses: there is none, so hosts would find no peers: start from the file that 'laneway fleet policy' prints")
+	}
+	if next.Cipher != old.Cipher {
+		return fmt.Errorf("cipher: new hosts would use %s, and could not talk to those with %s: keep that, or pass --force", next.Cipher, old.Cipher)
+	}
+	for _, was := range old.Lighthouses {
+		for _, is := range next.Lighthouses {
+			if was.Addr == is.Addr && slices.ContainsFunc(was.Remotes, func(r config.HostPort) bool { return slices.Contains(is.Remotes, r) }) {
+				return nil
+			}
+		}
+	}
+	return errors.New("lighthouses: none keeps an address that it has now, so one mistake would cut every host off: " +
+		"add the new ones first, and remove the old once 'laneway fleet status' shows no problem, or pass --force")
+}
+
+// unknownGroups warns of the groups that no host or token has, which may be misspelt.
+func unknownGroups(tx *store.Tx, rules *policy.Rules) (warnings []string, err error) {
+	known := map[string]bool{"": true}
+	add := func(groups []string) {
+		for _, g := range groups {
+			known[g] = true
+		}
+	}
+	hosts, hostsErr := tx.Hosts()
+	for _, h := range hosts {
+		add(h.Current.Groups)
+	}
+	tokens, tokensErr := tx.Tokens()
+	for _, t := range tokens {
+		add(t.Groups)
+	}
+	for _, set := range rules.Firewall {
+		named := []string{set.Group}
+		for _, r := range slices.Concat(set.Inbound, set.Outbound) {
+			named = append(named, r.Groups...)
+		}
+		for _, g := range named {
+			if !known[g] {
+				known[g], warnings = true, append(warnings, fmt.Sprintf("no host or token has the group %q", g))
+			}
+		}
+	}
+	return warnings, errors.Join(hostsErr, tokensErr)
+}

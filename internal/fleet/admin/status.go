@@ -1,0 +1,134 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/units"
+)
+
+// Status is what "laneway fleet status --json" prints, so fields are added but never renamed. Its lists are never null.
+// Hosts choose much of its text, and whoever shows that escapes it.
+type Status struct {
+	Serial      uint64             `json:"serial"`
+	Problems    []protocol.Problem `json:"problems"` // of the fleet as a whole
+	CAExpires   time.Time          `json:"ca_expires"`
+	Authorities []AuthorityStatus  `json:"authorities"`
+	Hosts       []HostStatus       `json:"hosts"` // by name, with numbers in their natural order
+}
+
+// AuthorityStatus describes one "fleet serve".
+type AuthorityStatus struct {
+	Addresses []config.HostPort `json:"addresses"`
+	Phase     store.Phase       `json:"phase"`
+}
+
+// HostStatus describes one host. Serial, Version and LastSeen are zero if it has never reported.
+type HostStatus struct {
+	Name       string             `json:"name"`
+	Address    netip.Addr         `json:"address"`
+	Online     bool               `json:"online"`
+	Serial     uint64             `json:"serial"`
+	Version    string             `json:"version"`
+	Expires    time.Time          `json:"expires"`
+	LastSeen   time.Time          `json:"last_seen,omitzero"`
+	Groups     []string           `json:"groups"`
+	Joined     bool               `json:"joined"`
+	Ephemeral  bool               `json:"ephemeral"`
+	Lighthouse bool               `json:"lighthouse"`
+	Revoked    bool               `json:"revoked"`
+	Problems   []protocol.Problem `json:"problems"`
+}
+
+// census is one consistent reading of the database.
+type census struct {
+	now         time.Time
+	serial      uint64
+	trust       *store.Trust
+	rules       *policy.Rules
+	authorities []*store.Authority
+	hosts       []*store.Host
+	reports     map[string]*store.Report
+	// holders has the hosts whose certificates are good for each address.
+	holders map[netip.Addr][]*store.Host
+}
+
+func (c *census) read(tx *store.Tx) (err error) {
+	if c.trust, err = tx.Trust(); err != nil {
+		return err
+	}
+	if c.rules, err = tx.Rules(); err != nil {
+		return err
+	}
+	if c.serial, err = tx.Serial(); err != nil {
+		return err
+	}
+	if c.authorities, err = tx.Authorities(); err != nil {
+		return err
+	}
+	if c.hosts, err = tx.Hosts(); err != nil {
+		return err
+	}
+	c.reports, err = tx.Reports(time.Now())
+	return err
+}
+
+// Status describes the fleet. It leaves out revoked hosts once their certificates have ended.
+func (a Admin) Status(ctx context.Context) (*Status, error) {
+	c := &census{now: a.Now(), holders: map[netip.Addr][]*store.Host{}}
+	if err := a.Store.View(ctx, c.read); err != nil {
+		return nil, err
+	}
+	ca, err := c.trust.In(store.CASigning).Cert()
+	if err != nil {
+		return nil, err
+	}
+	s := &Status{Serial: c.serial, CAExpires: ca.NotAfter().UTC(), Authorities: []AuthorityStatus{}, Hosts: make([]HostStatus, 0, len(c.hosts))}
+	for _, authority := range c.authorities {
+		if !authority.Running(time.Now()) {
+			authority.Phase = store.Stopped
+		}
+		s.Authorities = append(s.Authorities, AuthorityStatus{authority.Addresses, authority.Phase})
+	}
+	for _, h := range c.hosts {
+		if addr := h.Current.Addrs[0]; !h.ShutOut() && c.now.Before(h.Current.NotAfter) {
+			c.holders[addr] = append(c.holders[addr], h)
+		}
+	}
+	for _, h := range c.hosts {
+		if !h.ShutOut() || c.now.Before(h.Lapses()) {
+			s.Hosts = append(s.Hosts, c.describe(h))
+		}
+	}
+	slices.SortFunc(s.Hosts, func(a, b HostStatus) int {
+		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Address.Compare(b.Address))
+	})
+	s.Problems = c.fleetProblems(ca)
+	return s, nil
+}
+
+func (c *census) describe(h *store.Host) HostStatus {
+	s := HostStatus{
+		Name: h.Current.Name, Address: h.Current.Addrs[0], Expires: h.Current.NotAfter, Groups: append([]string{}, h.Current.Groups...),
+		Joined: h.Membership != nil, Ephemeral: h.Ephemeral(), Lighthouse: slices.ContainsFunc(h.Current.Addrs, c.rules.IsLighthouse),
+		Revoked: h.ShutOut(), Problems: []protocol.Problem{},
+	}
+	r := c.reports[h.ID]
+	if r != nil {
+		s.Online, s.Serial, s.Version, s.Expires, s.LastSeen = r.Online && !h.ShutOut(), r.Serial, r.Version, r.Expires, r.Seen.UTC()
+	}
+	if !h.ShutOut() {
+		s.Problems = append(s.Problems, c.hostProblems(s)...)
+	}
+	if s.Online {
+		s.Problems = append(s.Problems, r.Problems...)
+	}
+	return s
+}

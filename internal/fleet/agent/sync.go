@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/protocol"
+)
+
+const (
+	firstRetry = 250 * time.Millisecond
+	lastRetry  = 4 * time.Second
+	// A lighthouse tries more often, since an authority that starts waits for it.
+	lighthouseRetry = 500 * time.Millisecond
+	// refusedRetry is for a host that the authority refuses, as a revoked one.
+	refusedRetry = time.Minute
+
+	// problemsAge is how old the reported problems may get while updates keep coming.
+	problemsAge = 30 * time.Second
+	// Listing the problems walks every peer, so a hub gives it no more than this share of its time.
+	problemsShare = 200
+)
+
+// session is a host's standing request to the authority.
+type session struct {
+	*Agent
+	client  *protocol.Client
+	witness witness
+
+	problems     []protocol.Problem
+	problemsAt   time.Time
+	problemsTook time.Duration
+}
+
+// followAuthority syncs until ctx ends.
+func (a *Agent) followAuthority(ctx context.Context) {
+	s := &session{Agent: a, witness: witness{Agent: a}, problemsAt: time.Now(), client: newClient(func() (*State, *config.Config) {
+		state, cfg, _ := a.Daemon.InForce()
+		return state, cfg
+	})}
+	defer s.client.Close()
+	defer s.witness.close()
+	// The first request after a start or a failure does not wait, as its answer is news in itself.
+	for retry, wait := firstRetry, false; ctx.Err() == nil; {
+		err := s.sync(ctx, wait)
+		if wait = err == nil; wait {
+			retry = firstRetry
+			continue
+		}
+		switch {
+		case s.witness.ledger != nil:
+			retry = lighthouseRetry
+		case protocol.IsFinal(err):
+			retry = min(2*retry, refusedRetry)
+		default:
+			retry = min(2*retry, lastRetry)
+		}
+		select {
+		case <-time.After(retry/2 + rand.N(retry/2)):
+		case <-ctx.Done():
+		}
+		s.listProblems(ctx)
+	}
+}
+
+func (s *session) sync(ctx context.Context, wait bool) error {
+	update, err := s.request(ctx, wait)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	s.note(&s.status.Authority, err, "No word from the fleet's authority")
+	if err != nil || update.WantLedger || update.WantPolicy {
+		return err
+	}
+	s.witness.add(ctx, update.Records)
+	if err := s.take(ctx, update); err != nil {
+		return err
+	}
+	select {
+	case s.synced <- struct{}{}:
+	default:
+	}
+	// The request that confirms a change is not kept waiting.
+	if quiet := update.Policy == nil && update.Records == nil; quiet || time.Since(s.problemsAt) > problemsAge {
+		s.listProblems(ctx)
+	}
+	return nil
+}
+
+// request makes one Sync, and hands back whatever the authority asks for.
+func (s *session) request(ctx context.Context, wait bool) (*protocol.Update, error) {
+	state, _, id := s.Daemon.InForce()
+	r := state.report(s.Version)
+	r.Stored, r.Problems, r.Wait, r.Ledger = s.Status().Unstored == nil, s.problems, wait, s.witness.position(ctx, state, id)
+	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
+		return nil, err
+	}
+	update, err := s.client.Sync(ctx, r)
+	switch {
+	case err != nil:
+	case update.WantLedger && r.Ledger != nil:
+		err = s.witness.ledger.HandBack(ctx, func(page []protocol.Record) error { return s.client.Restore(ctx, protocol.Restore{Records: page}) })
+	case update.WantPolicy:
+		err = s.client.Restore(ctx, protocol.Restore{Policy: state.Policy.Bytes})
+	}
+	return update, err
+}
+
+func (s *State) report(version string) protocol.Sync {
+	return protocol.Sync{Certificate: s.certificate(), Header: s.Policy.Append(nil), Version: version}
+}
+
+func (s *session) listProblems(ctx context.Context) {
+	if time.Since(s.problemsAt) >= problemsShare*s.problemsTook {
+		s.problemsAt = time.Now()
+		s.problems = s.Daemon.Problems(ctx)
+		s.problemsTook = min(time.Since(s.problemsAt), problemsAge/problemsShare)
+	}
+}

@@ -1,0 +1,183 @@
+package authority
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+	"laneway/internal/units"
+)
+
+func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*protocol.Update, error) {
+	e, err := a.ready(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var h *store.Host
+	if err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
+		h, err = a.admit(tx, trust, e, from, j)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)
+	return &protocol.Update{Policy: e.Bytes, Certificate: h.Certificate}, nil
+}
+
+func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join) (*store.Host, error) {
+	hash := protocol.TokenHash(j.Secret)
+	h, err := tx.Host(from.id())
+	switch {
+	case err != nil:
+		return nil, err
+	case h != nil && h.ShutOut():
+		return nil, errRevoked
+	case h != nil && h.Membership != nil && h.Membership.Token == hash: // it has missed the reply
+		return h, checkKeepsName(h, j)
+	}
+	token, err := tx.Token(hash)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkToken(token, a.Now()); err != nil {
+		return nil, err
+	}
+	if h == nil && j.Certificate == "" {
+		h, err = a.enrol(tx, trust, e, from, j, token)
+	} else {
+		h, err = a.adopt(h, trust, e, from, j, token)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.Membership, h.Changed = &store.Membership{Token: hash, Lifetime: token.Lifetime, Ephemeral: token.Ephemeral}, a.Now().UTC()
+	token.Used++
+	if err := tx.PutToken(token); err != nil {
+		return nil, err
+	}
+	return h, tx.PutHost(h)
+}
+
+func checkToken(t *store.Token, now time.Time) error {
+	const another = "make another with 'laneway fleet token'"
+	switch {
+	case t == nil:
+		return forbid("the authority does not know this token: %s", another)
+	case t.Usable(now):
+		return nil
+	case t.Withdrawn:
+		return forbid("token %s has been withdrawn", t.ID())
+	case t.Used >= t.Uses:
+		return forbid("token %s is spent, as %s joined with it: %s", t.ID(), units.Count(t.Used, "host"), another)
+	}
+	return forbid("token %s expired at %s: %s", t.ID(), t.Expires.UTC().Format(time.RFC3339), another)
+}
+
+// enrol gives a new key a name, an address and what its token grants.
+func (a *authority) enrol(tx *store.Tx, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+	if len(e.Rules.Lighthouses) == 0 {
+		return nil, protocol.Refuse(http.StatusConflict, "the fleet's rules name no lighthouse, so a new host would find no peer: add one with 'laneway fleet policy'")
+	}
+	name, err := chooseName(tx, &e.Rules, token, j, from.id())
+	if err != nil {
+		return nil, err
+	}
+	addr, err := a.lease(tx, trust.Network)
+	if err != nil {
+		return nil, err
+	}
+	h := &store.Host{ID: from.id()}
+	subject := cert.TBSCertificate{
+		Version: e.ca.Version(), Name: name, Networks: []netip.Prefix{netip.PrefixFrom(addr, trust.Network.Bits())},
+		Groups: token.Groups, UnsafeNetworks: token.UnsafeNetworks, PublicKey: from.key,
+	}
+	if err := a.Keys.Issue(trust, h, []cert.TBSCertificate{subject}, token.Lifetime, a.Now()); err != nil {
+		return nil, protocol.Refuse(http.StatusConflict, "%v", err)
+	}
+	return h, nil
+}
+
+// lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
+func (a *authority) lease(tx *store.Tx, network netip.Prefix) (netip.Addr, error) {
+	starts := []netip.Addr{broadcast(network).Prev()}
+	if hint := a.leaseFrom.Load(); hint != nil {
+		starts = slices.Insert(starts, 0, *hint)
+	}
+	for _, top := range starts {
+		if addr, err := tx.FreeAddress(top, network.Addr().Next()); err != nil {
+			return addr, err
+		} else if addr.IsValid() {
+			a.leaseFrom.Store(&addr)
+			return addr, nil
+		}
+	}
+	return netip.Addr{}, protocol.Refuse(http.StatusConflict, "network %s has no address left", network)
+}
+
+func broadcast(network netip.Prefix) netip.Addr {
+	b := network.Addr().AsSlice()
+	for bit := network.Bits(); bit < 8*len(b); bit++ {
+		b[bit/8] |= 0x80 >> (bit % 8)
+	}
+	addr, _ := netip.AddrFromSlice(b)
+	return addr
+}
+
+// adopt takes in a host that has a certificate, and leaves it what that says. h is nil if its key is not on record.
+func (a *authority) adopt(h *store.Host, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+	if h == nil {
+		h = &store.Host{ID: from.id()}
+	}
+	if h.Membership == nil {
+		certs, err := a.verify(trust, from, j.Certificate)
+		if err != nil {
+			return nil, err
+		}
+		h.Learn(certs)
+		if slices.ContainsFunc(certs, e.Blocks) {
+			return nil, forbid("this host's certificate is on the blocklist")
+		}
+	}
+	if token.Ephemeral && !h.Ephemeral() {
+		return nil, forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
+	}
+	return h, checkKeepsName(h, j)
+}
+
+func checkKeepsName(h *store.Host, j *protocol.Join) error {
+	if j.Name != "" && j.Name != h.Current.Name {
+		return protocol.Refuse(http.StatusConflict, "this host's key already has the name %q", h.Current.Name)
+	}
+	return nil
+}
+
+// verify returns the certificates of a request, if they are the caller's, and the fleet's CA vouches for them now.
+func (a *authority) verify(trust *store.Trust, from caller, text string) ([]cert.Certificate, error) {
+	certs, err := pki.ParseCerts([]byte(text))
+	if err != nil || len(certs) > 2 || len(certs) == 2 && certs[0].Version() == certs[1].Version() {
+		return nil, protocol.Refuse(http.StatusBadRequest, "expected this host's certificate, or one of each version")
+	}
+	for _, c := range certs {
+		ca, _, err := trust.Issuer(c)
+		if err == nil {
+			err = pki.CheckValidity(c, a.Now())
+		}
+		switch {
+		case err != nil:
+			return nil, forbid("this host's certificate is refused: %v", err)
+		case ca.State == store.CARetired:
+			return nil, forbid("the CA of this host's certificate has been retired")
+		case !bytes.Equal(c.PublicKey(), from.key):
+			return nil, forbid("the certificate of %q is not for this host's key", c.Name())
+		}
+	}
+	return certs, nil
+}

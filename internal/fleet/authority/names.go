@@ -1,0 +1,60 @@
+package authority
+
+import (
+	"cmp"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+// chooseName returns the name that a new host has asked for, or else the token's, or else its hostname.
+// Machines made from one image share a hostname, so that takes a piece of the key if it must.
+func chooseName(tx *store.Tx, rules *policy.Rules, token *store.Token, j *protocol.Join, hostID string) (string, error) {
+	name := j.Name
+	if pki.CheckName(token.Name) == nil { // so it is no pattern
+		name = cmp.Or(name, token.Name)
+	}
+	if name != "" {
+		return name, checkName(tx, rules, token, name)
+	}
+	err := checkName(tx, rules, token, j.Hostname)
+	if unique := j.Hostname + "-" + hostID[len(hostID)-8:]; protocol.IsFinal(err) && checkName(tx, rules, token, unique) == nil {
+		return unique, nil
+	}
+	return j.Hostname, err
+}
+
+// checkName refuses a name that is in use. Firewall rules can admit a host by its name, so one that
+// the shared rules mention, or that a revoked host had, needs a token which grants it.
+func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name string) error {
+	if err := pki.CheckName(name); err != nil {
+		return protocol.Refuse(http.StatusBadRequest, "%v", err)
+	}
+	granted, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
+	if token.Name != "" && !granted {
+		return forbid("token %s is for hosts named %s, and not for %s: pass --name", token.ID(), token.Name, name)
+	}
+	holders, err := tx.HostsNamed(name)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(holders, func(h *store.Host) bool { return !h.ShutOut() || h.Ephemeral() }); i >= 0 {
+		return protocol.Refuse(http.StatusConflict, "the name %s is taken, by the host at %s", name, holders[i].Current.Addrs[0])
+	}
+	if !granted && (len(holders) > 0 || mentions(rules, name)) {
+		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
+	}
+	return nil
+}
+
+func mentions(rules *policy.Rules, name string) bool {
+	return slices.ContainsFunc(rules.Firewall, func(g policy.GroupRules) bool {
+		return slices.ContainsFunc(slices.Concat(g.Inbound, g.Outbound), func(r policy.Rule) bool { return strings.EqualFold(r.Host, name) })
+	})
+}

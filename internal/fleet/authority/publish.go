@@ -1,0 +1,84 @@
+package authority
+
+import (
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/store"
+)
+
+// edition is the policy in force, with the CA that signs under it.
+type edition struct {
+	*policy.Signed
+	ca            cert.Certificate
+	caFingerprint string
+}
+
+// publish returns the edition that the database calls for, and signs a policy if the one in force says anything else.
+// It returns last, which may be nil, if nothing has changed.
+func (a *authority) publish(tx *store.Tx, last *edition, authorities []config.HostPort) (*edition, error) {
+	freed, err := tx.DropExpired(a.Now())
+	if err != nil {
+		return nil, err
+	}
+	if freed > 0 {
+		a.leaseFrom.Store(nil)
+	}
+	trust, err := tx.Trust()
+	if err != nil {
+		return nil, err
+	}
+	wanted, err := a.compose(tx, trust, authorities)
+	if err != nil {
+		return nil, err
+	}
+	if last == nil {
+		last = &edition{}
+	}
+	signed, err := a.sign(tx, wanted, last.Signed)
+	if err != nil {
+		return nil, err
+	}
+	signing := trust.In(store.CASigning)
+	if signed == last.Signed && signing.Fingerprint == last.caFingerprint {
+		return last, nil
+	}
+	ca, err := signing.Cert()
+	return &edition{signed, ca, signing.Fingerprint}, err
+}
+
+func (a *authority) compose(tx *store.Tx, trust *store.Trust, authorities []config.HostPort) (policy.Policy, error) {
+	p := policy.Policy{Authorities: authorities}
+	for _, ca := range trust.CAs {
+		if ca.State != store.CARetired {
+			p.CAs += ca.Certificate
+		}
+		if ca.State != store.CAForeign {
+			p.Lineage = append(p.Lineage, ca.Fingerprint)
+		}
+	}
+	rules, err := tx.Rules()
+	if err != nil {
+		return p, err
+	}
+	p.Rules = *rules
+	p.Blocklist, err = tx.Blocklist(a.Now())
+	return p, err
+}
+
+func (a *authority) sign(tx *store.Tx, wanted policy.Policy, last *policy.Signed) (*policy.Signed, error) {
+	inForce, err := tx.Policy(a.Keys.Public(), last)
+	if err != nil || inForce != nil && inForce.Says(wanted) {
+		return inForce, err
+	}
+	serial, err := tx.Serial()
+	if err != nil {
+		return nil, err
+	}
+	signed, err := policy.Sign(wanted, serial+1, a.Keys.Signing)
+	if err != nil {
+		return nil, err
+	}
+	return signed, tx.PutPolicy(signed)
+}

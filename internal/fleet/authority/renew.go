@@ -1,0 +1,59 @@
+package authority
+
+import (
+	"context"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+)
+
+// renewalIsDue is true from about half of a certificate's life. The jitter of a tenth parts the hosts that joined together.
+func renewalIsDue(h *store.Host, e *edition, now time.Time) bool {
+	if h.Membership == nil || h.ShutOut() {
+		return false
+	}
+	lifetime := h.Membership.Lifetime
+	jitter := lifetime / 10_000 * time.Duration(crc32.ChecksumIEEE([]byte(h.Current.Fingerprint))%1000)
+	left := h.Current.NotAfter.Sub(now) - protocol.PollTime // by the host's next request
+	return h.Current.Issuer != e.caFingerprint || left < lifetime/20*9+jitter && !keyring.EndsWith(h.Current.NotAfter, e.ca)
+}
+
+// refresh brings the row of a waiting host up to date with an edition. It reads the database only if
+// it has cause, since a new edition wakes every host at once.
+func (a *authority) refresh(ctx context.Context, h *store.Host, e *edition, witness bool) (*store.Host, error) {
+	reread := func(tx *store.Tx) (*store.Host, error) {
+		fresh, err := tx.Host(h.ID)
+		if err == nil && (fresh == nil || fresh.ShutOut()) {
+			err = errRevoked
+		}
+		return fresh, err
+	}
+	if _, blocked := slices.BinarySearch(e.Blocklist, h.Current.Fingerprint); blocked {
+		return store.Read(ctx, a.Store, reread)
+	}
+	if !renewalIsDue(h, e, a.Now()) && (h.Witness || !witness) {
+		return h, nil
+	}
+	var fresh *store.Host
+	err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
+		if fresh, err = reread(tx); err != nil {
+			return err
+		}
+		fresh.Witness = fresh.Witness || witness
+		if renewalIsDue(fresh, e, a.Now()) {
+			if err := a.Keys.Renew(trust, fresh, a.Now()); err != nil {
+				return err
+			}
+		}
+		return tx.PutHost(fresh)
+	})
+	if err != nil && !protocol.IsFinal(err) { // the host must still get the policy
+		a.Log.Warn("Cannot renew a certificate", "name", h.Current.Name, "error", err)
+		return h, nil
+	}
+	return fresh, err
+}

@@ -1,0 +1,164 @@
+package authority
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+var errRevoked = forbid("this host has been revoked")
+
+func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (*protocol.Update, error) {
+	header, err := policy.ParseHeader(s.Header)
+	if err != nil {
+		return nil, protocol.Refuse(http.StatusBadRequest, "%v", err)
+	}
+	certs, err := pki.ParseCerts([]byte(s.Certificate))
+	if err != nil {
+		return nil, protocol.Refuse(http.StatusBadRequest, "certificate: %v", err)
+	}
+	var h *store.Host
+	var lacks protocol.Update
+	if err := a.Store.View(ctx, func(tx *store.Tx) (err error) {
+		if h, err = tx.Host(from.id()); err == nil {
+			lacks, err = a.compare(tx, header, s.Ledger)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if h == nil || slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c) == nil }) {
+		if h, err = a.learn(ctx, h, from, s.Certificate); err != nil {
+			return nil, err
+		}
+	}
+	if h.ShutOut() {
+		return nil, errRevoked
+	}
+
+	leave, err := a.presence.arrive(store.Report{
+		Host: h.ID, From: from.addr.String(), Version: s.Version, Serial: header.Serial, Stored: s.Stored,
+		Issuer: certs[0].Issuer(), Expires: certs[0].NotAfter().UTC(), Problems: s.Problems,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if ctx.Err() != nil {
+			leave(reconnectTime)
+		} else {
+			leave(nextPollTime)
+		}
+	}()
+	if lacks.WantLedger || lacks.WantPolicy {
+		return &lacks, nil
+	}
+	if s.Ledger != nil && h.Witness {
+		a.catchUp.vouch(h.ID)
+	}
+	return a.awaitNews(ctx, h, header.Serial, s)
+}
+
+// compare asks for what a host has and the database lacks. The ledger comes first, since it tells when
+// a revoked certificate expires and a policy does not.
+func (a *authority) compare(tx *store.Tx, header policy.Header, ledger *int64) (protocol.Update, error) {
+	if ledger != nil {
+		if included, err := tx.Includes(*ledger); err != nil || !included {
+			return protocol.Update{WantLedger: true}, err
+		}
+	}
+	if e, _ := a.edition.load(); e != nil && e.Header == header {
+		return protocol.Update{}, nil
+	}
+	known, err := tx.KnowsPolicy(header)
+	if err == nil && !known && !header.SignedBy(a.Keys.Public()) {
+		err = protocol.Refuse(http.StatusBadRequest, "%v", policy.ErrForged)
+	}
+	return protocol.Update{WantPolicy: !known}, err
+}
+
+// learn puts on record a certificate that was signed by hand, or that the database has lost, so that its address
+// is not leased and a revocation covers it. A host that is known by its key needs no good certificate, and is sent one.
+func (a *authority) learn(ctx context.Context, known *store.Host, from caller, text string) (h *store.Host, err error) {
+	trust, err := store.Read(ctx, a.Store, (*store.Tx).Trust)
+	if err != nil {
+		return nil, err
+	}
+	certs, err := a.verify(trust, from, text)
+	if err != nil && known != nil {
+		return known, nil
+	} else if err != nil {
+		return nil, forbid("the authority does not know this host, which must join afresh: %v", err)
+	}
+	err = a.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		if h, err = tx.Host(from.id()); err != nil {
+			return err
+		}
+		blocklist, err := tx.Blocklist(a.Now())
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(certs, (&policy.Policy{Blocklist: blocklist}).Blocks) {
+			if h == nil {
+				return errRevoked
+			}
+			return nil
+		}
+		if h == nil {
+			h = &store.Host{ID: from.id()}
+		}
+		h.Learn(certs)
+		return tx.PutHost(h)
+	})
+	return h, err
+}
+
+// awaitNews returns as soon as there is something for the host, or it has waited long enough.
+func (a *authority) awaitNews(ctx context.Context, h *store.Host, serial uint64, s *protocol.Sync) (*protocol.Update, error) {
+	for timeout := time.After(protocol.PollTime); ; {
+		_, newEdition := a.edition.load()
+		_, newRecords := a.head.load()
+		e, err := a.ready(ctx)
+		if err != nil {
+			return nil, err
+		}
+		witness := s.Ledger != nil && slices.ContainsFunc(h.Current.Addrs, e.Rules.IsLighthouse)
+		if h, err = a.refresh(ctx, h, e, witness); err != nil {
+			return nil, err
+		}
+		update := &protocol.Update{}
+		if e.Serial > serial {
+			update.Policy = e.Bytes
+		}
+		if h.Certificate != s.Certificate {
+			update.Certificate = h.Certificate
+		}
+		if !witness {
+			newRecords = nil
+		} else if err := a.addRecords(ctx, update, *s.Ledger); err != nil {
+			return nil, err
+		}
+		if !s.Wait || update.Policy != nil || update.Certificate != "" || update.Records != nil || update.WantLedger {
+			return update, nil
+		}
+		select {
+		case <-newEdition:
+		case <-newRecords:
+		case <-timeout:
+			return update, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if e, _ := a.edition.load(); e == nil { // the database has been rolled back, and the next request is compared with it
+			return update, nil
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"laneway/internal/fleet/policy"
+)
+
+// Message is a datagram to or from a peer, which is named by an overlay address.
+type Message struct {
+	Peer netip.Addr
+	Body []byte
+	// Call asks for a tunnel if there is none. The message itself is then lost.
+	Call bool
+}
+
+// The first byte of a body.
+const (
+	kindAnnounce = iota + 1
+	kindRequest
+	kindBlock
+)
+
+const (
+	// blockLen fits a path of 1,280 bytes, also through a relay.
+	blockLen = 1024
+	// window is the number of blocks that one request covers.
+	window = 16
+)
+
+// announce states the sender's policy.
+type announce struct {
+	Ask bool // for an announce in return
+	// Starting says that the sender has yet to learn whether its policy is the newest.
+	Starting bool
+	Header   policy.Header
+}
+
+// request asks for the blocks First+i of a policy's body, for each bit i that Wanted has.
+type request struct {
+	Serial uint64
+	First  uint32
+	Wanted uint16
+}
+
+// block is followed by its bytes.
+type block struct {
+	Serial uint64
+	Index  uint32
+}
+
+type fields interface{ announce | request | block }
+
+func encode[T fields](kind byte, m T) []byte {
+	b, _ := binary.Append([]byte{kind}, binary.BigEndian, m) // every field has a fixed size
+	return b
+}
+
+func decode[T fields](body []byte) (m T, rest []byte, ok bool) {
+	n, err := binary.Decode(body[1:], binary.BigEndian, &m)
+	return m, body[1+n:], err == nil
+}
+
+// blockOf returns one block of a body, which is empty past its end.
+func blockOf(body []byte, index uint64) []byte {
+	start := min(index*blockLen, uint64(len(body)))
+	return body[start:min(start+blockLen, uint64(len(body)))]
+}

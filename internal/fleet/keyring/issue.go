@@ -1,0 +1,74 @@
+package keyring
+
+import (
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+// Issue signs one certificate for each subject, and assigns them to a host. They end with the CA if that ends sooner.
+func (k *Keyring) Issue(trust *store.Trust, h *store.Host, subjects []cert.TBSCertificate, lifetime time.Duration, now time.Time) error {
+	signer, err := k.Signer(trust)
+	if err != nil {
+		return err
+	}
+	if !now.Add(lifetime).Before(signer.Cert.NotAfter()) {
+		lifetime = 0
+	}
+	certs := make([]cert.Certificate, len(subjects))
+	for i, subject := range subjects {
+		if certs[i], err = signer.Sign(subject, now, lifetime); err != nil {
+			return err
+		}
+	}
+	h.Issued = slices.DeleteFunc(h.Issued, func(i store.Issued) bool { return now.After(i.Lapses()) })
+	h.Assign(certs, now)
+	return nil
+}
+
+// Renew signs a host's certificates again.
+func (k *Keyring) Renew(trust *store.Trust, h *store.Host, now time.Time) error {
+	return k.Reissue(trust, h, now, func(*cert.TBSCertificate) {})
+}
+
+// Reissue is Renew with a change to what they say. It refuses certificates that the fleet's CAs did not sign.
+// A host that has not joined keeps their length of life.
+func (k *Keyring) Reissue(trust *store.Trust, h *store.Host, now time.Time, change func(*cert.TBSCertificate)) error {
+	certs, err := h.Certs()
+	if err != nil {
+		return err
+	}
+	subjects := make([]cert.TBSCertificate, len(certs))
+	var lifetime time.Duration
+	for i, c := range certs {
+		_, issuer, err := trust.Issuer(c)
+		if err != nil {
+			return err
+		}
+		subjects[i] = pki.Subject(c)
+		change(&subjects[i])
+		if EndsWith(c.NotAfter(), issuer) { // so it may have been cut short
+			c = issuer
+		}
+		lifetime = max(lifetime, Lifetime(c))
+	}
+	if h.Membership != nil {
+		lifetime = h.Membership.Lifetime
+	}
+	return k.Issue(trust, h, subjects, lifetime, now)
+}
+
+// Lifetime returns the duration for which a certificate was signed, if it was backdated as ours are.
+func Lifetime(c cert.Certificate) time.Duration {
+	whole := c.NotAfter().Sub(c.NotBefore())
+	return max(whole-pki.ClockSlack, whole/2)
+}
+
+// EndsWith reports whether a CA could sign no certificate that ends later.
+func EndsWith(notAfter time.Time, ca cert.Certificate) bool {
+	return ca.NotAfter().Unix()-notAfter.Unix() <= 1
+}

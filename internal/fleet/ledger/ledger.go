@@ -1,0 +1,108 @@
+// Package ledger is a lighthouse's copy of the authority's hosts, tokens and settings. An authority
+// whose database is restored from a backup, or lost, learns from it what has happened since.
+package ledger
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"time"
+
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/fleet/store"
+)
+
+// FileName is that of the ledger in a state directory. The digit is its format's.
+const FileName = "fleet-ledger-1.db"
+
+const schema = `
+CREATE TABLE IF NOT EXISTS records (id TEXT PRIMARY KEY, drop_at INTEGER NOT NULL, sealed BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS records_by_drop_at ON records (drop_at);
+CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS seq;`
+
+// Ledger is an SQLite file of sealed records.
+type Ledger struct {
+	db  *sql.DB
+	seq int64
+}
+
+// Open creates the file if it is missing.
+func Open(ctx context.Context, path string) (*Ledger, error) {
+	db, err := store.OpenSQLite(path)
+	if err != nil {
+		return nil, err
+	}
+	l := &Ledger{db: db}
+	if _, err = db.ExecContext(ctx, schema); err == nil {
+		err = db.QueryRowContext(ctx, `SELECT seq FROM position`).Scan(&l.seq)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return l, nil
+}
+
+// Close closes the file.
+func (l *Ledger) Close() error { return l.db.Close() }
+
+// Seq is that of the last record that was added.
+func (l *Ledger) Seq() int64 { return l.seq }
+
+// Add stores records in the place of those with the same IDs, and drops those whose time is up.
+func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Time) error {
+	tx, err := l.db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
+	seq := l.seq
+	for _, r := range records {
+		if _, err := tx.ExecContext(ctx, `REPLACE INTO records VALUES (?, ?, ?)`, r.ID, r.Until, r.Sealed); err != nil {
+			return err
+		}
+		seq = r.Seq
+	}
+	if _, err := tx.ExecContext(ctx, `DELETE FROM records WHERE drop_at > 0 AND drop_at < $1; UPDATE position SET seq = $2`, now.Unix(), seq); err != nil {
+		return err
+	}
+	if err := tx.Commit(); err != nil {
+		return err
+	}
+	l.seq = seq
+	return nil
+}
+
+// HandBack gives every record to send, a page at a time. Seq is then 0, so that the authority sends its own from the start.
+func (l *Ledger) HandBack(ctx context.Context, send func([]protocol.Record) error) error {
+	for after := ""; ; {
+		page, err := l.page(ctx, after)
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			break
+		}
+		if err := send(page); err != nil {
+			return err
+		}
+		after = page[len(page)-1].ID
+	}
+	l.seq = 0 // a restart before the next Add only repeats this
+	return nil
+}
+
+func (l *Ledger) page(ctx context.Context, after string) (page []protocol.Record, err error) {
+	rows, err := l.db.QueryContext(ctx, `SELECT id, sealed FROM records WHERE id > ? ORDER BY id`, after)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for size := 0; size < protocol.PageBytes && rows.Next(); {
+		var r protocol.Record
+		if err := rows.Scan(&r.ID, &r.Sealed); err != nil {
+			return nil, err
+		}
+		page, size = append(page, r), size+len(r.Sealed)
+	}
+	return page, rows.Err()
+}

@@ -1,0 +1,121 @@
+package policy
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/pki"
+)
+
+// Apply lays the policy over a host's own configuration and credentials, and changes neither.
+// It adds to what they say, and takes away only the CAs that the fleet has retired.
+func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.Material) {
+	cfg := *own
+	m.CAs = slices.Concat(s.Trusted, slices.DeleteFunc(slices.Clone(m.CAs), func(ca cert.Certificate) bool {
+		return slices.Contains(s.Lineage, pki.Fingerprint(ca))
+	}))
+	// Listing a CA is an error in a host's own file. Here it must not keep the other entries from the host.
+	listed := slices.Clone(s.Blocklist)
+	for _, ca := range m.CAs {
+		if i, found := slices.BinarySearch(listed, pki.Fingerprint(ca)); found {
+			listed = slices.Delete(listed, i, i+1)
+		}
+	}
+	m.Blocklist = append(listed, m.Blocklist...)
+
+	var groups []string
+	var addrs []netip.Addr
+	for _, c := range m.Certs {
+		groups = append(groups, c.Groups()...)
+		for _, n := range c.Networks() {
+			addrs = append(addrs, n.Addr())
+		}
+	}
+	s.Rules.addLighthouses(&cfg, addrs)
+	s.Rules.addRelays(&cfg, addrs)
+	if cfg.Fleet.SharedRules {
+		shared := s.Rules.For(groups)
+		cfg.Firewall.Inbound = slices.Concat(cfg.Firewall.Inbound, shared.Inbound)
+		cfg.Firewall.Outbound = slices.Concat(cfg.Firewall.Outbound, shared.Outbound)
+	}
+	cfg.Firewall.Inbound, cfg.Firewall.Outbound = s.FollowCAs(cfg.Firewall.Inbound), s.FollowCAs(cfg.Firewall.Outbound)
+	return &cfg, m
+}
+
+// For returns the shared rules of a host in some groups.
+func (r *Rules) For(groups []string) (set config.RuleSet) {
+	for _, g := range r.Firewall {
+		if g.Group != "" && !slices.Contains(groups, g.Group) {
+			continue
+		}
+		for _, rule := range g.Inbound {
+			set.Inbound = append(set.Inbound, config.Rule(rule))
+		}
+		for _, rule := range g.Outbound {
+			set.Outbound = append(set.Outbound, config.Rule(rule))
+		}
+	}
+	return set
+}
+
+func (r *Rules) addLighthouses(cfg *config.Config, own []netip.Addr) {
+	cfg.StaticHosts = slices.Clone(cfg.StaticHosts)
+	var others []netip.Addr
+	for _, l := range r.Lighthouses {
+		if slices.Contains(own, l.Addr) {
+			cfg.Lighthouse.AmLighthouse, cfg.Listen.Port = true, cmp.Or(cfg.Listen.Port, l.Remotes[0].Port)
+			continue
+		}
+		i, found := slices.BinarySearchFunc(cfg.StaticHosts, l.Addr, func(h config.StaticHost, a netip.Addr) int { return h.Addr.Compare(a) })
+		if !found {
+			cfg.StaticHosts = slices.Insert(cfg.StaticHosts, i, config.StaticHost{Addr: l.Addr})
+		}
+		cfg.StaticHosts[i].Remotes = union(cfg.StaticHosts[i].Remotes, l.Remotes)
+		others = append(others, l.Addr)
+	}
+	if !cfg.Lighthouse.AmLighthouse {
+		cfg.Lighthouse.Hosts = union(cfg.Lighthouse.Hosts, others)
+	}
+}
+
+func (r *Rules) addRelays(cfg *config.Config, own []netip.Addr) {
+	switch {
+	case slices.ContainsFunc(r.Relays, func(a netip.Addr) bool { return slices.Contains(own, a) }):
+		cfg.Relay = config.Relay{AmRelay: true}
+	case cfg.Relay.UseRelays && !cfg.Lighthouse.AmLighthouse:
+		cfg.Relay.Relays = union(cfg.Relay.Relays, r.Relays)
+	}
+}
+
+// FollowCAs repeats each rule that names one of the fleet's CAs for the others, so that it outlasts a change of CA.
+func (s *Signed) FollowCAs(rules []config.Rule) []config.Rule {
+	all := slices.Clip(rules)
+	for _, rule := range rules {
+		named := rule.CASha
+		if !slices.Contains(s.Lineage, named) {
+			continue
+		}
+		for _, ca := range s.Lineage {
+			if ca != named {
+				rule.CASha = ca
+				all = append(all, rule)
+			}
+		}
+	}
+	return all
+}
+
+// union returns a, followed by what only b has. It does not write to a's array.
+func union[T comparable](a, b []T) []T {
+	a = slices.Clip(a)
+	for _, item := range b {
+		if !slices.Contains(a, item) {
+			a = append(a, item)
+		}
+	}
+	return a
+}

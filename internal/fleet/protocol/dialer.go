@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+)
+
+const (
+	// stagger is the head start of each address over the next, as in RFC 8305.
+	stagger  = 250 * time.Millisecond
+	dialTime = 10 * time.Second
+)
+
+// ErrWrongFleet says that a server lacks the pinned key.
+var ErrWrongFleet = errors.New("the server there is not this fleet's authority")
+
+// Dialer connects to one of a fleet's authorities.
+type Dialer struct {
+	Key       policy.Key
+	Addresses func() []config.HostPort
+	Mark      uint32 // listen.so_mark, which keeps the underlay's traffic out of the overlay's routes
+}
+
+// dial races the addresses in a random order, which spreads hosts over the authorities.
+// The race includes TLS, because the kernel accepts connections for a process that is frozen.
+func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	addresses := d.Addresses()
+	if len(addresses) == 0 {
+		return nil, errors.New("no address of an authority is known")
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	results, over := make(chan attempt), make(chan struct{})
+	defer close(over)
+	var failures []string
+	strangers := 0
+	for order := rand.Perm(len(addresses)); len(failures) < len(addresses); {
+		if len(order) > 0 {
+			go func(address config.HostPort) {
+				conn, err := d.connect(ctx, address)
+				select {
+				case results <- attempt{conn, err}:
+				case <-over:
+					if err == nil {
+						conn.Close()
+					}
+				}
+			}(addresses[order[0]])
+			order = order[1:]
+		}
+		select {
+		case r := <-results:
+			if r.err == nil {
+				return r.conn, nil
+			}
+			if errors.Is(r.err, ErrWrongFleet) {
+				strangers++
+			}
+			if strangers == len(addresses) {
+				return nil, r.err
+			}
+			failures = append(failures, r.err.Error())
+		case <-time.After(stagger):
+		}
+	}
+	return nil, errors.New("no authority answers: " + strings.Join(failures, "; "))
+}
+
+func (d *Dialer) connect(ctx context.Context, address config.HostPort) (net.Conn, error) {
+	dialer := tls.Dialer{
+		NetDialer: &net.Dialer{Control: d.setMark},
+		// The pinned key takes the place of names, dates and chains.
+		Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: d.verify},
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", address.String())
+	if failure, ok := errors.AsType[*net.OpError](err); ok {
+		err = failure.Err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("TCP %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+func (d *Dialer) verify(s tls.ConnectionState) error {
+	if !ed25519.PublicKey(d.Key[:]).Equal(s.PeerCertificates[0].PublicKey) {
+		return ErrWrongFleet
+	}
+	return nil
+}
+
+func (d *Dialer) setMark(_, _ string, c syscall.RawConn) (err error) {
+	if d.Mark == 0 {
+		return nil
+	}
+	closed := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark)) })
+	return errors.Join(closed, err)
+}

@@ -1,0 +1,109 @@
+// Package protocol is what passes between a host and its fleet's authority: JSON over HTTPS, on the
+// underlay. The host pins the authority's key, and proves its own with each request. docs/protocol.md specifies it.
+package protocol
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+)
+
+// The paths of the requests.
+const (
+	HelloPath   = "/v1/hello"
+	JoinPath    = "/v1/join"
+	SyncPath    = "/v1/sync"
+	RestorePath = "/v1/restore"
+)
+
+const (
+	// MaxRequest bounds the body of a Join or a Sync, and MaxTransfer that of a Restore or of any reply.
+	MaxRequest  = 64 << 10
+	MaxTransfer = 16 << 20
+	// PageBytes is the size at which a message takes no more Records.
+	PageBytes = 1 << 20
+	// PollTime is the longest that an authority holds a Sync for which it has no news.
+	PollTime = 10 * time.Second
+)
+
+// Hello tells a host what it needs to make a key, and to prove that it has one.
+type Hello struct {
+	Curve    cert.Curve `json:"curve"`
+	Exchange []byte     `json:"exchange"` // the authority's Diffie-Hellman public key
+}
+
+// Join asks for a place in the fleet. Repeating it with the same key changes nothing more.
+type Join struct {
+	Secret []byte `json:"secret"` // the token's
+	Name   string `json:"name,omitempty"`
+	// Hostname stands in for Name, and the authority may alter it to make it unique.
+	Hostname string `json:"hostname,omitempty"`
+	// Certificate is the PEM of a host that is in the network already, and keeps what that says.
+	Certificate string `json:"certificate,omitempty"`
+}
+
+// Sync reports a host's state, and asks for whatever is newer.
+type Sync struct {
+	Certificate string `json:"certificate"`
+	Header      []byte `json:"header"` // of the policy in force
+	// Stored says that both of those would outlast a restart.
+	Stored   bool      `json:"stored"`
+	Version  string    `json:"version"`
+	Problems []Problem `json:"problems,omitempty"`
+	// Ledger is the Seq of the last Record that a lighthouse has stored. It is absent if the host keeps no ledger.
+	Ledger *int64 `json:"ledger,omitempty"`
+	// Wait lets the authority hold the request for up to PollTime.
+	Wait bool `json:"wait,omitempty"`
+}
+
+// Problem is one finding of a host's "laneway status".
+type Problem struct {
+	Check    string `json:"check"`
+	Severity string `json:"severity"`
+	Message  string `json:"message"`
+	Fix      string `json:"fix,omitempty"`
+}
+
+// Update answers a Join or a Sync. What has not changed is left out.
+type Update struct {
+	Policy      []byte   `json:"policy,omitempty"`
+	Certificate string   `json:"certificate,omitempty"`
+	Records     []Record `json:"records,omitempty"` // for a lighthouse's ledger, in the order of Seq
+	// These ask for a Restore, because the host has something that the authority's database has lost.
+	WantPolicy bool `json:"want_policy,omitempty"`
+	WantLedger bool `json:"want_ledger,omitempty"`
+}
+
+// Record is a row of the authority's database, which a lighthouse keeps for it and cannot read.
+type Record struct {
+	ID     string `json:"id"`
+	Seq    int64  `json:"seq"`
+	Until  int64  `json:"until,omitempty"` // the Unix time after which it may be dropped, or 0
+	Sealed []byte `json:"sealed"`
+}
+
+// Restore hands an authority back what it has lost.
+type Restore struct {
+	Policy  []byte   `json:"policy,omitempty"`
+	Records []Record `json:"records,omitempty"`
+}
+
+// Refusal is the body of any reply but 200 OK.
+type Refusal struct {
+	Status int    `json:"-"`
+	Reason string `json:"error"`
+}
+
+// Refuse makes a Refusal.
+func Refuse(status int, format string, args ...any) *Refusal {
+	return &Refusal{status, fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// Final reports whether the same request would be refused again, by any authority.
+func (r *Refusal) Final() bool {
+	return r.Status < http.StatusInternalServerError && r.Status != http.StatusTooManyRequests
+}

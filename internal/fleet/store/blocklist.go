@@ -1,0 +1,50 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Blocklist returns, sorted, the fingerprints that hosts must refuse at a time.
+func (tx *Tx) Blocklist(now time.Time) ([]string, error) {
+	list, err := column[string](tx, `SELECT fingerprint FROM blocked WHERE drop_at > $1`, now.Unix())
+	if err != nil {
+		return nil, err
+	}
+	bare, err := tx.bareFingerprints()
+	return slices.Compact(slices.Sorted(slices.Values(append(list, bare...)))), err
+}
+
+// bareFingerprints are the entries whose certificates are unknown. So is their expiry, and they stay for ever.
+func (tx *Tx) bareFingerprints() ([]string, error) { return settingOrZero[[]string](tx, blocklistID) }
+
+// Block adds fingerprints to the blocklist. Each entry whose certificate is known goes into its host's row, and leaves the list when that expires.
+func (tx *Tx) Block(fingerprints []string) error {
+	earlier, err := tx.bareFingerprints()
+	if err != nil || len(earlier)+len(fingerprints) == 0 {
+		return err
+	}
+	bare := map[string]bool{}
+	for _, f := range append(earlier, fingerprints...) {
+		bare[f] = true
+	}
+	all, err := tx.Hosts()
+	if err != nil {
+		return err
+	}
+	for _, h := range all {
+		before := len(bare)
+		for i, c := range h.Issued {
+			h.Issued[i].Blocked = c.Blocked || bare[c.Fingerprint]
+			delete(bare, c.Fingerprint)
+		}
+		if len(bare) == before {
+			continue
+		}
+		if err := tx.PutHost(h); err != nil {
+			return err
+		}
+	}
+	return putSetting(tx, blocklistID, slices.Sorted(maps.Keys(bare)))
+}

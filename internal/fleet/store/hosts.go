@@ -1,0 +1,95 @@
+package store
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// Host returns the host with an ID, or nil.
+func (tx *Tx) Host(id string) (*Host, error) { return get[Host](tx, hosts, id) }
+
+// Hosts returns them all, in no order.
+func (tx *Tx) Hosts() ([]*Host, error) { return bodies[Host](tx, `SELECT body FROM hosts`) }
+
+// HostsNamed returns those with a certificate that has a name, in any case.
+func (tx *Tx) HostsNamed(name string) ([]*Host, error) {
+	return bodies[Host](tx, `SELECT body FROM hosts JOIN names ON host = id WHERE name = $1 ORDER BY seq`, nameKey(name))
+}
+
+// HostsAt returns those with a certificate that has an overlay address.
+func (tx *Tx) HostsAt(addr netip.Addr) ([]*Host, error) {
+	return bodies[Host](tx, `SELECT body FROM hosts JOIN addresses ON host = id WHERE address = $1 ORDER BY seq`, addressKey(addr))
+}
+
+// Lighthouses returns the hosts that the rules name as such, but for revoked ones.
+func (tx *Tx) Lighthouses() (all []*Host, err error) {
+	rules, err := tx.Rules()
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range rules.Lighthouses {
+		at, err := tx.HostsAt(l.Addr)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, at...)
+	}
+	return slices.DeleteFunc(all, func(h *Host) bool { return h.ShutOut() }), nil
+}
+
+// A certificate's name may hold bytes that PostgreSQL refuses in text.
+func nameKey(name string) []byte { return []byte(strings.ToLower(name)) }
+
+func addressKey(addr netip.Addr) []byte {
+	b := addr.As16()
+	return b[:]
+}
+
+// PutHost adds or replaces a host.
+func (tx *Tx) PutHost(h *Host) error {
+	var dropAt int64
+	if h.Ephemeral() {
+		dropAt = h.Lapses().Unix()
+	}
+	changed, err := put(tx, hosts, h.ID, dropAt, h)
+	if err != nil || !changed {
+		return err
+	}
+	exec := func(query string, args ...any) {
+		if err == nil {
+			err = tx.exec(query, args...)
+		}
+	}
+	for _, derived := range []string{"names", "addresses", "blocked"} {
+		exec(`DELETE FROM `+derived+` WHERE host = $1`, h.ID)
+	}
+	for _, c := range h.Issued {
+		exec(`INSERT INTO names VALUES ($1, $2) ON CONFLICT DO NOTHING`, nameKey(c.Name), h.ID)
+		for _, addr := range c.Addrs {
+			exec(`INSERT INTO addresses VALUES ($1, $2) ON CONFLICT DO NOTHING`, addressKey(addr), h.ID)
+		}
+		if h.Revoked || c.Blocked {
+			exec(`INSERT INTO blocked VALUES ($1, $2, $3)`, c.Fingerprint, c.Lapses().Unix(), h.ID)
+		}
+	}
+	return err
+}
+
+// FreeAddress returns the highest address from top down to bottom that no host has, or the zero Addr.
+func (tx *Tx) FreeAddress(top, bottom netip.Addr) (netip.Addr, error) {
+	for !top.Less(bottom) {
+		taken, err := column[[]byte](tx, `SELECT DISTINCT address FROM addresses WHERE address <= $1 AND address >= $2 ORDER BY address DESC LIMIT 64`,
+			addressKey(top), addressKey(bottom))
+		if err != nil || len(taken) == 0 {
+			return top, err
+		}
+		for _, key := range taken {
+			if !slices.Equal(key, addressKey(top)) {
+				return top, nil
+			}
+			top = top.Prev()
+		}
+	}
+	return netip.Addr{}, nil
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"laneway/internal/fleet/policy"
+)
+
+// changeMemory is how long Includes remembers. A lighthouse that was off for longer hands its ledger back, which does no harm.
+const changeMemory = 30 * 24 * time.Hour
+
+// table is one of those whose rows are numbered as they change.
+type table string
+
+const (
+	hosts    table = "hosts"
+	tokens   table = "tokens"
+	settings table = "settings"
+)
+
+// Row is a host, a token or a setting, in the form in which it is copied to a lighthouse or a backup.
+type Row struct {
+	Table  table           `json:"table"`
+	ID     string          `json:"id"`
+	Seq    int64           `json:"seq"`
+	DropAt int64           `json:"drop_at"`
+	Body   json.RawMessage `json:"body"`
+}
+
+func get[T any](tx *Tx, t table, id string) (*T, error) {
+	return first(bodies[T](tx, `SELECT body FROM `+string(t)+` WHERE id = $1`, id))
+}
+
+// put writes a row, unless it is there already.
+func put[T any](tx *Tx, t table, id string, dropAt int64, value T) (changed bool, err error) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return false, err
+	}
+	if old, err := one[string](tx, `SELECT body FROM `+string(t)+` WHERE id = $1`, id); err != nil || old == string(body) {
+		return false, err
+	}
+	if err := tx.advance(); err != nil {
+		return false, err
+	}
+	return true, tx.exec(`INSERT INTO `+string(t)+` VALUES ($1, $2, $3, $4)
+		ON CONFLICT (id) DO UPDATE SET seq = excluded.seq, drop_at = excluded.drop_at, body = excluded.body`, id, tx.head, dropAt, string(body))
+}
+
+// RowsAfter returns the first few hundred of the rows that have changed since Head was seq, in the order of their changes.
+func (tx *Tx) RowsAfter(seq int64) (changed []Row, err error) {
+	err = tx.each(func(rows *sql.Rows) error {
+		var r Row
+		err := rows.Scan(&r.Table, &r.ID, &r.Seq, &r.DropAt, (*[]byte)(&r.Body))
+		changed = append(changed, r)
+		return err
+	}, `SELECT 'hosts', id, seq, drop_at, body FROM hosts WHERE seq > $1
+		UNION ALL SELECT 'tokens', id, seq, drop_at, body FROM tokens WHERE seq > $1
+		UNION ALL SELECT 'settings', id, seq, drop_at, body FROM settings WHERE seq > $1
+		ORDER BY seq LIMIT 500`, seq)
+	return changed, err
+}
+
+// Merge adds what a row from another copy of the database knows. The order and the age of the rows
+// do not matter: none undoes a revocation, gives a token a use back, or replaces a later setting.
+func (tx *Tx) Merge(r Row, now time.Time) error {
+	switch {
+	case r.DropAt != 0 && r.DropAt <= now.Unix():
+		return nil
+	case r.Table == hosts:
+		return decodeTo(r, tx.mergeHost)
+	case r.Table == tokens:
+		return decodeTo(r, tx.mergeToken)
+	case r.ID == trustID:
+		return decodeTo(r, tx.mergeTrust)
+	case r.ID == rulesID:
+		return decodeTo[*policy.Rules](r, tx.MergeRules)
+	case r.ID == blocklistID:
+		return decodeTo(r, tx.Block)
+	}
+	return nil
+}
+
+func decodeTo[T any](r Row, use func(T) error) error {
+	var value T
+	if err := json.Unmarshal(r.Body, &value); err != nil {
+		return fmt.Errorf("row %q of %s: %w", r.ID, r.Table, err)
+	}
+	return use(value)
+}
+
+func (tx *Tx) mergeHost(theirs *Host) error {
+	ours, err := tx.Host(theirs.ID)
+	if err != nil {
+		return err
+	}
+	if ours == nil {
+		return tx.PutHost(theirs)
+	}
+	ours.merge(theirs)
+	return tx.PutHost(ours)
+}
+
+func (tx *Tx) mergeToken(theirs *Token) error {
+	ours, err := tx.Token(theirs.Hash)
+	if err != nil {
+		return err
+	}
+	if ours != nil {
+		theirs.Used, theirs.Withdrawn = max(theirs.Used, ours.Used), theirs.Withdrawn || ours.Withdrawn
+	}
+	return tx.PutToken(theirs)
+}
+
+func (tx *Tx) mergeTrust(theirs *Trust) error {
+	ours, err := get[Trust](tx, settings, trustID)
+	if err != nil || ours != nil && !theirs.Changed.After(ours.Changed) {
+		return err
+	}
+	return tx.PutTrust(theirs)
+}
+
+// DropExpired forgets ephemeral hosts whose certificates have lapsed, and old tokens. It returns the number of hosts.
+func (tx *Tx) DropExpired(now time.Time) (int, error) {
+	dropped, err := column[string](tx, `DELETE FROM hosts WHERE drop_at > 0 AND drop_at <= $1 RETURNING id`, now.Unix())
+	if err != nil {
+		return 0, err
+	}
+	if err := tx.exec(`DELETE FROM tokens WHERE drop_at <= $1`, now.Unix()); err != nil {
+		return 0, err
+	}
+	return len(dropped), tx.exec(`DELETE FROM changes WHERE seq < (SELECT max(seq) FROM changes WHERE seq < $1)`, time.Now().Add(-changeMemory).UnixMicro())
+}
+
+// CopyTo merges all but the reports of hosts and authorities into another database.
+func (s *Store) CopyTo(ctx context.Context, other *Store) error {
+	return s.View(ctx, func(from *Tx) error {
+		return other.Update(ctx, func(to *Tx) error { return from.copyTo(to, time.Now()) })
+	})
+}
+
+func (tx *Tx) copyTo(to *Tx, now time.Time) error {
+	for seq := int64(0); ; {
+		rows, err := tx.RowsAfter(seq)
+		if err != nil {
+			return err
+		}
+		if len(rows) == 0 {
+			return tx.copyPolicies(to)
+		}
+		for _, r := range rows {
+			if err := to.Merge(r, now); err != nil {
+				return err
+			}
+			seq = r.Seq
+		}
+	}
+}

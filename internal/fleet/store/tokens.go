@@ -1,0 +1,46 @@
+package store
+
+import (
+	"net/netip"
+	"time"
+)
+
+// tokenMemory is how long an expired token is kept, so that its refusal can say why.
+const tokenMemory = 30 * 24 * time.Hour
+
+// Token is what a join token grants, and how much of it is left.
+type Token struct {
+	Hash string `json:"hash"`
+	// Name is a shell pattern that the host's name must fit, if it is not empty.
+	Name           string         `json:"name,omitempty"`
+	Groups         []string       `json:"groups,omitempty"`
+	UnsafeNetworks []netip.Prefix `json:"unsafe_networks,omitempty"`
+	Lifetime       time.Duration  `json:"lifetime"` // of each certificate
+	Ephemeral      bool           `json:"ephemeral,omitempty"`
+	Expires        time.Time      `json:"expires"`
+	Uses           int            `json:"uses"`
+	Used           int            `json:"used"`
+	Withdrawn      bool           `json:"withdrawn,omitempty"`
+}
+
+// ID is short enough to type, and gives nothing away.
+func (t *Token) ID() string { return t.Hash[:12] }
+
+// Usable reports whether another host could join with the token.
+func (t *Token) Usable(now time.Time) bool {
+	return !t.Withdrawn && t.Used < t.Uses && now.Before(t.Expires)
+}
+
+// Token returns the token with a hash, or nil.
+func (tx *Tx) Token(hash string) (*Token, error) { return get[Token](tx, tokens, hash) }
+
+// Tokens returns them all, the first to expire first.
+func (tx *Tx) Tokens() ([]*Token, error) {
+	return bodies[Token](tx, `SELECT body FROM tokens ORDER BY drop_at, id`)
+}
+
+// PutToken adds or replaces a token.
+func (tx *Tx) PutToken(t *Token) error {
+	_, err := put(tx, tokens, t.Hash, t.Expires.Add(tokenMemory).Unix(), t)
+	return err
+}
