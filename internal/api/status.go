@@ -90,6 +90,8 @@ type Host struct {
 	AuthoritiesDigest string `json:"authorities_digest"`
 	BlocklistEntries  int    `json:"blocklist_entries"`
 	Load              Load   `json:"load"`
+	// Fleet is there if the host follows one.
+	Fleet *Fleet `json:"fleet,omitempty"`
 }
 
 // Offload is one of the data path's uses of the kernel.

@@ -12,6 +12,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/cli/certcmd"
+	"laneway/internal/cli/fleetcmd"
 	"laneway/internal/daemon"
 	"laneway/internal/logging"
 )
@@ -128,7 +129,7 @@ func newRoot(version string) *cobra.Command {
 	}
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
 	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose())
-	group("setup", "Set up a host:", certcmd.Init(), certcmd.Cert())
+	group("setup", "Set up a host:", certcmd.Init(), fleetcmd.Join(), fleetcmd.Fleet(), certcmd.Cert())
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root
 }

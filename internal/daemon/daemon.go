@@ -6,6 +6,7 @@ import (
 	"context"
 	crand "crypto/rand"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"laneway/internal/config"
 	"laneway/internal/dns"
 	"laneway/internal/firewall"
+	"laneway/internal/fleet/agent"
 	"laneway/internal/logging"
 	"laneway/internal/mesh"
 	"laneway/internal/metrics"
@@ -44,7 +46,8 @@ type parts struct {
 	dns      *dns.Server
 	names    chan string // to look up again
 	tables   *bound.Reporter
-	exporter *metrics.Exporter // nil until the parts run
+	exporter *metrics.Exporter           // nil until the parts run
+	agent    atomic.Pointer[agent.Agent] // nil unless one runs
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine, and makes no netlink dump, as traffic may be waiting.
@@ -76,7 +79,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
 		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),
-		Notify:    p.control.inbox.post,
+		Notify:    p.notify,
 		Alarm:     edge.planeAlarm.ringBy,
 
 		NoECN:       !cfg.Listen.ECN,
@@ -103,6 +106,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		PeerChanged: func(peer *pki.Peer, up bool) {
 			if up {
 				p.dns.PeerUp(peer)
+				p.met(peer)
 			} else {
 				p.dns.PeerDown(peer)
 			}

@@ -21,31 +21,51 @@ type loaded struct {
 	file     *config.File
 	id       *pki.Identity
 	state    statedir.Dir // to read from: it may not exist yet
+	member   *membership  // nil unless the host follows a fleet
 	warnings []string
 }
 
-// load makes every check that needs no device or socket, so that a start, a
-// reload and -test refuse the same files.
-func load(path string) (*loaded, error) {
+// read returns all that the files and the state directory hold, but for the identity.
+func read(path string, running *membership) (*loaded, pki.Material, error) {
 	file, err := config.Load(path)
+	if err != nil {
+		return nil, pki.Material{}, err
+	}
+	l := &loaded{file: file, state: statedir.Find(file.Config.State.Dir, path), warnings: []string{}}
+	material, err := pki.Read(file.Config.PKI)
+	if err == nil {
+		l.member, err = l.readMembership(path, material, running)
+	}
+	if err != nil {
+		return nil, material, file.Locate(err)
+	}
+	return l, material, nil
+}
+
+// load makes every check that needs no device or socket, so that a start, a
+// reload and -test refuse the same files. running is nil but in a reload.
+func load(path string, running *membership) (*loaded, error) {
+	l, material, err := read(path, running)
 	if err != nil {
 		return nil, err
 	}
-	id, err := pki.Load(file.Config.PKI, time.Now())
+	file := l.file
+	cfg, material := l.member.apply(file.Config, material)
+	id, err := pki.New(material, time.Now())
 	if err != nil {
 		return nil, file.Locate(err)
 	}
+	l.id = id
 	overlay, err := file.CheckOverlay(id.Networks())
 	if err != nil {
 		return nil, err
 	}
-	if _, err := firewall.New(file.Config.Firewall, id.Newest(), id.CAs()); err != nil {
+	if _, err := firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
 		return nil, file.Locate(err)
 	}
 	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
 		return nil, file.Locate(err)
 	}
-	l := &loaded{file: file, id: id, state: statedir.Find(file.Config.State.Dir, path), warnings: []string{}}
 	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())
 	}
@@ -57,6 +77,12 @@ func load(path string) (*loaded, error) {
 		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
 	}
 	return l, nil
+}
+
+// config returns the files' configuration, with what a fleet adds to it.
+func (l *loaded) config() *config.Config {
+	cfg, _ := l.member.apply(l.file.Config, pki.Material{})
+	return cfg
 }
 
 // createState returns the state directory, or none if it cannot be used.
@@ -77,7 +103,7 @@ func (l *loaded) logWarnings(log *slog.Logger) {
 // Test checks a configuration and its certificates, and prints it without secrets.
 // The verdict and the warnings are comments, so the output is YAML. With strict, a warning fails the test.
 func Test(path string, strict bool, out io.Writer) error {
-	l, err := load(path)
+	l, err := load(path, nil)
 	if err != nil {
 		return err
 	}
@@ -91,6 +117,9 @@ func Test(path string, strict bool, out io.Writer) error {
 	for _, c := range l.id.Credentials() {
 		fingerprint, _ := c.Cert.Fingerprint() // it has been parsed
 		report += "# Certificate: " + fingerprint + "\n"
+	}
+	if l.member != nil {
+		report += fmt.Sprintf("# The fleet's policy %d adds to this: see 'laneway fleet policy' at its authority.\n", l.member.state.Policy.Serial)
 	}
 	trust := l.id.Trust()
 	report += fmt.Sprintf("# Digests: blocklist %s, authorities %s\n", trust.BlocklistDigest, trust.AuthoritiesDigest)

@@ -11,11 +11,11 @@ import (
 
 // Preflight checks a configuration against this machine, with no daemon.
 func Preflight(ctx context.Context, path string) ([]api.Finding, error) {
-	l, err := load(path)
+	l, err := load(path, nil)
 	if err != nil {
 		return nil, err
 	}
-	cfg := l.file.Config
+	cfg := l.config()
 	host, err := listenHost(ctx, cfg.Listen.Host, nil)
 	if err != nil {
 		return nil, l.file.Problem("listen.host", "%v", err)

@@ -68,7 +68,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 			return err
 		}
 	}
-	first, err := load(opts.ConfigPath)
+	first, err := loadToStart(ctx, opts)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	}
 	d.edge.state = first.createState(d.log.Logger)
 	first.storeBlocklists(d.edge.state, d.log.Logger)
-	current := &inForce{cfg: first.file.Config, id: first.id, blocklists: first.file.Blocklists}
+	current := &inForce{cfg: first.config(), id: first.id, member: first.member, blocklists: first.file.Blocklists}
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {
@@ -108,7 +108,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 
 // open opens the control socket and the edge, or takes them from old if that is not nil.
 func (d *process) open(ctx context.Context, l *loaded, old *upgrade.Predecessor) (err error) {
-	cfg, id := l.file.Config, l.id
+	cfg, id := l.config(), l.id
 	if old != nil {
 		if err := checkSettings(old.Settings, cfg, id); err != nil {
 			return err
@@ -149,6 +149,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	backend := &backend{parts: p, settings: settings, version: d.Version, started: d.started}
 	p.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
 	settings.exporter = p.exporter
+	settings.fleet = newFollower(backend)
 
 	// The data path outlives the control goroutine, whose last act is to send the closes.
 	group, running := errgroup.WithContext(context.WithoutCancel(ctx))

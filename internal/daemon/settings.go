@@ -25,6 +25,7 @@ type inForce struct {
 	cfg         *config.Config
 	id          *pki.Identity
 	blocklists  config.FolderBlocklists
+	member      *membership // nil unless the host follows a fleet
 	needRestart []string
 	turnedDown  []string // what the kernel or a listener would not do
 	refusal     string   // why the latest reload failed, if it did
@@ -36,6 +37,7 @@ type settings struct {
 	path     string
 	parts    *parts
 	exporter *metrics.Exporter
+	fleet    *follower
 	current  atomic.Pointer[inForce]
 	requests chan chan reloaded
 
@@ -63,9 +65,11 @@ func (s *settings) begin(ctx context.Context) {
 		refused = e.reconfigure(c.cfg, c.id)
 	}
 	s.noteTurnedDown(slices.Concat(refused, s.restartServices(ctx)))
+	s.fleet.start(ctx)
 }
 
 func (s *settings) close() {
+	s.fleet.close()
 	s.stopWatching()
 	s.exporter.Close()
 	s.parts.dns.Close()
@@ -79,6 +83,8 @@ func (s *settings) follow(ctx context.Context, hangups <-chan os.Signal, upgrade
 			s.reload(ctx)
 		case answer := <-s.requests:
 			answer <- s.reload(ctx)
+		case change := <-s.fleet.changes:
+			change(ctx)
 		case answer := <-upgrades:
 			return answer
 		case <-ctx.Done():
@@ -120,7 +126,7 @@ func (s *settings) reload(ctx context.Context) reloaded {
 // refuses after that is a warning, and the next reload tries it again.
 func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	p, old := s.parts, s.current.Load()
-	l, err := load(s.path)
+	l, err := load(s.path, old.member)
 	if err != nil {
 		return nil, err
 	}
@@ -128,21 +134,14 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		return nil, l.file.Locate(err)
 	}
 	l.keepUnmounted(old.blocklists)
-	changes := config.Diff(old.cfg, l.file.Config)
-	next := &inForce{cfg: config.Reloaded(old.cfg, l.file.Config), id: l.id, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
+	cfg := l.config()
+	changes := config.Diff(old.cfg, cfg)
+	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
 
-	var refusal error
-	if err := p.control.call(ctx, func(now mono.Time) {
-		if refusal = p.mesh.Reload(next.cfg, next.id, now); refusal == nil {
-			s.current.Store(next)
-			s.publishRoutes()
-			p.plane.SetCaps(next.cfg.Listen.RateCaps)
-		}
-	}); err != nil {
-		return nil, err
-	}
-	if refusal != nil {
-		return nil, l.file.Locate(refusal)
+	s.fleet.closeUnlessItSuits(next)
+	defer s.fleet.start(ctx)
+	if err := s.putInForce(ctx, next); err != nil {
+		return nil, l.file.Locate(err)
 	}
 	p.log.Reload(next.cfg.Logging)
 	l.storeBlocklists(p.edge.state, p.log.Logger)
@@ -161,6 +160,22 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		NeedRestart: append([]string{}, changes.NeedRestart...),
 		Warnings:    append(l.warnings, trouble...),
 	}, nil
+}
+
+// putInForce gives the mesh and the data path a new configuration, unless the mesh refuses it.
+func (s *settings) putInForce(ctx context.Context, next *inForce) error {
+	p := s.parts
+	var refusal error
+	if err := p.control.call(ctx, func(now mono.Time) {
+		if refusal = p.mesh.Reload(next.cfg, next.id, now); refusal == nil {
+			s.current.Store(next)
+			s.publishRoutes()
+			p.plane.SetCaps(next.cfg.Listen.RateCaps)
+		}
+	}); err != nil {
+		return err
+	}
+	return refusal
 }
 
 // changedFiles names the credentials whose contents changed, which the configuration alone does not show.

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+
+	"laneway/internal/pki"
 )
 
 // addressBook hands out overlay addresses above all those in use, so that a retired host's is not reused.
@@ -23,7 +25,7 @@ type member struct {
 	cert    *neighbour
 }
 
-func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []neighbour, firstRun bool) (*addressBook, error) {
+func (o *initOptions) addressBook(cmd *cobra.Command, ca *pki.Signer, certs []neighbour, firstRun bool) (*addressBook, error) {
 	asked, err := netip.ParsePrefix(o.network)
 	if err != nil {
 		return nil, fmt.Errorf("--network: %q is not a network such as 10.42.0.0/16", o.network)
@@ -32,7 +34,7 @@ func (o *initOptions) addressBook(cmd *cobra.Command, ca *authority, certs []nei
 	// During a change of CA the hosts are the next one's, and after it a revoked host is the last one's.
 	var others []member
 	for _, c := range certs {
-		if host := (member{c.Name(), c.Networks()[0], &c}); c.Issuer() == fingerprintOf(ca.cert) {
+		if host := (member{c.Name(), c.Networks()[0], &c}); c.Issuer() == pki.Fingerprint(ca.Cert) {
 			book.hosts = append(book.hosts, host)
 		} else if !firstRun {
 			others = append(others, host)

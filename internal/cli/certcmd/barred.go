@@ -35,3 +35,5 @@ func (l listedCerts) bars(c cert.Certificate) bool {
 func hasAll[T comparable](have, want []T) bool {
 	return !slices.ContainsFunc(want, func(item T) bool { return !slices.Contains(have, item) })
 }
+
+func isIPv6(p netip.Prefix) bool { return p.Addr().Is6() }

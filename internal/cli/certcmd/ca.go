@@ -7,6 +7,8 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
+
+	"laneway/internal/pki"
 )
 
 type caOptions struct {
@@ -60,11 +62,11 @@ func (o *caOptions) run(cmd *cobra.Command) error {
 	if t.Curve, err = parseCurve(o.curve); err != nil {
 		return err
 	}
-	ca, err := newAuthority(t, time.Now(), o.duration)
+	ca, err := pki.NewSigner(t, time.Now(), o.duration)
 	if err != nil {
 		return err
 	}
-	key := cert.MarshalSigningPrivateKeyToPEM(t.Curve, ca.key)
+	key := cert.MarshalSigningPrivateKeyToPEM(t.Curve, ca.Key)
 	if o.encrypt {
 		if key, err = o.encryptKey(cmd, ca); err != nil {
 			return err
@@ -72,11 +74,11 @@ func (o *caOptions) run(cmd *cobra.Command) error {
 	}
 	var out outputs
 	out.add(o.outKey, key)
-	out.addCerts(o.outCert, o.outQR, ca.cert)
+	out.addCerts(o.outCert, o.outQR, ca.Cert)
 	return out.write(cmd)
 }
 
-func (o *caOptions) encryptKey(cmd *cobra.Command, ca *authority) ([]byte, error) {
+func (o *caOptions) encryptKey(cmd *cobra.Command, ca *pki.Signer) ([]byte, error) {
 	if o.argon.Memory == 0 || o.argon.Iterations == 0 || o.argon.Parallelism == 0 {
 		return nil, errors.New("--argon-memory, --argon-iterations and --argon-parallelism must be positive")
 	}
@@ -92,5 +94,5 @@ func (o *caOptions) encryptKey(cmd *cobra.Command, ca *authority) ([]byte, error
 		return nil, errors.New("the passphrases differ")
 	}
 	params := cert.NewArgon2Parameters(o.argon.Memory, o.argon.Parallelism, o.argon.Iterations)
-	return cert.EncryptAndMarshalSigningPrivateKey(ca.cert.Curve(), ca.key, passphrase, params)
+	return cert.EncryptAndMarshalSigningPrivateKey(ca.Cert.Curve(), ca.Key, passphrase, params)
 }

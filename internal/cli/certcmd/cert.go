@@ -71,19 +71,20 @@ func takeOldFlags(cmd *cobra.Command) {
 }
 
 func (s subject) template() (cert.TBSCertificate, error) {
-	t := cert.TBSCertificate{Name: s.name, Groups: splitList(s.groups)}
+	t := cert.TBSCertificate{Name: s.name, Groups: SplitList(s.groups)}
 	if len(s.name) > cert.MaxNameLength {
 		return t, fmt.Errorf("--name can have at most %d bytes", cert.MaxNameLength)
 	}
 	var err error
-	if t.Networks, err = parseNetworks("--networks", s.networks); err != nil {
+	if t.Networks, err = ParseNetworks("--networks", s.networks); err != nil {
 		return t, err
 	}
-	t.UnsafeNetworks, err = parseNetworks("--unsafe-networks", s.unsafeNetworks)
+	t.UnsafeNetworks, err = ParseNetworks("--unsafe-networks", s.unsafeNetworks)
 	return t, err
 }
 
-func splitList(list string) []string {
+// SplitList returns the items of a flag's value, which has commas between them.
+func SplitList(list string) []string {
 	var items []string
 	for item := range strings.SplitSeq(list, ",") {
 		if item = strings.TrimSpace(item); item != "" {
@@ -93,9 +94,10 @@ func splitList(list string) []string {
 	return items
 }
 
-func parseNetworks(flag, list string) ([]netip.Prefix, error) {
+// ParseNetworks is SplitList for networks.
+func ParseNetworks(flag, list string) ([]netip.Prefix, error) {
 	var networks []netip.Prefix
-	for _, item := range splitList(list) {
+	for _, item := range SplitList(list) {
 		p, err := netip.ParsePrefix(item)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %q is not an address with a prefix length, such as 10.42.0.1/16", flag, item)

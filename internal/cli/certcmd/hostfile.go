@@ -12,7 +12,11 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/slackhq/nebula/cert"
+
 	"laneway/internal/config"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
 )
 
 //go:embed host.yml.tmpl
@@ -27,6 +31,8 @@ type hostFile struct {
 	Inbound       []opening
 	// Version1 is set if the certificate has the format that old releases of Nebula can run with.
 	Version1 bool
+	// Shared is what the fleet of a host that joins says, or empty.
+	Shared policy.Rules
 }
 
 type opening struct {
@@ -48,7 +54,9 @@ func (h hostFile) Others() []lighthouse {
 
 // NeedsIPv6 is false unless it has to be, because a host with IPv6 turned off cannot listen on "::".
 func (h hostFile) NeedsIPv6() bool {
-	return slices.ContainsFunc(h.Lighthouses, func(l lighthouse) bool { return strings.Contains(l.Underlay.Host, ":") })
+	is6 := func(a config.HostPort) bool { return strings.Contains(a.Host, ":") }
+	return slices.ContainsFunc(h.Lighthouses, func(l lighthouse) bool { return is6(l.Underlay) }) ||
+		slices.ContainsFunc(h.Shared.Lighthouses, func(l policy.Lighthouse) bool { return slices.ContainsFunc(l.Remotes, is6) })
 }
 
 func (h hostFile) Summary() string {
@@ -58,11 +66,22 @@ func (h hostFile) Summary() string {
 	return h.Network.Addr().String()
 }
 
+// IndentPEM makes PEM the value of a key in a section.
+func IndentPEM(pem string) string { return strings.ReplaceAll(strings.TrimSpace(pem), "\n", "\n    ") }
+
+// JoinedConfig returns the configuration of a host that has joined a fleet. It names no lighthouse, since the policy may change those.
+func JoinedConfig(c cert.Certificate, key []byte, p *policy.Signed) ([]byte, error) {
+	inbound, _ := parseAllow(nil)
+	return hostFile{
+		Name: c.Name(), Network: c.Networks()[0], Inbound: inbound, Version1: c.Version() == cert.Version1, Shared: p.Rules,
+		CA: p.CAs, Cert: pki.EncodeCerts(c), Key: string(cert.MarshalPrivateKeyToPEM(c.Curve(), key)),
+	}.render()
+}
+
 // render writes the file, and loads it to be sure that the daemon will.
 func (h hostFile) render() ([]byte, error) {
-	indent := func(pem string) string { return strings.ReplaceAll(strings.TrimSpace(pem), "\n", "\n    ") }
 	var text bytes.Buffer
-	if err := template.Must(template.New("").Funcs(template.FuncMap{"indent": indent}).Parse(hostTemplate)).Execute(&text, h); err != nil {
+	if err := template.Must(template.New("").Funcs(template.FuncMap{"indent": IndentPEM}).Parse(hostTemplate)).Execute(&text, h); err != nil {
 		return nil, err
 	}
 	if _, err := config.Parse(h.Name+".yml", text.Bytes()); err != nil {

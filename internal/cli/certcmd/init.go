@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
+	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/pki"
 )
@@ -66,9 +66,6 @@ Hosts answer ping and nothing else, unless you pass --allow.`,
 	return cmd
 }
 
-// hostName keeps a name usable as a file name and in DNS.
-var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,200}$`)
-
 func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	inbound, err := parseAllow(o.allow)
 	if err != nil {
@@ -77,7 +74,7 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err := os.MkdirAll(o.dir, 0o700); err != nil {
 		return err
 	}
-	lock, err := lockDir(o.dir) // or two runs could give out one address
+	lock, err := safefile.Lock(o.dir) // or two runs could give out one address
 	if err != nil {
 		return err
 	}
@@ -115,12 +112,15 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		if err := restamp(o.dir); err != nil { // an older copy would give out addresses that are in use
 			return err
 		}
+		if err := writeLighthouses(o.path(lighthousesFile), lighthouses); err != nil {
+			return err
+		}
 		return addToLedger(o.path(issuedFile), issued)
 	}
 	for _, h := range hosts {
 		file := hostFile{
-			Name: h.name, Network: h.network, CA: string(out.pem(ca.cert)), Lighthouses: lighthouses, Inbound: inbound,
-			Version1: ca.cert.Version() == cert.Version1,
+			Name: h.name, Network: h.network, CA: string(out.pem(ca.Cert)), Lighthouses: lighthouses, Inbound: inbound,
+			Version1: ca.Cert.Version() == cert.Version1,
 		}
 		path, outcome := o.path(h.name+".yml"), ""
 		if h.cert != nil {
@@ -139,14 +139,14 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		fmt.Fprintf(&summary, "%s: %s%s\n", path, file.Summary(), outcome)
 	}
 	fmt.Fprintf(&summary, "\nEach .yml holds a private key. Copy it to its host, and run there: sudo laneway -config NAME.yml\n"+
-		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.cert.NotAfter().UTC().Format(time.DateOnly))
+		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.Cert.NotAfter().UTC().Format(time.DateOnly))
 	out.add(stdio, []byte(summary.String()))
 	return out.write(cmd)
 }
 
 // halfEnrolled finds the hosts that have a configuration but no .crt, as a run that is killed leaves one.
 // It adds that file to out for those among names.
-func (o *initOptions) halfEnrolled(ca *authority, names []string, out *outputs) (found []neighbour) {
+func (o *initOptions) halfEnrolled(ca *pki.Signer, names []string, out *outputs) (found []neighbour) {
 	entries, _ := os.ReadDir(o.dir) // as neighbours has
 	for _, entry := range entries {
 		name, isConfig := strings.CutSuffix(entry.Name(), ".yml")
@@ -156,7 +156,7 @@ func (o *initOptions) halfEnrolled(ca *authority, names []string, out *outputs) 
 		}
 		text, _ := config.ReadFile(o.path(entry.Name())) // what cannot be read is not init's, and is not overwritten
 		certs, _ := pki.ParseCerts(text)
-		if i := slices.IndexFunc(certs, func(c cert.Certificate) bool { return c.Name() == name && c.Issuer() == fingerprintOf(ca.cert) }); i >= 0 {
+		if i := slices.IndexFunc(certs, func(c cert.Certificate) bool { return c.Name() == name && c.Issuer() == pki.Fingerprint(ca.Cert) }); i >= 0 {
 			found = append(found, neighbour{certs[i], path})
 			if slices.Contains(names, name) {
 				out.addCerts(path, "", certs[i])
@@ -172,8 +172,8 @@ var reservedNames = []string{"blocklist", "trust"}
 func enrol(book *addressBook, names []string) ([]member, error) {
 	var hosts []member
 	for i, name := range names {
-		if !hostName.MatchString(name) || name == "ca" {
-			return nil, fmt.Errorf(`%q cannot be a host's name: use letters, digits, "-", "_" and ".", and not "ca"`, name)
+		if err := pki.CheckName(name); err != nil {
+			return nil, err
 		}
 		if slices.Contains(names[:i], name) {
 			return nil, fmt.Errorf("%s is named twice", name)
@@ -193,7 +193,7 @@ func enrol(book *addressBook, names []string) ([]member, error) {
 // checkExisting tells of flags that ask for something else than a host already has, since init changes no file.
 func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked hostFile) error {
 	groups := slices.Sorted(slices.Values(c.Groups()))
-	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(splitList(o.groups)))) {
+	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(SplitList(o.groups)))) {
 		return fmt.Errorf("--groups: %s already has the groups %q; see \"Changing a host's groups\" in the manual's fleet.md", c.path, groups)
 	}
 	asked.Cert, asked.Key = "-", "-"
@@ -209,7 +209,7 @@ func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked host
 func (o *initOptions) path(name string) string { return filepath.Join(o.dir, name) }
 
 // authority opens the directory's CA, or makes one and adds its files to out.
-func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*authority, error) {
+func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*pki.Signer, error) {
 	if _, err := os.Stat(o.path("ca.crt")); !errors.Is(err, fs.ErrNotExist) {
 		return o.existingAuthority(cmd)
 	}
@@ -220,38 +220,38 @@ func (o *initOptions) authority(cmd *cobra.Command, out *outputs) (*authority, e
 	if err != nil {
 		return nil, err
 	}
-	ca, err := newAuthority(cert.TBSCertificate{Name: "Laneway CA", Version: version}, time.Now(), o.duration)
+	ca, err := pki.NewSigner(cert.TBSCertificate{Name: "Laneway CA", Version: version}, time.Now(), o.duration)
 	if err != nil {
 		return nil, err
 	}
-	out.add(o.path("ca.key"), cert.MarshalSigningPrivateKeyToPEM(ca.cert.Curve(), ca.key))
-	out.addCerts(o.path("ca.crt"), "", ca.cert)
+	out.add(o.path("ca.key"), cert.MarshalSigningPrivateKeyToPEM(ca.Cert.Curve(), ca.Key))
+	out.addCerts(o.path("ca.crt"), "", ca.Cert)
 	return ca, nil
 }
 
 // existingAuthority refuses the flags of a first run that ask for another CA than the directory has.
-func (o *initOptions) existingAuthority(cmd *cobra.Command) (*authority, error) {
+func (o *initOptions) existingAuthority(cmd *cobra.Command) (*pki.Signer, error) {
 	ca, err := openAuthority(cmd, o.path("ca.crt"), o.path("ca.key"))
 	switch {
 	case err != nil:
 		return nil, err
-	case cmd.Flags().Changed("cert-version") && o.version != uint(ca.cert.Version()):
-		return nil, fmt.Errorf("--cert-version: the authority in %s is version %d, and so are its hosts", o.path("ca.crt"), ca.cert.Version())
-	case cmd.Flags().Changed("duration") && (ca.cert.NotAfter().Sub(ca.cert.NotBefore())-clockSlack-o.duration).Abs() > time.Second:
+	case cmd.Flags().Changed("cert-version") && o.version != uint(ca.Cert.Version()):
+		return nil, fmt.Errorf("--cert-version: the authority in %s is version %d, and so are its hosts", o.path("ca.crt"), ca.Cert.Version())
+	case cmd.Flags().Changed("duration") && (ca.Cert.NotAfter().Sub(ca.Cert.NotBefore())-pki.ClockSlack-o.duration).Abs() > time.Second:
 		return nil, fmt.Errorf("--duration: hosts last as long as the authority in %s, until %s; for less, use 'laneway cert sign'",
-			o.path("ca.crt"), ca.cert.NotAfter().UTC().Format(time.RFC3339))
+			o.path("ca.crt"), ca.Cert.NotAfter().UTC().Format(time.RFC3339))
 	}
 	return ca, nil
 }
 
-func (o *initOptions) addHost(out *outputs, ca *authority, host *hostFile) error {
-	key, err := pki.NewHostKey(ca.cert.Curve(), rand.Reader)
+func (o *initOptions) addHost(out *outputs, ca *pki.Signer, host *hostFile) error {
+	key, err := pki.NewHostKey(ca.Cert.Curve(), rand.Reader)
 	if err != nil {
 		return err
 	}
-	t := cert.TBSCertificate{Version: ca.cert.Version(), Name: host.Name, Networks: []netip.Prefix{host.Network}, PublicKey: key.Public}
-	t.Groups = splitList(o.groups)
-	c, err := ca.sign(t, time.Now(), 0)
+	t := cert.TBSCertificate{Version: ca.Cert.Version(), Name: host.Name, Networks: []netip.Prefix{host.Network}, PublicKey: key.Public}
+	t.Groups = SplitList(o.groups)
+	c, err := ca.Sign(t, time.Now(), 0)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,17 @@
 package certcmd
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
 
+	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 )
 
@@ -31,12 +35,11 @@ func parseLighthouse(text string) (lighthouse, error) {
 	port, err := strconv.ParseUint(portText, 10, 16)
 	l.Underlay = config.HostPort{Host: host, Port: uint16(port)}
 	addr, isAddr := l.Underlay.AddrPort()
-	isName := hostName.MatchString(host) && strings.Trim(host, "0123456789.") != "" // digits alone are a mistyped address
 	switch {
-	case err != nil || port == 0 || !isAddr && !isName:
-		return l, fmt.Errorf("--lighthouse: %q is not an address or DNS name with an optional port", text)
-	case addr.Addr().IsUnspecified():
+	case err == nil && isAddr && addr.Addr().IsUnspecified():
 		return l, fmt.Errorf("--lighthouse: other hosts cannot send to %s: give the lighthouse's real address", host)
+	case err != nil || !l.Underlay.Reachable():
+		return l, fmt.Errorf("--lighthouse: %q is not an address or DNS name with an optional port", text)
 	}
 	return l, nil
 }
@@ -69,4 +72,39 @@ func (o *initOptions) lighthouses(book *addressBook) ([]lighthouse, error) {
 		all = append(all, l)
 	}
 	return all, nil
+}
+
+// lighthousesFile tells a fleet where the lighthouses are, which their own configurations do not say.
+const lighthousesFile = "lighthouses.json"
+
+type rememberedLighthouses struct {
+	Format      int                              `json:"format"`
+	Lighthouses map[netip.Addr][]config.HostPort `json:"lighthouses"`
+}
+
+func writeLighthouses(path string, all []lighthouse) error {
+	r := rememberedLighthouses{1, map[netip.Addr][]config.HostPort{}}
+	for _, l := range all {
+		r.Lighthouses[l.Overlay] = []config.HostPort{l.Underlay}
+	}
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return safefile.Write(path, append(text, '\n'))
+}
+
+// readLighthouses returns their real addresses by their overlay ones. A directory need not have the file.
+func readLighthouses(path string) (map[netip.Addr][]config.HostPort, error) {
+	var r rememberedLighthouses
+	text, err := config.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(text, &r) != nil || r.Format != 1 {
+		return nil, fmt.Errorf("%s is damaged, or from a later version: remove it", path)
+	}
+	return r.Lighthouses, nil
 }

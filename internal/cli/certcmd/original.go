@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"laneway/internal/cli/safefile"
 )
 
 // stampFile tells a network's directory from a copy of it, which may be older. It holds its format's version, and
@@ -36,7 +38,7 @@ func restamp(dir string) error {
 				"If it is the newest, remove %s", path)
 		}
 	}
-	return putInPlace(path, nil, func(temp string) error {
+	return safefile.PutInPlace(path, nil, func(temp string) error {
 		stamp, err := stampOf(temp)
 		if err == nil {
 			err = os.WriteFile(temp, []byte(stamp), 0o600)

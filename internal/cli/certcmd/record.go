@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/pki"
 )
@@ -25,18 +26,6 @@ const (
 	replacedFile = "replaced.pem" // what renew has replaced, whoever made it
 )
 
-// lockDir waits until no other command works in a directory. Closing the result lets the next one in.
-func lockDir(path string) (*os.File, error) {
-	dir, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
-		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, dir.Close())
-	}
-	return dir, nil
-}
-
 // addToLedger appends PEM whole or not at all. The caller holds the directory's lock.
 func addToLedger(path string, pem []byte) error {
 	text, err := os.ReadFile(path)
@@ -44,18 +33,18 @@ func addToLedger(path string, pem []byte) error {
 	case len(pem) == 0:
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
-		return create(path, pem)
+		return safefile.Create(path, pem)
 	case err != nil:
 		return err
 	case !bytes.HasSuffix(text, []byte("\n")):
 		text = append(text, '\n')
 	}
-	return replace(path, append(text, pem...))
+	return safefile.Replace(path, append(text, pem...))
 }
 
 // recordIssued takes a directory's lock, and adds to its issuedFile.
 func recordIssued(dir string, pem []byte) error {
-	lock, err := lockDir(dir)
+	lock, err := safefile.Lock(dir)
 	if err != nil {
 		return err
 	}
@@ -135,7 +124,7 @@ func readBlocklist(cmd *cobra.Command, path string) (blocklist, error) {
 // names reports whether a daemon with this list would refuse c. A P-256 signature has a twin, and so two fingerprints.
 func (l blocklist) names(c cert.Certificate) bool {
 	twin, _ := cert.CalculateAlternateFingerprint(c) // a signature with no twin is one that no daemon accepts
-	return l[fingerprintOf(c)] || l[twin]
+	return l[pki.Fingerprint(c)] || l[twin]
 }
 
 // among returns the certificates that the list names.

@@ -15,6 +15,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 
+	"laneway/internal/cli/safefile"
 	"laneway/internal/config"
 	"laneway/internal/logging"
 	"laneway/internal/pki"
@@ -61,7 +62,7 @@ A certificate is also left out if the list has another on record in the same dir
 
 // renewal is one run. It signs each certificate once, so that a host's .crt and .yml stay alike.
 type renewal struct {
-	ca       *authority
+	ca       *pki.Signer
 	issuers  []cert.Certificate
 	blocked  blocklist
 	listed   listedCerts
@@ -91,7 +92,7 @@ func (o *renewOptions) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	for _, dir := range dirs {
-		lock, err := lockDir(dir) // or a revocation or a change of groups could be undone
+		lock, err := safefile.Lock(dir) // or a revocation or a change of groups could be undone
 		if err != nil {
 			return err
 		}
@@ -138,7 +139,7 @@ func (o *renewOptions) begin(cmd *cobra.Command) (*renewal, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &renewal{ca: ca, issuers: []cert.Certificate{ca.cert}, now: time.Now(), duration: o.duration, signed: map[string]cert.Certificate{}}
+	r := &renewal{ca: ca, issuers: []cert.Certificate{ca.Cert}, now: time.Now(), duration: o.duration, signed: map[string]cert.Certificate{}}
 	r.listed, r.once, r.earlier = listedCerts{}, blocklist{}, map[string][]cert.Certificate{}
 	if o.oldCA != "" {
 		old, err := readCerts(cmd, o.oldCA)
@@ -186,7 +187,7 @@ func writeRenewed(files []renewedFile) error {
 		}
 	}
 	for _, f := range files {
-		if err := replace(f.path, f.text); err != nil {
+		if err := safefile.Replace(f.path, f.text); err != nil {
 			return err
 		}
 	}
@@ -214,7 +215,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 		}
 		old := certs[0]
 		if old.IsCA() {
-			trusted = append(trusted, fingerprintOf(old))
+			trusted = append(trusted, pki.Fingerprint(old))
 			continue
 		}
 		next, outcome, err := r.renew(old)
@@ -237,7 +238,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 		}
 		f.text = bytes.Replace(f.text, block[0], []byte(indent+strings.ReplaceAll(strings.TrimSpace(string(pem)), "\n", newline+indent)), 1)
 	}
-	if len(f.replaced) > 0 && len(trusted) > 0 && !slices.Contains(trusted, fingerprintOf(r.ca.cert)) {
+	if len(f.replaced) > 0 && len(trusted) > 0 && !slices.Contains(trusted, pki.Fingerprint(r.ca.Cert)) {
 		return f, errors.New("its pki.ca lacks this authority: add it there, on every host, before any host is renewed")
 	}
 	return f, nil
@@ -245,7 +246,7 @@ func (r *renewal) renewFile(path string) (renewedFile, error) {
 
 // renew returns old's successor, or nil if it is to stay, and says which.
 func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome string, err error) {
-	id := fingerprintOf(old)
+	id := pki.Fingerprint(old)
 	if r.blocked.names(old) || r.listed.bars(old) {
 		return nil, "is on the blocklist, and is not renewed", nil
 	}
@@ -257,19 +258,19 @@ func (r *renewal) renew(old cert.Certificate) (next cert.Certificate, outcome st
 	if issuer < 0 {
 		return nil, "", errors.New("was not signed by this authority: pass the one that signed it as --old-ca")
 	}
-	if old.Curve() != r.ca.cert.Curve() {
-		return nil, "", fmt.Errorf("has a %s key but the CA is %s: it needs a new key, from 'laneway cert sign'", old.Curve(), r.ca.cert.Curve())
+	if old.Curve() != r.ca.Cert.Curve() {
+		return nil, "", fmt.Errorf("has a %s key but the CA is %s: it needs a new key, from 'laneway cert sign'", old.Curve(), r.ca.Cert.Curve())
 	}
 	lifetime := r.duration
-	if length := r.chosenLength(old, r.issuers[issuer]); lifetime == 0 && r.now.Add(length).Before(r.ca.cert.NotAfter()) {
-		lifetime = max(length-clockSlack, min(length, clockSlack))
+	if length := r.chosenLength(old, r.issuers[issuer]); lifetime == 0 && r.now.Add(length).Before(r.ca.Cert.NotAfter()) {
+		lifetime = max(length-pki.ClockSlack, min(length, pki.ClockSlack))
 	}
 	if next = r.signed[id]; next == nil {
 		t := cert.TBSCertificate{
 			Version: old.Version(), Name: old.Name(), Networks: old.Networks(), UnsafeNetworks: old.UnsafeNetworks(),
 			Groups: old.Groups(), PublicKey: old.PublicKey(),
 		}
-		if next, err = r.ca.sign(t, r.now, lifetime); err != nil {
+		if next, err = r.ca.Sign(t, r.now, lifetime); err != nil {
 			return nil, "", fmt.Errorf("cannot be renewed: %w", err)
 		}
 		r.signed[id] = next
@@ -301,8 +302,4 @@ func (r *renewal) chosenLength(c, issuer cert.Certificate) time.Duration {
 
 func lengthOf(c cert.Certificate) time.Duration { return c.NotAfter().Sub(c.NotBefore()) }
 
-// fingerprintOf cannot fail for a certificate that has been parsed.
-func fingerprintOf(c cert.Certificate) string {
-	fingerprint, _ := c.Fingerprint()
-	return fingerprint
-}
+// pki.Fingerprint cannot fail for a certificate that has been parsed.

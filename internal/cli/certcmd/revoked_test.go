@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/cli/safefile"
+	"laneway/internal/pki"
 )
 
 func fingerprintIn(t *testing.T, path string) string {
@@ -18,24 +21,24 @@ func fingerprintIn(t *testing.T, path string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return fingerprintOf(certs[len(certs)-1])
+	return pki.Fingerprint(certs[len(certs)-1])
 }
 
 // backdate makes a certificate for each name, with a start and a length, under a CA that is 100 hours into its 101.
 func backdate(t *testing.T, lives map[string][2]time.Duration) {
 	t.Helper()
 	now := time.Now()
-	ca, err := newAuthority(cert.TBSCertificate{Name: "farm", Version: cert.Version2}, now.Add(-100*time.Hour), 101*time.Hour)
+	ca, err := pki.NewSigner(cert.TBSCertificate{Name: "farm", Version: cert.Version2}, now.Add(-100*time.Hour), 101*time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var out outputs
-	write(t, "ca.crt", string(out.pem(ca.cert)))
-	write(t, "ca.key", string(cert.MarshalSigningPrivateKeyToPEM(cert.Curve_CURVE25519, ca.key)))
+	write(t, "ca.crt", string(out.pem(ca.Cert)))
+	write(t, "ca.key", string(cert.MarshalSigningPrivateKeyToPEM(cert.Curve_CURVE25519, ca.Key)))
 	for name, life := range lives {
 		tbs, _ := subject{name: name, networks: "10.0.0.1/24"}.template()
 		tbs.Version, tbs.PublicKey = cert.Version2, bytes.Repeat([]byte(name[:1]), 32)
-		c, err := ca.sign(tbs, now.Add(life[0]), life[1])
+		c, err := ca.Sign(tbs, now.Add(life[0]), life[1])
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +55,7 @@ func TestRenewLeavesOutAKeyWhoseEarlierCertificateIsListed(t *testing.T) {
 	twin, _ := cert.CalculateAlternateFingerprint(certs[0])
 	run.must(t, "renew --duration 2h a.crt")
 	for entry, want := range map[string]string{
-		"    - " + fingerprintOf(certs[0]):   "is on the blocklist",
+		"    - " + pki.Fingerprint(certs[0]): "is on the blocklist",
 		"    - " + twin:                      "is on the blocklist",
 		"#   - " + fingerprintIn(t, "a.crt"): "is renewed",
 	} {
@@ -87,7 +90,7 @@ func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 	ours(Init).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
 	ours(Cert).must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
 	lost := fingerprintIn(t, "lost.crt")
-	lock, err := lockDir(".")
+	lock, err := safefile.Lock(".")
 	if err != nil {
 		t.Fatal(err)
 	}

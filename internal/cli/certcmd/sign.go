@@ -72,7 +72,7 @@ func (o *signOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	var out outputs
-	if t.PublicKey, err = o.publicKey(cmd, ca.cert.Curve(), &out); err != nil {
+	if t.PublicKey, err = o.publicKey(cmd, ca.Cert.Curve(), &out); err != nil {
 		return err
 	}
 	certs, err := o.signEach(ca, t)
@@ -124,7 +124,7 @@ func (o *signOptions) publicKey(cmd *cobra.Command, curve cert.Curve, out *outpu
 	return key, nil
 }
 
-func (o *signOptions) signEach(ca *authority, subject cert.TBSCertificate) ([]cert.Certificate, error) {
+func (o *signOptions) signEach(ca *pki.Signer, subject cert.TBSCertificate) ([]cert.Certificate, error) {
 	versions := slices.Compact(slices.Sorted(slices.Values(o.versions)))
 	if len(versions) == 0 {
 		versions = []uint{0}
@@ -133,14 +133,14 @@ func (o *signOptions) signEach(ca *authority, subject cert.TBSCertificate) ([]ce
 	for _, v := range versions {
 		t := subject
 		var err error
-		if t.Version, err = parseVersion(cmp.Or(v, uint(ca.cert.Version()))); err != nil {
+		if t.Version, err = parseVersion(cmp.Or(v, uint(ca.Cert.Version()))); err != nil {
 			return nil, err
 		}
 		if t.Version == cert.Version1 && len(versions) > 1 { // the v2 certificate carries the IPv6
 			t.Networks = slices.DeleteFunc(slices.Clone(t.Networks), isIPv6)
 			t.UnsafeNetworks = slices.DeleteFunc(slices.Clone(t.UnsafeNetworks), isIPv6)
 		}
-		c, err := ca.sign(t, time.Now(), o.duration)
+		c, err := ca.Sign(t, time.Now(), o.duration)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,25 @@
+package api
+
+// Fleet says how well a host follows its fleet's authority.
+type Fleet struct {
+	Serial    uint64    `json:"serial"` // of the policy in force
+	Freshness Freshness `json:"freshness"`
+	// AuthorityError says why the last request to the authority failed, and ShutOut that the authority refuses this host.
+	AuthorityError string `json:"authority_error,omitempty"`
+	ShutOut        bool   `json:"shut_out,omitempty"`
+	// UpdateError says why a newer policy or certificate is not in force, and StateError why those in force are not on disk.
+	UpdateError string `json:"update_error,omitempty"`
+	StateError  string `json:"state_error,omitempty"`
+	// LedgerError says why a lighthouse cannot keep its copy of the authority's records.
+	LedgerError string `json:"ledger_error,omitempty"`
+}
+
+// Freshness says what a host knows of its policy's age.
+type Freshness string
+
+// A host is starting until the authority or a lighthouse confirms its policy, or it gives up waiting.
+const (
+	Starting    Freshness = "starting"
+	Unconfirmed Freshness = "unconfirmed"
+	Confirmed   Freshness = "confirmed"
+)

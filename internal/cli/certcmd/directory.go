@@ -1,0 +1,197 @@
+package certcmd
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+	"github.com/spf13/cobra"
+
+	"laneway/internal/cli/safefile"
+	"laneway/internal/config"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
+)
+
+// The files in which a network that has no authority keeps whom it trusts.
+const (
+	blocklistFile = "blocklist.yml"
+	trustFile     = "trust.yml"
+	otherCAsFile  = "other-cas.pem"
+)
+
+// Directory is a CA's directory, as a fleet reads it.
+type Directory struct {
+	Path string
+	Cmd  *cobra.Command // for a passphrase, and for warnings
+}
+
+// File returns a path in the directory.
+func (d Directory) File(name string) string { return filepath.Join(d.Path, name) }
+
+// OpenCA reads ca.crt and ca.key.
+func (d Directory) OpenCA() (*pki.Signer, error) {
+	return openAuthority(d.Cmd, d.File("ca.crt"), d.File("ca.key"))
+}
+
+// Stamp returns a text that changes with any file that Records reads.
+func (d Directory) Stamp() (string, error) {
+	entries, err := os.ReadDir(d.Path)
+	sum := sha256.New()
+	for _, entry := range entries {
+		if name := entry.Name(); config.IsYAML(name) || slices.Contains([]string{".crt", ".pem", ".txt"}, filepath.Ext(name)) {
+			fmt.Fprintf(sum, "%q", name)
+			if info, err := os.Stat(d.File(name)); err == nil { // or Records names the file
+				fmt.Fprintln(sum, info.Size(), info.ModTime().UnixNano())
+			}
+		}
+	}
+	return fmt.Sprintf("%x", sum.Sum(nil)), err
+}
+
+// Records reads every host's certificates, and the blocklist. It fails if it cannot read one, since a revocation must cover them all.
+func (d Directory) Records() (r admin.Records, err error) {
+	if r.Stamp, err = d.Stamp(); err != nil {
+		return r, err
+	}
+	all, err := onRecord(d.Path)
+	if err != nil {
+		return r, err
+	}
+	all = slices.DeleteFunc(all, func(c cert.Certificate) bool { return c.IsCA() || len(c.Networks()) == 0 })
+	inUse, _ := neighbours(d.Cmd, d.Path) // onRecord has judged the same files
+	for i, c := range inUse {
+		if last := len(r.Certs) - 1; i > 0 && inUse[i-1].path == c.path && isPartner(r.Certs[last], c) {
+			r.Certs[last] = append(r.Certs[last], c.Certificate)
+		} else {
+			r.Certs = append(r.Certs, []cert.Certificate{c.Certificate})
+		}
+	}
+	r.Certs = slices.AppendSeq(r.Certs, slices.Chunk(all, 1))
+
+	list, once, err := d.blocklists()
+	listed := listedCerts{}
+	listed.add(list.among(all))
+	r.Blocklist = slices.Sorted(maps.Keys(list))
+	// The entry of an expired certificate may have been taken out to shorten the list, and its host is revoked still.
+	r.Barred = func(c cert.Certificate) bool {
+		return listed.bars(c) || once.names(c) && time.Now().After(c.NotAfter())
+	}
+	return r, err
+}
+
+// isPartner reports whether c is the other version of a host's one certificate.
+func isPartner(certs []cert.Certificate, c cert.Certificate) bool {
+	return len(certs) == 1 && certs[0].Version() != c.Version() && slices.Equal(certs[0].PublicKey(), c.PublicKey())
+}
+
+func (d Directory) blocklists() (now, once blocklist, err error) {
+	once, err = readBlocklist(d.Cmd, d.File(revokedFile))
+	never := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !never {
+		return nil, nil, err
+	}
+	switch now, err = readBlocklist(d.Cmd, d.File(blocklistFile)); {
+	case !errors.Is(err, fs.ErrNotExist):
+		return now, once, err
+	case never:
+		return nil, nil, nil
+	}
+	return nil, nil, fmt.Errorf("%s is missing, though %s shows that there was one: restore it, as from a host", d.File(blocklistFile), revokedFile)
+}
+
+// Network finds the overlay in the certificates, and the lighthouses and the cipher in the hosts' configurations.
+func (d Directory) Network(ca *pki.Signer, r admin.Records) (n admin.Network, err error) {
+	n = admin.Network{CA: ca, Cipher: config.CipherAES}
+	var networks []netip.Prefix
+	for _, certs := range r.Certs {
+		if certs[0].Issuer() == pki.Fingerprint(ca.Cert) {
+			networks = append(networks, certs[0].Networks()[0])
+		}
+	}
+	if len(networks) == 0 {
+		return n, fmt.Errorf("%s has no host's certificate from its CA, so the overlay's addresses are unknown: put every host's .crt there", d.Path)
+	}
+	n.Overlay = overlayOf(networks)
+	if n.OtherCAs, err = d.trustedCAs(); err != nil {
+		return n, err
+	}
+	remembered, err := readLighthouses(d.File(lighthousesFile))
+	if err != nil {
+		return n, err
+	}
+	remotes := maps.Collect(maps.All(remembered))
+	entries, err := os.ReadDir(d.Path)
+	for _, entry := range entries {
+		if !config.IsYAML(entry.Name()) {
+			continue
+		}
+		if f, err := config.Load(d.File(entry.Name())); err == nil { // or it is no host's whole configuration
+			n.Cipher = f.Config.Cipher
+			for _, h := range f.Config.StaticHosts {
+				if remotes[h.Addr] == nil && slices.Contains(f.Config.Lighthouse.Hosts, h.Addr) {
+					remotes[h.Addr] = h.Remotes
+				}
+			}
+		}
+	}
+	for _, addr := range slices.SortedFunc(maps.Keys(remotes), netip.Addr.Compare) {
+		if len(remotes[addr]) > 0 {
+			n.Lighthouses = append(n.Lighthouses, policy.Lighthouse{Addr: addr, Remotes: remotes[addr]})
+		}
+	}
+	return n, err
+}
+
+func (d Directory) trustedCAs() (cas []cert.Certificate, err error) {
+	for _, name := range []string{"ca.crt", trustFile, otherCAsFile} {
+		certs, err := readUsableCerts(d.Cmd, d.File(name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		cas = append(cas, slices.DeleteFunc(certs, func(c cert.Certificate) bool { return !c.IsCA() })...)
+	}
+	return cas, nil
+}
+
+// ReplaceCA makes next the directory's CA, encrypted if old is, and keeps old in a folder. However it ends, OpenCA finds one of them.
+func (d Directory) ReplaceCA(old, next *pki.Signer) error {
+	lock, err := safefile.Lock(d.Path) // so that init signs with the one or the other
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	oldKey, err := readKey(d.Cmd, d.File("ca.key"))
+	if err != nil {
+		return err
+	}
+	nextKey, err := protectLike(d.Cmd, oldKey, next)
+	if err != nil {
+		return err
+	}
+	retired := "retired-ca." + pki.Fingerprint(old.Cert)[:8]
+	if err := os.MkdirAll(d.File(retired), 0o700); err != nil {
+		return err
+	}
+	for _, f := range []output{
+		{retired + "/ca.crt", []byte(pki.EncodeCerts(old.Cert))},
+		{retired + "/ca.key", oldKey},
+		{"ca.crt", []byte(pki.EncodeCerts(next.Cert, old.Cert))},
+		{"ca.key", nextKey},
+		{"ca.crt", []byte(pki.EncodeCerts(next.Cert))},
+	} {
+		if err := safefile.Write(d.File(f.path), f.data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package fleetcmd
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"laneway/internal/cli/safefile"
+	"laneway/internal/fleet/store"
+)
+
+func backupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup NEW_DIR",
+		Short: "Make a consistent copy of the directory and its database, while the authority runs",
+		Long: `Copy the directory's files, with the CA's key, and its database, as SQLite, into a new directory.
+To restore it, run 'laneway fleet serve' on the copy. That learns from the lighthouses what has happened since.`,
+		Example: "  laneway fleet backup /mnt/safe/fleet-$(date +%F)",
+		Args:    arguments(1, 1, "the directory to create"),
+		RunE:    onFleet(func(f *fleet, args []string) error { return f.backUp(filepath.Clean(args[0])) }),
+	}
+}
+
+// backUp fills a directory of another name first, so that a backup is whole if it exists.
+func (f *fleet) backUp(to string) error {
+	if _, err := os.Lstat(to); err == nil {
+		return safefile.ErrExists(to)
+	}
+	partial, err := os.MkdirTemp(filepath.Dir(to), "."+filepath.Base(to)+".")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(partial)
+	if err := f.copyFiles(partial); err != nil {
+		return err
+	}
+	copied, err := store.Open(f.ctx, filepath.Join(partial, databaseFile))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.Store.CopyTo(f.ctx, copied), copied.Close()); err != nil {
+		return err
+	}
+	if err := (manifest{Format: manifestFormat, Keys: f.manifest.Keys}).write(filepath.Join(partial, manifestFile)); err != nil {
+		return err
+	}
+	dir, err := os.Open(partial)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	flush := func() error { return os.NewSyscallError("syncfs", unix.Syncfs(int(dir.Fd()))) }
+	if err := flush(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(partial, to), flush()); err != nil {
+		return err
+	}
+	f.say("%s has a copy of the fleet. Keep it safe: it holds the CA's key.", to)
+	return nil
+}
+
+// copyFiles leaves out folders, which may be earlier backups.
+func (f *fleet) copyFiles(to string) error {
+	lock, err := safefile.Lock(f.Path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := f.readManifest(); err != nil { // which must go with this ca.key
+		return err
+	}
+	entries, err := os.ReadDir(f.Path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		name := entry.Name()
+		if info, err := os.Stat(f.File(name)); strings.HasPrefix(name, databaseFile) || name[0] == '.' || err == nil && !info.Mode().IsRegular() {
+			continue
+		}
+		data, err := os.ReadFile(f.File(name))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(to, name), data, 0o600)
+		}
+		if err != nil {
+			return fmt.Errorf("copying the directory: %w", err)
+		}
+	}
+	return nil
+}

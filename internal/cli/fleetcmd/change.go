@@ -1,0 +1,180 @@
+package fleetcmd
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"laneway/internal/cli/certcmd"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/store"
+	"laneway/internal/units"
+)
+
+const (
+	// hostsTime is how long a command waits for the online hosts to confirm a change.
+	hostsTime = 10 * time.Second
+	// maxNamed bounds the hosts that a line names.
+	maxNamed = 10
+)
+
+func revokeCommand() *cobra.Command {
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "revoke NAME...",
+		Short: "Shut hosts out of the network, for good",
+		Long: `Block every certificate of each key that has had the name or overlay address, and renew none again.
+Hosts close their tunnels to it as they hear of that. One that is off hears as it starts.
+
+It succeeds once the revocation is stored and published, and says how many hosts have it.`,
+		Example: "  laneway fleet revoke render-17",
+		Args:    arguments(1, math.MaxInt, "the name or overlay address of each host"),
+		RunE:    onFleet(func(f *fleet, hosts []string) error { return f.revoke(hosts, force) }),
+	}
+	cmd.Flags().BoolVar(&force, "force", false, "even the last lighthouse")
+	return cmd
+}
+
+func (f *fleet) revoke(hosts []string, force bool) error {
+	// A stray file must not hold up a revocation, but it may be a certificate of the same host.
+	unread := f.importDirectory()
+	if unread != nil {
+		unread = fmt.Errorf("a certificate that was signed by hand may be missed, so remove the cause and run this again: %w", unread)
+	}
+	r, err := f.Revoke(f.ctx, hosts, force)
+	if err != nil {
+		return errors.Join(err, unread)
+	}
+	for _, h := range r.Hosts {
+		f.say("Revoked %s at %s.", h.Current.Name, h.Current.Addrs[0])
+	}
+	for _, t := range r.Tokens {
+		f.warn("it could join again with its token: run 'laneway fleet token withdraw %s'", t.ID())
+	}
+	if r.Lighthouse {
+		f.warn("hosts go on calling it as a lighthouse: take it out with 'laneway fleet policy'")
+	}
+	return errors.Join(f.publish(r.Head), unread)
+}
+
+func policyCommand() *cobra.Command {
+	var file admin.RulesFile
+	cmd := &cobra.Command{
+		Use:   "policy [FILE]",
+		Short: "Print the shared lighthouses, relays and firewall rules, or publish new ones",
+		Long: `With no FILE, print the rules that all hosts share. With one, or - for standard input, check it and
+put it in their place. A file with a mistake, or one that would cut the hosts off, changes nothing.`,
+		Example: `  laneway fleet policy >rules.yml
+  laneway fleet policy rules.yml`,
+		Args: arguments(0, 1, "one file at most"),
+		RunE: onFleet(func(f *fleet, args []string) error {
+			if len(args) == 1 {
+				file.Name = args[0]
+				return f.setRules(file)
+			}
+			rules, err := store.Read(f.ctx, f.Store, (*store.Tx).Rules)
+			if err == nil {
+				_, err = fmt.Fprint(f.Cmd.OutOrStdout(), rules.Text)
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&file.Test, "test", false, "check the file, and publish nothing")
+	cmd.Flags().BoolVar(&file.Force, "force", false, "even if no lighthouse keeps its address, or the cipher changes")
+	return cmd
+}
+
+func (f *fleet) setRules(file admin.RulesFile) (err error) {
+	if file.Text, err = readText(f.Cmd, file.Name, admin.MaxRules); err != nil {
+		return err
+	}
+	if err := f.importDirectory(); err != nil {
+		return err
+	}
+	head, warnings, err := f.SetRules(f.ctx, file)
+	if err != nil {
+		return err
+	}
+	for _, w := range warnings {
+		f.warn("%s", w)
+	}
+	if file.Test {
+		f.say("The rules are valid, and have not been published.")
+		return nil
+	}
+	return f.publish(head)
+}
+
+func groupsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "groups NAME GROUP,...",
+		Short: "Change a host's groups",
+		Long: `Give a host a certificate with these groups in place of its own, or with none for ''. Its earlier
+certificates are blocked if they have a group that it loses, so its tunnels are then made again.`,
+		Example: "  laneway fleet groups render-17 render,gpu",
+		Args:    arguments(2, 2, "a host's name or overlay address, and then its groups, with commas between them"),
+		RunE: onFleet(func(f *fleet, args []string) error {
+			keys, err := f.keysToSign()
+			if err != nil {
+				return err
+			}
+			h, head, err := f.SetGroups(f.ctx, keys, args[0], certcmd.SplitList(args[1]))
+			if err != nil {
+				return err
+			}
+			f.say("%s has the groups %q.", h.Current.Name, h.Current.Groups)
+			if h.Membership == nil {
+				f.warn("it has not joined, so give it the file from 'laneway fleet export %s'", h.Current.Addrs[0])
+			}
+			return f.publish(head)
+		}),
+	}
+}
+
+// keysToSign first reads the directory, which may have a later certificate or a revocation.
+func (f *fleet) keysToSign() (*keyring.Keyring, error) {
+	if err := f.importDirectory(); err != nil {
+		return nil, err
+	}
+	keys, _, err := f.keys()
+	return keys, err
+}
+
+// publish waits until the changes up to head are in a policy, and says how far that has spread.
+func (f *fleet) publish(head int64) error {
+	serial, err := f.AwaitPublished(f.ctx, head)
+	if err != nil {
+		return fmt.Errorf("the change is stored, but no host has it yet, because %w", err)
+	}
+	tally, err := f.AwaitSerial(f.ctx, serial, hostsTime)
+	if err != nil {
+		return err
+	}
+	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed,
+		units.Count(tally.Confirmed+len(slices.Concat(tally.Online, tally.Offline, tally.NotJoined)), "host"))
+	f.nameTheRest(tally, maxNamed)
+	return nil
+}
+
+func (f *fleet) nameTheRest(t admin.Tally, limit int) {
+	for _, rest := range []struct {
+		names []string
+		what  string
+	}{
+		{t.Online, "Online, but yet to confirm it (see 'laneway fleet status')"},
+		{t.Offline, "Not connected, and will get it from a lighthouse or the authority"},
+		{t.NotJoined, "Not joined, and not covered without 'laneway fleet export'"},
+	} {
+		if more := len(rest.names) - limit; more > 0 {
+			f.say("%s: %s and %d more.", rest.what, strings.Join(rest.names[:limit], ", "), more)
+		} else if len(rest.names) > 0 {
+			f.say("%s: %s.", rest.what, strings.Join(rest.names, ", "))
+		}
+	}
+}

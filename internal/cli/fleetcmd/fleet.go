@@ -1,0 +1,78 @@
+// Package fleetcmd has the commands that run a fleet, and the one that joins it.
+package fleetcmd
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"laneway/internal/logging"
+)
+
+// Fleet returns the fleet command.
+func Fleet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Run the authority that hosts join, renew at, and take revocations and rules from",
+		Long: `A fleet is a network with an authority. That leases addresses to the hosts that join, renews their
+certificates, and signs the policy that they share. Tunnels do not depend on it.
+
+These commands work in the directory that 'laneway init' wrote. That is --dir, or else the
+present directory if it has a ca.key, or else ` + systemDir + `.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.PersistentFlags().String("dir", "", "the network's directory")
+	cmd.AddCommand(serveCommand(), tokenCommand(), statusCommand(), revokeCommand(), policyCommand(), groupsCommand(),
+		rotateCommand(), backupCommand(), exportCommand())
+	return cmd
+}
+
+// onFleet makes a RunE that opens the fleet first.
+func onFleet(run func(f *fleet, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		f, err := open(cmd)
+		if err != nil {
+			return err
+		}
+		defer f.Store.Close()
+		return run(f, args)
+	}
+}
+
+// arguments accepts from least to most arguments, and says what they are otherwise.
+func arguments(least, most int, what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return fmt.Errorf("%s takes %s", cmd.Name(), what)
+		}
+		return nil
+	}
+}
+
+// say prints a line, which may hold text that a host has chosen.
+func say(w io.Writer, format string, args ...any) {
+	fmt.Fprintln(w, logging.Escape(fmt.Sprintf(format, args...)))
+}
+
+// readText returns a file, or standard input for "-", as UTF-8.
+func readText(cmd *cobra.Command, path string, limit int) ([]byte, error) {
+	in := cmd.InOrStdin()
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		in = f
+	}
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), int64(limit)+1))
+	if len(text) > limit {
+		return nil, fmt.Errorf("%s: larger than %d KiB", path, limit>>10)
+	}
+	return text, err
+}

@@ -1,0 +1,148 @@
+package fleetcmd
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"laneway/internal/cli/certcmd"
+	"laneway/internal/cli/safefile"
+	"laneway/internal/config"
+	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
+)
+
+const (
+	// systemDir is that of the package's laneway-fleet.service.
+	systemDir = "/var/lib/laneway-fleet"
+
+	manifestFile   = "fleet.json"
+	manifestFormat = 1
+	databaseFile   = "fleet.db"
+
+	// firstStart is how long a command waits for an authority that was started just before it to set the directory up.
+	firstStart = 3 * time.Second
+)
+
+// manifest is what a directory holds of its fleet, beside the database. "fleet serve" writes it once that is set up.
+type manifest struct {
+	Format   int    `json:"format"`
+	Database string `json:"database,omitempty"` // a PostgreSQL URL, or empty for databaseFile
+	// Keys has the fleet's key as keyring wraps it for each later CA, by that CA's fingerprint.
+	Keys map[string][]byte `json:"keys,omitempty"`
+}
+
+// fleet is a directory with its database.
+type fleet struct {
+	certcmd.Directory
+	admin.Admin
+	ctx      context.Context
+	manifest manifest
+}
+
+// locate finds the directory, and opens nothing.
+func locate(cmd *cobra.Command) (*fleet, error) {
+	path, _ := cmd.Flags().GetString("dir") // which every fleet command has
+	if _, err := os.Stat("ca.key"); err == nil {
+		path = cmp.Or(path, ".")
+	}
+	f := &fleet{
+		Directory: certcmd.Directory{Path: cmp.Or(path, systemDir), Cmd: cmd}, Admin: admin.Admin{Now: time.Now},
+		ctx: cmd.Context(), manifest: manifest{Format: manifestFormat, Keys: map[string][]byte{}},
+	}
+	_, err := os.Stat(f.File("ca.crt"))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s has no ca.crt: pass --dir with the directory that 'laneway init' wrote", f.Path)
+	}
+	return f, err
+}
+
+// open opens a fleet that "fleet serve" has set up.
+func open(cmd *cobra.Command) (*fleet, error) {
+	f, err := locate(cmd)
+	if err != nil {
+		return nil, err
+	}
+	err = f.readManifest()
+	for deadline := time.Now().Add(firstStart); errors.Is(err, fs.ErrNotExist); err = f.readManifest() {
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("no authority has run in %s: start 'laneway fleet serve' there", f.Path)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(f.File(databaseFile)); f.manifest.Database == "" && err != nil {
+		return nil, fmt.Errorf("%w: restore a backup, or start 'laneway fleet serve', which rebuilds it from the lighthouses", err)
+	}
+	return f, f.openStore()
+}
+
+func (f *fleet) openStore() (err error) {
+	f.Store, err = store.Open(f.ctx, cmp.Or(f.manifest.Database, f.File(databaseFile)))
+	return err
+}
+
+func (f *fleet) readManifest() error {
+	text, err := config.ReadFile(f.File(manifestFile))
+	if err != nil {
+		return err
+	}
+	if err = json.Unmarshal(text, &f.manifest); err == nil && f.manifest.Format != manifestFormat {
+		err = fmt.Errorf("has format %d, and this version of Laneway reads %d", f.manifest.Format, manifestFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.File(manifestFile), err)
+	}
+	return nil
+}
+
+func (m manifest) write(path string) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return safefile.Write(path, append(text, '\n'))
+}
+
+// keys opens the directory's CA, which may take a passphrase.
+func (f *fleet) keys() (*keyring.Keyring, *pki.Signer, error) {
+	ca, err := f.OpenCA()
+	if err != nil {
+		return nil, nil, err
+	}
+	keys, err := keyring.New(ca, f.manifest.Keys[pki.Fingerprint(ca.Cert)])
+	return keys, ca, err
+}
+
+// importDirectory tells the database of what "init" and "cert" have signed since it last looked.
+func (f *fleet) importDirectory() error {
+	stamp, err := f.Stamp()
+	if err != nil {
+		return err
+	}
+	if done, err := f.HasImported(f.ctx, stamp); done || err != nil {
+		return err
+	}
+	records, err := f.Records()
+	if err != nil {
+		return err
+	}
+	return f.Import(f.ctx, records)
+}
+
+func (f *fleet) say(format string, args ...any) { say(f.Cmd.OutOrStdout(), format, args...) }
+
+func (f *fleet) warn(format string, args ...any) {
+	say(f.Cmd.ErrOrStderr(), "warning: %s", fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,123 @@
+package fleetcmd
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"laneway/internal/fleet/admin"
+	"laneway/internal/pki"
+)
+
+const (
+	// stageTime is how long the online hosts have for one stage. Ten thousand need that many renewals.
+	stageTime = 2 * time.Minute
+	// tunnelTime is how long a host takes to replace its tunnels once it has a new certificate.
+	tunnelTime = 15 * time.Second
+)
+
+type rotateOptions struct {
+	admin.Rotation
+	force bool
+	// ca is the one in the directory's files.
+	ca *pki.Signer
+}
+
+func rotateCommand() *cobra.Command {
+	var o rotateOptions
+	cmd := &cobra.Command{
+		Use:   "rotate-ca",
+		Short: "Move the fleet to a new CA, with no outage",
+		Long: `Make a new CA like the present one. The hosts first trust both, then get new certificates, and
+then trust the new one alone. If this is interrupted, run it again.
+
+After each of the first two stages it stops if a host has not confirmed it, and names all such hosts.
+One that has joined and is switched off catches up by itself later, so it is safe to go on with --force.
+To one that has not joined, first give the file from 'laneway fleet export NAME', at both stops.`,
+		Args: cobra.NoArgs,
+		RunE: onFleet(o.run),
+	}
+	cmd.Flags().DurationVar(&o.Lifetime, "duration", 0, "how long the new CA is valid (default as long as the old one was)")
+	cmd.Flags().BoolVar(&o.force, "force", false, "go on past one stop")
+	return cmd
+}
+
+func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
+	if err := f.importDirectory(); err != nil {
+		return err
+	}
+	o.Admin = f.Admin
+	if o.Keys, o.ca, err = f.keys(); err != nil {
+		return err
+	}
+	if err := f.AwaitSigning(f.ctx); err != nil {
+		return err
+	}
+	for {
+		stage, signing, err := o.Stage(f.ctx)
+		if err != nil {
+			return err
+		}
+		if err := o.updateDirectory(f, signing); err != nil {
+			return err
+		}
+		if err := o.complete(f, stage); err != nil {
+			return err
+		}
+		if err := o.Advance(f.ctx, stage); err != nil {
+			return err
+		}
+		if stage == admin.Renewing {
+			f.say("The old CA is retired. The new one expires on %s.", signing.Cert.NotAfter().UTC().Format(time.DateOnly))
+			return nil
+		}
+	}
+}
+
+// updateDirectory gives "init" and "cert" the CA that the authority signs with.
+func (o *rotateOptions) updateDirectory(f *fleet, signing *pki.Signer) error {
+	fingerprint := pki.Fingerprint(signing.Cert)
+	if fingerprint == pki.Fingerprint(o.ca.Cert) {
+		return nil
+	}
+	f.manifest.Keys[fingerprint] = o.Keys.Wrap(signing)
+	if err := f.manifest.write(f.File(manifestFile)); err != nil {
+		return err
+	}
+	err := f.ReplaceCA(o.ca, signing)
+	o.ca = signing
+	return err
+}
+
+// complete returns once the next stage would cut no host off.
+func (o *rotateOptions) complete(f *fleet, stage admin.Stage) error {
+	if stage == admin.Settled {
+		return nil
+	}
+	if err := f.importDirectory(); err != nil { // "init" may have added a host meanwhile
+		return err
+	}
+	tally, err := o.AwaitHosts(f.ctx, stageTime)
+	if err != nil {
+		return err
+	}
+	if stage == admin.Trusting {
+		f.say("Hosts that trust the new CA: %d.", tally.Confirmed)
+	} else {
+		f.say("Hosts that have a certificate from the new CA: %d.", tally.Confirmed)
+	}
+	f.nameTheRest(tally, math.MaxInt32)
+	if !tally.Complete() {
+		if !o.force {
+			return errors.New("stopped, and no host is cut off: see to those hosts and run this again, or pass --force to go on without their word")
+		}
+		o.force = false
+	}
+	if stage == admin.Renewing && tally.Confirmed+len(tally.NotJoined) > 0 {
+		f.say("Waiting %v for them to replace their tunnels.", tunnelTime)
+		time.Sleep(tunnelTime)
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package fleetcmd
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/authority"
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/store"
+	"laneway/internal/logging"
+	"laneway/internal/pki"
+)
+
+// importGap is how often the directory is checked for certificates that were signed by hand.
+const importGap = 5 * time.Second
+
+type serveOptions struct {
+	listen, database string
+	advertise        []string
+	trustDatabase    bool
+}
+
+func serveCommand() *cobra.Command {
+	var o serveOptions
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run an authority",
+		Long: `Run an authority in the foreground. Hosts must be able to reach it by TCP, outside the overlay.
+
+The first run reads the directory's hosts and blocklist into a database: fleet.db, or a PostgreSQL
+that several authorities share, each with a copy of the directory. The directory remembers --database.
+
+The database may have been restored from a backup, so each run signs nothing until a lighthouse
+has handed back whatever it lacks.`,
+		Example: `  laneway fleet serve --listen 192.0.2.1:4280
+  laneway fleet serve --advertise fleet.example.org --database postgres://laneway@db/fleet`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.listen, "listen", ":4280", "the `ADDR:PORT` to listen on")
+	f.StringSliceVar(&o.advertise, "advertise", nil, "each `HOST[:PORT]` at which hosts reach it, if not at this machine's own addresses")
+	f.StringVar(&o.database, "database", "", "a PostgreSQL `URL`, in place of fleet.db")
+	f.BoolVar(&o.trustDatabase, "trust-database", false, "sign at once, though no lighthouse has confirmed that the database is the newest")
+	return cmd
+}
+
+func (o *serveOptions) run(cmd *cobra.Command) error {
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	cmd.SetContext(ctx)
+	if o.database != "" && !store.IsPostgres(o.database) {
+		return errors.New("--database: expected a URL such as postgres://USER@HOST/DATABASE")
+	}
+	f, err := locate(cmd)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	keys, trust, err := f.setUp(o.database)
+	if err != nil {
+		return err
+	}
+	defer f.Store.Close()
+	addresses, err := o.addresses(listener.Addr().(*net.TCPAddr).AddrPort(), trust.Network)
+	if err != nil {
+		return err
+	}
+
+	signal.Ignore(syscall.SIGPIPE) // the authority outlives its log's reader, and does not wait for it
+	lines := logging.NewQueue(cmd.OutOrStdout())
+	defer lines.Flush()
+	log := logging.New(lines, config.Default().Logging).Logger
+	group.Go(func() error {
+		return authority.Serve(ctx, listener, authority.Options{
+			Store: f.Store, Keys: keys, Addresses: addresses, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
+		})
+	})
+	group.Go(func() error { f.followDirectory(log); return nil })
+	return group.Wait()
+}
+
+// setUp opens the database, and fills it if it is empty.
+func (f *fleet) setUp(url string) (*keyring.Keyring, *store.Trust, error) {
+	err := f.readManifest()
+	first := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !first {
+		return nil, nil, err
+	}
+	keys, ca, err := f.keys()
+	if err != nil {
+		return nil, nil, err
+	}
+	was := f.manifest.Database
+	if url != "" {
+		f.manifest.Database = url
+	}
+	if err := f.openStore(); err != nil {
+		return nil, nil, err
+	}
+	trust, err := store.Read(f.ctx, f.Store, (*store.Tx).Trust)
+	if errors.Is(err, store.ErrEmpty) {
+		if _, missing := os.Stat(f.File(databaseFile)); missing == nil && was == "" && url != "" && !first {
+			err = f.moveFromSQLite()
+		} else {
+			err = f.found(keys, ca, !first)
+		}
+		if err == nil {
+			trust, err = store.Read(f.ctx, f.Store, (*store.Tx).Trust)
+		}
+	}
+	if err == nil {
+		_, err = keys.Signer(trust) // which fails if the database is another fleet's
+	}
+	if err == nil && (first || f.manifest.Database != was) {
+		err = f.manifest.write(f.File(manifestFile))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Store.Close())
+	}
+	return keys, trust, nil
+}
+
+func (f *fleet) found(keys *keyring.Keyring, ca *pki.Signer, lost bool) error {
+	records, err := f.Records()
+	if err != nil {
+		return err
+	}
+	network, err := f.Network(ca, records)
+	if err != nil {
+		return err
+	}
+	return f.Found(f.ctx, keys, network, records, lost)
+}
+
+func (f *fleet) moveFromSQLite() error {
+	old, err := store.Open(f.ctx, f.File(databaseFile))
+	if err != nil {
+		return err
+	}
+	return errors.Join(old.CopyTo(f.ctx, f.Store), old.Close())
+}
+
+func (f *fleet) followDirectory(log *slog.Logger) {
+	for last := ""; ; {
+		if err := f.importDirectory(); err != nil && f.ctx.Err() == nil && err.Error() != last {
+			log.Error("Cannot take in the certificates that were signed by hand", "error", err)
+			last = err.Error()
+		}
+		select {
+		case <-time.After(importGap):
+		case <-f.ctx.Done():
+			return
+		}
+	}
+}
+
+// addresses returns where hosts reach the authority.
+func (o *serveOptions) addresses(listening netip.AddrPort, overlay netip.Prefix) (all []config.HostPort, err error) {
+	for _, text := range o.advertise {
+		var address config.HostPort
+		if address.UnmarshalText([]byte(text)) != nil {
+			err = address.UnmarshalText([]byte(net.JoinHostPort(strings.Trim(text, " []"), strconv.Itoa(int(listening.Port())))))
+		}
+		if err != nil || !address.Reachable() {
+			return nil, fmt.Errorf("--advertise: %q is not an address or DNS name with an optional port", text)
+		}
+		all = append(all, address)
+	}
+	if addr := listening.Addr().Unmap(); len(all) == 0 && addr.IsUnspecified() {
+		return ownAddresses(listening.Port(), overlay)
+	} else if len(all) == 0 {
+		all = []config.HostPort{{Host: addr.String(), Port: listening.Port()}}
+	}
+	for _, address := range all {
+		if addr, ok := address.AddrPort(); ok && overlay.Contains(addr.Addr()) {
+			return nil, fmt.Errorf("%s lies in the overlay %s, where a new host cannot reach it: give a real address", addr.Addr(), overlay)
+		}
+	}
+	return all, nil
+}
+
+// maxOwnAddresses keeps a token short, on a machine with an address for each of its containers.
+const maxOwnAddresses = 8
+
+func ownAddresses(port uint16, overlay netip.Prefix) (all []config.HostPort, err error) {
+	networks, err := net.InterfaceAddrs()
+	for _, network := range networks {
+		if own, err := netip.ParsePrefix(network.String()); err == nil && own.Addr().IsGlobalUnicast() && !overlay.Contains(own.Addr()) {
+			all = append(all, config.HostPort{Host: own.Addr().String(), Port: port})
+		}
+	}
+	if err == nil && (len(all) == 0 || len(all) > maxOwnAddresses) {
+		err = fmt.Errorf("this machine has %d addresses: say with --advertise where hosts reach it", len(all))
+	}
+	return all, err
+}

@@ -1,0 +1,95 @@
+// Package safefile writes the files of commands whole or not at all, for their owner alone, and lets commands take turns in a directory.
+package safefile
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Lock waits until no other command works in a directory. Closing the result lets the next one in.
+func Lock(path string) (*os.File, error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, dir.Close())
+	}
+	return dir, nil
+}
+
+// ErrExists is the error for a file that is in the way.
+func ErrExists(path string) error {
+	return fmt.Errorf("%s already exists, and will not be overwritten", path)
+}
+
+// Create makes a file that did not exist.
+func Create(path string, data []byte) error {
+	return PutInPlace(path, data, func(temp string) error {
+		err := unix.Renameat2(unix.AT_FDCWD, temp, unix.AT_FDCWD, path, unix.RENAME_NOREPLACE)
+		if errors.Is(err, unix.EINVAL) { // NFS lacks that flag, and FAT lacks links
+			err = os.Link(temp, path)
+		}
+		if errors.Is(err, fs.ErrExist) {
+			return ErrExists(path)
+		}
+		return err
+	})
+}
+
+// Replace gives a file new contents, and keeps its owner and mode.
+func Replace(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var st unix.Stat_t
+	if err := unix.Stat(path, &st); err != nil {
+		return &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return PutInPlace(path, data, func(temp string) error {
+		if err := errors.Join(os.Chown(temp, int(st.Uid), int(st.Gid)), os.Chmod(temp, fs.FileMode(st.Mode).Perm())); err != nil {
+			return err
+		}
+		return os.Rename(temp, path)
+	})
+}
+
+// Write is Create or Replace, whichever applies. It also puts the file's name on disk, so that several keep their order.
+func Write(path string, data []byte) error {
+	write := Replace
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		write = Create
+	}
+	if err := write(path, data); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// PutInPlace writes data beside path, and has move give it that name, so that path is never half written.
+func PutInPlace(path string, data []byte, move func(temp string) error) error {
+	temp := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
+	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		defer os.Remove(temp)
+		_, err = f.Write(data)
+		if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+			err = move(temp)
+		}
+	}
+	if failure, ok := errors.AsType[*fs.PathError](err); ok {
+		return &fs.PathError{Op: failure.Op, Path: path, Err: failure.Err}
+	}
+	return err
+}

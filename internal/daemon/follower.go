@@ -1,0 +1,189 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"sync"
+	"time"
+
+	"laneway/internal/api"
+	"laneway/internal/config"
+	"laneway/internal/firewall"
+	"laneway/internal/fleet/agent"
+	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/mono"
+	"laneway/internal/pki"
+	"laneway/internal/plane"
+	"laneway/internal/statedir"
+)
+
+// notify takes the plane's events. Gossip goes to the agent's goroutine, which checks its signatures.
+func (p *parts) notify(e plane.Event) bool {
+	peer, body, isGossip := e.Gossip()
+	if !isGossip {
+		return p.control.inbox.post(e)
+	}
+	a := p.agent.Load()
+	return a == nil || a.Hear(peer, body)
+}
+
+func (p *parts) met(peer *pki.Peer) {
+	if a := p.agent.Load(); a != nil {
+		a.Met(peer.Addrs[0])
+	}
+}
+
+// follower runs the agent of a host that follows a fleet, and is the agent.Daemon to it.
+type follower struct {
+	*settings
+	version  string
+	snapshot func(context.Context) (*api.Status, error)
+	changes  chan func(context.Context) // served by the goroutine that reloads
+	stop     func()
+}
+
+// agentBasis is what an agent reads only as it starts.
+type agentBasis struct {
+	fleet policy.Key
+	key   string
+	mark  uint32
+	dir   statedir.Dir
+}
+
+func basisOf(c *inForce) agentBasis {
+	if c.member == nil {
+		return agentBasis{}
+	}
+	return agentBasis{c.member.state.Policy.Key, string(c.id.PublicKey()), c.cfg.Listen.SoMark, c.member.dir}
+}
+
+func newFollower(b *backend) *follower {
+	return &follower{settings: b.settings, version: b.version, snapshot: b.snapshot, changes: make(chan func(context.Context))}
+}
+
+// start runs an agent, unless one runs or the host follows no fleet.
+func (f *follower) start(ctx context.Context) {
+	c := f.current.Load()
+	if c.member == nil || f.parts.agent.Load() != nil {
+		return
+	}
+	a := agent.New(agent.Options{Daemon: f, Gate: c.member.gate, Dir: c.member.dir, Version: f.version, Log: f.parts.log.Logger})
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	f.parts.agent.Store(a)
+	running.Go(func() { a.Run(ctx) })
+	f.stop = func() { cancel(); running.Wait() }
+}
+
+// closeUnlessItSuits is called before next is put in force.
+func (f *follower) closeUnlessItSuits(next *inForce) {
+	if basisOf(next) != basisOf(f.current.Load()) {
+		f.close()
+	}
+}
+
+func (f *follower) close() {
+	if f.parts.agent.Swap(nil) != nil {
+		f.stop()
+	}
+}
+
+func (f *follower) InForce() (*agent.State, *config.Config, *pki.Identity) {
+	c := f.current.Load()
+	return c.member.state, c.cfg, c.id
+}
+
+func (f *follower) Change(ctx context.Context, change func(enforce func(*agent.State) error)) {
+	done := make(chan struct{})
+	select {
+	case f.changes <- func(daemon context.Context) {
+		defer close(done)
+		change(func(state *agent.State) error { return f.enforce(daemon, state) })
+	}:
+		<-done
+	case <-ctx.Done():
+	}
+}
+
+// enforce reads no file, so a revocation neither waits for a broken one nor brings in a half-made change.
+func (f *follower) enforce(ctx context.Context, state *agent.State) error {
+	old := f.current.Load()
+	next, member := *old, *old.member
+	member.state = state
+	own, material := *member.own, member.material
+	own.PKI.Blocklist, material.Blocklist = old.cfg.PKI.Blocklist, old.cfg.PKI.Blocklist // to which a refused reload may have added
+	cfg, material := member.apply(&own, material)
+	id, err := pki.New(material, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := old.id.CheckReload(id); err != nil {
+		return err
+	}
+	if _, err := firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
+		return err
+	}
+	next.cfg, next.id, next.member, next.needRestart = config.Reloaded(old.cfg, cfg), id, &member, config.Diff(old.cfg, cfg).NeedRestart
+	if err := f.putInForce(ctx, &next); err != nil {
+		return err
+	}
+	err = f.parts.firewall.Reload(next.cfg.Firewall, id.Newest(), id.CAs())
+	f.parts.dns.SetHost(next.cfg, id)
+	if !reflect.DeepEqual(old.cfg.StaticHosts, next.cfg.StaticHosts) { // whose names a watcher resolves
+		f.restartServices(ctx) // the listeners are as they were, and so are their errors
+	}
+	return err
+}
+
+func (f *follower) Send(ctx context.Context, messages []gossip.Message) {
+	p := f.parts
+	_ = p.control.call(ctx, func(now mono.Time) { // it fails only if the agent is being stopped
+		for _, m := range messages {
+			if !p.plane.SendGossip(m.Peer, m.Body, now) && m.Call {
+				_ = p.mesh.Connect(m.Peer, now) // the agent asks again
+			}
+		}
+	})
+}
+
+func (f *follower) Peers() []netip.Addr { return f.parts.plane.LanewayPeers() }
+
+// maxProblemText keeps a report within protocol.MaxRequest, as a refused reload may list 50 mistakes.
+const maxProblemText = 400
+
+func (f *follower) Problems(ctx context.Context) (problems []protocol.Problem) {
+	if s, err := f.snapshot(ctx); err == nil {
+		for _, found := range s.Health {
+			problems = append(problems, protocol.Problem{
+				Check: found.Check, Severity: string(found.Severity), Message: fmt.Sprintf("%.*s", maxProblemText, found.Message), Fix: found.Fix,
+			})
+		}
+	}
+	return problems
+}
+
+// describeFleet returns nil for a host that follows none.
+func describeFleet(m *membership, a *agent.Agent) *api.Fleet {
+	if m == nil {
+		return nil
+	}
+	var s agent.Status
+	if a != nil {
+		s = a.Status()
+	}
+	text := func(err error) string {
+		if err == nil {
+			return ""
+		}
+		return err.Error()
+	}
+	return &api.Fleet{
+		Serial: m.state.Policy.Serial, Freshness: [...]api.Freshness{gossip.Starting: api.Starting, gossip.Unconfirmed: api.Unconfirmed, gossip.Confirmed: api.Confirmed}[s.Freshness],
+		AuthorityError: text(s.Authority), ShutOut: protocol.IsForbidden(s.Authority),
+		UpdateError: text(s.Refused), StateError: text(s.Unstored), LedgerError: text(s.Ledger),
+	}
+}

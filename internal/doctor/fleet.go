@@ -1,0 +1,50 @@
+package doctor
+
+import (
+	"strings"
+
+	"laneway/internal/api"
+)
+
+// fleet finds nothing on a host that follows none.
+func fleet(h api.Host) []api.Finding {
+	if h.Fleet == nil {
+		return nil
+	}
+	found := []api.Finding{fleetAuthority(h.Fleet), fleetPolicy(h.Fleet)}
+	var says []string
+	if h.Fleet.StateError != "" {
+		says = append(says, "A restart would lose the fleet's policy and this host's certificate: "+h.Fleet.StateError+".")
+	}
+	if h.Fleet.LedgerError != "" {
+		says = append(says, "This lighthouse cannot keep its copy of the authority's records: "+h.Fleet.LedgerError+".")
+	}
+	if len(says) > 0 {
+		found = append(found, check("fleet_state").is(api.Warning, "make room in the state directory, remove a file that is damaged, or set state.dir", "%s", strings.Join(says, " ")))
+	}
+	return found
+}
+
+func fleetAuthority(f *api.Fleet) api.Finding {
+	const c check = "fleet_authority"
+	switch {
+	case f.ShutOut:
+		return c.is(api.Failure, "to come back as a new host, empty the configuration's directory and run 'laneway join'", "The fleet refuses this host: %s.", f.AuthorityError)
+	case f.AuthorityError != "":
+		return c.is(api.Warning, "check that 'laneway fleet serve' runs, and that this host can reach its TCP port",
+			"Renewals wait, and policy comes only from peers: %s.", f.AuthorityError)
+	}
+	return c.ok("The fleet's authority answers.")
+}
+
+func fleetPolicy(f *api.Fleet) api.Finding {
+	const c check = "fleet_policy"
+	switch {
+	case f.UpdateError != "":
+		return c.is(api.Failure, "check this host's clock and version", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
+	case f.Freshness == api.Unconfirmed:
+		return c.is(api.Warning, "let this host reach the authority or a lighthouse that has joined",
+			"Nobody has confirmed policy %d since this host started, so it may admit a host that has been revoked.", f.Serial)
+	}
+	return c.ok("The fleet's policy %d is in force.", f.Serial)
+}
