@@ -217,8 +217,7 @@ func TestTheNextMonitorStaysOffALossyFirstLink(t *testing.T) {
 	}
 	former := r.watch
 	r.view.Cheaper = func(plane.Path) plane.Path { return former.Home() }
-	r.watch = compat.NewMonitor(plane.Path{Addr: remote, Local: backup, Port: r.port % ports}, r.rtt, 2<<20, r.rand)
-	r.watch.HoldDown(former.HeldDown(r.now), r.now)
+	r.watch = compat.NewMonitor(&r.record, plane.Path{Addr: remote, Local: backup, Port: r.port % ports}, r.rtt, 2<<20, r.rand)
 	r.transcript(0, "")
 	r.exchange(time.Minute)
 	if moves := r.transcript(0, "MOVE to"); moves != "" {
@@ -233,7 +232,7 @@ func TestTheNextMonitorStaysOffALossyFirstLink(t *testing.T) {
 func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 	for to, want := range map[netip.AddrPort]bool{remote: false, netip.MustParseAddrPort("[2001:db8::1]:4242"): true} {
 		r := newRig(2 * ms)
-		r.source, r.watch = to, compat.NewMonitor(plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
+		r.source, r.watch = to, compat.NewMonitor(&r.record, plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
 		r.view.Hops = func(plane.Path, bool) []int { return []int{10, 11} }
 		r.exchange(2 * time.Second)
 		r.out[0] = way{loss: 1}
@@ -247,7 +246,7 @@ func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 // newRigOffTwoHops has left both IPv6 hops of a route for a backup. Its peer answers no probes.
 func newRigOffTwoHops(t *testing.T) *rig {
 	r, to := newRig(2*ms), netip.MustParseAddrPort("[2001:db8::1]:4242")
-	r.deaf, r.source, r.watch = true, to, compat.NewMonitor(plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
+	r.deaf, r.source, r.watch = true, to, compat.NewMonitor(&r.record, plane.Path{Addr: to}, r.rtt, 1<<20, r.rand)
 	r.view.Pairs = func(bool) []plane.Path { return []plane.Path{{Addr: to, Local: backup}} }
 	r.view.Hops = func(route plane.Path, _ bool) []int { return [][]int{{10, 11}, nil}[linkOf(route)] }
 	r.exchange(2 * time.Second)

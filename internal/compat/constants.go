@@ -93,10 +93,13 @@ const (
 	failbackGap = 2500 * time.Millisecond
 	// A path that is down a third of the time answers failbackProbes in a row less than once in 1,000 tries.
 	failbackProbes = 24
-	// A better backup is tried without end, and so is a link that was left for loss. One that loses 8% answers backupProbes in a row once in 10,000 tries.
-	backupProbes = 111
-	// The link that was left for loss may miss forgivenProbes of them, as every link may lose a little. At 4% it then passes one try in 3, and at 10% one in 300.
-	forgivenProbes = 3
+	// A cheaper link is probed each linkProbeGap until its loss has been compared with that of the link in use, up to linkProbes times.
+	linkProbes   = 512
+	linkProbeGap = 10 * time.Millisecond
+	// The loss on record may have ended, so it ends an attempt only once that has had freshLosses of its own.
+	freshLosses = 4
+	// maxBurst probes may leave in one round trip.
+	maxBurst = 5
 	// firstProbes will do where the path has never failed.
 	firstProbes = 8
 	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.

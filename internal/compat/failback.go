@@ -16,6 +16,7 @@ import (
 // waits for a clean run of them, the last as long as the data, which a flapping or narrow path does not pass. Only the test's reply moves the tunnel.
 //
 // One bad path is no reason to stay on a backup link, so from there the primary's link is also tried by the ports of the pool, and then a better backup.
+// Those are tried without end, so a lossy one would pass any run by luck. They are probed until the peer's record shows how they compare with the link in use.
 type failback struct {
 	primary plane.Path
 	// port is that of this attempt.
@@ -24,20 +25,45 @@ type failback struct {
 	// backup is the route of an attempt by a better backup. They take turns.
 	backup plane.Path
 	turn   int
-	// narrow is until when the pool is left alone, as the whole link may drop the peer's long datagrams, which no probe shows.
-	narrow mono.Time
-	// lossy says that loss has driven the tunnel to a backup.
-	lossy bool
-	// retry is when the next attempt begins, and shunned until when none does while data flows.
-	retry    path.Backoff
-	heldDown mono.Time
-	// probes counts those of this attempt, and answers those that were answered or forgiven.
-	probes, answers, forgiven int
+	// leavesBackup says that this attempt is by a cheaper link than the one in use.
+	leavesBackup bool
+	// retry is when the next attempt begins, or the next probe of this one leaves.
+	retry path.Backoff
+	stage stage
+	// probes counts those of this attempt, and answers those that were answered.
+	probes, answers int
 	// probed is when the latest left.
 	probed mono.Time
-	// proved says that a test has been answered.
-	proved bool
 }
+
+// stage is how far an attempt has come.
+type stage uint8
+
+const (
+	// probing sends short probes, validating has sent one as long as the data, and testing has sent the test.
+	probing stage = iota
+	validating
+	testing
+	// confirmed has had the test's reply.
+	confirmed
+)
+
+func onListenPort(route plane.Path) plane.Path {
+	route.Port, route.Whole = 0, false
+	return route
+}
+
+// heldDown returns how much longer data is kept off a route.
+func (w *Monitor) heldDown(route plane.Path, now mono.Time) time.Duration {
+	h := w.record.Path(route)
+	if fault := h.LeftFor(holdDown, now); fault == "" || fault == path.Silent {
+		return 0
+	}
+	return h.Left.Add(holdDown).Sub(now)
+}
+
+// HeldDown returns how much longer data is kept off the listen port's path.
+func (w *Monitor) HeldDown(now mono.Time) time.Duration { return w.heldDown(w.failback.primary, now) }
 
 func (f *failback) on(port int) plane.Path {
 	route := f.primary
@@ -48,30 +74,18 @@ func (f *failback) on(port int) plane.Path {
 // target returns the route of this attempt.
 func (f *failback) target() plane.Path { return cmp.Or(f.backup, f.on(f.port)) }
 
-// run returns how many probes in a row this attempt takes at most.
-func (f *failback) run() int {
-	if f.backup != (plane.Path{}) || f.lossy {
-		return backupProbes
+// gap is the least time between probes.
+func (f *failback) gap() time.Duration {
+	if f.leavesBackup {
+		return linkProbeGap
 	}
-	return failbackProbes
+	return Interval / 3
 }
 
-// gap is the least time between probes, and burst how many may leave in one round trip. Together they make a longer run take no longer.
-func (f *failback) gap() time.Duration { return Interval / 3 * failbackProbes / time.Duration(f.run()) }
-
-func (f *failback) burst(rtt time.Duration) int {
-	return 1 + min(int(rtt/f.gap()), (f.run()-1)/failbackProbes)
-}
-
-func (f *failback) tested() bool { return f.probes > f.run() }
+func (f *failback) tested() bool { return f.stage >= testing }
 
 func (f *failback) endAttempt() {
-	f.proved, f.port, f.backup, f.probes, f.answers, f.forgiven = false, 0, plane.Path{}, 0, 0, 0
-}
-
-// lenient reports whether the run may go on without a few answers. Its last probe, which is long, needs its own.
-func (f *failback) lenient() bool {
-	return f.lossy && f.backup == (plane.Path{}) && f.answers > 0 && f.probes < f.run()
+	f.stage, f.port, f.backup, f.probes, f.answers = probing, 0, plane.Path{}, 0, 0
 }
 
 // betterBackups returns the other routes to the primary's address that cost less than the current one.
@@ -85,22 +99,13 @@ func (f *failback) betterBackups(v View, current plane.Path) (routes []plane.Pat
 }
 
 // left notes that the tunnel is leaving a path, perhaps for a costlier link.
-func (f *failback) left(p *path.Path, why path.Fault, forBackup bool, now mono.Time) {
-	if p.Route != f.on(p.Route.Port) && !forBackup {
-		return
-	}
-	if f.narrow = 0; why == path.Narrow {
-		f.narrow = now.Add(holdDown)
-	}
+func (f *failback) left(p *path.Path, forBackup bool, now mono.Time) {
 	if p.Route != f.primary && !forBackup {
 		return
 	}
-	f.lossy = forBackup && why == path.Lossy
 	f.retry.Forgive(2*maxBackoff, now)
 	f.retry.Fail(nil, failbackGap, maxBackoff, now)
-	if f.probes, f.answers, f.forgiven = 0, 0, 0; why != path.Silent && p.Route == f.primary {
-		f.heldDown = now.Add(holdDown)
-	}
+	f.stage, f.probes, f.answers = probing, 0, 0
 }
 
 // holdToHop holds an IPv6 primary to one of its route's next hops, if possible the one in use. Left to the kernel it would pass
@@ -128,10 +133,12 @@ func (f *failback) found(p *path.Path, sealed bool) bool {
 		return false
 	}
 	// The timeout may be far too long, as the first probe by a mended link waits for ARP.
-	if f.answers++; f.answers == f.probes && !f.tested() {
+	if f.answers++; !p.Awaited() && !f.tested() {
 		f.retry.At = min(f.retry.At, f.probed.Add(f.gap()))
 	}
-	f.proved = sealed
+	if sealed {
+		f.stage = confirmed
+	}
 	return true
 }
 
@@ -141,14 +148,12 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 	if f.primary = v.Cheaper(f.primary); w.current.Route == f.primary {
 		return mono.Never
 	}
-	onBackup := v.Cost(w.current.Route) > v.Cost(f.primary)
-	// A hold-down with no failure has come through a renewal or an upgrade, which keep no reason.
-	f.lossy = f.lossy || onBackup && f.retry.Tries == 0 && now < f.heldDown && f.probes == 0
-	if f.target() != f.primary && (!onBackup || f.port == 0 && v.Cost(f.backup) >= v.Cost(w.current.Route)) { // a failover has overtaken the attempt
+	f.leavesBackup = v.Cost(w.current.Route) > v.Cost(f.primary)
+	if f.target() != f.primary && (!f.leavesBackup || f.port == 0 && v.Cost(f.backup) >= v.Cost(w.current.Route)) { // a failover has overtaken the attempt
 		f.endAttempt()
 	}
 	target := pr.path(f.target(), w.current)
-	if f.proved {
+	if f.stage == confirmed {
 		f.endAttempt()
 		w.move(target, "", now)
 		return mono.Never
@@ -160,57 +165,94 @@ func (w *Monitor) failBack(v View, now mono.Time) mono.Time {
 		return f.retry.At
 	}
 	idle, probesWork := !flowing(v, 2*memory, now), w.probesWork(v)
-	needed := f.run()
-	if f.retry.Tries == 0 && needed == failbackProbes { // only a handshake has left it, perhaps for a slow peer
-		needed = firstProbes
-	}
-	switch missed := f.probes - f.answers; {
-	case missed > 0 && f.lenient() && f.forgiven+missed <= forgivenProbes:
-		f.forgiven, f.answers, f.retry.At = f.forgiven+missed, f.probes, now
-	case 0 < f.answers && f.answers < f.probes && now.Sub(f.probed) < minSilence && !w.light(): // a hiccup, unless this is one of a slow hub's many callers
+	unanswered := f.probes > 0 && target.Answered < f.probed
+	switch {
+	case w.searching() || f.tested():
+		w.abandon(v, target, now)
+	case f.probes == 0 && (target.State(now) == path.Failed || !idle && f.target() == f.primary && w.HeldDown(now) > 0):
+		w.abandon(v, target, now)
+	case f.leavesBackup && probesWork && f.answers > 0 && f.stage == probing:
+		w.compareLinks(v, target, now)
+	case unanswered && f.answers > 0 && now.Sub(f.probed) < minSilence && !w.light(): // a busy tunnel allows for a brief stall of the peer
 		f.retry.At = now.Add(Interval / 3)
-	case f.answers < f.probes || w.searching() || target.State(now) == path.Failed && f.probes == 0 || now < f.heldDown && !idle && f.target() == f.primary:
-		tried, tested := f.target(), f.tested()
-		f.endAttempt()
-		switch f.retry.At = now.Add(failbackGap); {
-		case idle || tested: // probes are cheap, but a test that fails has cost the data a moment
-			f.retry.Fail(nil, failbackGap, maxBackoff, now)
-			if onBackup && !probesWork { // betterBackups needs probes
-				f.nextHop(v)
-			}
-		case !onBackup || now < f.narrow || tried != f.on(tried.Port):
-		case tried == f.primary && v.Ports > 1:
-			f.port, f.retry.At = f.pool.NextPooled(v.Ports), now
-		default:
-			if better := f.betterBackups(v, w.current.Route); len(better) > 0 {
-				f.backup, f.turn, f.retry.At = better[f.turn%len(better)], f.turn+1, now
-			}
-		}
-		target.Reset()
-	case f.probes < needed && (probesWork || v.AcceptsRecvErrors && f.probes == 0):
-		for range min(f.burst(w.current.RTT.Min), needed-f.probes) {
-			if v.Budget.Spend(path.Handshake, 1, 0, now) {
-				if !probesWork { // its answer shows that the peer answers probes at all
-					w.do(pr.probe(&path.Path{Route: w.current.Route}, 0, now))
-					f.answers++
-				}
-				size := 0
-				if f.probes == needed-1 {
-					size = v.Longest
-				}
-				w.do(pr.probe(target, size, now))
-			}
-			f.probes, f.probed = f.probes+1, now
-		}
-		f.retry.At = now.Add(max(target.RTT.PTO(), Interval/3))
-		if f.lenient() && probesWork { // a longer wait would count a burst of loss as one probe
-			f.retry.At = min(f.retry.At, now.Add(max(2*target.RTT.Latest, f.gap())))
-		}
+	case unanswered:
+		w.abandon(v, target, now)
+	case f.stage == probing && probesWork && f.probes == f.run()-1:
+		w.validateTarget(v, target, now)
+	case f.stage == probing && (probesWork || v.AcceptsRecvErrors && f.probes == 0):
+		w.probeTarget(v, target, 0, now)
 	default:
 		w.do(Action{Kind: Drain})
 		w.do(pr.testElsewhere(target, now))
-		f.probes, f.answers, f.retry.At = f.run()+1, 0, now.Add(RoamBack)
+		f.stage, f.probes, f.retry.At = testing, f.probes+1, now.Add(RoamBack)
 		w.tests.needed = true
 	}
 	return f.retry.At
+}
+
+// run returns how many probes in a row a path must answer, on the link that is in use.
+func (f *failback) run() int {
+	if f.retry.Tries == 0 { // only a handshake has left it, perhaps for a slow peer
+		return firstProbes
+	}
+	return failbackProbes
+}
+
+// compareLinks goes on probing a cheaper link that answers, until the record decides.
+func (w *Monitor) compareLinks(v View, target *path.Path, now mono.Time) {
+	f := &w.failback
+	switch verdict := w.record.CompareLinks(target.Route, w.current.Route, now); {
+	case verdict == path.AsGood && f.probes >= f.run()-1:
+		w.validateTarget(v, target, now)
+	case verdict == path.Worse && f.probes-f.answers >= freshLosses && !target.Awaited(), f.probes >= linkProbes, f.probed.Sub(target.Answered) > minSilence:
+		w.abandon(v, target, now)
+	default:
+		for range min(1+int(w.current.RTT.Min/linkProbeGap), maxBurst) {
+			w.probeTarget(v, target, 0, now)
+		}
+		// To wait out the timeout would count a burst of loss as one probe.
+		f.retry.At = min(f.retry.At, now.Add(max(2*target.RTT.Latest, linkProbeGap)))
+	}
+}
+
+func (w *Monitor) validateTarget(v View, target *path.Path, now mono.Time) {
+	w.failback.stage = validating
+	w.probeTarget(v, target, v.Longest, now)
+}
+
+// probeTarget sends one of an attempt's probes. If the budget refuses it, the attempt ends as if it had been lost.
+func (w *Monitor) probeTarget(v View, target *path.Path, size int, now mono.Time) {
+	f, pr := &w.failback, &w.prober
+	f.probes, f.probed, f.retry.At = f.probes+1, now, now.Add(max(target.RTT.PTO(), Interval/3))
+	if !v.Budget.Spend(path.Handshake, 1, 0, now) {
+		return
+	}
+	if !w.probesWork(v) { // the peer may answer none, which one on the path in use shows, so no answer is owed
+		w.do(pr.probe(&path.Path{Route: w.current.Route}, 0, now))
+		f.probed = 0
+	}
+	w.do(pr.probe(target, size, now))
+}
+
+// abandon ends an attempt, and chooses the next one's route and time.
+func (w *Monitor) abandon(v View, target *path.Path, now mono.Time) {
+	f := &w.failback
+	tried, tested := f.target(), f.tested()
+	f.endAttempt()
+	switch f.retry.At = now.Add(failbackGap); {
+	case tested || !flowing(v, 2*memory, now): // probes are cheap, but a test that fails has cost the data a moment
+		f.retry.Fail(nil, failbackGap, maxBackoff, now)
+		if f.leavesBackup && !w.probesWork(v) { // betterBackups needs probes
+			f.nextHop(v)
+		}
+	case !f.leavesBackup || tried != f.on(tried.Port):
+	case w.record.Link(f.primary).LeftFor(holdDown, now) == path.Narrow: // it may drop the peer's long datagrams, which no probe shows
+	case tried == f.primary && v.Ports > 1:
+		f.port, f.retry.At = f.pool.NextPooled(v.Ports), now
+	default:
+		if better := f.betterBackups(v, w.current.Route); len(better) > 0 {
+			f.backup, f.turn, f.retry.At = better[f.turn%len(better)], f.turn+1, now
+		}
+	}
+	target.Reset()
 }

@@ -29,15 +29,11 @@ type failover struct {
 	narrow path.Backoff
 	// strayed says that a search has given up, and that its tests may have left the peer at another port.
 	strayed bool
-	alias   alias
 }
-
-// alias says that what we send to one of the peer's addresses is answered from another. Nebula leaves its source address to the kernel.
-type alias struct{ of, is netip.AddrPort }
 
 // IsAlias reports whether the peer answers the path in use from another address, which is the one given.
 func (w *Monitor) IsAlias(addr netip.AddrPort) bool {
-	return w.failover.alias == alias{of: w.current.Route.Addr, is: addr} && addr.IsValid()
+	return w.record.Alias == path.Alias{Of: w.current.Route.Addr, Is: addr} && addr.IsValid()
 }
 
 // source is a Monitor as its path.Manager sees it.
@@ -66,7 +62,7 @@ func (w *Monitor) manage(v View, now mono.Time) mono.Time {
 			w.encode(v, a, now)
 		case path.Move:
 			why, _ := w.current.Fault()
-			w.failback.left(w.current, why, v.Cost(a.Path.Route) > v.Cost(w.current.Route), now)
+			w.failback.left(w.current, v.Cost(a.Path.Route) > v.Cost(w.current.Route), now)
 			if w.move(a.Path, why, now); w.failover.reason == path.Silent {
 				w.failback.holdToHop(v, a.Path.Route.Link)
 			}
@@ -193,7 +189,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)
 	}
-	if aliased := (plane.Path{Addr: f.alias.is, Local: own.Local, Link: own.Link}); s.IsAlias(aliased.Addr) && !slices.Contains(pairs, aliased) {
+	if aliased := (plane.Path{Addr: s.record.Alias.Is, Local: own.Local, Link: own.Link}); s.IsAlias(aliased.Addr) && !slices.Contains(pairs, aliased) {
 		pairs = append(pairs, aliased) // no roam will lead there
 	}
 	take := func(route plane.Path) {

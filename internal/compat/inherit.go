@@ -1,28 +1,24 @@
 package compat
 
 import (
-	"net/netip"
-	"time"
-
+	"laneway/internal/handover"
 	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
 )
 
-// HeldDown returns how much longer data is kept off the listen port's path.
-func (w *Monitor) HeldDown(now mono.Time) time.Duration { return max(0, w.failback.heldDown.Sub(now)) }
-
-// HoldDown takes what HeldDown returned in another process.
-func (w *Monitor) HoldDown(left time.Duration, now mono.Time) {
-	if left > 0 {
-		w.failback.heldDown = now.Add(min(left, holdDown))
-	}
+// Save adds to a saved tunnel what its successor could not learn again without losing data.
+func (w *Monitor) Save(saved *handover.Tunnel, now mono.Time) {
+	saved.HoldDown, saved.AliasOf, saved.Alias = w.HeldDown(now), w.record.Alias.Of, w.record.Alias.Is
 }
 
-// Alias returns the last of the peer's addresses that was found to be answered from another, and that other.
-func (w *Monitor) Alias() (of, is netip.AddrPort) { return w.failover.alias.of, w.failover.alias.is }
-
-// SetAlias takes what Alias returned for an earlier tunnel, or in another process. The peer's own choice is returned to once it works.
-func (w *Monitor) SetAlias(of, is netip.AddrPort) {
-	if w.failover.alias = (alias{of, is}); w.IsAlias(is) {
-		w.failback.primary.Addr = is
+// Inherit puts that in the peer's record. home is the route that the tunnel would return to, from any port.
+func Inherit(record *path.Record, saved *handover.Tunnel, home plane.Path, now mono.Time) {
+	record.Alias = path.Alias{Of: saved.AliasOf, Is: saved.Alias}
+	if home.Addr == saved.AliasOf {
+		home.Addr = saved.Alias
+	}
+	if saved.HoldDown > 0 {
+		record.Leave(onListenPort(home), path.Lossy, now.Add(min(saved.HoldDown-holdDown, 0)))
 	}
 }

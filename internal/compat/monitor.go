@@ -92,6 +92,8 @@ type Plan struct {
 type Monitor struct {
 	rand    *rand.Rand
 	actions []Action
+	// record is the peer's.
+	record *path.Record
 
 	current *path.Path
 	// proven is when the last thing left that is known to have arrived.
@@ -116,11 +118,14 @@ type Monitor struct {
 }
 
 // NewMonitor begins on a route, whose round trip is 0 if unknown. Its probes take indexes that have the ProbePrefix of prefix.
-func NewMonitor(route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Monitor {
-	w := &Monitor{rand: rng, prober: prober{prefix: ProbePrefix(prefix)}}
-	w.prober.ledger = &w.manager.Probes
+func NewMonitor(record *path.Record, route plane.Path, rtt time.Duration, prefix wire.Index, rng *rand.Rand) *Monitor {
+	w := &Monitor{rand: rng, record: record, prober: prober{prefix: ProbePrefix(prefix)}}
+	w.manager.Record, w.prober.ledger = record, &w.manager.Probes
 	if w.Roamed(route); rtt > 0 {
 		w.current.RTT.Sample(rtt)
+	}
+	if w.IsAlias(record.Alias.Is) { // the peer's own choice is returned to once it works
+		w.failback.primary.Addr = record.Alias.Is
 	}
 	return w
 }
@@ -135,8 +140,7 @@ func (w *Monitor) Waited(d time.Duration, now mono.Time) {
 func (w *Monitor) Roamed(route plane.Path) {
 	w.use(w.prober.path(route, w.current), "", 0)
 	w.failover.origin = nil
-	route.Port, route.Whole = 0, false
-	w.failback = failback{primary: route}
+	w.failback = failback{primary: onListenPort(route)}
 }
 
 func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
@@ -145,6 +149,7 @@ func (w *Monitor) use(p *path.Path, why path.Fault, now mono.Time) {
 		old.Caution = 0
 	}
 	w.current, p.InUse, p.Caution, p.LongSent = p, true, caution, 0
+	w.record.Assign(0, p.Route)
 	p.Reset()
 	w.forgetTests()
 	w.manager.Forget()
@@ -168,10 +173,14 @@ func (w *Monitor) forgetTests() {
 	w.tests.unanswered, w.tests.silent, w.judged = 0, false, w.prober.lost
 }
 
-// Expects reports whether a packet on a route shows no choice of the peer's: the route has failed, our tests may have drawn it there, or it is an alias.
+// Expects reports whether a packet on a route is no reason to move there: the route is an alias, it has failed or is
+// held down, or our tests may have drawn the peer to it.
 func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
+	if w.IsAlias(from.Addr) || w.heldDown(from, now) > 0 && !w.Silent() {
+		return true
+	}
 	p := w.prober.find(from)
-	return w.IsAlias(from.Addr) || p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
+	return p != nil && (p.State(now) == path.Failed || w.prober.mayHaveStranded(now))
 }
 
 // probesWork reports whether probes are known to be of use.
@@ -182,7 +191,7 @@ func (w *Monitor) Home() plane.Path { return w.failback.primary }
 
 // SetHome reports whether a route's listen port is a new Home, which is then tried at once.
 func (w *Monitor) SetHome(route plane.Path, now mono.Time) bool {
-	if route.Port, route.Whole = 0, false; route == w.failback.primary {
+	if route = onListenPort(route); route == w.failback.primary {
 		return false
 	}
 	w.failback = failback{primary: route, retry: path.Backoff{At: now}}
@@ -221,7 +230,7 @@ func (w *Monitor) Replied(label wire.Label, counter uint64, from plane.Path, now
 	}
 	if label == 0 && w.searching() && from.Port != own.Port && (p == nil || p.Answered < w.manager.Failover().Began) {
 		if tested := w.prober.onlyTestedFrom(from.Port); tested != nil && tested.Route.Addr != from.Addr {
-			p, w.failover.alias = tested, alias{of: tested.Route.Addr, is: from.Addr}
+			p, w.record.Alias = tested, path.Alias{Of: tested.Route.Addr, Is: from.Addr}
 		}
 	}
 	// A peer with several addresses may answer from another, though just after a move that may be a late reply.
@@ -294,6 +303,7 @@ func (w *Monitor) Step(v View, now mono.Time) Plan {
 	tests := w.test(v, now)
 	if next = min(next, tests, w.checkMTU(v, now)); next == mono.Never {
 		w.prober.forget(w.current, now)
+		w.record.Trim(holdDown, now)
 	}
 	return Plan{Actions: w.actions, Next: next, Sleep: tests == mono.Never && !w.Silent()}
 }

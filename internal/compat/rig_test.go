@@ -41,6 +41,7 @@ type way struct {
 // rig joins a Monitor to a model of Nebula, which answers, roams and refuses to roam back as the real one does.
 type rig struct {
 	watch  *compat.Monitor
+	record path.Record
 	view   compat.View
 	now    mono.Time
 	timers timer.Queue
@@ -78,7 +79,7 @@ type line struct {
 
 func newRig(rtt time.Duration) *rig {
 	r := &rig{now: mono.Start, rtt: rtt, out: map[int]way{}, back: map[int]way{}, rand: rand.New(rand.NewPCG(1, 1)), asleep: true}
-	r.watch = compat.NewMonitor(plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
+	r.watch = compat.NewMonitor(&r.record, plane.Path{Addr: remote}, rtt, 1<<20, rand.New(rand.NewPCG(2, 2)))
 	r.view = compat.View{
 		Ports: ports, AcceptsRecvErrors: true, Budget: new(path.Budget), Cost: linkOf,
 		Pairs: func(bool) []plane.Path { return nil }, Cheaper: func(p plane.Path) plane.Path { return p }, Hops: func(plane.Path, bool) []int { return nil },

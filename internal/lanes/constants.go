@@ -19,10 +19,8 @@ const (
 const (
 	maxKnownPaths = 512
 	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
-	maxLearnt = 96
-	maxPairs  = 32
-	// maxFormer bounds the earlier primary paths that are remembered.
-	maxFormer     = 8
+	maxLearnt     = 96
+	maxPairs      = 32
 	maxUnanswered = 1024
 	maxMoves      = 16
 )
@@ -76,6 +74,9 @@ const (
 	minMTU = 512
 	// mtuSteps sizes are tried at once, and then as many between the best two.
 	mtuSteps = 10
+	// A search goes on until plain loss would give its result by less than mtuChance, and gives up after maxMTUProbes.
+	mtuChance    = 0.001
+	maxMTUProbes = 64
 	// raiseInterval is how often a narrow path is tried at full size again.
 	raiseInterval = 30 * time.Second
 )

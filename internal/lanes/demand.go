@@ -26,6 +26,8 @@ type demand struct {
 	lightRate  float64
 	lightBytes uint64 // as of lightAt
 	lightAt    mono.Time
+	// light says which lanes, by number, take such flows.
+	light [1 + wire.MaxLanes]bool
 	// arriving is until when light flows may still be on a replaced tunnel, where lightRate misses them.
 	arriving mono.Time
 }
@@ -134,6 +136,7 @@ func (k *driver) ready(l *lane) bool {
 // publish tells the sending threads which lanes they may use.
 func (k *driver) publish(now mono.Time) {
 	k.tunnel.Placer().SetHeldBack(k.base().RTT.Min > path.ReportInterval || slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.isFull(now) }))
+	k.tunnel.SetMTU(k.mtu.size()) // which another tunnel to the peer may have found
 	k.tunnel.SetRoundTrip(k.base().RTT.Min)
 	if len(k.lanes) == 1 {
 		return
@@ -150,10 +153,10 @@ func (k *driver) publish(now mono.Time) {
 		if l.path == nil {
 			continue
 		}
-		delay := &l.path.Delay
-		l.light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (l.light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
+		delay, light := &l.path.Delay, &k.demand.light[i]
+		*light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (*light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l) && now < k.lapses(l), Full: l.isFull(now), Light: l.light, Unproved: !k.proved(l, now), Penalty: l.penalty,
+			Usable: mayUse && k.ready(l) && now < k.lapses(l), Full: l.isFull(now), Light: *light, Unproved: !k.proved(l, now), Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
 		if l.mayHaveFailed(now) {

@@ -21,8 +21,8 @@ type driver struct {
 	name    string
 	serial  uint64
 	removed bool
-	// predecessor drives the tunnel that this one replaces, while that has lanes which this one lacks.
-	predecessor *driver
+	// record is the peer's, and so is shared with the drivers of its other tunnels.
+	record *path.Record
 
 	timer *timer.Timer
 	due   mono.Time
@@ -58,56 +58,18 @@ type driver struct {
 
 func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	base := &lane{Lane: t.Base(), sampled: now}
-	k := &driver{host: h, tunnel: t, name: name, lanes: []*lane{base}, nextTick: mono.Never}
+	k := &driver{host: h, tunnel: t, name: name, record: h.Record(t), lanes: []*lane{base}, nextTick: mono.Never}
 	k.paths = pathSet{host: h, known: map[plane.Path]*path.Path{}, allow: func(a netip.Addr) bool { return h.AllowRemote(t, a) }}
 	k.paths.setPrimary(base.Path())
 	base.path = k.paths.get(base.Path(), &path.RTT{})
 	base.path.InUse = true
+	k.manager.Record, k.mtu.MTU = k.record, k.record.Link(base.Path()).MTU
 	k.fitDevice()
 	k.fitHop()
 	if t.Initiator() {
 		k.greeting.peer.Lanes, k.paths.listenPort = t.Offer().Lanes, t.Offer().Port
 	}
 	return k
-}
-
-// inherit starts a tunnel on the paths of the one that it is to replace, and with its demand.
-func (k *driver) inherit(old *driver, now mono.Time) {
-	if k.relayed() && old.relayed() {
-		k.inheritMTU(old)
-	}
-	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
-	to, was := k.paths.primary.Addr, old.paths.primary.Addr
-	working := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO
-	if k.relayed() || to.Addr() != was.Addr() || to != was && !working {
-		return
-	}
-	k.base().RTT = old.base().RTT.Guess()
-	k.demand.lastHeavy, k.demand.extra = old.demand.lastHeavy, old.demand.extra
-	k.failover.resume = old.routes()
-	if old.tunnel.PeerEpoch() != k.tunnel.PeerEpoch() && k.tunnel.PeerEpoch() != 0 {
-		return // a restarted peer may have other ports
-	}
-	k.paths.declare(old.paths.listenPort, old.paths.offer)
-	k.succeed(old, now)
-	if base := old.base(); base.Route != k.base().Route && base.Stable(now) {
-		k.migrate(k.lanes[0], k.paths.get(base.Route, &base.RTT), "", k.pto(), now)
-	}
-	k.frameWidth.unfit, k.frameWidth.widest = old.frameWidth.unfit, old.frameWidth.widest
-	k.inheritMTU(old)
-}
-
-// routes returns those that the lanes beside the base have, or last had.
-func (k *driver) routes() (routes []plane.Path) {
-	for _, l := range k.lanes[1:] {
-		if l.path != nil {
-			routes = append(routes, l.path.Route)
-		}
-	}
-	if routes == nil {
-		return k.failover.resume
-	}
-	return routes
 }
 
 func (k *driver) base() *path.Path { return k.lanes[0].path }
@@ -161,7 +123,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 		k.tick(now)
 	}
 	k.reviewPairs(now)
-	k.takeOverPaths(now)
+	k.keepRecord(now)
 	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.retestLapsed(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
@@ -311,9 +273,14 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
+		firstReport, missing := l.acked == 0, l.reached-l.count
 		if n := l.progress(p, k.mtu.size(), k.reportDelay(), now); n > 0 {
+			lost := max(0, int(int32(l.reached-l.count-missing)))
+			if firstReport { // which also covers the end of the last leg
+				lost = 0
+			}
+			k.record.Arrived(l.path, lost, int(n), now)
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
-			k.mtu.delivered(l.path, int(p.Longest))
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {
 				k.inbound.Bound(l.took+path.ReportInterval, now)

@@ -12,8 +12,6 @@ import (
 
 // failover is what a driver keeps beside its path.Manager.
 type failover struct {
-	// resume is the routes that the lanes had when they were last closed. Which share a path changes only with routing.
-	resume []plane.Path
 	// framesProbed is when a probe last followed relay frames.
 	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
@@ -133,7 +131,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	if k.manager.Failover().Rounds > 1 {
 		k.paths.readmitPrimary()
 	}
-	f, guess, pairs, tried := &k.failover, &k.base().RTT, k.openPairs(now), k.manager.Tried()
+	guess, pairs, tried := &k.base().RTT, k.openPairs(now), k.manager.Tried()
 	var seekers []*path.Path
 	switch need {
 	case path.Replace, path.Explore:
@@ -141,10 +139,8 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 		n += len(pairs) - 1
 		k.paths.byBackups = k.paths.byBackups || k.costLimit(now) == anyCost
 	case path.Open:
-		for _, route := range f.resume[:min(len(f.resume), n-1)] {
-			paths = append(paths, k.paths.get(route, guess))
-		}
-		f.resume, n = f.resume[len(paths):], n-len(paths)
+		paths = k.formerPaths(n - 1)
+		n -= len(paths)
 	case path.Fill:
 		if 2*len(tried) >= len(k.host.Ports) { // the pool is running out
 			paths = k.paths.cross(pairs, n, guess)

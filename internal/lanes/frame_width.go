@@ -23,8 +23,6 @@ type frameWidth struct {
 	// longest is for the longest frame. While that fits no path, two more are for those of other pairs:
 	// shorter at the most that a path has passed, and usual at our own MTU, which they most likely have.
 	longest, shorter, usual widthCheck
-	// unfit is a length that no path has passed since it was first sought, or 0. widest is the most that any has.
-	unfit, widest int
 	// The checks last began at a time, on a path.
 	checked mono.Time
 	on      *path.Path
@@ -44,9 +42,6 @@ type widthCheck struct {
 }
 
 func (f *frameWidth) answered(probe *path.Probe) {
-	if f.widest = max(f.widest, probe.Size); probe.Size >= f.unfit {
-		f.unfit = 0
-	}
 	f.longest.answered(probe)
 	f.shorter.answered(probe)
 	f.usual.answered(probe)
@@ -74,15 +69,14 @@ func (w *widthCheck) begin(base *path.Path, size int) bool {
 
 // frameSizes returns the lengths of the checks. Each is 0 if the tunnel's own probes, or another check, will do.
 func (k *driver) frameSizes() (longest, shorter, usual int) {
-	f := &k.frameWidth
-	if longest = max(k.tunnel.LongestFrame(), f.unfit); longest <= k.mtu.size() {
+	if longest = max(k.tunnel.LongestFrame(), k.mtu.Unfit); longest <= k.mtu.size() {
 		return 0, 0, 0
 	}
-	if usual = k.mtu.full + wire.Overhead; f.unfit == 0 || usual >= longest {
+	if usual = k.mtu.full + wire.Overhead; k.mtu.Unfit == 0 || usual >= longest {
 		return longest, 0, 0
 	}
-	if usual < f.widest && f.widest < longest {
-		shorter = f.widest
+	if usual < k.mtu.Widest && k.mtu.Widest < longest {
+		shorter = k.mtu.Widest
 	}
 	return longest, shorter, usual
 }
@@ -120,7 +114,7 @@ func (k *driver) checkFrameWidth(now mono.Time) {
 func (k *driver) seekMended(now mono.Time) {
 	f := &k.frameWidth
 	checks := []*widthCheck{&f.usual, &f.shorter, &f.longest}
-	i := slices.IndexFunc(checks, func(w *widthCheck) bool { return w.rounds > promptRounds && w.size <= f.widest })
+	i := slices.IndexFunc(checks, func(w *widthCheck) bool { return w.rounds > promptRounds && w.size <= k.mtu.Widest })
 	if i < 0 || !k.host.Budget.Spend(path.Handshake, 1, checks[i].size+path.ProbeOverhead, now) {
 		return
 	}
@@ -143,9 +137,9 @@ func (k *driver) widenForFrames(now mono.Time) mono.Time {
 	next := min(k.runCheck(&f.longest, longest, now), k.runCheck(&f.shorter, shorter, now), k.runCheck(&f.usual, usual, now))
 	switch rounds := f.longest.rounds; {
 	case rounds > promptRounds:
-		f.unfit = longest
+		k.mtu.Unfit = longest
 	case rounds > max(before, baseRounds): // these find what the path does carry
-		low := max(f.widest, k.mtu.size())
+		low := max(k.mtu.Widest, k.mtu.size())
 		for step := wire.Overhead / 4; low+step < longest && k.host.Budget.Spend(path.Handshake, 1, low+step, now); step *= 2 {
 			k.probeWidth(k.base(), low+step, now)
 		}

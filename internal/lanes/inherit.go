@@ -21,12 +21,9 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	g := &k.greeting
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
-		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.limit, ClosedLost: k.summary.closedLost,
+		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.Limit, ClosedLost: k.summary.closedLost,
 		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost,
-		UnfitFrame: k.frameWidth.unfit, WidestFrame: k.frameWidth.widest,
-	}
-	if k.mtu.room != 0 { // an earlier release does not ask the hop
-		s.Agreement.MTU = k.mtu.size()
+		UnfitFrame: k.mtu.Unfit, WidestFrame: k.mtu.Widest,
 	}
 	k.saveShelter(s.Agreement)
 	if k.demand.spread {
@@ -61,8 +58,8 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k := newDriver(&m.host, t, name, now)
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
-	k.paths.primary, k.mtu.limit, k.mtu.searched = t.Path(), max(0, a.MTU), now
-	k.frameWidth.unfit, k.frameWidth.widest = a.UnfitFrame, a.WidestFrame
+	k.paths.primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
+	k.mtu.Unfit, k.mtu.Widest = a.UnfitFrame, a.WidestFrame
 	k.fitDevice()
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
@@ -85,6 +82,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 				l.path.RTT.Sample(saved.RTT)
 				l.path.RTT.Min = cmp.Or(saved.MinRTT, saved.RTT)
 			}
+			k.record.Arrived(l.path, 0, 0, l.timed)
 		}
 	}
 	k.summary.toldLost, k.summary.txBefore = k.lost(), k.lost()

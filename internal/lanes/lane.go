@@ -18,8 +18,7 @@ type lane struct {
 	attempt uint32     // of the handshake that made it
 	path    *path.Path // nil while it has none
 	load    place.Load
-	// light and penalty are as in place.Lane.
-	light   bool
+	// penalty is as in place.Lane.
 	penalty float64
 	movedAt mono.Time
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.

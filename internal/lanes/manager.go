@@ -54,6 +54,8 @@ type Options struct {
 	Ports []uint16
 	// MTU returns the longest packet that the device may yield for a peer.
 	MTU func(*plane.Tunnel) int
+	// Record returns that of a tunnel's peer.
+	Record func(*plane.Tunnel) *path.Record
 	// Version is told to peers. So is Condition, which is opaque here.
 	Version   string
 	Condition func() uint32
@@ -127,7 +129,7 @@ func (m *Manager) Offer() *wire.Offer {
 	return &wire.Offer{Epoch: m.plane.Epoch(), Lanes: uint8(m.host.Limit), Port: m.host.Ports[0]}
 }
 
-// Add takes charge of a tunnel whose peer is known to run Laneway. It learns from the peer's last one, which may be nil.
+// Add takes charge of a tunnel whose peer is known to run Laneway. It takes over from the peer's last one, which may be nil.
 // waited is the time that its handshake took, if the peer said that it was busy.
 func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, now mono.Time) {
 	if m.links[t] != nil {
@@ -138,7 +140,7 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, 
 	k.serial, k.timer = m.added, m.timers.New(k.run)
 	m.links[t] = k
 	if old := m.links[last]; old != nil {
-		k.inherit(old, now)
+		k.succeed(old, now)
 	}
 	k.manager.Waited(waited, now)
 	k.opener.deferred = now.Add(waited)

@@ -64,6 +64,9 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 	if to != nil {
 		to.InUse = true
 	}
+	if l.number == 0 {
+		k.moveMTU(to.Route, why == "")
+	}
 	if why == "" {
 		return
 	}

@@ -1,6 +1,8 @@
 package lanes
 
 import (
+	"slices"
+
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -9,36 +11,35 @@ import (
 
 // pathMTU finds how long a packet the paths carry by probing (RFC 8899), as ICMP and fragments may both be dropped.
 type pathMTU struct {
-	// full is the longest packet that the device may yield for the peer. limit is the longest that passes, or 0 for any.
-	full, limit int
+	// MTU is that of the base's link, in the peer's record. It holds for all the lanes.
+	*path.MTU
+	// full is the longest packet that the device may yield for the peer.
+	full int
 	// room, unless 0, is the longest packet whose frame the hop to our relay carries whole. It bounds full.
 	room int
-	// unconfirmed says that only one search has found the limit, which plain loss may have misled.
-	unconfirmed bool
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 
-	// searched is when the last search began. While one is under way, on is the path that it probes, with sizes
-	// step apart up to high, until due. widest is the longest that has been answered.
-	searched, due      mono.Time
-	on                 *path.Path
-	step, high, widest int
-	// relayed is the longest packet that the peer has reported during the search, if that is of a relayed path.
-	// Probes travel there just as data does, so one that is no longer was not lost for its length.
-	relayed int
+	// While a search is under way, on is the path that it has probed since began. This round has sizes step apart up to high, until due.
+	on         *path.Path
+	began, due mono.Time
+	step, high int
+	// sent has the size of each of its probes, answers counts those that were answered, and longest is the longest of those.
+	sent             []int
+	answers, longest int
 }
 
 // size returns the size at which a path must be validated.
 func (m *pathMTU) size() int {
-	if m.limit != 0 {
-		return min(m.limit, m.full)
+	if m.Limit != 0 {
+		return min(m.Limit, m.full)
 	}
 	return m.full
 }
 
 // begin returns the sizes of a search's first round.
 func (m *pathMTU) begin(on *path.Path, now mono.Time) []int {
-	m.on, m.searched, m.widest, m.relayed = on, now, 0, 0
+	m.on, m.began, m.Searched, m.sent, m.answers, m.longest = on, now, now, nil, 0, 0
 	if on.Route.Relay != nil { // whose frames take some of the room
 		return m.round(minMTU-wire.Overhead, m.full)
 	}
@@ -57,38 +58,65 @@ func (m *pathMTU) answered(probe *path.Probe) {
 	if probe.Long {
 		m.passed = max(m.passed, probe.Sent)
 	}
-	if probe.Path == m.on && probe.Sent >= m.searched {
-		m.widest = max(m.widest, probe.Size)
+	if m.Widest = max(m.Widest, probe.Size); probe.Size >= m.Unfit {
+		m.Unfit = 0
+	}
+	if probe.Path == m.on && probe.Sent >= m.began && probe.Size > 0 {
+		m.answers, m.longest = m.answers+1, max(m.longest, probe.Size)
 	}
 }
 
-func (m *pathMTU) delivered(on *path.Path, longest int) {
-	if on == m.on && on.Route.Relay != nil {
-		m.relayed = max(m.relayed, longest)
+// conclusive reports whether the longer probes were lost for their length. The others are the control: most of them must have
+// been answered, and loss that is blind to length must be unlikely to have spared only them (Fisher's exact test).
+func (m *pathMTU) conclusive() bool {
+	control := 0
+	for _, size := range m.sent {
+		if size <= m.longest {
+			control++
+		}
 	}
+	chance := 1.0
+	for i := range min(m.answers, control) {
+		chance *= float64(control-i) / float64(len(m.sent)-i)
+	}
+	return 2*m.answers > control && chance < mtuChance
 }
 
 // next ends a round. It returns the sizes of another, or else ends the search and sets the limit.
 // That is not lowered while some other path still carries the present size, unless this one is cheaper.
-// In a hurry it makes do with one round, and another search soon follows.
+// In a hurry it makes do with the first conclusive round, and another search soon follows.
 func (m *pathMTU) next(cheaper, hurry bool) []int {
-	before := m.limit
+	before := m.Limit
 	switch {
-	case m.widest >= m.full:
-		m.limit = 0
-	case m.widest == 0 || m.widest < m.size() && m.passed >= m.searched && !cheaper:
-	case hurry:
-		m.on.Validate(m.searched)
-		m.limit, m.searched = m.widest, m.searched.Add(2*slowInterval-raiseInterval)
-	case m.widest >= m.high: // the last round's probe of that size was lost by chance
-		return m.round(m.widest, m.full)
+	case m.longest >= m.full:
+		m.Limit = 0
+	case m.longest == 0 || m.longest < m.size() && m.passed >= m.began && !cheaper:
+	case hurry && m.conclusive():
+		m.on.Validate(m.began)
+		m.Limit, m.Searched = m.longest, m.began.Add(2*slowInterval-raiseInterval)
+	case len(m.sent) > maxMTUProbes:
+	case m.longest >= m.high: // the last round's probe of that size was lost by chance
+		return m.round(m.longest, m.full)
 	case m.step > 1:
-		return m.round(m.widest, min(m.widest+m.step, m.full))
-	case m.widest >= m.relayed:
-		m.limit = m.widest
+		return m.round(m.longest, min(m.longest+m.step, m.full))
+	case m.longest >= m.size() || m.conclusive():
+		m.Limit = m.longest
+	default:
+		return slices.Repeat(m.round(m.longest, m.longest+1), mtuSteps/2)
 	}
-	m.on, m.unconfirmed = nil, m.limit != 0 && m.limit != before
+	m.on, m.sent, m.Unconfirmed = nil, nil, m.Limit != 0 && m.Limit != before
 	return nil
+}
+
+// moveMTU follows the base to a route's link. A new tunnel takes what is known there. Any other keeps its limit until its next
+// search, as the narrow part may be common to all links.
+func (k *driver) moveMTU(to plane.Path, newTunnel bool) {
+	there := k.record.Link(to).MTU
+	if !newTunnel {
+		*there = *k.mtu.MTU
+	}
+	k.mtu.MTU = there
+	k.tunnel.SetMTU(k.mtu.size())
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
@@ -100,11 +128,6 @@ func (k *driver) fitDevice() {
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
-func (k *driver) inheritMTU(old *driver) {
-	k.mtu.limit, k.mtu.searched, k.mtu.unconfirmed = old.mtu.limit, old.mtu.searched, old.mtu.unconfirmed
-	k.fitDevice()
-}
-
 // fitHop keeps a relayed tunnel within what a Nebula relay reads, and within a hop that has found no path for longer
 // frames. The kernel fragments those, so our own probes would pass.
 func (k *driver) fitHop() {
@@ -113,7 +136,7 @@ func (k *driver) fitHop() {
 		switch hop := k.host.drivers[plane.HopOf(k.paths.primary)]; {
 		case hop == nil:
 			room = plane.NebulaRelayedMTU
-		case hop.frameWidth.unfit > hop.mtu.size():
+		case hop.mtu.Unfit > hop.mtu.size():
 			room = hop.mtu.size() - wire.Overhead
 		}
 	}
@@ -125,16 +148,20 @@ func (k *driver) fitHop() {
 
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
 func (m *pathMTU) narrow() int {
-	if m.limit < m.full {
-		return m.limit
+	if m.Limit < m.full {
+		return m.Limit
 	}
 	return 0
 }
 
 // searchMTU begins a search on a path, unless one has only just begun.
 func (k *driver) searchMTU(p *path.Path, now mono.Time) {
-	if k.mtu.on == nil && now.Sub(k.mtu.searched) > slowInterval/4 {
-		if sizes := k.mtu.begin(p, now); k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
+	if k.mtu.on == nil && now.Sub(k.mtu.Searched) > slowInterval/4 {
+		sizes := k.mtu.begin(p, now)
+		if k.baseIsDead(now) { // so that one round can be conclusive
+			sizes = slices.Repeat(sizes, 2)
+		}
+		if k.host.Budget.Spend(path.Failover, len(sizes), sizes[len(sizes)/2], now) {
 			k.probeSizes(sizes, now)
 		} else { // half a round would give a wrong answer
 			k.mtu.on = nil
@@ -142,16 +169,21 @@ func (k *driver) searchMTU(p *path.Path, now mono.Time) {
 	}
 }
 
+// baseIsDead reports whether a failover waits for the search.
+func (k *driver) baseIsDead(now mono.Time) bool {
+	fault, _ := k.base().Fault()
+	return k.base().State(now) == path.Failed && fault == path.Silent
+}
+
 // sizeMTU runs the search.
 func (k *driver) sizeMTU(now mono.Time) {
 	m := &k.mtu
-	if m.limit != 0 && (k.busy || m.unconfirmed) && now.Sub(m.searched) >= raiseInterval {
+	if m.Limit != 0 && (k.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
 		k.searchMTU(k.base(), now)
 	}
-	if before := m.limit; m.on != nil && now >= m.due {
-		fault, _ := k.base().Fault()
-		dead := k.base().State(now) == path.Failed && fault == path.Silent // so a failover waits for the width
-		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route), dead), now); m.limit != before {
+	if before := m.Limit; m.on != nil && now >= m.due {
+		dead := k.baseIsDead(now)
+		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route), dead), now); m.Limit != before {
 			k.tunnel.SetMTU(m.size())
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
@@ -170,8 +202,8 @@ func (m *pathMTU) deadline() mono.Time {
 	switch {
 	case m.on != nil:
 		return m.due
-	case m.unconfirmed:
-		return m.searched.Add(raiseInterval)
+	case m.Unconfirmed:
+		return m.Searched.Add(raiseInterval)
 	}
 	return mono.Never
 }
@@ -185,5 +217,5 @@ func (k *driver) probeSizes(sizes []int, now mono.Time) {
 	for _, size := range sizes {
 		k.probe(k.mtu.on, wire.Probe{}, size, now)
 	}
-	k.mtu.due = now.Add(k.mtu.on.RTT.PTO())
+	k.mtu.sent, k.mtu.due = append(k.mtu.sent, sizes...), now.Add(k.mtu.on.RTT.PTO())
 }

@@ -243,7 +243,6 @@ func (k *driver) closeLanes(now mono.Time) {
 	o := &k.opener
 	o.drained = now.Add(spareClose + k.pto())
 	k.tunnel.CloseLanes()
-	k.failover.resume = k.routes()
 	for _, l := range k.lanes[1:] {
 		k.release(l)
 	}

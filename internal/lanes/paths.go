@@ -21,8 +21,6 @@ type pathSet struct {
 	// allow says whether the peer may be sent to at an address.
 	allow   func(netip.Addr) bool
 	primary plane.Path
-	// former has the last few primary paths that had other addresses, the latest first.
-	former []plane.Path
 	// onceChosen is the last source of a primary path that was also the kernel's choice.
 	onceChosen netip.Addr
 	// listenPort and offer are what the peer has declared.
@@ -88,9 +86,6 @@ func (ps *pathSet) add(route plane.Path) *pair {
 
 // setPrimary forgets what was learnt of the old primary path's pair, whose NAT may have started afresh.
 func (ps *pathSet) setPrimary(primary plane.Path) {
-	if !samePair(ps.primary, primary) {
-		ps.former = slices.Insert(ps.former[:min(len(ps.former), maxFormer-1)], 0, ps.primary)
-	}
 	pr := ps.pairOf(primary)
 	if pr == nil || pr == ps.pairs[0] {
 		pr = &pair{first: 1 + ps.host.Rand.IntN(len(ps.host.Ports))}

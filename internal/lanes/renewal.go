@@ -7,45 +7,65 @@ import (
 	"laneway/internal/path"
 )
 
-// A flow keeps its lane's number when its tunnel is replaced. Each new lane takes
-// the path of the old one with that number, so flows that had been parted stay apart.
+// A flow keeps its lane's number when its tunnel is replaced. Each new lane takes the
+// route that the peer's record has for that number, so flows that had been parted stay apart.
 
-// succeed takes the driver whose flows will come to k.
+// succeed readies a tunnel for the flows of the one that it is to replace.
 func (k *driver) succeed(old *driver, now mono.Time) {
-	if len(old.lanes) == 1 && old.predecessor != nil { // handshakes have crossed
-		old = old.predecessor
+	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
+	to, was := k.paths.primary.Addr, old.paths.primary.Addr
+	heard := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO
+	if k.relayed() || to.Addr() != was.Addr() || to != was && !heard {
+		k.record.Lanes = nil
+		return
 	}
-	k.predecessor = old
-	k.demand.spread, k.demand.arriving = old.demand.spread, now.Add(old.overlap())
+	k.base().RTT = old.base().RTT.Guess()
+	k.demand.lastHeavy, k.demand.extra = old.demand.lastHeavy, old.demand.extra
+	if old.tunnel.PeerEpoch() != k.tunnel.PeerEpoch() && k.tunnel.PeerEpoch() != 0 {
+		k.record.ForgetPaths()
+		return
+	}
+	k.demand.spread, k.demand.light, k.demand.arriving = old.demand.spread, old.demand.light, now.Add(old.overlap())
+	k.paths.declare(old.paths.listenPort, old.paths.offer)
+	k.resume(k.lanes[0], 0, now)
 }
 
 // overlap is how long a replaced tunnel keeps its lanes. Its flows stay on them until its successor's are open, which takes round trips.
 func (k *driver) overlap() time.Duration { return max(spareClose, 3*k.pto()) }
 
-// takeOverPaths gives each new lane its predecessor's path, if the peer is still heard there.
-func (k *driver) takeOverPaths(now mono.Time) {
-	old := k.predecessor
-	if old == nil {
+// resume puts a lane on its route in the record with no probe, if that works and has been answered since a time.
+func (k *driver) resume(l *lane, since, now mono.Time) {
+	route, ok := k.record.Route(l.number)
+	history := k.record.Path(route)
+	if !ok || !history.Works(now) || history.Answered < since {
 		return
 	}
-	if old.removed || k.tunnel.PeerRestartedSince(old.tunnel) || now.Sub(old.tunnel.Activity().Heard) > path.MaxPTO {
-		k.predecessor = nil
-		return
+	if p := k.paths.get(route, &history.RTT); !p.InUse && !p.Losing() && (l.number == 0 || k.affordable(p, now)) {
+		k.migrate(l, p, "", k.pto(), now)
 	}
-	for _, l := range k.lanes[1:min(len(k.lanes), len(old.lanes))] {
-		was := old.lanes[l.number]
-		stale := old.lapses(was).Sub(now) < sessionLife-path.MaxQueue // a new lane would be trusted for longer than a NAT keeps it
-		if l.steered() || was.path == nil || was.path.State(now) == path.Failed || stale {
-			continue
+}
+
+// keepRecord gives new lanes their routes from the record, and the record the routes of the tunnel that is sent on.
+func (k *driver) keepRecord(now mono.Time) {
+	for _, l := range k.lanes {
+		if !l.steered() {
+			k.resume(l, now.Add(-path.ProofLife), now)
 		}
-		if p := k.paths.get(was.path.Route, &was.path.RTT); !p.InUse && !p.Losing() && k.affordable(p, now) {
-			k.migrate(l, p, "", 0, now)
-			if l.light = was.light; was.mayHaveFailed(now) && p.Answered == 0 {
-				p.MarkPotentiallyFailed()
-			}
+		if l.path != nil && k.tunnel.Primary() {
+			k.record.Assign(l.number, l.path.Route)
 		}
 	}
-	if len(k.lanes) >= len(old.lanes) {
-		k.predecessor = nil
+	if k.nextTick == mono.Never && k.manager.Tried() == nil && k.scheduler == nil {
+		k.record.Trim(idleClose, now)
 	}
+}
+
+// formerPaths returns up to n that the lanes which have none last had. Which of them share a queue changes only with routing.
+func (k *driver) formerPaths(n int) (paths []*path.Path) {
+	for number := 1; number < len(k.record.Lanes) && len(paths) < n; number++ {
+		if route, ok := k.record.Route(number); ok && (number >= len(k.lanes) || !k.lanes[number].steered()) {
+			paths = append(paths, k.paths.get(route, &k.base().RTT))
+		}
+	}
+	return paths
 }

@@ -105,7 +105,7 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 			continue
 		}
 		flows := l.load.Weight
-		if l.number != 0 && l.light {
+		if l.number != 0 && k.demand.light[l.number] {
 			flows = max(flows, 1)
 		}
 		full := l.isFull(now)

@@ -40,7 +40,11 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 		listening := ps.listening(route)
 		return ps.forbidden(route) || route != ps.primary && k.host.Links.Strays(listening) && !old.Strays(listening) && k.host.Links.Held(listening) != listening
 	}
-	k.failover.resume = slices.DeleteFunc(k.failover.resume, wrong)
+	for number, route := range k.record.Lanes {
+		if route.Addr.IsValid() && k.tunnel.Primary() && wrong(route) {
+			k.record.Assign(number, plane.Path{})
+		}
+	}
 	for _, l := range slices.Backward(k.lanes) {
 		if l.path == nil || !wrong(l.path.Route) {
 			continue
@@ -149,7 +153,7 @@ func (k *driver) retryPairs(now mono.Time) {
 		case pr.proved:
 			pr.retry.Forgive(maxRetry, now)
 			pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
-		case slices.ContainsFunc(ps.former, func(old plane.Path) bool { return samePair(pr.route, old) }): // it has answered, though all else about it is forgotten
+		case k.record.HasAnswered(pr.route): // so it is no stranger's
 			pr.retry.At = now.Add(pairRetry)
 		default:
 			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
@@ -193,11 +197,12 @@ func (k *driver) cheaper(route plane.Path) bool {
 }
 
 // returnTo moves the base to one of a cheaper pair's trials once that is proved, and reports whether it has.
+// Trials never end, so a lossy link would pass a proof by luck. Its record must also be as good as that of the link in use.
 func (k *driver) returnTo(pr *pair, now mono.Time) bool {
 	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.cheaper(p.Route) })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
 	proved := func(p *path.Path) bool {
-		return p.Validated >= pr.tried && p.Proved(now) && (p.Route != k.paths.primary && k.paths.surcharge(p.Route) == 0 || p.Lossless())
+		return p.Validated >= pr.tried && p.Proved(now) && k.record.CompareLinks(p.Route, k.base().Route, now) == path.AsGood
 	}
 	if i := slices.IndexFunc(wide, proved); i >= 0 {
 		pr.narrow = 0

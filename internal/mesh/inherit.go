@@ -85,9 +85,8 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 	}
 	saved.ConfirmedAfter = max(0, t.confirmed.Sub(t.created))
 	if monitor := t.nebula.monitor; monitor != nil {
-		saved.HoldDown = monitor.HeldDown(now)
+		monitor.Save(&saved, now)
 		saved.Watched = t.flowing(2*time.Second, now) || monitor.Unproven() || monitor.Silent()
-		saved.AliasOf, saved.Alias = monitor.Alias()
 	}
 	m.lanes.Save(t.Tunnel, &saved.Session, now)
 	// The event that confirms a tunnel may still have been waiting its turn.
@@ -288,13 +287,10 @@ func (h *Successor) Resume(now mono.Time) {
 		case t.saved.Closing:
 			h.lifecycle.remove(t.tunnel, "replaced", now)
 		default:
+			compat.Inherit(&t.peer.paths, t.saved, h.self.cheaper(t.Path()), now)
 			h.lifecycle.promote(t.tunnel, now)
 			h.discovery.Inherit(t.cert, t.of, now)
 			h.relays.resume(t.tunnel, now)
-			if monitor := t.nebula.monitor; monitor != nil {
-				monitor.HoldDown(t.saved.HoldDown, now)
-				monitor.SetAlias(t.saved.AliasOf, t.saved.Alias)
-			}
 		}
 		if t.confirmed = 0; t.Confirmed() {
 			t.confirmed = t.created.Add(t.saved.ConfirmedAfter)

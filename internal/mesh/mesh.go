@@ -30,7 +30,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"laneway/internal/compat"
 	"laneway/internal/config"
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
@@ -122,6 +121,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			}
 		},
 		Remotes: m.remotes,
+		Record:  func(pt *plane.Tunnel) *path.Record { return &m.table.find(pt).peer.paths },
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
 			t := m.table.find(pt)
 			return t != nil && m.self.allows(t.cert.Addrs, remote)
@@ -168,9 +168,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 }
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
-	var former *compat.Monitor
 	if old != nil {
-		former = old.nebula.monitor
 		m.noteHolder(old, now)
 		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {
 			m.lanes.Resend(old.Tunnel, t.Path(), now)
@@ -184,7 +182,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	}
 	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
-	m.nebulaPaths.adopt(t, former, now)
+	m.nebulaPaths.adopt(t, now)
 	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)

@@ -63,18 +63,14 @@ type nebulaPaths struct {
 	failed mono.Time
 }
 
-// adopt gives a primary its monitor. former is that of the tunnel that it replaces, if any.
-func (n *nebulaPaths) adopt(t *tunnel, former *compat.Monitor, now mono.Time) {
+// adopt gives a primary its monitor.
+func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
 	if t.Laneway() || n.self.asNebula {
 		return
 	}
 	s := &t.nebula
 	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
-	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(t.Path(), t.rtt, s.prefix, n.rand), t
-	if former != nil {
-		s.monitor.HoldDown(former.HeldDown(now), now)
-		s.monitor.SetAlias(former.Alias())
-	}
+	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(&t.peer.paths, t.Path(), t.rtt, s.prefix, n.rand), t
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
@@ -111,6 +112,8 @@ type peer struct {
 	// tunnels is in the order in which they were made or became primary.
 	tunnels []*tunnel
 	primary *tunnel
+	// paths is what all its tunnels have found out about the ways to it.
+	paths path.Record
 	// time is the Time field of the last handshake that the peer proved to be its own.
 	time uint64
 	// rehandshaken says that an unknown index has caused a handshake, which it may do once.

@@ -227,6 +227,10 @@ func (m *Manager) leave(lane int, to *Path) {
 	from := m.view.Lanes[lane]
 	since := m.probedSince[from]
 	m.move(lane, to, since)
+	m.Record.Leave(from.Route, from.fault, m.now)
+	if lane == 0 && !SameLink(from.Route, to.Route) {
+		m.Record.LeaveLink(from.Route, from.fault, m.now)
+	}
 	switch from.fault {
 	case Silent:
 		ask, wait := m.now.Add(MaxPTO/2), max(MaxPTO/2, m.view.Timeout)

@@ -119,7 +119,7 @@ const busyRatio = 4
 const maxTried = 512
 
 // Manager keeps one peer's lanes on paths that work. Its caller tells each Path of its data, passes every
-// probe and answer to Probes, and then calls Step. The zero Manager is Idle.
+// probe and answer to Probes, and then calls Step. It needs only its Record set, and begins Idle.
 type Manager struct {
 	Probes
 	// Delivered is when data was last known to have arrived, and Urged when the peer last said that it hears nothing.

@@ -45,6 +45,7 @@ type answer struct {
 
 func newPeer() *peer {
 	p := &peer{story: story{now: mono.Start}, drops: map[*path.Path]string{}, carried: map[*path.Path]int{}}
+	p.manager.Record = new(path.Record)
 	for range 64 {
 		p.pool = append(p.pool, &path.Path{})
 		for range 20 {

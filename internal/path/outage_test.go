@@ -9,7 +9,7 @@ import (
 
 // A NAT keeps out all probes on a path until the peer opens it.
 func TestProbesLostBeforeAnythingAnsweredDoNotMakeASpareLossy(t *testing.T) {
-	var probes path.Probes
+	probes := path.Probes{Record: new(path.Record)}
 	spare, now := &path.Path{}, mono.Start
 	spare.RTT.Sample(roundTrip)
 	var last uint32

@@ -4,6 +4,7 @@
 // A caller tells a Path of data that is outstanding and acknowledged, and passes every probe through
 // the peer's Probes. While any Path in use may have failed, it probes that Path and others as a Search says,
 // within the host's Budget. Once one has Failed, it moves to another that has Answered.
+// What outlasts a tunnel is in the peer's Record.
 package path
 
 import (
@@ -62,6 +63,8 @@ type Path struct {
 	// probes counts those sent. The last to be answered had the number newest, and ended a run of that many answers.
 	probes, newest uint32
 	run            int
+	// shortProbes counts those with no padding, and the first shortJudged of them have been answered or passed.
+	shortProbes, shortJudged uint32
 	// proofSent is when the last ProofRun left, and proof the same for one that was answered whole.
 	proofSent, proof mono.Time
 	// screened is when the first part of such a run was last sent.
@@ -165,8 +168,8 @@ func (p *Path) Proved(now mono.Time) bool {
 	return p.Wide(now) && p.proof > max(p.missed, now.Add(-ProofLife)) && !p.suspected
 }
 
-// Lossless reports whether its present run of answers is too long to be a lossy path's luck, even if that is tried without end.
-func (p *Path) Lossless() bool { return p.run > losslessRun }
+// Awaited reports whether its latest probe is unanswered.
+func (p *Path) Awaited() bool { return p.newest != p.probes }
 
 // AnsweredRun reports whether its present run of answers is as long as a ProofRun.
 func (p *Path) AnsweredRun() bool { return p.run >= ProofRun }
@@ -226,6 +229,28 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	if p.state != Failed && (p.state == Unvalidated || probe.Sent >= p.waiting) {
 		p.state, p.waiting = Active, 0
 	}
+}
+
+// passedBy returns how many more short probes an answered one has left behind. Only their loss is surely not for their length.
+func (p *Path) passedBy(probe *Probe) int {
+	passed := int(int32(probe.short - p.shortJudged))
+	if passed <= 0 {
+		return 0
+	}
+	if p.shortJudged = probe.short; probe.Size == 0 {
+		passed--
+	}
+	return min(passed, maxLostInARow)
+}
+
+// endsAnswers reports whether a lost probe is among the first short ones since a recent answer, and takes it for judged if so.
+// Probing often stops at a loss. If only later answers showed losses, the clean spells would then add up to a clean record.
+func (p *Path) endsAnswers(probe *Probe) bool {
+	if probe.Size > 0 || probe.short != p.shortJudged+1 || p.misses >= maxLostInARow || probe.Sent.Sub(p.Answered) > stableAfter {
+		return false
+	}
+	p.shortJudged++
+	return true
 }
 
 // inLossEvent reports whether a probe left within a round trip of one that was lost. One overflow of a

@@ -10,6 +10,9 @@ import (
 // maxProbes bounds the probes that one peer's answers are awaited for.
 const maxProbes = 4096
 
+// maxLostInARow bounds the losses that one gap in a path's answers counts for. A longer gap is an outage.
+const maxLostInARow = 8
+
 // Probe is one that has been sent.
 type Probe struct {
 	Path *Path
@@ -23,8 +26,8 @@ type Probe struct {
 	// Nonce, if set, is what the peer must echo.
 	Nonce uint32
 
-	// number counts the probes on its path.
-	number         uint32
+	// number counts the probes on its path, and short those with no padding.
+	number, short  uint32
 	answered, lost bool
 }
 
@@ -34,6 +37,8 @@ type Probe struct {
 type Probes struct {
 	// Answered is when the newest answered probe left.
 	Answered mono.Time
+	// Record is the peer's, and is told of each probe's fate.
+	Record *Record
 
 	sent  []Probe // in order
 	first uint32  // one less than the ID of sent[0]
@@ -94,7 +99,11 @@ func (ps *Probes) Add(probe Probe) {
 		ps.ids[probe.Nonce] = ps.NextID()
 	}
 	probe.Path.probes++
-	probe.number = probe.Path.probes
+	if probe.Size == 0 {
+		probe.Path.shortProbes++
+		ps.Record.ask(probe.Path.Route, probe.Sent)
+	}
+	probe.number, probe.short = probe.Path.probes, probe.Path.shortProbes
 	ps.sent, ps.due = append(ps.sent, probe), min(ps.due, probe.Sent.Add(MaxQueue))
 	if probe.Long {
 		probe.Path.LongSent = probe.Sent
@@ -130,6 +139,7 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
 	}
 	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
+	ps.Record.Arrived(probe.Path, probe.Path.passedBy(probe), 1, now)
 	ps.Heard(probe.Sent, now)
 	return *probe, true
 }
@@ -160,6 +170,9 @@ func (ps *Probes) Expire(now mono.Time) mono.Time {
 				continue
 			}
 			probe.lost = true
+			if probe.Path.endsAnswers(probe) {
+				ps.Record.lose(probe.Path.Route)
+			}
 			probe.Path.miss(probe, ps.usual, now)
 		}
 		if i == ps.judged {

@@ -13,7 +13,7 @@ import (
 // Probes go on three paths and are answered in any order, twice, or never.
 func TestProbesAreMatchedOnceAndLostOnlyOnEvidence(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var ps path.Probes
+		ps := path.Probes{Record: new(path.Record)}
 		var paths [3]path.Path
 		now, first := mono.Start, ps.NextID()
 		sent, answered := map[uint32]path.Probe{}, map[uint32]bool{}
@@ -68,7 +68,7 @@ func TestProbesAreMatchedOnceAndLostOnlyOnEvidence(t *testing.T) {
 }
 
 func TestProbesToASilentPeerAreBounded(t *testing.T) {
-	var ps path.Probes
+	ps := path.Probes{Record: new(path.Record)}
 	probe, oldest := path.Probe{Path: new(path.Path), Sent: mono.Start}, ps.NextID()
 	for range 10000 {
 		ps.Add(probe)

@@ -13,7 +13,7 @@ import (
 func TestLoneTransferMovesOnlyToAMuchFasterLink(t *testing.T) {
 	const size, rate, ms = 1440, 40e6, time.Millisecond
 	for idleRate, wantMove := range map[float64]bool{rate / 10: false, rate: false, 10 * rate: true} {
-		now, probes := mono.Start, new(path.Probes)
+		now, probes := mono.Start, &path.Probes{Record: new(path.Record)}
 		s, base, used, idle := New(new(Sites), rand.New(rand.NewPCG(1, 2)), ms, 0, now), new(path.Path), new(path.Path), new(path.Path)
 		base.InUse, used.InUse = true, true
 		s.Add(idle)

@@ -38,6 +38,7 @@ type network struct {
 
 func newNetwork(delays []time.Duration) *network {
 	n := &network{random: rand.New(rand.NewPCG(1, 2)), now: mono.Start, delays: delays, linkOf: map[*path.Path]int{}}
+	n.probes.Record = new(path.Record)
 	n.Scheduler = schedule.New(new(schedule.Sites), n.random, 2*delays[0], 0, n.now)
 	for i := range 4 * len(delays) {
 		n.add(i % len(delays))

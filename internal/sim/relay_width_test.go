@@ -278,26 +278,16 @@ func TestHopLeavesANarrowPathThoughAllHaveNarrowed(t *testing.T) {
 }
 
 func TestUpgradeKeepsARelayedPairFittedToItsHop(t *testing.T) {
-	for _, toEarlier := range []bool{false, true} {
-		t.Run(fmt.Sprint("to an earlier release=", toEarlier), func(t *testing.T) {
-			eachSeed(t, func(s scene) {
-				a, b, _ := s.addRelayedPair()
-				s.fillFrames(a, b)
-				s.Net.SetAll(sim.Link{Delay: 10 * ms, MaxSize: 1300 - 28})
-				s.run(40 * second)
-				during := []*sim.Flow{s.AddFlow(a, b, 10*ms, fullPayload)}
-				saved := a.Save()
-				for _, p := range saved.Peers {
-					if agreed := p.Tunnels[0].Session.Agreement; toEarlier {
-						agreed.UnfitFrame, agreed.WidestFrame = 0, 0
-					}
-				}
-				s.check(a.Inherit(saved, 5*ms))
-				s.run(40 * second)
-				s.nothingLost(during)
-			})
-		})
-	}
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		s.fillFrames(a, b)
+		s.Net.SetAll(sim.Link{Delay: 10 * ms, MaxSize: 1300 - 28})
+		s.run(40 * second)
+		during := []*sim.Flow{s.AddFlow(a, b, 10*ms, fullPayload)}
+		s.check(a.Inherit(a.Save(), 5*ms))
+		s.run(40 * second)
+		s.nothingLost(during)
+	})
 }
 
 // Only the pair's own probes show a the width of b's hop.
@@ -337,10 +327,7 @@ func TestPairForgetsItsHopsWidthOnADirectPathAfterAnUpgrade(t *testing.T) {
 		_, stepped := s.Until(20*second, 100*ms, func() bool { return a.Peer(b).Remote.Addr() == b.Public })
 		s.want(stepped, "the pair is still relayed")
 		s.run(promise)
-		var symptom error
-		if width := a.Peer(b).Lanes.PathMTU; width != 0 {
-			symptom = fmt.Errorf("a wide direct path has a width of %d", width)
-		}
-		knownbug.Always(s, "upgrade-forgets-a-narrow-hop", symptom)
+		width := a.Peer(b).Lanes.PathMTU
+		s.want(width == 0, "a wide direct path has a width of %d", width)
 	})
 }
