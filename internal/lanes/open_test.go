@@ -135,7 +135,8 @@ func (void) Now() mono.Time                        { return mono.Start }
 func alone(t *testing.T, suspect func(*plane.Tunnel, mono.Time)) (*lanes.Manager, [2]*plane.Tunnel) {
 	p := plane.New(plane.Config{NewIO: func() plane.IO { return void{} }, Alarm: func(mono.Time) {}})
 	m := lanes.New(p, lanes.Options{
-		Settings: lanes.Settings{Count: 8, Limit: 8, Always: true}, Ports: []uint16{4242, 61000, 61001}, Budget: new(path.Budget), Suspect: suspect,
+		Settings: lanes.Settings{Count: 8, Limit: 8, Always: true}, Ports: []uint16{4242, 61000, 61001}, Record: func(*plane.Tunnel) *path.Record { return new(path.Record) },
+		Budget: new(path.Budget), Suspect: suspect,
 		Rand: mathrand.New(mathrand.NewPCG(1, 2)), Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler),
 		Submit:      func(int, func() func(mono.Time)) bool { return false },
 		MTU:         func(*plane.Tunnel) int { return 1300 },
