@@ -80,7 +80,7 @@ func TestOpenSetsUpTheLink(t *testing.T) {
 	if f := d.Features(); f != (Features{TSO: true, USO: true, Steering: true}) || len(d.Queues()) != 7 || d.Name() != "lw0" {
 		t.Errorf("%s has %d queues and %+v", d.Name(), len(d.Queues()), f)
 	}
-	out := shows(t, "ip addr show lw0", "UP", "mtu 1300", "qdisc noqueue", "qlen 4096", "10.9.0.1/16", "fd09::1/64")
+	out := shows(t, "ip addr show lw0", "UP", "mtu 1300", "qlen 4096", "10.9.0.1/16", "fd09::1/64")
 	if strings.Contains(out, "fe80") || strings.Contains(out, "tentative") {
 		t.Errorf("a link-local or tentative address:\n%s", out)
 	}
@@ -351,4 +351,12 @@ func TestWatchRoutesSurvivesOverflow(t *testing.T) {
 	if err != nil || seen != count+1 {
 		t.Errorf("saw %d routes: %v", seen, err)
 	}
+}
+
+// An 'add' that names a handle can take the place only of the kernel's own default.
+func TestAStartScriptCanAddAShaper(t *testing.T) {
+	nstest.Enter(t)
+	open(t, options())
+	nstest.Run(t, "tc qdisc add dev lw0 root handle 1: htb default 1")
+	shows(t, "tc qdisc show dev lw0", "htb 1:")
 }

@@ -14,7 +14,6 @@ const (
 	// minIPv6MTU is the MTU below which the kernel takes IPv6 off a device.
 	minIPv6MTU      = 1280
 	addrGenModeNone = 1 // IN6_ADDR_GEN_MODE_NONE
-	noQdisc         = "noqueue"
 )
 
 // bringUp fails only where Nebula would: the device must be up, with its addresses and routes.
@@ -24,7 +23,6 @@ func (d *Device) bringUp(opts Options) error {
 			d.refused = append(d.refused, fmt.Errorf("%s on %s: %w", what, d.name, err))
 		}
 	}
-	tune("remove the default qdisc", d.removeDefaultQdisc())
 	tune("set the ring length", d.netlink.LinkSetTxQLen(d.link, max(opts.TxQueue, MinTxQueue, minRings/len(d.queues))))
 	// No peer's certificate covers a link-local address. A device without IPv6 has none anyway.
 	if err := d.netlink.LinkSetIP6AddrGenMode(d.link, addrGenModeNone); !errors.Is(err, unix.EAFNOSUPPORT) {
@@ -47,28 +45,6 @@ func (d *Device) bringUp(opts Options) error {
 		}
 	}
 	return d.setRoutes(opts)
-}
-
-// removeDefaultQdisc spares each ring a lock and a hand-off between CPUs. A qdisc that the operator chose stays.
-func (d *Device) removeDefaultQdisc() error {
-	if d.chosenQdisc() != nil {
-		return nil
-	}
-	return d.netlink.QdiscReplace(&netlink.GenericQdisc{
-		QdiscType:  noQdisc,
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: d.link.Attrs().Index, Parent: netlink.HANDLE_ROOT},
-	})
-}
-
-// chosenQdisc returns the root qdisc, unless it is the kernel's default, which has no handle.
-func (d *Device) chosenQdisc() netlink.Qdisc {
-	qdiscs, _ := d.netlink.QdiscList(d.link)
-	for _, q := range qdiscs {
-		if q.Attrs().Parent == netlink.HANDLE_ROOT && q.Attrs().Handle != netlink.HANDLE_NONE {
-			return q
-		}
-	}
-	return nil
 }
 
 // toAddress leaves the network's route to us, since the kernel's would have the device's MTU.

@@ -22,9 +22,6 @@ func (d *Device) Restore() error {
 	// These only tune, and fail only where we could not set them.
 	_ = unix.IoctlSetPointerInt(fd, unix.TUNSETSTEERINGEBPF, -1)
 	_ = d.netlink.LinkSetGSOMaxSize(d.link, defaultGSOSize)
-	if q := d.chosenQdisc(); q != nil && q.Type() == noQdisc {
-		_ = d.netlink.QdiscDel(q)
-	}
 	if err != nil {
 		return fmt.Errorf("turn off the offloads of %s: %w", d.name, err)
 	}

@@ -21,7 +21,7 @@ type delivery struct {
 	data  []byte
 }
 
-// drain empties the queues. With no qdisc, a packet is on its ring by the time
+// drain empties the queues. With one sender, a packet is on its ring by the time
 // its send returns. The kernel's own multicast reports are left out.
 func drain(t testing.TB, d *Device) (out []delivery) {
 	t.Helper()
