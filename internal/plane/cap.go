@@ -145,6 +145,10 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 	} else {
 		return true
 	}
+	// A refused packet must take no room. It is judged again as it leaves, and only then if its flow's tunnel may have been replaced.
+	if c != nil && (t != f.tunnel || f.version == o.plane.peers.version.Load()) && !o.allow(it, t, now) {
+		return true
+	}
 	if !shape.Join(&f.backlog, c, now) {
 		return o.plane.dropCapped(it.Segments())
 	}

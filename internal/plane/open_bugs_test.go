@@ -17,11 +17,9 @@ func TestRefusedPacketsAreCountedAsSuchUnderAFullCap(t *testing.T) {
 		w.pass(ms)
 	}
 	w.pass(5 * time.Second)
-	var symptom error
 	if d := p.a.Stats().Drops; d[plane.DropOutNoRule] != uint64(refused.sent) {
-		symptom = fmt.Errorf("%d of %d refused packets count as out_no_rule", d[plane.DropOutNoRule], refused.sent)
+		t.Errorf("%d of %d refused packets count as out_no_rule", d[plane.DropOutNoRule], refused.sent)
 	}
-	knownbug.Always(t, "refused-packets-use-up-a-cap", symptom)
 }
 
 func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
