@@ -22,7 +22,7 @@ Each of these was reproduced on real daemons, and each is a host that Nebula run
 | **A second process that holds one queue and waits on a socket** | Chosen. The socket closes however the daemon dies, and an upgrade passes it on |
 
 It holds a queue so that nobody else can have attached by the time it resets the device. The reset keeps no saved state: it turns offloads and
-steering off, restores `gso_max_size`, and deletes the root qdisc only if that is `noqueue`.
+steering off, and restores `gso_max_size`. It also deleted our `noqueue`, until [we stopped setting that](bugs/shaper-cannot-be-added.md).
 
 Two guesses were wrong, and a before-and-after comparison of `ethtool -k` and `tc` caught both. `tc qdisc add` does not fail over an operator's
 qdisc of another kind: it replaces it. And the netlink library's `QdiscDel` sends no kind, so it deletes whatever is there.

@@ -9,7 +9,7 @@
 A trace of five runs bore that out. Three had the warning, each in the first 0.5 s, for one lane that lost 6 to 60% and was not yet marked. The steady loss was 0 throughout.
 
 **Fix.** "Not full" stood for "not known" too. A lane is now `full_unknown` for 3 s after it gains a transfer or moves with one, unless it is seen to be full, and its own figure is not blamed on its path meanwhile.
-The receiver works the same out from the flows in the peer's Summaries, so the wire is unchanged. It does not see the sender's moves.
+The receiver works the same out from the flows in the peer's Summaries, so the wire is unchanged. It does not see the sender's moves. Eight more traces had no warning at either end.
 
 **Cost.** A faulty path under new transfers is reported up to 3 s later. If transfers keep beginning, only the steady loss of the whole tunnel reports it.
 

@@ -8,8 +8,9 @@
 
 **Fix.** It spends that time once nothing else can drop it. The flow then lost nothing, and each refused packet was counted as `out_no_rule`.
 
-**Not chosen.** Asking the firewall before the queue too. A check changes its table, and would be made twice for each packet.
+**A second fix.** While allowed flows filled the cap, refused packets still waited in it, and many of 2,000 were counted as `rate_cap`. The firewall is now asked before the queue too, and none is.
+That had been rejected, as a check changes its table and would be made twice. But a second check changes nothing that a retransmission would not, and for a known flow it is one look-up with no lock, beside a copy of the packet.
 
-**Left.** While allowed flows fill the cap, refused packets still wait in it, and some are counted as `rate_cap`. `TestRefusedPacketsAreCountedAsSuchUnderAFullCap` expects that failure: 665 of 2,000.
+**Not chosen.** A read-only check of what the cap drops. It would be a second copy of the firewall's logic, and refused packets would still take room.
 
-**Test.** `TestRefusedPacketsTakeNoShareOfACap`, in `internal/plane`.
+**Tests.** `TestRefusedPacketsTakeNoShareOfACap` and `TestRefusedPacketsAreCountedAsSuchUnderAFullCap`, in `internal/plane`.
