@@ -12,8 +12,7 @@ import (
 // The peer's own data goes unanswered, so it gives the tunnel up during the pause.
 func TestPausedSenderLosesNoBacklogToATunnelThatHasEnded(t *testing.T) {
 	forVersions(t, []string{ours, binaries.Latest}, func(t *testing.T, version string) {
-		impatient := roomyIfNebula(t, version)
-		_, n := newFleet(t, lab.Options{}, software(t, ours), impatient)
+		_, n := newFleet(t, lab.Options{}, software(t, ours), roomyIfNebula(t, version))
 		a, b := n[0], n[1]
 		check(t, b.Configure(lab.Settings{"timers.connection_alive_interval": 1, "timers.pending_deletion_interval": 1}))
 		check(t, b.Restart())

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,7 +80,7 @@ func TestFirstPacketsPassANebulaRelayHoweverSlowTheHandshake(t *testing.T) {
 	}
 }
 
-// Our request for the silent Nebula waits in the relay, and is granted as that wakes.
+// Our request for the silent Nebula waits in the relay, and its grant passes the backlog of frames.
 func TestPauseOfOurRelayReplacesNoTunnelWithANebula(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.relayToNebula()
@@ -88,6 +89,20 @@ func TestPauseOfOurRelayReplacesNoTunnelWithANebula(t *testing.T) {
 		s.run(3 * second)
 		before := b.Stats().Counters.Answered
 		hub.Pause(1500 * ms)
+		var backlog []sim.Datagram
+		s.apart(hub, func(d sim.Datagram, h wire.Header) bool {
+			late := d.To.Addr() == a.Public && h.Type == wire.TypeData
+			if late {
+				d.Data = slices.Clone(d.Data)
+				backlog = append(backlog, d)
+			}
+			return !late
+		})
+		s.run(1600 * ms)
+		s.apart(hub, nil)
+		for _, d := range backlog {
+			s.Net.Send(d)
+		}
 		s.run(2 * second)
 		s.resume(100*ms, flows)
 		s.want(b.Stats().Counters.Answered == before, "Nebula was called again")
