@@ -544,13 +544,13 @@ func (d *dialer) fail(dl *dial, now mono.Time) {
 	d.failures.add(d.status(dl), now)
 	dl.timedOut = true
 	d.linger(dl, now)
-	d.plane.Abandon(dl.addr)
+	d.plane.Abandon(dl.addr, dl.began, now)
 	dl.release(nil, now)
 }
 
 func (d *dialer) abort(dl *dial, now mono.Time) {
 	d.end(dl)
-	d.plane.Abandon(dl.addr)
+	d.plane.Abandon(dl.addr, now, now)
 	dl.release(nil, now)
 }
 

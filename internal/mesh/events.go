@@ -28,7 +28,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 		m.handleUnknownIndex(e, now)
 	case plane.EventWanted:
 		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
-			m.plane.Abandon(e.Addr)
+			m.plane.Abandon(e.Addr, now, now)
 		}
 	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated:
 		if t := m.table.find(e.Tunnel); t != nil {

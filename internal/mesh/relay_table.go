@@ -60,8 +60,7 @@ type relayEntry struct {
 	asked, granted mono.Time
 	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
-	// askedAgain is when askAgain last ran, and unanswered says that no response has come since, or since our own left.
-	askedAgain mono.Time
+	// unanswered says that no response has come since holdUntilOpen last asked, or since our own left.
 	unanswered bool
 	// reopen ends the hold of holdUntilOpen.
 	reopen        *timer.Timer

@@ -15,13 +15,8 @@ import (
 // Nebula 1.6 as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
 // was sent afterwards, or the tunnel is replaced. See journal/gate.md.
 
-// Data waits no longer than these, as only the way back may be dead.
-const (
-	// pauseWait allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
-	pauseWait = path.MaxQueue + 3*time.Second
-	// handshakeWait is within the 3 s in which flows must resume.
-	handshakeWait = 2500 * time.Millisecond
-)
+// maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
+const maxValidation = path.MaxQueue + 3*time.Second
 
 type validationStage uint8
 
@@ -63,13 +58,10 @@ func (v *validator) begin(t *tunnel, now mono.Time) {
 		t.Validated(t.Paused(), now)
 		return
 	}
-	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(handshakeWait), retry: v.timers.New(func(now mono.Time) { v.retest(t, now) })}
+	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(maxValidation), retry: v.timers.New(func(now mono.Time) { v.retest(t, now) })}
 	// All labels have owners, so it borrows the one that the next drain will not use.
 	s.label = firstDrainLabel + t.peer.drain.nextLabel()%2
-	if s.paused > 0 {
-		s.deadline = now.Add(pauseWait)
-		v.lanes.Paused(t.Tunnel, now)
-	}
+	v.lanes.Paused(t.Tunnel, now)
 	v.test(t, now)
 }
 

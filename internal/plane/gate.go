@@ -194,12 +194,17 @@ func (d *directory) removeGate(g *gate) int {
 	return n
 }
 
-// Abandon drops the packets that wait for addr, if it has no tunnel.
-func (p *Plane) Abandon(addr netip.Addr) {
+// Abandon takes the failure of a handshake, and drops the packets that wait for addr if it has no tunnel.
+// If the first of them came after the handshake began, they are given one of their own.
+func (p *Plane) Abandon(addr netip.Addr, began, now mono.Time) {
 	d := &p.peers
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if g := d.gates[addr]; g != nil && d.primaries[addr] == nil {
+	g := d.gates[addr]
+	if g == nil || d.primaries[addr] != nil {
+		return
+	}
+	if g.asked <= began || !p.notify(Event{Kind: EventWanted, Addr: addr}) {
 		p.drop(DropNoTunnel, d.removeGate(g))
 	}
 }

@@ -57,7 +57,7 @@ func TestPacketsAtAGateOutliveTheirTunnel(t *testing.T) {
 	s.five()
 	p.ab.Invalidate()
 	s.send(300)
-	p.a.Abandon(p.b.v4) // a renewal has timed out
+	p.a.Abandon(p.b.v4, w.now, w.now) // a renewal has timed out
 	p.a.RemoveTunnel(p.ab)
 	w.settle()
 	if p.a.raised(plane.EventWanted) != 1 {

@@ -60,7 +60,7 @@ func chaos(s scene, rounds int) {
 	}
 	hub.Stop()
 	for _, h := range hosts {
-		h.Config.Lighthouse.Hosts = nil
+		h.Config.Lighthouse.Hosts, h.Config.Relay.Relays = nil, nil
 		h.Reload()
 	}
 	s.run(3 * time.Minute)

@@ -108,3 +108,15 @@ func TestPauseOfOurRelayReplacesNoTunnelWithANebula(t *testing.T) {
 		s.want(b.Stats().Counters.Answered == before, "Nebula was called again")
 	})
 }
+
+// The handshake that began while the tunnel was being tested times out just after the tunnel's end.
+func TestPacketsForAPausedPeerOutliveAHandshakeThatBeganBeforeThem(t *testing.T) {
+	withPair(t, false, func(s scene, sender, peer *sim.Host) {
+		s.introduce(sender, peer)
+		flow := s.AddFlow(sender, peer, 50*ms, 100)
+		s.run(3 * second)
+		peer.Pause(13 * second)
+		s.run(15 * second)
+		s.nothingLost([]*sim.Flow{flow})
+	})
+}
