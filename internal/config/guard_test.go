@@ -42,7 +42,7 @@ func TestMistakesThatAdmitMoreAreRefused(t *testing.T) {
 		"lighthouse: {local_allow_list: {1.0.0.0/8: n, 1.0.0.0/8: y}}": "listed twice",
 		"listen: {host: 192.0.2.1:4242}":                               "with no port",
 		"listen: {hots: 192.0.2.1}":                                    "Did you mean listen.host?",
-		"dns: {host: 10.0.0.1}":                                        "Did you mean lighthouse.dns?",
+		"dns: {host: 10.0.0.1}":                                        "Did you mean lighthouse.dns.host?",
 		"listen: {send_recv_error: nevr}":                              "one of always, never, private",
 		"accept_recv_error: never":                                     "Did you mean listen.accept_recv_error?",
 		"firewall: {deny: [{proto: any, port: any, host: a}]}":         lost,

@@ -78,6 +78,8 @@ func (s schema) suggest(section, name string) string {
 		switch keySection, keyName := splitKey(key); {
 		case keySection == section:
 			siblings = append(siblings, keyName)
+		case keyName == name && strings.HasSuffix(keySection, "."+section):
+			return key
 		case keyName == name && (elsewhere == "" || strings.Count(key, ".") < strings.Count(elsewhere, ".")):
 			elsewhere = key
 		}

@@ -200,5 +200,7 @@ var inertKeys = []string{
 	"listen.batch", "counters.try_promote", "counters.requery_every_packets",
 	"tun.pin_threads", "tun.pin_threads_key", "tun.cpu_affinity",
 	"sshd.listen", "sshd.host_key", "sshd.authorized_users", "sshd.trusted_cas", "sshd.sandbox_dir",
+	"handshakes.repair_delay", "handshakes.max_pending_responders", "handshakes.max_responders_per_peer",
+	"dns.enabled", "dns.nameservers", "dns.match_domains", "dns.search_domains", "dns.identity",
 	"listen.windows_bypass_wdf", "tun.windows_bypass_wdf", "tun.network_category", "listen.rebind_on_network_change",
 }

@@ -53,3 +53,12 @@ func TestAGroupThatNebulaReadsAsANumberDrawsAWarning(t *testing.T) {
 		t.Errorf("got %+v, %v", f, err)
 	}
 }
+
+func TestNebulasDNSSectionHidesNoMisplacedRestriction(t *testing.T) {
+	if f, err := Parse("c.yml", []byte(minimalPKI+"tun: {disabled: true}\ndns: {enabled: true, nameservers: [10.0.0.1]}")); err != nil || len(f.Warnings) > 0 {
+		t.Errorf("got %+v, %v", f, err)
+	}
+	if _, err := Parse("c.yml", []byte(minimalPKI+"dns: {host: 127.0.0.1}")); err == nil {
+		t.Error("lighthouse.dns.host was lost to a slip of indentation")
+	}
+}
