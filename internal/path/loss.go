@@ -9,9 +9,9 @@ const (
 	rateWindow    = 256
 	minRateSample = 64
 	// A comparison takes its reference to lose at least minReference, which no sample of this size tells from nothing, and at most maxReference.
-	minReference = 0.015
+	minReference = 0.5 / rateWindow
 	maxReference = 0.3
-	// decisive is the logarithm of the odds that end a comparison: 22,000 to 1. Against a clean reference, that takes 147 arrivals in a row.
+	// decisive is the logarithm of the odds that end a comparison: 22,000 to 1. Against a clean reference, that takes 188 arrivals in a row.
 	decisive = 10
 )
 
