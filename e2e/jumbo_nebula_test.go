@@ -33,6 +33,15 @@ func TestPacketsLongerThanNebulaReadsArrive(t *testing.T) {
 		check(t, a.pingsAnswered(b, "-s 20000"))
 		if c.mtu == 0 {
 			check(t, a.pingsAnswered(b, "-M do -s 8972"))
+			continue
+		}
+		// The first has DF, and teaches the kernel to fragment the rest.
+		before := a.drops("too_long")
+		check(t, a.shell(fmt.Sprintf("(ping -c 1 -W 1 -M do -s 8972 %s || true) | grep 'mtu = %d'", b.Host.Overlay, c.mtu)))
+		check(t, a.pingsAnswered(b, "-s 8972"))
+		check(t, a.pingsAnswered(b, fmt.Sprint("-M do -s ", c.mtu-28)))
+		if dropped := a.drops("too_long") - before; dropped != 1 {
+			t.Errorf("%s: %d packets were dropped for their length, want 1", c.name, dropped)
 		}
 	}
 }

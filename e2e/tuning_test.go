@@ -76,7 +76,7 @@ func TestTuningJumboFrames(t *testing.T) {
 	for _, n := range nodes {
 		check(t, errors.Join(n.Configure(settingsOf(t, steps[0])), n.shell(steps[1])))
 	}
-	eventually(t, patience, func() error { return nodes[0].shell("ping -c 1 -W 1 -M do -s 8912 100.64.0.2") })
+	eventually(t, patience, func() error { return nodes[0].shell("ping -c 1 -W 1 -M do -s 8909 100.64.0.2") })
 }
 
 func TestTuningLanewayInAContainer(t *testing.T) {

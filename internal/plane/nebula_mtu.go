@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"laneway/internal/offload"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -20,6 +21,19 @@ func (t *Tunnel) nebulaMTU() int {
 		return NebulaRelayedMTU
 	}
 	return NebulaMTU
+}
+
+// tooLong drops a packet that t's peer cannot read and that may not be fragmented, tells its sender, and reports whether it has.
+func (o *Outbound) tooLong(it *item, t *Tunnel) bool {
+	if t.Laneway() || it.SegmentLen() <= t.nebulaMTU() || packet.MayFragment(it.Data, &it.Info) {
+		return false
+	}
+	o.plane.drop(DropTooLong, it.Segments())
+	o.body = packet.AppendTooBig(o.body[:0], it.Data, &it.Info, t.nebulaMTU())
+	if len(o.body) > 0 && o.io.Deliver(offload.Plain(o.body)) != nil {
+		o.plane.drop(DropDevice, 1)
+	}
+	return true
 }
 
 // planForNebula is plan for Nebula's session.

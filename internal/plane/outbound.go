@@ -184,7 +184,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 			return
 		}
 	}
-	if !o.allow(it, t, now) {
+	if !o.allow(it, t, now) || o.tooLong(it, t) {
 		return
 	}
 	if !pinned {
