@@ -207,8 +207,13 @@ func (w *Monitor) compareLinks(v View, target *path.Path, now mono.Time) {
 	case verdict == path.Worse && f.probes-f.answers >= freshLosses && !target.Awaited(), f.probes >= linkProbes, f.probed.Sub(target.Answered) > minSilence:
 		w.abandon(v, target, now)
 	default:
+		// Every link may share the loss, and tests alone are too few to show that in time.
+		both := f.answers < f.probes
 		for range min(1+int(w.current.RTT.Min/linkProbeGap), maxBurst) {
 			w.probeTarget(v, target, 0, now)
+			if both && v.Budget.Spend(path.Handshake, 1, 0, now) {
+				w.do(w.prober.probe(w.current, 0, now))
+			}
 		}
 		// To wait out the timeout would count a burst of loss as one probe.
 		f.retry.At = min(f.retry.At, now.Add(max(2*target.RTT.Latest, linkProbeGap)))
