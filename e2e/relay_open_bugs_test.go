@@ -61,9 +61,25 @@ func TestRelayKeepsOrderForANebulaWhenTheSendersHopMoves(t *testing.T) {
 	running.finish().onceInOrder()
 }
 
-// A host that has crashed cannot close its old hop, and Nebula 1.9 panics at its check of that if a request on the new one is unanswered.
 func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
 	t.Parallel()
+	replaceHopWhileAFarHostIsDown(t, func(a, _ node) { check(t, a.Restart()) })
+}
+
+func TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost(t *testing.T) {
+	t.Parallel()
+	replaceHopWhileAFarHostIsDown(t, func(a, relay node) {
+		// The relay drops the first six closes, and all that follow a request which came before a close had passed.
+		check(t, relay.shell(fmt.Sprintf(`nft 'table ip closes { set closed { type ipv4_addr; flags dynamic; }; set hasty { type ipv4_addr; flags dynamic; };
+			chain in { type filter hook input priority 0; ip saddr != %v accept; meta l4proto != udp accept;
+			@th,64,8 0x16 ip saddr != @closed add @hasty { ip saddr }; @th,64,8 != 0x15 accept;
+			ip saddr @hasty drop; numgen inc mod 1000 < 6 drop; add @closed { ip saddr }; }; }'`, a.Host.Underlay4())))
+		renew(a, relay, a)
+	})
+}
+
+// Nebula 1.9 panics at its check of an old hop, if a request on the new one is unanswered.
+func replaceHopWhileAFarHostIsDown(t *testing.T, replace func(a, relay node)) {
 	s := newSite(t, lab.Options{})
 	s.addLighthouse(ours, lab.DaemonOptions{})
 	lower := s.host("a", lab.NoNAT) // for a higher address, the relay would go back to the old hop instead
@@ -72,15 +88,13 @@ func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
 	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{down.Host}))
 	a.reach(down, patience)
 	check(t, s.Partition([]*lab.Host{down.Host}, []*lab.Host{relay.Host}))
-	check(t, a.Restart())
+	replace(a, relay)
 	if answers(t, a.v4(), down.Host.Overlay, 6*time.Second) {
 		t.Fatal("the host that is down has answered")
 	}
-	var symptom error
 	if !relay.Running() {
-		symptom = errors.New("the relay has exited")
+		t.Error("the relay has exited")
 	}
-	knownbug.Sometimes(t, "nebula-relay-panics", symptom)
 }
 
 // If Nebula 1.10 has gone back to the old tunnel, our close takes the relay off the new one too.

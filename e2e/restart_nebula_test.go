@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
@@ -22,7 +21,7 @@ func TestNebulaLeavesALostTunnelWhosePathIsDead(t *testing.T) {
 	}
 	t.Run("only Nebula sends", func(t *testing.T) {
 		t.Parallel()
-		knownbug.Sometimes(t, "nebula-returns-to-a-lost-tunnel", stallOnALostTunnel(t, binaries.Latest, 0))
+		check(t, stallOnALostTunnel(t, binaries.Latest, 0))
 	})
 }
 
@@ -45,14 +44,10 @@ func stallOnALostTunnel(t *testing.T, version string, flows int) error {
 	if gap.Length <= failoverLimit {
 		return nil
 	}
-	if gap.At < traffic.Tick && gap.Length < 6500*time.Millisecond { // the next check must still end it
-		knownbug.Sometimes(t, "nebula-returns-to-a-lost-tunnel", fmt.Errorf("a stream that began after Nebula's check stalled for %v", gap.Length))
-		return nil
-	}
 	return fmt.Errorf("%s: UDP stalled for %v", running[0].name, gap.Length)
 }
 
-// After a crash, the end of its stream would look like a return to a lost tunnel, and 1.6.1 drops its tunnel as soon as it answers our call.
+// The end of its stream looks like a return to a lost tunnel, but must cause no call: 1.6.1 drops its tunnel as soon as it answers one.
 func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart(t *testing.T) {
 	t.Parallel()
 	check(t, lossAsAnOldNebulasStreamEnds(t, false))
@@ -60,7 +55,7 @@ func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart(t *testing.T) {
 
 func TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurCrash(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "wrong-guess-loses-to-nebula-1-6", lossAsAnOldNebulasStreamEnds(t, true))
+	check(t, lossAsAnOldNebulasStreamEnds(t, true))
 }
 
 func lossAsAnOldNebulasStreamEnds(t *testing.T, crash bool) error {

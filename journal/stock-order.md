@@ -66,6 +66,17 @@ the slow path's datagrams, which began a search and lost 940 datagrams; a test r
 
 Frames through a Laneway relay have no legs, so a hop's move could reorder them for a Nebula beyond. The relay now waits at gaps for 100 ms after a hop's source changes, and drops a frame that is later still.
 
+## Nebula 1.12
+
+Two assumptions fail in its source. It could not be built here, so neither fault has been seen, and only `internal/plane/migration_test.go` checks the changes.
+
+| Assumption | Option | Verdict |
+|---|---|---|
+| A test's reply shows that earlier data was delivered. 1.12 replies at once, and delivers at the end of its read batch. With several routines, the new path's data could pass it | Send a second test after the first reply, which must fall in a later batch | Exact, but doubles the pause of every move, with every release |
+| | Hold for 5 ms after the reply | Chosen. A routine that is kept off its core for longer than that and a round trip can still be passed |
+| A skip of 8,192 clears the window. That is now the window itself, and an unreleased branch grows it to 65,536 by default, or 2^20 at most | Skip 2^20 | Each failover would add a million to the count of lost packets at every Nebula |
+| | Skip 65,536 | Chosen. A straggler is then eight windows of 8,192 late, and that branch grows its window only for one of up to four. A `replay_window_max` above the default is not covered |
+
 ## A failure that was Nebula's own
 
 `TestIdleRelayedPairOutlivesTheRelaysNewTunnels` once failed with both Nebulas 1.9.5 declaring their tunnel dead, 4 s after our relay had closed its old tunnels. The relay was the obvious suspect,

@@ -45,14 +45,14 @@ func Dirs() []string {
 
 // ListenDefault opens NAME.sock in the first usable directory, or NAME-2.sock
 // and so on while running daemons hold the earlier names.
-func ListenDefault(dirs []string, name string) (*Listener, error) {
+func ListenDefault(dirs []string, name string) (*net.UnixListener, error) {
 	name = unsafeName.ReplaceAllString(name, "_")
 	name = name[:min(len(name), maxName)]
 	var failures []error
 	for _, dir := range dirs {
 		err := claimDir(dir)
 		if err == nil {
-			var l *Listener
+			var l *net.UnixListener
 			l, err = Listen(filepath.Join(dir, name+".sock"))
 			for n := 2; errors.Is(err, errInUse); n++ {
 				l, err = Listen(filepath.Join(dir, fmt.Sprintf("%s-%d.sock", name, n)))
@@ -85,16 +85,10 @@ func checkPrivate(dir string) error {
 	return nil
 }
 
-// Listener is a control socket. Replaced says that a dead daemon had left one in its place.
-type Listener struct {
-	*net.UnixListener
-	Replaced bool
-}
-
 // Listen opens a control socket that only its owner can connect to. It replaces
 // a socket that a dead daemon left, but never a live one or another kind of file.
 // Closing the listener removes the socket.
-func Listen(path string) (*Listener, error) {
+func Listen(path string) (*net.UnixListener, error) {
 	if len(path) > maxPath {
 		return nil, fmt.Errorf("%s: a socket's path can be at most %d bytes long", path, maxPath)
 	}
@@ -113,8 +107,7 @@ func Listen(path string) (*Listener, error) {
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
 		return nil, &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
 	}
-	replaced, err := removeStale(path)
-	if err != nil {
+	if err := removeStale(path); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	// Linux gives the file the mode that the socket had before bind, so it is never open to others.
@@ -127,23 +120,23 @@ func Listen(path string) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{l.(*net.UnixListener), replaced}, nil
+	return l.(*net.UnixListener), nil
 }
 
-func removeStale(path string) (removed bool, err error) {
+func removeStale(path string) error {
 	info, err := os.Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return false, nil
+		return nil
 	case err != nil:
-		return false, err
+		return err
 	case info.Mode().Type() != fs.ModeSocket:
-		return false, errors.New("it exists and is not a socket")
+		return errors.New("it exists and is not a socket")
 	}
 	if _, live := probe(path); live {
-		return false, errInUse
+		return errInUse
 	}
-	return true, os.Remove(path)
+	return os.Remove(path)
 }
 
 // probe reports whether something holds a socket, and its process ID if that can be learnt.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"time"
 )
 
-func listen(t *testing.T, dir, name string) *Listener {
+func listen(t *testing.T, dir, name string) *net.UnixListener {
 	t.Helper()
 	l, err := ListenDefault([]string{dir}, name)
 	if err != nil {
@@ -20,7 +21,7 @@ func listen(t *testing.T, dir, name string) *Listener {
 	return l
 }
 
-func abandon(l *Listener) {
+func abandon(l *net.UnixListener) {
 	l.SetUnlinkOnClose(false)
 	l.Close()
 }
@@ -62,9 +63,7 @@ func TestStaleSocketIsReplacedAndNeverFound(t *testing.T) {
 	if _, err := Find([]string{dir}); !errors.Is(err, ErrNotRunning) {
 		t.Errorf("Find among stale sockets: %v", err)
 	}
-	if !listen(t, dir, "a").Replaced || listen(t, t.TempDir(), "a").Replaced {
-		t.Error("Replaced does not tell a stale socket from none")
-	}
+	listen(t, dir, "a")
 	if path, err := Find([]string{dir, dir}); path != filepath.Join(dir, "a.sock") {
 		t.Errorf("Find: %q, %v", path, err)
 	}

@@ -14,8 +14,6 @@ const (
 	RecvErrors = 4
 	// CloseAfter is how soon a replaced tunnel is closed. Nebula never closes one, and may go back to it at its next check.
 	CloseAfter = 250 * time.Millisecond
-	// CheckLateness is how much its timer wheel may add to the time between two checks of a tunnel.
-	CheckLateness = time.Second
 	// AckDelay is how much later than a test's reply TCP behind it may answer. Linux delays an acknowledgement by 40 ms.
 	AckDelay = 100 * time.Millisecond
 )

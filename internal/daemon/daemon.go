@@ -125,6 +125,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
+	go p.saveCloses(ctx)
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

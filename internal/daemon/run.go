@@ -85,8 +85,8 @@ func Run(ctx context.Context, opts Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, stored := upgrade.StoredQueue(); stored || d.socket != nil && d.socket.replaced {
-		p.mesh.FollowCrash()
+	if old == nil {
+		p.closeLostTunnels()
 	}
 	began := func(context.Context) { d.announce(current); d.notify("READY=1") }
 	if old != nil {

@@ -24,17 +24,15 @@ type controlSocket struct {
 	path string
 	// shared says that another process has the socket too, and so it must not be removed.
 	shared bool
-	// replaced is as in api.Listener.
-	replaced bool
 	// server is the latest, and draining counts the earlier ones that still have a request.
 	server   *http.Server
 	draining sync.WaitGroup
 }
 
 func openControlSocket(c config.Control, id *pki.Identity) (*controlSocket, error) {
-	listen := func() (*api.Listener, error) { return api.Listen(c.Socket) }
+	listen := func() (*net.UnixListener, error) { return api.Listen(c.Socket) }
 	if c.Socket == "" {
-		listen = func() (*api.Listener, error) { return api.ListenDefault(api.Dirs(), id.Name()) }
+		listen = func() (*net.UnixListener, error) { return api.ListenDefault(api.Dirs(), id.Name()) }
 	}
 	l, err := listen()
 	if err != nil {
@@ -48,7 +46,7 @@ func openControlSocket(c config.Control, id *pki.Identity) (*controlSocket, erro
 		return nil, err
 	}
 	l.SetUnlinkOnClose(false)
-	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: l.Addr().String(), replaced: l.Replaced}, nil
+	return &controlSocket{fd: fd, file: os.NewFile(uintptr(fd), "control.socket"), path: l.Addr().String()}, nil
 }
 
 func inheritControlSocket(fd int) (*controlSocket, error) {

@@ -11,6 +11,7 @@
 //	dialer       handshakes that this host begins
 //	responder    handshakes that others begin
 //	lifecycle    which of a peer's tunnels is primary, and how each ends
+//	closer       closes that a Nebula must get, after a crash too
 //	liveness     tests, trust and renewal
 //	validator    whether the peer still has a tunnel that data waits for
 //	roaming      following a peer that moves, and looking for a better address
@@ -57,6 +58,7 @@ type Mesh struct {
 	discovery *lighthouse.Discovery
 
 	lifecycle   lifecycle
+	closer      closer
 	dialer      dialer
 	responder   responder
 	liveness    liveness
@@ -128,6 +130,10 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 	})
 	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
+	m.closer = closer{
+		self: m.self, out: m.out, timers: &m.timers, lifecycle: &m.lifecycle, record: newSealedCloses(o.Identity.Addrs()[0]),
+		rand: o.Rand, probe: m.nebulaPaths.sendProbe, byPeer: map[netip.Addr]*dueCloses{}, byIndex: map[wire.Index]*dueCloses{},
+	}
 	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder, resolve: o.Resolve}
 	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check, checkSilent: m.checkSilent}
 	m.validator = validator{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, verify: m.liveness.verify}
@@ -149,17 +155,16 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
 		table: m.table, pairs: m.pairs, moved: m.roaming.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
 		overdue:      func(t *tunnel, now mono.Time) { m.liveness.verify(t, unreachable, now) },
-		proved:       m.recvErrors.proved,
 		revalidation: m.timers.New(m.nebulaPaths.revalidate),
 	}
 	m.relays = relays{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
-		lifecycle: &m.lifecycle, ready: m.dialer.relayReady, reply: m.dialer.relayedReply, reach: m.dialer.reach,
+		lifecycle: &m.lifecycle, closer: &m.closer, ready: m.dialer.relayReady, reply: m.dialer.relayedReply,
 		dial: m.dialer.startForRelay, awaitAnswer: m.liveness.awaitAnswer, byIndex: map[wire.Index]*relayEntry{},
 	}
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,
-		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts,
+		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts, closer: &m.closer,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	m.ownRelays = ownRelays{dialer: &m.dialer}
@@ -180,6 +185,7 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)
 	}
+	m.closer.adopt(t, now)
 	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
 	m.nebulaPaths.adopt(t, now)
@@ -206,6 +212,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 		m.nebulaPaths.drained(t.peer, now)
 	}
 	m.responder.forget(t)
+	m.closer.release(t, last, now)
 	m.relays.forget(t, now)
 	t.endPings(0)
 	if last {

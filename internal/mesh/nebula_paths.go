@@ -32,8 +32,6 @@ type nebulaPathState struct {
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
-	// wasSilent is when the peer last left its tests unanswered.
-	wasSilent mono.Time
 	// test sends a test on a path. It is nil unless the tunnel has been the primary to a Nebula peer.
 	test func(plane.Path, mono.Time)
 }
@@ -52,8 +50,6 @@ type nebulaPaths struct {
 	// moved is told of each move that the peer has followed, and overdue of each search that finds nothing.
 	moved   func(t *tunnel, from plane.Path, why string, now mono.Time)
 	overdue func(*tunnel, mono.Time)
-	// proved is told of each test that is answered on the path in use.
-	proved func(*tunnel, mono.Time)
 
 	byPrefix     map[wire.Index]*tunnel
 	revalidation *timer.Timer
@@ -151,9 +147,6 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
-	if n.silent[t] {
-		s.wasSilent = now
-	}
 	if delete(n.silent, t); s.monitor.Silent() {
 		n.silent[t] = true
 	}
@@ -200,7 +193,6 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 		t.SetDrain(a.Wait)
 		t.RepeatTail(t.nebula.monitor.Proven().Add(-compat.AckDelay), now)
 		n.callSpares(t, now)
-		n.proved(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
 	}

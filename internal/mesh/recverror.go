@@ -20,9 +20,6 @@ const (
 	youthTime = 20 * time.Second
 	// settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
 	settleTime = 300 * time.Millisecond
-	// With no such packets, the peer must have sent streamPackets, and then none for ceaseTime. That is in time for TCP's third retry.
-	streamPackets = 20
-	ceaseTime     = 2 * settleTime
 )
 
 // recvErrors sends and takes the message that says "I do not know this index".
@@ -35,15 +32,12 @@ type recvErrors struct {
 	liveness    *liveness
 	nebulaPaths *nebulaPaths
 	scouts      *scouts
+	closer      *closer
 
 	started mono.Time
 	budget  *rate.Limiter
 	told    map[wire.Index]bool
-	crashed bool
 }
-
-// FollowCrash says that the last daemon is known to have ended without closing its tunnels.
-func (m *Mesh) FollowCrash() { m.recvErrors.crashed = true }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
@@ -108,26 +102,6 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 	}
 }
 
-// proved takes a tunnel on which a Nebula peer has answered a test. It answers those even after it has gone back to a
-// tunnel that our restart lost, which the host with the lower address does at its next check. If that one's path
-// is dead, the only sign is that its data has ceased while ours goes on. A wrong guess costs one handshake.
-func (r *recvErrors) proved(t *tunnel, now mono.Time) {
-	if now.Sub(r.started) >= youthTime || t.created < r.started || r.liveness.lifecycle.leads(t) {
-		return
-	}
-	if t.relayed() || len(t.relays.byFar) > 0 { // whose renewal can lose packets
-		return
-	}
-	if t.mayBeOldNebula() && !r.crashed { // 1.6.1 drops its tunnel as it answers, and a round trip of our data with it
-		return
-	}
-	act, checked := t.Activity(), r.started.Add(r.self.cfg.Timers.ConnectionAlive+compat.CheckLateness)
-	ceased := max(act.DataHeard, t.nebula.wasSilent) // a fault of this tunnel's own path explains as much
-	if act.RxPackets >= streamPackets && act.DataHeard < checked && min(act.DataSpoke, t.nebula.monitor.Proven()).Sub(ceased) >= ceaseTime {
-		r.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
-	}
-}
-
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	r.out.count.Rx.RecvError++
 	if !r.self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
@@ -136,6 +110,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	r.dialer.later(index, from)
 	r.nebulaPaths.probeAnswered(index, now)
 	r.scouts.answered(index, now)
+	r.closer.onRecvError(index, now)
 	for _, t := range r.table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {

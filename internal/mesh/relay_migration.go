@@ -112,6 +112,7 @@ func (r *relays) tryWay(e *relayEntry, now mono.Time) {
 // replied takes a test reply, which stands for the grant if it answers tryWay.
 func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
 	t.relays.answered = now
+	r.closer.replied(t, now)
 	if way := r.entryOf(t.Path()); way != nil && t.Laneway() && label == wayLabel {
 		if e := way.successor(); e != nil && e.shutByUs() && e.remote != 0 {
 			r.open(e, now)
@@ -169,19 +170,25 @@ func (t *tunnel) mayBeOldNebula() bool {
 	return !t.Laneway() && !t.namedVersion && t.cert.Cert.Version() == cert.Version1
 }
 
-// closeOlderHops precedes a request. Nebula 1.9 panics if, at its check of a replaced tunnel, one of that
-// tunnel's entries has been asked for on the new one and the far host has yet to answer.
-func (r *relays) closeOlderHops(hop *tunnel, now mono.Time) {
+// sendRequest asks for e. A relay that may be Nebula 1.9 is first rid of its older tunnels to this host. It panics if,
+// at its check of one, an entry of that tunnel has been asked for on the new one and the far host has yet to answer.
+func (r *relays) sendRequest(e *relayEntry, msg wire.RelayControl, now mono.Time) {
+	hop := e.hop
 	if !hop.primary() || !hop.mayBeOldNebula() {
+		r.send(hop, msg, now)
 		return
 	}
 	for _, t := range hop.peer.tunnels {
 		if t != hop && t.stage != unconfirmed && !t.Laneway() {
-			// A close is not acknowledged, so each request follows two of its own.
-			r.lifecycle.sendClose(t, now)
-			r.lifecycle.stopSending(t, now)
+			t.markClosed(now)
+			r.closer.ensure(t, now)
 		}
 	}
+	r.closer.afterCloses(hop, e.far, func(now mono.Time) {
+		if r.holds(e) && hop.primary() {
+			r.send(hop, msg, now)
+		}
+	}, now)
 }
 
 // moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.

@@ -38,23 +38,11 @@ func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
 // lose ends a tunnel whose way is gone. Its peer cannot be told, so if it is busy it is called by any other way.
 // A Nebula is then sent the close, or it could go back to the lost tunnel.
 func (r *relays) lose(t *tunnel, now mono.Time) {
-	inUse := t.primary() && t.flowing(relayIdle, now)
-	var farewell []byte
-	if inUse && !t.Laneway() {
-		farewell = t.SealClose(now)
-	}
-	if inUse {
+	if t.primary() && t.flowing(relayIdle, now) {
+		r.closer.ensure(t, now)
 		r.dial(t.peer.addr, now) // while the tunnel still shows how the peer was reached
 	}
-	if r.lifecycle.remove(t, "its relay is gone", now); !inUse {
-		return
-	}
-	r.reach(t.peer.addr, forControl, func(next *tunnel, now mono.Time) {
-		if next != nil && farewell != nil {
-			r.out.count.Tx.Close++
-			r.plane.SendRaw(next.Path(), farewell, now)
-		}
-	}, now)
+	r.lifecycle.remove(t, "its relay is gone", now)
 }
 
 // relaysTo returns the relays to call a host by. One that lists none, yet was on a relay, had called us by one of ours.

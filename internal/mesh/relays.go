@@ -26,9 +26,9 @@ type relays struct {
 	timers    *timer.Queue
 	rand      *rand.Rand
 	lifecycle *lifecycle
+	closer    *closer
 	// dial starts a handshake with a relay or a target that we have no tunnel to.
-	dial  func(netip.Addr, mono.Time)
-	reach func(netip.Addr, purpose, waiter, mono.Time)
+	dial func(netip.Addr, mono.Time)
 	// awaitAnswer has a hop's path checked if a request brings nothing back.
 	awaitAnswer func(*tunnel, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
@@ -114,8 +114,7 @@ func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 	}
 	if e := r.entry(hop, far, false, now); e != nil {
 		msg.InitiatorIndex = e.local
-		r.closeOlderHops(hop, now)
-		r.send(hop, msg, now)
+		r.sendRequest(e, msg, now)
 	}
 }
 

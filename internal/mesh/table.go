@@ -46,6 +46,8 @@ type tunnel struct {
 	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.
 	rtt, retried time.Duration
 
+	// closeEnsured says that the closer has taken it on.
+	closeEnsured bool
 	// retirement runs while the tunnel is neither primary nor unconfirmed.
 	retirement *timer.Timer
 	answer     *answer

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// nebulaWindow is the largest replay window of any Nebula.
-	nebulaWindow = 8192
+	// nebulaWindow is how many counters a forced move skips. Nebula 1.12's replay window is 8,192, and
+	// a proposed one grows to this by default. Nebula counts the skip as loss. See journal/stock-order.md.
+	nebulaWindow = 1 << 16
+	// readBatch is how long Nebula 1.12 may take to deliver the data that it read along with a test, after it has replied.
+	readBatch = 5 * time.Millisecond
 	// firstWindow is that of Nebula 1.11.1 and older.
 	firstWindow = 1024
 	// threadDrain is for a change of tunnel on one path, where only this host's threads can hold stragglers.
@@ -176,6 +179,7 @@ func (t *Tunnel) Drained(now mono.Time) {
 	pc.mu.Lock()
 	took, relayed := now.Sub(cmp.Or(pc.migration.tested, now))+rerouteDelay, pc.migration.relayed
 	pc.migration.endDrain()
+	pc.migration.sent, pc.migration.wait = now, readBatch
 	pc.refill(now)
 	own.out.drainOrWait(pc, now)
 	pc.mu.Unlock()
@@ -235,19 +239,22 @@ func (t *Tunnel) LeaveFirstWindow(now mono.Time) {
 	}
 }
 
-// SealClose returns a close for a Nebula peer, which can be sent when the tunnel has gone. It is nil if the key is used up.
-func (t *Tunnel) SealClose(now mono.Time) []byte {
+// SealedClose is a whole datagram that ends a tunnel at its peer. It can be sent when the tunnel and its keys have gone.
+type SealedClose [wire.Overhead]byte
+
+// SealClose returns the same on each call. Its counter is one that nothing else uses, and is above any replay window.
+func (t *Tunnel) SealClose() SealedClose {
 	own := &t.plane.own
 	own.mu.Lock()
 	defer own.mu.Unlock()
-	c := own.out.begin(t.nebulaTx, 1, t.path.Load())
-	if c == nil {
-		return nil
-	}
-	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: c.first}.Append(nil)
-	sealed := t.nebulaTx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebulaTx.key, c.first), nil, header)
-	own.out.submit(t.nebulaTx, c, now) // empty, as a skip is
-	return sealed
+	header := wire.Header{Type: wire.TypeClose, Index: t.base.remote, Counter: nebulaLimit}.Append(nil)
+	return SealedClose(t.nebulaTx.key.Seal(slices.Clone(header), own.out.nonce.of(&t.nebulaTx.key, nebulaLimit), nil, header))
+}
+
+// Index returns the one that the peer chose for the tunnel.
+func (c SealedClose) Index() wire.Index {
+	h, _ := wire.ParseHeader(c[:]) // it is long enough
+	return h.Index
 }
 
 // skip leaves n counters of Nebula's session unused.

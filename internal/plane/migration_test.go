@@ -63,7 +63,7 @@ func TestForcedMovePutsStragglersOutsideTheNebulaWindow(t *testing.T) {
 	p.ab.FailOver(p.b.via(1), false, 0, w.now)
 	s.send(1)
 	old, moved := must(wire.ParseHeader(w.take(0)[0].data)), must(wire.ParseHeader(w.take(1)[0].data))
-	if moved.Counter <= old.Counter+8192 {
+	if moved.Counter <= old.Counter+65536 {
 		t.Errorf("counter %d followed %d", moved.Counter, old.Counter)
 	}
 }
@@ -84,6 +84,10 @@ func TestDrainHoldsUntilItIsEndedAndTestsAheadOfWhatItHolds(t *testing.T) {
 	}
 	sent := len(w.wire)
 	p.ab.Drained(w.now)
+	if w.pass(4 * ms); len(w.wire) != sent {
+		t.Fatal("data left while Nebula 1.12 could still be delivering what came before the test")
+	}
+	w.pass(2 * ms)
 	if first := w.wire[sent]; sent < 3 || first.port != 1 || must(wire.ParseHeader(first.data)).Counter != last.Counter+1 {
 		t.Errorf("after %d tests up to counter %d, port %d took %x", sent-1, last.Counter, first.port, first.data[:wire.HeaderLen])
 	}
@@ -105,7 +109,7 @@ func TestSlowThreadDoesNotUseAPathThatHasDrained(t *testing.T) {
 	w.flow()
 	p.ab.Drained(w.now)
 	slow.Flush(w.now)
-	if w.pass(ms); len(w.wire) != 1 || w.wire[0].port != 1 {
+	if w.pass(6 * ms); len(w.wire) != 1 || w.wire[0].port != 1 {
 		t.Errorf("its datagram did not take the new path: %+v", w.wire)
 	}
 }

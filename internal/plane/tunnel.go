@@ -17,9 +17,9 @@ import (
 
 // Limits on the use of one key.
 const (
-	// nebulaRekey and nebulaLimit are where Nebula 1.11.1 makes a new tunnel and stops sending.
+	// nebulaRekey and nebulaLimit are where Nebula 1.11.1 makes a new tunnel, and the last counter that it sends. That one is SealClose's.
 	nebulaRekey = 1 << 34
-	nebulaLimit = math.MaxUint64 - 1<<40
+	nebulaLimit = math.MaxUint64 - 1<<40 - 1
 
 	// RekeyPackets and RekeyBytes are half of what RFC 9001 allows AES-GCM.
 	RekeyPackets = 1 << 27

@@ -53,6 +53,8 @@ type Host struct {
 	world *World
 	nat   nat
 	proc  *process
+	// closes is the record that the last daemon left on disk.
+	closes []byte
 	// thaw is when the latest Freeze ends.
 	thaw mono.Time
 }
@@ -155,6 +157,7 @@ func (h *Host) Reload() {
 // Kill ends the daemon without a word to its peers.
 func (h *Host) Kill() {
 	if h.proc != nil {
+		h.closes = h.proc.mesh.SealedCloses().Encode()
 		h.proc.kill()
 		h.proc = nil
 	}

@@ -96,8 +96,8 @@ func startProcess(h *Host) (*process, error) {
 			w.After(h.JobTime, func() { p.run(func(now mono.Time) { job()(now) }) })
 		},
 	}, p.Now())
-	if err == nil {
-		p.mesh.FollowCrash() // which has it guess the most
+	if err == nil && h.closes != nil {
+		err = p.mesh.CloseLost(h.closes, p.Now())
 	}
 	return p, err
 }

@@ -13,6 +13,7 @@ func (h *Host) Save() (state *handover.State) {
 	if h.Running() {
 		h.Do(func(m *mesh.Mesh, now mono.Time) { state = m.Save(now) })
 		h.Kill()
+		h.closes = nil // which a successor does not read
 	}
 	return state
 }

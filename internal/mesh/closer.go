@@ -1,0 +1,202 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/compat"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/timer"
+	"laneway/internal/wire"
+)
+
+// A Nebula that still holds an earlier tunnel to this host may go back to it at its next check, and a relay of release 1.9 may
+// panic there. A close is not acknowledged, but a second copy draws a recv_error once the first has arrived.
+// See journal/confirmed-closes.md.
+
+const (
+	// closeMemory is how long a close stays due. It outlasts Nebula's next check, after which an idle tunnel does no harm.
+	closeMemory = 20 * time.Second
+	// closeRounds is how many rounds are enough if no recv_error comes, as none does through a relay or with listen.send_recv_error off.
+	closeRounds = 4
+)
+
+// closer repeats closes to a Nebula, along its primary tunnel's path, until they are known to have arrived.
+type closer struct {
+	self      *self
+	out       *messenger
+	timers    *timer.Queue
+	lifecycle *lifecycle
+	record    *SealedCloses
+	rand      *rand.Rand
+	probe     func(compat.Action, mono.Time)
+
+	byPeer map[netip.Addr]*dueCloses
+	// byIndex has the same by each index that a recv_error may name. If two peers have one alike, one has only its rounds to go by.
+	byIndex map[wire.Index]*dueCloses
+}
+
+// dueCloses is the closes that one peer is not known to have had.
+type dueCloses struct {
+	peer    netip.Addr
+	closes  []dueClose
+	expires mono.Time
+	timer   *timer.Timer
+	// rounds counts those that were sent since a test was last answered, and answered those answers.
+	rounds, answered int
+	// probe is an index that the peer lacks. confirms says that it has drawn a recv_error, so nothing else will do for a close.
+	probe    wire.Index
+	confirms bool
+	// requests has the relay requests that wait, by their far host.
+	requests map[netip.Addr]func(mono.Time)
+}
+
+type dueClose struct {
+	sealed plane.SealedClose
+	// tunnel is nil if it was an earlier daemon's.
+	tunnel *tunnel
+}
+
+// SealedCloses returns the record that the next daemon's CloseLost needs.
+func (m *Mesh) SealedCloses() *SealedCloses { return m.closer.record }
+
+// CloseLost takes the encoded SealedCloses of a daemon that has ended without handing over. Each is sent once its peer has a new tunnel.
+func (m *Mesh) CloseLost(record []byte, now mono.Time) error {
+	closes, err := decodeCloses(record, m.closer.record.own)
+	for _, c := range closes {
+		m.closer.add(c.peer, dueClose{sealed: c.sealed}, now)
+	}
+	return err
+}
+
+func (c *closer) toNebula(t *tunnel) bool { return !t.Laneway() && !c.self.asNebula }
+
+// ensure makes t's close due.
+func (c *closer) ensure(t *tunnel, now mono.Time) {
+	if c.toNebula(t) && !t.closeEnsured {
+		t.closeEnsured = true
+		c.add(t.peer.addr, dueClose{t.SealClose(), t}, now)
+	}
+}
+
+func (c *closer) add(peer netip.Addr, due dueClose, now mono.Time) {
+	d := c.byPeer[peer]
+	if d == nil {
+		d = &dueCloses{peer: peer, requests: map[netip.Addr]func(mono.Time){}}
+		d.timer = c.timers.New(func(now mono.Time) { c.round(d, now) })
+		d.probe = freeIndex(c.rand, func(i wire.Index) bool { return c.byIndex[i] == nil })
+		c.byPeer[peer], c.byIndex[d.probe] = d, d
+	}
+	if len(d.closes) == maxLivePerPeer { // so Nebula has dropped the oldest
+		c.drop(d, 0)
+	}
+	d.closes, d.expires, d.rounds, d.answered = append(d.closes, due), now.Add(closeMemory), 0, 0
+	c.byIndex[due.sealed.Index()] = d
+	c.record.add(due.sealed, peer)
+	d.timer.Set(now)
+}
+
+func (c *closer) drop(d *dueCloses, i int) {
+	delete(c.byIndex, d.closes[i].sealed.Index())
+	c.record.remove(d.closes[i].sealed)
+	d.closes = slices.Delete(d.closes, i, i+1)
+}
+
+// adopt takes a new primary.
+func (c *closer) adopt(t *tunnel, now mono.Time) {
+	if c.toNebula(t) {
+		c.record.add(t.SealClose(), t.peer.addr)
+	}
+	if d := c.byPeer[t.peer.addr]; d != nil {
+		c.round(d, now)
+	}
+}
+
+// release takes a tunnel that is ending, while it still has its relay entries. last says that its peer has no other.
+func (c *closer) release(t *tunnel, last bool, now mono.Time) {
+	if last && len(t.relays.byFar) > 0 && t.mayBeOldNebula() {
+		c.ensure(t, now)
+	} else if c.toNebula(t) && !t.closeEnsured {
+		c.record.remove(t.SealClose())
+	}
+}
+
+// afterCloses calls request once no close is due to hop's peer. It takes the place of an earlier one for the same far host.
+func (c *closer) afterCloses(hop *tunnel, far netip.Addr, request func(mono.Time), now mono.Time) {
+	if d := c.byPeer[hop.peer.addr]; d != nil {
+		d.requests[far] = request
+	} else {
+		request(now)
+	}
+}
+
+// round sends each close twice. While requests wait, a round counts only if a test behind it is answered, and no probe has been.
+func (c *closer) round(d *dueCloses, now mono.Time) {
+	primary := c.lifecycle.table.primaries[d.peer]
+	switch {
+	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
+		c.settle(d, now)
+	case primary == nil:
+		d.timer.Set(d.expires)
+	case primary.Laneway(): // which has taken the Nebula's place
+		c.settle(d, now)
+	default:
+		for _, due := range slices.Repeat(d.closes, 2) {
+			c.send(due, primary, now)
+		}
+		if len(d.requests) > 0 {
+			c.probe(compat.Action{Route: primary.Path(), Index: d.probe, Size: wire.Overhead}, now)
+			c.out.test(primary, now)
+		}
+		d.timer.Set(now.Add(primary.roundTrip() + quickGap<<min(d.rounds, closeRounds)))
+		d.rounds++
+	}
+}
+
+func (c *closer) send(due dueClose, primary *tunnel, now mono.Time) {
+	if t := due.tunnel; t != nil && t.stage != gone { // so that the close follows the data that is queued for it
+		c.lifecycle.sendClose(t, now)
+		return
+	}
+	c.out.count.Tx.Close++
+	c.out.plane.SendRaw(primary.Path(), due.sealed[:], now)
+}
+
+func (c *closer) settle(d *dueCloses, now mono.Time) {
+	d.timer.Stop()
+	delete(c.byPeer, d.peer)
+	delete(c.byIndex, d.probe)
+	for len(d.closes) > 0 {
+		c.drop(d, 0)
+	}
+	for _, far := range sortedAddrs(d.requests) {
+		d.requests[far](now)
+	}
+}
+
+// onRecvError takes a recv_error, which may answer a probe, or the second copy of a close.
+func (c *closer) onRecvError(index wire.Index, now mono.Time) {
+	d := c.byIndex[index]
+	if d == nil {
+		return
+	}
+	if index == d.probe {
+		d.confirms = true
+		return
+	}
+	c.drop(d, slices.IndexFunc(d.closes, func(due dueClose) bool { return due.sealed.Index() == index }))
+	if len(d.closes) == 0 {
+		c.settle(d, now)
+	}
+}
+
+// replied takes a test reply.
+func (c *closer) replied(t *tunnel, now mono.Time) {
+	if d := c.byPeer[t.peer.addr]; d != nil && len(d.requests) > 0 && !d.confirms && t.primary() {
+		d.rounds, d.answered = 0, d.answered+1
+		c.round(d, now)
+	}
+}
