@@ -11,7 +11,8 @@ import (
 )
 
 // A Nebula that answers no probe is tested all the same after firstBlindGap, in case it sends no recv_errors. Each test that
-// costs a tunnel doubles that, up to lastBlindGap.
+// costs a tunnel doubles that, up to lastBlindGap. A relayed one is not, since only a new tunnel could bring it back
+// from a path that works one way. It tests our addresses itself after every 1,000 packets, and our probes have opened the way for that.
 const (
 	firstBlindGap = time.Minute
 	lastBlindGap  = time.Hour
@@ -61,7 +62,7 @@ func (s *scouts) forget(t *tunnel) {
 // try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
 func (s *scouts) try(t *tunnel, routes []plane.Path, followsTests bool, now mono.Time) {
 	c := &t.roaming.scouting
-	blind := now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
+	blind := !t.relayed() && now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
 	if blind {
 		c.blind = now
 	}

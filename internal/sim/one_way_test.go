@@ -1,15 +1,12 @@
 package sim_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
-	"laneway/internal/wire"
 )
 
 // relayedToNebula runs a scenario for a Laneway host and a Nebula that can use a relay. None has started.
@@ -37,32 +34,23 @@ func TestNebulaIsNotDrawnToAPathThatWorksOneWay(t *testing.T) {
 		flows := s.meet(nebula, ours, second)
 		s.run(50 * second)
 		s.stallsAtMost(50*ms, flows)
-		// A peer that sends no recv_errors looks the same, so it is tested now and then, and ever more rarely.
+		before := handshakes(ours)
 		s.run(10 * time.Minute)
-		var stall time.Duration
-		for _, f := range flows {
-			stall = max(stall, f.Stall())
-		}
-		s.want(stall <= promise, "a flow stalled for %v", stall)
-		s.want(handshakes(ours) <= 5, "%d handshakes", handshakes(ours))
-		var symptom error
-		if stall > 50*ms {
-			symptom = fmt.Errorf("such a test stalled the pair for %v", stall)
-		}
-		knownbug.Always(s, "direct-call-strands-a-relayed-nebula", symptom)
+		s.stallsAtMost(50*ms, flows)
+		s.want(handshakes(ours) == before, "%d handshakes", handshakes(ours)-before)
 	})
 }
 
 func TestNebulaThatSendsNoRecvErrorsStillLeavesItsRelay(t *testing.T) {
 	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
 		nebula.Config.Listen.SendRecvError = config.RecvErrorNever
-		// Its own tests are kept out until we have sent one.
+		// Its own tests are kept out until we have sent it something, as by a NAT.
 		s.Net.Tap = func(d sim.Datagram) bool { return !direct(d, ours, nebula) }
 		flows := s.meet(nebula, ours, second)
 		s.run(10 * second)
 		var called bool
 		s.Net.Tap = func(d sim.Datagram) bool {
-			called = called || direct(d, ours, nebula) && d.From.Addr() == ours.Public && isTest(d)
+			called = called || direct(d, ours, nebula) && d.From.Addr() == ours.Public
 			return called || !direct(d, ours, nebula) || d.From.Addr() == ours.Public
 		}
 		s.run(time.Minute)
@@ -73,11 +61,6 @@ func TestNebulaThatSendsNoRecvErrorsStillLeavesItsRelay(t *testing.T) {
 
 func direct(d sim.Datagram, a, b *sim.Host) bool {
 	return d.From.Addr() == a.Public && d.To.Addr() == b.Public || d.From.Addr() == b.Public && d.To.Addr() == a.Public
-}
-
-func isTest(d sim.Datagram) bool {
-	h, err := wire.ParseHeader(d.Data)
-	return err == nil && h.Type == wire.TypeTest
 }
 
 // A stateless filter admits the listen port alone, and Nebula takes a reply's source for our address.
