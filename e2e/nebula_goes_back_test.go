@@ -93,7 +93,7 @@ func TestUpgradeDuringAFirstCallLosesNothingFromNebula(t *testing.T) {
 	check(t, a.shell("nft delete table inet replies"))
 	a.reach(nebula, patience)
 	time.Sleep(time.Second)
-	knownbug.Always(t, "upgrade-forgets-a-handshake", lossOf(early))
+	check(t, lossOf(early))
 	calling.finish()
 }
 

@@ -18,6 +18,8 @@ import (
 const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
+	cmpopts.IgnoreFields(State{}, "FirstCalls"),
+	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Path{}, "Whole"),
 }
 

@@ -61,6 +61,8 @@ type State struct {
 	Served, Resolved []Name
 	// PathFailed is how long ago some path was last found dead, or 0 if none has been.
 	PathFailed time.Duration
+	// FirstCalls are handshakes to hosts that have no tunnel yet, and so may run Nebula.
+	FirstCalls []FirstCall
 	// Waiting are the packets that wait for a tunnel.
 	Waiting []Waiting
 	// Fragmented are the datagrams whose later fragments may still be in the device, the older ones of each queue first.
@@ -134,7 +136,7 @@ type Peer struct {
 	Seen []netip.AddrPort
 	// Hints are where else it may be reached, if its path fails.
 	Hints []Hint
-	// Called says that a handshake of ours to it was out.
+	// Called says that a handshake of ours to it was still being repeated.
 	Called bool
 	// Call is that handshake, or one that is no longer needed, if the peer runs Nebula, which sends on a tunnel as soon as it has answered.
 	Call *Call
@@ -147,8 +149,18 @@ type Call struct {
 	Version uint8
 	// Silence and LostTunnel say that it is wanted only for as long as the peer seems silent, or to have lost the tunnel.
 	Silence, LostTunnel bool
+	// CallBack, Control and Data say what else it is for. With none of these five it is a renewal.
+	CallBack, Control, Data bool
 	// Early has the datagrams that have come ahead of the reply.
 	Early []Early
+}
+
+// FirstCall is a Call to an overlay address that has no tunnel.
+type FirstCall struct {
+	Addr netip.Addr
+	Call Call
+	// Lingering says that it is no longer repeated.
+	Lingering bool
 }
 
 // Attempt is a message 1, and the private half of its ephemeral key.

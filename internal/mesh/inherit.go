@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -46,16 +47,14 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	if failed := m.nebulaPaths.failed; failed != 0 {
 		state.PathFailed = max(1, now.Sub(failed))
 	}
+	state.FirstCalls = m.dialer.saveFirstCalls(now)
 	var relayed []handover.Peer
 	for _, addr := range addrs {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
 		if dl := m.dialer.byAddr[addr]; dl != nil && dl.attempt != nil {
 			if saved.Called = !dl.lingering; p.primary != nil && !p.primary.Laneway() {
-				saved.Call = &handover.Call{
-					Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: m.plane.Early(dl.attempt.Index, now),
-					Silence: dl.purpose == forSilence, LostTunnel: dl.purpose == forLostTunnel,
-				}
+				saved.Call = m.dialer.save(dl, now)
 			}
 		}
 		if t := p.primary; t != nil {
@@ -75,6 +74,46 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	}
 	state.Peers = append(state.Peers, relayed...)
 	return state
+}
+
+func (d *dialer) save(dl *dial, now mono.Time) *handover.Call {
+	return &handover.Call{
+		Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: d.plane.Early(dl.attempt.Index, now),
+		Silence: dl.purpose == forSilence, LostTunnel: dl.purpose == forLostTunnel,
+		CallBack: dl.purpose == forCallBack, Control: dl.purpose == forControl, Data: dl.purpose == forData,
+	}
+}
+
+func purposeOf(saved *handover.Call) purpose {
+	switch {
+	case saved.Silence:
+		return forSilence
+	case saved.LostTunnel:
+		return forLostTunnel
+	case saved.CallBack:
+		return forCallBack
+	case saved.Control:
+		return forControl
+	case saved.Data:
+		return forData
+	}
+	return forRenewal
+}
+
+// maxFirstCalls bounds those that are handed over, as each adds a public-key operation to the pause.
+const maxFirstCalls = 128
+
+// saveFirstCalls takes the newest, since the others are more often to hosts that are away.
+func (d *dialer) saveFirstCalls(now mono.Time) (saved []handover.FirstCall) {
+	addrs := slices.DeleteFunc(sortedAddrs(d.byAddr), func(addr netip.Addr) bool {
+		return d.byAddr[addr].attempt == nil || d.lifecycle.table.primaries[addr] != nil
+	})
+	slices.SortStableFunc(addrs, func(a, b netip.Addr) int { return cmp.Compare(d.byAddr[b].began, d.byAddr[a].began) })
+	for _, addr := range addrs[:min(len(addrs), maxFirstCalls)] {
+		dl := d.byAddr[addr]
+		saved = append(saved, handover.FirstCall{Addr: addr, Call: *d.save(dl, now), Lingering: dl.lingering})
+	}
+	return saved
 }
 
 func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
@@ -112,14 +151,21 @@ type Successor struct {
 	*Mesh
 	verified map[handover.Cert]*pki.Peer // nil for one that cannot be read
 	tunnels  []inherited
+	calls    []inheritedCall
+}
+
+// inheritedCall is a handshake that was out.
+type inheritedCall struct {
+	addr      netip.Addr
+	attempt   *handshake.Attempt
+	saved     *handover.Call
+	lingering bool
 }
 
 type inherited struct {
 	*tunnel
 	saved *handover.Tunnel
 	of    *handover.Peer
-	// call is the handshake that was out, if any, beside a peer's first tunnel.
-	call *handshake.Attempt
 }
 
 // Expect checks the signatures of certificates that Inherit is likely to meet.
@@ -159,7 +205,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 		if len(h.tunnels) > before {
 			h.tunnels[before].InheritOrder(&p.Order, now)
-			h.tunnels[before].call = h.expectReply(p.Call, h.tunnels[before].peer.addr, now)
+			h.expectReply(p.Call, h.tunnels[before].peer.addr, !p.Called, now)
 		}
 	}
 	for _, t := range h.tunnels {
@@ -171,45 +217,44 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 	}
 	h.relays.forwardAll()
+	for _, first := range state.FirstCalls {
+		h.expectReply(&first.Call, first.Addr, first.Lingering, now)
+	}
 	h.plane.InheritWaiting(state.Waiting, now)
 	return nil
 }
 
-// expectReply has the plane keep the data of a handshake that was out, as that may be read before Resume. It returns nil if there is none to go on with.
-func (h *Successor) expectReply(saved *handover.Call, addr netip.Addr, now mono.Time) *handshake.Attempt {
+// expectReply has the plane keep the data of a handshake that was out, if one was, as that may be read before Resume.
+func (h *Successor) expectReply(saved *handover.Call, addr netip.Addr, lingering bool, now mono.Time) {
 	if saved == nil {
-		return nil
+		return
 	}
-	attempt, err := h.self.host.Inherit(saved.Attempt)
-	if err != nil {
-		return nil
+	if attempt, err := h.self.host.Inherit(saved.Attempt); err == nil {
+		h.plane.InheritEarly(attempt.Index, addr, saved.Early, len(h.self.ports), now)
+		h.calls = append(h.calls, inheritedCall{addr, attempt, saved, lingering})
 	}
-	h.plane.InheritEarly(attempt.Index, addr, saved.Early, len(h.self.ports), now)
-	return attempt
 }
 
 // inherit goes on with another process's dial. That may have read the reply, so message 1 is repeated if it is still wanted.
-func (d *dialer) inherit(t inherited, now mono.Time) {
-	if d.byAddr[t.peer.addr] != nil || t.stage == gone {
-		d.plane.Unexpect(t.call.Index)
+func (d *dialer) inherit(call inheritedCall, now mono.Time) {
+	why, t := purposeOf(call.saved), d.lifecycle.table.primaries[call.addr]
+	if d.byAddr[call.addr] != nil {
+		d.plane.Unexpect(call.attempt.Index)
 		return
 	}
-	why, saved := forRenewal, t.of.Call
-	if saved.Silence {
-		why = forSilence
-	} else if saved.LostTunnel {
-		why = forLostTunnel
-	}
-	dl := d.add(t.peer.addr, why, cert.Version(saved.Version), now)
+	dl := d.add(call.addr, why, cert.Version(call.saved.Version), now)
 	dl.sent = now
-	if d.expect(dl, t.call, d.self.host); !t.of.Called {
+	if d.expect(dl, call.attempt, d.self.host); call.lingering {
 		d.linger(dl, now)
 		return
 	}
-	if why != forRenewal { // so that an answer on the old tunnel calls it off
-		d.lifecycle.verify(t.tunnel, unheard, now)
+	if t != nil && why < forRenewal { // so that an answer on the old tunnel calls it off
+		d.lifecycle.verify(t, unheard, now)
 	}
 	d.try(dl, now)
+	if t == nil {
+		d.ask(dl, now)
+	}
 }
 
 // HoldsUntrusted reports whether some certificate no longer passes. Resume must then come before any data moves.
@@ -302,16 +347,13 @@ func (h *Successor) Resume(now mono.Time) {
 		}
 	}
 	h.resumeTests(now)
-	// A renewal, or a call by a relay, may have been under way. Nebula then sends on the tunnel that it answered, whose keys an earlier release does not hand over.
+	for _, call := range h.calls {
+		h.dialer.inherit(call, now)
+	}
+	// Nebula may have answered a renewal that cannot go on, as our certificate has changed again. It then sends on a tunnel whose keys we lack.
 	for _, t := range h.tunnels {
-		switch {
-		case t.call != nil:
-			h.dialer.inherit(t, now)
-		case !t.primary() || t.Laneway():
-		case h.liveness.superseded(t.tunnel):
+		if t.primary() && !t.Laneway() && h.dialer.byAddr[t.peer.addr] == nil && h.liveness.superseded(t.tunnel) {
 			h.liveness.renew(t.tunnel, now)
-		case t.of.Called && t.relayed():
-			h.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
 		}
 	}
 }

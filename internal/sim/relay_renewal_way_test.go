@@ -27,19 +27,6 @@ func TestRelayedTunnelIsRenewedByTheRelayThatCarriesIt(t *testing.T) {
 	})
 }
 
-func TestUpgradeDuringARenewalCallsARelayedNebulaAgain(t *testing.T) {
-	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
-		s.untilRenewalIsAnswered(ours, nebula)
-		before, saved := nebula.Stats().Counters.Answered, ours.Save()
-		for i := range saved.Peers {
-			saved.Peers[i].Call = nil // as from an earlier release
-		}
-		s.check(ours.Inherit(saved, 5*ms))
-		s.run(second)
-		s.want(nebula.Stats().Counters.Answered == before+1, "the handshake that the upgrade lost was not made again")
-	})
-}
-
 func TestUpgradeDuringARenewalFinishesItsHandshake(t *testing.T) {
 	relayedToNebula(t, func(s scene, ours, nebula *sim.Host) {
 		s.untilRenewalIsAnswered(ours, nebula)
