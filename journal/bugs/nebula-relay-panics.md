@@ -1,4 +1,4 @@
-# Partly open: a Nebula 1.9.5 relay panicked at a renewal
+# A Nebula 1.9.5 relay panicked at a renewal
 
 **Found by** the `peers` tester, a model. Script: `peers-crashes-old-nebula-relay`, also with `--end-renews` and `--outage`. Promises N1, B3.
 
@@ -9,7 +9,7 @@ relay exited with `As4 called on IP zero value`. A fleet of Nebulas did not set 
 an entry whose far host has yet to answer, and goes on with a zero address. We asked on the new hop at once for every far host, and kept
 the old hop open for 5 s or more. 1.10.3 has the missing case, and 1.6.1 keeps no replaced tunnel.
 
-**Fix.** Each request to a Nebula that may be 1.9 or older follows two closes of each of its older tunnels. A close is not acknowledged,
+**First fix.** Each request to a Nebula that may be 1.9 or older follows two closes of each of its older tunnels. A close is not acknowledged,
 so they are repeated with every request while we hold that tunnel. Later releases are known by a version 2 certificate, or by naming the version in their handshake, which
 an upgrade forgets. Our relayed tunnels go to the new entry when it is granted, or else when the old hop ends.
 
@@ -20,11 +20,11 @@ the old hop 250 ms after the last entry has moved, where it took 5 s or more. Th
 **Not enough.** Asking only for the entries in use: a busy far host can be slow or die, and even a prompt one leaves a round trip in which the check may fall.
 
 **Cost.** With such a relay, frames from the far host are lost for one round trip between the two. That is 35 datagrams at 500 a second and 30 ms a hop.
-A fleet of 1.9.5 loses none when its relay renews, and 66 when an end does. A host that crashes and is back
-within 5 s cannot close its old hop, and neither can a Nebula.
+A fleet of 1.9.5 loses none when its relay renews, and 66 when an end does.
 
-**A lead, not traced.** The `clients3` tester, a model, saw this panic once with no crash, when all three hosts renewed under 25% loss. The relay logged our request, but neither close before it.
-There was no run of 1.9.5 alone to compare, and no test shows it. We could ask only once a `recv_error` has confirmed the close.
+**Two cases were left.** A host that crashed and was back within 5 s could not close its old hop, as a Nebula cannot. And the `clients3` tester, a model, saw the panic once when all three hosts renewed under 25% loss.
+The relay logged our request, but neither close before it. Dropping the first closes at the relay repeated that.
 
-**Test.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, in `e2e`, with 1.6.1, 1.9.5 and 1.11.1.
-`TestNebulaRelayOutlivesACrashWhileAFarHostIsDown` shows the crash that is left, as an expected failure.
+**Fix.** A request waits until [the close is confirmed, and a close outlives a crash](../confirmed-closes.md). That adds a round trip to the loss above.
+
+**Tests.** `TestNebulaRelayOutlivesARenewalWhileAFarHostIsDown`, `TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost` and `TestNebulaRelayOutlivesACrashWhileAFarHostIsDown`, in `e2e`. The relay panicked in the last two.

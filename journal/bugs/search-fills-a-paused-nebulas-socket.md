@@ -29,4 +29,18 @@ Now that socket drops 109, and the callers lose 82. A second run of b7a7fb0 gave
 
 Only an answer tells a pause from dead paths, and it comes after the probes have left. So the search is unchanged.
 
+**Tried again: a cap on unanswered probes.** The plan was to cap only light flows, whose data a socket could hold, and to lift the cap once some path has been found dead.
+These are the pause of 6 s with a real 1.11.1, two runs each, and 2,000 faults on the monitor's model of Nebula, all at 25 datagrams a second.
+
+| Rounds, of which the last repeats | Lost in the pause | Misses of 3 s: 4 and 4 dead | 7 and 0 | 6 and 6 | 7 and 7 |
+|---|---|---|---|---|---|
+| 2, 4, 8, 16, 32, 64, 8, as now | 78, 78 | 0 | 0 | 1 | 281 |
+| 2, 4, 8, 16, 32, 64, 2 | 74, 74 | 0 | 0 | 1 | 281 |
+| 2, 4, 8, 16, 32, 2 | 36, 36 | 0 | 0 | 24 | 746 |
+| 2, 4, 8, 8, 2 | 13, 13 | 2 | 45 | 363 | 1,285 |
+| 2, 2, 2, 1 | 2, 2 | 95 | 528 | 1,061 | 1,721 |
+
+No cap ends the loss, and each that halves it slows the failover of a host with one tunnel, which has no other evidence. None was kept.
+The wrong guess was that probes are nearly all of it. With almost none the socket still overflows, so the data and our other messages fill it alone.
+
 **Test.** `TestUntunedNebulaLosesNothingInAPause`, in `e2e`, is an expected failure. So is `TestMoreCallersFitASilentNebulaRelaysSocket`, in `internal/sim`.

@@ -1,4 +1,4 @@
-# Partly open: an upgrade forgot a handshake that was out
+# An upgrade forgot a handshake that was out
 
 **Found by** the `record3` tester, a model. Script: `record3-upgrade-during-handshake`. Promises O13, O14, C4.
 
@@ -15,21 +15,20 @@ with `vfinal-upgrade-beside-paused-peer-cuts`. The handover now says that a call
 for a tunnel that is not stale. The test is `TestUpgradeBesideAPausedRelayedNebula`.
 
 **Fix.** A dial to a Nebula that has a tunnel is handed over: message 1, its ephemeral key, and the data that has come early. The successor repeats the message, in case the old process had read the reply.
-Both scripts lose nothing. The second call remains for an upgrade from an earlier release, and for a certificate that has changed again meanwhile. Those still lose the round trip.
+Both scripts lose nothing. A certificate that changes again between the call and the upgrade still needs a new call, and loses the round trip.
 
-**Tests.** `TestUpgradeDuringARenewalFinishesItsHandshake` and `TestUpgradeDuringARenewalCallsARelayedNebulaAgain`, in `internal/sim`, and `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`.
-`UpgradeFromAReleaseDuringARenewalLosesNothingFromNebula` (a test that went with [the older builds](../older-builds.md)) begins with a real b7a7fb0, and is an expected failure.
+**Tests.** `TestUpgradeDuringARenewalFinishesItsHandshake`, in `internal/sim`, and `TestUpgradeDuringARenewalLosesNothingFromNebula`, in `e2e`.
 
-## Open: a first contact
+## A first contact
 
 **Found by** a developer, a model, by reading. Script: `loss4-upgrade-at-first-contact-loses`.
 
 A Nebula 1.11.1 answered our first call and began to send, while its reply was dropped. An upgrade 0.7 s later lost all that it had sent until then: 76 or 77 datagrams, and 74 to 77 with b7a7fb0. With no upgrade none was lost.
 The successor calls again at once, so a prompt reply leaves about a round trip to lose. One run on a crowded core lost all 4 s, and kept no log. In another, the upgrade itself was starved for 3 s.
 
-A call is handed over with its peer's tunnels, and this peer has none.
+A call was handed over with its peer's tunnels, and this peer had none.
 
-**An attempt** added a list of such calls to the handover, each with its early data, and resumed them as calls for data. In the test below it lost none of the Nebula's 1,400 datagrams, in three runs of three.
-It was not kept, though no fault was seen in it: it changes the state that every upgrade passes on, and came too late to be tried with relays, lighthouses, a crowd of calls or a return to an earlier release.
+**Fix.** The handover has a list of such calls, each with its purpose and early data. A release that lacks the list ignores it. An earlier attempt had worked, and was dropped only for want of time to try it with relays and a crowd.
+The list has the newest 128, as each costs a public-key operation during the pause, and a scan can have 4,096 out. The rest begin again, as before.
 
-`TestUpgradeDuringAFirstCallLosesNothingFromNebula`, in `e2e`, is an expected failure. The simulation's Nebula sends nothing so early.
+**Tests.** `TestUpgradeDuringAFirstCallLosesNothingFromNebula`, in `e2e`, now loses 0 of 1,481. `TestUpgradeFinishesFirstCallsThatNebulasHaveAnswered`, in `internal/sim`, has 20 calls through a lighthouse, half of them relayed.

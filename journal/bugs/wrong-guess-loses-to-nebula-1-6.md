@@ -1,4 +1,4 @@
-# Partly open: a call soon after our start loses a round trip to Nebula 1.6.1
+# A call soon after our start lost a round trip to Nebula 1.6.1
 
 **Found by** the `vrelay` tester, a model. Script: `vrelay-wrong-guess-loses-to-161`. Promises N1, C4. It is a regression: b7a7fb0 loses nothing.
 
@@ -12,8 +12,8 @@
 
 Holding data unsealed was worked through too. It would stall every Nebula up to 1.9, and then send it a round trip's data at once.
 
-**Fix.** For such a peer the guess needs a sign that we crashed: a dead daemon's control socket, or a device that systemd has kept. So a first start, a restart and an upgrade make none.
+**First fix.** For such a peer the guess needed a sign that we had crashed: a dead daemon's control socket, or a device that systemd had kept. After a real crash a wrong guess still cost the round trip.
 
-**Cost.** After a crash that leaves neither sign, as in a new container, a Nebula of 1.9 or older can again use the lost tunnel for 5 s. After one that does, a wrong guess still costs 1.6.1 its round trip.
+**Fix.** The guess and both signs are deleted. The lost tunnel is ended by [a close that was saved for it](../confirmed-closes.md).
 
-**Test.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart`, in `e2e`. `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurCrash` is an expected failure.
+**Tests.** `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurStart` and `TestOldNebulaLosesNothingWhenItsStreamEndsSoonAfterOurCrash`, in `e2e`.
