@@ -216,6 +216,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.relays.forget(t, now)
 	t.endPings(0)
 	if last {
+		m.recvErrors.departed.add(t.LocalIndex(), t.peer.addr)
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {
 			m.peerChanged(t.cert, false)

@@ -34,9 +34,10 @@ type recvErrors struct {
 	scouts      *scouts
 	closer      *closer
 
-	started mono.Time
-	budget  *rate.Limiter
-	told    map[wire.Index]bool
+	departed departed
+	started  mono.Time
+	budget   *rate.Limiter
+	told     map[wire.Index]bool
 }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
@@ -50,6 +51,9 @@ func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
 			r.dialer.retransmit(dl, from, now)
 		}
 		return
+	}
+	if peer, ok := r.departed.byIndex[h.Index]; ok && from.Relay == nil && r.self.cfg.Lighthouse.RemoteAllow.Allow(peer, from.Addr.Addr()) {
+		r.dialer.retransmit(r.dialer.sending(peer), from, now)
 	}
 	if !r.plane.IndexFree(h.Index) || !r.self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
 		return

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
 )
@@ -24,12 +23,12 @@ func TestHeavyStreamIntoARestartedNATResumesWithNoPunches(t *testing.T) {
 	eachSeed(t, func(s scene) { s.check(s.restartNAT(s.AddHost("server"), 50*second, 2*ms, false)) })
 }
 
-// Only a recv_error tells the receiver that its sender has dropped the tunnel.
+// No recv_error tells the receiver that its sender has dropped the tunnel, so the sender must call.
 func TestReceiverBehindARestartedNATGetsAQuietSendersStreamBack(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		server := s.AddHost("server")
 		server.Config.Listen.SendRecvError = config.RecvErrorNever
-		knownbug.Always(s, "receiver-behind-a-restarted-nat", s.restartNAT(server, time.Minute, 50*ms, true))
+		s.check(s.restartNAT(server, time.Minute, 50*ms, true))
 	})
 }
 

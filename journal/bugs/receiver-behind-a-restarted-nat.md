@@ -1,4 +1,4 @@
-# Partly open: a receiver behind a restarted NAT never got its stream back
+# A receiver behind a restarted NAT never got its stream back
 
 **Found by** a tester (a model) that was given the fix for [a paused sender](receiver-drops-a-paused-sender.md), which brought it back: `verify6-receiver-behind-restarted-nat-never-returns`. The last release and Nebula fail the script too.
 
@@ -18,12 +18,16 @@ They are no activity for `tunnels.drop_inactive`.
 
 **Cost and limits.** A sender that has died is sent about 530 small tests in the first hour, and 900 in the first day.
 
-**Still open.** With no lighthouse, the stream waits for the receiver to send if the outage outlasts the tunnel of a sender with `listen.send_recv_error: never`.
-On real daemons it had not resumed 65 s after an outage of 50 s, and with recv_errors it did at once, in one run each. `TestReceiverBehindARestartedNATGetsAQuietSendersStreamBack` is an expected failure.
+**What was left.** With no lighthouse, the stream waited for the receiver to send if the outage outlasts the tunnel of a sender with `listen.send_recv_error: never`.
+On real daemons it had not resumed 65 s after an outage of 50 s, and with recv_errors it did at once, in one run each. `TestReceiverBehindARestartedNATGetsAQuietSendersStreamBack` failed on every seed.
 An upgrade of the receiver during the outage is [another bug](upgrade-drops-a-paused-sender.md).
 
 **An attempt at that.** The receiver's routine check began a call whenever the sender had been silent for `timers.pending_deletion_interval`. The expected failure then passed, and on real daemons the stream resumed 5 s after the NAT, in one run.
 But the calls pile up at a sender that is only paused: after 50 s it held five tunnels to the receiver's one. `TestReceiverKeepsTheTunnelOfAPausedSender` and `TestSenderThatWasOnlyPausedGetsItsLanesBack` failed, so it was not kept.
-Repeating one message 1 throughout, ever more rarely, was not tried.
+Repeating one message 1 throughout, ever more rarely, was not tried: a paused sender would still answer that one.
+
+**A third fix.** Those ideas looked at the wrong end. The sender has data and is already dialling, and lacks only an address. The receiver's tests bring one, under the index of the tunnel that has ended.
+So a host remembers whose its last 4,096 tunnels were (`mesh/departed.go`), and sends a waiting message 1 to the source of such a datagram.
+It tells a stranger nothing, as `send_recv_error: never` intends: only someone who saw the tunnel knows the index. The test passes on 20 seeds.
 
 **Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix, and those of 150 and 300 s failed before the second. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.
