@@ -43,8 +43,8 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 	s := &SharedRules{Cipher: CipherAES}
 	readers, keys := map[string]func(value){}, []string{}
 	for _, key := range []setting{
-		live("lighthouses", &s.Lighthouses, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, wordsOf(lighthouseAddress)) }),
-		live("relays", &s.Relays, wordsOf(word)),
+		live("lighthouses", &s.Lighthouses, func(v value) (map[string][]HostPort, error) { return mapOf(v, word, oneOrMore(lighthouseAddress)) }),
+		live("relays", &s.Relays, oneOrMore(word)),
 		live("cipher", &s.Cipher, oneOf(CipherAES, CipherChaChaPoly)),
 		live("firewall", &s.Firewall, ruleSet),
 		live("groups", &s.Groups, func(v value) (map[string]RuleSet, error) { return mapOf(v, word, ruleSet) }),

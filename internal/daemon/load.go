@@ -66,7 +66,9 @@ func load(path string, running *membership) (*loaded, error) {
 	if _, err := tun.OptionsFrom(file.Config.Tun, id.Networks(), 1).DeviceMTU(); err != nil && !file.Config.Tun.Disabled {
 		return nil, file.Locate(err)
 	}
-	for _, w := range slices.Concat(file.Warnings, overlay, file.CheckGateway(id.UnsafeNetworks())) {
+	withShared := *file
+	withShared.Config = cfg
+	for _, w := range slices.Concat(file.Warnings, overlay, withShared.CheckGateway(id.UnsafeNetworks())) {
 		l.warnings = append(l.warnings, w.String())
 	}
 	for _, skipped := range id.Skipped() {

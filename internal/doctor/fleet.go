@@ -41,7 +41,7 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 	const c check = "fleet_policy"
 	switch {
 	case f.UpdateError != "":
-		return c.is(api.Failure, "check this host's clock and version", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
+		return c.is(api.Failure, "check this host's clock and version, and install a certificate with other addresses by hand, as pki.cert", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
 	case f.Freshness == api.Unconfirmed:
 		return c.is(api.Warning, "let this host reach the authority or a lighthouse that has joined",
 			"Nobody has confirmed policy %d since this host started, so it may admit a host that has been revoked.", f.Serial)

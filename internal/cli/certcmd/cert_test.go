@@ -162,3 +162,5 @@ func TestPrintEscapesNames(t *testing.T) {
 		t.Errorf("printed %q", out)
 	}
 }
+
+func plainInit() *cobra.Command { return Init(nil) }

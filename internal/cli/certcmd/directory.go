@@ -112,14 +112,19 @@ func (d Directory) blocklists() (now, once blocklist, err error) {
 // Network finds the overlay in the certificates, and the lighthouses and the cipher in the hosts' configurations.
 func (d Directory) Network(ca *pki.Signer, r admin.Records) (n admin.Network, err error) {
 	n = admin.Network{CA: ca, Cipher: config.CipherAES}
-	var networks []netip.Prefix
+	var networks, ofOtherCAs []netip.Prefix
 	for _, certs := range r.Certs {
 		if certs[0].Issuer() == pki.Fingerprint(ca.Cert) {
 			networks = append(networks, certs[0].Networks()[0])
+		} else {
+			ofOtherCAs = append(ofOtherCAs, certs[0].Networks()[0])
 		}
 	}
+	if len(networks) == 0 { // as after a fleet's change of CA
+		networks = ofOtherCAs
+	}
 	if len(networks) == 0 {
-		return n, fmt.Errorf("%s has no host's certificate from its CA, so the overlay's addresses are unknown: put every host's .crt there", d.Path)
+		return n, fmt.Errorf("%s has no host's certificate, so the overlay's addresses are unknown: put every host's .crt there", d.Path)
 	}
 	n.Overlay = overlayOf(networks)
 	if n.OtherCAs, err = d.trustedCAs(); err != nil {

@@ -22,15 +22,19 @@ import (
 )
 
 type initOptions struct {
+	check                NewHostsCheck
 	network, dir, groups string
 	lighthouse, allow    []string
 	version              uint
 	duration             time.Duration
 }
 
-// Init returns the init command.
-func Init() *cobra.Command {
-	var o initOptions
+// NewHostsCheck may refuse the names and addresses that init is about to give out.
+type NewHostsCheck func(Directory, map[string]netip.Addr) error
+
+// Init returns the init command. check may be nil.
+func Init(check NewHostsCheck) *cobra.Command {
+	o := initOptions{check: check}
 	cmd := &cobra.Command{
 		Use:   "init --lighthouse ADDRESS[:PORT] NAME...",
 		Short: "Start a network, or add hosts to one",
@@ -98,6 +102,9 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
+	if err := o.checkNew(cmd, hosts); err != nil {
+		return err
+	}
 	lighthouses, err := o.lighthouses(book)
 	if err != nil {
 		return err
@@ -142,6 +149,19 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 		"Keep %s safe: it can add hosts. The certificates expire on %s.\n", o.path("ca.key"), ca.Cert.NotAfter().UTC().Format(time.DateOnly))
 	out.add(stdio, []byte(summary.String()))
 	return out.write(cmd)
+}
+
+func (o *initOptions) checkNew(cmd *cobra.Command, hosts []member) error {
+	added := map[string]netip.Addr{}
+	for _, h := range hosts {
+		if h.cert == nil {
+			added[h.name] = h.network.Addr()
+		}
+	}
+	if o.check == nil || len(added) == 0 {
+		return nil
+	}
+	return o.check(Directory{o.dir, cmd}, added)
 }
 
 // halfEnrolled finds the hosts that have a configuration but no .crt, as a run that is killed leaves one.

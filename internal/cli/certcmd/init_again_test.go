@@ -15,11 +15,11 @@ func TestASecondInitWaitsForAFirstThatMadeTheDirectory(t *testing.T) {
 		line += fmt.Sprint(" h", i)
 	}
 	first := make(chan error, 1)
-	go func() { _, err := ours(Init)(line); first <- err }()
+	go func() { _, err := ours(plainInit)(line); first <- err }()
 	for _, err := os.Stat("farm/h1.crt"); err != nil && len(first) == 0; _, err = os.Stat("farm/h1.crt") {
 		time.Sleep(100 * time.Microsecond)
 	}
-	out := ours(Init).must(t, "--dir farm --lighthouse 192.0.2.1 h59 late")
+	out := ours(plainInit).must(t, "--dir farm --lighthouse 192.0.2.1 h59 late")
 	if err := <-first; err != nil || !strings.Contains(out, "late.yml: 10.42.0.61\n") {
 		t.Errorf("the first run: %v; the second: %s", err, out)
 	}
@@ -27,7 +27,7 @@ func TestASecondInitWaitsForAFirstThatMadeTheDirectory(t *testing.T) {
 
 func TestInitFinishesAHostThatAKilledRunLeftHalfMade(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Init)
+	run := ours(plainInit)
 	run.must(t, "--lighthouse 192.0.2.1 a b")
 	want := directory(t)["b.crt"]
 	_ = os.Remove("b.crt")
@@ -42,13 +42,13 @@ func TestInitFinishesAHostThatAKilledRunLeftHalfMade(t *testing.T) {
 func TestInitRefusesTheNamesOfTheFleetsFiles(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, name := range []string{"trust", "blocklist"} {
-		ours(Init).refuses(t, "--lighthouse 192.0.2.1 a "+name, "cannot be a host's name")
+		ours(plainInit).refuses(t, "--lighthouse 192.0.2.1 a "+name, "cannot be a host's name")
 	}
 }
 
 func TestInitKnowsItsHostsThroughAChangeOfCA(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Init)
+	run := ours(plainInit)
 	run.must(t, "--lighthouse 192.0.2.1 --network 10.7.0.0/24 north lost")
 	ours(Cert).must(t, "ca --name next --out-crt next.pem --out-key next.key")
 	ours(Cert).must(t, "renew --ca-crt next.pem --ca-key next.key --old-ca ca.crt north.crt")

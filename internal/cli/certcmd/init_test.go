@@ -16,7 +16,7 @@ import (
 func TestInitWritesAWorkingNetwork(t *testing.T) {
 	oldest := theirs(t, binaries.Binary, "1.6.1")
 	t.Chdir(t.TempDir())
-	run := ours(Init)
+	run := ours(plainInit)
 	run.must(t, "--lighthouse 192.0.2.1 --dir net --cert-version 1 --network 10.7.0.0/24 alpha beta")
 	run.must(t, "--lighthouse 192.0.2.1 --dir net --allow tcp/22,udp/5000-5010 gamma")
 
@@ -71,7 +71,7 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 		"--lighthouse lh --allow tcp/9-1 a":           "a rising range",
 		"--lighthouse lh --network 10.0.0.0/30 a b c": "no address left",
 	} {
-		if _, err := ours(Init)(line); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ours(plainInit)(line); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: error = %v, want %q", line, err, want)
 		}
 		if files, _ := os.ReadDir("."); len(files) > 0 {
@@ -82,7 +82,7 @@ func TestInitRefusalsLeaveNoFiles(t *testing.T) {
 
 func TestInitRefusesFirstRunFlagsThatItCannotObey(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Init)
+	run := ours(plainInit)
 	const first = "--lighthouse 192.0.2.1 --cert-version 2 --duration 100h --network 10.7.0.0/24 "
 	run.must(t, first+"alpha")
 	run.must(t, first+"beta")
@@ -103,9 +103,9 @@ func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
 		"10.42.0.20/16": "10.42.0.21/16",
 	} {
 		t.Chdir(t.TempDir())
-		ours(Init).must(t, "--lighthouse 192.0.2.1 alpha beta")
+		ours(plainInit).must(t, "--lighthouse 192.0.2.1 alpha beta")
 		ours(Cert).must(t, "sign --name odd --networks "+signed)
-		ours(Init).must(t, "--lighthouse 192.0.2.1 gamma")
+		ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
 		text, err := os.ReadFile("gamma.yml")
 		if err != nil || !strings.Contains(string(text), want) || !strings.Contains(string(text), `hosts: ["10.42.0.1"]`) {
 			t.Errorf("beside %s, want %s and the first lighthouse: %v\n%.200s", signed, want, err, text)
@@ -115,13 +115,13 @@ func TestInitKeepsItsNetworkBesideHostsThatCertSigned(t *testing.T) {
 
 func TestInitDoesNotReuseTheAddressOfAHostThatWasNotRenewed(t *testing.T) {
 	t.Chdir(t.TempDir())
-	ours(Init).must(t, "--lighthouse 192.0.2.1 alpha lost")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 alpha lost")
 	if err := errors.Join(os.Rename("ca.crt", "old.pem"), os.Remove("ca.key")); err != nil {
 		t.Fatal(err)
 	}
 	ours(Cert).must(t, "ca --name Next")
 	ours(Cert).must(t, "renew --old-ca old.pem alpha.crt")
-	ours(Init).must(t, "--lighthouse 192.0.2.1 gamma")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 gamma")
 	if text, err := os.ReadFile("gamma.yml"); err != nil || !strings.Contains(string(text), "10.42.0.3/16") {
 		t.Errorf("want the address after the lost host's: %v\n%.100s", err, text)
 	}

@@ -11,7 +11,7 @@ func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
 	for _, restore := range []string{"rm -r farm && cp -a backup farm", "rm farm/since.* && cp -a backup/* farm"} {
 		t.Chdir(t.TempDir())
 		const add = "--dir farm --lighthouse 192.0.2.1 "
-		run := ours(Init)
+		run := ours(plainInit)
 		sh := func(script string) {
 			if out, err := exec.Command("sh", "-c", script).CombinedOutput(); err != nil {
 				t.Fatal(err, string(out))

@@ -87,7 +87,7 @@ func TestACertificateThatEndsWithItsCAHoldsUpNoOther(t *testing.T) {
 
 func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 	t.Chdir(t.TempDir())
-	ours(Init).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 --groups admin demoted lost")
 	ours(Cert).must(t, "sign --name demoted --networks 10.42.0.1/16 --in-pub demoted.crt --out-crt next")
 	lost := fingerprintIn(t, "lost.crt")
 	lock, err := safefile.Lock(".")
@@ -111,7 +111,7 @@ func TestRenewReadsNothingUntilItHasTheDirectory(t *testing.T) {
 func TestEveryCertificateStaysOnRecord(t *testing.T) {
 	t.Chdir(t.TempDir())
 	run := ours(Cert)
-	ours(Init).must(t, "--lighthouse 192.0.2.1 a")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 a")
 	had := []string{fingerprintIn(t, "a.crt")}
 	for _, line := range []string{"renew --duration 1h a.crt", "sign --name a --networks 10.42.0.1/16"} {
 		run.must(t, line)
@@ -130,7 +130,7 @@ func TestEveryCertificateStaysOnRecord(t *testing.T) {
 func TestATornLedgerLosesNoCertificate(t *testing.T) {
 	t.Chdir(t.TempDir())
 	run := ours(Cert)
-	ours(Init).must(t, "--lighthouse 192.0.2.1 a b")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 a b")
 	files, b := directory(t), fingerprintIn(t, "b.crt")
 	for _, name := range []string{"b.crt", "b.yml", issuedFile} {
 		_ = os.Remove(name)

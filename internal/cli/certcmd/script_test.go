@@ -63,7 +63,7 @@ func (run tool) refuses(t *testing.T, line, want string) {
 
 func TestInitTakesGroupsAndLighthousesAndCanRunTwice(t *testing.T) {
 	t.Chdir(t.TempDir())
-	run := ours(Init)
+	run := ours(plainInit)
 	const two = "--lighthouse 192.0.2.1,192.0.2.2:4243 "
 	script := func() {
 		for _, line := range []string{"north south", "--groups render,eu r1 r2"} {
@@ -96,10 +96,10 @@ func TestInitTakesGroupsAndLighthousesAndCanRunTwice(t *testing.T) {
 
 func TestInitsAtOnceGiveOutEachAddressOnce(t *testing.T) {
 	t.Chdir(t.TempDir())
-	ours(Init).must(t, "--lighthouse 192.0.2.1 first")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 first")
 	var runs sync.WaitGroup
 	for i := range 8 {
-		runs.Go(func() { _, _ = ours(Init)(fmt.Sprint("--lighthouse 192.0.2.1 h", i)) })
+		runs.Go(func() { _, _ = ours(plainInit)(fmt.Sprint("--lighthouse 192.0.2.1 h", i)) })
 	}
 	runs.Wait()
 	taken := map[string]bool{}
@@ -169,7 +169,7 @@ func TestRenewKeepsAllButTheDates(t *testing.T) {
 func TestRenewInsideAConfiguration(t *testing.T) {
 	t.Chdir(t.TempDir())
 	run := ours(Cert)
-	ours(Init).must(t, "--lighthouse 192.0.2.1 --duration 2m a")
+	ours(plainInit).must(t, "--lighthouse 192.0.2.1 --duration 2m a")
 	run.refuses(t, "renew a.crt a.yml", "already ends with its CA")
 	run.must(t, "ca --name next --out-crt next.crt --out-key next.key")
 	const renew = "renew --ca-crt next.crt --ca-key next.key --old-ca ca.crt --duration 1h a.crt a.yml"

@@ -49,16 +49,17 @@ type fleet struct {
 	manifest manifest
 }
 
+func newFleet(dir certcmd.Directory) *fleet {
+	return &fleet{Directory: dir, Admin: admin.Admin{Now: time.Now}, ctx: dir.Cmd.Context(), manifest: manifest{Format: manifestFormat, Keys: map[string][]byte{}}}
+}
+
 // locate finds the directory, and opens nothing.
 func locate(cmd *cobra.Command) (*fleet, error) {
 	path, _ := cmd.Flags().GetString("dir") // which every fleet command has
 	if _, err := os.Stat("ca.key"); err == nil {
 		path = cmp.Or(path, ".")
 	}
-	f := &fleet{
-		Directory: certcmd.Directory{Path: cmp.Or(path, systemDir), Cmd: cmd}, Admin: admin.Admin{Now: time.Now},
-		ctx: cmd.Context(), manifest: manifest{Format: manifestFormat, Keys: map[string][]byte{}},
-	}
+	f := newFleet(certcmd.Directory{Path: cmp.Or(path, systemDir), Cmd: cmd})
 	_, err := os.Stat(f.File("ca.crt"))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s has no ca.crt: pass --dir with the directory that 'laneway init' wrote", f.Path)
@@ -82,10 +83,14 @@ func open(cmd *cobra.Command) (*fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f, f.openExisting()
+}
+
+func (f *fleet) openExisting() error {
 	if _, err := os.Stat(f.File(databaseFile)); f.manifest.Database == "" && err != nil {
-		return nil, fmt.Errorf("%w: restore a backup, or start 'laneway fleet serve', which rebuilds it from the lighthouses", err)
+		return fmt.Errorf("%w: restore a backup, or start 'laneway fleet serve', which rebuilds it from the lighthouses", err)
 	}
-	return f, f.openStore()
+	return f.openStore()
 }
 
 func (f *fleet) openStore() (err error) {

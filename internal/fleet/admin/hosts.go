@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/netip"
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
@@ -11,6 +13,26 @@ import (
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 )
+
+// CheckFree fails if any host has one of the addresses, or one that is not revoked has one of the names.
+func (a Admin) CheckFree(ctx context.Context, hosts map[string]netip.Addr) error {
+	return a.Store.View(ctx, func(tx *store.Tx) error {
+		for _, name := range slices.Sorted(maps.Keys(hosts)) {
+			named, namedErr := tx.HostsNamed(name)
+			at, atErr := tx.HostsAt(hosts[name])
+			switch {
+			case namedErr != nil || atErr != nil:
+				return errors.Join(namedErr, atErr)
+			case slices.ContainsFunc(named, func(h *store.Host) bool { return !h.ShutOut() }):
+				return fmt.Errorf("a host of the fleet has the name %s: revoke that one first, or choose another name", name)
+			case len(at) > 0:
+				return fmt.Errorf("%q of the fleet has the address %s, which is next: add %s with 'laneway join', or choose its address with 'laneway cert sign'",
+					at[0].Current.Name, hosts[name], name)
+			}
+		}
+		return nil
+	})
+}
 
 // Revocation is the outcome of Revoke.
 type Revocation struct {

@@ -49,7 +49,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 	})
 	mux.Handle("POST "+protocol.JoinPath, endpoint[protocol.Join]{a, protocol.MaxRequest, a.screenSource, a.join})
 	mux.Handle("POST "+protocol.SyncPath, endpoint[protocol.Sync]{a, protocol.MaxRequest, a.screenStranger, a.sync})
-	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore]{a, protocol.MaxTransfer, a.screenMember, a.restore})
+	mux.Handle("POST "+protocol.RestorePath, endpoint[protocol.Restore]{a, protocol.MaxTransfer, a.screenRestore, a.restore})
 	server := &http.Server{
 		Handler: mux, BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(a.Log.Handler(), slog.LevelDebug),
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTime, ReadTimeout: requestTime, WriteTimeout: 2 * requestTime,
@@ -67,7 +67,7 @@ func (a *authority) serveHTTPS(ctx context.Context, listener net.Listener) error
 // screenSource refuses a source that has lately been refused too often.
 func (a *authority) screenSource(_ context.Context, from caller) error {
 	if a.failures.tooMany(from.addr.Addr()) {
-		return protocol.Refuse(http.StatusTooManyRequests, "too many requests from %s have been refused: wait a moment", from.addr.Addr())
+		return protocol.Refuse(http.StatusTooManyRequests, "%s makes too many requests: wait a moment", from.addr.Addr())
 	}
 	return nil
 }
@@ -78,6 +78,15 @@ func (a *authority) screenStranger(ctx context.Context, from caller) error {
 		return err
 	}
 	return nil
+}
+
+// screenRestore allows a source no more of these large requests than it would have failures.
+func (a *authority) screenRestore(ctx context.Context, from caller) error {
+	if err := a.screenSource(ctx, from); err != nil {
+		return err
+	}
+	a.failures.count(from.addr.Addr())
+	return a.screenMember(ctx, from)
 }
 
 func (a *authority) screenMember(ctx context.Context, from caller) error {

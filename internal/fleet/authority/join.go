@@ -41,6 +41,7 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	case h != nil && h.ShutOut():
 		return nil, errRevoked
 	case h != nil && h.Membership != nil && h.Membership.Token == hash: // it has missed the reply
+		a.failures.count(from.addr.Addr())
 		return h, checkKeepsName(h, j)
 	}
 	token, err := tx.Token(hash)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -130,6 +131,11 @@ func mergePolicy(tx *store.Tx, p *policy.Signed) error {
 		ca := store.CA{Certificate: pki.EncodeCerts(c), Fingerprint: pki.Fingerprint(c), State: store.CAFormer}
 		if slices.Contains(p.Lineage, ca.Fingerprint) && !trust.Has(ca.Fingerprint) {
 			trust.CAs = append(trust.CAs, ca)
+		}
+	}
+	for i, ca := range trust.CAs {
+		if ca.State != store.CASigning && slices.Contains(p.Lineage, ca.Fingerprint) && !strings.Contains(p.CAs, ca.Certificate) {
+			trust.CAs[i].State = store.CARetired
 		}
 	}
 	if err := tx.PutTrust(trust); err != nil {

@@ -62,6 +62,13 @@ func (h Header) signedBytes() []byte {
 	return b[:len(b)-ed25519.SignatureSize]
 }
 
+// Signed returns the header of a body, with the Format and Serial of h.
+func (h Header) Signed(body []byte, key ed25519.PrivateKey) Header {
+	h.Size, h.Digest, h.Key = uint32(len(body)), sha256.Sum256(body), Key(key.Public().(ed25519.PublicKey))
+	copy(h.Signature[:], ed25519.Sign(key, h.signedBytes()))
+	return h
+}
+
 // SignedBy reports whether the header is the work of key.
 func (h Header) SignedBy(key Key) bool {
 	return h.Key == key && ed25519.Verify(key[:], h.signedBytes(), h.Signature[:])
@@ -84,8 +91,7 @@ func Sign(p Policy, serial uint64, key ed25519.PrivateKey) (*Signed, error) {
 	if len(body) > MaxSize {
 		return nil, fmt.Errorf("with %d entries in the blocklist, the policy is larger than %d MiB", len(p.Blocklist), MaxSize>>20)
 	}
-	h := Header{Format: format, Serial: serial, Size: uint32(len(body)), Digest: sha256.Sum256(body), Key: Key(key.Public().(ed25519.PublicKey))}
-	copy(h.Signature[:], ed25519.Sign(key, h.signedBytes()))
+	h := Header{Format: format, Serial: serial}.Signed(body, key)
 	return Open(append(h.Append(nil), body...), h.Key)
 }
 

@@ -1,0 +1,158 @@
+package fleetcmd
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/slackhq/nebula/cert"
+
+	"laneway/internal/config"
+	"laneway/internal/fleet/agent"
+	"laneway/internal/fleet/gossip"
+	"laneway/internal/fleet/protocol"
+	"laneway/internal/pki"
+	"laneway/internal/statedir"
+)
+
+// host is a configuration's directory, and the real agent in a daemon that has no tunnels.
+type host struct {
+	rig  *rig
+	dir  string
+	stop func()
+
+	own      *config.Config
+	material pki.Material
+	changing sync.Mutex
+	current  atomic.Pointer[inForce]
+}
+
+type inForce struct {
+	state *agent.State
+	cfg   *config.Config
+	id    *pki.Identity
+	since time.Time
+}
+
+func (r *rig) newHost() *host { return &host{rig: r, dir: r.t.TempDir()} }
+
+// fromInit returns a host that has its file from "laneway init".
+func (r *rig) fromInit(name string) *host {
+	h := r.newHost()
+	write(r.t, h.file(configFile), read(r.t, r.file(name+".yml")))
+	return h
+}
+
+// lighthouse joins and starts north, and returns once it keeps the ledger.
+func (r *rig) lighthouse() *host {
+	r.t.Helper()
+	h := r.fromInit("north").join(r.token()).start()
+	eventually(r.t, func() error {
+		if problems := r.status().Problems; len(problems) > 0 {
+			return fmt.Errorf("%+v", problems)
+		}
+		return nil
+	})
+	return h
+}
+
+// add joins a new host, and does not start it.
+func (r *rig) add(name string, tokenFlags ...string) *host {
+	r.t.Helper()
+	return r.newHost().join(r.token(tokenFlags...), "--name", name)
+}
+
+func (h *host) file(name string) string { return filepath.Join(h.dir, name) }
+
+func (h *host) tryJoin(args ...string) error {
+	_, err := laneway(h.rig.t.Context(), append([]string{"join", "--dir", h.dir}, args...)...)
+	return err
+}
+
+func (h *host) join(args ...string) *host {
+	h.rig.t.Helper()
+	check(h.rig.t, h.tryJoin(args...))
+	check(h.rig.t, h.load())
+	return h
+}
+
+func (h *host) load() error {
+	f, err := config.Load(h.dir)
+	if err != nil {
+		return err
+	}
+	h.own = f.Config
+	if h.material, err = pki.Read(h.own.PKI); err != nil {
+		return err
+	}
+	state, err := agent.NewState(h.own.Fleet, h.material.Certs)
+	if err == nil {
+		state, err = state.Recall(statedir.Dir(h.file("state")))
+	}
+	if err != nil {
+		return err
+	}
+	return h.enforce(state)
+}
+
+// launch runs the agent, and start also waits until the authority has heard from it.
+func (h *host) launch() {
+	h.stop = background(h.rig.t, agent.New(agent.Options{Daemon: h, Gate: new(agent.Gate), Dir: statedir.Dir(h.file("state")), Version: "test", Log: h.rig.log}).Run)
+}
+
+func (h *host) start() *host {
+	h.rig.t.Helper()
+	h.launch()
+	h.await("online", func() bool { return h.rig.row(h.cert().Name()).Online })
+	return h
+}
+
+func (h *host) await(what string, good func() bool) {
+	h.rig.t.Helper()
+	eventually(h.rig.t, func() error {
+		if !good() {
+			return fmt.Errorf("%s is not %s", h.cert().Name(), what)
+		}
+		return nil
+	})
+}
+
+func (h *host) cert() cert.Certificate { return h.current.Load().id.Newest() }
+
+func (h *host) admits(c cert.Certificate) bool {
+	_, err := h.current.Load().id.VerifyCert(c, h.rig.now())
+	return err == nil
+}
+
+func (h *host) enforce(state *agent.State) error {
+	cfg, material := state.Apply(h.own, h.material)
+	id, err := pki.New(material, h.rig.now())
+	if err == nil {
+		h.current.Store(&inForce{state, cfg, id, time.Now()})
+	}
+	return err
+}
+
+func (h *host) InForce() (*agent.State, *config.Config, *pki.Identity) {
+	c := h.current.Load()
+	return c.state, c.cfg, c.id
+}
+
+// writers bounds the threads and files of the hosts that write their state at once.
+var writers = make(chan struct{}, 64)
+
+func (h *host) Change(_ context.Context, f func(func(*agent.State) error)) {
+	writers <- struct{}{}
+	defer func() { <-writers }()
+	h.changing.Lock()
+	defer h.changing.Unlock()
+	f(h.enforce)
+}
+
+func (*host) Send(context.Context, []gossip.Message)      {}
+func (*host) Peers() []netip.Addr                         { return nil }
+func (*host) Problems(context.Context) []protocol.Problem { return nil }

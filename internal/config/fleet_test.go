@@ -1,0 +1,29 @@
+package config
+
+import (
+	"os"
+	"testing"
+)
+
+func FuzzParseSharedRules(f *testing.F) {
+	seed, err := os.ReadFile("testdata/shared_rules.yml")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(seed)
+	f.Add([]byte("lighthouses: {a: }\ngroups: {b: }\nfirewall: []"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		rules, err := ParseSharedRules("rules.yml", text)
+		if err != nil {
+			return
+		}
+		for name, remotes := range rules.Lighthouses {
+			for _, remote := range remotes {
+				var again HostPort
+				if err := again.UnmarshalText([]byte(remote.String())); err != nil || again != remote || !remote.Reachable() {
+					t.Errorf("%s is at %v, which a host reads as %v, %v", name, remote, again, err)
+				}
+			}
+		}
+	})
+}
