@@ -16,7 +16,7 @@ A packet meets its address's gate first, before its flow's pacer and any rate ca
 |---|---|---|
 | `gateNoTunnel` | There is no primary | The handshake's time-out |
 | `gateRelayShut` | Our request has shut the entry at a Nebula relay | 1 s, renewed while the tunnel lives |
-| `gateValidating` | The tunnel, or its relay's, has answered no test since it may have ended | 8 s after our pause, 2.5 s after our message 1 |
+| `gateValidating` | The tunnel, or its relay's, has answered no test since it may have ended | 8 s |
 | `gateOpen` | Otherwise. What has waited leaves first | 0.5 s |
 
 - **Two things invalidate a tunnel.** One is 4 s in which this process read no batch and made no sweep. The other is a message 1 to a Nebula that may be 1.6, which ends its tunnel as it answers.
@@ -55,4 +55,5 @@ All of these are by reading.
 - A thread that is stopped in the middle of a batch seals the rest of it, up to 256 packets, unless another thread notices the pause first.
 - What is already in a rate cap, a flow's pacer or a direct Nebula's pacer leaves though the gate has shut.
 - A peer whose timers give a tunnel up in under 4 s can still cost a shorter pause its backlog.
+- If only the way back is dead, a call to a Nebula of 1.9 or older delays our data until a path is found, or for 8 s. A 1.6 that is paused for longer than that loses it.
 - Frames that this host relays are sealed by others, and meet no gate.

@@ -1,4 +1,4 @@
-# Partly open: a host behind a random-port NAT did not call its relay
+# A host behind a random-port NAT did not call its relay
 
 **Found by** the `core3` tester, a model, as a lead in `core3-recovery` 155, 578 and 602, and again in `record-chaos --seed 896585 --load 0.15`.
 
@@ -8,7 +8,7 @@ Without that setting, in the simulation, it was never reached, with no fault at 
 **Cause.** The relay is asked for the host, and calls it, but the NAT lets nothing in. The host made a tunnel to its relay only when it had something to send that way.
 A fleet of Nebula 1.11.1 fails the three scripts alike. A relay that is also the host's lighthouse always has a tunnel.
 
-**Fix.** If a seeker has not been heard 2 s after our punch and any call back, each relay in `relay.relays` is called back. One that has a tunnel is tested, as it may have restarted.
+**A first fix.** If a seeker has not been heard 2 s after our punch and any call back, each relay in `relay.relays` is called back. One that has a tunnel is tested, as it may have restarted.
 
 **Two attempts that lost data.** A Nebula relay goes on with its own call after ours has come, and so makes a second hop. With 1.9.5 the move to that [loses a round trip](renewal-behind-a-nebula-relay-loses.md), which can hold all the packets that waited.
 A call at each notice connected within 1 s, and one at the punch in 1.4 to 2.7 s. Each lost packets in one of four runs with a 1.9.5 relay and such a NAT.
@@ -19,10 +19,17 @@ They would also call from behind a port-preserving NAT, where the punch is enoug
 **A regression,** found by the `vrelays4` tester, a model (`vrelays4-call-crosses-far-relays-own`). At round trips of 200 ms, a relay had got into a port-preserving NAT but had yet to use that tunnel. It was called all the same, and first contact lost 5.6 s.
 A relay is now not called while it has an unconfirmed tunnel, or before its own notice has had the same time.
 
-**Cost.** A relay that is down is called for as long as somebody seeks the host in vain, and `status` then warns of it.
+That left first contact at 3.3 to 6.6 s. The chaos seed no longer had the 40 s, but had stalls of up to 18 s toward that host while most paths were dead, which were not traced.
 
-**Still open.** First contact takes 3.3 to 5.5 s. At round trips of 200 ms it takes 6.6 s, and the first 5.6 s of packets are lost. With a 1.9.5 relay it can lose that round trip. With a 1.6.1 whose address was the higher it took 5.6 s, and the waiting packets were lost.
-After the host's crash, a flow to it lost 5 to 6 s behind a Laneway relay, and 8 to 11 s behind a Nebula.
-The three recovery scripts now have gaps of at most 3.4 s. The chaos seed no longer has the 40 s, but still has stalls of up to 18 s toward that host while most paths are dead. Those were not traced.
+**Fix.** A host keeps a tunnel to each of `relay.relays` from its start (`mesh/own_relays.go`). Nobody seeks it yet, so that call crosses none. The first fix stays, for a relay that has crashed or a NAT that has forgotten.
+These are single runs of real daemons with both ends behind such NATs, and Laneway, 1.6.1, 1.9.5 and 1.11.1 as the relay:
 
-**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` requires that nothing is lost, and has the wait of over 3 s as an expected failure.
+| Round trip of a hop | First contact before | Lost of 160 | After | Lost |
+|---|---|---|---|---|
+| 40 ms | 5.4 s | 7 | 0.25 to 0.32 s | 0 |
+| 200 ms | 6.4 to over 8 s | 110 to 160 | 1.2 to 1.5 s | 0 |
+
+**Cost.** A relay has a tunnel with every host that lists it, as a lighthouse does. One that is down is called after 10 s, and then ever more rarely, down to once in 2 to 3 minutes.
+With `tunnels.drop_inactive`, an idle tunnel to a relay is made again.
+
+**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` took over 3 s before.

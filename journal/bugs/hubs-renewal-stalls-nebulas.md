@@ -1,4 +1,4 @@
-# Partly open: a slow hub's renewal stalled its Nebulas for seconds
+# A slow hub's renewal stalled its Nebulas for seconds
 
 **Found by** the `ops3` tester, a model: `ops3-hubs-renewal-loses-nebulas-data`. Promises O13 and C4. b7a7fb0 has it too.
 
@@ -24,8 +24,9 @@ Of the six renewals, three lost nothing with other peers. Two dropped one datagr
 
 **A wrong start.** A simulation that looked for a stall found none. The test times each reply's wait instead.
 
-**Still open.** 1.6.1 ends the old tunnel as it replies, so what we send until that reply is read is lost, with one peer too. Holding it from message 1 on
-[was tried for a relay](relays-renewal-loses-with-nebula-1-6.md), and not here: we cannot tell 1.6.1 from 1.9, so each attempt would stall those too.
+**A second cause.** 1.6.1 ends the old tunnel as it replies, so what we sent until that reply was read was lost, with one peer too. A hold had been rejected, as we cannot tell 1.6.1 from 1.9, and each attempt would stall those too.
+Data now waits at [the gate](../gate.md) from message 1 until the reply is read, or a test behind message 1 is answered. At 500 datagrams a second and a round trip of 20 ms, four renewals lost nothing, with gaps of 22 to 23 ms.
+The overloaded hub was not run again.
 
 **Tests.** `TestSlowHubThatRenewsReadsEachReplyAtOnce`, in `internal/sim`, saw a wait of 2 s before, and also requires every tunnel to be replaced in 10 s.
-`TestRenewalLosesNothingToTheOldestNebula`, in `e2e`, is an expected failure.
+`TestRenewalLosesNothingToTheOldestNebula`, in `e2e`, has a real 1.6.1.

@@ -6,7 +6,7 @@
 
 **Cause.** [The hold](renewal-behind-a-nebula-relay-loses.md) lasts a round trip to the far host, but takes only 1 MiB.
 
-**Fix.** All entries share 64 MiB, and each may always hold 512 frames. [The release is gradual](held-frames-swamp-a-nebula-relay.md). The script loses nothing.
+**Fix.** All entries share 64 MiB, and each may always hold 512 frames. [The release is gradual](held-frames-swamp-a-nebula-relay.md). The script loses nothing. Both have since moved to [the gate](../gate.md).
 
 **A second bug behind it.** The test then lost 1.2 s in 9 runs of 30. The relay had gone back to its old tunnel at its check, and so granted the way there, by the old entry. We ignored that, and the hold ran out and dropped its frames.
 Such a grant now ends the hold, each repeat of the request has its own, and a hold that runs out sends its frames. 5 runs of 30 still lost a round trip or more, as the pair's own renewal asked for the way too. It now takes the old entry, and 30 of 30 lose nothing.

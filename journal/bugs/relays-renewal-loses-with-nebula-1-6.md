@@ -12,4 +12,7 @@ The frames that we forward from message 1 until its response, two round trips, m
 **Tried, for the other direction.** The relay held the frames from message 1 until the grant. At 30 ms a hop and 100 datagrams a second, the loss toward 1.6.1 fell from 12 or 13 to 0, and that from it stayed at 6 or 7, in 4 runs each.
 It was not kept. The pair still loses, and it would stall the traffic to every Nebula up to 1.9, for the whole of each attempt if that one refuses our certificate.
 
+**[The gate](../gate.md) does not help,** as these frames are sealed by another host. Its test behind message 1 would cut that stall to a round trip. But a busy pair's frames for 1.9, which loses nothing today,
+would then need a large store and a paced release, and the 1.6.1 pair would still lose one way. That was not built.
+
 **Test.** `TestOurRelayRenewsWithoutLossToTheOldestNebula` is the expected failure.

@@ -1,4 +1,4 @@
-# Calling an absent host cost the Nebula at its old address 15% (in part open)
+# Calling an absent host cost the Nebula at its old address 15%
 
 **Found by** the `peers2` tester, a model: `peers2-wrong-host-disturbs-live-pair`. b7a7fb0 has it too.
 
@@ -12,10 +12,13 @@
 It also kept an idle tunnel from `tunnels.drop_inactive`, so only one in use is renewed.
 A new tunnel now [keeps off a narrow or lossy path](renewal-returns-to-a-bad-path.md), so it is kept there too, and that script loses nothing.
 
-**Rejected.** Keeping the address barred, or not calling one at which another peer is heard, could keep a host that has come back unreachable.
+**That left four cases.** 1.6.1 drops its old tunnel as it answers, so each call lost a round trip of our data: 10 of 4,000. And the new tunnel was still closed
+if the call had another path or version of certificate, or would replace a relay's hop. [The gate](../gate.md) can save only our own data, and not what Nebula sends on a tunnel that we close.
 
-**Still open.** 1.6.1 drops its old tunnel as it answers, so each call loses a round trip of our data: 10 of 4,000, where it was 327. The tunnel is still closed
-if the call has another path or version of certificate, or if it would replace a relay's hop, whose renewal loses packets too. One Nebula that calls another so loses a round trip, once.
+**Second fix.** Message 1 is not sent to the address and port of another Nebula that carries data and was heard in the last 2 s. The handshake's error names that peer. All four cases lose nothing in 6.5 s of calling.
 
-**Test.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing`, in `e2e`. With 1.6.1 it is an expected failure, as are the three cases of `TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed`.
-`TestCallToAnAbsentHostLeavesANebulaOffItsBadPath`, in `internal/sim`, fails with the first fix.
+This had been rejected, as it could keep a host that has come back unreachable. But such a call would be answered by the wrong host anyway, and a Nebula that has lost the address is no longer heard.
+So the cost is 2 s at most. The first fix stays, for a Nebula that is paused or seldom sends.
+
+**Tests.** `TestCallToAnAbsentHostCostsTheNebulaAtItsAddressNothing` and `TestCallToAnAbsentHostCostsNothingWhereItsTunnelIsClosed`, in `e2e`. They waited for the wrong host's answer, and now wait for the time-out that names it.
+In `internal/sim`: `TestCallToAnAbsentHostLeavesANebulaOffItsBadPath` and `TestHostThatTakesABusyNebulasAddressIsReached`.
