@@ -85,7 +85,7 @@ func (r *receiver) waitsForOthers(d *datagram) bool {
 	t := r.lane.tunnel
 	waits := d.isNebulaData() && (len(r.aside.byClass[changeClass]) > 0 || d.mayWaitForOthers() && t.turnAmongTunnels(d) != 0)
 	if waits && !t.Ranked() {
-		t.peer.ranking.noteUnranked(d.stamp, nebulaSkew)
+		t.peer.ranking.noteUnranked(&d.from, d.stamp, nebulaSkew)
 	}
 	return waits
 }

@@ -82,7 +82,7 @@ func (p *Plane) keepEarly(index wire.Index, b []byte, from *Path, stamp mono.Tim
 	}
 	e.kept = append(e.kept, earlyDatagram{index: index, data: bytes.Clone(b), from: *from, stamp: stamp})
 	if old := p.peers.primary(*addr); old != nil {
-		old.peer.ranking.noteUnranked(stamp, replyWait)
+		old.peer.ranking.noteUnranked(from, stamp, replyWait)
 	}
 	return true
 }

@@ -29,10 +29,19 @@ type unranked struct {
 	since, until mono.Time
 }
 
+// lead returns how far data on a path may be ahead of the top tunnel's, as Nebula leaves a relay without waiting for what is on it. The caller holds r.mu.
+func (r *ranking) lead(from *Path) time.Duration {
+	if from.Relay != nil || r.via.Relay == nil {
+		return 0
+	}
+	return min(nebulaSkew+2*time.Duration(HopOf(r.via).transit.Load()), nebulaOverlap)
+}
+
 // noteUnranked has the data that arrives after stamp on the peer's other tunnels wait, for so long at most.
-func (r *ranking) noteUnranked(stamp mono.Time, wait time.Duration) {
+func (r *ranking) noteUnranked(from *Path, stamp mono.Time, wait time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	stamp = stamp.Add(r.lead(from))
 	if stamp > r.unranked.until {
 		r.unranked.since = stamp
 	}
@@ -63,6 +72,8 @@ func (t *Tunnel) turnAmongTunnels(d *datagram) mono.Time {
 		if r.unranked.since < stamp && stamp <= r.unranked.until {
 			return min(r.unranked.until, stamp.Add(replyWait))
 		}
+	case !t.Ranked() && r.lead(&d.from) > 0:
+		return stamp.Add(r.lead(&d.from))
 	case !t.Ranked() || stamp.Sub(r.raised) > nebulaOverlap:
 		if t.plane.cfg.Receivers > 1 && d.from.Relay == nil { // or all the peer's tunnels share a socket
 			return stamp
@@ -89,7 +100,7 @@ func (r *ranking) mayTakeTop(t *Tunnel, d *datagram) bool {
 		return false
 	case r.epoch != 0: // Nebula has taken a Laneway's place
 		return true
-	case d.stamp < r.latest.get():
+	case d.stamp < r.latest.get() && (t.Ranked() || d.stamp.Add(r.lead(&d.from)) < r.latest.get()):
 		return false
 	case t.Ranked():
 		return d.from == r.via || since > nebulaOverlap
