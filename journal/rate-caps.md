@@ -70,5 +70,5 @@ Moves do not grow with the length of a run. On the single link they came in one 
 
 - One thread seals all capped traffic: `unshaped8` under a cap of 100 Gbit/s gave 1.0 to 2.7 Gbit/s, and under 1 Gbit/s 0.78 to 0.92, on the busy machine. Letting the thread that read a packet send it, while the cap has credit and no queue, is the next thing to try.
 - An alarm that is over 4 ms late loses the rest of that time. Making up for more would put a burst into the link that the cap is there to protect.
-  With the machine so loaded that 31% of the lab's own timers were overdue, `capped` reached only 70%.
+  With the machine so loaded that 31% of the lab's own timers were overdue, `capped` reached only 70%. Time in which packets waited [is now made up](bugs/busy-host-drops-under-its-cap.md).
 - When a flow's cap changes, its new packets are dropped until the old queue has drained, which keeps its order for a few lines of code.

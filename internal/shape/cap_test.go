@@ -1,13 +1,11 @@
 package shape_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/mono"
 	"laneway/internal/shape"
 )
@@ -29,14 +27,29 @@ func TestAFlowSoonStopsQueueingAtACapThatIsGone(t *testing.T) {
 
 // On a busy host, the thread that releases the queue waits for a core.
 func TestAHalfUsedCapDropsNothingWhenItsAlarmIsLate(t *testing.T) {
-	if n := signalsAtHalfTheRate(4 * time.Millisecond); n > 0 {
-		t.Errorf("%d packets were dropped with a prompt alarm", n)
+	for _, gap := range []time.Duration{4 * time.Millisecond, 20 * time.Millisecond, 80 * time.Millisecond} {
+		if n := signalsAtHalfTheRate(gap); n > 0 {
+			t.Errorf("with an alarm every %v, %d packets were dropped", gap, n)
+		}
 	}
-	var symptom error
-	if n := signalsAtHalfTheRate(20 * time.Millisecond); n > 0 {
-		symptom = fmt.Errorf("%d packets were dropped", n)
+}
+
+func TestACapMakesUpOnlyForTimeInWhichPacketsWaited(t *testing.T) {
+	const size = 1250 // a millisecond
+	for late, want := range map[time.Duration]int{0: 5, 20 * time.Millisecond: 21, time.Second: 51} {
+		var waiting shape.Waiting[int]
+		var backlog *shape.Backlog[int]
+		c, now := shape.Caps[int]{}.Update([]config.RateCap{{Rate: 10e6}})[0], mono.Start.Add(time.Minute)
+		shape.Join(&backlog, c, now)
+		for range 200 {
+			waiting.Push(backlog, netip.Addr{}, size, size, now)
+		}
+		now, sent := now.Add(late), 0
+		waiting.Release(nil, func(bytes int) { backlog.Leave(c, bytes, now); sent++ }, now)
+		if sent != want {
+			t.Errorf("after an idle minute and an alarm %v late, %d packets left at once, want %d", late, sent, want)
+		}
 	}
-	knownbug.Always(t, "busy-host-drops-under-its-cap", symptom)
 }
 
 // signalsAtHalfTheRate returns how often a flow of 1,000 packets is told to slow down, if its cap is served once in each gap.

@@ -14,7 +14,7 @@ import (
 const (
 	// quantum is the time at the full rate that one batch should take, and so what a light flow may wait.
 	quantum = 500 * time.Microsecond
-	// slack is how much unused time may be made up for, as an alarm can ring late.
+	// slack is how much unused time may be made up for, even if nothing was waiting in it.
 	slack = 4 * time.Millisecond
 	// maxDebt bounds the wait after traffic that was charged but never queued.
 	maxDebt = time.Second
@@ -40,6 +40,8 @@ type Queue[B any] struct {
 	paced mono.Time
 	// owed is the same again at the least share of the rate, and so when the next batch may leave however much is charged.
 	owed mono.Time
+	// busy is when the queue last ceased to be empty.
+	busy mono.Time
 	// full is until when the queue counts as Full.
 	full  mono.Time
 	turns turns[*peer[B]]
@@ -98,6 +100,9 @@ func (q *Queue[B]) Push(to netip.Addr, f *Flow[B], value B, size int, now mono.T
 		}
 		// The flow's last turn may have been on another clock.
 		p.turns.add(f, min(f.ended-advance, p.turns.clock+int64(size)))
+	}
+	if q.held == 0 {
+		q.busy = now
 	}
 	f.batches = append(f.batches, batch[B]{value, size, now})
 	q.hold(f, size+batchOverhead)
@@ -170,7 +175,16 @@ func (q *Queue[B]) advance(clock *mono.Time, bytes int, now mono.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	took := time.Duration(float64(bytes) / q.rate * float64(time.Second))
-	*clock = min(max(*clock, now.Add(-slack)).Add(took), now.Add(maxDebt))
+	*clock = min(max(*clock, q.usableSince(now)).Add(took), now.Add(maxDebt))
+}
+
+// usableSince returns from when unused time may be made up for. Time in which batches waited went unused only
+// because this host was late to send them. Without it a queue would stand, and be taken for congestion.
+func (q *Queue[B]) usableSince(now mono.Time) mono.Time {
+	if q.held == 0 {
+		return now.Add(-slack)
+	}
+	return now.Add(-min(max(now.Sub(q.busy), slack), Grace))
 }
 
 // Debt returns how far ahead of its rate the Queue has been charged.
