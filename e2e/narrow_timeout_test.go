@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/lab"
 	"laneway/internal/lab/traffic"
 )
@@ -34,10 +33,27 @@ func TestLeavingANarrowPathDoesNotWaitForTCPsTimeout(t *testing.T) {
 	})
 }
 
-// The segment's copies are sealed already, and so cannot be sliced to the new width.
+// The segment was sealed before the new path MTU was known.
 func TestFittingANarrowNetworkDoesNotWaitForTCPsTimeout(t *testing.T) {
 	t.Parallel()
 	withSlowTCP(t, []string{ours}, func(t *testing.T, l *lab.Lab, a, b node, from, to net.Conn) {
-		knownbug.Always(t, "tcp-waits-for-its-timer", sendIntoNarrowPaths(t, l, a, b, from, to, 0, 1, 2, 3, 4, 5, 6, 7))
+		check(t, sendIntoNarrowPaths(t, l, a, b, from, to, 0, 1, 2, 3, 4, 5, 6, 7))
 	})
+}
+
+// The pair's own tunnel stays on its relay, and does not learn that a hop has moved.
+func TestAHopLeavingANarrowPathDoesNotWaitForTCPsTimeout(t *testing.T) {
+	t.Parallel()
+	for first, name := range []string{"to the relay", "from the relay"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, relay, ends := relayedSite(t, lab.Options{}, ours, ours, ours)
+			a, b := ends[0], ends[1]
+			a.reach(b, patience)
+			runIn(t, a.Host.Machine, "ip route add %v dev %s rto_min 20s", b.Host.Overlay, lab.TUN)
+			from, to := connectOverlay(t, a, b)
+			hop := []node{a, relay, b}[first:]
+			check(t, sendIntoNarrowPaths(t, s.Lab, a, b, from, to, basePaths(s.Lab, hop[0], hop[1])[0]))
+		})
+	}
 }

@@ -39,7 +39,6 @@ func takeOutKnownMisses(t *testing.T, r *chaos.Record) {
 		{"nebula-stays-on-a-degraded-path", degradedWithNebula},
 		{"pause-passes-for-a-round-trip", udpWithNebulaAfterAnOutage},
 		{"tcp-stalls-with-nebula", tcpWithNebula},
-		{"tcp-waits-for-its-timer", tcpOnItsTimer},
 	} {
 		before := violations(r)
 		miss.takeOut(r)
@@ -111,24 +110,6 @@ func tcpWithNebula(r *chaos.Record) {
 				lostBriefly(&t, stall) && (opening(&t, stall) || afterOutage(r, t.Pair, stall, longTimeouts)))
 		})
 	}
-}
-
-func tcpOnItsTimer(r *chaos.Record) {
-	for _, t := range r.Transfers {
-		shorten(r, t.Pair, t.At, t.Long, nearMiss, func(stall chaos.Span) bool {
-			narrow := slices.ContainsFunc(r.Faults, func(f chaos.Fault) bool {
-				return f.Kind == chaos.SmallOnly && stall.First > f.At-time.Second && stall.First < f.At+f.For
-			})
-			return lostBriefly(&t, stall) && (opening(&t, stall) && narrow || relayedPair(r, t.Pair) && afterOutage(r, t.Pair, stall, longTimeouts))
-		})
-	}
-}
-
-// relayedPair reports whether p is the last two Laneway hosts, which are behind NATs.
-func relayedPair(r *chaos.Record, p chaos.Pair) bool {
-	ours := slices.DeleteFunc(slices.Clone(r.Hosts), func(h chaos.Host) bool { return !h.Laneway })
-	a, b := ours[len(ours)-2].Name, ours[len(ours)-1].Name
-	return p.From == a && p.To == b || p.From == b && p.To == a
 }
 
 // metDegradedPath reports whether a Nebula pair was on a lossy, flapping or narrow path as a flow stalled.

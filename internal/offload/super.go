@@ -139,10 +139,19 @@ func (c *Cutter) Reset(s *Super, bare bool) {
 
 // Next returns the next packet. It may be called Segments times.
 func (c *Cutter) Next() []byte {
+	s, b := c.super, c.Take(1)
+	if s.unsummed && !c.bare {
+		complete(b[s.start:], s.offset)
+	}
+	return b
+}
+
+// Take returns the next n packets as one super-packet, whose checksum is left unfinished.
+func (c *Cutter) Take(n int) []byte {
 	s, b := c.super, c.super.Data
 	if s.segment != 0 {
 		offset := c.done * s.segment
-		end := min(offset+s.headers+s.segment, len(b))
+		end := min(offset+s.headers+n*s.segment, len(b))
 		b = b[offset:end]
 		copy(b, c.template)
 		advance(b, &s.Info, offset, c.done, end == len(s.Data))
@@ -154,10 +163,7 @@ func (c *Cutter) Next() []byte {
 			be.PutUint16(lengths[2:], uint16(len(b)-s.start))
 			be.PutUint16(b[at:], packet.Sum(lengths[:], be.Uint16(c.template[at:])))
 		}
-		c.done++
-	}
-	if s.unsummed && !c.bare {
-		complete(b[s.start:], s.offset)
+		c.done += n
 	}
 	return b
 }

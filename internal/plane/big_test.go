@@ -43,6 +43,7 @@ func TestSuperPacketsThatFollowEachOtherShareAWrite(t *testing.T) {
 			if c.v6 {
 				src, dst = portOf(p.a.v6, 1), portOf(p.b.v6, openPort)
 			}
+			p.steady(src, dst)
 			var want [][]byte
 			for i := range uint32(count) {
 				s := packettest.Segment{Seq: i * size, Flags: packet.ACK, Payload: noise(size + int(i))[:size]}

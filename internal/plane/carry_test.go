@@ -81,6 +81,7 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 func TestSlicesUnderLossDeliverOnlyTheRightBytes(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		w, p := newPair(rapidTB{t, rt}, true)
+		p.steady(portOf(p.a.v4, 1), portOf(p.b.v4, openPort))
 		const lead = 24 * 1040 // whole slices, enough for a super-packet to be sliced
 		sent := noise(300000)
 		for at := 0; at+lead+4000 < len(sent); {

@@ -21,6 +21,9 @@ const (
 	asBare
 	// asSlices is a TCP super-packet or segment cut anywhere, with its headers sent once.
 	asSlices
+	// asSlicesAndTail is the same but for the last segment, which crosses whole or in pieces, so that it can be repeated.
+	// Linux takes no loss from a SACK that covers only a part of a segment.
+	asSlicesAndTail
 	// asPieces is packets too long for the path, each to be put together again.
 	asPieces
 	asMarker
@@ -48,10 +51,14 @@ func (it *item) plan(leg *sender) int {
 	if mtu := int(t.mtu.Load()); mtu != 0 {
 		it.slice = min(it.slice, mtu)
 	}
+	sliced := (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()) && it.slice >= minSlice && it.SliceSegment() != 0
 	switch {
-	case (len(it.Data) >= slicesFrom || it.slice < it.SegmentLen()) && it.slice >= minSlice && it.SliceSegment() != 0:
+	case sliced && !it.tail.keeps():
 		it.framing = asSlices
 		return it.slices(len(it.Data))
+	case sliced && it.Segments() > 1:
+		it.framing = asSlicesAndTail
+		return it.slices(it.SegmentLen()+(it.Segments()-2)*it.TCPSegment()) + max(1, it.lastPieces())
 	case it.slice < it.SegmentLen():
 		it.framing = asPieces
 		return (it.Segments()-1)*it.slices(it.SegmentLen()) + it.slices(it.LastSegmentLen())
@@ -64,6 +71,14 @@ func (it *item) plan(leg *sender) int {
 }
 
 func (it *item) slices(size int) int { return (wire.HeadLen + size + it.slice - 1) / it.slice }
+
+// lastPieces returns in how many pieces the item's last segment crosses, or 0 if it does not.
+func (it *item) lastPieces() int {
+	if it.framing == asPieces || it.framing == asSlicesAndTail && it.slice < it.LastSegmentLen() {
+		return it.slices(it.LastSegmentLen())
+	}
+	return 0
+}
 
 // sealItem adds the item's datagrams to c from seq on, and returns the next sequence number.
 func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint64 {
@@ -84,6 +99,16 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 		h.Counter += o.sealPackets(it, s, c, h)
 	case asSlices:
 		h.Counter += o.sealSlices(it, s, c, h, it.Data, it.SliceSegment())
+	case asSlicesAndTail:
+		o.cutter.Reset(&it.Super, it.lastPieces() == 0)
+		h.Counter += o.sealSlices(it, s, c, h, o.cutter.Take(it.Segments()-1), it.SliceSegment())
+		if it.lastPieces() > 0 {
+			h.Counter += o.sealSlices(it, s, c, h, o.cutter.Next(), 0)
+			break
+		}
+		h.Subtype = wire.LaneSubtype(wire.PayloadBare, it.wait)
+		o.seal(s, c, h, o.cutter.Next())
+		h.Counter++
 	case asPieces:
 		o.cutter.Reset(&it.Super, false)
 		for range it.Segments() {

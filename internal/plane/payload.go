@@ -5,6 +5,7 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/offload"
+	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -20,6 +21,8 @@ type spanning struct {
 	whole  offload.Whole
 	pieces []byte
 	ecn    uint8 // the highest among the pieces, so that a mark on any counts (RFC 3168, 5.3)
+	// joined has the sequence number of the last piece of each packet that came whole. It is made for the first.
+	joined *order.Window
 }
 
 type spanState uint8
@@ -29,6 +32,7 @@ const (
 	spanRefused
 	spanSlices // of a TCP super-packet, each deliverable alone
 	spanPieces // of a packet that needs them all
+	spanRepeat // of a packet that is sent again
 )
 
 // laneData acts on a leg's datagram whose turn has come.
@@ -47,6 +51,8 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		default:
 			in.slice(d, now)
 		}
+	case wire.PayloadRepeat:
+		in.repeatPart(d, now)
 	case wire.PayloadMarker:
 		in.marker(d, now)
 	case wire.PayloadEpoch:
@@ -172,6 +178,17 @@ func (in *Inbound) piece(d *datagram, b []byte, now mono.Time) {
 		return
 	}
 	s.state, d.ecn = spanNone, s.ecn
+	if s.noteJoined(d.seq()) != order.Fresh { // its Repeat came first
+		return
+	}
 	in.packet(d, s.pieces, false, now)
 	in.flush(now) // before the buffer is used again
+}
+
+// noteJoined is the replay check of a packet that crossed in pieces. That of its datagrams cannot tell whether all came.
+func (s *spanning) noteJoined(last uint64) order.Freshness {
+	if s.joined == nil {
+		s.joined = new(order.Window)
+	}
+	return s.joined.Accept(last)
 }

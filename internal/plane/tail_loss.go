@@ -2,12 +2,14 @@ package plane
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/order"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
 )
@@ -17,16 +19,20 @@ const (
 	// It counts as post-idle for postIdlePackets, by when the round trips that it has measured have brought that down.
 	idleGap         = 200 * time.Millisecond
 	postIdlePackets = 256
+	// A super-packet that is sliced for speed counts as slicedWeight more, since its tail costs the receiver a write.
+	slicedWeight = 15
 	// Nebula may answer a needless copy with a recv_error. So nebulaIdleGap leaves the first retry, which healthy transfers have too, to failovers.
 	nebulaIdleGap = 2 * idleGap
-	// maxTails bounds a peer's tails. The oldest makes room, if need be an urgent one.
+	// maxTails bounds a peer's tails. The oldest makes room, if need be one that has copies to come.
 	maxTails = 32
 	// tailLife outlasts the slowest failover. An older datagram would teach TCP a long round trip.
 	tailLife = 2500 * time.Millisecond
 	// stallDelay is how long a tail that has come by another path waits for what was sent before it.
 	stallDelay = 200 * time.Millisecond
-	// tailCopies is how often a tail is sent again through a queue that may have dropped it.
-	tailCopies = 3
+	// maxCopyGap bounds the back-off between a tail's copies to a Laneway peer.
+	maxCopyGap = 500 * time.Millisecond
+	// nebulaCopies is how often a tail is sent again to a Nebula peer, through a queue that may have dropped it.
+	nebulaCopies = 3
 	// A Nebula peer's flows cannot leave its one queue, so a retry has more. They are copySpacing counters apart, to fit its replay window.
 	retryCopies = 7
 	copySpacing = firstWindow / (retryCopies + 1)
@@ -56,14 +62,16 @@ type tail struct {
 	seq      uint64
 	sent     mono.Time
 	datagram []byte
-	ecn      uint8 // or the receiver would take it that the path had cleared the field
+	// stride, unless 0, says that the segment crossed in pieces: datagrams of that length, of which seq is the last's.
+	stride int
+	ecn    uint8 // or the receiver would take it that the path had cleared the field
 	// unanswered says that it is data of a resumed flow, and that nothing of its connection has come since.
 	unanswered bool
 	// retry says that TCP sent it after a timeout.
 	retry bool
 	// maybeLost says that its path dropped data, or was left in trouble, while it was on its way.
 	maybeLost bool
-	copies    int
+	copies    int // toward Nebula
 	copied    mono.Time
 }
 
@@ -81,11 +89,14 @@ const (
 	tailDropped
 )
 
+func (p tailPlan) keeps() bool { return p != tailUntouched && p != tailDropped }
+
 // tailNote is a flow's new tail, as a place in a batch. It is empty if the flow is to have none.
 type tailNote struct {
 	flow       packet.Flow
 	seq        uint64
 	start, end int
+	stride     int
 	ecn        uint8
 	plan       tailPlan
 }
@@ -111,6 +122,9 @@ func (f *flow) planTail(it *item, now mono.Time) {
 		return
 	}
 	f.postIdle--
+	if f.tunnel.Laneway() && len(it.Data) >= slicesFrom {
+		f.postIdle = max(0, f.postIdle-slicedWeight)
+	}
 	switch {
 	case f.postIdle == 0 || it.Info.FirstFragment:
 		it.tail = tailDropped
@@ -123,13 +137,14 @@ func (f *flow) planTail(it *item, now mono.Time) {
 	}
 }
 
-// noteTail follows the sealing of an item into c, from offset start and sequence number first up to next.
-func (c *sendBatch) noteTail(it *item, start int, first, next uint64) {
+// noteTail follows the sealing of an item into c, with the sequence numbers before next.
+func (c *sendBatch) noteTail(it *item, _ int, _, next uint64) {
 	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, plan: it.tail}
-	switch {
-	case it.tail == tailDropped || it.framing == asPieces:
-	case it.framing == asSlices: // of which only the head stands alone
-		n.seq, n.start, n.end = first, start, min(len(c.data), start+it.slice+wire.Overhead)
+	switch pieces := it.lastPieces(); {
+	case it.tail == tailDropped:
+	case pieces > 0:
+		n.seq, n.start, n.end = next-1, len(c.data)-wire.HeadLen-it.LastSegmentLen()-pieces*wire.Overhead, len(c.data)
+		n.stride = it.slice + wire.Overhead
 	default:
 		n.seq, n.start, n.end = next-1, len(c.data)-it.LastSegmentLen()-wire.Overhead, len(c.data)
 	}
@@ -188,7 +203,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 		i--
 	}
 	if i < 0 && len(ts.kept) == maxTails && n.end > 0 {
-		i = max(0, slices.IndexFunc(ts.kept, func(k tail) bool { return !k.urgent() }))
+		i = max(0, slices.IndexFunc(ts.kept, func(k tail) bool { return !k.urgent() && !k.maybeLost }))
 	}
 	var room []byte
 	if i >= 0 {
@@ -199,7 +214,7 @@ func (ts *tails) keep(n *tailNote, c *sendBatch, now mono.Time) {
 		return
 	}
 	ts.kept = append(ts.kept, tail{
-		flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), ecn: n.ecn,
+		flow: n.flow, leg: c.leg, seq: n.seq, sent: now, datagram: append(room, c.data[n.start:n.end]...), stride: n.stride, ecn: n.ecn,
 		unanswered: n.plan == tailAwaited || n.plan == tailRetry, retry: n.plan == tailRetry,
 	})
 }
@@ -214,16 +229,9 @@ func (ts *tails) sweep(now mono.Time) {
 }
 
 // Resend sends on path the tails that the current leg may have lost: those from a sequence number on.
-// The copies that they have had may have been lost too, and no longer count.
 func (l *Lane) Resend(path Path, from uint64, now mono.Time) {
 	leg := l.tx.Load()
-	l.tunnel.resend(path, now, func(k *tail) bool {
-		lost := k.follows(leg, from)
-		if lost {
-			k.copies = 0
-		}
-		return lost
-	})
+	l.resend(path, now, func(k *tail) bool { return k.follows(leg, from) })
 }
 
 // Doubt marks those same tails for RepeatTail, and reports whether there are any.
@@ -246,21 +254,53 @@ func (k *tail) follows(leg *sender, seq uint64) bool {
 }
 
 // RepeatTail is called at each report interval after Doubt, until it reports that no more copies are to come. A report
-// does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. So a doubted
-// tail of any of the lane's legs goes again once it has stood for a timeout. One goes in each call, as a full queue has little room.
+// does not say which datagram was lost, but a flow that has been answered sends again, which replaces its tail. Nor can
+// a sender tell when the fault has ended, as that may lie beyond a relay. So a marked tail of any of the lane's legs
+// goes again for as long as it lives, with back-off. The most overdue goes in each call, as a full queue has little room.
 func (l *Lane) RepeatTail(path Path, timeout time.Duration, now mono.Time) (more bool) {
-	taken := false
+	flow, due := l.nextCopy(timeout, now)
+	if due <= now {
+		l.resend(path, now, func(k *tail) bool { return k.flow == flow && k.maybeLost })
+	}
+	return due != mono.Never
+}
+
+// nextCopy returns whose tail is to be repeated first, and when. The gaps double from a timeout.
+func (l *Lane) nextCopy(timeout time.Duration, now mono.Time) (flow packet.Flow, first mono.Time) {
+	ts := &l.tunnel.peer.tails
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	first = mono.Never
+	for i := range ts.kept {
+		k := &ts.kept[i]
+		if k.leg.lane != l || !k.maybeLost || k.leg.next.Load()-k.seq >= order.WindowSize { // the peer would refuse it as too old
+			continue
+		}
+		last := max(k.sent, k.copied)
+		due := last.Add(max(timeout, min(last.Sub(k.sent), maxCopyGap)))
+		if due < first && max(due, now).Sub(k.sent) <= tailLife {
+			flow, first = k.flow, due
+		}
+	}
+	return flow, first
+}
+
+// resend sends the chosen tails on path. Those that do not fit the path MTU go as Repeats.
+func (l *Lane) resend(path Path, now mono.Time, chosen func(*tail) bool) {
+	var long []tail
+	mtu := cmp.Or(int(l.tunnel.mtu.Load()), math.MaxUint16)
 	l.tunnel.resend(path, now, func(k *tail) bool {
-		if k.leg.lane != l || !k.maybeLost || k.copies == tailCopies {
+		due := chosen(k)
+		if due && (k.stride != 0 || len(k.datagram) > mtu+wire.Overhead) {
+			k.copied = now
+			long = append(long, tail{leg: k.leg, datagram: slices.Clone(k.datagram), stride: k.stride, ecn: k.ecn})
 			return false
 		}
-		if more = true; taken || now.Sub(max(k.sent, k.copied)) < timeout {
-			return false
-		}
-		k.copies, taken = k.copies+1, true
-		return true
+		return due
 	})
-	return more
+	for i := range long { // not under the lock, as a send may serve other threads' batches, which have tails
+		l.sendRepeat(&long[i], mtu, path, now)
+	}
 }
 
 // RepeatTail is a Lane's for a Nebula peer. Nebula 1.9.6 and older answer a duplicate with a recv_error,
@@ -271,7 +311,7 @@ func (t *Tunnel) RepeatTail(before, now mono.Time) {
 	}
 	taken := false
 	t.resend(t.Path(), now, func(k *tail) bool {
-		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies >= tailCopies || max(k.sent, k.copied) > before {
+		if taken || k.leg != t.nebulaTx || !k.unanswered || k.copies >= nebulaCopies || max(k.sent, k.copied) > before {
 			return false
 		}
 		k.copies, taken = k.copies+1, true

@@ -33,6 +33,15 @@ func (c *connection) send(size int) {
 	c.w.pass(10 * ms)
 }
 
+// steady has a TCP flow from a send so much that its later packets leave no tail.
+func (p *pair) steady(src, dst netip.AddrPort) {
+	for range 256 {
+		p.a.read(offloadtest.Super(tcp(src, dst, 0, nil), 0))
+	}
+	p.w.flow()
+	p.b.packets()
+}
+
 // failOver has a resend every tail by port 1, and lets that arrive.
 func (p *pair) failOver() {
 	if p.ab.Laneway() {
@@ -89,17 +98,17 @@ func (p *pair) repeats() (copies []datagram) {
 	return copies
 }
 
-func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
+func TestATailThatMayBeLostIsRepeatedWithBackOff(t *testing.T) {
 	for name, c := range map[string]struct {
 		play   func(*connection, *plane.Lane)
 		copies int
 	}{
-		"a loss":                  {func(_ *connection, l *plane.Lane) { l.Doubt(0) }, 3},
+		"a loss":                  {func(_ *connection, l *plane.Lane) { l.Doubt(0) }, 7},
 		"no loss":                 {func(*connection, *plane.Lane) {}, 0},
 		"a later loss":            {func(_ *connection, l *plane.Lane) { l.Doubt(l.Sent().Datagrams) }, 0},
 		"a late report":           {func(c *connection, l *plane.Lane) { c.w.pass(time.Second); l.Doubt(0) }, 3},
 		"a flow that sends again": {func(c *connection, l *plane.Lane) { l.Doubt(0); c.send(100) }, 0},
-		"a lane that moves":       {func(c *connection, l *plane.Lane) { l.Doubt(0); l.Steer(c.b.via(5), 0) }, 3},
+		"a lane that moves":       {func(c *connection, l *plane.Lane) { l.Doubt(0); l.Steer(c.b.via(5), 0) }, 7},
 	} {
 		w, p := newPair(t, true)
 		flow := &connection{pair: p, port: 1}
@@ -116,6 +125,21 @@ func TestADoubtedTailIsRepeatedAFewTimes(t *testing.T) {
 		if len(p.b.packets()) != min(c.copies, 1) {
 			t.Errorf("%s: the tail was not delivered once", name)
 		}
+	}
+}
+
+func TestATailThatMayBeLostOutlastsManyNewFlows(t *testing.T) {
+	w, p := newPair(t, true)
+	(&connection{pair: p, port: 1}).send(100)
+	w.take()
+	p.ab.Base().Doubt(0)
+	for port := range uint16(50) {
+		(&connection{pair: p, port: 2 + port}).send(100)
+	}
+	w.flow()
+	w.arrive(p.repeats()...)
+	if n := len(p.b.packets()); n != 51 {
+		t.Errorf("%d packets of 51 were delivered", n)
 	}
 }
 
@@ -265,39 +289,54 @@ func TestFailoverResendsTheFirstRetry(t *testing.T) {
 	}
 }
 
-// A retry is one segment, and its copy comes after other flows' datagrams, or among their slices.
-func TestTailOnANarrowPathBringsItsFirstBytes(t *testing.T) {
-	for size, segment := range map[int]int{1000: 0, 5000: 1000} {
+// TCP learns of a loss only from a whole segment. Its copy comes after another flow's datagrams, and may follow a move.
+func TestLastSegmentArrivesWholeAndOnceAtAnyPathMTU(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
 		w, p := newPair(t, true)
-		p.ab.SetMTU(600)
-		sent := noise(size)
+		const segment = 1000
+		size, mtus := rapid.SampledFrom([]int{100, 1000, 1100, 2000, 4700, 30_000}).Draw(rt, "size"), rapid.IntRange(480, 1100)
+		sent, last := noise(size), (size-1)/segment*segment
 		send := func(port uint16) {
-			p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, port), portOf(p.b.v4, openPort), 1, sent), segment))
+			p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, port), portOf(p.b.v4, openPort), 0, sent), min(last, segment)))
 		}
+		p.ab.SetMTU(mtus.Draw(rt, "first MTU"))
 		send(1)
-		w.arrive(w.take()[1:]...)
+		w.arrive(slices.DeleteFunc(w.take(), func(datagram) bool { return rapid.Bool().Draw(rt, "lost") })...)
 		p.ab.Base().Doubt(0)
-		copies := p.repeats()
+		mtu := mtus.Draw(rt, "later MTU")
+		p.ab.SetMTU(mtu)
 		send(2)
-		other := w.take()
-		w.arrive(slices.Concat(other[:1], copies, other[1:])...)
-		got := map[byte]int{}
+		w.flow()
+		for range rapid.IntRange(0, 2).Draw(rt, "moves") {
+			p.ab.Base().Steer(p.b.via(1), 0)
+		}
+		copies := slices.DeleteFunc(p.repeats(), func(d datagram) bool { return len(d.data) > mtu+wire.Overhead })
+		for range rapid.IntRange(0, min(4, len(copies))).Draw(rt, "copies lost") {
+			i := rapid.IntRange(0, len(copies)-1).Draw(rt, "which")
+			copies = slices.Delete(copies, i, i+1)
+		}
+		w.arrive(copies...)
+		w.pass(time.Second)
+		reached, lastBytes := map[byte]int{}, map[byte]int{}
 		for _, b := range p.b.packets() {
 			payload, seq := offloadtest.Payload(b)
-			if port := b[21]; int(seq) != 1+got[port] || !bytes.HasPrefix(sent[seq-1:], payload) || !packettest.Valid(b) {
-				t.Fatalf("flow %d was given wrong bytes at %d", port, seq)
+			port := b[21]
+			if int(seq) < reached[port] || !bytes.HasPrefix(sent[seq:], payload) || !packettest.Valid(b) {
+				rt.Fatalf("flow %d was given wrong bytes at %d", port, seq)
 			}
-			got[b[21]] += len(payload)
+			reached[port] = int(seq) + len(payload)
+			lastBytes[port] += max(0, reached[port]-max(last, int(seq)))
 		}
-		if got[1] < 500 || got[2] != size {
-			t.Errorf("of %d bytes, the flow that lost its head got %d, and the other %d", size, got[1], got[2])
+		if lastBytes[1] != size-last || lastBytes[2] != size-last {
+			rt.Fatalf("of the last segment's %d bytes, the flows got %v", size-last, lastBytes)
 		}
-	}
+	})
 }
 
 func TestPathThatLetsShortSlicesPassTheirHeadsIsWaitedFor(t *testing.T) {
 	w, p := newPair(t, true)
 	p.ab.SetMTU(900)
+	p.steady(portOf(p.a.v4, 1), portOf(p.b.v4, openPort))
 	for i := range uint32(10) {
 		p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1000*i, noise(1000)), 0))
 		d := w.take()

@@ -43,6 +43,8 @@ const (
 	PayloadHead
 	// PayloadSlice continues the packet of the last PayloadHead.
 	PayloadSlice
+	// PayloadRepeat is a part of a packet that the leg has sent before. See Repeat.
+	PayloadRepeat
 )
 
 // HeadLen is the length of the field that starts a PayloadHead.

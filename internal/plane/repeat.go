@@ -1,0 +1,94 @@
+package plane
+
+import (
+	"cmp"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/order"
+	"laneway/internal/wire"
+)
+
+// A tail that is longer than the path MTU cannot be sent again byte for byte. It is sealed anew in parts, which name
+// the datagram that first carried it. The receiver then treats the packet as that datagram, so it is delivered once, and in order.
+
+// sendRepeat sends a tail on its own leg, in bodies of at most mtu. It is for the control goroutine.
+func (l *Lane) sendRepeat(k *tail, mtu int, path Path, now mono.Time) {
+	own := &l.tunnel.plane.own
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	o, s, size := own.out, k.leg, mtu-wire.RepeatLen
+	original, segment := k.unseal(&o.nonce)
+	c := o.begin(s, (len(segment)+size-1)/size, &path)
+	if c == nil {
+		return
+	}
+	if l.txLast != nil && s.leg < l.txLast.leg {
+		l.txEnded += uint64(c.count)
+	}
+	c.tos = s.class | k.ecn
+	h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadRepeat, 0), Reserved: s.leg, Index: l.remote, Counter: c.first}
+	r := wire.Repeat{Counter: original.Counter, Subtype: original.Subtype, Length: uint16(len(segment))}
+	for r.Part = range slices.Chunk(segment, size) {
+		o.body = r.Append(o.body[:0])
+		o.seal(s, c, h, o.body)
+		h.Counter, r.Offset = h.Counter+1, r.Offset+uint16(len(r.Part))
+	}
+	o.submit(s, c, now)
+}
+
+// unseal returns the header of k's last datagram, and the packet that they carry.
+func (k *tail) unseal(n *nonce) (last wire.Header, segment []byte) {
+	for b := range slices.Chunk(k.datagram, cmp.Or(k.stride, len(k.datagram))) {
+		last = must(wire.ParseHeader(b))
+		segment = must(k.leg.key.Open(segment, n.of(&k.leg.key, last.Counter), b[wire.HeaderLen:], b[:wire.HeaderLen]))
+	}
+	if k.stride != 0 {
+		segment = segment[wire.HeadLen:]
+	}
+	return last, segment
+}
+
+// repeatPart takes a part of a packet that is sent again.
+func (in *Inbound) repeatPart(d *datagram, now mono.Time) {
+	s := &d.rx.spanning
+	r, err := wire.ParseRepeat(d.body)
+	switch {
+	case err != nil || r.Counter&wire.MaxSequence >= d.seq():
+		d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
+		return
+	case in.late: // the leg may be in the middle of a later packet
+		return
+	case r.Offset == 0:
+		s.state, s.pieces = spanRepeat, s.pieces[:0]
+	case s.state != spanRepeat || d.Counter != s.last+1 || int(r.Offset) != len(s.pieces):
+		s.state = spanNone
+		return
+	}
+	s.last, s.pieces = d.Counter, append(s.pieces, r.Part...)
+	if len(s.pieces) == int(r.Length) {
+		s.state = spanNone
+		d.Counter, d.Subtype, d.body = r.Counter, r.Subtype, s.pieces
+		in.repeated(d, now)
+	}
+}
+
+// repeated delivers a packet in the place of d, its original's last datagram, unless the original came.
+func (in *Inbound) repeated(d *datagram, now mono.Time) {
+	var verdict order.Freshness
+	kind := d.Subtype.PayloadType()
+	if kind == wire.PayloadHead || kind == wire.PayloadSlice {
+		verdict = d.rx.spanning.noteJoined(d.seq())
+	} else {
+		verdict = d.rx.window.Accept(in.plane.replayClass(d), d.seq())
+	}
+	if verdict != order.Fresh {
+		in.plane.drop(DropReplay, 1)
+		return
+	}
+	in.flush(now)
+	in.late = true
+	in.packet(d, d.body, kind == wire.PayloadBare, now)
+	in.flush(now)
+	in.late = false
+}
