@@ -69,11 +69,11 @@ func TestNebulaRelayOutlivesACrashWhileAFarHostIsDown(t *testing.T) {
 func TestNebulaRelayOutlivesARenewalWhoseFirstClosesAreLost(t *testing.T) {
 	t.Parallel()
 	replaceHopWhileAFarHostIsDown(t, func(a, relay node) {
-		// The relay drops the first six closes, and all that follow a request which came before a close had passed.
+		// The relay drops the first ten closes, and all that follow a request which came before a close had passed.
 		check(t, relay.shell(fmt.Sprintf(`nft 'table ip closes { set closed { type ipv4_addr; flags dynamic; }; set hasty { type ipv4_addr; flags dynamic; };
 			chain in { type filter hook input priority 0; ip saddr != %v accept; meta l4proto != udp accept;
 			@th,64,8 0x16 ip saddr != @closed add @hasty { ip saddr }; @th,64,8 != 0x15 accept;
-			ip saddr @hasty drop; numgen inc mod 1000 < 6 drop; add @closed { ip saddr }; }; }'`, a.Host.Underlay4())))
+			ip saddr @hasty drop; numgen inc mod 1000 < 10 drop; add @closed { ip saddr }; }; }'`, a.Host.Underlay4())))
 		renew(a, relay, a)
 	})
 }

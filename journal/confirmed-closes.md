@@ -36,7 +36,7 @@ One run each, with real Nebulas.
 | Case | Before | After |
 |---|---|---|
 | We crash behind a 1.9.5 relay while the far host is down | It panics | It runs on |
-| We renew there, and the first six closes are lost | It panics | It runs on |
+| We renew there, and the first six closes are lost | It panics | It runs on, also if ten or all are lost |
 | Nebula's stream after our crash, with the old path dead, while we send too | 0.7 s lost | None, with 1.9.5, 1.10.3 and 1.11.1 |
 | The same while we send nothing | A stall of over 3 s | None lost |
 | A 1.6.1 ends its stream soon after our crash | A round trip of ours lost | None |
@@ -44,7 +44,7 @@ One run each, with real Nebulas.
 ## Cost
 
 At a renewal behind a relay of 1.9 or older, the far host's frames are lost for one more round trip between us and the relay, or four if it sends no recv_errors.
-At 500 datagrams a second and 30 ms a hop, that is 63 lost where it was 35.
+At 500 datagrams a second and 30 ms a hop, that is 63 lost where it was 35, and 91 with no recv_errors.
 A relay with the lower address and an unchanged certificate goes back and cannot panic, so it could be spared the wait. That was rejected, as we cannot see that it has just reloaded.
 
 ## What is left

@@ -28,5 +28,6 @@ and a handshake, whose source it keeps. All that is sealed moves it. So a dead w
 | Test a spare tunnel, which Nebula roams apart | Not built. Every busy relayed pair would pay a handshake for each test, and 1.6.1 keeps no spare |
 | Send a relayed Nebula no blind test | Chosen. `TestNebulaIsNotDrawnToAPathThatWorksOneWay`, in `internal/sim`, has no stall and no handshake in 10 minutes |
 
-**Cost.** A Nebula that sends no recv_errors now leaves its relay only by its own test, which it sends after every 1,000 packets, as toward a Nebula. Our probes open a NAT for that. If it sends little, it stays relayed, and loses nothing.
+**Cost.** A Nebula that sends no recv_errors now leaves its relay only by its own test, which it sends after every 1,000 packets, as toward a Nebula. Our probes open a NAT for that.
+If we called it, it learns our addresses only at its query after 5,000. Real 1.6.1, 1.9.5 and 1.11.1 were then still relayed after 3,000 datagrams, and direct after 7,500, with none lost. If it sends little, it stays relayed, and loses nothing.
 The blind test stays for a direct tunnel with a better address, since a test on the old path brings that back.
