@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +17,7 @@ import (
 
 var benchHosts = flag.Int("fleet.hosts", 900, "the size of the fleet in BenchmarkFleet")
 
-// BenchmarkFleet runs the authority and every host's agent in this process, so they share its cores and its disk.
+// BenchmarkFleet runs the authority and every host's agent in this process, so they share its cores.
 func BenchmarkFleet(b *testing.B) {
 	for _, name := range []string{"SQLite", "PostgreSQL"} {
 		b.Run(name, func(b *testing.B) {
@@ -57,8 +59,11 @@ func BenchmarkFleet(b *testing.B) {
 // joinInCrowds joins 1,000 hosts at once, until there are enough, and then starts them. It returns the longest that a crowd took.
 func joinInCrowds(b *testing.B, r *rig) (hosts []*host, longest time.Duration) {
 	token := r.token("--uses", fmt.Sprint(*benchHosts))
-	for range *benchHosts {
-		hosts = append(hosts, r.newHost())
+	memory, err := os.MkdirTemp("/dev/shm", "fleet") // as real hosts do not share a disk
+	check(b, err)
+	b.Cleanup(func() { os.RemoveAll(memory) })
+	for i := range *benchHosts {
+		hosts = append(hosts, &host{rig: r, dir: filepath.Join(memory, fmt.Sprint(i))})
 	}
 	for crowd := range slices.Chunk(hosts, 1000) {
 		var joins errgroup.Group

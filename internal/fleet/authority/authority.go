@@ -57,7 +57,7 @@ type authority struct {
 
 // Serve answers hosts on a TCP listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, o Options) error {
-	a := &authority{Options: o, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses}}
+	a := &authority{Options: o, presence: presence{hosts: map[string]*visitor{}}, row: store.Authority{ID: rand.Text(), Addresses: o.Addresses}}
 	if o.TrustDatabase {
 		a.catchUp.finish()
 	}

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"context"
 	"net/http"
 	"reflect"
 	"sync"
@@ -20,6 +21,9 @@ const (
 
 	// The syncs of one host in a second. A lighthouse may make one in each pollGap.
 	syncRate, syncBurst = 50, 100
+
+	// maxWritten bounds the reports of one transaction, which keeps all other writers waiting.
+	maxWritten = 1000
 )
 
 var never = time.Unix(1<<40, 0)
@@ -28,7 +32,7 @@ var never = time.Unix(1<<40, 0)
 type presence struct {
 	mu    sync.Mutex
 	hosts map[string]*visitor
-	news  bool // a report has changed since unwritten was last called
+	news  bool // there are reports that unwritten has not returned
 }
 
 type visitor struct {
@@ -46,33 +50,55 @@ func (v *visitor) set(r store.Report) {
 	v.unwritten = &r
 }
 
-// arrive notes a request and its report, unless the host makes too many. The caller must then call leave.
-func (p *presence) arrive(r store.Report) (leave func(grace time.Duration), err error) {
+// visit is one request.
+type visit struct {
+	*presence
+	visitor *visitor // nil until a host that was not connected has been recognised
+}
+
+// arrive notes a request before it waits for the database, unless the host makes too many. The caller must then call leave.
+func (p *presence) arrive(host string) (*visit, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.hosts == nil {
-		p.hosts = map[string]*visitor{}
+	v := p.hosts[host]
+	if v != nil {
+		if !v.limit.Allow() {
+			return nil, protocol.Refuse(http.StatusTooManyRequests, "this host makes more than %d requests a second", syncRate)
+		}
+		v.open++
 	}
-	v := p.hosts[r.Host]
-	if v == nil {
-		v = &visitor{limit: rate.NewLimiter(syncRate, syncBurst)}
-		p.hosts[r.Host] = v
+	return &visit{p, v}, nil
+}
+
+// report is for a host of the fleet.
+func (v *visit) report(r store.Report) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.visitor == nil {
+		if v.hosts[r.Host] == nil {
+			v.hosts[r.Host] = &visitor{limit: rate.NewLimiter(syncRate, syncBurst)}
+		}
+		v.visitor = v.hosts[r.Host]
+		v.visitor.open++
 	}
-	if !v.limit.Allow() {
-		return nil, protocol.Refuse(http.StatusTooManyRequests, "this host makes more than %d requests a second", syncRate)
+	v.visitor.seen, r.Online = time.Now(), true
+	if !reflect.DeepEqual(v.visitor.report, r) {
+		v.visitor.set(r)
+		v.news = true
 	}
-	v.open++
-	v.seen, r.Online = time.Now(), true
-	if !reflect.DeepEqual(v.report, r) {
-		v.set(r)
-		p.news = true
+}
+
+// leave takes the request's context, which has ended if the host has closed the connection.
+func (v *visit) leave(ctx context.Context) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.visitor == nil {
+		return
 	}
-	return func(grace time.Duration) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		v.open--
-		v.goneAfter = time.Now().Add(grace)
-	}, nil
+	v.visitor.open--
+	if v.visitor.goneAfter = time.Now().Add(nextPollTime); ctx.Err() != nil {
+		v.visitor.goneAfter = time.Now().Add(reconnectTime)
+	}
 }
 
 func (p *presence) changed() bool {
@@ -81,33 +107,32 @@ func (p *presence) changed() bool {
 	return p.news
 }
 
-// unwritten returns the reports that the database lacks, among them those of the hosts that have gone by now.
+// unwritten returns some of the reports that the database lacks, among them those of the hosts that have gone by now.
 func (p *presence) unwritten(now time.Time) (reports []*store.Report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.news = false
-	for _, v := range p.hosts {
+	for host, v := range p.hosts {
 		if v.report.Online && v.open == 0 && now.After(v.goneAfter) {
 			v.report.Online = false
 			v.set(v.report)
 		}
 		if v.unwritten != nil {
 			reports = append(reports, v.unwritten)
+		} else if !v.report.Online && v.open == 0 {
+			delete(p.hosts, host)
 		}
 	}
-	return reports
+	p.news = len(reports) > maxWritten
+	return reports[:min(len(reports), maxWritten)]
 }
 
-// written notes that the database has those reports, and forgets the hosts that have gone.
+// written notes that the database has those reports.
 func (p *presence) written(reports []*store.Report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, r := range reports {
 		if v := p.hosts[r.Host]; v.unwritten == r {
 			v.unwritten = nil
-			if !r.Online {
-				delete(p.hosts, r.Host)
-			}
 		}
 	}
 }

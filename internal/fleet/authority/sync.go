@@ -17,6 +17,11 @@ import (
 var errRevoked = forbid("this host has been revoked")
 
 func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (*protocol.Update, error) {
+	visit, err := a.presence.arrive(from.id())
+	if err != nil {
+		return nil, err
+	}
+	defer visit.leave(ctx)
 	header, err := policy.ParseHeader(s.Header)
 	if err != nil {
 		return nil, protocol.Refuse(http.StatusBadRequest, "%v", err)
@@ -44,20 +49,10 @@ func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (*p
 		return nil, errRevoked
 	}
 
-	leave, err := a.presence.arrive(store.Report{
+	visit.report(store.Report{
 		Host: h.ID, From: from.addr.String(), Version: s.Version, Serial: header.Serial, Stored: s.Stored,
 		Issuer: certs[0].Issuer(), Expires: certs[0].NotAfter().UTC(), Problems: s.Problems,
 	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if ctx.Err() != nil {
-			leave(reconnectTime)
-		} else {
-			leave(nextPollTime)
-		}
-	}()
 	if lacks.WantLedger || lacks.WantPolicy {
 		return &lacks, nil
 	}

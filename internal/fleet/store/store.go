@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	format         = 1
-	maxConnections = 8
+	format     = 1
+	maxReaders = 8
 )
 
 //go:embed schema.sql
@@ -29,6 +29,8 @@ type Store struct {
 	db *sql.DB
 	// writer queues this process's writers, which SQLite would have sleep and try again.
 	writer *semaphore.Weighted
+	// readers have a queue of their own, so that a crowd of them keeps no connection from a writer.
+	readers *semaphore.Weighted
 	dialect
 }
 
@@ -55,7 +57,7 @@ func IsPostgres(location string) bool {
 
 // Open connects to a PostgreSQL URL, or else opens an SQLite file. It creates the tables if there are none.
 func Open(ctx context.Context, location string) (_ *Store, err error) {
-	s := &Store{writer: semaphore.NewWeighted(1), dialect: sqlite}
+	s := &Store{writer: semaphore.NewWeighted(1), readers: semaphore.NewWeighted(maxReaders), dialect: sqlite}
 	name := location
 	if IsPostgres(location) {
 		name, s.dialect = "PostgreSQL", postgres // the URL may hold a password
@@ -66,8 +68,7 @@ func Open(ctx context.Context, location string) (_ *Store, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.db.SetMaxOpenConns(maxConnections)
-	s.db.SetMaxIdleConns(maxConnections)
+	s.db.SetMaxIdleConns(maxReaders + 1)
 	if err := s.migrate(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), s.Close())
 	}
@@ -118,6 +119,10 @@ func (s *Store) Update(ctx context.Context, f func(*Tx) error) error {
 
 // View runs f on one consistent state of the database, and waits for no writer.
 func (s *Store) View(ctx context.Context, f func(*Tx) error) error {
+	if err := s.readers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.readers.Release(1)
 	return s.transact(ctx, &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}, withHead(`SELECT seq FROM head`, f))
 }
 
