@@ -569,6 +569,7 @@ func (d *dialer) dropAttempt(dl *dial) {
 		d.plane.Unexpect(dl.attempt.Index)
 	}
 	dl.timer.Stop()
+	dl.afterBacklog.Stop()
 	dl.attempt, dl.replies = nil, nil
 }
 

@@ -206,6 +206,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 		m.tunnelEnded(m.status(t, now), now)
 	}
 	m.liveness.release(t)
+	t.validation.retry.Stop()
 	m.roaming.release(t)
 	m.nebulaPaths.release(t)
 	if t.peer.drain.tunnel == t {

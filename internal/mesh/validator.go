@@ -88,7 +88,7 @@ func (v *validator) retest(t *tunnel, now mono.Time) {
 	case now >= s.deadline:
 		v.end(t, validationExpired, now)
 	case !t.primary() && len(t.relays.byFar) == 0: // no data waits for it, unless it becomes primary again
-		s.retry.Set(s.deadline)
+		s.retry.Set(now.Add(slowGap))
 	default:
 		s.retries++
 		v.test(t, now)
