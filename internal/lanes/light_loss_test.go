@@ -186,3 +186,26 @@ func TestALesserLossEndsTheFigureOfLightTraffic(t *testing.T) {
 		}
 	})
 }
+
+func TestTheReceiversFigureOutlastsLostSummaries(t *testing.T) {
+	eachSeed(t, 1, sim.Link{Delay: ms}, func(s scene) {
+		s.start()
+		s.steady(s.a, s.b, 1, 10*ms)
+		data, onlyData := 0, false
+		s.dropData(func(d sim.Datagram) bool {
+			if len(d.Data) < size {
+				return onlyData
+			}
+			data++
+			return data%7 == 0
+		})
+		s.w.Run(10 * second)
+		onlyData = true
+		s.w.Run(5 * second)
+		onlyData = false
+		s.w.Run(1100 * ms)
+		if loss := s.b.Peer(s.a).Lanes.RxLoss; loss < 0.1 {
+			s.Errorf("it reads %v", loss)
+		}
+	})
+}

@@ -49,7 +49,7 @@ func fillsShare(sent, lost uint64) bool { return sent >= shareSent || lost >= sh
 const lossMemory = time.Minute
 
 func (h *lossHistory) add(sent, lost uint64, now mono.Time) {
-	if h.isOver(sent, now) || h.fellShort(sent, lost) {
+	if h.isOver(sent, now) && !h.wentOn(sent, lost, now) || h.fellShort(sent, lost) {
 		*h = lossHistory{sent: sent, lost: lost, bounds: [6]mono.Time{now, now, now, now, now, now}}
 	} else if sent > h.sent && fillsShare(sent-h.sent, lost-h.lost) {
 		copy(h.shares[1:], h.shares[:])
@@ -71,6 +71,12 @@ func (h *lossHistory) isLight() bool {
 func (h *lossHistory) isOver(sent uint64, now mono.Time) bool {
 	pause := now.Sub(h.at)
 	return h.at == 0 || pause >= lossMemory || pause >= giveUp && (!h.isLight() || h.disproves(sent-h.sentAt))
+}
+
+// wentOn reports whether the totals show half the loss on record, or more, since the last Summary. Those between were then lost too.
+func (h *lossHistory) wentOn(sent, lost uint64, now mono.Time) bool {
+	due := float64(sent-h.sentAt) * h.median()
+	return now.Sub(h.at) < lossMemory && due >= shareLost && float64(lost-h.lostAt) >= due/2
 }
 
 // disproves reports whether so many datagrams with no loss fill a share, or would have filled two at the rate on record.

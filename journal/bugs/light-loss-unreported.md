@@ -11,6 +11,8 @@
 
 A lesser loss that goes on kept the old figure for 300 packets. It now ends after 100 that have 15 losses fewer than were due (`TestALesserLossEndsTheFigureOfLightTraffic`).
 
+The receiver also took four lost Summaries in a row for the end of the loss, and read 0 while 15% went on. It now keeps its history if the next one's totals show that (`TestTheReceiversFigureOutlastsLostSummaries`).
+
 **Failed attempts.**
 - Ending it at 10 losses fewer dropped a true figure in 6 runs of 120, over 60 seeds. With 15, or with no such rule, that happens in 4.
 - The 100 packets were first counted from the start of the share, which wiped the history too soon. So did five losses due in place of ten.
