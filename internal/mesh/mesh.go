@@ -173,6 +173,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 }
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
+	t.origin = t.Path()
 	if old != nil {
 		m.noteHolder(old, now)
 		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {

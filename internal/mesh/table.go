@@ -41,6 +41,8 @@ type tunnel struct {
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
 	peerTime uint64
+	// origin is where the peer was as this became its primary. It may since have followed a spare to another machine.
+	origin plane.Path
 	// namedVersion is as in handshake.Result.
 	namedVersion bool
 	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.

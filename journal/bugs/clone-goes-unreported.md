@@ -10,6 +10,8 @@
 A Laneway is known by its epoch, so one return is proof. A Nebula states none, so it is known by its certificate and the address that it called from, and must come back twice.
 The host logs one warning, and reports `peer_duplicate` with the addresses and the age of the last turn. The script now has both within its 30 s. Two different certificates for one address show the same way.
 
+A holder's address was first read as it was replaced. A log of two real Nebula 1.11.1 clones showed the primary roaming to the other machine's address before that, so it is now read as the tunnel becomes primary.
+
 | Not chosen | Why |
 |---|---|
 | Counting replacements | A daemon in a crash loop makes as many |
