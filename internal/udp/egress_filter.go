@@ -3,6 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"os"
 	"path"
 	"slices"
@@ -31,7 +32,7 @@ func (p *Ports) Forbid(patterns, links []string) error {
 		return nil
 	}
 	if len(next.names) > 0 {
-		if err := next.install(p.numbers); err != nil {
+		if err := next.install(p.host, p.numbers); err != nil {
 			next.close()
 			return fmt.Errorf("add an nftables table (needs Linux 5.12 and CAP_NET_ADMIN): %w", err)
 		}
@@ -61,7 +62,7 @@ func kernelNames(patterns, links []string) (names []string) {
 	return names
 }
 
-func (f *egressFilter) install(ports []uint16) (err error) {
+func (f *egressFilter) install(host netip.Addr, ports []uint16) (err error) {
 	if f.owner, err = nftables.New(nftables.AsLasting()); err != nil {
 		return err
 	}
@@ -87,6 +88,7 @@ func (f *egressFilter) install(ports []uint16) (err error) {
 		f.owner.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(
 			metaIs(expr.MetaKeyOIFNAME, []byte(name)),
 			metaIs(expr.MetaKeySKUID, binary.NativeEndian.AppendUint32(nil, uint32(os.Geteuid()))), // which no forwarded datagram has
+			sentFrom(host),
 			metaIs(expr.MetaKeyL4PROTO, []byte{unix.IPPROTO_UDP}),
 			[]expr.Any{
 				&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2}, // the source port
@@ -97,6 +99,24 @@ func (f *egressFilter) install(ports []uint16) (err error) {
 		)})
 	}
 	return f.owner.Flush()
+}
+
+// sentFrom matches the source addresses of a socket that is bound to host. On any other, its port may be another program's.
+func sentFrom(host netip.Addr) []expr.Any {
+	if host == netip.IPv6Unspecified() { // which is dual stack
+		return nil
+	}
+	family, sourceOffset := byte(unix.NFPROTO_IPV6), uint32(8)
+	if host.Is4() {
+		family, sourceOffset = unix.NFPROTO_IPV4, 12
+	}
+	match := metaIs(expr.MetaKeyNFPROTO, []byte{family})
+	if host.IsUnspecified() {
+		return match
+	}
+	return append(match,
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: sourceOffset, Len: uint32(host.BitLen() / 8)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: host.AsSlice()})
 }
 
 func metaIs(key expr.MetaKey, value []byte) []expr.Any {

@@ -67,6 +67,33 @@ func TestTheKernelKeepsOurDatagramsOffAForbiddenLink(t *testing.T) {
 	}
 }
 
+// A second overlay's daemon may have the same user and port, on the forbidden link's address.
+func TestAForbiddenLinkStaysOpenToOurPortOnAnotherAddress(t *testing.T) {
+	far := map[bool]netip.AddrPort{true: netip.MustParseAddrPort("198.51.100.1:9"), false: netip.MustParseAddrPort("[fd01::1]:9")}
+	for ours, theirs := range map[string]string{"192.0.2.2": "192.0.2.1", "fd00::2": "fd00::1", "0.0.0.0": "fd00::1"} {
+		t.Run(ours, func(t *testing.T) {
+			nstest.Enter(t)
+			addLink(t, 1)
+			addLink(t, 2)
+			opts, from := options(), netip.MustParseAddr(theirs)
+			opts.Host = netip.MustParseAddr(ours)
+			p := listen(t, opts)
+			other, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, p.Numbers()[0])))
+			if err := errors.Join(err, p.Forbid([]string{"eth1"}, nil)); err != nil {
+				t.Fatal(err)
+			}
+			defer other.Close()
+			if _, err := other.WriteToUDPAddrPort([]byte{1}, far[from.Is4()]); err != nil {
+				t.Errorf("the other program cannot use the link: %v", err)
+			}
+			w := p.NewWriter()
+			if w.Write(Route{To: far[opts.Host.Is4()]}, []GSOBatch{{Data: make([]byte, 200), Segment: 100}}); !errors.Is(w.Err(), unix.EPERM) {
+				t.Errorf("our own send gave %v", w.Err())
+			}
+		})
+	}
+}
+
 func TestThePoolLeavesReservedPortsAloneUnlessItIsGivenThem(t *testing.T) {
 	nstest.Enter(t)
 	if err := os.WriteFile("/proc/sys/net/ipv4/ip_local_reserved_ports", []byte("61000-65000,65002,65004-65535"), 0); err != nil {

@@ -19,6 +19,9 @@ The table belongs to a netlink socket, so a crash leaves nothing behind, and a f
 
 **What is left.** Linux 5.10 and 5.11 have no such tables. There the daemon logs a warning, and the link carries until the next look. So does a new link that only a pattern such as `eth[12]` names.
 
+**A regression,** found by a tester that is a model. With `listen.host` set, the rule also dropped what another program of that user sent from the same port on the `never` link's own address, as a second overlay's daemon would.
+It now compares the source address too, or its family for 0.0.0.0: `TestAForbiddenLinkStaysOpenToOurPortOnAnotherAddress`.
+
 **Failed attempt.** Forbidding a tunnel's unheld paths whenever its held primary path is forbidden. The script still counted 1 to 4 datagrams at three changes of eight, and it cannot help where the tunnel was working.
 
 **Rejected.** Holding every path on a host that has such a link. A [held path loses](withdrawn-hop-loses.md) whenever its route goes.
