@@ -29,29 +29,74 @@ func TestARefusedReloadStillRevokes(t *testing.T) {
 	a.reach(b, patience)
 }
 
+// sharedList is a host that reads a directory, with its blocklist in a subfolder.
+type sharedList struct {
+	node
+	list string
+}
+
+// newSharedList starts one with a single entry.
+func newSharedList(t *testing.T) sharedList {
+	_, n := newFleet(t, lab.Options{}, software(t, ours))
+	dir := n[0].ConfigPath()
+	a := sharedList{n[0], dir + "/share/blocklist.yml"}
+	check(t, errors.Join(a.Configure(lab.Settings{"state.dir": a.File("remembered")}), a.Stop(), os.Rename(dir, a.File("own.yml")),
+		os.MkdirAll(dir+"/share", 0o700), os.Rename(a.File("own.yml"), dir+"/own.yml"), a.writeList(), a.Start()))
+	a.wantEntries(1, "at first")
+	return a
+}
+
+func (a sharedList) writeList(more ...string) error {
+	return os.WriteFile(a.list, []byte("pki: {blocklist: ["+strings.Join(append(more, strings.Repeat("5a", 32)), ", ")+"]}"), 0o600)
+}
+
+func (a sharedList) wantEntries(entries int, when string) {
+	a.t.Helper()
+	if got := a.status().Host.BlocklistEntries; got != entries {
+		a.t.Errorf("%s, the blocklist has %d entries", when, got)
+	}
+}
+
 func TestABlocklistOutlastsItsFoldersMount(t *testing.T) {
 	t.Parallel()
-	_, n := newFleet(t, lab.Options{}, software(t, ours))
-	a := n[0]
-	dir, list := a.ConfigPath(), a.ConfigPath()+"/share/blocklist.yml"
-	want := func(entries int, when string) {
-		t.Helper()
-		if got := a.status().Host.BlocklistEntries; got != entries {
-			t.Errorf("%s, the blocklist has %d entries", when, got)
-		}
-	}
-	check(t, errors.Join(a.Stop(), os.Rename(dir, a.File("own.yml")), os.MkdirAll(dir+"/share", 0o700), os.Rename(a.File("own.yml"), dir+"/own.yml"),
-		os.WriteFile(list, []byte("pki: {blocklist: ["+strings.Repeat("5a", 32)+"]}"), 0o600), a.Start()))
-	want(1, "at first")
-	check(t, os.Remove(list))
+	a := newSharedList(t)
+	check(t, os.Remove(a.list))
 	wantOutput(t, a.command(0, "reload"), "share: held a blocklist")
-	want(1, "after a reload")
+	a.wantEntries(1, "after a reload")
 	for range 2 {
 		check(t, errors.Join(a.Stop(), a.Start()))
-		want(1, "after a restart")
+		a.wantEntries(1, "after a restart")
 	}
-	check(t, os.WriteFile(list, nil, 0o600))
+	check(t, os.WriteFile(a.list, nil, 0o600))
 	a.command(0, "reload")
-	check(t, errors.Join(os.Remove(list), a.Stop(), a.Start()))
-	want(0, "once it was emptied on purpose")
+	check(t, errors.Join(os.Remove(a.list), a.Stop(), a.Start()))
+	a.wantEntries(0, "once it was emptied on purpose")
+}
+
+func TestAnOutdatedRecordOfTheBlocklistAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	a := newSharedList(t)
+	// With its temporary name taken the record cannot be written, as on a full disk.
+	check(t, errors.Join(os.MkdirAll(a.File("remembered")+"/.blocklists.tmp/taken", 0o700), a.writeList(strings.Repeat("6b", 32))))
+	a.command(0, "reload")
+	check(t, os.Remove(a.list))
+	a.command(0, "reload")
+	a.wantEntries(2, "after a reload")
+	a.upgrade()
+	a.wantEntries(2, "after an upgrade")
+}
+
+func TestWhatARefusedReloadRevokedOutlastsItsFoldersMount(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"reload", "restart"} {
+		a := newSharedList(t)
+		check(t, a.writeList(strings.Repeat("6b", 32), "typo"))
+		a.command(1, "reload")
+		if check(t, os.Remove(a.list)); step == "reload" {
+			a.command(0, "reload")
+		} else {
+			check(t, errors.Join(a.Stop(), a.Start()))
+		}
+		a.wantEntries(2, "after a "+step)
+	}
 }

@@ -9,22 +9,33 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// Revocations returns the sound blocklist entries of a configuration that Load may refuse.
+// Revocations returns the sound blocklist entries of a configuration that Load may refuse, and which subfolders gave them.
 // Each file is read by itself, so that one's broken YAML hides no other's entries.
-func Revocations(path string) []string {
+func Revocations(path string) (list []string, folders FolderBlocklists) {
 	paths, _ := findFiles(&report{}, path) // Load reports the failures
 	sources, _ := readFiles(path, paths)
-	var list []string
+	folders = FolderBlocklists{}
 	for _, s := range sources {
 		if f, err := read(&report{}, path, []source{s}); err == nil {
 			list = append(list, f.Config.PKI.Blocklist...)
+			f.noteFolders(nil)
+			for folder, entries := range f.Blocklists {
+				folders[folder] = append(folders[folder], entries...)
+			}
 		}
 	}
-	return list
+	return list, folders
 }
 
 // FolderBlocklists holds the blocklist entries that each subfolder of a configuration's directory gave, by its relative path.
 type FolderBlocklists map[string][]string
+
+// Add gives each folder the entries that it has in more, with no repeats.
+func (b FolderBlocklists) Add(more FolderBlocklists) {
+	for folder, entries := range more {
+		b[folder] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b[folder], entries))))
+	}
+}
 
 // noteFolders records which folders hold the files, and which of them gave each blocklist entry.
 func (f *File) noteFolders(paths []string) {
@@ -49,8 +60,11 @@ func (f *File) noteFolders(paths []string) {
 			parse = oneOrMore(fingerprint)
 		}
 		for _, item := range asItems(v.node) {
-			if folder := folderOf(item.file); folder != "." {
-				entries, _ := parse(v.with(item, key))
+			folder := folderOf(item.file)
+			if folder == "." {
+				continue
+			}
+			if entries, err := parse(v.with(item, key)); err == nil {
 				f.Blocklists[folder] = append(f.Blocklists[folder], entries...)
 			}
 		}

@@ -15,8 +15,8 @@ func TestRevocationsOutlastAnyOtherMistake(t *testing.T) {
 	if err := os.Symlink("gone", dir+"/a.yml"); err != nil {
 		t.Fatal(err)
 	}
-	if got := Revocations(dir); !slices.Equal(got, []string{sha, other}) {
-		t.Errorf("got %q", got)
+	if got, folders := Revocations(dir); !slices.Equal(got, []string{sha, other}) || len(folders) != 1 || !slices.Equal(folders["d"], []string{other}) {
+		t.Errorf("got %q, from %q", got, folders)
 	}
 }
 

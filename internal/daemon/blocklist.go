@@ -16,9 +16,8 @@ import (
 // blocklistsFile holds the config.FolderBlocklists last in force, as JSON.
 var blocklistsFile = statedir.File{Name: "blocklists", Version: 1}
 
-// recallBlocklists keeps the entries that an earlier run read from folders that now seem not to be mounted.
-func (l *loaded) recallBlocklists() {
-	var earlier config.FolderBlocklists
+// recallBlocklists returns those that an earlier run stored.
+func (l *loaded) recallBlocklists() (earlier config.FolderBlocklists) {
 	data, err := l.state.Read(blocklistsFile)
 	if err == nil {
 		err = json.Unmarshal(data, &earlier)
@@ -27,7 +26,7 @@ func (l *loaded) recallBlocklists() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 		l.warnings = append(l.warnings, "the last blocklist is forgotten: "+err.Error())
 	}
-	l.keepUnmounted(earlier)
+	return earlier
 }
 
 func (l *loaded) keepUnmounted(earlier config.FolderBlocklists) {
@@ -37,12 +36,12 @@ func (l *loaded) keepUnmounted(earlier config.FolderBlocklists) {
 }
 
 // storeBlocklists is called once the configuration is in force.
-func (l *loaded) storeBlocklists(dir statedir.Dir, log *slog.Logger) {
+func (c *inForce) storeBlocklists(dir statedir.Dir, log *slog.Logger) {
 	var err error
-	if len(l.file.Blocklists) == 0 {
+	if len(c.blocklists) == 0 {
 		err = dir.Remove(blocklistsFile)
 	} else {
-		data, _ := json.Marshal(l.file.Blocklists) // it holds only strings
+		data, _ := json.Marshal(c.blocklists) // it holds only strings
 		err = dir.Write(blocklistsFile, data)
 	}
 	if err != nil && !errors.Is(err, statedir.ErrNone) {
@@ -65,16 +64,20 @@ func (l *loaded) warnOfUnblocked(before []string) {
 // revoke adds the sound blocklist entries of a configuration that was refused, and returns how many were new.
 // It takes none away, and so admits nobody.
 func (s *settings) revoke(ctx context.Context) (added int) {
-	entries := config.Revocations(s.path)
+	entries, folders := config.Revocations(s.path)
 	_ = s.parts.control.call(ctx, func(now mono.Time) { // it fails only if the daemon is stopping
 		old := s.current.Load()
 		next, cfg := *old, *old.cfg
 		cfg.PKI.Blocklist = slices.Compact(slices.Sorted(slices.Values(slices.Concat(cfg.PKI.Blocklist, entries))))
-		next.cfg, next.id = &cfg, old.id.Blocking(entries)
+		folders.Add(old.blocklists)
+		next.cfg, next.id, next.blocklists = &cfg, old.id.Blocking(entries), folders
 		if n := next.id.Trust().BlocklistEntries - old.id.Trust().BlocklistEntries; n > 0 && s.parts.mesh.Reload(next.cfg, next.id, now) == nil {
 			s.current.Store(&next)
 			added = n
 		}
 	})
+	if added > 0 {
+		s.current.Load().storeBlocklists(s.parts.edge.state, s.parts.log.Logger)
+	}
 	return added
 }

@@ -43,8 +43,8 @@ func read(path string, running *membership) (*loaded, pki.Material, error) {
 }
 
 // load makes every check that needs no device or socket, so that a start, a
-// reload and -test refuse the same files. running is nil but in a reload.
-func load(path string, running *membership) (*loaded, error) {
+// reload and -test refuse the same files. running is nil but in a reload, and blocklists but in that or an upgrade.
+func load(path string, running *membership, blocklists config.FolderBlocklists) (*loaded, error) {
 	l, material, err := read(path, running)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,10 @@ func load(path string, running *membership) (*loaded, error) {
 	for _, skipped := range id.Skipped() {
 		l.warnings = append(l.warnings, file.Locate(skipped).Error())
 	}
-	l.recallBlocklists()
+	if blocklists == nil { // a running daemon knows better than its record, which a full disk leaves outdated
+		blocklists = l.recallBlocklists()
+	}
+	l.keepUnmounted(blocklists)
 	if err := l.id.CheckOwn(time.Now()); err != nil {
 		l.warnings = append(l.warnings, file.Problem("pki.cert", "%v", err).String())
 	}
@@ -105,7 +108,7 @@ func (l *loaded) logWarnings(log *slog.Logger) {
 // Test checks a configuration and its certificates, and prints it without secrets.
 // The verdict and the warnings are comments, so the output is YAML. With strict, a warning fails the test.
 func Test(path string, strict bool, out io.Writer) error {
-	l, err := load(path, nil)
+	l, err := load(path, nil, nil)
 	if err != nil {
 		return err
 	}

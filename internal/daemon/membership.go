@@ -54,10 +54,10 @@ func (m *membership) apply(cfg *config.Config, material pki.Material) (*config.C
 
 // loadToStart is load for a new process. A member first renews a certificate that has ended, and unless
 // it takes over from a running daemon, it admits only lighthouses until it knows the newest policy.
-func loadToStart(ctx context.Context, opts Options) (*loaded, error) {
-	l, err := load(opts.ConfigPath, nil)
+func loadToStart(ctx context.Context, opts Options, blocklists config.FolderBlocklists) (*loaded, error) {
+	l, err := load(opts.ConfigPath, nil, blocklists)
 	if err != nil {
-		if l, err = loadRenewed(ctx, opts, err); err != nil {
+		if l, err = loadRenewed(ctx, opts, blocklists, err); err != nil {
 			return nil, err
 		}
 	}
@@ -68,7 +68,7 @@ func loadToStart(ctx context.Context, opts Options) (*loaded, error) {
 }
 
 // loadRenewed returns failure, unless the host is a member whose certificate has ended.
-func loadRenewed(ctx context.Context, opts Options, failure error) (*loaded, error) {
+func loadRenewed(ctx context.Context, opts Options, blocklists config.FolderBlocklists, failure error) (*loaded, error) {
 	l, _, err := read(opts.ConfigPath, nil)
 	if err != nil || l.member == nil {
 		return nil, failure
@@ -82,5 +82,5 @@ func loadRenewed(ctx context.Context, opts Options, failure error) (*loaded, err
 		return nil, failure
 	}
 	m.state = renewed
-	return load(opts.ConfigPath, m)
+	return load(opts.ConfigPath, m, blocklists)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/logging"
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
@@ -61,14 +62,18 @@ func Run(ctx context.Context, opts Options) (err error) {
 	debug.SetGCPercent(gcPercent)
 	defer d.close()
 
-	var old *upgrade.Predecessor
+	var (
+		old        *upgrade.Predecessor
+		blocklists config.FolderBlocklists
+	)
 	if opts.Handover {
 		defer func() { old.Refuse(err) }()
 		if old, err = upgrade.Join(); err != nil {
 			return err
 		}
+		blocklists = old.Blocklists
 	}
-	first, err := loadToStart(ctx, opts)
+	first, err := loadToStart(ctx, opts, blocklists)
 	if err != nil {
 		return err
 	}
@@ -78,8 +83,8 @@ func Run(ctx context.Context, opts Options) (err error) {
 		return err
 	}
 	d.edge.state = first.createState(d.log.Logger)
-	first.storeBlocklists(d.edge.state, d.log.Logger)
 	current := &inForce{cfg: first.config(), id: first.id, member: first.member, blocklists: first.file.Blocklists}
+	current.storeBlocklists(d.edge.state, d.log.Logger)
 	d.edge.links, d.edge.systemRoutes = d.edge.findLinks(current.cfg), d.edge.findSystemRoutes(current.cfg)
 	p, err := assemble(current.cfg, current.id, d.edge, d.Version, d.log)
 	if err != nil {

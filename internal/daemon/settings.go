@@ -126,14 +126,13 @@ func (s *settings) reload(ctx context.Context) reloaded {
 // refuses after that is a warning, and the next reload tries it again.
 func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 	p, old := s.parts, s.current.Load()
-	l, err := load(s.path, old.member)
+	l, err := load(s.path, old.member, old.blocklists)
 	if err != nil {
 		return nil, err
 	}
 	if err := old.id.CheckReload(l.id); err != nil {
 		return nil, l.file.Locate(err)
 	}
-	l.keepUnmounted(old.blocklists)
 	cfg := l.config()
 	changes := config.Diff(old.cfg, cfg)
 	next := &inForce{cfg: config.Reloaded(old.cfg, cfg), id: l.id, member: l.member, blocklists: l.file.Blocklists, needRestart: changes.NeedRestart}
@@ -144,7 +143,7 @@ func (s *settings) apply(ctx context.Context) (*api.Reload, error) {
 		return nil, l.file.Locate(err)
 	}
 	p.log.Reload(next.cfg.Logging)
-	l.storeBlocklists(p.edge.state, p.log.Logger)
+	next.storeBlocklists(p.edge.state, p.log.Logger)
 	l.warnOfUnblocked(old.cfg.PKI.Blocklist)
 	l.logWarnings(p.log.Logger)
 	trouble := s.noteTurnedDown(slices.Concat(

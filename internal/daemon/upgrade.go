@@ -102,7 +102,7 @@ func checkSettings(old map[string]string, cfg *config.Config, id *pki.Identity) 
 
 // prepare starts the binary that is now at this one's path, and waits until it is ready. If that fails it answers, and returns nil.
 func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answer chan<- upgraded) *succession {
-	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors()}
+	setup := handover.Setup{Settings: boundSettings(current.cfg, current.id), Descriptors: d.edge.descriptors(), Blocklists: current.blocklists}
 	setup.Descriptors.API = d.socket.fd
 	if d.edge.device != nil {
 		setup.Routes = d.edge.device.Routes()

@@ -19,6 +19,7 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
+	cmpopts.IgnoreFields(Setup{}, "Blocklists"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Path{}, "Whole"),
 }
@@ -37,6 +38,8 @@ func fill(v reflect.Value, name string) {
 		v.Set(reflect.ValueOf(netip.PrefixFrom(netip.IPv6Loopback(), int(n))))
 	case map[string]string:
 		v.Set(reflect.ValueOf(map[string]string{name: name}))
+	case map[string][]string:
+		v.Set(reflect.ValueOf(map[string][]string{name: {name}}))
 	case string:
 		v.SetString(name)
 	case bool:

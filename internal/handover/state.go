@@ -25,6 +25,8 @@ type Setup struct {
 	Conntrack []Conn
 	// Routes are those that the config has asked for on the device.
 	Routes []Route
+	// Blocklists are the entries that each subfolder of the config gave, as it may no longer be mounted.
+	Blocklists map[string][]string
 }
 
 // Route is how the kernel tells a route from the others.

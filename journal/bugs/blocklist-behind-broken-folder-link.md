@@ -37,9 +37,18 @@ the entries that each subfolder gave. If the folder, or what is left of its path
 Rejected, by reasoning: keeping every entry that was ever seen, since a host could never be admitted again; and keeping those of any file that vanishes, since deleting `blocklist.yml` is how Nebula's users clear it.
 Refusing to start would strand a host whose mount needs the overlay. The check of `fstab` stays, because the record knows nothing of a first start, or of entries added while the host was off.
 
-**Limits.** With no state directory the record lasts through reloads only. YAML that lies under the mount point hides the loss.
+A tester, a model, found three ways in which a lost mount still admitted a revoked host. In each, the record that was used was older than the list in force.
+
+| Before the mount was lost | What happened | Now |
+|---|---|---|
+| The state directory was full or read-only | A reload read the outdated file first, and then passed over what the daemon knew | Only a start reads the file |
+| A refused reload had added the entry | It was in force, but in no folder's record | It is recorded and stored like any other |
+| There was no state directory, as after an upgrade from da8302b | The next upgrade dropped the whole list, with no warning | The record is handed over |
+
+**Limits.** With no state directory the record does not outlast a restart, and with a full one a restart finds an older record. YAML that lies under the mount point hides the loss.
 
 ## Tests
 
 `TestABrokenLinkThatMayBeAFolderIsRefused`, `TestAFolderThatAwaitsItsMountIsRefused`, `TestAFolderThatLostItsYAMLKeepsItsBlocklist` and `TestABlocklistOutlastsItsFoldersMount`.
 The last replaces an expected failure that asked for every empty folder to be refused.
+`TestAnOutdatedRecordOfTheBlocklistAdmitsNobody` and `TestWhatARefusedReloadRevokedOutlastsItsFoldersMount` cover the table.
