@@ -2,7 +2,6 @@ package plane
 
 import (
 	"errors"
-	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -17,9 +16,9 @@ import (
 
 // Limits on the use of one key.
 const (
-	// nebulaRekey and nebulaLimit are where Nebula 1.11.1 makes a new tunnel, and the last counter that it sends. That one is SealClose's.
+	// nebulaRekey is where Nebula 1.11.1 makes a new tunnel. Sending stops at nebulaLimit, 64 times further, and that counter is SealClose's.
 	nebulaRekey = 1 << 34
-	nebulaLimit = math.MaxUint64 - 1<<40 - 1
+	nebulaLimit = 1<<40 - 1
 
 	// RekeyPackets and RekeyBytes are half of what RFC 9001 allows AES-GCM.
 	RekeyPackets = 1 << 27
