@@ -3,6 +3,7 @@ package compat
 import (
 	"time"
 
+	"laneway/internal/path"
 	"laneway/internal/wire"
 )
 
@@ -54,7 +55,7 @@ const suspectLong = 3
 // The tunnel's own load.
 const (
 	// It may be the cause of a queue of standingQueue or more, if it runs at nearPeak of its highest rate in peakMemory.
-	standingQueue = 5 * time.Millisecond
+	standingQueue = path.StandingQueue
 	nearPeak      = 0.75
 	peakMemory    = 2 * time.Minute
 	// A rate that has met no queue for calmTime is the cause of none. That outlasts BBR's pause to measure its round trip.
@@ -97,7 +98,7 @@ const (
 	// The loss on record may have ended, so it ends an attempt only once that has had freshLosses of its own.
 	freshLosses = 4
 	// maxBurst probes may leave in one round trip.
-	maxBurst = 5
+	maxBurst = 8
 	// firstProbes will do where the path has never failed.
 	firstProbes = 8
 	// Probes cannot show that a path carries data well, so a tunnel in use stays off a lossy or narrow one for holdDown.

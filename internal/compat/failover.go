@@ -184,7 +184,7 @@ func (s source) Draw(n int, _ path.Need, now mono.Time) (paths []*path.Path) {
 	whole := s.failed(path.Narrow, now) && !s.narrowBack(now) && f.narrow.Tries > 0
 	rounds := s.manager.Failover().Rounds
 	// A link that still answers is left for a backup only if a run of probes can show that to be better, and not for being full.
-	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now) && !queued(&s.current.RTT))
+	costly := rounds > 1 && (!s.failed(path.Lossy, now) || !s.migrating(s.View, now) && !s.current.RTT.Queued())
 	pairs := s.Pairs(costly)
 	if !slices.Contains(pairs, own) {
 		pairs = append(pairs, own)

@@ -46,11 +46,6 @@ func (l *load) fills(rtt *path.RTT, now mono.Time) bool {
 	if l.stray > maxStray {
 		l.stray, l.voided = 0, now.Add(2*lightInterval)
 	}
-	l.filling = queued(rtt) && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
+	l.filling = rtt.Queued() && l.latest >= nearPeak*l.peak && l.rate*nearPeak > l.calmPeak && now >= l.voided
 	return l.filling
-}
-
-// queued reports whether a path has a standing queue, whoever fills it.
-func queued(rtt *path.RTT) bool {
-	return rtt.Known && max(rtt.Smoothed, rtt.Latest)-rtt.Min >= standingQueue
 }

@@ -273,13 +273,12 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
-		firstReport, missing := l.acked == 0, l.reached-l.count
 		if n := l.progress(p, k.mtu.size(), k.reportDelay(), now); n > 0 {
-			lost := max(0, int(int32(l.reached-l.count-missing)))
-			if firstReport { // which also covers the end of the last leg
-				lost = 0
+			clean := int(n)
+			if l.dropped || l.isFull(now) { // the data may have caused that loss itself, so only probes sample it
+				clean = 0
 			}
-			k.record.Arrived(l.path, lost, int(n), now)
+			k.record.Arrived(l.path, 0, clean, now)
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {

@@ -17,6 +17,7 @@ const (
 	reasonRekey   = "rekey"
 	reasonYielded = "the base needed its path"
 	reasonCheaper = "a better link works"
+	reasonLossy   = "the link lost too many packets"
 )
 
 // Move is a lane's change of path.

@@ -24,7 +24,24 @@ func (k *driver) costLimit(now mono.Time) int {
 }
 
 func (k *driver) affordable(p *path.Path, now mono.Time) bool {
-	return k.paths.costOf(p.Route) <= k.costLimit(now)
+	limit := k.costLimit(now)
+	return k.paths.costOf(p.Route) <= limit && (limit == anyCost || !k.leftForLoss(p.Route))
+}
+
+// leftForLoss reports whether the base is on a backup because a route's link was lossy. No lane takes that link before the base is back.
+func (k *driver) leftForLoss(route plane.Path) bool {
+	return k.cheaper(route) && k.record.Link(route).Fault == path.Lossy
+}
+
+// onLossyLink reports whether the base's link loses too much, with no queue to explain it. Each of its paths is then only as bad as the others.
+func (k *driver) onLossyLink(now mono.Time) bool {
+	return k.record.LinkIsLossy(k.base().Route, now) && !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && l.path.RTT.Queued() })
+}
+
+// usablePairs returns those that lanes may take now.
+func (k *driver) usablePairs(now mono.Time) []*pair {
+	limit, used := k.costLimit(now), k.paths.pairOf(k.base().Route)
+	return slices.DeleteFunc(k.paths.open(limit, now), func(pr *pair) bool { return pr != used && limit != anyCost && k.leftForLoss(pr.route) })
 }
 
 func (k *driver) refreshPairs(now mono.Time) {
@@ -90,7 +107,7 @@ func (k *driver) reviewHops() {
 func (k *driver) openPairs(now mono.Time) []*pair {
 	k.refreshPairs(now)
 	k.reviewHops()
-	return k.paths.open(k.costLimit(now), now)
+	return k.usablePairs(now)
 }
 
 // reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
@@ -101,11 +118,15 @@ func (k *driver) reviewPairs(now mono.Time) {
 		k.refreshPairs(now)
 	}
 	onBackupHop := slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && ps.surcharge(l.path.Route) > 0 })
-	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil && !onBackupHop || k.base().MayHaveFailed(now) || !k.tunnel.Primary() {
+	lossy := moving && k.onLossyLink(now)
+	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil && !onBackupHop && !lossy || !k.tunnel.Primary() {
 		return
 	}
-	if moving {
-		k.retryPairs(now)
+	if moving && (lossy || !k.base().MayHaveFailed(now)) {
+		k.retryPairs(lossy, now)
+	}
+	if k.base().MayHaveFailed(now) {
+		return
 	}
 	for _, l := range k.lanes[1:] {
 		if l.working(now) && !k.affordable(l.path, now) {
@@ -117,7 +138,7 @@ func (k *driver) reviewPairs(now mono.Time) {
 		k.scheduler.Prune(func(p *path.Path) bool { return !k.affordable(p, now) })
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.
-	if open := ps.open(k.costLimit(now), now); !slices.Equal(open, k.drawn) {
+	if open := k.usablePairs(now); !slices.Equal(open, k.drawn) {
 		grew := slices.ContainsFunc(open, func(pr *pair) bool { return !slices.Contains(k.drawn, pr) })
 		if k.drawn = open; k.scheduler != nil {
 			k.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.pairOf(p.Route)) })
@@ -134,17 +155,18 @@ func (k *driver) reviewPairs(now mono.Time) {
 	}
 }
 
-// retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper.
-func (k *driver) retryPairs(now mono.Time) {
+// retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper, or to any that is better than a lossy link.
+func (k *driver) retryPairs(lossy bool, now mono.Time) {
 	ps, base := &k.paths, k.lanes[0]
 	for _, pr := range ps.pairs {
 		gain := ps.costOf(base.path.Route) - ps.cost(pr)
-		if wanted := gain > 0 || gain == 0 && pr.silent(now) && k.demand.heavy; !wanted {
+		mayMove := gain > 0 || lossy && ps.cost(pr) <= anyCost
+		if !mayMove && (gain < 0 || !pr.silent(now) || !k.demand.heavy) {
 			pr.trials = nil
 			continue
 		}
-		if gain > 0 && k.returnTo(pr, now) {
-			continue
+		if mayMove && k.moveTo(pr, lossy, now) {
+			return
 		}
 		if now < pr.retry.At {
 			continue
@@ -159,12 +181,14 @@ func (k *driver) retryPairs(now mono.Time) {
 			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
 		}
 		pr.tried = now
-		pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.surcharge(p.Route) == 0 })
+		if pr.trials = nil; gain > 0 || pr != ps.pairOf(base.path.Route) || pr.silent(now) {
+			pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.surcharge(p.Route) == 0 })
+		}
 		if primary := ps.get(k.host.Links.ByBestHop(ps.primary), &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
 			primary.Reset()
 			pr.trials = append(pr.trials, primary)
 		}
-		pr.trials = append(pr.trials, k.betterBackups(pr)...)
+		pr.trials = append(pr.trials, k.betterBackups(pr, lossy)...)
 		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {
 			for _, p := range pr.trials {
 				k.probe(p, wire.Probe{}, 0, now)
@@ -173,11 +197,11 @@ func (k *driver) retryPairs(now mono.Time) {
 	}
 }
 
-// betterBackups returns a fresh path by each of a pair's backup next hops that costs less than the base's.
-func (k *driver) betterBackups(pr *pair) (paths []*path.Path) {
+// betterBackups returns a fresh path by each of a pair's backup next hops that costs less than the base's, or by any if the base's link is lossy.
+func (k *driver) betterBackups(pr *pair, lossy bool) (paths []*path.Path) {
 	ps := &k.paths
 	for _, route := range pr.route.ByOtherHops(k.host.Links.Hops(pr.route, true)) {
-		if !k.betterBackup(route) {
+		if ps.surcharge(route) == 0 || !k.mayImprove(route, lossy) {
 			continue
 		}
 		if p := ps.get(route, &k.base().RTT); !p.InUse {
@@ -196,24 +220,44 @@ func (k *driver) cheaper(route plane.Path) bool {
 	return k.paths.costOf(route) < k.paths.costOf(k.base().Route)
 }
 
-// returnTo moves the base to one of a cheaper pair's trials once that is proved, and reports whether it has.
-// Trials never end, so a lossy link would pass a proof by luck. Its record must also be as good as that of the link in use.
-func (k *driver) returnTo(pr *pair, now mono.Time) bool {
-	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.cheaper(p.Route) })
+// mayImprove reports whether a route's link may be better than the base's, which may be lossy.
+func (k *driver) mayImprove(route plane.Path, lossy bool) bool {
+	return k.cheaper(route) || lossy && !path.SameLink(route, k.base().Route)
+}
+
+// compareLink compares the loss on a path's link with what the base's calls for. A cheaper link need only be as good.
+func (k *driver) compareLink(p *path.Path, now mono.Time) path.Comparison {
+	if k.cheaper(p.Route) {
+		return k.record.CompareLinks(p.Route, k.base().Route, now)
+	}
+	return k.record.CompareWithLossy(p.Route, k.base().Route, now)
+}
+
+// moveTo moves the base to one of a pair's trials once that is proved, and reports whether it has.
+// Trials never end, so a lossy link would pass a proof by luck. The record of the link must decide too.
+func (k *driver) moveTo(pr *pair, lossy bool, now mono.Time) bool {
+	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.mayImprove(p.Route, lossy) })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
 	proved := func(p *path.Path) bool {
-		return p.Validated >= pr.tried && p.Proved(now) && k.record.CompareLinks(p.Route, k.base().Route, now) == path.AsGood
+		return p.Validated >= pr.tried && p.Proved(now) && k.compareLink(p, now) == path.AsGood
 	}
 	if i := slices.IndexFunc(wide, proved); i >= 0 {
+		why := reasonCheaper
+		if !k.cheaper(wide[i].Route) {
+			why = reasonLossy
+			k.record.LeaveLink(k.base().Route, path.Lossy, now)
+		}
 		pr.narrow = 0
-		k.migrate(k.lanes[0], wide[i], reasonCheaper, k.lanes[0].drain(), now)
+		k.migrate(k.lanes[0], wide[i], why, k.lanes[0].drain(), now)
 		k.host.stats.Searches++
 		return true
 	}
 	for _, p := range wide {
-		k.prove(p, path.Handshake, now)
+		if k.cheaper(p.Route) || k.compareLink(p, now) != path.Worse { // a backup may be metered
+			k.prove(p, path.Handshake, now)
+		}
 	}
-	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun() }) // which may lose probes of any size
+	stable = slices.DeleteFunc(stable, func(p *path.Path) bool { return !p.AnsweredRun() || !k.cheaper(p.Route) }) // which may lose probes of any size
 	if len(stable) == 0 || len(wide) > 0 {
 		return false
 	}

@@ -14,6 +14,8 @@ const (
 	InitialRTT = 100 * time.Millisecond
 	// MaxPTO keeps a queue that was once measured from slowing a failover past the promise.
 	MaxPTO = 700 * time.Millisecond
+	// StandingQueue is the least rise in a round trip that is taken for a queue.
+	StandingQueue = 5 * time.Millisecond
 	// MaxQueue is the longest that a probe is taken to be delayed and not lost.
 	MaxQueue = 5 * time.Second
 )

@@ -132,9 +132,7 @@ func (r *Record) HasAnswered(route underlay.Path) bool {
 // Arrived notes that some datagrams have arrived by a path, and that some among or before them were lost.
 func (r *Record) Arrived(p *Path, lost, arrived int, now mono.Time) {
 	for _, h := range [...]*History{findOrAdd(&r.paths, pathKey(p.Route), maxRecordedPaths), r.Link(p.Route)} {
-		if now.Sub(h.Answered) > lossLife {
-			h.Loss = Loss{}
-		}
+		h.expire(now)
 		h.Loss.Add(lost, arrived)
 		h.Answered, h.asked, h.RTT = now, 0, p.RTT
 	}
@@ -168,13 +166,33 @@ func (r *Record) LeaveLink(route underlay.Path, why Fault, now mono.Time) {
 // leave drops the Loss, as what arrived before a failure says nothing of the time after it.
 func (h *History) leave(why Fault, now mono.Time) { h.Fault, h.Left, h.Loss = why, now, Loss{} }
 
+// linkLoss returns the Loss of a route's link, which is empty if it is out of date.
+func (r *Record) linkLoss(route underlay.Path, now mono.Time) *Loss {
+	link := r.Link(route)
+	link.expire(now)
+	return &link.Loss
+}
+
+func (h *History) expire(now mono.Time) {
+	if now.Sub(h.Answered) > lossLife {
+		h.Loss = Loss{}
+	}
+}
+
 // CompareLinks compares the loss on one route's link with that on another's, which is in use.
 func (r *Record) CompareLinks(route, inUse underlay.Path, now mono.Time) Comparison {
-	link := r.Link(route)
-	if now.Sub(link.Answered) > lossLife {
-		return Undecided
-	}
-	return link.Loss.Against(r.Link(inUse).Loss.Rate())
+	return r.linkLoss(route, now).Against(r.linkLoss(inUse, now).Rate())
+}
+
+// LinkIsLossy reports whether a route's link loses clearly more than FairLoss, over all its paths.
+func (r *Record) LinkIsLossy(route underlay.Path, now mono.Time) bool {
+	return r.linkLoss(route, now).Against(FairLoss/2) == Worse
+}
+
+// CompareWithLossy is CompareLinks where the link in use is lossy. The other is AsGood only if it loses clearly less, and Worse if it loses as much.
+func (r *Record) CompareWithLossy(route, inUse underlay.Path, now mono.Time) Comparison {
+	lossy := min(max(r.linkLoss(inUse, now).Rate(), FairLoss), maxReference)
+	return r.linkLoss(route, now).between(lossy/4, lossy)
 }
 
 // Trim forgets the paths that a search has only tried, which would otherwise stay for as long as the peer is idle.

@@ -65,6 +65,9 @@ func (r *RTT) PTO() time.Duration {
 	return min(a.Smoothed+max(4*a.Variation, Granularity)+MaxAckDelay, limit)
 }
 
+// Queued reports whether the path has a standing queue, whoever fills it.
+func (r *RTT) Queued() bool { return r.Known && max(r.Smoothed, r.Latest)-r.Min >= StandingQueue }
+
 // Patience returns the most that PTO may be. That is MaxPTO, unless the empty path takes over half as long.
 func (r *RTT) Patience() time.Duration { return max(MaxPTO, r.least()+MaxPTO/2) }
 
