@@ -13,6 +13,8 @@ const (
 	maxReference = 0.3
 	// decisive is the logarithm of the odds that end a comparison: 22,000 to 1. Against a clean reference, that takes 188 arrivals in a row.
 	decisive = 10
+	// A run that should have had missingLosses has none once in 55 times.
+	missingLosses = 4
 )
 
 // Loss is the recent fate of what was sent one way, as the intervals between its losses (RFC 5348, section 5.3). Its zero value has no sample.
@@ -64,6 +66,14 @@ const (
 func (l *Loss) Against(reference float64) Comparison {
 	good := min(max(reference, minReference), maxReference)
 	return l.between(good, tolerance(good))
+}
+
+// mayBeHeavy reports whether anything has been lost, and the arrivals have yet to rule out a rate of maxReference. That takes 33 in a row.
+func (l *Loss) mayBeHeavy() bool { return l.losses > 0 && l.between(FairLoss, maxReference) != AsGood }
+
+// beats reports whether its arrivals since the latest loss would have had missingLosses at some rate.
+func (l *Loss) beats(rate float64) bool {
+	return l.arrivals[0] > ProofRun && float64(l.arrivals[0])*rate >= missingLosses
 }
 
 // between tests whether the loss is more like a good rate or a bad one.

@@ -75,6 +75,8 @@ type Path struct {
 	excess    float64
 	missed    mono.Time
 	suspected bool
+	// mayBeLossy says that its record had losses at its last answer, and too few arrivals since to outweigh them.
+	mayBeLossy bool
 
 	fault    Fault
 	failed   mono.Time
@@ -163,9 +165,9 @@ func (p *Path) Wide(now mono.Time) bool {
 	return p.Validated > max(0, now.Add(-ProofLife)) && p.longMisses == 0
 }
 
-// Proved reports whether it has also lately answered a ProofRun, and lost nothing since.
+// Proved reports whether it has also lately answered a ProofRun, and lost nothing since. After losses, one run may be luck, and is not enough.
 func (p *Path) Proved(now mono.Time) bool {
-	return p.Wide(now) && p.proof > max(p.missed, now.Add(-ProofLife)) && !p.suspected
+	return p.Wide(now) && p.proof > max(p.missed, now.Add(-ProofLife)) && !p.suspected && !p.mayBeLossy
 }
 
 // Awaited reports whether its latest probe is unanswered.
@@ -201,8 +203,8 @@ func (p *Path) Reset() {
 	p.state, p.waiting, p.misses, p.longMisses, p.excess, p.suspected = Unvalidated, 0, 0, 0, 0, false
 }
 
-// answer takes the answer to a probe. Paths to this peer usually lose a share of them.
-func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
+// answer takes the answer to a probe. The path may lose a share of them.
+func (p *Path) answer(probe *Probe, rtt time.Duration, tolerance float64) {
 	p.RTT.Sample(rtt)
 	if p.run++; probe.number != p.newest+1 {
 		p.run = 1
@@ -210,7 +212,7 @@ func (p *Path) answer(probe *Probe, rtt time.Duration, usual float64) {
 	p.newest = probe.number
 	p.Answered, p.misses = max(p.Answered, probe.Sent), 0
 	if !p.inLossEvent(probe) {
-		p.excess = max(0, p.excess-tolerance(usual))
+		p.excess = max(0, p.excess-tolerance)
 	}
 	p.suspected = p.suspected && p.excess > 0
 	if probe.Long {

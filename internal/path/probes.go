@@ -49,12 +49,13 @@ type Probes struct {
 	// heard is when Answered last rose.
 	heard mono.Time
 	due   mono.Time
-	// usual is the share of probes lost on spare paths that work, and fades with time. A path is judged against that.
+	// usual is the share of probes lost on spare paths that work, and fades with time.
 	usual float64
 }
 
-// Tolerance returns the loss above which a path to this peer is worse than the others.
-func (ps *Probes) Tolerance() float64 { return tolerance(ps.usual) }
+// Tolerance returns the loss above which a path to this peer is worse than the best of the others.
+// Where most paths are lossy so is their mean, which therefore counts only while none is known to beat it.
+func (ps *Probes) Tolerance() float64 { return tolerance(ps.Record.leastLoss(ps.usual, ps.heard)) }
 
 // OwnProbes returns how many probes go on a potentially failed path in each round.
 func (ps *Probes) OwnProbes() int { return ownProbes(ps.usual) }
@@ -138,8 +139,9 @@ func (ps *Probes) Answer(id uint32, held time.Duration, arrived, now mono.Time) 
 		lost := float64(min(max(int32(probe.number-p.newest)-1, 0), OwnProbes))
 		ps.usual += (lost - (lost+1)*ps.usual) / usualLossMemory
 	}
-	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.usual)
+	probe.Path.answer(probe, arrived.Sub(probe.Left)-held, ps.Tolerance())
 	ps.Record.Arrived(probe.Path, probe.Path.passedBy(probe), 1, now)
+	probe.Path.mayBeLossy = ps.Record.Path(probe.Path.Route).Loss.mayBeHeavy()
 	ps.Heard(probe.Sent, now)
 	return *probe, true
 }

@@ -195,6 +195,17 @@ func (r *Record) CompareWithLossy(route, inUse underlay.Path, now mono.Time) Com
 	return r.linkLoss(route, now).between(lossy/4, lossy)
 }
 
+// leastLoss returns that of the best path, or the mean over all of them unless some path's latest arrivals are too many to be luck.
+func (r *Record) leastLoss(mean float64, now mono.Time) float64 {
+	least := mean
+	for _, h := range r.paths {
+		if h.Loss.beats(mean) && h.Answered > max(h.Left, now.Add(-lossLife)) {
+			least = min(least, h.Loss.Rate())
+		}
+	}
+	return least
+}
+
 // Trim forgets the paths that a search has only tried, which would otherwise stay for as long as the peer is idle.
 // It keeps those of Lanes, and those that were left within some time.
 func (r *Record) Trim(within time.Duration, now mono.Time) {
