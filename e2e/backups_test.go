@@ -157,7 +157,7 @@ func TestTheLinkThatATunnelHasLeftIsStillTriedOften(t *testing.T) {
 
 func TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "mended-link-is-tried-seldom", slowReturn(t, rankedPair, func(a, b node) { renew(b, a, a) }))
+	check(t, slowReturn(t, rankedPair, func(a, b node) { renew(b, a, a) }))
 }
 
 func TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften(t *testing.T) {

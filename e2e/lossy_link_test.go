@@ -29,25 +29,25 @@ func TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy(t *testing.T) {
 
 func TestLanewaysTakeTheirBackupWhileALinkIsLossy(t *testing.T) {
 	t.Parallel()
-	expectStayOnLossyLink(t, linked{a: ranked, b: oneLink})
+	check(t, stayOnLossyLink(t, linked{a: ranked, b: oneLink}))
 }
 
 func TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy(t *testing.T) {
 	t.Parallel()
-	expectStayOnLossyLink(t, linked{a: ranked, b: oneLink, nebula: true, settingsB: lab.Settings{"listen.send_recv_error": "never"}})
+	quiet := linked{a: ranked, b: oneLink, nebula: true, settingsB: lab.Settings{"listen.send_recv_error": "never"}}
+	knownbug.Sometimes(t, "lossy-link-is-not-left", stayOnLossyLink(t, quiet))
 }
 
-func expectStayOnLossyLink(t *testing.T, pair linked) {
+func stayOnLossyLink(t *testing.T, pair linked) error {
 	a, b := pair.start(t)
 	defer bothWays(a, b, traffic.BulkOptions{}).finish()
 	a.awaitShare(0, 0.01)
 	loseFromFirstLink(a, b, 15)
 	time.Sleep(failoverLimit)
-	var symptom error
 	if sent, _ := a.secondShare(); sent < 0.9 {
-		symptom = fmt.Errorf("the lossy link has %.2f of what is sent", 1-sent)
+		return fmt.Errorf("the lossy link has %.2f of what is sent", 1-sent)
 	}
-	knownbug.Sometimes(t, "lossy-link-is-not-left", symptom)
+	return nil
 }
 
 func TestLossOnALinkThatHasBeenLeftNarrowsNoTunnel(t *testing.T) {
@@ -73,9 +73,7 @@ func TestLeavingALossyLinkNarrowsNoTunnel(t *testing.T) {
 	loseFromFirstLink(a, b, 70)
 	check(t, a.shell("nft 'table ip lossy { chain in { type filter hook input priority 0; iifname eth0 numgen random mod 100 < 70 drop; }; }'"))
 	time.Sleep(failoverLimit)
-	var symptom error
 	if width := max(a.peer(b).PathMTU, b.peer(a).PathMTU); width != 0 {
-		symptom = fmt.Errorf("the path's MTU is taken to be %d", width)
+		t.Errorf("the path's MTU is taken to be %d", width)
 	}
-	knownbug.Sometimes(t, "lossy-link-narrows-the-tunnel", symptom)
 }

@@ -244,6 +244,8 @@ func (k *driver) leave(l *lane, to *path.Path, since, now mono.Time) {
 		if other.path != nil && other.outstanding() == 0 && other.path.Answered < since {
 			other.path.MarkPotentiallyFailed()
 		}
+		// A narrow path answers short probes, so each lane is checked at full size, as after a loss of its own.
+		other.dropped = other.dropped || fault == path.Narrow
 	}
 	if k.scheduler != nil {
 		k.scheduler.Changed(now)

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 
@@ -24,13 +23,10 @@ func TestFullCapAtARelayIsNotANarrowPath(t *testing.T) {
 		a, b := s.meetUnderARelaysCap(false)
 		stream := s.AddFlow(a, b, 5*ms/2, 1000)
 		s.AddFlow(b, a, 100*ms, 100)
-		var symptom error
-		if _, narrowed := s.Until(40*second, 100*ms, func() bool { return a.Peer(b).Lanes.PathMTU != 0 }); narrowed {
-			symptom = fmt.Errorf("the path's width is given as %d", a.Peer(b).Lanes.PathMTU)
-		}
+		_, narrowed := s.Until(40*second, 100*ms, func() bool { return a.Peer(b).Lanes.PathMTU != 0 })
+		s.want(!narrowed, "the path's width is given as %d", a.Peer(b).Lanes.PathMTU)
 		s.run(30 * second)
 		s.stallsAtMost(second, []*sim.Flow{stream})
-		knownbug.Sometimes(s, "full-relay-cap-passes-for-a-narrow-path", symptom)
 	})
 }
 
