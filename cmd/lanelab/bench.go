@@ -30,7 +30,7 @@ func newBenchCommand() *cobra.Command {
 	var f benchFlags
 	var cases strings.Builder
 	for _, c := range bench.Cases() {
-		fmt.Fprintf(&cases, "\n  %-16s %s", c.Name, c.About)
+		fmt.Fprintf(&cases, "\n  %-18s %s", c.Name, c.About)
 	}
 	cmd := &cobra.Command{
 		Use:   "bench [CASE...]",
@@ -38,7 +38,17 @@ func newBenchCommand() *cobra.Command {
 		Long: `Measure binaries in turn on the same seeds, checking every byte, and print medians
 with ranges. Laneway runs untuned. Any other binary gets 8 routines, 16 MiB socket
 buffers and a long TUN queue. The case is "main" unless you name others, or "all":
-` + cases.String(),
+` + cases.String() + `
+
+These families are not part of "all". A * matches any part of a name:
+
+  conns/N/NETWORK            1, 2 or 3 transfers, against one link of the paths' total rate: 1ms, 10ms,
+                             40ms, 80ms, jitter, unequal, cross, loss, policers, flow-cap, spread or main
+  share/QUEUE/MIX            one bottleneck: 100ms, 20ms, 2ms or policer. 1v1, 4v4 or 8v1 transfers
+                             against plain CUBIC, or late for a second tunnel that joins
+  busy/CLIENTS/NETWORK       16, 100, 300 or 1000 clients of a server on two cores: open, shaped or starved
+  flood/VERSION/N/TCP/RTT    1 or 8 transfers to an untuned Nebula, with cubic or bbr, at 0ms or 20ms
+  nics/ENDS/ROUTING/FAMILY   two links at the sender, the receiver or both, over IP version 4 or 6`,
 		Example: `  lanelab bench
   lanelab bench main single --binary laneway --binary other=/path/to/nebula --seeds 10
   lanelab bench random -b laneway -b bare -b ideal --seed 1000 --seeds 20 --json > a.json
@@ -134,22 +144,27 @@ func (f *benchFlags) resolve(names []string) (o bench.Options, err error) {
 	for i := range uint64(f.seeds) {
 		o.Seeds = append(o.Seeds, first+i)
 	}
-	for _, text := range f.binaries {
+	o.Subjects, err = parseSubjects(f.binaries, f.sets)
+	return o, err
+}
+
+func parseSubjects(binaries, sets []string) (subjects []bench.Subject, _ error) {
+	for _, text := range binaries {
 		s, err := bench.ParseSubject(text)
 		if err != nil {
-			return o, err
+			return nil, err
 		}
-		if slices.ContainsFunc(o.Subjects, func(other bench.Subject) bool { return other.Name == s.Name }) {
-			return o, fmt.Errorf("two binaries are named %q", s.Name)
+		if slices.ContainsFunc(subjects, func(other bench.Subject) bool { return other.Name == s.Name }) {
+			return nil, fmt.Errorf("two binaries are named %q", s.Name)
 		}
-		o.Subjects = append(o.Subjects, s)
+		subjects = append(subjects, s)
 	}
-	for _, text := range f.sets {
-		if err := override(o.Subjects, text); err != nil {
-			return o, fmt.Errorf("--set %s: %w", text, err)
+	for _, text := range sets {
+		if err := override(subjects, text); err != nil {
+			return nil, fmt.Errorf("--set %s: %w", text, err)
 		}
 	}
-	return o, nil
+	return subjects, nil
 }
 
 // override applies [NAME:]KEY=VALUE to the named subject, or to all.

@@ -22,6 +22,15 @@ type Settings map[string]any
 // Small keeps a daemon light, for labs with more daemons than cores.
 func Small() Settings { return Settings{"routines": 2} }
 
+// Tuned is what an expert would give a Nebula that has the given CPUs to itself.
+// Builds that pin their threads would otherwise put both ends on the same cores.
+func Tuned(cpus []int) Settings {
+	return Settings{
+		"routines": len(cpus), "tun.tx_queue": 5000, "tun.cpu_affinity": cpus,
+		"listen.read_buffer": 16 << 20, "listen.write_buffer": 16 << 20,
+	}
+}
+
 // With returns a copy of s with more laid over it.
 func (s Settings) With(more Settings) Settings {
 	merged := Settings{}

@@ -164,6 +164,14 @@ func (h *Host) ChangeAddress() error {
 	return cmp.Or(k.publish(), h.edge.RemovePrefixes(old...), router.Discard(old[0].Addr()), router.Discard(old[1].Addr()))
 }
 
+// AddNetwork gives a host with no NAT a whole prefix of underlay addresses.
+func (h *Host) AddNetwork(p netip.Prefix) error {
+	return cmp.Or(h.ns.Own(p), h.Links[0].port.Router.Route(p))
+}
+
+// AddRoute gives a host with no NAT one more route over its first link.
+func (h *Host) AddRoute(p netip.Prefix) error { return h.edge.Route(p) }
+
 // LANHost is a machine that reaches the world only through its gateway.
 type LANHost struct {
 	Machine

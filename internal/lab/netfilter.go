@@ -108,6 +108,34 @@ func (h *Host) ForgetFlows() error {
 	return h.edge.NS.Do(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
 }
 
+// NATSessions counts the UDP sessions in the host's NAT, by their destination.
+func (h *Host) NATSessions() (map[netip.AddrPort]int, error) {
+	sessions := map[netip.AddrPort]int{}
+	return sessions, h.edge.NS.Do(func() error {
+		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_UNSPEC)
+		for _, f := range flows {
+			if to, _ := netip.AddrFromSlice(f.Forward.DstIP); f.Forward.Protocol == unix.IPPROTO_UDP {
+				sessions[netip.AddrPortFrom(to.Unmap(), f.Forward.DstPort)]++
+			}
+		}
+		return err
+	})
+}
+
+// ThrottleFlows does as some carriers do. UDP flows that have carried some bytes are policed, together, as they reach the host.
+// It must come before those flows begin.
+func (h *Host) ThrottleFlows(after uint64, rate Rate) error {
+	chain := inputChain()
+	chain.Name = "throttle"
+	return cmp.Or(h.Sysctl("net.netfilter.nf_conntrack_acct=1"), setChain(h.ns, chain, append(metaIs(expr.MetaKeyL4PROTO, []byte{unix.IPPROTO_UDP}),
+		&expr.Ct{Register: 1, Key: expr.CtKeyBYTES},
+		&expr.Byteorder{SourceRegister: 1, DestRegister: 1, Op: expr.ByteorderHton, Len: 8, Size: 8},
+		&expr.Cmp{Op: expr.CmpOpGt, Register: 1, Data: binary.BigEndian.AppendUint64(nil, after)},
+		&expr.Limit{Type: expr.LimitTypePktBytes, Over: true, Rate: uint64(rate / 8), Unit: expr.LimitTimeSecond},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	)))
+}
+
 func inputChain() *nftables.Chain {
 	return &nftables.Chain{Name: "input", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter}
 }

@@ -56,6 +56,7 @@ func (r *CaseReport) runRound(ctx context.Context, o Options, c Case, round int)
 		r.Networks[seed] = c.draw(&c, seed)
 		fmt.Fprintf(o.Progress, "%s, seed %d: %s\n", c.Name, seed, r.Networks[seed])
 	}
+	measured := map[string]*trial{}
 	for turn := range o.Subjects {
 		i := (round + turn) % len(o.Subjects)
 		if o.Subjects[i].Ideal && c.noIdeal {
@@ -64,6 +65,9 @@ func (r *CaseReport) runRound(ctx context.Context, o Options, c Case, round int)
 		t := &trial{options: o, Case: c, subject: o.Subjects[i], seed: seed}
 		if err := t.run(ctx); err != nil {
 			return fmt.Errorf("%s: %w", t, err)
+		}
+		if err := t.compareWithYardstick(ctx, measured); err != nil {
+			return fmt.Errorf("the yardstick of %s: %w", t, err)
 		}
 		t.print()
 		r.Rows[i].add(t)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -32,10 +33,16 @@ type Case struct {
 	oldPeer   string     // the Nebula release that the receiver runs, if any
 	untuned   bool       // no Nebula is tuned
 	strangers bool       // the workload starts with no tunnel, not an idle one
-	role      role       // that the first host plays, if any
+	role      role       // that roleHost plays, if any
+	roleHost  int        // if not the first, it is the last, and takes no transfers
+	pulled    bool       // receivers open the connections, one after another
+	starved   bool       // with server, all its clients share as many cores as it has
+	server    bool       // only the first host is apart, and its clients share the other cores with the lab
 	farm      *farm.Farm // if any, which says who runs Nebula and who meets whom
 	workload  workload
 
+	yardstick  *yardstick
+	prepare    func(context.Context, *trial) error       // runs before the daemons start
 	draw       func(c *Case, seed uint64) (about string) // completes the case for a seed
 	noIdeal    bool                                      // no placement of flows, made once, is the best
 	byNameOnly bool                                      // too slow for "all"
@@ -79,6 +86,7 @@ func Cases() []Case {
 		{Name: "main-policer", About: "main, with policers and no queue", duration: long, lab: shapedWith(lab.Path{Policer: true}), workload: eight},
 		{Name: "main-loss", About: "main, with 0.1% loss", duration: long, lab: shapedWith(lab.Path{Loss: 0.001}), workload: eight},
 		{Name: "both-ways", About: "main, in both directions at once", duration: long, lab: shaped, workload: transfers{out: 8, in: 8}.run},
+		{Name: "fabric100", About: "16 transfers, 8 paths of 12.5 Gbit/s", duration: long, lab: lab.Options{Path: lab.Path{Rate: 12.5 * lab.Gbit}}, workload: bulk(16)},
 		{Name: "paths4", About: "8 transfers, 4 paths of 2.5 Gbit/s", duration: long, lab: lab.Options{Paths: 4, Path: shaped.Path}, workload: eight},
 		{
 			Name: "paths16", About: "16 transfers, 16 lanes, 16 paths of 2.5 Gbit/s", duration: long,
@@ -101,9 +109,10 @@ func Cases() []Case {
 		},
 		{Name: "flow-cap", About: "8 transfers, each 5-tuple capped at 2.5 Gbit/s", duration: long, lab: lab.Options{FlowCap: pathRate}, workload: eight},
 		{Name: "zipf", About: "16 hosts pull heavy-tailed files from one, over main's paths", duration: long, lab: lab.Options{Hosts: 17, Path: shaped.Path}, noIdeal: true, workload: zipf},
-		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, noIdeal: true, workload: pathDeath},
+		{Name: "path-death", About: "main; the busiest path dies at 2 s; goodput from 3 s later", duration: 8 * time.Second, lab: shaped, noIdeal: true, workload: pathDeath(8)},
 
 		{Name: "unshaped8", About: "8 transfers, unshaped", duration: short, workload: eight},
+		{Name: "unshaped32", About: "32 transfers, unshaped", duration: short, workload: bulk(32)},
 		{Name: "split8", About: "unshaped8, with super-packets split on the wire and rejoined by GRO", duration: short, lab: lab.Options{Split: true}, workload: eight},
 		{Name: "single", About: "1 transfer, unshaped", duration: short, workload: bulk(1)},
 		{Name: "single-tuned", About: "single, on hosts tuned for it", duration: short, lab: lab.Options{LargeBuffers: true}, workload: bulk(1)},
@@ -148,11 +157,16 @@ func Cases() []Case {
 		},
 		{Name: "stall", About: "longest stall when main's busiest path dies; one trial a seed", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Both))},
 		{Name: "stall-one-way", About: "stall, with only the data's direction dead", duration: 3 * time.Second, lab: shaped, noIdeal: true, workload: stall(busiestPath(lab.Forward))},
-	}, fabricCases(), farmCases(), linkCases(), roleCases())
+	}, fabricCases(), congestionCases(), farmCases(), linkCases(), roleCases(), natCases())
+}
+
+// grids returns the families of cases that "all" leaves out.
+func grids() []Case {
+	return slices.Concat(floodCases(), linkGrid(), sharingGrid(), connectionGrid(), busyGrid())
 }
 
 // Select returns the named cases. The name "all" stands for every one,
-// and a pattern such as flood/*/8/bbr/* or nics/both/*/6 picks from a grid.
+// and a pattern such as flood/*/8/bbr/* or nics/both/*/6 picks all that match.
 func Select(names []string) ([]Case, error) {
 	all := Cases()
 	var chosen []Case
@@ -161,14 +175,14 @@ func Select(names []string) ([]Case, error) {
 			chosen = append(chosen, all[i])
 		} else if name == "all" {
 			chosen = append(chosen, slices.DeleteFunc(Cases(), func(c Case) bool { return c.byNameOnly })...)
-		} else if cells := matching(slices.Concat(floodCases(), linkGrid()), name); len(cells) > 0 {
+		} else if cells := matching(slices.Concat(all, grids()), name); len(cells) > 0 {
 			chosen = append(chosen, cells...)
 		} else {
 			var known []string
 			for _, c := range all {
 				known = append(known, c.Name)
 			}
-			return nil, fmt.Errorf("no case named %q; there are: all, %s", name, strings.Join(known, ", "))
+			return nil, fmt.Errorf("no case named %q; there are: all, %s, and the families that --help lists", name, strings.Join(known, ", "))
 		}
 	}
 	return chosen, nil

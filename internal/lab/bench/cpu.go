@@ -16,19 +16,28 @@ import (
 // share returns the CPUs of one of several hosts. Each share starts at its own place in the list.
 func (t *trial) share(host, hosts int) []int {
 	share := make([]int, cmp.Or(t.cores, t.lanes, 8))
+	pool := t.cpus
+	if t.server && host > 0 {
+		if pool = pool[t.cores:]; t.starved {
+			pool = pool[:t.cores]
+		}
+	}
 	for i := range share {
-		share[i] = t.cpus[(host*max(len(share), len(t.cpus)/hosts)+i)%len(t.cpus)]
+		share[i] = pool[(host*max(len(share), len(pool)/hosts)+i)%len(pool)]
 	}
 	return share
 }
 
-// divideCPUs keeps the router and the applications off the cores of two hosts that are apart, until release.
+// divideCPUs keeps the router and the applications off the cores of hosts that are apart, until release.
 func (t *trial) divideCPUs() (release func() error, err error) {
 	t.cpus = netns.CPUs()
 	if !t.apart {
 		return func() error { return nil }, nil
 	}
-	taken := slices.Concat(t.share(0, 2), t.share(1, 2))
+	taken := t.share(0, 2)
+	if !t.server {
+		taken = append(taken, t.share(1, 2)...)
+	}
 	rest := slices.DeleteFunc(slices.Clone(t.cpus), func(cpu int) bool { return slices.Contains(taken, cpu) })
 	if len(rest) < 2 {
 		return nil, fmt.Errorf("the case needs %d CPUs, and has %d", len(taken)+2, len(t.cpus))
@@ -41,7 +50,7 @@ func (t *trial) loadCPUs() error {
 	for _, d := range t.daemons {
 		share := t.share(d.Host.Index, len(t.net.Hosts))
 		if t.apart {
-			if err := d.Host.Links[0].ReceiveOn(share); err != nil {
+			if err := d.Host.Links[0].ReceiveOn(slices.Sorted(slices.Values(share))); err != nil {
 				return err
 			}
 		}

@@ -20,7 +20,7 @@ import (
 func (t *trial) print() {
 	line := t.String() + ":"
 	for _, f := range t.figures {
-		line += fmt.Sprintf("  %s %s", number(f.value), f.name)
+		line += fmt.Sprintf("  %s %s", Number(f.value), f.name)
 	}
 	if t.failure != nil {
 		line += fmt.Sprint("  FAILED: ", t.failure)
@@ -41,7 +41,7 @@ func (t *trial) describe(what, text string) {
 func describeEach[T any](t *trial, what string, items []T, most int, figure func(T) float64) {
 	var words []string
 	for _, item := range items[:min(len(items), most)] {
-		words = append(words, number(figure(item)))
+		words = append(words, Number(figure(item)))
 	}
 	t.describe(what, strings.Join(words, " "))
 }

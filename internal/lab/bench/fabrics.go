@@ -64,8 +64,8 @@ func fabricCases() []Case {
 		},
 		{Name: "both", About: "plain, in both directions at once", duration: full, warmUp: warmUp, lab: metro, workload: transfers{out: 8, in: 8}.run},
 		{Name: "cold-plain", About: "plain, from no tunnel to 80% of the paths' rate", duration: 4 * s, lab: metro, strangers: true, workload: fromRest},
-		{Name: "warm", About: "the same for a pair that was busy 15 s ago", duration: 4 * s, lab: metro, workload: afterIdling(15 * s)},
-		{Name: "warm-10m", About: "the same after 10 minutes; not part of all", duration: 4 * s, lab: metro, byNameOnly: true, workload: afterIdling(600 * s)},
+		{Name: "warm", About: "the same for a pair that was busy 15 s ago", duration: 4 * s, lab: metro, workload: afterIdling(15*s, fromRest)},
+		{Name: "warm-10m", About: "the same after 10 minutes; not part of all", duration: 4 * s, lab: metro, byNameOnly: true, workload: afterIdling(600*s, fromRest)},
 		{
 			Name: "udp", About: "8 UDP flows, each 80% of one of 8 × 25 Mbit/s; delays of 0.2 to 20 ms, 100 ms queues", duration: full,
 			lab: lab.Options{Plain: true}, path: spread(lab.Path{Rate: 25 * mbit, Queue: 100 * ms}, ms/5, 20*ms),

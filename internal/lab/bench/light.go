@@ -46,14 +46,9 @@ func lightCases() []Case {
 func (t *trial) meterCost(label string, daemons []*lab.Daemon) (record func()) {
 	read := func() (cpu time.Duration, datagrams uint64) {
 		for _, d := range daemons {
-			used, cpuErr := d.Process().CPUTime()
-			var links procfs.NetDev
-			proc, err := procfs.NewProc(d.Process().Pid())
-			if err == nil {
-				links, err = proc.NetDev()
-			}
-			t.check(cmp.Or(cpuErr, err))
-			cpu, datagrams = cpu+used, datagrams+links["eth0"].TxPackets+links["eth0"].RxPackets
+			used, err := d.Process().CPUTime()
+			t.check(err)
+			cpu, datagrams = cpu+used, datagrams+t.datagramsOf(d)
 		}
 		return cpu, datagrams
 	}
@@ -65,6 +60,17 @@ func (t *trial) meterCost(label string, daemons []*lab.Daemon) (record func()) {
 		t.record("CPU ms/s"+label, 1000*(cpu-cpuBefore).Seconds()/seconds)
 		t.record("datagrams/s"+label, float64(datagrams-datagramsBefore)/seconds)
 	}
+}
+
+// datagramsOf counts what a daemon's host has sent and received.
+func (t *trial) datagramsOf(d *lab.Daemon) uint64 {
+	var links procfs.NetDev
+	proc, err := procfs.NewProc(d.Process().Pid())
+	if err == nil {
+		links, err = proc.NetDev()
+	}
+	t.check(err)
+	return links["eth0"].TxPackets + links["eth0"].RxPackets
 }
 
 // slowPings has the second host ping all later ones in turn. It uses one socket, since the kernel

@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -20,8 +19,7 @@ import (
 func roleCases() []Case {
 	const short, newPeers = 5 * time.Second, 15
 	hosts := func(n int) lab.Options { return lab.Options{Hosts: n} }
-	// A relay's frame adds 32 bytes.
-	framed := lab.Settings{"tun.mtu": 1400}
+	framed := relayMTU()
 	return append([]Case{
 		{Name: "lighthouse", About: "16 hosts each keep 16 queries outstanding", duration: short, role: asLighthouse, oldPeer: binaries.Latest, workload: tunnelsOnly(queries(16, 16))},
 		{Name: "lighthouse-wide", About: "256 hosts each keep one query outstanding", duration: short, role: asLighthouse, oldPeer: binaries.Latest, workload: tunnelsOnly(queries(256, 1))},
@@ -29,12 +27,16 @@ func roleCases() []Case {
 		{Name: "relay-stock", About: "the same between 8 pairs of tuned Nebula hosts", duration: short, lab: hosts(17), settings: framed, role: asRelay, oldPeer: binaries.Latest, workload: tunnelsOnly(relayed)},
 		{Name: "gateway", About: "8 transfers to and from a machine behind a gateway, both hosts the subject", duration: short, role: asGateway, workload: tunnelsOnly(forwarded)},
 		{Name: "gateway-stock", About: "the same from 8 tuned Nebula hosts", duration: short, lab: hosts(9), role: asGateway, oldPeer: binaries.Latest, workload: tunnelsOnly(forwarded)},
+		{
+			Name: "gateway-flows", About: "two gateways on a core each carry 50,000 UDP flows and 10,000 new TCP connections a second", duration: 20 * time.Second,
+			cores: 1, apart: true, prepare: betweenSites, workload: tunnelsOnly(manyFlows{held: 50_000, opened: 10_000}.run),
+		},
 		{Name: "first-static", About: "delay of the first packet to each of 15 peers in static_host_map", lab: hosts(2 + newPeers), strangers: true, workload: tunnelsOnly(firstPackets)},
 		{Name: "first-lighthouse", About: "the same, found through a lighthouse", lab: hosts(2 + newPeers), role: asLighthouse, workload: tunnelsOnly(firstPackets)},
 	}, lightCases()...)
 }
 
-// A role changes every host's options so that the first host plays it.
+// A role changes every host's options so that one host, usually the first, plays it.
 type role func(first, h *lab.Host, o *lab.DaemonOptions)
 
 func asLighthouse(first, _ *lab.Host, o *lab.DaemonOptions) { o.Lighthouses = []*lab.Host{first} }
@@ -93,18 +95,17 @@ func forwarded(ctx context.Context, t *trial) error {
 // carry shares 8 transfers among the pairs, and records their sum and what it cost the first host.
 func (t *trial) carry(ctx context.Context, label string, pairs [][2]traffic.Endpoint, d time.Duration, reverse bool) error {
 	for _, pair := range pairs {
-		r, err := traffic.Ping(ctx, pair[0], pair[1].Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
-		if err != nil || r.Received == 0 {
-			return cmp.Or(err, ctx.Err(), errors.New("no way through formed in 10 s"))
+		if err := reach(ctx, pair[0], pair[1]); err != nil {
+			return err
 		}
 	}
+	o := t.bulkOptions(8 / len(pairs))
+	o.Duration, o.Reverse = d, reverse
 	var g errgroup.Group
 	results, spent := make([]*traffic.BulkResult, len(pairs)), t.meterRole()
 	for i, pair := range pairs {
 		g.Go(func() (err error) {
-			results[i], err = traffic.Bulk(ctx, pair[0], pair[1], traffic.BulkOptions{
-				Streams: 8 / len(pairs), Duration: d, Reverse: reverse, Congestion: t.net.Options.Congestion, Seed: t.seed, Grace: time.Minute,
-			})
+			results[i], err = traffic.Bulk(ctx, pair[0], pair[1], o)
 			return err
 		})
 	}
@@ -148,10 +149,14 @@ func firstPackets(ctx context.Context, t *trial) error {
 		delays = append(delays, delay)
 		time.Sleep(20 * ms) // so that each finds the daemons idle
 	}
+	t.recordDelays(delays)
+	return nil
+}
+
+func (t *trial) recordDelays(delays []time.Duration) {
 	all := traffic.Summarise(delays)
 	t.recordTime("p50 ms", all.P50)
 	t.recordTime("worst ms", all.Max)
-	return nil
 }
 
 func firstPacket(from *net.UDPConn, h *lab.Host) (time.Duration, error) {

@@ -48,12 +48,3 @@ func ParseSubject(text string) (s Subject, err error) {
 	info, err := buildinfo.ReadFile(path) // fails for a wrapper script, which then counts as Nebula
 	return Subject{Name: name, Binary: path, Laneway: err == nil && info.Main.Path == "laneway"}, nil
 }
-
-// tuning is what an expert would give a Nebula that has the given CPUs to itself.
-// Builds that pin their threads would otherwise put both ends on the same cores.
-func tuning(routines int, cpus []int) lab.Settings {
-	return lab.Settings{
-		"routines": routines, "tun.tx_queue": 5000, "tun.cpu_affinity": cpus,
-		"listen.read_buffer": 16 << 20, "listen.write_buffer": 16 << 20,
-	}
-}

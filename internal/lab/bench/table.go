@@ -38,7 +38,7 @@ func (r *Report) WriteTable(w io.Writer) error {
 			for _, m := range row.Metrics {
 				if len(c.Networks) > 0 && m.Name != "% of capacity" && strings.HasPrefix(m.Name, "% of") && len(m.Values) > 0 {
 					worst := m.Seeds[slices.Index(m.Values, m.Min)]
-					fmt.Fprintf(table, "  worst of %s, %s%s, seed %d: %s\n", row.Subject, number(m.Min), m.Name, worst, c.Networks[worst])
+					fmt.Fprintf(table, "  worst of %s, %s%s, seed %d: %s\n", row.Subject, Number(m.Min), m.Name, worst, c.Networks[worst])
 				}
 			}
 			for _, failure := range row.Failures {
@@ -56,16 +56,16 @@ func (r *Row) cell(metric string) string {
 	}
 	m := r.Metrics[i]
 	if m.Min == m.Max {
-		return number(m.Median)
+		return Number(m.Median)
 	}
 	if len(m.Values) >= 20 && strings.HasPrefix(m.Name, "% of") {
-		return fmt.Sprintf("%s (%s–%s, p5 %s)", number(m.Median), number(m.Min), number(m.Max), number(m.P5))
+		return fmt.Sprintf("%s (%s–%s, p5 %s)", Number(m.Median), Number(m.Min), Number(m.Max), Number(m.P5))
 	}
-	return fmt.Sprintf("%s (%s–%s)", number(m.Median), number(m.Min), number(m.Max))
+	return fmt.Sprintf("%s (%s–%s)", Number(m.Median), Number(m.Min), Number(m.Max))
 }
 
-// number keeps three digits or so, and never uses an exponent.
-func number(v float64) string {
+// Number keeps three digits or so, and never uses an exponent.
+func Number(v float64) string {
 	decimals := 2
 	if v > 0 && v < 0.1 {
 		decimals = 3

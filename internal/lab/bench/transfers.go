@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +26,7 @@ func bulk(streams int) workload { return transfers{out: streams}.run }
 
 func (w transfers) run(ctx context.Context, t *trial) error {
 	var g errgroup.Group
-	peers := len(t.net.Hosts) - 1
+	peers := len(t.pairs())
 	out, in := make([]*traffic.BulkResult, peers), make([]*traffic.BulkResult, peers)
 	for i := range peers {
 		t.transferBetween(ctx, &g, 0, 1+i, w.out, &out[i])
@@ -150,13 +150,18 @@ func (m *controlMeter) record(t *trial) {
 		t.record("% probes", 100*m.share)
 	}
 	if len(t.laneways) > 0 {
-		all := 0
-		for _, n := range m.moves {
-			all += n
-		}
-		t.record("moves", float64(all))
-		t.record("most of a lane", float64(slices.Max(slices.AppendSeq([]int{0}, maps.Values(m.moves)))))
+		t.recordCounts("moves", "most of a lane", maps.Values(m.moves))
 	}
+}
+
+// recordCounts records the sum of some counts, and the greatest.
+func (t *trial) recordCounts(sumName, mostName string, counts iter.Seq[int]) {
+	sum, most := 0, 0
+	for n := range counts {
+		sum, most = sum+n, max(most, n)
+	}
+	t.record(sumName, float64(sum))
+	t.record(mostName, float64(most))
 }
 
 // timeToFill returns the end of the first window in which the paths carry a share of their
@@ -191,8 +196,8 @@ func fromRest(ctx context.Context, t *trial) error {
 	return transfers{out: 8, beside: timeTo80}.run(ctx, t)
 }
 
-// afterIdling is fromRest for a pair that was busy for a trial's length, and then idle.
-func afterIdling(idle time.Duration) workload {
+// afterIdling runs a workload for a pair that was busy for a trial's length, and then idle.
+func afterIdling(idle time.Duration, w workload) workload {
 	return func(ctx context.Context, t *trial) error {
 		if len(t.daemons) > 0 {
 			var g errgroup.Group
@@ -205,7 +210,7 @@ func afterIdling(idle time.Duration) workload {
 			traffic.Sleep(ctx, idle)
 			t.meterCPU()
 		}
-		return fromRest(ctx, t)
+		return w(ctx, t)
 	}
 }
 

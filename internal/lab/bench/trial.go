@@ -64,7 +64,7 @@ func (t *trial) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, release()) }()
 	o := t.lab
-	o.Seed, o.Hosts = t.seed, cmp.Or(o.Hosts, 2-len(t.hosts))
+	o.Seed, o.Hosts = t.seed, cmp.Or(o.Hosts, max(2-len(t.hosts), 0))
 	if t.net, err = lab.New(o); err != nil {
 		return err
 	}
@@ -76,6 +76,11 @@ func (t *trial) run(ctx context.Context) (err error) {
 	}
 	for _, h := range t.hosts {
 		if _, err := t.net.AddHost(h); err != nil {
+			return err
+		}
+	}
+	if t.prepare != nil {
+		if err := t.prepare(ctx, t); err != nil {
 			return err
 		}
 	}
@@ -105,46 +110,20 @@ func (t *trial) run(ctx context.Context) (err error) {
 	return t.describeNetwork(ctx)
 }
 
-func (t *trial) conditions(path int) lab.Path {
-	if t.path != nil {
-		return t.path(path)
+func (c *Case) conditions(path int) lab.Path {
+	if c.path != nil {
+		return c.path(path)
 	}
-	return t.lab.Path
+	return c.lab.Path
 }
 
 func (t *trial) startDaemons() error {
 	if t.subject.Binary == "" {
 		return nil
 	}
-	for i, h := range t.net.Hosts {
-		subject := t.subject
-		if t.runsNebula(i) {
-			binary, err := t.nebula()
-			if err != nil {
-				return err
-			}
-			subject = Subject{Binary: binary}
-		}
-		o := lab.DaemonOptions{Binary: subject.Binary, Cert: lab.CertOptions{IPv6: t.lab.IPv6}}
-		share := t.share(i, len(t.net.Hosts))
-		if t.cores > 0 {
-			o.Limits.CPUs = share
-		}
-		if !subject.Laneway && !t.untuned {
-			o.Settings = tuning(len(share), share)
-		} else if subject.Laneway && t.lanes > 0 {
-			o.Settings = lab.Settings{"lanes.count": t.lanes}
-		}
-		o.Settings = o.Settings.With(t.settings).With(subject.Settings)
-		if t.role != nil {
-			t.role(t.net.Hosts[0], h, &o)
-		}
-		d, err := h.Prepare(o)
-		if err != nil {
+	for _, h := range t.net.Hosts {
+		if _, err := t.prepareDaemon(h); err != nil {
 			return err
-		}
-		if t.daemons = append(t.daemons, d); subject.Laneway {
-			t.laneways = append(t.laneways, d)
 		}
 	}
 	var starts errgroup.Group
@@ -152,6 +131,39 @@ func (t *trial) startDaemons() error {
 		starts.Go(d.Start)
 	}
 	return starts.Wait()
+}
+
+func (t *trial) prepareDaemon(h *lab.Host) (*lab.Daemon, error) {
+	subject := t.subject
+	if t.runsNebula(h.Index) {
+		binary, err := t.nebula()
+		if err != nil {
+			return nil, err
+		}
+		subject = Subject{Binary: binary}
+	}
+	o := lab.DaemonOptions{Binary: subject.Binary, Cert: lab.CertOptions{IPv6: t.lab.IPv6}}
+	share := t.share(h.Index, len(t.net.Hosts))
+	if t.cores > 0 {
+		o.Limits.CPUs = share
+	}
+	if !subject.Laneway && !t.untuned {
+		o.Settings = lab.Tuned(share)
+	} else if subject.Laneway && t.lanes > 0 {
+		o.Settings = lab.Settings{"lanes.count": t.lanes}
+	}
+	o.Settings = o.Settings.With(t.settings).With(subject.Settings)
+	if t.role != nil {
+		t.role(t.net.Hosts[t.roleHost], h, &o)
+	}
+	d, err := h.Prepare(o)
+	if err != nil {
+		return nil, err
+	}
+	if t.daemons = append(t.daemons, d); subject.Laneway {
+		t.laneways = append(t.laneways, d)
+	}
+	return d, nil
 }
 
 func (t *trial) runsNebula(host int) bool {
@@ -166,7 +178,7 @@ func (t *trial) pairs() (pairs []farm.Pair) {
 	if t.farm != nil {
 		return t.farm.Pairs()
 	}
-	for i := 1; i < len(t.net.Hosts); i++ {
+	for i := 1; i < cmp.Or(t.roleHost, len(t.net.Hosts)); i++ {
 		pairs = append(pairs, farm.Pair{Client: i})
 	}
 	return pairs
@@ -206,12 +218,8 @@ func (t *trial) meet(ctx context.Context) error {
 		return nil
 	}
 	for _, pair := range t.pairs() {
-		r, err := traffic.Ping(ctx, t.end(pair.Client), t.end(pair.Server).Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
-		if err != nil {
+		if err := reach(ctx, t.end(pair.Client), t.end(pair.Server)); err != nil {
 			return err
-		}
-		if r.Received == 0 {
-			return cmp.Or(ctx.Err(), errors.New("no tunnel formed in 10 s"))
 		}
 	}
 	if !t.subject.Laneway {
@@ -221,6 +229,17 @@ func (t *trial) meet(ctx context.Context) error {
 }
 
 const settleTime = 500 * ms
+
+var errNoTunnel = errors.New("no tunnel formed in 10 s")
+
+// reach pings until the first reply.
+func reach(ctx context.Context, from, to traffic.Endpoint) error {
+	r, err := traffic.Ping(ctx, from, to.Addr, traffic.PingOptions{Count: 1000, UntilReply: true})
+	if err == nil && r.Received == 0 {
+		return cmp.Or(ctx.Err(), errNoTunnel)
+	}
+	return err
+}
 
 // wireRate is the most that can cross from host to host one way, or 0 if nothing limits it.
 func (t *trial) wireRate() lab.Rate {

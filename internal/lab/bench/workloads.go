@@ -22,12 +22,17 @@ func (t *trial) transferBetween(ctx context.Context, g *errgroup.Group, from, to
 	if streams == 0 {
 		return
 	}
+	if t.pulled {
+		from, to = to, from
+	}
 	g.Go(func() (err error) {
-		*result, err = traffic.Bulk(ctx, t.end(from), t.end(to), traffic.BulkOptions{
-			Streams: streams, Duration: t.duration, Congestion: t.net.Options.Congestion, Seed: t.seed, Grace: time.Minute,
-		})
+		*result, err = traffic.Bulk(ctx, t.end(from), t.end(to), t.bulkOptions(streams))
 		return err
 	})
+}
+
+func (t *trial) bulkOptions(streams int) traffic.BulkOptions {
+	return traffic.BulkOptions{Streams: streams, Duration: t.duration, Reverse: t.pulled, InTurn: t.pulled, Congestion: t.net.Options.Congestion, Seed: t.seed, Grace: time.Minute}
 }
 
 // review checks finished transfers, and returns all the bytes that they carried.
@@ -53,6 +58,19 @@ func busiestPath(d lab.Direction) fault {
 	}
 }
 
+func allPathsButOne(t *trial) (func() error, error) {
+	time.Sleep(t.duration / 4)
+	return func() error { return t.blackholeAllButOne(false) }, t.blackholeAllButOne(true)
+}
+
+// blackholeAllButOne kills or revives every path but the first.
+func (t *trial) blackholeAllButOne(dead bool) (err error) {
+	for path := 1; path < t.net.Options.Paths; path++ {
+		err = cmp.Or(err, t.net.Blackhole(path, lab.Both, dead))
+	}
+	return err
+}
+
 func firstLink(f lab.Failure) fault {
 	return func(t *trial) (func() error, error) {
 		time.Sleep(t.duration / 4)
@@ -74,18 +92,20 @@ func (t *trial) inflict(ctx context.Context, g *errgroup.Group, f fault) {
 	})
 }
 
-func pathDeath(ctx context.Context, t *trial) error {
-	var g errgroup.Group
-	var r *traffic.BulkResult
-	t.transfer(ctx, &g, 8, &r)
-	t.inflict(ctx, &g, busiestPath(lab.Both))
-	if err := g.Wait(); err != nil {
-		return err
+func pathDeath(streams int) workload {
+	return func(ctx context.Context, t *trial) error {
+		var g errgroup.Group
+		var r *traffic.BulkResult
+		t.transfer(ctx, &g, streams, &r)
+		t.inflict(ctx, &g, busiestPath(lab.Both))
+		if err := g.Wait(); err != nil {
+			return err
+		}
+		paths := float64(t.net.Options.Paths)
+		t.recordGoodput(r.GbitBetween(t.duration*5/8, t.duration), t.capacity()*(paths-1)/paths, t.review(r))
+		t.recordTime("TCP stall ms", r.LongestStall)
+		return nil
 	}
-	paths := float64(t.net.Options.Paths)
-	t.recordGoodput(r.GbitBetween(t.duration*5/8, t.duration), t.capacity()*(paths-1)/paths, t.review(r))
-	t.recordTime("TCP stall ms", r.LongestStall)
-	return nil
 }
 
 // stall has enough light UDP flows beside the transfers for some to be on any path in use.

@@ -120,6 +120,15 @@ func (ns *NS) Discard(addr netip.Addr) error {
 	})
 }
 
+// Own makes every address of a prefix the namespace's own.
+func (ns *NS) Own(p netip.Prefix) error {
+	return Device{NS: ns, Name: "lo"}.Do(func(lo netlink.Link) error {
+		return netlink.RouteReplace(&netlink.Route{
+			Dst: ipNet(p), LinkIndex: lo.Attrs().Index, Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL, Scope: netlink.SCOPE_HOST,
+		})
+	})
+}
+
 // Single returns the prefix that holds only a.
 func Single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
 

@@ -20,6 +20,7 @@ type BulkOptions struct {
 	Duration   time.Duration // from the first connection attempt; 0 is no limit
 	Bytes      int64         // per stream; 0 is no limit
 	Reverse    bool          // the server sends
+	InTurn     bool          // as iperf3 does, connect one stream after another, and then start them together
 	Congestion string        // "cubic", "bbr"; default the system's
 	Rate       float64       // bits a second per stream; 0 is no limit
 	Grace      time.Duration // how long data in flight may take after that; default 10 s
@@ -84,11 +85,25 @@ func Bulk(ctx context.Context, client, server Endpoint, o BulkOptions) (*BulkRes
 	defer stop()
 	alive, abandon := withGrace(sending, o.Grace)
 	defer abandon()
+	open := connect
+	if o.InTurn {
+		var turn sync.Mutex
+		var all sync.WaitGroup
+		all.Add(len(listeners))
+		open = func(ctx context.Context, client Endpoint, ln *net.TCPListener, congestion string) (socket, socket, error) {
+			turn.Lock()
+			dialled, accepted, err := connect(ctx, client, ln, congestion)
+			turn.Unlock()
+			all.Done()
+			all.Wait()
+			return dialled, accepted, err
+		}
+	}
 	var wg sync.WaitGroup
 	for i, ln := range listeners {
 		wg.Go(func() {
 			s := &r.Streams[i]
-			from, to, err := connect(alive, client, ln, o.Congestion)
+			from, to, err := open(alive, client, ln, o.Congestion)
 			if err != nil {
 				s.mark(time.Since(r.Start))
 			} else {

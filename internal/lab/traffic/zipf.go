@@ -45,6 +45,8 @@ type ZipfResult struct {
 	Gbit       float64       `json:"gbit_per_s"`
 	Completion Percentiles   `json:"completion"`
 	Pulls      []PullRecord  `json:"pulls"`
+	// Timeline holds the bytes received in each Tick, to within one.
+	Timeline []int64 `json:"timeline"`
 }
 
 // Err describes the first pull that did not finish byte-exact, if any.
@@ -80,6 +82,7 @@ func Zipf(ctx context.Context, clients []Endpoint, servers []netip.AddrPort, o Z
 
 	records := make([][]PullRecord, len(clients)*max(o.Parallel, 1))
 	var wg sync.WaitGroup
+	var mu sync.Mutex
 	for w := range records {
 		wg.Go(func() {
 			rng := rand.New(rand.NewPCG(o.Seed, uint64(w)))
@@ -88,6 +91,11 @@ func Zipf(ctx context.Context, clients []Endpoint, servers []netip.AddrPort, o Z
 				file := int(popularity.Uint64())
 				p := PullRecord{Client: w % len(clients), Server: file % len(servers), File: file, At: time.Since(r.Start)}
 				p.StreamResult = Pull(alive, clients[p.Client], servers[p.Server], o.Seed+uint64(file), o.fileSize(file))
+				mu.Lock()
+				for tick, n := range p.Timeline {
+					r.Timeline = addAt(r.Timeline, int(p.At.Round(Tick)/Tick)+tick, n)
+				}
+				mu.Unlock()
 				p.Timeline = nil
 				records[w] = append(records[w], p)
 				pause := time.Duration(rng.ExpFloat64() * float64(o.Think))
