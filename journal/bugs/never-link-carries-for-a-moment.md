@@ -18,6 +18,7 @@ The table belongs to a netlink socket, so a crash leaves nothing behind, and a f
 | [Looking sooner](withdrawn-hop-loses.md), alone | It only shortens the leak |
 
 **What is left.** Linux 5.10 and 5.11 have no such tables. There the daemon logs a warning, and the link carries until the next look. So does a new link that only a pattern such as `eth[12]` names.
+A ruleset that was saved with `nft list ruleset` has the table in it, and `nft -f` refuses that whole file while the same daemon runs. That was tried. A table with no owner would load, but would outlive a crash.
 
 **A regression,** found by a tester that is a model. With `listen.host` set, the rule also dropped what another program of that user sent from the same port on the `never` link's own address, as a second overlay's daemon would.
 It now compares the source address too, or its family for 0.0.0.0: `TestAForbiddenLinkStaysOpenToOurPortOnAnotherAddress`.
