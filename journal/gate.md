@@ -24,6 +24,7 @@ A packet meets its address's gate first, before its flow's pacer and any rate ca
 - **The test tells 1.6 from 1.9,** which their handshakes do not. It follows message 1, and Nebula reads in order. A 1.6 has then replied, and the new tunnel opens the gate. A 1.9, or one that refuses our certificate, answers the test.
   Either way data waits one round trip. A hold had been rejected twice before, as it would stall such a peer for the whole of each attempt.
 - **An open gate does not exist.** A flow remembers the directory's version at which it last passed, which costs one comparison a packet. The search for pauses costs one load a batch.
+  Eight transfers on four cores of a shared machine, in alternate runs, had 11.6, 14.6 and 14.3 Gbit/s before, and 13.3, 15.8 and 13.5 after.
 - **Bytes.** All gates share 64 MiB. Each may hold 100 packets, and more while half is free. With no tunnel it holds 1,024.
 - **Release.** 32 datagrams leave at once, and then 4 a millisecond, or as many as end it in 0.5 s. Each that joins earns 9/8 of a place. One thread releases, and TCP would keep a standing queue at a gate that was merely as fast as its sender.
 
