@@ -26,7 +26,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer,window,repair}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -49,6 +49,8 @@ linters:
             - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
+            - laneway/internal/window
+            - laneway/internal/repair
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
@@ -77,6 +79,8 @@ linters:
             - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
+            - laneway/internal/window
+            - laneway/internal/repair
             - laneway/internal/plane
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
@@ -106,6 +110,8 @@ linters:
             - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
+            - laneway/internal/window
+            - laneway/internal/repair
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule
@@ -142,6 +148,8 @@ linters:
             - laneway/internal/flowcount
             - laneway/internal/underlay
             - laneway/internal/timer
+            - laneway/internal/window
+            - laneway/internal/repair
             - laneway/internal/plane
             - laneway/internal/path
             - laneway/internal/schedule
