@@ -81,7 +81,7 @@ func boot(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
 	check(t, err)
 	cache, err := os.UserCacheDir()
 	check(t, err)
-	tree := filepath.Join(cache, "laneway-tools", "debian")
+	tree := filepath.Join(cache, "laneway-tools", "debian-cloud")
 	if _, err := os.Stat(tree); err != nil {
 		t.Fatalf("run scripts/bootstrap-debian first: %v", err)
 	}
@@ -95,7 +95,7 @@ func boot(t *testing.T, l *lab.Lab, h *lab.Host) *machine {
 	m := &machine{Host: h, t: t}
 	t.Cleanup(func() {
 		if t.Failed() {
-			journal, _ := m.try("journalctl -u laneway -n 40")
+			journal, _ := m.try("journalctl -u laneway -u laneway-fleet -n 40")
 			t.Logf("%s:\n%s", h.Name, journal)
 		}
 		_ = exec.Command("sh", "-c", `kill "$(cat "$0")"`, filepath.Join(cmd.Dir, "pid")).Run()

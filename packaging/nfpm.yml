@@ -15,6 +15,7 @@ umask: 0o022
 contents:
   - {src: "${STAGE}/laneway", expand: true, dst: /usr/bin/laneway, file_info: {mode: 0755}}
   - {src: packaging/laneway.service, dst: /usr/lib/systemd/system/laneway.service}
+  - {src: packaging/laneway-fleet.service, dst: /usr/lib/systemd/system/laneway-fleet.service}
   - {src: packaging/laneway.default, dst: /etc/default/laneway, type: config|noreplace}
   - {dst: /etc/laneway, type: dir, file_info: {mode: 0755}}
   - {src: "${STAGE}/laneway.8.gz", expand: true, dst: /usr/share/man/man8/laneway.8.gz}
@@ -25,6 +26,7 @@ contents:
   - {src: "${STAGE}/copyright", expand: true, dst: /usr/share/doc/laneway/copyright}
   - {src: docs/*.md, dst: /usr/share/doc/laneway/docs/}
   - {src: examples/config.yml, dst: /usr/share/doc/laneway/examples/config.yml}
+  - {src: examples/cloud-init.yml, dst: /usr/share/doc/laneway/examples/cloud-init.yml}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/laneway/examples/alerts.yml}
   - {src: packaging/dashboard.json, dst: /usr/share/doc/laneway/examples/dashboard.json}
 

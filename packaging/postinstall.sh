@@ -1,9 +1,11 @@
 #!/bin/sh
 set -e
 
-getent group laneway >/dev/null || groupadd --system laneway
-getent passwd laneway >/dev/null ||
-	useradd --system --gid laneway --no-create-home --home-dir /nonexistent --shell /usr/sbin/nologin laneway
+for user in laneway laneway-fleet; do
+	getent group $user >/dev/null || groupadd --system $user
+	getent passwd $user >/dev/null ||
+		useradd --system --gid $user --no-create-home --home-dir /nonexistent --shell /usr/sbin/nologin $user
+done
 
 unit() { systemctl show --property "$1" --value laneway.service; }
 
@@ -16,6 +18,7 @@ laneway() { runuser -u "${user:-root}" -- /usr/bin/laneway "$@" </dev/null; }
 
 # A first install starts nothing, since there is no configuration yet.
 [ -d /run/systemd/system ] || exit 0
+systemctl try-restart laneway-fleet.service || echo "laneway-fleet did not restart: see journalctl -u laneway-fleet" >&2
 pid=$(unit MainPID)
 [ "${pid:-0}" != 0 ] || exit 0
 

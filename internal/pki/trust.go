@@ -113,7 +113,7 @@ func (id *Identity) CheckOwn(now time.Time) error {
 	for _, c := range id.creds {
 		switch _, err := id.pool.VerifyCertificate(now, c.Cert); {
 		case errors.Is(err, ErrUnknownCA):
-			return errors.New("its CA is not in pki.ca, so peers with the same CAs will refuse this host") // docs/fleet.md looks for these words
+			return errors.New("its CA is not in pki.ca, so peers with the same CAs will refuse this host")
 		case errors.Is(err, ErrBlocklisted):
 			return errors.New("is in pki.blocklist, so peers with the same list will refuse this host")
 		}

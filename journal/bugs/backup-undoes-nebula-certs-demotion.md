@@ -8,4 +8,6 @@
 
 **Fix.** It covers the `.crt` files too.
 
-**Test.** `TestADirectoryFromABackupUndoesNoCertificateOfAnotherTool`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARestoredAuthorityCatchesUpBeforeItSigns` holds the lesson.

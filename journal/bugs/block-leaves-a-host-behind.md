@@ -10,4 +10,6 @@
 
 The tester proposed `update $(hosts)` for the second row. That would again override certificates that were changed by hand.
 
-**Test.** `TestBackupsReplacesNoListInSilence`. The second row changes only prose, and has none.
+**Test.** A test of the scripts. The second row changes only prose, and has none.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestABackupFromBeforeANewCAGetsItsKey` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** It counts as stopped only if `laneway status` also finds none.
 
-**Test.** `TestBlockReloadsADaemonWhoseFileHasAnotherName`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestJoinedHostsTalkAndARevocationReachesThemAll` holds the lesson.

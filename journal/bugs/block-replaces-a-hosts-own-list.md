@@ -12,4 +12,6 @@
 
 **Rejected.** Moving the entries to another file unasked. On a host with no record, one that was admitted again on purpose would stay shut out, with exit status 0.
 
-**Test.** `TestBlockReplacesNoEntryThatWasAddedOnTheHost`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostsOwnBlocklistAndCertificateStay` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** `block` fails without one. Removing the hosts' lists was rejected, as a lost file would then admit every revoked host.
 
-**Test.** `TestBlockFailsWithNoListToSend`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestADirectoryWithNoAuthorityOpensWhole` holds the lesson.

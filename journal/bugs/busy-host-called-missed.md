@@ -16,4 +16,6 @@ A long blocklist is not the cause. That script's list has 16 entries and reloads
 
 ## Test
 
-`TestABusyHostIsNotCalledMissed` pauses the daemon for 4 s at each call.
+A test of the scripts pauses the daemon for 4 s at each call.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestFleetStatusShowsWhatIsWrongWithEachHost` holds the lesson.

@@ -20,4 +20,6 @@ A lead from a tester, which is a model.
 
 ## Test
 
-`TestSignKeepsTheKeyOfACertificate` and `TestADemotedHostStaysInTheFleet`.
+`TestSignKeepsTheKeyOfACertificate` and a test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostThatLosesAGroupCannotGetItBack` holds the lesson.

@@ -11,4 +11,6 @@
 At first only `revoke` wrote that file, so a list that was made by hand, by a demotion or by an earlier release's page was not missed (`vguard4-lost-list-still-readmits`, from another model). Sending a list now creates it too.
 A directory that has sent nothing since the upgrade is unguarded, and its hosts take an old entry for their own, which refuses a readmission. The changelog's upgrade step, to revoke each host again, mends both.
 
-**Tests.** `TestADeletedBlocklistAdmitsNobody` and `TestADeletedBlocklistThatRevokeNeverWroteAdmitsNobody`, in `packaging`.
+**Tests.** Tests of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestADirectoryWithNoAuthorityOpensWhole` holds the lesson.

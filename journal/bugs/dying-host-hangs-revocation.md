@@ -8,4 +8,6 @@
 
 **Fix.** Both have `ServerAliveInterval=10`, and so give up within 40 s.
 
-**Test.** `TestUpdateGivesUpOnAHostThatDies` asks OpenSSH for the options in force. Only the script makes a host die.
+**Test.** A test of the scripts asks OpenSSH for the options in force. Only the script makes a host die.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestJoinedHostsTalkAndARevocationReachesThemAll` holds the lesson.

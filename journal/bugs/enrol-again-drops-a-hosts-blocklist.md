@@ -8,4 +8,6 @@
 
 **Fix.** `config.yml` gets the same check when it is sent. The fingerprints in `ca_sha` rules are left out of it.
 
-**Test.** `TestEnrolmentDropsNoBlocklistThatWasAddedOnTheHost`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostsOwnBlocklistAndCertificateStay` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** The script checks every live host's certificate, and swaps the CA, under the lock that `init` takes. If one is left over it stops, and another run renews that host.
 
-**Test.** `TestANewCAWaitsForACertificateThatTheOldOneSignedMeanwhile`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAStopsForEachHostThatItCannotReach` holds the lesson.

@@ -16,4 +16,6 @@ Found by a tester, which is a model. Scripts: `operator-host-named-trust`.
 
 ## Test
 
-`TestInitRefusesTheNamesOfTheFleetsFiles` and `TestUpdateRefusesWhatWouldHarmAHost`.
+`TestInitRefusesTheNamesOfTheFleetsFiles` and a test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAStopsForEachHostThatItCannotReach` holds the lesson.

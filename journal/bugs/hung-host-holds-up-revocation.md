@@ -13,4 +13,6 @@ An editor's lock in `/etc/laneway`, which is a broken link, made `block` fail on
 **Cost.** Hosts are still taken in turn, so each hung one delays the rest by those minutes. A shell function named `ssh` or `scp` is no longer called.
 A host that wakes may still install what it was sent, as after a lost connection. It has been named as not updated.
 
-**Tests.** `TestAHungHostHoldsUpNoRevocation` and `TestAnEditorsLockHoldsUpNoRevocation`, in `packaging`.
+**Tests.** Tests of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestFleetStatusShowsWhatIsWrongWithEachHost` holds the lesson.

@@ -10,4 +10,6 @@
 
 **Rejected.** Trying a broken `renewed.yml`, which must fail the test, works with any release. But it would refuse a host whose later file has the right certificate.
 
-**Test.** `TestUpdateFailsIfALaterFileHidesTheCertificate`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostThatLosesAGroupCannotGetItBack` holds the lesson.

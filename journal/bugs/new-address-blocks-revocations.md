@@ -13,4 +13,6 @@ That fix left `renewed.yml.next` in place, so the printed command could bring it
 
 **Rejected.** Refusing outright would leave no way to change the address of a host that is reached only through the overlay.
 
-**Tests.** `TestACertificateThatNeedsARestartHoldsUpNoRevocation` and `TestALaterUpdateRemovesTheCertificateThatWasSetAside`, in `packaging`.
+**Tests.** Tests of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestACertificateThatAHostRefusesHoldsUpNoRevocation` holds the lesson.

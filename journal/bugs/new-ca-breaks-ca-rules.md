@@ -8,4 +8,6 @@
 
 **Fix.** It keeps the old name. Before anything is sent, a host whose configuration has the old CA's fingerprint and not the new one's stops the script. That does not compare rule with rule.
 
-**Test.** `TestANewCAKeepsRulesThatNameTheCA`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAKeepsOtherCAsAndRulesThatNameTheOldOne` holds the lesson.

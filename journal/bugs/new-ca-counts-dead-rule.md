@@ -8,4 +8,6 @@
 
 **Fix.** The new one counts only as the whole value of a `ca_sha`. The same tester read that Backups missed a fingerprint written with colons, and it now takes those too.
 
-**Tests.** `TestANewCAKeepsRulesThatNameTheCA` and `TestBackupsReplacesNoListInSilence`.
+**Tests.** Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAKeepsOtherCAsAndRulesThatNameTheOldOne` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** It refuses a `ca.crt` with several CAs, and wants as many rules with the new fingerprint as with the old.
 
-**Test.** `TestANewCARefusesABundleInPlaceOfTheOldOne` and `TestANewCAKeepsRulesThatNameTheCA`.
+**Test.** Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAKeepsOtherCAsAndRulesThatNameTheOldOne` holds the lesson.

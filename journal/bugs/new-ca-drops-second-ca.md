@@ -9,4 +9,6 @@
 **Fix.** It also holds the CAs of `other-cas.pem`, and is not written while any host that can be asked trusts a different set. A check at installation would come too late:
 the failed script would leave a `trust.yml` for the next revocation to send.
 
-**Test.** `TestANewCAKeepsTheOtherCAs`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAKeepsOtherCAsAndRulesThatNameTheOldOne` holds the lesson.

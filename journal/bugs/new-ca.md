@@ -23,4 +23,6 @@ The tester proposed `cert ca --like`. jq reads the same facts, so no flag was ad
 
 ## Test
 
-`TestANewCAIsLikeTheOldOne`, `TestANewCABringsBackAnExpiredFleet` and `TestFleetScriptsWithEachCommandFailing`.
+Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestANewCAIsOfTheOldOnesKind` holds the lesson.

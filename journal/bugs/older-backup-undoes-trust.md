@@ -8,4 +8,6 @@
 
 **Fix.** It compares those of all the hosts that answer, and fails until the operator has said which are behind. Giving such a host another record was rejected: the page's advice for a refused host would then have done the same harm.
 
-**Test.** `TestBackupsAsksEveryHostForItsCAs`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestABackupFromBeforeANewCAGetsItsKey` holds the lesson.

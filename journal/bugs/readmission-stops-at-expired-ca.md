@@ -10,4 +10,6 @@
 
 **A failed attempt** put `update $host` first. Where SSH goes by the overlay, that host is out of reach until the others have the shorter list, so it stayed out (`vguard4-readmission-never-unblocks`, from another model).
 
-**Test.** `TestAHostIsAdmittedAgainAfterItsCAHasExpired`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARefusedJoinSaysWhyAndChangesNothing` holds the lesson.

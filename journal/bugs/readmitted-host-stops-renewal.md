@@ -8,4 +8,6 @@
 
 **Fix.** They now have it. Renewal itself still accepts no retired CA, whose key may be why it was retired.
 
-**Test.** `TestAHostIsAdmittedAgainAfterAChangeOfCA`, in `packaging`, runs the manual's command.
+**Test.** A test of the scripts, in `packaging`, runs the manual's command.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARefusedJoinSaysWhyAndChangesNothing` holds the lesson.

@@ -9,4 +9,6 @@ Across a change of CA, `regroup` saved a certificate of the old one.
 
 **Fix.** Under the lock it checks again, and fails if the CA or the host's `.crt` has changed. It cannot hold the lock throughout: `cert sign` takes it too, and a revocation would wait for the passphrase.
 
-**Test.** `TestRegroupSavesNothingThatWasOvertaken`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestRevocationCoversEveryCertificateOfTheHost` holds the lesson.

@@ -20,4 +20,6 @@ Never renewing an expired certificate is simpler, but then a late operator could
 
 ## Test
 
-`TestRenewLeavesOutAKeyWhoseEarlierCertificateIsListed`, `TestRenewLeavesOutARevokedCertificateThatWasPrunedOnceExpired`, `TestParseBlocklist`, `TestRevocationOnListsAsPeopleSaveThem` and `TestFleetScriptsWithEachCommandFailing`.
+`TestRenewLeavesOutAKeyWhoseEarlierCertificateIsListed`, `TestRenewLeavesOutARevokedCertificateThatWasPrunedOnceExpired`, `TestParseBlocklist`, tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestRenewalComesAtAboutHalfLifeAndNeverForARevokedHost` holds the lesson.

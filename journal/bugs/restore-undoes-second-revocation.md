@@ -8,4 +8,6 @@
 
 **Fix.** A state's name also has a hash of the states before it. The recipe names the entries that it drops, and fails. It does not merge the lists, as an entry may have been taken out on purpose.
 
-**Test.** `TestADirectoryFromABackupUndoesNoSecondRevocation` and `TestTakingAHostsListTellsOfARevocationThatItDrops`.
+**Test.** Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestWithNoLighthouseHostsBringBackRevocationsAndAddresses` holds the lesson.

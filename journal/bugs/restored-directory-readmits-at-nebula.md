@@ -22,4 +22,6 @@ Updating the Nebula hosts last needs no further call, but misses `update` of a N
 
 ## Test
 
-`TestADirectoryFromABackupGivesNebulaHostsNothing` and `TestADirectoryFromABackupGivesNebulaHostsNothingWhenNoLanewayHostAnswers`.
+Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARestoredAuthorityCatchesUpBeforeItSigns` holds the lesson.

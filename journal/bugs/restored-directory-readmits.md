@@ -29,4 +29,6 @@ Refusing whenever no host confirms was rejected too: hosts that are all behind c
 
 ## Tests
 
-`TestADirectoryFromABackupUndoesNothing`, `TestInitInARestoredDirectoryGivesNoAddressTwice` and `TestUpdateOfARevokedHostSendsNoCertificateWhenNoHostAskedIsAhead`.
+A test of the scripts, `TestInitInARestoredDirectoryGivesNoAddressTwice` and a test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARestoredAuthorityCatchesUpBeforeItSigns` holds the lesson.

@@ -11,4 +11,6 @@ That missed `update` of the revoked host alone. So if five hosts or fewer are na
 
 **Cost.** One more SSH call for each host, before the first gets a revocation, and 5 s for each that is off. `update` is [still unguarded](restored-directory-readmits.md) if all that it asks are off or missed the revocation. Choosing the five took 0.5 s among 900 hosts. Asking the whole fleet would make each call take minutes.
 
-**Test.** `TestADirectoryFromABackupSendsNoCertificate`, `TestUpdateOfARevokedHostAloneSendsNoCertificate` and `TestADirectoryFromABackupEnrolsNobody`.
+**Test.** Tests of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARestoredAuthorityCatchesUpBeforeItSigns` holds the lesson.

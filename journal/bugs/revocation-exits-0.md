@@ -24,4 +24,6 @@ The tester proposed to drop expired certificates from `replaced.pem`. They are w
 
 ## Test
 
-`TestPrintReadsAllOfALongInput`, `TestRevocationOnListsAsPeopleSaveThem`, and `TestFleetScriptsWithEachCommandFailing`, which fails each command of each script in turn against a real daemon. `TestFleetPage` mistypes the name with every host on.
+`TestPrintReadsAllOfALongInput`, tests of the scripts, which fails each command of each script in turn against a real daemon. `TestFleetPage` mistypes the name with every host on.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestRevocationCoversEveryCertificateOfTheHost` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** It runs `block`, which sends neither a certificate nor `trust.yml`. Comparing the two certificates' dates was rejected, as it guesses which one is meant. `update` still overrides a certificate that was changed by hand.
 
-**Test.** `TestARevocationChangesOnlyTheBlocklist`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostsOwnBlocklistAndCertificateStay` holds the lesson.

@@ -24,8 +24,10 @@ Looking at the `.crt` alone brings back `operator-update-readmits-blocked-host`.
 
 ## Test
 
-`TestAListedCertificateBarsOnlyThoseThatGrantAsMuch`, `TestADemotedHostStaysInTheFleet`, `TestARevokedHostStaysOutWhenItsExpiredEntryIsPruned` and `TestAHostListedByAnEarlierCertificateGetsTheListsAlone`.
+`TestAListedCertificateBarsOnlyThoseThatGrantAsMuch`, tests of the scripts.
 
 **Pruning.** The page says to keep any one entry for each revoked host. The `verify6` tester, a model, kept the earlier certificate of a host that had lost a group, and `hosts` then
 took the host for live, so that `update` failed on it (`verify6-pruned-demoted-host-counts-as-live`). `hosts` had asked whether the entry bars the `.crt`, which one with other groups does not.
-It now leaves out a `.crt` that was revoked and has expired while any certificate with its key or name is listed. `TestADemotedAndRevokedHostStaysOutWhenItsExpiredEntryIsPruned` shows it.
+It now leaves out a `.crt` that was revoked and has expired while any certificate with its key or name is listed. A test of the scripts shows it.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestADirectoryWithNoAuthorityOpensWhole` holds the lesson.

@@ -6,4 +6,6 @@
 
 **Fix.** The page says to run Nebula from the directory `/etc/laneway`. The program did not change.
 
-**Test.** `TestTheManualsRollbackToNebulaKeepsARevokedHostOut` revokes a host by the fleet's scripts, and then runs a real Nebula by the page's command. The tester ran 1.6.1, 1.9.5, 1.10.3 and 1.11.1 from such a directory, and each kept a revoked host out.
+**Test.** A test of the scripts revokes a host by the fleet's scripts, and then runs a real Nebula by the page's command. The tester ran 1.6.1, 1.9.5, 1.10.3 and 1.11.1 from such a directory, and each kept a revoked host out.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestFleetPage` holds the lesson.

@@ -13,4 +13,6 @@ The first fix looked only for a YAML file in `LANEWAY_CONFIG`, and so passed ano
 and that the package joined two files if the first had no final newline (`ops4-package-misreads-spaces`).
 `update` now reads the unit, the operator's copy of it, its drop-ins and `/etc/default/laneway`. A stopped host that gets its path in some other way is not checked.
 
-**Tests.** `TestBlockFailsOnAStoppedHostThatWillReadOneFile`, `TestBlockFailsOnAStoppedHostThatWillReadAnotherPath` and `TestPackageUpgrade`, in `packaging`.
+**Tests.** Tests of the scripts and `TestPackageUpgrade`, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARunningNetworkAdoptsAFleetBesideNebula` holds the lesson.

@@ -11,4 +11,6 @@ there, and exited 0 (`vfleet-broken-link-hides-certificate`). That is worse than
 
 **So it is refused on purpose**, as is an empty `.crt` (`vfleet-broken-crt-link-stops-revocation`). b7a7fb0 went on in both cases, as it did not look in those files.
 
-**Test.** `TestRevocationNamesABrokenLinkAndFails`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestABrokenLinkHoldsUpNoRevocationAndIsNamed` holds the lesson.

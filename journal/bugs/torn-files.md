@@ -26,4 +26,6 @@ The first version wrote the missing `.crt` of any host. That brought a retired h
 
 ## Test
 
-`TestATornLedgerLosesNoCertificate`, `TestInitFinishesAHostThatAKilledRunLeftHalfMade` and `TestFleetScriptsWithEachCommandFailing`, which also runs each script with a limit on the size of files.
+`TestATornLedgerLosesNoCertificate`, `TestInitFinishesAHostThatAKilledRunLeftHalfMade` and a test of the scripts, which also runs each script with a limit on the size of files.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAFleetKeepsItsWordThroughFaults` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** `each` holds `update.lock` from start to end. The cost is that a revocation waits for a running `update`, and says so.
 
-**Test.** `TestASlowUpdateUndoesNoRevocation`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestNothingLowersAHostsSerial` holds the lesson.

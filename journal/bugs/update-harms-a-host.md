@@ -18,4 +18,6 @@ The daemon and `-test` warn of a certificate whose CA is not in `pki.ca`, or tha
 
 ## Test
 
-`TestUpdateRefusesWhatWouldHarmAHost`.
+A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestARunningNetworkAdoptsAFleetBesideNebula` holds the lesson.

@@ -8,4 +8,6 @@
 
 **Fix.** The `.crt` is always sent. The daemon may run with either certificate of a file that has both versions, where the check had asked for the first.
 
-**Test.** `TestUpdateSendsACertificateThatWasSignedAgain`.
+**Test.** A test of the scripts.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestAHostThatLosesAGroupCannotGetItBack` holds the lesson.

@@ -12,4 +12,6 @@
 
 **Rejected.** Locking `/etc/laneway` itself: any user of the host could hold up a revocation.
 
-**Test.** `TestACallThatWasGivenUpUndoesNoRevocation`, in `packaging`.
+**Test.** A test of the scripts, in `packaging`.
+
+The scripts and their tests have since given way to [the fleet commands](../fleet-authority.md), where `TestNothingLowersAHostsSerial` holds the lesson.

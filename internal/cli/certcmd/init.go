@@ -186,7 +186,7 @@ func (o *initOptions) halfEnrolled(ca *pki.Signer, names []string, out *outputs)
 	return found
 }
 
-// reservedNames would give a host one of the files that docs/fleet.md sends to every host.
+// reservedNames would give a host one of the files that are meant for every host.
 var reservedNames = []string{"blocklist", "trust"}
 
 func enrol(book *addressBook, names []string) ([]member, error) {
@@ -214,7 +214,7 @@ func enrol(book *addressBook, names []string) ([]member, error) {
 func (o *initOptions) checkExisting(cmd *cobra.Command, c *neighbour, asked hostFile) error {
 	groups := slices.Sorted(slices.Values(c.Groups()))
 	if cmd.Flags().Changed("groups") && !slices.Equal(groups, slices.Sorted(slices.Values(SplitList(o.groups)))) {
-		return fmt.Errorf("--groups: %s already has the groups %q; see \"Changing a host's groups\" in the manual's fleet.md", c.path, groups)
+		return fmt.Errorf("--groups: %s already has the groups %q; change them with 'laneway fleet groups', or sign its key again with 'laneway cert sign --in-pub'", c.path, groups)
 	}
 	asked.Cert, asked.Key = "-", "-"
 	want, err := asked.render()

@@ -13,7 +13,7 @@ import (
 )
 
 // stampFile tells a network's directory from a copy of it, which may be older. It holds its format's version, and
-// its own inode number and time of birth, which no copy keeps. docs/fleet.md writes the same with stat.
+// its own inode number and time of birth, which no copy keeps.
 const stampFile = "original.stamp"
 
 func stampOf(path string) (string, error) {
@@ -34,8 +34,8 @@ func restamp(dir string) error {
 			return err
 		}
 		if string(written) != actual {
-			return fmt.Errorf(`this directory is a copy, and may lack hosts and revocations that were added since: see "Backups" in the manual's fleet.md. `+
-				"If it is the newest, remove %s", path)
+			return fmt.Errorf(`this directory is a copy, and may lack hosts and revocations that were added since. `+
+				"If it is the newest, or its authority has caught up, remove %s", path)
 		}
 	}
 	return safefile.PutInPlace(path, nil, func(temp string) error {

@@ -21,7 +21,7 @@ import (
 	"laneway/internal/pki"
 )
 
-// revokedFile is where docs/fleet.md notes each fingerprint that it revokes, since an expired one's entry may be pruned from the blocklist.
+// revokedFile may note each fingerprint that has been revoked, since an expired one's entry may be pruned from the blocklist.
 const revokedFile = "revoked.txt"
 
 type renewOptions struct {

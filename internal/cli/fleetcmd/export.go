@@ -2,13 +2,15 @@ package fleetcmd
 
 import (
 	"fmt"
+	"net/netip"
 
+	"github.com/slackhq/nebula/cert"
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
 	"laneway/internal/config"
 	"laneway/internal/fleet/policy"
-	"laneway/internal/fleet/store"
+	"laneway/internal/pki"
 )
 
 // exported is the part of a Nebula host's configuration that the fleet decides.
@@ -20,6 +22,14 @@ type exported struct {
 		// Without DisconnectInvalid, Nebula 1.6 keeps its tunnel to a revoked host.
 		DisconnectInvalid bool `yaml:"disconnect_invalid"`
 	} `yaml:"pki"`
+	StaticHosts map[netip.Addr][]config.HostPort `yaml:"static_host_map,omitempty"`
+	Lighthouse  struct {
+		Hosts []netip.Addr `yaml:"hosts,omitempty"`
+	} `yaml:"lighthouse,omitempty"`
+	Relay struct {
+		Relays  []netip.Addr `yaml:"relays,omitempty"`
+		AmRelay bool         `yaml:"am_relay,omitempty"`
+	} `yaml:"relay,omitempty"`
 	Firewall struct {
 		Inbound  []exportedRule `yaml:"inbound,omitempty"`
 		Outbound []exportedRule `yaml:"outbound,omitempty"`
@@ -41,8 +51,8 @@ func exportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "export [NAME]",
 		Short: "Print the policy as a file, for a host that cannot join",
-		Long: `Print the trusted CAs and the blocklist, for a host that runs Nebula. With its NAME, also print its shared
-firewall rules and its certificate, renewed if that is past half its life or the CA has changed.
+		Long: `Print the trusted CAs and the blocklist, for a host that runs Nebula. With its NAME, also print its lighthouses,
+its shared rules and its certificate, renewed if that is past half its life or the CA has changed.
 
 Put the file in the directory that the host's -config names, under a name that sorts after the others, and reload.
 It holds no private key.`,
@@ -53,7 +63,7 @@ It holds no private key.`,
 }
 
 func export(f *fleet, args []string) error {
-	var host *store.Host
+	var certs []cert.Certificate
 	if err := f.importDirectory(); err != nil {
 		return err
 	}
@@ -62,7 +72,11 @@ func export(f *fleet, args []string) error {
 		if err != nil {
 			return err
 		}
-		if host, err = f.Current(f.ctx, keys, args[0]); err != nil {
+		host, err := f.Current(f.ctx, keys, args[0])
+		if err != nil {
+			return err
+		}
+		if certs, err = host.Certs(); err != nil {
 			return err
 		}
 	}
@@ -70,21 +84,25 @@ func export(f *fleet, args []string) error {
 	if err != nil {
 		return err
 	}
-	text, err := yaml.Marshal(exportFor(p, host))
+	text, err := yaml.Marshal(exportFor(p, certs))
 	if err == nil {
 		_, err = fmt.Fprintf(f.Cmd.OutOrStdout(), "# Policy %d of the fleet, from 'laneway fleet export'.\n%s", p.Serial, text)
 	}
 	return err
 }
 
-// exportFor returns the file for one host, or for any if that is nil.
-func exportFor(p *policy.Signed, host *store.Host) (e exported) {
-	e.PKI.CA, e.PKI.Blocklist, e.PKI.DisconnectInvalid = p.CAs, p.Blocklist, true
-	if host == nil {
-		return e
+// exportFor returns what the policy would add to an empty configuration of the host that has certs, or of any host if there are none.
+func exportFor(p *policy.Signed, certs []cert.Certificate) (e exported) {
+	cfg, trust := p.Apply(config.Default(), pki.Material{Certs: certs})
+	e.PKI.CA, e.PKI.Cert, e.PKI.Blocklist, e.PKI.DisconnectInvalid = p.CAs, pki.EncodeCerts(certs...), trust.Blocklist, true
+	if len(certs) > 0 {
+		e.StaticHosts = map[netip.Addr][]config.HostPort{}
+		for _, h := range cfg.StaticHosts {
+			e.StaticHosts[h.Addr] = h.Remotes
+		}
+		e.Lighthouse.Hosts, e.Relay.Relays, e.Relay.AmRelay = cfg.Lighthouse.Hosts, cfg.Relay.Relays, cfg.Relay.AmRelay
+		e.Firewall.Inbound, e.Firewall.Outbound = exportRules(cfg.Firewall.Inbound), exportRules(cfg.Firewall.Outbound)
 	}
-	rules := p.Rules.For(host.Current.Groups)
-	e.PKI.Cert, e.Firewall.Inbound, e.Firewall.Outbound = host.Certificate, exportRules(p.FollowCAs(rules.Inbound)), exportRules(p.FollowCAs(rules.Outbound))
 	return e
 }
 

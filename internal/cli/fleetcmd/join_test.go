@@ -80,6 +80,7 @@ func TestARefusedJoinSaysWhyAndChangesNothing(t *testing.T) {
 			{good, "gone", "needs a token made with --name gone"},
 			{good, "bastion", "needs a token made with --name bastion"},
 			{good, "x'; DROP TABLE hosts; --", "cannot be a host's name"},
+			{good, "10.42.0.1", "it is an address"},
 			{named, "files-1", `is for hosts named render-\*`},
 		} {
 			h := r.newHost()

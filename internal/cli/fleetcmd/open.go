@@ -29,8 +29,10 @@ const (
 	manifestFormat = 1
 	databaseFile   = "fleet.db"
 
-	// firstStart is how long a command waits for an authority that was started just before it to set the directory up.
-	firstStart = 3 * time.Second
+	// A command waits for an authority that was started just before it: firstStart for it to
+	// create its database, and firstImport for it to read a large directory into that.
+	firstStart  = 3 * time.Second
+	firstImport = 20 * time.Second
 )
 
 // manifest is what a directory holds of its fleet, beside the database. "fleet serve" writes it once that is set up.
@@ -74,8 +76,8 @@ func open(cmd *cobra.Command) (*fleet, error) {
 		return nil, err
 	}
 	err = f.readManifest()
-	for deadline := time.Now().Add(firstStart); errors.Is(err, fs.ErrNotExist); err = f.readManifest() {
-		if time.Now().After(deadline) {
+	for began := time.Now(); errors.Is(err, fs.ErrNotExist); err = f.readManifest() {
+		if _, none := os.Stat(f.File(databaseFile)); time.Since(began) > firstImport || none != nil && time.Since(began) > firstStart {
 			return nil, fmt.Errorf("no authority has run in %s: start 'laneway fleet serve' there", f.Path)
 		}
 		time.Sleep(20 * time.Millisecond)

@@ -119,8 +119,7 @@ func (a Admin) SetGroups(ctx context.Context, keys *keyring.Keyring, host string
 	})
 }
 
-// Current returns a host with the certificate that it should have. It renews that of a host
-// which has not joined, if it is past half its life or another CA is signing.
+// Current returns a host with the certificate that it should have. It first renews one that is past half its life or another CA is signing.
 func (a Admin) Current(ctx context.Context, keys *keyring.Keyring, host string) (*store.Host, error) {
 	h, _, err := a.sign(ctx, host, func(trust *store.Trust, h *store.Host) error {
 		signing := trust.In(store.CASigning)
@@ -133,7 +132,7 @@ func (a Admin) Current(ctx context.Context, keys *keyring.Keyring, host string) 
 			return err
 		}
 		aging := h.Current.NotAfter.Sub(a.Now()) < keyring.Lifetime(certs[0])/2 && !keyring.EndsWith(h.Current.NotAfter, ca)
-		if h.Membership != nil || !aging && h.Current.Issuer == signing.Fingerprint {
+		if !aging && h.Current.Issuer == signing.Fingerprint {
 			return nil
 		}
 		return keys.Renew(trust, h, a.Now())

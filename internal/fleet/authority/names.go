@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"net/http"
+	"net/netip"
 	"path"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ func chooseName(tx *store.Tx, rules *policy.Rules, token *store.Token, j *protoc
 func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name string) error {
 	if err := pki.CheckName(name); err != nil {
 		return protocol.Refuse(http.StatusBadRequest, "%v", err)
+	}
+	if _, err := netip.ParseAddr(name); err == nil { // which commands would take for another host
+		return protocol.Refuse(http.StatusBadRequest, "%q cannot be a host's name, as it is an address", name)
 	}
 	granted, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
 	if token.Name != "" && !granted {

@@ -42,7 +42,7 @@ func (s *Signed) Apply(own *config.Config, m pki.Material) (*config.Config, pki.
 		cfg.Firewall.Inbound = slices.Concat(cfg.Firewall.Inbound, shared.Inbound)
 		cfg.Firewall.Outbound = slices.Concat(cfg.Firewall.Outbound, shared.Outbound)
 	}
-	cfg.Firewall.Inbound, cfg.Firewall.Outbound = s.FollowCAs(cfg.Firewall.Inbound), s.FollowCAs(cfg.Firewall.Outbound)
+	cfg.Firewall.Inbound, cfg.Firewall.Outbound = s.followCAs(cfg.Firewall.Inbound), s.followCAs(cfg.Firewall.Outbound)
 	return &cfg, m
 }
 
@@ -91,8 +91,8 @@ func (r *Rules) addRelays(cfg *config.Config, own []netip.Addr) {
 	}
 }
 
-// FollowCAs repeats each rule that names one of the fleet's CAs for the others, so that it outlasts a change of CA.
-func (s *Signed) FollowCAs(rules []config.Rule) []config.Rule {
+// followCAs repeats each rule that names one of the fleet's CAs for the others, so that it outlasts a change of CA.
+func (s *Signed) followCAs(rules []config.Rule) []config.Rule {
 	all := slices.Clip(rules)
 	for _, rule := range rules {
 		named := rule.CASha

@@ -115,7 +115,9 @@ func (c *Client) post(ctx context.Context, path string, body []byte) (status int
 	}
 	r.Header.Set("Content-Type", "application/json")
 	response, err := (&http.Client{Transport: c.transport}).Do(r)
-	if err != nil {
+	if errors.Is(err, io.EOF) {
+		return 0, nil, errors.New("the authority closed the connection")
+	} else if err != nil {
 		return 0, nil, errors.Unwrap(err) // without the made-up URL
 	}
 	defer response.Body.Close()

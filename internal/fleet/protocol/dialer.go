@@ -22,6 +22,10 @@ const (
 	// stagger is the head start of each address over the next, as in RFC 8305.
 	stagger  = 250 * time.Millisecond
 	dialTime = 10 * time.Second
+
+	// A network with many paths may hash a connection onto a dead one. Only a new connection, from another port, gets off it.
+	connectTime = 2500 * time.Millisecond
+	silenceTime = 6 * time.Second
 )
 
 // ErrWrongFleet says that a server lacks the pinned key.
@@ -84,19 +88,20 @@ func (d *Dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 }
 
 func (d *Dialer) connect(ctx context.Context, address config.HostPort) (net.Conn, error) {
-	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Control: d.setMark},
-		// The pinned key takes the place of names, dates and chains.
-		Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, VerifyConnection: d.verify},
-	}
+	dialer := net.Dialer{Timeout: connectTime, Control: d.setOptions, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: silenceTime / 2, Interval: time.Second}}
 	conn, err := dialer.DialContext(ctx, "tcp", address.String())
+	if err == nil {
+		// The pinned key takes the place of names, dates and chains.
+		secured := tls.Client(conn, &tls.Config{MinVersion: tls.VersionTLS13, ServerName: address.Host, InsecureSkipVerify: true, VerifyConnection: d.verify})
+		if err = secured.HandshakeContext(ctx); err == nil {
+			return secured, nil
+		}
+		conn.Close()
+	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
 		err = failure.Err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("TCP %s: %w", address, err)
-	}
-	return conn, nil
+	return nil, fmt.Errorf("TCP %s: %w", address, err)
 }
 
 func (d *Dialer) verify(s tls.ConnectionState) error {
@@ -106,10 +111,12 @@ func (d *Dialer) verify(s tls.ConnectionState) error {
 	return nil
 }
 
-func (d *Dialer) setMark(_, _ string, c syscall.RawConn) (err error) {
-	if d.Mark == 0 {
-		return nil
-	}
-	closed := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark)) })
+func (d *Dialer) setOptions(_, _ string, c syscall.RawConn) (err error) {
+	closed := c.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTime.Milliseconds()))
+		if err == nil && d.Mark != 0 { // which takes a privilege
+			err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(d.Mark))
+		}
+	})
 	return errors.Join(closed, err)
 }
