@@ -67,11 +67,12 @@ func (f *egressFilter) install(host netip.Addr, ports []uint16) (err error) {
 		return err
 	}
 	// The socket's number tells the table from the one that it replaces, and from another daemon's.
+	// nft reads the name back without its last space. Otherwise a saved ruleset would add to our table, and be refused whole.
 	id, err := f.owner.GetPortID()
 	if err != nil {
 		return err
 	}
-	table := f.owner.CreateTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: fmt.Sprint("laneway-", id), Flags: nftables.TableFlagOwner})
+	table := f.owner.CreateTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: fmt.Sprintf("laneway-%d ", id), Flags: nftables.TableFlagOwner})
 	// Here a mark has already changed the route, and source NAT has yet to change the port.
 	chain := f.owner.AddChain(&nftables.Chain{
 		Table: table, Name: "never", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityRaw,

@@ -45,6 +45,11 @@ func TestTheKernelKeepsOurDatagramsOffAForbiddenLink(t *testing.T) {
 			sends("by the other link", nil)
 			nstest.Run(t, "ip route delete default dev eth1")
 			nstest.Run(t, "ip -6 route delete default dev eth1")
+			saved := t.TempDir() + "/nftables.conf"
+			if err := os.WriteFile(saved, []byte("flush ruleset\n"+nstest.Run(t, "nft list ruleset")+"\n"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			nstest.Run(t, "nft -f "+saved)
 			nstest.Run(t, "nft flush ruleset")
 			sends("once its route is the best", unix.EPERM)
 
@@ -106,5 +111,17 @@ func TestThePoolLeavesReservedPortsAloneUnlessItIsGivenThem(t *testing.T) {
 	opts.PoolRange = Range{62000, 62001}
 	if got := listen(t, opts).Numbers()[1:]; len(got) != 2 {
 		t.Errorf("the pool in %v is %v", opts.PoolRange, got)
+	}
+}
+
+func TestAHostThatReservesEveryPortStillHasAPool(t *testing.T) {
+	nstest.Enter(t)
+	if err := os.WriteFile("/proc/sys/net/ipv4/ip_local_reserved_ports", []byte("10000-65535"), 0); err != nil {
+		t.Fatal(err)
+	}
+	opts := options()
+	opts.Port = 4242
+	if got := listen(t, opts).Numbers(); len(got) < 2 {
+		t.Errorf("the ports are %v", got)
 	}
 }

@@ -43,14 +43,27 @@ func (p *Ports) bindPool(opts Options) error {
 	} else if opts.PoolRange.First == 0 || opts.PoolRange.First > opts.PoolRange.Last {
 		return fmt.Errorf("%s is not a range of ports", opts.PoolRange)
 	}
-	for port := range candidates(opts.PoolSeed, ranges) {
+	err := p.bindFree(opts.Host, size, candidates(opts.PoolSeed, ranges), margin, reserved)
+	if err == nil && len(p.numbers) == 1 && reserved != nil {
+		p.log.Warn("Every free port is in net.ipv4.ip_local_reserved_ports, so lanes take some of those. Choose which with lanes.ports")
+		err = p.bindFree(opts.Host, size, candidates(opts.PoolSeed, ranges), margin, nil)
+	}
+	if err == nil && len(p.numbers) == 1 {
+		return fmt.Errorf("no free port in %v", ranges)
+	}
+	return err
+}
+
+// bindFree binds up to size of ports, but none that is reserved or within margin of the listen port.
+func (p *Ports) bindFree(host netip.Addr, size int, ports iter.Seq[uint16], margin int, reserved []Range) error {
+	for port := range ports {
 		if distance := int(port) - int(p.numbers[0]); max(distance, -distance) <= margin {
 			continue
 		}
 		if slices.ContainsFunc(reserved, func(r Range) bool { return r.First <= port && port <= r.Last }) {
 			continue
 		}
-		err := p.bind(netip.AddrPortFrom(opts.Host, port), Pool, len(p.numbers), false)
+		err := p.bind(netip.AddrPortFrom(host, port), Pool, len(p.numbers), false)
 		if errors.Is(err, unix.EADDRINUSE) {
 			continue
 		} else if err != nil {
@@ -59,9 +72,6 @@ func (p *Ports) bindPool(opts Options) error {
 		if p.numbers = append(p.numbers, port); len(p.numbers) > size {
 			break
 		}
-	}
-	if len(p.numbers) == 1 {
-		return fmt.Errorf("no free port in %v", ranges)
 	}
 	return nil
 }

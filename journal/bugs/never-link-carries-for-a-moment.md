@@ -23,6 +23,10 @@ A ruleset that was saved with `nft list ruleset` has the table in it, and `nft -
 **A regression,** found by a tester that is a model. With `listen.host` set, the rule also dropped what another program of that user sent from the same port on the `never` link's own address, as a second overlay's daemon would.
 It now compares the source address too, or its family for 0.0.0.0: `TestAForbiddenLinkStaysOpenToOurPortOnAnotherAddress`.
 
+**A second regression.** A ruleset saved with `nft list ruleset` named our table, so `nft -f` refused all of it for as long as that daemon ran. The name now ends in a space, which `nft` drops as it reads.
+The saved copy is then another table, owned by `nft`, and goes as that exits. The price is that `nft list table` cannot name ours. A ruleset saved as JSON keeps the space, and should still fail.
+Giving up the owner flag was rejected, by reasoning: the table would outlive a crash, and come back from the saved file at each boot.
+
 **Failed attempt.** Forbidding a tunnel's unheld paths whenever its held primary path is forbidden. The script still counted 1 to 4 datagrams at three changes of eight, and it cannot help where the tunnel was working.
 
 **Rejected.** Holding every path on a host that has such a link. A [held path loses](withdrawn-hop-loses.md) whenever its route goes.
