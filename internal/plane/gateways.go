@@ -11,32 +11,37 @@ import (
 // Gateways that masquerade reset a TCP connection that moves between them. The firewall has an entry for
 // each gateway that a connection has used, and those say where it was made.
 
-// gatewayOf returns own, unless the packet's connection was made through one of the others, whose tunnel may have ended since.
+// gatewayOf returns the gateway through which the packet's connection was made, whose tunnel may have ended since.
+// If none is known it returns own. established is false then, and once a stand-in has taken over.
 // A SYN withdraws those that went before it unanswered.
-func (p *Plane) gatewayOf(info *packet.Info, own netip.Addr, others []netip.Addr, now mono.Time) netip.Addr {
+func (p *Plane) gatewayOf(info *packet.Info, own netip.Addr, others []netip.Addr, now mono.Time) (gateway netip.Addr, established bool) {
 	if len(others) == 0 || info.Proto != packet.TCP || info.LaterFragment {
-		return own
+		return own, false
 	}
 	if info.TCPFlags&(packet.SYN|packet.ACK) == packet.SYN {
 		p.withdraw(info, own)
 		p.withdraw(info, others...)
 	}
-	if t := p.peers.primary(own); t != nil {
-		if open, _ := p.cfg.Firewall.Carries(t.filter, info, now); open {
-			return own
+	gateway = own
+	if peer, up := p.lastPeer(own); peer != nil {
+		open, answered := p.cfg.Firewall.Carries(peer, info, now)
+		if established = answered; open && up {
+			return own, established
 		}
 	}
-	gateway := own
+	moved := false
 	for _, other := range others {
 		if peer, up := p.lastPeer(other); peer != nil {
-			if _, answered := p.cfg.Firewall.Carries(peer, info, now); answered && up {
-				return other
+			if open, answered := p.cfg.Firewall.Carries(peer, info, now); answered && up {
+				return other, true
 			} else if answered {
-				gateway = other
+				gateway, established = other, true
+			} else if open && up {
+				moved = true
 			}
 		}
 	}
-	return gateway
+	return gateway, established && !moved
 }
 
 func (p *Plane) withdraw(syn *packet.Info, gateways ...netip.Addr) {

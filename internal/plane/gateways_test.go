@@ -135,6 +135,33 @@ func TestConnectionStaysWithItsStandInWhateverHasRestarted(t *testing.T) {
 	}
 }
 
+func TestConnectionWaitsForItsOwnGatewayToRestart(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		s, own, _ := awaitGateway(t)
+		a, w := s.from, s.from.w
+		first := w.connect(a, own, true, 0)
+		s.sendSegment(packet.SYN)
+		own.read(bareSegment(s.dst, s.src, packet.SYN|packet.ACK))
+		w.flow()
+		a.RemoveTunnel(first.ab)
+		if s.sendSegment(packet.ACK) != nil {
+			t.Error("it moved as soon as its gateway lost its tunnel")
+		}
+		want := s.to
+		if w.pass(1000 * ms); returns {
+			w.connect(a, own, true, 0)
+			want = own
+		}
+		if w.pass(1000 * ms); s.sendSegment(packet.ACK) != want {
+			t.Errorf("it must move only if its gateway stays away, and that returned: %v", returns)
+		}
+		a.Abandon(own.v4, w.now, w.now)
+		if s.idle(); s.sendSegment(packet.ACK) != want {
+			t.Errorf("it waits or moves a second time, where its gateway returned: %v", returns)
+		}
+	}
+}
+
 // sendSegment returns the gateway that it went to, or nil.
 func (s *stream) sendSegment(flags uint8) (gateway *host) {
 	s.from.w.flow()

@@ -240,7 +240,8 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 		}
 		return nil
 	}
-	addr, b := p.gatewayOf(&it.Info, via, others, now), gated{raw, it.Segments()}
+	addr, established := p.gatewayOf(&it.Info, via, others, now)
+	b := gated{raw, it.Segments()}
 	switch t, passes := p.peers.lookup(addr, q, now); {
 	case t == nil:
 	case passes || o.pastGate():
@@ -248,10 +249,10 @@ func (o *Outbound) findTunnel(q *Ingress, it *item, key *packet.Flow, raw []byte
 	default:
 		return p.await(addr, q, b, now)
 	}
-	if addr != via { // the connection's gateway has lost its tunnel, and is called before any other is used
-		if !o.pastGate() && !p.peers.overdue(addr, now) {
-			return p.await(addr, q, b, now)
-		}
+	if established && !o.pastGate() && !p.peers.overdue(addr, now) { // its gateway may only be restarting
+		return p.await(addr, q, b, now)
+	}
+	if addr != via {
 		via, others = addr, append([]netip.Addr{via}, others...)
 	}
 	standIn := p.peers.anyPrimary(others)

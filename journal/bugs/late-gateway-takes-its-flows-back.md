@@ -26,6 +26,17 @@ An entry whose certificate or rules have changed now counts only if they still a
 - The stand-in loses its tunnel while the other has one. An entry is found by the tunnel's certificate. The firewall now remembers a departed peer, as it must for [a new name](renamed-peer-loses-flows.md) too,
   and the connection waits 2 s for its gateway. Where there is no NAT and that gateway has stopped for good, this is a stall that it did not have before.
 
+**The commonest case was left,** as another tester, a model, found. A connection that was made through its own gateway still moved the moment that gateway closed its tunnel for a restart.
+It now waits as one made through a stand-in does, and only once: `TestConnectionWaitsForItsOwnGatewayToRestart`. Both designs ran on real daemons, on a busy machine.
+
+| | Move at once | Wait 2 s |
+|---|---|---|
+| Two masquerading gateways restart in turn: connections reset, of 16, in one run | 6 | 0 |
+| With no NAT, one stops for good: the longest stall of 8 streams, in three alternating runs | 0.39, 0.43, 0.47 s | 3.88, 3.86, 3.96 s |
+
+A stall was preferred to a reset. It is longer than the wait, probably because only TCP's next retransmission releases the waiting packets. A timer at the gate should bring it near 2 s, and was not built.
+New connections, UDP, and connections that another gateway has answered still move at once.
+
 **Rejected, by reading.** A new entry that names the gateway of the answered SYN: connections inherited from da8302b would have none, and would move. Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
 Staying with a stand-in that has not answered would keep a SYN's retries on one that cannot forward.
 
