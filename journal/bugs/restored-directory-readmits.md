@@ -19,6 +19,7 @@ The cost is one more SSH call for each host.
 That left `init`, which asks no host, and the case in which no host that answers is ahead. We believed that nothing in a restored directory tells it from the newest. Its bytes do not, but its inodes do.
 `original.stamp` holds its own inode number and time of birth, and is made anew by each `init` and `update`. In a copy the two differ, and those commands fail closed until the operator removes the file.
 The number alone would not do, as ext4 gives a freed one out again.
+A tester, a model, then got an address twice from a copy made with `cp -al`, whose stamp is the same inode. The stamp now holds the directory's number and birth too.
 
 **Limits.** A snapshot of a disk keeps both, so there only the hosts can tell. So it is with a backup from before the first stamp. Moving the directory to another machine asks for the override once, and FAT, which has no lasting inode numbers, may ask after each mount.
 

@@ -12,16 +12,20 @@ import (
 	"laneway/internal/cli/safefile"
 )
 
-// stampFile tells a network's directory from a copy of it, which may be older. It holds its format's version, and
-// its own inode number and time of birth, which no copy keeps.
+// stampFile tells a network's directory from a copy of it, which may be older. It has a line for the directory and one
+// for itself: the format's version, an inode number and a time of birth. A copy made of hard links changes the first,
+// and one that is restored in place the second.
 const stampFile = "original.stamp"
 
-func stampOf(path string) (string, error) {
-	var st unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st); err != nil {
-		return "", &fs.PathError{Op: "statx", Path: path, Err: err}
+func stampOf(file string) (stamp string, _ error) {
+	for _, path := range []string{filepath.Dir(file), file} {
+		var st unix.Statx_t
+		if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st); err != nil {
+			return "", &fs.PathError{Op: "statx", Path: path, Err: err}
+		}
+		stamp += fmt.Sprintf("1 %d %d.%09d\n", st.Ino, st.Btime.Sec, st.Btime.Nsec)
 	}
-	return fmt.Sprintf("1 %d %d.%09d\n", st.Ino, st.Btime.Sec, st.Btime.Nsec), nil
+	return stamp, nil
 }
 
 // restamp fails in a copy of the directory. Otherwise it makes a new stamp, so that a backup that is

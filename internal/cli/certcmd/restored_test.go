@@ -8,7 +8,7 @@ import (
 )
 
 func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
-	for _, restore := range []string{"rm -r farm && cp -a backup farm", "rm farm/since.* && cp -a backup/* farm"} {
+	for _, restore := range []string{"rm -r farm && cp -a backup farm", "rm farm/since.* && cp -a backup/* farm", "rm -r farm && mv linked farm"} {
 		t.Chdir(t.TempDir())
 		const add = "--dir farm --lighthouse 192.0.2.1 "
 		run := ours(plainInit)
@@ -18,7 +18,7 @@ func TestInitInARestoredDirectoryGivesNoAddressTwice(t *testing.T) {
 			}
 		}
 		run.must(t, add+"north")
-		sh("cp -a farm backup")
+		sh("cp -a farm backup && cp -al farm linked")
 		run.must(t, add+"since")
 		sh(restore)
 		run.must(t, add+"north")
