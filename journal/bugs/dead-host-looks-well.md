@@ -15,4 +15,7 @@ Its tunnel ends after `tunnels.inactivity_timeout`. `status` has a HEARD column 
 
 **A wrong guess.** The first test upgraded the lighthouse after the host had died, and expected it to stay listed. A successor tests its Laneway tunnels, so the dead one was gone in 16 s, which is right too.
 
+**What is left,** as a tester that is a model found. A host is polled only once it has sent an update on its present tunnel. A Nebula 1.6.1 with an interval of 300 s had its tunnel closed and made again, and was then killed.
+After 45 s it was not marked silent, though HEARD gave its age. Two Laneways and a 1.11.1 were.
+
 **Tests.** `TestALighthouseShowsADeadHostAsSilentAndThenForgetsIt` and `TestALighthouseKeepsAHostThatReportsRarelyThroughAnOutage`.
