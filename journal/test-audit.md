@@ -331,3 +331,26 @@ A model that wrote none of them read each against its predecessor. It put in fau
 | `ac29541`: the fleet's tests stand in for `timeout` | Yes. The bench still counts and fails each `ssh` and `scp`, and `TestFleetPage` runs the real `timeout` with the page's limits. No test covers the limit in `checked` |
 
 Both looser tests have been tightened. The first wants 16 ports again, and 15 only if they lie beside the listen port's place. The second checks order, and fails on a stall of over 3 s.
+
+## Trust, configuration and the status
+
+A model that wrote none of these changes read each against its predecessor. It put in a fault only for the late network. No seed changed.
+
+| Change | Is it as strict? |
+|---|---|
+| `3e2fc97`: `TestABlocklistOutlastsItsFoldersMount` replaces `TestAFolderThatIsMountedByHandIsMissed` | Stricter where a daemon has seen the list, as it runs a real one. It drops the first start, where the old test asked that every empty folder be refused. It missed [three faults](bugs/blocklist-behind-broken-folder-link.md), which now have tests |
+| `3e2fc97`: `TestReloadOfABrokenFileChangesNothing` has no blocklist among the changes that must not apply | Yes, for the new promise. The firewall and the MTU still show a partial reload, and `TestARefusedReloadStillRevokes` checks that the list only grows |
+| `21cf85e`: a case in `alerts_test.yml` replaces `TestMissedPushNamesTheHostWithoutTheShorterBlocklist` | **It asks for less:** that no host is named, where the old asked for the right one. It compares all firing alerts, so a wrong name fails it. The case does not check that the new alert ends |
+| `edfcb93`: `TestInitInARestoredDirectoryGivesNoAddressTwice` wants a refusal | Yes. It tries two ways to restore, and wants no certificate written. It missed a copy made of hard links, which is now a third |
+| `edfcb93`: two tests of the fleet's scripts remove the stamp | Yes. Otherwise the stamp would have hidden the check by the hosts, which is what they tested. They have since gone with the scripts |
+| `8ab11fb`: `TestADemotedPeerLosesAConnectionFirstSeenMidway` | Wider: two servers, either speaker, and an upgrade. The demoted peer now speaks before our server does, where the old test had it the other way round. `TestAgreesWithModel` copies the new rule, so it is no independent check |
+| `85626f2`: `BadRemoteAddr` for `NoRule` in the firewall's `conntrack_test.go` | Yes. The same packet is refused, one check earlier |
+| `a87f599`: the hint in `guard_test.go` | Yes. The file is still refused, and the hint is nearer |
+| `20ef39b`: the times in the lighthouse's `watch_test.go` | Yes. They are still exact, and the slow names come at 6 s, not 10. The static name now takes 400 ms, which the old default would fail |
+| `20ef39b`: 3 s in `TestLighthouseHearsOfAHostWhoseNetworkComesUpLate`, where a draft had 1.5 s | Yes. It is the limit of the script that found the bug. With the fix taken out, three of its seven cases fail |
+| `17d5160`: `TestPackageKeepsThePathInTheOperatorsCopyOfTheUnit` | Yes. It lost only the unit of 0.1.0 |
+| `1a97fad`: `TestTwoEqualPathsAreNotSaidToBeOneBottleneck` replaces `TestTwoEqualPathsAreTwoBottlenecks` | **Looser.** "1 to 4" passes, which is the widest answer for four flows. It forbids the false "one", but the two paths are still not counted |
+| `1a97fad`: `TestTheFigureOfARecentBurstSaysWhenItWasMeasured` replaces `TestOneLossDoesNotBringBackARecentBurst` | **Looser.** The old figure may now stand for 70 s, if it is dated. The manual says so. The test of an old burst is unchanged |
+| `1a97fad`: `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas` | Stricter for data that arrived. **Looser** for a cut both ways, whose real loss had to count as lost and may now all be unconfirmed. The sum is held to 10%, and another test holds reported loss exactly |
+| `1a97fad`, `94c0bd2`, `18d462f`, `8ab11fb`, `ffaf971`: five expected failures became assertions | Stricter, with the same loads and limits. The one on gateways missed [the restart of a connection's own](bugs/late-gateway-takes-its-flows-back.md) |
+| `94c0bd2`: the table in `cli_test.go` | Yes. It is still compared whole |
