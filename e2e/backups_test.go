@@ -105,15 +105,13 @@ func TestANebulasRenewalKeepsOffOurNarrowLink(t *testing.T) {
 	before := a.tunnelMoves()
 	renew(a, b, b)
 	time.Sleep(2 * time.Second)
-	var roam error
 	switch later := a.tunnelMoves()[len(before):]; {
 	case len(later) == 0:
 	case strings.Contains(later[0], "roamed"):
-		roam = fmt.Errorf("the new tunnel moved to %q", later)
+		t.Errorf("the new tunnel moved to %q", later)
 	case strings.Contains(before[0], "long packets") && strings.Contains(later[0], "long packets"):
 		t.Errorf("the new tunnel began on the narrow link, and moved to %q", later)
 	}
-	knownbug.Sometimes(t, "nebulas-renewal-returns-to-our-bad-link", roam)
 }
 
 func TestARestartedNebulasTunnelKeepsOffOurLinkThatOnlyReceives(t *testing.T) {

@@ -248,6 +248,8 @@ const (
 	LaneUp      LaneState = "up"
 	LaneOpening LaneState = "opening"
 	LaneDown    LaneState = "down"
+	// LaneIdle has been unused for so long that a NAT may have forgotten it. It is probed before a flow takes it.
+	LaneIdle LaneState = "idle"
 )
 
 // Lane is one session with a peer. The base is number 0.

@@ -147,6 +147,8 @@ func laneState(state api.LaneState) span {
 	switch state {
 	case api.LaneUp:
 		return text(good, string(state))
+	case api.LaneIdle:
+		return text(dim, string(state))
 	case api.LaneDown:
 		return text(bad, string(state))
 	default:

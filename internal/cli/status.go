@@ -152,7 +152,7 @@ func laneCount(peer api.Peer) span {
 		return text(dim, "-")
 	case wanted == 0:
 		return text(dim, "off")
-	case len(peer.Lanes) == 0:
+	case !slices.ContainsFunc(peer.Lanes, func(l api.Lane) bool { return l.State != api.LaneIdle }):
 		return text(dim, "idle")
 	case up < wanted:
 		return textf(iffy, "%d/%d", up, wanted)

@@ -153,10 +153,11 @@ func (k *driver) publish(now mono.Time) {
 		if l.path == nil {
 			continue
 		}
+		l.lapsed = now >= k.lapses(l)
 		delay, light := &l.path.Delay, &k.demand.light[i]
 		*light = k.demand.spread && (l.load.Bulk == 0 || 2*free < len(k.lanes)-1) && (*light || k.lanes[0].isFull(now) || delay.Base() < base.Base()+farMargin)
 		view[i] = place.Lane{
-			Usable: mayUse && k.ready(l) && now < k.lapses(l), Full: l.isFull(now), Light: *light, Unproved: !k.proved(l, now), Penalty: l.penalty,
+			Usable: mayUse && k.ready(l) && !l.lapsed, Full: l.isFull(now), Light: *light, Unproved: !k.proved(l, now), Penalty: l.penalty,
 			Slow: base.Known && delay.Smoothed > base.Smoothed+2*(base.Variation+path.Resolution),
 		}
 		if l.mayHaveFailed(now) {

@@ -124,7 +124,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 	}
 	k.reviewPairs(now)
 	k.keepRecord(now)
-	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.retestLapsed(now), k.manage(now), k.optimise(now), k.summarise(now))
+	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.keepLanesAlive(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
 	return min(next, k.nextTick, k.echoes.deadline())
 }
@@ -147,6 +147,9 @@ func (k *driver) tick(now mono.Time) {
 	}
 	k.settleExchange(now)
 	k.fitHop()
+	if hop := k.hop(); hop != nil {
+		hop.tryWidth(k.frameSize(), now)
+	}
 	var moved uint64
 	var clean float64 // the datagrams of the last slowInterval, on lanes that have had no loss or queue in it
 	k.busy = false
@@ -230,7 +233,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 	case *wire.LaneHandshake:
 		k.heardHandshake(msg, e.From, now)
 	case *wire.Punch:
-		k.heardPunch(msg, now)
+		k.heardPunch(msg, e.From, now)
 	case *wire.Summary:
 		k.heardSummary(msg, now)
 	}
@@ -300,6 +303,9 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		k.paths.answered(probe.Path.Route)
 		k.mtu.answered(&probe)
 		k.frameWidth.answered(&probe)
+		for _, l := range k.lanes {
+			l.judgeClasses(&probe, now)
+		}
 		if probe.Proof && !probe.Long { // so many at one instant would outweigh the trains
 			continue
 		}

@@ -42,6 +42,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 	if l.validateECN(now) {
 		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
 	}
+	k.checkClasses(l, now)
 	k.manager.Carried(l.recentSent, l.recentLost)
 	lossier := func(other *lane) bool { return other.recentLost > l.recentLost && other.loss() > l.loss() }
 	if l.dropped && l.loss() > k.manager.Tolerance() && now >= l.suspicions.At && !p.LossSuspected() && !slices.ContainsFunc(k.lanes, lossier) {

@@ -26,6 +26,8 @@ type frameWidth struct {
 	// The checks last began at a time, on a path.
 	checked mono.Time
 	on      *path.Path
+	// tries spaces out the probes of tryWidth.
+	tries path.Backoff
 }
 
 // widthCheck tests the base's path at one length, and then looks for another that passes it.
@@ -65,6 +67,25 @@ func (w *widthCheck) begin(base *path.Path, size int) bool {
 	}
 	*w = widthCheck{base: base, size: size}
 	return true
+}
+
+// carries reports whether frames of a size are known to pass whole.
+func (k *driver) carries(size int) bool {
+	return k.mtu.Unfit <= k.mtu.size() && size <= max(k.mtu.size(), k.mtu.Widest)
+}
+
+// tryWidth probes, ever more rarely, at a size that has never passed, once frames come that have been sliced to fit.
+func (k *driver) tryWidth(size int, now mono.Time) {
+	tries := &k.frameWidth.tries
+	if size <= max(k.mtu.size(), k.mtu.Widest) || k.tunnel.LongestFrame() < k.mtu.size() {
+		return
+	}
+	if now < tries.At || !k.host.Budget.Spend(path.Handshake, 1, size, now) {
+		return
+	}
+	tries.Fail(nil, k.timeout(), raiseInterval, now)
+	k.probeWidth(k.base(), size, now)
+	k.wake(min(k.due, now.Add(path.MaxQueue)))
 }
 
 // frameSizes returns the lengths of the checks. Each is 0 if the tunnel's own probes, or another check, will do.

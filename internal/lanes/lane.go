@@ -21,6 +21,9 @@ type lane struct {
 	// penalty is as in place.Lane.
 	penalty float64
 	movedAt mono.Time
+	// keptAlive is when its last keepalive left, and lapsed says that a NAT may have forgotten its path.
+	keptAlive mono.Time
+	lapsed    bool
 	// queued is when its path last had a standing queue, by its delay or its marks, and full when it last had that or dropped data.
 	queued, full mono.Time
 	// queuedShare is how much of the last few seconds it had that queue for.
@@ -31,6 +34,8 @@ type lane struct {
 	// droppedAt is when a report last showed data missing.
 	droppedAt mono.Time
 
+	// classMoves spaces out the moves that a dropped class calls for.
+	classMoves path.Backoff
 	// doubts says that it has tails to repeat.
 	doubts bool
 
@@ -76,6 +81,7 @@ type legState struct {
 	// dropped says that data was lost since the last tick.
 	dropped bool
 	ecn     ecnCheck
+	classes classCheck
 	// suspicions spaces out the tests that lost data calls for.
 	suspicions path.Backoff
 	// proofProbes counts those of a path.ProofRun that have been sent.

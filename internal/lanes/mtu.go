@@ -13,10 +13,9 @@ import (
 type pathMTU struct {
 	// MTU is that of the base's link, in the peer's record. It holds for all the lanes.
 	*path.MTU
-	// full is the longest packet that the device may yield for the peer.
-	full int
-	// room, unless 0, is the longest packet whose frame the hop to our relay carries whole. It bounds full.
-	room int
+	// device is the longest packet that the device may yield for the peer. room, unless 0, is the longest
+	// whose frame the hop to our relay carries whole. full is the lesser.
+	device, room, full int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
 
@@ -122,23 +121,33 @@ func (k *driver) moveMTU(to plane.Path, newTunnel bool) {
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
 // are sliced too: nothing longer is sent than is probed.
 func (k *driver) fitDevice() {
-	if k.mtu.full = k.host.MTU(k.tunnel); k.mtu.room != 0 {
+	k.mtu.device = k.host.MTU(k.tunnel)
+	if k.mtu.full = k.mtu.device; k.mtu.room != 0 {
 		k.mtu.full = min(k.mtu.full, k.mtu.room)
 	}
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
-// fitHop keeps a relayed tunnel within what a Nebula relay reads, and within a hop that has found no path for longer
-// frames. The kernel fragments those, so our own probes would pass.
+// hop returns the driver of the tunnel that carries a relayed one's frames, or nil.
+func (k *driver) hop() *driver {
+	if !k.relayed() {
+		return nil
+	}
+	return k.host.drivers[plane.HopOf(k.paths.primary)]
+}
+
+// frameSize returns the size of a probe on the hop that is as long as the frame of the device's longest packet.
+func (k *driver) frameSize() int { return k.mtu.device + wire.Overhead }
+
+// fitHop keeps a relayed tunnel within what a Nebula relay reads, or else within what its hop is known to carry in whole
+// frames. The kernel would fragment longer ones, so the tunnel's own probes cannot tell.
 func (k *driver) fitHop() {
 	room := 0
-	if k.relayed() {
-		switch hop := k.host.drivers[plane.HopOf(k.paths.primary)]; {
-		case hop == nil:
-			room = plane.NebulaRelayedMTU
-		case hop.mtu.Unfit > hop.mtu.size():
-			room = hop.mtu.size() - wire.Overhead
-		}
+	switch hop := k.hop(); {
+	case hop != nil && !hop.carries(k.frameSize()):
+		room = hop.mtu.size() - wire.Overhead
+	case hop == nil && k.relayed():
+		room = plane.NebulaRelayedMTU
 	}
 	if room != k.mtu.room {
 		k.mtu.room = room

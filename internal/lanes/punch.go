@@ -68,7 +68,12 @@ func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
 	}
 }
 
-func (k *driver) heardPunch(msg *wire.Punch, now mono.Time) {
+// heardPunch opens the paths from the ports that a Punch names. If it names none, it keeps open the one that it came by.
+func (k *driver) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
+	if len(msg.Ports) == 0 {
+		k.send(from, &wire.Probe{Cost: k.paths.ownCost(from)}, 0, now)
+		return
+	}
 	if k.relayed() || now.Sub(k.failover.punchHeard) < slowInterval/4 {
 		return
 	}

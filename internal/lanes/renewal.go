@@ -27,6 +27,7 @@ func (k *driver) succeed(old *driver, now mono.Time) {
 	}
 	k.demand.spread, k.demand.light, k.demand.arriving = old.demand.spread, old.demand.light, now.Add(old.overlap())
 	k.paths.declare(old.paths.listenPort, old.paths.offer)
+	k.paths.inherit(old.paths.save(), now) // or lanes that are open in a NAT would hide that there is one
 	k.resume(k.lanes[0], 0, now)
 }
 

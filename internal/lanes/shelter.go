@@ -25,8 +25,6 @@ const (
 	announcements = 3
 	// standbyPaths share a dead path of eight with the one in use once in 512 times.
 	standbyPaths = 3
-	// sessionLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s, and lanes on demand last as long.
-	sessionLife = idleClose
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.
@@ -161,25 +159,4 @@ func (m *Manager) Listening(t *plane.Tunnel) bool {
 // deserted reports whether such a sender has been silent for so long that it should have closed the lanes.
 func (k *driver) deserted(now mono.Time) bool {
 	return k.listening() && now.Sub(k.tunnel.Activity().Heard) >= idleClose
-}
-
-// lapses returns when the peer's NAT or firewall may have forgotten the path of a lane that no flow uses. It then takes none until it has answered again.
-func (k *driver) lapses(l *lane) mono.Time {
-	if l.number == 0 || l.path == nil || l.load.Bulk+l.load.Chatty > 0 || !k.paths.filtered() {
-		return mono.Never
-	}
-	return max(l.path.Answered, l.timed, l.movedAt).Add(sessionLife)
-}
-
-// retestLapsed has such lanes probed or replaced once a flow has use for them, and returns when the next lapses.
-func (k *driver) retestLapsed(now mono.Time) mono.Time {
-	next := mono.Never
-	for _, l := range k.lanes {
-		if at := k.lapses(l); now < at {
-			next = min(next, at)
-		} else if k.demand.heavy {
-			l.path.MarkPotentiallyFailed()
-		}
-	}
-	return next
 }

@@ -14,6 +14,8 @@ import (
 const (
 	StateUp      = "up"
 	StateOpening = "opening"
+	// StateIdle is a lane that a NAT may have forgotten. It is probed before a flow takes it.
+	StateIdle = "idle"
 	// StateDown is a lane for which no port pair works.
 	StateDown = "down"
 )
@@ -159,6 +161,8 @@ func (s *Status) atMost(known int, waits func(LaneStatus) bool) (n int) {
 
 func (k *driver) state(l *lane) string {
 	switch {
+	case l.path != nil && l.lapsed:
+		return StateIdle
 	case l.path != nil && k.ready(l):
 		return StateUp
 	case l.path == nil && (l.movedAt != 0 || k.manager.Stuck()):
@@ -204,6 +208,8 @@ func (k *driver) whyNoLanes() string {
 		return "the tunnel is relayed, and lanes need a direct path"
 	case len(k.lanes) > 1 && k.manager.Stuck():
 		return "no other port pair gets through: a firewall or NAT admits only the base tunnel's"
+	case slices.ContainsFunc(k.lanes, func(l *lane) bool { return k.state(l) == StateIdle }):
+		return "idle: a NAT may have forgotten the lanes, which are probed when traffic resumes"
 	case k.greeting.wanted() > 0:
 		return "lanes are being opened"
 	}

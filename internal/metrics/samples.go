@@ -57,7 +57,7 @@ func own(s *api.Status) []sample {
 			gauge("peers", "Peers with a tunnel.", sum.peers[peerKind{software, path}], label{"software", string(software)}, label{"path", path})
 		}
 	}
-	for _, state := range []api.LaneState{api.LaneUp, api.LaneOpening, api.LaneDown} {
+	for _, state := range []api.LaneState{api.LaneUp, api.LaneOpening, api.LaneDown, api.LaneIdle} {
 		gauge("lanes", "Lanes beside the base tunnels.", sum.lanes[state], label{"state", string(state)})
 	}
 	gauge("lane_loss_max_ratio", "The loss on the worst lane or base tunnel.", sum.worstLoss)

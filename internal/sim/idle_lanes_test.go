@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
+	"laneway/internal/lanes"
 	"laneway/internal/sim"
 )
 
@@ -66,7 +66,7 @@ func TestRenewalDoesNotProlongLanesThatANATIsAboutToForget(t *testing.T) {
 	withIdleLanes(t, func(s scene, server, client *sim.Host) {
 		s.run(15 * second)
 		s.renew(server, client)
-		knownbug.Sometimes(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(20*second, server, client))
+		s.check(s.heavyLossAfter(20*second, server, client))
 	})
 }
 
@@ -91,16 +91,30 @@ func TestFlowsIntoANATResumeOnLanesThatAreAboutToClose(t *testing.T) {
 func TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner(t *testing.T) {
 	withIdleLanes(t, func(s scene, server, client *sim.Host) {
 		client.SetNATTimeout(15 * second)
-		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", s.heavyLossAfter(20*second, server, client))
+		s.check(s.heavyLossAfter(20*second, server, client))
+	})
+}
+
+func TestLightTrafficKeepsLanesIntoANATUp(t *testing.T) {
+	withIdleLanes(t, func(s scene, server, client *sim.Host) {
+		s.run(5 * time.Minute)
+		s.want(server.LanesUp(client) == 8, "%d lanes are up", server.LanesUp(client))
+		s.check(s.heavyLossAfter(0, server, client))
+		s.want(server.Stats().Lanes.Failovers == 0, "%d lanes had to be replaced", server.Stats().Lanes.Failovers)
 	})
 }
 
 func TestLanesThatANATHasForgottenAreNotShownAsUp(t *testing.T) {
-	withIdleLanes(t, func(s scene, server, client *sim.Host) {
-		var symptom error
-		if s.run(time.Minute); server.LanesUp(client) == len(server.Peer(client).Lanes.Lanes) {
-			symptom = fmt.Errorf("all %d lanes are up", server.LanesUp(client))
+	withPair(t, false, func(s scene, server, client *sim.Host) {
+		s.shelter(client, sim.PreservingNAT)
+		s.introduce(client, server)
+		s.run(time.Minute)
+		all := server.Peer(client).Lanes.Lanes
+		s.want(len(all) == 8, "there are %d lanes", len(all))
+		for _, l := range all {
+			s.want(l.State == lanes.StateIdle, "lane %d is %s", l.Number, l.State)
 		}
-		knownbug.Always(s, "idle-lanes-lapse-at-a-nat", symptom)
+		s.check(s.heavyLossAfter(0, server, client))
+		s.want(server.LanesUp(client) == 8, "%d lanes are up after a heavy flow", server.LanesUp(client))
 	})
 }

@@ -270,6 +270,6 @@ func TestBurstsLeaveSevenNarrowPaths(t *testing.T) {
 				s.run(500 * ms)
 			}
 		}
-		knownbug.Sometimes(s, "bursts-stay-on-a-narrow-path", overdue(bursts))
+		s.check(overdue(bursts))
 	}
 }

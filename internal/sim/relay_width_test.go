@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 
@@ -237,12 +236,8 @@ func TestRelayedPairLosesNothingAsItStopsFragmenting(t *testing.T) {
 		}
 		flow := s.AddFlow(a, b, 2*ms, fullPayload)
 		s.run(promise)
-		var symptom error
-		if flow.Skipped() > 0 {
-			symptom = fmt.Errorf("%d packets were lost", flow.Skipped())
-		}
+		s.want(flow.Skipped() == 0, "%d packets were lost", flow.Skipped())
 		s.check(overdue(flow))
-		knownbug.Sometimes(s, "relayed-pair-fragments", symptom)
 	})
 }
 
@@ -329,5 +324,24 @@ func TestPairForgetsItsHopsWidthOnADirectPathAfterAnUpgrade(t *testing.T) {
 		s.run(promise)
 		width := a.Peer(b).Lanes.PathMTU
 		s.want(width == 0, "a wide direct path has a width of %d", width)
+	})
+}
+
+func TestRelayedPairStopsSlicingOnAWideHop(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		a, b, _ := s.addRelayedPair()
+		s.nothingLost(s.meet(a, b, second))
+		flow := s.AddFlow(a, b, 2*ms, fullPayload)
+		s.run(200 * ms)
+		whole, before := 0, flow.Sent
+		s.Net.Tap = func(d sim.Datagram) bool {
+			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeData && d.From.Addr() == a.Public && len(d.Data) == 1300+2*wire.Overhead {
+				whole++
+			}
+			return true
+		}
+		s.run(second)
+		s.want(whole >= flow.Sent-before, "%d of %d packets left whole", whole, flow.Sent-before)
+		s.nothingLost([]*sim.Flow{flow})
 	})
 }

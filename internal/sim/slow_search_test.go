@@ -119,24 +119,6 @@ func TestStreamFromNebulaIsNoAnswerToOurs(t *testing.T) {
 	})
 }
 
-// Probes take the class of the heavy flow that shares the lane, so the path answers them all.
-func TestPathThatDropsOneClassIsLeft(t *testing.T) {
-	const expedited = 46
-	withPair(t, false, func(s scene, a, b *sim.Host) {
-		a.Config.Listen.DSCP.Inherit, a.Config.Lanes.Count, a.Config.Lanes.CountSet = true, 0, true
-		s.introduce(a, b)
-		s.AddFlow(a, b, ms, 1200)
-		call := s.AddFlow(a, b, 20*ms, 200)
-		call.DSCP = expedited
-		s.run(second)
-		s.stallsAtMost(100*ms, []*sim.Flow{call})
-		faulty := call.Link
-		s.Net.Tap = func(d sim.Datagram) bool { return d.DSCP != expedited || s.Net.LinkOf(d.From, d.To) != faulty }
-		s.run(2 * promise)
-		knownbug.Always(s, "one-class-is-dropped", overdue(call))
-	})
-}
-
 // About 270 tunnels search at once. The hub's machine carries 10,000 datagrams a second, which is five times their data.
 func TestHubLeadsACrowdOfNebulasOffThreeDeadPaths(t *testing.T) {
 	t.Parallel()

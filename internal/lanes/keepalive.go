@@ -1,0 +1,58 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
+)
+
+// A NAT or firewall before the peer forgets a path that nothing uses, and some forget one on which the peer itself sends nothing.
+// So lanes into one are kept alive while the tunnel carries data. On an idle tunnel they lapse, and take no flow until they answer.
+
+const (
+	// keepaliveGap is the time between a lane's keepalives.
+	keepaliveGap = 10 * time.Second
+	// sessionLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s, and RFC 8445 expects 15 of any.
+	sessionLife = 14 * time.Second
+)
+
+// lapses returns when the peer's NAT or firewall may have forgotten the path of a lane that no flow uses.
+func (k *driver) lapses(l *lane) mono.Time {
+	if l.number == 0 || l.path == nil || l.load.Bulk+l.load.Chatty > 0 || !k.paths.filtered() {
+		return mono.Never
+	}
+	return max(l.path.Answered, l.timed, l.movedAt).Add(sessionLife)
+}
+
+// keepLanesAlive also has lapsed lanes probed or replaced once a flow has use for them. It returns when it is next due.
+func (k *driver) keepLanesAlive(now mono.Time) mono.Time {
+	next := mono.Never
+	for _, l := range k.lanes[1:] {
+		if lapses := k.lapses(l); now < lapses {
+			next = min(next, lapses)
+		} else if k.demand.heavy {
+			l.path.MarkPotentiallyFailed()
+		}
+		if l.path != nil && k.paths.filtered() && k.tunnel.Primary() {
+			next = min(next, k.keepAlive(l, now))
+		}
+	}
+	return next
+}
+
+// keepAlive sends a probe on a lane's path, and a Punch with no ports, which the peer answers on that same path. It returns when it is next due.
+func (k *driver) keepAlive(l *lane, now mono.Time) mono.Time {
+	if due := max(l.keptAlive, l.movedAt).Add(keepaliveGap); now < due {
+		return due
+	}
+	if act := k.tunnel.Activity(); now.Sub(max(act.DataSpoke, act.DataHeard, l.movedAt)) >= idleClose {
+		return mono.Never
+	}
+	if l.keptAlive = now; k.host.Budget.Spend(path.Handshake, 2, 0, now) {
+		k.send(l.path.Route, &wire.Punch{}, 0, now)
+		k.probe(l.path, wire.Probe{}, 0, now)
+	}
+	return now.Add(keepaliveGap)
+}
