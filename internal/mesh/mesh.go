@@ -165,7 +165,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m.recvErrors = recvErrors{
 		self: m.self, out: m.out, plane: m.plane,
 		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts, closer: &m.closer,
-		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
+		departed: departed{dialer: &m.dialer}, started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 	m.ownRelays = ownRelays{dialer: &m.dialer}
 	m.ownRelays.start(now)
@@ -218,7 +218,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.relays.forget(t, now)
 	t.endPings(0)
 	if last {
-		m.recvErrors.departed.add(t.LocalIndex(), t.peer.addr)
+		m.recvErrors.departed.add(t.LocalIndex(), t.peer.addr, now)
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {
 			m.peerChanged(t.cert, false)
