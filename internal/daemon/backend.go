@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"laneway/internal/api"
@@ -25,6 +26,8 @@ type backend struct {
 	version  string
 	started  mono.Time
 	meter    meter
+	// snapshotting lets one request at a time ask the kernel, since each that waits there takes a thread.
+	snapshotting sync.Mutex
 }
 
 func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) {

@@ -18,6 +18,7 @@ import (
 	"laneway/internal/logging"
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
+	"laneway/internal/pump"
 	"laneway/internal/upgrade"
 )
 
@@ -60,6 +61,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	lines := logging.NewQueue(opts.Log)
 	defer lines.Flush()
 	debug.SetGCPercent(gcPercent)
+	pump.ReserveThreads()
 	defer d.close()
 
 	var (

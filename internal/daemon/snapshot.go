@@ -38,6 +38,8 @@ func (b *backend) lighthouses(now mono.Time) (peers []mesh.PeerStatus) {
 
 // snapshotOf is a status with the peers that list returns, on the control goroutine.
 func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.PeerStatus) (*api.Status, error) {
+	b.snapshotting.Lock()
+	defer b.snapshotting.Unlock()
 	var (
 		peers   []mesh.PeerStatus
 		pending []mesh.PendingStatus
