@@ -76,7 +76,7 @@ const (
 	mtuSteps = 10
 	// A search goes on until plain loss would give its result by less than mtuChance, and gives up after maxMTUProbes.
 	mtuChance    = 0.001
-	maxMTUProbes = 64
+	maxMTUProbes = 80
 	// raiseInterval is how often a narrow path is tried at full size again.
 	raiseInterval = 30 * time.Second
 )

@@ -29,13 +29,15 @@ func (k *driver) lapses(l *lane) mono.Time {
 // keepLanesAlive also has lapsed lanes probed or replaced once a flow has use for them. It returns when it is next due.
 func (k *driver) keepLanesAlive(now mono.Time) mono.Time {
 	next := mono.Never
+	// A peer that is paused looks filtered too, as it answers no port.
+	needed := k.paths.filtered() && k.tunnel.Primary() && k.lanes[0].working(now)
 	for _, l := range k.lanes[1:] {
 		if lapses := k.lapses(l); now < lapses {
 			next = min(next, lapses)
 		} else if k.demand.heavy {
 			l.path.MarkPotentiallyFailed()
 		}
-		if l.path != nil && k.paths.filtered() && k.tunnel.Primary() {
+		if needed && l.path != nil {
 			next = min(next, k.keepAlive(l, now))
 		}
 	}

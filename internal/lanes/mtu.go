@@ -78,6 +78,10 @@ func (m *pathMTU) conclusive() bool {
 	for i := range min(m.answers, control) {
 		chance *= float64(control-i) / float64(len(m.sent)-i)
 	}
+	// On a lossy path, each round adds the probes above its own last answer to the longer ones. Allow for the ways in which they add up.
+	if longer := len(m.sent) - control; m.answers < control {
+		chance *= float64(longer * longer)
+	}
 	return 2*m.answers > control && chance < mtuChance
 }
 
