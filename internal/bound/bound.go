@@ -25,6 +25,7 @@ const (
 	OutboundFlows
 	InboundFlows
 	HeldBytes
+	RepairBytes
 	LiveEvents
 	WantedEvents
 	HandshakeEvents
@@ -47,6 +48,7 @@ var tables = [numTables]struct{ name, effect string }{
 	OutboundFlows:      {"outbound_flows", "flows are forgotten, and may lose packets in flight"},
 	InboundFlows:       {"inbound_flows", "flows of the peer that has the most are forgotten, and may lose packets in flight"},
 	HeldBytes:          {"held_bytes", "flows that change lane lose packets in flight"},
+	RepairBytes:        {"repair_bytes", "transfers from the peers that have the most waiting for repairs are slowed"},
 	LiveEvents:         {"live_events", "peers' control messages are dropped"},
 	WantedEvents:       {"wanted_events", "packets for hosts that have no tunnel yet are dropped"},
 	HandshakeEvents:    {"handshake_events", "handshakes are dropped unread"},

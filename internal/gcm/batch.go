@@ -2,8 +2,8 @@ package gcm
 
 import "unsafe"
 
-// HeaderLen is the length of an Op's header. All of it is authenticated, and its
-// last 8 bytes, after 4 of zero, are the nonce.
+// HeaderLen is the least length of an Op's header, all of which is authenticated. The
+// last 8 of those bytes, after 4 of zero, are the nonce.
 const HeaderLen = 16
 
 const tagLen = 16
@@ -17,24 +17,25 @@ type Batcher interface {
 // Op is one datagram of a batch, laid out as the C side's struct op. It does not keep
 // its buffers alive: they must be on the heap, and used again after the batch has run.
 type Op struct {
-	out, in, header uintptr
-	length          uintptr
-	authentic       uintptr
+	out, in, header   uintptr
+	length, headerLen uintptr
+	authentic         uintptr
 }
 
 // SealOp fills the rest of a datagram that has its header, with body and a tag.
 func SealOp(datagram, body []byte) Op {
-	return newOp(datagram, datagram[HeaderLen:HeaderLen+len(body)+tagLen], body, len(body))
+	return newOp(datagram, datagram[len(datagram):len(datagram)+len(body)+tagLen], body, len(body))
 }
 
 // OpenOp fills body, which is as long as the datagram's. If the datagram is forged, body is left with junk.
 func OpenOp(datagram, body []byte) Op {
-	return newOp(datagram, body, datagram[HeaderLen:HeaderLen+len(body)+tagLen], len(body))
+	header := len(datagram) - len(body) - tagLen
+	return newOp(datagram[:header], body, datagram[header:], len(body))
 }
 
 func newOp(header, out, in []byte, length int) Op {
 	at := func(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
-	return Op{out: at(out), in: at(in), header: at(header), length: uintptr(length)}
+	return Op{out: at(out), in: at(in), header: at(header), length: uintptr(length), headerLen: uintptr(len(header))}
 }
 
 // Authentic reports whether OpenAll accepted the datagram.

@@ -26,7 +26,7 @@ func checkLengths(t *testing.T, newCipher func(*[32]byte) cipher.AEAD) {
 	for n := range 9100 {
 		key, nonce, plain, ad := (*[32]byte)(draw(32)), draw(12), draw(n), draw([]int{16, 0, n}[n%3])
 		ours := newCipher(key)
-		checkBatch(t, ours, key, draw(HeaderLen), plain)
+		checkBatch(t, ours, key, draw(HeaderLen+n%2*8), plain)
 		sealed := ours.Seal(nil, nonce, plain, ad)
 		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
 			t.Fatalf("%d bytes are sealed differently", n)
@@ -49,9 +49,9 @@ func checkBatch(t *testing.T, ours cipher.AEAD, key *[32]byte, header, plain []b
 	if !ok {
 		return
 	}
-	want := New(key, false).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:]...), plain, header)
+	want := New(key, false).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:HeaderLen]...), plain, header)
 	got := append(bytes.Clone(header), make([]byte, len(plain)+tagLen)...)
-	batcher.SealAll([]Op{SealOp(got, plain)})
+	batcher.SealAll([]Op{SealOp(got[:len(header)], plain)})
 	forged, body := bytes.Clone(got), bytes.Repeat([]byte{0}, len(plain))
 	forged[len(plain)*7%len(forged)] ^= 1
 	ops := []Op{OpenOp(forged, body), OpenOp(got, body)}

@@ -58,16 +58,16 @@ static int gcm_open(const struct code *code, const uint8_t *schedule, uint8_t *o
 	return ((got[0] ^ want[0]) | (got[1] ^ want[1])) == 0;
 }
 
-struct op { uintptr_t out, in, ad, n, ok; };
+struct op { uintptr_t out, in, ad, n, ad_n, ok; };
 
 static void gcm_batch(const struct code *code, const uint8_t *schedule, struct op *ops, size_t count, int open) {
 	uint8_t nonce[12] = {0};
 	for (struct op *op = ops; op < ops + count; op++) {
 		memcpy(nonce + 4, (uint8_t *)op->ad + 8, 8);
 		if (open)
-			op->ok = gcm_open(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+			op->ok = gcm_open(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, op->ad_n);
 		else
-			gcm_seal(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, 16);
+			gcm_seal(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, op->ad_n);
 	}
 }
 */

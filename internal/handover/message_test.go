@@ -19,6 +19,7 @@ const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
+	cmpopts.IgnoreFields(Order{}, "Streams"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Path{}, "Whole"),

@@ -191,7 +191,38 @@ type Order struct {
 	Floor               Stamp
 	Flows               []Flow
 	// Held has each flow's runs in order.
-	Held []Run
+	Held    []Run
+	Streams Streams
+}
+
+// Streams is those that come from a peer. Floor is the highest that has been forgotten.
+type Streams struct {
+	Floor   StreamID
+	Streams []Reassembly
+}
+
+// StreamID names a stream.
+type StreamID struct{ Rank, Generation uint64 }
+
+// Reassembly is a stream that has been delivered up to Next, in so many Pieces.
+type Reassembly struct {
+	ID           StreamID
+	Next, Pieces uint64
+	Ended        bool
+	Held         []Span
+	// Start is the first bytes of a record, which await more.
+	Start []byte
+	// Unless Left is 0, so many bytes are to come of a packet with these Headers, from Offset in its payload.
+	Headers               []byte
+	Segment, Offset, Left int
+	Allowed               bool
+}
+
+// Span is bytes of a stream that have come before their turn.
+type Span struct {
+	Offset uint64
+	Bytes  []byte
+	Marked bool
 }
 
 // Run is packets, with their virtio header, that wait for the marker on their flow's last leg. It is itself a marker if it Opens a generation.

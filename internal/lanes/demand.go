@@ -97,7 +97,9 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.searchPorts,
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
+		Streams: k.host.Streams,
 	}
+	k.tunnel.SetStreams(hello.Streams && g.peer.Streams)
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.lead(now))
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed

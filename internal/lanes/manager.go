@@ -35,6 +35,8 @@ type Settings struct {
 	Count, Limit int
 	// Always opens them without waiting for a heavy flow, and GiveWay is lanes.give_way.
 	Always, GiveWay bool
+	// Streams is lanes.windows.
+	Streams bool
 }
 
 // SettingsOf reads the lanes section of a config.

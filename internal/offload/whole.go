@@ -36,12 +36,12 @@ func (j *Joiner) StartSlice(w *Whole, offset int, payload []byte) {
 	advance(j.head[HeaderLen:], &w.Info, offset, offset/w.segment, j.closed)
 }
 
-// Chain adds the first slice of the flow's next super-packet, so that the write may pass MaxPacket.
+// Chain adds the first slice of the flow's next super-packet, if all of that fits a write of limit bytes.
 // TCP then acknowledges, and wakes its reader, once for all of it.
-func (j *Joiner) Chain(w *Whole, payload []byte) bool {
+func (j *Joiner) Chain(w *Whole, payload []byte, limit int) bool {
 	h := w.headers
 	if !j.sliced || w.Info.V6 || h[6]&dontFragment == 0 || len(h) != j.headers || w.segment != j.segment ||
-		h[w.Info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK || j.headers+j.payload+w.payload > MaxBigPacket ||
+		h[w.Info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK || j.headers+j.payload+w.payload > limit ||
 		j.n == len(j.parts) || !j.follows(h) {
 		return false
 	}
@@ -55,7 +55,7 @@ func (j *Joiner) ExtendSlice(w *Whole, offset int, payload []byte) bool {
 		return false
 	}
 	// The kernel copies one long part faster than many short ones.
-	if last := j.parts[j.n-1]; adjoins(last, payload) {
+	if last := j.parts[j.n-1]; Adjoins(last, payload) {
 		j.parts[j.n-1] = last[:len(last)+len(payload)]
 		j.payload += len(payload)
 	} else {
@@ -68,8 +68,8 @@ func (j *Joiner) ExtendSlice(w *Whole, offset int, payload []byte) bool {
 	return true
 }
 
-// adjoins reports whether b lies directly behind a, in the same buffer.
-func adjoins(a, b []byte) bool {
+// Adjoins reports whether b lies directly behind a, in the same buffer.
+func Adjoins(a, b []byte) bool {
 	rest := a[len(a):cap(a)]
 	return len(b) > 0 && len(rest) >= len(b) && &rest[0] == &b[0]
 }

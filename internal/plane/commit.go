@@ -31,6 +31,7 @@ type receiver struct {
 	window    order.Windows
 	sequence  order.Sequencer[*held]
 	aside     aside
+	acks      *legAcks // nil until it has brought a chunk
 	accepted  uint32
 	spanning  spanning
 	fragments fragments
@@ -60,6 +61,9 @@ func (d *datagram) seq() uint64 {
 	return d.Counter
 }
 
+// size returns a datagram's length, less wire.Overhead.
+func (d *datagram) size() int { return d.ClearLen() - wire.HeaderLen + len(d.body) }
+
 // The replay classes of Nebula's session. Its data and frames take one more for each receiving socket.
 const (
 	messageClass = iota
@@ -80,10 +84,10 @@ func (p *Plane) replayClass(d *datagram) int {
 	}
 }
 
-// OnlyAcks reports whether all that Open has unsealed looks like bare TCP acknowledgements.
+// OnlyAcks reports whether all that Open has unsealed looks like bare acknowledgements, TCP's or a stream's.
 func (in *Inbound) OnlyAcks() bool {
 	for i := range in.opened {
-		if !packet.IsAck(in.opened[i].body) {
+		if d := &in.opened[i]; !packet.IsAck(d.body) && (d.Type != wire.TypeLaneData || d.Subtype.PayloadType() != wire.PayloadAck) {
 			return false
 		}
 	}
@@ -148,7 +152,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		r.accepted++
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			r.aside.port = d.from.Port
-			longest = max(longest, uint32(len(d.body)))
+			longest = max(longest, uint32(d.size()))
 			long = long || d.Type == wire.TypeData && len(d.body) >= longPacket
 			if d.isNebulaData() {
 				nebulaData = d
@@ -158,7 +162,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 				sum = &ownFrames
 			}
 			sum.RxPackets++
-			sum.RxBytes += uint64(len(d.body) + wire.Overhead)
+			sum.RxBytes += uint64(d.size() + wire.Overhead)
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)
@@ -257,16 +261,20 @@ func (in *Inbound) sequence(r *receiver, d *datagram, now mono.Time) {
 		in.laneControl(d, now)
 		return
 	}
-	switch r.sequence.Arrive(d.seq(), now) {
-	case order.InTurn:
+	switch arrival := r.sequence.Arrive(d.seq(), now); {
+	case d.Type == wire.TypeLaneData && in.streamData(r, d, now):
+		if arrival == order.Early {
+			r.sequence.Keep(d.seq(), holdCopy(&datagram{Header: d.Header}), now)
+		}
+	case arrival == order.InTurn:
 		in.dispatch(d, now)
-	case order.Early:
+	case arrival == order.Early:
 		if d.Type == wire.TypeTest && d.Subtype == wire.SubtypeTestReply { // which is timed, and needs no order
 			in.dispatch(d, now)
 			d = &datagram{Header: d.Header}
 		}
 		r.sequence.Keep(d.seq(), holdCopy(d), now)
-	case order.Late:
+	case arrival == order.Late:
 		in.flush(now)
 		in.late = true
 		in.dispatch(d, now)

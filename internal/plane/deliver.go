@@ -24,6 +24,8 @@ type delivery struct {
 	late, regret bool
 	// written and unwritten say that the device has taken or refused a write since the last run was offered.
 	written, unwritten bool
+	// refused says that the guard has turned a run away.
+	refused bool
 
 	onward   *Relay
 	frames   [][]byte // to be forwarded through onward
@@ -54,6 +56,10 @@ func (r *run) added(d *datagram) {
 // packet takes one inner packet, which came in d.
 func (in *Inbound) packet(d *datagram, b []byte, bare bool, now mono.Time) {
 	d.decapsulate(b, now)
+	in.decapsulated(d, b, bare, now)
+}
+
+func (in *Inbound) decapsulated(d *datagram, b []byte, bare bool, now mono.Time) {
 	if d.ecn != 0 {
 		packet.SetECN(b, d.ecn)
 	}
@@ -187,6 +193,7 @@ func (in *Inbound) write(r *run, now mono.Time) {
 	in.written, in.unwritten = false, false
 	switch passed := in.plane.guard.Offer(&t.peer.ranking.Sender, &r.flow, &r.Run, (*device)(in), now); {
 	case !passed:
+		in.refused = true
 		in.dropLate(t, r.packets, now)
 	case in.unwritten:
 		t.peer.dropping.note(DropDevice, now)

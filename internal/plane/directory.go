@@ -16,6 +16,7 @@ type peer struct {
 	ranking  ranking
 	pacer    pacer
 	tails    tails
+	streams  peerStreams
 	dropping dropSpell
 	notices  replies.Notices[*Tunnel]
 	// These belong to the control goroutine.
@@ -51,19 +52,21 @@ func (d *directory) primary(addr netip.Addr) *Tunnel {
 	return d.primaries[addr]
 }
 
-func (d *directory) join(identity netip.Addr) *peer {
+func (d *directory) join(identity netip.Addr, all *hostStreams) *peer {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	pr := d.peers[identity]
 	if pr == nil {
 		pr = &peer{}
+		pr.streams.kept.Of, pr.streams.from.Share.Of = &all.kept, &all.held
 		d.peers[identity] = pr
 	}
 	pr.tunnels++
 	return pr
 }
 
-func (d *directory) leave(t *Tunnel) {
+// leave reports whether t was its peer's last tunnel.
+func (d *directory) leave(t *Tunnel) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if t.peer.primary == t {
@@ -74,6 +77,7 @@ func (d *directory) leave(t *Tunnel) {
 		delete(d.peers, t.addrs[0])
 		t.peer.ranking.End()
 	}
+	return t.peer.tunnels == 0
 }
 
 func (d *directory) demote(pr *peer) {

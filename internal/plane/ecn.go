@@ -35,13 +35,20 @@ func (l *Lane) StopECN() { l.txECN.stopped.Store(true) }
 // ResumeECN undoes StopECN.
 func (l *Lane) ResumeECN() { l.txECN.stopped.Store(false) }
 
-// outerECN returns the ECN field for the datagrams of an item on a lane: a copy of the packet's, as in
+// outerECN returns the ECN field for the datagrams of a packet on a lane: a copy of the packet's, as in
 // RFC 6040's normal mode. Nebula would discard a mark, so its datagrams and relay frames have none.
-func (o *Outbound) outerECN(it *item, s *sender) uint8 {
-	if it.framing == asNebula || it.framing == asMarker || s.path.Relay != nil || o.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
+func (s *sender) outerECN(inner uint8) uint8 {
+	if s.path.Relay != nil || s.lane.tunnel.plane.cfg.NoECN || s.lane.txECN.stopped.Load() {
 		return packet.NotECT
 	}
-	return packet.ECN(it.Data)
+	return inner
+}
+
+func (it *item) outerECN(s *sender) uint8 {
+	if it.framing == asNebula || it.framing == asMarker {
+		return packet.NotECT
+	}
+	return s.outerECN(packet.ECN(it.Data))
 }
 
 // note counts datagrams that were sealed with a TOS byte.
@@ -71,11 +78,19 @@ func (t *Tunnel) maxMarking() time.Duration {
 // The sender made the outer field a copy of the inner one, or Not-ECT, and a router may only turn ECT into CE. So
 // where RFC 6040, 4.2 drops a packet or passes on ECT(1), a middlebox is at fault, and the packet is delivered as it was sent.
 func (d *datagram) decapsulate(header []byte, now mono.Time) {
-	outer := d.ecn
-	if d.ecn = 0; d.Type != wire.TypeLaneData || d.from.Relay != nil || len(header) < packet.IPv4HeaderLen {
+	if len(header) < packet.IPv4HeaderLen {
+		d.ecn = 0
 		return
 	}
-	e, inner := &d.rx.lane.rxECN, packet.ECN(header)
+	d.decapsulateECN(packet.ECN(header), now)
+}
+
+func (d *datagram) decapsulateECN(inner uint8, now mono.Time) {
+	outer := d.ecn
+	if d.ecn = 0; d.Type != wire.TypeLaneData || d.from.Relay != nil {
+		return
+	}
+	e := &d.rx.lane.rxECN
 	if outer != packet.CE && e.markedSince.Load() != 0 {
 		e.markedSince.Store(0)
 	}

@@ -84,7 +84,7 @@ func (it *item) lastPieces() int {
 func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint64 {
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
-	c.tos = s.class | o.outerECN(it, s)
+	c.tos = s.class | it.outerECN(s)
 	switch it.framing {
 	case asNebula:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}

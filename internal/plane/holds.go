@@ -54,8 +54,12 @@ func (in *Inbound) release(r *receiver, now mono.Time) {
 
 // settle finishes a thread's turn with r, which it has locked.
 func (in *Inbound) settle(r *receiver, now mono.Time) {
+	in.finishChunks(now)
 	in.flush(now)
 	in.forward(now)
+	if r.acks != nil {
+		in.acknowledge(r, now)
+	}
 	if in.regret {
 		in.regret = false
 		r.sequence.Regret(now)
@@ -70,6 +74,8 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 func (in *Inbound) unlock(r *receiver, now mono.Time) {
 	in.endUnframing()
 	r.mu.Unlock()
+	in.planStreams()
+	in.sendStreams(now)
 	in.queries.batch.Flush(func(t *Tunnel, bodies [][]byte) { in.sendReplies(t, bodies, now) })
 	in.commitUnframed(now)
 	for _, h := range in.borrowed {
@@ -106,7 +112,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
 	p.peers.noticePause(now)
-	return min(t.out.releaseGates(now), p.expireQueues(now), p.guard.Expire((*device)(t.in), t.unread, now))
+	return min(t.out.releaseGates(now), p.expireQueues(now), t.in.expireStreams(now), p.guard.Expire((*device)(t.in), t.unread, now))
 }
 
 func (p *Plane) expireQueues(now mono.Time) mono.Time {

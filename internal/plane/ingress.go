@@ -9,6 +9,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/place"
+	"laneway/internal/repair"
 	"laneway/internal/wire"
 )
 
@@ -47,7 +48,8 @@ type flow struct {
 	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
 	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
 	backlog  *backlog
-	pacer    *flowPacer // nil until it is heavy on a long path
+	stream   *repair.Stream // nil unless its packets cross as one
+	pacer    *flowPacer     // nil until it is heavy on a long path
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

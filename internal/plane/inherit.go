@@ -45,6 +45,7 @@ func (p *Plane) Flush(now mono.Time) {
 	for i, due := 0, now; i < maxFlushes && due != mono.Never; i++ {
 		due = max(p.expireQueues(due), due.Add(flushStep))
 	}
+	p.timers.in.flushStreams(now)
 }
 
 // Save begins with a Flush.
@@ -85,6 +86,9 @@ func (o *Outbound) catchUp(f *flow, id *packet.Flow, now mono.Time) {
 	t, l := f.tunnel, f.leg.lane
 	if f.leg == t.nebulaTx || t.removed.Load() {
 		return
+	}
+	if f.stream != nil {
+		o.endStream(f, now)
 	}
 	if l.endClasses(); f.leg == t.legOf(l.number) {
 		return
@@ -160,6 +164,7 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 	r := &t.peer.ranking
 	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
 	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
+	o.Streams = t.peer.streams.from.Save()
 	return o
 }
 
@@ -392,6 +397,7 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	r.top.Store(saved.Rank)
 	r.epoch, r.serial, r.raised = saved.Epoch, saved.Serial, now.Add(-saved.Since)
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
+	t.peer.streams.from.Inherit(&saved.Streams, now)
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
 }
 

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ type Inbound struct {
 	opened        []datagram
 	decryptBuffer decryptBuffer
 	delivery
+	streamReader
 	queries queries
 	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
 	answers *Outbound
@@ -41,6 +43,7 @@ type Inbound struct {
 // datagram is an authentic datagram.
 type datagram struct {
 	wire.Header
+	chunk wire.ChunkHeader
 	body  []byte
 	rx    *receiver
 	relay *Relay // the entry that a frame named
@@ -102,7 +105,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, From: *from})
 		}
 		return
-	case len(b) < wire.Overhead:
+	case len(b) < h.ClearLen()+wire.TagLen:
 		p.drop(DropBadHeader, 1)
 		return
 	}
@@ -110,6 +113,10 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	d := datagram{Header: h, from: *from, stamp: stamp, astray: p.astray(h, in.first, from)}
 	if h.Type == wire.TypeLaneData || h.Type == wire.TypeLaneControl {
 		d.ecn = ecn
+	}
+	clearLen := h.ClearLen()
+	if h.IsChunk() {
+		d.chunk = wire.ChunkHeader(binary.BigEndian.Uint64(b[wire.HeaderLen:]))
 	}
 	fresh := in.find(&d)
 	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram {
@@ -128,7 +135,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}
-		d.body = in.decryptBuffer.place(h, b)[:len(b)-wire.Overhead]
+		d.body = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
 		in.ops = append(in.ops, gcm.OpenOp(b, d.body))
 		in.opened = append(in.opened, d)
 		return
@@ -141,7 +148,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		d.body = b[wire.HeaderLen:end]
 		in.decryptBuffer.keep(b)
 	} else {
-		d.body, err = k.Open(in.decryptBuffer.place(h, b), nonce, b[wire.HeaderLen:], b[:wire.HeaderLen])
+		d.body, err = k.Open(in.decryptBuffer.place(h, b), nonce, b[clearLen:], b[:clearLen])
 	}
 	if err != nil {
 		p.drop(DropBadTag, 1)

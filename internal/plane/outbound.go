@@ -121,6 +121,7 @@ func (o *Outbound) Full() bool {
 func (o *Outbound) Stamp() {
 	o.pushDatagram()
 	o.reserve()
+	o.planStreams()
 	for _, q := range o.locked {
 		q.mu.Unlock()
 	}
@@ -204,7 +205,9 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		o.plane.dropCapped(it.Segments())
 		return
 	}
-	f.planTail(it, now)
+	if f.stream == nil {
+		f.planTail(it, now)
+	}
 	f.seen = now
 	f.place.Count(len(it.Data), it.Segments())
 	if it.Info.TCPFlags&packet.PSH != 0 && len(it.Data) < place.FullSegment {
@@ -216,7 +219,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 	if f.place.Heavy() && it.IsFin() {
 		t.placer.End(&f.place, now)
 	}
-	o.assign(it, f)
+	o.forward(it, f, now)
 }
 
 // route returns the tunnel for a packet, or nil if it has kept, dropped or sent the packet itself.
@@ -302,7 +305,7 @@ func (o *Outbound) reject(it *item) {
 
 // due reports whether f needs a review before it sends on t.
 func (f *flow) due(t *Tunnel, now mono.Time) bool {
-	return t != f.tunnel || f.leg.retired.Load() || t.placer.Due(&f.place, now)
+	return t != f.tunnel || f.leg.retired.Load() || f.streamOver(now) || t.placer.Due(&f.place, now)
 }
 
 // review lets f change leg before its packet it, which it returns at its new address.
@@ -317,12 +320,22 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 		t.Sleep()
 	}
 	leg := t.legOf(lane).classOf(it, f.place.Heavy(), now)
-	if leg == f.leg {
+	if f.stream != nil {
+		if !f.moveStream(leg, now) {
+			o.endStream(f, now)
+			f.moveTo(t, leg, 0, now)
+		}
+		return it
+	}
+	streams := f.startsStream(it, leg)
+	if leg == f.leg && !streams {
 		f.stay(now)
 		return it
 	}
 	old, wait := *f, f.moveWait(t, now)
-	f.moveTo(t, leg, wait, now)
+	if f.moveTo(t, leg, wait, now); streams {
+		f.beginStream()
+	}
 	if wait == 0 || now.Sub(old.seen) > arrived {
 		return it
 	}
@@ -375,4 +388,5 @@ func (o *Outbound) send(now mono.Time) {
 		o.submit(g.sender, g.batch, now)
 	}
 	o.items, o.groups = o.items[:0], o.groups[:0]
+	o.sendStreams(now)
 }

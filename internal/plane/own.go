@@ -126,7 +126,7 @@ func (o *Outbound) answer(t *Tunnel, b []byte, now mono.Time) {
 			it = o.review(it, f, &key, t, now)
 		}
 		f.seen = now
-		o.assign(it, f)
+		o.forward(it, f, now)
 	}
 	o.Stamp()
 	o.send(now)

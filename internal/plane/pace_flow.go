@@ -47,7 +47,7 @@ func (o *Outbound) paces(q *Ingress, f *flow, key *packet.Flow, it *item, raw []
 		return false
 	}
 	span := time.Duration(f.tunnel.spread.Load())
-	if f.pacer.empty() && (span == 0 || it.Info.Proto != packet.TCP || f.place.HeavyFor(now) > pacedRTTs*spreadParts*span) {
+	if f.pacer.empty() && (span == 0 || f.stream != nil || it.Info.Proto != packet.TCP || f.place.HeavyFor(now) > pacedRTTs*spreadParts*span) {
 		return false
 	}
 	if f.pacer == nil {

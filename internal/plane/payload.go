@@ -37,6 +37,7 @@ const (
 
 // laneData acts on a leg's datagram whose turn has come.
 func (in *Inbound) laneData(d *datagram, now mono.Time) {
+	in.finishChunks(now)
 	switch kind := d.Subtype.PayloadType(); kind {
 	case wire.PayloadPacket, wire.PayloadBare:
 		in.packet(d, d.body, kind == wire.PayloadBare, now)
@@ -51,6 +52,7 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 		default:
 			in.slice(d, now)
 		}
+	case wire.PayloadChunk, wire.PayloadAck: // streamData has taken them
 	case wire.PayloadRepeat:
 		in.repeatPart(d, now)
 	case wire.PayloadMarker:
@@ -100,8 +102,8 @@ func (in *Inbound) head(d *datagram, now mono.Time) {
 	if in.allow(d, first, &s.whole.Info, now) {
 		s.state = spanSlices
 		d.decapsulate(first, now)
-		if !in.chain(d, payload, now) {
-			in.startSlice(d, 0, payload, now)
+		if !in.chain(d, &s.whole, payload, now) {
+			in.startSlice(d, &s.whole, 0, payload, now)
 		}
 	}
 }
@@ -126,10 +128,16 @@ type BigIO interface {
 }
 
 // chain adds a head's payload to the write of the flow's last super-packet, if the device can take both as one.
-func (in *Inbound) chain(d *datagram, payload []byte, now mono.Time) bool {
-	w := &d.rx.spanning.whole
+func (in *Inbound) chain(d *datagram, w *offload.Whole, payload []byte, now mono.Time) bool {
 	r := in.runOf(&w.Info.Flow)
-	if io, ok := in.io.(BigIO); !ok || r == nil || !r.continues(d) || r.ecn != d.ecn || !io.BigTCP(now) || !r.Chain(w, payload) {
+	if r == nil || !r.continues(d) || r.ecn != d.ecn {
+		return false
+	}
+	limit := offload.MaxPacket
+	if io, ok := in.io.(BigIO); ok && io.BigTCP(now) {
+		limit = offload.MaxBigPacket
+	}
+	if !r.Chain(w, payload, limit) {
 		return false
 	}
 	r.added(d)
@@ -154,15 +162,14 @@ func (in *Inbound) slice(d *datagram, now mono.Time) {
 			r.added(d)
 			return
 		}
-		in.startSlice(d, offset, d.body, now)
+		in.startSlice(d, &s.whole, offset, d.body, now)
 	default:
 		s.state = spanNone
 		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
 	}
 }
 
-func (in *Inbound) startSlice(d *datagram, offset int, payload []byte, now mono.Time) {
-	w := &d.rx.spanning.whole
+func (in *Inbound) startSlice(d *datagram, w *offload.Whole, offset int, payload []byte, now mono.Time) {
 	if r := in.startRun(in.runOf(&w.Info.Flow), d, &w.Info.Flow, now); r != nil {
 		r.StartSlice(w, offset, payload)
 		if r.ecn = d.ecn; d.ecn != 0 {

@@ -7,6 +7,9 @@
 // Inbound.Commit (replay, sequence, firewall, order guard, TUN). In both directions
 // the cipher's step may run on several threads at once.
 //
+// A TCP transfer may instead cross as a stream, which waits for a window and is repaired: see stream_flow.go.
+// Its locks are taken in this order: receiver, repair.Receiver, repair.Reassembly, Ingress, peerStreams, directory.
+//
 // Methods that add, remove or steer sessions belong to one control goroutine.
 // The data path tells it what it needs to know through Events.
 package plane
@@ -103,6 +106,7 @@ type Plane struct {
 	own     ownSender
 	timers  holdTimers
 	pacers  pacers
+	streams hostStreams
 	early   early
 	strays  []instant // when EventUnknownIndex was last raised, by index
 	drops   [NumDrops]atomic.Uint64
@@ -148,6 +152,7 @@ func (p *Plane) Sweep(now mono.Time) {
 	p.sessions.each(func(l *Lane) {
 		if l.sweep(now); l.number == 0 {
 			l.tunnel.peer.tails.sweep(now)
+			l.tunnel.peer.streams.from.Sweep(now)
 		}
 	})
 }

@@ -30,6 +30,7 @@ type sender struct {
 	awaited instant       // until when they wait for longer; see Lane.AwaitUntil
 
 	next, bytes atomic.Uint64
+	window      atomic.Pointer[legWindow] // nil until it has had a stream
 
 	line turn.Line[*sendBatch]
 }
@@ -52,6 +53,7 @@ func (s *sender) retire(drain time.Duration) {
 	}
 	s.drain.Store(uint32(wait))
 	s.retired.Store(true)
+	s.alertStreams()
 	for _, leg := range s.others() {
 		leg.retire(drain)
 	}
@@ -89,6 +91,7 @@ type writer struct {
 	now   mono.Time // of the call that is sending
 	spare []*sendBatch
 	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
+	streamWriter
 }
 
 // begin reserves n sequence numbers. The batch must then be filled and

@@ -23,6 +23,7 @@ const (
 	DropRateCap
 	DropPacing
 	DropGaveWay
+	DropWindowQueue
 	DropForbidden
 	DropSendFailed
 
@@ -55,7 +56,7 @@ var dropNames = [NumDrops]string{
 	DropNoRelay: "no_relay", DropInMalformed: "in_malformed",
 	DropInLocalAddr: "in_local_addr", DropInRemoteAddr: "in_remote_addr", DropInNoRule: "in_no_rule",
 	DropLostHead: "lost_head", DropLate: "late", DropDevice: "device", DropControlBusy: "control_busy",
-	DropRateCap: "rate_cap", DropForbidden: "forbidden", DropTooLong: "too_long",
+	DropRateCap: "rate_cap", DropForbidden: "forbidden", DropTooLong: "too_long", DropWindowQueue: "window_queue",
 }
 
 // String returns the reason's name in status and metrics.
@@ -80,7 +81,8 @@ type Traffic struct {
 // traffic keeps the two directions, which different threads write, a cache line apart.
 type traffic struct {
 	txPackets, txBytes atomic.Uint64
-	_                  [48]byte
+	repaired           atomic.Uint64 // of txPackets, on a lane
+	_                  [40]byte
 	rxPackets, rxBytes atomic.Uint64
 }
 
@@ -112,6 +114,10 @@ type Stats struct {
 	OutboundFlows, InboundFlows int
 	// HeldPackets wait for a gap in a leg, and HeldBytes for a flow's old leg to drain.
 	HeldPackets, HeldBytes int
+	// StreamBytesOut wait for a window or an acknowledgement, and StreamBytesIn for a repair.
+	StreamBytesOut, StreamBytesIn int
+	// Repaired counts the datagrams that were sent in place of lost ones.
+	Repaired uint64
 }
 
 // Stats may be called from any goroutine.
@@ -134,6 +140,7 @@ func (p *Plane) Stats() Stats {
 		s.OutboundFlows += q.size()
 	}
 	s.InboundFlows, s.HeldBytes = p.guard.Size()
+	s.StreamBytesOut, s.StreamBytesIn, s.Repaired = p.streams.kept.Used(), p.streams.held.Used(), p.streams.repaired.Load()
 	s.HeldPackets = p.timers.held()
 	return s
 }

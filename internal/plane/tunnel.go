@@ -121,7 +121,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	}
 	p.added++
 	t := &Tunnel{
-		plane: p, peer: p.peers.join(spec.Addrs[0]), serial: p.added, addrs: slices.Clone(spec.Addrs),
+		plane: p, peer: p.peers.join(spec.Addrs[0], &p.streams), serial: p.added, addrs: slices.Clone(spec.Addrs),
 		filter: spec.Peer, initiator: spec.Initiator, offer: spec.Offer, send: spec.Send, recv: spec.Recv,
 	}
 	t.replaces = t.peer.primary != nil
@@ -179,7 +179,12 @@ func (p *Plane) RemoveTunnel(t *Tunnel) {
 	if t.Primary() { // so no other has taken its place
 		p.cfg.Firewall.Depart(t.filter)
 	}
-	p.peers.leave(t)
+	if p.peers.leave(t) {
+		t.peer.streams.from.Close()
+	}
+	if leg := t.base.tx.Load(); leg != nil {
+		leg.alertStreams()
+	}
 	p.retired.add(t.inTotals())
 }
 

@@ -45,6 +45,10 @@ const (
 	PayloadSlice
 	// PayloadRepeat is a part of a packet that the leg has sent before. See Repeat.
 	PayloadRepeat
+	// PayloadChunk is bytes of the stream that its generation names. See ChunkHeader.
+	PayloadChunk
+	// PayloadAck acknowledges chunks. See Ack.
+	PayloadAck
 )
 
 // HeadLen is the length of the field that starts a PayloadHead.

@@ -1,0 +1,74 @@
+package plane
+
+import (
+	"laneway/internal/mono"
+	"laneway/internal/repair"
+	"laneway/internal/wire"
+)
+
+// legAcks is what a leg that has brought chunks has to acknowledge. Its receiver's lock guards it.
+type legAcks struct {
+	repair.Acks
+	timer dueTime
+}
+
+// acknowledge sends r's Ack if it is due, and otherwise sets its timer. The caller has locked r.
+func (in *Inbound) acknowledge(r *receiver, now mono.Time) {
+	if r.acks.Due() <= now {
+		in.sendAck(r, now)
+	}
+	in.plane.streams.acks.set(r, &r.acks.timer, r.acks.Due(), in.plane.cfg.Alarm)
+}
+
+// sendAck answers on the same lane. So each lane's acknowledgements reach a socket of their own, and the threads that they set sealing work side by side.
+func (in *Inbound) sendAck(r *receiver, now mono.Time) {
+	t := r.lane.tunnel
+	in.ackBody = r.acks.Append(in.ackBody[:0], uint8(r.lane.number), r.leg, in.io.Now())
+	if t.removed.Load() || !t.Laneway() {
+		return
+	}
+	s := t.legOf(r.lane.number)
+	if c := in.begin(s, 1, &s.path); c != nil {
+		in.seal(s, c, wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadAck, 0), Reserved: s.leg, Index: s.lane.remote, Counter: c.first}, in.ackBody)
+		s.lane.noteSent(c, now)
+		in.submit(s, c, now)
+	}
+}
+
+type legName struct {
+	lane *Lane
+	leg  uint16
+}
+
+func (ps *peerStreams) setAwaiting(lw *legWindow, awaits bool) {
+	if ps.awaiting == nil {
+		ps.awaiting = map[legName]*legWindow{}
+	}
+	if name := (legName{lw.sender.lane, lw.sender.leg}); awaits {
+		ps.awaiting[name] = lw
+	} else {
+		delete(ps.awaiting, name)
+	}
+}
+
+// heardAck takes an Ack. What that makes room for is sent at the end of Commit.
+func (in *Inbound) heardAck(d *datagram, now mono.Time) {
+	t := d.rx.lane.tunnel
+	if in.ack.Parse(d.body) != nil {
+		t.dropData(DropInMalformed, 1, now)
+		return
+	}
+	l := d.rx.lane // which may be closed, and no longer among t's
+	if l.number != int(in.ack.Lane) {
+		if l = t.Lane(int(in.ack.Lane)); l == nil {
+			return
+		}
+	}
+	t.peer.streams.mu.Lock()
+	defer t.peer.streams.mu.Unlock()
+	if lw := t.peer.streams.awaiting[legName{l, in.ack.Leg}]; lw != nil {
+		lw.planning = true
+		lw.Acknowledge(&in.ack, now)
+		in.touch(lw)
+	}
+}

@@ -1,0 +1,118 @@
+package plane
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+	"laneway/internal/place"
+	"laneway/internal/repair"
+)
+
+// A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
+// what is lost of them is sent again. To the order guard a stream is one generation, whichever legs it takes. See journal/repair.md.
+
+// peerStreams is the streams to and from one peer. They outlive its tunnels.
+type peerStreams struct {
+	// agreed is the epoch of the peer's run that takes streams, or 0.
+	agreed atomic.Uint64
+	// mu guards the streams to the peer, and the windows of all its legs.
+	mu sync.Mutex
+	// awaiting has the legs with chunks in flight, which an Ack may name.
+	awaiting map[legName]*legWindow
+	kept     repair.Share
+	from     repair.Receiver
+}
+
+// SetStreams says whether transfers to the run of the peer that t belongs to may cross as streams.
+func (t *Tunnel) SetStreams(agreed bool) {
+	if agreed {
+		t.peer.streams.agreed.Store(t.PeerEpoch())
+	} else {
+		t.peer.streams.agreed.CompareAndSwap(t.PeerEpoch(), 0)
+	}
+}
+
+// takesStreams is false under a rate cap, which counts on a packet leaving when it lets it go.
+func (s *sender) takesStreams() bool {
+	t := s.lane.tunnel
+	if agreed := t.peer.streams.agreed.Load(); agreed == 0 || agreed != t.PeerEpoch() {
+		return false
+	}
+	caps := t.plane.caps.Load()
+	return caps == nil || capOn(*caps, &s.path) == nil
+}
+
+// continues reports whether a stream on another leg may go on on s.
+func (s *sender) continues(from *sender) bool {
+	t, old := s.lane.tunnel, from.lane.tunnel
+	return t.peer == old.peer && t.epoch == old.epoch && t.PeerEpoch() == old.PeerEpoch() && s.takesStreams()
+}
+
+// startsStream reports whether f, which has none, should begin one with the item.
+func (f *flow) startsStream(it *item, leg *sender) bool {
+	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice && leg.takesStreams()
+}
+
+// beginStream follows moveTo, whose generation the stream takes.
+func (f *flow) beginStream() {
+	streams := &f.tunnel.peer.streams
+	streams.mu.Lock()
+	defer streams.mu.Unlock()
+	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
+}
+
+// streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.
+func (f *flow) streamOver(now mono.Time) bool {
+	return f.stream != nil && (f.stream.Ended() || now.Sub(f.seen) > repair.Lifetime)
+}
+
+// moveStream takes f and its stream to a leg, unless the stream has to end, or can because the transfer is over.
+func (f *flow) moveStream(leg *sender, now mono.Time) bool {
+	if f.streamOver(now) || !leg.continues(f.leg) {
+		return false
+	}
+	streams := &f.tunnel.peer.streams
+	streams.mu.Lock()
+	defer streams.mu.Unlock()
+	if !f.place.Heavy() && f.stream.Empty() {
+		return false
+	}
+	f.stream.MoveTo(&leg.openWindow().Leg, now)
+	f.tunnel, f.leg = leg.lane.tunnel, leg
+	return true
+}
+
+// endStream sends what f's stream has queued, and gives f a generation above it. Nothing more is repaired.
+func (w *writer) endStream(f *flow, now mono.Time) {
+	w.spill(f.stream, f.leg.window.Load(), now)
+	f.stream = nil
+	f.moveTo(f.tunnel, f.leg, 0, now)
+}
+
+// forward adds an item to f's stream, or else to the batch.
+func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
+	if f.stream == nil {
+		o.assign(it, f)
+		return
+	}
+	o.touch(f.leg.window.Load())
+	if segment := it.SliceSegment(); segment != 0 {
+		o.push(f, repair.Copy(&it.Super, it.Data, segment), it.Segments(), now)
+		return
+	}
+	o.cutter.Reset(&it.Super, false)
+	for range it.Segments() {
+		o.push(f, repair.Copy(&it.Super, o.cutter.Next(), 0), 1, now)
+	}
+}
+
+func (o *Outbound) push(f *flow, r repair.Record, segments int, now mono.Time) {
+	streams := &f.tunnel.peer.streams
+	streams.mu.Lock()
+	defer streams.mu.Unlock()
+	if !f.stream.Push(r, now) {
+		o.plane.drop(DropWindowQueue, segments)
+	}
+}

@@ -1,0 +1,181 @@
+package plane
+
+import (
+	"laneway/internal/bound"
+	"laneway/internal/mono"
+	"laneway/internal/offload"
+	"laneway/internal/packet"
+	"laneway/internal/repair"
+	"laneway/internal/wire"
+)
+
+// streamReader is one thread's state for the streams that come by the receiver that it has locked.
+type streamReader struct {
+	// chunks stands for count consecutive ones, whose bodies lie end to end. They are taken as one.
+	chunks datagram
+	count  uint64
+	asks   bool
+	// stream is locked, and its packets are the only ones in the open runs.
+	stream     *repair.Reassembly
+	generation uint64
+	// spans are the buffers that those runs refer to.
+	spans []*repair.Buffer
+
+	ack     wire.Ack
+	ackBody []byte
+}
+
+// streamData sees each fresh datagram of a leg, and reports whether it has dealt with it.
+// Chunks have an order of their own and acknowledgements need none, so neither waits at a gap in the leg.
+func (in *Inbound) streamData(r *receiver, d *datagram, now mono.Time) bool {
+	kind := d.Subtype.PayloadType()
+	if kind == wire.PayloadChunk {
+		in.chunk(d, now)
+		return true
+	}
+	if r.acks != nil {
+		in.takeChunks(now)
+		r.acks.Other(d.seq(), now)
+	}
+	if kind == wire.PayloadAck {
+		in.heardAck(d, now)
+	}
+	return kind == wire.PayloadAck
+}
+
+func (in *Inbound) chunk(d *datagram, now mono.Time) {
+	if d.rx.acks == nil {
+		d.rx.acks = new(legAcks)
+	}
+	d.decapsulateECN(d.chunk.ECN(), now)
+	c := &in.chunks
+	if in.count > 0 && d.Counter == c.Counter+in.count && d.ecn == c.ecn &&
+		d.chunk.Offset() == c.chunk.Offset()+uint64(len(c.body)) && offload.Adjoins(c.body, d.body) {
+		c.body, c.stamp = c.body[:len(c.body)+len(d.body)], d.stamp
+	} else {
+		in.takeChunks(now)
+		*c = *d
+	}
+	in.count, in.asks = in.count+1, in.asks || d.chunk.Asks()
+}
+
+// takeChunks gives the chunks in hand to their stream.
+func (in *Inbound) takeChunks(now mono.Time) {
+	if in.count == 0 {
+		return
+	}
+	d, count, asks := &in.chunks, in.count, in.asks
+	r, seq, generation, marked := d.rx, d.seq(), d.Counter>>wire.SequenceBits, d.ecn != 0
+	in.count, in.asks = 0, false
+	if r.acks.Crowded() {
+		in.leaveStream(now)
+		in.sendAck(r, now)
+	}
+	if !in.enterStream(r.lane.tunnel, generation, int(count), now) {
+		if r.lane.tunnel.Ranked() { // or they may yet be of use when they come again
+			r.acks.Refuse(generation, now)
+		}
+		return
+	}
+	inTurn, ok := in.stream.Arrive(d.chunk.Offset(), d.body, marked)
+	if !ok {
+		in.plane.Overflows.Overflow(bound.RepairBytes)
+		return
+	}
+	r.acks.Chunks(seq, seq+count, marked, asks, d.stamp, now)
+	in.readStream(inTurn, marked, now)
+	for span, ok := in.stream.Pop(); ok; span, ok = in.stream.Pop() {
+		in.spans = append(in.spans, span.Buffer)
+		in.readStream(span.Bytes, span.Marked, now)
+	}
+}
+
+// enterStream locks a stream, or counts so many of its chunks as dropped.
+func (in *Inbound) enterStream(t *Tunnel, generation uint64, chunks int, now mono.Time) bool {
+	rank := t.rank.Load()
+	if rank == 0 {
+		t.reportOvertaken(now)
+		t.dropData(DropNoEpoch, chunks, now)
+		return false
+	}
+	if in.stream == nil || in.generation != generation {
+		in.leaveStream(now)
+		in.flush(now)
+		in.stream, in.generation, in.refused = t.peer.streams.from.Find(repair.StreamID{Rank: rank, Generation: generation}, now), generation, false
+		if in.stream != nil {
+			in.stream.Lock()
+		}
+	}
+	if in.stream == nil || in.stream.Ended() {
+		t.dropData(DropLate, chunks, now)
+		return false
+	}
+	return true
+}
+
+// leaveStream writes the locked stream's packets, and unlocks it. If the guard has refused any, their flow has gone on without the stream.
+func (in *Inbound) leaveStream(now mono.Time) {
+	if in.stream == nil {
+		return
+	}
+	if in.flush(now); in.refused {
+		in.stream.End()
+	}
+	in.stream.Unlock()
+	for _, b := range in.spans {
+		b.Release()
+	}
+	clear(in.spans)
+	in.stream, in.spans = nil, in.spans[:0]
+}
+
+// finishChunks must come between a chunk and any other packet.
+func (in *Inbound) finishChunks(now mono.Time) {
+	if in.chunks.rx != nil {
+		in.takeChunks(now)
+		in.leaveStream(now)
+		in.chunks = datagram{}
+	}
+}
+
+// readStream delivers the locked stream's next bytes. Each piece passes for a datagram, with a counter above the last one's.
+func (in *Inbound) readStream(b []byte, marked bool, now mono.Time) {
+	s, d := in.stream, &in.chunks
+	if d.ecn = 0; marked {
+		d.ecn = packet.CE
+	}
+	for len(b) > 0 && !s.Ended() {
+		piece, rest, err := s.Next(b)
+		if b = rest; err != nil {
+			d.rx.lane.tunnel.dropData(DropInMalformed, 1, now)
+			s.End()
+			return
+		}
+		d.Counter = in.generation<<wire.SequenceBits | s.Stamp()
+		if in.deliverPiece(d, &piece, now); piece.Gathered {
+			in.flush(now)
+		}
+	}
+}
+
+func (in *Inbound) deliverPiece(d *datagram, p *repair.Piece, now mono.Time) {
+	s := in.stream
+	switch p.Kind {
+	case repair.Packet:
+		in.decapsulated(d, p.Bytes, false, now)
+	case repair.Head:
+		if s.Allowed = in.allow(d, p.Bytes, &s.Whole.Info, now); s.Allowed && !in.chain(d, &s.Whole, p.Payload, now) {
+			in.startSlice(d, &s.Whole, 0, p.Payload, now)
+		}
+	case repair.Slice:
+		if !s.Allowed {
+			return
+		}
+		if r := in.latest; r != nil && r.continues(d) && r.ecn == d.ecn && r.ExtendSlice(&s.Whole, p.Offset, p.Payload) {
+			r.added(d)
+		} else {
+			in.startSlice(d, &s.Whole, p.Offset, p.Payload, now)
+		}
+	case repair.Nothing:
+	}
+}

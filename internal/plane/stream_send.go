@@ -1,0 +1,227 @@
+package plane
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"laneway/internal/gcm"
+	"laneway/internal/mono"
+	"laneway/internal/repair"
+	"laneway/internal/window"
+	"laneway/internal/wire"
+)
+
+// A leg's streams are sent by whichever thread may have made that possible: one that has read their packets, one that has
+// read an acknowledgement, or, failing both, the one that keeps time. It plans under the peer's lock, and seals with none.
+
+// paceGrid lets the timers of many legs share a wake-up.
+const paceGrid = mono.Time(500 * time.Microsecond)
+
+// legWindow is a leg's part in streams. Its peer's peerStreams.mu guards it.
+type legWindow struct {
+	repair.Leg
+	sender *sender
+	timer  dueTime
+	// planning says that a plan is under way or about to be, and will set the timer.
+	planning bool
+}
+
+// streamWriter is one thread's state for sending streams.
+type streamWriter struct {
+	// touched has the legs that may have something to send.
+	touched []*legWindow
+	planned []plannedBatch
+}
+
+// plannedBatch is chunks that have their sequence numbers.
+type plannedBatch struct {
+	repair.Batch
+	into *sendBatch
+}
+
+// openWindow returns s's window, which is made for its first stream. The caller holds peerStreams.mu.
+func (s *sender) openWindow() *legWindow {
+	lw := s.window.Load()
+	if lw == nil {
+		lw = &legWindow{sender: s}
+		lw.Path, lw.Wake = s.path, lw.wake
+		s.window.Store(lw)
+	}
+	return lw
+}
+
+func (lw *legWindow) streams() *peerStreams { return &lw.sender.lane.tunnel.peer.streams }
+
+func (lw *legWindow) wake(now mono.Time) {
+	if !lw.planning {
+		lw.setTimer(now)
+	}
+}
+
+func (lw *legWindow) setTimer(at mono.Time) {
+	if at != mono.Never {
+		at += (paceGrid - at%paceGrid) % paceGrid
+	}
+	p := lw.sender.lane.tunnel.plane
+	p.streams.windows.set(lw, &lw.timer, at, p.cfg.Alarm)
+}
+
+func (w *writer) touch(lw *legWindow) {
+	if !slices.Contains(w.touched, lw) {
+		w.touched = append(w.touched, lw)
+	}
+}
+
+// planStreams gives what the touched legs may send its sequence numbers. sendStreams must follow.
+func (w *writer) planStreams() {
+	for _, lw := range w.touched {
+		lw.streams().mu.Lock()
+		w.plan(lw, w.io.Now())
+		lw.streams().mu.Unlock()
+	}
+	clear(w.touched)
+	w.touched = w.touched[:0]
+}
+
+// plan is planStreams for one leg, whose lock the caller holds.
+func (w *writer) plan(lw *legWindow, now mono.Time) {
+	lw.planning = true
+	if lw.sender.over() {
+		lw.evacuate(now)
+	}
+	b := w.nextPlanned()
+	next := lw.Plan(&b.Batch, lw.sender.mtu(), now)
+	lw.Number(w.reserveChunks(lw, b))
+	lw.planning = false
+	lw.setTimer(next)
+	lw.streams().setAwaiting(lw, lw.InFlight() > 0)
+}
+
+func (s *sender) over() bool { return s.retired.Load() || s.lane.tunnel.removed.Load() }
+func (s *sender) mtu() int   { return int(s.lane.tunnel.mtu.Load()) }
+
+// nextPlanned adds an empty batch, with the room of an earlier one.
+func (w *writer) nextPlanned() *plannedBatch {
+	w.planned = slices.Grow(w.planned, 1)[:len(w.planned)+1]
+	return &w.planned[len(w.planned)-1]
+}
+
+// reserveChunks returns the first sequence number of b. If the key is used up, that is one which is never acknowledged.
+func (w *writer) reserveChunks(lw *legWindow, b *plannedBatch) uint64 {
+	s := lw.sender
+	if counts := lw.TakeCounts(); counts != (repair.Counts{}) {
+		w.plane.drop(DropWindowQueue, counts.Dropped)
+		w.plane.streams.repaired.Add(uint64(counts.Repaired))
+		s.lane.traffic.repaired.Add(uint64(counts.Repaired))
+	}
+	if b.Datagrams > 0 {
+		b.into = w.begin(s, b.Datagrams, &s.path)
+	}
+	if b.into == nil {
+		return s.limit
+	}
+	return b.into.first
+}
+
+// evacuate takes the streams off a leg that is over. They cannot wait for their flows' next packets to, as TCP may be waiting for them.
+func (lw *legWindow) evacuate(now mono.Time) {
+	from := lw.sender
+	t := from.lane.tunnel
+	if t.removed.Load() {
+		t = t.plane.peers.primary(t.addrs[0])
+	}
+	for _, s := range lw.Streams() {
+		if t == nil {
+			s.End()
+		} else if to := t.legOf(from.lane.number); to.continues(from) {
+			s.MoveTo(&to.beside(from.class).openWindow().Leg, now)
+		} else {
+			s.End()
+		}
+	}
+}
+
+// spill sends all that a stream has queued on a leg, whatever the window, and ends it.
+func (w *writer) spill(s *repair.Stream, lw *legWindow, now mono.Time) {
+	for !s.Ended() {
+		b := w.nextPlanned()
+		lw.streams().mu.Lock()
+		if lw.sender.lane.tunnel.removed.Load() {
+			s.End()
+		}
+		s.Spill(&b.Batch, lw.sender.mtu(), now)
+		w.reserveChunks(lw, b)
+		lw.streams().mu.Unlock()
+		w.sendStreams(now)
+	}
+}
+
+// sendStreams seals and sends what has been planned.
+func (w *writer) sendStreams(now mono.Time) {
+	for i := range w.planned {
+		b := &w.planned[i]
+		if c := b.into; c != nil {
+			w.sealChunks(&b.Batch, c)
+			c.leg.lane.noteSent(c, now)
+			w.submit(c.leg, c, now)
+		}
+		b.Reset()
+		b.into = nil
+	}
+	w.planned = w.planned[:0]
+}
+
+func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
+	const clearLen = wire.HeaderLen + wire.ChunkHeaderLen
+	s, seq := c.leg, c.first
+	batcher, batches := s.key.AEAD.(gcm.Batcher)
+	c.data = slices.Grow(c.data, b.SealedLen()) // so that it stays where the ops point
+	for _, burst := range b.Bursts {
+		h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, burst.Stream.Wait), Reserved: s.leg, Index: s.lane.remote}
+		c.tos = s.class | s.outerECN(burst.ECN)
+		s.lane.txECN.note(c.tos, uint64(burst.Datagrams()))
+		for done := 0; done < burst.Size; seq++ {
+			n := min(burst.Stride, burst.Size-done)
+			h.Counter = burst.Stream.ID<<wire.SequenceBits | seq
+			chunk := wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
+			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen)), uint64(chunk))
+			if body := b.Next(d[clearLen : clearLen+n]); batches {
+				w.ops = append(w.ops, gcm.SealOp(d, body))
+			} else {
+				s.key.Seal(d[clearLen:], w.nonce.of(&s.key, h.Counter), body, d)
+			}
+			done += n
+		}
+	}
+	if batches {
+		batcher.SealAll(w.ops)
+		w.ops = w.ops[:0]
+	}
+}
+
+// Window is a copy of the state of a lane's window.
+type Window struct {
+	// Controller is that of the present leg or, if it has classes, of the fastest. Open says that one has carried a stream.
+	window.Controller
+	Open     bool
+	InFlight int
+	// Repaired counts the datagrams that all the lane's legs have sent in place of lost ones.
+	Repaired uint64
+}
+
+// Window may be called from any goroutine.
+func (l *Lane) Window() Window {
+	w, main := Window{Repaired: l.traffic.repaired.Load()}, l.tx.Load()
+	if main == nil {
+		return w
+	}
+	l.tunnel.peer.streams.mu.Lock()
+	defer l.tunnel.peer.streams.mu.Unlock()
+	for _, s := range append([]*sender{main}, main.others()...) {
+		if lw := s.window.Load(); lw != nil && (!w.Open || lw.Window.Rate() > w.Rate()) {
+			w.Controller, w.Open, w.InFlight = lw.Window, true, lw.InFlight()
+		}
+	}
+	return w
+}

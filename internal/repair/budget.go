@@ -1,0 +1,34 @@
+package repair
+
+import "sync/atomic"
+
+// MaxBytes bounds a Budget. Half of it, which one peer may have, is 20 Gbit/s for 100 ms.
+const MaxBytes = 512 << 20
+
+// Budget counts the bytes that a host keeps for one direction of all its streams.
+type Budget struct{ used atomic.Int64 }
+
+// Used returns that count.
+func (b *Budget) Used() int { return int(b.used.Load()) }
+
+// Share is one peer's part of a Budget. It may grow only while it is less than what remains free, so n peers that
+// take all they can leave a part as large as each of theirs (Choudhury and Hahne's dynamic threshold).
+type Share struct {
+	Of   *Budget
+	used atomic.Int64
+}
+
+func (s *Share) take(b *Buffer) bool {
+	n := int64(len(b.Bytes))
+	if s.used.Load()+n > MaxBytes-s.Of.used.Load()-n {
+		return false
+	}
+	s.used.Add(n)
+	s.Of.used.Add(n)
+	return true
+}
+
+func (s *Share) give(b *Buffer) {
+	s.used.Add(-int64(len(b.Bytes)))
+	s.Of.used.Add(-int64(len(b.Bytes)))
+}
