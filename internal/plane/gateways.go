@@ -2,6 +2,7 @@ package plane
 
 import (
 	"net/netip"
+	"time"
 
 	"laneway/internal/firewall"
 	"laneway/internal/mono"
@@ -60,10 +61,14 @@ func (p *Plane) lastPeer(addr netip.Addr) (peer *firewall.Peer, up bool) {
 	return p.cfg.Firewall.Departed(addr), false
 }
 
-// overdue reports whether a gateway has been awaited for all of gatewayPatience.
+// restartPatience is how long a connection waits for a gateway that has lost its tunnel. It moves with its next packet after that.
+// TCP's retries double their gaps, so that comes within twice as long and one timeout, which is under 3 s.
+const restartPatience = 1200 * time.Millisecond
+
+// overdue reports whether a gateway has been awaited for all of restartPatience.
 func (d *directory) overdue(addr netip.Addr, now mono.Time) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	g := d.gates[addr]
-	return g != nil && g.asked != 0 && now.Sub(g.asked) >= gatewayPatience
+	return g != nil && g.asked != 0 && now.Sub(g.asked) >= restartPatience
 }

@@ -35,6 +35,7 @@ It now waits as one made through a stand-in does, and only once: `TestConnection
 | With no NAT, one stops for good: the longest stall of 8 streams, in three alternating runs | 0.39, 0.43, 0.47 s | 3.88, 3.86, 3.96 s |
 
 A stall was preferred to a reset. It is longer than the wait, probably because only TCP's next retransmission releases the waiting packets. A timer at the gate should bring it near 2 s, and was not built.
+The wait is now 1.2 s, so that TCP's third retry ends it and not its fourth. The same scripts then stalled for 1.81, 1.80 and 1.79 s, and reset none of 16.
 New connections, UDP, and connections that another gateway has answered still move at once.
 
 **Rejected, by reading.** A new entry that names the gateway of the answered SYN: connections inherited from da8302b would have none, and would move. Keeping the choice in the plane's own table of flows, which forgets one after 5 idle seconds. A longer wait only moves the threshold, and lengthens the gap after a gateway stops.
