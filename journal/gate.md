@@ -44,6 +44,19 @@ The request must cut the stream exactly, and a packet that has just passed the g
 | Any reply to our test will do | A direct copy of message 1 was lost, the test went by the relay, and a second copy followed it. The paused 1.6.1 answered the test and then ended the tunnel: 32 to 40 lost of 450. Replies to tests from before the last copy are now counted off |
 | Nebula's 100 packets are enough with no tunnel | A relay's close can be read before the device's backlog. In simulation a pause of 40 s lost 100 of 266 |
 
+## Three regressions
+
+A model that wrote none of the gate found them in simulation, by running the same stories at da8302b. Their tests are in `internal/sim/gate_stalls_test.go`, and each failed before.
+
+| Story | da8302b | With the gate | Cause and fix | Now |
+|---|---|---|---|---|
+| We pause for 30 s. Minutes later the peer streams to us, and we send one packet | Nothing lost | A round trip of the stream lost | Validation is lazy, and closed the lanes however old the pause. They now stay if the peer has sent data | Nothing lost |
+| We pause, and later speak first with seven paths of eight dead. Median of 500 | 0.41 s | 1.29 s | Data that waits began no search, and then waited for a test whose gap had doubled three times. The first unanswered test now begins one, and the gap doubles at every fourth | 0.75 s, and 0.57 s with [the echo fix](bugs/echoes-take-dead-paths.md) |
+| A Nebula of 1.9 or older answers no renewal, at a round trip of 600 ms | No stall | 4.8 s | Each copy of message 1 made the last test stale. The wait now ends 1 s after the first reply | 1.6 s |
+
+The last still stalls for 0.5 s at a round trip of 150 ms, and 1.2 s at 300 ms, at each attempt. It loses nothing.
+**A wrong guess** at the second was that the search gave up because no data had left. Counting gated data as sent changed no figure.
+
 ## Not chosen
 
 - **Holding data whenever a tunnel is silent.** Often only the way back is dead, and data that would have arrived would wait.

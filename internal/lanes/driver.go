@@ -199,7 +199,7 @@ func (k *driver) settleExchange(now mono.Time) {
 // answer to probes has every lane's, since they may have been sent because a report was lost.
 func (k *driver) report(now mono.Time) {
 	asked := k.echoes.asked
-	answers, back := k.echoes.take(k.base().MayHaveFailed(now))
+	answers, back := k.takeEchoes(now)
 	report := wire.Report{Sent: int64(now)}
 	for _, l := range k.lanes {
 		if p, ok := l.Received(); ok && (l.isNews(p) || asked) {

@@ -62,3 +62,18 @@ func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes)), repeat: repeat}
 	return answers, back
 }
+
+// takeEchoes returns what to send now, and by which paths beside the base's. While both ends search, neither moves until
+// a full-size probe is echoed, and the way back may be dead too. So echoes also take a path that our own search has found.
+func (k *driver) takeEchoes(now mono.Time) (answers []wire.Echo, also []plane.Path) {
+	answers, also = k.echoes.take(k.base().MayHaveFailed(now))
+	if answers == nil || k.base().State(now) != path.Failed {
+		return answers, also
+	}
+	for _, p := range k.manager.Tried() {
+		if p.Answered != 0 && p.Answered >= k.manager.Failover().Began {
+			return answers, slices.Compact(append(also, p.Route))
+		}
+	}
+	return answers, also
+}

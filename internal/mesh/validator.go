@@ -18,6 +18,9 @@ import (
 // maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
 const maxValidation = path.MaxQueue + 3*time.Second
 
+// maxRefusal bounds it once the peer answers tests. One that has still answered no copy of message 1 by then refuses them.
+const maxRefusal = time.Second
+
 type validationStage uint8
 
 const (
@@ -78,7 +81,8 @@ func (v *validator) test(t *tunnel, now mono.Time) {
 	s.unanswered++
 	v.out.count.Tx.TestRequest++
 	t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
-	gap := min(slowGap, (quickTests*quickGap+t.roundTrip())<<min(s.retries, quickTests))
+	// The gap doubles slowly, as data waits for the next test even when a search has found a path.
+	gap := min(slowGap, (quickTests*quickGap+t.roundTrip())<<min(s.retries/quickTests, quickTests))
 	s.retry.Set(min(s.deadline, now.Add(gap)))
 }
 
@@ -90,7 +94,9 @@ func (v *validator) retest(t *tunnel, now mono.Time) {
 	case !t.primary() && len(t.relays.byFar) == 0: // no data waits for it, unless it becomes primary again
 		s.retry.Set(now.Add(slowGap))
 	default:
-		s.retries++
+		if s.retries++; s.retries == 1 { // by now the data itself would have begun a search
+			v.lanes.Check(t.Tunnel, now)
+		}
 		v.test(t, now)
 		v.verify(t, unheard, now)
 	}
@@ -107,6 +113,7 @@ func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
 		v.end(t, notValidating, now)
 	case ours:
 		s.stale, s.unanswered = s.stale-1, s.unanswered-1
+		s.deadline = min(s.deadline, now.Add(maxRefusal))
 		v.test(t, now)
 	case s.retries > 0:
 		s.retries = 0

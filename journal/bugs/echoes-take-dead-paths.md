@@ -1,0 +1,21 @@
+# Both ends had found a path, and neither moved
+
+**Found by** a model's simulation, while it tested [the gate](../gate.md). Promise B4. It was in da8302b too.
+
+**How it showed.** With seven paths of eight dead, both hosts had an answered probe within 0.8 s, and the flow still stalled for 9 s.
+
+**Cause.** A host moves only once a full-size probe is echoed. Echoes went by the base's path, which was dead, and back along the newest probe's path, which works one time in eight.
+A search's probes carry only the four latest echoes, and later probes had pushed the wanted one out. So each round was a fresh draw, and the rounds grow apart.
+
+**Fix.** Once the base has failed, echoes also take one path that our own search has had an answer on. That is one more datagram for each report.
+
+| 500 runs of an idle pair, at a round trip of 20 ms | Median stall | Over 3 s |
+|---|---|---|
+| Before | 0.41 s | 3 |
+| After | 0.33 s | 3 |
+| Before, with data waiting at the gate | 0.75 s | 10 |
+| After, with data waiting at the gate | 0.57 s | 3 |
+
+**Left.** Those three lasted for the 9 s of the run, and were not traced. It is about the share that `path.Shared` accepts: a silent peer is tried on 42 ports, and then on two in each round.
+
+**Test.** `TestBothEndsMoveToTheOnePathThatEachHasFound` took 2.2 s on one seed of three and failed on the others. It now takes 0.2 s.
