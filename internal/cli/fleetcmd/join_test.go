@@ -147,6 +147,19 @@ func TestJoinReadsATokenAsPeopleSaveIt(t *testing.T) {
 	}
 }
 
+func TestAHostWithBothVersionsKeepsBoth(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.sign("--name", "north", "--networks", "10.42.0.1/16", "--version", "1", "--in-pub", r.file("north.crt"), "--out-crt", r.file("north-v1.crt"))
+	h := r.serve().fromInit("north")
+	write(t, h.file("dual.yml"), "pki: {cert: "+write(t, h.file("both.crt"), read(t, r.file("north.crt"))+read(t, r.file("north-v1.crt")))+"}")
+	h.join(r.token()).start()
+	r.rotate()
+	if _, _, id := h.InForce(); len(id.Credentials()) != 2 || !h.admits(id.Credentials()[0].Cert) {
+		t.Errorf("it has %d certificates", len(id.Credentials()))
+	}
+}
+
 func TestJoinLeavesABrokenConfigurationAlone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).serve()

@@ -146,11 +146,23 @@ func (a *authority) adopt(h *store.Host, trust *store.Trust, e *edition, from ca
 		if slices.ContainsFunc(certs, e.Blocks) {
 			return nil, forbid("this host's certificate is on the blocklist")
 		}
+		// The directory may have the host's two versions in two files, and not show that they are used together.
+		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return pki.Fingerprint(c) == h.Current.Fingerprint }) && sameGrant(certs[0], certs[len(certs)-1]) {
+			h.Assign(certs, a.Now())
+		}
 	}
 	if token.Ephemeral && !h.Ephemeral() {
 		return nil, forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
 	}
 	return h, checkKeepsName(h, j)
+}
+
+// sameGrant keeps an old certificate from being renewed as the partner of one that grants less.
+func sameGrant(a, b cert.Certificate) bool {
+	routed4 := func(c cert.Certificate) []netip.Prefix {
+		return slices.DeleteFunc(slices.SortedFunc(slices.Values(c.UnsafeNetworks()), netip.Prefix.Compare), func(p netip.Prefix) bool { return p.Addr().Is6() })
+	}
+	return a.Name() == b.Name() && a.Networks()[0] == b.Networks()[0] && slices.Equal(a.Groups(), b.Groups()) && slices.Equal(routed4(a), routed4(b))
 }
 
 func checkKeepsName(h *store.Host, j *protocol.Join) error {
