@@ -135,6 +135,21 @@ func TestSharedRulesFollowGroups(t *testing.T) {
 	expect(render, files, false)
 }
 
+func TestPingAsksALighthouseForAName(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	a, files := f.add("a"), f.add("files")
+	files.reach(f.lighthouse)
+	a.reach(f.lighthouse)
+	if reply, err := a.api().Ping(t.Context(), "Files"); err != nil || reply.Addr != files.addr {
+		t.Fatalf("got %+v, %v", reply, err)
+	}
+	f.awaitOnline(a, f.lighthouse)
+	f.run("revoke", "files")
+	_, err := a.api().Ping(t.Context(), "files")
+	wantOutput(t, fmt.Sprint(err), "no lighthouse knows that name")
+}
+
 func TestPolicyNamesARelay(t *testing.T) {
 	t.Parallel()
 	f := newManagedFleet(t, lab.Options{})

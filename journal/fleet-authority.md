@@ -59,6 +59,12 @@ Rows are numbered by the clock, and the database lists the numbers that it has h
 - **That TCP to the authority needs no failover.** With one path of 8 dead, a host whose connection lay on it showed as offline after 22 s. Keep-alives now end such a connection in 6 s.
 - **That `init` could ignore the fleet**, as it counts up and leases count down. It could still give out a joined host's name, so it now asks the database.
 - **That a blocked fingerprint needs no host.** Blocking a joined host's present certificate by hand would have been undone by its next renewal.
+- **That the directory shows which certificates a host uses.** With versions 1 and 2 in two files, an adopted host would have been sent one alone, and lost its old Nebula peers. At a join the host's own pair now counts.
+
+## Names
+
+`ping NAME` asks the lighthouses inside the tunnel, for the same reasons as the gossip: their DNS may be off, firewalled, or have no device. A departed host's name used to resolve for a week.
+With ephemeral hosts that would lead to the next holder of the address, so it now ends with the certificate. PTR is answered only inside the overlay, as the DNS port may be public and would list every host.
 
 ## Measured
 
@@ -78,6 +84,7 @@ The initialisers took 4 to 7 ms in all three. That is too little to justify a se
 - A revocation cannot be undone, so that merging needs no order. The machine joins again with a new key.
 - After `--trust-database`, with no ledger, a revoked host whose certificate in the backup has expired can be renewed, and a backup from before a new CA moves the hosts back to the old one.
 - A certificate with other addresses is refused by a running host, and must be installed by hand.
+- One certificate that is signed by hand for a joined host replaces both of its versions. Sign both into one file.
 - Shared rules only add. A host that joins has `init`'s own two: ping in, and anything out.
 - Policy does not carry `tun.unsafe_routes`.
 - A join is about 20 statements under one lock, so a distant PostgreSQL limits the rate of joins. That was not measured.

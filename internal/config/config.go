@@ -79,6 +79,7 @@ type Lighthouse struct {
 	Interval          time.Duration // 0 stops updates
 	ServeDNS          bool
 	DNS               HostPort // an empty Host means every address
+	DNSSuffix         string   // a domain in which the names resolve too, or empty
 	RemoteAllow       RemoteAllowList
 	LocalAllow        LocalAllowList
 	AdvertiseAddrs    []HostPort // port 0 means the listen port

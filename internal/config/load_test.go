@@ -73,7 +73,7 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		StaticHosts: []StaticHost{{ip("10.0.0.1"), []HostPort{{"192.0.2.1", 4242}, {"2001:db8::1", 4243}}}, {ip("10.0.0.2"), []HostPort{{"lh.example.com", 1}}}},
 		StaticMap:   StaticMap{time.Minute, time.Second, "ip"},
 		Lighthouse: Lighthouse{
-			Hosts: []netip.Addr{ip("10.0.0.1")}, Interval: time.Minute, DNS: HostPort{"127.0.0.1", 5353},
+			Hosts: []netip.Addr{ip("10.0.0.1")}, Interval: time.Minute, DNS: HostPort{"127.0.0.1", 5353}, DNSSuffix: "farm.internal",
 			RemoteAllow:       RemoteAllowList{list("172.16.0.0/12", false), []AllowRange{{cidr("10.0.0.0/28"), list("192.0.2.0/24", true)}}},
 			LocalAllow:        LocalAllowList{list("192.0.2.0/24", true), []string{"^eth.*$"}, true},
 			AdvertiseAddrs:    []HostPort{{"198.51.100.1", 0}},

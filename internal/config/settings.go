@@ -60,6 +60,7 @@ func settings(c *Config) []setting {
 		live("lighthouse.serve_dns", &c.Lighthouse.ServeDNS, flag),
 		live("lighthouse.dns.host", &c.Lighthouse.DNS.Host, bindHost),
 		live("lighthouse.dns.port", &c.Lighthouse.DNS.Port, soft(port)),
+		live("lighthouse.dns.suffix", &c.Lighthouse.DNSSuffix, domain),
 		live("lighthouse.remote_allow_list", &c.Lighthouse.RemoteAllow.Global, allowList),
 		live("lighthouse.remote_allow_ranges", &c.Lighthouse.RemoteAllow.Ranges, allowRanges),
 		live("lighthouse.local_allow_list", &c.Lighthouse.LocalAllow, localAllowList),
@@ -153,7 +154,7 @@ func settings(c *Config) []setting {
 		fixed("state.dir", &c.State.Dir, text),
 
 		live("fleet.policy", &c.Fleet.Policy, text),
-		live("fleet.authorities", &c.Fleet.Authorities, wordsOf(hostPort)),
+		live("fleet.authorities", &c.Fleet.Authorities, oneOrMore(hostPort)),
 		live("fleet.shared_rules", &c.Fleet.SharedRules, boolean),
 	}
 }

@@ -72,6 +72,8 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 	return status, nil
 }
 
+var errNoPeerNamed = errors.New("no tunnel to a peer")
+
 // match returns the peers with an address or a name, and at least one.
 func match(s *api.Status, peer string) ([]api.Peer, error) {
 	addr, notAddr := netip.ParseAddr(peer)
@@ -85,7 +87,7 @@ func match(s *api.Status, peer string) ([]api.Peer, error) {
 		}
 	}
 	if notAddr != nil {
-		return nil, fmt.Errorf("no tunnel to a peer named %q: a name is known only while there is one, so try its overlay address", peer)
+		return nil, fmt.Errorf("%w named %q: make one with 'laneway ping'", errNoPeerNamed, peer)
 	}
 	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == addr }); i >= 0 {
 		return nil, fmt.Errorf("no tunnel yet: %s", doctor.Unanswered(s.Pending[i]))
@@ -109,14 +111,24 @@ func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
 	return found[0], nil
 }
 
+// addressOf asks the lighthouses for a name that no peer has.
+func (b *backend) addressOf(ctx context.Context, peer string) (netip.Addr, error) {
+	if addr, err := netip.ParseAddr(peer); err == nil {
+		return addr, nil
+	}
+	known, err := b.resolve(ctx, peer)
+	if errors.Is(err, errNoPeerNamed) {
+		return b.parts.lookUp(ctx, peer, b.settings.current.Load().cfg.Lighthouse.Hosts)
+	} else if err != nil {
+		return netip.Addr{}, err
+	}
+	return known.Addrs[0], nil
+}
+
 func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
-	addr, err := netip.ParseAddr(peer)
+	addr, err := b.addressOf(ctx, peer)
 	if err != nil {
-		known, err := b.resolve(ctx, peer)
-		if err != nil {
-			return nil, err
-		}
-		addr = known.Addrs[0]
+		return nil, err
 	}
 
 	type outcome struct {

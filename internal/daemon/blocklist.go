@@ -73,6 +73,7 @@ func (s *settings) revoke(ctx context.Context) (added int) {
 		next.cfg, next.id, next.blocklists = &cfg, old.id.Blocking(entries), folders
 		if n := next.id.Trust().BlocklistEntries - old.id.Trust().BlocklistEntries; n > 0 && s.parts.mesh.Reload(next.cfg, next.id, now) == nil {
 			s.current.Store(&next)
+			s.parts.dns.SetHost(next.cfg, next.id)
 			added = n
 		}
 	})

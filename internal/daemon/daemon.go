@@ -26,6 +26,7 @@ import (
 	"laneway/internal/plane"
 	"laneway/internal/pump"
 	"laneway/internal/route"
+	"laneway/internal/wire"
 )
 
 // sweepPeriod is how often idle flows and buffers are given back.
@@ -36,18 +37,19 @@ const maxWantedNames = 256
 
 // parts are the pieces of a running host. The fields are fixed once assembled.
 type parts struct {
-	log      *logging.Logger
-	edge     *edge
-	firewall *firewall.Firewall
-	plane    *plane.Plane
-	control  *control
-	mesh     *mesh.Mesh      // for the control goroutine only
-	heir     *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
-	dns      *dns.Server
-	names    chan string // to look up again
-	tables   *bound.Reporter
-	exporter *metrics.Exporter           // nil until the parts run
-	agent    atomic.Pointer[agent.Agent] // nil unless one runs
+	log       *logging.Logger
+	edge      *edge
+	firewall  *firewall.Firewall
+	plane     *plane.Plane
+	control   *control
+	mesh      *mesh.Mesh      // for the control goroutine only
+	heir      *mesh.Successor // nil unless the mesh has inherited tunnels that it is yet to resume
+	dns       *dns.Server
+	hostNames hostNames
+	names     chan string // to look up again
+	tables    *bound.Reporter
+	exporter  *metrics.Exporter           // nil until the parts run
+	agent     atomic.Pointer[agent.Agent] // nil unless one runs
 }
 
 // assemble builds the parts on an open edge. It starts no goroutine, and makes no netlink dump, as traffic may be waiting.
@@ -57,6 +59,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	random := rand.New(rand.NewChaCha8(seed))
 
 	p := &parts{log: log, edge: edge, control: newControl(edge.controlAlarm), dns: dns.NewServer(log.Logger), names: make(chan string, maxWantedNames)}
+	p.hostNames.queries = make(chan plane.ServiceMessage, maxNameQueries)
 	p.dns.SetHost(cfg, id)
 	var err error
 	if p.firewall, err = firewall.New(cfg.Firewall, id.Newest(), id.CAs()); err != nil {
@@ -118,6 +121,24 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	return p, err
 }
 
+// notify takes the plane's events, on its threads. The mesh is spared those that are for a service.
+func (p *parts) notify(e plane.Event) (queued bool) {
+	m, forService := e.ServiceMessage()
+	if !forService {
+		return p.control.inbox.post(e)
+	}
+	switch m.Service {
+	case wire.ServiceGossip:
+		a := p.agent.Load()
+		return a == nil || a.Hear(m.Peer, m.Body)
+	case wire.ServiceNameQuery:
+		return offer(p.hostNames.queries, m)
+	case wire.ServiceNameReply:
+		p.hostNames.deliver(m)
+	}
+	return true
+}
+
 // start runs the data path, the timers and the workers until ctx ends.
 func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return pump.Run(ctx, p.plane, p.edge.device, p.edge.ports) })
@@ -126,6 +147,7 @@ func (p *parts) start(ctx context.Context, group *errgroup.Group) {
 		return p.edge.planeAlarm.run(ctx, func() { p.edge.planeAlarm.ringBy(p.plane.Expire(mono.Now())) })
 	})
 	go p.saveCloses(ctx)
+	group.Go(func() error { p.answerNames(ctx); return nil })
 	for range p.control.workers {
 		group.Go(func() error { p.control.work(ctx); return nil })
 	}

@@ -10,6 +10,7 @@ import (
 
 	"laneway/internal/api"
 	"laneway/internal/config"
+	"laneway/internal/doctor"
 	"laneway/internal/firewall"
 	"laneway/internal/fleet/agent"
 	"laneway/internal/fleet/gossip"
@@ -19,17 +20,8 @@ import (
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/statedir"
+	"laneway/internal/wire"
 )
-
-// notify takes the plane's events. Gossip goes to the agent's goroutine, which checks its signatures.
-func (p *parts) notify(e plane.Event) bool {
-	peer, body, isGossip := e.Gossip()
-	if !isGossip {
-		return p.control.inbox.post(e)
-	}
-	a := p.agent.Load()
-	return a == nil || a.Hear(peer, body)
-}
 
 func (p *parts) met(peer *pki.Peer) {
 	if a := p.agent.Load(); a != nil {
@@ -143,7 +135,7 @@ func (f *follower) Send(ctx context.Context, messages []gossip.Message) {
 	p := f.parts
 	_ = p.control.call(ctx, func(now mono.Time) { // it fails only if the agent is being stopped
 		for _, m := range messages {
-			if !p.plane.SendGossip(m.Peer, m.Body, now) && m.Call {
+			if !p.plane.SendService(plane.ServiceMessage{Peer: m.Peer, Service: wire.ServiceGossip, Body: m.Body}, now) && m.Call {
 				_ = p.mesh.Connect(m.Peer, now) // the agent asks again
 			}
 		}
@@ -157,7 +149,8 @@ const maxProblemText = 400
 
 func (f *follower) Problems(ctx context.Context) (problems []protocol.Problem) {
 	if s, err := f.snapshot(ctx); err == nil {
-		for _, found := range s.Health {
+		s.Host.Fleet.AuthorityError, s.Host.Fleet.ShutOut = "", false // which are past by the time that the authority reads this
+		for _, found := range append(doctor.Problems(s), doctor.Lately(s)...) {
 			problems = append(problems, protocol.Problem{
 				Check: found.Check, Severity: string(found.Severity), Message: fmt.Sprintf("%.*s", maxProblemText, found.Message), Fix: found.Fix,
 			})

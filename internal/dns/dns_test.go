@@ -169,7 +169,7 @@ func TestReloadStartsMovesAndStops(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	var z zone
-	z.setSelf(self)
+	z.setSelf(self, "")
 	z.up(newPeer("a", "10.0.0.2/24"), mono.Start)
 	for name, qtype := range map[string]uint16{"a.": dns.TypeA, "10.0.0.2.": dns.TypeTXT, ".": dns.TypeAAAA} {
 		packed, _ := new(dns.Msg).SetQuestion(name, qtype).Pack()

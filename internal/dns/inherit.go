@@ -3,6 +3,7 @@ package dns
 import (
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,14 +20,18 @@ func (s *Server) Save(now mono.Time) []handover.Name {
 	saved := make([]handover.Name, 0, len(z.names))
 	for e := z.departed.Front(); e != nil; e = e.Next() {
 		r := e.Value.(*record)
-		saved = append(saved, handover.Name{Name: r.name, Addrs: r.addrs, Left: r.expires.Sub(now)})
+		saved = append(saved, r.save(r.expires.Sub(now)))
 	}
 	for _, r := range z.names {
 		if r.place == nil {
-			saved = append(saved, handover.Name{Name: r.name, Addrs: r.addrs, Left: nameLifetime})
+			saved = append(saved, r.save(nameLifetime))
 		}
 	}
 	return saved
+}
+
+func (r *record) save(left time.Duration) handover.Name {
+	return handover.Name{Name: r.name, Addrs: r.addrs, Left: left, Fingerprint: r.fingerprint, NotAfter: r.notAfter}
 }
 
 // Inherit takes what Save gave. It comes after SetHost, and before PeerUp tells of the hosts whose tunnels were inherited.
@@ -36,7 +41,7 @@ func (s *Server) Inherit(saved []handover.Name, now mono.Time) {
 	defer z.mu.Unlock()
 	for _, n := range saved {
 		if z.self != nil && z.names[n.Name] == nil {
-			r := &record{name: n.Name, addrs: n.Addrs}
+			r := &record{name: n.Name, addrs: n.Addrs, fingerprint: n.Fingerprint, notAfter: n.NotAfter}
 			z.names[n.Name] = r
 			z.expireAt(r, now.Add(n.Left))
 		}
@@ -50,7 +55,7 @@ func (s *Server) SaveSocket() (saved *handover.DNSSocket) {
 	if s.listener == nil {
 		return nil
 	}
-	raw, _ := s.listener.server.PacketConn.(*net.UDPConn).SyscallConn() // it fails only for nil
+	raw, _ := s.listener.udp.PacketConn.(*net.UDPConn).SyscallConn() // it fails only for nil
 	_ = raw.Control(func(own uintptr) {
 		if fd, err := unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0); err == nil {
 			saved = &handover.DNSSocket{FD: fd, Configured: s.listener.configured.String()}

@@ -3,13 +3,16 @@
 package dns
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/miekg/dns"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 
 	"laneway/internal/bound"
@@ -19,8 +22,13 @@ import (
 	"laneway/internal/pki"
 )
 
-// Server is a zone and, while lighthouse.serve_dns is set, the UDP listener that
-// serves it. It is safe for concurrent use.
+const (
+	maxTCPClients = 256
+	tcpCloseTime  = 100 * time.Millisecond
+)
+
+// Server is a zone and, while lighthouse.serve_dns is set, the listener that
+// serves it by UDP and TCP. It is safe for concurrent use.
 type Server struct {
 	log  *slog.Logger
 	zone zone
@@ -32,8 +40,12 @@ type Server struct {
 
 type listener struct {
 	configured config.HostPort
-	server     *dns.Server
-	done       chan struct{}
+	udp, tcp   *running // tcp is nil if its port was taken
+}
+
+type running struct {
+	*dns.Server
+	done chan struct{}
 }
 
 // NewServer returns a Server that does nothing until SetHost or Reload.
@@ -44,7 +56,7 @@ func NewServer(log *slog.Logger) *Server {
 // SetHost has a lighthouse keep names from here on, even while DNS is off, so that turning it on finds them.
 func (s *Server) SetHost(cfg *config.Config, id *pki.Identity) {
 	if cfg.Lighthouse.AmLighthouse {
-		s.zone.setSelf(id)
+		s.zone.setSelf(id, cfg.Lighthouse.DNSSuffix)
 	}
 }
 
@@ -56,7 +68,7 @@ func (s *Server) Reload(cfg *config.Config, id *pki.Identity) error {
 	s.SetHost(cfg, id)
 	c := &cfg.Lighthouse
 	wanted := c.AmLighthouse && c.ServeDNS
-	if wanted && s.listener != nil && s.listener.configured == c.DNS {
+	if wanted && s.listener != nil && s.listener.configured == c.DNS && s.listener.tcp != nil {
 		return nil
 	}
 	if !wanted {
@@ -74,28 +86,40 @@ func (s *Server) start(addr config.HostPort) error {
 	if err != nil {
 		return err
 	}
-	// Shutdown fails on a server that has not started, so wait until it has.
+	l := &listener{configured: addr}
+	if l.udp, err = s.run(&dns.Server{PacketConn: conn}); err != nil {
+		conn.Close()
+		return err
+	}
+	s.listener = l
+	s.log.Info("Serving DNS", "address", conn.LocalAddr().String())
+	stream, err := net.Listen("tcp", addr.String())
+	if err != nil {
+		return fmt.Errorf("serving UDP alone: %w", err)
+	}
+	if l.tcp, err = s.run(&dns.Server{Listener: netutil.LimitListener(stream, maxTCPClients)}); err != nil {
+		stream.Close()
+	}
+	return err
+}
+
+// run returns once a server has started, since Shutdown fails on one that has not.
+func (s *Server) run(server *dns.Server) (*running, error) {
+	r := &running{server, make(chan struct{})}
 	started := make(chan error, 2)
-	l := &listener{configured: addr, done: make(chan struct{}), server: &dns.Server{
-		PacketConn:        conn,
-		Handler:           dns.HandlerFunc(s.serve),
-		NotifyStartedFunc: func() { started <- nil },
-	}}
+	server.Handler, server.NotifyStartedFunc = dns.HandlerFunc(s.serve), func() { started <- nil }
 	go func() {
-		defer close(l.done)
-		err := l.server.ActivateAndServe()
+		defer close(r.done)
+		err := server.ActivateAndServe()
 		if err != nil {
 			s.log.Error("DNS has stopped", "error", err)
 		}
 		started <- err
 	}()
 	if err := <-started; err != nil {
-		conn.Close()
-		return err
+		return nil, err
 	}
-	s.listener = l
-	s.log.Info("Serving DNS", "address", conn.LocalAddr().String())
-	return nil
+	return r, nil
 }
 
 func (s *Server) stop() {
@@ -104,8 +128,14 @@ func (s *Server) stop() {
 		s.inherited = nil
 	}
 	if l := s.listener; l != nil {
-		_ = l.server.Shutdown() // It fails only if the server has already stopped.
-		<-l.done
+		_ = l.udp.Shutdown() // It fails only if the server has already stopped.
+		if l.tcp != nil {
+			// A client that reads no answers must not hold up a reload or an upgrade.
+			ctx, cancel := context.WithTimeout(context.Background(), tcpCloseTime)
+			defer cancel()
+			_ = l.tcp.ShutdownContext(ctx)
+		}
+		<-l.udp.done // by when its socket is closed
 		s.listener = nil
 	}
 }
@@ -124,7 +154,7 @@ func (s *Server) Addr() netip.AddrPort {
 	if s.listener == nil {
 		return netip.AddrPort{}
 	}
-	return s.listener.server.PacketConn.LocalAddr().(*net.UDPAddr).AddrPort()
+	return s.listener.udp.PacketConn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
 // PeerUp records a connected peer. Of two with one name, the later wins.
@@ -139,6 +169,18 @@ func (s *Server) Sweep(now mono.Time) { s.zone.sweep(now) }
 // Overflows counts the names that were forgotten sooner, to make room.
 func (s *Server) Overflows() *bound.Counts { return &s.zone.overflows }
 
+// Lookup returns the first address of the host that has a name, or the zero Addr. A lighthouse knows it even while it serves no DNS.
+func (s *Server) Lookup(name string) netip.Addr {
+	s.zone.mu.RLock()
+	defer s.zone.mu.RUnlock()
+	if name = queryName(name); name != "" {
+		if addrs := s.zone.resolve(name); len(addrs) > 0 {
+			return addrs[0]
+		}
+	}
+	return netip.Addr{}
+}
+
 // Names returns how many names resolve.
 func (s *Server) Names() int {
 	s.zone.mu.RLock()
@@ -147,7 +189,7 @@ func (s *Server) Names() int {
 }
 
 func (s *Server) serve(w dns.ResponseWriter, query *dns.Msg) {
-	client := w.RemoteAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	client := w.RemoteAddr().(interface{ AddrPort() netip.AddrPort }).AddrPort().Addr().Unmap()
 	if err := w.WriteMsg(s.zone.answer(query, client)); err != nil {
 		s.log.Debug("Cannot answer a DNS query", "client", client, "error", err)
 	}

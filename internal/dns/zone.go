@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	ttl = 3600
+	// ttl is short, since a name goes when its host is revoked.
+	ttl = 60
 	// The name of a host that has left resolves for nameLifetime, and maxDeparted such names are kept.
 	nameLifetime = 7 * 24 * time.Hour
 	maxDeparted  = 1 << 17
@@ -30,6 +31,7 @@ type zone struct {
 	mu       sync.RWMutex
 	self     *pki.Identity
 	selfName string
+	suffix   string // canonical, or empty
 	// The caller's tunnels bound connected, and the names that are not in departed.
 	connected map[netip.Addr]*pki.Peer
 	names     map[string]*record
@@ -40,6 +42,9 @@ type zone struct {
 type record struct {
 	name  string
 	addrs []netip.Addr
+	// fingerprint and notAfter, in Unix seconds, are its certificate's. An earlier release hands over neither.
+	fingerprint string
+	notAfter    int64
 	// expires and place are set once the peer has left.
 	expires mono.Time
 	place   *list.Element
@@ -49,13 +54,32 @@ func (r *record) isOf(peer *pki.Peer) bool {
 	return r != nil && slices.Index(r.addrs, peer.Addrs[0]) == 0
 }
 
-func (z *zone) setSelf(id *pki.Identity) {
+// lapsed is true once a host has left and its certificate has expired, as another may then be given its address.
+func (r *record) lapsed() bool {
+	return r.place != nil && r.notAfter != 0 && time.Now().Unix() > r.notAfter
+}
+
+func (z *zone) setSelf(id *pki.Identity, suffix string) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if z.self == nil {
 		z.names, z.connected = map[string]*record{}, map[netip.Addr]*pki.Peer{}
 	}
-	z.self, z.selfName = id, queryName(id.Name())
+	if z.self != nil && z.self.Trust().BlocklistDigest != id.Trust().BlocklistDigest {
+		z.dropBlocked(id)
+	}
+	z.self, z.selfName, z.suffix = id, queryName(id.Name()), queryName(suffix)
+}
+
+func (z *zone) dropBlocked(id *pki.Identity) {
+	for name, r := range z.names {
+		if id.Blocks(r.fingerprint) {
+			delete(z.names, name)
+			if r.place != nil {
+				z.departed.Remove(r.place)
+			}
+		}
+	}
 }
 
 func (z *zone) up(peer *pki.Peer, now mono.Time) {
@@ -83,7 +107,7 @@ func (z *zone) up(peer *pki.Peer, now mono.Time) {
 	if r.isOf(peer) && peer.Cert.Version() == cert.Version1 {
 		addrs = r.addrs
 	}
-	z.names[name] = &record{name: name, addrs: addrs}
+	z.names[name] = &record{name: name, addrs: addrs, fingerprint: peer.Fingerprint, notAfter: peer.Cert.NotAfter().Unix()}
 }
 
 func (z *zone) down(peer *pki.Peer, now mono.Time) {
@@ -161,8 +185,16 @@ func (z *zone) answer(query *dns.Msg, client netip.Addr) *dns.Msg {
 
 	z.mu.RLock()
 	defer z.mu.RUnlock()
-	addrs := z.addrsOf(dns.CanonicalName(q.Name))
+	name := dns.CanonicalName(q.Name)
+	addrs, owner := z.resolve(name), ""
+	if client.IsLoopback() || z.self.InOverlay(client) { // or a stranger could list the hosts
+		owner = z.nameAt(parseReverse(name))
+	}
 	switch q.Qtype {
+	case dns.TypePTR:
+		if owner != "" {
+			reply.Answer = []dns.RR{&dns.PTR{Hdr: header, Ptr: owner}}
+		}
 	case dns.TypeA:
 		if i := slices.IndexFunc(addrs, netip.Addr.Is4); i >= 0 {
 			reply.Answer = []dns.RR{&dns.A{Hdr: header, A: addrs[i].AsSlice()}}
@@ -181,17 +213,26 @@ func (z *zone) answer(query *dns.Msg, client netip.Addr) *dns.Msg {
 		}
 	}
 	// Resolvers take NXDOMAIN to cover every type, so a known name never gets it.
-	if reply.Answer == nil && addrs == nil {
+	if reply.Answer == nil && addrs == nil && owner == "" && name != z.suffix {
 		reply.Rcode = dns.RcodeNameError
 	}
 	return reply
+}
+
+// resolve takes a canonical name, with or without the suffix.
+func (z *zone) resolve(name string) []netip.Addr {
+	addrs := z.addrsOf(name)
+	if bare, cut := strings.CutSuffix(name, "."+z.suffix); addrs == nil && cut {
+		return z.addrsOf(bare + ".")
+	}
+	return addrs
 }
 
 func (z *zone) addrsOf(name string) []netip.Addr {
 	if name == z.selfName {
 		return z.self.Addrs()
 	}
-	if r := z.names[name]; r != nil {
+	if r := z.names[name]; r != nil && !r.lapsed() {
 		// An address may have been kept from an earlier certificate, and be another host's by now.
 		return slices.DeleteFunc(slices.Clone(r.addrs), func(a netip.Addr) bool {
 			return a != r.addrs[0] && z.connected[a] != nil && !r.isOf(z.connected[a])

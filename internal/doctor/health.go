@@ -74,6 +74,9 @@ func certificate(h api.Host) api.Finding {
 	} else if !h.IssuerEnd.IsZero() && h.IssuerEnd.Sub(h.Time) < notice {
 		renew = "its CA ends too, so make a new one with 'laneway cert ca', unless every host's pki.ca already has its successor; then " + renew
 	}
+	if h.Fleet != nil {
+		renew = "run 'laneway fleet status' at the fleet's authority, to see why that does not renew it"
+	}
 	switch left := until.Sub(h.Time); {
 	case left < 0:
 		return c.is(api.Failure, renew, "This host's certificate expired %s ago, so peers refuse it.", units.Span(-left))

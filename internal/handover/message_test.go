@@ -18,6 +18,7 @@ import (
 const released = "testdata/version1.gob"
 
 var addedLater = cmp.Options{
+	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
 	cmpopts.IgnoreFields(Order{}, "Streams"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists"),

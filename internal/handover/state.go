@@ -102,6 +102,9 @@ type Name struct {
 	Name  string
 	Addrs []netip.Addr
 	Left  time.Duration
+	// A served name has these of its certificate. NotAfter is in Unix seconds, or 0.
+	Fingerprint string
+	NotAfter    int64
 }
 
 // Waiting is the packets for one overlay address, in order, each with its virtio header.

@@ -98,6 +98,9 @@ func summarise(pool *cert.CAPool, blocklist []string) Trust {
 // Trust returns the summary of the blocklist and the authorities.
 func (id *Identity) Trust() Trust { return id.trust }
 
+// Blocks reports whether the blocklist has a fingerprint.
+func (id *Identity) Blocks(fingerprint string) bool { return id.pool.IsBlocklisted(fingerprint) }
+
 // CAs returns the trusted authorities, expired ones included, in the order of their fingerprints.
 func (id *Identity) CAs() []cert.Certificate {
 	var cas []cert.Certificate

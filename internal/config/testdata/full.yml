@@ -20,7 +20,7 @@ lighthouse:
     - 10.0.0.1
   interval: 60
   serve_dns: false
-  dns: {host: 127.0.0.1, port: 5353}
+  dns: {host: 127.0.0.1, port: 5353, suffix: .farm.internal.}
   remote_allow_list:
     172.16.0.0/12: false
   remote_allow_ranges:
