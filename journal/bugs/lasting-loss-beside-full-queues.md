@@ -10,7 +10,7 @@
 
 `lanelab chaos --real-clients`, squeezed onto 4 busy cores, showed such loss in 3 runs of 7, and in 1 of 7 with b7a7fb0. On 7 cores neither build did.
 
-**Cause**, a guess. The check is for flows that stay on a degraded path, but the record had paths only for pairs with Nebula. Any other flow failed it if it shared a full queue with transfers.
+**Cause**, at first a guess. The check is for flows that stay on a degraded path, but the record had paths only for pairs with Nebula. Any other flow failed it if it shared a full queue with transfers.
 That those three runs did so is **not shown**. [K20](slow-flows-land-on-a-lossy-path.md) would look the same, and would still fail.
 
 **The checker now tells them apart.** The record has the paths of every host's data, from a tap on the router. A loss is left out only if none of the pair's data, on either hop of a relay, met any faulty path or link in the whole time that is judged,
@@ -21,4 +21,29 @@ and it entered a queue that was overflowing in that direction as the loss fell, 
 **The checker's test** is `TestLastingLossIsClearedOnlyByAFullQueueOnItsOwnWay`.
 
 **In simulation,** `TestSlowFlowsOnStarvedHostsStopLosingOnceAPathIsLeft` shows such loss on 3 seeds of 3, as an expected failure. Its hosts are frozen half the time, for about 150 ms each, and flows lose up to a third.
-They lose as much with no path dead, and none passes the limit with freezes of 40 ms. That fits the guess, but does not prove that the lab's cause is the same.
+They lose as much with no path dead, and none passes the limit with freezes of 40 ms.
+
+## Traces
+
+**The simulation's drops.** Each UDP datagram of that scene was followed for 10 s, from 3 s after the path died. Three seeds sent 48,000.
+
+| Lost | Datagrams |
+|---|---|
+| In all | 5,462 |
+| At a path's full queue, which holds 5 ms | 5,429 |
+| Of those, behind 25 kB or more that the same host had sent on that path in the same instant | 4,994 |
+| Of those, where that instant's UDP alone was more than the queue holds | 3,920 |
+| On the dead path | 0 |
+| Dropped by a daemon, as late | 1 |
+
+So a host that thaws sends 150 ms of backlog at once, into a queue of 5 ms. With queues of 200 ms none overflowed, and two seeds lost nothing.
+The third lost 223 on the dead path, which was not traced.
+
+**A real run's.** Seed 349257041 failed `TestPromisesHoldInChaos`, as one of eight runs with five hosts on four cores, and kept its record. A relayed flow lost 10 of about 63 datagrams.
+Each loss fell while the second hop's path overflowed, which had no fault and dropped 341 packets in that second. Other paths overflowed in turn, for 0.1 to 1.5 s each, so no move would have been safe.
+The checker counted them because the first hop was on a path that reordered and duplicated. It takes that for meeting a fault, although that fault drops nothing. **So this can still fail CI.**
+
+**Wrong guess:** that a wait of ours was too short for a late host. No wait ends in these losses.
+
+**Not fixed.** The first trace needs each lane's sends paced to what its path has carried, light flows and relay frames included. The second needs lost datagrams sent again, as other hosts fill the queue.
+Until then the checker keeps its exception.
