@@ -8,6 +8,10 @@ import (
 )
 
 const (
+	// A gap is waited at for leastHold, so that a path's first slight reordering loses nothing. But within
+	// lossMemory of a loss it is taken for another, as waiting at each would turn a full path's flows into bursts.
+	leastHold  = 2 * time.Millisecond
+	lossMemory = time.Second
 	// A path that has reordered at all is given minHold, which also covers a
 	// receiving thread that is briefly off its core.
 	minHold = 8 * time.Millisecond
@@ -30,8 +34,8 @@ const (
 	Late
 )
 
-// Sequencer puts one leg's datagrams back in order. It waits at a gap only once
-// the path has shown that it reorders, so on other paths loss costs no delay.
+// Sequencer puts one leg's datagrams back in order. It waits long at a gap only once
+// the path has shown that it reorders, so on other paths loss costs little delay.
 // The caller serialises its use, and passes each sequence number at most once.
 type Sequencer[T any] struct {
 	next    uint64
@@ -85,7 +89,7 @@ func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
 		if len(s.waiting) > 0 {
 			s.needed = now
 		}
-	case s.hold > 0 || now < s.briefUntil || len(s.waiting) > 0:
+	case s.hold > 0 || now < s.briefUntil || len(s.waiting) > 0 || now.Sub(s.skipped) > lossMemory:
 		return Early
 	default:
 		s.skip(seq, now)
@@ -151,11 +155,11 @@ func (s *Sequencer[T]) Deadline() mono.Time {
 	if len(s.waiting) == 0 {
 		return mono.Never
 	}
-	since := s.waiting[0].since
+	since, hold := s.waiting[0].since, max(s.hold, leastHold)
 	if since < s.briefUntil {
-		return max(since.Add(s.hold), max(since, s.needed).Add(s.brief))
+		return max(since.Add(hold), max(since, s.needed).Add(s.brief))
 	}
-	return since.Add(s.hold)
+	return since.Add(hold)
 }
 
 // Hold returns how long a gap is waited at.

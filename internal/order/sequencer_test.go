@@ -90,10 +90,11 @@ func TestSequencerUndoesAnyShuffleWithinItsHold(t *testing.T) {
 	})
 }
 
-func TestSequencerWaitsOnlyWhileThePathReorders(t *testing.T) {
+func TestSequencerWaitsLongOnlyWhileThePathReorders(t *testing.T) {
 	l := newLeg(0)
-	if l.arrive(0, 2); l.Waiting() != 0 {
-		t.Fatal("plain loss delayed a datagram")
+	l.arrive(0, 2)
+	if l.wait(2 * ms); l.Waiting() != 0 {
+		t.Fatal("plain loss delayed a datagram by over 2 ms")
 	}
 	l.wait(20 * ms)
 	l.arrive(1, 4)

@@ -78,6 +78,9 @@ func TestEveryFramingDeliversWhatWasSent(t *testing.T) {
 	}
 }
 
+// gapWait is how long a receiver waits at a gap, on a path that has not reordered.
+const gapWait = 2 * ms
+
 func TestSlicesUnderLossDeliverOnlyTheRightBytes(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		w, p := newPair(rapidTB{t, rt}, true)
@@ -103,6 +106,7 @@ func TestSlicesUnderLossDeliverOnlyTheRightBytes(t *testing.T) {
 			}
 		}
 		w.flow()
+		w.pass(gapWait)
 		got, reached := 0, uint32(0)
 		for _, b := range p.b.packets() {
 			payload, seq := offloadtest.Payload(b)
@@ -157,6 +161,8 @@ func TestControlMessageMakesUpForALostEpoch(t *testing.T) {
 	p, s := w.handshake(a, b, true, b.via(0), a.via(0)).promote(), newStream(a, b)
 	w.take()
 	s.send(1)
+	w.flow()
+	w.pass(gapWait)
 	p.ab.SendControl(b.via(0), []byte{0}, w.now)
 	s.send(1)
 	w.flow()

@@ -1,11 +1,9 @@
 package plane_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/plane"
 )
 
@@ -28,21 +26,17 @@ func TestAPathsFirstReorderingLosesNothing(t *testing.T) {
 		s := newStream(p.a, p.b)
 		s.five()
 		w.pass(2 * time.Second)
-		swap := func() {
+		swap := func(by time.Duration) {
 			overtaken := s.fiveDelayed()
 			s.five()
-			w.pass(ms)
+			w.pass(by)
 			w.arrive(overtaken...)
 			w.pass(200 * ms)
 		}
-		swap()
-		lost := int(s.sent) - s.received()
-		swap()
-		s.expectLost(lost)
-		var symptom error
-		if lost > 0 {
-			symptom = fmt.Errorf("%d packets were lost", lost)
-		}
-		knownbug.Always(t, "veth-reorders-beside-rps", symptom)
+		swap(ms)
+		s.expectLost(0)
+		swap(5 * ms) // which is too late, but only the first time
+		swap(5 * ms)
+		s.expectLost(5)
 	}
 }

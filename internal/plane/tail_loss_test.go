@@ -51,6 +51,7 @@ func (p *pair) failOver() {
 	}
 	p.w.pass(10 * ms)
 	p.w.arrive(p.w.take(1)...)
+	p.w.pass(gapWait)
 }
 
 func TestFailoverResendsOnlyTheEndOfEachPostIdleFlow(t *testing.T) {
@@ -341,7 +342,7 @@ func TestPathThatLetsShortSlicesPassTheirHeadsIsWaitedFor(t *testing.T) {
 		p.a.read(offloadtest.Super(tcp(portOf(p.a.v4, 1), portOf(p.b.v4, openPort), 1000*i, noise(1000)), 0))
 		d := w.take()
 		w.arrive(d[1])
-		w.pass(ms)
+		w.pass(gapWait + ms)
 		w.arrive(d[0])
 	}
 	p.b.expectDrops(drops{plane.DropLostHead: 1})

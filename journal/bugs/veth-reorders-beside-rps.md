@@ -15,8 +15,29 @@ In the second row every capture of the first sender had its data in order, and t
 A veth puts a packet in the sending CPU's backlog, which all namespaces share. That is usually emptied before the send returns. The likely mechanism is that it is not while others' RPS fills it, so the next send, from another CPU, overtakes.
 RPS keeps each flow in one backlog. These three scripts set none, and those with rates or delays do. 27 datagrams are about one batch at that script's rate.
 
-**Not changed.** A receiver [waits at gaps](../../docs/protocol.md#cases) only once it has had to drop a late packet, so the first reordering costs a batch. To wait from the start would hold up every flow of a lane at each plain loss.
+**The daemon's part.** A receiver waited at gaps only once it had had to drop a late packet, so a path's first reordering cost a batch.
+
+| Option | Moves in 7 s of 32 transfers on one full link of 20 Mbit/s: median and most of 40 simulated seeds |
+|---|---|
+| As before | 1, 21 |
+| Wait 1 ms at every gap | 4, 25 |
+| Wait 2 ms at every gap | 9, 38 |
+| **Kept:** wait 2 ms, unless the leg has given up a gap in the last second | 1, 14 |
+
+Those moves are all needless, and the third row failed `TestFullLinkCausesFewMovesAndNoHandshake`. The likely reason is that each wait releases a burst, whose acknowledgements draw another into the full queue.
+That was a surprise, as the lab had shown no cost for 1 ms at every gap. These are medians and ranges of four seeds, run in turn on four cores:
+
+| Case | No wait | 1 ms |
+|---|---|---|
+| `main-loss`, Gbit/s | 2.71 (2.22 to 3.25) | 2.58 (2.48 to 3.27) |
+| `zipf`, Gbit/s | 4.65 (3.63 to 5.35) | 4.83 (3.72 to 5.10) |
+| `udp64`, Mpps | 0.44 (0.41 to 0.49) | 0.41 (0.25 to 0.45) |
+| `lossy`, Mbit/s | 33 (28 to 38) | 34 (31 to 36) |
+
+The rule that was kept holds a leg up for at most 2 ms a second.
+
+**What is left.** A first reordering still costs a batch if it is by more than 2 ms, or comes within a second of a loss. The three scripts were not run again beside RPS.
 
 **Wrong guesses.** Starved threads, a full queue of the device, and a race as the relay wakes.
 
-**Test.** `TestOrderOnPathsThatSwapAndDouble` covers a path that reorders. `TestAPathsFirstReorderingLosesNothing` expects the loss of the first batch, and requires that the second is kept.
+**Tests.** `TestAPathsFirstReorderingLosesNothing` lost five packets before. `TestOrderOnPathsThatSwapAndDouble` covers a path that goes on reordering.
