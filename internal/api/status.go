@@ -274,6 +274,11 @@ type Lane struct {
 	RxFullUnknown bool `json:"rx_full_unknown,omitempty"`
 	// ECNFault is why ECN is off on the path that we send on: marked, bleached, remarked or unconfirmed.
 	ECNFault string `json:"ecn_fault,omitempty"`
+	// WindowBytes is how much of our transfers may be in flight, and WindowRate the bits a second that the peer has lately acknowledged.
+	WindowBytes int     `json:"window_bytes,omitempty"`
+	WindowRate  float64 `json:"window_bits_per_second,omitempty"`
+	// TxRepaired counts the datagrams sent in place of lost ones.
+	TxRepaired uint64 `json:"tx_repaired,omitempty"`
 }
 
 // Move records a lane's change of port pair, or flows' change of lane.

@@ -90,9 +90,10 @@ func drawPeer(p *page, peer api.Peer, now time.Time) {
 
 func drawLanes(p *page, peer api.Peer) {
 	all := append([]api.Lane{peer.Base}, peer.Lanes...)
-	busiest := 1.0
+	busiest, windows := 1.0, false
 	for _, lane := range all {
 		busiest = max(busiest, lane.TxRate+lane.RxRate)
+		windows = windows || lane.WindowBytes > 0 || lane.TxRepaired > 0
 	}
 	rows := make([][]span, len(all))
 	for i, lane := range all {
@@ -110,10 +111,25 @@ func drawLanes(p *page, peer api.Peer) {
 		}
 		rows[i] = []span{
 			text(bold, laneName(lane.Number)), laneState(lane.State), ports, rate(lane.TxRate), rate(lane.RxRate),
-			millis(lane.RTTMillis), queue, loss, rxLoss, flows, bar((lane.TxRate + lane.RxRate) / busiest),
+			millis(lane.RTTMillis), queue, loss, rxLoss, flows,
 		}
+		if windows {
+			rows[i] = append(rows[i], laneWindow(lane), textf(plain, "%d", lane.TxRepaired))
+		}
+		rows[i] = append(rows[i], bar((lane.TxRate+lane.RxRate)/busiest))
 	}
-	p.table([]string{"LANE", "STATE", "PORTS", ">SENDING", ">RECEIVING", ">RTT", ">QUEUE", ">LOSS OUT", ">IN", ">FLOWS", ""}, rows)
+	heads := []string{"LANE", "STATE", "PORTS", ">SENDING", ">RECEIVING", ">RTT", ">QUEUE", ">LOSS OUT", ">IN", ">FLOWS"}
+	if windows {
+		heads = append(heads, ">WINDOW", ">REPAIRED")
+	}
+	p.table(append(heads, ""), rows)
+}
+
+func laneWindow(lane api.Lane) span {
+	if lane.WindowBytes == 0 {
+		return text(dim, "-")
+	}
+	return text(plain, units.Bytes(uint64(lane.WindowBytes)))
 }
 
 func drawMoves(p *page, moves []api.Move, now time.Time) {

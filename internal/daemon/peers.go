@@ -123,6 +123,9 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 		TxLost:        l.TxLost,
 		RxLost:        l.RxLost,
 		ECNFault:      string(l.ECNFault),
+		WindowBytes:   l.Window,
+		WindowRate:    l.WindowRate,
+		TxRepaired:    l.TxRepaired,
 	}
 }
 

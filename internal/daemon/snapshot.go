@@ -161,6 +161,8 @@ func addPlane(s *api.Status, stats plane.Stats) {
 	s.Tables["inbound_flows"] = stats.InboundFlows
 	s.Tables["held_packets"] = stats.HeldPackets
 	s.Tables["held_bytes"] = stats.HeldBytes
+	s.Tables["repair_bytes"] = stats.StreamBytesOut + stats.StreamBytesIn
+	s.Counters["repaired_datagrams"] = stats.Repaired
 }
 
 func addMesh(s *api.Status, stats mesh.Stats) {

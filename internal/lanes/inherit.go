@@ -18,7 +18,11 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	if k == nil {
 		return
 	}
-	g := &k.greeting
+	g := k.greeting
+	// A successor that cannot read streams cannot see the offer either, so it is withdrawn here. One that can makes it again before it sends a Hello.
+	plain := g.own
+	plain.Streams = false
+	g.declare(plain)
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.Limit, ClosedLost: k.summary.closedLost,

@@ -81,6 +81,11 @@ type LaneStatus struct {
 	ECNFault ECNFault
 	// TxLost counts lost datagrams, through all of the lane's moves.
 	TxLost uint64
+	// Window is in bytes, and 0 unless the lane's transfers have one. WindowRate is the bits a second that it has lately delivered.
+	Window     int
+	WindowRate float64
+	// TxRepaired counts the datagrams sent in place of lost ones.
+	TxRepaired uint64
 	// These are the peer's figures for the other direction.
 	RxFull  bool
 	RxFlows int
@@ -176,6 +181,10 @@ func (k *driver) laneStatus(l *lane, now mono.Time) LaneStatus {
 	s := LaneStatus{
 		Number: l.number, State: k.state(l), TxBytes: traffic.TxBytes, RxBytes: traffic.RxBytes,
 		Flows: load.Bulk + load.Chatty, Full: l.isQueued(now), ECNFault: l.ecn.fault, TxLost: l.lost,
+	}
+	window := l.Window()
+	if s.TxRepaired = window.Repaired; window.Open && load.Bulk > 0 {
+		s.Window, s.WindowRate = window.Window(), 8*window.Rate()
 	}
 	s.FullUnknown = !s.Full && l.isNewlyLoaded(now)
 	if now.Sub(l.sampled) < giveUp { // an idle lane is not sampled, so its loss does not fade

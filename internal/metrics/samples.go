@@ -61,6 +61,7 @@ func own(s *api.Status) []sample {
 		gauge("lanes", "Lanes beside the base tunnels.", sum.lanes[state], label{"state", string(state)})
 	}
 	gauge("lane_loss_max_ratio", "The loss on the worst lane or base tunnel.", sum.worstLoss)
+	gauge("window_bytes", "The windows of all lanes that carry transfers.", sum.windows)
 
 	connected := 0.0
 	for _, l := range s.Host.Lighthouses {
@@ -96,6 +97,7 @@ type summary struct {
 	peers     map[peerKind]float64
 	lanes     map[api.LaneState]float64
 	worstLoss float64
+	windows   float64
 }
 
 func summarise(peers []api.Peer) summary {
@@ -107,9 +109,11 @@ func summarise(peers []api.Peer) summary {
 		}
 		sum.peers[kind]++
 		sum.worstLoss = max(sum.worstLoss, p.Base.Loss)
+		sum.windows += float64(p.Base.WindowBytes)
 		for _, lane := range p.Lanes {
 			sum.lanes[lane.State]++
 			sum.worstLoss = max(sum.worstLoss, lane.Loss)
+			sum.windows += float64(lane.WindowBytes)
 		}
 	}
 	return sum

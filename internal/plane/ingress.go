@@ -34,6 +34,7 @@ type Ingress struct {
 	last       *flow
 	fragments  fragments
 	unfinished unfinished
+	adopting   int // see adoptReads
 	overflows  *bound.Counts
 }
 

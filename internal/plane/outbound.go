@@ -36,6 +36,7 @@ type Outbound struct {
 
 	buf           []byte
 	used, packets int // of buf
+	pages         readPages
 	locked        []*Ingress
 	items         []item
 	groups        []group
@@ -91,15 +92,16 @@ func (o *Outbound) Gather(q *Ingress, from Queue, now mono.Time) (read Gathered,
 	o.lock(q)
 	defer o.keepUnfinished(q)
 	for !o.Full() {
-		size, err := from.Read(o.buf[o.used : o.used+maxRead])
+		b, err := o.read(q, from)
+		size := len(b)
 		if size == 0 || err != nil {
 			return read, err
 		}
 		read.Packets, read.Bytes = read.Packets+1, read.Bytes+size
-		if size > offload.HeaderLen && packet.IsAck(o.buf[o.used+offload.HeaderLen:o.used+size]) {
+		if size > offload.HeaderLen && packet.IsAck(b[offload.HeaderLen:]) {
 			read.Acks++
 		}
-		o.offer(q, o.buf[o.used:o.used+size], now)
+		o.offer(q, b, now)
 		o.used += size
 		o.packets++
 	}
@@ -132,6 +134,7 @@ func (o *Outbound) Stamp() {
 func (o *Outbound) Flush(now mono.Time) {
 	groups := o.groups
 	o.send(now)
+	o.pages.release()
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
 		if path := groups[i].sender.dataPath(); path.Relay != nil {

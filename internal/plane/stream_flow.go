@@ -3,6 +3,7 @@ package plane
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/packet"
@@ -12,6 +13,10 @@ import (
 
 // A TCP transfer to a peer that has agreed to it crosses as a stream (package repair). Its packets wait for their leg's window, and
 // what is lost of them is sent again. To the order guard a stream is one generation, whichever legs it takes. See journal/repair.md.
+
+// maxStall is how long a stream may have been stalled and still take a packet. TCP has timed out by then, and sends all again.
+// Its retry leaves a tail instead, which lasts for longer than the stream would.
+const maxStall = time.Second
 
 // peerStreams is the streams to and from one peer. They outlive its tunnels.
 type peerStreams struct {
@@ -76,7 +81,8 @@ func (f *flow) moveStream(leg *sender, now mono.Time) bool {
 	streams := &f.tunnel.peer.streams
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
-	if !f.place.Heavy() && f.stream.Empty() {
+	if !f.place.Heavy() && f.stream.Empty() || f.stream.Stalled(now) > maxStall {
+		f.stream.End()
 		return false
 	}
 	f.stream.MoveTo(&leg.openWindow().Leg, now)
@@ -98,8 +104,8 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		return
 	}
 	o.touch(f.leg.window.Load())
-	if segment := it.SliceSegment(); segment != 0 {
-		o.push(f, repair.Copy(&it.Super, it.Data, segment), it.Segments(), now)
+	if it.SliceSegment() != 0 {
+		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
 		return
 	}
 	o.cutter.Reset(&it.Super, false)

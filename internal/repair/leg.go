@@ -179,7 +179,7 @@ func (l *Leg) checkSilence(mtu int, now mono.Time) {
 		l.timeouts++
 		l.Window.Timeout(l.timeouts, now)
 		for _, s := range l.Streams() {
-			if now.Sub(s.advanced) > Lifetime {
+			if s.Stalled(now) > Lifetime {
 				s.End()
 			}
 		}

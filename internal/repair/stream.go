@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/offload"
@@ -99,6 +100,14 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 
 // Empty reports whether all that it took has been acknowledged or dropped.
 func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
+
+// Stalled returns for how long it has held something, with nothing acknowledged.
+func (s *Stream) Stalled(now mono.Time) time.Duration {
+	if s.Empty() {
+		return 0
+	}
+	return now.Sub(s.advanced)
+}
 
 // Ended may be called from any goroutine.
 func (s *Stream) Ended() bool { return s.ended.Load() }

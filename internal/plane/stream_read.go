@@ -1,0 +1,68 @@
+package plane
+
+import (
+	"laneway/internal/offload"
+	"laneway/internal/repair"
+)
+
+const (
+	// A stream keeps a packet of adoptFrom bytes where it was read. A shorter one would waste most of its buffer, and is copied.
+	adoptFrom = 24 << 10
+	// adoptReads is for how many more reads a queue is then expected to yield such packets.
+	adoptReads = 8
+)
+
+// readPages is one thread's buffers for reads that a stream may keep.
+type readPages struct {
+	// lent have packets of the batch, and spare is for the next read.
+	lent  []*repair.Buffer
+	spare *repair.Buffer
+	// wanted says that a stream has taken the last packet, and that it was long.
+	wanted bool
+}
+
+// read returns q's next packet, which stays where it is until the batch has been sent.
+func (o *Outbound) read(q *Ingress, from Queue) ([]byte, error) {
+	p, room := &o.pages, o.buf[o.used:o.used+maxRead]
+	if q.adopting == 0 {
+		size, err := from.Read(room)
+		return room[:max(size, 0)], err
+	}
+	if p.spare == nil {
+		p.spare = repair.NewBuffer(maxRead)
+	}
+	size, err := from.Read(p.spare.Bytes)
+	if size <= 0 {
+		return nil, err
+	}
+	b := p.spare.Bytes[:size]
+	if q.adopting--; size < adoptFrom {
+		return room[:copy(room, b)], err
+	}
+	p.lent, p.spare = append(p.lent, p.spare), nil
+	return b, err
+}
+
+// offered follows the admission of a packet from q.
+func (p *readPages) offered(q *Ingress) {
+	if p.wanted {
+		p.wanted, q.adopting = false, adoptReads
+	}
+}
+
+// record returns s, which may be cut at any byte, as a stream keeps it.
+func (p *readPages) record(s *offload.Super) repair.Record {
+	p.wanted = len(s.Data) >= adoptFrom
+	if last := len(p.lent) - 1; last >= 0 && &p.lent[last].Bytes[offload.HeaderLen] == &s.Data[0] {
+		return repair.Adopt(s, p.lent[last])
+	}
+	return repair.Copy(s, s.Data, s.SliceSegment())
+}
+
+func (p *readPages) release() {
+	for _, b := range p.lent {
+		b.Release()
+	}
+	clear(p.lent)
+	p.lent = p.lent[:0]
+}
