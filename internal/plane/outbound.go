@@ -381,9 +381,8 @@ func (o *Outbound) send(now mono.Time) {
 		seq := g.batch.first
 		for j := range o.items {
 			if it := &o.items[j]; it.group == i {
-				start, first := len(g.batch.data), seq
 				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tailUntouched {
-					g.batch.noteTail(it, start, first, seq)
+					g.batch.noteTail(it, seq)
 				}
 			}
 		}

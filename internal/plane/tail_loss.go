@@ -138,7 +138,7 @@ func (f *flow) planTail(it *item, now mono.Time) {
 }
 
 // noteTail follows the sealing of an item into c, with the sequence numbers before next.
-func (c *sendBatch) noteTail(it *item, _ int, _, next uint64) {
+func (c *sendBatch) noteTail(it *item, next uint64) {
 	n := tailNote{flow: it.Info.Flow, ecn: c.tos & packet.CE, plan: it.tail}
 	switch pieces := it.lastPieces(); {
 	case it.tail == tailDropped:

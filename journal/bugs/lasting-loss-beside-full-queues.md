@@ -37,7 +37,7 @@ They lose as much with no path dead, and none passes the limit with freezes of 4
 | Dropped by a daemon, as late | 1 |
 
 So a host that thaws sends 150 ms of backlog at once, into a queue of 5 ms. With queues of 200 ms none overflowed, and two seeds lost nothing.
-The third lost 223 on the dead path, which was not traced.
+The third lost 223 on the dead path, which was not traced. In 20 more seeds one lost 51 there, on a lane that began to carry a flow 6 s after its path had died.
 
 **A real run's.** Seed 349257041 failed `TestPromisesHoldInChaos`, as one of eight runs with five hosts on four cores, and kept its record. A relayed flow lost 10 of about 63 datagrams.
 Each loss fell while the second hop's path overflowed, which had no fault and dropped 341 packets in that second. Other paths overflowed in turn, for 0.1 to 1.5 s each, so no move would have been safe.
