@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -35,14 +37,15 @@ func newSealedCloses(own netip.Addr) *SealedCloses {
 // Changed is ready if Encode may return something new.
 func (s *SealedCloses) Changed() <-chan struct{} { return s.changed }
 
-// Encode returns what Mesh.CloseLost reads.
+// Encode returns what CloseLost reads. The closes are sorted, as they will be sent in this order.
 func (s *SealedCloses) Encode() []byte {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	peers := maps.Clone(s.peers)
+	s.mu.Unlock()
 	own := s.own.As16()
-	b := append(make([]byte, 0, savedAddrLen+len(s.peers)*savedCloseLen), own[:]...)
-	for sealed, peer := range s.peers {
-		addr := peer.As16()
+	b := append(make([]byte, 0, savedAddrLen+len(peers)*savedCloseLen), own[:]...)
+	for _, sealed := range slices.SortedFunc(maps.Keys(peers), func(a, b plane.SealedClose) int { return bytes.Compare(a[:], b[:]) }) {
+		addr := peers[sealed].As16()
 		b = append(append(b, addr[:]...), sealed[:]...)
 	}
 	return b

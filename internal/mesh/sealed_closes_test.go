@@ -47,3 +47,16 @@ func FuzzDecodeCloses(f *testing.F) {
 		}
 	})
 }
+
+// The next daemon sends the closes in the record's order, so a simulation replays only if that is fixed.
+func TestSealedClosesAlwaysEncodeAlike(t *testing.T) {
+	s := newSealedCloses(recordOwner)
+	for index := range wire.Index(100) {
+		s.add(closeFor(index), recordOwner.Next())
+	}
+	for first, n := s.Encode(), 0; n < 10; n++ {
+		if !slices.Equal(s.Encode(), first) {
+			t.Fatal("the same closes were encoded in another order")
+		}
+	}
+}
