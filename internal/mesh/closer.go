@@ -13,7 +13,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// A Nebula that still holds an earlier tunnel to this host may go back to it at its next check, and a relay of release 1.9 may
+// A Nebula that still holds an earlier tunnel to this host may go back to it at its next check, and an old relay may
 // panic there. A close is not acknowledged, but a second copy draws a recv_error once the first has arrived.
 // See journal/confirmed-closes.md.
 
@@ -72,11 +72,9 @@ func (m *Mesh) CloseLost(record []byte, now mono.Time) error {
 	return err
 }
 
-func (c *closer) toNebula(t *tunnel) bool { return !t.Laneway() && !c.self.asNebula }
-
 // ensure makes t's close due.
 func (c *closer) ensure(t *tunnel, now mono.Time) {
-	if c.toNebula(t) && !t.closeEnsured {
+	if t.Quirks().RevertsToOldTunnel && !t.closeEnsured {
 		t.closeEnsured = true
 		c.add(t.peer.addr, dueClose{t.SealClose(), t}, now)
 	}
@@ -107,7 +105,7 @@ func (c *closer) drop(d *dueCloses, i int) {
 
 // adopt takes a new primary.
 func (c *closer) adopt(t *tunnel, now mono.Time) {
-	if c.toNebula(t) {
+	if t.Quirks().RevertsToOldTunnel {
 		c.record.add(t.SealClose(), t.peer.addr)
 	}
 	if d := c.byPeer[t.peer.addr]; d != nil {
@@ -117,9 +115,9 @@ func (c *closer) adopt(t *tunnel, now mono.Time) {
 
 // release takes a tunnel that is ending, while it still has its relay entries. last says that its peer has no other.
 func (c *closer) release(t *tunnel, last bool, now mono.Time) {
-	if last && len(t.relays.byFar) > 0 && t.mayBeOldNebula() {
+	if last && len(t.relays.byFar) > 0 && t.Quirks().RelayPanicsOnMigration {
 		c.ensure(t, now)
-	} else if c.toNebula(t) && !t.closeEnsured {
+	} else if t.Quirks().RevertsToOldTunnel && !t.closeEnsured {
 		c.record.remove(t.SealClose())
 	}
 }
@@ -141,7 +139,7 @@ func (c *closer) round(d *dueCloses, now mono.Time) {
 		c.settle(d, now)
 	case primary == nil:
 		d.timer.Set(d.expires)
-	case primary.Laneway(): // which has taken the Nebula's place
+	case !primary.Quirks().KeepsOldTunnels: // a Laneway has taken the Nebula's place
 		c.settle(d, now)
 	default:
 		for _, due := range slices.Repeat(d.closes, 2) {

@@ -436,7 +436,7 @@ func (d *dialer) spread(dl *dial, now mono.Time) {
 // direct copy for our address, though it may be unable to send there, and then never returns to the relay.
 func (d *dialer) relayFirst(dl *dial, now mono.Time) bool {
 	t := d.lifecycle.table.primaries[dl.addr]
-	return t != nil && t.relayed() && !t.Laneway() && !d.self.asNebula && d.self.cfg.Relay.UseRelays && now.Sub(dl.began) < relayLead+2*t.roundTrip()
+	return t != nil && t.relayed() && t.Quirks().RoamsOnAnyPacket && d.self.cfg.Relay.UseRelays && now.Sub(dl.began) < relayLead+2*t.roundTrip()
 }
 
 func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
@@ -462,7 +462,7 @@ func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 // otherNebulaAt returns the primary to a Nebula that is at a path's far end and is not the called host, or nil.
 func (d *dialer) otherNebulaAt(to plane.Path, called netip.Addr) *tunnel {
 	for _, t := range d.lifecycle.table.byUnderlay[to.Addr] {
-		if !t.Laneway() && !d.self.asNebula && !slices.Contains(t.cert.Addrs, called) {
+		if t.Quirks().AnswersForOtherHosts && !slices.Contains(t.cert.Addrs, called) {
 			return t
 		}
 	}
@@ -493,11 +493,11 @@ func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 //
 // A Nebula behind a Laneway relay may have been silent only because one of them was paused. The relay's yes then passes its
 // backlog of frames, which is given time to call the dial off: Nebula drops its own packets for a moment as it takes a relayed handshake.
-func (d *dialer) relayReady(addr netip.Addr, via plane.Path, now mono.Time) {
+func (d *dialer) relayReady(addr netip.Addr, hop *tunnel, via plane.Path, now mono.Time) {
 	dl, t := d.sending(addr), d.lifecycle.table.primaries[addr]
 	switch {
 	case dl == nil:
-	case dl.purpose > forLostTunnel || t == nil || t.Laneway() || t.Path() != via || !plane.HopOf(via).Laneway() || t.liveness.disowned:
+	case dl.purpose > forLostTunnel || t == nil || !t.Quirks().DropsDataOnRelayedHandshake || t.Path() != via || hop.Quirks().RelayPausesOnRequest || t.liveness.disowned:
 		d.send(dl, via, now)
 	case !dl.afterBacklog.Armed():
 		d.out.test(t, now)

@@ -46,7 +46,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		d.dialer.learned(host, now)
 	}
 	for _, host := range out.Seekers {
-		if t := d.carrier(host); t != nil && t.Laneway() {
+		if t := d.carrier(host); t != nil {
 			d.dialer.lifecycle.lanes.Sought(t.Tunnel, now)
 		}
 	}

@@ -43,7 +43,7 @@ type holders []holder
 // noteHolder records who held a primary that has been replaced, and warns if that reveals a duplicate.
 func (m *Mesh) noteHolder(old *tunnel, now mono.Time) {
 	h := holder{instance: instance{epoch: old.PeerEpoch()}, remote: describe(old.origin), until: now}
-	if !old.Laneway() && !old.Initiator() && old.origin.Relay == nil {
+	if old.Quirks().HidesRestart && !old.Initiator() && old.origin.Relay == nil {
 		h.instance = instance{fingerprint: old.cert.Fingerprint, remote: h.remote}
 	}
 	list := old.peer.holders.recent(now)

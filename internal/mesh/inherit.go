@@ -53,7 +53,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
 		if dl := m.dialer.byAddr[addr]; dl != nil && dl.attempt != nil {
-			if saved.Called = !dl.lingering; p.primary != nil && !p.primary.Laneway() {
+			if saved.Called = !dl.lingering; p.primary != nil && p.primary.Quirks().SendsBeforeConfirm {
 				saved.Call = m.dialer.save(dl, now)
 			}
 		}
@@ -352,7 +352,7 @@ func (h *Successor) Resume(now mono.Time) {
 	}
 	// Nebula may have answered a renewal that cannot go on, as our certificate has changed again. It then sends on a tunnel whose keys we lack.
 	for _, t := range h.tunnels {
-		if t.primary() && !t.Laneway() && h.dialer.byAddr[t.peer.addr] == nil && h.liveness.superseded(t.tunnel) {
+		if t.primary() && t.Quirks().SendsBeforeConfirm && h.dialer.byAddr[t.peer.addr] == nil && h.liveness.superseded(t.tunnel) {
 			h.liveness.renew(t.tunnel, now)
 		}
 	}

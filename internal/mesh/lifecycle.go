@@ -105,7 +105,7 @@ func (r *lifecycle) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.p
 func (r *lifecycle) promote(t *tunnel, now mono.Time) {
 	old := t.peer.primary
 	t.retirement.Stop()
-	if old != nil && old.stage == live && old.Path() != t.Path() && !t.Laneway() {
+	if old != nil && old.stage == live && old.Path() != t.Path() && t.Quirks().DeliversOutOfOrder {
 		r.drain(old, now)
 	}
 	r.table.setPrimary(t.peer, t)

@@ -21,7 +21,7 @@ const (
 func (d *dialer) cancelRedial(t *tunnel, now mono.Time) {
 	switch dl := d.byAddr[t.peer.addr]; {
 	case dl == nil || dl.purpose > forLostTunnel:
-	case t.Laneway(): // which uses no tunnel that we have not confirmed
+	case !t.Quirks().SendsBeforeConfirm:
 		d.end(dl)
 	default:
 		d.linger(dl, now)
@@ -44,7 +44,7 @@ func (d *dialer) recall(dl *dial, now mono.Time) {
 	switch {
 	case now >= end:
 		d.end(dl)
-	case dl.purpose <= forLostTunnel && !dl.timedOut && t != nil && !t.Laneway() && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
+	case dl.purpose <= forLostTunnel && !dl.timedOut && t != nil && t.Quirks().SendsBeforeConfirm && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
 		if dl.purpose == forSilence {
 			d.sendFromPool(dl, 1, path.Handshake, now)
 		}

@@ -55,7 +55,7 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 	to := held(current)
 	worse := links.Cost(to) > old.Cost(current) || links.Surcharge(to) > 0 && old.Surcharge(current) == 0
 	switch {
-	case links.Cost(to) == uplink.Gone, worse && (!links.Chosen(to) || !t.Laneway() && (monitor == nil || to != current)):
+	case links.Cost(to) == uplink.Gone, worse && (!links.Chosen(to) || t.Quirks().SinglePath && (monitor == nil || to != current)):
 		to = m.self.cheaper(to)
 	case monitor == nil:
 	case worse && m.self.cheaper(to) != to:
@@ -128,7 +128,7 @@ func (t *tunnel) abandoned() netip.AddrPort {
 // onStandby reports whether a tunnel with Nebula goes through a VPN or a backup link although another of the peer's addresses costs less.
 // Between Laneway hosts the lanes see to that.
 func (r *roaming) onStandby(t *tunnel) bool {
-	return !t.Laneway() && (!r.self.links.Offered(t.Path().Local) || r.self.links.Cost(t.Path()) > 0) &&
+	return t.Quirks().SinglePath && (!r.self.links.Offered(t.Path().Local) || r.self.links.Cost(t.Path()) > 0) &&
 		slices.ContainsFunc(r.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return r.leavesStandby(t, remote) })
 }
 
@@ -139,7 +139,7 @@ func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
 		current = monitor.Home()
 	}
 	elsewhere := remote.Addr() != current.Addr.Addr() && remote.Addr() != t.Path().Addr.Addr()
-	return !t.Laneway() && (elsewhere || !links.Offered(current.Local)) && len(best) > 0 && links.Offered(best[0].Local) &&
+	return t.Quirks().SinglePath && (elsewhere || !links.Offered(current.Local)) && len(best) > 0 && links.Offered(best[0].Local) &&
 		links.Cost(best[0]) < links.Cost(current) && links.PairCost(best[0], 0) < links.PairCost(current, 0)
 }
 

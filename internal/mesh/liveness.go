@@ -216,7 +216,7 @@ func (l *liveness) punch(t *tunnel, spoke bool, now mono.Time) {
 
 // basePath returns the path that the tunnel's messages take. With a Laneway peer that need not be the primary path.
 func (t *tunnel) basePath() plane.Path {
-	if t.Laneway() {
+	if !t.Quirks().SinglePath {
 		return t.Base().Path()
 	}
 	return t.Path()
@@ -275,7 +275,7 @@ func (l *liveness) regainAddrs(t, old *tunnel, now mono.Time) {
 	}
 }
 
-// onRecvError takes a recv_error. Anyone can send one, and Nebula 1.9.6 and older do for
+// onRecvError takes a recv_error. Anyone can send one, and old Nebulas do for
 // every duplicate, so all it earns is a test.
 func (l *liveness) onRecvError(t *tunnel, from plane.Path, now mono.Time) {
 	if !t.primary() || now.Sub(t.Activity().Heard) < quickGap {
@@ -324,7 +324,7 @@ func (l *liveness) retest(t *tunnel, now mono.Time) {
 		l.lifecycle.remove(t, "no answer", now)
 		return
 	}
-	if p.symptom == unheard && t.Laneway() {
+	if p.symptom == unheard {
 		l.lifecycle.lanes.Check(t.Tunnel, now)
 	}
 	l.probe(t, now)
@@ -333,7 +333,7 @@ func (l *liveness) retest(t *tunnel, now mono.Time) {
 // onlyAsks reports whether a Laneway peer that we cannot reach has sent no data, and last a test. It does that for as long as it misses our stream.
 func (t *tunnel) onlyAsks() bool {
 	p, act := &t.liveness, t.Activity()
-	return p.symptom == unreachable && t.Laneway() && act.Heard == p.asked && act.DataHeard <= p.heard
+	return p.symptom == unreachable && !t.Quirks().SendsNoReports && act.Heard == p.asked && act.DataHeard <= p.heard
 }
 
 // probe sends a test, and once several have failed also begins a handshake.
@@ -365,7 +365,7 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 	switch {
 	case t.nebula.monitor != nil && p.symptom != gotRecvError: // which paces its own tests
 		l.checkPath(t, now)
-	case t.Laneway() && p.symptom == unreachable && p.tests%2 == 0:
+	case !t.Quirks().SinglePath && p.symptom == unreachable && p.tests%2 == 0:
 		// Only a packet on the tunnel's own path tells the peer that our address has changed.
 		l.out.testOn(t, t.Path(), now)
 	default:

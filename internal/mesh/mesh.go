@@ -88,7 +88,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	m := &Mesh{
 		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), asNebula: o.AsNebula, wall: o.Wall, entropy: o.Entropy},
 		out:   &messenger{plane: o.Plane, log: o.Log, logLimit: rate.NewLimiter(1, 10)},
-		plane: o.Plane, table: newTable(), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
+		plane: o.Plane, table: newTable(o.AsNebula), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {

@@ -95,7 +95,7 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 		return
 	}
 	for _, t := range r.table.byUnderlay[from.Addr] {
-		if t.Laneway() || t.peer.rehandshaken || t.Path().Port == from.Port {
+		if !t.Quirks().RevertsToOldTunnel || t.peer.rehandshaken || t.Path().Port == from.Port {
 			continue
 		}
 		// Anyone can send such packets, so the peer's own must have stopped.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/slackhq/nebula/cert"
-
 	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
@@ -18,7 +16,7 @@ const (
 	// The pause before such a request is repeated doubles from firstRepeat to lastRepeat.
 	firstRepeat = 250 * time.Millisecond
 	lastRepeat  = 16 * time.Second
-	// wayLabel marks the test of tryWay. Other tests to a Laneway peer have none.
+	// wayLabel marks the test of tryWay. It is not for a peer that sends no reports, whose path monitor uses all labels.
 	wayLabel wire.Label = 1
 )
 
@@ -43,7 +41,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 		case !r.holds(e): // evicted to make room for an earlier one
 			continue
 		case len(r.tunnelsVia(e)) > 0:
-			if !hop.Laneway() { // which forwards nothing to far until that has answered
+			if hop.Quirks().RelayPausesOnRequest {
 				e.relay.Hold(now)
 			}
 			r.requestOn(hop, e.far, now)
@@ -85,7 +83,7 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 		if e.middle {
 			r.replay(e, now)
 		} else if len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
-			if old := e.predecessor(); old != nil && !e.hop.Laneway() {
+			if old := e.predecessor(); old != nil && e.hop.Quirks().RelayPausesOnRequest {
 				old.relay.Hold(now)
 			}
 			r.requestOn(e.hop, e.far, now)
@@ -98,12 +96,14 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 func (e *relayEntry) unacknowledged() bool { return e.middle && e.unanswered }
 
 // shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
-func (e *relayEntry) shutByUs() bool { return !e.hop.Laneway() && e.granted == 0 && e.repeat.Armed() }
+func (e *relayEntry) shutByUs() bool {
+	return e.hop.Quirks().RelayPausesOnRequest && e.granted == 0 && e.repeat.Armed()
+}
 
 // tryWay sends a test through such an entry, when the relay's own request has crossed ours. If both ends
 // have asked, Nebula answers only one, so only the far host's reply can show the other that the way is open.
 func (r *relays) tryWay(e *relayEntry, now mono.Time) {
-	if t := r.lifecycle.table.primaries[e.far]; t != nil && t.relayed() && t.Laneway() {
+	if t := r.lifecycle.table.primaries[e.far]; t != nil && t.relayed() && !t.Quirks().SendsNoReports {
 		r.out.count.Tx.TestRequest++
 		t.SendOn(e.relay.Path(), wire.TypeTest, wire.SubtypeTestRequest, wayLabel.Body(), now)
 	}
@@ -113,7 +113,7 @@ func (r *relays) tryWay(e *relayEntry, now mono.Time) {
 func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
 	t.relays.answered = now
 	r.closer.replied(t, now)
-	if way := r.entryOf(t.Path()); way != nil && t.Laneway() && label == wayLabel {
+	if way := r.entryOf(t.Path()); way != nil && !t.Quirks().SendsNoReports && label == wayLabel {
 		if e := way.successor(); e != nil && e.shutByUs() && e.remote != 0 {
 			r.open(e, now)
 		}
@@ -128,7 +128,7 @@ func (r *relays) open(e *relayEntry, now mono.Time) {
 		e.relay.HandOff(e.relay, now)
 	}
 	r.moveTunnelsTo(e, now)
-	r.ready(e.far, e.relay.Path(), now)
+	r.ready(e.far, e.hop, e.relay.Path(), now)
 }
 
 // grantTime is how long a request for a moving entry is given. It goes to the far host and back, and a new hop may not have been timed.
@@ -165,21 +165,16 @@ func (r *relays) finishMove(t *tunnel, now mono.Time) {
 	}
 }
 
-// mayBeOldNebula is false for Laneway, and for a Nebula whose handshake or certificate shows that it is 1.10 or later.
-func (t *tunnel) mayBeOldNebula() bool {
-	return !t.Laneway() && !t.namedVersion && t.cert.Cert.Version() == cert.Version1
-}
-
 // sendRequest asks for e. A relay that may be Nebula 1.9 is first rid of its older tunnels to this host. It panics if,
 // at its check of one, an entry of that tunnel has been asked for on the new one and the far host has yet to answer.
 func (r *relays) sendRequest(e *relayEntry, msg wire.RelayControl, now mono.Time) {
 	hop := e.hop
-	if !hop.primary() || !hop.mayBeOldNebula() {
+	if !hop.primary() || !hop.Quirks().RelayPanicsOnMigration {
 		r.send(hop, msg, now)
 		return
 	}
 	for _, t := range hop.peer.tunnels {
-		if t != hop && t.stage != unconfirmed && !t.Laneway() {
+		if t != hop && t.stage != unconfirmed && t.Quirks().KeepsOldTunnels {
 			t.markClosed(now)
 			r.closer.ensure(t, now)
 		}
@@ -245,7 +240,7 @@ func (t *tunnel) stillRelays(now mono.Time) bool {
 			return true
 		case next != nil && (next.granted == 0 || next.unacknowledged()) && now.Sub(next.hop.created) < followTime:
 			return true
-		case next != nil && next.granted != 0 && !t.Laneway(): // Nebula sends on its primary's entry, once it has one
+		case next != nil && next.granted != 0 && t.Quirks().FramesFollowPrimary:
 			return now.Sub(next.granted) < compat.CloseAfter
 		}
 		return now.Sub(e.relay.LastUsed()) < relayIdle

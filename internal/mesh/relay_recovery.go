@@ -68,15 +68,15 @@ func (d *dialer) relayed(addr netip.Addr) bool {
 // outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks
 // again only for the way that is named after the far host's first address, and takes any other for made.
 func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
-	return !e.hop.Laneway() && e.granted != 0 && e.far != farHop.peer.addr
+	return e.hop.Quirks().RequestsEntryOnce && e.granted != 0 && e.far != farHop.peer.addr
 }
 
 // repeatGrant precedes a call by a way that has worked. A 1.6.1 relay does not answer the first request on the far host's new hop, and
 // a Nebula that is called before its second sends with index 0 from then on. Our response has the relay answer it.
 // None is sent after a request of ours, as the relay would no longer repeat that to the far host.
 func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
-	worked := func(t *tunnel) bool { return !t.Laneway() && t.Activity().Heard > e.asked }
-	if e.granted != 0 && e.hop.mayBeOldNebula() && !r.self.asNebula && slices.ContainsFunc(via, worked) {
+	worked := func(t *tunnel) bool { return t.Quirks().UsesUnansweredEntry && t.Activity().Heard > e.asked }
+	if e.granted != 0 && e.hop.Quirks().RelayIgnoresFirstRequest && slices.ContainsFunc(via, worked) {
 		r.send(e.hop, wire.RelayControl{
 			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.self.id.Addrs()[0],
 			InitiatorIndex: e.remote, ResponderIndex: e.local,
@@ -131,7 +131,7 @@ func (d *dialer) relayedReply(hop *tunnel, h wire.Header, body []byte, now mono.
 // has one, which may have lapsed here. So each address ahead of the one that was called gets its entry, as a second name for that way.
 func (r *relays) adopt(t *tunnel, now mono.Time) {
 	way := r.entryOf(t.Path())
-	if way == nil || way.hop.Laneway() || !slices.Contains(r.lapsed, way.hop) {
+	if way == nil || !way.hop.Quirks().RelayUsesFirstAddress || !slices.Contains(r.lapsed, way.hop) {
 		return
 	}
 	for _, addr := range t.cert.Addrs[:max(0, slices.Index(t.cert.Addrs, way.far))] {

@@ -31,16 +31,16 @@ func (t *tunnel) unmoved() (entries []*relayEntry) {
 // mayBeLost reports whether Nebula has been silent on a hop since it was replaced, though frames still leave on it or its ways are to move.
 func (t *tunnel) mayBeLost() bool {
 	p := t.peer.primary
-	return p != nil && p != t && !t.Laneway() && t.Activity().Heard < p.confirmed && (p.confirmed < t.Framed() || t.renewedByNebula()) && len(t.unmoved()) > 0
+	return p != nil && p != t && t.Quirks().HidesRestart && t.Activity().Heard < p.confirmed && (p.confirmed < t.Framed() || t.renewedByNebula()) && len(t.unmoved()) > 0
 }
 
 // renewedByNebula reports whether a hop's Nebula has come with another certificate, as it may after a reload or a restart alike.
 func (t *tunnel) renewedByNebula() bool {
 	p := t.peer.primary
-	if p.Initiator() && p.mayBeOldNebula() && !t.liveness.disowned { // 1.6.1 drops its hop as it answers, so a test would prove nothing
+	if p.Initiator() && p.Quirks().DropsTunnelOnRehandshake && !t.liveness.disowned { // so a test would prove nothing
 		return false
 	}
-	return t.stage == live && !t.Laneway() && !p.Laneway() && !p.relayed() && t.own.Fingerprint == p.own.Fingerprint && t.cert.Fingerprint != p.cert.Fingerprint
+	return t.stage == live && t.Quirks().HidesRestart && p.Quirks().HidesRestart && !p.relayed() && t.own.Fingerprint == p.own.Fingerprint && t.cert.Fingerprint != p.cert.Fingerprint
 }
 
 // checkReplaced is one round of those tests. It moves a renewed Nebula's ways once it has shown that it still has its tunnels.

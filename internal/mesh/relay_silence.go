@@ -36,7 +36,7 @@ func (r *relays) holdUntilOpen(e *relayEntry, now mono.Time) {
 			ask(now)
 		default:
 			e.relay.HandOff(e.relay, now)
-			r.ready(e.far, e.relay.Path(), now)
+			r.ready(e.far, e.hop, e.relay.Path(), now)
 			return
 		}
 		e.relay.Hold(now)

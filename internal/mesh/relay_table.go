@@ -102,7 +102,7 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	h := &hop.relays
 	if h.byFar == nil {
 		h.byFar = map[netip.Addr]*relayEntry{}
-		if hop.mayBeOldNebula() {
+		if hop.Quirks().AcceptsLowCounters {
 			hop.LeaveFirstWindow(now)
 		}
 	}

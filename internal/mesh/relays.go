@@ -32,7 +32,7 @@ type relays struct {
 	// awaitAnswer has a hop's path checked if a request brings nothing back.
 	awaitAnswer func(*tunnel, mono.Time)
 	// ready is told each time a relay says that it leads to a host.
-	ready func(netip.Addr, plane.Path, mono.Time)
+	ready func(netip.Addr, *tunnel, plane.Path, mono.Time)
 	// reply takes a message 2 that came from a hop under an index that we lack.
 	reply func(hop *tunnel, h wire.Header, body []byte, now mono.Time)
 
@@ -66,9 +66,9 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 	if hop == nil {
 		return
 	}
-	if e := r.wayOn(hop, far); e != nil && !e.middle && !hop.Laneway() {
+	if e := r.wayOn(hop, far); e != nil && !e.middle && hop.Quirks().RelayPausesOnRequest {
 		if old := e.predecessor(); e.shutByUs() && old != nil && old.granted > hop.created { // the relay has gone back to that hop
-			r.ready(far, old.relay.Path(), now)
+			r.ready(far, old.hop, old.relay.Path(), now)
 			return
 		}
 		if e.reopen.Armed() || e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
@@ -82,10 +82,10 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 		r.repeatGrant(e, via, now)
 		switch {
 		case e.granted == 0:
-		case why == forSilence && slices.ContainsFunc(via, func(t *tunnel) bool { return t.mayBeOldNebula() && works(t) }):
-			return // a paused 1.6.1 would end the tunnel as it read the call, with our later data still in its socket
+		case why == forSilence && slices.ContainsFunc(via, func(t *tunnel) bool { return t.Quirks().DropsTunnelOnRehandshake && works(t) }):
+			return // if it is only paused, it would end the tunnel as it read the call, with our later data still in its socket
 		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
-			r.ready(far, e.relay.Path(), now)
+			r.ready(far, e.hop, e.relay.Path(), now)
 			return
 		case e.far != far:
 		default:
@@ -124,7 +124,7 @@ func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
 		r.lifecycle.lanes.Requested(hop.Tunnel, now)
 		// A Nebula relay is spared: if it is only paused, the searches of a dozen callers overflow its socket.
-		if msg.Type == wire.RelayRequest && (hop.Laneway() || !r.self.id.IsOwn(msg.From)) {
+		if msg.Type == wire.RelayRequest && (!hop.Quirks().SinglePath || !r.self.id.IsOwn(msg.From)) {
 			r.awaitAnswer(hop, now)
 		}
 	}
@@ -150,7 +150,7 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if e := r.entry(hop, msg.From, false, now); e != nil {
 		// Nebula passes on each of the far host's repeats, though the way from us may be shut until we ask.
-		repeated := e.granted != 0 && e.remote == msg.InitiatorIndex && !hop.Laneway()
+		repeated := e.granted != 0 && e.remote == msg.InitiatorIndex && hop.Quirks().RelayPausesOnRequest
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
@@ -208,7 +208,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		// Nebula asks only once for a way that it moves, and does not say if our response is lost.
-		if in.granted == 0 && !in.hop.Laneway() && in.predecessor() != nil {
+		if in.granted == 0 && in.hop.Quirks().RequestsEntryOnce && in.predecessor() != nil {
 			in.unanswered = true
 			r.repeatUntilGranted(in, now)
 		}

@@ -109,7 +109,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	d.lifecycle.accept(t, now)
 	if !t.primary() {
 		d.out.test(t, now)
-	} else if dl.pooled && !t.Laneway() && !t.relayed() && !d.self.asNebula && d.discovery.IsLighthouse(dl.addr) {
+	} else if dl.pooled && t.Quirks().AdvertisesHandshakeSource && !t.relayed() && d.discovery.IsLighthouse(dl.addr) {
 		d.callLast(t, message, now)
 	}
 	dl.release(t.peer.primary, now)
@@ -161,7 +161,7 @@ func (d *dialer) replied(t *tunnel, now mono.Time) {
 func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
 	old := t.peer.primary
 	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path() == t.Path()
-	if !alike || !old.flowing(path.MaxQueue, now) || t.Laneway() || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
+	if !alike || !old.flowing(path.MaxQueue, now) || !t.Quirks().SendsBeforeConfirm || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
 		d.lifecycle.close(t, "wrong host", now)
 		return
 	}

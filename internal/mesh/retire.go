@@ -34,7 +34,7 @@ type retirement struct {
 // to work, since until then it may be the only one that the peer has.
 func (r *lifecycle) retire(t *tunnel, now mono.Time) {
 	// A Nebula peer's spare is closed soon, and receives until followTime.
-	toNebula := !t.Laneway() && !t.peer.primary.Laneway() && !r.self.asNebula
+	toNebula := t.Quirks().RevertsToOldTunnel && t.peer.primary.Quirks().RevertsToOldTunnel
 	d := &retirement{lifecycle: r, spare: t, since: now, toNebula: toNebula}
 	t.retirement = r.timers.New(d.step)
 	if d.toNebula {
@@ -80,11 +80,11 @@ func (d *retirement) step(now mono.Time) {
 }
 
 // closeMayStrand reports whether closing the spare now could cost a Nebula its relay. The one with the lower address may go back to the
-// spare while our close is on its way, and Nebula 1.10 then takes it for the last tunnel to the second address in our certificate.
+// spare while our close is on its way, and then take it for the last tunnel to the second address in our certificate.
 // Left alone, Nebula comes forward at its next check of a new tunnel that has had traffic, and drops the spare once that has been idle for long enough.
 func (d *retirement) closeMayStrand(now mono.Time) bool {
 	t, timers := d.spare, d.lifecycle.self.cfg.Timers
-	return d.toNebula && t.peer.primary.relayed() && !d.lifecycle.leads(t) && len(t.own.Cert.Networks()) > 1 &&
+	return d.toNebula && t.Quirks().LosesRelayOnClose && t.peer.primary.relayed() && !d.lifecycle.leads(t) && len(t.own.Cert.Networks()) > 1 &&
 		now.Sub(max(d.since, t.Activity().Heard)) < 2*timers.ConnectionAlive+timers.PendingDeletion
 }
 
@@ -97,7 +97,7 @@ func (r *lifecycle) stopSending(t *tunnel, now mono.Time) {
 // closeAheadOfHandshake sends a Nebula a close from the listen port too, where our next handshake will begin.
 // It then refuses whatever data the next tunnel's has overtaken.
 func (r *lifecycle) closeAheadOfHandshake(t *tunnel, now mono.Time) {
-	if to := t.Path(); t.primary() && !t.Laneway() && to.Port != 0 && t.flowing(path.MaxQueue, now) {
+	if to := t.Path(); t.primary() && t.Quirks().DeliversOutOfOrder && to.Port != 0 && t.flowing(path.MaxQueue, now) {
 		to.Port = 0
 		r.out.count.Tx.Close++
 		t.SendOn(to, wire.TypeClose, 0, nil, now)

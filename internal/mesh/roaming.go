@@ -110,7 +110,7 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 	}
 	// Each direction has its own path, so a Laneway peer may well stay on a link of its own that only sends, or on one of ours that only receives.
 	otherLink := old.Relay == nil && old.Link != 0 && from.Addr.Addr() == old.Addr.Addr() && !r.self.links.SameLink(from.Local, old.Local)
-	if t.Laneway() && !answered && (from.Addr == c.abandoned || otherLink) {
+	if !t.Quirks().SinglePath && !answered && (from.Addr == c.abandoned || otherLink) {
 		if now.Sub(c.tested) >= returnGap {
 			c.back, c.tested = from, now
 			r.out.count.Tx.TestRequest++
@@ -121,7 +121,7 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 	why := "a direct path works"
 	if old.Relay == nil {
 		why = "the peer roamed"
-		if t.Laneway() { // whose lanes come to any of our ports
+		if !t.Quirks().SinglePath { // its lanes come to any of our ports
 			from.Port = old.Port
 		}
 	}
@@ -132,9 +132,7 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 	}
 	t.move(from, now)
 	r.moved(t, old, why, now)
-	if t.Laneway() {
-		r.lanes.Wake(t.Tunnel, now)
-	}
+	r.lanes.Wake(t.Tunnel, now)
 }
 
 // replied takes the path that roam had doubted, if its test has been answered.
@@ -161,7 +159,7 @@ func (r *roaming) allows(t *tunnel, from plane.Path) bool {
 func (r *roaming) answerTest(t *tunnel, e plane.Event, now mono.Time) {
 	switch {
 	case e.From.Relay != nil:
-	case !t.Laneway() && (!t.relayed() || r.self.asNebula): // the plane spaces out its roam events
+	case t.Quirks().SinglePath && (!t.relayed() || r.self.asNebula): // the plane spaces out its roam events
 		r.roam(t, e.From, now)
 	case t.relayed() && r.allows(t, e.From):
 		t.SendOn(r.self.links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
@@ -189,8 +187,7 @@ func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
 				routes = append(routes, r.self.routes(remote, 1)...)
 			}
 		}
-		// A Laneway stays where it is until its own test is answered.
-		r.scouts.try(t, routes, !t.Laneway(), now)
+		r.scouts.try(t, routes, now)
 		if now.Sub(c.queried) >= r.self.cfg.Timers.RequeryWait {
 			c.queried = now
 			r.query(t.peer.addr, now)

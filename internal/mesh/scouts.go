@@ -60,7 +60,7 @@ func (s *scouts) forget(t *tunnel) {
 }
 
 // try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
-func (s *scouts) try(t *tunnel, routes []plane.Path, followsTests bool, now mono.Time) {
+func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
 	c := &t.roaming.scouting
 	blind := !t.relayed() && now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
 	if blind {
@@ -71,7 +71,7 @@ func (s *scouts) try(t *tunnel, routes []plane.Path, followsTests bool, now mono
 		c.indexes = c.indexes[1:]
 	}
 	for _, route := range routes {
-		if !followsTests || s.self.asNebula || blind {
+		if !t.Quirks().RoamsOnAnyPacket || blind {
 			s.out.testOn(t, route, now)
 			continue
 		}

@@ -100,11 +100,10 @@ func (t *tunnel) relist(to plane.Path) {
 // a path that works, so a spare follows it if both go straight to one host.
 func (t *tunnel) guide() *tunnel {
 	p := t.peer.primary
-	if p == nil || p.Laneway() != t.Laneway() || p.relayed() || t.relayed() {
+	if p == nil || p.Quirks().SinglePath != t.Quirks().SinglePath || p.relayed() || t.relayed() {
 		return t
 	}
-	// A Laneway host has many ports, and a Nebula host one.
-	if a, b := p.Path().Addr, t.Path().Addr; a == b || t.Laneway() && a.Addr() == b.Addr() {
+	if a, b := p.Path().Addr, t.Path().Addr; a == b || !t.Quirks().SinglePath && a.Addr() == b.Addr() {
 		return p
 	}
 	return t
@@ -138,11 +137,13 @@ type table struct {
 	// byUnderlay holds the primaries that are not relayed.
 	byUnderlay lookup[netip.AddrPort]
 	// laneway counts the primaries whose peer runs Laneway.
-	laneway int
+	laneway  int
+	asNebula bool
 }
 
-func newTable() *table {
+func newTable(asNebula bool) *table {
 	return &table{
+		asNebula:   asNebula,
 		peers:      map[netip.Addr]*peer{},
 		primaries:  map[netip.Addr]*tunnel{},
 		byLocal:    map[wire.Index]*tunnel{},

@@ -12,7 +12,7 @@ import (
 )
 
 // A peer may have ended a tunnel unknown to us. Any peer does so if this process is stopped for long, and
-// Nebula 1.6 as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
+// an old Nebula as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
 // was sent afterwards, or the tunnel is replaced. See journal/gate.md.
 
 // maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
@@ -70,7 +70,7 @@ func (v *validator) begin(t *tunnel, now mono.Time) {
 
 // mayEndByHandshake precedes each message 1 that t's peer may answer.
 func (t *tunnel) mayEndByHandshake() {
-	if s := &t.validation; t.mayBeOldNebula() && s.stage != validationExpired {
+	if s := &t.validation; t.Quirks().DropsTunnelOnRehandshake && s.stage != validationExpired {
 		t.Invalidate()
 		s.stale = s.unanswered
 	}
