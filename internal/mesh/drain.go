@@ -73,10 +73,11 @@ func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
 	n.drained(p, now)
 }
 
-// replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
-func (n *nebulaPaths) replaced(old *tunnel, now mono.Time) {
+// Replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
+func (n *nebulaPaths) Replaced(old *tunnel, now mono.Time) {
+	n.release(old)
 	t := old.peer.primary
-	if old.stage != live || old.Laneway() || t.Laneway() || n.self.asNebula {
+	if old.stage != live || !n.controls(t) {
 		return
 	}
 	old.ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
@@ -109,11 +110,19 @@ func (t *tunnel) failOver(to plane.Path, delivers bool, since, now mono.Time) {
 	t.FailOver(to, delivers, since, now)
 }
 
-// move is SetPath for a tunnel that may carry data. Unless a drain has begun, a Nebula peer will refuse what comes late on the old path.
-func (t *tunnel) move(to plane.Path, now mono.Time) {
-	if t.nebula.monitor != nil && t.peer.drain.tunnel == nil && to != t.Path() {
-		t.relist(to)
-		t.failOver(to, true, t.nebula.monitor.Proven(), now)
+// Move takes a tunnel to a path that its monitor has not chosen.
+func (n *nebulaPaths) Move(t *tunnel, to plane.Path, mode MoveMode, now mono.Time) {
+	monitor := t.nebula.monitor
+	if monitor == nil { // a spare carries no data
+		t.SetPath(to)
+		return
+	}
+	if mode == AfterDrain {
+		n.drain(t, now)
+	}
+	if mode != Immediate && t.peer.drain.tunnel == nil && to != t.Path() {
+		t.failOver(to, true, monitor.Proven(), now)
 	}
 	t.SetPath(to)
+	monitor.Roamed(to)
 }

@@ -66,10 +66,8 @@ func (m *Mesh) handleSealed(t *tunnel, e plane.Event, now mono.Time) {
 		m.replaceOvertaken(t, now)
 	case e.Kind == plane.EventUnvalidated:
 		m.validator.begin(t, now)
-	case t.Laneway():
-		m.lanes.Handle(e, now)
-	case e.Kind == plane.EventActive:
-		m.nebulaPaths.wake(t, now)
+	default:
+		t.Controller().Handle(t, e, now)
 	}
 }
 

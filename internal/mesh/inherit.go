@@ -308,7 +308,8 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 		h.responder.awaitConfirmation(t, now)
 		return nil
 	}
-	if t.stage = live; saved == &of.Tunnels[0] && !saved.Closing {
+	t.stage, t.controller = live, h.lifecycle.controllerFor(t)
+	if saved == &of.Tunnels[0] && !saved.Closing {
 		h.plane.SetPrimary(pt, now)
 	}
 	if t.Laneway() {
@@ -364,7 +365,7 @@ func (h *Successor) resumeTests(now mono.Time) {
 	for _, each := range h.tunnels {
 		if t := each.tunnel; each.saved.Watched {
 			// A timer of its own, or the monitor would do nothing until its turn.
-			h.timers.New(func(now mono.Time) { paths.check(t, now) }).Set(at)
+			h.timers.New(func(now mono.Time) { paths.Check(t, now) }).Set(at)
 			at = at.Add(revalidationGap)
 		}
 	}

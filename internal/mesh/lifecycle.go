@@ -24,6 +24,8 @@ type lifecycle struct {
 	timers *timer.Queue
 	table  *table
 	lanes  *lanes.Manager
+	// lanePaths and nebulaPaths are the controllers of the two kinds of peer.
+	lanePaths, nebulaPaths PathController
 
 	// drain precedes a move by choice, to another path or to a tunnel on one.
 	drain func(*tunnel, mono.Time)
@@ -61,7 +63,7 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 
 // accept takes a tunnel on which the peer has just proved its key.
 func (r *lifecycle) accept(t *tunnel, now mono.Time) {
-	t.stage, t.peer.time = live, t.peerTime
+	t.stage, t.controller, t.peer.time = live, r.controllerFor(t), t.peerTime
 	var last *plane.Tunnel
 	if t.peer.primary != nil {
 		last = t.peer.primary.Tunnel
@@ -81,6 +83,16 @@ func (r *lifecycle) accept(t *tunnel, now mono.Time) {
 	if len(spare) >= maxLivePerPeer {
 		r.close(spare[0], "too many tunnels", now)
 	}
+}
+
+func (r *lifecycle) controllerFor(t *tunnel) PathController {
+	switch {
+	case t.Laneway():
+		return r.lanePaths
+	case r.self.asNebula:
+		return Unwatched{}
+	}
+	return r.nebulaPaths
 }
 
 // outranks settles two handshakes that crossed between Laneway hosts: both ends
@@ -110,9 +122,6 @@ func (r *lifecycle) promote(t *tunnel, now mono.Time) {
 	}
 	r.table.setPrimary(t.peer, t)
 	r.plane.SetPrimary(t.Tunnel, now)
-	if t.Laneway() {
-		r.lanes.Wake(t.Tunnel, now)
-	}
 	if old != nil && old.stage == live {
 		r.retire(old, now)
 	}
@@ -152,7 +161,6 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 	if t.stage == gone {
 		return
 	}
-	hadLanes := t.stage != unconfirmed && t.Laneway()
 	t.stage = gone
 	t.retirement.Stop()
 	r.table.delete(t)
@@ -161,9 +169,6 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 		r.out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
 	}
 	r.removed(t, last, now)
-	if hadLanes {
-		r.lanes.Remove(t.Tunnel)
-	}
 	r.plane.RemoveTunnel(t.Tunnel)
 }
 

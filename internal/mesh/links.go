@@ -33,7 +33,7 @@ func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
 		}
 		was := t.Forbidden()
 		if t.Reconsider(); t.Forbidden() && !was && t.primary() {
-			m.nebulaPaths.check(t, now)
+			m.nebulaPaths.Check(t, now)
 			if allow(m.out.logLimit, now) {
 				m.out.log.Warn("Stopped sending to a peer's address", "peer", t.cert.Name, "remote", t.Path().Addr, "why", m.self.whyNot(t))
 			}
@@ -41,6 +41,8 @@ func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
 	}
 	m.lanes.SetLinks(m.self.links, now)
 }
+
+const whyRerouted = "the links or routes changed"
 
 // reroute moves a tunnel whose route is no longer allowed, has become worse than another, or would follow the kernel onto another link.
 // Lanes find a better route among those allowed by themselves, and prove it first. So does a monitor, once it is told of one.
@@ -65,13 +67,12 @@ func (m *Mesh) reroute(t *tunnel, old *uplink.Set, now mono.Time) {
 	}
 	switch {
 	case to == current || links.Cost(to) == uplink.Gone:
-	case t.primary():
-		if links.Cost(current) != uplink.Gone {
-			m.nebulaPaths.drain(t, now)
-		}
-		m.roaming.migrate(t, to, "the links or routes changed", now)
+	case !t.primary():
+		t.Move(to, Immediate, now)
+	case links.Cost(current) == uplink.Gone:
+		m.roaming.migrate(t, to, Forced, whyRerouted, now)
 	default:
-		t.SetPath(to)
+		m.roaming.migrate(t, to, AfterDrain, whyRerouted, now)
 	}
 }
 
@@ -86,7 +87,7 @@ func (n *nebulaPaths) prefer(t *tunnel, route plane.Path, now mono.Time) {
 func (n *nebulaPaths) obeyRoutes(t *tunnel, now mono.Time) {
 	if current := t.Path(); n.self.links.Cost(current) == uplink.Gone {
 		if to := n.self.cheaper(current); to != current {
-			t.move(to, now)
+			t.Move(to, Forced, now)
 			t.nebula.monitor.Need()
 		}
 		t.Reconsider()
@@ -106,13 +107,13 @@ func (m *Mesh) advertise(names map[string][]netip.Addr, now mono.Time) {
 func (m *Mesh) Links() []uplink.Link { return m.self.links.Links() }
 
 // migrate puts a tunnel on another pair of addresses, and has the peer follow.
-func (r *roaming) migrate(t *tunnel, to plane.Path, why string, now mono.Time) {
+func (r *roaming) migrate(t *tunnel, to plane.Path, mode MoveMode, why string, now mono.Time) {
 	old := t.Path()
 	t.roaming.left, t.roaming.leftAt = old.Addr, now
 	if old.Addr != to.Addr {
 		t.roaming.abandoned = old.Addr
 	}
-	t.move(to, now)
+	t.Move(to, mode, now)
 	r.moved(t, old, why, now)
 	r.out.testOn(t, to, now)
 }

@@ -119,7 +119,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		},
 		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
 			if t := m.table.find(pt); t != nil {
-				m.roaming.migrate(t, to, "its lanes have left that link", now)
+				m.roaming.migrate(t, to, Forced, "its lanes have left that link", now)
 			}
 		},
 		Remotes: m.remotes,
@@ -129,13 +129,13 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 			return t != nil && m.self.allows(t.cert.Addrs, remote)
 		},
 	})
-	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
+	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, lanePaths: &lanePaths{lanes: m.lanes}, nebulaPaths: &m.nebulaPaths, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
 	m.closer = closer{
 		self: m.self, out: m.out, timers: &m.timers, lifecycle: &m.lifecycle, record: newSealedCloses(o.Identity.Addrs()[0]),
 		rand: o.Rand, probe: m.nebulaPaths.sendProbe, byPeer: map[netip.Addr]*dueCloses{}, byIndex: map[wire.Index]*dueCloses{},
 	}
 	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder, resolve: o.Resolve}
-	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.check, checkSilent: m.checkSilent}
+	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.Check, checkSilent: m.checkSilent}
 	m.validator = validator{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, verify: m.liveness.verify}
 	m.dialer = dialer{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
@@ -149,7 +149,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		newcomers: rate.NewLimiter(newcomerRate, few),
 		wanted:    func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
 	}
-	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query, drain: m.nebulaPaths.drain}
+	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query}
 	m.roaming.scouts = &scouts{self: m.self, out: m.out, rand: o.Rand, probe: m.nebulaPaths.sendProbe, byIndex: map[wire.Index]scout{}}
 	m.nebulaPaths = nebulaPaths{
 		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
@@ -176,20 +176,16 @@ func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
 	t.origin = t.Path()
 	if old != nil {
 		m.noteHolder(old, now)
-		if old.liveness.symptom == unreachable && old.stage == live && t.Laneway() {
-			m.lanes.Resend(old.Tunnel, t.Path(), now)
-		}
+		old.Controller().Replaced(old, now)
 		m.liveness.release(old)
 		m.roaming.release(old)
 		t.roaming.abandoned = old.abandoned()
-		m.nebulaPaths.release(old)
-		m.nebulaPaths.replaced(old, now)
 		m.relays.migrate(old, now)
 	}
 	m.closer.adopt(t, now)
 	m.relays.adopt(t, now)
 	m.roaming.adopt(t, now)
-	m.nebulaPaths.adopt(t, now)
+	t.Controller().Start(t, now)
 	m.liveness.adopt(t, now)
 	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
 	m.dialer.satisfy(t, now)
@@ -209,10 +205,7 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 	m.liveness.release(t)
 	t.validation.retry.Stop()
 	m.roaming.release(t)
-	m.nebulaPaths.release(t)
-	if t.peer.drain.tunnel == t {
-		m.nebulaPaths.drained(t.peer, now)
-	}
+	t.Controller().Stop(t, now)
 	m.responder.forget(t)
 	m.closer.release(t, last, now)
 	m.relays.forget(t, now)
@@ -243,11 +236,8 @@ func (m *Mesh) checkSilent(t *tunnel, now mono.Time) {
 	if now.Sub(t.liveness.checked) < slowGap {
 		return
 	}
-	if t.liveness.checked = now; t.Laneway() {
-		m.lanes.Check(t.Tunnel, now)
-	} else {
-		m.nebulaPaths.check(t, now)
-	}
+	t.liveness.checked = now
+	t.Controller().Check(t, now)
 }
 
 func (m *Mesh) calm(since, now mono.Time) bool {

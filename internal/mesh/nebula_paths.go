@@ -59,11 +59,10 @@ type nebulaPaths struct {
 	failed mono.Time
 }
 
-// adopt gives a primary its monitor.
-func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
-	if t.Laneway() || n.self.asNebula {
-		return
-	}
+func (n *nebulaPaths) controls(t *tunnel) bool { return t.Controller() == PathController(n) }
+
+// Start gives a primary its monitor.
+func (n *nebulaPaths) Start(t *tunnel, now mono.Time) {
 	s := &t.nebula
 	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
 	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(&t.peer.paths, t.Path(), t.rtt, s.prefix, n.rand), t
@@ -75,6 +74,22 @@ func (n *nebulaPaths) adopt(t *tunnel, now mono.Time) {
 	s.step = n.timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.rtt)
 	n.step(t, now)
+}
+
+// Stop ends a tunnel's monitor and its drain.
+func (n *nebulaPaths) Stop(t *tunnel, now mono.Time) {
+	n.release(t)
+	if t.peer.drain.tunnel == t {
+		n.drained(t.peer, now)
+	}
+}
+
+// RTT returns what a primary's monitor has last measured.
+func (n *nebulaPaths) RTT(t *tunnel) (rtt time.Duration, known bool) {
+	if monitor := t.nebula.monitor; monitor != nil {
+		return monitor.RTT().Latest, monitor.RTT().Known
+	}
+	return 0, false
 }
 
 func (n *nebulaPaths) release(t *tunnel) {
@@ -120,15 +135,15 @@ func (t *tunnel) hasAlias(addr netip.AddrPort) bool {
 	return t != nil && t.nebula.monitor != nil && t.nebula.monitor.IsAlias(addr)
 }
 
-// wake starts a monitor that waits for data.
-func (n *nebulaPaths) wake(t *tunnel, now mono.Time) {
-	if s := &t.nebula; s.monitor != nil {
+// Handle wakes a monitor that waits for data.
+func (n *nebulaPaths) Handle(t *tunnel, e plane.Event, now mono.Time) {
+	if e.Kind == plane.EventActive && t.nebula.monitor != nil {
 		n.step(t, now)
 	}
 }
 
-// check tests the path of a tunnel that carries no data.
-func (n *nebulaPaths) check(t *tunnel, at mono.Time) {
+// Check tests the path of a tunnel that carries no data.
+func (n *nebulaPaths) Check(t *tunnel, at mono.Time) {
 	if s := &t.nebula; s.monitor != nil {
 		s.monitor.Need()
 		s.step.Set(at)
@@ -174,10 +189,11 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 		if old := t.Path().Addr; old != a.Route.Addr {
 			t.roaming.left, t.roaming.leftAt = old, now
 		}
-		t.relist(a.Route)
-		if t.SetDrain(a.Wait); a.Kind == compat.Move {
+		t.SetDrain(a.Wait)
+		// Not by Move, which would tell the monitor that its plan has been overruled.
+		if a.Kind == compat.Move {
 			n.drain(t, now)
-			t.Tunnel.SetPath(a.Route)
+			t.SetPath(a.Route)
 		} else {
 			t.failOver(a.Route, a.Delivers, a.Since, now)
 		}
@@ -239,7 +255,7 @@ func (n *nebulaPaths) replied(t *tunnel, e plane.Event, now mono.Time) {
 // callSpares brings the peer's other tunnels to a primary's path, which has just been proved.
 func (n *nebulaPaths) callSpares(t *tunnel, now mono.Time) {
 	for _, spare := range t.peer.tunnels {
-		if spare == t || spare.stage == unconfirmed || spare.Laneway() || spare.relayed() || t.relayed() {
+		if spare == t || !n.controls(spare) || spare.relayed() || t.relayed() {
 			continue
 		}
 		if spare.Path() != t.Path() {
@@ -273,7 +289,7 @@ func (n *nebulaPaths) revalidate(now mono.Time) {
 	}
 	for _, t := range n.table.all() {
 		if t.nebula.monitor != nil && !t.relayed() && !t.flowing(time.Second, now) && t.flowing(memory, now) {
-			n.check(t, at)
+			n.Check(t, at)
 			at = at.Add(revalidationGap)
 		}
 	}

@@ -195,20 +195,18 @@ func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
 	}
 	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
 		if old := r.entryOf(t.Path()); old != nil && old.successor() == e {
+			mode := AfterDrain
 			if old.relay.HandedOff() { // so its data is on the new way already, and a drain could only fail
-				t.SetPath(e.relay.Path())
-			} else {
-				r.lifecycle.drain(t, now)
+				mode = Immediate
 			}
-			r.moveTunnel(t, e, now)
+			r.moveTunnel(t, e, mode, now)
 		}
 	}
 }
 
-func (r *relays) moveTunnel(t *tunnel, to *relayEntry, now mono.Time) {
-	if t.move(to.relay.Path(), now); t.Laneway() {
-		r.lifecycle.lanes.Wake(t.Tunnel, now)
-	}
+func (r *relays) moveTunnel(t *tunnel, to *relayEntry, mode MoveMode, now mono.Time) {
+	t.Move(to.relay.Path(), mode, now)
+	r.lifecycle.lanes.Wake(t.Tunnel, now)
 }
 
 // successor returns the entry that takes e's place on the tunnel that has replaced its hop, or nil.

@@ -196,7 +196,7 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 	r.forwardFacing(e)
 	for _, t := range r.tunnelsVia(e) {
 		if next := e.successor(); next != nil {
-			r.moveTunnel(t, next, now)
+			r.moveTunnel(t, next, Forced, now)
 		} else {
 			r.lose(t, now)
 		}

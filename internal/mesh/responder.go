@@ -335,9 +335,9 @@ func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) 
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
 	r.settle(t.answer)
 	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.cert.Addrs, e.From) == nil {
-		t.SetPath(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now))
+		t.Move(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now), Immediate, now)
 	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == old.abandoned() {
-		t.SetPath(old.Path()) // nothing shows that our reply arrived where the first copy came from
+		t.Move(old.Path(), Immediate, now) // nothing shows that our reply arrived where the first copy came from
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
 		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.

@@ -49,7 +49,6 @@ type roaming struct {
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 	query     func(netip.Addr, mono.Time)
-	drain     func(*tunnel, mono.Time)
 	scouts    *scouts
 }
 
@@ -127,10 +126,11 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 	}
 	r.out.count.Roams++
 	c.left, c.leftAt = old.Addr, now
+	mode := Forced
 	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
-		r.drain(t, now)
+		mode = AfterDrain
 	}
-	t.move(from, now)
+	t.Move(from, mode, now)
 	r.moved(t, old, why, now)
 	r.lanes.Wake(t.Tunnel, now)
 }

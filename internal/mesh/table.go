@@ -31,12 +31,13 @@ const (
 // tunnel is one base tunnel. Each machine keeps its own part of it.
 type tunnel struct {
 	*plane.Tunnel
-	table   *table
-	peer    *peer
-	cert    *pki.Peer
-	own     *pki.Credential
-	stage   stage
-	created mono.Time
+	table      *table
+	peer       *peer
+	cert       *pki.Peer
+	own        *pki.Credential
+	stage      stage
+	controller PathController
+	created    mono.Time
 	// confirmed is when the peer's first sealed packet came, or 0.
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
@@ -69,31 +70,6 @@ func (t *tunnel) flowing(within time.Duration, now mono.Time) bool {
 	act := t.Activity()
 	last := max(act.DataHeard, act.DataSpoke)
 	return last != 0 && now.Sub(last) < within
-}
-
-// roundTrip returns the latest that was measured, or 0.
-func (t *tunnel) roundTrip() time.Duration {
-	if monitor := t.nebula.monitor; monitor != nil && monitor.RTT().Known {
-		return monitor.RTT().Latest
-	}
-	return t.rtt
-}
-
-// SetPath hides the plane's, so that no move can leave the table or the path monitor behind.
-func (t *tunnel) SetPath(to plane.Path) {
-	t.relist(to)
-	t.Tunnel.SetPath(to)
-	if monitor := t.nebula.monitor; monitor != nil {
-		monitor.Roamed(to)
-	}
-}
-
-// relist must precede a change of path.
-func (t *tunnel) relist(to plane.Path) {
-	if t.primary() && to.Addr != t.Path().Addr {
-		t.table.byUnderlay.remove(t.Path().Addr, t)
-		t.table.byUnderlay.add(to.Addr, t)
-	}
 }
 
 // guide returns the tunnel whose path t had best take. Only a primary is kept on
@@ -185,7 +161,7 @@ func (tb *table) insert(t *tunnel) {
 	if tb.peers[addr] == nil {
 		tb.peers[addr] = &peer{addr: addr}
 	}
-	t.table, t.peer = tb, tb.peers[addr]
+	t.table, t.peer, t.controller = tb, tb.peers[addr], Unwatched{}
 	t.peer.tunnels = append(t.peer.tunnels, t)
 	tb.byLocal[t.LocalIndex()] = t
 	tb.byRemote.add(t.RemoteIndex(), t)
