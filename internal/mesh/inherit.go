@@ -134,8 +134,8 @@ func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover
 		e := t.relays.byFar[far]
 		relay := handover.Relay{
 			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
-			Middle: e.middle, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
-			Awaited: !e.middle && e.shutByUs(),
+			Middle: e.role == Forwarder, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
+			Awaited: e.role == Endpoint && e.pausesRelay(),
 		}
 		relay.Held, relay.Holding = e.relay.Held(now)
 		if e.other != nil {
@@ -211,7 +211,7 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 	for _, t := range h.tunnels {
 		for _, saved := range t.saved.Relays {
 			e, other := h.relays.byIndex[wire.Index(saved.LocalIndex)], h.relays.byIndex[wire.Index(saved.Other)]
-			if e.other = other; other != nil && other.granted == 0 {
+			if e.other = other; other != nil && !other.usable() {
 				e.onward = other.predecessor()
 			}
 		}
@@ -287,12 +287,16 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	h.table.insert(t)
 	h.tunnels = append(h.tunnels, inherited{tunnel: t, saved: saved, of: of})
 	for _, r := range saved.Relays {
-		e := h.relays.add(t, r.Far, r.Middle, wire.Index(r.LocalIndex), now)
+		role := Endpoint
+		if r.Middle {
+			role = Forwarder
+		}
+		e := h.relays.add(t, r.Far, role, wire.Index(r.LocalIndex), now)
 		if e == nil {
 			return fmt.Errorf("relay index %d is in use", r.LocalIndex)
 		}
 		if e.relay.Inherit(r.Newest); r.RemoteIndex != 0 && !r.Awaited {
-			e.granted = t.created
+			e.establish(opened, t.created)
 		}
 		if r.Holding || len(r.Held) > 0 {
 			e.relay.InheritHold(r.Held, now)

@@ -45,7 +45,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 				e.relay.Hold(now)
 			}
 			r.requestOn(hop, e.far, now)
-		case e.middle && hop.PeerRestartedSince(e.hop.Tunnel): // and so has lost the tunnel that went this way
+		case e.role == Forwarder && hop.PeerRestartedSince(e.hop.Tunnel): // and so has lost the tunnel that went this way
 			r.remove(e, now)
 			continue
 		case renewed && (r.self.asNebula || !e.hop.renewedByNebula()): // which is left to checkReplaced
@@ -70,17 +70,20 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 	gap := firstRepeat
 	e.repeat.Stop()
 	e.repeat = r.timers.New(func(now mono.Time) {
-		if e.granted != 0 && !e.unacknowledged() || !e.hop.primary() {
+		if e.state != Migrating && e.state != AwaitingAck || !e.hop.primary() {
+			e.on(repeatsEnd)
 			return
 		}
-		if !e.middle && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
+		if e.role == Endpoint && e.remote != 0 { // the relay has asked us meanwhile, and may then never answer
 			r.open(e, now)
 			return
 		}
 		if gap *= 2; gap <= lastRepeat {
 			e.repeat.Set(now.Add(max(gap, r.grantTime(e)))) // or the answer to this repeat would end the hold of the next
+		} else {
+			e.on(repeatsEnd)
 		}
-		if e.middle {
+		if e.role == Forwarder {
 			r.replay(e, now)
 		} else if len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
 			if old := e.predecessor(); old != nil && e.hop.Quirks().RelayPausesOnRequest {
@@ -89,15 +92,8 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 			r.requestOn(e.hop, e.far, now)
 		}
 	})
+	e.on(repeatsBegin)
 	e.repeat.Set(now.Add(r.grantTime(e)))
-}
-
-// unacknowledged reports whether, as the relay, we have granted a moving entry and its host has yet to show that it has it.
-func (e *relayEntry) unacknowledged() bool { return e.middle && e.unanswered }
-
-// shutByUs reports whether a Nebula relay has yet to answer our request for a moving entry.
-func (e *relayEntry) shutByUs() bool {
-	return e.hop.Quirks().RelayPausesOnRequest && e.granted == 0 && e.repeat.Armed()
 }
 
 // tryWay sends a test through such an entry, when the relay's own request has crossed ours. If both ends
@@ -114,7 +110,7 @@ func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
 	t.relays.answered = now
 	r.closer.replied(t, now)
 	if way := r.entryOf(t.Path()); way != nil && !t.Quirks().SendsNoReports && label == wayLabel {
-		if e := way.successor(); e != nil && e.shutByUs() && e.remote != 0 {
+		if e := way.successor(); e != nil && e.pausesRelay() && e.remote != 0 {
 			r.open(e, now)
 		}
 	}
@@ -122,9 +118,9 @@ func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
 
 // open puts an entry at an end of a pair to use.
 func (r *relays) open(e *relayEntry, now mono.Time) {
-	e.granted = now
+	e.establish(opened, now)
 	// A Nebula that has gone back to the replaced hop answers there, with the old entry.
-	if next := e.successor(); next != nil && next.shutByUs() {
+	if next := e.successor(); next != nil && next.pausesRelay() {
 		e.relay.HandOff(e.relay, now)
 	}
 	r.moveTunnelsTo(e, now)
@@ -148,7 +144,7 @@ func (r *relays) grantTime(e *relayEntry) time.Duration {
 // resume goes on with the moves to an inherited primary, and with its holds.
 func (r *relays) resume(hop *tunnel, now mono.Time) {
 	for _, far := range sortedAddrs(hop.relays.byFar) {
-		if e := hop.relays.byFar[far]; e.granted == 0 {
+		if e := hop.relays.byFar[far]; !e.usable() {
 			r.repeatUntilGranted(e, now)
 		} else if _, holding := e.relay.Held(now); holding {
 			r.holdUntilOpen(e, now)
@@ -159,7 +155,7 @@ func (r *relays) resume(hop *tunnel, now mono.Time) {
 // finishMove takes an inherited tunnel, whose entry's successor may have counted as granted only since the upgrade.
 func (r *relays) finishMove(t *tunnel, now mono.Time) {
 	if way := r.entryOf(t.Path()); way != nil {
-		if next := way.successor(); next != nil && next.granted != 0 {
+		if next := way.successor(); next != nil && next.usable() {
 			r.moveTunnelsTo(next, now)
 		}
 	}
@@ -212,7 +208,7 @@ func (r *relays) moveTunnel(t *tunnel, to *relayEntry, mode MoveMode, now mono.T
 // successor returns the entry that takes e's place on the tunnel that has replaced its hop, or nil.
 func (e *relayEntry) successor() *relayEntry {
 	if hop := e.hop.peer.primary; hop != nil && hop != e.hop {
-		if next := hop.relays.byFar[e.far]; next != nil && next.middle == e.middle {
+		if next := hop.relays.byFar[e.far]; next != nil && next.role == e.role {
 			return next
 		}
 	}
@@ -222,7 +218,7 @@ func (e *relayEntry) successor() *relayEntry {
 // predecessor returns the granted entry that e takes the place of, or nil.
 func (e *relayEntry) predecessor() *relayEntry {
 	for _, t := range slices.Backward(e.hop.peer.tunnels) {
-		if earlier := t.relays.byFar[e.far]; earlier != nil && earlier != e && earlier.granted != 0 && earlier.middle == e.middle {
+		if earlier := t.relays.byFar[e.far]; earlier != nil && earlier != e && earlier.usable() && earlier.role == e.role {
 			return earlier
 		}
 	}
@@ -234,11 +230,11 @@ func (t *tunnel) stillRelays(now mono.Time) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.relays.byFar)), func(e *relayEntry) bool {
 		next := e.successor()
 		switch {
-		case next == nil && e.middle && t.renewedByNebula() && now.Sub(t.peer.primary.created) < proofTime:
+		case next == nil && e.role == Forwarder && t.renewedByNebula() && now.Sub(t.peer.primary.created) < proofTime:
 			return true
-		case next != nil && (next.granted == 0 || next.unacknowledged()) && now.Sub(next.hop.created) < followTime:
+		case next != nil && (!next.usable() || next.state == AwaitingAck) && now.Sub(next.hop.created) < followTime:
 			return true
-		case next != nil && next.granted != 0 && t.Quirks().FramesFollowPrimary:
+		case next != nil && next.usable() && t.Quirks().FramesFollowPrimary:
 			return now.Sub(next.granted) < compat.CloseAfter
 		}
 		return now.Sub(e.relay.LastUsed()) < relayIdle

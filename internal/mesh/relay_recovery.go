@@ -68,7 +68,7 @@ func (d *dialer) relayed(addr netip.Addr) bool {
 // outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks
 // again only for the way that is named after the far host's first address, and takes any other for made.
 func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
-	return e.hop.Quirks().RequestsEntryOnce && e.granted != 0 && e.far != farHop.peer.addr
+	return e.hop.Quirks().RequestsEntryOnce && e.usable() && e.far != farHop.peer.addr
 }
 
 // repeatGrant precedes a call by a way that has worked. A 1.6.1 relay does not answer the first request on the far host's new hop, and
@@ -76,7 +76,7 @@ func (e *relayEntry) outlivesFar(farHop *tunnel) bool {
 // None is sent after a request of ours, as the relay would no longer repeat that to the far host.
 func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
 	worked := func(t *tunnel) bool { return t.Quirks().UsesUnansweredEntry && t.Activity().Heard > e.asked }
-	if e.granted != 0 && e.hop.Quirks().RelayIgnoresFirstRequest && slices.ContainsFunc(via, worked) {
+	if e.usable() && e.hop.Quirks().RelayIgnoresFirstRequest && slices.ContainsFunc(via, worked) {
 		r.send(e.hop, wire.RelayControl{
 			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.self.id.Addrs()[0],
 			InitiatorIndex: e.remote, ResponderIndex: e.local,
@@ -87,7 +87,7 @@ func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
 // endedHere reports whether this host is a relay whose way under an index is gone, and not merely awaited.
 func (r *relays) endedHere(index wire.Index) bool {
 	e := r.byIndex[index]
-	return r.self.cfg.Relay.AmRelay && (e == nil || e.middle && !r.holds(e.other) && !r.holds(e.onward))
+	return r.self.cfg.Relay.AmRelay && (e == nil || e.role == Forwarder && !r.holds(e.other) && !r.holds(e.onward))
 }
 
 // revive takes a handshake datagram that came in a frame which led nowhere. For a message 1 it has the way
@@ -96,7 +96,7 @@ func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now 
 	h, _ := wire.ParseHeader(datagram) // as the plane has
 	body := datagram[wire.HeaderLen:]
 	if e := r.byIndex[index]; e != nil {
-		if e.middle && e.granted != 0 && h.Counter == 1 && r.self.cfg.Relay.AmRelay {
+		if e.role == Forwarder && e.usable() && h.Counter == 1 && r.self.cfg.Relay.AmRelay {
 			r.passOn(e.hop, wire.RelayControl{Type: wire.RelayRequest, Form: e.form, From: e.hop.peer.addr, To: e.far, InitiatorIndex: e.remote}, now)
 		}
 		return
@@ -121,7 +121,7 @@ func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now 
 // relayedReply takes a message 2 as if it had come by the way that its message 1 took on a hop.
 func (d *dialer) relayedReply(hop *tunnel, h wire.Header, body []byte, now mono.Time) {
 	if dl := d.byIndex[h.Index]; dl != nil {
-		if e := hop.relays.byFar[dl.addr]; e != nil && !e.middle && e.granted != 0 {
+		if e := hop.relays.byFar[dl.addr]; e != nil && e.role == Endpoint && e.usable() {
 			d.handleReply(plane.Event{Header: h, Body: body, From: e.relay.Path()}, now)
 		}
 	}
@@ -135,9 +135,11 @@ func (r *relays) adopt(t *tunnel, now mono.Time) {
 		return
 	}
 	for _, addr := range t.cert.Addrs[:max(0, slices.Index(t.cert.Addrs, way.far))] {
-		if e := r.entry(way.hop, addr, false, now); e != nil && e.granted == 0 {
+		if e := r.entry(way.hop, addr, Endpoint, now); e != nil && !e.usable() {
 			e.setRemote(way.remote)
-			e.granted = way.granted
+			if way.usable() {
+				e.establish(opened, way.granted)
+			}
 		}
 	}
 }

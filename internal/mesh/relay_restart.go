@@ -21,7 +21,7 @@ const (
 // unmoved returns the entries of a replaced hop that we are the relay for, and that nobody has asked for on the new one.
 func (t *tunnel) unmoved() (entries []*relayEntry) {
 	for _, far := range sortedAddrs(t.relays.byFar) {
-		if e := t.relays.byFar[far]; e.middle && e.successor() == nil {
+		if e := t.relays.byFar[far]; e.role == Forwarder && e.successor() == nil {
 			entries = append(entries, e)
 		}
 	}
@@ -57,13 +57,13 @@ func (r *relays) checkReplaced(hop *tunnel, now mono.Time) {
 	if !hop.mayBeLost() {
 		return
 	}
-	if h.tested != 0 && p.relays.answered >= h.tested {
+	if h.tests > 0 && p.relays.answered >= h.tested {
 		h.misses++
 	}
 	if h.misses >= lostAfter { // loss can look the same, and only a busy sender would make its way again
 		r.endUnmoved(hop, h.tested, now)
 	}
-	h.tested = now
+	h.tests, h.tested = h.tests+1, now
 	r.out.count.Tx.TestRequest++
 	hop.SendAlong(hop.guide().Tunnel, wire.TypeTest, wire.SubtypeTestRequest, nil, now)
 	r.out.test(p, now)

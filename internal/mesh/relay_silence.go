@@ -24,17 +24,20 @@ func (r *relays) holdUntilOpen(e *relayEntry, now mono.Time) {
 	var due mono.Time
 	repeated := false // and so a response may answer an earlier request than the last
 	ask := func(now mono.Time) {
-		due, repeated, e.unanswered = now.Add(grant), e.unanswered, true
+		due, repeated = now.Add(grant), e.unanswered()
+		e.on(askedAgain)
 		r.requestOn(e.hop, e.far, now)
 	}
 	e.reopen = r.timers.New(func(now mono.Time) {
 		switch {
 		case e.successor() != nil: // the hop has been replaced, and the entry's move to the new one ends the hold
+			e.on(holdEnded)
 			return
-		case now < due && (e.unanswered || repeated):
-		case e.unanswered && len(r.tunnelsVia(e)) > 0:
+		case now < due && (e.unanswered() || repeated):
+		case e.unanswered() && len(r.tunnelsVia(e)) > 0:
 			ask(now)
 		default:
+			e.on(holdEnded)
 			e.relay.HandOff(e.relay, now)
 			r.ready(e.far, e.hop, e.relay.Path(), now)
 			return

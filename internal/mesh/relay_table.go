@@ -36,9 +36,9 @@ type relayHop struct {
 	order list.List // of *relayEntry, next to be considered for eviction first
 	// salt is random, and makes the hop's indexes unpredictable. It is 0 until the first entry.
 	salt uint64
-	// tested is when checkReplaced last tested the hop, and misses how often only its successor has answered.
-	tested mono.Time
-	misses int
+	// tests counts the rounds of checkReplaced, of which the last was at tested, and misses those that only the hop's successor has answered.
+	tested        mono.Time
+	tests, misses int
 	// answered is when a test reply last came on it.
 	answered mono.Time
 }
@@ -50,18 +50,17 @@ type relayEntry struct {
 	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
 	far           netip.Addr
 	local, remote wire.Index
-	// middle says that this host is the relay, and other is then the opposite hop's entry.
-	middle bool
-	other  *relayEntry
+	role          Role
+	state         entryState
+	// other is a forwarder's entry on the opposite hop.
+	other *relayEntry
 	// onward is where its frames go, which is an earlier hop's entry until other is granted.
 	onward *relayEntry
 	form   wire.AddrForm
-	// granted is when the last response on this hop came or left, or 0.
+	// granted is when the last response on this hop came or left.
 	asked, granted mono.Time
 	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
-	// unanswered says that no response has come since holdUntilOpen last asked, or since our own left.
-	unanswered bool
 	// reopen ends the hold of holdUntilOpen.
 	reopen        *timer.Timer
 	inHop, inHost *list.Element
@@ -75,10 +74,10 @@ func (h *relayHop) indexFor(far netip.Addr) wire.Index {
 func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.relay.LastUsed()) }
 
 // entry returns hop's entry for far, or nil if there is no room or it has the other role.
-func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) *relayEntry {
+func (r *relays) entry(hop *tunnel, far netip.Addr, role Role, now mono.Time) *relayEntry {
 	h := &hop.relays
 	if e := h.byFar[far]; e != nil {
-		if e.middle != middle {
+		if e.role != role {
 			return nil
 		}
 		e.asked = now
@@ -94,11 +93,11 @@ func (r *relays) entry(hop *tunnel, far netip.Addr, middle bool, now mono.Time) 
 	if !r.plane.RelayIndexFree(index) {
 		index = freeIndex(r.rand, r.plane.RelayIndexFree)
 	}
-	return r.add(hop, far, middle, index, now)
+	return r.add(hop, far, role, index, now)
 }
 
 // add makes an entry with the given local index, or returns nil if that is taken.
-func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index, now mono.Time) *relayEntry {
+func (r *relays) add(hop *tunnel, far netip.Addr, role Role, index wire.Index, now mono.Time) *relayEntry {
 	h := &hop.relays
 	if h.byFar == nil {
 		h.byFar = map[netip.Addr]*relayEntry{}
@@ -110,10 +109,10 @@ func (r *relays) add(hop *tunnel, far netip.Addr, middle bool, index wire.Index,
 	if err != nil {
 		return nil
 	}
-	e := &relayEntry{relay: relay, hop: hop, far: far, local: index, middle: middle, asked: now}
+	e := &relayEntry{relay: relay, hop: hop, far: far, local: index, role: role, asked: now}
 	h.byFar[far], r.byIndex[index] = e, e
 	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
-	if middle {
+	if role == Forwarder {
 		if earlier := e.predecessor(); earlier != nil {
 			e.onward = earlier.onward
 		}
@@ -158,7 +157,7 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 		}
 		order.MoveToBack(order.Front())
 	}
-	if now.Sub(victim.lastUsed()) < relayIdle && (victim.middle || len(r.tunnelsVia(victim)) > 0) {
+	if now.Sub(victim.lastUsed()) < relayIdle && (victim.role == Forwarder || len(r.tunnelsVia(victim)) > 0) {
 		return false
 	}
 	for _, t := range r.tunnelsVia(victim) {
@@ -178,14 +177,14 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 	e.hop.relays.order.Remove(e.inHop)
 	r.order.Remove(e.inHost)
 	r.plane.RemoveRelay(e.relay)
-	if !e.middle && !slices.Contains(r.lapsed, e.hop) {
+	if e.role == Endpoint && !slices.Contains(r.lapsed, e.hop) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
 	other := e.other
 	e.other, e.onward = nil, nil
 	switch next := e.successor(); {
 	case other == nil || other.other != e:
-	case next != nil && next.granted != 0: // e was asked for on a tunnel that lost a crossing
+	case next != nil && next.usable(): // e was asked for on a tunnel that lost a crossing
 		if other.other = next; !r.holds(next.other) || next.other.other != next {
 			next.other = other
 		}

@@ -66,25 +66,25 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 	if hop == nil {
 		return
 	}
-	if e := r.wayOn(hop, far); e != nil && !e.middle && hop.Quirks().RelayPausesOnRequest {
-		if old := e.predecessor(); e.shutByUs() && old != nil && old.granted > hop.created { // the relay has gone back to that hop
+	if e := r.wayOn(hop, far); e != nil && e.role == Endpoint && hop.Quirks().RelayPausesOnRequest {
+		if old := e.predecessor(); e.pausesRelay() && old != nil && old.granted > hop.created { // the relay has gone back to that hop
 			r.ready(far, old.hop, old.relay.Path(), now)
 			return
 		}
-		if e.reopen.Armed() || e.shutByUs() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
+		if e.holding() || e.pausesRelay() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}
 		works := func(t *tunnel) bool {
 			silence := now.Sub(t.Activity().Heard)
-			return why == forSilence && !e.unanswered && max(silence, t.liveness.waited) < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
+			return why == forSilence && !e.unanswered() && max(silence, t.liveness.waited) < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
 		}
 		via := r.tunnelsVia(e)
 		r.repeatGrant(e, via, now)
 		switch {
-		case e.granted == 0:
+		case !e.usable():
 		case why == forSilence && slices.ContainsFunc(via, func(t *tunnel) bool { return t.Quirks().DropsTunnelOnRehandshake && works(t) }):
 			return // if it is only paused, it would end the tunnel as it read the call, with our later data still in its socket
-		case !e.unanswered && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
+		case !e.unanswered() && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
 			r.ready(far, e.hop, e.relay.Path(), now)
 			return
 		case e.far != far:
@@ -112,7 +112,7 @@ func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 	if hop.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
-	if e := r.entry(hop, far, false, now); e != nil {
+	if e := r.entry(hop, far, Endpoint, now); e != nil {
 		msg.InitiatorIndex = e.local
 		r.sendRequest(e, msg, now)
 	}
@@ -148,18 +148,18 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 
 // accept is the target's part.
 func (r *relays) accept(hop *tunnel, msg wire.RelayControl, now mono.Time) {
-	if e := r.entry(hop, msg.From, false, now); e != nil {
+	if e := r.entry(hop, msg.From, Endpoint, now); e != nil {
 		// Nebula passes on each of the far host's repeats, though the way from us may be shut until we ask.
-		repeated := e.granted != 0 && e.remote == msg.InitiatorIndex && hop.Quirks().RelayPausesOnRequest
+		repeated := e.usable() && e.remote == msg.InitiatorIndex && hop.Quirks().RelayPausesOnRequest
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
 		r.send(hop, msg, now)
-		if e.shutByUs() {
+		if e.pausesRelay() {
 			r.tryWay(e, now)
 			return
 		}
 		if !repeated {
-			e.granted = now
+			e.establish(opened, now)
 		}
 		r.moveTunnelsTo(e, now)
 	}
@@ -174,7 +174,7 @@ func (r *relays) passOn(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if target == nil || target.peer == hop.peer {
 		return
 	}
-	in, out := r.entry(hop, msg.To, true, now), r.entry(target, msg.From, true, now)
+	in, out := r.entry(hop, msg.To, Forwarder, now), r.entry(target, msg.From, Forwarder, now)
 	// Making room for the second can evict the first, along with its former other half.
 	if !r.holds(in) || !r.holds(out) {
 		for _, half := range []*relayEntry{in, out} {
@@ -202,17 +202,18 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		return
 	}
 	e.setRemote(msg.ResponderIndex)
-	if e.granted, e.unanswered = now, false; !e.middle && e.reopen.Armed() {
+	e.establish(responseCame, now)
+	if e.role == Endpoint && e.holding() {
 		e.reopen.Set(now)
-	} else if !e.middle {
+	} else if e.role == Endpoint {
 		r.open(e, now)
 	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
 		// Nebula asks only once for a way that it moves, and does not say if our response is lost.
-		if in.granted == 0 && in.hop.Quirks().RequestsEntryOnce && in.predecessor() != nil {
-			in.unanswered = true
+		if !in.usable() && in.hop.Quirks().RequestsEntryOnce && in.predecessor() != nil {
+			in.on(ackDue)
 			r.repeatUntilGranted(in, now)
 		}
-		in.granted = now
+		in.establish(opened, now)
 		r.forward(in, e)
 		r.send(in.hop, wire.RelayControl{
 			Type: wire.RelayResponse, Form: in.form, From: e.far, To: in.far,
@@ -230,7 +231,7 @@ func (r *relays) forward(entries ...*relayEntry) {
 			continue
 		}
 		for _, t := range e.hop.peer.tunnels {
-			if twin := t.relays.byFar[e.far]; twin != nil && twin.middle {
+			if twin := t.relays.byFar[e.far]; twin != nil && twin.role == Forwarder {
 				r.forwardOne(twin)
 			}
 		}
@@ -242,7 +243,7 @@ func (r *relays) forward(entries ...*relayEntry) {
 func (r *relays) forwardFacing(e *relayEntry) {
 	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
 		for _, addr := range e.hop.cert.Addrs {
-			if facing := t.relays.byFar[addr]; facing != nil && facing.middle {
+			if facing := t.relays.byFar[addr]; facing != nil && facing.role == Forwarder {
 				r.forwardOne(facing)
 			}
 		}
@@ -251,11 +252,11 @@ func (r *relays) forwardFacing(e *relayEntry) {
 
 // forwardOne chooses the granted entry on the far host's primary, or else the other half once that is granted. Until then frames go where they went.
 func (r *relays) forwardOne(e *relayEntry) {
-	if r.holds(e.other) && e.other.granted != 0 {
+	if r.holds(e.other) && e.other.usable() {
 		e.onward = e.other
 	}
 	if e.onward != nil {
-		if next := e.onward.successor(); next != nil && next.granted != 0 {
+		if next := e.onward.successor(); next != nil && next.usable() {
 			e.onward = next
 		}
 	}
