@@ -60,25 +60,6 @@ var (
 
 var errNoReply = errors.New("no reply came")
 
-// purpose is why a handshake is wanted, in rising order of need.
-type purpose uint8
-
-const (
-	// forSilence: the primary has stopped answering, and the peer may have moved. It may as well be slow, so it is not called where it was.
-	forSilence purpose = iota
-	// forLostTunnel: the peer seems to have lost the primary.
-	forLostTunnel
-	// forRenewal: the primary works, but its keys or certificate are old.
-	forRenewal
-	// forCallBack: a lighthouse has said that the peer is looking for us.
-	forCallBack
-	forControl
-	forData
-)
-
-// waiter is given the new primary, or nil if none came.
-type waiter func(t *tunnel, now mono.Time)
-
 // dialer runs the handshakes that this host begins.
 type dialer struct {
 	self      *self
@@ -108,50 +89,6 @@ type dialer struct {
 	pool path.Pool
 }
 
-// dial is one handshake, from the wish for it to its reply or time-out.
-type dial struct {
-	addr      netip.Addr
-	purpose   purpose
-	version   cert.Version
-	began     mono.Time
-	waiters   []waiter
-	timer     *timer.Timer
-	lingering bool
-	// lingerBegan is when it was found to be needed no longer.
-	lingerBegan mono.Time
-	// again says that the last dial to addr has just failed.
-	again bool
-	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
-	byRelay bool
-	// crowded says that many others have been silent too, and queued that the peer has said "later" to our listen port.
-	crowded, queued bool
-	// resumed says that it said so to the last dial, whose message this one repeats.
-	resumed bool
-	// host made the attempt. timedOut says that the dial lingers because no reply came in time.
-	host     *handshake.Host
-	timedOut bool
-
-	// attempt is nil while its job is queued, or, with the timer armed, while there is nowhere to send it.
-	attempt  *handshake.Attempt
-	attempts int
-	// rounds counts the retries that had an address. Their ports come from pool, so that none repeats whatever other dials do.
-	rounds int
-	pool   path.Pool
-	sent   mono.Time
-	tried  []netip.AddrPort
-	// pooled says that a copy has left from a pool port.
-	pooled bool
-	// wrong is the last address at which another host answered.
-	wrong netip.AddrPort
-
-	// afterBacklog is that of relayReady, or nil.
-	afterBacklog *timer.Timer
-
-	// replies holds messages 2. A job is reading the first.
-	replies []reply
-	lastErr error
-}
-
 // reach calls then with the primary tunnel to addr, making one if need be.
 func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time) {
 	if t := d.lifecycle.table.primaries[addr]; t != nil {
@@ -166,12 +103,12 @@ func (d *dialer) reach(addr netip.Addr, why purpose, then waiter, now mono.Time)
 // start returns the dial to addr, new or under way, or nil if there can be none.
 func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
 	last := d.byAddr[addr]
-	if last != nil && !last.lingering {
+	if last != nil && last.wanted() {
 		if last.purpose == forCallBack && why > forCallBack {
 			defer d.query(addr, now)
 		}
 		spared := last.purpose == forSilence
-		if last.purpose = max(last.purpose, why); spared && why != forSilence && last.attempt != nil {
+		if last.purpose = max(last.purpose, why); spared && why != forSilence && last.prepared() {
 			last.tried = nil
 			d.spread(last, now)
 		}
@@ -183,7 +120,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	var kept *handshake.Attempt
 	if last != nil {
 		// A slow peer may have the last message 1 in its queue, and another would double its work.
-		if last.timedOut && last.lastErr == nil && last.host == d.self.host && last.version == version {
+		if last.state == TimedOut && last.lastErr == nil && last.host == d.self.host && last.version == version {
 			kept = last.attempt
 		}
 		d.end(last)
@@ -193,7 +130,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 	}
 	dl := d.add(addr, why, version, now)
 	if kept != nil {
-		dl.crowded, dl.resumed, dl.pooled = last.crowded, last.queued, last.pooled
+		dl.retry.crowded, dl.retry.resumed, dl.retry.pooled = last.retry.crowded, last.retry.queued, last.retry.pooled
 		d.expect(dl, kept, last.host)
 	}
 	d.try(dl, now)
@@ -208,7 +145,7 @@ func (d *dialer) start(addr netip.Addr, why purpose, version cert.Version, now m
 }
 
 func (d *dialer) add(addr netip.Addr, why purpose, version cert.Version, now mono.Time) *dial {
-	dl := &dial{addr: addr, purpose: why, version: version, began: now, again: d.failures.has(addr), pool: d.pool}
+	dl := &dial{addr: addr, purpose: why, version: version, began: now, retry: retryPolicy{again: d.failures.has(addr)}, pool: d.pool}
 	dl.timer = d.timers.New(func(now mono.Time) { d.try(dl, now) })
 	dl.byRelay = d.relayed(addr) || d.failures.triedRelays(addr)
 	d.byAddr[addr] = dl
@@ -241,6 +178,7 @@ func (d *dialer) startForRelay(addr netip.Addr, now mono.Time) {
 // write makes a new message 1, and sends it as soon as it is ready.
 func (d *dialer) write(dl *dial) {
 	d.dropAttempt(dl)
+	dl.state = Preparing
 	host, entropy := d.self.host, d.self.entropy
 	params := handshake.StartParams{Time: d.out.nextTime(d.self.wall()), Version: dl.version, Unmarked: d.self.asNebula}
 	d.gate.Own(func() func(mono.Time) {
@@ -262,48 +200,48 @@ func (d *dialer) write(dl *dial) {
 }
 
 func (d *dialer) expect(dl *dial, attempt *handshake.Attempt, host *handshake.Host) {
-	dl.attempt, dl.host, d.byIndex[attempt.Index] = attempt, host, dl
+	dl.state, dl.attempt, dl.host, d.byIndex[attempt.Index] = Sent, attempt, host, dl
 	d.plane.Expect(attempt.Index, dl.addr)
 }
 
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
 func (d *dialer) try(dl *dial, now mono.Time) {
-	if dl.lingering {
+	if !dl.wanted() {
 		d.recall(dl, now)
 		return
 	}
 	interval := d.self.cfg.Handshakes.TryInterval
 	if n := dl.attempts; n >= max(1, d.self.cfg.Handshakes.Retries) {
 		// Jitter has shortened the waits, but a peer's call back is timed for their whole length.
-		if end := dl.began.Add(time.Duration(n*(n+1)/2) * interval); now < end && dl.attempt != nil {
+		if end := dl.began.Add(time.Duration(n*(n+1)/2) * interval); now < end && dl.prepared() {
 			dl.timer.Set(end)
 		} else {
 			d.fail(dl, now)
 		}
 		return
 	}
-	if dl.attempt == nil && (len(d.byAddr) <= eagerDials || d.located(dl.addr)) {
+	if !dl.prepared() && (len(d.byAddr) <= eagerDials || d.located(dl.addr)) {
 		d.write(dl)
 		return
 	}
 	dl.attempts++
-	if wait := time.Duration(dl.attempts) * interval; dl.attempt == nil {
+	if wait := time.Duration(dl.attempts) * interval; !dl.prepared() {
 		// Dials with nothing to send share their wake-ups.
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
 		dl.timer.Set(now.Add(path.Jitter(d.rand, wait)))
-		if (dl.queued || dl.resumed) && now.Sub(dl.sent) < queuedGap {
+		if (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
 			return
 		}
 		dl.tried = nil
 		d.spread(dl, now)
 	}
-	if dl.attempts == 1 && !dl.resumed || dl.queued {
+	if dl.attempts == 1 && !dl.retry.resumed || dl.retry.queued {
 		return
 	}
 	// Hosts that stay away, and scans, must not use up the budget of those that are only hard to reach.
 	priority := path.Handshake
-	if dl.again || dl.attempt == nil {
+	if dl.retry.again || !dl.prepared() {
 		priority = path.Optimise
 	}
 	if len(dl.tried) > 0 {
@@ -341,16 +279,16 @@ func (d *dialer) sendFromAltPorts(dl *dial, priority path.Priority, now mono.Tim
 		d.silent++
 	}
 	n := 1
-	if dl.rounds < len(schedule) && !dl.resumed { // the path may have died in so long a wait
+	if dl.rounds < len(schedule) && !dl.retry.resumed { // the path may have died in so long a wait
 		n = schedule[dl.rounds]
 	}
 	dl.rounds++
-	if dl.crowded = dl.crowded || d.silent > crowdDials; dl.crowded || d.calm(dl.began, now) {
+	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || d.calm(dl.began, now) {
 		n = min(n, 1)
 	}
 	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.
-	if seen := d.seenPorts(); n > 0 && len(seen) > 0 && (!dl.crowded || dl.rounds%2 == 0) {
-		if d.sendFromPort(dl, seen[dl.rounds/2%len(seen)], priority, now); dl.crowded {
+	if seen := d.seenPorts(); n > 0 && len(seen) > 0 && (!dl.retry.crowded || dl.rounds%2 == 0) {
+		if d.sendFromPort(dl, seen[dl.rounds/2%len(seen)], priority, now); dl.retry.crowded {
 			return
 		}
 	}
@@ -455,7 +393,7 @@ func (d *dialer) send(dl *dial, to plane.Path, now mono.Time) {
 	if reached != nil {
 		reached.mayEndByHandshake()
 	}
-	dl.sent, dl.pooled = now, dl.pooled || to.Port != 0
+	dl.sent, dl.retry.pooled = now, dl.retry.pooled || to.Port != 0
 	d.out.sendHandshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }
 
@@ -471,7 +409,7 @@ func (d *dialer) otherNebulaAt(to plane.Path, called netip.Addr) *tunnel {
 
 // sending returns the dial to addr if it has a message 1 and still wants a reply.
 func (d *dialer) sending(addr netip.Addr) *dial {
-	if dl := d.byAddr[addr]; dl != nil && dl.attempt != nil && !dl.lingering {
+	if dl := d.byAddr[addr]; dl != nil && dl.prepared() && dl.wanted() {
 		return dl
 	}
 	return nil
@@ -481,7 +419,7 @@ func (d *dialer) sending(addr netip.Addr) *dial {
 func (d *dialer) learned(addr netip.Addr, now mono.Time) {
 	if dl := d.sending(addr); dl != nil {
 		d.spread(dl, now)
-	} else if dl := d.byAddr[addr]; dl != nil && dl.attempt == nil && dl.timer.Armed() && d.located(addr) {
+	} else if dl := d.byAddr[addr]; dl != nil && dl.state == Resolving && d.located(addr) {
 		dl.attempts-- // the last one sent nothing
 		d.write(dl)
 	} else if t := d.lifecycle.table.primaries[addr]; t != nil && t.liveness.queried != 0 {
@@ -499,10 +437,12 @@ func (d *dialer) relayReady(addr netip.Addr, hop *tunnel, via plane.Path, now mo
 	case dl == nil:
 	case dl.purpose > forLostTunnel || t == nil || !t.Quirks().DropsDataOnRelayedHandshake || t.Path() != via || hop.Quirks().RelayPausesOnRequest || t.liveness.disowned:
 		d.send(dl, via, now)
-	case !dl.afterBacklog.Armed():
+	case dl.state == Sent:
+		dl.state = AwaitingBacklog
 		d.out.test(t, now)
 		dl.afterBacklog = d.timers.New(func(now mono.Time) {
-			if d.sending(addr) == dl {
+			if dl.state == AwaitingBacklog {
+				dl.state = Sent
 				d.send(dl, via, now)
 			}
 		})
@@ -513,7 +453,7 @@ func (d *dialer) relayReady(addr netip.Addr, hop *tunnel, via plane.Path, now mo
 // later takes a recv_error, by which a Laneway responder says that a message 1 waits in its queue.
 func (d *dialer) later(index wire.Index, from plane.Path) {
 	if dl := d.byIndex[index]; dl != nil {
-		dl.crowded, dl.queued = true, dl.queued || from.Port == 0
+		dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0
 	}
 }
 
@@ -529,8 +469,7 @@ func (d *dialer) satisfy(t *tunnel, now mono.Time) {
 	for _, addr := range t.cert.Addrs {
 		d.failures.forget(addr)
 		if dl := d.byAddr[addr]; dl != nil {
-			dl.timedOut = false
-			d.linger(dl, now)
+			d.linger(dl, Lingering, now)
 			dl.release(t, now)
 		}
 	}
@@ -542,8 +481,7 @@ func (d *dialer) fail(dl *dial, now mono.Time) {
 		d.out.log.Info("Handshake timed out", "addr", dl.addr, "remotes", dl.tried, "error", cmp.Or(dl.lastErr, errNoReply))
 	}
 	d.failures.add(d.status(dl), now)
-	dl.timedOut = true
-	d.linger(dl, now)
+	d.linger(dl, TimedOut, now)
 	d.plane.Abandon(dl.addr, dl.began, now)
 	dl.release(nil, now)
 }
@@ -571,12 +509,4 @@ func (d *dialer) dropAttempt(dl *dial) {
 	dl.timer.Stop()
 	dl.afterBacklog.Stop()
 	dl.attempt, dl.replies = nil, nil
-}
-
-func (dl *dial) release(t *tunnel, now mono.Time) {
-	waiters := dl.waiters
-	dl.waiters = nil
-	for _, then := range waiters {
-		then(t, now)
-	}
 }

@@ -52,8 +52,8 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	for _, addr := range addrs {
 		p := m.table.peers[addr]
 		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
-		if dl := m.dialer.byAddr[addr]; dl != nil && dl.attempt != nil {
-			if saved.Called = !dl.lingering; p.primary != nil && p.primary.Quirks().SendsBeforeConfirm {
+		if dl := m.dialer.byAddr[addr]; dl != nil && dl.prepared() {
+			if saved.Called = dl.wanted(); p.primary != nil && p.primary.Quirks().SendsBeforeConfirm {
 				saved.Call = m.dialer.save(dl, now)
 			}
 		}
@@ -106,12 +106,12 @@ const maxFirstCalls = 128
 // saveFirstCalls takes the newest, since the others are more often to hosts that are away.
 func (d *dialer) saveFirstCalls(now mono.Time) (saved []handover.FirstCall) {
 	addrs := slices.DeleteFunc(sortedAddrs(d.byAddr), func(addr netip.Addr) bool {
-		return d.byAddr[addr].attempt == nil || d.lifecycle.table.primaries[addr] != nil
+		return !d.byAddr[addr].prepared() || d.lifecycle.table.primaries[addr] != nil
 	})
 	slices.SortStableFunc(addrs, func(a, b netip.Addr) int { return cmp.Compare(d.byAddr[b].began, d.byAddr[a].began) })
 	for _, addr := range addrs[:min(len(addrs), maxFirstCalls)] {
 		dl := d.byAddr[addr]
-		saved = append(saved, handover.FirstCall{Addr: addr, Call: *d.save(dl, now), Lingering: dl.lingering})
+		saved = append(saved, handover.FirstCall{Addr: addr, Call: *d.save(dl, now), Lingering: !dl.wanted()})
 	}
 	return saved
 }
@@ -245,7 +245,7 @@ func (d *dialer) inherit(call inheritedCall, now mono.Time) {
 	dl := d.add(call.addr, why, cert.Version(call.saved.Version), now)
 	dl.sent = now
 	if d.expect(dl, call.attempt, d.self.host); call.lingering {
-		d.linger(dl, now)
+		d.linger(dl, Lingering, now)
 		return
 	}
 	if t != nil && why < forRenewal { // so that an answer on the old tunnel calls it off

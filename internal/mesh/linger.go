@@ -23,18 +23,22 @@ func (d *dialer) cancelRedial(t *tunnel, now mono.Time) {
 	case dl == nil || dl.purpose > forLostTunnel:
 	case !t.Quirks().SendsBeforeConfirm:
 		d.end(dl)
-	default:
-		d.linger(dl, now)
+	case dl.wanted():
+		d.linger(dl, Lingering, now)
 	}
 }
 
-func (d *dialer) linger(dl *dial, now mono.Time) {
-	if dl.attempt == nil {
+// linger makes a dial Lingering or TimedOut. One that has no message 1 can get no reply, and ends.
+func (d *dialer) linger(dl *dial, as dialState, now mono.Time) {
+	if !dl.prepared() {
 		d.end(dl)
-	} else if !dl.lingering {
-		dl.lingering, dl.lingerBegan = true, now
+		return
+	}
+	if dl.wanted() {
+		dl.lingerBegan = now
 		dl.timer.Set(now.Add(recallGap))
 	}
+	dl.state = as
 }
 
 // recall repeats a lingering dial's call by another pair of addresses. If the way back from there is dead, it has taken the reply
@@ -44,7 +48,7 @@ func (d *dialer) recall(dl *dial, now mono.Time) {
 	switch {
 	case now >= end:
 		d.end(dl)
-	case dl.purpose <= forLostTunnel && !dl.timedOut && t != nil && t.Quirks().SendsBeforeConfirm && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
+	case dl.purpose <= forLostTunnel && dl.state == Lingering && t != nil && t.Quirks().SendsBeforeConfirm && t.Activity().DataHeard < dl.lingerBegan.Add(recallGap/2):
 		if dl.purpose == forSilence {
 			d.sendFromPool(dl, 1, path.Handshake, now)
 		}

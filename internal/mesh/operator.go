@@ -72,7 +72,7 @@ func (m *Mesh) Pending() []PendingStatus {
 	var pending []PendingStatus
 	failed := m.dialer.failures.list
 	for _, addr := range sortedAddrs(m.dialer.byAddr) {
-		if dl := m.dialer.byAddr[addr]; !dl.lingering {
+		if dl := m.dialer.byAddr[addr]; dl.wanted() {
 			status := m.dialer.status(dl)
 			// A fresh attempt must not hide why the last one failed.
 			if i := slices.IndexFunc(failed, func(f failure) bool { return f.Addr == addr }); i >= 0 {
@@ -82,7 +82,7 @@ func (m *Mesh) Pending() []PendingStatus {
 		}
 	}
 	for _, f := range failed {
-		if dl := m.dialer.byAddr[f.Addr]; dl == nil || dl.lingering {
+		if dl := m.dialer.byAddr[f.Addr]; dl == nil || !dl.wanted() {
 			pending = append(pending, f.PendingStatus)
 		}
 	}

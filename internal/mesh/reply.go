@@ -99,9 +99,9 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	t.rtt = now.Sub(dl.sent)
 	t.created = dl.began
 	switch {
-	case dl.resumed:
+	case dl.retry.resumed:
 		t.retried = longWait
-	case dl.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence: // Laneway says so if it is busy
+	case dl.retry.queued || dl.rounds > 0 && !t.Laneway() && dl.purpose != forSilence: // Laneway says so if it is busy
 		t.retried = now.Sub(dl.began)
 	}
 	message := dl.attempt.Message
@@ -109,7 +109,7 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	d.lifecycle.accept(t, now)
 	if !t.primary() {
 		d.out.test(t, now)
-	} else if dl.pooled && t.Quirks().AdvertisesHandshakeSource && !t.relayed() && d.discovery.IsLighthouse(dl.addr) {
+	} else if dl.retry.pooled && t.Quirks().AdvertisesHandshakeSource && !t.relayed() && d.discovery.IsLighthouse(dl.addr) {
 		d.callLast(t, message, now)
 	}
 	dl.release(t.peer.primary, now)
@@ -171,7 +171,7 @@ func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
 
 // restartWithout begins again with a new key, since another host has used this one.
 func (d *dialer) restartWithout(dl *dial, wrong plane.Path, now mono.Time) {
-	if dl.lingering {
+	if !dl.wanted() {
 		d.end(dl)
 		return
 	}
