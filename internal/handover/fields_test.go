@@ -31,6 +31,8 @@ type source struct {
 	std      types.Importer
 	packages map[string]*types.Package
 	named    map[types.Object]bool
+	// attached has the types that machines attach to tunnels and peers, which no field names.
+	attached []types.Type
 }
 
 func (s *source) Import(path string) (*types.Package, error) {
@@ -54,11 +56,16 @@ func (s *source) Import(path string) (*types.Package, error) {
 		}
 		files = append(files, f)
 	}
-	info := types.Info{Uses: map[*ast.Ident]types.Object{}}
+	info := types.Info{Uses: map[*ast.Ident]types.Object{}, Instances: map[*ast.Ident]types.Instance{}}
 	s.packages[path], _ = (&types.Config{Importer: s, Error: func(error) {}}).Check(path, s.files, files, &info)
 	for ident, object := range info.Uses {
-		if field, ok := object.(*types.Var); ok && filepath.Base(s.files.File(ident.Pos()).Name()) == inheritFile {
+		if field, ok := object.(*types.Var); ok && strings.HasSuffix(s.files.File(ident.Pos()).Name(), inheritFile) {
 			s.named[field.Origin()] = true
+		}
+	}
+	for ident, instance := range info.Instances {
+		if ident.Name == "StateOf" || ident.Name == "PeerStateOf" {
+			s.attached = append(s.attached, instance.TypeArgs.At(0))
 		}
 	}
 	return s.packages[path], nil
@@ -159,7 +166,7 @@ func TestEveryFieldIsHandedOverOrMarked(t *testing.T) {
 		}
 		found = append(found, p.Scope().Lookup(name).Type())
 	}
-	for _, root := range found {
+	for _, root := range slices.Concat(found, s.attached) {
 		a.walk(root, "")
 	}
 	if slices.Sort(a.unmarked); len(a.unmarked) > 0 {

@@ -18,19 +18,20 @@ const (
 // poll tests a silent host of this lighthouse. Unlike other tests, these do not end the tunnel when they fail:
 // a host that was only cut off would not know, and could not be found until its next update.
 func (l *liveness) poll(t *tunnel, now mono.Time) {
-	p, heard := &t.liveness, t.Activity().Heard
-	if now.Sub(max(heard, t.created)) < pollAfter || !l.dialer.discovery.SendsUpdates(t.cert) {
+	p, heard := livenessOf(t), t.Activity().Heard
+	if now.Sub(max(heard, t.created)) < pollAfter || !l.discovery.SendsUpdates(t.cert) {
 		return
 	}
 	if p.polledAfter != heard {
 		p.polledAfter, p.polls = heard, 0
 	}
 	p.polls++
-	l.out.test(t, now)
+	l.Out.test(t, now)
 	p.seen.Spoke = t.Activity().Spoke
 }
 
 // absent reports whether a host of this lighthouse has stopped answering its polls.
-func (t *tunnel) absent() bool {
-	return t.liveness.polls > missedPolls && t.liveness.polledAfter == t.Activity().Heard
+func absent(t *tunnel) bool {
+	p := livenessOf(t)
+	return p.polls > missedPolls && p.polledAfter == t.Activity().Heard
 }

@@ -1,12 +1,10 @@
 package mesh
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
-	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
@@ -26,18 +24,25 @@ const (
 
 // closer repeats closes to a Nebula, along its primary tunnel's path, until they are known to have arrived.
 type closer struct {
-	self      *self
-	out       *messenger
-	timers    *timer.Queue
-	lifecycle *lifecycle
-	record    *SealedCloses
-	rand      *rand.Rand
-	probe     func(compat.Action, mono.Time)
+	Env
+	mesh   nebulaMesh
+	record *SealedCloses
 
 	byPeer map[netip.Addr]*dueCloses
 	// byIndex has the same by each index that a recv_error may name. If two peers have one alike, one has only its rounds to go by.
 	byIndex map[wire.Index]*dueCloses
 }
+
+// newCloser returns one with no close due.
+func newCloser(env Env, mesh nebulaMesh) *closer {
+	return &closer{Env: env, mesh: mesh, record: newSealedCloses(env.Self.id.Addrs()[0]), byPeer: map[netip.Addr]*dueCloses{}, byIndex: map[wire.Index]*dueCloses{}}
+}
+
+// Record returns what the next daemon's CloseLost needs.
+func (c *closer) Record() *SealedCloses { return c.record }
+
+// closeState says whether a tunnel's close has been made due.
+type closeState struct{ ensured bool }
 
 // dueCloses is the closes that one peer is not known to have had.
 type dueCloses struct {
@@ -60,22 +65,19 @@ type dueClose struct {
 	tunnel *tunnel
 }
 
-// SealedCloses returns the record that the next daemon's CloseLost needs.
-func (m *Mesh) SealedCloses() *SealedCloses { return m.closer.record }
-
 // CloseLost takes the encoded SealedCloses of a daemon that has ended without handing over. Each is sent once its peer has a new tunnel.
-func (m *Mesh) CloseLost(record []byte, now mono.Time) error {
-	closes, err := decodeCloses(record, m.closer.record.own)
-	for _, c := range closes {
-		m.closer.add(c.peer, dueClose{sealed: c.sealed}, now)
+func (c *closer) CloseLost(record []byte, now mono.Time) error {
+	closes, err := decodeCloses(record, c.record.own)
+	for _, lost := range closes {
+		c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
 	}
 	return err
 }
 
 // ensure makes t's close due.
 func (c *closer) ensure(t *tunnel, now mono.Time) {
-	if t.Quirks().RevertsToOldTunnel && !t.closeEnsured {
-		t.closeEnsured = true
+	if t.Quirks().RevertsToOldTunnel && !StateOf[closeState](t).ensured {
+		StateOf[closeState](t).ensured = true
 		c.add(t.peer.addr, dueClose{t.SealClose(), t}, now)
 	}
 }
@@ -84,8 +86,8 @@ func (c *closer) add(peer netip.Addr, due dueClose, now mono.Time) {
 	d := c.byPeer[peer]
 	if d == nil {
 		d = &dueCloses{peer: peer, requests: map[netip.Addr]func(mono.Time){}}
-		d.timer = c.timers.New(func(now mono.Time) { c.round(d, now) })
-		d.probe = freeIndex(c.rand, func(i wire.Index) bool { return c.byIndex[i] == nil })
+		d.timer = c.Timers.New(func(now mono.Time) { c.round(d, now) })
+		d.probe = freeIndex(c.Rand, func(i wire.Index) bool { return c.byIndex[i] == nil })
 		c.byPeer[peer], c.byIndex[d.probe] = d, d
 	}
 	if len(d.closes) == maxLivePerPeer { // so Nebula has dropped the oldest
@@ -115,9 +117,9 @@ func (c *closer) adopt(t *tunnel, now mono.Time) {
 
 // release takes a tunnel that is ending, while it still has its relay entries. last says that its peer has no other.
 func (c *closer) release(t *tunnel, last bool, now mono.Time) {
-	if last && len(t.relays.byFar) > 0 && t.Quirks().RelayPanicsOnMigration {
+	if last && c.mesh.HasEntries(t) && t.Quirks().RelayPanicsOnMigration {
 		c.ensure(t, now)
-	} else if t.Quirks().RevertsToOldTunnel && !t.closeEnsured {
+	} else if t.Quirks().RevertsToOldTunnel && !StateOf[closeState](t).ensured {
 		c.record.remove(t.SealClose())
 	}
 }
@@ -133,7 +135,7 @@ func (c *closer) afterCloses(hop *tunnel, far netip.Addr, request func(mono.Time
 
 // round sends each close twice. While requests wait, a round counts only if a test behind it is answered, and no probe has been.
 func (c *closer) round(d *dueCloses, now mono.Time) {
-	primary := c.lifecycle.table.primaries[d.peer]
+	primary := c.Table.primaries[d.peer]
 	switch {
 	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
 		c.settle(d, now)
@@ -146,8 +148,8 @@ func (c *closer) round(d *dueCloses, now mono.Time) {
 			c.send(due, primary, now)
 		}
 		if len(d.requests) > 0 {
-			c.probe(compat.Action{Route: primary.Path(), Index: d.probe, Size: wire.Overhead}, now)
-			c.out.test(primary, now)
+			sendProbe(c.Env, primary.Path(), d.probe, wire.Overhead, now)
+			c.Out.test(primary, now)
 		}
 		d.timer.Set(now.Add(primary.roundTrip() + quickGap<<min(d.rounds, closeRounds)))
 		d.rounds++
@@ -156,11 +158,11 @@ func (c *closer) round(d *dueCloses, now mono.Time) {
 
 func (c *closer) send(due dueClose, primary *tunnel, now mono.Time) {
 	if t := due.tunnel; t != nil && t.stage != gone { // so that the close follows the data that is queued for it
-		c.lifecycle.sendClose(t, now)
+		c.Out.close(t, now)
 		return
 	}
-	c.out.count.Tx.Close++
-	c.out.plane.SendRaw(primary.Path(), due.sealed[:], now)
+	c.Out.count.Tx.Close++
+	c.Plane.SendRaw(primary.Path(), due.sealed[:], now)
 }
 
 func (c *closer) settle(d *dueCloses, now mono.Time) {

@@ -16,30 +16,28 @@ const departedCheck = 30 * time.Second
 // departed remembers whose the last tunnels to end were, by local index. A peer that has missed the end goes on using the index.
 // That shows where it is, which a host with no lighthouse cannot learn in any other way.
 type departed struct {
-	dialer  *dialer
 	byIndex map[wire.Index]netip.Addr
 	check   *timer.Timer
 }
 
-// add keeps as many as can be dialled at once.
-func (d *departed) add(index wire.Index, peer netip.Addr, now mono.Time) {
-	if d.byIndex == nil {
-		d.byIndex = map[wire.Index]netip.Addr{}
-		d.check = d.dialer.timers.New(d.forgetUnwanted)
-		d.check.Set(now.Add(departedCheck))
+// Departed takes the last tunnel of a peer as it ends. As many are kept as can be dialled at once.
+func (d *dialer) Departed(t *tunnel, now mono.Time) {
+	if d.departed.byIndex == nil {
+		d.departed.byIndex = map[wire.Index]netip.Addr{}
+		d.departed.check.Set(now.Add(departedCheck))
 	}
-	if len(d.byIndex) < maxDials {
-		d.byIndex[index] = peer
+	if len(d.departed.byIndex) < maxDials {
+		d.departed.byIndex[t.LocalIndex()] = t.peer.addr
 	}
 }
 
-func (d *departed) forgetUnwanted(now mono.Time) {
-	maps.DeleteFunc(d.byIndex, func(_ wire.Index, peer netip.Addr) bool {
-		return d.dialer.byAddr[peer] == nil && !d.dialer.failures.has(peer)
+func (d *dialer) forgetUnwanted(now mono.Time) {
+	maps.DeleteFunc(d.departed.byIndex, func(_ wire.Index, peer netip.Addr) bool {
+		return d.byAddr[peer] == nil && !d.failures.has(peer)
 	})
-	if len(d.byIndex) == 0 {
-		d.byIndex = nil
+	if len(d.departed.byIndex) == 0 {
+		d.departed.byIndex = nil
 	} else {
-		d.check.Set(now.Add(departedCheck))
+		d.departed.check.Set(now.Add(departedCheck))
 	}
 }

@@ -5,20 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mono"
-	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
 
 // discoverer carries out what lighthouse.Discovery asks for.
 type discoverer struct {
-	self      *self
-	out       *messenger
-	plane     *plane.Plane
+	Env
 	discovery *lighthouse.Discovery
 	dialer    *dialer
-	table     *table
+	relays    *relays
+	lanes     *lanes.Manager
 	responder *responder
 	resolve   func(name string)
 }
@@ -27,8 +26,8 @@ func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery
 
 func (d *discoverer) handle(t *tunnel, body []byte, now mono.Time) {
 	out, err := d.discovery.Handle(now, t.cert, body)
-	if err != nil && allow(d.out.logLimit, now) {
-		d.out.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
+	if err != nil && allow(d.Out.logLimit, now) {
+		d.Out.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
 	}
 	d.apply(out, now)
 }
@@ -47,34 +46,34 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 	for _, host := range out.Seekers {
 		if t := d.carrier(host); t != nil {
-			d.dialer.lifecycle.lanes.Sought(t.Tunnel, now)
+			d.lanes.Sought(t.Tunnel, now)
 		}
 	}
 	for _, remote := range out.Punches {
-		if d.hasCome(remote, d.table.byUnderlay[remote], d.self.cfg.Punchy.Delay, now) {
+		if d.hasCome(remote, d.Table.byUnderlay[remote], d.Self.cfg.Punchy.Delay, now) {
 			continue
 		}
-		d.out.count.HolePunches++
-		for _, route := range d.self.links.Routes(remote) { // the caller may know any of our addresses
+		d.Out.count.HolePunches++
+		for _, route := range d.Self.links.Routes(remote) { // the caller may know any of our addresses
 			for _, route.Port = range append(d.dialer.seenPorts(), 0) {
-				d.plane.SendRaw(route, []byte{0}, now)
+				d.Plane.SendRaw(route, []byte{0}, now)
 			}
 		}
 	}
 	for _, host := range out.Reach {
-		d.callBack(host, d.self.cfg.Punchy.RespondDelay, now)
+		d.callBack(host, d.Self.cfg.Punchy.RespondDelay, now)
 	}
 	// A seeker that has not come may be waiting at a relay which our NAT does not let in.
 	// One that can get in is not called, as Nebula would finish its own call too, and a second hop loses data.
 	ago := d.discovery.Patience() + queryWait
 	missing := func(host netip.Addr) bool {
-		t := d.table.primaries[host]
+		t := d.Table.primaries[host]
 		return t == nil || now.Sub(t.Activity().Heard) >= ago
 	}
 	if slices.ContainsFunc(out.Expected, missing) {
-		for _, relay := range d.self.cfg.Relay.Relays {
+		for _, relay := range d.Self.cfg.Relay.Relays {
 			onItsWay := d.discovery.Expects(relay) && !slices.Contains(out.Expected, relay)
-			answered := slices.ContainsFunc(d.table.tunnelsTo(relay), func(t *tunnel) bool { return t.stage == unconfirmed })
+			answered := slices.ContainsFunc(d.Table.tunnelsTo(relay), func(t *tunnel) bool { return t.stage == unconfirmed })
 			if !onItsWay && !answered {
 				d.callBack(relay, ago, now)
 			}
@@ -82,50 +81,37 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 	}
 }
 
-// send delivers a message to a lighthouse, after a handshake if need be. A handshake that made its last try before
-// the message came says nothing of the network since, which may have just come up. So the message then gets another.
-func (d *discoverer) send(m lighthouse.Send, asked mono.Time) {
-	joined := d.dialer.sending(m.To)
-	d.dialer.reach(m.To, forControl, func(t *tunnel, now mono.Time) {
-		if t != nil || joined == nil || joined.sent >= asked {
-			d.deliver(m, t, now)
-			return
+// send delivers a message to a lighthouse, after a handshake if need be.
+func (d *discoverer) send(m lighthouse.Send, now mono.Time) {
+	d.dialer.reachOrRetry(m.To, forControl, func(t *tunnel, now mono.Time) {
+		if t != nil {
+			t.Send(wire.TypeLighthouse, 0, m.Payload, now)
+			d.lanes.Requested(t.Tunnel, now)
 		}
-		// By a timer, which never fires if the handshake ended because the mesh is closing.
-		d.dialer.timers.New(func(now mono.Time) {
-			d.dialer.reach(m.To, forControl, func(t *tunnel, now mono.Time) { d.deliver(m, t, now) }, now)
-		}).Set(now)
-	}, asked)
-}
-
-func (d *discoverer) deliver(m lighthouse.Send, t *tunnel, now mono.Time) {
-	if t != nil {
-		t.Send(wire.TypeLighthouse, 0, m.Payload, now)
-		d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
-	}
+	}, now)
 }
 
 // callBack tests the tunnel to a host that has been wanted for some time, and makes one if need be.
 func (d *discoverer) callBack(host netip.Addr, ago time.Duration, now mono.Time) {
 	// Only the host's own tunnels count, as another peer may have the same private address.
-	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.table.tunnelsTo(host), ago, now) }
+	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.Table.tunnelsTo(host), ago, now) }
 	if slices.ContainsFunc(d.discovery.Candidates(host), come) {
 		return
 	}
 	d.dialer.reach(host, forCallBack, func(t *tunnel, now mono.Time) {
 		if t != nil {
-			d.out.test(t, now)
-			d.dialer.lifecycle.lanes.Requested(t.Tunnel, now)
+			d.Out.test(t, now)
+			d.lanes.Requested(t.Tunnel, now)
 		}
 	}, now)
 }
 
 // carrier returns the tunnel on whose paths a host's datagrams arrive: its own, or its relay's. It is nil if there is none.
 func (d *discoverer) carrier(host netip.Addr) *tunnel {
-	t := d.table.primaries[host]
+	t := d.Table.primaries[host]
 	if t != nil {
-		if e := d.dialer.relays.entryOf(t.Path()); e != nil {
-			return e.hop
+		if e := d.relays.entryOf(t.Path()); e != nil {
+			return e.Tunnel()
 		}
 	}
 	return t

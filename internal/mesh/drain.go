@@ -34,12 +34,23 @@ type drain struct {
 
 func (d *drain) nextLabel() wire.Label { return firstDrainLabel + d.label%2 }
 
-func (d *drain) leavesRelay() bool { return d.tunnel != nil && d.path.Relay != nil }
+func drainOf(p *peer) *drain { return PeerStateOf[drain](p) }
 
-// drain begins one on a primary's path, if there may be data on it and it can be expected to answer.
+// spareLabel lends the label that a peer's next drain will not use. All others have owners.
+func (n *nebulaPaths) spareLabel(p *peer) wire.Label {
+	return firstDrainLabel + drainOf(p).nextLabel()%2
+}
+
+// leavesRelay reports whether a peer's last data through a relay is being waited for.
+func (n *nebulaPaths) leavesRelay(p *peer) bool {
+	d := drainOf(p)
+	return d.tunnel != nil && d.path.Relay != nil
+}
+
+// drain begins a drain on a primary's path, if there may be data on it and it can be expected to answer.
 func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
-	d, monitor := &t.peer.drain, t.nebula.monitor
-	if monitor == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || monitor.Silent() || t.liveness.symptom >= gotRecvError {
+	d, monitor := drainOf(t.peer), pathStateOf(t).monitor
+	if monitor == nil || d.tunnel != nil || !t.flowing(path.MaxQueue, now) || monitor.Silent() || n.mesh.Health(t).Symptom >= gotRecvError {
 		return
 	}
 	*d = drain{tunnel: t, path: t.Path(), label: d.nextLabel()}
@@ -47,28 +58,28 @@ func (n *nebulaPaths) drain(t *tunnel, now mono.Time) {
 	if plane.HoldsFrames(t.Path(), now) {
 		limit += holdDelay
 	}
-	d.limit = n.timers.New(func(now mono.Time) { n.undrained(t.peer, now) })
+	d.limit = n.Timers.New(func(now mono.Time) { n.undrained(t.peer, now) })
 	d.limit.Set(now.Add(limit))
 	t.Drain(d.label, now)
 }
 
 // drained ends a drain, and lets what it has held take the primary's path.
 func (n *nebulaPaths) drained(p *peer, now mono.Time) {
-	p.drain.limit.Stop()
-	p.drain.tunnel.Drained(now)
-	p.drain.tunnel = nil
-	if t := p.primary; t != nil && t.nebula.monitor != nil {
-		t.nebula.monitor.Resume()
-		t.nebula.step.Set(now)
+	drainOf(p).limit.Stop()
+	drainOf(p).tunnel.Drained(now)
+	drainOf(p).tunnel = nil
+	if t := p.primary; t != nil && pathStateOf(t).monitor != nil {
+		pathStateOf(t).monitor.Resume()
+		pathStateOf(t).step.Set(now)
 	}
 }
 
 // undrained ends a drain that was never answered. Its move is then a forced one.
 func (n *nebulaPaths) undrained(p *peer, now mono.Time) {
-	if t := p.drain.tunnel; !t.primary() {
-		t.refuseStragglers(p.primary.Path(), now)
-	} else if t.Path() != p.drain.path {
-		t.failOver(t.Path(), false, 0, now)
+	if t := drainOf(p).tunnel; !t.primary() {
+		n.refuseStragglers(t, p.primary.Path(), now)
+	} else if t.Path() != drainOf(p).path {
+		n.failOver(t, t.Path(), false, 0, now)
 	}
 	n.drained(p, now)
 }
@@ -83,28 +94,28 @@ func (n *nebulaPaths) Replaced(old *tunnel, now mono.Time) {
 	old.ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
 	switch {
 	case old.Path() == t.Path():
-	case old.peer.drain.tunnel == nil:
-		old.refuseStragglers(t.Path(), now)
-	case len(old.relays.byFar) > 0 && !t.relayed(): // so that its entries move between two hops on one path
+	case drainOf(old.peer).tunnel == nil:
+		n.refuseStragglers(old, t.Path(), now)
+	case n.mesh.HasEntries(old) && !t.relayed(): // so that its entries move between two hops on one path
 		old.SetPath(t.Path())
-		old.nebula.spare.Moved()
+		pathStateOf(old).spare.Moved()
 	}
 }
 
 // refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
-func (t *tunnel) refuseStragglers(to plane.Path, now mono.Time) {
+func (n *nebulaPaths) refuseStragglers(t *tunnel, to plane.Path, now mono.Time) {
 	if t.flowing(path.MaxQueue, now) {
 		t.FailOver(to, false, now, now)
-		t.nebula.spare.Moved()
-		t.nebula.test(to, now)
+		pathStateOf(t).spare.Moved()
+		n.Out.testOn(t, to, now)
 	}
 }
 
 // failOver is FailOver for a primary. The tunnels that it has replaced may have data on the old path too.
-func (t *tunnel) failOver(to plane.Path, delivers bool, since, now mono.Time) {
+func (n *nebulaPaths) failOver(t *tunnel, to plane.Path, delivers bool, since, now mono.Time) {
 	for _, spare := range t.peer.tunnels {
-		if spare != t && spare.nebula.test != nil && spare.Path() != to && (to.Relay == nil || len(spare.relays.byFar) == 0) {
-			spare.refuseStragglers(to, now)
+		if spare != t && pathStateOf(spare).wasPrimary && spare.Path() != to && (to.Relay == nil || !n.mesh.HasEntries(spare)) {
+			n.refuseStragglers(spare, to, now)
 		}
 	}
 	t.FailOver(to, delivers, since, now)
@@ -112,7 +123,7 @@ func (t *tunnel) failOver(to plane.Path, delivers bool, since, now mono.Time) {
 
 // Move takes a tunnel to a path that its monitor has not chosen.
 func (n *nebulaPaths) Move(t *tunnel, to plane.Path, mode MoveMode, now mono.Time) {
-	monitor := t.nebula.monitor
+	monitor := pathStateOf(t).monitor
 	if monitor == nil { // a spare carries no data
 		t.SetPath(to)
 		return
@@ -120,8 +131,8 @@ func (n *nebulaPaths) Move(t *tunnel, to plane.Path, mode MoveMode, now mono.Tim
 	if mode == AfterDrain {
 		n.drain(t, now)
 	}
-	if mode != Immediate && t.peer.drain.tunnel == nil && to != t.Path() {
-		t.failOver(to, true, monitor.Proven(), now)
+	if mode != Immediate && drainOf(t.peer).tunnel == nil && to != t.Path() {
+		n.failOver(t, to, true, monitor.Proven(), now)
 	}
 	t.SetPath(to)
 	monitor.Roamed(to)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/plane"
 )
 
 // Two machines with one overlay address take its tunnel from each other in turn. One handshake cannot tell that from
@@ -40,19 +41,27 @@ type holder struct {
 // holders lists them, oldest first. No two in a row are the same instance.
 type holders []holder
 
+func holdersOf(p *peer) *holders { return PeerStateOf[holders](p) }
+
+// origin is where a peer was as a tunnel became its primary. The tunnel may since have followed a spare to another machine.
+type origin struct{ path plane.Path }
+
+func noteOrigin(t *tunnel) { StateOf[origin](t).path = t.Path() }
+
 // noteHolder records who held a primary that has been replaced, and warns if that reveals a duplicate.
 func (m *Mesh) noteHolder(old *tunnel, now mono.Time) {
-	h := holder{instance: instance{epoch: old.PeerEpoch()}, remote: describe(old.origin), until: now}
-	if old.Quirks().HidesRestart && !old.Initiator() && old.origin.Relay == nil {
+	origin, known := StateOf[origin](old).path, holdersOf(old.peer)
+	h := holder{instance: instance{epoch: old.PeerEpoch()}, remote: describe(origin), until: now}
+	if old.Quirks().HidesRestart && !old.Initiator() && origin.Relay == nil {
 		h.instance = instance{fingerprint: old.cert.Fingerprint, remote: h.remote}
 	}
-	list := old.peer.holders.recent(now)
+	list := known.recent(now)
 	if h.instance == (instance{}) || len(list) > 0 && list[len(list)-1].instance == h.instance {
 		return
 	}
 	warned := list.alternate()
 	list = append(list[max(0, len(list)-maxHolders+1):], h)
-	old.peer.holders = list
+	*known = list
 	if !warned && list.alternate() {
 		m.out.log.Warn("Several machines seem to use one overlay address", "peer", old.cert.Name, "addr", old.peer.addr, "remotes", list.duplicate(now).Remotes)
 	}

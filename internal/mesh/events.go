@@ -27,7 +27,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 	case plane.EventUnknownIndex:
 		m.handleUnknownIndex(e, now)
 	case plane.EventWanted:
-		if m.table.primaries[e.Addr] == nil && m.dialer.start(e.Addr, forData, 0, now) == nil {
+		if m.table.primaries[e.Addr] == nil && !m.dialer.Start(e.Addr, forData, 0, now) {
 			m.plane.Abandon(e.Addr, now, now)
 		}
 	case plane.EventConfirmed, plane.EventMessage, plane.EventLaneControl, plane.EventRoamed, plane.EventActive, plane.EventOvertaken, plane.EventUnvalidated:
@@ -45,7 +45,7 @@ func (m *Mesh) handleUnknownIndex(e plane.Event, now mono.Time) {
 	case m.relays.endedHere(e.Header.Index):
 		// Nebula ignores a recv_error for an entry, but takes one for a relayed tunnel from anywhere.
 		e.Header.Index = e.Framed
-	case m.relays.byIndex[e.Header.Index] != nil:
+	case m.relays.has(e.Header.Index):
 		return
 	}
 	m.recvErrors.unknown(e.Header, e.From, now)
@@ -79,7 +79,7 @@ func (m *Mesh) replaceOvertaken(t *tunnel, now mono.Time) {
 	}
 	m.lifecycle.close(t, "it was ranked behind another run of the peer", now)
 	if t.peer.primary == nil {
-		m.dialer.start(t.peer.addr, forData, t.own.Cert.Version(), now)
+		m.dialer.Start(t.peer.addr, forData, t.own.Cert.Version(), now)
 	}
 }
 
@@ -98,16 +98,17 @@ func (m *Mesh) handleMessage(t *tunnel, e plane.Event, now mono.Time) {
 	case h.Type == wire.TypeTest && h.Subtype == wire.SubtypeTestRequest:
 		count.Rx.TestRequest++
 		count.Tx.TestResponse++
-		t.liveness.asked = t.Activity().Heard
+		m.liveness.tested(t)
 		m.roaming.answerTest(t, e, now)
 	case h.Type == wire.TypeTest:
 		count.Rx.TestResponse++
-		t.endPings(now)
+		endPings(t, now)
 		m.liveness.answered(t, now)
 		m.validator.replied(t, e, now)
 		m.dialer.replied(t, now)
 		m.nebulaPaths.replied(t, e, now)
 		m.roaming.replied(t, wire.LabelOf(e.Body), now)
+		m.closer.replied(t, now)
 		m.relays.replied(t, wire.LabelOf(e.Body), now)
 	}
 }

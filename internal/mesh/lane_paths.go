@@ -22,7 +22,7 @@ func (p *lanePaths) Handle(_ *tunnel, e plane.Event, now mono.Time) { p.lanes.Ha
 
 // Replaced repeats the last data of a tunnel that could not reach its peer, on the path of the one that has.
 func (p *lanePaths) Replaced(old *tunnel, now mono.Time) {
-	if t := old.peer.primary; old.liveness.symptom == unreachable && old.stage == live && t.Controller() == old.Controller() {
+	if t := old.peer.primary; health(old).Symptom == unreachable && old.stage == live && t.Controller() == old.Controller() {
 		p.lanes.Resend(old.Tunnel, t.Path(), now)
 	}
 }

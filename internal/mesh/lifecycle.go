@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"laneway/internal/firewall"
@@ -9,7 +10,6 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
-	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 
@@ -18,17 +18,13 @@ const maxLivePerPeer = 5
 
 // lifecycle makes and ends tunnels, and chooses each peer's primary.
 type lifecycle struct {
-	self   *self
-	out    *messenger
-	plane  *plane.Plane
-	timers *timer.Queue
-	table  *table
+	Env
 	lanes  *lanes.Manager
+	relays *relays
 	// lanePaths and nebulaPaths are the controllers of the two kinds of peer.
-	lanePaths, nebulaPaths PathController
+	lanePaths   *lanePaths
+	nebulaPaths *nebulaPaths
 
-	// drain precedes a move by choice, to another path or to a tunnel on one.
-	drain func(*tunnel, mono.Time)
 	// promoted is told of each new primary, and of the one before it, if any.
 	promoted func(t, old *tunnel, now mono.Time)
 	// removed is told of each tunnel that ends, while it is still in the plane.
@@ -36,10 +32,6 @@ type lifecycle struct {
 	removed func(t *tunnel, last bool, now mono.Time)
 	// trusted closes a tunnel whose certificate no longer passes, and reports whether it stays.
 	trusted func(t *tunnel, now mono.Time) bool
-	// verify tests a primary, and replaces it if there is no answer.
-	verify func(t *tunnel, why symptom, now mono.Time)
-	// checkHop is given a spare at each step until it is closed.
-	checkHop func(t *tunnel, now mono.Time)
 }
 
 // install adds a tunnel that receives, but that nothing is sent on yet.
@@ -52,18 +44,18 @@ func (r *lifecycle) install(res handshake.Result, path plane.Path, now mono.Time
 	if offer, err := wire.ParseOffer(res.Offer); res.Offer != nil && err == nil {
 		spec.Offer = offer
 	}
-	pt, err := r.plane.AddTunnel(spec, now)
+	pt, err := r.Plane.AddTunnel(spec, now)
 	if err != nil {
 		return nil, fmt.Errorf("adding the tunnel: %w", err)
 	}
 	t := &tunnel{Tunnel: pt, cert: res.Peer, own: res.Local, peerTime: res.PeerTime, namedVersion: res.NamedVersion, created: now}
-	r.table.insert(t)
+	r.Table.insert(t)
 	return t, nil
 }
 
 // accept takes a tunnel on which the peer has just proved its key.
 func (r *lifecycle) accept(t *tunnel, now mono.Time) {
-	t.stage, t.controller, t.peer.time = live, r.controllerFor(t), t.peerTime
+	t.Accept(r.controllerFor(t))
 	var last *plane.Tunnel
 	if t.peer.primary != nil {
 		last = t.peer.primary.Tunnel
@@ -89,7 +81,7 @@ func (r *lifecycle) controllerFor(t *tunnel) PathController {
 	switch {
 	case t.Laneway():
 		return r.lanePaths
-	case r.self.asNebula:
+	case r.Self.asNebula:
 		return Unwatched{}
 	}
 	return r.nebulaPaths
@@ -103,8 +95,8 @@ func (r *lifecycle) outranks(old, t *tunnel) bool {
 	}
 	// Both ends must judge alike, so the time that our answer took does not count.
 	began := t.created
-	if t.answer != nil {
-		began = t.answer.asked
+	if !t.Initiator() {
+		began = t.asked
 	}
 	crossed := old.confirmed == 0 || began <= old.confirmed
 	return crossed && old.Initiator() == r.leads(t)
@@ -112,33 +104,28 @@ func (r *lifecycle) outranks(old, t *tunnel) bool {
 
 // leads reports whether it falls to this host to close a spare tunnel first. If
 // both did at once, each might close the one that the other sends on.
-func (r *lifecycle) leads(t *tunnel) bool { return r.self.id.Addrs()[0].Less(t.peer.addr) }
+func (r *lifecycle) leads(t *tunnel) bool { return r.Self.id.Addrs()[0].Less(t.peer.addr) }
 
 func (r *lifecycle) promote(t *tunnel, now mono.Time) {
 	old := t.peer.primary
-	t.retirement.Stop()
+	retirementOf(t).timer.Stop()
 	if old != nil && old.stage == live && old.Path() != t.Path() && t.Quirks().DeliversOutOfOrder {
-		r.drain(old, now)
+		r.nebulaPaths.drain(old, now)
 	}
-	r.table.setPrimary(t.peer, t)
-	r.plane.SetPrimary(t.Tunnel, now)
+	r.Table.setPrimary(t.peer, t)
+	r.Plane.SetPrimary(t.Tunnel, now)
 	if old != nil && old.stage == live {
 		r.retire(old, now)
 	}
-	r.out.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
+	r.Out.log.Info("Tunnel is up", "peer", t.cert.Name, "addr", t.peer.addr, "remote", describe(t.Path()),
 		"laneway", t.Laneway(), "initiator", t.Initiator(), "replaces", old != nil)
 	r.promoted(t, old, now)
-}
-
-func (r *lifecycle) sendClose(t *tunnel, now mono.Time) {
-	r.out.count.Tx.Close++
-	t.SendAlong(t.guide().Tunnel, wire.TypeClose, 0, nil, now)
 }
 
 // close tells the peer, and removes the tunnel.
 func (r *lifecycle) close(t *tunnel, why string, now mono.Time) {
 	if t.stage == live || t.stage == unconfirmed {
-		r.sendClose(t, now)
+		r.Out.close(t, now)
 		r.closeAheadOfHandshake(t, now)
 	}
 	r.remove(t, why, now)
@@ -161,15 +148,14 @@ func (r *lifecycle) remove(t *tunnel, why string, now mono.Time) {
 	if t.stage == gone {
 		return
 	}
-	t.stage = gone
-	t.retirement.Stop()
-	r.table.delete(t)
+	retirementOf(t).timer.Stop()
+	r.Table.delete(t)
 	last := t.primary() && !r.succeed(t, now)
 	if last {
-		r.out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
+		r.Out.log.Info("Tunnel is down", "peer", t.cert.Name, "addr", t.peer.addr, "reason", why)
 	}
 	r.removed(t, last, now)
-	r.plane.RemoveTunnel(t.Tunnel)
+	r.Plane.RemoveTunnel(t.Tunnel)
 }
 
 // succeed hands a removed primary's place to the newest spare, if there is one.
@@ -180,11 +166,29 @@ func (r *lifecycle) succeed(t *tunnel, now mono.Time) bool {
 			return true
 		}
 	}
-	r.table.setPrimary(t.peer, nil)
+	r.Table.setPrimary(t.peer, nil)
 	for _, spare := range slices.Clone(t.peer.tunnels) {
 		if spare.stage != unconfirmed {
 			r.remove(spare, "replaced", now)
 		}
 	}
 	return false
+}
+
+// firstPath returns where a new tunnel begins.
+func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path, now mono.Time) plane.Path {
+	if old := r.Table.primaries[peer]; !laneway && r.nebulaPaths.sharesPath(old, arrival, now) {
+		return old.Path()
+	}
+	return r.keepHop(peer, arrival)
+}
+
+// keepHop holds a new tunnel's path to the next hop that a failover has put its peer's primary on. What arrives does not show which hop works.
+func (r *lifecycle) keepHop(peer netip.Addr, path plane.Path) plane.Path {
+	if old := r.Table.primaries[peer]; old != nil {
+		if held := old.Path(); r.Self.heldToHop(held) && held.Local == path.Local && held.Addr == path.Addr {
+			path.Link = held.Link
+		}
+	}
+	return path
 }

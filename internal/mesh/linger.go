@@ -19,6 +19,7 @@ const (
 
 // cancelRedial calls off a dial that began only because the primary had stopped answering.
 func (d *dialer) cancelRedial(t *tunnel, now mono.Time) {
+	*searchOf(t) = search{}
 	switch dl := d.byAddr[t.peer.addr]; {
 	case dl == nil || dl.purpose > forLostTunnel:
 	case !t.Quirks().SendsBeforeConfirm:
@@ -44,7 +45,7 @@ func (d *dialer) linger(dl *dial, as dialState, now mono.Time) {
 // recall repeats a lingering dial's call by another pair of addresses. If the way back from there is dead, it has taken the reply
 // and takes all of Nebula's data, while the primary answers every test. Data on the primary, once any backlog has gone, shows that it is not so.
 func (d *dialer) recall(dl *dial, now mono.Time) {
-	t, end := d.lifecycle.table.primaries[dl.addr], dl.lingerBegan.Add(lingerTime)
+	t, end := d.Table.primaries[dl.addr], dl.lingerBegan.Add(lingerTime)
 	switch {
 	case now >= end:
 		d.end(dl)
@@ -53,7 +54,7 @@ func (d *dialer) recall(dl *dial, now mono.Time) {
 			d.sendFromPool(dl, 1, path.Handshake, now)
 		}
 		// A link that only sends loses the reply at every port. Nebula repeats it to wherever a copy comes from.
-		if d.calledByOtherLink(dl, t.Path()) && d.budget.Spend(path.Handshake, 1, 0, now) {
+		if d.calledByOtherLink(dl, t.Path()) && d.Budget.Spend(path.Handshake, 1, 0, now) {
 			d.send(dl, t.Path(), now)
 		}
 		dl.timer.Set(now.Add(recallGap))
@@ -65,6 +66,6 @@ func (d *dialer) recall(dl *dial, now mono.Time) {
 // calledByOtherLink reports whether message 1 has left from an address of another link than a direct path's.
 func (d *dialer) calledByOtherLink(dl *dial, current plane.Path) bool {
 	return current.Relay == nil && current.Addr != dl.wrong && slices.ContainsFunc(dl.tried, func(remote netip.AddrPort) bool {
-		return slices.ContainsFunc(d.self.routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && !d.self.links.SameLink(r.Local, current.Local) })
+		return slices.ContainsFunc(d.Self.routes(remote, dl.attempts), func(r plane.Path) bool { return r.Local.IsValid() && !d.Self.links.SameLink(r.Local, current.Local) })
 	})
 }

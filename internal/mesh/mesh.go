@@ -23,7 +23,6 @@
 package mesh
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -37,13 +36,10 @@ import (
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mono"
-	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
-	"laneway/internal/route"
 	"laneway/internal/timer"
 	"laneway/internal/uplink"
-	"laneway/internal/wire"
 )
 
 // Mesh routes events to the machines. It decides nothing itself.
@@ -57,18 +53,18 @@ type Mesh struct {
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 
-	lifecycle   lifecycle
-	closer      closer
-	dialer      dialer
-	responder   responder
-	liveness    liveness
-	validator   validator
-	roaming     roaming
-	nebulaPaths nebulaPaths
-	relays      relays
-	ownRelays   ownRelays
-	discoverer  discoverer
-	recvErrors  recvErrors
+	dialer      *dialer
+	relays      *relays
+	nebulaPaths *nebulaPaths
+	closer      *closer
+
+	lifecycle  lifecycle
+	responder  responder
+	liveness   liveness
+	validator  validator
+	roaming    roaming
+	discoverer discoverer
+	recvErrors recvErrors
 
 	peerChanged func(*pki.Peer, bool)
 	tunnelEnded func(PeerStatus, mono.Time)
@@ -84,7 +80,6 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("preparing handshakes: %w", err)
 	}
-	budget := new(path.Budget)
 	m := &Mesh{
 		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), asNebula: o.AsNebula, wall: o.Wall, entropy: o.Entropy},
 		out:   &messenger{plane: o.Plane, log: o.Log, logLimit: rate.NewLimiter(1, 10)},
@@ -96,90 +91,19 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	}
 	o.Plane.SetPermit(m.permits)
 	o.Plane.WatchPauses(now)
-	m.lanes = lanes.New(o.Plane, lanes.Options{
-		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
-		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
-		Budget: budget, PathFailed: m.nebulaPaths.pathFailed,
-		Suspect: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.liveness.verify(t, unreachable, now)
-			}
-		},
-		Query: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.discoverer.query(t.peer.addr, now)
-			}
-		},
-		UpdateLighthouses: func(now mono.Time) { m.discovery.UpdateSoon(now) },
-		MTU: func(pt *plane.Tunnel) int {
-			if t := m.table.find(pt); t != nil {
-				return max(m.self.cfg.Tun.MTU, route.LargestMTU(m.self.cfg.Tun, t.cert.Addrs))
-			}
-			return m.self.cfg.Tun.MTU
-		},
-		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.roaming.migrate(t, to, Forced, "its lanes have left that link", now)
-			}
-		},
-		Remotes: m.remotes,
-		Record:  func(pt *plane.Tunnel) *path.Record { return &m.table.find(pt).peer.paths },
-		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
-			t := m.table.find(pt)
-			return t != nil && m.self.allows(t.cert.Addrs, remote)
-		},
-	})
-	m.lifecycle = lifecycle{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, table: m.table, lanes: m.lanes, lanePaths: &lanePaths{lanes: m.lanes}, nebulaPaths: &m.nebulaPaths, drain: m.nebulaPaths.drain, promoted: m.promoted, removed: m.removed, trusted: m.liveness.trusted, verify: m.liveness.verify, checkHop: m.relays.checkReplaced}
-	m.closer = closer{
-		self: m.self, out: m.out, timers: &m.timers, lifecycle: &m.lifecycle, record: newSealedCloses(o.Identity.Addrs()[0]),
-		rand: o.Rand, probe: m.nebulaPaths.sendProbe, byPeer: map[netip.Addr]*dueCloses{}, byIndex: map[wire.Index]*dueCloses{},
-	}
-	m.discoverer = discoverer{self: m.self, out: m.out, plane: m.plane, discovery: m.discovery, dialer: &m.dialer, table: m.table, responder: &m.responder, resolve: o.Resolve}
-	m.liveness = liveness{self: m.self, out: m.out, plane: m.plane, timers: &m.timers, lifecycle: &m.lifecycle, dialer: &m.dialer, checkPath: m.nebulaPaths.Check, checkSilent: m.checkSilent}
-	m.validator = validator{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, verify: m.liveness.verify}
-	m.dialer = dialer{
-		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, discovery: m.discovery, query: m.discoverer.query,
-		unanswered: m.checkLighthouses, calm: m.calm, byAddr: map[netip.Addr]*dial{}, byIndex: map[wire.Index]*dial{},
-	}
-	m.dialer.failures.expiry = m.timers.New(m.dialer.failures.expire)
-	m.responder = responder{
-		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget, extras: rate.NewLimiter(extraRate, extraBurst),
-		lifecycle: &m.lifecycle, gate: m.gate, relays: &m.relays, answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
-		newcomers: rate.NewLimiter(newcomerRate, few),
-		wanted:    func(t *tunnel) bool { return t.peer.primary != nil || m.dialer.byAddr[t.peer.addr] != nil },
-	}
-	m.roaming = roaming{self: m.self, out: m.out, timers: &m.timers, lanes: m.lanes, discovery: m.discovery, query: m.discoverer.query}
-	m.roaming.scouts = &scouts{self: m.self, out: m.out, rand: o.Rand, probe: m.nebulaPaths.sendProbe, byIndex: map[wire.Index]scout{}}
-	m.nebulaPaths = nebulaPaths{
-		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand, budget: budget,
-		table: m.table, pairs: m.pairs, moved: m.roaming.moved, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{},
-		overdue:      func(t *tunnel, now mono.Time) { m.liveness.verify(t, unreachable, now) },
-		revalidation: m.timers.New(m.nebulaPaths.revalidate),
-	}
-	m.relays = relays{
-		self: m.self, out: m.out, plane: m.plane, timers: &m.timers, rand: o.Rand,
-		lifecycle: &m.lifecycle, closer: &m.closer, ready: m.dialer.relayReady, reply: m.dialer.relayedReply,
-		dial: m.dialer.startForRelay, awaitAnswer: m.liveness.awaitAnswer, byIndex: map[wire.Index]*relayEntry{},
-	}
-	m.recvErrors = recvErrors{
-		self: m.self, out: m.out, plane: m.plane,
-		table: m.table, dialer: &m.dialer, liveness: &m.liveness, nebulaPaths: &m.nebulaPaths, scouts: m.roaming.scouts, closer: &m.closer,
-		departed: departed{dialer: &m.dialer}, started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
-	}
-	m.ownRelays = ownRelays{dialer: &m.dialer}
-	m.ownRelays.start(now)
+	m.join(o, now)
+	m.dialer.keepRelays(now)
 	return m, nil
 }
 
 func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
-	t.origin = t.Path()
+	noteOrigin(t)
 	if old != nil {
 		m.noteHolder(old, now)
 		old.Controller().Replaced(old, now)
 		m.liveness.release(old)
-		m.roaming.release(old)
-		t.roaming.abandoned = old.abandoned()
+		m.dialer.release(old)
+		m.roaming.replaced(old)
 		m.relays.migrate(old, now)
 	}
 	m.closer.adopt(t, now)
@@ -203,48 +127,21 @@ func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
 		m.tunnelEnded(m.status(t, now), now)
 	}
 	m.liveness.release(t)
-	t.validation.retry.Stop()
+	m.dialer.release(t)
+	m.validator.forget(t)
 	m.roaming.release(t)
 	t.Controller().Stop(t, now)
 	m.responder.forget(t)
 	m.closer.release(t, last, now)
 	m.relays.forget(t, now)
-	t.endPings(0)
+	endPings(t, 0)
 	if last {
-		m.recvErrors.departed.add(t.LocalIndex(), t.peer.addr, now)
+		m.dialer.Departed(t, now)
 		m.discovery.TunnelDown(now, t.cert)
 		if m.peerChanged != nil {
 			m.peerChanged(t.cert, false)
 		}
 	}
-}
-
-// checkLighthouses tests the paths to those that have been silent since a query, and reports whether any has.
-// They carry no data, so nothing else would notice a dead one in time.
-func (m *Mesh) checkLighthouses(asked, now mono.Time) (silent bool) {
-	for _, addr := range m.self.cfg.Lighthouse.Hosts {
-		if t := m.table.primaries[addr]; t != nil && t.Activity().Heard < asked {
-			silent = true
-			m.checkSilent(t, now)
-		}
-	}
-	return silent
-}
-
-// checkSilent tests the path of a tunnel that has left a message unanswered, at most once in slowGap.
-func (m *Mesh) checkSilent(t *tunnel, now mono.Time) {
-	if now.Sub(t.liveness.checked) < slowGap {
-		return
-	}
-	t.liveness.checked = now
-	t.Controller().Check(t, now)
-}
-
-func (m *Mesh) calm(since, now mono.Time) bool {
-	return !m.nebulaPaths.deadPaths(now) && slices.ContainsFunc(m.self.cfg.Lighthouse.Hosts, func(addr netip.Addr) bool {
-		t := m.table.primaries[addr]
-		return t != nil && t.Path().Port == 0 && t.Activity().Heard >= since
-	})
 }
 
 // Deadline is when Tick is next due. Any other call, and any Job's done, may change it.
@@ -294,7 +191,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
 	m.rerouteAll(m.self.links, now)
 	m.relays.forwardAll()
-	m.ownRelays.start(now)
+	m.dialer.keepRelays(now)
 	for _, t := range m.table.all() {
 		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {
 			m.roaming.arm(t, now)
@@ -313,9 +210,11 @@ func (m *Mesh) Close(now mono.Time) {
 			}
 		}
 	}
-	for _, addr := range sortedAddrs(m.dialer.byAddr) {
-		if dl := m.dialer.byAddr[addr]; dl != nil {
-			m.dialer.abort(dl, now)
-		}
-	}
+	m.dialer.abortAll(now)
 }
+
+// SealedCloses returns the record that the next daemon's CloseLost needs.
+func (m *Mesh) SealedCloses() *SealedCloses { return m.closer.Record() }
+
+// CloseLost takes the encoded SealedCloses of a daemon that has ended without handing over. Each is sent once its peer has a new tunnel.
+func (m *Mesh) CloseLost(record []byte, now mono.Time) error { return m.closer.CloseLost(record, now) }

@@ -69,3 +69,9 @@ func describe(p plane.Path) string {
 	}
 	return p.Addr.String()
 }
+
+// close tells the peer that a tunnel is ending.
+func (m *messenger) close(t *tunnel, now mono.Time) {
+	m.count.Tx.Close++
+	t.SendAlong(t.guide().Tunnel, wire.TypeClose, 0, nil, now)
+}

@@ -2,9 +2,6 @@ package mesh
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"laneway/internal/compat"
@@ -12,6 +9,7 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
@@ -32,24 +30,16 @@ type nebulaPathState struct {
 	step    *timer.Timer
 	prefix  wire.Index
 	spare   compat.Spare
-	// test sends a test on a path. It is nil unless the tunnel has been the primary to a Nebula peer.
-	test func(plane.Path, mono.Time)
+	// wasPrimary says that the tunnel has had a monitor, and so may have data on its path.
+	wasPrimary bool
 }
 
-// nebulaPaths gives each primary tunnel to a Nebula peer a compat.Monitor, and carries out its plans.
+func pathStateOf(t *tunnel) *nebulaPathState { return StateOf[nebulaPathState](t) }
+
+// nebulaPaths is the PathController for Nebula peers. It gives each primary tunnel a compat.Monitor, and carries out its plans.
 type nebulaPaths struct {
-	self   *self
-	out    *messenger
-	plane  *plane.Plane
-	timers *timer.Queue
-	rand   *rand.Rand
-	budget *path.Budget
-	table  *table
-	// pairs lists the pairs of addresses that may reach a tunnel's peer.
-	pairs func(t *tunnel, costly bool) []plane.Path
-	// moved is told of each move that the peer has followed, and overdue of each search that finds nothing.
-	moved   func(t *tunnel, from plane.Path, why string, now mono.Time)
-	overdue func(*tunnel, mono.Time)
+	Env
+	mesh nebulaMesh
 
 	byPrefix     map[wire.Index]*tunnel
 	revalidation *timer.Timer
@@ -59,19 +49,29 @@ type nebulaPaths struct {
 	failed mono.Time
 }
 
+// newNebulaPaths returns a controller with no tunnels.
+func newNebulaPaths(env Env, mesh nebulaMesh) *nebulaPaths {
+	n := &nebulaPaths{Env: env, mesh: mesh, byPrefix: map[wire.Index]*tunnel{}, silent: map[*tunnel]bool{}}
+	n.revalidation = env.Timers.New(n.revalidate)
+	return n
+}
+
+// Len counts the monitors.
+func (n *nebulaPaths) Len() int { return len(n.byPrefix) }
+
 func (n *nebulaPaths) controls(t *tunnel) bool { return t.Controller() == PathController(n) }
 
 // Start gives a primary its monitor.
 func (n *nebulaPaths) Start(t *tunnel, now mono.Time) {
-	s := &t.nebula
-	s.prefix = compat.ProbePrefix(freeIndex(n.rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
-	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(&t.peer.paths, t.Path(), t.rtt, s.prefix, n.rand), t
+	s := pathStateOf(t)
+	s.prefix = compat.ProbePrefix(freeIndex(n.Rand, func(i wire.Index) bool { return n.byPrefix[compat.ProbePrefix(i)] == nil }))
+	s.monitor, n.byPrefix[s.prefix] = compat.NewMonitor(&t.peer.paths, t.Path(), t.rtt, s.prefix, n.Rand), t
 	if t.retried > 0 {
 		s.monitor.Waited(t.retried, now)
 	}
-	s.test = func(to plane.Path, now mono.Time) { n.out.testOn(t, to, now) }
+	s.wasPrimary = true
 	t.ExpectProbes(s.prefix)
-	s.step = n.timers.New(func(now mono.Time) { n.step(t, now) })
+	s.step = n.Timers.New(func(now mono.Time) { n.step(t, now) })
 	t.SetDrain(t.rtt)
 	n.step(t, now)
 }
@@ -79,21 +79,21 @@ func (n *nebulaPaths) Start(t *tunnel, now mono.Time) {
 // Stop ends a tunnel's monitor and its drain.
 func (n *nebulaPaths) Stop(t *tunnel, now mono.Time) {
 	n.release(t)
-	if t.peer.drain.tunnel == t {
+	if drainOf(t.peer).tunnel == t {
 		n.drained(t.peer, now)
 	}
 }
 
 // RTT returns what a primary's monitor has last measured.
 func (n *nebulaPaths) RTT(t *tunnel) (rtt time.Duration, known bool) {
-	if monitor := t.nebula.monitor; monitor != nil {
+	if monitor := pathStateOf(t).monitor; monitor != nil {
 		return monitor.RTT().Latest, monitor.RTT().Known
 	}
 	return 0, false
 }
 
 func (n *nebulaPaths) release(t *tunnel) {
-	s := &t.nebula
+	s := pathStateOf(t)
 	if s.monitor == nil {
 		return
 	}
@@ -108,57 +108,30 @@ func (n *nebulaPaths) release(t *tunnel) {
 	s.monitor = nil
 }
 
-// heldDown returns how much longer a primary to a Nebula keeps its data off the listen port's path.
-func (t *tunnel) heldDown(now mono.Time) time.Duration {
-	if t.nebula.monitor == nil {
-		return 0
-	}
-	return t.nebula.monitor.HeldDown(now)
-}
-
-// firstPath returns where a new tunnel begins. A handshake is short and is repeated, so it also
-// arrives by a narrow or lossy path. If a Nebula's primary has left that for one that works, the new tunnel joins it there.
-func (r *lifecycle) firstPath(peer netip.Addr, laneway bool, arrival plane.Path, now mono.Time) plane.Path {
-	if old := r.table.primaries[peer]; old != nil && !laneway && old.heldDown(now) > 0 && old.flowing(path.MaxQueue, now) && !old.nebula.monitor.Silent() {
-		if used := old.Path(); arrival.Port == 0 && arrival.Addr == used.Addr && !old.relayed() {
-			return used
-		}
-	}
-	if old := r.table.primaries[peer]; !laneway && old.hasAlias(arrival.Addr) && !old.nebula.monitor.Silent() {
-		return old.Path()
-	}
-	return r.keepHop(peer, arrival)
-}
-
-// hasAlias reports whether a primary, which may be nil, has left an address of a Nebula that still answers from it.
-func (t *tunnel) hasAlias(addr netip.AddrPort) bool {
-	return t != nil && t.nebula.monitor != nil && t.nebula.monitor.IsAlias(addr)
-}
-
 // Handle wakes a monitor that waits for data.
 func (n *nebulaPaths) Handle(t *tunnel, e plane.Event, now mono.Time) {
-	if e.Kind == plane.EventActive && t.nebula.monitor != nil {
+	if e.Kind == plane.EventActive && pathStateOf(t).monitor != nil {
 		n.step(t, now)
 	}
 }
 
 // Check tests the path of a tunnel that carries no data.
 func (n *nebulaPaths) Check(t *tunnel, at mono.Time) {
-	if s := &t.nebula; s.monitor != nil {
+	if s := pathStateOf(t); s.monitor != nil {
 		s.monitor.Need()
 		s.step.Set(at)
 	}
 }
 
 func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
-	s := &t.nebula
-	if t.peer.drain.tunnel != nil { // tests would be held too
+	s := pathStateOf(t)
+	if drainOf(t.peer).tunnel != nil { // tests would be held too
 		return
 	}
 	n.obeyRoutes(t, now)
 	view := compat.View{
-		Counters: t.Counters(), Ports: len(n.self.ports), Pairs: func(costly bool) []plane.Path { return n.pairs(t, costly) }, Cheaper: n.self.cheaper,
-		AcceptsRecvErrors: n.self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.budget, Cost: n.self.links.Cost, Hops: n.self.links.Hops,
+		Counters: t.Counters(), Ports: len(n.Self.ports), Pairs: func(costly bool) []plane.Path { return n.mesh.Pairs(t, costly) }, Cheaper: n.Self.cheaper,
+		AcceptsRecvErrors: n.Self.cfg.Listen.AcceptRecvError.Allow(t.Path().Addr.Addr()), Budget: n.Budget, Cost: n.Self.links.Cost, Hops: n.Self.links.Hops,
 		Crowded: len(n.silent) > few && now.Sub(n.failed) > revalidationRest, DeadPaths: n.failed != 0 && now.Sub(n.failed) < widenAfterFailure,
 	}
 	plan := s.monitor.Step(view, now)
@@ -179,15 +152,15 @@ func (n *nebulaPaths) step(t *tunnel, now mono.Time) {
 func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 	switch a.Kind {
 	case compat.Test:
-		n.out.count.Tx.TestRequest++
+		n.Out.count.Tx.TestRequest++
 		t.SendOn(a.Route, wire.TypeTest, wire.SubtypeTestRequest, a.Label.Body(), now)
 	case compat.Probe:
-		n.sendProbe(a, now)
+		sendProbe(n.Env, a.Route, a.Index, a.Size, now)
 	case compat.Drain:
 		n.drain(t, now)
 	case compat.Move, compat.FailOver:
-		if old := t.Path().Addr; old != a.Route.Addr {
-			t.roaming.left, t.roaming.leftAt = old, now
+		if t.Path().Addr != a.Route.Addr {
+			n.mesh.Leaving(t, now)
 		}
 		t.SetDrain(a.Wait)
 		// Not by Move, which would tell the monitor that its plan has been overruled.
@@ -195,43 +168,33 @@ func (n *nebulaPaths) act(t *tunnel, a compat.Action, now mono.Time) {
 			n.drain(t, now)
 			t.SetPath(a.Route)
 		} else {
-			t.failOver(a.Route, a.Delivers, a.Since, now)
+			n.failOver(t, a.Route, a.Delivers, a.Since, now)
 		}
 	case compat.Moved:
-		n.out.count.PortMoves++
-		n.moved(t, a.Route, cmp.Or(string(a.Fault), "the listen port works again"), now)
+		n.Out.count.PortMoves++
+		n.mesh.Moved(t, a.Route, cmp.Or(string(a.Fault), "the listen port works again"), now)
 		if a.Fault == path.Silent {
 			n.pathFailed(now)
 		}
 	case compat.Overdue:
-		n.overdue(t, now)
+		n.mesh.Verify(t, unreachable, now)
 	case compat.Proved:
 		t.SetDrain(a.Wait)
-		t.RepeatTail(t.nebula.monitor.Proven().Add(-compat.AckDelay), now)
+		t.RepeatTail(pathStateOf(t).monitor.Proven().Add(-compat.AckDelay), now)
 		n.callSpares(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
 	}
 }
 
-// sendProbe sends what looks like a sealed message for a tunnel that the peer has lost. Of
-// the types that may be long, lighthouse messages are the ones that no release acts on unread.
-func (n *nebulaPaths) sendProbe(a compat.Action, now mono.Time) {
-	datagram := wire.Header{Type: wire.TypeLighthouse, Index: a.Index, Counter: wire.FirstCounter}.Append(make([]byte, 0, a.Size+8))
-	for len(datagram) < a.Size {
-		datagram = binary.BigEndian.AppendUint64(datagram, n.rand.Uint64())
-	}
-	n.plane.SendRaw(a.Route, datagram[:a.Size], now)
-}
-
 // probeAnswered takes a recv_error, which may answer a probe.
 func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
 	if t := n.byPrefix[compat.ProbePrefix(index)]; t != nil {
-		t.nebula.monitor.ProbeAnswered(index, n.budget, now)
+		pathStateOf(t).monitor.ProbeAnswered(index, n.Budget, now)
 		n.step(t, now)
 	}
-	for _, t := range n.table.byRemote[index] {
-		if t == t.peer.drain.tunnel && !t.primary() { // the peer has dropped it, and refuses its stragglers
+	for _, t := range n.Table.byRemote[index] {
+		if t == drainOf(t.peer).tunnel && !t.primary() { // the peer has dropped it, and refuses its stragglers
 			n.drained(t.peer, now)
 		}
 	}
@@ -240,7 +203,7 @@ func (n *nebulaPaths) probeAnswered(index wire.Index, now mono.Time) {
 // replied takes a test reply.
 func (n *nebulaPaths) replied(t *tunnel, e plane.Event, now mono.Time) {
 	label, from := wire.LabelOf(e.Body), e.From
-	if s, d := &t.nebula, &t.peer.drain; label >= firstDrainLabel {
+	if s, d := pathStateOf(t), drainOf(t.peer); label >= firstDrainLabel {
 		if d.tunnel == t && d.label == label {
 			n.drained(t.peer, now)
 		}
@@ -252,6 +215,13 @@ func (n *nebulaPaths) replied(t *tunnel, e plane.Event, now mono.Time) {
 	}
 }
 
+// refused takes a recv_error that names a tunnel. If our close has arrived, there is nothing left to keep on the primary's path.
+func (n *nebulaPaths) refused(t *tunnel) {
+	if t.stage == closing {
+		pathStateOf(t).spare.Settled()
+	}
+}
+
 // callSpares brings the peer's other tunnels to a primary's path, which has just been proved.
 func (n *nebulaPaths) callSpares(t *tunnel, now mono.Time) {
 	for _, spare := range t.peer.tunnels {
@@ -260,10 +230,10 @@ func (n *nebulaPaths) callSpares(t *tunnel, now mono.Time) {
 		}
 		if spare.Path() != t.Path() {
 			spare.FailOver(t.Path(), false, now, now)
-			spare.nebula.spare.Moved()
+			pathStateOf(spare).spare.Moved()
 		}
-		for _, route := range spare.nebula.spare.Call(t.Path(), len(n.self.ports)) {
-			n.out.testOn(spare, route, now)
+		for _, route := range pathStateOf(spare).spare.Call(t.Path(), len(n.Self.ports)) {
+			n.Out.testOn(spare, route, now)
 		}
 	}
 }
@@ -284,14 +254,32 @@ func (n *nebulaPaths) deadPaths(now mono.Time) bool {
 
 func (n *nebulaPaths) revalidate(now mono.Time) {
 	memory, at := revalidationMemory, now
-	if n.self.cfg.Tunnels.DropInactive {
-		memory = min(memory, n.self.cfg.Tunnels.InactivityTimeout)
+	if n.Self.cfg.Tunnels.DropInactive {
+		memory = min(memory, n.Self.cfg.Tunnels.InactivityTimeout)
 	}
-	for _, t := range n.table.all() {
-		if t.nebula.monitor != nil && !t.relayed() && !t.flowing(time.Second, now) && t.flowing(memory, now) {
+	for _, t := range n.Table.all() {
+		if pathStateOf(t).monitor != nil && !t.relayed() && !t.flowing(time.Second, now) && t.flowing(memory, now) {
 			n.Check(t, at)
 			at = at.Add(revalidationGap)
 		}
 	}
 	n.rested = at.Add(revalidationRest)
+}
+
+// prefer has a tunnel's monitor move it to a route once that is proved.
+func (n *nebulaPaths) prefer(t *tunnel, route plane.Path, now mono.Time) {
+	if s := pathStateOf(t); s.monitor.SetHome(route, now) {
+		s.step.Set(now)
+	}
+}
+
+// obeyRoutes takes a tunnel off a path that its search had found before the routes changed.
+func (n *nebulaPaths) obeyRoutes(t *tunnel, now mono.Time) {
+	if current := t.Path(); n.Self.links.Cost(current) == uplink.Gone {
+		if to := n.Self.cheaper(current); to != current {
+			t.Move(to, Forced, now)
+			pathStateOf(t).monitor.Need()
+		}
+		t.Reconsider()
+	}
 }

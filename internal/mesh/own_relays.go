@@ -18,30 +18,30 @@ const (
 
 // ownRelays keeps a tunnel to each of relay.relays. Peers seek this host there, and its NAT may not let a relay's own handshake in.
 type ownRelays struct {
-	dialer  *dialer
 	check   *timer.Timer
 	retries map[netip.Addr]path.Backoff
 }
 
-// start follows each change of the configuration.
-func (o *ownRelays) start(now mono.Time) {
+// keepRelays follows each change of the configuration.
+func (d *dialer) keepRelays(now mono.Time) {
+	o := &d.ownRelays
 	o.check.Stop()
-	o.check, o.retries = o.dialer.timers.New(o.dialMissing), map[netip.Addr]path.Backoff{}
-	if len(o.dialer.self.cfg.Relay.Relays) > 0 && !o.dialer.self.asNebula {
+	o.retries = map[netip.Addr]path.Backoff{}
+	if len(d.Self.cfg.Relay.Relays) > 0 && !d.Self.asNebula {
 		o.check.Set(now)
 	}
 }
 
-func (o *ownRelays) dialMissing(now mono.Time) {
-	d := o.dialer
-	for _, relay := range d.self.cfg.Relay.Relays {
+func (d *dialer) dialMissingRelays(now mono.Time) {
+	o := &d.ownRelays
+	for _, relay := range d.Self.cfg.Relay.Relays {
 		switch retry := o.retries[relay]; {
-		case d.lifecycle.table.primaries[relay] != nil:
+		case d.Table.primaries[relay] != nil:
 			delete(o.retries, relay)
-		case d.discovery.Expects(relay) || len(d.lifecycle.table.tunnelsTo(relay)) > 0:
+		case d.discovery.Expects(relay) || len(d.Table.tunnelsTo(relay)) > 0:
 			// Its own handshake is under way. A Nebula would finish both, and the move to the second tunnel can lose data.
 		case now >= retry.At:
-			retry.Fail(d.rand, firstRelayRetry, lastRelayRetry, now)
+			retry.Fail(d.Rand, firstRelayRetry, lastRelayRetry, now)
 			o.retries[relay] = retry
 			d.start(relay, forControl, 0, now)
 		}

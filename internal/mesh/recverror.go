@@ -18,54 +18,43 @@ const (
 	// a start. Otherwise the tests of the first peers told use it up, and the rest wait.
 	maxTold   = 16384
 	youthTime = 20 * time.Second
-	// settleTime is how long a tunnel must have had no data, before packets for a lost one are taken to be in its place.
-	settleTime = 300 * time.Millisecond
 )
 
 // recvErrors sends and takes the message that says "I do not know this index".
 type recvErrors struct {
-	self        *self
-	out         *messenger
-	plane       *plane.Plane
-	table       *table
+	Env
 	dialer      *dialer
 	liveness    *liveness
+	relays      *relays
 	nebulaPaths *nebulaPaths
 	scouts      *scouts
 	closer      *closer
 
-	departed departed
-	started  mono.Time
-	budget   *rate.Limiter
-	told     map[wire.Index]bool
+	started mono.Time
+	budget  *rate.Limiter
+	told    map[wire.Index]bool
 }
 
 // unknown takes a sealed datagram for an index that the plane lacked.
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
-	if dl := r.dialer.byIndex[h.Index]; dl != nil {
-		// The peer has answered, and its reply is lost or still being read.
-		if t := r.table.primaries[dl.addr]; t != nil {
-			t.liveness.replyLost = true
-		}
-		if len(dl.replies) == 0 && r.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, from.Addr.Addr()) {
-			r.dialer.retransmit(dl, from, now)
+	r.dialer.unknownIndex(h.Index, from, now)
+	if addr, ok := r.dialer.dialling(h.Index); ok {
+		if t := r.Table.primaries[addr]; t != nil {
+			r.liveness.missedReply(t)
 		}
 		return
 	}
-	if peer, ok := r.departed.byIndex[h.Index]; ok && from.Relay == nil && r.self.cfg.Lighthouse.RemoteAllow.Allow(peer, from.Addr.Addr()) {
-		r.dialer.retransmit(r.dialer.sending(peer), from, now)
-	}
-	if !r.plane.IndexFree(h.Index) || !r.self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
+	if !r.Plane.IndexFree(h.Index) || !r.Self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
 	copies := 1
-	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.self.asNebula {
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.Self.asNebula {
 		// Nebula keeps an idle tunnel for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
 		copies = compat.RecvErrors
 		r.rehandshake(h.Index, from, now)
 	}
 	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
-		r.out.recvError(from, h.Index, now)
+		r.Out.recvError(from, h.Index, now)
 	}
 }
 
@@ -94,35 +83,26 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 	if !r.told[index] || now.Sub(r.started) >= youthTime {
 		return
 	}
-	for _, t := range r.table.byUnderlay[from.Addr] {
-		if !t.Quirks().RevertsToOldTunnel || t.peer.rehandshaken || t.Path().Port == from.Port {
-			continue
-		}
-		// Anyone can send such packets, so the peer's own must have stopped.
-		if now.Sub(max(t.created, t.Activity().DataHeard)) >= settleTime {
-			t.peer.rehandshaken = true
-			r.dialer.start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
-		}
+	for _, t := range r.nebulaPaths.reverted(from, now) {
+		r.dialer.Start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
 	}
 }
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
-	r.out.count.Rx.RecvError++
-	if !r.self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
+	r.Out.count.Rx.RecvError++
+	if !r.Self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
 	r.dialer.later(index, from)
 	r.nebulaPaths.probeAnswered(index, now)
 	r.scouts.answered(index, now)
 	r.closer.onRecvError(index, now)
-	for _, t := range r.table.byRemote[index] {
+	for _, t := range r.Table.byRemote[index] {
 		// The port is not compared, since lanes reach the peer on several.
 		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
 			r.liveness.onRecvError(t, from, now)
-			r.dialer.relays.onRecvError(t, now)
-			if t.stage == closing { // our close has arrived, so there is nothing left to call
-				t.nebula.spare.Settled()
-			}
+			r.relays.onRecvError(t, now)
+			r.nebulaPaths.refused(t)
 		}
 	}
 }

@@ -32,8 +32,8 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 	renewed := false
 	for _, t := range append(slices.DeleteFunc(slices.Clone(hop.peer.tunnels), func(t *tunnel) bool { return t == hop || t == old }), old) {
 		renewed = renewed || t.stage != unconfirmed && (hop.own.Fingerprint != t.own.Fingerprint || hop.cert.Fingerprint != t.cert.Fingerprint)
-		for _, far := range sortedAddrs(t.relays.byFar) {
-			entries = append(entries, t.relays.byFar[far])
+		for _, far := range sortedAddrs(entriesOf(t).byFar) {
+			entries = append(entries, entriesOf(t).byFar[far])
 		}
 	}
 	for _, e := range entries {
@@ -48,7 +48,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 		case e.role == Forwarder && hop.PeerRestartedSince(e.hop.Tunnel): // and so has lost the tunnel that went this way
 			r.remove(e, now)
 			continue
-		case renewed && (r.self.asNebula || !e.hop.renewedByNebula()): // which is left to checkReplaced
+		case renewed && (r.Self.asNebula || !r.renewedByNebula(e.hop)): // which is left to checkReplaced
 			r.replay(e, now)
 		}
 		if next := e.successor(); next != nil {
@@ -59,7 +59,7 @@ func (r *relays) migrate(old *tunnel, now mono.Time) {
 
 // replay passes on the request of e's opposite hop again, if it has one.
 func (r *relays) replay(e *relayEntry, now mono.Time) {
-	if in := e.other; in != nil && in.other == e && r.self.cfg.Relay.AmRelay {
+	if in := e.other; in != nil && in.other == e && r.Self.cfg.Relay.AmRelay {
 		r.passOn(in.hop, wire.RelayControl{Type: wire.RelayRequest, Form: in.form, From: e.far, To: in.far, InitiatorIndex: in.remote}, now)
 	}
 }
@@ -69,7 +69,7 @@ func (r *relays) replay(e *relayEntry, now mono.Time) {
 func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 	gap := firstRepeat
 	e.repeat.Stop()
-	e.repeat = r.timers.New(func(now mono.Time) {
+	e.repeat = r.Timers.New(func(now mono.Time) {
 		if e.state != Migrating && e.state != AwaitingAck || !e.hop.primary() {
 			e.on(repeatsEnd)
 			return
@@ -85,7 +85,7 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 		}
 		if e.role == Forwarder {
 			r.replay(e, now)
-		} else if len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
+		} else if len(r.Table.tunnelsTo(e.far)) > 0 {
 			if old := e.predecessor(); old != nil && e.hop.Quirks().RelayPausesOnRequest {
 				old.relay.Hold(now)
 			}
@@ -99,16 +99,15 @@ func (r *relays) repeatUntilGranted(e *relayEntry, now mono.Time) {
 // tryWay sends a test through such an entry, when the relay's own request has crossed ours. If both ends
 // have asked, Nebula answers only one, so only the far host's reply can show the other that the way is open.
 func (r *relays) tryWay(e *relayEntry, now mono.Time) {
-	if t := r.lifecycle.table.primaries[e.far]; t != nil && t.relayed() && !t.Quirks().SendsNoReports {
-		r.out.count.Tx.TestRequest++
+	if t := r.Table.primaries[e.far]; t != nil && t.relayed() && !t.Quirks().SendsNoReports {
+		r.Out.count.Tx.TestRequest++
 		t.SendOn(e.relay.Path(), wire.TypeTest, wire.SubtypeTestRequest, wayLabel.Body(), now)
 	}
 }
 
 // replied takes a test reply, which stands for the grant if it answers tryWay.
 func (r *relays) replied(t *tunnel, label wire.Label, now mono.Time) {
-	t.relays.answered = now
-	r.closer.replied(t, now)
+	entriesOf(t).answered = now
 	if way := r.entryOf(t.Path()); way != nil && !t.Quirks().SendsNoReports && label == wayLabel {
 		if e := way.successor(); e != nil && e.pausesRelay() && e.remote != 0 {
 			r.open(e, now)
@@ -124,7 +123,7 @@ func (r *relays) open(e *relayEntry, now mono.Time) {
 		e.relay.HandOff(e.relay, now)
 	}
 	r.moveTunnelsTo(e, now)
-	r.ready(e.far, e.hop, e.relay.Path(), now)
+	r.mesh.Ready(e.far, e.hop, e.relay.Path(), now)
 }
 
 // grantTime is how long a request for a moving entry is given. It goes to the far host and back, and a new hop may not have been timed.
@@ -133,32 +132,12 @@ func (r *relays) grantTime(e *relayEntry) time.Duration {
 	for _, hop := range e.hop.peer.tunnels {
 		rtt = max(rtt, 2*hop.roundTrip())
 	}
-	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+	for _, t := range r.Table.tunnelsTo(e.far) {
 		if t.relayed() {
 			rtt = max(rtt, t.roundTrip())
 		}
 	}
 	return firstRepeat + rtt
-}
-
-// resume goes on with the moves to an inherited primary, and with its holds.
-func (r *relays) resume(hop *tunnel, now mono.Time) {
-	for _, far := range sortedAddrs(hop.relays.byFar) {
-		if e := hop.relays.byFar[far]; !e.usable() {
-			r.repeatUntilGranted(e, now)
-		} else if _, holding := e.relay.Held(now); holding {
-			r.holdUntilOpen(e, now)
-		}
-	}
-}
-
-// finishMove takes an inherited tunnel, whose entry's successor may have counted as granted only since the upgrade.
-func (r *relays) finishMove(t *tunnel, now mono.Time) {
-	if way := r.entryOf(t.Path()); way != nil {
-		if next := way.successor(); next != nil && next.usable() {
-			r.moveTunnelsTo(next, now)
-		}
-	}
 }
 
 // sendRequest asks for e. A relay that may be Nebula 1.9 is first rid of its older tunnels to this host. It panics if,
@@ -172,10 +151,10 @@ func (r *relays) sendRequest(e *relayEntry, msg wire.RelayControl, now mono.Time
 	for _, t := range hop.peer.tunnels {
 		if t != hop && t.stage != unconfirmed && t.Quirks().KeepsOldTunnels {
 			t.markClosed(now)
-			r.closer.ensure(t, now)
+			r.mesh.EnsureClosed(t, now)
 		}
 	}
-	r.closer.afterCloses(hop, e.far, func(now mono.Time) {
+	r.mesh.AfterCloses(hop, e.far, func(now mono.Time) {
 		if r.holds(e) && hop.primary() {
 			r.send(hop, msg, now)
 		}
@@ -185,11 +164,11 @@ func (r *relays) sendRequest(e *relayEntry, msg wire.RelayControl, now mono.Time
 // moveTunnelsTo moves the tunnels to e's far host off an older tunnel to the same relay.
 func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
 	for _, hop := range e.hop.peer.tunnels {
-		if old := hop.relays.byFar[e.far]; old != nil && old.successor() == e {
+		if old := entriesOf(hop).byFar[e.far]; old != nil && old.successor() == e {
 			old.relay.HandOff(e.relay, now)
 		}
 	}
-	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+	for _, t := range r.Table.tunnelsTo(e.far) {
 		if old := r.entryOf(t.Path()); old != nil && old.successor() == e {
 			mode := AfterDrain
 			if old.relay.HandedOff() { // so its data is on the new way already, and a drain could only fail
@@ -202,13 +181,13 @@ func (r *relays) moveTunnelsTo(e *relayEntry, now mono.Time) {
 
 func (r *relays) moveTunnel(t *tunnel, to *relayEntry, mode MoveMode, now mono.Time) {
 	t.Move(to.relay.Path(), mode, now)
-	r.lifecycle.lanes.Wake(t.Tunnel, now)
+	r.mesh.WakeLanes(t, now)
 }
 
 // successor returns the entry that takes e's place on the tunnel that has replaced its hop, or nil.
 func (e *relayEntry) successor() *relayEntry {
 	if hop := e.hop.peer.primary; hop != nil && hop != e.hop {
-		if next := hop.relays.byFar[e.far]; next != nil && next.role == e.role {
+		if next := entriesOf(hop).byFar[e.far]; next != nil && next.role == e.role {
 			return next
 		}
 	}
@@ -218,7 +197,7 @@ func (e *relayEntry) successor() *relayEntry {
 // predecessor returns the granted entry that e takes the place of, or nil.
 func (e *relayEntry) predecessor() *relayEntry {
 	for _, t := range slices.Backward(e.hop.peer.tunnels) {
-		if earlier := t.relays.byFar[e.far]; earlier != nil && earlier != e && earlier.usable() && earlier.role == e.role {
+		if earlier := entriesOf(t).byFar[e.far]; earlier != nil && earlier != e && earlier.usable() && earlier.role == e.role {
 			return earlier
 		}
 	}
@@ -226,11 +205,11 @@ func (e *relayEntry) predecessor() *relayEntry {
 }
 
 // stillRelays reports whether a replaced tunnel has an entry that is in use, or whose successor may yet be granted.
-func (t *tunnel) stillRelays(now mono.Time) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(t.relays.byFar)), func(e *relayEntry) bool {
+func (r *relays) stillRelays(t *tunnel, now mono.Time) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(entriesOf(t).byFar)), func(e *relayEntry) bool {
 		next := e.successor()
 		switch {
-		case next == nil && e.role == Forwarder && t.renewedByNebula() && now.Sub(t.peer.primary.created) < proofTime:
+		case next == nil && e.role == Forwarder && r.renewedByNebula(t) && now.Sub(t.peer.primary.created) < proofTime:
 			return true
 		case next != nil && (!next.usable() || next.state == AwaitingAck) && now.Sub(next.hop.created) < followTime:
 			return true

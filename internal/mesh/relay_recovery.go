@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -16,8 +15,8 @@ import (
 // patience returns how long a tunnel may be silent before it is ended. One that is relayed, or is a hop,
 // is given as long as Nebula may give it, which spends up to two checks before its test.
 func (r *relays) patience(t *tunnel) time.Duration {
-	timers := r.self.cfg.Timers
-	if t.relayed() || len(t.relays.byFar) > 0 {
+	timers := r.Self.cfg.Timers
+	if t.relayed() || r.hasEntries(t) {
 		return timers.PendingDeletion + 2*timers.ConnectionAlive
 	}
 	return timers.PendingDeletion
@@ -25,13 +24,13 @@ func (r *relays) patience(t *tunnel) time.Duration {
 
 // sayGoodbye precedes the end of a silent tunnel. A relay that is only paused will pass these closes on.
 func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
-	for _, far := range sortedAddrs(t.relays.byFar) {
-		for _, inner := range r.tunnelsVia(t.relays.byFar[far]) {
-			r.lifecycle.sendClose(inner, now)
+	for _, far := range sortedAddrs(entriesOf(t).byFar) {
+		for _, inner := range r.tunnelsVia(entriesOf(t).byFar[far]) {
+			r.Out.close(inner, now)
 		}
 	}
-	if t.relayed() || len(t.relays.byFar) > 0 {
-		r.lifecycle.sendClose(t, now)
+	if t.relayed() || r.hasEntries(t) {
+		r.Out.close(t, now)
 	}
 }
 
@@ -39,30 +38,10 @@ func (r *relays) sayGoodbye(t *tunnel, now mono.Time) {
 // A Nebula is then sent the close, or it could go back to the lost tunnel.
 func (r *relays) lose(t *tunnel, now mono.Time) {
 	if t.primary() && t.flowing(relayIdle, now) {
-		r.closer.ensure(t, now)
-		r.dial(t.peer.addr, now) // while the tunnel still shows how the peer was reached
+		r.mesh.EnsureClosed(t, now)
+		r.mesh.Dial(t.peer.addr, now) // while the tunnel still shows how the peer was reached
 	}
-	r.lifecycle.remove(t, "its relay is gone", now)
-}
-
-// relaysTo returns the relays to call a host by. One that lists none, yet was on a relay, had called us by one of ours.
-func (d *dialer) relaysTo(addr netip.Addr) []netip.Addr {
-	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
-	if len(listed) == 0 && (d.relayed(addr) || dl != nil && dl.byRelay) {
-		listed = slices.Clone(d.self.cfg.Relay.Relays)
-	}
-	// A renewal must work wherever the old tunnel does.
-	if t := d.lifecycle.table.primaries[addr]; t != nil {
-		if way := d.relays.entryOf(t.Path()); way != nil && !slices.ContainsFunc(way.hop.cert.Addrs, func(a netip.Addr) bool { return slices.Contains(listed, a) }) {
-			return append(slices.Clip(listed), way.hop.peer.addr)
-		}
-	}
-	return listed
-}
-
-func (d *dialer) relayed(addr netip.Addr) bool {
-	t := d.lifecycle.table.primaries[addr]
-	return t != nil && t.relayed()
+	r.mesh.Remove(t, "its relay is gone", now)
 }
 
 // outlivesFar reports whether a middle entry stays when its other half, on farHop, ends. A Nebula asks
@@ -78,7 +57,7 @@ func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
 	worked := func(t *tunnel) bool { return t.Quirks().UsesUnansweredEntry && t.Activity().Heard > e.asked }
 	if e.usable() && e.hop.Quirks().RelayIgnoresFirstRequest && slices.ContainsFunc(via, worked) {
 		r.send(e.hop, wire.RelayControl{
-			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.self.id.Addrs()[0],
+			Type: wire.RelayResponse, Form: wire.OldForm, From: e.far, To: r.Self.id.Addrs()[0],
 			InitiatorIndex: e.remote, ResponderIndex: e.local,
 		}, now)
 	}
@@ -87,7 +66,7 @@ func (r *relays) repeatGrant(e *relayEntry, via []*tunnel, now mono.Time) {
 // endedHere reports whether this host is a relay whose way under an index is gone, and not merely awaited.
 func (r *relays) endedHere(index wire.Index) bool {
 	e := r.byIndex[index]
-	return r.self.cfg.Relay.AmRelay && (e == nil || e.role == Forwarder && !r.holds(e.other) && !r.holds(e.onward))
+	return r.Self.cfg.Relay.AmRelay && (e == nil || e.role == Forwarder && !r.holds(e.other) && !r.holds(e.onward))
 }
 
 // revive takes a handshake datagram that came in a frame which led nowhere. For a message 1 it has the way
@@ -96,7 +75,7 @@ func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now 
 	h, _ := wire.ParseHeader(datagram) // as the plane has
 	body := datagram[wire.HeaderLen:]
 	if e := r.byIndex[index]; e != nil {
-		if e.role == Forwarder && e.usable() && h.Counter == 1 && r.self.cfg.Relay.AmRelay {
+		if e.role == Forwarder && e.usable() && h.Counter == 1 && r.Self.cfg.Relay.AmRelay {
 			r.passOn(e.hop, wire.RelayControl{Type: wire.RelayRequest, Form: e.form, From: e.hop.peer.addr, To: e.far, InitiatorIndex: e.remote}, now)
 		}
 		return
@@ -106,11 +85,11 @@ func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now 
 			continue
 		}
 		if h.Counter != 1 {
-			r.reply(hop, h, body, now)
+			r.relayedReply(hop, h, body, now)
 			continue
 		}
-		for _, network := range r.self.host.ClaimedNetworks(body) {
-			if hop.relays.indexFor(network.Addr()) == index {
+		for _, network := range r.Self.host.ClaimedNetworks(body) {
+			if entriesOf(hop).indexFor(network.Addr()) == index {
 				r.requestOn(hop, network.Addr(), now)
 				return
 			}
@@ -118,11 +97,11 @@ func (r *relays) revive(index wire.Index, from plane.Path, datagram []byte, now 
 	}
 }
 
-// relayedReply takes a message 2 as if it had come by the way that its message 1 took on a hop.
-func (d *dialer) relayedReply(hop *tunnel, h wire.Header, body []byte, now mono.Time) {
-	if dl := d.byIndex[h.Index]; dl != nil {
-		if e := hop.relays.byFar[dl.addr]; e != nil && e.role == Endpoint && e.usable() {
-			d.handleReply(plane.Event{Header: h, Body: body, From: e.relay.Path()}, now)
+// relayedReply passes on a message 2 as if it had come by the way that its message 1 took on a hop.
+func (r *relays) relayedReply(hop *tunnel, h wire.Header, body []byte, now mono.Time) {
+	if far, ok := r.mesh.Dialling(h.Index); ok {
+		if e := entriesOf(hop).byFar[far]; e != nil && e.role == Endpoint && e.usable() {
+			r.mesh.HandleReply(plane.Event{Header: h, Body: body, From: e.relay.Path()}, now)
 		}
 	}
 }

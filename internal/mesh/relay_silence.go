@@ -28,7 +28,7 @@ func (r *relays) holdUntilOpen(e *relayEntry, now mono.Time) {
 		e.on(askedAgain)
 		r.requestOn(e.hop, e.far, now)
 	}
-	e.reopen = r.timers.New(func(now mono.Time) {
+	e.reopen = r.Timers.New(func(now mono.Time) {
 		switch {
 		case e.successor() != nil: // the hop has been replaced, and the entry's move to the new one ends the hold
 			e.on(holdEnded)
@@ -39,7 +39,7 @@ func (r *relays) holdUntilOpen(e *relayEntry, now mono.Time) {
 		default:
 			e.on(holdEnded)
 			e.relay.HandOff(e.relay, now)
-			r.ready(e.far, e.hop, e.relay.Path(), now)
+			r.mesh.Ready(e.far, e.hop, e.relay.Path(), now)
 			return
 		}
 		e.relay.Hold(now)

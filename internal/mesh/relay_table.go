@@ -66,6 +66,23 @@ type relayEntry struct {
 	inHop, inHost *list.Element
 }
 
+// Tunnel returns the relay tunnel that carries the entry's frames.
+func (e *relayEntry) Tunnel() *tunnel { return e.hop }
+
+// Target returns the host that the entry leads to.
+func (e *relayEntry) Target() netip.Addr { return e.far }
+
+func entriesOf(t *tunnel) *relayHop { return StateOf[relayHop](t) }
+
+// hasEntries reports whether a tunnel is a relay tunnel.
+func (r *relays) hasEntries(t *tunnel) bool { return len(entriesOf(t).byFar) > 0 }
+
+// has reports whether some entry has a local index.
+func (r *relays) has(index wire.Index) bool { return r.byIndex[index] != nil }
+
+// Len counts the entries.
+func (r *relays) Len() int { return len(r.byIndex) }
+
 func (h *relayHop) indexFor(far netip.Addr) wire.Index {
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, h.salt), far.AsSlice()...))
 	return wire.Index(binary.BigEndian.Uint32(sum[:]))
@@ -75,7 +92,7 @@ func (e *relayEntry) lastUsed() mono.Time { return max(e.asked, e.relay.LastUsed
 
 // entry returns hop's entry for far, or nil if there is no room or it has the other role.
 func (r *relays) entry(hop *tunnel, far netip.Addr, role Role, now mono.Time) *relayEntry {
-	h := &hop.relays
+	h := entriesOf(hop)
 	if e := h.byFar[far]; e != nil {
 		if e.role != role {
 			return nil
@@ -87,25 +104,25 @@ func (r *relays) entry(hop *tunnel, far netip.Addr, role Role, now mono.Time) *r
 		return nil
 	}
 	if h.salt == 0 {
-		h.salt = r.rand.Uint64() | 1
+		h.salt = r.Rand.Uint64() | 1
 	}
 	index := h.indexFor(far)
-	if !r.plane.RelayIndexFree(index) {
-		index = freeIndex(r.rand, r.plane.RelayIndexFree)
+	if !r.Plane.RelayIndexFree(index) {
+		index = freeIndex(r.Rand, r.Plane.RelayIndexFree)
 	}
 	return r.add(hop, far, role, index, now)
 }
 
 // add makes an entry with the given local index, or returns nil if that is taken.
 func (r *relays) add(hop *tunnel, far netip.Addr, role Role, index wire.Index, now mono.Time) *relayEntry {
-	h := &hop.relays
+	h := entriesOf(hop)
 	if h.byFar == nil {
 		h.byFar = map[netip.Addr]*relayEntry{}
 		if hop.Quirks().AcceptsLowCounters {
 			hop.LeaveFirstWindow(now)
 		}
 	}
-	relay, err := r.plane.AddRelay(hop.Tunnel, index)
+	relay, err := r.Plane.AddRelay(hop.Tunnel, index)
 	if err != nil {
 		return nil
 	}
@@ -118,7 +135,7 @@ func (r *relays) add(hop *tunnel, far netip.Addr, role Role, index wire.Index, n
 		}
 		r.forward(e)
 	} else {
-		e.expiry = r.timers.New(func(now mono.Time) { r.expire(e, now) })
+		e.expiry = r.Timers.New(func(now mono.Time) { r.expire(e, now) })
 		r.expire(e, now)
 	}
 	return e
@@ -136,9 +153,17 @@ func (r *relays) entryOf(path plane.Path) *relayEntry {
 	return nil
 }
 
+// tunnelOf returns the relay tunnel of a path's entry, or nil if it has none.
+func (r *relays) tunnelOf(path plane.Path) *tunnel {
+	if e := r.entryOf(path); e != nil {
+		return e.hop
+	}
+	return nil
+}
+
 // expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
 func (r *relays) expire(e *relayEntry, now mono.Time) {
-	if now.Sub(e.lastUsed()) < relayIdle || len(r.lifecycle.table.tunnelsTo(e.far)) > 0 {
+	if now.Sub(e.lastUsed()) < relayIdle || len(r.Table.tunnelsTo(e.far)) > 0 {
 		e.expiry.Set(onGrid(now.Add(relayLinger)))
 	} else {
 		r.remove(e, now)
@@ -147,7 +172,7 @@ func (r *relays) expire(e *relayEntry, now mono.Time) {
 
 // makeRoom reports whether a list of entries can take one more. From a full one it evicts an entry that is not busy.
 func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
-	if !r.plane.Overflows.Full(bound.Relays, order.Len(), limit) {
+	if !r.Plane.Overflows.Full(bound.Relays, order.Len(), limit) {
 		return true
 	}
 	victim := order.Front().Value.(*relayEntry)
@@ -161,7 +186,7 @@ func (r *relays) makeRoom(order *list.List, limit int, now mono.Time) bool {
 		return false
 	}
 	for _, t := range r.tunnelsVia(victim) {
-		r.lifecycle.close(t, "the relay table is full", now)
+		r.mesh.Close(t, "the relay table is full", now)
 	}
 	r.remove(victim, now)
 	return true
@@ -172,11 +197,11 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 	e.repeat.Stop()
 	e.expiry.Stop()
 	e.reopen.Stop()
-	delete(e.hop.relays.byFar, e.far)
+	delete(entriesOf(e.hop).byFar, e.far)
 	delete(r.byIndex, e.local)
-	e.hop.relays.order.Remove(e.inHop)
+	entriesOf(e.hop).order.Remove(e.inHop)
 	r.order.Remove(e.inHost)
-	r.plane.RemoveRelay(e.relay)
+	r.Plane.RemoveRelay(e.relay)
 	if e.role == Endpoint && !slices.Contains(r.lapsed, e.hop) {
 		r.lapsed = append(r.lapsed, e.hop)
 	}
@@ -204,7 +229,7 @@ func (r *relays) remove(e *relayEntry, now mono.Time) {
 
 // forget removes the entries of a hop that has ended.
 func (r *relays) forget(hop *tunnel, now mono.Time) {
-	for order := &hop.relays.order; order.Len() > 0; {
+	for order := &entriesOf(hop).order; order.Len() > 0; {
 		r.remove(order.Front().Value.(*relayEntry), now)
 	}
 	r.lapsed = without(r.lapsed, hop)

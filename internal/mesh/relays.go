@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"container/list"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/mono"
-	"laneway/internal/plane"
-	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 
@@ -20,26 +17,18 @@ const wayPatience = time.Second
 
 // relays sets up relaying in all three roles: asking, being asked, and in between.
 type relays struct {
-	self      *self
-	out       *messenger
-	plane     *plane.Plane
-	timers    *timer.Queue
-	rand      *rand.Rand
-	lifecycle *lifecycle
-	closer    *closer
-	// dial starts a handshake with a relay or a target that we have no tunnel to.
-	dial func(netip.Addr, mono.Time)
-	// awaitAnswer has a hop's path checked if a request brings nothing back.
-	awaitAnswer func(*tunnel, mono.Time)
-	// ready is told each time a relay says that it leads to a host.
-	ready func(netip.Addr, *tunnel, plane.Path, mono.Time)
-	// reply takes a message 2 that came from a hop under an index that we lack.
-	reply func(hop *tunnel, h wire.Header, body []byte, now mono.Time)
+	Env
+	mesh relayMesh
 
 	byIndex map[wire.Index]*relayEntry
 	order   list.List // as in relayHop, but of all hops
 	// lapsed lists the hops that have lost an entry at an end of a pair, which Nebula still has.
 	lapsed []*tunnel
+}
+
+// newRelays returns one with no entries.
+func newRelays(env Env, mesh relayMesh) *relays {
+	return &relays{Env: env, mesh: mesh, byIndex: map[wire.Index]*relayEntry{}}
 }
 
 func (e *relayEntry) setRemote(index wire.Index) {
@@ -49,9 +38,9 @@ func (e *relayEntry) setRemote(index wire.Index) {
 
 // hopTo returns the direct tunnel to addr, and starts one if there is no tunnel at all.
 func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
-	hop := r.lifecycle.table.primaries[addr]
+	hop := r.Table.primaries[addr]
 	if hop == nil {
-		r.dial(addr, now)
+		r.mesh.Dial(addr, now)
 	} else if hop.relayed() {
 		return nil
 	}
@@ -61,31 +50,31 @@ func (r *relays) hopTo(addr netip.Addr, now mono.Time) *tunnel {
 // request has ready called with a way through relay to far, for a dial. It asks even for one that it has, since the relay's
 // other hop may be new. But a Nebula relay forwards nothing to far from a request until far has answered. So a way through
 // one is first given time: after its grant, and for as long as a healthy tunnel is heard by it, or a silent one was until lately.
-func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
+func (r *relays) request(relay, far netip.Addr, silent bool, now mono.Time) {
 	hop := r.hopTo(relay, now)
 	if hop == nil {
 		return
 	}
 	if e := r.wayOn(hop, far); e != nil && e.role == Endpoint && hop.Quirks().RelayPausesOnRequest {
 		if old := e.predecessor(); e.pausesRelay() && old != nil && old.granted > hop.created { // the relay has gone back to that hop
-			r.ready(far, old.hop, old.relay.Path(), now)
+			r.mesh.Ready(far, old.hop, old.relay.Path(), now)
 			return
 		}
 		if e.holding() || e.pausesRelay() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
 			return
 		}
 		works := func(t *tunnel) bool {
-			silence := now.Sub(t.Activity().Heard)
-			return why == forSilence && !e.unanswered() && max(silence, t.liveness.waited) < pausePatience || t.liveness.symptom == healthy && silence < wayPatience
+			silence, health := now.Sub(t.Activity().Heard), r.mesh.Health(t)
+			return silent && !e.unanswered() && max(silence, health.Waited) < pausePatience || health.Symptom == healthy && silence < wayPatience
 		}
 		via := r.tunnelsVia(e)
 		r.repeatGrant(e, via, now)
 		switch {
 		case !e.usable():
-		case why == forSilence && slices.ContainsFunc(via, func(t *tunnel) bool { return t.Quirks().DropsTunnelOnRehandshake && works(t) }):
+		case silent && slices.ContainsFunc(via, func(t *tunnel) bool { return t.Quirks().DropsTunnelOnRehandshake && works(t) }):
 			return // if it is only paused, it would end the tunnel as it read the call, with our later data still in its socket
 		case !e.unanswered() && now.Sub(e.granted) < wayPatience+4*hop.roundTrip() || slices.ContainsFunc(via, works):
-			r.ready(far, e.hop, e.relay.Path(), now)
+			r.mesh.Ready(far, e.hop, e.relay.Path(), now)
 			return
 		case e.far != far:
 		default:
@@ -98,8 +87,8 @@ func (r *relays) request(relay, far netip.Addr, why purpose, now mono.Time) {
 
 // wayOn returns hop's entry for far, or else the one that far's tunnel takes, which is named after another of its addresses.
 func (r *relays) wayOn(hop *tunnel, far netip.Addr) *relayEntry {
-	named := hop.relays.byFar[far]
-	if t := r.lifecycle.table.primaries[far]; named == nil && t != nil {
+	named := entriesOf(hop).byFar[far]
+	if t := r.Table.primaries[far]; named == nil && t != nil {
 		if e := r.entryOf(t.Path()); e != nil && e.hop == hop {
 			return e
 		}
@@ -108,7 +97,7 @@ func (r *relays) wayOn(hop *tunnel, far netip.Addr) *relayEntry {
 }
 
 func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
-	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.self.id.Addrs()[0], To: far}
+	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.Self.id.Addrs()[0], To: far}
 	if hop.cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
@@ -120,12 +109,12 @@ func (r *relays) requestOn(hop *tunnel, far netip.Addr, now mono.Time) {
 
 func (r *relays) send(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
-		r.out.count.Tx.Relay++
+		r.Out.count.Tx.Relay++
 		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
-		r.lifecycle.lanes.Requested(hop.Tunnel, now)
+		r.mesh.Requested(hop, now)
 		// A Nebula relay is spared: if it is only paused, the searches of a dozen callers overflow its socket.
-		if msg.Type == wire.RelayRequest && (!hop.Quirks().SinglePath || !r.self.id.IsOwn(msg.From)) {
-			r.awaitAnswer(hop, now)
+		if msg.Type == wire.RelayRequest && (!hop.Quirks().SinglePath || !r.Self.id.IsOwn(msg.From)) {
+			r.mesh.AwaitAnswer(hop, now)
 		}
 	}
 }
@@ -134,14 +123,14 @@ func (r *relays) handle(hop *tunnel, body []byte, now mono.Time) {
 	msg, err := wire.ParseRelayControl(body)
 	switch {
 	case err != nil:
-		r.out.log.Debug("Ignored a relay message", "peer", hop.cert.Name, "error", err)
+		r.Out.log.Debug("Ignored a relay message", "peer", hop.cert.Name, "error", err)
 	case hop.relayed() || msg.InitiatorIndex == 0:
 	case msg.Type == wire.RelayResponse && msg.ResponderIndex != 0:
 		r.granted(hop, msg, now)
-	case msg.Type != wire.RelayRequest || r.self.id.IsOwn(msg.From):
-	case r.self.id.IsOwn(msg.To):
+	case msg.Type != wire.RelayRequest || r.Self.id.IsOwn(msg.From):
+	case r.Self.id.IsOwn(msg.To):
 		r.accept(hop, msg, now)
-	case r.self.cfg.Relay.AmRelay:
+	case r.Self.cfg.Relay.AmRelay:
 		r.passOn(hop, msg, now)
 	}
 }
@@ -207,7 +196,7 @@ func (r *relays) granted(hop *tunnel, msg wire.RelayControl, now mono.Time) {
 		e.reopen.Set(now)
 	} else if e.role == Endpoint {
 		r.open(e, now)
-	} else if in := e.other; r.holds(in) && in.remote != 0 && r.self.cfg.Relay.AmRelay {
+	} else if in := e.other; r.holds(in) && in.remote != 0 && r.Self.cfg.Relay.AmRelay {
 		// Nebula asks only once for a way that it moves, and does not say if our response is lost.
 		if !in.usable() && in.hop.Quirks().RequestsEntryOnce && in.predecessor() != nil {
 			in.on(ackDue)
@@ -231,7 +220,7 @@ func (r *relays) forward(entries ...*relayEntry) {
 			continue
 		}
 		for _, t := range e.hop.peer.tunnels {
-			if twin := t.relays.byFar[e.far]; twin != nil && twin.role == Forwarder {
+			if twin := entriesOf(t).byFar[e.far]; twin != nil && twin.role == Forwarder {
 				r.forwardOne(twin)
 			}
 		}
@@ -241,9 +230,9 @@ func (r *relays) forward(entries ...*relayEntry) {
 
 // forwardFacing is forward for the entries that lead to e's host from its far one. There is one for each address that has been called, and e.other is only the last.
 func (r *relays) forwardFacing(e *relayEntry) {
-	for _, t := range r.lifecycle.table.tunnelsTo(e.far) {
+	for _, t := range r.Table.tunnelsTo(e.far) {
 		for _, addr := range e.hop.cert.Addrs {
-			if facing := t.relays.byFar[addr]; facing != nil && facing.role == Forwarder {
+			if facing := entriesOf(t).byFar[addr]; facing != nil && facing.role == Forwarder {
 				r.forwardOne(facing)
 			}
 		}
@@ -263,7 +252,7 @@ func (r *relays) forwardOne(e *relayEntry) {
 	if e.other != nil && !r.holds(e.other) && r.holds(e.onward) { // an upgrade hands over only the other half
 		e.other = e.onward
 	}
-	if r.holds(e.onward) && r.self.cfg.Relay.AmRelay {
+	if r.holds(e.onward) && r.Self.cfg.Relay.AmRelay {
 		e.relay.ForwardTo(e.onward.relay)
 	} else {
 		e.relay.ForwardTo(nil)
@@ -278,5 +267,5 @@ func (r *relays) forwardAll() {
 }
 
 func (r *relays) tunnelsVia(e *relayEntry) []*tunnel {
-	return slices.DeleteFunc(r.lifecycle.table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
+	return slices.DeleteFunc(r.Table.tunnelsTo(e.far), func(t *tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
 }

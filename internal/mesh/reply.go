@@ -35,11 +35,11 @@ func (d *dialer) handleReply(e plane.Event, now mono.Time) {
 	dl := d.byIndex[e.Header.Index]
 	switch {
 	case dl == nil:
-	case e.From.Relay == nil && !d.self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
-		d.out.refuse(e.From, errBarred, now)
+	case e.From.Relay == nil && !d.Self.cfg.Lighthouse.RemoteAllow.Allow(dl.addr, e.From.Addr.Addr()):
+		d.Out.refuse(e.From, errBarred, now)
 	case slices.ContainsFunc(dl.replies, func(r reply) bool { return bytes.Equal(r.body, e.Body) }):
 	case len(dl.replies) >= maxReplies:
-		d.out.count.Shed++
+		d.Out.count.Shed++
 	default:
 		dl.replies = append(dl.replies, reply{e.From, e.Header.Reserved&wire.FlagAway != 0, e.Body})
 		if len(dl.replies) == 1 {
@@ -49,7 +49,7 @@ func (d *dialer) handleReply(e plane.Event, now mono.Time) {
 }
 
 func (d *dialer) read(dl *dial) {
-	host, attempt, r, wall := d.self.host, dl.attempt, dl.replies[0], d.self.wall()
+	host, attempt, r, wall := d.Self.host, dl.attempt, dl.replies[0], d.Self.wall()
 	d.gate.Reply(func() func(mono.Time) {
 		res, err := host.Finish(attempt, r.body, wall)
 		return func(now mono.Time) {
@@ -61,7 +61,7 @@ func (d *dialer) read(dl *dial) {
 			}
 			if err != nil {
 				dl.lastErr = err
-				d.out.refuse(r.from, err, now)
+				d.Out.refuse(r.from, err, now)
 			}
 			if dl.attempt == attempt {
 				if dl.replies = dl.replies[1:]; len(dl.replies) > 0 {
@@ -73,17 +73,17 @@ func (d *dialer) read(dl *dial) {
 }
 
 func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time) error {
-	if err := d.self.id.Recheck(res.Peer, d.self.wall()); err != nil {
+	if err := d.Self.id.Recheck(res.Peer, d.Self.wall()); err != nil {
 		return err
 	}
 	path := r.from
-	if path.Relay != nil && d.relays.entryOf(path) == nil {
+	if path.Relay != nil && d.mesh.RelayTunnel(path) == nil {
 		return errWrongRelay
 	}
 	if r.altPort && res.Offer != nil {
 		path.Addr = d.called(dl, res, path.Addr)
 	}
-	t, err := d.lifecycle.install(res, path, now)
+	t, err := d.mesh.Install(res, path, now)
 	if err != nil {
 		return err
 	}
@@ -92,9 +92,9 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 		d.restartWithout(dl, path, now)
 		return fmt.Errorf("%q (%s) answered for %s", res.Peer.Name, res.Peer.Addrs[0], dl.addr)
 	}
-	d.budget.Answered(0)
-	d.out.count.Completed++
-	d.out.count.HandshakeTime += now.Sub(dl.began)
+	d.Budget.Answered(0)
+	d.Out.count.Completed++
+	d.Out.count.HandshakeTime += now.Sub(dl.began)
 	// After a retry we cannot tell which copy was answered, so this may be too short.
 	t.rtt = now.Sub(dl.sent)
 	t.created = dl.began
@@ -106,14 +106,14 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 	}
 	message := dl.attempt.Message
 	d.end(dl)
-	d.lifecycle.accept(t, now)
+	d.mesh.Accept(t, now)
 	if !t.primary() {
-		d.out.test(t, now)
+		d.Out.test(t, now)
 	} else if dl.retry.pooled && t.Quirks().AdvertisesHandshakeSource && !t.relayed() && d.discovery.IsLighthouse(dl.addr) {
-		d.callLast(t, message, now)
+		d.sendLastCopy(t, message, now)
 	}
 	dl.release(t.peer.primary, now)
-	if !t.primary() && d.lifecycle.table.primaries[dl.addr] == nil { // it has lost a crossing to a certificate that lacks the address
+	if !t.primary() && d.Table.primaries[dl.addr] == nil { // it has lost a crossing to a certificate that lacks the address
 		d.start(dl.addr, dl.purpose, dl.version, now)
 	}
 	return nil
@@ -123,8 +123,8 @@ func (d *dialer) complete(dl *dial, res handshake.Result, r reply, now mono.Time
 // A NAT may keep us out of the port that a lighthouse sees. So the old tunnel's port comes first, if it was called and the peer listens where it did.
 func (d *dialer) called(dl *dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
 	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
-	if old := d.lifecycle.table.primaries[dl.addr]; dl.purpose != forSilence && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
-		was, known := d.lifecycle.lanes.ListenPort(old.Tunnel)
+	if old := d.Table.primaries[dl.addr]; dl.purpose != forSilence && old != nil && !old.relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
+		was, known := d.mesh.ListenPort(old)
 		if offer, err := wire.ParseOffer(res.Offer); err != nil || !known || offer.Port == was {
 			return old.Path().Addr
 		}
@@ -135,38 +135,17 @@ func (d *dialer) called(dl *dial, res handshake.Result, pool netip.AddrPort) net
 	return pool
 }
 
-// callLast repeats a finished handshake's message 1 on the tunnel's path, after any other path's copy has arrived, and again in case of loss.
-// A Nebula lighthouse hands out the source of the last copy that it has read, and our NAT is kept open only at the tunnel's port.
-func (d *dialer) callLast(t *tunnel, message []byte, began mono.Time) {
-	t.liveness.lastCall = d.timers.New(func(now mono.Time) {
-		t.liveness.owedCall = message
-		d.out.test(t, now)
-		if next := 3 * now.Sub(began); next < lingerTime {
-			t.liveness.lastCall.Set(began.Add(next))
-		}
-	})
-	t.liveness.lastCall.Set(began.Add(recallGap))
-}
-
-// replied sends the copy that callLast has held for a test reply. A lighthouse that had restarted would make a tunnel of it, whose keys we lack.
-func (d *dialer) replied(t *tunnel, now mono.Time) {
-	if message := t.liveness.owedCall; message != nil && t.primary() {
-		t.liveness.owedCall = nil
-		d.out.sendHandshake(t.Path(), wire.Header{Counter: 1}, message, now)
-	}
-}
-
 // settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,
 // so if that is in use and this can stand in for it, it is kept as a renewal.
 func (d *dialer) settleWrongHost(t *tunnel, rtt time.Duration, now mono.Time) {
 	old := t.peer.primary
 	alike := old != nil && old.cert.Fingerprint == t.cert.Fingerprint && old.own.Fingerprint == t.own.Fingerprint && old.Path() == t.Path()
-	if !alike || !old.flowing(path.MaxQueue, now) || !t.Quirks().SendsBeforeConfirm || t.relayed() || len(old.relays.byFar) > 0 { // a hop's renewal can lose packets
-		d.lifecycle.close(t, "wrong host", now)
+	if !alike || !old.flowing(path.MaxQueue, now) || !t.Quirks().SendsBeforeConfirm || t.relayed() || d.mesh.HasEntries(old) { // a hop's renewal can lose packets
+		d.mesh.Close(t, "wrong host", now)
 		return
 	}
 	t.rtt = rtt
-	d.lifecycle.accept(t, now)
+	d.mesh.Accept(t, now)
 }
 
 // restartWithout begins again with a new key, since another host has used this one.

@@ -56,21 +56,6 @@ type PeerStatus struct {
 	Moves []lanes.Move
 }
 
-// PendingStatus describes a handshake that this host began and nobody has answered.
-type PendingStatus struct {
-	Addr     netip.Addr
-	Since    mono.Time
-	Attempts int
-	Remotes  []netip.AddrPort
-	Relays   []netip.Addr
-	// LastError says why the latest reply was refused, if one was.
-	LastError string
-	// Forbidden says why this host sends nothing to the first of Remotes, if it sends to none.
-	Forbidden string
-	// Failed says that a handshake with Addr has timed out in the last minute.
-	Failed bool
-}
-
 // Stats holds table sizes and running totals.
 type Stats struct {
 	Tables   Tables

@@ -3,8 +3,6 @@ package mesh
 import (
 	"container/list"
 	"crypto/sha256"
-	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,6 +11,7 @@ import (
 
 	"laneway/internal/bound"
 	"laneway/internal/handshake"
+	"laneway/internal/lanes"
 	"laneway/internal/mesh/admit"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -52,26 +51,16 @@ const (
 	leadBackGap = 500 * time.Millisecond
 )
 
-var (
-	errBarred     = errors.New("lighthouse.remote_allow_list bars that address")
-	errWrongRelay = errors.New("the relay was set up for another host")
-)
-
 // responder answers message 1. Its tunnels disturb nothing until they are confirmed.
 type responder struct {
-	self      *self
-	out       *messenger
-	plane     *plane.Plane
-	timers    *timer.Queue
-	rand      *rand.Rand
-	budget    *path.Budget
-	extras    *rate.Limiter
-	newcomers *rate.Limiter
-	lifecycle *lifecycle
-	gate      *admit.Gate
-	relays    *relays
-	// wanted reports whether this host has anything to send to a peer.
-	wanted func(*tunnel) bool
+	Env
+	extras, newcomers *rate.Limiter
+	lifecycle         *lifecycle
+	gate              *admit.Gate
+	lanes             *lanes.Manager
+	relays            *relays
+	dialer            *dialer
+	nebulaPaths       *nebulaPaths
 
 	// answers holds the messages 1 that are queued, or whose tunnel still exists.
 	answers map[[sha256.Size]byte]*answer
@@ -108,6 +97,9 @@ type answer struct {
 	leadBack *timer.Timer
 }
 
+// answerOf returns nil for a tunnel that this process has not answered.
+func answerOf(t *tunnel) *answer { return *StateOf[*answer](t) }
+
 func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	source := from.Addr.Addr()
 	if from.Relay != nil {
@@ -115,9 +107,9 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		if entry == nil {
 			return
 		}
-		source = entry.hop.peer.addr
-	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
-		r.out.refuse(from, errBarred, now)
+		source = entry.Tunnel().peer.addr
+	} else if !r.Self.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
+		r.Out.refuse(from, errBarred, now)
 		return
 	}
 	digest := sha256.Sum256(body)
@@ -126,12 +118,12 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		return
 	}
 	if !r.gate.HasRoom(source) {
-		r.out.count.Shed++
+		r.Out.count.Shed++
 		return
 	}
-	hello, err := r.self.host.Peek(body)
+	hello, err := r.Self.host.Peek(body)
 	if err != nil {
-		r.out.refuse(from, err, now)
+		r.Out.refuse(from, err, now)
 		return
 	}
 	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}, pool: r.pool}
@@ -139,13 +131,13 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	if r.gate.Len() >= longQueue {
 		r.later(a, from, now)
 	}
-	params := handshake.AnswerParams{Index: freeIndex(r.rand, r.plane.IndexFree), Time: r.out.nextTime(r.self.wall()), Wall: r.self.wall()}
-	if hello.Marked && !r.self.asNebula {
-		if offer := r.lifecycle.lanes.Offer(); offer != nil {
+	params := handshake.AnswerParams{Index: freeIndex(r.Rand, r.Plane.IndexFree), Time: r.Out.nextTime(r.Self.wall()), Wall: r.Self.wall()}
+	if hello.Marked && !r.Self.asNebula {
+		if offer := r.lanes.Offer(); offer != nil {
 			params.Offer = offer.Append(nil)
 		}
 	}
-	host, entropy := r.self.host, r.self.entropy
+	host, entropy := r.Self.host, r.Self.entropy
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
 		return func(now mono.Time) {
@@ -157,7 +149,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			}
 			if err != nil {
 				delete(r.answers, digest)
-				r.out.refuse(from, err, now)
+				r.Out.refuse(from, err, now)
 			}
 		}
 	})
@@ -165,7 +157,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 
 func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono.Time) error {
 	// The trust may have been reloaded while the job waited.
-	if err := r.self.id.Recheck(res.Peer, r.self.wall()); err != nil {
+	if err := r.Self.id.Recheck(res.Peer, r.Self.wall()); err != nil {
 		return err
 	}
 	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
@@ -175,34 +167,35 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	if err != nil {
 		return err
 	}
-	r.out.count.Answered++
-	t.answer, a.tunnel, a.reply, a.offered = a, t, reply, res.Offer != nil
-	r.awaitConfirmation(t, now)
+	r.Out.count.Answered++
+	a.reply, a.offered = reply, res.Offer != nil
+	r.awaitConfirmation(t, a, now)
 	for _, asker := range a.askers {
 		r.reply(a, asker, now)
 	}
 	a.hello, a.askers = nil, nil
 	// A Laneway initiator confirms at once. Nebula does only when it has something to send.
-	if !res.Marked && r.wanted(t) {
-		r.out.test(t, now)
+	if wanted := t.peer.primary != nil || r.dialer.has(t.peer.addr); wanted && !res.Marked {
+		r.Out.test(t, now)
 	}
 	r.evict(t, now)
 	return nil
 }
 
 // awaitConfirmation gives a tunnel that we answered confirmTime to bring a sealed packet.
-func (r *responder) awaitConfirmation(t *tunnel, now mono.Time) {
-	t.answer.place = r.waiting.PushBack(t)
-	t.answer.expiry = r.timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
-	t.answer.expiry.Set(now.Add(confirmTime))
+func (r *responder) awaitConfirmation(t *tunnel, a *answer, now mono.Time) {
+	*StateOf[*answer](t), a.tunnel, t.asked = a, t, a.asked
+	a.place = r.waiting.PushBack(t)
+	a.expiry = r.Timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
+	a.expiry.Set(now.Add(confirmTime))
 }
 
 func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 	if from.Relay != nil {
-		if entry := r.relays.entryOf(from); entry == nil || !slices.Contains(addrs, entry.far) {
+		if entry := r.relays.entryOf(from); entry == nil || !slices.Contains(addrs, entry.Target()) {
 			return errWrongRelay
 		}
-	} else if !r.self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
+	} else if !r.Self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
 		return errBarred
 	}
 	return nil
@@ -221,14 +214,14 @@ func (r *responder) evict(newest *tunnel, now mono.Time) {
 		}
 		r.lifecycle.remove(others[i], "never confirmed", now)
 	}
-	if r.plane.Overflows.Full(bound.UnconfirmedTunnels, r.waiting.Len()-1, maxUnconfirmed) {
+	if r.Plane.Overflows.Full(bound.UnconfirmedTunnels, r.waiting.Len()-1, maxUnconfirmed) {
 		r.lifecycle.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
 	}
 }
 
 // repeat answers a copy of a message 1, with no public-key work.
 func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
-	r.out.count.Duplicates++
+	r.Out.count.Duplicates++
 	a.steady = a.steady || from.Addr.Port() == a.port
 	switch {
 	case a.reply != nil:
@@ -246,9 +239,9 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 
 // later tells a Laneway initiator that its message 1 is in the queue, or it would try many more paths.
 func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
-	if a.hello.Marked && !r.self.asNebula && to.Relay == nil && a.laters < maxLaters && r.self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
+	if a.hello.Marked && !r.Self.asNebula && to.Relay == nil && a.laters < maxLaters && r.Self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
 		a.laters++
-		r.out.recvError(to, a.hello.Index, now)
+		r.Out.recvError(to, a.hello.Index, now)
 	}
 }
 
@@ -263,11 +256,11 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port
-	if from.Relay != nil || len(r.self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
+	if from.Relay != nil || len(r.Self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
 		return
 	}
-	others := r.self.byOtherHops(from)
-	if old := a.tunnel.peer.primary; old.hasAlias(from.Addr) { // Nebula calls from there though it cannot hear
+	others := r.Self.byOtherHops(from)
+	if old := a.tunnel.peer.primary; r.nebulaPaths.hasAlias(old, from.Addr) { // Nebula calls from there though it cannot hear
 		others = append(others, old.Path())
 	}
 	if len(others) > 0 && r.spendExtra(len(others), now) {
@@ -292,11 +285,11 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 			return
 		}
 		away := from
-		away.Port = a.pool.NextPooled(len(r.self.ports))
-		r.pool.NextPooled(len(r.self.ports))
+		away.Port = a.pool.NextPooled(len(r.Self.ports))
+		r.pool.NextPooled(len(r.Self.ports))
 		a.altPorts++
 		if r.send(a, away, flags, now); !a.offered && a.leadBack == nil {
-			a.leadBack = r.timers.New(func(now mono.Time) { r.leadBack(a, from, now) })
+			a.leadBack = r.Timers.New(func(now mono.Time) { r.leadBack(a, from, now) })
 			a.leadBack.Set(now.Add(leadBackGap))
 		}
 	}
@@ -305,7 +298,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 // isNewcomer reports whether a Laneway caller is one of the few that are searched for however many wait. Those who cannot hear us
 // at all may keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
 func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
-	age := max(now.Sub(a.asked), r.self.wall().Sub(time.Unix(0, int64(a.tunnel.peerTime))))
+	age := max(now.Sub(a.asked), r.Self.wall().Sub(time.Unix(0, int64(a.tunnel.peerTime))))
 	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || allow(r.newcomers, now))
 	return a.newcomer
 }
@@ -313,35 +306,35 @@ func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
 // spendExtra reports whether n more datagrams may go to the source of a message 1, which may be forged. The probe
 // budget keeps them from adding to an overload, but our own traffic refills it, so they have a fixed rate too.
 func (r *responder) spendExtra(n int, now mono.Time) bool {
-	return allowN(r.extras, n, now) && r.budget.Spend(path.Handshake, n, 0, now)
+	return allowN(r.extras, n, now) && r.Budget.Spend(path.Handshake, n, 0, now)
 }
 
 // leadBack tests an unconfirmed tunnel from the port that Nebula called. If a reply from a pool port has reached it, it sends
 // there and calls no more, though a filter may keep that out. It follows the first test that gets through.
 func (r *responder) leadBack(a *answer, called plane.Path, now mono.Time) {
 	if r.permits(a.tunnel.cert.Addrs, called) == nil && r.spendExtra(1, now) {
-		r.out.testOn(a.tunnel, called, now)
+		r.Out.testOn(a.tunnel, called, now)
 	}
 	a.leadBack.Set(now.Add(leadBackGap))
 }
 
 func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) {
 	if r.permits(a.tunnel.cert.Addrs, to) == nil {
-		r.out.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
+		r.Out.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
 	}
 }
 
 // confirm takes the first sealed packet on a tunnel that we answered.
 func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
-	r.settle(t.answer)
+	r.settle(answerOf(t))
 	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.cert.Addrs, e.From) == nil {
 		t.Move(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now), Immediate, now)
-	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == old.abandoned() {
+	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == abandoned(old) {
 		t.Move(old.Path(), Immediate, now) // nothing shows that our reply arrived where the first copy came from
 	}
 	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
 		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
-		if older.stage == unconfirmed && t.answer.replied.Sub(older.answer.replied) > slowGap {
+		if older.stage == unconfirmed && answerOf(t).replied.Sub(answerOf(older).replied) > slowGap {
 			r.lifecycle.remove(older, "superseded", now)
 		}
 	}
@@ -361,8 +354,8 @@ func (r *responder) settle(a *answer) {
 }
 
 func (r *responder) forget(t *tunnel) {
-	if t.answer != nil {
-		r.settle(t.answer)
-		delete(r.answers, t.answer.digest)
+	if answerOf(t) != nil {
+		r.settle(answerOf(t))
+		delete(r.answers, answerOf(t).digest)
 	}
 }

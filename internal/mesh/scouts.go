@@ -1,10 +1,9 @@
 package mesh
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
 	"time"
 
-	"laneway/internal/compat"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -27,6 +26,8 @@ type scouting struct {
 	gap   time.Duration
 }
 
+func scoutingOf(t *tunnel) *scouting { return StateOf[scouting](t) }
+
 type scout struct {
 	tunnel *tunnel
 	route  plane.Path
@@ -35,34 +36,35 @@ type scout struct {
 // scouts tries routes that would be better than a tunnel's own. Nebula follows any test that reaches it, though its way back may be
 // dead, and never returns to a relay. So it is first sent a probe, whose recv_error proves both directions and moves nothing.
 type scouts struct {
-	self    *self
-	out     *messenger
-	rand    *rand.Rand
-	probe   func(compat.Action, mono.Time)
+	Env
 	byIndex map[wire.Index]scout
 }
 
+// newScouts returns one that awaits no probe.
+func newScouts(env Env) *scouts { return &scouts{Env: env, byIndex: map[wire.Index]scout{}} }
+
+// adopt takes a new primary. If a test with no probe before it has just cost the last one, the next is put off for longer.
 func (s *scouts) adopt(t *tunnel, now mono.Time) {
 	gap := firstBlindGap
 	for _, other := range t.peer.tunnels {
-		if last := &other.roaming.scouting; other != t && last.blind != 0 && now.Sub(last.blind) < s.self.cfg.Timers.PendingDeletion {
+		if last := scoutingOf(other); other != t && last.blind != 0 && now.Sub(last.blind) < s.Self.cfg.Timers.PendingDeletion {
 			gap = max(gap, 2*last.gap)
 		}
 	}
-	t.roaming.scouting.gap = min(gap, lastBlindGap)
+	scoutingOf(t).gap = min(gap, lastBlindGap)
 }
 
 func (s *scouts) forget(t *tunnel) {
-	for _, index := range t.roaming.scouting.indexes {
+	for _, index := range scoutingOf(t).indexes {
 		delete(s.byIndex, index)
 	}
-	t.roaming.scouting.indexes = nil
+	scoutingOf(t).indexes = nil
 }
 
 // try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
 func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
-	c := &t.roaming.scouting
-	blind := !t.relayed() && now.Sub(max(t.created, c.blind)) >= c.gap && (t.nebula.monitor == nil || !t.nebula.monitor.AnswersProbes())
+	c := scoutingOf(t)
+	blind := !t.relayed() && now.Sub(max(t.created, c.blind)) >= c.gap && (pathStateOf(t).monitor == nil || !pathStateOf(t).monitor.AnswersProbes())
 	if blind {
 		c.blind = now
 	}
@@ -72,12 +74,12 @@ func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
 	}
 	for _, route := range routes {
 		if !t.Quirks().RoamsOnAnyPacket || blind {
-			s.out.testOn(t, route, now)
+			s.Out.testOn(t, route, now)
 			continue
 		}
-		index := freeIndex(s.rand, func(i wire.Index) bool { return s.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
+		index := freeIndex(s.Rand, func(i wire.Index) bool { return s.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
 		s.byIndex[index], c.indexes = scout{t, route}, append(c.indexes, index)
-		s.probe(compat.Action{Route: route, Index: index, Size: wire.Overhead}, now)
+		sendProbe(s.Env, route, index, wire.Overhead, now)
 	}
 }
 
@@ -85,6 +87,16 @@ func (s *scouts) try(t *tunnel, routes []plane.Path, now mono.Time) {
 func (s *scouts) answered(index wire.Index, now mono.Time) {
 	if found := s.byIndex[index]; found.tunnel != nil {
 		s.byIndex[index] = scout{}
-		s.out.testOn(found.tunnel, found.route, now)
+		s.Out.testOn(found.tunnel, found.route, now)
 	}
+}
+
+// sendProbe sends what looks like a sealed message for a tunnel that the peer has lost. Of
+// the types that may be long, lighthouse messages are the ones that no release acts on unread.
+func sendProbe(env Env, route plane.Path, index wire.Index, size int, now mono.Time) {
+	datagram := wire.Header{Type: wire.TypeLighthouse, Index: index, Counter: wire.FirstCounter}.Append(make([]byte, 0, size+8))
+	for len(datagram) < size {
+		datagram = binary.BigEndian.AppendUint64(datagram, env.Rand.Uint64())
+	}
+	env.Plane.SendRaw(route, datagram[:size], now)
 }

@@ -11,7 +11,6 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
-	"laneway/internal/timer"
 	"laneway/internal/wire"
 )
 
@@ -28,11 +27,12 @@ const (
 	gone
 )
 
-// tunnel is one base tunnel. Each machine keeps its own part of it.
+// tunnel is one base tunnel. It has only what several machines need to know. Each attaches the rest, by StateOf.
 type tunnel struct {
 	*plane.Tunnel
 	table      *table
 	peer       *peer
+	attached   []any
 	cert       *pki.Peer
 	own        *pki.Credential
 	stage      stage
@@ -42,24 +42,12 @@ type tunnel struct {
 	confirmed mono.Time
 	// peerTime is the Time field of the peer's handshake message.
 	peerTime uint64
-	// origin is where the peer was as this became its primary. It may since have followed a spare to another machine.
-	origin plane.Path
+	// asked is when the first copy of message 1 came, if this host is the responder.
+	asked mono.Time
 	// namedVersion is as in handshake.Result.
 	namedVersion bool
 	// rtt is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.
 	rtt, retried time.Duration
-
-	// closeEnsured says that the closer has taken it on.
-	closeEnsured bool
-	// retirement runs while the tunnel is neither primary nor unconfirmed.
-	retirement *timer.Timer
-	answer     *answer
-	liveness   livenessState
-	validation validationState
-	roaming    roamingState
-	nebula     nebulaPathState
-	relays     relayHop
-	pings      []*ping
 }
 
 func (t *tunnel) primary() bool { return t.peer.primary == t }
@@ -94,11 +82,8 @@ type peer struct {
 	// paths is what all its tunnels have found out about the ways to it.
 	paths path.Record
 	// time is the Time field of the last handshake that the peer proved to be its own.
-	time uint64
-	// rehandshaken says that an unknown index has caused a handshake, which it may do once.
-	rehandshaken bool
-	drain        drain
-	holders      holders
+	time     uint64
+	attached []any
 }
 
 // table finds tunnels. Only lifecycle adds and removes them.
@@ -193,7 +178,9 @@ func (tb *table) setPrimary(p *peer, t *tunnel) {
 	}
 }
 
+// delete ends a tunnel. If it was primary, SetPrimary must follow.
 func (tb *table) delete(t *tunnel) {
+	t.stage = gone
 	delete(tb.byLocal, t.LocalIndex())
 	tb.byRemote.remove(t.RemoteIndex(), t)
 	if t.peer.tunnels = without(t.peer.tunnels, t); len(t.peer.tunnels) == 0 {
@@ -233,4 +220,36 @@ func freeIndex(rng *rand.Rand, free func(wire.Index) bool) wire.Index {
 // sortedAddrs keeps Go's map order out of everything that a Mesh does.
 func sortedAddrs[V any](m map[netip.Addr]V) []netip.Addr {
 	return slices.SortedFunc(maps.Keys(m), netip.Addr.Compare)
+}
+
+// markClosed follows the close of a tunnel that still receives.
+func (t *tunnel) markClosed(now mono.Time) {
+	t.stage = closing
+	t.Closed(now)
+}
+
+// basePath returns the path that the tunnel's messages take. With a Laneway peer that need not be the primary path.
+func (t *tunnel) basePath() plane.Path {
+	if !t.Quirks().SinglePath {
+		return t.Base().Path()
+	}
+	return t.Path()
+}
+
+// Sizes counts what a Table holds. Lookups are the entries of its indexes.
+type Sizes struct{ Peers, LanewayPeers, Tunnels, Lookups int }
+
+// Sizes returns them as they are now.
+func (tb *table) Sizes() Sizes {
+	return Sizes{len(tb.peers), tb.laneway, len(tb.byLocal), len(tb.primaries) + len(tb.byRemote) + len(tb.byUnderlay)}
+}
+
+// Peers lists every peer, in the order of their addresses.
+func (tb *table) Peers() []*peer {
+	return slices.SortedFunc(maps.Values(tb.peers), func(a, b *peer) int { return a.addr.Compare(b.addr) })
+}
+
+// Accept makes an unconfirmed tunnel live, and gives it its controller.
+func (t *tunnel) Accept(controller PathController) {
+	t.stage, t.controller, t.peer.time = live, controller, t.peerTime
 }

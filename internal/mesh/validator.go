@@ -44,42 +44,42 @@ type validationState struct {
 	retry   *timer.Timer
 }
 
+func validationOf(t *tunnel) *validationState { return StateOf[validationState](t) }
+
 // validator finds out whether the peer still has a tunnel that data waits for.
 type validator struct {
-	self   *self
-	out    *messenger
-	timers *timer.Queue
-	lanes  *lanes.Manager
-	// verify has a primary replaced if it stays silent.
-	verify func(t *tunnel, why symptom, now mono.Time)
+	Env
+	lanes       *lanes.Manager
+	liveness    *liveness
+	relays      *relays
+	nebulaPaths *nebulaPaths
 }
 
 // begin takes an EventUnvalidated.
 func (v *validator) begin(t *tunnel, now mono.Time) {
-	s := &t.validation
-	if v.self.asNebula {
+	s := validationOf(t)
+	if v.Self.asNebula {
 		t.Validated(t.Paused(), now)
 		return
 	}
-	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(maxValidation), retry: v.timers.New(func(now mono.Time) { v.retest(t, now) })}
-	// All labels have owners, so it borrows the one that the next drain will not use.
-	s.label = firstDrainLabel + t.peer.drain.nextLabel()%2
+	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(maxValidation), retry: v.Timers.New(func(now mono.Time) { v.retest(t, now) })}
+	s.label = v.nebulaPaths.spareLabel(t.peer)
 	v.lanes.Paused(t.Tunnel, now)
 	v.test(t, now)
 }
 
 // mayEndByHandshake precedes each message 1 that t's peer may answer.
-func (t *tunnel) mayEndByHandshake() {
-	if s := &t.validation; t.Quirks().DropsTunnelOnRehandshake && s.stage != validationExpired {
+func mayEndByHandshake(t *tunnel) {
+	if s := validationOf(t); t.Quirks().DropsTunnelOnRehandshake && s.stage != validationExpired {
 		t.Invalidate()
 		s.stale = s.unanswered
 	}
 }
 
 func (v *validator) test(t *tunnel, now mono.Time) {
-	s := &t.validation
+	s := validationOf(t)
 	s.unanswered++
-	v.out.count.Tx.TestRequest++
+	v.Out.count.Tx.TestRequest++
 	t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
 	// The gap doubles slowly, as data waits for the next test even when a search has found a path.
 	gap := min(slowGap, (quickTests*quickGap+t.roundTrip())<<min(s.retries/quickTests, quickTests))
@@ -87,24 +87,24 @@ func (v *validator) test(t *tunnel, now mono.Time) {
 }
 
 func (v *validator) retest(t *tunnel, now mono.Time) {
-	switch s := &t.validation; {
+	switch s := validationOf(t); {
 	case t.stage != live: // its data goes by another tunnel now
 	case now >= s.deadline:
 		v.end(t, validationExpired, now)
-	case !t.primary() && len(t.relays.byFar) == 0: // no data waits for it, unless it becomes primary again
+	case !t.primary() && !v.relays.hasEntries(t): // no data waits for it, unless it becomes primary again
 		s.retry.Set(now.Add(slowGap))
 	default:
 		if s.retries++; s.retries == 1 { // by now the data itself would have begun a search
 			v.lanes.Check(t.Tunnel, now)
 		}
 		v.test(t, now)
-		v.verify(t, unheard, now)
+		v.liveness.verify(t, unheard, now)
 	}
 }
 
 // replied takes a test reply. Even one that proves nothing shows that the peer is in reach, so the next test need not wait.
 func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
-	s := &t.validation
+	s := validationOf(t)
 	ours := wire.LabelOf(e.Body) == s.label && e.Stamp >= s.began
 	switch {
 	case s.stage != validating:
@@ -122,7 +122,9 @@ func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
 }
 
 func (v *validator) end(t *tunnel, stage validationStage, now mono.Time) {
-	t.validation.retry.Stop()
-	t.validation.stage = stage
-	t.Validated(t.validation.paused, now)
+	validationOf(t).retry.Stop()
+	validationOf(t).stage = stage
+	t.Validated(validationOf(t).paused, now)
 }
+
+func (v *validator) forget(t *tunnel) { validationOf(t).retry.Stop() }

@@ -1,0 +1,92 @@
+package mesh
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// PendingStatus describes a handshake that this host began and nobody has answered.
+type PendingStatus struct {
+	Addr     netip.Addr
+	Since    mono.Time
+	Attempts int
+	Remotes  []netip.AddrPort
+	Relays   []netip.Addr
+	// LastError says why the latest reply was refused, if one was.
+	LastError string
+	// Forbidden says why this host sends nothing to the first of Remotes, if it sends to none.
+	Forbidden string
+	// Failed says that a handshake with Addr has timed out in the last minute.
+	Failed bool
+}
+
+// Pending lists the handshakes under way, then those that timed out in the last minute.
+func (d *dialer) Pending() []PendingStatus {
+	var pending []PendingStatus
+	failed := d.failures.list
+	for _, addr := range sortedAddrs(d.byAddr) {
+		if dl := d.byAddr[addr]; dl.wanted() {
+			status := d.status(dl)
+			// A fresh attempt must not hide why the last one failed.
+			if i := slices.IndexFunc(failed, func(f failure) bool { return f.Addr == addr }); i >= 0 {
+				status.Failed, status.LastError = true, cmp.Or(status.LastError, failed[i].LastError)
+			}
+			pending = append(pending, status)
+		}
+	}
+	for _, f := range failed {
+		if dl := d.byAddr[f.Addr]; dl == nil || !dl.wanted() {
+			pending = append(pending, f.PendingStatus)
+		}
+	}
+	return pending
+}
+
+func (d *dialer) status(dl *dial) PendingStatus {
+	s := PendingStatus{
+		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts,
+		Remotes: slices.Clone(dl.tried), Relays: d.relaysTo(dl.addr),
+	}
+	if len(s.Relays) == 0 || !d.Self.cfg.Relay.UseRelays {
+		s.Forbidden = d.whyNone(s.Remotes)
+		if refused := d.discovery.Refused(dl.addr); len(s.Remotes) == 0 && len(refused) > 0 {
+			s.Remotes, s.Forbidden = refused, whyBarred
+		}
+	}
+	if dl.lastErr != nil {
+		s.LastError = dl.lastErr.Error()
+	}
+	return s
+}
+
+// whyNone says why none of a host's addresses can be called, and is empty if one can.
+func (d *dialer) whyNone(remotes []netip.AddrPort) string {
+	if len(remotes) == 0 || slices.ContainsFunc(remotes, func(to netip.AddrPort) bool { return d.Self.links.WhyNot(to) == "" }) {
+		return ""
+	}
+	return d.Self.links.WhyNot(remotes[0])
+}
+
+// Len counts the dials, lingering or not.
+func (d *dialer) Len() int { return len(d.byAddr) }
+
+// Indexes counts the dials that have a message 1.
+func (d *dialer) Indexes() int { return len(d.byIndex) }
+
+// has reports whether there is a dial to addr, in any state.
+func (d *dialer) has(addr netip.Addr) bool { return d.byAddr[addr] != nil }
+
+// Sending reports whether a message 1 is being sent to addr.
+func (d *dialer) Sending(addr netip.Addr) bool { return d.sending(addr) != nil }
+
+// dialling returns the host that the message 1 with an index is for.
+func (d *dialer) dialling(index wire.Index) (addr netip.Addr, ok bool) {
+	if dl := d.byIndex[index]; dl != nil {
+		return dl.addr, true
+	}
+	return addr, false
+}

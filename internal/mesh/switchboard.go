@@ -1,0 +1,132 @@
+package mesh
+
+import (
+	"net/netip"
+
+	"laneway/internal/handshake"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// switchboard is the Mesh as packages dial, relay and nebula see it. They do not import each other, so every call
+// from one of them to another machine is listed here. It decides nothing, and its calls are synchronous.
+type switchboard Mesh
+
+// To the dialer.
+
+func (s *switchboard) Dial(addr netip.Addr, now mono.Time) {
+	s.dialer.startForRelay(addr, now)
+}
+
+func (s *switchboard) Dialling(index wire.Index) (netip.Addr, bool) {
+	return s.dialer.dialling(index)
+}
+
+func (s *switchboard) HandleReply(e plane.Event, now mono.Time) {
+	s.dialer.handleReply(e, now)
+}
+
+func (s *switchboard) Ready(target netip.Addr, relayTunnel *tunnel, via plane.Path, now mono.Time) {
+	s.dialer.relayReady(target, relayTunnel, via, now)
+}
+
+// To the relay manager.
+
+func (s *switchboard) HasEntries(t *tunnel) bool {
+	return s.relays.hasEntries(t)
+}
+
+func (s *switchboard) RelayTunnel(path plane.Path) *tunnel {
+	return s.relays.tunnelOf(path)
+}
+
+func (s *switchboard) RequestEntry(relay, target netip.Addr, silent bool, now mono.Time) {
+	s.relays.request(relay, target, silent, now)
+}
+
+// To package nebula.
+
+func (s *switchboard) DeadPaths(now mono.Time) bool {
+	return s.nebulaPaths.deadPaths(now)
+}
+
+func (s *switchboard) EnsureClosed(t *tunnel, now mono.Time) {
+	s.closer.ensure(t, now)
+}
+
+func (s *switchboard) AfterCloses(t *tunnel, target netip.Addr, request func(mono.Time), now mono.Time) {
+	s.closer.afterCloses(t, target, request, now)
+}
+
+// To the lifecycle.
+
+func (s *switchboard) Install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
+	return s.lifecycle.install(res, path, now)
+}
+
+func (s *switchboard) Accept(t *tunnel, now mono.Time) {
+	s.lifecycle.accept(t, now)
+}
+
+func (s *switchboard) Close(t *tunnel, why string, now mono.Time) {
+	s.lifecycle.close(t, why, now)
+}
+
+func (s *switchboard) Remove(t *tunnel, why string, now mono.Time) {
+	s.lifecycle.remove(t, why, now)
+}
+
+// To liveness and the validator.
+
+func (s *switchboard) Health(t *tunnel) Health {
+	return health(t)
+}
+
+func (s *switchboard) Verify(t *tunnel, why symptom, now mono.Time) {
+	s.liveness.verify(t, why, now)
+}
+
+func (s *switchboard) AwaitAnswer(t *tunnel, now mono.Time) {
+	s.liveness.awaitAnswer(t, now)
+}
+
+func (s *switchboard) CheckLighthouses(asked, now mono.Time) {
+	s.liveness.checkLighthouses(asked, now)
+}
+
+func (s *switchboard) MayEndByHandshake(t *tunnel) {
+	mayEndByHandshake(t)
+}
+
+// To discovery and roaming.
+
+func (s *switchboard) Query(addr netip.Addr, now mono.Time) {
+	s.discoverer.query(addr, now)
+}
+
+func (s *switchboard) Pairs(t *tunnel, costly bool) []plane.Path {
+	return s.roaming.pairs(t, costly)
+}
+
+func (s *switchboard) Leaving(t *tunnel, now mono.Time) {
+	s.roaming.leaving(t, now)
+}
+
+func (s *switchboard) Moved(t *tunnel, from plane.Path, why string, now mono.Time) {
+	s.roaming.moved(t, from, why, now)
+}
+
+// To the lanes, which ignore a tunnel that has none.
+
+func (s *switchboard) ListenPort(t *tunnel) (uint16, bool) {
+	return s.lanes.ListenPort(t.Tunnel)
+}
+
+func (s *switchboard) Requested(t *tunnel, now mono.Time) {
+	s.lanes.Requested(t.Tunnel, now)
+}
+
+func (s *switchboard) WakeLanes(t *tunnel, now mono.Time) {
+	s.lanes.Wake(t.Tunnel, now)
+}
