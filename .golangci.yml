@@ -123,6 +123,13 @@ linters:
           deny:
             - {pkg: laneway/, desc: that package is in a later layer}
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
+        mesh-machines:
+          list-mode: lax
+          files: ["!$test", "**/internal/mesh/{hostmap,dial,relay,nebula}/**"]
+          allow: [laneway/internal/mesh/hostmap, laneway/internal/mesh/admit]
+          deny:
+            - {pkg: laneway/internal/mesh, desc: a machine reaches the others only through its own Mesh interface}
+            - {pkg: laneway/internal/lanes, desc: a machine reaches the lanes only through its own Mesh interface}
         linux:
           list-mode: lax
           files: ["!$test", "**/internal/{tun,udp,nic,upgrade,pump,dns,statedir}/**"]

@@ -59,7 +59,7 @@ func (s *source) Import(path string) (*types.Package, error) {
 	info := types.Info{Uses: map[*ast.Ident]types.Object{}, Instances: map[*ast.Ident]types.Instance{}}
 	s.packages[path], _ = (&types.Config{Importer: s, Error: func(error) {}}).Check(path, s.files, files, &info)
 	for ident, object := range info.Uses {
-		if field, ok := object.(*types.Var); ok && strings.HasSuffix(s.files.File(ident.Pos()).Name(), inheritFile) {
+		if field, ok := object.(*types.Var); ok && filepath.Base(s.files.File(ident.Pos()).Name()) == inheritFile {
 			s.named[field.Origin()] = true
 		}
 	}

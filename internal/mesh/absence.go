@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 )
 
@@ -17,21 +18,21 @@ const (
 
 // poll tests a silent host of this lighthouse. Unlike other tests, these do not end the tunnel when they fail:
 // a host that was only cut off would not know, and could not be found until its next update.
-func (l *liveness) poll(t *tunnel, now mono.Time) {
+func (l *liveness) poll(t *hostmap.Tunnel, now mono.Time) {
 	p, heard := livenessOf(t), t.Activity().Heard
-	if now.Sub(max(heard, t.created)) < pollAfter || !l.discovery.SendsUpdates(t.cert) {
+	if now.Sub(max(heard, t.Created)) < pollAfter || !l.discovery.SendsUpdates(t.Cert) {
 		return
 	}
 	if p.polledAfter != heard {
 		p.polledAfter, p.polls = heard, 0
 	}
 	p.polls++
-	l.Out.test(t, now)
+	l.Out.Test(t, now)
 	p.seen.Spoke = t.Activity().Spoke
 }
 
 // absent reports whether a host of this lighthouse has stopped answering its polls.
-func absent(t *tunnel) bool {
+func absent(t *hostmap.Tunnel) bool {
 	p := livenessOf(t)
 	return p.polls > missedPolls && p.polledAfter == t.Activity().Heard
 }

@@ -7,16 +7,19 @@ import (
 
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/wire"
 )
 
 // discoverer carries out what lighthouse.Discovery asks for.
 type discoverer struct {
-	Env
+	hostmap.Env
 	discovery *lighthouse.Discovery
-	dialer    *dialer
-	relays    *relays
+	dialer    *dial.Dialer
+	relays    *relay.Manager
 	lanes     *lanes.Manager
 	responder *responder
 	resolve   func(name string)
@@ -24,10 +27,10 @@ type discoverer struct {
 
 func (d *discoverer) query(host netip.Addr, now mono.Time) { d.apply(d.discovery.Query(host), now) }
 
-func (d *discoverer) handle(t *tunnel, body []byte, now mono.Time) {
-	out, err := d.discovery.Handle(now, t.cert, body)
-	if err != nil && allow(d.Out.logLimit, now) {
-		d.Out.log.Info("Ignored a lighthouse message", "peer", t.cert.Name, "error", err)
+func (d *discoverer) handle(t *hostmap.Tunnel, body []byte, now mono.Time) {
+	out, err := d.discovery.Handle(now, t.Cert, body)
+	if err != nil && hostmap.Allow(d.Out.LogLimit, now) {
+		d.Out.Log.Info("Ignored a lighthouse message", "peer", t.Cert.Name, "error", err)
 	}
 	d.apply(out, now)
 }
@@ -42,7 +45,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		}
 	}
 	for _, host := range out.Learned {
-		d.dialer.learned(host, now)
+		d.dialer.Learned(host, now)
 	}
 	for _, host := range out.Seekers {
 		if t := d.carrier(host); t != nil {
@@ -50,30 +53,30 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		}
 	}
 	for _, remote := range out.Punches {
-		if d.hasCome(remote, d.Table.byUnderlay[remote], d.Self.cfg.Punchy.Delay, now) {
+		if d.hasCome(remote, d.Table.PrimariesAt(remote), d.Self.Config.Punchy.Delay, now) {
 			continue
 		}
-		d.Out.count.HolePunches++
-		for _, route := range d.Self.links.Routes(remote) { // the caller may know any of our addresses
-			for _, route.Port = range append(d.dialer.seenPorts(), 0) {
+		d.Out.Count.HolePunches++
+		for _, route := range d.Self.Links.Routes(remote) { // the caller may know any of our addresses
+			for _, route.Port = range append(d.dialer.SeenPorts(), 0) {
 				d.Plane.SendRaw(route, []byte{0}, now)
 			}
 		}
 	}
 	for _, host := range out.Reach {
-		d.callBack(host, d.Self.cfg.Punchy.RespondDelay, now)
+		d.callBack(host, d.Self.Config.Punchy.RespondDelay, now)
 	}
 	// A seeker that has not come may be waiting at a relay which our NAT does not let in.
 	// One that can get in is not called, as Nebula would finish its own call too, and a second hop loses data.
 	ago := d.discovery.Patience() + queryWait
 	missing := func(host netip.Addr) bool {
-		t := d.Table.primaries[host]
+		t := d.Table.Primary(host)
 		return t == nil || now.Sub(t.Activity().Heard) >= ago
 	}
 	if slices.ContainsFunc(out.Expected, missing) {
-		for _, relay := range d.Self.cfg.Relay.Relays {
+		for _, relay := range d.Self.Config.Relay.Relays {
 			onItsWay := d.discovery.Expects(relay) && !slices.Contains(out.Expected, relay)
-			answered := slices.ContainsFunc(d.Table.tunnelsTo(relay), func(t *tunnel) bool { return t.stage == unconfirmed })
+			answered := slices.ContainsFunc(d.Table.TunnelsTo(relay), func(t *hostmap.Tunnel) bool { return t.Stage() == hostmap.Unconfirmed })
 			if !onItsWay && !answered {
 				d.callBack(relay, ago, now)
 			}
@@ -83,7 +86,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 
 // send delivers a message to a lighthouse, after a handshake if need be.
 func (d *discoverer) send(m lighthouse.Send, now mono.Time) {
-	d.dialer.reachOrRetry(m.To, forControl, func(t *tunnel, now mono.Time) {
+	d.dialer.ReachOrRetry(m.To, dial.ForControl, func(t *hostmap.Tunnel, now mono.Time) {
 		if t != nil {
 			t.Send(wire.TypeLighthouse, 0, m.Payload, now)
 			d.lanes.Requested(t.Tunnel, now)
@@ -94,23 +97,23 @@ func (d *discoverer) send(m lighthouse.Send, now mono.Time) {
 // callBack tests the tunnel to a host that has been wanted for some time, and makes one if need be.
 func (d *discoverer) callBack(host netip.Addr, ago time.Duration, now mono.Time) {
 	// Only the host's own tunnels count, as another peer may have the same private address.
-	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.Table.tunnelsTo(host), ago, now) }
+	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.Table.TunnelsTo(host), ago, now) }
 	if slices.ContainsFunc(d.discovery.Candidates(host), come) {
 		return
 	}
-	d.dialer.reach(host, forCallBack, func(t *tunnel, now mono.Time) {
+	d.dialer.Reach(host, dial.ForCallBack, func(t *hostmap.Tunnel, now mono.Time) {
 		if t != nil {
-			d.Out.test(t, now)
+			d.Out.Test(t, now)
 			d.lanes.Requested(t.Tunnel, now)
 		}
 	}, now)
 }
 
 // carrier returns the tunnel on whose paths a host's datagrams arrive: its own, or its relay's. It is nil if there is none.
-func (d *discoverer) carrier(host netip.Addr) *tunnel {
-	t := d.Table.primaries[host]
+func (d *discoverer) carrier(host netip.Addr) *hostmap.Tunnel {
+	t := d.Table.Primary(host)
 	if t != nil {
-		if e := d.relays.entryOf(t.Path()); e != nil {
+		if e := d.relays.EntryOf(t.Path()); e != nil {
 			return e.Tunnel()
 		}
 	}
@@ -119,7 +122,9 @@ func (d *discoverer) carrier(host netip.Addr) *tunnel {
 
 // hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an address,
 // to the queue or on one of some tunnels, and so needs no help. A slow host would otherwise call back all those that wait in its queue.
-func (d *discoverer) hasCome(from netip.AddrPort, tunnels []*tunnel, ago time.Duration, now mono.Time) bool {
+func (d *discoverer) hasCome(from netip.AddrPort, tunnels []*hostmap.Tunnel, ago time.Duration, now mono.Time) bool {
 	return d.responder.queued[from] != nil ||
-		slices.ContainsFunc(tunnels, func(t *tunnel) bool { return t.primary() && t.Path().Addr == from && now.Sub(t.Activity().Heard) < ago })
+		slices.ContainsFunc(tunnels, func(t *hostmap.Tunnel) bool {
+			return t.Primary() && t.Path().Addr == from && now.Sub(t.Activity().Heard) < ago
+		})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 )
@@ -41,19 +42,19 @@ type holder struct {
 // holders lists them, oldest first. No two in a row are the same instance.
 type holders []holder
 
-func holdersOf(p *peer) *holders { return PeerStateOf[holders](p) }
+func holdersOf(p *hostmap.Peer) *holders { return hostmap.PeerStateOf[holders](p) }
 
 // origin is where a peer was as a tunnel became its primary. The tunnel may since have followed a spare to another machine.
 type origin struct{ path plane.Path }
 
-func noteOrigin(t *tunnel) { StateOf[origin](t).path = t.Path() }
+func noteOrigin(t *hostmap.Tunnel) { hostmap.StateOf[origin](t).path = t.Path() }
 
 // noteHolder records who held a primary that has been replaced, and warns if that reveals a duplicate.
-func (m *Mesh) noteHolder(old *tunnel, now mono.Time) {
-	origin, known := StateOf[origin](old).path, holdersOf(old.peer)
-	h := holder{instance: instance{epoch: old.PeerEpoch()}, remote: describe(origin), until: now}
+func (m *Mesh) noteHolder(old *hostmap.Tunnel, now mono.Time) {
+	origin, known := hostmap.StateOf[origin](old).path, holdersOf(old.Peer)
+	h := holder{instance: instance{epoch: old.PeerEpoch()}, remote: hostmap.Describe(origin), until: now}
 	if old.Quirks().HidesRestart && !old.Initiator() && origin.Relay == nil {
-		h.instance = instance{fingerprint: old.cert.Fingerprint, remote: h.remote}
+		h.instance = instance{fingerprint: old.Cert.Fingerprint, remote: h.remote}
 	}
 	list := known.recent(now)
 	if h.instance == (instance{}) || len(list) > 0 && list[len(list)-1].instance == h.instance {
@@ -63,7 +64,7 @@ func (m *Mesh) noteHolder(old *tunnel, now mono.Time) {
 	list = append(list[max(0, len(list)-maxHolders+1):], h)
 	*known = list
 	if !warned && list.alternate() {
-		m.out.log.Warn("Several machines seem to use one overlay address", "peer", old.cert.Name, "addr", old.peer.addr, "remotes", list.duplicate(now).Remotes)
+		m.out.Log.Warn("Several machines seem to use one overlay address", "peer", old.Cert.Name, "addr", old.Peer.Addr, "remotes", list.duplicate(now).Remotes)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"laneway/internal/firewall"
 	"laneway/internal/handover"
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -17,8 +18,8 @@ import (
 // Certs lists the certificates that Save would hand over now.
 func (m *Mesh) Certs() []handover.Cert {
 	var certs []handover.Cert
-	for _, t := range m.table.all() {
-		certs = append(certs, saveCert(t.cert.Cert))
+	for _, t := range m.table.All() {
+		certs = append(certs, saveCert(t.Cert.Cert))
 	}
 	return certs
 }
@@ -32,26 +33,26 @@ func saveCert(c cert.Certificate) handover.Cert {
 func (m *Mesh) Save(now mono.Time) *handover.State {
 	peers := m.table.Peers()
 	for _, p := range peers {
-		m.nebulaPaths.abortDrain(p, now)
+		m.nebulaPaths.AbortDrain(p, now)
 	}
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
-	state.FirstCalls = m.dialer.saveFirstCalls(now)
+	state.FirstCalls = m.dialer.SaveFirstCalls(now)
 	var relayed []handover.Peer
 	for _, p := range peers {
-		saved := handover.Peer{Order: saver.Order(p.tunnels[0].Tunnel)}
-		m.dialer.savePeer(p, &saved, now)
-		if t := p.primary; t != nil {
+		saved := handover.Peer{Order: saver.Order(p.Tunnels()[0].Tunnel)}
+		m.dialer.SavePeer(p, &saved, now)
+		if t := p.Primary(); t != nil {
 			saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
-			m.discovery.Save(t.cert, &saved)
+			m.discovery.Save(t.Cert, &saved)
 		}
-		for _, t := range p.tunnels {
-			if !t.primary() {
+		for _, t := range p.Tunnels() {
+			if !t.Primary() {
 				saved.Tunnels = append(saved.Tunnels, m.saveTunnel(t, saver, now))
 			}
 		}
-		if slices.ContainsFunc(p.tunnels, (*tunnel).relayed) {
+		if slices.ContainsFunc(p.Tunnels(), (*hostmap.Tunnel).Relayed) {
 			relayed = append(relayed, saved)
 		} else {
 			state.Peers = append(state.Peers, saved)
@@ -61,13 +62,13 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	return state
 }
 
-func (m *Mesh) saveTunnel(t *tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
+func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
 	saved := handover.Tunnel{
-		Cert: saveCert(t.cert.Cert), OwnVersion: uint8(t.own.Cert.Version()), OwnFingerprint: t.own.Fingerprint,
-		Unconfirmed: t.stage == unconfirmed, Closing: t.stage == closing, Age: now.Sub(t.created), RTT: t.roundTrip(),
+		Cert: saveCert(t.Cert.Cert), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
+		Unconfirmed: t.Stage() == hostmap.Unconfirmed, Closing: t.Stage() == hostmap.Closing, Age: now.Sub(t.Created), RTT: t.RoundTrip(),
 		Session: saver.Session(t.Tunnel),
 	}
-	saved.ConfirmedAfter = max(0, t.confirmed.Sub(t.created))
+	saved.ConfirmedAfter = max(0, t.ConfirmedAt.Sub(t.Created))
 	m.nebulaPaths.SaveTunnel(t, &saved, now)
 	m.lanes.Save(t.Tunnel, &saved.Session, now)
 	// The event that confirms a tunnel may still have been waiting its turn.
@@ -84,7 +85,7 @@ type Successor struct {
 }
 
 type inherited struct {
-	*tunnel
+	*hostmap.Tunnel
 	saved *handover.Tunnel
 	of    *handover.Peer
 }
@@ -102,8 +103,8 @@ func (m *Mesh) Expect(certs []handover.Cert) *Successor {
 func (h *Successor) verify(saved handover.Cert) *pki.Peer {
 	peer, known := h.verified[saved]
 	if !known {
-		if c, err := h.self.id.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
-			peer, _ = h.self.id.Readmit(c)
+		if c, err := h.self.Identity.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
+			peer, _ = h.self.Identity.Readmit(c)
 		}
 		h.verified[saved] = peer
 	}
@@ -124,13 +125,13 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 		}
 		if len(h.tunnels) > before {
 			h.tunnels[before].InheritOrder(&p.Order, now)
-			h.dialer.Inherit(p.Call, h.tunnels[before].peer.addr, !p.Called, now)
+			h.dialer.Inherit(p.Call, h.tunnels[before].Peer.Addr, !p.Called, now)
 		}
 	}
 	for _, t := range h.tunnels {
 		h.relays.InheritPairs(t.saved.Relays)
 	}
-	h.relays.forwardAll()
+	h.relays.ForwardAll()
 	for _, first := range state.FirstCalls {
 		h.dialer.Inherit(&first.Call, first.Addr, first.Lingering, now)
 	}
@@ -140,8 +141,8 @@ func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
 
 // HoldsUntrusted reports whether some certificate no longer passes. Resume must then come before any data moves.
 func (h *Successor) HoldsUntrusted() bool {
-	wall := h.self.wall()
-	return slices.ContainsFunc(h.tunnels, func(t inherited) bool { return h.self.id.Recheck(t.cert, wall) != nil })
+	wall := h.self.Wall()
+	return slices.ContainsFunc(h.tunnels, func(t inherited) bool { return h.self.Identity.Recheck(t.Cert, wall) != nil })
 }
 
 func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
@@ -149,26 +150,26 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 	if peer == nil {
 		return nil
 	}
-	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.ports), now)
+	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.Ports), now)
 	if errors.Is(err, plane.ErrNoWay) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	// The liveness check replaces the tunnel if the certificate that it was made with is not the present one.
-	own := *l.id.Initiating()
-	if held := l.id.Credential(cert.Version(saved.OwnVersion)); held != nil {
+	own := *l.Identity.Initiating()
+	if held := l.Identity.Credential(cert.Version(saved.OwnVersion)); held != nil {
 		own = *held
 	}
 	own.Fingerprint = saved.OwnFingerprint
-	t := &tunnel{Tunnel: pt, cert: peer, own: &own, created: now.Add(-saved.Age), rtt: saved.RTT}
-	h.table.insert(t)
-	h.tunnels = append(h.tunnels, inherited{tunnel: t, saved: saved, of: of})
+	t := &hostmap.Tunnel{Tunnel: pt, Cert: peer, Own: &own, Created: now.Add(-saved.Age), RTT: saved.RTT}
+	h.table.Insert(t)
+	h.tunnels = append(h.tunnels, inherited{Tunnel: t, saved: saved, of: of})
 	if err := h.relays.Inherit(t, saved, now); err != nil {
 		return err
 	}
 	if saved.Unconfirmed {
-		h.responder.awaitConfirmation(t, &answer{asked: t.created, offered: t.Offer() != nil}, now)
+		h.responder.awaitConfirmation(t, &answer{asked: t.Created, offered: t.Offer() != nil}, now)
 		return nil
 	}
 	t.Accept(h.lifecycle.controllerFor(t))
@@ -184,44 +185,44 @@ func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.
 // Resume puts the tunnels under control. Their data need not wait for it, unless HoldsUntrusted.
 func (h *Successor) Resume(now mono.Time) {
 	for _, t := range h.tunnels {
-		if t.stage != live {
+		if t.Stage() != hostmap.Live {
 			continue
 		}
-		t.confirmed = now // which spares it the test that a new tunnel gets
+		t.ConfirmedAt = now // which spares it the test that a new tunnel gets
 		switch {
-		case t.peer.primary != nil:
-			if h.lifecycle.retire(t.tunnel, now); t.saved.Closing {
-				t.markClosed(now)
+		case t.Peer.Primary() != nil:
+			if h.lifecycle.retire(t.Tunnel, now); t.saved.Closing {
+				t.MarkClosed(now)
 			}
 		case t.saved.Closing:
-			h.lifecycle.remove(t.tunnel, "replaced", now)
+			h.lifecycle.remove(t.Tunnel, "replaced", now)
 		default:
-			h.nebulaPaths.InheritTunnel(t.tunnel, t.saved, now)
-			h.lifecycle.promote(t.tunnel, now)
-			h.discovery.Inherit(t.cert, t.of, now)
-			h.relays.resume(t.tunnel, now)
+			h.nebulaPaths.InheritTunnel(t.Tunnel, t.saved, now)
+			h.lifecycle.promote(t.Tunnel, now)
+			h.discovery.Inherit(t.Cert, t.of, now)
+			h.relays.Resume(t.Tunnel, now)
 		}
-		if t.confirmed = 0; t.Confirmed() {
-			t.confirmed = t.created.Add(t.saved.ConfirmedAfter)
+		if t.ConfirmedAt = 0; t.Confirmed() {
+			t.ConfirmedAt = t.Created.Add(t.saved.ConfirmedAfter)
 		}
 	}
 	for _, t := range h.tunnels {
-		if t.stage != gone && h.liveness.trusted(t.tunnel, now) {
-			h.relays.finishMove(t.tunnel, now)
+		if t.Stage() != hostmap.Gone && h.liveness.trusted(t.Tunnel, now) {
+			h.relays.FinishMove(t.Tunnel, now)
 		}
 	}
-	var watched []*tunnel
+	var watched []*hostmap.Tunnel
 	for _, t := range h.tunnels {
 		if t.saved.Watched {
-			watched = append(watched, t.tunnel)
+			watched = append(watched, t.Tunnel)
 		}
 	}
 	h.nebulaPaths.ResumeTests(watched, now)
 	h.dialer.Resume(now)
 	// Nebula may have answered a renewal that cannot go on, as our certificate has changed again. It then sends on a tunnel whose keys we lack.
 	for _, t := range h.tunnels {
-		if t.primary() && t.Quirks().SendsBeforeConfirm && !h.dialer.has(t.peer.addr) && h.liveness.superseded(t.tunnel) {
-			h.liveness.renew(t.tunnel, now)
+		if t.Primary() && t.Quirks().SendsBeforeConfirm && !h.dialer.Has(t.Peer.Addr) && h.liveness.superseded(t.Tunnel) {
+			h.liveness.renew(t.Tunnel, now)
 		}
 	}
 }

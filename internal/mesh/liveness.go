@@ -8,6 +8,10 @@ import (
 
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/pki"
@@ -23,11 +27,6 @@ const (
 	// versionGap spaces those that offer a version 2 certificate to a peer that may be too old for it. Any other is asked at each check.
 	versionGap = 5 * time.Minute
 
-	// A tunnel that may have failed is tested quickTests times, about quickGap apart, before
-	// a handshake begins. Loss on a healthy path seldom takes them all.
-	quickTests = 4
-	quickGap   = 40 * time.Millisecond
-	slowGap    = time.Second
 	// A lighthouse's path is checked if a query for a silent peer has had no answer for queryWait. After repeatWait it has been replaced.
 	queryWait, repeatWait = 250 * time.Millisecond, 750 * time.Millisecond
 	// recvErrorGap spaces the rounds of tests that recv_errors can start.
@@ -55,7 +54,7 @@ type livenessState struct {
 	polls       int
 	polledAfter mono.Time
 
-	symptom symptom
+	symptom hostmap.Symptom
 	retest  *timer.Timer
 	// sought is when the lighthouses were first asked where the peer is, since the symptom began, or 0. requery follows that up.
 	sought  mono.Time
@@ -70,33 +69,33 @@ type livenessState struct {
 	waited, silent time.Duration
 }
 
-func livenessOf(t *tunnel) *livenessState { return StateOf[livenessState](t) }
+func livenessOf(t *hostmap.Tunnel) *livenessState { return hostmap.StateOf[livenessState](t) }
 
-func health(t *tunnel) Health {
+func health(t *hostmap.Tunnel) hostmap.Health {
 	p := livenessOf(t)
-	return Health{Symptom: p.symptom, Waited: p.waited, ResetReceived: p.disowned}
+	return hostmap.Health{Symptom: p.symptom, Waited: p.waited, ResetReceived: p.disowned}
 }
 
 // suspect reports whether a test is overdue.
-func suspect(t *tunnel) bool {
+func suspect(t *hostmap.Tunnel) bool {
 	p := livenessOf(t)
-	return p.symptom != healthy && p.tests > quickTests || absent(t)
+	return p.symptom != hostmap.Healthy && p.tests > hostmap.QuickTests || absent(t)
 }
 
 // liveness checks primary tunnels: it tests those that may have failed, ends the dead and the
 // untrusted, and renews the old.
 type liveness struct {
-	Env
+	hostmap.Env
 	lifecycle   *lifecycle
-	dialer      *dialer
-	relays      *relays
+	dialer      *dial.Dialer
+	relays      *relay.Manager
 	lanes       *lanes.Manager
-	nebulaPaths *nebulaPaths
+	nebulaPaths *nebula.Paths
 	discovery   *lighthouse.Discovery
 	discoverer  *discoverer
 }
 
-func (l *liveness) adopt(t *tunnel, now mono.Time) {
+func (l *liveness) adopt(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	p.seen = t.Activity()
 	p.check = l.Timers.New(func(now mono.Time) { l.check(t, now) })
@@ -104,32 +103,26 @@ func (l *liveness) adopt(t *tunnel, now mono.Time) {
 	p.requery = l.Timers.New(func(now mono.Time) { l.requery(t, now) })
 	l.schedule(t, now)
 	// This first test is also what confirms a tunnel that we began.
-	if t.confirmed != now {
-		l.verify(t, unheard, now)
+	if t.ConfirmedAt != now {
+		l.verify(t, hostmap.Unheard, now)
 	}
 }
 
-func (l *liveness) release(t *tunnel) {
+func (l *liveness) release(t *hostmap.Tunnel) {
 	p := livenessOf(t)
 	p.check.Stop()
 	p.overdue.Stop()
 	p.retest.Stop()
 	p.requery.Stop()
-	p.symptom, p.sought = healthy, 0
+	p.symptom, p.sought = hostmap.Healthy, 0
 }
 
-// onGrid puts a routine timer off a little, so that many tunnels share one wake-up.
-func onGrid(at mono.Time) mono.Time {
-	const grid = mono.Time(500 * time.Millisecond)
-	return at - at%grid + grid
-}
-
-func (l *liveness) schedule(t *tunnel, now mono.Time) {
-	livenessOf(t).check.Set(onGrid(now.Add(l.Self.cfg.Timers.ConnectionAlive)))
+func (l *liveness) schedule(t *hostmap.Tunnel, now mono.Time) {
+	livenessOf(t).check.Set(hostmap.OnGrid(now.Add(l.Self.Config.Timers.ConnectionAlive)))
 }
 
 // check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.
-func (l *liveness) check(t *tunnel, now mono.Time) {
+func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if !l.trusted(t, now) {
 		return
@@ -141,18 +134,18 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 	if l.lanes.Listening(t.Tunnel) {
 		spoke, lastSpoke = false, act.DataSpoke
 	}
-	idle := now.Sub(max(act.Heard, lastSpoke, t.created))
-	if l.Self.cfg.Tunnels.DropInactive && !heard && !spoke && idle >= l.Self.cfg.Tunnels.InactivityTimeout {
-		l.lifecycle.closePeer(t.peer, "inactive", now)
+	idle := now.Sub(max(act.Heard, lastSpoke, t.Created))
+	if l.Self.Config.Tunnels.DropInactive && !heard && !spoke && idle >= l.Self.Config.Tunnels.InactivityTimeout {
+		l.lifecycle.closePeer(t.Peer, "inactive", now)
 		return
 	}
-	if absent(t) && now.Sub(act.Heard) >= l.Self.cfg.Tunnels.InactivityTimeout {
-		l.lifecycle.closePeer(t.peer, "no answer", now)
+	if absent(t) && now.Sub(act.Heard) >= l.Self.Config.Tunnels.InactivityTimeout {
+		l.lifecycle.closePeer(t.Peer, "no answer", now)
 		return
 	}
 	l.schedule(t, now)
 	if spoke && !heard {
-		l.verify(t, unheard, now)
+		l.verify(t, hostmap.Unheard, now)
 	}
 	l.punch(t, spoke, now)
 	l.poll(t, now)
@@ -163,19 +156,19 @@ func (l *liveness) check(t *tunnel, now mono.Time) {
 }
 
 // superseded reports whether t was made with a certificate that this host no longer holds.
-func (l *liveness) superseded(t *tunnel) bool {
-	current := l.Self.id.Credential(t.own.Cert.Version())
-	return current == nil || current.Fingerprint != t.own.Fingerprint
+func (l *liveness) superseded(t *hostmap.Tunnel) bool {
+	current := l.Self.Identity.Credential(t.Own.Cert.Version())
+	return current == nil || current.Fingerprint != t.Own.Fingerprint
 }
 
 // trusted closes a tunnel whose peer's certificate no longer passes.
-func (l *liveness) trusted(t *tunnel, now mono.Time) bool {
-	err := l.Self.id.Recheck(t.cert, l.Self.wall())
-	if err == nil || t.stage != unconfirmed && !l.Self.cfg.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
+func (l *liveness) trusted(t *hostmap.Tunnel, now mono.Time) bool {
+	err := l.Self.Identity.Recheck(t.Cert, l.Self.Wall())
+	if err == nil || t.Stage() != hostmap.Unconfirmed && !l.Self.Config.PKI.DisconnectInvalid && !errors.Is(err, pki.ErrBlocklisted) {
 		return true
 	}
-	for _, other := range l.Table.tunnelsTo(t.peer.addr) {
-		if other != t && other.cert.Fingerprint == t.cert.Fingerprint && !other.primary() {
+	for _, other := range l.Table.TunnelsTo(t.Peer.Addr) {
+		if other != t && other.Cert.Fingerprint == t.Cert.Fingerprint && !other.Primary() {
 			l.lifecycle.close(other, err.Error(), now)
 		}
 	}
@@ -185,49 +178,49 @@ func (l *liveness) trusted(t *tunnel, now mono.Time) bool {
 
 // punch keeps a NAT's sessions alive. Nebula's traffic does that for the one address that others hold.
 // Ours takes the base's path, so once that has left the primary path, a punch stands in for it there.
-func (l *liveness) punch(t *tunnel, spoke bool, now mono.Time) {
-	discovery, base := l.discovery, t.basePath()
-	idle := !spoke && l.Self.cfg.Punchy.Punch && !discovery.IsLighthouse(t.peer.addr)
+func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
+	discovery, base := l.discovery, t.BasePath()
+	idle := !spoke && l.Self.Config.Punchy.Punch && !discovery.IsLighthouse(t.Peer.Addr)
 	var paths []plane.Path
-	if !t.relayed() && (idle || spoke && base != t.Path()) {
+	if !t.Relayed() && (idle || spoke && base != t.Path()) {
 		paths = append(paths, t.Path())
 	}
 	if idle && base != t.Path() {
 		paths = append(paths, base)
 	}
-	if idle && l.Self.cfg.Punchy.TargetAllRemotes {
-		for _, remote := range discovery.Candidates(t.peer.addr) {
+	if idle && l.Self.Config.Punchy.TargetAllRemotes {
+		for _, remote := range discovery.Candidates(t.Peer.Addr) {
 			if remote != t.Path().Addr || t.Path().Port != 0 {
-				paths = append(paths, l.Self.routes(remote, 1)...)
+				paths = append(paths, l.Self.Routes(remote, 1)...)
 			}
 		}
 	}
-	if l.Self.cfg.Punchy.Punch && discovery.IsStatic(t.peer.addr) { // any other peer can have a lighthouse call us
+	if l.Self.Config.Punchy.Punch && discovery.IsStatic(t.Peer.Addr) { // any other peer can have a lighthouse call us
 		paths = append(paths, l.lanes.Standby(t.Tunnel, now)...)
 	}
 	for _, to := range paths {
-		l.Out.count.Punches++
+		l.Out.Count.Punches++
 		l.Plane.SendRaw(to, []byte{1}, now)
 	}
 }
 
 // renew starts a handshake beside a tunnel whose keys or certificate are old.
-func (l *liveness) renew(t *tunnel, now mono.Time) {
+func (l *liveness) renew(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	var held string
-	for _, c := range l.Self.id.Credentials() {
+	for _, c := range l.Self.Identity.Credentials() {
 		held += c.Fingerprint
 	}
 	if p.offered != held { // the peer may have refused only the last certificate
-		if p.renewals > 0 && l.dialer.Sending(t.peer.addr) { // which is still being offered
+		if p.renewals > 0 && l.dialer.Sending(t.Peer.Addr) { // which is still being offered
 			return
 		}
 		p.offered, p.renewals = held, 0
 	}
-	version := t.own.Cert.Version()
+	version := t.Own.Cert.Version()
 	stale := l.superseded(t) || t.Worn()
-	gap, peerHasIt := renewWait(t), t.cert.Cert.Version() == cert.Version2
-	higher := version == cert.Version1 && l.Self.id.Credential(cert.Version2) != nil && (peerHasIt || l.Self.id.InitiatingVersion() == cert.Version2)
+	gap, peerHasIt := renewWait(t), t.Cert.Cert.Version() == cert.Version2
+	higher := version == cert.Version1 && l.Self.Identity.Credential(cert.Version2) != nil && (peerHasIt || l.Self.Identity.InitiatingVersion() == cert.Version2)
 	// A renewal must not depend on a version that the peer has once failed to take.
 	if higher && (!stale || p.renewed == 0) {
 		if version, stale, gap = cert.Version2, true, versionGap; peerHasIt {
@@ -236,17 +229,17 @@ func (l *liveness) renew(t *tunnel, now mono.Time) {
 	}
 	if stale && now.Sub(p.renewed) >= gap {
 		if t.Activity().Heard < p.renewed && p.renewals >= silentRenewals {
-			l.verify(t, unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
+			l.verify(t, hostmap.Unheard, now) // ends the tunnel of a peer that has gone, and with it these attempts
 		}
 		p.renewed = now
 		p.renewals++
-		l.dialer.Start(t.peer.addr, forRenewal, version, now)
+		l.dialer.Start(t.Peer.Addr, dial.ForRenewal, version, now)
 	}
 }
 
 // renewWait returns how long after an attempt to replace t the next is due. A silent peer is called
 // ever more rarely. It may be only out of reach, and would not know if its tunnel had ended.
-func renewWait(t *tunnel) time.Duration {
+func renewWait(t *hostmap.Tunnel) time.Duration {
 	switch p := livenessOf(t); {
 	case p.renewals == 0:
 		return 0
@@ -259,41 +252,41 @@ func renewWait(t *tunnel) time.Duration {
 }
 
 // regainAddrs calls a peer by version 2 at once, if it has renewed by a version 1 certificate, which lacks its other addresses.
-func (l *liveness) regainAddrs(t, old *tunnel, now mono.Time) {
-	if t.cert.Cert.Version() < old.cert.Cert.Version() && len(t.cert.Addrs) < len(old.cert.Addrs) && !t.Initiator() && l.Self.id.Credential(cert.Version2) != nil {
-		l.dialer.Start(t.peer.addr, forRenewal, cert.Version2, now)
+func (l *liveness) regainAddrs(t, old *hostmap.Tunnel, now mono.Time) {
+	if t.Cert.Cert.Version() < old.Cert.Cert.Version() && len(t.Cert.Addrs) < len(old.Cert.Addrs) && !t.Initiator() && l.Self.Identity.Credential(cert.Version2) != nil {
+		l.dialer.Start(t.Peer.Addr, dial.ForRenewal, cert.Version2, now)
 	}
 }
 
 // onRecvError takes a recv_error. Anyone can send one, and old Nebulas do for
 // every duplicate, so all it earns is a test.
-func (l *liveness) onRecvError(t *tunnel, from plane.Path, now mono.Time) {
+func (l *liveness) onRecvError(t *hostmap.Tunnel, from plane.Path, now mono.Time) {
 	p := livenessOf(t)
-	if !t.primary() || now.Sub(t.Activity().Heard) < quickGap {
+	if !t.Primary() || now.Sub(t.Activity().Heard) < hostmap.QuickGap {
 		return
 	}
-	if !t.relayed() {
-		l.dialer.Retransmit(t.peer.addr, plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
+	if !t.Relayed() {
+		l.dialer.Retransmit(t.Peer.Addr, plane.Path{Port: from.Port, Local: from.Local, Link: from.Link, Addr: t.Path().Addr}, now)
 	}
 	if now.Sub(p.lastRecvError) < recvErrorGap {
 		return
 	}
 	p.lastRecvError = now
-	p.disowned = p.disowned || !l.dialer.has(t.peer.addr)
-	if (p.symptom == unreachable || p.symptom == gotRecvError && p.tests > quickTests) && t.Activity().Heard == p.heard {
-		l.dialer.Start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
+	p.disowned = p.disowned || !l.dialer.Has(t.Peer.Addr)
+	if (p.symptom == hostmap.Unreachable || p.symptom == hostmap.GotRecvError && p.tests > hostmap.QuickTests) && t.Activity().Heard == p.heard {
+		l.dialer.Start(t.Peer.Addr, dial.ForLostTunnel, t.Own.Cert.Version(), now)
 	}
-	l.verify(t, gotRecvError, now)
+	l.verify(t, hostmap.GotRecvError, now)
 }
 
 // verify starts testing a primary tunnel, unless that is under way for as serious a symptom.
-func (l *liveness) verify(t *tunnel, why symptom, now mono.Time) {
+func (l *liveness) verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Time) {
 	p := livenessOf(t)
-	if !t.primary() || why <= p.symptom {
+	if !t.Primary() || why <= p.symptom {
 		return
 	}
 	heard := t.Activity().Heard
-	if p.symptom == healthy || heard != p.heard {
+	if p.symptom == hostmap.Healthy || heard != p.heard {
 		p.silent = 0
 	}
 	p.symptom, p.heard, p.tests, p.waited = why, heard, 0, 0
@@ -301,66 +294,66 @@ func (l *liveness) verify(t *tunnel, why symptom, now mono.Time) {
 }
 
 // retest clears the symptom if the peer has been heard, removes a tunnel that has been silent too long, or tests again.
-func (l *liveness) retest(t *tunnel, now mono.Time) {
+func (l *liveness) retest(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if heard := t.Activity().Heard; heard != p.heard && !onlyAsks(t) {
-		if p.symptom != unreachable || p.waited >= l.Self.cfg.Timers.PendingDeletion {
+		if p.symptom != hostmap.Unreachable || p.waited >= l.Self.Config.Timers.PendingDeletion {
 			l.answered(t, now)
 			return
 		}
 		p.heard, p.silent = heard, 0
 	}
-	if p.silent >= l.relays.patience(t) {
-		l.relays.sayGoodbye(t, now)
+	if p.silent >= l.relays.Patience(t) {
+		l.relays.SayGoodbye(t, now)
 		l.lifecycle.remove(t, "no answer", now)
 		return
 	}
-	if p.symptom == unheard {
+	if p.symptom == hostmap.Unheard {
 		l.lanes.Check(t.Tunnel, now)
 	}
 	l.probe(t, now)
 }
 
 // onlyAsks reports whether a Laneway peer that we cannot reach has sent no data, and last a test. It does that for as long as it misses our stream.
-func onlyAsks(t *tunnel) bool {
+func onlyAsks(t *hostmap.Tunnel) bool {
 	p, act := livenessOf(t), t.Activity()
-	return p.symptom == unreachable && !t.Quirks().SendsNoReports && act.Heard == p.asked && act.DataHeard <= p.heard
+	return p.symptom == hostmap.Unreachable && !t.Quirks().SendsNoReports && act.Heard == p.asked && act.DataHeard <= p.heard
 }
 
 // probe sends a test, and once several have failed also begins a handshake.
-func (l *liveness) probe(t *tunnel, now mono.Time) {
+func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
-	gap, dial := slowGap, p.tests >= quickTests
+	gap, redial := hostmap.SlowGap, p.tests >= hostmap.QuickTests
 	switch {
-	case p.symptom == unheard:
+	case p.symptom == hostmap.Unheard:
 		// A busy peer is slow to answer, and a second handshake would only add to its load.
-		gap = min(slowGap, (quickGap*4+t.roundTrip())<<min(p.tests, quickTests))
+		gap = min(hostmap.SlowGap, (hostmap.QuickGap*4+t.RoundTrip())<<min(p.tests, hostmap.QuickTests))
 	// A search has failed already, so there are no quick tests.
-	case p.symptom == unreachable:
-		dial = dial || p.tests > 0 && l.dialer.Len() < few
+	case p.symptom == hostmap.Unreachable:
+		redial = redial || p.tests > 0 && l.dialer.Len() < hostmap.Few
 		if p.tests == 0 {
-			gap = quickGap * quickTests
+			gap = hostmap.QuickGap * hostmap.QuickTests
 		}
-	case !dial:
-		gap = min(slowGap, quickGap+t.roundTrip()/2)
+	case !redial:
+		gap = min(hostmap.SlowGap, hostmap.QuickGap+t.RoundTrip()/2)
 	}
-	if dial && p.symptom != gotRecvError && p.waited < path.MaxQueue {
-		l.dialer.relocate(t, now)
+	if redial && p.symptom != hostmap.GotRecvError && p.waited < path.MaxQueue {
+		l.dialer.Relocate(t, now)
 		if p.sought == 0 {
 			p.sought = now
 			p.requery.Set(now.Add(queryWait))
 		}
-	} else if dial {
-		l.dialer.Start(t.peer.addr, forLostTunnel, t.own.Cert.Version(), now)
+	} else if redial {
+		l.dialer.Start(t.Peer.Addr, dial.ForLostTunnel, t.Own.Cert.Version(), now)
 	}
 	switch {
-	case l.nebulaPaths.monitors(t) && p.symptom != gotRecvError: // which paces its own tests
+	case l.nebulaPaths.Monitors(t) && p.symptom != hostmap.GotRecvError: // which paces its own tests
 		t.Controller().Check(t, now)
-	case !t.Quirks().SinglePath && p.symptom == unreachable && p.tests%2 == 0:
+	case !t.Quirks().SinglePath && p.symptom == hostmap.Unreachable && p.tests%2 == 0:
 		// Only a packet on the tunnel's own path tells the peer that our address has changed.
-		l.Out.testOn(t, t.Path(), now)
+		l.Out.TestOn(t, t.Path(), now)
 	default:
-		l.Out.test(t, now)
+		l.Out.Test(t, now)
 	}
 	p.tests++
 	p.waited += gap
@@ -369,43 +362,43 @@ func (l *liveness) probe(t *tunnel, now mono.Time) {
 }
 
 // awaitAnswer has a primary's path checked unless the peer is soon heard. An idle hop has no data that would show a dead one.
-func (l *liveness) awaitAnswer(t *tunnel, asked mono.Time) {
-	if p := livenessOf(t); t.primary() && !p.overdue.Armed() {
+func (l *liveness) awaitAnswer(t *hostmap.Tunnel, asked mono.Time) {
+	if p := livenessOf(t); t.Primary() && !p.overdue.Armed() {
 		p.overdue = l.Timers.New(func(now mono.Time) {
 			if t.Activity().Heard < asked {
 				l.checkSilent(t, now)
 			}
 		})
-		p.overdue.Set(asked.Add(queryWait + t.roundTrip()))
+		p.overdue.Set(asked.Add(queryWait + t.RoundTrip()))
 	}
 }
 
 // requery repeats a query that may have met a dead path itself. Only a lighthouse can have a peer behind a NAT open another way in.
-func (l *liveness) requery(t *tunnel, now mono.Time) {
+func (l *liveness) requery(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if due := p.sought.Add(repeatWait); now >= due {
-		l.discoverer.query(t.peer.addr, now)
+		l.discoverer.query(t.Peer.Addr, now)
 	} else if l.checkLighthouses(p.sought, now) {
 		p.requery.Set(due)
 	}
 }
 
 // answered clears the symptom, and stops the tests.
-func (l *liveness) answered(t *tunnel, now mono.Time) {
+func (l *liveness) answered(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
-	if p.symptom != healthy {
-		p.symptom, p.sought, p.disowned = healthy, 0, false
+	if p.symptom != hostmap.Healthy {
+		p.symptom, p.sought, p.disowned = hostmap.Healthy, 0, false
 		p.requery.Stop()
 		p.retest.Stop()
-		l.dialer.cancelRedial(t, now)
+		l.dialer.CancelRedial(t, now)
 	}
 }
 
 // checkLighthouses tests the paths to those that have been silent since a query, and reports whether any has.
 // They carry no data, so nothing else would notice a dead one in time.
 func (l *liveness) checkLighthouses(asked, now mono.Time) (silent bool) {
-	for _, addr := range l.Self.cfg.Lighthouse.Hosts {
-		if t := l.Table.primaries[addr]; t != nil && t.Activity().Heard < asked {
+	for _, addr := range l.Self.Config.Lighthouse.Hosts {
+		if t := l.Table.Primary(addr); t != nil && t.Activity().Heard < asked {
 			silent = true
 			l.checkSilent(t, now)
 		}
@@ -414,9 +407,9 @@ func (l *liveness) checkLighthouses(asked, now mono.Time) (silent bool) {
 }
 
 // checkSilent tests the path of a tunnel that has left a message unanswered, at most once in slowGap.
-func (l *liveness) checkSilent(t *tunnel, now mono.Time) {
+func (l *liveness) checkSilent(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
-	if now.Sub(p.checked) < slowGap {
+	if now.Sub(p.checked) < hostmap.SlowGap {
 		return
 	}
 	p.checked = now
@@ -424,7 +417,7 @@ func (l *liveness) checkSilent(t *tunnel, now mono.Time) {
 }
 
 // tested takes the peer's test request.
-func (l *liveness) tested(t *tunnel) { livenessOf(t).asked = t.Activity().Heard }
+func (l *liveness) tested(t *hostmap.Tunnel) { livenessOf(t).asked = t.Activity().Heard }
 
 // missedReply notes that a primary's peer has sent on a newer tunnel, whose message 2 we lack.
-func (l *liveness) missedReply(t *tunnel) { livenessOf(t).replyLost = true }
+func (l *liveness) missedReply(t *hostmap.Tunnel) { livenessOf(t).replyLost = true }

@@ -6,20 +6,20 @@
 // Given the same calls and randomness, it does the same things. Apart from
 // Reload, Close, a revalidation and the listings, no call's cost grows with the number of peers.
 //
-// The work is shared by small machines, and New is where they are joined:
+// The work is shared by small machines, over the tables of package hostmap. Each alone reads and writes its own state.
 //
-//	dialer       handshakes that this host begins
-//	responder    handshakes that others begin
-//	lifecycle    which of a peer's tunnels is primary, and how each ends
-//	closer       closes that a Nebula must get, after a crash too
-//	liveness     tests, trust and renewal
-//	validator    whether the peer still has a tunnel that data waits for
-//	roaming      following a peer that moves, and looking for a better address
-//	nebulaPaths  the driver of compat.Monitor, which keeps Nebula peers on paths that work
-//	relays       relay set-up, in all three roles
-//	ownRelays    the tunnels to the relays that this host is sought at
-//	discoverer   the driver of lighthouse.Discovery
-//	recvErrors   the unauthenticated "unknown index", in both directions
+//	dial        a package: handshakes that this host begins
+//	relay       a package: relay entries, at either end or as the relay
+//	nebula      a package: paths, order and closes toward Nebula peers
+//	responder   handshakes that others begin
+//	lifecycle   which of a peer's tunnels is primary, and how each ends
+//	liveness    tests, trust and renewal
+//	validator   whether the peer still has a tunnel that data waits for
+//	roaming     following a peer that moves, and looking for a better address
+//	discoverer  the driver of lighthouse.Discovery
+//	recvErrors  the unauthenticated "unknown index", in both directions
+//
+// wiring.go joins them, events.go hands out the plane's events, and switchboard.go has every call out of the three packages.
 package mesh
 
 import (
@@ -28,13 +28,15 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"laneway/internal/config"
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -44,19 +46,19 @@ import (
 
 // Mesh routes events to the machines. It decides nothing itself.
 type Mesh struct {
-	self      *self
-	out       *messenger
+	self      *hostmap.Self
+	out       *hostmap.Messenger
 	plane     *plane.Plane
 	timers    timer.Queue
-	table     *table
+	table     *hostmap.Table
 	gate      *admit.Gate
 	lanes     *lanes.Manager
 	discovery *lighthouse.Discovery
 
-	dialer      *dialer
-	relays      *relays
-	nebulaPaths *nebulaPaths
-	closer      *closer
+	dialer      *dial.Dialer
+	relays      *relay.Manager
+	nebulaPaths *nebula.Paths
+	closer      *nebula.Closer
 
 	lifecycle  lifecycle
 	responder  responder
@@ -81,9 +83,9 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 		return nil, fmt.Errorf("preparing handshakes: %w", err)
 	}
 	m := &Mesh{
-		self:  &self{cfg: o.Config, id: o.Identity, host: host, ports: o.Ports, links: new(uplink.Set), asNebula: o.AsNebula, wall: o.Wall, entropy: o.Entropy},
-		out:   &messenger{plane: o.Plane, log: o.Log, logLimit: rate.NewLimiter(1, 10)},
-		plane: o.Plane, table: newTable(o.AsNebula), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
+		self:  &hostmap.Self{Config: o.Config, Identity: o.Identity, Handshakes: host, Ports: o.Ports, Links: new(uplink.Set), AsNebula: o.AsNebula, Wall: o.Wall, Entropy: o.Entropy},
+		out:   hostmap.NewMessenger(o.Plane, o.Log),
+		plane: o.Plane, table: hostmap.NewTable(o.AsNebula), gate: admit.New(o.Jobs, o.Start, &o.Plane.Overflows), peerChanged: o.PeerChanged, tunnelEnded: o.TunnelEnded,
 		discovery: lighthouse.New(now, o.Config, o.Identity, o.Ports[0], &o.Plane.Overflows),
 	}
 	if o.Config.Lighthouse.AmLighthouse {
@@ -92,54 +94,54 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	o.Plane.SetPermit(m.permits)
 	o.Plane.WatchPauses(now)
 	m.join(o, now)
-	m.dialer.keepRelays(now)
+	m.dialer.KeepRelays(now)
 	return m, nil
 }
 
-func (m *Mesh) promoted(t, old *tunnel, now mono.Time) {
+func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	noteOrigin(t)
 	if old != nil {
 		m.noteHolder(old, now)
 		old.Controller().Replaced(old, now)
 		m.liveness.release(old)
-		m.dialer.release(old)
+		m.dialer.Release(old)
 		m.roaming.replaced(old)
-		m.relays.migrate(old, now)
+		m.relays.Migrate(old, now)
 	}
-	m.closer.adopt(t, now)
-	m.relays.adopt(t, now)
+	m.closer.Adopt(t, now)
+	m.relays.Adopt(t, now)
 	m.roaming.adopt(t, now)
 	t.Controller().Start(t, now)
 	m.liveness.adopt(t, now)
-	out := m.discovery.TunnelUp(now, t.cert, t.own.Cert.Version(), t.Path().Addr)
-	m.dialer.satisfy(t, now)
+	out := m.discovery.TunnelUp(now, t.Cert, t.Own.Cert.Version(), t.Path().Addr)
+	m.dialer.Satisfy(t, now)
 	m.discoverer.apply(out, now)
 	if old != nil {
 		m.liveness.regainAddrs(t, old, now)
 	}
-	if m.peerChanged != nil && (old == nil || old.cert.Fingerprint != t.cert.Fingerprint) {
-		m.peerChanged(t.cert, true)
+	if m.peerChanged != nil && (old == nil || old.Cert.Fingerprint != t.Cert.Fingerprint) {
+		m.peerChanged(t.Cert, true)
 	}
 }
 
-func (m *Mesh) removed(t *tunnel, last bool, now mono.Time) {
+func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 	if m.tunnelEnded != nil {
 		m.tunnelEnded(m.status(t, now), now)
 	}
 	m.liveness.release(t)
-	m.dialer.release(t)
+	m.dialer.Release(t)
 	m.validator.forget(t)
 	m.roaming.release(t)
 	t.Controller().Stop(t, now)
 	m.responder.forget(t)
-	m.closer.release(t, last, now)
-	m.relays.forget(t, now)
+	m.closer.Release(t, last, now)
+	m.relays.Forget(t, now)
 	endPings(t, 0)
 	if last {
 		m.dialer.Departed(t, now)
-		m.discovery.TunnelDown(now, t.cert)
+		m.discovery.TunnelDown(now, t.Cert)
 		if m.peerChanged != nil {
-			m.peerChanged(t.cert, false)
+			m.peerChanged(t.Cert, false)
 		}
 	}
 }
@@ -171,9 +173,9 @@ func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	m.localAddrs = s.Local
 	m.advertise(s.Names, now)
 	if lost {
-		for _, t := range m.table.all() {
-			if t.primary() {
-				m.out.testOn(t, t.Path(), now)
+		for _, t := range m.table.All() {
+			if t.Primary() {
+				m.out.TestOn(t, t.Path(), now)
 			}
 		}
 	}
@@ -186,14 +188,14 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	if err != nil {
 		return fmt.Errorf("preparing handshakes: %w", err)
 	}
-	m.self.cfg, m.self.id, m.self.host = cfg, id, host
+	m.self.Config, m.self.Identity, m.self.Handshakes = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
 	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
-	m.rerouteAll(m.self.links, now)
-	m.relays.forwardAll()
-	m.dialer.keepRelays(now)
-	for _, t := range m.table.all() {
-		if t.stage != gone && m.liveness.trusted(t, now) && t.primary() {
+	m.rerouteAll(m.self.Links, now)
+	m.relays.ForwardAll()
+	m.dialer.KeepRelays(now)
+	for _, t := range m.table.All() {
+		if t.Stage() != hostmap.Gone && m.liveness.trusted(t, now) && t.Primary() {
 			m.roaming.arm(t, now)
 		}
 	}
@@ -204,14 +206,20 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 func (m *Mesh) Close(now mono.Time) {
 	// Relayed tunnels go first, while their hops can still carry the message.
 	for _, relayed := range []bool{true, false} {
-		for _, t := range m.table.all() {
-			if t.stage != gone && t.relayed() == relayed {
-				m.lifecycle.closePeer(t.peer, "shutting down", now)
+		for _, t := range m.table.All() {
+			if t.Stage() != hostmap.Gone && t.Relayed() == relayed {
+				m.lifecycle.closePeer(t.Peer, "shutting down", now)
 			}
 		}
 	}
-	m.dialer.abortAll(now)
+	m.dialer.AbortAll(now)
 }
+
+// SealedCloses is the record that lets a daemon end the tunnels which a crash has lost.
+type SealedCloses = nebula.SealedCloses
+
+// SealedClosesVersion is that of its format.
+const SealedClosesVersion = nebula.SealedClosesVersion
 
 // SealedCloses returns the record that the next daemon's CloseLost needs.
 func (m *Mesh) SealedCloses() *SealedCloses { return m.closer.Record() }

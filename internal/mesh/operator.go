@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"laneway/internal/lanes"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/timer"
 )
@@ -16,8 +18,8 @@ const pingTimeout = time.Second
 // Peers describes every peer that has a confirmed tunnel, in the order of their addresses.
 func (m *Mesh) Peers(now mono.Time) []PeerStatus {
 	var peers []PeerStatus
-	for _, t := range m.table.all() {
-		if t.primary() {
+	for _, t := range m.table.All() {
+		if t.Primary() {
 			peers = append(peers, m.status(t, now))
 		}
 	}
@@ -26,21 +28,21 @@ func (m *Mesh) Peers(now mono.Time) []PeerStatus {
 
 // Peer describes the peer that has an overlay address.
 func (m *Mesh) Peer(addr netip.Addr, now mono.Time) (PeerStatus, bool) {
-	if t := m.table.primaries[addr]; t != nil {
+	if t := m.table.Primary(addr); t != nil {
 		return m.status(t, now), true
 	}
 	return PeerStatus{}, false
 }
 
-func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
+func (m *Mesh) status(t *hostmap.Tunnel, now mono.Time) PeerStatus {
 	path := t.Path()
 	s := PeerStatus{
-		Peer: t.cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.peer.addr),
-		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.created, Tunnels: len(t.peer.tunnels),
+		Peer: t.Cert, Laneway: t.Laneway(), Lighthouse: m.discovery.IsLighthouse(t.Peer.Addr),
+		Initiator: t.Initiator(), Confirmed: t.Confirmed(), Since: t.Created, Tunnels: len(t.Peer.Tunnels()),
 		LocalIndex: t.LocalIndex(), RemoteIndex: t.RemoteIndex(),
-		Local: path.Local, LocalPort: m.self.ports[path.Port], Remote: path.Addr, RTT: t.roundTrip(), Forbidden: m.whyNot(t),
-		Suspect: suspect(t), Duplicate: holdersOf(t.peer).duplicate(now),
-		Activity: t.Activity(), Moves: slices.Clone(roamingOf(t).moves), FullCap: t.FullCap(now), Loss: m.nebulaPaths.loss(t, now),
+		Local: path.Local, LocalPort: m.self.Ports[path.Port], Remote: path.Addr, RTT: t.RoundTrip(), Forbidden: m.whyNot(t),
+		Suspect: suspect(t), Duplicate: holdersOf(t.Peer).duplicate(now),
+		Activity: t.Activity(), Moves: slices.Clone(roamingOf(t).moves), FullCap: t.FullCap(now), Loss: m.nebulaPaths.Loss(t, now),
 	}
 	if why, dropping := t.Dropping(now); dropping {
 		s.Dropping = why.String()
@@ -49,8 +51,8 @@ func (m *Mesh) status(t *tunnel, now mono.Time) PeerStatus {
 		_, lost := t.Gaps()
 		s.Lost = uint64(lost)
 	}
-	if e := m.relays.entryOf(path); e != nil {
-		s.Relay = e.Tunnel().peer.addr
+	if e := m.relays.EntryOf(path); e != nil {
+		s.Relay = e.Tunnel().Peer.Addr
 	}
 	if status, ok := m.lanes.Status(t.Tunnel, now); ok {
 		s.Lanes = &status
@@ -63,22 +65,22 @@ func (m *Mesh) Pending() []PendingStatus { return m.dialer.Pending() }
 
 // Connect starts a handshake with addr, unless there is a tunnel already.
 func (m *Mesh) Connect(addr netip.Addr, now mono.Time) error {
-	if m.self.id.IsOwn(addr) {
+	if m.self.Identity.IsOwn(addr) {
 		return ErrOwnAddress
 	}
-	if m.table.primaries[addr] == nil && !m.dialer.Start(addr, forData, 0, now) {
-		return fmt.Errorf("%d handshakes are already under way", maxDials)
+	if m.table.Primary(addr) == nil && !m.dialer.Start(addr, dial.ForData, 0, now) {
+		return fmt.Errorf("%d handshakes are already under way", dial.MaxDials)
 	}
 	return nil
 }
 
 // ClosePeer closes every tunnel to the peer that has an overlay address.
 func (m *Mesh) ClosePeer(addr netip.Addr, now mono.Time) error {
-	t := m.table.primaries[addr]
+	t := m.table.Primary(addr)
 	if t == nil {
 		return ErrNoTunnel
 	}
-	m.lifecycle.closePeer(t.peer, "closed by the operator", now)
+	m.lifecycle.closePeer(t.Peer, "closed by the operator", now)
 	return nil
 }
 
@@ -92,11 +94,11 @@ type ping struct {
 // Ping measures the round trip on each lane to addr, or on a Nebula peer's one
 // tunnel, after a handshake if need be. It calls done exactly once.
 func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult, error)) {
-	if m.self.id.IsOwn(addr) {
+	if m.self.Identity.IsOwn(addr) {
 		done(nil, ErrOwnAddress)
 		return
 	}
-	m.dialer.reach(addr, forData, func(t *tunnel, now mono.Time) {
+	m.dialer.Reach(addr, dial.ForData, func(t *hostmap.Tunnel, now mono.Time) {
 		switch {
 		case t == nil:
 			done(nil, fmt.Errorf("%w: the handshake was not answered", ErrNoTunnel))
@@ -105,16 +107,16 @@ func (m *Mesh) Ping(addr netip.Addr, now mono.Time, done func([]lanes.PingResult
 		default:
 			p := &ping{sent: now, done: done, timeout: m.timers.New(func(mono.Time) { endPings(t, 0) })}
 			p.timeout.Set(now.Add(pingTimeout))
-			pings := StateOf[[]*ping](t)
+			pings := hostmap.StateOf[[]*ping](t)
 			*pings = append(*pings, p)
-			m.out.test(t, now)
+			m.out.Test(t, now)
 		}
 	}, now)
 }
 
 // endPings reports the time of a test reply, or 0 for none, to whoever waits for one.
-func endPings(t *tunnel, answered mono.Time) {
-	waiting := StateOf[[]*ping](t)
+func endPings(t *hostmap.Tunnel, answered mono.Time) {
+	waiting := hostmap.StateOf[[]*ping](t)
 	pings := *waiting
 	*waiting = nil
 	for _, p := range pings {
@@ -126,7 +128,7 @@ func endPings(t *tunnel, answered mono.Time) {
 // Stats returns the tables' sizes and the counters.
 func (m *Mesh) Stats() Stats {
 	found, table := m.discovery.Stats(), m.table.Sizes()
-	s := Stats{Counters: m.out.count, Lanes: m.lanes.Stats(), Tables: Tables{
+	s := Stats{Counters: m.out.Count, Lanes: m.lanes.Stats(), Tables: Tables{
 		Peers: table.Peers, LanewayPeers: table.LanewayPeers, Tunnels: table.Tunnels, Unconfirmed: m.responder.waiting.Len(),
 		Pending: m.dialer.Len(), Relays: m.relays.Len(), Queued: m.gate.Len(), Timers: m.timers.Len(),
 		Lookups: table.Lookups + m.dialer.Indexes() + len(m.responder.answers) + m.nebulaPaths.Len() + m.relays.Len() + found.Tunnels,

@@ -6,6 +6,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"laneway/internal/compat"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -22,13 +26,13 @@ const (
 
 // recvErrors sends and takes the message that says "I do not know this index".
 type recvErrors struct {
-	Env
-	dialer      *dialer
+	hostmap.Env
+	dialer      *dial.Dialer
 	liveness    *liveness
-	relays      *relays
-	nebulaPaths *nebulaPaths
-	scouts      *scouts
-	closer      *closer
+	relays      *relay.Manager
+	nebulaPaths *nebula.Paths
+	scouts      *nebula.Scouts
+	closer      *nebula.Closer
 
 	started mono.Time
 	budget  *rate.Limiter
@@ -37,24 +41,24 @@ type recvErrors struct {
 
 // unknown takes a sealed datagram for an index that the plane lacked.
 func (r *recvErrors) unknown(h wire.Header, from plane.Path, now mono.Time) {
-	r.dialer.unknownIndex(h.Index, from, now)
-	if addr, ok := r.dialer.dialling(h.Index); ok {
-		if t := r.Table.primaries[addr]; t != nil {
+	r.dialer.UnknownIndex(h.Index, from, now)
+	if addr, ok := r.dialer.Dialling(h.Index); ok {
+		if t := r.Table.Primary(addr); t != nil {
 			r.liveness.missedReply(t)
 		}
 		return
 	}
-	if !r.Plane.IndexFree(h.Index) || !r.Self.cfg.Listen.SendRecvError.Allow(from.Addr.Addr()) {
+	if !r.Plane.IndexFree(h.Index) || !r.Self.Config.Listen.SendRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
 	copies := 1
-	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.Self.asNebula {
+	if h.Type < wire.TypeLaneData && h.Reserved == 0 && !r.Self.AsNebula {
 		// Nebula keeps an idle tunnel for ever. With one for each packet, a new connection would wait for TCP's fourth retry.
 		copies = compat.RecvErrors
 		r.rehandshake(h.Index, from, now)
 	}
-	for free := r.first(h.Index, now); copies > 0 && (free || allow(r.budget, now)); copies-- {
-		r.Out.recvError(from, h.Index, now)
+	for free := r.first(h.Index, now); copies > 0 && (free || hostmap.Allow(r.budget, now)); copies-- {
+		r.Out.RecvError(from, h.Index, now)
 	}
 }
 
@@ -83,26 +87,26 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 	if !r.told[index] || now.Sub(r.started) >= youthTime {
 		return
 	}
-	for _, t := range r.nebulaPaths.reverted(from, now) {
-		r.dialer.Start(t.peer.addr, forRenewal, t.own.Cert.Version(), now)
+	for _, t := range r.nebulaPaths.Reverted(from, now) {
+		r.dialer.Start(t.Peer.Addr, dial.ForRenewal, t.Own.Cert.Version(), now)
 	}
 }
 
 func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
-	r.Out.count.Rx.RecvError++
-	if !r.Self.cfg.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
+	r.Out.Count.Rx.RecvError++
+	if !r.Self.Config.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
-	r.dialer.later(index, from)
-	r.nebulaPaths.probeAnswered(index, now)
-	r.scouts.answered(index, now)
-	r.closer.onRecvError(index, now)
-	for _, t := range r.Table.byRemote[index] {
+	r.dialer.Later(index, from)
+	r.nebulaPaths.ProbeAnswered(index, now)
+	r.scouts.Answered(index, now)
+	r.closer.OnRecvError(index, now)
+	for _, t := range r.Table.WithRemoteIndex(index) {
 		// The port is not compared, since lanes reach the peer on several.
-		if t.relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
+		if t.Relayed() || t.Path().Addr.Addr() == from.Addr.Addr() {
 			r.liveness.onRecvError(t, from, now)
-			r.relays.onRecvError(t, now)
-			r.nebulaPaths.refused(t)
+			r.relays.OnRecvError(t, now)
+			r.nebulaPaths.Refused(t)
 		}
 	}
 }

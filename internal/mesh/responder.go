@@ -13,6 +13,10 @@ import (
 	"laneway/internal/handshake"
 	"laneway/internal/lanes"
 	"laneway/internal/mesh/admit"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -53,14 +57,14 @@ const (
 
 // responder answers message 1. Its tunnels disturb nothing until they are confirmed.
 type responder struct {
-	Env
+	hostmap.Env
 	extras, newcomers *rate.Limiter
 	lifecycle         *lifecycle
 	gate              *admit.Gate
 	lanes             *lanes.Manager
-	relays            *relays
-	dialer            *dialer
-	nebulaPaths       *nebulaPaths
+	relays            *relay.Manager
+	dialer            *dial.Dialer
+	nebulaPaths       *nebula.Paths
 
 	// answers holds the messages 1 that are queued, or whose tunnel still exists.
 	answers map[[sha256.Size]byte]*answer
@@ -79,7 +83,7 @@ type answer struct {
 	port   uint16           // that it came from
 	hello  *handshake.Hello // until the job is done
 	askers []plane.Path
-	tunnel *tunnel
+	tunnel *hostmap.Tunnel
 	// reply is nil while the job is queued, and once the tunnel is confirmed.
 	reply   []byte
 	replied mono.Time
@@ -98,18 +102,18 @@ type answer struct {
 }
 
 // answerOf returns nil for a tunnel that this process has not answered.
-func answerOf(t *tunnel) *answer { return *StateOf[*answer](t) }
+func answerOf(t *hostmap.Tunnel) *answer { return *hostmap.StateOf[*answer](t) }
 
 func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	source := from.Addr.Addr()
 	if from.Relay != nil {
-		entry := r.relays.entryOf(from)
+		entry := r.relays.EntryOf(from)
 		if entry == nil {
 			return
 		}
-		source = entry.Tunnel().peer.addr
-	} else if !r.Self.cfg.Lighthouse.RemoteAllow.AllowUnknown(source) {
-		r.Out.refuse(from, errBarred, now)
+		source = entry.Tunnel().Peer.Addr
+	} else if !r.Self.Config.Lighthouse.RemoteAllow.AllowUnknown(source) {
+		r.Out.Refuse(from, hostmap.ErrBarred, now)
 		return
 	}
 	digest := sha256.Sum256(body)
@@ -118,12 +122,12 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		return
 	}
 	if !r.gate.HasRoom(source) {
-		r.Out.count.Shed++
+		r.Out.Count.Shed++
 		return
 	}
-	hello, err := r.Self.host.Peek(body)
+	hello, err := r.Self.Handshakes.Peek(body)
 	if err != nil {
-		r.Out.refuse(from, err, now)
+		r.Out.Refuse(from, err, now)
 		return
 	}
 	a := &answer{digest: digest, hello: hello, asked: now, port: from.Addr.Port(), askers: []plane.Path{from}, pool: r.pool}
@@ -131,13 +135,13 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 	if r.gate.Len() >= longQueue {
 		r.later(a, from, now)
 	}
-	params := handshake.AnswerParams{Index: freeIndex(r.Rand, r.Plane.IndexFree), Time: r.Out.nextTime(r.Self.wall()), Wall: r.Self.wall()}
-	if hello.Marked && !r.Self.asNebula {
+	params := handshake.AnswerParams{Index: hostmap.FreeIndex(r.Rand, r.Plane.IndexFree), Time: r.Out.NextTime(r.Self.Wall()), Wall: r.Self.Wall()}
+	if hello.Marked && !r.Self.AsNebula {
 		if offer := r.lanes.Offer(); offer != nil {
 			params.Offer = offer.Append(nil)
 		}
 	}
-	host, entropy := r.Self.host, r.Self.entropy
+	host, entropy := r.Self.Handshakes, r.Self.Entropy
 	r.gate.Stranger(source, func() func(mono.Time) {
 		res, reply, err := host.Answer(hello, params, entropy)
 		return func(now mono.Time) {
@@ -149,7 +153,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			}
 			if err != nil {
 				delete(r.answers, digest)
-				r.Out.refuse(from, err, now)
+				r.Out.Refuse(from, err, now)
 			}
 		}
 	})
@@ -157,7 +161,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 
 func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono.Time) error {
 	// The trust may have been reloaded while the job waited.
-	if err := r.Self.id.Recheck(res.Peer, r.Self.wall()); err != nil {
+	if err := r.Self.Identity.Recheck(res.Peer, r.Self.Wall()); err != nil {
 		return err
 	}
 	if err := r.permits(res.Peer.Addrs, a.askers[0]); err != nil {
@@ -167,7 +171,7 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	if err != nil {
 		return err
 	}
-	r.Out.count.Answered++
+	r.Out.Count.Answered++
 	a.reply, a.offered = reply, res.Offer != nil
 	r.awaitConfirmation(t, a, now)
 	for _, asker := range a.askers {
@@ -175,16 +179,16 @@ func (r *responder) open(a *answer, res handshake.Result, reply []byte, now mono
 	}
 	a.hello, a.askers = nil, nil
 	// A Laneway initiator confirms at once. Nebula does only when it has something to send.
-	if wanted := t.peer.primary != nil || r.dialer.has(t.peer.addr); wanted && !res.Marked {
-		r.Out.test(t, now)
+	if wanted := t.Peer.Primary() != nil || r.dialer.Has(t.Peer.Addr); wanted && !res.Marked {
+		r.Out.Test(t, now)
 	}
 	r.evict(t, now)
 	return nil
 }
 
 // awaitConfirmation gives a tunnel that we answered confirmTime to bring a sealed packet.
-func (r *responder) awaitConfirmation(t *tunnel, a *answer, now mono.Time) {
-	*StateOf[*answer](t), a.tunnel, t.asked = a, t, a.asked
+func (r *responder) awaitConfirmation(t *hostmap.Tunnel, a *answer, now mono.Time) {
+	*hostmap.StateOf[*answer](t), a.tunnel, t.Asked = a, t, a.asked
 	a.place = r.waiting.PushBack(t)
 	a.expiry = r.Timers.New(func(now mono.Time) { r.lifecycle.remove(t, "never confirmed", now) })
 	a.expiry.Set(now.Add(confirmTime))
@@ -192,36 +196,36 @@ func (r *responder) awaitConfirmation(t *tunnel, a *answer, now mono.Time) {
 
 func (r *responder) permits(addrs []netip.Addr, from plane.Path) error {
 	if from.Relay != nil {
-		if entry := r.relays.entryOf(from); entry == nil || !slices.Contains(addrs, entry.Target()) {
-			return errWrongRelay
+		if entry := r.relays.EntryOf(from); entry == nil || !slices.Contains(addrs, entry.Target()) {
+			return hostmap.ErrWrongRelay
 		}
-	} else if !r.Self.cfg.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
-		return errBarred
+	} else if !r.Self.Config.Lighthouse.RemoteAllow.AllowAll(addrs, from.Addr.Addr()) {
+		return hostmap.ErrBarred
 	}
 	return nil
 }
 
 // evict keeps the unconfirmed tunnels within bounds. Within one peer it spends
 // first those of the newcomer's own source, then replays, then the oldest.
-func (r *responder) evict(newest *tunnel, now mono.Time) {
-	others := slices.DeleteFunc(slices.Clone(newest.peer.tunnels), func(t *tunnel) bool {
-		return t.stage != unconfirmed || t == newest
+func (r *responder) evict(newest *hostmap.Tunnel, now mono.Time) {
+	others := slices.DeleteFunc(slices.Clone(newest.Peer.Tunnels()), func(t *hostmap.Tunnel) bool {
+		return t.Stage() != hostmap.Unconfirmed || t == newest
 	})
 	if len(others) >= maxUnconfirmedPerPeer {
-		i := slices.IndexFunc(others, func(t *tunnel) bool { return t.Path().Addr.Addr() == newest.Path().Addr.Addr() })
+		i := slices.IndexFunc(others, func(t *hostmap.Tunnel) bool { return t.Path().Addr.Addr() == newest.Path().Addr.Addr() })
 		if i < 0 {
-			i = max(0, slices.IndexFunc(others, func(t *tunnel) bool { return t.peerTime <= t.peer.time }))
+			i = max(0, slices.IndexFunc(others, func(t *hostmap.Tunnel) bool { return t.PeerTime <= t.Peer.Time() }))
 		}
 		r.lifecycle.remove(others[i], "never confirmed", now)
 	}
 	if r.Plane.Overflows.Full(bound.UnconfirmedTunnels, r.waiting.Len()-1, maxUnconfirmed) {
-		r.lifecycle.remove(r.waiting.Front().Value.(*tunnel), "never confirmed", now)
+		r.lifecycle.remove(r.waiting.Front().Value.(*hostmap.Tunnel), "never confirmed", now)
 	}
 }
 
 // repeat answers a copy of a message 1, with no public-key work.
 func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
-	r.Out.count.Duplicates++
+	r.Out.Count.Duplicates++
 	a.steady = a.steady || from.Addr.Port() == a.port
 	switch {
 	case a.reply != nil:
@@ -230,7 +234,7 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 		if len(a.askers) < maxAskers && !slices.Contains(a.askers, from) {
 			a.askers = append(a.askers, from)
 		}
-		slow := now.Sub(a.asked) >= laterAfter || r.gate.Len() > few
+		slow := now.Sub(a.asked) >= laterAfter || r.gate.Len() > hostmap.Few
 		if slow && (a.laters == 0 || from.Addr.Port() != a.port) { // a copy from another port shows that it was lost
 			r.later(a, from, now)
 		}
@@ -239,28 +243,28 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 
 // later tells a Laneway initiator that its message 1 is in the queue, or it would try many more paths.
 func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
-	if a.hello.Marked && !r.Self.asNebula && to.Relay == nil && a.laters < maxLaters && r.Self.cfg.Listen.SendRecvError.Allow(to.Addr.Addr()) {
+	if a.hello.Marked && !r.Self.AsNebula && to.Relay == nil && a.laters < maxLaters && r.Self.Config.Listen.SendRecvError.Allow(to.Addr.Addr()) {
 		a.laters++
-		r.Out.recvError(to, a.hello.Index, now)
+		r.Out.RecvError(to, a.hello.Index, now)
 	}
 }
 
 // reply sends message 2 to where a copy of message 1 came from, and by other paths too if the first seem to be dead.
 func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	// While many wait, a copy more likely means that this host is slow than that a path is dead.
-	crowded := a.laters > 0 || r.waiting.Len() > few && !r.isNewcomer(a, now)
+	crowded := a.laters > 0 || r.waiting.Len() > hostmap.Few && !r.isNewcomer(a, now)
 	if crowded && now.Sub(a.replied) < laterAfter {
 		return
 	}
-	a.replied, from = now, r.lifecycle.keepHop(a.tunnel.peer.addr, from)
+	a.replied, from = now, r.lifecycle.keepHop(a.tunnel.Peer.Addr, from)
 	r.send(a, from, 0, now)
 	// A Laneway initiator leaves its first port only after some tries.
 	searching := a.offered && !a.steady && from.Addr.Port() != a.port
-	if from.Relay != nil || len(r.Self.ports) < 2 || !searching && now.Sub(a.tunnel.created) < altPortsAfter {
+	if from.Relay != nil || len(r.Self.Ports) < 2 || !searching && now.Sub(a.tunnel.Created) < altPortsAfter {
 		return
 	}
-	others := r.Self.byOtherHops(from)
-	if old := a.tunnel.peer.primary; r.nebulaPaths.hasAlias(old, from.Addr) { // Nebula calls from there though it cannot hear
+	others := r.Self.ByOtherHops(from)
+	if old := a.tunnel.Peer.Primary(); r.nebulaPaths.HasAlias(old, from.Addr) { // Nebula calls from there though it cannot hear
 		others = append(others, old.Path())
 	}
 	if len(others) > 0 && r.spendExtra(len(others), now) {
@@ -285,8 +289,8 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 			return
 		}
 		away := from
-		away.Port = a.pool.NextPooled(len(r.Self.ports))
-		r.pool.NextPooled(len(r.Self.ports))
+		away.Port = a.pool.NextPooled(len(r.Self.Ports))
+		r.pool.NextPooled(len(r.Self.Ports))
 		a.altPorts++
 		if r.send(a, away, flags, now); !a.offered && a.leadBack == nil {
 			a.leadBack = r.Timers.New(func(now mono.Time) { r.leadBack(a, from, now) })
@@ -298,43 +302,43 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 // isNewcomer reports whether a Laneway caller is one of the few that are searched for however many wait. Those who cannot hear us
 // at all may keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
 func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
-	age := max(now.Sub(a.asked), r.Self.wall().Sub(time.Unix(0, int64(a.tunnel.peerTime))))
-	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || allow(r.newcomers, now))
+	age := max(now.Sub(a.asked), r.Self.Wall().Sub(time.Unix(0, int64(a.tunnel.PeerTime))))
+	a.newcomer = a.offered && a.copies > 0 && age < newcomerTime && (a.newcomer || hostmap.Allow(r.newcomers, now))
 	return a.newcomer
 }
 
 // spendExtra reports whether n more datagrams may go to the source of a message 1, which may be forged. The probe
 // budget keeps them from adding to an overload, but our own traffic refills it, so they have a fixed rate too.
 func (r *responder) spendExtra(n int, now mono.Time) bool {
-	return allowN(r.extras, n, now) && r.Budget.Spend(path.Handshake, n, 0, now)
+	return hostmap.AllowN(r.extras, n, now) && r.Budget.Spend(path.Handshake, n, 0, now)
 }
 
 // leadBack tests an unconfirmed tunnel from the port that Nebula called. If a reply from a pool port has reached it, it sends
 // there and calls no more, though a filter may keep that out. It follows the first test that gets through.
 func (r *responder) leadBack(a *answer, called plane.Path, now mono.Time) {
-	if r.permits(a.tunnel.cert.Addrs, called) == nil && r.spendExtra(1, now) {
-		r.Out.testOn(a.tunnel, called, now)
+	if r.permits(a.tunnel.Cert.Addrs, called) == nil && r.spendExtra(1, now) {
+		r.Out.TestOn(a.tunnel, called, now)
 	}
 	a.leadBack.Set(now.Add(leadBackGap))
 }
 
 func (r *responder) send(a *answer, to plane.Path, flags uint16, now mono.Time) {
-	if r.permits(a.tunnel.cert.Addrs, to) == nil {
-		r.Out.sendHandshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
+	if r.permits(a.tunnel.Cert.Addrs, to) == nil {
+		r.Out.Handshake(to, wire.Header{Reserved: flags, Index: a.tunnel.RemoteIndex(), Counter: 2}, a.reply, now)
 	}
 }
 
 // confirm takes the first sealed packet on a tunnel that we answered.
-func (r *responder) confirm(t *tunnel, e plane.Event, now mono.Time) {
+func (r *responder) confirm(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	r.settle(answerOf(t))
-	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.cert.Addrs, e.From) == nil {
-		t.Move(r.lifecycle.firstPath(t.peer.addr, t.Laneway(), e.From, now), Immediate, now)
-	} else if old := t.peer.primary; old != nil && t.Laneway() && !t.relayed() && !old.relayed() && t.Path().Addr == abandoned(old) {
-		t.Move(old.Path(), Immediate, now) // nothing shows that our reply arrived where the first copy came from
+	if (e.From.Relay != nil || !away(e.Header)) && r.permits(t.Cert.Addrs, e.From) == nil {
+		t.Move(r.lifecycle.firstPath(t.Peer.Addr, t.Laneway(), e.From, now), hostmap.Immediate, now)
+	} else if old := t.Peer.Primary(); old != nil && t.Laneway() && !t.Relayed() && !old.Relayed() && t.Path().Addr == abandoned(old) {
+		t.Move(old.Path(), hostmap.Immediate, now) // nothing shows that our reply arrived where the first copy came from
 	}
-	for _, older := range slices.Clone(t.peer.tunnels[:slices.Index(t.peer.tunnels, t)]) {
+	for _, older := range slices.Clone(t.Peer.Tunnels()[:slices.Index(t.Peer.Tunnels(), t)]) {
 		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
-		if older.stage == unconfirmed && answerOf(t).replied.Sub(answerOf(older).replied) > slowGap {
+		if older.Stage() == hostmap.Unconfirmed && answerOf(t).replied.Sub(answerOf(older).replied) > hostmap.SlowGap {
 			r.lifecycle.remove(older, "superseded", now)
 		}
 	}
@@ -353,7 +357,7 @@ func (r *responder) settle(a *answer) {
 	a.reply = nil
 }
 
-func (r *responder) forget(t *tunnel) {
+func (r *responder) forget(t *hostmap.Tunnel) {
 	if answerOf(t) != nil {
 		r.settle(answerOf(t))
 		delete(r.answers, answerOf(t).digest)

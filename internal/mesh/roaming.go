@@ -9,6 +9,8 @@ import (
 	"laneway/internal/compat"
 	"laneway/internal/lanes"
 	"laneway/internal/lighthouse"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
@@ -21,9 +23,8 @@ const (
 	firstProbeGap = 100 * time.Millisecond
 	lastProbeGap  = 3200 * time.Millisecond
 	maxMoves      = 8
-	// returnLabel marks the tests of an address that the lanes have left. They are returnGap apart.
-	returnLabel = wayLabel + 1
-	returnGap   = 500 * time.Millisecond
+	// returnGap spaces the tests of an address that the lanes have left.
+	returnGap = 500 * time.Millisecond
 )
 
 // roamingState is what roaming keeps for each tunnel.
@@ -41,63 +42,63 @@ type roamingState struct {
 	queried  mono.Time
 }
 
-func roamingOf(t *tunnel) *roamingState { return StateOf[roamingState](t) }
+func roamingOf(t *hostmap.Tunnel) *roamingState { return hostmap.StateOf[roamingState](t) }
 
 // roaming follows a peer that roams, and looks for a direct or preferred address.
 type roaming struct {
-	Env
+	hostmap.Env
 	lanes       *lanes.Manager
 	discovery   *lighthouse.Discovery
 	discoverer  *discoverer
-	nebulaPaths *nebulaPaths
-	scouts      *scouts
+	nebulaPaths *nebula.Paths
+	scouts      *nebula.Scouts
 }
 
-func (r *roaming) adopt(t *tunnel, now mono.Time) {
+func (r *roaming) adopt(t *hostmap.Tunnel, now mono.Time) {
 	c := roamingOf(t)
 	c.probe = r.Timers.New(func(now mono.Time) { r.probeBetter(t, now) })
 	c.queried, c.probeGap = now, firstProbeGap
-	r.scouts.adopt(t, now)
+	r.scouts.Adopt(t, now)
 	r.arm(t, now)
 }
 
-func (r *roaming) release(t *tunnel) {
+func (r *roaming) release(t *hostmap.Tunnel) {
 	roamingOf(t).probe.Stop()
-	r.scouts.forget(t)
+	r.scouts.Forget(t)
 }
 
 // arm starts the search for a better address, if a primary's present path calls for one.
-func (r *roaming) arm(t *tunnel, now mono.Time) {
+func (r *roaming) arm(t *hostmap.Tunnel, now mono.Time) {
 	if c := roamingOf(t); c.probe != nil && r.couldBeBetter(t) && !c.probe.Armed() { // an inherited tunnel has no timer until it resumes
 		at := now.Add(c.probeGap)
 		if c.probeGap == lastProbeGap {
-			at = onGrid(at)
+			at = hostmap.OnGrid(at)
 		}
 		c.probe.Set(at)
 	}
 }
 
 // replaced takes a tunnel that was primary until now.
-func (r *roaming) replaced(old *tunnel) {
+func (r *roaming) replaced(old *hostmap.Tunnel) {
 	r.release(old)
-	roamingOf(old.peer.primary).abandoned = abandoned(old)
+	roamingOf(old.Peer.Primary()).abandoned = abandoned(old)
 }
 
 // leaving precedes a move, so that the peer's stragglers from the old address do not undo it.
-func (r *roaming) leaving(t *tunnel, now mono.Time) {
+func (r *roaming) leaving(t *hostmap.Tunnel, now mono.Time) {
 	c := roamingOf(t)
 	c.left, c.leftAt = t.Path().Addr, now
 }
 
 // moved records why a tunnel has come to its present path.
-func (r *roaming) moved(t *tunnel, from plane.Path, why string, now mono.Time) {
+func (r *roaming) moved(t *hostmap.Tunnel, from plane.Path, why string, now mono.Time) {
 	c := roamingOf(t)
 	m := lanes.Move{At: now, From: r.name(from), To: r.name(t.Path()), Reason: why}
 	c.moves = append(c.moves[max(0, len(c.moves)-maxMoves+1):], m)
-	r.Out.log.Info("Tunnel moved", "peer", t.cert.Name, "addr", t.peer.addr, "from", m.From, "to", m.To, "reason", why)
-	if t.primary() {
+	r.Out.Log.Info("Tunnel moved", "peer", t.Cert.Name, "addr", t.Peer.Addr, "from", m.From, "to", m.To, "reason", why)
+	if t.Primary() {
 		r.arm(t, now)
-		r.discovery.Roamed(t.cert, t.Path().Addr)
+		r.discovery.Roamed(t.Cert, t.Path().Addr)
 	}
 }
 
@@ -105,28 +106,30 @@ func (r *roaming) name(path plane.Path) string {
 	if path.Relay != nil {
 		return "relay"
 	} else if path.Link != 0 {
-		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, r.Self.ports[path.Port]), path.Addr)
+		return fmt.Sprintf("%s to %s", netip.AddrPortFrom(path.Local, r.Self.Ports[path.Port]), path.Addr)
 	}
-	return fmt.Sprintf(":%d to %s", r.Self.ports[path.Port], path.Addr)
+	return fmt.Sprintf(":%d to %s", r.Self.Ports[path.Port], path.Addr)
 }
 
 // roam follows an authentic packet that came straight from a new address, or to another of ours.
-func (r *roaming) roam(t *tunnel, from plane.Path, now mono.Time) { r.follow(t, from, false, now) }
+func (r *roaming) roam(t *hostmap.Tunnel, from plane.Path, now mono.Time) {
+	r.follow(t, from, false, now)
+}
 
 // follow is roam, for a path that may just have answered a test.
-func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Time) {
+func (r *roaming) follow(t *hostmap.Tunnel, from plane.Path, answered bool, now mono.Time) {
 	c, old := roamingOf(t), t.Path()
 	if old.Relay == nil && old.Addr == from.Addr && old.Local == from.Local || from.Addr == c.left && now.Sub(c.leftAt) < compat.RoamBack ||
-		r.nebulaPaths.expects(t, from, now) || r.nebulaPaths.hasAlias(t.peer.primary, from.Addr) || !r.allows(t, from) {
+		r.nebulaPaths.Expects(t, from, now) || r.nebulaPaths.HasAlias(t.Peer.Primary(), from.Addr) || !r.allows(t, from) {
 		return
 	}
 	// Each direction has its own path, so a Laneway peer may well stay on a link of its own that only sends, or on one of ours that only receives.
-	otherLink := old.Relay == nil && old.Link != 0 && from.Addr.Addr() == old.Addr.Addr() && !r.Self.links.SameLink(from.Local, old.Local)
+	otherLink := old.Relay == nil && old.Link != 0 && from.Addr.Addr() == old.Addr.Addr() && !r.Self.Links.SameLink(from.Local, old.Local)
 	if !t.Quirks().SinglePath && !answered && (from.Addr == c.abandoned || otherLink) {
 		if now.Sub(c.tested) >= returnGap {
 			c.back, c.tested = from, now
-			r.Out.count.Tx.TestRequest++
-			t.SendOn(from, wire.TypeTest, wire.SubtypeTestRequest, returnLabel.Body(), now)
+			r.Out.Count.Tx.TestRequest++
+			t.SendOn(from, wire.TypeTest, wire.SubtypeTestRequest, hostmap.ReturnLabel.Body(), now)
 		}
 		return
 	}
@@ -137,11 +140,11 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 			from.Port = old.Port
 		}
 	}
-	r.Out.count.Roams++
+	r.Out.Count.Roams++
 	r.leaving(t, now)
-	mode := Forced
+	mode := hostmap.Forced
 	if old.Relay != nil || r.onStandby(t) || r.discovery.Preferred(from.Addr.Addr()) && !r.discovery.Preferred(old.Addr.Addr()) { // which probeBetter has found
-		mode = AfterDrain
+		mode = hostmap.AfterDrain
 	}
 	t.Move(from, mode, now)
 	r.moved(t, old, why, now)
@@ -149,9 +152,9 @@ func (r *roaming) follow(t *tunnel, from plane.Path, answered bool, now mono.Tim
 }
 
 // replied takes the path that roam had doubted, if its test has been answered.
-func (r *roaming) replied(t *tunnel, label wire.Label, now mono.Time) {
+func (r *roaming) replied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
 	c, back := roamingOf(t), roamingOf(t).back
-	if label != returnLabel || !back.Addr.IsValid() {
+	if label != hostmap.ReturnLabel || !back.Addr.IsValid() {
 		return
 	}
 	if c.back = (plane.Path{}); back.Addr == c.abandoned {
@@ -160,50 +163,50 @@ func (r *roaming) replied(t *tunnel, label wire.Label, now mono.Time) {
 	r.follow(t, back, true, now)
 }
 
-func (r *roaming) allows(t *tunnel, from plane.Path) bool {
-	links, remote, port := r.Self.links, from.Addr.Addr(), t.Path().Addr.Port()
-	if t.relayed() { // so it has no port of its own
+func (r *roaming) allows(t *hostmap.Tunnel, from plane.Path) bool {
+	links, remote, port := r.Self.Links, from.Addr.Addr(), t.Path().Addr.Port()
+	if t.Relayed() { // so it has no port of its own
 		port = from.Addr.Port()
 	}
-	return links.Cost(from) != uplink.Gone && r.Self.allows(t.cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, port))) > 0
+	return links.Cost(from) != uplink.Gone && r.Self.Allows(t.Cert.Addrs, remote) && len(links.Routes(netip.AddrPortFrom(remote, port))) > 0
 }
 
 // answerTest replies to a test request. One that came straight from the peer is answered that way, if it is looking for a path.
-func (r *roaming) answerTest(t *tunnel, e plane.Event, now mono.Time) {
+func (r *roaming) answerTest(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	switch {
 	case e.From.Relay != nil:
-	case t.Quirks().SinglePath && (!t.relayed() || r.Self.asNebula): // the plane spaces out its roam events
+	case t.Quirks().SinglePath && (!t.Relayed() || r.Self.AsNebula): // the plane spaces out its roam events
 		r.roam(t, e.From, now)
-	case t.relayed() && r.allows(t, e.From):
-		t.SendOn(r.Self.links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
+	case t.Relayed() && r.allows(t, e.From):
+		t.SendOn(r.Self.Links.Answer(e.From), wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 		return
 	}
 	t.Send(wire.TypeTest, wire.SubtypeTestReply, e.Body, now)
 }
 
-func (r *roaming) couldBeBetter(t *tunnel) bool {
-	return t.relayed() || len(r.Self.cfg.PreferredRanges) > 0 && !r.Self.cfg.Lighthouse.AmLighthouse &&
+func (r *roaming) couldBeBetter(t *hostmap.Tunnel) bool {
+	return t.Relayed() || len(r.Self.Config.PreferredRanges) > 0 && !r.Self.Config.Lighthouse.AmLighthouse &&
 		!r.discovery.Preferred(t.Path().Addr.Addr()) || r.onStandby(t)
 }
 
 // probeBetter tests the better addresses of a tunnel that is new or in use. A reply
 // from one of them is a roam like any other.
-func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
+func (r *roaming) probeBetter(t *hostmap.Tunnel, now mono.Time) {
 	c := roamingOf(t)
 	if !r.couldBeBetter(t) {
 		return
 	}
-	if c.probeGap < lastProbeGap || t.flowing(lastProbeGap, now) {
+	if c.probeGap < lastProbeGap || t.Flowing(lastProbeGap, now) {
 		var routes []plane.Path
-		for _, remote := range r.discovery.Candidates(t.peer.addr) {
-			if t.relayed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
-				routes = append(routes, r.Self.routes(remote, 1)...)
+		for _, remote := range r.discovery.Candidates(t.Peer.Addr) {
+			if t.Relayed() || r.discovery.Preferred(remote.Addr()) || r.leavesStandby(t, remote) {
+				routes = append(routes, r.Self.Routes(remote, 1)...)
 			}
 		}
-		r.scouts.try(t, routes, now)
-		if now.Sub(c.queried) >= r.Self.cfg.Timers.RequeryWait {
+		r.scouts.Try(t, routes, now)
+		if now.Sub(c.queried) >= r.Self.Config.Timers.RequeryWait {
 			c.queried = now
-			r.discoverer.query(t.peer.addr, now)
+			r.discoverer.query(t.Peer.Addr, now)
 		}
 	}
 	c.probeGap = min(2*c.probeGap, lastProbeGap)
@@ -211,7 +214,7 @@ func (r *roaming) probeBetter(t *tunnel, now mono.Time) {
 }
 
 // migrate puts a tunnel on another pair of addresses, and has the peer follow.
-func (r *roaming) migrate(t *tunnel, to plane.Path, mode MoveMode, why string, now mono.Time) {
+func (r *roaming) migrate(t *hostmap.Tunnel, to plane.Path, mode hostmap.MoveMode, why string, now mono.Time) {
 	old := t.Path()
 	r.leaving(t, now)
 	if old.Addr != to.Addr {
@@ -219,12 +222,12 @@ func (r *roaming) migrate(t *tunnel, to plane.Path, mode MoveMode, why string, n
 	}
 	t.Move(to, mode, now)
 	r.moved(t, old, why, now)
-	r.Out.testOn(t, to, now)
+	r.Out.TestOn(t, to, now)
 }
 
 // abandoned returns the last of the peer's addresses that this host itself has left, if only with its base.
-func abandoned(t *tunnel) netip.AddrPort {
-	if primary := t.Path().Addr; t.basePath().Addr.Addr() != primary.Addr() {
+func abandoned(t *hostmap.Tunnel) netip.AddrPort {
+	if primary := t.Path().Addr; t.BasePath().Addr.Addr() != primary.Addr() {
 		return primary
 	}
 	return roamingOf(t).abandoned
@@ -232,16 +235,16 @@ func abandoned(t *tunnel) netip.AddrPort {
 
 // onStandby reports whether a tunnel with Nebula goes through a VPN or a backup link although another of the peer's addresses costs less.
 // Between Laneway hosts the lanes see to that.
-func (r *roaming) onStandby(t *tunnel) bool {
-	return t.Quirks().SinglePath && (!r.Self.links.Offered(t.Path().Local) || r.Self.links.Cost(t.Path()) > 0) &&
-		slices.ContainsFunc(r.discovery.Candidates(t.peer.addr), func(remote netip.AddrPort) bool { return r.leavesStandby(t, remote) })
+func (r *roaming) onStandby(t *hostmap.Tunnel) bool {
+	return t.Quirks().SinglePath && (!r.Self.Links.Offered(t.Path().Local) || r.Self.Links.Cost(t.Path()) > 0) &&
+		slices.ContainsFunc(r.discovery.Candidates(t.Peer.Addr), func(remote netip.AddrPort) bool { return r.leavesStandby(t, remote) })
 }
 
-func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
-	links, current, best := r.Self.links, t.Path(), r.Self.routes(remote, 1)
+func (r *roaming) leavesStandby(t *hostmap.Tunnel, remote netip.AddrPort) bool {
+	links, current, best := r.Self.Links, t.Path(), r.Self.Routes(remote, 1)
 	// The monitor sees to the address that a failover has left, and knows when that must be held down.
-	if r.nebulaPaths.monitors(t) && links.Offered(current.Local) {
-		current = r.nebulaPaths.preferred(t)
+	if r.nebulaPaths.Monitors(t) && links.Offered(current.Local) {
+		current = r.nebulaPaths.Preferred(t)
 	}
 	elsewhere := remote.Addr() != current.Addr.Addr() && remote.Addr() != t.Path().Addr.Addr()
 	return t.Quirks().SinglePath && (elsewhere || !links.Offered(current.Local)) && len(best) > 0 && links.Offered(best[0].Local) &&
@@ -249,16 +252,16 @@ func (r *roaming) leavesStandby(t *tunnel, remote netip.AddrPort) bool {
 }
 
 // pairs lists the pairs of addresses that may reach a tunnel's peer. Unless it is told to, it leaves out those that cost more than its current path.
-func (r *roaming) pairs(t *tunnel, costly bool) (pairs []plane.Path) {
-	links, current := r.Self.links, t.Path()
+func (r *roaming) pairs(t *hostmap.Tunnel, costly bool) (pairs []plane.Path) {
+	links, current := r.Self.Links, t.Path()
 	pairs = links.Routes(current.Addr)
-	for _, remote := range r.discovery.Candidates(t.peer.addr) {
+	for _, remote := range r.discovery.Candidates(t.Peer.Addr) {
 		if remote.Addr() != current.Addr.Addr() {
 			pairs = append(pairs, links.Routes(remote)...)
 		}
 	}
 	return slices.DeleteFunc(pairs, func(p plane.Path) bool {
-		return links.MayLoop(p, current) || !r.Self.allows(t.cert.Addrs, p.Addr.Addr()) ||
+		return links.MayLoop(p, current) || !r.Self.Allows(t.Cert.Addrs, p.Addr.Addr()) ||
 			!costly && !t.Forbidden() && links.PairCost(p, 0) > links.PairCost(current, 0)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"laneway/internal/handshake"
+	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
@@ -16,78 +17,78 @@ type switchboard Mesh
 // To the dialer.
 
 func (s *switchboard) Dial(addr netip.Addr, now mono.Time) {
-	s.dialer.startForRelay(addr, now)
+	s.dialer.StartForRelay(addr, now)
 }
 
 func (s *switchboard) Dialling(index wire.Index) (netip.Addr, bool) {
-	return s.dialer.dialling(index)
+	return s.dialer.Dialling(index)
 }
 
 func (s *switchboard) HandleReply(e plane.Event, now mono.Time) {
-	s.dialer.handleReply(e, now)
+	s.dialer.HandleReply(e, now)
 }
 
-func (s *switchboard) Ready(target netip.Addr, relayTunnel *tunnel, via plane.Path, now mono.Time) {
-	s.dialer.relayReady(target, relayTunnel, via, now)
+func (s *switchboard) Ready(target netip.Addr, relayTunnel *hostmap.Tunnel, via plane.Path, now mono.Time) {
+	s.dialer.RelayReady(target, relayTunnel, via, now)
 }
 
 // To the relay manager.
 
-func (s *switchboard) HasEntries(t *tunnel) bool {
-	return s.relays.hasEntries(t)
+func (s *switchboard) HasEntries(t *hostmap.Tunnel) bool {
+	return s.relays.HasEntries(t)
 }
 
-func (s *switchboard) RelayTunnel(path plane.Path) *tunnel {
-	return s.relays.tunnelOf(path)
+func (s *switchboard) RelayTunnel(path plane.Path) *hostmap.Tunnel {
+	return s.relays.TunnelOf(path)
 }
 
 func (s *switchboard) RequestEntry(relay, target netip.Addr, silent bool, now mono.Time) {
-	s.relays.request(relay, target, silent, now)
+	s.relays.Request(relay, target, silent, now)
 }
 
 // To package nebula.
 
 func (s *switchboard) DeadPaths(now mono.Time) bool {
-	return s.nebulaPaths.deadPaths(now)
+	return s.nebulaPaths.DeadPaths(now)
 }
 
-func (s *switchboard) EnsureClosed(t *tunnel, now mono.Time) {
-	s.closer.ensure(t, now)
+func (s *switchboard) EnsureClosed(t *hostmap.Tunnel, now mono.Time) {
+	s.closer.Ensure(t, now)
 }
 
-func (s *switchboard) AfterCloses(t *tunnel, target netip.Addr, request func(mono.Time), now mono.Time) {
-	s.closer.afterCloses(t, target, request, now)
+func (s *switchboard) AfterCloses(t *hostmap.Tunnel, target netip.Addr, request func(mono.Time), now mono.Time) {
+	s.closer.AfterCloses(t, target, request, now)
 }
 
 // To the lifecycle.
 
-func (s *switchboard) Install(res handshake.Result, path plane.Path, now mono.Time) (*tunnel, error) {
+func (s *switchboard) Install(res handshake.Result, path plane.Path, now mono.Time) (*hostmap.Tunnel, error) {
 	return s.lifecycle.install(res, path, now)
 }
 
-func (s *switchboard) Accept(t *tunnel, now mono.Time) {
+func (s *switchboard) Accept(t *hostmap.Tunnel, now mono.Time) {
 	s.lifecycle.accept(t, now)
 }
 
-func (s *switchboard) Close(t *tunnel, why string, now mono.Time) {
+func (s *switchboard) Close(t *hostmap.Tunnel, why string, now mono.Time) {
 	s.lifecycle.close(t, why, now)
 }
 
-func (s *switchboard) Remove(t *tunnel, why string, now mono.Time) {
+func (s *switchboard) Remove(t *hostmap.Tunnel, why string, now mono.Time) {
 	s.lifecycle.remove(t, why, now)
 }
 
 // To liveness and the validator.
 
-func (s *switchboard) Health(t *tunnel) Health {
+func (s *switchboard) Health(t *hostmap.Tunnel) hostmap.Health {
 	return health(t)
 }
 
-func (s *switchboard) Verify(t *tunnel, why symptom, now mono.Time) {
+func (s *switchboard) Verify(t *hostmap.Tunnel, why hostmap.Symptom, now mono.Time) {
 	s.liveness.verify(t, why, now)
 }
 
-func (s *switchboard) AwaitAnswer(t *tunnel, now mono.Time) {
+func (s *switchboard) AwaitAnswer(t *hostmap.Tunnel, now mono.Time) {
 	s.liveness.awaitAnswer(t, now)
 }
 
@@ -95,7 +96,7 @@ func (s *switchboard) CheckLighthouses(asked, now mono.Time) {
 	s.liveness.checkLighthouses(asked, now)
 }
 
-func (s *switchboard) MayEndByHandshake(t *tunnel) {
+func (s *switchboard) MayEndByHandshake(t *hostmap.Tunnel) {
 	mayEndByHandshake(t)
 }
 
@@ -105,28 +106,28 @@ func (s *switchboard) Query(addr netip.Addr, now mono.Time) {
 	s.discoverer.query(addr, now)
 }
 
-func (s *switchboard) Pairs(t *tunnel, costly bool) []plane.Path {
+func (s *switchboard) Pairs(t *hostmap.Tunnel, costly bool) []plane.Path {
 	return s.roaming.pairs(t, costly)
 }
 
-func (s *switchboard) Leaving(t *tunnel, now mono.Time) {
+func (s *switchboard) Leaving(t *hostmap.Tunnel, now mono.Time) {
 	s.roaming.leaving(t, now)
 }
 
-func (s *switchboard) Moved(t *tunnel, from plane.Path, why string, now mono.Time) {
+func (s *switchboard) Moved(t *hostmap.Tunnel, from plane.Path, why string, now mono.Time) {
 	s.roaming.moved(t, from, why, now)
 }
 
 // To the lanes, which ignore a tunnel that has none.
 
-func (s *switchboard) ListenPort(t *tunnel) (uint16, bool) {
+func (s *switchboard) ListenPort(t *hostmap.Tunnel) (uint16, bool) {
 	return s.lanes.ListenPort(t.Tunnel)
 }
 
-func (s *switchboard) Requested(t *tunnel, now mono.Time) {
+func (s *switchboard) Requested(t *hostmap.Tunnel, now mono.Time) {
 	s.lanes.Requested(t.Tunnel, now)
 }
 
-func (s *switchboard) WakeLanes(t *tunnel, now mono.Time) {
+func (s *switchboard) WakeLanes(t *hostmap.Tunnel, now mono.Time) {
 	s.lanes.Wake(t.Tunnel, now)
 }

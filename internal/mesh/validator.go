@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"laneway/internal/lanes"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -44,66 +47,66 @@ type validationState struct {
 	retry   *timer.Timer
 }
 
-func validationOf(t *tunnel) *validationState { return StateOf[validationState](t) }
+func validationOf(t *hostmap.Tunnel) *validationState { return hostmap.StateOf[validationState](t) }
 
 // validator finds out whether the peer still has a tunnel that data waits for.
 type validator struct {
-	Env
+	hostmap.Env
 	lanes       *lanes.Manager
 	liveness    *liveness
-	relays      *relays
-	nebulaPaths *nebulaPaths
+	relays      *relay.Manager
+	nebulaPaths *nebula.Paths
 }
 
 // begin takes an EventUnvalidated.
-func (v *validator) begin(t *tunnel, now mono.Time) {
+func (v *validator) begin(t *hostmap.Tunnel, now mono.Time) {
 	s := validationOf(t)
-	if v.Self.asNebula {
+	if v.Self.AsNebula {
 		t.Validated(t.Paused(), now)
 		return
 	}
 	*s = validationState{stage: validating, began: now, paused: t.Paused(), deadline: now.Add(maxValidation), retry: v.Timers.New(func(now mono.Time) { v.retest(t, now) })}
-	s.label = v.nebulaPaths.spareLabel(t.peer)
+	s.label = v.nebulaPaths.SpareLabel(t.Peer)
 	v.lanes.Paused(t.Tunnel, now)
 	v.test(t, now)
 }
 
 // mayEndByHandshake precedes each message 1 that t's peer may answer.
-func mayEndByHandshake(t *tunnel) {
+func mayEndByHandshake(t *hostmap.Tunnel) {
 	if s := validationOf(t); t.Quirks().DropsTunnelOnRehandshake && s.stage != validationExpired {
 		t.Invalidate()
 		s.stale = s.unanswered
 	}
 }
 
-func (v *validator) test(t *tunnel, now mono.Time) {
+func (v *validator) test(t *hostmap.Tunnel, now mono.Time) {
 	s := validationOf(t)
 	s.unanswered++
-	v.Out.count.Tx.TestRequest++
+	v.Out.Count.Tx.TestRequest++
 	t.Send(wire.TypeTest, wire.SubtypeTestRequest, s.label.Body(), now)
 	// The gap doubles slowly, as data waits for the next test even when a search has found a path.
-	gap := min(slowGap, (quickTests*quickGap+t.roundTrip())<<min(s.retries/quickTests, quickTests))
+	gap := min(hostmap.SlowGap, (hostmap.QuickTests*hostmap.QuickGap+t.RoundTrip())<<min(s.retries/hostmap.QuickTests, hostmap.QuickTests))
 	s.retry.Set(min(s.deadline, now.Add(gap)))
 }
 
-func (v *validator) retest(t *tunnel, now mono.Time) {
+func (v *validator) retest(t *hostmap.Tunnel, now mono.Time) {
 	switch s := validationOf(t); {
-	case t.stage != live: // its data goes by another tunnel now
+	case t.Stage() != hostmap.Live: // its data goes by another tunnel now
 	case now >= s.deadline:
 		v.end(t, validationExpired, now)
-	case !t.primary() && !v.relays.hasEntries(t): // no data waits for it, unless it becomes primary again
-		s.retry.Set(now.Add(slowGap))
+	case !t.Primary() && !v.relays.HasEntries(t): // no data waits for it, unless it becomes primary again
+		s.retry.Set(now.Add(hostmap.SlowGap))
 	default:
 		if s.retries++; s.retries == 1 { // by now the data itself would have begun a search
 			v.lanes.Check(t.Tunnel, now)
 		}
 		v.test(t, now)
-		v.liveness.verify(t, unheard, now)
+		v.liveness.verify(t, hostmap.Unheard, now)
 	}
 }
 
 // replied takes a test reply. Even one that proves nothing shows that the peer is in reach, so the next test need not wait.
-func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
+func (v *validator) replied(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 	s := validationOf(t)
 	ours := wire.LabelOf(e.Body) == s.label && e.Stamp >= s.began
 	switch {
@@ -121,10 +124,10 @@ func (v *validator) replied(t *tunnel, e plane.Event, now mono.Time) {
 	}
 }
 
-func (v *validator) end(t *tunnel, stage validationStage, now mono.Time) {
+func (v *validator) end(t *hostmap.Tunnel, stage validationStage, now mono.Time) {
 	validationOf(t).retry.Stop()
 	validationOf(t).stage = stage
 	t.Validated(validationOf(t).paused, now)
 }
 
-func (v *validator) forget(t *tunnel) { validationOf(t).retry.Stop() }
+func (v *validator) forget(t *hostmap.Tunnel) { validationOf(t).retry.Stop() }

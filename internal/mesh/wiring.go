@@ -7,6 +7,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"laneway/internal/lanes"
+	"laneway/internal/mesh/dial"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/relay"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -15,14 +19,14 @@ import (
 
 // join makes the machines, and gives each the others that it calls.
 func (m *Mesh) join(o Options, now mono.Time) {
-	env := Env{Self: m.self, Table: m.table, Out: m.out, Plane: m.plane, Timers: &m.timers, Rand: o.Rand, Budget: new(path.Budget)}
+	env := hostmap.Env{Self: m.self, Table: m.table, Out: m.out, Plane: m.plane, Timers: &m.timers, Rand: o.Rand, Budget: new(path.Budget)}
 	others := (*switchboard)(m)
-	m.dialer = newDialer(env, others, m.gate, m.discovery)
-	m.relays = newRelays(env, others)
-	m.nebulaPaths = newNebulaPaths(env, others)
-	m.closer = newCloser(env, others)
+	m.dialer = dial.New(env, others, m.gate, m.discovery)
+	m.relays = relay.New(env, others)
+	m.nebulaPaths = nebula.NewPaths(env, others)
+	m.closer = nebula.NewCloser(env, others)
 	m.lanes = m.newLanes(o, env.Budget)
-	prober := newScouts(env)
+	prober := nebula.NewScouts(env)
 
 	m.lifecycle = lifecycle{
 		Env: env, lanes: m.lanes, relays: m.relays, lanePaths: &lanePaths{lanes: m.lanes}, nebulaPaths: m.nebulaPaths,
@@ -30,7 +34,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	}
 	m.responder = responder{
 		Env: env, lifecycle: &m.lifecycle, gate: m.gate, lanes: m.lanes, relays: m.relays, dialer: m.dialer, nebulaPaths: m.nebulaPaths,
-		extras: rate.NewLimiter(extraRate, extraBurst), newcomers: rate.NewLimiter(newcomerRate, few),
+		extras: rate.NewLimiter(extraRate, extraBurst), newcomers: rate.NewLimiter(newcomerRate, hostmap.Few),
 		answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
 	}
 	m.liveness = liveness{
@@ -50,34 +54,34 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 	return lanes.New(o.Plane, lanes.Options{
 		Settings: lanes.SettingsOf(o.Config.Lanes), Cipher: o.Config.Cipher, Ports: o.Ports, Version: o.Version, Condition: o.Condition,
 		Rand: o.Rand, Entropy: o.Entropy, Log: o.Log, Submit: m.gate.Lane, RekeyPackets: o.RekeyPackets,
-		Budget: budget, PathFailed: m.nebulaPaths.pathFailed,
+		Budget: budget, PathFailed: m.nebulaPaths.PathFailed,
 		Suspect: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.liveness.verify(t, unreachable, now)
+			if t := m.table.Find(pt); t != nil {
+				m.liveness.verify(t, hostmap.Unreachable, now)
 			}
 		},
 		Query: func(pt *plane.Tunnel, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.discoverer.query(t.peer.addr, now)
+			if t := m.table.Find(pt); t != nil {
+				m.discoverer.query(t.Peer.Addr, now)
 			}
 		},
 		UpdateLighthouses: func(now mono.Time) { m.discovery.UpdateSoon(now) },
 		MTU: func(pt *plane.Tunnel) int {
-			if t := m.table.find(pt); t != nil {
-				return max(m.self.cfg.Tun.MTU, route.LargestMTU(m.self.cfg.Tun, t.cert.Addrs))
+			if t := m.table.Find(pt); t != nil {
+				return max(m.self.Config.Tun.MTU, route.LargestMTU(m.self.Config.Tun, t.Cert.Addrs))
 			}
-			return m.self.cfg.Tun.MTU
+			return m.self.Config.Tun.MTU
 		},
 		Rehome: func(pt *plane.Tunnel, to plane.Path, now mono.Time) {
-			if t := m.table.find(pt); t != nil {
-				m.roaming.migrate(t, to, Forced, "its lanes have left that link", now)
+			if t := m.table.Find(pt); t != nil {
+				m.roaming.migrate(t, to, hostmap.Forced, "its lanes have left that link", now)
 			}
 		},
 		Remotes: m.remotes,
-		Record:  func(pt *plane.Tunnel) *path.Record { return &m.table.find(pt).peer.paths },
+		Record:  func(pt *plane.Tunnel) *path.Record { return &m.table.Find(pt).Peer.Paths },
 		AllowRemote: func(pt *plane.Tunnel, remote netip.Addr) bool {
-			t := m.table.find(pt)
-			return t != nil && m.self.allows(t.cert.Addrs, remote)
+			t := m.table.Find(pt)
+			return t != nil && m.self.Allows(t.Cert.Addrs, remote)
 		},
 	})
 }

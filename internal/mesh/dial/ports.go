@@ -1,0 +1,89 @@
+package dial
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// How many alternate source ports each retry to a known address also leaves from, in case the listen port's path is dead. After
+// these it is one. A slow host is as silent as a dead path, and Nebula makes a key exchange for each copy, so the wide
+// rounds come as late as the 3 s allow. With 7 of 8 paths dead, 1 dial in 500 takes longer.
+var (
+	urgentAltPorts  = []int{0, 0, 1, 1, 2, 16, 44}
+	patientAltPorts = []int{0, 0, 0}
+)
+
+// sendFromAltPorts sends message 1 from alternate source ports too.
+func (d *Dialer) sendFromAltPorts(dl *Dial, priority path.Priority, now mono.Time) {
+	schedule := patientAltPorts
+	if dl.purpose == ForData {
+		schedule = urgentAltPorts
+	}
+	if dl.rounds == 0 {
+		d.silent++
+	}
+	n := 1
+	if dl.rounds < len(schedule) && !dl.retry.resumed { // the path may have died in so long a wait
+		n = schedule[dl.rounds]
+	}
+	dl.rounds++
+	if dl.retry.crowded = dl.retry.crowded || d.silent > crowdDials; dl.retry.crowded || d.calm(dl.began, now) {
+		n = min(n, 1)
+	}
+	// A sheltered peer opens its NAT only to the ports that a lighthouse has named. In a crowd they take every other turn.
+	if seen := d.SeenPorts(); n > 0 && len(seen) > 0 && (!dl.retry.crowded || dl.rounds%2 == 0) {
+		if d.sendFromPort(dl, seen[dl.rounds/2%len(seen)], priority, now); dl.retry.crowded {
+			return
+		}
+	}
+	d.sendFromPool(dl, n, priority, now)
+}
+
+// SeenPorts returns the pool ports that lighthouses see this host at, and so hand out.
+func (d *Dialer) SeenPorts() (ports []int) {
+	for _, addr := range d.Self.Config.Lighthouse.Hosts {
+		if t := d.Table.Primary(addr); t != nil && t.Path().Port != 0 && !slices.Contains(ports, t.Path().Port) {
+			ports = append(ports, t.Path().Port)
+		}
+	}
+	return ports
+}
+
+// sendFromPool sends message 1 from the next n pool ports.
+func (d *Dialer) sendFromPool(dl *Dial, n int, priority path.Priority, now mono.Time) {
+	for range min(n, len(d.Self.Ports)-1) {
+		pool := dl.pool
+		if !d.sendFromPort(dl, pool.NextPooled(len(d.Self.Ports)), priority, now) {
+			return
+		}
+		dl.pool = pool
+		d.pool.NextPooled(len(d.Self.Ports))
+	}
+}
+
+// sendFromPort sends message 1 to the addresses that it was last sent to, and reports whether the budget allowed that.
+func (d *Dialer) sendFromPort(dl *Dial, port int, priority path.Priority, now mono.Time) bool {
+	remotes := dl.tried[:min(len(dl.tried), altPortRemotes)]
+	if !d.Budget.Spend(priority, len(remotes), 0, now) {
+		return false
+	}
+	for _, remote := range remotes {
+		if routes := d.Self.Routes(remote, dl.attempts); len(routes) > 0 {
+			route := routes[port%len(routes)]
+			route.Port = port
+			d.send(dl, route, now)
+		}
+	}
+	return true
+}
+
+// calm reports whether a lighthouse has answered our listen port since a time, and no path has lately been found dead.
+func (d *Dialer) calm(since, now mono.Time) bool {
+	return !d.mesh.DeadPaths(now) && slices.ContainsFunc(d.Self.Config.Lighthouse.Hosts, func(addr netip.Addr) bool {
+		t := d.Table.Primary(addr)
+		return t != nil && t.Path().Port == 0 && t.Activity().Heard >= since
+	})
+}

@@ -1,0 +1,68 @@
+package dial
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/bound"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+)
+
+// relaysTo returns the relays to call a host by. One that lists none, yet was on a relay, had called us by one of ours.
+func (d *Dialer) relaysTo(addr netip.Addr) []netip.Addr {
+	listed, dl := d.discovery.Relays(addr), d.byAddr[addr]
+	if len(listed) == 0 && (d.relayed(addr) || dl != nil && dl.byRelay) {
+		listed = slices.Clone(d.Self.Config.Relay.Relays)
+	}
+	// A renewal must work wherever the old tunnel does.
+	if t := d.Table.Primary(addr); t != nil {
+		if hop := d.mesh.RelayTunnel(t.Path()); hop != nil && !slices.ContainsFunc(hop.Cert.Addrs, func(a netip.Addr) bool { return slices.Contains(listed, a) }) {
+			return append(slices.Clip(listed), hop.Peer.Addr)
+		}
+	}
+	return listed
+}
+
+func (d *Dialer) relayed(addr netip.Addr) bool {
+	t := d.Table.Primary(addr)
+	return t != nil && t.Relayed()
+}
+
+// StartForRelay leaves half the table free, since any peer can ask a relay for any address.
+func (d *Dialer) StartForRelay(addr netip.Addr, now mono.Time) {
+	if !d.Plane.Overflows.Full(bound.PendingHandshakes, len(d.byAddr), MaxDials/2) {
+		d.start(addr, ForControl, 0, now)
+	}
+}
+
+// relayFirst reports whether a dial must still keep to the relay that its Nebula is on. Nebula takes the source of any
+// direct copy for our address, though it may be unable to send there, and then never returns to the relay.
+func (d *Dialer) relayFirst(dl *Dial, now mono.Time) bool {
+	t := d.Table.Primary(dl.addr)
+	return t != nil && t.Relayed() && t.Quirks().RoamsOnAnyPacket && d.Self.Config.Relay.UseRelays && now.Sub(dl.began) < relayLead+2*t.RoundTrip()
+}
+
+// RelayReady sends message 1 through a relay that has just said yes.
+//
+// A Nebula behind a Laneway relay may have been silent only because one of them was paused. The relay's yes then passes its
+// backlog of frames, which is given time to call the dial off: Nebula drops its own packets for a moment as it takes a relayed handshake.
+func (d *Dialer) RelayReady(addr netip.Addr, hop *hostmap.Tunnel, via plane.Path, now mono.Time) {
+	dl, t := d.sending(addr), d.Table.Primary(addr)
+	switch {
+	case dl == nil:
+	case dl.purpose > ForLostTunnel || t == nil || !t.Quirks().DropsDataOnRelayedHandshake || t.Path() != via || hop.Quirks().RelayPausesOnRequest || d.mesh.Health(t).ResetReceived:
+		d.send(dl, via, now)
+	case dl.state == Sent:
+		dl.state = AwaitingBacklog
+		d.Out.Test(t, now)
+		dl.afterBacklog = d.Timers.New(func(now mono.Time) {
+			if dl.state == AwaitingBacklog {
+				dl.state = Sent
+				d.send(dl, via, now)
+			}
+		})
+		dl.afterBacklog.Set(now.Add(backlogTime + t.RoundTrip()))
+	}
+}

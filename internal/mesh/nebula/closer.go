@@ -1,0 +1,203 @@
+package nebula
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/timer"
+	"laneway/internal/wire"
+)
+
+// A Nebula that still holds an earlier tunnel to this host may go back to it at its next check, and an old relay may
+// panic there. A close is not acknowledged, but a second copy draws a recv_error once the first has arrived.
+// See journal/confirmed-closes.md.
+
+const (
+	// closeMemory is how long a close stays due. It outlasts Nebula's next check, after which an idle tunnel does no harm.
+	closeMemory = 20 * time.Second
+	// closeRounds is how many rounds are enough if no recv_error comes, as none does through a relay or with listen.send_recv_error off.
+	closeRounds = 4
+)
+
+// Closer repeats closes to a Nebula, along its primary tunnel's path, until they are known to have arrived.
+type Closer struct {
+	hostmap.Env
+	mesh   Mesh
+	record *SealedCloses
+
+	byPeer map[netip.Addr]*dueCloses
+	// byIndex has the same by each index that a recv_error may name. If two peers have one alike, one has only its rounds to go by.
+	byIndex map[wire.Index]*dueCloses
+}
+
+// NewCloser returns one with no close due.
+func NewCloser(env hostmap.Env, mesh Mesh) *Closer {
+	return &Closer{Env: env, mesh: mesh, record: newSealedCloses(env.Self.Identity.Addrs()[0]), byPeer: map[netip.Addr]*dueCloses{}, byIndex: map[wire.Index]*dueCloses{}}
+}
+
+// Record returns what the next daemon's CloseLost needs.
+func (c *Closer) Record() *SealedCloses { return c.record }
+
+// closeState says whether a tunnel's close has been made due.
+type closeState struct{ ensured bool }
+
+// dueCloses is the closes that one peer is not known to have had.
+type dueCloses struct {
+	peer    netip.Addr
+	closes  []dueClose
+	expires mono.Time
+	timer   *timer.Timer
+	// rounds counts those that were sent since a test was last answered, and answered those answers.
+	rounds, answered int
+	// probe is an index that the peer lacks. confirms says that it has drawn a recv_error, so nothing else will do for a close.
+	probe    wire.Index
+	confirms bool
+	// requests has the relay requests that wait, by their far host.
+	requests map[netip.Addr]func(mono.Time)
+}
+
+type dueClose struct {
+	sealed plane.SealedClose
+	// tunnel is nil if it was an earlier daemon's.
+	tunnel *hostmap.Tunnel
+}
+
+// CloseLost takes the encoded SealedCloses of a daemon that has ended without handing over. Each is sent once its peer has a new tunnel.
+func (c *Closer) CloseLost(record []byte, now mono.Time) error {
+	closes, err := decodeCloses(record, c.record.own)
+	for _, lost := range closes {
+		c.add(lost.peer, dueClose{sealed: lost.sealed}, now)
+	}
+	return err
+}
+
+// Ensure makes t's close due.
+func (c *Closer) Ensure(t *hostmap.Tunnel, now mono.Time) {
+	if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
+		hostmap.StateOf[closeState](t).ensured = true
+		c.add(t.Peer.Addr, dueClose{t.SealClose(), t}, now)
+	}
+}
+
+func (c *Closer) add(peer netip.Addr, due dueClose, now mono.Time) {
+	d := c.byPeer[peer]
+	if d == nil {
+		d = &dueCloses{peer: peer, requests: map[netip.Addr]func(mono.Time){}}
+		d.timer = c.Timers.New(func(now mono.Time) { c.round(d, now) })
+		d.probe = hostmap.FreeIndex(c.Rand, func(i wire.Index) bool { return c.byIndex[i] == nil })
+		c.byPeer[peer], c.byIndex[d.probe] = d, d
+	}
+	if len(d.closes) == hostmap.MaxLivePerPeer { // so Nebula has dropped the oldest
+		c.drop(d, 0)
+	}
+	d.closes, d.expires, d.rounds, d.answered = append(d.closes, due), now.Add(closeMemory), 0, 0
+	c.byIndex[due.sealed.Index()] = d
+	c.record.add(due.sealed, peer)
+	d.timer.Set(now)
+}
+
+func (c *Closer) drop(d *dueCloses, i int) {
+	delete(c.byIndex, d.closes[i].sealed.Index())
+	c.record.remove(d.closes[i].sealed)
+	d.closes = slices.Delete(d.closes, i, i+1)
+}
+
+// Adopt takes a new primary.
+func (c *Closer) Adopt(t *hostmap.Tunnel, now mono.Time) {
+	if t.Quirks().RevertsToOldTunnel {
+		c.record.add(t.SealClose(), t.Peer.Addr)
+	}
+	if d := c.byPeer[t.Peer.Addr]; d != nil {
+		c.round(d, now)
+	}
+}
+
+// Release takes a tunnel that is ending, while it still has its relay entries. last says that its peer has no other.
+func (c *Closer) Release(t *hostmap.Tunnel, last bool, now mono.Time) {
+	if last && c.mesh.HasEntries(t) && t.Quirks().RelayPanicsOnMigration {
+		c.Ensure(t, now)
+	} else if t.Quirks().RevertsToOldTunnel && !hostmap.StateOf[closeState](t).ensured {
+		c.record.remove(t.SealClose())
+	}
+}
+
+// AfterCloses calls request once no close is due to hop's peer. It takes the place of an earlier one for the same far host.
+func (c *Closer) AfterCloses(hop *hostmap.Tunnel, far netip.Addr, request func(mono.Time), now mono.Time) {
+	if d := c.byPeer[hop.Peer.Addr]; d != nil {
+		d.requests[far] = request
+	} else {
+		request(now)
+	}
+}
+
+// round sends each close twice. While requests wait, a round counts only if a test behind it is answered, and no probe has been.
+func (c *Closer) round(d *dueCloses, now mono.Time) {
+	primary := c.Table.Primary(d.peer)
+	switch {
+	case now >= d.expires || d.answered >= closeRounds || d.rounds >= closeRounds && len(d.requests) == 0:
+		c.settle(d, now)
+	case primary == nil:
+		d.timer.Set(d.expires)
+	case !primary.Quirks().KeepsOldTunnels: // a Laneway has taken the Nebula's place
+		c.settle(d, now)
+	default:
+		for _, due := range slices.Repeat(d.closes, 2) {
+			c.send(due, primary, now)
+		}
+		if len(d.requests) > 0 {
+			sendProbe(c.Env, primary.Path(), d.probe, wire.Overhead, now)
+			c.Out.Test(primary, now)
+		}
+		d.timer.Set(now.Add(primary.RoundTrip() + hostmap.QuickGap<<min(d.rounds, closeRounds)))
+		d.rounds++
+	}
+}
+
+func (c *Closer) send(due dueClose, primary *hostmap.Tunnel, now mono.Time) {
+	if t := due.tunnel; t != nil && t.Stage() != hostmap.Gone { // so that the close follows the data that is queued for it
+		c.Out.Close(t, now)
+		return
+	}
+	c.Out.Count.Tx.Close++
+	c.Plane.SendRaw(primary.Path(), due.sealed[:], now)
+}
+
+func (c *Closer) settle(d *dueCloses, now mono.Time) {
+	d.timer.Stop()
+	delete(c.byPeer, d.peer)
+	delete(c.byIndex, d.probe)
+	for len(d.closes) > 0 {
+		c.drop(d, 0)
+	}
+	for _, far := range hostmap.SortedAddrs(d.requests) {
+		d.requests[far](now)
+	}
+}
+
+// OnRecvError takes a recv_error, which may answer a probe, or the second copy of a close.
+func (c *Closer) OnRecvError(index wire.Index, now mono.Time) {
+	d := c.byIndex[index]
+	if d == nil {
+		return
+	}
+	if index == d.probe {
+		d.confirms = true
+		return
+	}
+	c.drop(d, slices.IndexFunc(d.closes, func(due dueClose) bool { return due.sealed.Index() == index }))
+	if len(d.closes) == 0 {
+		c.settle(d, now)
+	}
+}
+
+// Replied takes a test reply.
+func (c *Closer) Replied(t *hostmap.Tunnel, now mono.Time) {
+	if d := c.byPeer[t.Peer.Addr]; d != nil && len(d.requests) > 0 && !d.confirms && t.Primary() {
+		d.rounds, d.answered = 0, d.answered+1
+		c.round(d, now)
+	}
+}

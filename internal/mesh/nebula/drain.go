@@ -1,0 +1,137 @@
+package nebula
+
+import (
+	"time"
+
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+	"laneway/internal/timer"
+	"laneway/internal/wire"
+)
+
+// Nebula delivers whatever its replay window admits, so it falls to the sender to keep order across a move.
+// See journal/stock-order.md.
+
+const (
+	// drainLimit is how much longer than its round trip an old path may take to answer, before it is taken for dead.
+	drainLimit = 400 * time.Millisecond
+	// holdDelay is added if the test must wait for a relay hold to end, and for its frames to leave.
+	holdDelay = 1500 * time.Millisecond
+)
+
+// drain is a wait for the answer to a test that has followed the last data on some tunnel and path. Meanwhile the peer is sent nothing.
+type drain struct {
+	// tunnel is nil unless a drain is under way.
+	tunnel *hostmap.Tunnel
+	path   plane.Path
+	label  wire.Label
+	limit  *timer.Timer
+}
+
+func (d *drain) nextLabel() wire.Label { return hostmap.FirstDrainLabel + d.label%2 }
+
+func drainOf(p *hostmap.Peer) *drain { return hostmap.PeerStateOf[drain](p) }
+
+// SpareLabel lends the label that a peer's next drain will not use. All others have owners.
+func (n *Paths) SpareLabel(p *hostmap.Peer) wire.Label {
+	return hostmap.FirstDrainLabel + drainOf(p).nextLabel()%2
+}
+
+// LeavesRelay reports whether a peer's last data through a relay is being waited for.
+func (n *Paths) LeavesRelay(p *hostmap.Peer) bool {
+	d := drainOf(p)
+	return d.tunnel != nil && d.path.Relay != nil
+}
+
+// Drain begins a drain on a primary's path, if there may be data on it and it can be expected to answer.
+func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
+	d, monitor := drainOf(t.Peer), pathStateOf(t).monitor
+	if monitor == nil || d.tunnel != nil || !t.Flowing(path.MaxQueue, now) || monitor.Silent() || n.mesh.Health(t).Symptom >= hostmap.GotRecvError {
+		return
+	}
+	*d = drain{tunnel: t, path: t.Path(), label: d.nextLabel()}
+	limit := t.RoundTrip() + drainLimit
+	if plane.HoldsFrames(t.Path(), now) {
+		limit += holdDelay
+	}
+	d.limit = n.Timers.New(func(now mono.Time) { n.undrained(t.Peer, now) })
+	d.limit.Set(now.Add(limit))
+	t.Drain(d.label, now)
+}
+
+// drained ends a drain, and lets what it has held take the primary's path.
+func (n *Paths) drained(p *hostmap.Peer, now mono.Time) {
+	drainOf(p).limit.Stop()
+	drainOf(p).tunnel.Drained(now)
+	drainOf(p).tunnel = nil
+	if t := p.Primary(); t != nil && pathStateOf(t).monitor != nil {
+		pathStateOf(t).monitor.Resume()
+		pathStateOf(t).step.Set(now)
+	}
+}
+
+// undrained ends a drain that was never answered. Its move is then a forced one.
+func (n *Paths) undrained(p *hostmap.Peer, now mono.Time) {
+	if t := drainOf(p).tunnel; !t.Primary() {
+		n.refuseStragglers(t, p.Primary().Path(), now)
+	} else if t.Path() != drainOf(p).path {
+		n.failOver(t, t.Path(), false, 0, now)
+	}
+	n.drained(p, now)
+}
+
+// Replaced takes a tunnel that is no longer primary. With no drain, its last data may still be on the way.
+func (n *Paths) Replaced(old *hostmap.Tunnel, now mono.Time) {
+	n.release(old)
+	t := old.Peer.Primary()
+	if old.Stage() != hostmap.Live || !n.controls(t) {
+		return
+	}
+	old.ResendRetries(t.Path(), now) // a long outage ends with a new tunnel
+	switch {
+	case old.Path() == t.Path():
+	case drainOf(old.Peer).tunnel == nil:
+		n.refuseStragglers(old, t.Path(), now)
+	case n.mesh.HasEntries(old) && !t.Relayed(): // so that its entries move between two hops on one path
+		old.SetPath(t.Path())
+		pathStateOf(old).spare.Moved()
+	}
+}
+
+// refuseStragglers moves the peer's replay window for a replaced tunnel past all its data, ahead of the primary's on the same path.
+func (n *Paths) refuseStragglers(t *hostmap.Tunnel, to plane.Path, now mono.Time) {
+	if t.Flowing(path.MaxQueue, now) {
+		t.FailOver(to, false, now, now)
+		pathStateOf(t).spare.Moved()
+		n.Out.TestOn(t, to, now)
+	}
+}
+
+// failOver is FailOver for a primary. The tunnels that it has replaced may have data on the old path too.
+func (n *Paths) failOver(t *hostmap.Tunnel, to plane.Path, delivers bool, since, now mono.Time) {
+	for _, spare := range t.Peer.Tunnels() {
+		if spare != t && pathStateOf(spare).wasPrimary && spare.Path() != to && (to.Relay == nil || !n.mesh.HasEntries(spare)) {
+			n.refuseStragglers(spare, to, now)
+		}
+	}
+	t.FailOver(to, delivers, since, now)
+}
+
+// Move takes a tunnel to a path that its monitor has not chosen.
+func (n *Paths) Move(t *hostmap.Tunnel, to plane.Path, mode hostmap.MoveMode, now mono.Time) {
+	monitor := pathStateOf(t).monitor
+	if monitor == nil { // a spare carries no data
+		t.SetPath(to)
+		return
+	}
+	if mode == hostmap.AfterDrain {
+		n.Drain(t, now)
+	}
+	if mode != hostmap.Immediate && drainOf(t.Peer).tunnel == nil && to != t.Path() {
+		n.failOver(t, to, true, monitor.Proven(), now)
+	}
+	t.SetPath(to)
+	monitor.Roamed(to)
+}

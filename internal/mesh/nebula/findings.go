@@ -1,0 +1,48 @@
+package nebula
+
+import (
+	"net/netip"
+
+	"laneway/internal/compat"
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/plane"
+)
+
+// What a tunnel's monitor has found out, for the machines that follow a peer or choose a route.
+
+// Monitors reports whether a tunnel, which may be nil, is the primary to a Nebula.
+func (n *Paths) Monitors(t *hostmap.Tunnel) bool { return t != nil && pathStateOf(t).monitor != nil }
+
+// HasAlias reports whether a primary, which may be nil, has left an address of a Nebula that still answers from it.
+func (n *Paths) HasAlias(t *hostmap.Tunnel, addr netip.AddrPort) bool {
+	return n.Monitors(t) && pathStateOf(t).monitor.IsAlias(addr)
+}
+
+// Expects reports whether the monitor's own search explains a packet from another path, which is then no sign that the peer has roamed.
+func (n *Paths) Expects(t *hostmap.Tunnel, from plane.Path, now mono.Time) bool {
+	return n.Monitors(t) && pathStateOf(t).monitor.Expects(from, now)
+}
+
+// Preferred returns the path that a monitored tunnel goes back to after a failover.
+func (n *Paths) Preferred(t *hostmap.Tunnel) plane.Path { return pathStateOf(t).monitor.Home() }
+
+// Loss returns what has been measured of a tunnel's loss.
+func (n *Paths) Loss(t *hostmap.Tunnel, now mono.Time) (loss compat.Loss) {
+	if n.Monitors(t) {
+		loss = pathStateOf(t).monitor.Loss(now)
+	}
+	return loss
+}
+
+// SharesPath reports whether a new tunnel should begin on the path of the primary, which may be nil, and not where its handshake arrived.
+// A handshake is short and is repeated, so it also arrives by a narrow or lossy path that the primary has left for one that works.
+func (n *Paths) SharesPath(primary *hostmap.Tunnel, arrival plane.Path, now mono.Time) bool {
+	if !n.Monitors(primary) {
+		return false
+	}
+	monitor := pathStateOf(primary).monitor
+	leftPort := monitor.HeldDown(now) > 0 && primary.Flowing(path.MaxQueue, now) && arrival.Port == 0 && arrival.Addr == primary.Path().Addr && !primary.Relayed()
+	return (leftPort || monitor.IsAlias(arrival.Addr)) && !monitor.Silent()
+}

@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"net/netip"
+
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Mesh is what this package needs of the other machines.
+type Mesh interface {
+	// Dial starts a handshake with a relay or a target.
+	Dial(addr netip.Addr, now mono.Time)
+	// Dialling returns the host that a handshake of ours with an index is for.
+	Dialling(index wire.Index) (addr netip.Addr, ok bool)
+	// Ready is told each time that a relay says that a path through it leads to a host.
+	Ready(far netip.Addr, hop *hostmap.Tunnel, via plane.Path, now mono.Time)
+	// HandleReply takes a message 2.
+	HandleReply(e plane.Event, now mono.Time)
+
+	// Close ends a tunnel and tells its peer. Remove only ends it.
+	Close(t *hostmap.Tunnel, why string, now mono.Time)
+	Remove(t *hostmap.Tunnel, why string, now mono.Time)
+	// EnsureClosed repeats a tunnel's close until it is known to have arrived.
+	EnsureClosed(t *hostmap.Tunnel, now mono.Time)
+	// AfterCloses calls request once no such close is due to hop's peer. It takes the place of an earlier one for far.
+	AfterCloses(hop *hostmap.Tunnel, far netip.Addr, request func(mono.Time), now mono.Time)
+
+	Health(t *hostmap.Tunnel) hostmap.Health
+	// AwaitAnswer has a tunnel's path checked unless its peer is soon heard.
+	AwaitAnswer(t *hostmap.Tunnel, now mono.Time)
+	// Requested and WakeLanes tell a tunnel's lanes that it has sent a control message, or has moved.
+	Requested(t *hostmap.Tunnel, now mono.Time)
+	WakeLanes(t *hostmap.Tunnel, now mono.Time)
+}
