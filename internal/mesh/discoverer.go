@@ -57,17 +57,17 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 			continue
 		}
 		d.Out.Count.HolePunches++
-		for _, route := range d.Self.Links.Routes(remote) { // the caller may know any of our addresses
+		for _, route := range d.Self.Links.Routes(remote) { // the initiator may know any of our addresses
 			for _, route.Port = range append(d.dialer.SeenPorts(), 0) {
 				d.Plane.SendRaw(route, []byte{0}, now)
 			}
 		}
 	}
 	for _, host := range out.Reach {
-		d.callBack(host, d.Self.Config.Punchy.RespondDelay, now)
+		d.reverseHandshake(host, d.Self.Config.Punchy.RespondDelay, now)
 	}
 	// A seeker that has not come may be waiting at a relay which our NAT does not let in.
-	// One that can get in is not called, as Nebula would finish its own call too, and a second hop loses data.
+	// One that can get in is not dialled, as Nebula would finish its own handshake too, and a second relay tunnel loses data.
 	ago := d.discovery.Patience() + queryWait
 	missing := func(host netip.Addr) bool {
 		t := d.Table.Primary(host)
@@ -78,7 +78,7 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 			onItsWay := d.discovery.Expects(relay) && !slices.Contains(out.Expected, relay)
 			answered := slices.ContainsFunc(d.Table.TunnelsTo(relay), func(t *hostmap.Tunnel) bool { return t.Stage() == hostmap.Unconfirmed })
 			if !onItsWay && !answered {
-				d.callBack(relay, ago, now)
+				d.reverseHandshake(relay, ago, now)
 			}
 		}
 	}
@@ -94,14 +94,14 @@ func (d *discoverer) send(m lighthouse.Send, now mono.Time) {
 	}, now)
 }
 
-// callBack tests the tunnel to a host that has been wanted for some time, and makes one if need be.
-func (d *discoverer) callBack(host netip.Addr, ago time.Duration, now mono.Time) {
+// reverseHandshake tests the tunnel to a host that has been wanted for some time, and makes one if need be.
+func (d *discoverer) reverseHandshake(host netip.Addr, ago time.Duration, now mono.Time) {
 	// Only the host's own tunnels count, as another peer may have the same private address.
 	come := func(remote netip.AddrPort) bool { return d.hasCome(remote, d.Table.TunnelsTo(host), ago, now) }
 	if slices.ContainsFunc(d.discovery.Candidates(host), come) {
 		return
 	}
-	d.dialer.Reach(host, dial.ForCallBack, func(t *hostmap.Tunnel, now mono.Time) {
+	d.dialer.Reach(host, dial.ForReverse, func(t *hostmap.Tunnel, now mono.Time) {
 		if t != nil {
 			d.Out.Test(t, now)
 			d.lanes.Requested(t.Tunnel, now)
@@ -120,8 +120,8 @@ func (d *discoverer) carrier(host netip.Addr) *hostmap.Tunnel {
 	return t
 }
 
-// hasCome reports whether a caller that a lighthouse announced some time ago has since got through from an address,
-// to the queue or on one of some tunnels, and so needs no help. A slow host would otherwise call back all those that wait in its queue.
+// hasCome reports whether an initiator that a lighthouse announced some time ago has since got through from an address,
+// to the queue or on one of some tunnels, and so needs no help. A slow host would otherwise dial all those that wait in its queue.
 func (d *discoverer) hasCome(from netip.AddrPort, tunnels []*hostmap.Tunnel, ago time.Duration, now mono.Time) bool {
 	return d.responder.queued[from] != nil ||
 		slices.ContainsFunc(tunnels, func(t *hostmap.Tunnel) bool {

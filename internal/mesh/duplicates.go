@@ -12,7 +12,7 @@ import (
 // Two machines with one overlay address take its tunnel from each other in turn. One handshake cannot tell that from
 // a restart or a move, but a process that has restarted never comes back, and a duplicate does.
 const (
-	// holderMemory covers several turns of idle hosts, which call at each lighthouse.interval: a minute in Nebula's example.
+	// holderMemory covers several turns of idle hosts, which dial at each lighthouse.interval: a minute in Nebula's example.
 	holderMemory = 5 * time.Minute
 	maxHolders   = 64
 )
@@ -26,7 +26,7 @@ type Duplicate struct {
 }
 
 // instance tells apart the processes that claim one overlay address. A Laneway states an epoch, which it draws at its start.
-// A Nebula is known only by its certificate and by where it called from.
+// A Nebula is known only by its certificate and by where it dialled from.
 type instance struct {
 	epoch               uint64
 	fingerprint, remote string
@@ -75,7 +75,7 @@ func (list holders) recent(now mono.Time) holders {
 	return list
 }
 
-// alternate reports whether an instance has come back. A Nebula must do so twice, as one with several links may call from any.
+// alternate reports whether an instance has come back. A Nebula must do so twice, as one with several links may dial from any.
 func (list holders) alternate() bool {
 	turns := map[instance]int{}
 	for _, h := range list {

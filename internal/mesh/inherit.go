@@ -38,7 +38,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	saver := m.plane.Save(now)
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
-	state.FirstCalls = m.dialer.SaveFirstCalls(now)
+	state.FirstCalls = m.dialer.SaveFirstDials(now)
 	var relayed []handover.Peer
 	for _, p := range peers {
 		saved := handover.Peer{Order: saver.Order(p.Tunnels()[0].Tunnel)}

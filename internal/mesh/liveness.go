@@ -39,8 +39,8 @@ type livenessState struct {
 	seen          plane.Activity
 	renewed       mono.Time
 	lastRecvError mono.Time
-	// disowned says that an unrefuted recv_error came while we had no call under way that could explain it.
-	disowned bool
+	// resetReceived says that an unrefuted recv_error came while we had no handshake under way that could explain it.
+	resetReceived bool
 	// renewals counts the attempts to replace the tunnel. replyLost says that the peer has sent on one whose reply we lacked.
 	renewals  int
 	replyLost bool
@@ -73,7 +73,7 @@ func livenessOf(t *hostmap.Tunnel) *livenessState { return hostmap.StateOf[liven
 
 func health(t *hostmap.Tunnel) hostmap.Health {
 	p := livenessOf(t)
-	return hostmap.Health{Symptom: p.symptom, Waited: p.waited, ResetReceived: p.disowned}
+	return hostmap.Health{Symptom: p.symptom, Waited: p.waited, ResetReceived: p.resetReceived}
 }
 
 // suspect reports whether a test is overdue.
@@ -195,7 +195,7 @@ func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
 			}
 		}
 	}
-	if l.Self.Config.Punchy.Punch && discovery.IsStatic(t.Peer.Addr) { // any other peer can have a lighthouse call us
+	if l.Self.Config.Punchy.Punch && discovery.IsStatic(t.Peer.Addr) { // any other peer can have a lighthouse notify us
 		paths = append(paths, l.lanes.Standby(t.Tunnel, now)...)
 	}
 	for _, to := range paths {
@@ -237,7 +237,7 @@ func (l *liveness) renew(t *hostmap.Tunnel, now mono.Time) {
 	}
 }
 
-// renewWait returns how long after an attempt to replace t the next is due. A silent peer is called
+// renewWait returns how long after an attempt to replace t the next is due. A silent peer is dialled
 // ever more rarely. It may be only out of reach, and would not know if its tunnel had ended.
 func renewWait(t *hostmap.Tunnel) time.Duration {
 	switch p := livenessOf(t); {
@@ -251,7 +251,7 @@ func renewWait(t *hostmap.Tunnel) time.Duration {
 	return renewGap
 }
 
-// regainAddrs calls a peer by version 2 at once, if it has renewed by a version 1 certificate, which lacks its other addresses.
+// regainAddrs dials a peer by version 2 at once, if it has renewed by a version 1 certificate, which lacks its other addresses.
 func (l *liveness) regainAddrs(t, old *hostmap.Tunnel, now mono.Time) {
 	if t.Cert.Cert.Version() < old.Cert.Cert.Version() && len(t.Cert.Addrs) < len(old.Cert.Addrs) && !t.Initiator() && l.Self.Identity.Credential(cert.Version2) != nil {
 		l.dialer.Start(t.Peer.Addr, dial.ForRenewal, cert.Version2, now)
@@ -272,7 +272,7 @@ func (l *liveness) onRecvError(t *hostmap.Tunnel, from plane.Path, now mono.Time
 		return
 	}
 	p.lastRecvError = now
-	p.disowned = p.disowned || !l.dialer.Has(t.Peer.Addr)
+	p.resetReceived = p.resetReceived || !l.dialer.Has(t.Peer.Addr)
 	if (p.symptom == hostmap.Unreachable || p.symptom == hostmap.GotRecvError && p.tests > hostmap.QuickTests) && t.Activity().Heard == p.heard {
 		l.dialer.Start(t.Peer.Addr, dial.ForLostTunnel, t.Own.Cert.Version(), now)
 	}
@@ -361,7 +361,7 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 	p.retest.Set(now.Add(gap))
 }
 
-// awaitAnswer has a primary's path checked unless the peer is soon heard. An idle hop has no data that would show a dead one.
+// awaitAnswer has a primary's path checked unless the peer is soon heard. An idle relay tunnel has no data that would show a dead one.
 func (l *liveness) awaitAnswer(t *hostmap.Tunnel, asked mono.Time) {
 	if p := livenessOf(t); t.Primary() && !p.overdue.Armed() {
 		p.overdue = l.Timers.New(func(now mono.Time) {
@@ -387,7 +387,7 @@ func (l *liveness) requery(t *hostmap.Tunnel, now mono.Time) {
 func (l *liveness) answered(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if p.symptom != hostmap.Healthy {
-		p.symptom, p.sought, p.disowned = hostmap.Healthy, 0, false
+		p.symptom, p.sought, p.resetReceived = hostmap.Healthy, 0, false
 		p.requery.Stop()
 		p.retest.Stop()
 		l.dialer.CancelRedial(t, now)
@@ -406,7 +406,7 @@ func (l *liveness) checkLighthouses(asked, now mono.Time) (silent bool) {
 	return silent
 }
 
-// checkSilent tests the path of a tunnel that has left a message unanswered, at most once in slowGap.
+// checkSilent tests the path of a tunnel that has left a message unanswered, at most once in hostmap.SlowGap.
 func (l *liveness) checkSilent(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if now.Sub(p.checked) < hostmap.SlowGap {

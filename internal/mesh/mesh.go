@@ -98,6 +98,7 @@ func New(o Options, now mono.Time) (*Mesh, error) {
 	return m, nil
 }
 
+// promoted tells the machines of a new primary, and of the one before it, if any. Their order is that of what they send.
 func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	noteOrigin(t)
 	if old != nil {
@@ -124,6 +125,7 @@ func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	}
 }
 
+// removed tells the machines of a tunnel that has ended.
 func (m *Mesh) removed(t *hostmap.Tunnel, last bool, now mono.Time) {
 	if m.tunnelEnded != nil {
 		m.tunnelEnded(m.status(t, now), now)
@@ -166,7 +168,7 @@ func (m *Mesh) Tick(now mono.Time) {
 	}
 }
 
-// Observe takes what lighthouse.Monitor has found. If this host has lost an
+// Observe takes what lighthouse.Watch has found. If this host has lost an
 // address, it tests every tunnel, which shows each peer the new one.
 func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	lost := slices.ContainsFunc(m.localAddrs, func(a netip.Addr) bool { return !slices.Contains(s.Local, a) })
@@ -204,7 +206,7 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 
 // Close tells every peer that its tunnels are ending, and gives up every handshake.
 func (m *Mesh) Close(now mono.Time) {
-	// Relayed tunnels go first, while their hops can still carry the message.
+	// Relayed tunnels go first, while their relay tunnels can still carry the message.
 	for _, relayed := range []bool{true, false} {
 		for _, t := range m.table.All() {
 			if t.Stage() != hostmap.Gone && t.Relayed() == relayed {

@@ -47,7 +47,7 @@ func (m *Mesh) status(t *hostmap.Tunnel, now mono.Time) PeerStatus {
 	if why, dropping := t.Dropping(now); dropping {
 		s.Dropping = why.String()
 	}
-	if !t.Laneway() {
+	if t.Quirks().SendsNoReports {
 		_, lost := t.Gaps()
 		s.Lost = uint64(lost)
 	}

@@ -31,7 +31,7 @@ type recvErrors struct {
 	liveness    *liveness
 	relays      *relay.Manager
 	nebulaPaths *nebula.Paths
-	scouts      *nebula.Scouts
+	prober      *nebula.Prober
 	closer      *nebula.Closer
 
 	started mono.Time
@@ -99,7 +99,7 @@ func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
 	}
 	r.dialer.Later(index, from)
 	r.nebulaPaths.ProbeAnswered(index, now)
-	r.scouts.Answered(index, now)
+	r.prober.Answered(index, now)
 	r.closer.OnRecvError(index, now)
 	for _, t := range r.Table.WithRemoteIndex(index) {
 		// The port is not compared, since lanes reach the peer on several.

@@ -48,7 +48,7 @@ const (
 	// Beyond one reply to each message 1, all who are unconfirmed draw extraRate datagrams a second, after extraBurst.
 	extraRate  = 200
 	extraBurst = 2000
-	// In a crowd, newcomerRate callers a second, after a few, are replied to in full for their first newcomerTime.
+	// In a crowd, newcomerRate initiators a second, after a few, are replied to in full for their first newcomerTime.
 	newcomerRate = 2
 	newcomerTime = 3 * time.Second
 	// leadBackGap spaces the tests that bring Nebula back from a pool port.
@@ -72,7 +72,7 @@ type responder struct {
 	queued map[netip.AddrPort]*answer
 	// waiting lists the unconfirmed tunnels, oldest first.
 	waiting list.List
-	// pool runs on from answer to answer, so that a caller's next handshake is answered from other ports.
+	// pool runs on from answer to answer, so that an initiator's next handshake is answered from other ports.
 	pool path.Pool
 }
 
@@ -264,7 +264,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 		return
 	}
 	others := r.Self.ByOtherHops(from)
-	if old := a.tunnel.Peer.Primary(); r.nebulaPaths.HasAlias(old, from.Addr) { // Nebula calls from there though it cannot hear
+	if old := a.tunnel.Peer.Primary(); r.nebulaPaths.HasAlias(old, from.Addr) { // Nebula dials from there though it cannot hear
 		others = append(others, old.Path())
 	}
 	if len(others) > 0 && r.spendExtra(len(others), now) {
@@ -299,7 +299,7 @@ func (r *responder) reply(a *answer, from plane.Path, now mono.Time) {
 	}
 }
 
-// isNewcomer reports whether a Laneway caller is one of the few that are searched for however many wait. Those who cannot hear us
+// isNewcomer reports whether a Laneway initiator is one of the few that are searched for however many wait. Those who cannot hear us
 // at all may keep one message 1 for longer than we keep its tunnel, so only its Time shows that they have had their turn.
 func (r *responder) isNewcomer(a *answer, now mono.Time) bool {
 	age := max(now.Sub(a.asked), r.Self.Wall().Sub(time.Unix(0, int64(a.tunnel.PeerTime))))
@@ -313,8 +313,8 @@ func (r *responder) spendExtra(n int, now mono.Time) bool {
 	return hostmap.AllowN(r.extras, n, now) && r.Budget.Spend(path.Handshake, n, 0, now)
 }
 
-// leadBack tests an unconfirmed tunnel from the port that Nebula called. If a reply from a pool port has reached it, it sends
-// there and calls no more, though a filter may keep that out. It follows the first test that gets through.
+// leadBack tests an unconfirmed tunnel from the port that Nebula dialled. If a reply from a pool port has reached it, it sends
+// there and dials no more, though a filter may keep that out. It follows the first test that gets through.
 func (r *responder) leadBack(a *answer, called plane.Path, now mono.Time) {
 	if r.permits(a.tunnel.Cert.Addrs, called) == nil && r.spendExtra(1, now) {
 		r.Out.TestOn(a.tunnel, called, now)
@@ -337,7 +337,7 @@ func (r *responder) confirm(t *hostmap.Tunnel, e plane.Event, now mono.Time) {
 		t.Move(old.Path(), hostmap.Immediate, now) // nothing shows that our reply arrived where the first copy came from
 	}
 	for _, older := range slices.Clone(t.Peer.Tunnels()[:slices.Index(t.Peer.Tunnels(), t)]) {
-		// A caller of two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
+		// An initiator that dials two of our addresses makes two tunnels at once, and sends on the one whose reply it reads last.
 		if older.Stage() == hostmap.Unconfirmed && answerOf(t).replied.Sub(answerOf(older).replied) > hostmap.SlowGap {
 			r.lifecycle.remove(older, "superseded", now)
 		}

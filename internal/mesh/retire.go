@@ -9,10 +9,8 @@ import (
 	"laneway/internal/wire"
 )
 
-const (
-	// maxRepeats bounds how often a close is repeated.
-	maxRepeats = 3
-)
+// maxRepeats bounds how often a close is repeated.
+const maxRepeats = 3
 
 // retirement is the draining of one spare tunnel.
 type retirement struct {
@@ -30,7 +28,7 @@ func retirementOf(t *hostmap.Tunnel) *retirement { return hostmap.StateOf[retire
 // retire lets a spare tunnel drain. It is closed only once the primary is known
 // to work, since until then it may be the only one that the peer has.
 func (r *lifecycle) retire(t *hostmap.Tunnel, now mono.Time) {
-	// A Nebula peer's spare is closed soon, and receives until followTime.
+	// A Nebula peer's spare is closed soon, and receives until hostmap.FollowTime.
 	toNebula := t.Quirks().RevertsToOldTunnel && t.Peer.Primary().Quirks().RevertsToOldTunnel
 	d := retirementOf(t)
 	*d = retirement{since: now, toNebula: toNebula, timer: r.Timers.New(func(now mono.Time) { r.checkSpare(t, now) })}

@@ -51,20 +51,20 @@ type roaming struct {
 	discovery   *lighthouse.Discovery
 	discoverer  *discoverer
 	nebulaPaths *nebula.Paths
-	scouts      *nebula.Scouts
+	prober      *nebula.Prober
 }
 
 func (r *roaming) adopt(t *hostmap.Tunnel, now mono.Time) {
 	c := roamingOf(t)
 	c.probe = r.Timers.New(func(now mono.Time) { r.probeBetter(t, now) })
 	c.queried, c.probeGap = now, firstProbeGap
-	r.scouts.Adopt(t, now)
+	r.prober.Adopt(t, now)
 	r.arm(t, now)
 }
 
 func (r *roaming) release(t *hostmap.Tunnel) {
 	roamingOf(t).probe.Stop()
-	r.scouts.Forget(t)
+	r.prober.Forget(t)
 }
 
 // arm starts the search for a better address, if a primary's present path calls for one.
@@ -151,7 +151,7 @@ func (r *roaming) follow(t *hostmap.Tunnel, from plane.Path, answered bool, now 
 	r.lanes.Wake(t.Tunnel, now)
 }
 
-// replied takes the path that roam had doubted, if its test has been answered.
+// replied takes a test reply. If it answers the test of a path that follow would not take unproven, the tunnel moves there.
 func (r *roaming) replied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
 	c, back := roamingOf(t), roamingOf(t).back
 	if label != hostmap.ReturnLabel || !back.Addr.IsValid() {
@@ -203,7 +203,7 @@ func (r *roaming) probeBetter(t *hostmap.Tunnel, now mono.Time) {
 				routes = append(routes, r.Self.Routes(remote, 1)...)
 			}
 		}
-		r.scouts.Try(t, routes, now)
+		r.prober.Try(t, routes, now)
 		if now.Sub(c.queried) >= r.Self.Config.Timers.RequeryWait {
 			c.queried = now
 			r.discoverer.query(t.Peer.Addr, now)

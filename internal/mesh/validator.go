@@ -18,7 +18,7 @@ import (
 // an old Nebula as it answers a handshake. The plane then keeps data at the gate, until the peer answers a test that
 // was sent afterwards, or the tunnel is replaced. See journal/gate.md.
 
-// maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness calls after path.MaxQueue.
+// maxValidation bounds that wait, as only the way back may be dead. It allows for a peer that sends no recv_error, which liveness dials after path.MaxQueue.
 const maxValidation = path.MaxQueue + 3*time.Second
 
 // maxRefusal bounds it once the peer answers tests. One that has still answered no copy of message 1 by then refuses them.

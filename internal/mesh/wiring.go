@@ -26,7 +26,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	m.nebulaPaths = nebula.NewPaths(env, others)
 	m.closer = nebula.NewCloser(env, others)
 	m.lanes = m.newLanes(o, env.Budget)
-	prober := nebula.NewScouts(env)
+	prober := nebula.NewProber(env)
 
 	m.lifecycle = lifecycle{
 		Env: env, lanes: m.lanes, relays: m.relays, lanePaths: &lanePaths{lanes: m.lanes}, nebulaPaths: m.nebulaPaths,
@@ -42,10 +42,10 @@ func (m *Mesh) join(o Options, now mono.Time) {
 		discovery: m.discovery, discoverer: &m.discoverer,
 	}
 	m.validator = validator{Env: env, lanes: m.lanes, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths}
-	m.roaming = roaming{Env: env, lanes: m.lanes, discovery: m.discovery, discoverer: &m.discoverer, nebulaPaths: m.nebulaPaths, scouts: prober}
+	m.roaming = roaming{Env: env, lanes: m.lanes, discovery: m.discovery, discoverer: &m.discoverer, nebulaPaths: m.nebulaPaths, prober: prober}
 	m.discoverer = discoverer{Env: env, discovery: m.discovery, dialer: m.dialer, relays: m.relays, lanes: m.lanes, responder: &m.responder, resolve: o.Resolve}
 	m.recvErrors = recvErrors{
-		Env: env, dialer: m.dialer, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths, scouts: prober, closer: m.closer,
+		Env: env, dialer: m.dialer, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths, prober: prober, closer: m.closer,
 		started: now, budget: rate.NewLimiter(recvErrorRate, recvErrorRate),
 	}
 }

@@ -16,14 +16,14 @@ import (
 type Purpose uint8
 
 const (
-	// ForSilence: the primary has stopped answering, and the peer may have moved. It may as well be slow, so it is not called where it was.
+	// ForSilence: the primary has stopped answering, and the peer may have moved. It may as well be slow, so it is not dialled where it was.
 	ForSilence Purpose = iota
 	// ForLostTunnel: the peer seems to have lost the primary.
 	ForLostTunnel
 	// ForRenewal: the primary works, but its keys or certificate are old.
 	ForRenewal
-	// ForCallBack: a lighthouse has said that the peer is looking for us.
-	ForCallBack
+	// ForReverse: a lighthouse has said that the peer is looking for us.
+	ForReverse
 	ForControl
 	ForData
 )
@@ -41,7 +41,7 @@ const (
 	Preparing
 	// Sent: message 1 goes to every known address and relay, again and again.
 	Sent
-	// AwaitingBacklog: as Sent, but the copy for a relay that may have been paused waits for its backlog. See relayReady.
+	// AwaitingBacklog: as Sent, but the copy for a relay that may have been paused waits for its backlog. See RelayReady.
 	AwaitingBacklog
 	// Lingering: the dial is needed no longer, but still takes its reply, as the peer may already send on that tunnel.
 	Lingering

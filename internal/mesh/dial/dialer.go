@@ -45,9 +45,9 @@ const (
 	retransmitGap = 50 * time.Millisecond
 	// queuedGap spaces those to a peer that has said "later". It answers unasked, so they only cover the loss of its reply.
 	queuedGap = time.Second
-	// relocateGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse call on that peer.
+	// relocateGap spaces the queries for a peer that has stopped answering. Each makes a lighthouse notify that peer.
 	relocateGap = 3 * time.Second
-	// relayLead is how long a relay is given, beside two round trips, before a Nebula that was on it is called directly. It covers one retry.
+	// relayLead is how long a relay is given, beside two round trips, before a Nebula that was on it is dialled directly. It covers one retry.
 	relayLead = 200 * time.Millisecond
 	// stillThere is how lately a peer must have been heard, for its underlay address to be taken as still its own. A Nebula with data is tested each second.
 	stillThere = 2 * time.Second
@@ -72,7 +72,7 @@ type Dialer struct {
 	departed  departed
 	ownRelays ownRelays
 	// inherited holds another process's dials until Resume.
-	inherited []inheritedCall
+	inherited []inheritedDial
 	// silent counts the dials that have had to repeat a message 1.
 	silent int
 	// pool runs on from dial to dial, so that the next tries other ports.
@@ -122,7 +122,7 @@ func (d *Dialer) ReachOrRetry(addr netip.Addr, why Purpose, then Waiter, asked m
 func (d *Dialer) start(addr netip.Addr, why Purpose, version cert.Version, now mono.Time) *Dial {
 	last := d.byAddr[addr]
 	if last != nil && last.wanted() {
-		if last.purpose == ForCallBack && why > ForCallBack {
+		if last.purpose == ForReverse && why > ForReverse {
 			defer d.mesh.Query(addr, now)
 		}
 		spared := last.purpose == ForSilence
@@ -203,12 +203,12 @@ func (d *Dialer) expect(dl *Dial, attempt *handshake.Attempt, host *handshake.Ho
 // try is one attempt on Nebula's schedule: every known address and relay, then a longer wait.
 func (d *Dialer) try(dl *Dial, now mono.Time) {
 	if !dl.wanted() {
-		d.recall(dl, now)
+		d.retransmitLingering(dl, now)
 		return
 	}
 	interval := d.Self.Config.Handshakes.TryInterval
 	if n := dl.attempts; n >= max(1, d.Self.Config.Handshakes.Retries) {
-		// Jitter has shortened the waits, but a peer's call back is timed for their whole length.
+		// Jitter has shortened the waits, but a peer's reverse handshake is timed for their whole length.
 		if end := dl.began.Add(time.Duration(n*(n+1)/2) * interval); now < end && dl.prepared() {
 			dl.timer.Set(end)
 		} else {
@@ -253,9 +253,9 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 	}
 }
 
-// ask queries the lighthouses for a dial. A call back has been told the address, and its query would draw the peer's call back, and so on without end.
+// ask queries the lighthouses for a dial. A reverse handshake has been told the address, and its query would draw the peer's own, and so on without end.
 func (d *Dialer) ask(dl *Dial, now mono.Time) {
-	if dl.purpose != ForCallBack || !d.located(dl.addr) {
+	if dl.purpose != ForReverse || !d.located(dl.addr) {
 		d.mesh.Query(dl.addr, now)
 	}
 }
@@ -322,10 +322,10 @@ func (d *Dialer) send(dl *Dial, to plane.Path, now mono.Time) {
 	d.Out.Handshake(to, wire.Header{Counter: 1}, dl.attempt.Message, now)
 }
 
-// otherNebulaAt returns the primary to a Nebula that is at a path's far end and is not the called host, or nil.
-func (d *Dialer) otherNebulaAt(to plane.Path, called netip.Addr) *hostmap.Tunnel {
+// otherNebulaAt returns the primary to a Nebula that is at a path's far end and is not the dialled host, or nil.
+func (d *Dialer) otherNebulaAt(to plane.Path, dialled netip.Addr) *hostmap.Tunnel {
 	for _, t := range d.Table.PrimariesAt(to.Addr) {
-		if t.Quirks().AnswersForOtherHosts && !slices.Contains(t.Cert.Addrs, called) {
+		if t.Quirks().AnswersForOtherHosts && !slices.Contains(t.Cert.Addrs, dialled) {
 			return t
 		}
 	}

@@ -26,7 +26,7 @@ func (d *Dialer) save(dl *Dial, now mono.Time) *handover.Call {
 	return &handover.Call{
 		Attempt: dl.attempt.Save(), Version: uint8(dl.version), Early: d.Plane.Early(dl.attempt.Index, now),
 		Silence: dl.purpose == ForSilence, LostTunnel: dl.purpose == ForLostTunnel,
-		CallBack: dl.purpose == ForCallBack, Control: dl.purpose == ForControl, Data: dl.purpose == ForData,
+		CallBack: dl.purpose == ForReverse, Control: dl.purpose == ForControl, Data: dl.purpose == ForData,
 	}
 }
 
@@ -37,7 +37,7 @@ func purposeOf(saved *handover.Call) Purpose {
 	case saved.LostTunnel:
 		return ForLostTunnel
 	case saved.CallBack:
-		return ForCallBack
+		return ForReverse
 	case saved.Control:
 		return ForControl
 	case saved.Data:
@@ -46,24 +46,24 @@ func purposeOf(saved *handover.Call) Purpose {
 	return ForRenewal
 }
 
-// maxFirstCalls bounds those that are handed over, as each adds a public-key operation to the pause.
-const maxFirstCalls = 128
+// maxFirstDials bounds those that are handed over, as each adds a public-key operation to the pause.
+const maxFirstDials = 128
 
-// SaveFirstCalls takes the newest, since the others are more often to hosts that are away.
-func (d *Dialer) SaveFirstCalls(now mono.Time) (saved []handover.FirstCall) {
+// SaveFirstDials takes the newest, since the others are more often to hosts that are away.
+func (d *Dialer) SaveFirstDials(now mono.Time) (saved []handover.FirstCall) {
 	addrs := slices.DeleteFunc(hostmap.SortedAddrs(d.byAddr), func(addr netip.Addr) bool {
 		return !d.byAddr[addr].prepared() || d.Table.Primary(addr) != nil
 	})
 	slices.SortStableFunc(addrs, func(a, b netip.Addr) int { return cmp.Compare(d.byAddr[b].began, d.byAddr[a].began) })
-	for _, addr := range addrs[:min(len(addrs), maxFirstCalls)] {
+	for _, addr := range addrs[:min(len(addrs), maxFirstDials)] {
 		dl := d.byAddr[addr]
 		saved = append(saved, handover.FirstCall{Addr: addr, Call: *d.save(dl, now), Lingering: !dl.wanted()})
 	}
 	return saved
 }
 
-// inheritedCall is a handshake that was out.
-type inheritedCall struct {
+// inheritedDial is a handshake that was out.
+type inheritedDial struct {
 	addr      netip.Addr
 	attempt   *handshake.Attempt
 	saved     *handover.Call
@@ -77,28 +77,28 @@ func (d *Dialer) Inherit(saved *handover.Call, addr netip.Addr, lingering bool, 
 	}
 	if attempt, err := d.Self.Handshakes.Inherit(saved.Attempt); err == nil {
 		d.Plane.InheritEarly(attempt.Index, addr, saved.Early, len(d.Self.Ports), now)
-		d.inherited = append(d.inherited, inheritedCall{addr, attempt, saved, lingering})
+		d.inherited = append(d.inherited, inheritedDial{addr, attempt, saved, lingering})
 	}
 }
 
 // Resume goes on with the dials that Inherit has taken.
 func (d *Dialer) Resume(now mono.Time) {
-	for _, call := range d.inherited {
-		d.resume(call, now)
+	for _, old := range d.inherited {
+		d.resume(old, now)
 	}
 	d.inherited = nil
 }
 
 // resume goes on with another process's dial. That may have read the reply, so message 1 is repeated if it is still wanted.
-func (d *Dialer) resume(call inheritedCall, now mono.Time) {
-	why, t := purposeOf(call.saved), d.Table.Primary(call.addr)
-	if d.byAddr[call.addr] != nil {
-		d.Plane.Unexpect(call.attempt.Index)
+func (d *Dialer) resume(old inheritedDial, now mono.Time) {
+	why, t := purposeOf(old.saved), d.Table.Primary(old.addr)
+	if d.byAddr[old.addr] != nil {
+		d.Plane.Unexpect(old.attempt.Index)
 		return
 	}
-	dl := d.add(call.addr, why, cert.Version(call.saved.Version), now)
+	dl := d.add(old.addr, why, cert.Version(old.saved.Version), now)
 	dl.sent = now
-	if d.expect(dl, call.attempt, d.Self.Handshakes); call.lingering {
+	if d.expect(dl, old.attempt, d.Self.Handshakes); old.lingering {
 		d.linger(dl, Lingering, now)
 		return
 	}

@@ -26,7 +26,7 @@ func (d *Dialer) sendLastCopy(t *hostmap.Tunnel, message []byte, began mono.Time
 			c.timer.Set(began.Add(next))
 		}
 	})
-	c.timer.Set(began.Add(recallGap))
+	c.timer.Set(began.Add(lingerGap))
 }
 
 // Replied takes a test reply, which such a copy waits for: a lighthouse that had restarted would make a tunnel of it, whose keys we lack.

@@ -16,7 +16,7 @@ type search struct {
 
 func searchOf(t *hostmap.Tunnel) *search { return hostmap.StateOf[search](t) }
 
-// Relocate looks for a peer that has stopped answering, and calls it once it may be somewhere else.
+// Relocate looks for a peer that has stopped answering, and dials it once it may be somewhere else.
 func (d *Dialer) Relocate(t *hostmap.Tunnel, now mono.Time) {
 	if len(d.elsewhere(t))+len(d.relaysTo(t.Peer.Addr)) > 0 {
 		d.start(t.Peer.Addr, ForSilence, t.Own.Cert.Version(), now)

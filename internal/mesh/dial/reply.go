@@ -82,7 +82,7 @@ func (d *Dialer) complete(dl *Dial, res handshake.Result, r reply, now mono.Time
 		return hostmap.ErrWrongRelay
 	}
 	if r.altPort && res.Offer != nil {
-		path.Addr = d.called(dl, res, path.Addr)
+		path.Addr = d.reachedAt(dl, res, path.Addr)
 	}
 	t, err := d.mesh.Install(res, path, now)
 	if err != nil {
@@ -120,9 +120,9 @@ func (d *Dialer) complete(dl *Dial, res handshake.Result, r reply, now mono.Time
 	return nil
 }
 
-// called returns where a dial has reached a peer that answers from a pool port, and so does not show which copy it got.
-// A NAT may keep us out of the port that a lighthouse sees. So the old tunnel's port comes first, if it was called and the peer listens where it did.
-func (d *Dialer) called(dl *Dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
+// reachedAt returns where a dial has reached a peer that answers from a pool port, and so does not show which copy it got.
+// A NAT may keep us out of the port that a lighthouse sees. So the old tunnel's port comes first, if it was dialled and the peer listens where it did.
+func (d *Dialer) reachedAt(dl *Dial, res handshake.Result, pool netip.AddrPort) netip.AddrPort {
 	sameHost := func(remote netip.AddrPort) bool { return remote.Addr() == pool.Addr() }
 	if old := d.Table.Primary(dl.addr); dl.purpose != ForSilence && old != nil && !old.Relayed() && sameHost(old.Path().Addr) && old.Path().Addr != dl.wrong {
 		was, known := d.mesh.ListenPort(old)
@@ -136,12 +136,12 @@ func (d *Dialer) called(dl *Dial, res handshake.Result, pool netip.AddrPort) net
 	return pool
 }
 
-// settleWrongHost takes a tunnel to another host than was called. Nebula has already left its old one for it,
+// settleWrongHost takes a tunnel to another host than was dialled. Nebula has already left its old one for it,
 // so if that is in use and this can stand in for it, it is kept as a renewal.
 func (d *Dialer) settleWrongHost(t *hostmap.Tunnel, rtt time.Duration, now mono.Time) {
 	old := t.Peer.Primary()
 	alike := old != nil && old.Cert.Fingerprint == t.Cert.Fingerprint && old.Own.Fingerprint == t.Own.Fingerprint && old.Path() == t.Path()
-	if !alike || !old.Flowing(path.MaxQueue, now) || !t.Quirks().SendsBeforeConfirm || t.Relayed() || d.mesh.HasEntries(old) { // a hop's renewal can lose packets
+	if !alike || !old.Flowing(path.MaxQueue, now) || !t.Quirks().SendsBeforeConfirm || t.Relayed() || d.mesh.HasEntries(old) { // a relay tunnel's renewal can lose packets
 		d.mesh.Close(t, "wrong host", now)
 		return
 	}

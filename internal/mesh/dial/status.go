@@ -64,7 +64,7 @@ func (d *Dialer) status(dl *Dial) Status {
 	return s
 }
 
-// whyNone says why none of a host's addresses can be called, and is empty if one can.
+// whyNone says why none of a host's addresses can be dialled, and is empty if one can.
 func (d *Dialer) whyNone(remotes []netip.AddrPort) string {
 	if len(remotes) == 0 || slices.ContainsFunc(remotes, func(to netip.AddrPort) bool { return d.Self.Links.WhyNot(to) == "" }) {
 		return ""

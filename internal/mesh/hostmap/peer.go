@@ -11,7 +11,7 @@ type Peer struct {
 	Addr    netip.Addr
 	tunnels []*Tunnel
 	primary *Tunnel
-	// Paths is what all its tunnels have found out about the ways to it.
+	// Paths is what all its tunnels have found out about the paths to it.
 	Paths    path.Record
 	time     uint64
 	attached []any

@@ -21,13 +21,14 @@ type Self struct {
 	Handshakes *handshake.Host
 	Ports      []uint16
 	Links      *uplink.Set
-	AsNebula   bool
+	// AsNebula says that this host plays a Nebula, in the simulation.
+	AsNebula bool
 
 	Wall    func() time.Time
 	Entropy io.Reader
 }
 
-// Routes returns the ways to an address for a message that is tried again and again: at first
+// Routes returns the paths to an address for a message that is tried again and again: at first
 // only the best, then by all the links that cost as little, and from the third try by any, and by each next hop.
 func (s *Self) Routes(to netip.AddrPort, try int) []plane.Path {
 	routes := s.Links.Routes(to)
@@ -44,10 +45,12 @@ func (s *Self) Routes(to netip.AddrPort, try int) []plane.Path {
 	return routes[:1]
 }
 
+// ByOtherHops returns a route once for each other next hop that it could take.
 func (s *Self) ByOtherHops(route plane.Path) []plane.Path {
 	return route.ByOtherHops(s.Links.Hops(route, true))
 }
 
+// HeldToHop reports whether a route is bound to one of several next hops.
 func (s *Self) HeldToHop(route plane.Path) bool {
 	return route.Link != 0 && slices.Contains(s.Links.Hops(route, true), route.Link)
 }
@@ -69,7 +72,7 @@ func (s *Self) Allows(peer []netip.Addr, remote netip.Addr) bool {
 	return s.Config.Lighthouse.RemoteAllow.AllowAll(peer, remote) && !s.Identity.InOverlay(remote)
 }
 
-// WhyBarred is what a status says of an address that allows refuses.
+// WhyBarred is what a status says of an address that Allows refuses.
 const WhyBarred = "lighthouse.remote_allow_list refuses it"
 
 // Why a handshake message of either kind is refused for the path that it came by.

@@ -78,6 +78,7 @@ func (tb *Table) All() []*Tunnel {
 	return all
 }
 
+// Insert adds an unconfirmed tunnel, and its peer if that is new.
 func (tb *Table) Insert(t *Tunnel) {
 	addr := t.Cert.Addrs[0]
 	if tb.peers[addr] == nil {

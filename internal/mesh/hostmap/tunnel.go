@@ -18,6 +18,7 @@ const (
 	Live
 	// Closing: we have sent a close, and only receive what was in flight.
 	Closing
+	// Gone: it has left the Table.
 	Gone
 )
 
@@ -25,13 +26,15 @@ const (
 type Tunnel struct {
 	*plane.Tunnel
 	table      *Table
-	Peer       *Peer
-	attached   []any
-	Cert       *pki.Peer
-	Own        *pki.Credential
 	stage      Stage
 	controller PathController
-	Created    mono.Time
+	attached   []any
+
+	Peer *Peer
+	// Cert is the peer's certificate, and Own the one that this host sent.
+	Cert    *pki.Peer
+	Own     *pki.Credential
+	Created mono.Time
 	// ConfirmedAt is when the peer's first sealed packet came, or 0.
 	ConfirmedAt mono.Time
 	// PeerTime is the Time field of the peer's handshake message.
@@ -40,7 +43,7 @@ type Tunnel struct {
 	Asked mono.Time
 	// NamedVersion is as in handshake.Result.
 	NamedVersion bool
-	// RTT is the round trip of the handshake, or 0 if unknown. retried is its whole time, if the peer may have been too busy to answer.
+	// RTT is the round trip of the handshake, or 0 if unknown. Retried is its whole time, if the peer may have been too busy to answer.
 	RTT, Retried time.Duration
 }
 

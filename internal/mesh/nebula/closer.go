@@ -56,7 +56,7 @@ type dueCloses struct {
 	// probe is an index that the peer lacks. confirms says that it has drawn a recv_error, so nothing else will do for a close.
 	probe    wire.Index
 	confirms bool
-	// requests has the relay requests that wait, by their far host.
+	// requests has the relay requests that wait, by their target.
 	requests map[netip.Addr]func(mono.Time)
 }
 
@@ -125,10 +125,10 @@ func (c *Closer) Release(t *hostmap.Tunnel, last bool, now mono.Time) {
 	}
 }
 
-// AfterCloses calls request once no close is due to hop's peer. It takes the place of an earlier one for the same far host.
-func (c *Closer) AfterCloses(hop *hostmap.Tunnel, far netip.Addr, request func(mono.Time), now mono.Time) {
-	if d := c.byPeer[hop.Peer.Addr]; d != nil {
-		d.requests[far] = request
+// AfterCloses calls request once no close is due to a relay tunnel's peer. It takes the place of an earlier one for the same target.
+func (c *Closer) AfterCloses(relayTunnel *hostmap.Tunnel, target netip.Addr, request func(mono.Time), now mono.Time) {
+	if d := c.byPeer[relayTunnel.Peer.Addr]; d != nil {
+		d.requests[target] = request
 	} else {
 		request(now)
 	}
@@ -173,8 +173,8 @@ func (c *Closer) settle(d *dueCloses, now mono.Time) {
 	for len(d.closes) > 0 {
 		c.drop(d, 0)
 	}
-	for _, far := range hostmap.SortedAddrs(d.requests) {
-		d.requests[far](now)
+	for _, target := range hostmap.SortedAddrs(d.requests) {
+		d.requests[target](now)
 	}
 }
 

@@ -63,10 +63,11 @@ func (n *Paths) Drain(t *hostmap.Tunnel, now mono.Time) {
 
 // drained ends a drain, and lets what it has held take the primary's path.
 func (n *Paths) drained(p *hostmap.Peer, now mono.Time) {
-	drainOf(p).limit.Stop()
-	drainOf(p).tunnel.Drained(now)
-	drainOf(p).tunnel = nil
-	if t := p.Primary(); t != nil && pathStateOf(t).monitor != nil {
+	d := drainOf(p)
+	d.limit.Stop()
+	d.tunnel.Drained(now)
+	d.tunnel = nil
+	if t := p.Primary(); n.Monitors(t) {
 		pathStateOf(t).monitor.Resume()
 		pathStateOf(t).step.Set(now)
 	}
@@ -94,7 +95,7 @@ func (n *Paths) Replaced(old *hostmap.Tunnel, now mono.Time) {
 	case old.Path() == t.Path():
 	case drainOf(old.Peer).tunnel == nil:
 		n.refuseStragglers(old, t.Path(), now)
-	case n.mesh.HasEntries(old) && !t.Relayed(): // so that its entries move between two hops on one path
+	case n.mesh.HasEntries(old) && !t.Relayed(): // so that its entries move between two relay tunnels on one path
 		old.SetPath(t.Path())
 		pathStateOf(old).spare.Moved()
 	}

@@ -1,7 +1,7 @@
 // Package nebula does for a tunnel with Nebula what a Laneway peer would do or report by itself.
 //
 //	Paths   keeps it on a path that works, by driving a compat.Monitor, and keeps its data in order across a move
-//	Scouts  tries a better path without making Nebula take it
+//	Prober  tries a better path without making Nebula take it
 //	Closer  repeats the close of an old tunnel until Nebula has it, after a crash too
 package nebula
 
@@ -29,7 +29,7 @@ const (
 	widenAfterFailure = 10 * time.Second
 )
 
-// pathState is what nebulaPaths keeps for each tunnel.
+// pathState is what Paths keeps for each tunnel.
 type pathState struct {
 	// monitor is nil unless the tunnel is the primary to a Nebula peer.
 	monitor *compat.Monitor
@@ -187,7 +187,7 @@ func (n *Paths) act(t *hostmap.Tunnel, a compat.Action, now mono.Time) {
 	case compat.Proved:
 		t.SetDrain(a.Wait)
 		t.RepeatTail(pathStateOf(t).monitor.Proven().Add(-compat.AckDelay), now)
-		n.callSpares(t, now)
+		n.leadSpares(t, now)
 	case compat.Pace:
 		t.SetRate(a.Rate)
 	}
@@ -228,8 +228,8 @@ func (n *Paths) Refused(t *hostmap.Tunnel) {
 	}
 }
 
-// callSpares brings the peer's other tunnels to a primary's path, which has just been proved.
-func (n *Paths) callSpares(t *hostmap.Tunnel, now mono.Time) {
+// leadSpares brings the peer's other tunnels to a primary's path, which has just been proved.
+func (n *Paths) leadSpares(t *hostmap.Tunnel, now mono.Time) {
 	for _, spare := range t.Peer.Tunnels() {
 		if spare == t || !n.controls(spare) || spare.Relayed() || t.Relayed() {
 			continue

@@ -13,10 +13,10 @@ import (
 // Save notes a tunnel's entries, with the frames that they hold.
 func (r *Manager) Save(t *hostmap.Tunnel, saved *handover.Tunnel, now mono.Time) {
 	saved.RelaySalt, saved.RelayLapsed = entriesOf(t).salt, slices.Contains(r.lapsed, t)
-	for _, far := range hostmap.SortedAddrs(entriesOf(t).byFar) {
-		e := entriesOf(t).byFar[far]
+	for _, target := range hostmap.SortedAddrs(entriesOf(t).byTarget) {
+		e := entriesOf(t).byTarget[target]
 		s := handover.Relay{
-			Far: far, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
+			Far: target, LocalIndex: uint32(e.local), RemoteIndex: uint32(e.remote),
 			Middle: e.role == Forwarder, NewForm: e.form == wire.NewForm, Newest: e.relay.Newest(),
 			Awaited: e.role == Endpoint && e.pausesRelay(),
 		}
@@ -69,20 +69,20 @@ func (r *Manager) InheritPairs(entries []handover.Relay) {
 }
 
 // Resume goes on with the moves to an inherited primary, and with its holds.
-func (r *Manager) Resume(hop *hostmap.Tunnel, now mono.Time) {
-	for _, far := range hostmap.SortedAddrs(entriesOf(hop).byFar) {
-		if e := entriesOf(hop).byFar[far]; !e.usable() {
-			r.repeatUntilGranted(e, now)
+func (r *Manager) Resume(relayTunnel *hostmap.Tunnel, now mono.Time) {
+	for _, target := range hostmap.SortedAddrs(entriesOf(relayTunnel).byTarget) {
+		if e := entriesOf(relayTunnel).byTarget[target]; !e.usable() {
+			r.repeatUntilAnswered(e, now)
 		} else if _, holding := e.relay.Held(now); holding {
 			r.holdUntilOpen(e, now)
 		}
 	}
 }
 
-// FinishMove takes an inherited tunnel, whose entry's successor may have counted as granted only since the upgrade.
+// FinishMove takes an inherited tunnel, whose entry's successor may have counted as established only since the upgrade.
 func (r *Manager) FinishMove(t *hostmap.Tunnel, now mono.Time) {
-	if way := r.EntryOf(t.Path()); way != nil {
-		if next := way.successor(); next != nil && next.usable() {
+	if current := r.EntryOf(t.Path()); current != nil {
+		if next := current.successor(); next != nil && next.usable() {
 			r.moveTunnelsTo(next, now)
 		}
 	}

@@ -24,17 +24,17 @@ import (
 	"laneway/internal/wire"
 )
 
-// wayPatience is how long a way through a Nebula relay is tried before it is asked for again, beside four of its hop's round trips.
-const wayPatience = time.Second
+// entryPatience is how long an entry through a Nebula relay is tried before it is asked for again, beside four of its relay tunnel's round trips.
+const entryPatience = time.Second
 
-// Manager sets up relaying in all three roles: asking, being asked, and in between.
+// Manager owns the entries. It has three parts in a set-up: asking, being asked, and passing the request on as the relay.
 type Manager struct {
 	hostmap.Env
 	mesh Mesh
 
 	byIndex map[wire.Index]*Entry
-	order   list.List // as in relayHop, but of all hops
-	// lapsed lists the hops that have lost an entry at an end of a pair, which Nebula still has.
+	order   list.List // as in entrySet, but of all relay tunnels
+	// lapsed lists the relay tunnels that have lost an entry at an end of a pair, which Nebula still has.
 	lapsed []*hostmap.Tunnel
 }
 
@@ -48,115 +48,117 @@ func (e *Entry) setRemote(index wire.Index) {
 	e.relay.SetRemote(index)
 }
 
-// hopTo returns the direct tunnel to addr, and starts one if there is no tunnel at all.
-func (r *Manager) hopTo(addr netip.Addr, now mono.Time) *hostmap.Tunnel {
-	hop := r.Table.Primary(addr)
-	if hop == nil {
+// directTunnel returns the direct tunnel to addr, and starts one if there is no tunnel at all.
+func (r *Manager) directTunnel(addr netip.Addr, now mono.Time) *hostmap.Tunnel {
+	relayTunnel := r.Table.Primary(addr)
+	if relayTunnel == nil {
 		r.mesh.Dial(addr, now)
-	} else if hop.Relayed() {
+	} else if relayTunnel.Relayed() {
 		return nil
 	}
-	return hop
+	return relayTunnel
 }
 
-// Request has ready called with a way through relay to far, for a dial. It asks even for one that it has, since the relay's
-// other hop may be new. But a Nebula relay forwards nothing to far from a request until far has answered. So a way through
-// one is first given time: after its grant, and for as long as a healthy tunnel is heard by it, or a silent one was until lately.
-func (r *Manager) Request(relay, far netip.Addr, silent bool, now mono.Time) {
-	hop := r.hopTo(relay, now)
-	if hop == nil {
+// Request has Mesh.Ready called with a path through a relay to a target. silent says that the target has only stopped answering.
+// It asks even for an entry that it has, since the relay's tunnel to the target may be new. But a Nebula relay forwards nothing
+// from a request until the target has answered. So an entry there is first given time: after its response, and for as long as
+// a healthy tunnel is heard through it, or a silent one was until lately.
+func (r *Manager) Request(relay, target netip.Addr, silent bool, now mono.Time) {
+	relayTunnel := r.directTunnel(relay, now)
+	if relayTunnel == nil {
 		return
 	}
-	if e := r.wayOn(hop, far); e != nil && e.role == Endpoint && hop.Quirks().RelayPausesOnRequest {
-		if old := e.predecessor(); e.pausesRelay() && old != nil && old.granted > hop.Created { // the relay has gone back to that hop
-			r.mesh.Ready(far, old.hop, old.relay.Path(), now)
+	if e := r.entryFor(relayTunnel, target); e != nil && e.role == Endpoint && relayTunnel.Quirks().RelayPausesOnRequest {
+		if old := e.predecessor(); e.pausesRelay() && old != nil && old.responded > relayTunnel.Created { // the relay has gone back to the replaced tunnel
+			r.mesh.Ready(target, old.tunnel, old.relay.Path(), now)
 			return
 		}
-		if e.holding() || e.pausesRelay() && now.Sub(e.asked) < r.grantTime(e) { // another request could shut it on the frames that are held
+		if e.holding() || e.pausesRelay() && now.Sub(e.asked) < r.responseTime(e) { // another request could pause the relay under the frames that are held
 			return
 		}
 		works := func(t *hostmap.Tunnel) bool {
 			silence, health := now.Sub(t.Activity().Heard), r.mesh.Health(t)
-			return silent && !e.unanswered() && max(silence, health.Waited) < pausePatience || health.Symptom == hostmap.Healthy && silence < wayPatience
+			return silent && !e.unanswered() && max(silence, health.Waited) < pausePatience || health.Symptom == hostmap.Healthy && silence < entryPatience
 		}
 		via := r.tunnelsVia(e)
-		r.repeatGrant(e, via, now)
+		r.repeatResponse(e, via, now)
 		switch {
 		case !e.usable():
 		case silent && slices.ContainsFunc(via, func(t *hostmap.Tunnel) bool { return t.Quirks().DropsTunnelOnRehandshake && works(t) }):
-			return // if it is only paused, it would end the tunnel as it read the call, with our later data still in its socket
-		case !e.unanswered() && now.Sub(e.granted) < wayPatience+4*hop.RoundTrip() || slices.ContainsFunc(via, works):
-			r.mesh.Ready(far, e.hop, e.relay.Path(), now)
+			return // if it is only paused, it would end the tunnel as it read message 1, with our later data still in its socket
+		case !e.unanswered() && now.Sub(e.responded) < entryPatience+4*relayTunnel.RoundTrip() || slices.ContainsFunc(via, works):
+			r.mesh.Ready(target, e.tunnel, e.relay.Path(), now)
 			return
-		case e.far != far:
+		case e.target != target:
 		default:
 			r.holdUntilOpen(e, now)
 			return
 		}
 	}
-	r.requestOn(hop, far, now)
+	r.requestOn(relayTunnel, target, now)
 }
 
-// wayOn returns hop's entry for far, or else the one that far's tunnel takes, which is named after another of its addresses.
-func (r *Manager) wayOn(hop *hostmap.Tunnel, far netip.Addr) *Entry {
-	named := entriesOf(hop).byFar[far]
-	if t := r.Table.Primary(far); named == nil && t != nil {
-		if e := r.EntryOf(t.Path()); e != nil && e.hop == hop {
+// entryFor returns a relay tunnel's entry for a target, or else the one that the target's tunnel takes, which is named after another of its addresses.
+func (r *Manager) entryFor(relayTunnel *hostmap.Tunnel, target netip.Addr) *Entry {
+	named := entriesOf(relayTunnel).byTarget[target]
+	if t := r.Table.Primary(target); named == nil && t != nil {
+		if e := r.EntryOf(t.Path()); e != nil && e.tunnel == relayTunnel {
 			return e
 		}
 	}
 	return named
 }
 
-func (r *Manager) requestOn(hop *hostmap.Tunnel, far netip.Addr, now mono.Time) {
-	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.Self.Identity.Addrs()[0], To: far}
-	if hop.Cert.Cert.Version() == cert.Version1 {
+func (r *Manager) requestOn(relayTunnel *hostmap.Tunnel, target netip.Addr, now mono.Time) {
+	msg := wire.RelayControl{Type: wire.RelayRequest, Form: wire.NewForm, From: r.Self.Identity.Addrs()[0], To: target}
+	if relayTunnel.Cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
-	if e := r.entry(hop, far, Endpoint, now); e != nil {
+	if e := r.entry(relayTunnel, target, Endpoint, now); e != nil {
 		msg.InitiatorIndex = e.local
 		r.sendRequest(e, msg, now)
 	}
 }
 
-func (r *Manager) send(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+func (r *Manager) send(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
 	if msg.Form == wire.NewForm || msg.From.Is4() && msg.To.Is4() {
 		r.Out.Count.Tx.Relay++
-		hop.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
-		r.mesh.Requested(hop, now)
-		// A Nebula relay is spared: if it is only paused, the searches of a dozen callers overflow its socket.
-		if msg.Type == wire.RelayRequest && (!hop.Quirks().SinglePath || !r.Self.Identity.IsOwn(msg.From)) {
-			r.mesh.AwaitAnswer(hop, now)
+		relayTunnel.Send(wire.TypeRelayControl, 0, msg.Append(nil), now)
+		r.mesh.Requested(relayTunnel, now)
+		// A Nebula relay is spared: if it is only paused, the searches of a dozen hosts overflow its socket.
+		if msg.Type == wire.RelayRequest && (!relayTunnel.Quirks().SinglePath || !r.Self.Identity.IsOwn(msg.From)) {
+			r.mesh.AwaitAnswer(relayTunnel, now)
 		}
 	}
 }
 
-func (r *Manager) Handle(hop *hostmap.Tunnel, body []byte, now mono.Time) {
+// Handle takes a relay control message.
+func (r *Manager) Handle(relayTunnel *hostmap.Tunnel, body []byte, now mono.Time) {
 	msg, err := wire.ParseRelayControl(body)
 	switch {
 	case err != nil:
-		r.Out.Log.Debug("Ignored a relay message", "peer", hop.Cert.Name, "error", err)
-	case hop.Relayed() || msg.InitiatorIndex == 0:
+		r.Out.Log.Debug("Ignored a relay message", "peer", relayTunnel.Cert.Name, "error", err)
+	case relayTunnel.Relayed() || msg.InitiatorIndex == 0:
 	case msg.Type == wire.RelayResponse && msg.ResponderIndex != 0:
-		r.granted(hop, msg, now)
+		r.takeResponse(relayTunnel, msg, now)
 	case msg.Type != wire.RelayRequest || r.Self.Identity.IsOwn(msg.From):
 	case r.Self.Identity.IsOwn(msg.To):
-		r.accept(hop, msg, now)
+		r.accept(relayTunnel, msg, now)
 	case r.Self.Config.Relay.AmRelay:
-		r.passOn(hop, msg, now)
+		r.passOn(relayTunnel, msg, now)
 	}
 }
 
 // accept is the target's part.
-func (r *Manager) accept(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
-	if e := r.entry(hop, msg.From, Endpoint, now); e != nil {
-		// Nebula passes on each of the far host's repeats, though the way from us may be shut until we ask.
-		repeated := e.usable() && e.remote == msg.InitiatorIndex && hop.Quirks().RelayPausesOnRequest
+func (r *Manager) accept(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+	if e := r.entry(relayTunnel, msg.From, Endpoint, now); e != nil {
+		// Nebula passes on each of the target's repeats, though it may forward nothing of ours until we ask.
+		repeated := e.usable() && e.remote == msg.InitiatorIndex && relayTunnel.Quirks().RelayPausesOnRequest
 		e.setRemote(msg.InitiatorIndex)
 		msg.Type, msg.ResponderIndex = wire.RelayResponse, e.local
-		r.send(hop, msg, now)
+		r.send(relayTunnel, msg, now)
 		if e.pausesRelay() {
-			r.tryWay(e, now)
+			r.testEntry(e, now)
 			return
 		}
 		if !repeated {
@@ -166,20 +168,20 @@ func (r *Manager) accept(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Ti
 	}
 }
 
-// passOn is the relay's part on the way out.
-func (r *Manager) passOn(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
-	if !slices.Contains(hop.Cert.Addrs, msg.From) {
-		msg.From = hop.Peer.Addr
+// passOn is the relay's part in a request.
+func (r *Manager) passOn(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+	if !slices.Contains(relayTunnel.Cert.Addrs, msg.From) {
+		msg.From = relayTunnel.Peer.Addr
 	}
-	target := r.hopTo(msg.To, now)
-	if target == nil || target.Peer == hop.Peer {
+	onward := r.directTunnel(msg.To, now)
+	if onward == nil || onward.Peer == relayTunnel.Peer {
 		return
 	}
-	in, out := r.entry(hop, msg.To, Forwarder, now), r.entry(target, msg.From, Forwarder, now)
+	in, out := r.entry(relayTunnel, msg.To, Forwarder, now), r.entry(onward, msg.From, Forwarder, now)
 	// Making room for the second can evict the first, along with its former other half.
-	if !r.holds(in) || !r.holds(out) {
+	if !r.exists(in) || !r.exists(out) {
 		for _, half := range []*Entry{in, out} {
-			if r.holds(half) && half.other == nil {
+			if r.exists(half) && half.other == nil {
 				r.remove(half, now)
 			}
 		}
@@ -188,18 +190,18 @@ func (r *Manager) passOn(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Ti
 	in.setRemote(msg.InitiatorIndex)
 	in.other, out.other, in.form = out, in, msg.Form
 	r.forward(in, out)
-	if target.Cert.Cert.Version() == cert.Version1 {
+	if onward.Cert.Cert.Version() == cert.Version1 {
 		msg.Form = wire.OldForm
 	}
 	out.form = msg.Form
 	msg.InitiatorIndex, msg.ResponderIndex = out.local, 0
-	r.send(target, msg, now)
+	r.send(onward, msg, now)
 }
 
-// granted takes a response, as the host that asked or as the relay.
-func (r *Manager) granted(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
+// takeResponse takes a response, as the host that asked or as the relay.
+func (r *Manager) takeResponse(relayTunnel *hostmap.Tunnel, msg wire.RelayControl, now mono.Time) {
 	e := r.byIndex[msg.InitiatorIndex]
-	if e == nil || e.hop != hop {
+	if e == nil || e.tunnel != relayTunnel {
 		return
 	}
 	e.setRemote(msg.ResponderIndex)
@@ -208,16 +210,16 @@ func (r *Manager) granted(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.T
 		e.reopen.Set(now)
 	} else if e.role == Endpoint {
 		r.open(e, now)
-	} else if in := e.other; r.holds(in) && in.remote != 0 && r.Self.Config.Relay.AmRelay {
-		// Nebula asks only once for a way that it moves, and does not say if our response is lost.
-		if !in.usable() && in.hop.Quirks().RequestsEntryOnce && in.predecessor() != nil {
+	} else if in := e.other; r.exists(in) && in.remote != 0 && r.Self.Config.Relay.AmRelay {
+		// Nebula asks only once for an entry that it moves, and does not say if our response is lost.
+		if !in.usable() && in.tunnel.Quirks().RequestsEntryOnce && in.predecessor() != nil {
 			in.on(ackDue)
-			r.repeatUntilGranted(in, now)
+			r.repeatUntilAnswered(in, now)
 		}
 		in.establish(opened, now)
 		r.forward(in, e)
-		r.send(in.hop, wire.RelayControl{
-			Type: wire.RelayResponse, Form: in.form, From: e.far, To: in.far,
+		r.send(in.tunnel, wire.RelayControl{
+			Type: wire.RelayResponse, Form: in.form, From: e.target, To: in.target,
 			InitiatorIndex: in.remote, ResponderIndex: in.local,
 		}, now)
 	} else {
@@ -225,14 +227,14 @@ func (r *Manager) granted(hop *hostmap.Tunnel, msg wire.RelayControl, now mono.T
 	}
 }
 
-// forward derives where the frames of middle entries go, those of the entries for the same host on their peers' other tunnels, and those that come the other way.
+// forward derives where a forwarder's frames go: those of some entries, of their twins on the same peer's other tunnels, and of the opposite direction.
 func (r *Manager) forward(entries ...*Entry) {
 	for _, e := range entries {
-		if !r.holds(e) {
+		if !r.exists(e) {
 			continue
 		}
-		for _, t := range e.hop.Peer.Tunnels() {
-			if twin := entriesOf(t).byFar[e.far]; twin != nil && twin.role == Forwarder {
+		for _, t := range e.tunnel.Peer.Tunnels() {
+			if twin := entriesOf(t).byTarget[e.target]; twin != nil && twin.role == Forwarder {
 				r.forwardOne(twin)
 			}
 		}
@@ -240,20 +242,20 @@ func (r *Manager) forward(entries ...*Entry) {
 	}
 }
 
-// forwardFacing is forward for the entries that lead to e's host from its far one. There is one for each address that has been called, and e.other is only the last.
+// forwardFacing does so for the opposite direction of e. That has an entry for each of our peer's addresses that has been asked for, and e.other is only the last.
 func (r *Manager) forwardFacing(e *Entry) {
-	for _, t := range r.Table.TunnelsTo(e.far) {
-		for _, addr := range e.hop.Cert.Addrs {
-			if facing := entriesOf(t).byFar[addr]; facing != nil && facing.role == Forwarder {
+	for _, t := range r.Table.TunnelsTo(e.target) {
+		for _, addr := range e.tunnel.Cert.Addrs {
+			if facing := entriesOf(t).byTarget[addr]; facing != nil && facing.role == Forwarder {
 				r.forwardOne(facing)
 			}
 		}
 	}
 }
 
-// forwardOne chooses the granted entry on the far host's primary, or else the other half once that is granted. Until then frames go where they went.
+// forwardOne chooses the established entry on the target's primary, or else the other half once that is established. Until then frames go where they went.
 func (r *Manager) forwardOne(e *Entry) {
-	if r.holds(e.other) && e.other.usable() {
+	if r.exists(e.other) && e.other.usable() {
 		e.onward = e.other
 	}
 	if e.onward != nil {
@@ -261,17 +263,17 @@ func (r *Manager) forwardOne(e *Entry) {
 			e.onward = next
 		}
 	}
-	if e.other != nil && !r.holds(e.other) && r.holds(e.onward) { // an upgrade hands over only the other half
+	if e.other != nil && !r.exists(e.other) && r.exists(e.onward) { // an upgrade hands over only the other half
 		e.other = e.onward
 	}
-	if r.holds(e.onward) && r.Self.Config.Relay.AmRelay {
+	if r.exists(e.onward) && r.Self.Config.Relay.AmRelay {
 		e.relay.ForwardTo(e.onward.relay)
 	} else {
 		e.relay.ForwardTo(nil)
 	}
 }
 
-// ForwardAll follows a change of am_relay.
+// ForwardAll follows a change of relay.am_relay.
 func (r *Manager) ForwardAll() {
 	for _, e := range r.byIndex {
 		r.forward(e)
@@ -279,5 +281,5 @@ func (r *Manager) ForwardAll() {
 }
 
 func (r *Manager) tunnelsVia(e *Entry) []*hostmap.Tunnel {
-	return slices.DeleteFunc(r.Table.TunnelsTo(e.far), func(t *hostmap.Tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
+	return slices.DeleteFunc(r.Table.TunnelsTo(e.target), func(t *hostmap.Tunnel) bool { return t.Path().Relay != e.relay.Path().Relay })
 }

@@ -16,7 +16,7 @@ type Mesh interface {
 	// Dialling returns the host that a handshake of ours with an index is for.
 	Dialling(index wire.Index) (addr netip.Addr, ok bool)
 	// Ready is told each time that a relay says that a path through it leads to a host.
-	Ready(far netip.Addr, hop *hostmap.Tunnel, via plane.Path, now mono.Time)
+	Ready(target netip.Addr, relayTunnel *hostmap.Tunnel, via plane.Path, now mono.Time)
 	// HandleReply takes a message 2.
 	HandleReply(e plane.Event, now mono.Time)
 
@@ -25,8 +25,8 @@ type Mesh interface {
 	Remove(t *hostmap.Tunnel, why string, now mono.Time)
 	// EnsureClosed repeats a tunnel's close until it is known to have arrived.
 	EnsureClosed(t *hostmap.Tunnel, now mono.Time)
-	// AfterCloses calls request once no such close is due to hop's peer. It takes the place of an earlier one for far.
-	AfterCloses(hop *hostmap.Tunnel, far netip.Addr, request func(mono.Time), now mono.Time)
+	// AfterCloses calls request once no such close is due to a relay tunnel's peer. It takes the place of an earlier one for the same target.
+	AfterCloses(relayTunnel *hostmap.Tunnel, target netip.Addr, request func(mono.Time), now mono.Time)
 
 	Health(t *hostmap.Tunnel) hostmap.Health
 	// AwaitAnswer has a tunnel's path checked unless its peer is soon heard.

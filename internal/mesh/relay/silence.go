@@ -6,7 +6,7 @@ import (
 	"laneway/internal/mono"
 )
 
-// A silent peer behind a Nebula relay may have restarted, and only a new request then makes a way to it. But it may
+// A silent peer behind a Nebula relay may have restarted, and only a new request then makes a path to it. But it may
 // be paused or slow, and the relay forwards nothing to it from a request until it has answered. So its data is held meanwhile.
 
 const (
@@ -16,21 +16,21 @@ const (
 	holdCheck = 50 * time.Millisecond
 )
 
-// holdUntilOpen requests an entry that has been granted before, and holds its data until the relay has answered
-// and the last request has had its time too. A request that is lost beyond the relay leaves the entry
-// shut, so it is repeated for as long as a tunnel takes that entry. Liveness ends one that stays silent.
+// holdUntilOpen requests an entry that has been established before, and holds its data until the relay has answered
+// and the last request has had its time too. A request that is lost beyond the relay leaves the relay
+// paused, so it is repeated for as long as a tunnel takes that entry. Liveness ends one that stays silent.
 func (r *Manager) holdUntilOpen(e *Entry, now mono.Time) {
-	grant := r.grantTime(e) // taken now, as a handshake that waits out the pause gives a round trip of seconds
+	wait := r.responseTime(e) // taken now, as a handshake that waits out the pause gives a round trip of seconds
 	var due mono.Time
 	repeated := false // and so a response may answer an earlier request than the last
 	ask := func(now mono.Time) {
-		due, repeated = now.Add(grant), e.unanswered()
+		due, repeated = now.Add(wait), e.unanswered()
 		e.on(askedAgain)
-		r.requestOn(e.hop, e.far, now)
+		r.requestOn(e.tunnel, e.target, now)
 	}
 	e.reopen = r.Timers.New(func(now mono.Time) {
 		switch {
-		case e.successor() != nil: // the hop has been replaced, and the entry's move to the new one ends the hold
+		case e.successor() != nil: // the relay tunnel has been replaced, and the entry's move to the new one ends the hold
 			e.on(holdEnded)
 			return
 		case now < due && (e.unanswered() || repeated):
@@ -39,7 +39,7 @@ func (r *Manager) holdUntilOpen(e *Entry, now mono.Time) {
 		default:
 			e.on(holdEnded)
 			e.relay.HandOff(e.relay, now)
-			r.mesh.Ready(e.far, e.hop, e.relay.Path(), now)
+			r.mesh.Ready(e.target, e.tunnel, e.relay.Path(), now)
 			return
 		}
 		e.relay.Hold(now)

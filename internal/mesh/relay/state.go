@@ -40,7 +40,7 @@ func (s State) String() string {
 type event uint8
 
 const (
-	// repeatsBegin and repeatsEnd: the timer of repeatUntilGranted is set, or has fired for the last time.
+	// repeatsBegin and repeatsEnd: the timer of repeatUntilAnswered is set, or has fired for the last time.
 	repeatsBegin event = iota
 	repeatsEnd
 	// responseCame: the peer has answered a request.
@@ -75,7 +75,7 @@ func (e *Entry) on(ev event) {
 // establish takes an event that leaves the entry usable.
 func (e *Entry) establish(ev event, at mono.Time) {
 	e.on(ev)
-	e.granted = at
+	e.responded = at
 }
 
 // usable reports whether both hosts have had each other's index.
@@ -89,5 +89,5 @@ func (e *Entry) unanswered() bool { return e.state == Reopening || e.state == Re
 
 // pausesRelay reports whether the request for a migrating entry has stopped its relay from forwarding.
 func (e *Entry) pausesRelay() bool {
-	return e.state == Migrating && e.hop.Quirks().RelayPausesOnRequest
+	return e.state == Migrating && e.tunnel.Quirks().RelayPausesOnRequest
 }

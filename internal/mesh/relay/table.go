@@ -16,67 +16,67 @@ import (
 	"laneway/internal/wire"
 )
 
-// Nebula keeps a relay entry for as long as its hop, and has no message that ends one. So that ours can
-// end sooner, an entry that is made again gets the index that it had, and revive makes one again
+// Nebula keeps a relay entry for as long as its relay tunnel, and has no message that ends one. So that ours can
+// end sooner, an entry that is made again gets the index that it had, and Revive makes one again
 // when Nebula uses it without asking. See journal/bounded-tables.md.
 
 const (
-	maxRelays       = 1 << 18
-	maxRelaysPerHop = 4096
-	// relayIdle is how long an entry counts as busy after its last frame.
-	relayIdle = 5 * time.Second
-	// relayLinger is how often an entry at either end of a pair is checked for a tunnel that could use it.
-	relayLinger = 15 * time.Second
+	maxEntries          = 1 << 18
+	maxEntriesPerTunnel = 4096
+	// idleTime is how long an entry counts as busy after its last frame.
+	idleTime = 5 * time.Second
+	// expiryCheck is how often an entry at either end of a pair is checked for a tunnel that could use it.
+	expiryCheck = 15 * time.Second
 	// evictionSample is how many entries of a full table are compared, to evict the one idle longest.
 	evictionSample = 8
 )
 
 // entrySet is the relay entries of one tunnel.
 type entrySet struct {
-	byFar map[netip.Addr]*Entry
-	order list.List // of *relayEntry, next to be considered for eviction first
-	// salt is random, and makes the hop's indexes unpredictable. It is 0 until the first entry.
+	byTarget map[netip.Addr]*Entry
+	order    list.List // of *Entry, next to be considered for eviction first
+	// salt is random, and makes the relay tunnel's indexes unpredictable. It is 0 until the first entry.
 	salt uint64
-	// tests counts the rounds of checkReplaced, of which the last was at tested, and misses those that only the hop's successor has answered.
+	// tests counts the rounds of CheckReplaced, of which the last was at tested, and misses those that only the relay tunnel's successor has answered.
 	tested        mono.Time
 	tests, misses int
 	// answered is when a test reply last came on it.
 	answered mono.Time
 }
 
-// Entry is one hop's half of a relayed pair.
+// Entry is one relay tunnel's half of a relayed pair.
 type Entry struct {
-	relay *plane.Relay
-	hop   *hostmap.Tunnel
-	// far is the host beyond the relay, or, as the relay, the host that hop talks to.
-	far           netip.Addr
+	relay  *plane.Relay
+	tunnel *hostmap.Tunnel
+	// target is the host beyond the relay. For a forwarder it is the one that the tunnel's peer talks to.
+	target        netip.Addr
 	local, remote wire.Index
 	role          Role
 	state         State
-	// other is a forwarder's entry on the opposite hop.
+	// other is a forwarder's entry on the opposite relay tunnel.
 	other *Entry
-	// onward is where its frames go, which is an earlier hop's entry until other is granted.
+	// onward is where its frames go, which is an earlier relay tunnel's entry until other is established.
 	onward *Entry
 	form   wire.AddrForm
-	// granted is when the last response on this hop came or left.
-	asked, granted mono.Time
-	// repeat asks again for an entry that moves to this hop, and expiry checks one at an end for disuse.
+	// asked is when it was last requested, and responded when the last response came or left.
+	asked, responded mono.Time
+	// repeat asks again for an entry that moves to this relay tunnel, and expiry checks one at an end for disuse.
 	repeat, expiry *timer.Timer
 	// reopen ends the hold of holdUntilOpen.
-	reopen        *timer.Timer
-	inHop, inHost *list.Element
+	reopen           *timer.Timer
+	inTunnel, inHost *list.Element
 }
 
 // Tunnel returns the relay tunnel that carries the entry's frames.
-func (e *Entry) Tunnel() *hostmap.Tunnel { return e.hop }
+func (e *Entry) Tunnel() *hostmap.Tunnel { return e.tunnel }
 
 // Target returns the host that the entry leads to.
-func (e *Entry) Target() netip.Addr { return e.far }
+func (e *Entry) Target() netip.Addr { return e.target }
 
 func entriesOf(t *hostmap.Tunnel) *entrySet { return hostmap.StateOf[entrySet](t) }
 
 // HasEntries reports whether a tunnel is a relay tunnel.
-func (r *Manager) HasEntries(t *hostmap.Tunnel) bool { return len(entriesOf(t).byFar) > 0 }
+func (r *Manager) HasEntries(t *hostmap.Tunnel) bool { return len(entriesOf(t).byTarget) > 0 }
 
 // Has reports whether some entry has a local index.
 func (r *Manager) Has(index wire.Index) bool { return r.byIndex[index] != nil }
@@ -84,52 +84,52 @@ func (r *Manager) Has(index wire.Index) bool { return r.byIndex[index] != nil }
 // Len counts the entries.
 func (r *Manager) Len() int { return len(r.byIndex) }
 
-func (h *entrySet) indexFor(far netip.Addr) wire.Index {
-	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, h.salt), far.AsSlice()...))
+func (h *entrySet) indexFor(target netip.Addr) wire.Index {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, h.salt), target.AsSlice()...))
 	return wire.Index(binary.BigEndian.Uint32(sum[:]))
 }
 
 func (e *Entry) lastUsed() mono.Time { return max(e.asked, e.relay.LastUsed()) }
 
-// entry returns hop's entry for far, or nil if there is no room or it has the other role.
-func (r *Manager) entry(hop *hostmap.Tunnel, far netip.Addr, role Role, now mono.Time) *Entry {
-	h := entriesOf(hop)
-	if e := h.byFar[far]; e != nil {
+// entry finds or makes a relay tunnel's entry for a target. It returns nil if there is no room, or the entry has the other role.
+func (r *Manager) entry(relayTunnel *hostmap.Tunnel, target netip.Addr, role Role, now mono.Time) *Entry {
+	h := entriesOf(relayTunnel)
+	if e := h.byTarget[target]; e != nil {
 		if e.role != role {
 			return nil
 		}
 		e.asked = now
 		return e
 	}
-	if !r.makeRoom(&h.order, maxRelaysPerHop, now) || !r.makeRoom(&r.order, maxRelays, now) {
+	if !r.makeRoom(&h.order, maxEntriesPerTunnel, now) || !r.makeRoom(&r.order, maxEntries, now) {
 		return nil
 	}
 	if h.salt == 0 {
 		h.salt = r.Rand.Uint64() | 1
 	}
-	index := h.indexFor(far)
+	index := h.indexFor(target)
 	if !r.Plane.RelayIndexFree(index) {
 		index = hostmap.FreeIndex(r.Rand, r.Plane.RelayIndexFree)
 	}
-	return r.add(hop, far, role, index, now)
+	return r.add(relayTunnel, target, role, index, now)
 }
 
 // add makes an entry with the given local index, or returns nil if that is taken.
-func (r *Manager) add(hop *hostmap.Tunnel, far netip.Addr, role Role, index wire.Index, now mono.Time) *Entry {
-	h := entriesOf(hop)
-	if h.byFar == nil {
-		h.byFar = map[netip.Addr]*Entry{}
-		if hop.Quirks().AcceptsLowCounters {
-			hop.LeaveFirstWindow(now)
+func (r *Manager) add(relayTunnel *hostmap.Tunnel, target netip.Addr, role Role, index wire.Index, now mono.Time) *Entry {
+	h := entriesOf(relayTunnel)
+	if h.byTarget == nil {
+		h.byTarget = map[netip.Addr]*Entry{}
+		if relayTunnel.Quirks().AcceptsLowCounters {
+			relayTunnel.LeaveFirstWindow(now)
 		}
 	}
-	relay, err := r.Plane.AddRelay(hop.Tunnel, index)
+	relay, err := r.Plane.AddRelay(relayTunnel.Tunnel, index)
 	if err != nil {
 		return nil
 	}
-	e := &Entry{relay: relay, hop: hop, far: far, local: index, role: role, asked: now}
-	h.byFar[far], r.byIndex[index] = e, e
-	e.inHop, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
+	e := &Entry{relay: relay, tunnel: relayTunnel, target: target, local: index, role: role, asked: now}
+	h.byTarget[target], r.byIndex[index] = e, e
+	e.inTunnel, e.inHost = h.order.PushBack(e), r.order.PushBack(e)
 	if role == Forwarder {
 		if earlier := e.predecessor(); earlier != nil {
 			e.onward = earlier.onward
@@ -142,7 +142,8 @@ func (r *Manager) add(hop *hostmap.Tunnel, far netip.Addr, role Role, index wire
 	return e
 }
 
-func (r *Manager) holds(e *Entry) bool { return e != nil && r.byIndex[e.local] == e }
+// exists reports whether an entry, which may be nil, has not been removed.
+func (r *Manager) exists(e *Entry) bool { return e != nil && r.byIndex[e.local] == e }
 
 // EntryOf returns the entry that a path goes through, or nil if the path is direct or its entry has ended.
 func (r *Manager) EntryOf(path plane.Path) *Entry {
@@ -157,15 +158,15 @@ func (r *Manager) EntryOf(path plane.Path) *Entry {
 // TunnelOf returns the relay tunnel of a path's entry, or nil if it has none.
 func (r *Manager) TunnelOf(path plane.Path) *hostmap.Tunnel {
 	if e := r.EntryOf(path); e != nil {
-		return e.hop
+		return e.tunnel
 	}
 	return nil
 }
 
-// expire removes an entry at an end of a pair, once it is idle and its far host has no tunnel.
+// expire removes an entry at an end of a pair, once it is idle and its target has no tunnel.
 func (r *Manager) expire(e *Entry, now mono.Time) {
-	if now.Sub(e.lastUsed()) < relayIdle || len(r.Table.TunnelsTo(e.far)) > 0 {
-		e.expiry.Set(hostmap.OnGrid(now.Add(relayLinger)))
+	if now.Sub(e.lastUsed()) < idleTime || len(r.Table.TunnelsTo(e.target)) > 0 {
+		e.expiry.Set(hostmap.OnGrid(now.Add(expiryCheck)))
 	} else {
 		r.remove(e, now)
 	}
@@ -183,7 +184,7 @@ func (r *Manager) makeRoom(order *list.List, limit int, now mono.Time) bool {
 		}
 		order.MoveToBack(order.Front())
 	}
-	if now.Sub(victim.lastUsed()) < relayIdle && (victim.role == Forwarder || len(r.tunnelsVia(victim)) > 0) {
+	if now.Sub(victim.lastUsed()) < idleTime && (victim.role == Forwarder || len(r.tunnelsVia(victim)) > 0) {
 		return false
 	}
 	for _, t := range r.tunnelsVia(victim) {
@@ -193,29 +194,29 @@ func (r *Manager) makeRoom(order *list.List, limit int, now mono.Time) bool {
 	return true
 }
 
-// remove ends an entry, the other half of its pair, and the tunnels that had no other way.
+// remove ends an entry, the other half of its pair, and the tunnels that had no other path.
 func (r *Manager) remove(e *Entry, now mono.Time) {
 	e.repeat.Stop()
 	e.expiry.Stop()
 	e.reopen.Stop()
-	delete(entriesOf(e.hop).byFar, e.far)
+	delete(entriesOf(e.tunnel).byTarget, e.target)
 	delete(r.byIndex, e.local)
-	entriesOf(e.hop).order.Remove(e.inHop)
+	entriesOf(e.tunnel).order.Remove(e.inTunnel)
 	r.order.Remove(e.inHost)
 	r.Plane.RemoveRelay(e.relay)
-	if e.role == Endpoint && !slices.Contains(r.lapsed, e.hop) {
-		r.lapsed = append(r.lapsed, e.hop)
+	if e.role == Endpoint && !slices.Contains(r.lapsed, e.tunnel) {
+		r.lapsed = append(r.lapsed, e.tunnel)
 	}
 	other := e.other
 	e.other, e.onward = nil, nil
 	switch next := e.successor(); {
 	case other == nil || other.other != e:
 	case next != nil && next.usable(): // e was asked for on a tunnel that lost a crossing
-		if other.other = next; !r.holds(next.other) || next.other.other != next {
+		if other.other = next; !r.exists(next.other) || next.other.other != next {
 			next.other = other
 		}
 		r.forward(other, next)
-	case !other.outlivesFar(e.hop):
+	case !other.outlivesOther(e.tunnel):
 		r.remove(other, now)
 	}
 	r.forwardFacing(e)
@@ -228,10 +229,10 @@ func (r *Manager) remove(e *Entry, now mono.Time) {
 	}
 }
 
-// Forget removes the entries of a hop that has ended.
-func (r *Manager) Forget(hop *hostmap.Tunnel, now mono.Time) {
-	for order := &entriesOf(hop).order; order.Len() > 0; {
+// Forget removes the entries of a relay tunnel that has ended.
+func (r *Manager) Forget(relayTunnel *hostmap.Tunnel, now mono.Time) {
+	for order := &entriesOf(relayTunnel).order; order.Len() > 0; {
 		r.remove(order.Front().Value.(*Entry), now)
 	}
-	r.lapsed = slices.DeleteFunc(r.lapsed, func(t *hostmap.Tunnel) bool { return t == hop })
+	r.lapsed = slices.DeleteFunc(r.lapsed, func(t *hostmap.Tunnel) bool { return t == relayTunnel })
 }

@@ -1,0 +1,106 @@
+package nebula
+
+import (
+	"encoding/binary"
+	"time"
+
+	"laneway/internal/mesh/hostmap"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// A Nebula that answers no probe is tested all the same after firstUnprobedGap, in case it sends no recv_errors. Each test that
+// costs a tunnel doubles that, up to lastUnprobedGap. A relayed one is not, since only a new tunnel could bring it back
+// from a path that works one way. It tests our addresses itself after every 1,000 packets, and our probes have opened the way for that.
+const (
+	firstUnprobedGap = time.Minute
+	lastUnprobedGap  = time.Hour
+)
+
+// probing is what the Prober keeps for each tunnel.
+type probing struct {
+	// indexes are those of the probes that await an answer.
+	indexes []wire.Index
+	// unprobed is when routes were last tested with no probe answered, or 0. The next such test is gap after that, or after the tunnel was made.
+	unprobed mono.Time
+	gap      time.Duration
+}
+
+func probingOf(t *hostmap.Tunnel) *probing { return hostmap.StateOf[probing](t) }
+
+type pathProbe struct {
+	tunnel *hostmap.Tunnel
+	route  plane.Path
+}
+
+// Prober tries routes that would be better than a tunnel's own. Nebula follows any test that reaches it, though its way back may be
+// dead, and never returns to a relay. So it is first sent a probe, whose recv_error proves both directions and moves nothing.
+type Prober struct {
+	hostmap.Env
+	byIndex map[wire.Index]pathProbe
+}
+
+// NewProber returns one that awaits no probe.
+func NewProber(env hostmap.Env) *Prober {
+	return &Prober{Env: env, byIndex: map[wire.Index]pathProbe{}}
+}
+
+// Adopt takes a new primary. If a test with no probe before it has just cost the last one, the next is put off for longer.
+func (p *Prober) Adopt(t *hostmap.Tunnel, now mono.Time) {
+	gap := firstUnprobedGap
+	for _, other := range t.Peer.Tunnels() {
+		if last := probingOf(other); other != t && last.unprobed != 0 && now.Sub(last.unprobed) < p.Self.Config.Timers.PendingDeletion {
+			gap = max(gap, 2*last.gap)
+		}
+	}
+	probingOf(t).gap = min(gap, lastUnprobedGap)
+}
+
+// Forget takes a tunnel that is no longer primary.
+func (p *Prober) Forget(t *hostmap.Tunnel) {
+	for _, index := range probingOf(t).indexes {
+		delete(p.byIndex, index)
+	}
+	probingOf(t).indexes = nil
+}
+
+// Try begins a round. The probes of the last few stay awaited, as a round trip may outlast several.
+func (p *Prober) Try(t *hostmap.Tunnel, routes []plane.Path, now mono.Time) {
+	c := probingOf(t)
+	unprobed := !t.Relayed() && now.Sub(max(t.Created, c.unprobed)) >= c.gap && (pathStateOf(t).monitor == nil || !pathStateOf(t).monitor.AnswersProbes())
+	if unprobed {
+		c.unprobed = now
+	}
+	for len(c.indexes) > hostmap.QuickTests*len(routes) {
+		delete(p.byIndex, c.indexes[0])
+		c.indexes = c.indexes[1:]
+	}
+	for _, route := range routes {
+		if !t.Quirks().RoamsOnAnyPacket || unprobed {
+			p.Out.TestOn(t, route, now)
+			continue
+		}
+		index := hostmap.FreeIndex(p.Rand, func(i wire.Index) bool { return p.byIndex[i].tunnel == nil && i != t.RemoteIndex() })
+		p.byIndex[index], c.indexes = pathProbe{t, route}, append(c.indexes, index)
+		sendProbe(p.Env, route, index, wire.Overhead, now)
+	}
+}
+
+// Answered takes a recv_error, which may answer a probe.
+func (p *Prober) Answered(index wire.Index, now mono.Time) {
+	if found := p.byIndex[index]; found.tunnel != nil {
+		p.byIndex[index] = pathProbe{}
+		p.Out.TestOn(found.tunnel, found.route, now)
+	}
+}
+
+// sendProbe sends what looks like a sealed message for a tunnel that the peer has lost. Of
+// the types that may be long, lighthouse messages are the ones that no release acts on unread.
+func sendProbe(env hostmap.Env, route plane.Path, index wire.Index, size int, now mono.Time) {
+	datagram := wire.Header{Type: wire.TypeLighthouse, Index: index, Counter: wire.FirstCounter}.Append(make([]byte, 0, size+8))
+	for len(datagram) < size {
+		datagram = binary.BigEndian.AppendUint64(datagram, env.Rand.Uint64())
+	}
+	env.Plane.SendRaw(route, datagram[:size], now)
+}
