@@ -21,7 +21,7 @@ Whoever reads the file can end those tunnels once, and learns the peers' overlay
 
 ## The design
 
-`mesh/closer.go` has the closes that are due to each peer. Once there is a primary, it sends each twice along that path. The second copy draws a recv_error if the first arrived.
+`mesh/nebula/closer.go` has the closes that are due to each peer. Once there is a primary, it sends each twice along that path. The second copy draws a recv_error if the first arrived.
 A request to a relay that may be 1.9 waits for that. Each round also has a probe with an unknown index, which shows whether the relay sends recv_errors at all.
 If it does not, the request waits for four rounds that were each followed by an answered test: eight closes, all of which a loss of 25% takes once in 65,000 times.
 

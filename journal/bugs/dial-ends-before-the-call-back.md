@@ -6,7 +6,7 @@
 
 **Cause,** which the tester found. Jitter only shortens a wait, so ten tries lasted 4.8 s and not 5.5. The call back comes after 5 s.
 
-**Fix** (`try` in `mesh/dialer.go`). The last wait makes up what jitter took. The script then delivered 10 of 10.
+**Fix** (`try` in `mesh/dial/dialer.go`). The last wait makes up what jitter took. The script then delivered 10 of 10.
 
 **Cost and limits.** The last wait can be 1.7 s or so, where it was under 1 s. By the tester's measure Nebula waits 6.9 s in all, so by reading it still does better at round trips of over about 200 ms.
 

@@ -9,7 +9,7 @@ If we made the first call, the pair never connected. Nor do two Nebulas.
 
 **Why it was missed.** The simulation's Nebula is our own code with the marks off, and it recovered. The script that ran a real one ended at 30 s, before the blind test.
 
-**Fix.** While the tunnel with a Nebula is relayed, a call goes by relay alone for 200 ms and two round trips (`relayFirst` in `mesh/dialer.go`). That covers renewals too.
+**Fix.** While the tunnel with a Nebula is relayed, a call goes by relay alone for 200 ms and two round trips (`relayFirst` in `mesh/dial/dialer.go`). That covers renewals too.
 A first call still goes both ways. Its tunnel is relayed and silent, and the next call mends it.
 
 **Cost.** If the relay has failed, direct calls begin about 0.3 s later.

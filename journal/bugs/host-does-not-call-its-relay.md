@@ -21,7 +21,7 @@ A relay is now not called while it has an unconfirmed tunnel, or before its own 
 
 That left first contact at 3.3 to 6.6 s. The chaos seed no longer had the 40 s, but had stalls of up to 18 s toward that host while most paths were dead, which were not traced.
 
-**Fix.** A host keeps a tunnel to each of `relay.relays` from its start (`mesh/own_relays.go`). Nobody seeks it yet, so that call crosses none. The first fix stays, for a relay that has crashed or a NAT that has forgotten.
+**Fix.** A host keeps a tunnel to each of `relay.relays` from its start (`mesh/dial/own_relays.go`). Nobody seeks it yet, so that call crosses none. The first fix stays, for a relay that has crashed or a NAT that has forgotten.
 These are single runs of real daemons with both ends behind such NATs, and Laneway, 1.6.1, 1.9.5 and 1.11.1 as the relay:
 
 | Round trip of a hop | First contact before | Lost of 160 | After | Lost |

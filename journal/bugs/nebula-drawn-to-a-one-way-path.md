@@ -10,7 +10,7 @@
 3. We repeat message 2 from a pool port, in case the listen port's path is dead. Nebula then stopped calling, and sent into the filter.
 
 **Fix.**
-1. A better route to a Nebula is first sent a probe with an unknown index (`mesh/scouts.go`). Its recv_error proves both directions and moves nothing. Only then does a test follow. Preferred ranges and links take the same way.
+1. A better route to a Nebula is first sent a probe with an unknown index (`mesh/nebula/prober.go`). Its recv_error proves both directions and moves nothing. Only then does a test follow. Preferred ranges and links take the same way.
 2. Nebula's direct test is answered directly, and we move on its next packet, as between Laneway hosts.
 3. After a reply from a pool port, the unconfirmed tunnel is tested from the port that was called, twice a second, within the budget.
 

@@ -6,7 +6,7 @@
 
 **Cause,** which the tester found. A late retry leaves from the listen port and then from a pool port. Nebula makes the tunnel for the first copy, but hands out the source of the last. The host punches only from its tunnel's port.
 
-**Fix** (`callLast` in `mesh/reply.go`). If a call to a Nebula lighthouse has used the pool, its message 1 is repeated on the tunnel's path 0.3 s after the reply, and at 0.9 and 2.7 s in case of loss. The script then reaches all six.
+**Fix** (`callLast` in `mesh/dial/reply.go`). If a call to a Nebula lighthouse has used the pool, its message 1 is repeated on the tunnel's path 0.3 s after the reply, and at 0.9 and 2.7 s in case of loss. The script then reaches all six.
 
 **Cost.** Three more copies and tests for that lighthouse to read. By reading, an upgrade within those 0.3 s forgets them all.
 

@@ -14,7 +14,7 @@
 **Cause.** The relay calls a silent host, and after about 21 s [ends its tunnel with a close](relayed-nebula-is-stranded.md). The Nebula wakes to both. It makes a tunnel of a call that the relay has forgotten, and with no recv_error only its own timers end that.
 Our host wakes to its close too, and takes a pair with no data for 5 s to be idle, though it was itself paused. So it does not call the Nebula, as b7a7fb0 did, which was sent no close.
 
-**An attempt.** `lose` in `mesh/relay_recovery.go` left the host's own pause out of those 5 s, as the lateness of its periodic check shows it. With `never` the wait was still 17 to 18 s.
+**An attempt.** `lose` in `mesh/relay/recovery.go` left the host's own pause out of those 5 s, as the lateness of its periodic check shows it. With `never` the wait was still 17 to 18 s.
 With `always` it fell to 0.3 s, but two packets came out of order, in both runs. That was not traced, and a stall is the lesser fault, so it was dropped.
 
 **Test.** `TestBusyNebulaIsCalledAfterBothWerePaused`, in `internal/sim`, is the expected failure. It shows only the missing call, as its Nebula is our own code and does not stall. The stall has no test on a real Nebula.
