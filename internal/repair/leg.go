@@ -36,10 +36,9 @@ type Leg struct {
 	inFlight   int
 	lastSent   mono.Time
 
-	// delivered counts the bytes acknowledged, of which the newest arrived at a time on the peer's clock.
-	delivered int
-	arrived   mono.Time
-	marked    uint16
+	// together counts the bytes that left at lastSent.
+	together int
+	marked   uint16
 
 	// timeouts counts the probe timeouts since the last acknowledgement, and probing says that the latest has yet to send its probe.
 	timeouts int
@@ -139,14 +138,15 @@ func (l *Leg) endTurn() {
 }
 
 func (l *Leg) launch(burst *Burst, now mono.Time) {
-	if l.inFlight == 0 {
-		l.arrived = 0 // a rate is not measured across a pause
+	if now != l.lastSent {
+		l.together = 0
 	}
 	l.served, l.unasked, l.inFlight = l.served+burst.Size, l.unasked+burst.Size, l.inFlight+burst.Size
 	if l.probing || l.unasked >= l.Window.AckEvery() {
 		burst.Asks, l.unasked, l.probing = true, 0, false
 	}
-	l.flights.push(flight{Burst: *burst, sent: now, delivered: l.delivered, arrived: l.arrived})
+	l.flights.push(flight{Burst: *burst, sent: now, behind: l.together})
+	l.together += burst.Size
 	l.unnumbered++
 	l.lastSent = now
 	l.Window.Sent(burst.Size, l.inFlight, now)

@@ -22,9 +22,8 @@ type flight struct {
 	Burst
 	seq  uint64 // of its first datagram
 	sent mono.Time
-	// These are the leg's when it left.
-	delivered  int
-	arrived    mono.Time
+	// behind counts the bytes that left at the same moment, ahead of it.
+	behind     int
 	backlogged bool
 }
 
@@ -35,6 +34,7 @@ func (f *flight) split(seq uint64) flight {
 	first := *f
 	first.Size = min(f.Size, int(seq-f.seq)*f.Stride)
 	f.seq, f.Offset, f.Size = seq, f.Offset+uint64(first.Size), f.Size-first.Size
+	f.behind += first.Size
 	return first
 }
 
@@ -118,9 +118,8 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 		}
 	}
 	l.inFlight -= news.Acked
-	l.delivered += news.Acked + news.Spurious
 	if newest.Size > 0 {
-		news.Sample = l.sample(&newest, a, now)
+		news.Sample = newest.sample(a, now)
 	}
 	if marks := int16(a.Marked - l.marked); marks > 0 {
 		news.Marked, l.marked = int(marks), a.Marked
@@ -131,14 +130,13 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 	}
 }
 
-// sample measures the rate as in draft-ietf-ccwg-bbr, 4.1.2, but between arrivals, so that the way back adds no error.
-func (l *Leg) sample(f *flight, a *wire.Ack, now mono.Time) window.Sample {
-	s := window.Sample{Sent: f.sent, Arrived: mono.Time(a.Arrived), RTT: max(now.Sub(f.sent), 1), Delivered: l.delivered - f.delivered, Backlogged: f.backlogged}
-	if s.Held = min(a.Held, s.RTT); f.arrived != 0 {
-		s.Interval = max(0, s.Arrived.Sub(f.arrived))
+// sample times the newest datagram of an Ack, which is in f.
+func (f *flight) sample(a *wire.Ack, now mono.Time) window.Sample {
+	rtt := max(now.Sub(f.sent), 1)
+	return window.Sample{
+		Sent: f.sent, Arrived: mono.Time(a.Arrived), RTT: rtt, Held: min(a.Held, rtt),
+		Behind: f.behind + int(uint64(a.Newest)-f.seq)*f.Stride, Backlogged: f.backlogged,
 	}
-	l.arrived = s.Arrived
-	return s
 }
 
 // expireGaps gives up those that have been waited at for long enough, and returns their size.

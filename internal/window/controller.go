@@ -1,5 +1,9 @@
 // Package window decides how much one leg of a lane may have in flight, and how fast it may leave, so that the path
 // keeps a short queue and the rest waits at the sender. It has no clock, lock or allocation. Sizes are in bytes.
+//
+// Once a round trip the window is set to what the path delivers in a bare round trip and a target delay, as in FAST and Swift.
+// Loss counts only beyond what the path loses anyway. Delay is no guide where others keep the queue long, or where a policer
+// drops with no queue. There the window is one TCP connection's. journal/window-controller.md has the designs that lost.
 package window
 
 import (
@@ -12,123 +16,167 @@ const (
 	// Datagram is about the size of a full one.
 	Datagram = 1400
 
-	initialWindow, minWindow = 32 * Datagram, 4 * Datagram
-	// initialRTT stands in until there is a sample.
-	initialRTT = 100 * time.Millisecond
+	initialWindow, minWindow, maxWindow = 32 * Datagram, 2 * Datagram, 1 << 29
 	// target is the queue that a full path is held at.
-	target = 4 * time.Millisecond
-	// burst is how far sending may be ahead of its pace. The caller's timer is up to half a millisecond late.
-	burst = time.Millisecond
-	// maxAckEvery bounds the bytes that one acknowledgement releases.
-	maxAckEvery = 256 << 10
+	target = 2 * time.Millisecond
+	// minSpan stands in for shorter round trips, which say more about the hosts' scheduling than about the path.
+	minSpan = 4 * time.Millisecond
+	// With no queue the window grows by a share each round, which rises from the first of these to the second.
+	minGrowth, maxGrowth = 0.02, 0.25
+	// epoch is how often the queue is drained. All legs of a host do so together, as they read one clock.
+	epoch = 4 * time.Second
+	// A leg competes once a long queue has held it under squeezedShare of its best rate for squeezedRounds.
+	squeezedShare, squeezedRounds = 0.7, 3
+	// Overflows that are within policedRounds of each other show that delay gives no warning.
+	policedRounds = 16
+	// overflowEpochs outlasts the time between a TCP's losses, on most paths.
+	overflowEpochs = 3
 )
 
-// Feedback is what one acknowledgement, or the end of a wait for reordered datagrams, has shown.
-type Feedback struct {
-	// Acked and Lost have left the flight. Spurious were given as Lost before, and have arrived after all.
-	Acked, Lost, Spurious int
-	// Marked counts datagrams that a router marked with CE.
-	Marked int
-	// InFlight is what remains.
-	InFlight int
-	// Sample is zero unless the newest datagram that arrived is among Acked.
-	Sample
-}
+type state uint8
 
-// Sample times one datagram. The peer supplies Arrived, and may lie.
-type Sample struct {
-	// Sent is on our clock. Arrived is the kernel's stamp on the peer's, which has any offset, and drifts.
-	Sent, Arrived mono.Time
-	// RTT runs from Sent until the acknowledgement was read. It includes Held, which runs from Arrived until that was sent.
-	RTT, Held time.Duration
-	// Delivered is what was acknowledged while the datagram was in flight, and Interval how long that took to arrive, or 0.
-	Delivered int
-	Interval  time.Duration
-	// Backlogged says that more was waiting when it was sent, so the window or the pace was the limit.
-	Backlogged bool
-}
+const (
+	// unmeasured has had no sample, and is not paced.
+	unmeasured state = iota
+	// starting doubles the window each round trip.
+	starting
+	// steady holds the queue at the target.
+	steady
+	// draining empties the queue, to renew the least delay. Steady follows, which tests whether the states below are still needed.
+	draining
+	// competing is steady, but yields no further than TCP would.
+	competing
+	// policed takes neither less nor more than TCP would.
+	policed
+)
 
 // Controller is the window and pace of one leg. Its zero value is ready for use.
 type Controller struct {
-	grown          int // the window, less initialWindow
-	steady         bool
-	rtt, variation time.Duration
-	leastDelay     time.Duration
-	rate           float64
-	paced, cut     mono.Time
-}
+	state        state
+	size, growth float64
+	fair         cubic
+	paced        mono.Time
 
-// Window returns how much may be in flight.
-func (c *Controller) Window() int { return initialWindow + c.grown }
+	delays     delays
+	background background
+	round      round
+	queue      pathQueue
+	// full says that the window or the pace was the last round's limit.
+	full bool
+	// These are rates: the last round's, the smoothed one, and the highest that this has lately been.
+	last, rate, best float64
+	// squeezed counts rounds in a row. After an overflow, wary counts down rounds, and overflowing epochs.
+	squeezed, wary, overflowing int
+	// recovery is when the window was last cut. What was sent before then cannot cut it again.
+	recovery mono.Time
+}
 
 // Rate returns the bytes a second that have lately arrived.
 func (c *Controller) Rate() float64 { return c.rate }
 
 // RTT returns the smoothed round trip and its mean deviation (RFC 9002, 5.3).
 func (c *Controller) RTT() (smoothed, variation time.Duration) {
-	if c.rtt == 0 {
+	if c.state == unmeasured {
 		return initialRTT, initialRTT / 4
 	}
-	return c.rtt, c.variation
-}
-
-// AckEvery returns after how many bytes to ask for an acknowledgement. It is at most half the window.
-// Unasked, the peer sends one at a gap, or wire.MaxAckDelay after a datagram.
-func (c *Controller) AckEvery() int { return min(c.Window()/4, maxAckEvery) }
-
-// Room returns how much may leave now, which the caller rounds up to whole datagrams. If that is
-// nothing, next is when to ask again, or mono.Never if only Feedback can make room.
-func (c *Controller) Room(inFlight int, now mono.Time) (room int, next mono.Time) {
-	if room = c.Window() - inFlight; room <= 0 || c.rtt == 0 {
-		return max(room, 0), mono.Never
-	}
-	if c.paced > now {
-		return 0, c.paced
-	}
-	return min(room, 1+int(c.pace()*burst.Seconds())), mono.Never
-}
-
-func (c *Controller) pace() float64 { return 2 * float64(c.Window()) / c.rtt.Seconds() }
-
-// Sent charges what has left, which inFlight includes.
-func (c *Controller) Sent(bytes, inFlight int, now mono.Time) {
-	if c.rtt != 0 {
-		c.paced = max(c.paced, now.Add(-burst)).Add(time.Duration(float64(bytes) / c.pace() * float64(time.Second)))
-	}
+	return c.delays.smoothed, c.delays.variation
 }
 
 // Update takes what the peer has reported.
 func (c *Controller) Update(f Feedback, now mono.Time) {
-	if f.Sent == 0 {
+	before := c.delays.queue
+	if f.Sent != 0 {
+		c.delays.add(f.Sample)
+	}
+	if c.state == unmeasured {
+		if f.Sent != 0 {
+			c.state, c.size, c.queue.floor = starting, c.allowed()+float64(f.Acked), unknown
+			c.beginRound(f, now)
+		}
 		return
 	}
-	delay := f.Arrived.Sub(f.Sent)
-	if c.rtt == 0 {
-		c.rtt, c.variation, c.leastDelay = f.RTT, f.RTT/2, delay
+	queue := max(0, c.delays.queue-c.timeFor(f.Behind))
+	c.queue.latest += (queue - c.queue.latest) / 2
+	// A full queue drops when it is at its longest, so what is lost between two short samples has another cause.
+	c.round.add(f, queue, max(before, c.delays.queue) <= min(max(c.delays.usual, noise), 3*target))
+	if c.state == starting && queue < 2*target && !c.overflowed() {
+		c.size = max(c.size, min(c.size+float64(f.Acked), 3*float64(c.round.peak), maxWindow))
 	}
-	c.variation += ((c.rtt - f.RTT).Abs() - c.variation) / 4
-	c.rtt += (f.RTT - c.rtt) / 8
-	c.leastDelay = min(c.leastDelay, delay)
-	if f.Interval > 0 {
-		c.rate += (float64(f.Delivered)/f.Interval.Seconds() - c.rate) / 4
-	}
-	switch congested := delay-c.leastDelay > target || f.Lost > 3*Datagram; {
-	case congested && f.Sent > c.cut:
-		c.grown, c.cut, c.steady = max(c.Window()*9/10, minWindow)-initialWindow, now, true
-	case congested || !f.Backlogged:
-	case c.steady:
-		c.grown += f.Acked / 32
-	default:
-		c.grown += f.Acked
+	if f.Sent >= c.round.began && now.Sub(c.round.began) >= minSpan {
+		c.endRound(now)
+		c.beginRound(f, now)
 	}
 }
 
+func (c *Controller) beginRound(f Feedback, now mono.Time) {
+	c.round = round{began: now, from: f.Arrived, shortest: forever, peak: f.InFlight}
+}
+
+// span returns the seconds that a window lasts, with a standing queue on the path.
+func (c *Controller) span(queue time.Duration) float64 {
+	return (max(c.delays.bare, minSpan) + c.queue.ripple + queue).Seconds()
+}
+
+func (c *Controller) endRound(now mono.Time) {
+	r := &c.round
+	rate := r.rate(now)
+	carried := max(rate, c.last) // so that a moment's stall costs nothing
+	c.queue.endRound(r)
+	c.last = rate
+	c.rate += (rate - c.rate) / 4
+	c.best, c.wary = max(c.best, c.rate), max(0, c.wary-1)
+	used := max(float64(r.peak), rate*c.span(c.queue.standing))
+
+	c.full = r.backlogged && used > c.size/2
+	switch {
+	case r.began == c.recovery:
+	case c.overflowed():
+		c.backOff(carried)
+		c.recovery = now
+	default:
+		c.background.learn(r.calm)
+		if c.full {
+			c.steer(carried, used, now.Sub(r.began))
+		}
+	}
+	c.size = min(max(c.size, minWindow), maxWindow)
+	switch {
+	case now/mono.Time(epoch) != r.began/mono.Time(epoch):
+		c.beginEpoch()
+	case c.state == draining && now.Sub(0)%epoch > 4*minSpan:
+		c.state, c.recovery, c.last = steady, now, carried
+	}
+}
+
+func (c *Controller) beginEpoch() {
+	c.delays.age()
+	c.queue.floor.age()
+	c.overflowing = max(0, c.overflowing-1)
+	switch c.state {
+	case unmeasured, starting:
+		return
+	case competing, policed:
+		c.best = c.rate
+	case steady, draining:
+		c.best, c.fair = c.best*0.95, newCubic(c.size, c.size)
+	}
+	c.state, c.squeezed = draining, 0
+}
+
 // Timeout says that nothing was acknowledged for a probe timeout, for the nth time in a row.
-func (c *Controller) Timeout(n int, now mono.Time) {}
+// After three, what was known of the path is dropped (RFC 9002, 7.6).
+func (c *Controller) Timeout(n int, _ mono.Time) {
+	if n == 3 && c.state != unmeasured {
+		c.state, c.size = starting, max(min(c.size, initialWindow), c.size/4)
+	}
+}
 
 // Inherit is called on a leg that has sent nothing, when a flow comes to it from another, which may be on the same path.
-func (c *Controller) Inherit(from *Controller, samePath bool, now mono.Time) {
+// Another path starts at half the rate, so a move costs a round trip and not a slow start.
+func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 	if samePath {
 		*c = *from
+	} else {
+		c.size, c.delays.bare = from.rate*from.span(0)/2, from.delays.bare
 	}
 }

@@ -1,0 +1,84 @@
+// Command windows compares designs for a lane's congestion controller on a model of one link.
+// journal/window-controller.md has the results.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"regexp"
+	"slices"
+
+	"laneway/internal/sim/bottleneck"
+	"laneway/internal/window"
+)
+
+var designs = map[string]func() bottleneck.Controller{
+	"laneway": func() bottleneck.Controller { return new(window.Controller) },
+	"delay":   func() bottleneck.Controller { return new(delayOnly) },
+	"rate":    bottleneck.BBR,
+	"loss":    bottleneck.CUBIC,
+}
+
+func main() {
+	name := flag.String("design", "laneway", "laneway, delay, rate or loss")
+	pattern := flag.String("cases", "", "a regular expression for the cases to run")
+	first := flag.Uint64("seed", 1, "the first seed")
+	seeds := flag.Uint64("seeds", 5, "how many seeds each case runs")
+	drawn := flag.Uint64("drawn", 200, "how many drawn links to run")
+	flag.Parse()
+	wanted, err := regexp.Compile(*pattern)
+	design := designs[*name]
+	switch {
+	case err != nil:
+		log.Fatalf("-cases: %v", err)
+	case design == nil:
+		log.Fatalf("there is no design %q", *name)
+	case *seeds == 0:
+		log.Fatal("-seeds must be at least 1")
+	}
+	fmt.Println("Means, and the worst in brackets. Shares are in percent of an equal one.")
+	for _, c := range slices.Concat(bottleneck.Alone, bottleneck.Shared, bottleneck.BesideBBR) {
+		if wanted.MatchString(c.Name) {
+			report(&c, design, *first, *seeds)
+		}
+	}
+	if *drawn > 0 {
+		reportDrawn(design, *first, *drawn)
+	}
+}
+
+func report(c *bottleneck.Case, design func() bottleneck.Controller, first, seeds uint64) {
+	var used, ours, least, others, dropped, wait []float64
+	for i := range seeds {
+		o := c.Run(design, first+i)
+		used, ours, least = append(used, o.Used), append(ours, o.Ours), append(least, o.Least)
+		others, dropped, wait = append(others, o.Others), append(dropped, o.Dropped), append(wait, o.Wait.Seconds()*1000)
+	}
+	fmt.Printf("%-15s used %3.0f (%3.0f) dropped %5.2f queue %4.1f ms", c.Name, mean(used), slices.Min(used), mean(dropped), mean(wait))
+	if c.Ours+c.Others > 0 {
+		fmt.Printf(" ours %3.0f (%3.0f) others %3.0f (%3.0f)", mean(ours), slices.Min(least), mean(others), slices.Min(others))
+	}
+	fmt.Println()
+}
+
+func reportDrawn(design func() bottleneck.Controller, first, count uint64) {
+	var used, dropped []float64
+	for seed := first; seed < first+count; seed++ {
+		c := bottleneck.Draw(seed)
+		o := c.Run(design, seed)
+		used, dropped = append(used, o.Used), append(dropped, o.Dropped)
+		if o.Used < 80 {
+			fmt.Printf("%s used %.0f: %d on %v\n", c.Name, o.Used, c.Ours, c.Link)
+		}
+	}
+	slices.Sort(used)
+	fmt.Printf("drawn: used %.1f, 5th percentile %.0f, worst %.0f; dropped %.2f\n", mean(used), used[count/20], used[0], mean(dropped))
+}
+
+func mean(values []float64) (m float64) {
+	for _, v := range values {
+		m += v / float64(len(values))
+	}
+	return m
+}

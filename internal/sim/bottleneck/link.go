@@ -1,0 +1,103 @@
+// Package bottleneck runs congestion controllers against each other on one link, datagram by datagram.
+// It has no tunnel and no inner TCP, so a minute takes milliseconds. A seed fixes the outcome.
+package bottleneck
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/window"
+)
+
+const (
+	ms   = time.Millisecond
+	mbit = 1e6 / 8 // in bytes a second
+	tick = 100 * time.Microsecond
+)
+
+// Link is a path, and the hosts at its ends.
+type Link struct {
+	Mbit       float64
+	RTT, Queue time.Duration
+	// Policer makes Queue the depth of a token bucket.
+	Policer bool
+	Loss    float64
+	// Jitter is the most that is added each way. It keeps the order.
+	Jitter time.Duration
+	// Mark, if set, is the queue above which datagrams are marked with CE.
+	Mark time.Duration
+	// Cross is the share that other traffic takes, on and off, for about Spell at a time.
+	Cross float64
+	Spell time.Duration
+	// Back is the peak of a queue on the way back, which builds and drains each second.
+	Back time.Duration
+	// Drift is how much faster the receiver's clock runs.
+	Drift float64
+	// Reroute is added to the way out after a third of the run.
+	Reroute time.Duration
+	// Pause is the longest that a sender stops for. It is stopped a sixth of the time.
+	Pause time.Duration
+}
+
+// network is a Link in use.
+type network struct {
+	Link
+	rand *rand.Rand
+	// free is when all that was admitted will have had its time.
+	free     mono.Time
+	rerouted mono.Time
+	crossing bool
+	owed     float64 // datagrams of cross traffic
+}
+
+func (n *network) upTo(d time.Duration) time.Duration {
+	return time.Duration(n.rand.Float64() * float64(d))
+}
+
+func (n *network) datagramTime() time.Duration {
+	return time.Duration(window.Datagram / (n.Mbit * mbit) * float64(time.Second))
+}
+
+// admit returns how long a datagram waits, unless there is no room for it.
+func (n *network) admit(now mono.Time) (time.Duration, bool) {
+	wait := max(0, n.free.Sub(now))
+	if wait > n.Queue {
+		return 0, false
+	}
+	n.free = now.Add(wait + n.datagramTime())
+	if n.Policer {
+		return 0, true
+	}
+	return wait, true
+}
+
+func (n *network) cross(now mono.Time) {
+	if n.upTo(n.Spell) < tick {
+		n.crossing = !n.crossing
+	}
+	if n.crossing {
+		n.owed += n.Cross * float64(tick) / float64(n.datagramTime())
+	}
+	for ; n.owed >= 1; n.owed-- {
+		n.admit(now)
+	}
+}
+
+func (n *network) wayOut(now mono.Time) time.Duration {
+	d := n.RTT/2 + n.upTo(n.Jitter)
+	if now > n.rerouted {
+		d += n.Reroute
+	}
+	return d
+}
+
+func (n *network) wayBack(now mono.Time) time.Duration {
+	phase := (now.Sub(0)%time.Second - time.Second/2).Abs().Seconds()
+	return n.RTT/2 + n.upTo(n.Jitter) + time.Duration(2*phase*float64(n.Back))
+}
+
+// stamp reads the receiver's clock.
+func (n *network) stamp(t mono.Time) mono.Time {
+	return t.Add(time.Hour + time.Duration(n.Drift*float64(t.Sub(mono.Start))))
+}

@@ -1,0 +1,72 @@
+package window_test
+
+import (
+	"cmp"
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"laneway/internal/mono"
+	"laneway/internal/sim/bottleneck"
+	"laneway/internal/window"
+)
+
+func controller() bottleneck.Controller { return new(window.Controller) }
+
+// The model's clock is virtual and its seed fixed, so these shares do not depend on the machine.
+func TestAPathIsFilledWithoutFloodingIt(t *testing.T) {
+	lower := map[string]float64{"cross": 85, "cross40": 80, "longer-route": 70}
+	for _, c := range bottleneck.Alone {
+		t.Run(c.Name, func(t *testing.T) {
+			t.Parallel()
+			if o, want := c.Run(controller, 1), cmp.Or(lower[c.Name], 90); o.Used < want || o.Least < 50 || o.Dropped > 6 {
+				t.Errorf("got %+v, want %.0f%% used", o, want)
+			}
+		})
+	}
+}
+
+func TestALoneLegKeepsTheQueueShort(t *testing.T) {
+	c := bottleneck.Case{Link: bottleneck.Link{Mbit: 20, RTT: 20 * time.Millisecond, Queue: time.Second, Drift: 200e-6}, Length: 2 * time.Minute}
+	if o := c.Run(controller, 1); o.Wait > 5*time.Millisecond {
+		t.Errorf("got %+v", o)
+	}
+}
+
+func TestNeitherSideOfASharedPathStarves(t *testing.T) {
+	for _, c := range bottleneck.Shared {
+		t.Run(c.Name, func(t *testing.T) {
+			t.Parallel()
+			if o := c.Run(controller, 1); o.Others < 80 || o.Ours < 30 || o.Used < 90 {
+				t.Errorf("got %+v", o)
+			}
+		})
+	}
+}
+
+func TestAnyFeedbackLeavesAUsableWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var c window.Controller
+		now := mono.Start
+		size := func() int { return rapid.IntRange(0, 1<<24).Draw(t, "size") }
+		upTo := func(most time.Duration) time.Duration {
+			return time.Duration(rapid.Int64Range(0, int64(most)).Draw(t, "time"))
+		}
+		for range 100 {
+			now = now.Add(upTo(3 * time.Second))
+			f := window.Feedback{Acked: size(), Lost: size(), Spurious: size(), Marked: size() % 2, InFlight: size()}
+			if rtt := upTo(3 * time.Second); rtt > 0 {
+				f.Sample = window.Sample{
+					Sent: now.Add(-rtt), Arrived: mono.Time(rapid.Int64().Draw(t, "arrived")), RTT: rtt, Held: upTo(rtt), Behind: size(), Backlogged: true,
+				}
+			}
+			c.Update(f, now)
+			room, _ := c.Room(0, now)
+			if w := c.Window(); w < 2*window.Datagram || room <= 0 || c.AckEvery() > w/2 || !(c.Rate() >= 0) || math.IsInf(c.Rate(), 0) {
+				t.Fatalf("window %d and room %d in %+v", w, room, c)
+			}
+		}
+	})
+}

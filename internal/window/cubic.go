@@ -1,0 +1,39 @@
+package window
+
+import (
+	"math"
+	"time"
+)
+
+// CUBIC keeps 0.7 of its window at a loss, which leaves a path with a short queue idle. This keeps more, and grows
+// more slowly to match: the mean window at a given loss rate is the same (RFC 9438, 4.3 and 5.1).
+const (
+	beta       = 0.85
+	renoGrowth = 3 * (1 - beta) / (1 + beta) * Datagram                 // in a round trip
+	cubicScale = 0.4 * (3.7 / 0.3) * (1 - beta) / (3 + beta) * Datagram // in a second cubed
+)
+
+// cubic is the window that one TCP connection would have, if it lost only what congestion drops.
+type cubic struct {
+	size float64
+	// The curve is level at plateau, which it reaches when elapsed, in seconds, has risen to 0.
+	plateau, elapsed float64
+	reno             float64
+}
+
+func newCubic(size, plateau float64) cubic {
+	return cubic{size: size, reno: size, plateau: plateau, elapsed: math.Cbrt((size - plateau) / cubicScale)}
+}
+
+// grow adds a share of a round trip's growth.
+func (c *cubic) grow(took time.Duration, share float64) {
+	c.elapsed += share * took.Seconds()
+	c.reno += share * renoGrowth
+	c.size = min(1.5*c.size, max(c.reno, c.plateau+cubicScale*c.elapsed*c.elapsed*c.elapsed))
+}
+
+// cut answers congestion that was met with a window of at most limit.
+func (c *cubic) cut(limit float64) {
+	from := min(c.size, limit)
+	*c = newCubic(max(beta*from, minWindow), from)
+}

@@ -1,0 +1,73 @@
+package window
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+const (
+	// superPacket is the most that one system call sends. Smaller sends cost more CPU for each byte.
+	superPacket = 64 << 10
+	// lateness is how much of a late timer's delay is made up for.
+	lateness = 1500 * time.Microsecond
+	// minAckEvery spares a slow leg's CPU, and maxAckEvery bounds the burst that one acknowledgement releases.
+	minAckEvery, maxAckEvery = 16 * Datagram, 4 * superPacket
+)
+
+// AckEvery returns after how many bytes to ask for an acknowledgement. It is at most half the window.
+// Unasked, the peer sends one at a gap, or wire.MaxAckDelay after a datagram.
+func (c *Controller) AckEvery() int {
+	w := c.Window()
+	return min(max(w/16, minAckEvery), w/4, maxAckEvery)
+}
+
+// Room returns how much may leave now, which the caller rounds up to whole datagrams. If that is
+// nothing, next is when to ask again, or mono.Never if only Feedback can make room.
+func (c *Controller) Room(inFlight int, now mono.Time) (room int, next mono.Time) {
+	if room = c.Window() - inFlight; room <= 0 {
+		return 0, mono.Never
+	}
+	if c.paced > now {
+		return 0, c.paced
+	}
+	return min(room, 1+int(c.pace()*(min(now.Sub(c.paced), c.burst())+lateness/4).Seconds())), mono.Never
+}
+
+// Sent charges what has left, which inFlight includes.
+func (c *Controller) Sent(bytes, inFlight int, now mono.Time) {
+	c.round.peak = max(c.round.peak, inFlight)
+	c.paced = max(c.paced, now.Add(-c.burst())).Add(c.timeFor(bytes))
+}
+
+// pace returns bytes a second. It follows the queue from sample to sample, as a window's clocking would, but without its bursts.
+func (c *Controller) pace() float64 { return c.allowed() / c.span(c.queue.latest-c.queue.ripple) }
+
+// Window returns how much may be in flight. It has slack for late acknowledgements, so that the pace is usually the limit.
+func (c *Controller) Window() int { return int(c.allowed()*9/8 + c.pace()*(minSpan/2).Seconds()) }
+
+// allowed returns what may be sent in a span.
+func (c *Controller) allowed() float64 {
+	switch c.state {
+	case unmeasured:
+		return max(c.size, initialWindow)
+	case starting:
+		return c.size * 5 / 4
+	case draining:
+		return max(c.size/2, min(c.size, c.rate*c.span(0))*4/5, minWindow)
+	default:
+		return c.size
+	}
+}
+
+// burst returns how far sending may fall behind its pace, and catch up at once. Super-packets stay whole on a path with room to spare.
+func (c *Controller) burst() time.Duration {
+	if c.full || c.overflowing > 0 {
+		return lateness
+	}
+	return max(lateness, c.timeFor(superPacket))
+}
+
+func (c *Controller) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / c.pace() * float64(time.Second))
+}

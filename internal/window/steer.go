@@ -1,0 +1,91 @@
+package window
+
+import (
+	"math"
+	"time"
+)
+
+// overflowed reports whether the round's losses or marks are congestion's. Beside a TCP, one loss from a queue is enough.
+func (c *Controller) overflowed() bool {
+	r := &c.round
+	return r.marked || r.total.lost > c.background.limit(r.total.all) ||
+		c.state >= competing && r.total.lost > r.calm.lost && !c.background.hides(c.size)
+}
+
+// backOff answers an overflow, given the rate that the path has carried.
+func (c *Controller) backOff(carried float64) {
+	r := &c.round
+	arrived := c.size * max(1-r.total.share(), 0.5)
+	c.growth, c.overflowing = minGrowth, overflowEpochs
+	if c.state == policed || c.state == competing && c.size <= c.fair.size {
+		c.background.discount()
+		c.fair.cut(arrived)
+		c.size = c.fair.size
+		return
+	}
+	c.background.learn(r.calm)
+	c.size = max(c.size/2, min(arrived, carried*c.span(0)))
+	switch {
+	case c.wary > 0 && (r.marked || r.longest < 2*target):
+		c.state, c.fair = policed, newCubic(beta*c.size, c.size)
+		c.size = c.fair.size
+	case c.state == competing:
+		c.fair.cut(arrived)
+		c.size = max(c.size, c.fair.size)
+	case c.state == starting:
+		c.state, c.fair = steady, newCubic(c.size, c.size)
+	case c.wary > 0:
+		c.size *= beta
+	}
+	c.wary = policedRounds
+}
+
+// steer sets the window after a round in which it was the limit, and nothing overflowed.
+func (c *Controller) steer(carried, used float64, took time.Duration) {
+	queue := c.queue.standing
+	took = min(took, 2*max(c.delays.smoothed, minSpan)) // a pause earns nothing
+	switch c.state {
+	case unmeasured, draining:
+	case starting:
+		// The eighth is HyStart++'s (RFC 9406). It gives a latecomer a foothold in a long queue, which it takes for distance.
+		if queue < max(target/2, c.delays.bare/8) {
+			c.size = max(c.size, 2*carried*c.span(0))
+			break
+		}
+		c.state, c.growth, c.fair = steady, maxGrowth/2, newCubic(used, used)
+		c.size = max(c.size/2, min(c.size, carried*c.span(target)))
+	case steady:
+		c.followDelay(carried)
+		if c.squeezed++; queue < noise || carried > squeezedShare*c.best && c.size > 4*minWindow {
+			c.squeezed = 0
+		}
+		if c.squeezed >= squeezedRounds {
+			c.state, c.size = competing, max(c.size, c.fair.size)
+		}
+	case competing:
+		c.followDelay(carried)
+		// A short queue that never overflows is held by legs like this one, and no TCP needs matching.
+		if c.size <= 2*c.fair.size && (c.overflowing > 0 || queue > 2*target) {
+			c.fair.grow(took, 1.25) // to make up for the drains
+		}
+		c.size = max(c.size, c.fair.size)
+	case policed:
+		c.fair.grow(took, 0.75) // a paced sender loses less than TCP's bursts do
+		c.size = c.fair.size
+	}
+}
+
+// followDelay moves the window toward the one that holds the queue at the target.
+func (c *Controller) followDelay(carried float64) {
+	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
+	extra := math.Sqrt(c.size*Datagram) / 4
+	switch fits := carried*c.span(target) + extra; {
+	case c.queue.standing < noise:
+		c.size = max(c.size*(1+c.growth)+extra, min(fits, c.size*(1+maxGrowth)))
+		c.growth = min(c.growth*1.5, maxGrowth)
+	case c.queue.standing < target:
+		c.size, c.growth = max(c.size+extra, (c.size+fits)/2), minGrowth
+	default:
+		c.size, c.growth = max(c.size/2, min(c.size+extra, fits)), minGrowth
+	}
+}
