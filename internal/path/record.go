@@ -199,7 +199,11 @@ func (r *Record) CompareWithLossy(route, inUse underlay.Path, now mono.Time) Com
 func (r *Record) leastLoss(mean float64, now mono.Time) float64 {
 	least := mean
 	for _, h := range r.paths {
-		if h.Loss.beats(mean) && h.Answered > max(h.Left, now.Add(-lossLife)) {
+		switch {
+		case now.Sub(h.Answered) > lossLife:
+		case h.RTT.Queued(): // a full queue drops in bursts, so a run between two of them proves nothing
+			return mean
+		case h.Answered > h.Left && h.Loss.beats(mean):
 			least = min(least, h.Loss.Rate())
 		}
 	}
