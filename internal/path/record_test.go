@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -91,25 +92,67 @@ func TestRecordIsBoundedAndSmallOnceIdle(t *testing.T) {
 	}
 }
 
+// prober sends probes a tenth of a second apart.
+type prober struct {
+	Probes
+	now mono.Time
+}
+
+func newProber() *prober { return &prober{Probes{Record: new(Record)}, mono.Start} }
+
+// send sends one for each letter. An a is answered at once, a q after a queue, and an x never. P ends a proof.
+func (pr *prober) send(p *Path, fates string) {
+	for _, fate := range fates {
+		id, arrived := pr.NextID(), pr.now
+		pr.Add(Probe{Path: p, Sent: pr.now, Left: pr.now, Long: fate == 'P', Proof: fate == 'P'})
+		if fate == 'q' {
+			arrived = arrived.Add(2 * StandingQueue)
+		}
+		if fate != 'x' {
+			pr.Answer(id, 0, arrived, arrived)
+		}
+		pr.now = pr.now.Add(100 * time.Millisecond)
+		pr.Expire(pr.now)
+	}
+}
+
+func onPort(port int) *Path { return &Path{Route: underlay.Path{Port: port}} }
+
 // Probing often stops at a loss, so that no later answer shows it.
 func TestLossThatEndsARunIsOnRecordOnce(t *testing.T) {
-	ps, now := Probes{Record: new(Record)}, mono.Start
-	flapping, other := &Path{Route: underlay.Path{Port: 1}}, &Path{Route: underlay.Path{Port: 2}}
-	probe := func(p *Path, answered bool) {
-		id := ps.NextID()
-		ps.Add(Probe{Path: p, Sent: now, Left: now})
-		if answered {
-			ps.Answer(id, 0, now, now)
-		}
-		now = now.Add(100 * time.Millisecond)
-		ps.Expire(now)
-	}
-	probe(flapping, true)
-	probe(flapping, false)
-	for _, p := range []*Path{other, flapping} {
-		probe(p, true)
-		if lost := ps.Record.Path(flapping.Route).Loss.losses; lost != 1 {
+	pr, flapping := newProber(), onPort(1)
+	pr.send(flapping, "ax")
+	for _, p := range []*Path{onPort(2), flapping} {
+		pr.send(p, "a")
+		if lost := pr.Record.Path(flapping.Route).Loss.losses; lost != 1 {
 			t.Errorf("after an answer on port %d, %d losses are on record", p.Route.Port, lost)
+		}
+	}
+}
+
+func TestOneCleanPathAmongLossyOnesSetsTheTolerance(t *testing.T) {
+	pr, clean := newProber(), onPort(0)
+	for port := range 20 {
+		pr.send(onPort(1+port), "axa")
+	}
+	if pr.send(clean, strings.Repeat("a", screenRun)); pr.Tolerance() != tolerance(pr.usual) || pr.usual < FairLoss {
+		t.Errorf("a short run lowers the tolerance to %v", pr.Tolerance())
+	}
+	clean.InUse = true // so that its answers do not lower the mean
+	if pr.send(clean, strings.Repeat("a", 50)); pr.Tolerance() != FairLoss {
+		t.Errorf("beside a clean path the tolerance is %v", pr.Tolerance())
+	}
+	if pr.send(clean, "q"); pr.Tolerance() != tolerance(pr.usual) || pr.usual < FairLoss {
+		t.Errorf("beside a queue the tolerance is %v", pr.Tolerance())
+	}
+}
+
+func TestOneRunDoesNotProveAPathWithLossesOnRecord(t *testing.T) {
+	proof := strings.Repeat("a", ProofRun) + "P"
+	for fates, want := range map[string]bool{"aaaa" + proof: true, "axax" + proof: false, "axax" + strings.Repeat(proof, 3): true} {
+		pr, p := newProber(), onPort(1)
+		if pr.send(p, fates); p.Proved(pr.now) != want {
+			t.Errorf("after %s it is proved: %t", fates, !want)
 		}
 	}
 }
