@@ -248,8 +248,11 @@ type Lanes struct {
 	CountSet bool // the file sets lanes.count; otherwise lanes on demand may reach MaxLanes
 	Open     LaneOpen
 	Ports    PortRange // local ports; the zero value lets the kernel choose
-	GiveWay  bool      // slow a transfer that delays light flows on its path
-	Links    Links
+	// Windows gives each lane a window and repairs its losses, which fills long, lossy and shallow paths. It is off by default
+	// until its costs and fairness are proved. Turn it on at both ends of such a path. See journal/repair.md.
+	Windows bool
+	GiveWay bool // slow a transfer that delays light flows on its path
+	Links   Links
 }
 
 // Links marks network interfaces, by patterns for their names. Never comes before Backup, and that before Use.

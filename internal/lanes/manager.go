@@ -41,7 +41,7 @@ type Settings struct {
 
 // SettingsOf reads the lanes section of a config.
 func SettingsOf(c config.Lanes) Settings {
-	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay}
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}

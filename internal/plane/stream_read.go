@@ -17,14 +17,14 @@ type readPages struct {
 	// lent have packets of the batch, and spare is for the next read.
 	lent  []*repair.Buffer
 	spare *repair.Buffer
-	// wanted says that a stream has taken the last packet, and that it was long.
-	wanted bool
+	// queue is the one that is being read, if this thread reads any.
+	queue *Ingress
 }
 
 // read returns q's next packet, which stays where it is until the batch has been sent.
 func (o *Outbound) read(q *Ingress, from Queue) ([]byte, error) {
 	p, room := &o.pages, o.buf[o.used:o.used+maxRead]
-	if q.adopting == 0 {
+	if p.queue = q; q.adopting == 0 {
 		size, err := from.Read(room)
 		return room[:max(size, 0)], err
 	}
@@ -43,16 +43,11 @@ func (o *Outbound) read(q *Ingress, from Queue) ([]byte, error) {
 	return b, err
 }
 
-// offered follows the admission of a packet from q.
-func (p *readPages) offered(q *Ingress) {
-	if p.wanted {
-		p.wanted, q.adopting = false, adoptReads
-	}
-}
-
 // record returns s, which may be cut at any byte, as a stream keeps it.
 func (p *readPages) record(s *offload.Super) repair.Record {
-	p.wanted = len(s.Data) >= adoptFrom
+	if p.queue != nil && len(s.Data) >= adoptFrom {
+		p.queue.adopting = adoptReads
+	}
 	if last := len(p.lent) - 1; last >= 0 && &p.lent[last].Bytes[offload.HeaderLen] == &s.Data[0] {
 		return repair.Adopt(s, p.lent[last])
 	}

@@ -213,6 +213,7 @@ func TestOtherFlowsDoNotWaitForARepair(t *testing.T) {
 	s := newStream(tr.a, tr.b)
 	s.send(2 * burst)
 	w.arrive(w.take()...)
+	w.pass(10 * ms) // in which the leg stops waiting for a reordered datagram, and no repair arrives
 	s.expectLost(0)
 }
 
