@@ -216,7 +216,7 @@ func TestTheNextMonitorStaysOffALossyFirstLink(t *testing.T) {
 		t.Fatal(err)
 	}
 	former := r.watch
-	r.view.Cheaper = func(plane.Path) plane.Path { return former.Home() }
+	r.view.Cheaper = func(plane.Path) plane.Path { return former.Preferred() }
 	r.watch = compat.NewMonitor(&r.record, plane.Path{Addr: remote, Local: backup, Port: r.port % ports}, r.rtt, 2<<20, r.rand)
 	r.transcript(0, "")
 	r.exchange(time.Minute)
@@ -237,7 +237,7 @@ func TestOnlyIPv4ReturnsToTheKernelsChoiceOfANextHop(t *testing.T) {
 		r.exchange(2 * time.Second)
 		r.out[0] = way{loss: 1}
 		r.exchange(2 * time.Second)
-		if held := r.watch.Home().Link != 0; held != want || r.port == 0 {
+		if held := r.watch.Preferred().Link != 0; held != want || r.port == 0 {
 			t.Errorf("to %v, the tunnel is on port %d, and returns to a held path: %t", to, r.port, held)
 		}
 	}
@@ -261,7 +261,7 @@ func TestEachHeldHopIsTriedFromABackupThoughNoProbeIsAnswered(t *testing.T) {
 	r, tried := newRigOffTwoHops(t), map[int]bool{}
 	for range 70 {
 		r.exchange(time.Second)
-		tried[r.watch.Home().Link] = true
+		tried[r.watch.Preferred().Link] = true
 	}
 	if !tried[10] || !tried[11] {
 		t.Errorf("the hops that are tried: %v", tried)
@@ -273,8 +273,8 @@ func TestEachHeldHopIsTriedAsOftenAsASingleLink(t *testing.T) {
 	r.exchange(2 * time.Minute)
 	turns := 0
 	for range 240 {
-		before := r.watch.Home().Link
-		if r.exchange(time.Second); before == 10 && r.watch.Home().Link != before {
+		before := r.watch.Preferred().Link
+		if r.exchange(time.Second); before == 10 && r.watch.Preferred().Link != before {
 			turns++
 		}
 	}

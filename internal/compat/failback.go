@@ -132,7 +132,7 @@ func (f *failback) found(p *path.Path, sealed bool) bool {
 	if p.Route != f.target() || f.probes == 0 {
 		return false
 	}
-	// The timeout may be far too long, as the first probe by a mended link waits for ARP.
+	// The timeout may be far too long, as the first probe by a repaired link waits for ARP.
 	if f.answers++; !p.Awaited() && !f.tested() {
 		f.retry.At = min(f.retry.At, f.probed.Add(f.gap()))
 	}

@@ -12,13 +12,13 @@ func (w *Monitor) Save(saved *handover.Tunnel, now mono.Time) {
 	saved.HoldDown, saved.AliasOf, saved.Alias = w.HeldDown(now), w.record.Alias.Of, w.record.Alias.Is
 }
 
-// Inherit puts that in the peer's record. home is the route that the tunnel would return to, from any port.
-func Inherit(record *path.Record, saved *handover.Tunnel, home plane.Path, now mono.Time) {
+// Inherit puts that in the peer's record. preferred is the route that the tunnel would return to, from any port.
+func Inherit(record *path.Record, saved *handover.Tunnel, preferred plane.Path, now mono.Time) {
 	record.Alias = path.Alias{Of: saved.AliasOf, Is: saved.Alias}
-	if home.Addr == saved.AliasOf {
-		home.Addr = saved.Alias
+	if preferred.Addr == saved.AliasOf {
+		preferred.Addr = saved.Alias
 	}
 	if saved.HoldDown > 0 {
-		record.Leave(onListenPort(home), path.Lossy, now.Add(min(saved.HoldDown-holdDown, 0)))
+		record.Leave(onListenPort(preferred), path.Lossy, now.Add(min(saved.HoldDown-holdDown, 0)))
 	}
 }

@@ -186,11 +186,11 @@ func (w *Monitor) Expects(from plane.Path, now mono.Time) bool {
 // probesWork reports whether probes are known to be of use.
 func (w *Monitor) probesWork(v View) bool { return v.AcceptsRecvErrors && w.prober.answers }
 
-// Home returns the route that the tunnel returns to after a failover.
-func (w *Monitor) Home() plane.Path { return w.failback.primary }
+// Preferred returns the route that the tunnel returns to after a failover.
+func (w *Monitor) Preferred() plane.Path { return w.failback.primary }
 
-// SetHome reports whether a route's listen port is a new Home, which is then tried at once.
-func (w *Monitor) SetHome(route plane.Path, now mono.Time) bool {
+// SetPreferred reports whether a route's listen port is a new preferred route, which is then tried at once.
+func (w *Monitor) SetPreferred(route plane.Path, now mono.Time) bool {
 	if route = onListenPort(route); route == w.failback.primary {
 		return false
 	}

@@ -14,7 +14,7 @@ type tests struct {
 	// unanswered counts those since the last reply. The first of them left at since.
 	unanswered int
 	since      mono.Time
-	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at doubted.
+	// silent says that they have gone unanswered for so long that a search has begun. That was last so after one which left at silentAt.
 	silent   bool
 	silentAt mono.Time
 	// resumed is when a sudden silence ended, or Never during it. What left before then may have waited out a pause of the peer.

@@ -114,7 +114,7 @@ func (w *walker) visit(path string, entry fs.DirEntry, ancestors []fs.FileInfo) 
 	case broken && strings.HasPrefix(entry.Name(), "."): // an editor's lock
 	case broken && entry.Type() != fs.ModeSymlink && !IsYAML(path): // a temporary file, renamed since the listing
 	case broken && (IsYAML(path) || ext == "" || ext == ".d"):
-		return fmt.Errorf("%s: the link leads nowhere, and its file or folder may hold a blocklist: mend it or remove it", path)
+		return fmt.Errorf("%s: the link leads nowhere, and its file or folder may hold a blocklist: repair it or remove it", path)
 	case broken:
 		w.warn(Problem{File: path, Cause: "the link leads nowhere: if it led to a folder, the files there are not read"})
 	case err != nil:

@@ -13,7 +13,7 @@ type reporter interface {
 }
 
 // Always is for a bug that shows in every run. A run without the symptom fails,
-// so that whoever mends the bug makes its test an ordinary one.
+// so that whoever fixes the bug makes its test an ordinary one.
 func Always(t reporter, bug string, symptom error) {
 	t.Helper()
 	if symptom == nil {

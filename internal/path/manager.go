@@ -225,7 +225,7 @@ func (m *Manager) try(paths []*Path, probe Action, why Priority) {
 	}
 }
 
-// escalate goes with each round after a search's first. It allows for what other ports alone cannot mend: a NAT or firewall, and a narrow network.
+// escalate goes with each round after a search's first. It allows for what other ports alone cannot repair: a NAT or firewall, and a narrow network.
 func (m *Manager) escalate(search *Search, round Round, urgent bool) {
 	answering, narrow := m.Answered >= search.Began, m.view.Passed < search.Began
 	// A lane that works shows whether the peer is answering at all, and at full size.

@@ -104,7 +104,7 @@ func (p *peer) act(actions []path.Action) {
 				path.Recovered: "its path works after all", path.GiveUp: "the search ends", path.Dead: "the path that it left is dead", path.Slow: "the path that it left was slow",
 			}[a.Kind])
 		case path.Measure:
-			p.say("the MTU is in doubt")
+			p.say("the MTU is suspect")
 		case path.Unreachable:
 			p.say("unreachable")
 		case path.SearchBegan, path.Answering:

@@ -15,8 +15,8 @@ const (
 	maxBurst     = 20
 	// untimed is the length of a burst on a path too fast to time, which only a move can measure.
 	untimed = 2
-	// burstDoubt is how much faster than a transfer a burst may seem to pass, through jitter and with its headers.
-	burstDoubt = 1.25
+	// burstMargin is how much faster than a transfer a burst may seem to pass, through jitter and with its headers.
+	burstMargin = 1.25
 )
 
 // burst is the arrivals of the last full-size probes that left back to back on one path. They arrive no faster than its

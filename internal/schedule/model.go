@@ -103,7 +103,7 @@ func (m *model) capacity(c *candidate) float64 {
 		return c.capacity
 	}
 	if most := c.burst.most(m.now); most > 0 {
-		return min(most/burstDoubt, hope*m.prior)
+		return min(most/burstMargin, hope*m.prior)
 	}
 	return m.prior
 }

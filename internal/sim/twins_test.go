@@ -105,7 +105,7 @@ func pathOfIdleNebulasDies(s scene, change func(*sim.Host)) string {
 	return fmt.Sprint(stranded, " stranded")
 }
 
-// No data moves after the change, and Nebula cannot find the path that has mended.
+// No data moves after the change, and Nebula cannot find the path that has recovered.
 func senderIsCutOff(since time.Duration) func(scene, func(*sim.Host)) string {
 	return func(s scene, change func(*sim.Host)) string {
 		a, b := s.acquainted(true)

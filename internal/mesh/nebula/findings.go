@@ -26,7 +26,7 @@ func (n *Paths) Expects(t *hostmap.Tunnel, from plane.Path, now mono.Time) bool 
 }
 
 // Preferred returns the path that a monitored tunnel goes back to after a failover.
-func (n *Paths) Preferred(t *hostmap.Tunnel) plane.Path { return pathStateOf(t).monitor.Home() }
+func (n *Paths) Preferred(t *hostmap.Tunnel) plane.Path { return pathStateOf(t).monitor.Preferred() }
 
 // Loss returns what has been measured of a tunnel's loss.
 func (n *Paths) Loss(t *hostmap.Tunnel, now mono.Time) (loss compat.Loss) {

@@ -274,7 +274,7 @@ func (n *Paths) revalidate(now mono.Time) {
 
 // Prefer has a tunnel's monitor move it to a route once that is proved.
 func (n *Paths) Prefer(t *hostmap.Tunnel, route plane.Path, now mono.Time) {
-	if s := pathStateOf(t); s.monitor.SetHome(route, now) {
+	if s := pathStateOf(t); s.monitor.SetPreferred(route, now) {
 		s.step.Set(now)
 	}
 }
