@@ -9,11 +9,29 @@ linters:
     - depguard
     - errorlint
     - exhaustive
+    - forbidigo
     - misspell
     - nolintlint
   settings:
     misspell:
-      ignore-rules: [ect] # ECN-capable transport
+      ignore-rules: [ect, doub] # ECN-capable transport, and a rule that would hide "doubt"
+      # Retired words, from journal/names.md. misspell finds them in text, and forbidigo in names.
+      extra-words:
+        - {typo: scout, correction: probe}
+        - {typo: scouts, correction: probes}
+        - {typo: doubt, correction: suspect}
+        - {typo: doubts, correction: suspects}
+        - {typo: doubted, correction: suspected}
+        - {typo: home, correction: preferred}
+        - {typo: rehome, correction: migrate}
+        - {typo: mend, correction: repair}
+        - {typo: mends, correction: repairs}
+        - {typo: mended, correction: repaired}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - {pattern: '([Ss]cout|[Dd]oubt|[Hh]ome|\bmend|Mend)', msg: that word is retired}
+        - {pattern: '^hostmap\.Tunnel\.(SetPath|FailOver)$', msg: only a PathController does that; use Move}
     depguard:
       rules:
         nebula:
@@ -200,6 +218,11 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      - {path: internal/mesh/(hostmap|nebula)/, text: use Move}
+      # These still have retired words, or mean a home directory, key or address.
+      - {path: '^(e2e|packaging|internal/(cli|handover|lab|lanes|offload|plane))/', text: '(?i)retired|`(doubt|home|rehome|mend)'}
+      - {path: internal/mesh/wiring.go, text: Rehome}
 
 formatters:
   enable:
