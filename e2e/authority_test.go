@@ -15,6 +15,7 @@ import (
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/traffic"
 )
 
@@ -148,6 +149,46 @@ func TestPingAsksALighthouseForAName(t *testing.T) {
 	f.run("revoke", "files")
 	_, err := a.api().Ping(t.Context(), "files")
 	wantOutput(t, fmt.Sprint(err), "no lighthouse knows that name")
+}
+
+func TestHostsFollowAnAuthorityThatHasMoved(t *testing.T) {
+	t.Parallel()
+	f := newManagedFleet(t, lab.Options{})
+	a := f.add("a")
+	f.awaitOnline(a)
+	f.authority.Kill()
+	f.machine = f.addMachine(lab.HostOptions{Name: "elsewhere"}).Host
+	f.serve()
+	f.lighthouse.write("moved.yml", fmt.Sprintf("fleet: {authorities: %q}", netip.AddrPortFrom(f.machine.Underlay(), authorityPort)))
+	_, err := f.lighthouse.api().Reload(t.Context())
+	check(t, err)
+	eventually(t, 2*patience, func() error {
+		if fleet := a.status().Host.Fleet; fleet.Serial == 1 || fleet.AuthorityError != "" {
+			return fmt.Errorf("%+v", fleet)
+		}
+		return nil
+	})
+}
+
+func TestTheLastReleaseKeepsItsLanesWithAJoinedHost(t *testing.T) {
+	t.Parallel()
+	released, err := binaries.Released(binaries.LastRelease)
+	check(t, err)
+	f := newManagedFleet(t, lab.Options{}, "--allow", "any")
+	old := f.lighthouse
+	old.daemon.Kill()
+	old.daemon = f.spawn(old.Host, released, "-config", old.dir)
+	a := f.add("a")
+	a.reach(old)
+	defer startLoad(t, a.v4(), old.v4(), modestTCP, modestUDP).finish()
+	_, err = a.api().Ping(t.Context(), "stranger")
+	wantOutput(t, fmt.Sprint(err), "no lighthouse answers for names")
+	eventually(t, patience, func() error {
+		if peers := old.status().Peers; len(peers) != 1 || peers[0].LanesUp() < 8 {
+			return fmt.Errorf("its peers are %+v", peers)
+		}
+		return nil
+	})
 }
 
 func TestPolicyNamesARelay(t *testing.T) {

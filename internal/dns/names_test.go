@@ -66,7 +66,9 @@ func TestTheNameOfAnExpiredHostDoesNotLeadToItsSuccessor(t *testing.T) {
 	s, gone := start(t, serving()), newPeer("gone", "10.0.0.2/24")
 	s.PeerUp(gone)
 	s.PeerDown(gone)
+	s.zone.mu.Lock()
 	s.zone.names["gone."].notAfter = time.Now().Unix() - 1
+	s.zone.mu.Unlock()
 	if got := ask(t, s, "gone.", dns.TypeA); got != "NXDOMAIN" {
 		t.Errorf("the answer is %s", got)
 	}
