@@ -21,6 +21,8 @@ The last was not kept. Where every path is lossy it searches too much, and fails
 
 **Cost.** Where every path loses 3%, a slow flow's sender sent 3% more probes and reports, and moved it no more often. Loss on the way back alone cost nothing more.
 
-**Still open.** One fault's own probes can raise the mean too far, if the flow does not find a sound path at once. Not tried: judging a path against the best of the others, in place of their mean.
+**Second fix, in part.** One fault's own probes could raise the mean too far. A path is now [judged against the best other](../peer-records.md#the-best-other-path). Faults that still lost packets after 3 s fell from 28 of 1,800 to 8.
+
+**Still open.** Those 8 were not traced. Until a search has found a sound path there is no best one.
 
 **Test.** `TestLossThatHasPassedDoesNotKeepASlowFlowOnALossyPath`, in `internal/sim`. `TestSlowFlowsLeaveSixLossyPathsOfEight` is an expected failure.

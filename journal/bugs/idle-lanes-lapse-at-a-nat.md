@@ -6,7 +6,7 @@
 
 **Cause.** Nothing keeps an idle lane's session open, yet the lane stayed usable, so the flow moved there unprobed.
 
-**Fix.** Where the peer is behind a filter, a lane with no flow takes none once its path has been unanswered for 30 s. The next heavy flow stays on the base, and has such lanes probed or replaced. The script loses nothing, with either kind of NAT.
+**First fix.** Where the peer is behind a filter, a lane with no flow takes none once its path has been unanswered for 30 s. The next heavy flow stays on the base, and has such lanes probed or replaced. The script loses nothing, with either kind of NAT.
 
 **Cost.** That flow gets its lane only after a search, much as with lanes that open on demand. The log still calls the old paths dead.
 
@@ -29,13 +29,20 @@
 The script, which had lost in four runs of four, then lost 35 and 42 datagrams in two of twelve. Release b7a7fb0 lost 34 in one of twelve, on shared cores. Those losses were not traced.
 The longer limit gives up the margin under Linux's 30 s. With `always`, flows still wait for a probe after a longer pause, even if the NAT has kept their lanes.
 
-## Open
+## Keepalives
 
-Each has an expected failure in `internal/sim`. These fixes were considered, and not tried.
+Three cases were left: a NAT that forgets within 30 s, one that only what leaves keeps open, and `up` in `status` for a lapsed lane.
 
-| Case | Test | Why it stays |
-|---|---|---|
-| An earlier release hands over no age, so its lanes are trusted for 30 s | `UpgradeFromAReleaseDoesNotReviveIdleLanes` (a test that went with [the older builds](../older-builds.md)) | To take no age for lapsed would withhold busy lanes too, until their load has been read |
-| A NAT that forgets sooner | `TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner` | A lower limit withholds sound lanes, as above |
-| A NAT that only what leaves keeps open. An answered probe, as at a renewal, prolongs our trust but not its session | `TestRenewalDoesNotProlongLanesThatANATIsAboutToForget` | The sender cannot tell this NAT from Linux's |
-| `status` shows lapsed lanes as `up` | `TestLanesThatANATHasForgottenAreNotShownAsUp` | They may work, so `down` would be a false alarm at every idle peer, and `opening` would never end |
+**Rejected.** Proving every idle lane before a flow takes it. That is the withholding above, at every pause.
+
+**Fix.** While a tunnel has had data in the last 30 s, each lane into a filter gets a probe every 10 s, and a Punch with no ports. The peer answers that Punch on the same path, which both attempts above lacked.
+So lanes on demand never lapse, and the trust in one that is unanswered can fall from 30 s to 14. A lapsed lane is shown as `idle`.
+
+**Cost.** Two short datagrams each way for each such lane in 10 s, at most. An idle tunnel sends none. A peer of da8302b ignores that Punch, so only a NAT like Linux's is kept open for it.
+
+**Two faults in the fix,** both caught by older tests.
+- After a renewal, lanes that were open in the NAT hid it from the new tunnel, which sent no keepalives and lost 115 packets. It now takes over the routes that the peer had opened.
+- A paused hub answers no port, and so looks filtered. Each peer sent it 16 more datagrams. None is sent now unless the base works.
+
+**Tests.** `TestHeavyFlowAvoidsIdleLanesAtANATThatForgetsSooner` and `TestRenewalDoesNotProlongLanesThatANATIsAboutToForget` were expected failures.
+So was `TestLanesThatANATHasForgottenAreNotShownAsUp`, whose light traffic now keeps the lanes alive. It has none any more, and `TestLightTrafficKeepsLanesIntoANATUp` checks that `up` is true in the old scene.

@@ -17,10 +17,28 @@ With backups admitted to both kinds, the script lost nothing after its first sec
 A burst of lost tests still counts as silence, and then any link that answers may be taken. So it was before either fix, under an overload with 12 ms of queue.
 `TestABackupThatIsAsLossyIsNotTaken` and `TestALossyLinkIsLeftForABackupUnlessItIsFull` (package compat) failed before.
 
-**Still open between Laneways.** A return needs only 13 answers in a row, and is tried without end. Why the tunnel then stays was not traced. Lost probes raise the loss that counts as usual, which may explain it.
+**Cause, between Laneways.** A return needed only 13 answers in a row, and was tried without end. With that cured, a link that lost 15% was still never left, in 4 runs of 4: each of its paths is only as bad as the others.
+
+**Fix.** The [peer's record](../peer-records.md) sums a link's probes over its paths. While that shows the link in use to be lossy, the others get the trials that a cheaper one would, and the base takes one that loses clearly less.
+No lane takes the lossy link until the base is back. With UDP at 15% and 30%, five runs of six moved within half a second and one in 2.5 s. All were back within half a second of the loss ending.
+
+**By design,** loss beside a standing queue is taken for overload. Four BBR transfers fill the link despite 30%, and stayed in 6 runs of 6. Four CUBIC transfers left it in 3 of 3 at 30%, and in 1 of 3 at 15%.
 
 **Failed attempt.** Asking 110 answers of every return, [as of the primary path](port-acl-returns-to-a-lossy-link.md). The base went back no more, but two runs of three still lost 5% and 17%.
 It would also slow each return on a long path, so it was not taken.
 
-**Tests.** `TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy`, whose tunnel stayed in six runs of six before. `TestLanewaysTakeTheirBackupWhileALinkIsLossy` is an expected failure, and showed it in 18 of 18.
-So is `TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy`, for a Nebula that sends no recv_errors, which showed it in 5 of 5.
+**Still open with a Nebula that sends no recv_errors.** A link can then be measured only by moving there. The tests of a search also draw the Nebula's replies astray for 2 s, which excuses the loss and ends the search.
+
+**Failed attempt** (`experiments/path-records/quiet-nebula.patch`). Once the record shows the link to be lossy, the tunnel tries each other link, and stays off the first for 30 s if that is better. Shares of two minutes spent on the backup, over five seeds:
+
+| Version | The first link loses 15% | Both do | Real daemons that had moved in 3 s |
+|---|---|---|---|
+| As it is | 0 | 0 | 0 of 12 |
+| The link's verdict is not excused | 2%, and once 90% | 2 to 20% | 6 of 10 |
+| Nor do stray replies count as loss | 77 to 91% | 6 to 34% | 3 of 12 |
+| Nor does a path's verdict interrupt the sample | 87 to 92% | 8 to 58% | 8 of 10 |
+
+The last mostly works, but puts a tunnel on a metered link for no gain, and takes five special cases.
+
+**Tests.** `TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy`, whose tunnel stayed in six runs of six before. `TestLanewaysTakeTheirBackupWhileALinkIsLossy` failed 18 of 18 before, and none of 12 after.
+`TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy` is an expected failure.

@@ -1,4 +1,4 @@
-# Partly open: a mended link was slow to be taken again
+# A mended link was slow to be taken again
 
 **Found by** the `vlinks3` tester, a model: `vlinks3-mended-link-waits-30-s`. The model that mended it met the second case. Promise H3.
 
@@ -11,8 +11,8 @@ Toward Nebula, 24 probes were each a timeout apart, and the first had stretched 
 
 **Failed attempt.** Starting the estimate afresh when its mean was far above a sample. It was the variation that had grown.
 
-**Still open.** A tunnel that is made during the outage, as by a renewal, has never heard from that pair, and an upgrade does not hand over which was left. Trying every such pair each 2 s was rejected, as its far address may be a stranger's.
-Passing the pair on to the next tunnel was not tried. `TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften` is an expected failure.
+**A renewal forgot that pair.** Trying every pair each 2 s was rejected, as its far address may be a stranger's. Now any pair that has answered in the [peer's record](../peer-records.md) is, and the list of pairs below is gone.
+`TestTheLinkThatWasLeftBeforeARenewalIsStillTriedOften` failed before. After an upgrade or a restart during the outage the pair has never answered, and waits up to 30 s, as the manual says.
 
 At first only one pair was remembered, so the first link also waited if the second had died since. The `wlinks3` tester, a model, saw 15 to 28 s (`wlinks3-mended-link-of-three-waits`), and release b7a7fb0 has it too.
 The last eight are now remembered. `TestTheFirstOfTwoLinksThatWereLeftIsStillTriedOften` (e2e) shows it.

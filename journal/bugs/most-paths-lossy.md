@@ -20,5 +20,6 @@ The first two apply only between Laneway hosts with no lanes open. With lanes, t
 **Cost.** Where every path is lossy, a search can screen 126 paths with seven small probes each, within the host's budget.
 
 **Still open.** The last misses were not traced. The test's own scene had 10 in 400, down from 142, and now has 2 in 160.
+Judging a path [against the best other](../peer-records.md#the-best-other-path) took it from 14 in 400 to 9, which may be chance.
 
 **Test.** `TestRelayedPairBehindNATsFindsTheOneSoundPath`, in `internal/sim`, fails at over 4 misses in any of four batches of 40. Any fewer are an expected failure.

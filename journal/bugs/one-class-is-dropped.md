@@ -1,4 +1,4 @@
-# Open: a path that drops one inherited DSCP is not left
+# A path that drops one inherited DSCP was not left
 
 **Found by** reading, when [classes](../dscp.md) were built (K13).
 
@@ -15,7 +15,15 @@ With a lane or two beside the base, or the usual eight, the call resumed in time
 | Take the light class, and leave every 0.5 s | No change, on 3 seeds | The heavy flow never left a dead path, on 3 seeds of 3 |
 | Take them in turn, and leave every 0.5 s | The call resumed in time, on 3 seeds of 3 | Three to seven times the control datagrams. With seven paths of eight dead, the flows that worked were late on 1 seed of 24, against none |
 
-**Why it is open.** The last passes the test, but a network that refuses a class is likelier to do so on every path, and then it harms flows that are sound today.
-A fix needs a record of each path for each class, in the searches and proofs too, which is much for a setting that is off by default.
+**Why none was kept.** The last passes the test, but a network that refuses a class is likelier to do so on every path, and then it harms flows that are sound today.
 
-**Test.** `TestPathThatDropsOneClassIsLeft`, an expected failure.
+**Rejected.** Keeping classes on separate lanes. Light flows share the base, and so does everything with `lanes.count: 0`. A report for each class would work, but changes the wire.
+
+**Fix.** Probes stay as they are. On a lane with several classes, one every 200 ms asks for a report. What left before it and is still unreported is a class's queue, its last packets, or all that it has sent.
+Only the last keeps rising. After four rises with no fall, the lane takes any other path that works, with back-off up to 30 s.
+
+**Result.** The call resumes in time with 16 seeds of 16, and the heavy flow loses nothing. Where every path drops the class, the lane moves twice a minute, and again loses nothing. With 1% of plain loss it does not move.
+
+**Limit.** A class that sends under about two packets a second takes over 3 s to be noticed.
+
+**Tests.** `TestPathThatDropsOneClassIsLeft`, which failed before, and the two beside it.

@@ -1,4 +1,4 @@
-# Open in part: a relayed Laneway pair sent fragments, and stayed on their lossy path
+# A relayed Laneway pair sent fragments, and stayed on their lossy path
 
 **Found by** the `record2` tester, a model. Script: `record2-relayed-fragments-stay-on-lossy-path`. Promises C13, D5.
 
@@ -13,8 +13,14 @@
 **The fix lost packets**, as the `vnarrow` tester, a model, found (`vnarrow-refit-loses-relayed-packets`): at each renewal or move the pair went back to fragments, and whole frames then passed those on a slower path.
 The hop now keeps its verdict until a long probe passes, and hands it to its successor. A new tunnel starts fitted.
 
-**Open.** The first switch, 0.3 s into a hop's first long frames or again after an upgrade, still loses up to the paths' difference: 7 to 17 packets in 3 runs of 5.
-A new leg with a drain changed nothing, probably as its short marker passes the fragments too. `TestRelayedPairLosesNothingAsItStopsFragmenting` is an expected failure.
-A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
+**What that left.** The first switch, 0.3 s into a hop's first long frames or again after an upgrade, lost up to the paths' difference: 7 to 17 packets in 3 runs of 5.
+A new leg with a drain changed nothing, probably as its short marker passes the fragments too.
+
+**Second fix.** A pair starts fitted. Once it has sliced a packet, its hop is probed at the length of a whole frame, ever more rarely, and the pair widens when that passes. So it never sends fragments on that hop, and on a wide one slices for a round trip or two.
+`TestRelayedPairLosesNothingAsItStopsFragmenting` lost 29 packets before. `TestRelayedPairStopsSlicingOnAWideHop` guards the widening.
+
+**Tried first.** Probing as the pair begins. The test's hop narrows after that, and still lost 29. A hop that narrows after it has carried whole frames does so even now, once.
+
+**Limits.** A hop to a Nebula relay [has no such measure](frames-that-fit-no-path.md), and an end knows only its own hop's.
 
 **Test.** `TestRelayedPairFitsFramesThatWouldBeFragmented`, in `internal/sim`.

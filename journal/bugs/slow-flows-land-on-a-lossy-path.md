@@ -17,4 +17,14 @@
 
 Neither differs from 3 of 60 by more than chance, and both slow every move by choice.
 
+**Fix, in part.** A path with losses in the [peer's record](../peer-records.md) needs 33 answers since, and not 13. Other paths need no more than before, and `simbench` is unchanged. Over 32 seeds and 256 faults:
+
+| | Landings after 1 s | Flows there after 2.5 s | Packets sent there after 1 s |
+|---|---|---|---|
+| Before | 7 | 5 | 324 |
+| After | 4 | 0 | 138 |
+
+These counts are small, and the gain may be partly chance. Lucky proofs fell from three to one. In the other three a flow changed lane, twice from a base that was dropping 18% or more, which excuses it from waiting for a proof.
+An idle lane has no losses on record, so the record cannot help there. A sender that does not overfill the base would.
+
 **Test.** `TestNoSlowFlowLandsOnAPathThatHasLongBeenLossy`, an expected failure. A change to path control redraws its seed.

@@ -12,6 +12,7 @@ No release has it. It came with [the fitting of a pair to its hop](relayed-pair-
 
 **Tests.** `TestUpgradeKeepsARelayedPairFittedToItsHop` lost 31 packets before, and `TestRelayedPairFitsFramesThatWouldBeFragmented` now has an upgrade too. Both are in `internal/sim`.
 
-**Still open,** from that fix. The `vloss4` tester, a model, saw a pair step to a wide direct path after an upgrade and show a `path_mtu` of 1268 for up to 40 s. Nothing was lost.
+**A false width** came from that fix. The `vloss4` tester, a model, saw a pair step to a wide direct path after an upgrade and show a `path_mtu` of 1268 for up to 40 s. Nothing was lost.
 The successor takes the saved width for the pair's own limit, which lasts until the next search. Saving only the pair's own limit cured that, but a rollback then lost its 31 packets again, which is worse.
-A second field, for the pair's own limit, is untried. `TestPairForgetsItsHopsWidthOnADirectPathAfterAnUpgrade` expects the failure.
+
+**Second fix.** That cure, now that no rollback goes beyond da8302b, which reads the hop's width. `TestPairForgetsItsHopsWidthOnADirectPathAfterAnUpgrade` failed before. An upgrade from da8302b still shows it once, as that build saves the wrong limit.
