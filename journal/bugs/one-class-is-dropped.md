@@ -22,8 +22,8 @@ With a lane or two beside the base, or the usual eight, the call resumed in time
 **Fix.** Probes stay as they are. On a lane with several classes, one every 200 ms asks for a report. What left before it and is still unreported is a class's queue, its last packets, or all that it has sent.
 Only the last keeps rising. After four rises with no fall, the lane takes any other path that works, with back-off up to 30 s.
 
-**Result.** The call resumes in time with 16 seeds of 16, and the heavy flow loses nothing. Where every path drops the class, the lane moves twice a minute, and again loses nothing. With 1% of plain loss it does not move.
+**Result.** The call resumes in time with 16 seeds of 16, and the heavy flow loses nothing. Where every path drops the class, the lane comes to move at most twice a minute, and again loses nothing. With 1% of plain loss it does not move.
 
-**Limit.** A class that sends under about two packets a second takes over 3 s to be noticed.
+**Limit,** by reading. A class that sends under about two packets a second takes over 3 s to be noticed.
 
 **Tests.** `TestPathThatDropsOneClassIsLeft`, which failed before, and the two beside it.
