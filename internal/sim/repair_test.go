@@ -1,0 +1,71 @@
+package sim_test
+
+import (
+	"testing"
+
+	"laneway/internal/plane"
+	"laneway/internal/sim"
+)
+
+// withWindows runs a scenario on hosts that have two transfers of some seconds each way.
+func withWindows(t *testing.T, link sim.Link, scenario func(s scene, a, b *sim.Host, transfers []*sim.Transfer)) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
+		s.Net.SetAll(link)
+		s.startAll()
+		var transfers []*sim.Transfer
+		for range 2 {
+			transfers = append(transfers, s.AddTransfer(a, b, sim.TransferOptions{}), s.AddTransfer(b, a, sim.TransferOptions{}))
+		}
+		s.run(2 * second)
+		s.want(a.PlaneStats().StreamBytesOut > 0, "no transfer is a stream")
+		scenario(s, a, b, transfers)
+		s.run(promise + second)
+		for _, tr := range transfers {
+			stall := tr.Stall()
+			s.want(stall < promise, "a transfer stalled for %v", stall)
+			s.Logf("stall %v", stall)
+			tr.Sender.Close()
+		}
+		s.finish(10*second, transfers...)
+		s.run(10 * second)
+		for _, h := range s.Hosts() {
+			p := h.PlaneStats()
+			s.want(p.StreamBytesOut+p.StreamBytesIn == 0, "%s keeps %d bytes and holds %d", h.Name, p.StreamBytesOut, p.StreamBytesIn)
+			s.want(p.Drops[plane.DropBadTag]+p.Drops[plane.DropInMalformed] == 0, "%s dropped %v", h.Name, p.Drops)
+		}
+	})
+}
+
+func TestStreamsOutliveFaults(t *testing.T) {
+	for name, fault := range map[string]func(s scene, a, b *sim.Host, transfers []*sim.Transfer){
+		"most paths die": func(s scene, _, _ *sim.Host, _ []*sim.Transfer) {
+			for i := range 6 {
+				s.Net.Links[i].Dead = true
+			}
+		},
+		"outage": func(s scene, _, _ *sim.Host, _ []*sim.Transfer) {
+			s.Net.Tap = func(sim.Datagram) bool { return false }
+			s.run(1700 * ms)
+			s.Net.Tap = nil
+		},
+		"paths narrow": func(s scene, _, _ *sim.Host, _ []*sim.Transfer) {
+			for i := range s.Net.Links {
+				s.Net.Links[i].MaxSize = 1000
+			}
+		},
+		"pause":   func(_ scene, _, b *sim.Host, _ []*sim.Transfer) { b.Pause(1500 * ms) },
+		"upgrade": func(s scene, a, _ *sim.Host, _ []*sim.Transfer) { s.check(a.Inherit(a.Save(), 20*ms)) },
+		"restart": func(_ scene, a, _ *sim.Host, _ []*sim.Transfer) { a.Kill(); a.Start() },
+		"successor makes no offer": func(s scene, a, b *sim.Host, _ []*sim.Transfer) {
+			a.Config.Lanes.Windows = false
+			s.check(a.Inherit(a.Save(), 20*ms))
+			s.run(second)
+			s.want(b.PlaneStats().StreamBytesOut == 0, "b still sends streams")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWindows(t, sim.Link{Rate: 10e6, Delay: 5 * ms, Queue: 20 * ms, Loss: 0.002, Duplicate: 0.002, Reorder: 0.002}, fault)
+		})
+	}
+}
