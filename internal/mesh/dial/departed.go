@@ -12,7 +12,7 @@ import (
 )
 
 // departedCheck is how often the peers that nothing is being sent to are forgotten.
-const departedCheck = 30 * time.Second
+const departedCheck = 10 * time.Second
 
 // departed remembers whose the last tunnels to end were, by local index. A peer that has missed the end goes on using the index.
 // That shows where it is, which a host with no lighthouse cannot learn in any other way.
