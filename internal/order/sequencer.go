@@ -79,8 +79,8 @@ func (s *Sequencer[T]) Next() uint64 { return s.next }
 // Unbroken returns the sequence number from which all up to Next have come.
 func (s *Sequencer[T]) Unbroken() uint64 { return s.unbroken }
 
-// Arrive places seq.
-func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
+// Arrive places seq. Only a datagram that mayWait does so on a path that is not known to reorder.
+func (s *Sequencer[T]) Arrive(seq uint64, mayWait bool, now mono.Time) Arrival {
 	switch {
 	case seq < s.next:
 		s.lost -= min(s.lost, 1)
@@ -89,7 +89,7 @@ func (s *Sequencer[T]) Arrive(seq uint64, now mono.Time) Arrival {
 		if len(s.waiting) > 0 {
 			s.needed = now
 		}
-	case s.hold > 0 || now < s.briefUntil || len(s.waiting) > 0 || now.Sub(s.skipped) > lossMemory:
+	case s.hold > 0 || now < s.briefUntil || len(s.waiting) > 0 || mayWait && now.Sub(s.skipped) > lossMemory:
 		return Early
 	default:
 		s.skip(seq, now)

@@ -28,7 +28,7 @@ func newLeg(hold time.Duration) *leg {
 
 func (l *leg) arrive(seqs ...uint64) {
 	for _, seq := range seqs {
-		switch l.Arrive(seq, l.now) {
+		switch l.Arrive(seq, true, l.now) {
 		case order.InTurn:
 			l.out = append(l.out, seq)
 		case order.Early:

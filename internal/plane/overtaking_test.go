@@ -53,13 +53,12 @@ func TestNebulaThatLeavesItsRelayLosesNothing(t *testing.T) {
 		w.flow()
 		flow.expectLost(0)
 
-		// From then on, loss causes no more delay than on any path.
+		// From then on, loss delays nothing.
 		w.pass(200 * ms)
 		flow.send(1)
 		w.take()
 		flow.send(5)
 		w.flow()
-		w.pass(gapWait)
 		flow.expectLost(1)
 	}
 }

@@ -200,7 +200,6 @@ func TestFrameThatHoldsItsOwnHopsDatagram(t *testing.T) {
 	s.send(1)
 	p.a.SendRaw(entry.Path(), w.take()[0].data, w.now)
 	w.flow()
-	w.pass(gapWait)
 	s.expectLost(0)
 }
 
