@@ -70,6 +70,12 @@ With ephemeral hosts that would lead to the next holder of the address, so it no
 
 On 3 cores of an AMD EPYC that was busy with other work. [The manual](../docs/fleet-operations.md#figures) has the main figures.
 
+The daemons were timed by a throwaway test on the end-to-end harness. With the benchmark's 1,000 hosts on the authority's own disk, before the fix above, a crowd of joins took 7.2 s on SQLite and 11.8 s on PostgreSQL.
+The benchmark stops at 9,000 because it holds both ends of each connection, and the process was allowed 20,000 descriptors.
+
+With 10% loss, a path MTU of 1,200, and one path of 8 dead, each under load, `fleet status` named the pair as `lane_loss`, `path_mtu` and `path_failed` when asked 22 s later.
+On a really full disk, `revoke` failed with the cause, `join` pointed to the log, `status` worked, and all went on once there was room.
+
 | Cost of the database drivers to a daemon with no fleet | Before | SQLite | And pgx |
 |---|---|---|---|
 | Binary, not stripped | 33 MB | 39 MB | 45 MB |
