@@ -64,6 +64,9 @@ static void gcm_batch(const struct code *code, const uint8_t *schedule, struct o
 	uint8_t nonce[12] = {0};
 	for (struct op *op = ops; op < ops + count; op++) {
 		memcpy(nonce + 4, (uint8_t *)op->ad + 8, 8);
+		// What has waited for a window is out of the cache, and the processor's own prefetching stops at each page.
+		for (size_t at = 0; !open && op + 2 < ops + count && at < op[2].n; at += 64)
+			__builtin_prefetch((uint8_t *)op[2].in + at, 0, 2);
 		if (open)
 			op->ok = gcm_open(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, op->ad_n);
 		else
