@@ -20,6 +20,9 @@ No way is known to get a `noqueue` with no handle: the driver does not ask for o
 The medians are 5% lower, but the default won 4 pairs of 10 with one stream and 4 with eight, and 70 ns is about 0.1% of what a super-packet costs. So that is probably noise, but it was not shown to be.
 `fq_codel`, the default of most distributions, takes a lock on each ring. This kernel lacks it, so it was not measured.
 
+On 32 otherwise idle EPYC vCPUs, five runs in turn with only this commit reverted showed no cost. One unshaped transfer had 8.2 Gbit/s (7.8 to 9.7) with `noqueue`, and 8.3 (7.8 to 8.8) without.
+Eight had 36.0 (29.0 to 36.5) and 36.9 (34.1 to 38.1).
+
 **What is left.** A device that da8302b made keeps its `noqueue` through an upgrade.
 
 **Test.** `TestAStartScriptCanAddAShaper`.
