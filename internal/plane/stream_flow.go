@@ -39,14 +39,9 @@ func (t *Tunnel) SetStreams(agreed bool) {
 	}
 }
 
-// takesStreams is false under a rate cap, which counts on a packet leaving when it lets it go.
 func (s *sender) takesStreams() bool {
 	t := s.lane.tunnel
-	if agreed := t.peer.streams.agreed.Load(); agreed == 0 || agreed != t.PeerEpoch() {
-		return false
-	}
-	caps := t.plane.caps.Load()
-	return caps == nil || capOn(*caps, &s.path) == nil
+	return t.PeerEpoch() != 0 && t.PeerEpoch() == t.peer.streams.agreed.Load()
 }
 
 // continues reports whether a stream on another leg may go on on s.

@@ -1,8 +1,10 @@
 package sim_test
 
 import (
+	"net/netip"
 	"testing"
 
+	"laneway/internal/config"
 	"laneway/internal/plane"
 	"laneway/internal/sim"
 )
@@ -68,4 +70,25 @@ func TestStreamsOutliveFaults(t *testing.T) {
 			withWindows(t, sim.Link{Rate: 10e6, Delay: 5 * ms, Queue: 20 * ms, Loss: 0.002, Duplicate: 0.002, Reorder: 0.002}, fault)
 		})
 	}
+}
+
+func TestRepairsCountAgainstARateCap(t *testing.T) {
+	const rate = 20e6
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
+		a.Config.Listen.RateCaps = []config.RateCap{{Ranges: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}, Rate: rate}}
+		s.Net.SetAll(sim.Link{Rate: 100e6, Delay: 20 * ms, Queue: 20 * ms, Loss: 0.005})
+		s.startAll()
+		s.AddTransfer(a, b, sim.TransferOptions{})
+		s.AddTransfer(a, b, sim.TransferOptions{})
+		for range 8 {
+			before := a.PlaneStats().TxBytes
+			s.run(second)
+			share := 8 * float64(a.PlaneStats().TxBytes-before) / rate
+			s.want(share <= 1.05, "%.2f of the cap was sent", share)
+			s.Logf("%.2f of the cap", share)
+		}
+		p := a.PlaneStats()
+		s.want(p.Repaired > 0 && p.Drops[plane.DropRateCap] > 0, "%d datagrams were repaired, and the cap dropped %d", p.Repaired, p.Drops[plane.DropRateCap])
+	})
 }
