@@ -61,6 +61,7 @@ func (f *flow) beginStream() {
 	streams.mu.Lock()
 	defer streams.mu.Unlock()
 	f.stream = repair.NewStream(f.generation, f.wait, &streams.kept, &f.leg.openWindow().Leg)
+	f.stream.Tunnel = f.tunnel.serial
 }
 
 // streamOver reports whether f has a stream that can take no more, or that its receiver may be about to forget.

@@ -101,7 +101,8 @@ func (in *Inbound) enterStream(t *Tunnel, generation uint64, chunks int, now mon
 	if in.stream == nil || in.generation != generation {
 		in.leaveStream(now)
 		in.flush(now)
-		in.stream, in.generation, in.refused = t.peer.streams.from.Find(repair.StreamID{Rank: rank, Generation: generation}, now), generation, false
+		id, mayBegin := repair.StreamID{Rank: rank, Generation: generation}, in.chunks.chunk&wire.ChunkCarried == 0
+		in.stream, in.generation, in.refused = t.peer.streams.from.Find(id, mayBegin, now), generation, false
 		if in.stream != nil {
 			in.stream.Lock()
 		}

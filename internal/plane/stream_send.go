@@ -185,6 +185,9 @@ func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 			n := min(burst.Stride, burst.Size-done)
 			h.Counter = burst.Stream.ID<<wire.SequenceBits | seq
 			chunk := wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
+			if burst.Stream.Tunnel != s.lane.tunnel.serial {
+				chunk |= wire.ChunkCarried
+			}
 			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen)), uint64(chunk))
 			if body := b.Next(d[clearLen : clearLen+n]); batches {
 				w.ops = append(w.ops, gcm.SealOp(d, body))

@@ -177,6 +177,7 @@ func TestStreamDeliversEveryByteOnceAndInOrder(t *testing.T) {
 			}
 			tr.settle()
 			tr.expectMissing(0)
+			tr.b.Sweep(w.now.Add(time.Minute))
 			if a, b := tr.a.Stats(), tr.b.Stats(); a.Repaired == 0 || b.StreamBytesIn != 0 {
 				t.Errorf("%d datagrams were repaired, and %d bytes are still held", a.Repaired, b.StreamBytesIn)
 			}

@@ -18,8 +18,8 @@ type Share struct {
 	used atomic.Int64
 }
 
-func (s *Share) take(b *Buffer) bool {
-	n := int64(len(b.Bytes))
+func (s *Share) take(bytes int) bool {
+	n := int64(bytes)
 	if s.used.Load()+n > MaxBytes-s.Of.used.Load()-n {
 		return false
 	}
@@ -28,7 +28,7 @@ func (s *Share) take(b *Buffer) bool {
 	return true
 }
 
-func (s *Share) give(b *Buffer) {
-	s.used.Add(-int64(len(b.Bytes)))
-	s.Of.used.Add(-int64(len(b.Bytes)))
+func (s *Share) give(bytes int) {
+	s.used.Add(-int64(bytes))
+	s.Of.used.Add(-int64(bytes))
 }

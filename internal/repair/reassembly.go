@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -9,8 +10,14 @@ import (
 	"laneway/internal/wire"
 )
 
-// maxSpans bounds the work of one insertion, and with minSpan the memory that a Share does not count.
-const maxSpans, minSpan = 1 << 14, 2 << 10
+const (
+	// maxSpans bounds the work of one insertion, and minSpan is the least room that one is given.
+	maxSpans, minSpan = 1 << 14, 2 << 10
+	// These are about the sizes of a Reassembly, with its headers and its place in a table, and of a Span.
+	reassemblySize, spanSize = 768, 48
+)
+
+var errNoRoom = errors.New("no room for the start of a record")
 
 // Span is bytes of a stream that have come before their turn.
 type Span struct {
@@ -30,6 +37,7 @@ type Reassembly struct {
 	Reader
 
 	share *Share
+	paid  int // for itself, beside its spans' buffers
 	next  uint64
 	held  fifo[Span] // ascending, and apart
 	// pieces counts the calls of Stamp.
@@ -46,6 +54,29 @@ func (r *Reassembly) End() {
 	for r.ended = true; r.held.len() > 0; {
 		r.pop().Buffer.Release()
 	}
+	r.share.give(r.paid)
+	r.paid, r.held, r.start = 0, fifo[Span]{}, nil
+}
+
+// pay takes from the Share what r itself has grown by, and reports whether there was room.
+func (r *Reassembly) pay() bool {
+	if owed := reassemblySize + cap(r.start) + cap(r.held.items)*spanSize - r.paid; owed > 0 {
+		if !r.share.take(owed) {
+			return false
+		}
+		r.paid += owed
+	}
+	return true
+}
+
+// Next is Reader.Next, within the Share.
+func (r *Reassembly) Next(b []byte) (Piece, []byte, error) {
+	p, rest, err := r.Reader.Next(b)
+	if !r.pay() {
+		r.End()
+		return Piece{}, nil, errNoRoom
+	}
+	return p, rest, err
 }
 
 // Stamp returns a sequence number above the last, for the order guard. It ends the stream when they run out, after a terabyte at least.
@@ -99,7 +130,7 @@ func (r *Reassembly) hold(offset uint64, b []byte, marked bool) int {
 		size = max(size, 2*len(last.Bytes))
 	}
 	buffer := NewBuffer(size)
-	if len(held) >= maxSpans || !r.share.take(buffer) {
+	if len(held) >= maxSpans || !r.pay() || !r.share.take(len(buffer.Bytes)) {
 		buffer.Release()
 		return 0
 	}
@@ -122,6 +153,6 @@ func (r *Reassembly) Pop() (Span, bool) {
 
 func (r *Reassembly) pop() Span {
 	s := r.held.pop()
-	r.share.give(s.Buffer)
+	r.share.give(len(s.Buffer.Bytes))
 	return s
 }

@@ -27,13 +27,14 @@ type Receiver struct {
 	closed bool
 }
 
-// Find returns a stream, which may be new, or nil if it is refused.
-func (r *Receiver) Find(id StreamID, now mono.Time) *Reassembly {
+// Find returns a stream, or nil if it is refused. One that began on another tunnel may not begin here:
+// the peer's last Receiver, and its floor, may have ended with that tunnel.
+func (r *Receiver) Find(id StreamID, mayBegin bool, now mono.Time) *Reassembly {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.streams[id]
 	if s == nil {
-		if r.closed || !r.floor.before(id) {
+		if r.closed || !mayBegin || !r.floor.before(id) {
 			return nil
 		}
 		if len(r.streams) >= maxStreams {
@@ -49,8 +50,13 @@ func (r *Receiver) add(id StreamID) *Reassembly {
 	if r.streams == nil {
 		r.streams = map[StreamID]*Reassembly{}
 	}
-	r.streams[id] = &Reassembly{share: &r.Share}
-	return r.streams[id]
+	s := &Reassembly{share: &r.Share}
+	if s.pay() {
+		r.streams[id] = s
+	} else {
+		s.End()
+	}
+	return s
 }
 
 // evict forgets the longest silent of a few streams.

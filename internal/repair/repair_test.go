@@ -106,7 +106,7 @@ func TestGapIsWaitedAtOnceADatagramHasComeLate(t *testing.T) {
 }
 
 func TestPeersThatTakeAllTheyCanLeaveRoomForAnother(t *testing.T) {
-	budget, b := new(Budget), NewBuffer(maxBuffer)
+	budget, b := new(Budget), maxBuffer
 	greedy := make([]Share, 9)
 	for took := true; took; {
 		took = false

@@ -55,6 +55,8 @@ type Stream struct {
 	// ID is the generation, and Wait the wait, that all its chunks bear.
 	ID   uint64
 	Wait wire.Wait
+	// Tunnel is for the caller to name the one that it began on.
+	Tunnel uint64
 
 	share *Share
 	ended atomic.Bool
@@ -84,7 +86,7 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 
 // Push takes r, and returns false if it has dropped it.
 func (s *Stream) Push(r Record, now mono.Time) bool {
-	if s.Ended() || !s.share.take(r.buffer) {
+	if s.Ended() || !s.share.take(len(r.buffer.Bytes)) {
 		r.buffer.Release()
 		return false
 	}
@@ -127,7 +129,7 @@ func (s *Stream) End() {
 }
 
 func (s *Stream) release(r Record) {
-	s.share.give(r.buffer)
+	s.share.give(len(r.buffer.Bytes))
 	r.buffer.Release()
 }
 

@@ -18,6 +18,8 @@ const (
 
 	offsetBits = 56
 	chunkAsks  = 1 << 63
+	// ChunkCarried says that the stream began on another tunnel. A receiver that does not know it may have known it once, and refuses it.
+	ChunkCarried ChunkHeader = 1 << 62
 )
 
 // NewChunkHeader packs the fields that the methods below return.
