@@ -66,8 +66,8 @@ func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 // takeEchoes returns what to send now, and by which paths beside the base's. While both ends search, neither moves until
 // a full-size probe is echoed, and the way back may be dead too. So echoes also take a path that our own search has found.
 func (k *driver) takeEchoes(now mono.Time) (answers []wire.Echo, also []plane.Path) {
-	answers, also = k.echoes.take(k.base().MayHaveFailed(now))
-	if answers == nil || k.base().State(now) != path.Failed {
+	searching := k.base().MayHaveFailed(now)
+	if answers, also = k.echoes.take(searching); answers == nil || !searching {
 		return answers, also
 	}
 	for _, p := range k.manager.Tried() {

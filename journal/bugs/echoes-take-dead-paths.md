@@ -7,7 +7,7 @@
 **Cause.** A host moves only once a full-size probe is echoed. Echoes went by the base's path, which was dead, and back along the newest probe's path, which works one time in eight.
 A search's probes carry only the four latest echoes, and later probes had pushed the wanted one out. So each round was a fresh draw, and the rounds grow apart.
 
-**Fix.** Once the base has failed, echoes also take one path that our own search has had an answer on. That is one more datagram for each report.
+**Fix.** While the base may have failed, echoes also take one path that our own search has had an answer on. That is one more datagram for each report.
 
 | 500 runs of an idle pair, at a round trip of 20 ms | Median stall | Over 3 s |
 |---|---|---|
@@ -15,6 +15,8 @@ A search's probes carry only the four latest echoes, and later probes had pushed
 | After | 0.33 s | 3 |
 | Before, with data waiting at the gate | 0.75 s | 10 |
 | After, with data waiting at the gate | 0.57 s | 3 |
+
+Doing so only once the base has surely failed gave 0.41 s and 3, or 0.57 s and 4 at the gate. It sent a paused hub no fewer datagrams.
 
 **Left.** Those three lasted for the 9 s of the run, and were not traced. It is about the share that `path.Shared` accepts: a silent peer is tried on 42 ports, and then on two in each round.
 
