@@ -30,5 +30,7 @@ func TestRelayedNebulaIsSentNoCloseWhileItMayGoBack(t *testing.T) {
 		s.want(renewed, "the tunnel was not renewed")
 		s.run(15 * second)
 		s.want(nebula.Stats().Counters.Rx.Close == closes, "Nebula was sent a close")
+		s.run(45 * second)
+		s.check(sim.Agree(ours, nebula))
 	})
 }
