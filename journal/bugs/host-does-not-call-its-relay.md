@@ -33,3 +33,14 @@ These are single runs of real daemons with both ends behind such NATs, and Lanew
 With `tunnels.drop_inactive`, an idle tunnel to a relay is made again.
 
 **Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` took over 3 s before.
+
+**A regression from that fix.** A model that tested it saw relayed pairs wait 3 to 6.6 s after a restart, in [chaos runs](../fault-check-gate.md). The host called its relay as it started, before any lighthouse could say where that was.
+If the lighthouse was slow to reach, the handshake's quick retries were spent by then. A relay with no known address is now called only once a lighthouse has a tunnel, and then at once.
+The test is `TestOwnRelayIsSoonReachedPastADeadPathAfterASlowLighthouse`, where the relay took 9 to 15 s, and now 0.9 s. These are stalls of over 3 s in 100 simulated restarts behind a random-port NAT, with the longest or the median:
+
+| Network | da8302b | With the regression | Now |
+|---|---|---|---|
+| One path of eight dead | 0, longest 2.7 s | 7, 8.3 s | 2, 4.0 s |
+| Seven lose half | 51, median 3.4 s | 58, 4.0 s | 48, 2.7 s |
+
+The two that are left were not traced. In three traces before the fix, the relay's own call had been answered from a pool port, and it had then taken the NAT's port for the lighthouse as the host's.

@@ -384,6 +384,9 @@ func (d *Dialer) retransmit(dl *Dial, to plane.Path, now mono.Time) {
 
 // Satisfy hands a new primary to whatever waited for it.
 func (d *Dialer) Satisfy(t *hostmap.Tunnel, now mono.Time) {
+	if d.discovery.IsLighthouse(t.Cert.Addrs[0]) {
+		d.ownRelays.lighthouseUp(now)
+	}
 	for _, addr := range t.Cert.Addrs {
 		d.failures.forget(addr)
 		if dl := d.byAddr[addr]; dl != nil {

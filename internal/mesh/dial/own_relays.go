@@ -2,6 +2,7 @@ package dial
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"laneway/internal/mesh/hostmap"
@@ -33,6 +34,13 @@ func (d *Dialer) KeepRelays(now mono.Time) {
 	}
 }
 
+// lighthouseUp hastens the next look, as the relays can now be found.
+func (o *ownRelays) lighthouseUp(now mono.Time) {
+	if o.check.Armed() {
+		o.check.Set(now)
+	}
+}
+
 func (d *Dialer) dialMissingRelays(now mono.Time) {
 	o := &d.ownRelays
 	for _, relay := range d.Self.Config.Relay.Relays {
@@ -41,6 +49,8 @@ func (d *Dialer) dialMissingRelays(now mono.Time) {
 			delete(o.retries, relay)
 		case d.discovery.Expects(relay) || len(d.Table.TunnelsTo(relay)) > 0:
 			// Its own handshake is under way. A Nebula would finish both, and the move to the second tunnel can lose data.
+		case !d.located(relay) && !slices.ContainsFunc(d.Self.Config.Lighthouse.Hosts, func(l netip.Addr) bool { return d.Table.Primary(l) != nil }):
+			// A handshake would use up its quick retries before it had an address.
 		case now >= retry.At:
 			retry.Fail(d.Rand, firstRelayRetry, lastRelayRetry, now)
 			o.retries[relay] = retry
