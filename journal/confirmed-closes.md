@@ -47,6 +47,7 @@ One run each, with real Nebulas.
 At a renewal behind a relay of 1.9 or older, the far host's frames are lost for one more round trip between us and the relay, or four if it sends no recv_errors.
 At 500 datagrams a second and 30 ms a hop, that is 63 lost where it was 35, and 91 with no recv_errors.
 A relay with the lower address and an unchanged certificate goes back and cannot panic, so it could be spared the wait. That was rejected, as we cannot see that it has just reloaded.
+Nebula 1.11 [counts the jump to the close's counter as loss](bugs/sealed-close-counts-as-loss.md).
 
 ## What is left
 

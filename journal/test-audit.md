@@ -354,3 +354,30 @@ A model that wrote none of these changes read each against its predecessor. It p
 | `1a97fad`: `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas` | Stricter for data that arrived. **Looser** for a cut both ways, whose real loss had to count as lost and may now all be unconfirmed. The sum is held to 10%, and another test holds reported loss exactly |
 | `1a97fad`, `94c0bd2`, `18d462f`, `8ab11fb`, `ffaf971`: five expected failures became assertions | Stricter, with the same loads and limits. The one on gateways missed [the restart of a connection's own](bugs/late-gateway-takes-its-flows-back.md) |
 | `94c0bd2`: the table in `cli_test.go` | Yes. It is still compared whole |
+
+## The gate, a Nebula's tunnels, closes, tails and the peer's record
+
+A model that wrote none of them read each hunk of those tests that removes a line, since da8302b. Most turn an expected failure into a requirement, which is stricter.
+Those that were deleted ran 0.1.0 or b7a7fb0, or imitated their handover. These changed a limit or a workload:
+
+| Change | Is it as strict? |
+|---|---|
+| `TestNebulaThatGoesBackToItsTunnelAtOnceLosesNothing`, and the return in `TestLastingDataTellsAReturnFromStragglers`, now go on sending | **Looser.** One burst is still lost, and the second used to pass with one. `TestNebulaThatGoesBackForOneBurstLosesNothing` now keeps the first's old workload as an expected failure |
+| `TestOldTunnelsLaterDataWaitsBehindEarlyData` replaces `TestEarlyDataOutlivesTheOldTunnelsStragglers` | **Another case.** The old one now loses five packets, where it lost none. Promise 2 allows that |
+| `TestRelayedNebulaIsSentNoCloseWhileItMayGoBack` replaces the test of a call after our close | It was looser, as a spare that never ended passed. It now also wants one tunnel at each end |
+| `TestDataThatCouldNotBeReportedIsLostOnlyIfItWas` adds the unconfirmed to the lost | **Looser.** After a cut both ways the sender counts 0 of 2,000 as lost, where it had to count them all. That follows the new meaning of the figure |
+| The tests of a call to an absent host wait for no answer | The same limits. But no loaded test of theirs now reaches the code that keeps or closes the wrong host's tunnel |
+| `TestBBRFillsPathsOfUnequalLength` wants a mean of 78% over 24 seeds, for a median of 90% over 9 | A lower figure, but it hides no regression: the new test gives 82% at da8302b, and 83% now. Its comment's 86% is of 90 seeds |
+| `TestLanesThatANATHasForgottenAreNotShownAsUp` has no light traffic | Stricter. It wants every lane idle and no loss, and the old workload has a test of its own |
+| `TestTuningJumboFrames` pings with 3 bytes fewer | Yes. That is the whole of the manual's new MTU |
+| `TestRelayThatIsDownIsCalledSeldomUnlessTheHostIsSought` allows 100 datagrams in ten minutes, for none | Looser by design, and it now wants the tunnel back |
+| `TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses` and `TestRelayedNebulaThatGoesBackOutlivesOurClose` | Stricter: 40 lost datagrams now fail them |
+| `TestRenewalWithASlowReplyLosesNothingOfANebulaRelaysOwnData` | Stricter by a check of order. Its expected failure still allows any loss |
+| `TestLastSegmentArrivesWholeAndOnceAtAnyPathMTU`; two tests of slices that first use up the flow's tails | Yes, together |
+
+| Fault put into `internal/plane` | Its unit tests |
+|---|---|
+| New packets pass those at an open gate | Five fail |
+| Any data on an older tunnel counts as a return | Two fail |
+| No replay check of a packet that came in pieces | **Not caught.** By reading, the guard drops the copy as well |
+| Early data that the old tunnel has passed is opened | **Not caught.** By reading, it is refused a rank as well |
