@@ -27,7 +27,7 @@ An earlier fix stays: a lane that leaves a narrow path sends all its tails again
 | All but the third fix | 8 | | 6.7 s |
 | All four | 0 | 0 | |
 
-The last row leaves out eight stalls of up to 4.7 s in seed 1. They began together, 4 s and more after the last fault, while a failing property test shared the four cores.
+The last row leaves out eight stalls of up to 4.7 s in seed 1. They began together, 4 s and more after the last fault, while a failing property test shared the four cores. A second run of that seed, with no such test beside it, had none.
 
 ## Options
 
