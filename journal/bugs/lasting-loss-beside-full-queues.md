@@ -43,6 +43,9 @@ The third lost 223 on the dead path, which was not traced. In 20 more seeds one 
 Each loss fell while the second hop's path overflowed, which had no fault and dropped 341 packets in that second. Other paths overflowed in turn, for 0.1 to 1.5 s each, so no move would have been safe.
 The checker counted them because the first hop was on a path that reordered and duplicated. It takes that for meeting a fault, although that fault drops nothing. **So this can still fail CI.**
 
+**Another, in CI.** With seed 914631489 a relayed flow lost 40 of about 266. Its second hop's path had no fault in that direction, but overflowed for 5.8 s on end, and dropped 2,353 packets.
+The checker counted the loss because one of the relay's links had no carrier, though both hops had left it. Here a move might have helped, as some paths had room. The hop stayed until that link returned.
+
 **Wrong guess:** that a wait of ours was too short for a late host. No wait ends in these losses.
 
 **Not fixed.** The first trace needs each lane's sends paced to what its path has carried, light flows and relay frames included. The second needs lost datagrams sent again, as other hosts fill the queue.
