@@ -59,6 +59,7 @@ type Controller struct {
 
 	delays     delays
 	background background
+	policer    policer
 	round      round
 	queue      pathQueue
 	// full says that the window or the pace was the last round's limit.
@@ -98,7 +99,7 @@ func (c *Controller) Update(f Feedback, now mono.Time) {
 	queue := max(0, c.delays.queue-c.timeFor(f.Behind))
 	c.queue.latest += (queue - c.queue.latest) / 2
 	// A full queue drops when it is at its longest, so what is lost between two short samples has another cause.
-	c.round.add(f, queue, max(before, c.delays.queue) <= min(max(c.delays.usual, noise), 3*target))
+	c.round.add(f, queue, c.delays.queue, max(before, c.delays.queue) <= c.calm())
 	if c.state == starting && queue < 2*target && !c.overflowed() {
 		c.size = max(c.size, min(c.size+float64(f.Acked), 3*float64(c.round.peak), maxWindow))
 	}
@@ -112,6 +113,11 @@ func (c *Controller) beginRound(f Feedback, now mono.Time) {
 	c.round = round{began: now, from: f.Arrived, shortest: forever, peak: f.InFlight}
 }
 
+// calm returns the longest queue that is too short to be dropping.
+func (c *Controller) calm() time.Duration {
+	return min(max(c.delays.usual, c.policer.depth*3/4, min(c.queue.floor.value(), target)+target/2), 3*target)
+}
+
 // span returns the seconds that a window lasts, with a standing queue on the path.
 func (c *Controller) span(queue time.Duration) float64 {
 	return (max(c.delays.bare, minSpan) + c.queue.ripple + queue).Seconds()
@@ -123,6 +129,7 @@ func (c *Controller) endRound(now mono.Time) {
 	carried := max(rate, c.last) // so that a moment's stall costs nothing
 	c.queue.endRound(r)
 	c.last = rate
+	c.policer.acked += r.acked
 	c.rate += (rate - c.rate) / 4
 	c.best, c.wary = max(c.best, c.rate), max(0, c.wary-1)
 	used := max(float64(r.peak), rate*c.span(c.queue.standing))
@@ -131,7 +138,8 @@ func (c *Controller) endRound(now mono.Time) {
 	switch {
 	case r.began == c.recovery:
 	case c.overflowed():
-		c.backOff(carried)
+		c.backOff(used)
+		c.policer.overflowed(now)
 		c.recovery = now
 	default:
 		c.background.learn(r.calm)
@@ -155,7 +163,9 @@ func (c *Controller) beginEpoch() {
 	switch c.state {
 	case unmeasured, starting:
 		return
-	case competing, policed:
+	case policed:
+		c.best, c.wary = c.rate, 2*policedRounds // so that the test costs others one loss, not two
+	case competing:
 		c.best = c.rate
 	case steady, draining:
 		c.best, c.fair = c.best*0.95, newCubic(c.size, c.size)

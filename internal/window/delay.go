@@ -27,8 +27,10 @@ func (l *least) above(d time.Duration) time.Duration {
 // record returns the minimum, which may now be d.
 func (l *least) record(d time.Duration) time.Duration {
 	l[0] = min(l[0], d)
-	return slices.Min(l[:])
+	return l.value()
 }
+
+func (l *least) value() time.Duration { return slices.Min(l[:]) }
 
 func (l *least) age() { *l = least{forever, l[0], l[1]} }
 

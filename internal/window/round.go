@@ -24,8 +24,8 @@ type round struct {
 	backlogged bool
 }
 
-// add takes feedback whose sample met a queue, beside its own burst's.
-func (r *round) add(f Feedback, queue time.Duration, calm bool) {
+// add takes feedback whose sample met a queue, which is given without and with its own burst.
+func (r *round) add(f Feedback, queue, withBurst time.Duration, calm bool) {
 	r.total.add(f)
 	if calm {
 		r.calm.add(f)
@@ -33,7 +33,7 @@ func (r *round) add(f Feedback, queue time.Duration, calm bool) {
 	r.marked = r.marked || f.Marked > 0
 	r.acked += f.Acked + f.Spurious
 	if f.Sent != 0 {
-		r.shortest, r.longest = min(r.shortest, queue), max(r.longest, queue)
+		r.shortest, r.longest = min(r.shortest, queue), max(r.longest, withBurst)
 		r.sum, r.samples = r.sum+queue, r.samples+1
 		r.to, r.backlogged = f.Arrived, r.backlogged || f.Backlogged
 	}

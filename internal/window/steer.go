@@ -12,37 +12,43 @@ func (c *Controller) overflowed() bool {
 		c.state >= competing && r.total.lost > r.calm.lost && !c.background.hides(c.size)
 }
 
-// backOff answers an overflow, given the rate that the path has carried.
-func (c *Controller) backOff(carried float64) {
+// backOff answers an overflow in a round that used so much of the window.
+func (c *Controller) backOff(used float64) {
 	r := &c.round
 	arrived := c.size * max(1-r.total.share(), 0.5)
 	c.growth, c.overflowing = minGrowth, overflowEpochs
 	if c.state == policed || c.state == competing && c.size <= c.fair.size {
 		c.background.discount()
 		c.fair.cut(arrived)
+		if c.state == policed {
+			c.fair.step = renoStep(c.fair.size / c.size)
+		}
 		c.size = c.fair.size
 		return
 	}
 	c.background.learn(r.calm)
-	c.size = max(c.size/2, min(arrived, carried*c.span(0)))
+	c.size = min(c.size, max(min(c.size, used)/2, c.last*c.span(0)))
+	unwarned := r.marked || r.longest-c.queue.floor.value() < 2*target
 	switch {
-	case c.wary > 0 && (r.marked || r.longest < 2*target):
-		c.state, c.fair = policed, newCubic(beta*c.size, c.size)
-		c.size = c.fair.size
+	case unwarned && c.wary > 0:
+		c.becomePoliced()
 	case c.state == competing:
 		c.fair.cut(arrived)
 		c.size = max(c.size, c.fair.size)
 	case c.state == starting:
 		c.state, c.fair = steady, newCubic(c.size, c.size)
-	case c.wary > 0:
+	case r.total.share() > 1-beta:
 		c.size *= beta
 	}
-	c.wary = policedRounds
+	if unwarned {
+		c.wary = policedRounds
+	}
 }
 
 // steer sets the window after a round in which it was the limit, and nothing overflowed.
 func (c *Controller) steer(carried, used float64, took time.Duration) {
 	queue := c.queue.standing
+	rtt := max(c.delays.smoothed, minSpan/4)
 	took = min(took, 2*max(c.delays.smoothed, minSpan)) // a pause earns nothing
 	switch c.state {
 	case unmeasured, draining:
@@ -66,11 +72,15 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		c.followDelay(carried)
 		// A short queue that never overflows is held by legs like this one, and no TCP needs matching.
 		if c.size <= 2*c.fair.size && (c.overflowing > 0 || queue > 2*target) {
-			c.fair.grow(took, 1.25) // to make up for the drains
+			c.fair.grow(took, rtt, 1.1) // to make up for the drains
 		}
 		c.size = max(c.size, c.fair.size)
 	case policed:
-		c.fair.grow(took, 0.75) // a paced sender loses less than TCP's bursts do
+		share := 0.6 // to make up for the slack that each epoch's test takes from any TCP
+		if c.background.hides(c.size) {
+			share = 1
+		}
+		c.fair.grow(took, rtt, share)
 		c.size = c.fair.size
 	}
 }
@@ -80,6 +90,8 @@ func (c *Controller) followDelay(carried float64) {
 	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
 	extra := math.Sqrt(c.size*Datagram) / 4
 	switch fits := carried*c.span(target) + extra; {
+	case c.queue.standing < target && c.queue.latest > target+c.queue.ripple: // it may have begun to stand
+		c.size = max(c.size+extra, min(fits, c.size*(1+minGrowth)))
 	case c.queue.standing < noise:
 		c.size = max(c.size*(1+c.growth)+extra, min(fits, c.size*(1+maxGrowth)))
 		c.growth = min(c.growth*1.5, maxGrowth)

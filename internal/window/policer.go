@@ -1,0 +1,47 @@
+package window
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// policer is what overflows have shown of a limit that delay gives no warning of.
+type policer struct {
+	// depth is the queue at which the limit was last found.
+	depth time.Duration
+	// acked counts bytes, and overflows has that count at the last two, oldest first.
+	acked     int
+	overflows [2]reading
+}
+
+type reading struct {
+	acked int
+	at    mono.Time
+}
+
+func (p *policer) overflowed(now mono.Time) {
+	p.overflows = [2]reading{p.overflows[1], {p.acked, now}}
+}
+
+// Policed returns the bytes a second that a policer or a very short queue lets through, or 0 if that is not what holds the leg back.
+// A token bucket is empty at each overflow, so the mean since then is free of its bursts.
+func (c *Controller) Policed(now mono.Time) float64 {
+	from := c.policer.overflows[0]
+	if c.state != policed || now <= from.at {
+		return 0
+	}
+	return float64(c.policer.acked-from.acked) / now.Sub(from.at).Seconds()
+}
+
+func (c *Controller) becomePoliced() {
+	c.state, c.policer.depth = policed, c.round.longest
+	plateau := c.size
+	// With no queue at all, an epoch's test has taken what others gave up at their last cut. To keep it all would crowd them out.
+	if c.policer.depth-c.queue.floor.value() < target/2 && plateau < 2*c.fair.size && !c.background.hides(plateau) {
+		plateau = min(plateau, max(c.fair.size, c.fair.plateau))
+	}
+	c.fair = newCubic(beta*plateau, plateau)
+	c.fair.step = renoStep(leastKept) // the overflow has cut it too
+	c.size = c.fair.size
+}
