@@ -24,6 +24,7 @@ type options struct {
 	firstSeed     uint64
 	algorithm     string
 	verbose, each bool
+	windows       bool
 	subject       string
 	profile       string
 }
@@ -51,11 +52,18 @@ func command() *cobra.Command {
 	f.Uint64Var(&o.firstSeed, "first-seed", 1, "the first of them")
 	f.IntVarP(&o.jobs, "jobs", "j", 8, "how many run at once")
 	f.StringVar(&o.algorithm, "tcp", "", "cubic or bbr (default cubic, but random draws one)")
+	f.BoolVar(&o.windows, "windows", false, "set lanes.windows on every host")
 	f.BoolVar(&o.each, "each", false, "print a row for each seed too")
 	f.BoolVarP(&o.verbose, "verbose", "v", false, "run only the first seed, with a timeline and the daemons' logs")
 	f.StringVar(&o.subject, "subject", string(bench.Laneway), "whose timeline -v prints: laneway, bare or ideal")
 	f.StringVar(&o.profile, "profile", "", "write a CPU profile to this file")
 	return cmd
+}
+
+func (o *options) scenario(c *bench.Case, seed uint64) *bench.Scenario {
+	s := c.Scenario(seed, tcp.Algorithm(o.algorithm))
+	s.Windows = o.windows
+	return s
 }
 
 func (o *options) check() error {
@@ -104,7 +112,7 @@ func (o *options) run(out io.Writer, names []string) error {
 	if o.verbose {
 		o.seeds = 1
 		for _, c := range cases {
-			s := c.Scenario(o.firstSeed, tcp.Algorithm(o.algorithm))
+			s := o.scenario(&c, o.firstSeed)
 			fmt.Fprintf(out, "%s, seed %d: %v\n", c.Name, o.firstSeed, s)
 			s.Run(bench.Subject(o.subject), o.firstSeed, out)
 		}

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"laneway/internal/sim/bench"
-	"laneway/internal/sim/tcp"
 )
 
 var subjects = []bench.Subject{bench.Laneway, bench.Bare, bench.Ideal}
@@ -32,7 +31,7 @@ func (o *options) start(cases []bench.Case) (results [][]*result) {
 	for _, c := range cases {
 		var seeds []*result
 		for seed := o.firstSeed; len(seeds) < o.seeds; seed++ {
-			r := &result{seed: seed, scenario: c.Scenario(seed, tcp.Algorithm(o.algorithm))}
+			r := &result{seed: seed, scenario: o.scenario(&c, seed)}
 			for i, outcome := range []**bench.Outcome{&r.laneway, &r.bare, &r.ideal} {
 				r.done.Add(1)
 				trials <- func() {

@@ -108,13 +108,24 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 		if l.number != 0 && k.demand.light[l.number] {
 			flows = max(flows, 1)
 		}
-		full := l.isFull(now)
-		lanes = append(lanes, schedule.Lane{
-			Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now),
-			Eased: now.Sub(l.full), Dropped: l.droppedAt,
-		})
+		lanes = append(lanes, l.scheduled(flows, now))
 	}
 	return lanes
+}
+
+func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
+	full := l.isFull(now)
+	s := schedule.Lane{
+		Path: l.path, Flows: flows, Goodput: l.txRate * (1 - l.loss()), Full: full, Policed: full && !l.isQueued(now),
+		Eased: now.Sub(l.full), Dropped: l.droppedAt,
+	}
+	// A window meets its policer only now and then. In between it may be growing into room that another lane has left.
+	window := l.Window()
+	if limit := 8 * window.Policed(now); limit > 0 {
+		s.Goodput, s.Policed = min(limit, 2*s.Goodput), now.Sub(l.droppedAt) < l.memory()
+		s.Full = s.Policed
+	}
+	return s
 }
 
 func (k *driver) numbers() (numbers []int) {

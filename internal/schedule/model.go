@@ -158,15 +158,25 @@ func (m *model) policed() bool {
 	})
 }
 
+// forget drops the capacities that were measured before a path failed, as they may be the rates of lanes that were dying.
+func (s *Scheduler) forget(failed mono.Time) {
+	for _, c := range s.candidates {
+		if c.measured <= failed {
+			c.measured = 0
+		}
+	}
+}
+
 // measure takes what limited lanes carry for the capacity of every candidate in their queues. A path that was
 // last full early in the wait for rates to settle may have been filled by flows that have left it.
+// A policer may act on one port pair alone, so it says nothing of the others.
 func (s *Scheduler) measure(m *model) {
 	for _, i := range m.loaded {
 		l := m.lanes[i]
 		s.site.carried(l.Goodput, m.now)
 		limited := m.long(m.on[i].waitNow()) || l.Full && m.now.Sub(s.changed)-l.Eased > s.settleTime()/2
 		for _, c := range s.candidates {
-			if limited && c.shares(m.on[i]) == 1 {
+			if limited && c.shares(m.on[i]) == 1 && (!l.Policed || c == m.on[i]) {
 				c.capacity, c.measured = m.loads[c.slot].goodput, m.now
 			}
 		}

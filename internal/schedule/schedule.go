@@ -133,6 +133,7 @@ func (s *Scheduler) Penalties(lanes []Lane, now mono.Time) []float64 {
 // Data needs probes of some size. A lane's path last failed at a time, which made all that was known before it stale.
 func (s *Scheduler) Rebalance(lanes []Lane, size int, stale, now mono.Time) (plan Plan) {
 	m := s.model(slices.Clone(lanes), now)
+	s.forget(stale)
 	if s.loaded = len(m.loaded); m.settled {
 		s.measure(m)
 		// Before any move, which would leave a lane's loss beside another path's evidence. Lanes on trial leave one look for each turn.

@@ -47,7 +47,7 @@ var (
 		return millis(o.reaches(0.8*ideal.Goodput, 0, window) + window)
 	}}
 	refillFigure = Figure{"ms to 95%", func(o, ideal *Outcome) float64 {
-		return millis(o.reaches(0.95*ideal.Goodput, o.scenario.Rehash, 500*ms))
+		return millis(o.reaches(0.95*ideal.Goodput, o.scenario.From, 500*ms))
 	}}
 	starvedFigure = Figure{"ms under a third", func(o, ideal *Outcome) float64 {
 		return millis(o.starved(ideal.Goodput / float64(len(o.each)) / 3))
@@ -72,6 +72,18 @@ var pairCases = []Case{
 	{"wide", "32 transfers on 32 x 40 Mbit/s, round trip 5 ms", Figure{}, fixed(Scenario{Paths: equal(32, 40, 5*ms, 12*ms), Transfers: 32})},
 	{"reroute", "8 transfers on 8 x 100 Mbit/s, round trip 5 ms; the routes change after 4 s", refillFigure, fixed(Scenario{
 		Paths: metro(), Transfers: 8, Rehash: 4 * second, From: 4 * second, End: 12 * second,
+	})},
+	{"recovery", "8 transfers on 8 x 20 Mbit/s, round trip 1 ms; seven paths die for 3.5 s", refillFigure, fixed(Scenario{
+		Paths: equal(8, 20, ms, 20*ms), Transfers: 8, Outage: 3500 * ms, From: faultAt + 3500*ms, End: 40 * second,
+	})},
+	{"throttled", "1 transfer on 8 x 50 Mbit/s, round trip 20 ms; a port pair gets 2 Mbit/s after 40 MB", starvedFigure, fixed(Scenario{
+		Paths: equal(8, 50, 20*ms, 20*ms), Transfers: 1, Algorithm: tcp.BBR, Quota: 40e6, From: second, End: 90 * second,
+	})},
+	{"loss40", "8 transfers on 8 x 100 Mbit/s that lose 0.1%, round trip 40 ms", Figure{}, fixed(Scenario{
+		Paths: edited(equal(8, 100, 40*ms, 20*ms), func(_ int, p *Path) { p.Loss = 0.001 }), Transfers: 8,
+	})},
+	{"files", "files of 8 MB, ten at once, on 8 x 100 Mbit/s, round trip 40 ms", Figure{}, fixed(Scenario{
+		Paths: equal(8, 100, 40*ms, 20*ms), Pulls: 10, FileSize: 8e6,
 	})},
 	{"policers", "8 transfers on 8 policers of 100 Mbit/s with buckets of 20 ms, round trip 5 ms", Figure{}, fixed(Scenario{
 		Paths: edited(equal(8, 100, 5*ms, 20*ms), func(_ int, p *Path) { p.Policer = true }), Transfers: 8,

@@ -31,6 +31,8 @@ type Scenario struct {
 	Calls int
 	// Pulls is how many short transfers each receiver keeps going, from senders chosen by Zipf's law.
 	Pulls int
+	// FileSize, if set, is that of every pull.
+	FileSize float64
 
 	Start Start
 	// Freeze, if set, is how long each host stops at a time, for a sixth of the time in all.
@@ -39,8 +41,14 @@ type Scenario struct {
 	Rehash time.Duration
 	// Fault, if set, befalls the path of the first stream at faultAt. The ideal is spared.
 	Fault func(*sim.World, *sim.Link)
+	// Outage, if set, is how long all paths but the first are dead, from faultAt. The ideal is spared.
+	Outage time.Duration
+	// Quota, if set, is the bytes after which each of a tunnel's port pairs is throttled.
+	Quota int
 	// Nebula makes the receivers act as Nebula hosts.
 	Nebula bool
+	// Windows sets lanes.windows on every host.
+	Windows bool
 	// Goodput and most figures are measured from From until the End.
 	From, End time.Duration
 }

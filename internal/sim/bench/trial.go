@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -101,6 +102,7 @@ func (t *trial) build() {
 func (t *trial) addHost(name string, site *sim.Site, clocks *rand.Rand) *sim.Host {
 	h := t.AddHost(name)
 	h.Site, h.Coalesce, h.ControlTime, h.Config.Tun.MTU = site, coalesce, controlTime, tunnelMTU
+	h.Config.Lanes.Windows = t.Windows
 	h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
 	return h
 }
@@ -174,6 +176,13 @@ func (t *trial) disturb() {
 	if t.Rehash > 0 {
 		t.After(t.Rehash, t.Net.Rehash)
 	}
+	for i := 1; i < len(t.Paths) && t.Outage > 0 && t.subject != Ideal; i++ {
+		t.After(faultAt, func() { t.Net.Links[i].Dead = true })
+		t.After(faultAt+t.Outage, func() { t.Net.Links[i].Dead = false })
+	}
+	if t.Quota > 0 {
+		t.throttle()
+	}
 	if t.Fault != nil && t.subject != Ideal {
 		t.After(faultAt, func() { t.Fault(t.World, &t.Net.Links[t.streams[0].Link]) })
 	}
@@ -228,7 +237,7 @@ func (t *trial) pull(client *sim.Host, r *rand.Rand) {
 	server := t.senders[rand.NewZipf(r, 1.1, 1, uint64(len(t.senders)-1)).Uint64()]
 	size, route := min(minFile*math.Pow(1-r.Float64(), -1/fileShape), maxFile), t.out.heavy()
 	t.pulls = append(t.pulls, t.AddTransfer(server, client, sim.TransferOptions{
-		Size: int64(size), Algorithm: t.Algorithm, Route: route,
+		Size: int64(cmp.Or(t.FileSize, size)), Algorithm: t.Algorithm, Route: route,
 		Done: func() {
 			t.out.release(route)
 			t.pull(client, r)
