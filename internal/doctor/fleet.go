@@ -29,7 +29,7 @@ func fleetAuthority(f *api.Fleet) api.Finding {
 	const c check = "fleet_authority"
 	switch {
 	case f.ShutOut:
-		return c.is(api.Failure, "to come back as a new host, empty the configuration's directory and run 'laneway join'", "The fleet refuses this host: %s.", f.AuthorityError)
+		return c.is(api.Failure, "to come back with a new key and address, rename config.yml to config.yml.old, run 'laneway join' with a token made with --name, and restart the daemon", "The fleet refuses this host: %s.", f.AuthorityError)
 	case f.AuthorityError != "":
 		return c.is(api.Warning, "check that 'laneway fleet serve' runs, and that this host can reach its TCP port",
 			"Renewals wait, and policy comes only from peers: %s.", f.AuthorityError)
@@ -44,7 +44,7 @@ func fleetPolicy(f *api.Fleet) api.Finding {
 		return c.is(api.Failure, "check this host's clock and version, and install a certificate with other addresses by hand, as pki.cert", "This host refuses what the fleet has sent, and has policy %d: %s.", f.Serial, oneLine(f.UpdateError))
 	case f.Freshness == api.Unconfirmed:
 		return c.is(api.Warning, "let this host reach the authority or a lighthouse that has joined",
-			"Nobody has confirmed policy %d since this host started, so it may admit a host that has been revoked.", f.Serial)
+			"Nobody has confirmed that policy %d is the newest, so this host may admit one that has been revoked. While a lighthouse has a newer one, it admits no new peer.", f.Serial)
 	}
 	return c.ok("The fleet's policy %d is in force.", f.Serial)
 }

@@ -168,13 +168,24 @@ func (d Directory) trustedCAs() (cas []cert.Certificate, err error) {
 	return cas, nil
 }
 
-// ReplaceCA makes next the directory's CA, encrypted if old is, and keeps old in a folder. However it ends, OpenCA finds one of them.
-func (d Directory) ReplaceCA(old, next *pki.Signer) error {
+// ReplaceCA makes next the directory's CA if that is outdated, encrypted if that is, and keeps the old one in a folder.
+// It first calls prepare. However it ends, OpenCA finds one of them.
+func (d Directory) ReplaceCA(outdated func(cert.Certificate) bool, next *pki.Signer, prepare func() error) error {
 	lock, err := safefile.Lock(d.Path) // so that init signs with the one or the other
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	if listed, err := readCerts(d.Cmd, d.File("ca.crt")); err != nil || !slices.ContainsFunc(listed, outdated) {
+		return err
+	}
+	old, err := d.OpenCA() // only now, as it may take a passphrase
+	if err != nil || !outdated(old.Cert) {
+		return err
+	}
+	if err := prepare(); err != nil {
+		return err
+	}
 	oldKey, err := readKey(d.Cmd, d.File("ca.key"))
 	if err != nil {
 		return err

@@ -43,7 +43,8 @@ func (f *fleet) backUp(to string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.Store.CopyTo(f.ctx, copied), copied.Close()); err != nil {
+	markAsOld := func(tx *store.Tx) error { return tx.SetRestored(true) }
+	if err := errors.Join(f.Store.CopyTo(f.ctx, copied), copied.Update(f.ctx, markAsOld), copied.Close()); err != nil {
 		return err
 	}
 	if err := (manifest{Format: manifestFormat, Keys: f.manifest.Keys}).write(filepath.Join(partial, manifestFile)); err != nil {

@@ -53,6 +53,7 @@ func (f *fleet) revoke(hosts []string, force bool) error {
 	}
 	for _, h := range r.Hosts {
 		f.say("Revoked %s at %s.", h.Current.Name, h.Current.Addrs[0])
+		f.say("  If that was a mistake, it can join again, with a new key and address, by: %s", tokenFor(h))
 	}
 	for _, t := range r.Tokens {
 		f.warn("it could join again with its token: run 'laneway fleet token withdraw %s'", t.ID())
@@ -61,6 +62,27 @@ func (f *fleet) revoke(hosts []string, force bool) error {
 		f.warn("hosts go on calling it as a lighthouse: take it out with 'laneway fleet policy'")
 	}
 	return errors.Join(f.publish(r.Head), unread)
+}
+
+// tokenFor returns the command for a token that grants what a host's certificate does.
+func tokenFor(h *store.Host) string {
+	var routed []string
+	if certs, err := h.Certs(); err == nil {
+		for _, network := range certs[len(certs)-1].UnsafeNetworks() {
+			routed = append(routed, network.String())
+		}
+	}
+	flag := func(name string, values ...string) string {
+		if len(values) == 0 {
+			return ""
+		}
+		return fmt.Sprintf(" --%s '%s'", name, strings.ReplaceAll(strings.Join(values, ","), "'", `'\''`))
+	}
+	grants := flag("groups", h.Current.Groups...) + flag("unsafe-networks", routed...)
+	if h.Ephemeral() { // whose name is not free until its certificate has expired
+		return "laneway fleet token --ephemeral" + grants
+	}
+	return "laneway fleet token" + flag("name", h.Current.Name) + grants
 }
 
 func policyCommand() *cobra.Command {

@@ -110,7 +110,7 @@ func (d *hostDir) refused(err error) error {
 	case d.madeKey:
 		return errors.Join(err, os.Remove(d.file(pendingKey)))
 	case d.adopted():
-		return fmt.Errorf("%w\nIt was asked for %q, whose certificate is in %s. To join as a new host, empty that directory", err, d.own.Certs[0].Name(), d.path)
+		return fmt.Errorf("%w\nIt was asked for %q, whose certificate is in %s. To join as a new host, move the files that set pki out of that directory", err, d.own.Certs[0].Name(), d.path)
 	case d.own.Key != nil:
 		return fmt.Errorf("%w\nIt was asked for the key that an unfinished join left. To join as a new host, remove %s", err, d.file(pendingKey))
 	}

@@ -282,6 +282,12 @@ func TestTheAuthorityRefusesUnsoundRequests(t *testing.T) {
 		_, err = stranger.Join(ctx, protocol.Join{Name: "guess"})
 	}
 	wantStatus(t, err, http.StatusTooManyRequests)
+	for range 1000 { // as the allowance grows meanwhile
+		if _, err = keyless.Sync(ctx, sound); !protocol.IsFinal(err) {
+			break
+		}
+	}
+	wantStatus(t, err, http.StatusTooManyRequests)
 	// A member at the same address is still served.
 	_, err = member.Sync(ctx, sound)
 	if s := r.status(); err != nil || s.Serial != 1 || len(s.Hosts) != 2 {

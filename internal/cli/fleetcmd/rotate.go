@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/fleet/admin"
+	"laneway/internal/fleet/keyring"
+	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
 
@@ -21,8 +23,6 @@ const (
 type rotateOptions struct {
 	admin.Rotation
 	force bool
-	// ca is the one in the directory's files.
-	ca *pki.Signer
 }
 
 func rotateCommand() *cobra.Command {
@@ -49,7 +49,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 		return err
 	}
 	o.Admin = f.Admin
-	if o.Keys, o.ca, err = f.keys(); err != nil {
+	if o.Keys, _, err = f.keys(); err != nil {
 		return err
 	}
 	if err := f.AwaitSigning(f.ctx); err != nil {
@@ -60,7 +60,7 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := o.updateDirectory(f, signing); err != nil {
+		if err := f.updateCA(o.Keys); err != nil {
 			return err
 		}
 		if err := o.complete(f, stage); err != nil {
@@ -76,19 +76,23 @@ func (o *rotateOptions) run(f *fleet, _ []string) (err error) {
 	}
 }
 
-// updateDirectory gives "init" and "cert" the CA that the authority signs with.
-func (o *rotateOptions) updateDirectory(f *fleet, signing *pki.Signer) error {
-	fingerprint := pki.Fingerprint(signing.Cert)
-	if fingerprint == pki.Fingerprint(o.ca.Cert) {
-		return nil
-	}
-	f.manifest.Keys[fingerprint] = o.Keys.Wrap(signing)
-	if err := f.manifest.write(f.File(manifestFile)); err != nil {
+// updateCA gives "init" and "cert" the CA that the authority signs with, if the directory has one that the fleet has left.
+func (f *fleet) updateCA(keys *keyring.Keyring) error {
+	trust, err := store.Read(f.ctx, f.Store, (*store.Tx).Trust)
+	if err != nil {
 		return err
 	}
-	err := f.ReplaceCA(o.ca, signing)
-	o.ca = signing
-	return err
+	signing, err := keys.Signer(trust)
+	if err != nil {
+		return err
+	}
+	return f.ReplaceCA(trust.HasLeft, signing, func() error {
+		if err := f.readManifest(); err != nil {
+			return err
+		}
+		f.manifest.Keys[pki.Fingerprint(signing.Cert)] = keys.Wrap(signing)
+		return f.manifest.write(f.File(manifestFile))
+	})
 }
 
 // complete returns once the next stage would cut no host off.

@@ -21,16 +21,14 @@ func (r *rig) rotate() {
 	check(r.t, err)
 	defer f.Store.Close()
 	o := rotateOptions{Rotation: admin.Rotation{Admin: admin.Admin{Store: f.Store, Now: r.now}}}
-	o.Keys, o.ca, err = f.keys()
+	o.Keys, _, err = f.keys()
 	check(r.t, err)
 	for _, stage := range []admin.Stage{admin.Settled, admin.Trusting, admin.Renewing} {
 		check(r.t, o.Advance(f.ctx, stage))
 		_, err := o.AwaitHosts(f.ctx, patience)
 		check(r.t, err)
 	}
-	_, signing, err := o.Stage(f.ctx)
-	check(r.t, err)
-	check(r.t, o.updateDirectory(f, signing))
+	check(r.t, f.updateCA(o.Keys))
 }
 
 func TestANewCAIsOfTheOldOnesKind(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 	"laneway/internal/pki"
 )
 
-// importGap is how often the directory is checked for certificates that were signed by hand.
+// importGap is how often the directory is checked for certificates that were signed by hand, and for a CA that has been replaced elsewhere.
 const importGap = 5 * time.Second
 
 type serveOptions struct {
@@ -95,7 +95,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 			Store: f.Store, Keys: keys, Addresses: addresses, TrustDatabase: o.trustDatabase, Log: log, Now: time.Now,
 		})
 	})
-	group.Go(func() error { f.followDirectory(log); return nil })
+	group.Go(func() error { f.followDirectory(keys, log); return nil })
 	return group.Wait()
 }
 
@@ -160,10 +160,10 @@ func (f *fleet) moveFromSQLite() error {
 	return errors.Join(old.CopyTo(f.ctx, f.Store), old.Close())
 }
 
-func (f *fleet) followDirectory(log *slog.Logger) {
+func (f *fleet) followDirectory(keys *keyring.Keyring, log *slog.Logger) {
 	for last := ""; ; {
-		if err := f.importDirectory(); err != nil && f.ctx.Err() == nil && err.Error() != last {
-			log.Error("Cannot take in the certificates that were signed by hand", "error", err)
+		if err := errors.Join(f.importDirectory(), f.updateCA(keys)); err != nil && f.ctx.Err() == nil && err.Error() != last {
+			log.Error("Cannot keep the directory and the database in step", "error", err)
 			last = err.Error()
 		}
 		select {

@@ -20,8 +20,7 @@ const (
 // Why no policy is signed.
 var (
 	ErrNoAuthority = errors.New("no authority is running: start 'laneway fleet serve'")
-	ErrCatchingUp  = errors.New("the authority waits for a lighthouse to confirm that its database is the newest: " +
-		"start one, or if you are sure of the database, run 'laneway fleet serve' with --trust-database")
+	ErrCatchingUp  = errors.New("the authority waits for a lighthouse to confirm that its database is the newest: see 'laneway fleet status'")
 )
 
 // poll reads the database until done is true or limit has passed. A large fleet's reads take time, and it rests for as long.

@@ -62,20 +62,11 @@ func (a Admin) Found(ctx context.Context, keys *keyring.Keyring, n Network, r Re
 		if err := writeFirstRules(tx, rules); err != nil {
 			return err
 		}
-		if err := tx.PutRules(rules); err != nil || !lost {
+		if err := tx.PutRules(rules); err != nil {
 			return err
 		}
-		return expectLedgers(tx)
+		return tx.SetRestored(lost)
 	})
-}
-
-func expectLedgers(tx *store.Tx) error {
-	lighthouses, err := tx.Lighthouses()
-	for _, h := range lighthouses {
-		h.Witness = true
-		err = errors.Join(err, tx.PutHost(h))
-	}
-	return err
 }
 
 const firstRules = `# The rules that every host of the fleet shares. Publish a change with: laneway fleet policy FILE

@@ -109,11 +109,11 @@ func (a Admin) sign(ctx context.Context, host string, f func(*store.Trust, *stor
 // SetGroups gives a host a certificate with other groups, and blocks its earlier ones that have a group which it loses.
 func (a Admin) SetGroups(ctx context.Context, keys *keyring.Keyring, host string, groups []string) (*store.Host, int64, error) {
 	return a.sign(ctx, host, func(trust *store.Trust, h *store.Host) error {
-		if slices.Equal(h.Current.Groups, groups) {
-			return nil
-		}
 		for i, earlier := range h.Issued {
 			h.Issued[i].Blocked = earlier.Blocked || slices.ContainsFunc(earlier.Groups, func(g string) bool { return !slices.Contains(groups, g) })
+		}
+		if slices.Equal(h.Current.Groups, groups) {
+			return nil
 		}
 		return keys.Reissue(trust, h, a.Now(), func(subject *cert.TBSCertificate) { subject.Groups = groups })
 	})

@@ -41,7 +41,11 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 	switch {
 	case c.anyAuthority(store.Signing):
 	case c.anyAuthority(store.CatchingUp):
-		found.add("authority", failure, "start a lighthouse, or if you are sure of the database, run 'laneway fleet serve' with --trust-database",
+		needed := "a lighthouse that still has its state directory"
+		if c.restored {
+			needed = "every lighthouse, as the database is an old copy"
+		}
+		found.add("authority", failure, "start "+needed+", or to go on without, run 'laneway fleet serve' with --trust-database",
 			"The authority signs nothing until a lighthouse has confirmed that its database is the newest.")
 	default:
 		found.add("authority", failure, "start 'laneway fleet serve'",
@@ -62,7 +66,7 @@ func (c *census) fleetProblems(ca cert.Certificate) []protocol.Problem {
 }
 
 // hostProblems returns those that the host cannot report itself.
-func (c *census) hostProblems(h HostStatus) (found problems) {
+func (c *census) hostProblems(h HostStatus, m *store.Membership) (found problems) {
 	switch {
 	case !h.Joined && h.Online:
 		found.add("not_joined", warning, "run 'laneway join' there again", "It follows the fleet, but its join is not on record, so its certificate is not renewed.")
@@ -76,6 +80,8 @@ func (c *census) hostProblems(h HostStatus) (found problems) {
 	}
 	if left := h.Expires.Sub(c.now); !h.Joined && !h.Online && left < expiryNotice {
 		found.add("certificate", severityOf(left), "laneway fleet export "+h.Address.String(), "Its certificate %s.", expiry(left))
+	} else if h.Joined && !h.Online && !h.Ephemeral && left < min(expiryNotice, m.Lifetime/4) {
+		found.add("certificate", severityOf(left), "let it reach the authority, which then renews it", "Its certificate %s.", expiry(left))
 	}
 	holders := c.holders[h.Address]
 	if i := slices.IndexFunc(holders, func(other *store.Host) bool { return other.Current.Name != h.Name }); i >= 0 && len(holders) > 1 {

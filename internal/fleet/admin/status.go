@@ -51,6 +51,7 @@ type HostStatus struct {
 type census struct {
 	now         time.Time
 	serial      uint64
+	restored    bool
 	trust       *store.Trust
 	rules       *policy.Rules
 	authorities []*store.Authority
@@ -68,6 +69,9 @@ func (c *census) read(tx *store.Tx) (err error) {
 		return err
 	}
 	if c.serial, err = tx.Serial(); err != nil {
+		return err
+	}
+	if c.restored, err = tx.Restored(); err != nil {
 		return err
 	}
 	if c.authorities, err = tx.Authorities(); err != nil {
@@ -125,7 +129,7 @@ func (c *census) describe(h *store.Host) HostStatus {
 		s.Online, s.Serial, s.Version, s.Expires, s.LastSeen = r.Online && !h.ShutOut(), r.Serial, r.Version, r.Expires, r.Seen.UTC()
 	}
 	if !h.ShutOut() {
-		s.Problems = append(s.Problems, c.hostProblems(s)...)
+		s.Problems = append(s.Problems, c.hostProblems(s, h.Membership)...)
 	}
 	if s.Online {
 		s.Problems = append(s.Problems, r.Problems...)

@@ -74,7 +74,7 @@ func (a *Agent) updateNode(node *gossip.Node) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if node.Freshness() == gossip.Unconfirmed && a.status.Freshness != gossip.Unconfirmed {
-		a.Log.Warn("Neither the authority nor a lighthouse answers, so peers are admitted under the stored policy", "serial", state.Policy.Serial)
+		a.Log.Warn("Neither the authority nor a lighthouse has given this host the newest policy", "serial", state.Policy.Serial, "admits_peers", !node.Holds())
 	}
 	a.status.Freshness = node.Freshness()
 }

@@ -94,6 +94,7 @@ func (s *session) request(ctx context.Context, wait bool) (*protocol.Update, err
 	state, _, id := s.Daemon.InForce()
 	r := state.report(s.Version)
 	r.Stored, r.Problems, r.Wait, r.Ledger = s.Status().Unstored == nil, s.problems, wait, s.witness.position(ctx, state, id)
+	r.LedgerEmpty = r.Ledger != nil && s.witness.ledger.Empty()
 	if err := s.client.Identify(ctx, id.Curve(), id.PrivateKey()); err != nil {
 		return nil, err
 	}

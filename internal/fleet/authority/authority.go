@@ -1,7 +1,7 @@
 // Package authority is "laneway fleet serve". It leases addresses, signs and renews certificates, and
 // signs a new policy whenever the database calls for one. The operator's commands only write to the database.
 //
-// An authority cannot tell whether its database has been restored from a backup. So each run begins
+// An authority cannot always tell whether its database has been restored from a backup. So each run begins
 // by catching up with the lighthouses' ledgers, and signs nothing until then (catchup.go).
 package authority
 

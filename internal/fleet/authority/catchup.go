@@ -24,10 +24,15 @@ var errCatchingUp = protocol.Refuse(http.StatusServiceUnavailable,
 type catchUp struct {
 	mu   sync.Mutex
 	done bool
-	// vouched holds when each lighthouse first had nothing that the database lacks.
-	vouched map[string]time.Time
+	// answers holds the first request of each lighthouse that had nothing which the database lacks.
+	answers map[string]answer
 	// heartbeats holds the other authorities' as they were first read. A backup has heartbeats too, but they stand still.
 	heartbeats map[string]time.Time
+}
+
+type answer struct {
+	at    time.Time
+	empty bool // its ledger was, so it vouches for nothing
 }
 
 func (c *catchUp) finish() {
@@ -39,17 +44,17 @@ func (c *catchUp) finish() {
 func (c *catchUp) restart() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.done, c.vouched, c.heartbeats = false, nil, nil
+	c.done, c.answers, c.heartbeats = false, nil, nil
 }
 
-func (c *catchUp) vouch(host string) {
+func (c *catchUp) hear(host string, a answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.vouched == nil {
-		c.vouched = map[string]time.Time{}
+	if c.answers == nil {
+		c.answers = map[string]answer{}
 	}
-	if _, again := c.vouched[host]; !again {
-		c.vouched[host] = time.Now()
+	if first, again := c.answers[host]; !again || first.empty {
+		c.answers[host] = a
 	}
 }
 
@@ -61,16 +66,20 @@ func (a *authority) caughtUp(tx *store.Tx, others []*store.Authority) (bool, err
 		a.Log.Warn("The database has been rolled back, so the authority catches up before it signs again")
 		a.catchUp.restart()
 		a.witnesses.forget()
+		if err := tx.SetRestored(true); err != nil {
+			return false, err
+		}
 	}
 	c := &a.catchUp
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.done = c.done || c.anotherSigns(others); c.done {
-		return true, nil
+	if c.done = c.done || c.anotherSigns(others); !c.done {
+		var err error
+		if c.done, err = c.lighthousesAgree(tx); !c.done {
+			return false, err
+		}
 	}
-	var err error
-	c.done, err = c.lighthousesAgree(tx)
-	return c.done, err
+	return true, tx.SetRestored(false)
 }
 
 // intact reports whether the database still has all that this run has seen in it.
@@ -94,21 +103,29 @@ func (c *catchUp) anotherSigns(others []*store.Authority) bool {
 	return false
 }
 
-// lighthousesAgree is also true if none has ever kept a ledger, as in a new fleet.
+// lighthousesAgree needs every ledger for a database that is known to be old, since a change may have reached only one.
+// Any other is most likely that of a plain restart, which one ledger ends, or none if none has been kept.
 func (c *catchUp) lighthousesAgree(tx *store.Tx) (bool, error) {
 	lighthouses, err := tx.Lighthouses()
 	if err != nil {
 		return false, err
 	}
-	all := true
+	restored, err := tx.Restored()
+	if err != nil {
+		return false, err
+	}
+	needsProof, vouched, allAnswered := restored, false, true
 	for _, h := range lighthouses {
-		at, vouched := c.vouched[h.ID]
-		if vouched && time.Since(at) >= secondOpinion {
+		a, answered := c.answers[h.ID]
+		vouches := answered && !a.empty
+		if vouches && !restored && time.Since(a.at) >= secondOpinion {
 			return true, nil
 		}
-		all = all && (vouched || !h.Witness)
+		needsProof = needsProof || h.Witness
+		vouched = vouched || vouches
+		allAnswered = allAnswered && (answered || !h.Witness)
 	}
-	return all, nil
+	return allAnswered && (vouched || !needsProof), nil
 }
 
 // ready returns the edition in force, once there is one.

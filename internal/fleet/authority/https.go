@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -134,7 +135,7 @@ func (e endpoint[T]) answer(w http.ResponseWriter, r *http.Request, from caller)
 	ctx, cancel := context.WithTimeout(r.Context(), requestTime)
 	defer cancel()
 	if from.key, err = protocol.Authenticate(r, e.Keys.Exchange); err != nil {
-		return nil, err
+		return nil, cmp.Or(e.screenSource(ctx, from), err)
 	}
 	if err := e.screen(ctx, from); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/slackhq/nebula/cert"
 
+	"laneway/internal/fleet/policy"
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
@@ -54,7 +55,7 @@ func (a *authority) admit(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	if h == nil && j.Certificate == "" {
 		h, err = a.enrol(tx, trust, e, from, j, token)
 	} else {
-		h, err = a.adopt(h, trust, e, from, j, token)
+		h, err = a.adopt(tx, h, trust, e, from, j, token)
 	}
 	if err != nil {
 		return nil, err
@@ -91,7 +92,7 @@ func (a *authority) enrol(tx *store.Tx, trust *store.Trust, e *edition, from cal
 	if err != nil {
 		return nil, err
 	}
-	addr, err := a.lease(tx, trust.Network)
+	addr, err := a.lease(tx, trust.Network, &e.Rules)
 	if err != nil {
 		return nil, err
 	}
@@ -107,13 +108,17 @@ func (a *authority) enrol(tx *store.Tx, trust *store.Trust, e *edition, from cal
 }
 
 // lease finds the highest free address. "laneway init" gives out the lowest, and knows nothing of the database.
-func (a *authority) lease(tx *store.Tx, network netip.Prefix) (netip.Addr, error) {
+func (a *authority) lease(tx *store.Tx, network netip.Prefix, rules *policy.Rules) (netip.Addr, error) {
 	starts := []netip.Addr{broadcast(network).Prev()}
 	if hint := a.leaseFrom.Load(); hint != nil {
 		starts = slices.Insert(starts, 0, *hint)
 	}
 	for _, top := range starts {
-		if addr, err := tx.FreeAddress(top, network.Addr().Next()); err != nil {
+		addr, err := tx.FreeAddress(top, network.Addr().Next())
+		for err == nil && (rules.IsLighthouse(addr) || slices.Contains(rules.Relays, addr)) { // a role that an ephemeral host has left behind
+			addr, err = tx.FreeAddress(addr.Prev(), network.Addr().Next())
+		}
+		if err != nil {
 			return addr, err
 		} else if addr.IsValid() {
 			a.leaseFrom.Store(&addr)
@@ -133,12 +138,12 @@ func broadcast(network netip.Prefix) netip.Addr {
 }
 
 // adopt takes in a host that has a certificate, and leaves it what that says. h is nil if its key is not on record.
-func (a *authority) adopt(h *store.Host, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
-	if h == nil {
-		h = &store.Host{ID: from.id()}
-	}
-	if h.Membership == nil {
+func (a *authority) adopt(tx *store.Tx, h *store.Host, trust *store.Trust, e *edition, from caller, j *protocol.Join, token *store.Token) (*store.Host, error) {
+	if h == nil || h.Membership == nil {
 		certs, err := a.verify(trust, from, j.Certificate)
+		if err == nil && h == nil {
+			h, err = newcomer(tx, from, certs)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -147,9 +152,12 @@ func (a *authority) adopt(h *store.Host, trust *store.Trust, e *edition, from ca
 			return nil, forbid("this host's certificate is on the blocklist")
 		}
 		// The directory may have the host's two versions in two files, and not show that they are used together.
-		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return pki.Fingerprint(c) == h.Current.Fingerprint }) && sameGrant(certs[0], certs[len(certs)-1]) {
+		if slices.ContainsFunc(certs, func(c cert.Certificate) bool { return pki.Fingerprint(c) == h.Current.Fingerprint }) && store.SameGrant(certs) {
 			h.Assign(certs, a.Now())
 		}
+	}
+	if _, err := grantsName(token, h.Current.Name); err != nil {
+		return nil, err
 	}
 	if token.Ephemeral && !h.Ephemeral() {
 		return nil, forbid("%q is in the network already, and an ephemeral token would have its address given away: use one without --ephemeral", h.Current.Name)
@@ -157,12 +165,21 @@ func (a *authority) adopt(h *store.Host, trust *store.Trust, e *edition, from ca
 	return h, checkKeepsName(h, j)
 }
 
-// sameGrant keeps an old certificate from being renewed as the partner of one that grants less.
-func sameGrant(a, b cert.Certificate) bool {
-	routed4 := func(c cert.Certificate) []netip.Prefix {
-		return slices.DeleteFunc(slices.SortedFunc(slices.Values(c.UnsafeNetworks()), netip.Prefix.Compare), func(p netip.Prefix) bool { return p.Addr().Is6() })
+// newcomer returns an empty row for a key that is not on record. No revoked host's address is leased
+// again, so a certificate that has one is taken for an earlier one of that machine.
+func newcomer(tx *store.Tx, from caller, certs []cert.Certificate) (*store.Host, error) {
+	for _, c := range certs {
+		for _, network := range c.Networks() {
+			holders, err := tx.HostsAt(network.Addr())
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(holders, (*store.Host).ShutOut) {
+				return nil, forbid("%s is a revoked host's address: if this certificate is meant to have it, put a copy in the CA's directory", network.Addr())
+			}
+		}
 	}
-	return a.Name() == b.Name() && a.Networks()[0] == b.Networks()[0] && slices.Equal(a.Groups(), b.Groups()) && slices.Equal(routed4(a), routed4(b))
+	return &store.Host{ID: from.id()}, nil
 }
 
 func checkKeepsName(h *store.Host, j *protocol.Join) error {

@@ -40,9 +40,9 @@ func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name strin
 	if _, err := netip.ParseAddr(name); err == nil { // which commands would take for another host
 		return protocol.Refuse(http.StatusBadRequest, "%q cannot be a host's name, as it is an address", name)
 	}
-	granted, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
-	if token.Name != "" && !granted {
-		return forbid("token %s is for hosts named %s, and not for %s: pass --name", token.ID(), token.Name, name)
+	granted, err := grantsName(token, name)
+	if err != nil {
+		return forbid("%v: pass --name", err)
 	}
 	holders, err := tx.HostsNamed(name)
 	if err != nil {
@@ -55,6 +55,15 @@ func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name strin
 		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
 	}
 	return nil
+}
+
+// grantsName reports whether a token expressly grants a name, and fails if it is for other names.
+func grantsName(token *store.Token, name string) (bool, error) {
+	granted, _ := path.Match(token.Name, name) // the pattern was checked as the token was made
+	if token.Name != "" && !granted {
+		return false, forbid("token %s is for hosts named %s, and not for %s", token.ID(), token.Name, name)
+	}
+	return granted, nil
 }
 
 func mentions(rules *policy.Rules, name string) bool {

@@ -56,8 +56,8 @@ func (a *authority) sync(ctx context.Context, from caller, s *protocol.Sync) (*p
 	if lacks.WantLedger || lacks.WantPolicy {
 		return &lacks, nil
 	}
-	if s.Ledger != nil && h.Witness {
-		a.catchUp.vouch(h.ID)
+	if s.Ledger != nil {
+		a.catchUp.hear(h.ID, answer{time.Now(), s.LedgerEmpty})
 	}
 	return a.awaitNews(ctx, h, header.Serial, s)
 }
@@ -108,7 +108,9 @@ func (a *authority) learn(ctx context.Context, known *store.Host, from caller, t
 			return nil
 		}
 		if h == nil {
-			h = &store.Host{ID: from.id()}
+			if h, err = newcomer(tx, from, certs); err != nil {
+				return err
+			}
 		}
 		h.Learn(certs)
 		return tx.PutHost(h)
@@ -126,7 +128,7 @@ func (a *authority) awaitNews(ctx context.Context, h *store.Host, serial uint64,
 			return nil, err
 		}
 		witness := s.Ledger != nil && slices.ContainsFunc(h.Current.Addrs, e.Rules.IsLighthouse)
-		if h, err = a.refresh(ctx, h, e, witness); err != nil {
+		if h, err = a.refresh(ctx, h, e, witness && !s.LedgerEmpty); err != nil {
 			return nil, err
 		}
 		update := &protocol.Update{}

@@ -100,6 +100,11 @@ func (a *authority) restore(ctx context.Context, from caller, r *protocol.Restor
 				return err
 			}
 		}
+		if e, _ := a.edition.load(); e == nil && tx.Head() != before { // so this start was no plain restart
+			if err := tx.SetRestored(true); err != nil {
+				return err
+			}
+		}
 		if shown == nil {
 			return tx.Block(nil) // the rows may have brought the certificates of bare fingerprints
 		}

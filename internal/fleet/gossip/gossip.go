@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// MaxHold is the longest that a host refuses peers while it seeks the newest policy.
+	// MaxHold is the longest that a host refuses peers while it seeks the newest policy, unless a lighthouse has that.
+	// Any other peer could announce a policy and withhold it, to keep the host's peers out.
 	MaxHold = 10 * time.Second
+	// lighthouseHold runs from each announcement by a lighthouse, and outlasts the loss of the next two.
+	lighthouseHold = 3*askGap + MaxHold
 	// secondOpinion is how long a starting host waits after one lighthouse's answer, in case another's is newer.
 	secondOpinion = 500 * time.Millisecond
 
@@ -43,7 +46,7 @@ type Freshness uint8
 const (
 	// Starting hosts are still asking.
 	Starting Freshness = iota
-	// Unconfirmed hosts have had no answer within MaxHold, nor since.
+	// Unconfirmed hosts have had no answer within MaxHold, nor since, or have failed to fetch a newer policy.
 	Unconfirmed
 	// Confirmed hosts have heard from the authority or a lighthouse since they started.
 	Confirmed
@@ -69,6 +72,8 @@ type Node struct {
 
 	heard     uint64    // the highest serial seen with a good signature
 	heardHold time.Time // until when peers are refused for want of that policy
+	fetchDue  time.Time // MaxHold after the host first lacked one that it had heard of, or zero
+	overdue   bool      // fetchDue has passed
 	refused   uint64    // the highest serial that has proved unusable
 
 	fetches      []*fetch
@@ -90,7 +95,12 @@ func New(current *policy.Signed, freshness Freshness, now time.Time) *Node {
 func (n *Node) SetLighthouses(addrs []netip.Addr) { n.lighthouses = addrs }
 
 // Freshness returns what the host knows of its policy's age.
-func (n *Node) Freshness() Freshness { return n.freshness }
+func (n *Node) Freshness() Freshness {
+	if n.freshness == Confirmed && n.overdue {
+		return Unconfirmed
+	}
+	return n.freshness
+}
 
 // Serial is that of the policy in force.
 func (n *Node) Serial() uint64 { return n.current.Serial }
@@ -120,7 +130,7 @@ func (n *Node) Refuse(serial uint64) {
 func (n *Node) settle(serial uint64) {
 	n.fetches = slices.DeleteFunc(n.fetches, func(f *fetch) bool { return f.header.Serial <= serial })
 	if n.heard <= serial {
-		n.heardHold = time.Time{}
+		n.heardHold, n.fetchDue, n.overdue = time.Time{}, time.Time{}, false
 	}
 }
 
@@ -165,7 +175,13 @@ func (n *Node) compare(peer netip.Addr, a announce, now time.Time) (send []Messa
 			return nil
 		}
 		if h.Serial > n.heard {
-			n.heard, n.heardHold = h.Serial, now.Add(MaxHold)
+			n.heard, n.heardHold = h.Serial, now.Add(max(MaxHold, n.heardHold.Sub(now)))
+		}
+		if n.fetchDue.IsZero() {
+			n.fetchDue = now.Add(MaxHold)
+		}
+		if lighthouse {
+			n.heardHold = now.Add(lighthouseHold)
 		}
 		send = n.startFetch(peer, h, lighthouse, now)
 	}
@@ -237,6 +253,7 @@ func (n *Node) Tick(now time.Time) (out Output) {
 	if n.freshness == Starting && due(n.startEnds) {
 		n.freshness = n.afterward
 	}
+	n.overdue = !n.fetchDue.IsZero() && due(n.fetchDue)
 	if due(n.heardHold) {
 		n.heardHold = time.Time{}
 	}

@@ -22,8 +22,9 @@ CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS seq;`
 
 // Ledger is an SQLite file of sealed records.
 type Ledger struct {
-	db  *sql.DB
-	seq int64
+	db    *sql.DB
+	seq   int64
+	empty bool
 }
 
 // Open creates the file if it is missing.
@@ -39,6 +40,7 @@ func Open(ctx context.Context, path string) (*Ledger, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	l.empty = l.seq == 0
 	return l, nil
 }
 
@@ -47,6 +49,9 @@ func (l *Ledger) Close() error { return l.db.Close() }
 
 // Seq is that of the last record that was added.
 func (l *Ledger) Seq() int64 { return l.seq }
+
+// Empty reports whether no record has ever been added.
+func (l *Ledger) Empty() bool { return l.empty }
 
 // Add stores records in the place of those with the same IDs, and drops those whose time is up.
 func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Time) error {
@@ -68,7 +73,7 @@ func (l *Ledger) Add(ctx context.Context, records []protocol.Record, now time.Ti
 	if err := tx.Commit(); err != nil {
 		return err
 	}
-	l.seq = seq
+	l.seq, l.empty = seq, false
 	return nil
 }
 

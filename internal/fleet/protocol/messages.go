@@ -54,6 +54,8 @@ type Sync struct {
 	Problems []Problem `json:"problems,omitempty"`
 	// Ledger is the Seq of the last Record that a lighthouse has stored. It is absent if the host keeps no ledger.
 	Ledger *int64 `json:"ledger,omitempty"`
+	// LedgerEmpty says that it has no Record at all, and so is no proof that the database has lost nothing.
+	LedgerEmpty bool `json:"ledger_empty,omitempty"`
 	// Wait lets the authority hold the request for up to PollTime.
 	Wait bool `json:"wait,omitempty"`
 }

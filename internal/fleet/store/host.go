@@ -25,7 +25,7 @@ type Host struct {
 	// Changed is when Certificate or Membership last did.
 	Changed time.Time `json:"changed"`
 	Revoked bool      `json:"revoked,omitempty"`
-	// Witness says that the host has been sent the ledger, as a lighthouse.
+	// Witness says that the host has stored the ledger, as a lighthouse.
 	Witness bool `json:"witness,omitempty"`
 }
 
@@ -97,12 +97,15 @@ func (h *Host) Assign(certs []cert.Certificate, signed time.Time) {
 
 // Learn takes certificates that were signed elsewhere and are used together, and reports whether any was new.
 // They replace the host's only if they are later, so that an old one cannot undo a change of groups.
+// For the same reason, of two that grant different things only the later counts.
 func (h *Host) Learn(certs []cert.Certificate) bool {
 	if !h.record(certs) {
 		return false
 	}
-	begins := func(list []cert.Certificate) time.Time {
-		return slices.MaxFunc(list, func(a, b cert.Certificate) int { return a.NotBefore().Compare(b.NotBefore()) }).NotBefore()
+	byBeginning := func(a, b cert.Certificate) int { return a.NotBefore().Compare(b.NotBefore()) }
+	begins := func(list []cert.Certificate) time.Time { return slices.MaxFunc(list, byBeginning).NotBefore() }
+	if !SameGrant(certs) {
+		certs = slices.SortedStableFunc(slices.Values(pki.ByVersion(certs)), byBeginning)[len(certs)-1:]
 	}
 	held, _ := h.Certs() // none for a new host
 	blocked := slices.ContainsFunc(certs, func(c cert.Certificate) bool { return h.Find(c).Blocked })
@@ -110,6 +113,17 @@ func (h *Host) Learn(certs []cert.Certificate) bool {
 		h.Assign(certs, begins(certs))
 	}
 	return true
+}
+
+// SameGrant reports whether a host's one or two certificates agree in all but IPv6, which version 1 cannot hold.
+func SameGrant(certs []cert.Certificate) bool {
+	ipv4 := func(networks []netip.Prefix) []netip.Prefix {
+		return slices.DeleteFunc(slices.SortedFunc(slices.Values(networks), netip.Prefix.Compare), func(p netip.Prefix) bool { return p.Addr().Is6() })
+	}
+	groups := func(c cert.Certificate) []string { return slices.Sorted(slices.Values(c.Groups())) }
+	a, b := certs[0], certs[len(certs)-1]
+	return a.Name() == b.Name() && slices.Equal(groups(a), groups(b)) &&
+		slices.Equal(ipv4(a.Networks()), ipv4(b.Networks())) && slices.Equal(ipv4(a.UnsafeNetworks()), ipv4(b.UnsafeNetworks()))
 }
 
 // ShutOut is also true if only the host's present certificate is blocked, since a renewal would undo that.

@@ -144,6 +144,13 @@ func (s *Store) CopyTo(ctx context.Context, other *Store) error {
 }
 
 func (tx *Tx) copyTo(to *Tx, now time.Time) error {
+	restored, err := tx.Restored()
+	if err == nil {
+		err = to.SetRestored(restored)
+	}
+	if err != nil {
+		return err
+	}
 	for seq := int64(0); ; {
 		rows, err := tx.RowsAfter(seq)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/fleet/policy"
+	"laneway/internal/pki"
 )
 
 // The rows of the table settings.
@@ -18,6 +19,7 @@ const (
 	rulesID     = "rules"
 	blocklistID = "blocklist"
 	importedID  = "imported"
+	restoredID  = "restored"
 )
 
 // ErrEmpty says that no authority has yet set the database up.
@@ -27,7 +29,7 @@ var ErrEmpty = errors.New("the fleet's database is empty: start 'laneway fleet s
 type Trust struct {
 	Key     policy.Key   `json:"key"`
 	Network netip.Prefix `json:"network"` // from which addresses are leased
-	CAs     []CA         `json:"cas"`
+	CAs     []CA         `json:"cas"`     // oldest first
 	Changed time.Time    `json:"changed"`
 }
 
@@ -69,6 +71,12 @@ func (t *Trust) In(state CAState) *CA {
 // Has reports whether a CA is among them, in any state.
 func (t *Trust) Has(fingerprint string) bool {
 	return slices.ContainsFunc(t.CAs, func(ca CA) bool { return ca.Fingerprint == fingerprint })
+}
+
+// HasLeft reports whether a CA was the fleet's own before the one that is signing.
+func (t *Trust) HasLeft(c cert.Certificate) bool {
+	earlier := t.CAs[:slices.IndexFunc(t.CAs, func(ca CA) bool { return ca.State == CASigning })]
+	return slices.ContainsFunc(earlier, func(ca CA) bool { return ca.Fingerprint == pki.Fingerprint(c) && ca.State != CAForeign })
 }
 
 // Issuer returns the CA of the fleet's own that has signed a host's certificate, and that CA's certificate.
@@ -143,4 +151,15 @@ func (tx *Tx) NoteImported(stamp string) error {
 		return err
 	}
 	return putSetting(tx, importedID, append(stamps[max(0, len(stamps)+1-maxImported):], stamp))
+}
+
+// Restored reports whether the database is known to be an old copy, which has yet to catch up.
+func (tx *Tx) Restored() (bool, error) { return settingOrZero[bool](tx, restoredID) }
+
+// SetRestored changes that.
+func (tx *Tx) SetRestored(restored bool) error {
+	if was, err := tx.Restored(); err != nil || was == restored {
+		return err
+	}
+	return putSetting(tx, restoredID, restored)
 }

@@ -4,12 +4,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -19,6 +21,8 @@ import (
 const (
 	format     = 1
 	maxReaders = 8
+	// connectTime is for a URL with no connect_timeout, with which pgx would wait for ever.
+	connectTime = 10 * time.Second
 )
 
 //go:embed schema.sql
@@ -82,6 +86,7 @@ func openPostgres(url string) (*sql.DB, error) {
 	}
 	// An authority that freezes or is cut off in a transaction must not keep the others from writing.
 	cfg.RuntimeParams["idle_in_transaction_session_timeout"] = "5s"
+	cfg.ConnectTimeout = cmp.Or(cfg.ConnectTimeout, connectTime)
 	return stdlib.OpenDB(*cfg), nil
 }
 
