@@ -88,4 +88,10 @@ func TestFleetPage(t *testing.T) {
 		_, err := spot.try("journalctl -u nebula | grep 'certificate is in the block list'")
 		return err
 	})
+
+	token = north.run(page("Revocation", 1))
+	render.run(strings.Replace(page("Revocation", 2), "TOKEN", token, 1))
+	render.reach(north)
+
+	north.run("dpkg --purge laneway; test -s /var/lib/laneway-fleet/ca.key; test -s /var/lib/laneway/*/fleet")
 }

@@ -104,7 +104,7 @@ func TestPackageUpgrade(t *testing.T) {
 	install("handed over", "")
 	beta.run("test ! -e /tmp/decoy-ran")
 
-	beta.run("dpkg --purge laneway; ! pidof laneway")
+	beta.run("test -d /var/lib/laneway; dpkg --purge laneway; test ! -e /var/lib/laneway; ! pidof laneway")
 }
 
 func TestReleaseHasTheNoticeOfAllThatItLinks(t *testing.T) {

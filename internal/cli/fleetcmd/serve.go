@@ -86,7 +86,8 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 
-	signal.Ignore(syscall.SIGPIPE) // the authority outlives its log's reader, and does not wait for it
+	cmd.SetIn(strings.NewReader("")) // nobody would see a later prompt for the passphrase
+	signal.Ignore(syscall.SIGPIPE)   // the authority outlives its log's reader, and does not wait for it
 	lines := logging.NewQueue(cmd.OutOrStdout())
 	defer lines.Flush()
 	log := logging.New(lines, config.Default().Logging).Logger

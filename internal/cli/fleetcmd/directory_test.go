@@ -1,0 +1,57 @@
+package fleetcmd
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"laneway/internal/fleet/policy"
+	"laneway/internal/fleet/protocol"
+)
+
+func TestRevocationReadsAllOfALongAndUntidyDirectory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.init("lost", "next")
+	earlier, filler := r.signOffRecord(r.applicant(r.token()), "--name", "lost", "--networks", "10.42.0.2/16"), read(t, r.file("north.crt"))
+	torn := filler[:len(filler)/2]
+	write(t, r.file("replaced.pem"), strings.Repeat(filler, 5<<20/len(filler))+torn+earlier)
+	write(t, r.file("blocklist.yml"), "pki:\n  blocklist:\n    - "+strings.Repeat("ab", 32)+" # and no newline")
+	r.run("revoke", "lost")
+	r.run("revoke", "next")
+	if p := r.policy(); len(p.Blocklist) != 4 || !p.Blocks(certIn(t, earlier)) {
+		t.Errorf("the blocklist has %q", p.Blocklist)
+	}
+}
+
+func TestAHostThatIsNamedLikeAFileOfTheFleetReplacesNone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	before := r.run("export")
+	for _, name := range []string{"trust", "blocklist", "fleet"} {
+		r.add(name)
+	}
+	if after := r.run("export"); after != before {
+		t.Errorf("the policy has become:\n%s", after)
+	}
+}
+
+func TestNearTheEndOfTheCAACertificateIsRenewedOnceMore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	r.lighthouse() // whose certificate ends with the CA from the start
+	a := r.applicant(r.token())
+	joined, err := a.join(t.Context(), "a")
+	check(t, err)
+	r.ahead.Store(int64(350 * 24 * time.Hour))
+	held := protocol.Sync{Certificate: joined.Certificate, Header: joined.Policy[:policy.HeaderLen]}
+	last, err := a.Sync(t.Context(), held)
+	if check(t, err); certIn(t, read(t, r.file("ca.crt"))).NotAfter().Sub(certIn(t, last.Certificate).NotAfter()) > time.Second {
+		t.Errorf("it got %v", certIn(t, last.Certificate))
+	}
+	r.ahead.Add(int64(10 * 24 * time.Hour))
+	held.Certificate = last.Certificate
+	if again, err := a.Sync(t.Context(), held); err != nil || again.Certificate != "" {
+		t.Errorf("it is renewed again, to no gain: %v", err)
+	}
+}
