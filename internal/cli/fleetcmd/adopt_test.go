@@ -125,3 +125,16 @@ func TestAHostThatWasRevokedByMistakeComesBack(t *testing.T) {
 		t.Error("the lighthouse should admit the new key alone")
 	}
 }
+
+func TestNoHostTakesANameThatDNSWouldConfuseWithAnothers(t *testing.T) {
+	onEachDatabase(t, func(t *testing.T, r *rig) {
+		r.add("files")
+		r.add("db.farm.internal")
+		token := r.token("--name", "*", "--uses", "9")
+		for _, name := range []string{"files.", "Files.farm.internal", "db"} {
+			wantError(t, r.newHost().tryJoin(token, "--name", name), "in DNS")
+		}
+		r.newHost().join(token, "--name", "files-2.farm.internal")
+		r.add("files.eu", "--name", "files.eu")
+	})
+}

@@ -181,7 +181,11 @@ func (f *fleet) publish(head int64) error {
 	f.say("Policy %d is in force on %d of %s.", serial, tally.Confirmed,
 		units.Count(tally.Confirmed+len(slices.Concat(tally.Online, tally.Offline, tally.NotJoined)), "host"))
 	f.nameTheRest(tally, maxNamed)
-	return nil
+	atRisk, err := f.Unwitnessed(f.ctx, head)
+	if atRisk {
+		f.warn("no lighthouse has stored this yet, so repeat it if you restore a backup before one has")
+	}
+	return err
 }
 
 func (f *fleet) nameTheRest(t admin.Tally, limit int) {

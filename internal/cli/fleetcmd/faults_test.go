@@ -131,3 +131,19 @@ func TestACommandGivesUpOnADatabaseThatIsSilent(t *testing.T) {
 		t.Error("the command waits for ever")
 	}
 }
+
+func TestNoJoinIsConfirmedThatARestoreWouldForget(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).serve()
+	north, token, late := r.lighthouse(), r.token(), r.newHost()
+	r.add("lost")
+	backup := r.backUp()
+	north.stop()
+	wantError(t, late.tryJoin(token, "--timeout", "8s"), "until a lighthouse has stored it")
+	wantText(t, r.run("revoke", "lost"), "warning: no lighthouse has stored this")
+	north.start()
+	late.join(token)
+	r.stop()
+	r.dir = backup
+	wantError(t, r.serve().newHost().tryJoin(token), "is spent")
+}

@@ -15,6 +15,7 @@ import (
 	"laneway/internal/fleet/protocol"
 	"laneway/internal/fleet/store"
 	"laneway/internal/logging"
+	"laneway/internal/pki"
 )
 
 const (
@@ -57,7 +58,7 @@ An ephemeral host has a certificate of hours. Once it is gone and that has expir
 	f.IntVar(&o.grant.Uses, "uses", 1, "how many hosts may join")
 	f.DurationVar(&o.expires, "expires", 24*time.Hour, "how long the token is good for")
 	f.BoolVar(&o.grant.Ephemeral, "ephemeral", false, "forget each host once it is gone")
-	f.DurationVar(&o.grant.Lifetime, "lifetime", 0, "how long each certificate is valid (default 90 days, or 12 hours if ephemeral)")
+	f.DurationVar(&o.grant.Lifetime, "lifetime", 0, "how long each certificate is valid (default 2160h, which is 90 days, or 12h if ephemeral)")
 	cmd.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the tokens that can still be used", Args: cobra.NoArgs, RunE: onFleet(listTokens)},
 		&cobra.Command{
@@ -76,6 +77,7 @@ func (o *tokenOptions) complete(cmd *cobra.Command) (err error) {
 		}
 	}
 	_, badPattern := path.Match(g.Name, "")
+	badName := pki.CheckName(g.Name)
 	switch {
 	case g.Uses < 1:
 		return errors.New("--uses must be at least 1")
@@ -85,6 +87,8 @@ func (o *tokenOptions) complete(cmd *cobra.Command) (err error) {
 		return fmt.Errorf("--lifetime must be at least %v", leastLifetime)
 	case badPattern != nil:
 		return fmt.Errorf("--name: %q: %w", g.Name, badPattern)
+	case badName != nil && g.Name != "" && !strings.ContainsAny(g.Name, "*?["):
+		return fmt.Errorf("--name: %w", badName)
 	}
 	g.Groups, g.Expires = certcmd.SplitList(o.groups), time.Now().Add(o.expires).UTC()
 	g.UnsafeNetworks, err = certcmd.ParseNetworks("--unsafe-networks", o.unsafeNetworks)

@@ -106,6 +106,17 @@ func (a Admin) AwaitWitness(ctx context.Context, head int64) error {
 	})
 }
 
+// Unwitnessed reports whether lighthouses keep the ledger, and none is known to have it up to head.
+func (a Admin) Unwitnessed(ctx context.Context, head int64) (bool, error) {
+	return store.Read(ctx, a.Store, func(tx *store.Tx) (bool, error) {
+		all, err := tx.Authorities()
+		if err != nil || (store.Witnessed{}).With(all).Head >= head {
+			return false, err
+		}
+		return tx.HasWitness()
+	})
+}
+
 // Tally names the hosts that have yet to confirm something. It leaves out revoked hosts, and those whose certificates have ended.
 type Tally struct {
 	Confirmed int

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"laneway/internal/fleet/keyring"
 	"laneway/internal/fleet/store"
 	"laneway/internal/pki"
 )
+
+// leastCALifetime keeps "12m", meant as months, from ending the whole fleet.
+const leastCALifetime = 3 * time.Hour
 
 // Stage is how far a change of CA has got. It follows from the states of the CAs, so a change that is interrupted can go on.
 type Stage int
@@ -88,6 +92,9 @@ func (r Rotation) addSuccessor(trust *store.Trust) error {
 	old, err := r.Keys.Signer(trust)
 	if err != nil {
 		return err
+	}
+	if r.Lifetime != 0 && r.Lifetime < min(leastCALifetime, keyring.Lifetime(old.Cert)) {
+		return fmt.Errorf("--duration: every certificate would expire in %v: m is minutes, and a year is 8760h", r.Lifetime)
 	}
 	next, err := pki.NewSigner(pki.Subject(old.Cert), r.Now(), cmp.Or(r.Lifetime, keyring.Lifetime(old.Cert)))
 	if err == nil {

@@ -17,17 +17,31 @@ import (
 	"laneway/internal/units"
 )
 
+var errUnwitnessed = protocol.Refuse(http.StatusServiceUnavailable,
+	"a join waits until a lighthouse has stored it: let one reach the authority, or revoke those that are gone for good")
+
+// join confirms nothing that only the database has, since a restore would then give the address and the token's use out again.
 func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*protocol.Update, error) {
 	e, err := a.ready(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var h *store.Host
+	var toStore int64 // how far a lighthouse must have the ledger
 	if err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
-		h, err = a.admit(tx, trust, e, from, j)
+		if h, err = a.admit(tx, trust, e, from, j); err != nil {
+			return err
+		}
+		kept, err := tx.HasWitness()
+		if kept && !a.TrustDatabase {
+			toStore = tx.Head()
+		}
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	if w, _ := a.witnessed.load(); w.Head < toStore {
+		return nil, errUnwitnessed
 	}
 	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)
 	return &protocol.Update{Policy: e.Bytes, Certificate: h.Certificate}, nil

@@ -54,7 +54,25 @@ func checkName(tx *store.Tx, rules *policy.Rules, token *store.Token, name strin
 	if !granted && (len(holders) > 0 || mentions(rules, name)) {
 		return forbid("the name %s is in the shared rules, or was a revoked host's: it needs a token made with --name %[1]s", name)
 	}
-	return nil
+	if token.Name == name {
+		return nil
+	}
+	return checkDistinctInDNS(tx, name)
+}
+
+// checkDistinctInDNS refuses a name that differs from a host's only by a suffix, as a lighthouse may answer for both with the one.
+func checkDistinctInDNS(tx *store.Tx, name string) error {
+	label, _, _ := strings.Cut(name, ".")
+	others, err := tx.HostsNamedFrom(label)
+	extends := func(long, short string) bool {
+		return strings.HasPrefix(strings.ToLower(long), strings.ToLower(short)+".")
+	}
+	for _, h := range others {
+		if other := h.Current.Name; extends(name, other) || extends(other, name) {
+			return forbid("the name %s could pass for %q in DNS: it needs a token made with --name %[1]s", name, other)
+		}
+	}
+	return err
 }
 
 // grantsName reports whether a token expressly grants a name, and fails if it is for other names.

@@ -17,6 +17,12 @@ func (tx *Tx) HostsNamed(name string) ([]*Host, error) {
 	return bodies[Host](tx, `SELECT body FROM hosts JOIN names ON host = id WHERE name = $1 ORDER BY seq`, nameKey(name))
 }
 
+// HostsNamedFrom returns those with a certificate whose name has a first label, in any case.
+func (tx *Tx) HostsNamedFrom(label string) ([]*Host, error) {
+	return bodies[Host](tx, `SELECT body FROM hosts JOIN names ON host = id WHERE name = $1 OR name >= $2 AND name < $3`,
+		nameKey(label), nameKey(label+"."), nameKey(label+"/")) // the byte after "."
+}
+
 // HostsAt returns those with a certificate that has an overlay address.
 func (tx *Tx) HostsAt(addr netip.Addr) ([]*Host, error) {
 	return bodies[Host](tx, `SELECT body FROM hosts JOIN addresses ON host = id WHERE address = $1 ORDER BY seq`, addressKey(addr))
@@ -36,6 +42,12 @@ func (tx *Tx) Lighthouses() (all []*Host, err error) {
 		all = append(all, at...)
 	}
 	return slices.DeleteFunc(all, func(h *Host) bool { return h.ShutOut() }), nil
+}
+
+// HasWitness reports whether any of the Lighthouses keeps the ledger.
+func (tx *Tx) HasWitness() (bool, error) {
+	lighthouses, err := tx.Lighthouses()
+	return slices.ContainsFunc(lighthouses, func(h *Host) bool { return h.Witness }), err
 }
 
 // A certificate's name may hold bytes that PostgreSQL refuses in text.
