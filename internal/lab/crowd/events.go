@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -63,6 +64,7 @@ func (r *run) arrive(ctx context.Context) (err error) {
 	if r.peers, err = r.recruit(ctx, r.Peers); err != nil {
 		return err
 	}
+	runtime.GC() // the next is then not due until this process has made gigabytes of garbage
 	return r.measureWitnessed(ctx, func() error {
 		schedule(r.peers, 0, (*peer).start)
 		r.awaitCrowd(ctx)

@@ -75,6 +75,7 @@ func (r *run) measure(ctx context.Context, event func() error) error {
 	r.result.add("MB", memory)
 	r.result.add("% crowd busy", 100*float64(load.busy)/float64(span))
 	r.result.add("s crowd lag", load.lag.Seconds())
+	r.result.Late = load.lag > pingGap/2
 	r.judgeDeliveries(r.peers)
 	return cmp.Or(cpuErr, err, profiling.Wait(), r.countTunnels(ctx))
 }

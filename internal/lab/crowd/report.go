@@ -19,6 +19,8 @@ type Report struct {
 type Result struct {
 	Event   Event    `json:"event"`
 	Figures []Figure `json:"figures"`
+	// Late is set if the crowd fell so far behind that the figures say little about the hub.
+	Late bool `json:"late,omitempty"`
 	// Megabytes is the hub's memory after each round of churn.
 	Megabytes  []float64 `json:"megabytes,omitempty"`
 	Violations []string  `json:"violations,omitempty"`
@@ -42,6 +44,9 @@ func (r *Result) String() string {
 		figures = append(figures, bench.Number(f.Value)+" "+f.Name)
 	}
 	lines := []string{fmt.Sprintf("%-8s %s", r.Event, strings.Join(figures, ", "))}
+	if r.Late {
+		lines[0] += "\n  The crowd itself ran late. Give it more processors, or fewer peers."
+	}
 	return strings.Join(append(lines, r.Violations...), "\n  BROKEN ")
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	poolSize      = 128 // as a daemon's
 	firstPoolPort = 20000
-	// turn bounds each kind of a shard's work, so that none starves the others.
+	// turn bounds a shard's timers, and its jobs, between two looks at its sockets.
 	turn = 2 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func (s *shard) serve(ctx context.Context) {
 		s.mu.Lock()
 		began := mono.Now()
 		for _, socket := range ready {
-			forTurn(func() bool { return s.receive(int(socket.Fd)) })
+			s.drain(int(socket.Fd), began)
 		}
 		forTurn(s.fireTimer)
 		forTurn(s.runJob)
@@ -75,16 +75,21 @@ func forTurn(step func() bool) {
 
 func (s *shard) waitedSince(due mono.Time) { s.load.lag = max(s.load.lag, mono.Now().Sub(due)) }
 
-func (s *shard) receive(slot int) bool {
-	a, ok := s.read(slot)
-	if p := s.peers[a.to]; p != nil {
-		s.waitedSince(a.at)
-		p.run(func(now mono.Time) {
-			p.inbound.Open(a.GSOBatch, a.path, a.at, now)
-			p.inbound.Commit(now)
-		})
+// drain takes all that a socket had received by some time. If a backlog were left on the busiest
+// port alone, its peers would take that path for dead, and their searches would add to the backlog.
+func (s *shard) drain(slot int, by mono.Time) {
+	for a, ok := s.read(slot); ok; a, ok = s.read(slot) {
+		if p := s.peers[a.to]; p != nil {
+			s.waitedSince(a.at)
+			p.run(func(now mono.Time) {
+				p.inbound.Open(a.GSOBatch, a.path, a.at, now)
+				p.inbound.Commit(now)
+			})
+		}
+		if a.at > by {
+			return
+		}
 	}
-	return ok
 }
 
 func (s *shard) fireTimer() bool {
