@@ -87,7 +87,10 @@ func (t *trial) watchServer(ctx context.Context) (cores float64, err error) {
 	cores = spent().Seconds() / time.Since(start).Seconds()
 	after, afterErr := totals()
 	memory, err := t.daemons[0].Process().RSS()
-	if err = cmp.Or(beforeErr, afterErr, err); err == nil && t.subject.Laneway {
+	// Among a thousand daemons this process can wait so long for a core that the server hangs up on it.
+	if missed := cmp.Or(beforeErr, afterErr); missed != nil {
+		fmt.Fprintf(t.options.Progress, "%s: the server's counters are left out: %v\n", t, missed)
+	} else if t.subject.Laneway {
 		t.record("failovers", float64(after.Counters["failovers"]-before.Counters["failovers"]))
 		t.record("replay drops", float64(after.Drops["replay"]-before.Drops["replay"]))
 	}

@@ -127,6 +127,7 @@ func (t *trial) startDaemons() error {
 		}
 	}
 	var starts errgroup.Group
+	starts.SetLimit(128)
 	for _, d := range t.daemons {
 		starts.Go(d.Start)
 	}
