@@ -20,6 +20,7 @@ type demand struct {
 	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
 	extra    int
 	replaced mono.Time
+	streams  streamNeed
 
 	// spread says that light flows add up to more than one path may carry.
 	spread     bool
@@ -99,7 +100,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
 		Streams: k.host.Streams,
 	}
-	k.tunnel.SetStreams(hello.Streams && g.peer.Streams)
+	k.directStreams(now)
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.lead(now))
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed

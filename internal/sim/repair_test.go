@@ -92,3 +92,27 @@ func TestRepairsCountAgainstARateCap(t *testing.T) {
 		s.want(p.Repaired > 0 && p.Drops[plane.DropRateCap] > 0, "%d datagrams were repaired, and the cap dropped %d", p.Repaired, p.Drops[plane.DropRateCap])
 	})
 }
+
+func TestTransfersAreStreamsOnlyWhereTCPCannotFillThePath(t *testing.T) {
+	for name, c := range map[string]struct {
+		link    sim.Link
+		streams bool
+	}{
+		"short":   {sim.Link{Rate: 50e6, Delay: ms / 2, Queue: 10 * ms}, false},
+		"long":    {sim.Link{Rate: 50e6, Delay: 5 * ms, Queue: 10 * ms}, true},
+		"lossy":   {sim.Link{Rate: 200e6, Delay: ms, Queue: 10 * ms, Loss: 0.02}, true},
+		"policed": {sim.Link{Rate: 50e6, Delay: ms / 2, Queue: 10 * ms, Policer: true}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, false, func(s scene, a, b *sim.Host) {
+				a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
+				s.Net.SetAll(c.link)
+				s.startAll()
+				s.AddTransfer(a, b, sim.TransferOptions{})
+				s.run(2 * second)
+				streams := b.PlaneStats().StreamBytesIn > 0
+				s.want(streams == c.streams, "the transfer is a stream: %t", streams)
+			})
+		})
+	}
+}
