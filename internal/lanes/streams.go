@@ -14,6 +14,8 @@ const (
 	lossSpell = 200 * time.Millisecond
 	// needMemory is how long transfers then begin as streams. Their windows hide the evidence.
 	needMemory = time.Minute
+	// Of manyTransfers, each loss slows too few to matter. Their short packets cost streams the most.
+	manyTransfers = 128
 )
 
 // streamNeed judges whether transfers gain by crossing as streams. TCP fills a short path that drops only when its queue is full.
@@ -25,12 +27,10 @@ type streamNeed struct {
 }
 
 func (n *streamNeed) judge(lanes []*lane, now mono.Time) bool {
+	short := false // one path's least round trip may have been timed through a queue
 	for _, l := range lanes {
-		switch {
-		case l.path == nil:
-		case l.path.RTT.Min >= longPath:
-			return true
-		case l.load.Bulk > 0 && l.droppedAt > n.last && l.droppedAt.Sub(l.queued) > lossSpell:
+		short = short || l.path != nil && l.path.RTT.Min < longPath
+		if l.load.Bulk > 0 && l.droppedAt > n.last && l.droppedAt.Sub(l.queued) > lossSpell {
 			if l.droppedAt.Sub(n.last) > lossSpell {
 				n.first = l.droppedAt
 			}
@@ -39,7 +39,7 @@ func (n *streamNeed) judge(lanes []*lane, now mono.Time) bool {
 			}
 		}
 	}
-	return now < n.until
+	return !short || now < n.until
 }
 
 // directStreams tells the plane what to do about streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
@@ -48,7 +48,7 @@ func (k *driver) directStreams(now mono.Time) {
 	case !t.Primary() || k.greeting.peer.Serial == 0:
 	case !k.host.Streams || !k.greeting.peer.Streams:
 		t.SetStreams(plane.StreamsRefused)
-	case k.demand.streams.judge(k.lanes, now):
+	case k.demand.transfers < manyTransfers && k.demand.streams.judge(k.lanes, now):
 		t.SetStreams(plane.StreamsWanted)
 	default:
 		t.SetStreams(plane.StreamsAgreed)

@@ -225,7 +225,9 @@ func (s *Stream) dequeue(now mono.Time) {
 	s.waitingBytes -= len(r.bytes)
 	waited := now.Sub(r.queued)
 	signal := s.queue.Signals(&s.leg.Window, waited, len(r.bytes), s.waitingBytes, now)
-	if waited > Lifetime || signal && r.ecn == packet.NotECT {
+	rtt, _ := s.leg.Window.RTT()
+	// The last packet is spared, since its arrival tells TCP of the others' loss.
+	if stale := waited > maxWait+2*rtt && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
 		s.leg.counts.Dropped += r.segments
 		s.release(r)
 		return

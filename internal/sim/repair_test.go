@@ -116,3 +116,19 @@ func TestTransfersAreStreamsOnlyWhereTCPCannotFillThePath(t *testing.T) {
 		})
 	}
 }
+
+func TestQueueOfAFastPathDoesNotHoldUpASlowOne(t *testing.T) {
+	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
+		s.Net.SetAll(sim.Link{Rate: 60e6, Delay: 20 * ms, Queue: 20 * ms})
+		s.startAll()
+		tr := s.AddTransfer(a, b, sim.TransferOptions{})
+		s.run(3 * second)
+		s.Net.SetAll(sim.Link{Rate: 2e6, Delay: 20 * ms, Queue: 50 * ms})
+		s.run(4 * second)
+		kept := a.PlaneStats().StreamBytesOut
+		s.run(10 * second)
+		stall := tr.Stall()
+		s.want(stall < promise && kept < 2e6/8, "the transfer stalled for %v, and %d bytes were kept", stall, kept)
+	})
+}
