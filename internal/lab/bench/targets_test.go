@@ -18,15 +18,15 @@ func TestCasesReportTheirOwnFigure(t *testing.T) {
 		figure  string
 		lighter workload
 	}{
-		"conns/2/loss":  {figure: "% of one link"},
-		"share/2ms/4v4": {figure: "others, % of equal"},
-		"recovery":      {figure: "ms to 95%"},
-		"relay2":        {figure: "% of capacity"},
-		"nat-sessions":  {figure: "NAT sessions"},
-		"busy/16/open":  {figure: "server's cores"},
-		"files80":       {"s to the end", files{count: 4, atOnce: 2, size: 50_000}.run},
-		"nat-gateway":   {"Gbit/CPU-s", fromBehindGateway(2, 5)},
-		"gateway-flows": {"TCP answered/s", manyFlows{held: 400, opened: 100}.run},
+		"conns/2/loss":   {figure: "% of one link"},
+		"share/2ms/4v4":  {figure: "others, % of equal"},
+		"recovery":       {figure: "ms to 95%"},
+		"relay2":         {figure: "% of capacity"},
+		"nat-sessions":   {figure: "NAT sessions"},
+		"busy/16/shaped": {figure: "server's cores"},
+		"files80":        {"s to the end", files{count: 4, atOnce: 2, size: 50_000}.run},
+		"nat-gateway":    {"Gbit/CPU-s", fromBehindGateway(2, 5)},
+		"gateway-flows":  {"TCP answered/s", manyFlows{held: 400, opened: 100}.run},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -35,7 +35,10 @@ func TestCasesReportTheirOwnFigure(t *testing.T) {
 				t.Fatal(err)
 			}
 			c := &cases[0]
-			c.lab.Hosts, c.lab.Path.Rate, c.apart, c.server = min(c.lab.Hosts, 3), 20*lab.Mbit, false, false
+			if !c.server { // whose files are too large for slow paths
+				c.lab.Path.Rate = 20 * lab.Mbit
+			}
+			c.lab.Hosts, c.apart, c.server = min(c.lab.Hosts, 3), false, false
 			if want.lighter != nil {
 				c.workload = want.lighter
 			}
