@@ -6,12 +6,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // maxListed bounds the sockets named in an error.
 const maxListed = 10
+
+// nebulaSocket matches the usual paths of local_api. Under a unit that was written for Nebula, ours is beside them.
+var nebulaSocket = regexp.MustCompile(`/nebula/(ctl|info)\.sock$`)
 
 // Find returns the socket of the one daemon running from dirs or, of several,
 // the one in the caller's network namespace.
@@ -26,10 +30,10 @@ func Find(dirs []string) (string, error) {
 			closed = append(closed, dir)
 		}
 		for _, entry := range entries {
-			if entry.Type() != fs.ModeSocket {
+			path := filepath.Join(dir, entry.Name())
+			if entry.Type() != fs.ModeSocket || nebulaSocket.MatchString(path) {
 				continue
 			}
-			path := filepath.Join(dir, entry.Name())
 			pid, ok := probe(path)
 			if !ok {
 				continue

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -104,7 +105,7 @@ func Listen(path string) (*net.UnixListener, error) {
 		return nil, err
 	}
 	defer dir.Close()
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+	if err := lock(dir); err != nil {
 		return nil, &fs.PathError{Op: "lock", Path: dir.Name(), Err: err}
 	}
 	if err := removeStale(path); err != nil {
@@ -121,6 +122,16 @@ func Listen(path string) (*net.UnixListener, error) {
 		return nil, err
 	}
 	return l.(*net.UnixListener), nil
+}
+
+// lock does not wait for long, since anyone who can read a directory can hold its lock.
+func lock(dir *os.File) error {
+	for deadline := time.Now().Add(DefaultTimeout); ; time.Sleep(time.Millisecond) {
+		err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func removeStale(path string) error {

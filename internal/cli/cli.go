@@ -128,7 +128,7 @@ func newRoot(version string) *cobra.Command {
 		}
 	}
 	group("look", "Look at a running daemon:", newStatus(), newTop(), newFlows(), newPing(), newDoctor(), newProfile())
-	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose())
+	group("change", "Change a running daemon:", newReload(), newUpgrade(), newClose(), newCtl())
 	group("setup", "Set up a host:", certcmd.Init(fleetcmd.CheckNewHosts), fleetcmd.Join(), fleetcmd.Fleet(), certcmd.Cert())
 	root.AddCommand(newMan(version), newRestoreDevice())
 	return root

@@ -33,6 +33,7 @@ type Config struct {
 	Stats           Stats
 	Lanes           Lanes
 	Control         Control
+	LocalAPI        LocalAPI
 	State           State
 	Fleet           Fleet
 }
@@ -290,6 +291,7 @@ func Default() *Config {
 		Tun:        Tun{MTU: 1300, TSO: true, USO: true, Steering: true},
 		Handshakes: Handshakes{TryInterval: 100 * time.Millisecond, Retries: 10},
 		Timers:     Timers{ConnectionAlive: 5 * time.Second, PendingDeletion: 10 * time.Second, RequeryWait: time.Minute},
+		LocalAPI:   LocalAPI{Control: LocalSocket{Enabled: true}},
 		Tunnels:    Tunnels{InactivityTimeout: 10 * time.Minute},
 		Firewall: Firewall{Conntrack: Conntrack{
 			TCPTimeout: 12 * time.Minute, UDPTimeout: 3 * time.Minute, DefaultTimeout: 10 * time.Minute,

@@ -154,6 +154,14 @@ func settings(c *Config) []setting {
 		fixed("control.socket", &c.Control.Socket, text),
 		fixed("state.dir", &c.State.Dir, text),
 
+		live("local_api.control.enabled", &c.LocalAPI.Control.Enabled, flag),
+		live("local_api.control.socket", &c.LocalAPI.Control.Path, soft(absolutePath)),
+		live("local_api.control.group", &c.LocalAPI.Control.Group, soft(text)),
+		live("local_api.info.enabled", &c.LocalAPI.Info.Enabled, flag),
+		live("local_api.info.socket", &c.LocalAPI.Info.Path, soft(absolutePath)),
+		live("local_api.info.group", &c.LocalAPI.Info.Group, soft(text)),
+		live("local_api.info.socket_mode", &c.LocalAPI.Info.Mode, soft(fileMode)),
+
 		live("fleet.policy", &c.Fleet.Policy, text),
 		live("fleet.authorities", &c.Fleet.Authorities, oneOrMore(hostPort)),
 		live("fleet.shared_rules", &c.Fleet.SharedRules, boolean),

@@ -156,6 +156,7 @@ func (d *process) run(ctx context.Context, p *parts, current *inForce, began fun
 	backend := &backend{parts: p, settings: settings, version: d.Version, started: d.started}
 	p.exporter = metrics.NewExporter(backend.snapshot, d.log.Logger)
 	settings.exporter = p.exporter
+	settings.sockets = d.newNebulaAPI(backend)
 	settings.fleet = newFollower(backend)
 
 	// The data path outlives the control goroutine, whose last act is to send the closes.

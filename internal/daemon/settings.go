@@ -16,6 +16,7 @@ import (
 	"laneway/internal/lighthouse"
 	"laneway/internal/metrics"
 	"laneway/internal/mono"
+	"laneway/internal/nebulaapi"
 	"laneway/internal/pki"
 	"laneway/internal/route"
 )
@@ -37,6 +38,7 @@ type settings struct {
 	path     string
 	parts    *parts
 	exporter *metrics.Exporter
+	sockets  *nebulaapi.Server
 	fleet    *follower
 	current  atomic.Pointer[inForce]
 	requests chan chan reloaded
@@ -73,6 +75,7 @@ func (s *settings) close() {
 	s.stopWatching()
 	s.exporter.Close()
 	s.parts.dns.Close()
+	s.sockets.Close()
 }
 
 // follow serves reloads until ctx ends, or returns a request for an upgrade.
@@ -233,7 +236,7 @@ func (s *settings) restartServices(ctx context.Context) []error {
 			})
 		})
 	}
-	return []error{p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
+	return []error{s.sockets.Reload(c.cfg.LocalAPI), p.dns.Reload(c.cfg, c.id), s.exporter.Reload(c.cfg.Stats)}
 }
 
 // publishRoutes runs on the control goroutine.

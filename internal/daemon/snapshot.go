@@ -189,6 +189,7 @@ func addMesh(s *api.Status, stats mesh.Stats) {
 	s.Counters["handshake_nanoseconds"] = uint64(c.HandshakeTime)
 	s.Counters["handshakes_answered"] = c.Answered
 	s.Counters["handshakes_repeated"] = c.Duplicates
+	s.Counters["handshakes_blocklisted"] = c.Blocklisted
 	s.Counters["roams"] = c.Roams
 	s.Counters["port_moves"] = c.PortMoves
 	s.Counters["punches"] = c.Punches

@@ -25,6 +25,7 @@ type Logger struct {
 type sink struct {
 	level slog.LevelVar
 	out   atomic.Pointer[slog.Handler]
+	given atomic.Pointer[config.Logging]
 
 	mu      sync.Mutex // also orders writes from the handlers before and after a reload
 	w       io.Writer
@@ -49,7 +50,11 @@ func (l *Logger) Reload(c config.Logging) {
 	}
 	l.sink.level.Set(c.Level)
 	l.sink.out.Store(&out)
+	l.sink.given.Store(&c)
 }
+
+// Settings returns what was last applied.
+func (l *Logger) Settings() config.Logging { return *l.sink.given.Load() }
 
 // maxValue bounds an attribute, since a peer's certificate can carry kilobytes of name.
 const maxValue = 2048

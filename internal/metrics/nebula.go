@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"laneway/internal/api"
+	"laneway/internal/bound"
 	"laneway/internal/config"
 )
 
@@ -22,6 +23,13 @@ func nebula(s *api.Status, c config.Stats) []sample {
 	add("handshakes", false, spent/max(completed, 1), label{"type", "mean"})
 	count("handshake_manager.initiated", "handshakes_initiated")
 	count("handshake_manager.timed_out", "handshakes_timed_out")
+	count("handshake_manager.rejected.blocklisted", "handshakes_blocklisted")
+	drops("udp.tx.dropped", "send_failed")
+	for _, o := range s.Overflows {
+		if o.Table == bound.WaitingMessages.String() { // the only queue that a query waits in
+			add("lighthouse.query.dropped", true, float64(o.Count))
+		}
+	}
 	drops("hostinfo.cached_packets.dropped", "no_tunnel")
 
 	table("hostmap.main.hosts", "peers")

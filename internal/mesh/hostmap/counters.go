@@ -13,6 +13,7 @@ type Counters struct {
 	Answered      uint64
 	Duplicates    uint64 // messages 1 answered from the cache
 	Refused       uint64 // handshake messages that were malformed, barred or not trusted
+	Blocklisted   uint64 // those of Refused whose certificate is in pki.blocklist
 	Shed          uint64 // handshake messages that found no room in the queue
 	Roams         uint64
 	PortMoves     uint64 // changes of source port toward a Nebula peer

@@ -1,12 +1,14 @@
 package hostmap
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -35,6 +37,9 @@ func (m *Messenger) NextTime(wall time.Time) uint64 {
 // Refuse counts a handshake message that was turned away, and now and then says why.
 func (m *Messenger) Refuse(from plane.Path, err error, now mono.Time) {
 	m.Count.Refused++
+	if errors.Is(err, pki.ErrBlocklisted) {
+		m.Count.Blocklisted++
+	}
 	if Allow(m.LogLimit, now) {
 		m.Log.Info("Refused a handshake", "from", Describe(from), "error", err, "total", m.Count.Refused)
 	}

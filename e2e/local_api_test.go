@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"laneway/internal/lab"
+	"laneway/internal/lab/binaries"
+)
+
+// serveCtl gives n a socket for ctl, from its next reload or upgrade.
+func (n node) serveCtl() {
+	check(n.t, n.Configure(lab.Settings{"local_api.control.socket": n.File("ctl.sock")}))
+}
+
+func (n node) ctl(words string) (string, error) {
+	return n.Host.Run(n.t.Context(), n.Binary(), append(strings.Fields("ctl "+words), "-socket", n.File("ctl.sock"))...)
+}
+
+// awaitCtl repeats a command until it succeeds and prints want.
+func (n node) awaitCtl(words, want string) {
+	n.t.Helper()
+	eventually(n.t, patience, func() error {
+		out, err := n.ctl(words)
+		if err == nil && !strings.Contains(out, want) {
+			return errors.New(words + " printed " + out)
+		}
+		return err
+	})
+}
+
+func TestCtlMakesMovesAndClosesTunnels(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{ours, binaries.Latest} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			l := lab.ForTest(t, lab.Options{Hosts: 2})
+			a, b := startNode(t, l.Hosts[0], software(t, ours)), startNode(t, l.Hosts[1], software(t, version))
+			addr, underlay := b.Host.Overlay.String(), b.Host.Underlay().String()
+			a.serveCtl()
+			check(t, a.Reload())
+			for closes, flag := range []string{"-local-only ", ""} {
+				a.awaitCtl("create-tunnel -address "+underlay+":4242 "+addr, "Created")
+				a.awaitCtl("print-tunnel -json "+addr, `"currentRemote":"`+underlay+`:4242"`)
+				a.awaitCtl("list-hostmap", "["+addr+"]: ["+underlay+":4242")
+				a.awaitCtl("list-lighthouse-addrmap", `"learned":["`+underlay+`:4242"]`)
+				a.reach(b, patience)
+				a.awaitCtl("close-tunnel "+flag+addr, "Closed")
+				if sent := a.counter("tx_close"); (sent > 0) != (closes > 0) {
+					t.Errorf("%d closes were sent after close-tunnel %s", sent, flag)
+				}
+			}
+			a.reach(b, patience)
+			if _, err := a.ctl("change-remote -address " + addr + ":4242 " + addr); err == nil {
+				t.Error("a tunnel was moved into the overlay")
+			}
+			a.awaitCtl("change-remote -address "+underlay+":4243 "+addr, "Changed")
+			a.awaitCtl("log-format json", "json")
+			a.awaitCtl("reload -json", `"ok":true`)
+			a.awaitCtl("log-format", "text")
+			b.reach(a, patience) // although nothing listens at that port
+			wantOutput(t, a.Log(), ":4243.*the operator chose")
+		})
+	}
+}
+
+func TestCtlOutlastsUpgrades(t *testing.T) {
+	t.Parallel()
+	_, n := newFleet(t, lab.Options{}, replaceableBuild(t, binaries.LastRelease), software(t, ours))
+	a, question := n[0], "identity -json "+n[1].Host.Overlay.String()
+	a.reach(n[1], patience)
+	fingerprint := n[1].status().Host.Certificate.Fingerprint
+	a.serveCtl()
+	for range 2 {
+		a.upgradeTo(ours)
+		a.awaitCtl(question, fingerprint)
+	}
+
+	check(t, a.Configure(lab.Settings{"pki.blocklist": []string{fingerprint}}))
+	a.awaitCtl("reload", "Reloaded")
+	if _, err := a.ctl(question); err == nil {
+		t.Error("a revoked peer still has its identity")
+	}
+	eventually(t, patience, func() error {
+		_, _ = a.ctl("create-tunnel " + n[1].Host.Overlay.String()) // refused while the last is under way
+		if a.counter("handshakes_blocklisted") == 0 {
+			return errors.New("its handshake was not counted")
+		}
+		return nil
+	})
+	check(t, a.Stop())
+	if _, err := os.Stat(a.File("ctl.sock")); err == nil {
+		t.Error("the socket is still there")
+	}
+}
