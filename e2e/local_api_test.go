@@ -66,6 +66,22 @@ func TestCtlMakesMovesAndClosesTunnels(t *testing.T) {
 	}
 }
 
+func TestCtlShowsARelayedPair(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, lab.Options{})
+	s.addLighthouse(ours, lab.DaemonOptions{})
+	relay := s.addRelay(ours)
+	a, b := s.addBehind(inTheOpen, "a", ours), s.addBehind(inTheOpen, "b", ours)
+	check(t, s.Partition([]*lab.Host{a.Host}, []*lab.Host{b.Host}))
+	a.reach(b, patience)
+	for role, n := range map[string]node{"terminal": a, "forwarding": relay} {
+		n.serveCtl()
+		check(t, n.Reload())
+		n.awaitCtl("print-relays", `{"Type":"`+role+`","State":"established","PeerAddr":"`+b.Host.Overlay.String())
+	}
+	a.awaitCtl("print-tunnel "+b.Host.Overlay.String(), `"currentRemote":"","currentRelaysToMe":["`+relay.Host.Overlay.String())
+}
+
 func TestCtlOutlastsUpgrades(t *testing.T) {
 	t.Parallel()
 	_, n := newFleet(t, lab.Options{}, replaceableBuild(t, binaries.LastRelease), software(t, ours))

@@ -12,7 +12,7 @@ func TestUnitServesCtlAndLeavesNebulasFiles(t *testing.T) {
 			return err
 		})
 	}
-	// Nebula refuses a directory that another user owns, so none may be left.
-	beta.run("systemctl stop laneway && mkdir /run/nebula && touch /run/nebula/ctl.sock")
+	// Nebula refuses a directory that another user owns, so root must have it back.
+	beta.run("systemctl stop laneway && test -O /run/nebula -a ! -e /run/nebula/ctl.sock && touch /run/nebula/ctl.sock")
 	beta.run(`systemctl start laneway && systemctl stop laneway && test -O /run/nebula -a -O /run/nebula/ctl.sock`)
 }

@@ -110,8 +110,12 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 		Stats:   Stats{StatsPrometheus, 10 * time.Second, "127.0.0.1:2003", "udp", "p", "127.0.0.1:9242", "/metrics", "n", "s", true, true, []string{"files-*"}},
 		Lanes:   Lanes{16, true, OpenAlways, PortRange{50000, 50127}, true, true, Links{[]string{"wg0"}, []string{"eth1", "wwan*"}, []string{"eth0.7"}}},
 		Control: Control{"/run/x.sock"},
-		State:   State{"/srv/state"},
-		Fleet:   Fleet{Policy: "pinned", Authorities: []HostPort{{"fleet.example.org", 4280}}},
+		LocalAPI: LocalAPI{
+			Control: LocalSocket{Path: "/run/c.sock", Group: "ops"},
+			Info:    LocalSocket{Enabled: true, Path: "/run/i.sock", Group: "33", Mode: 0o666},
+		},
+		State: State{"/srv/state"},
+		Fleet: Fleet{Policy: "pinned", Authorities: []HostPort{{"fleet.example.org", 4280}}},
 	}
 	if diff := cmp.Diff(want, f.Config, compare); diff != "" {
 		t.Error(diff)

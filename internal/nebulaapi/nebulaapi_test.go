@@ -36,16 +36,18 @@ func (h oneTunnel) Tunnels(_ context.Context, addr netip.Addr) ([]Tunnel, error)
 	return []Tunnel{{Addrs: h.peer.Addrs, Cert: h.peer.Cert, Primary: true}}, nil
 }
 
-func (h oneTunnel) Identity() *pki.Identity { return h.id }
+func (h oneTunnel) Identity() *pki.Identity                          { return h.id }
 func (h oneTunnel) KnownHosts(context.Context) ([]netip.Addr, error) { return h.peer.Addrs, nil }
+
 func (oneTunnel) Status(context.Context, api.Query) (*api.Status, error) { return &api.Status{}, nil }
-func (oneTunnel) Reload(context.Context) (*api.Reload, error) { return &api.Reload{}, nil }
-func (oneTunnel) Handshakes(context.Context) ([]Tunnel, error) { return nil, nil }
-func (oneTunnel) Sources(context.Context, netip.Addr) (Sources, error) { return Sources{}, nil }
-func (oneTunnel) QueryLighthouses(context.Context, netip.Addr) error { return nil }
-func (oneTunnel) Connect(context.Context, netip.Addr, netip.AddrPort) error { return nil }
+
+func (oneTunnel) Reload(context.Context) (*api.Reload, error)                    { return &api.Reload{}, nil }
+func (oneTunnel) Handshakes(context.Context) ([]Tunnel, error)                   { return nil, nil }
+func (oneTunnel) Sources(context.Context, netip.Addr) (Sources, error)           { return Sources{}, nil }
+func (oneTunnel) QueryLighthouses(context.Context, netip.Addr) error             { return nil }
+func (oneTunnel) Connect(context.Context, netip.Addr, netip.AddrPort) error      { return nil }
 func (oneTunnel) ChangeRemote(context.Context, netip.Addr, netip.AddrPort) error { return nil }
-func (oneTunnel) Disconnect(context.Context, netip.Addr, bool) error { return nil }
+func (oneTunnel) Disconnect(context.Context, netip.Addr, bool) error             { return nil }
 
 func newServer(t testing.TB, defaultSocket string) *Server {
 	ca := pkitest.NewCA("ca")

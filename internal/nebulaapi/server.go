@@ -34,7 +34,7 @@ type Server struct {
 	defaultSocket string
 
 	controlSocket, infoSocket endpoint
-	madeDirs []string
+	madeDirs                  []string
 }
 
 // endpoint is a socket that is served, or zero.

@@ -105,6 +105,9 @@ stats:
   lighthouse_metrics: true
 lanes: {give_way: true, windows: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, count: 16, open: always, ports: 50000-50127}
 control: {socket: /run/x.sock}
+local_api:
+  control: {enabled: false, socket: /run/c.sock, group: ops}
+  info: {enabled: true, socket: /run/i.sock, group: 33, socket_mode: "0666"}
 state: {dir: /srv/state}
 fleet:
   policy: pinned
