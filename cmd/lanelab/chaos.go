@@ -11,13 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"laneway/internal/lab"
+	"laneway/internal/lab/bench"
 	"laneway/internal/lab/binaries"
 	"laneway/internal/lab/chaos"
 )
 
 type chaosFlags struct {
 	options       chaos.Options
-	faults        []string
+	faults, sets  []string
 	mbit          float64
 	clients, json bool
 	record, check string
@@ -54,6 +55,7 @@ A seed repeats the faults, the load and the hashing of paths, but not the timing
 	flags.Float64Var(&f.mbit, "path-mbit", 50, "rate of each of the 8 paths, which also scales the load")
 	flags.StringVar(&f.options.Binary, "binary", "", "`path` of the daemon to test (default built from this tree)")
 	flags.StringArrayVar(&f.options.Nebula, "nebula", nil, "`path` of a Nebula binary; repeat it to mix releases (default the lab's four)")
+	flags.StringArrayVar(&f.sets, "set", nil, "an override of the Laneway hosts' configs, as KEY=VALUE; repeatable")
 	flags.StringSliceVar(&f.faults, "faults", []string{"paths", "hosts", "links", "upgrades"}, "`list` of what happens: paths or waves, hosts, links, upgrades")
 	flags.BoolVar(&f.options.Light, "light", false, "send only UDP that is light, one-way or mostly idle, through NATs that forget in 15 s")
 	flags.DurationVar(&f.options.RoundTrip, "round-trip", 2*time.Millisecond, "of each plain link, before jitter; 0 makes the paths clean")
@@ -107,6 +109,13 @@ func (f *chaosFlags) makeRecord(cmd *cobra.Command) (record *chaos.Record, err e
 	for _, name := range f.faults {
 		o.Faults = append(o.Faults, chaos.Group(name))
 	}
+	tested := make([]bench.Subject, 1)
+	for _, text := range f.sets {
+		if err := override(tested, text); err != nil {
+			return nil, fmt.Errorf("--set %s: %w", text, err)
+		}
+	}
+	o.Settings = tested[0].Settings
 	o.Progress = func(at time.Duration, what string) { fmt.Fprintf(progress, "%7.1fs  %s\n", at.Seconds(), what) }
 	if o.Binary == "" {
 		if o.Binary, err = binaries.Laneway(); err != nil {

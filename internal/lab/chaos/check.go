@@ -67,7 +67,7 @@ func (r *Record) once() Verdict {
 // inOrder holds at a Laneway receiver whatever the network does. A Nebula receiver delivers
 // what the wire brings, so there it holds for a Laneway sender while the network keeps order.
 func (r *Record) inOrder() Verdict {
-	v := Verdict{Promise: "A flow's packets arrive in the order sent", Unit: "datagrams"}
+	v := Verdict{Promise: "A flow's packets arrive in the order sent", Unit: "packets"}
 	for _, d := range r.Datagrams {
 		switch {
 		case r.laneway(d.To):
@@ -84,6 +84,15 @@ func (r *Record) inOrder() Verdict {
 			continue
 		}
 		v.Checked += d.Received
+	}
+	for _, s := range r.Segments {
+		if r.lanewayEnds(s.Pair) < 2 {
+			continue
+		}
+		v.Checked += s.Delivered
+		if len(s.MisplacedAt) > 0 {
+			v.violate("%v: TCP data from port %d to %d was out of order or doubled at %v", s.Pair, s.Src.Port(), s.Dst.Port(), s.MisplacedAt)
+		}
 	}
 	return v
 }

@@ -81,6 +81,9 @@ func (r *run) startFleet() error {
 		if h == hub[0] || r.behindNAT(h) {
 			o.Relays = hub
 		}
+		if host.Laneway {
+			o.Settings = o.Settings.With(r.Settings)
+		}
 		if host.Laneway && r.Logs != "" {
 			o.Settings["logging.level"] = "debug" // which has every move
 		}

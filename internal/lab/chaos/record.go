@@ -21,6 +21,7 @@ type Record struct {
 	Faults    []Fault       `json:"faults"`
 	Datagrams []Datagrams   `json:"datagrams"`
 	Transfers []Transfer    `json:"transfers"`
+	Segments  []Segments    `json:"segments"`
 	Ledger    Ledger        `json:"ledger"`
 	Wire      []Wire        `json:"wire"`
 	// Hops and Overflows explain losses on paths with no fault.

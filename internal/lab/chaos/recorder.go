@@ -26,6 +26,7 @@ type Recorder struct {
 	until    time.Duration // later deliveries are left out; 0 until it is known
 	ledger   Ledger
 	balances balances
+	orders   segmentOrders // empty unless every connection is matched exactly, which needs both its ends here
 	// The connections that are not matched exactly have their repeats booked too.
 	sentRepeats, deliveredRepeats repeats
 	// For each server of a real client: the times at which a client's kernel sent a SYN, and acknowledged more data.
@@ -38,7 +39,7 @@ type Recorder struct {
 
 func newRecorder(start time.Time, exactEvery uint16) *Recorder {
 	return &Recorder{
-		start: start, exactEvery: exactEvery, balances: balances{},
+		start: start, exactEvery: exactEvery, balances: balances{}, orders: segmentOrders{},
 		calls: map[netip.AddrPort][]time.Duration{}, progress: map[netip.AddrPort][]time.Duration{}, acked: map[[2]netip.AddrPort]uint32{},
 		resets: map[netip.AddrPort][]time.Duration{}, newest: map[netip.AddrPort]netip.AddrPort{},
 	}
@@ -108,6 +109,9 @@ func (r *Recorder) see(when time.Time, sent bool, headers []byte, length int) {
 }
 
 func (r *Recorder) book(p inner, before *repeats, sign int64, at time.Duration) {
+	if p.Data && r.exactEvery == 1 {
+		r.orders.see(p, sign > 0, at)
+	}
 	if p.Proto == unix.IPPROTO_TCP && (p.Src.Port()+p.Dst.Port())/2%r.exactEvery != 0 { // Linux connects from even ports
 		if p.Flags&(flagSYN|flagRST) == 0 { // which can be sent twice alike, at any distance
 			for _, part := range before.see(p, at) {

@@ -30,7 +30,9 @@ const (
 // Options describes a run.
 type Options struct {
 	Binary string // the daemon under test
-	Hosts  int    // every second one runs a Nebula release; natOf says which are behind NATs
+	// Settings overrides the configs of the hosts that run it.
+	Settings lab.Settings
+	Hosts    int // every second one runs a Nebula release; natOf says which are behind NATs
 	// Nebula holds binaries for the Nebula hosts to take in turn. If it is empty, they take the lab's releases.
 	Nebula []string
 	Faults []Group
@@ -153,9 +155,9 @@ func (r *run) observe(ctx context.Context) error {
 
 // readRecorder stops the recorder, and takes from it the ledger, the real clients' gaps, and the losses that explain a stall.
 func (r *run) readRecorder(recorder *Recorder) {
-	ledger, overlay := recorder.Stop(), map[string]netip.Addr{}
+	ledger, overlay, names := recorder.Stop(), map[string]netip.Addr{}, map[netip.Addr]string{}
 	for _, h := range r.lab.Hosts {
-		overlay[h.Name] = h.Overlay
+		overlay[h.Name], names[h.Overlay] = h.Overlay, h.Name
 	}
 	lost := map[netip.AddrPort][]time.Duration{}
 	for _, e := range ledger.Entries {
@@ -165,7 +167,7 @@ func (r *run) readRecorder(recorder *Recorder) {
 	}
 	ledger.forgetLosses()
 	r.Locked(func() {
-		r.record.Ledger = ledger
+		r.record.Ledger, r.record.Segments = ledger, recorder.orders.result(names)
 		for i := range r.record.Transfers {
 			t := &r.record.Transfers[i]
 			end := netip.AddrPortFrom(overlay[t.To], t.Port)
