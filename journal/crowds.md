@@ -9,7 +9,7 @@ and sent 258 handshake messages each, where Nebulas take 3.5 to 4.5 s and send 4
 
 The budget could not help. It is for one host, and each of a server's clients stays within its own.
 
-The cases went in first: `--hub-quota`, `--silent` and the events `pause` and `pull` in the lab, and `crowd_test.go` in the simulation, which gave the lab's figures nearly exactly (161 messages each).
+The cases went in first: `--hub-quota`, `--silent` and the events `pause` and `pull` in the lab, and `overload_crowd_test.go` in the simulation, which gave the lab's figures nearly exactly (161 messages each).
 A capture at the hub, split by type and half second, found every cause below. Profiles found none: key exchanges were 14% of the hub's time, and the rest was system calls.
 
 ## The rule

@@ -7,7 +7,7 @@ Follows [the chaos check with no excuses](strict-chaos.md#forty-fresh-seeds), wh
 Between Laneway hosts, CI's chaos run mostly failed in one way: a slow UDP flow still lost packets over 3 s into a fault. The flow had left the degraded path in time, or had never been on it, and then *landed* there.
 Transfers leave a lossy path at once, so it has no queue, and looks the best of all. One probe passes a path that loses 30% seven times in ten.
 
-`busyFleet`, in `internal/sim/degraded_test.go`, has the run's four Laneway hosts and its load. Each of its eight paths is degraded in turn, for 4 s.
+`busyFleet`, in `internal/sim/failover_degraded_test.go`, has the run's four Laneway hosts and its load. Each of its eight paths is degraded in turn, for 4 s.
 
 ## What was tried
 

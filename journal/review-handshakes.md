@@ -42,7 +42,7 @@ Each has a test that failed first. Most are about bounds: a table had one, but c
 | Peer | Each query made the host sought punch at the addresses that the asker had reported. 1,000 queries | 9,000 punches | 72 | `TestQueriesCannotTurnAHostOnAThirdParty` |
 | Peer | Each urgent probe was answered on 13 pairs. 5,000 probes in 0.5 s | 65,037 datagrams | 8,757 | `TestUrgentProbesAreNotMultipliedForLong` |
 
-The simulation's hostile peer (`internal/sim/rogue_test.go`) derives its keys and seals its datagrams from `docs/protocol.md`, with none
+The simulation's hostile peer (`internal/sim/promise_rogue_test.go`) derives its keys and seals its datagrams from `docs/protocol.md`, with none
 of the data path's code, and gets lanes. The page was wrong in one place: a responder does send a test request on an unconfirmed tunnel,
 and it checks no Time.
 

@@ -304,7 +304,7 @@ It is back as an expected failure, `TestPeersThatHaveJustCalledAHubInVainDelayNo
 
 ## The tests of a link that only sends
 
-A model that did not write `46fc3ac` read its changes to `e2e/deaf_link_test.go`, and put faults into the daemon. **The tests are at least as strict as before.**
+A model that did not write `46fc3ac` read its changes to `e2e/links_deaf_test.go`, and put faults into the daemon. **The tests are at least as strict as before.**
 
 Three skips are gone, and the test of loss, which was an expected failure, now allows none. It sends 800 long datagrams a second for 3 s, where it sent 100 short ones for 2 s.
 Its links no longer have a rate. That load is a fifth of the old rate, so the only loss that it can no longer see is a burst into a queue of 5 ms, which it never failed on.
@@ -325,7 +325,7 @@ A model that wrote none of them read each against its predecessor. It put in fau
 | `8cc0b06`: `TestLateRoundsTryEverySearchPortOfANAT` wants 15 ports, where it wanted 16 | **Looser.** The old count failed 13 seeds of 100, but CI's three all try 16, so a search that never tries the last port now passes. It should want the ports that the peer's Hello names |
 | `da7c00c`: `TestTheKernelTellsWhoOpenedAConnectionFirstSeenMidway` wants two questions in one case of eight | Yes. The verdicts are the same, and the questions are still exact, so one for each packet fails it |
 | `d6218e9`: the test of a withdrawn next hop keeps only its half with Nebula | **Looser,** as the fix that the other half tested [was undone](bugs/withdrawn-hop-loses.md). The README lists the bug. Its expected failure puts no limit on the loss, where the README says 0.2 s, and neither half checks order |
-| `c08f010`, `87fbdb0`: the other changes to `e2e/unnumbered_test.go` | Yes. The backup's steps and limits moved into a helper unchanged, and the rest is new |
+| `c08f010`, `87fbdb0`: the other changes to `e2e/links_unnumbered_test.go` | Yes. The backup's steps and limits moved into a helper unchanged, and the rest is new |
 | `92fddf1`: `TestKnownIssuesAndExpectedFailuresMatch` replaces the check that the README names each expected failure | Stricter. The link must be among the known issues. It fails if a row is taken out, and now also if one has no test |
 | `c153712`: `upgradeDuringARenewal` and `lossAsAPathGrowsLonger` return their loss through `lossOf` | Yes. The old tests still fail on one lost datagram, and keep their checks of stalls and of order |
 | `ac29541`: the fleet's tests stand in for `timeout` | Yes. The bench still counts and fails each `ssh` and `scp`, and `TestFleetPage` runs the real `timeout` with the page's limits. No test covers the limit in `checked` |

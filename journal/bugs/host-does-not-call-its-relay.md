@@ -32,7 +32,7 @@ These are single runs of real daemons with both ends behind such NATs, and Lanew
 **Cost.** A relay has a tunnel with every host that lists it, as a lighthouse does. One that is down is called after 10 s, and then ever more rarely, down to once in 2 to 3 minutes.
 With `tunnels.drop_inactive`, an idle tunnel to a relay is made again.
 
-**Tests.** `internal/sim/uncalled_relay_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` took over 3 s before.
+**Tests.** `internal/sim/relay_own_test.go`. `TestHostBehindARandomPortNATIsReachedAtOnceByItsRelay` took over 3 s before.
 
 **A regression from that fix.** A model that tested it saw relayed pairs wait 3 to 6.6 s after a restart, in [chaos runs](../fault-check-gate.md). The host called its relay as it started, before any lighthouse could say where that was.
 If the lighthouse was slow to reach, the handshake's quick retries were spent by then. A relay with no known address is now called only once a lighthouse has a tunnel, and then at once.

@@ -36,5 +36,5 @@ A primary with an *old* rank is covered too, though no tester met it. It deliver
 
 ## Tests
 
-In `internal/sim/restart_test.go`: `TestPeerRestartsAfterCrossedHandshakesAndAnUpgrade`, `TestPeerRestartsWhileItsAnswerIsRead` and
+In `internal/sim/hosts_restart_test.go`: `TestPeerRestartsAfterCrossedHandshakesAndAnUpgrade`, `TestPeerRestartsWhileItsAnswerIsRead` and
 `TestInheritedTunnelThatCannotDeliverIsReplaced`. `TestPairsMeetAgainAfterRestartsPausesAndUpgradesInAnyOrder` failed 28 of 600 runs without the fix, and none with it.
