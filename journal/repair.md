@@ -1,7 +1,7 @@
 # Repair in the tunnel: transfers as streams
 
 Laneway found paths well, and left each to the inner TCP. Eight CUBIC transfers got 16% of eight paths at 40 ms and 0.1% loss. A prototype with a window for each lane, and repair
-in the tunnel, got 93 to 96%. This entry is about what carries the window. [The controller](window-controller.md) and [an independent check](windows-check.md) have their own.
+in the tunnel, got 93 to 96%. This entry is about what carries the window. The controller (`window-controller.md`) and [an independent check](windows-check.md) have their own.
 
 **It is built, and off by default** (`lanes.windows`). [What is left](#what-is-left) says why. Unless said otherwise, figures come from 4 to 12 cores of a machine with a load of 50 to 300.
 Two runs of one binary differed by 13% there.
@@ -96,7 +96,7 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 
 ## Checks with it on
 
-- `lanelab chaos` held every promise for 60 s with all transfers as streams, and CHAOS2.
+- `lanelab chaos` held every promise for 60 s with all transfers as streams.
 - Of 70 end-to-end tests of lanes, order, failover, upgrades, caps and ECN, with all transfers as streams, 66 passed. Two failures were not of streams: timers that `mesh` left behind, and an interrupted upgrade that stalled a Nebula's transfers as long.
   The other two are below.
 
