@@ -16,7 +16,7 @@ const (
 	// Datagram is about the size of a full one.
 	Datagram = 1400
 
-	initialWindow, minWindow, maxWindow = 32 * Datagram, 2 * Datagram, 1 << 29
+	initialWindow, minWindow, maxWindow = 64 * Datagram, 2 * Datagram, 1 << 29
 	// target is the queue that a full path is held at.
 	target = 2 * time.Millisecond
 	// minSpan stands in for shorter round trips, which say more about the hosts' scheduling than about the path.
@@ -25,6 +25,8 @@ const (
 	minGrowth, maxGrowth = 0.02, 0.25
 	// epoch is how often the queue is drained. All legs of a host do so together, as they read one clock.
 	epoch = 4 * time.Second
+	// longMemory is how many times as long the least delay is kept beside other hosts' queues.
+	longMemory = 16
 	// A leg competes once a long queue has held it under squeezedShare of its best rate for squeezedRounds.
 	squeezedShare, squeezedRounds = 0.7, 3
 	// Overflows that are within policedRounds of each other show that delay gives no warning.
@@ -150,15 +152,19 @@ func (c *Controller) endRound(now mono.Time) {
 	c.size = min(max(c.size, minWindow), maxWindow)
 	switch {
 	case now/mono.Time(epoch) != r.began/mono.Time(epoch):
-		c.beginEpoch()
+		c.beginEpoch(now)
 	case c.state == draining && now.Sub(0)%epoch > 4*minSpan:
 		c.state, c.recovery, c.last = steady, now, carried
 	}
 }
 
-func (c *Controller) beginEpoch() {
-	c.delays.age()
-	c.queue.floor.age()
+func (c *Controller) beginEpoch(now mono.Time) {
+	// A delay that fell when the leg yielded is a queue, which others may keep for minutes. It must not come to pass for distance.
+	if q := &c.queue; c.state != competing || q.fell < 2*target || now/mono.Time(epoch)%longMemory == 0 {
+		c.delays.age()
+		q.floor.age()
+	}
+	c.queue.opening, c.queue.fell = c.queue.standing, 0
 	c.overflowing = max(0, c.overflowing-1)
 	switch c.state {
 	case unmeasured, starting:
@@ -168,7 +174,7 @@ func (c *Controller) beginEpoch() {
 	case competing:
 		c.best = c.rate
 	case steady, draining:
-		c.best, c.fair = c.best*0.95, newCubic(c.size, c.size)
+		c.best, c.fair = c.best*0.95, newCubic(c.size)
 	}
 	c.state, c.squeezed = draining, 0
 }
@@ -176,6 +182,7 @@ func (c *Controller) beginEpoch() {
 // Timeout says that nothing was acknowledged for a probe timeout, for the nth time in a row.
 // After three, what was known of the path is dropped (RFC 9002, 7.6).
 func (c *Controller) Timeout(n int, _ mono.Time) {
+	c.rate /= 2
 	if n == 3 && c.state != unmeasured {
 		c.state, c.size = starting, max(min(c.size, initialWindow), c.size/4)
 	}

@@ -15,13 +15,23 @@ import (
 
 func controller() bottleneck.Controller { return new(window.Controller) }
 
-// The model's clock is virtual and its seed fixed, so these shares do not depend on the machine.
+// mean is over some seeds, since who meets each loss is chance. The clock is virtual, so it does not depend on the machine.
+func mean(c *bottleneck.Case) (m bottleneck.Outcome) {
+	const seeds = 5
+	for seed := range uint64(seeds) {
+		o := c.Run(controller, 1+seed)
+		m.Used, m.Dropped = m.Used+o.Used/seeds, m.Dropped+o.Dropped/seeds
+		m.Ours, m.Least, m.Others = m.Ours+o.Ours/seeds, m.Least+o.Least/seeds, m.Others+o.Others/seeds
+	}
+	return m
+}
+
 func TestAPathIsFilledWithoutFloodingIt(t *testing.T) {
 	lower := map[string]float64{"cross": 85, "cross40": 80, "longer-route": 70}
 	for _, c := range bottleneck.Alone {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
-			if o, want := c.Run(controller, 1), cmp.Or(lower[c.Name], 90); o.Used < want || o.Least < 50 || o.Dropped > 6 {
+			if o, want := mean(&c), cmp.Or(lower[c.Name], 90); o.Used < want || o.Least < 50 || o.Dropped > 6 {
 				t.Errorf("got %+v, want %.0f%% used", o, want)
 			}
 		})
@@ -39,7 +49,7 @@ func TestNeitherSideOfASharedPathStarves(t *testing.T) {
 	for _, c := range bottleneck.Shared {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
-			if o := c.Run(controller, 1); o.Others < 80 || o.Ours < 30 || o.Used < 90 {
+			if o := mean(&c); o.Others < 80 || o.Ours < 30 || o.Used < 90 {
 				t.Errorf("got %+v", o)
 			}
 		})

@@ -67,6 +67,8 @@ func (d *delays) age() {
 // pathQueue splits the queue that samples meet into what stands, and what comes and goes with jitter, bursts and pauses.
 type pathQueue struct {
 	latest, standing, ripple time.Duration
+	// fell is the most that the standing queue has been below opening, its length as the epoch began.
+	opening, fell time.Duration
 	// floor is of each round's mean. Where jitter keeps the order, a busy path holds every datagram longer than an idle one does.
 	floor least
 }
@@ -74,5 +76,6 @@ type pathQueue struct {
 func (q *pathQueue) endRound(r *round) {
 	mean := r.sum / time.Duration(r.samples)
 	q.standing = max(0, r.shortest-q.floor.record(mean))
+	q.fell = max(q.fell, q.opening-q.standing)
 	q.ripple += (mean - q.standing - q.ripple) / 4
 }

@@ -62,6 +62,9 @@ func (c *Controller) allowed() float64 {
 
 // burst returns how far sending may fall behind its pace, and catch up at once. Super-packets stay whole on a path with room to spare.
 func (c *Controller) burst() time.Duration {
+	if c.state == starting { // TCP leaves slow start if its acknowledgements are spread over half a round trip
+		return c.timeFor(c.Window())
+	}
 	if c.full || c.overflowing > 0 {
 		return lateness
 	}

@@ -24,6 +24,8 @@ func (p *policer) overflowed(now mono.Time) {
 	p.overflows = [2]reading{p.overflows[1], {p.acked, now}}
 }
 
+func (p *policer) everOverflowed() bool { return p.overflows[1].at != 0 }
+
 // Policed returns the bytes a second that a policer or a very short queue lets through, or 0 if that is not what holds the leg back.
 // A token bucket is empty at each overflow, so the mean since then is free of its bursts.
 func (c *Controller) Policed(now mono.Time) float64 {
@@ -41,7 +43,7 @@ func (c *Controller) becomePoliced() {
 	if c.policer.depth-c.queue.floor.value() < target/2 && plateau < 2*c.fair.size && !c.background.hides(plateau) {
 		plateau = min(plateau, max(c.fair.size, c.fair.plateau))
 	}
-	c.fair = newCubic(beta*plateau, plateau)
-	c.fair.step = renoStep(leastKept) // the overflow has cut it too
+	c.fair = cutCubic(plateau, gentleBeta)
+	c.fair.step = renoStep(beta) // the overflow has cut it too
 	c.size = c.fair.size
 }

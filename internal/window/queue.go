@@ -6,8 +6,22 @@ import (
 	"laneway/internal/mono"
 )
 
-// queueTarget is how long a flow's packets may keep waiting for the window, beside a round trip.
-const queueTarget = 10 * time.Millisecond
+const (
+	// queueTarget is how long a flow's packets may keep waiting for the window, beside a round trip.
+	queueTarget = 10 * time.Millisecond
+	// turnTarget is for a flow with less than a super-packet queued, which mostly waits for other flows' turns.
+	// To slow it would make its packets small, and so costly.
+	turnTarget = 100 * time.Millisecond
+	// minRTO is Linux's.
+	minRTO = 200 * time.Millisecond
+)
+
+// MaxWait returns the longest that a packet is worth keeping. When a path dies or slows, one signal in a round trip
+// is too few: TCP times out, and its retransmission must not wait behind the packets that it replaces.
+func (c *Controller) MaxWait() time.Duration {
+	rtt, _ := c.RTT()
+	return minRTO + 2*rtt
+}
 
 // Queue decides when one flow's queue at the sender tells TCP to slow down. Its zero value is ready for use.
 type Queue struct {
@@ -19,8 +33,12 @@ type Queue struct {
 // If it says so the packet, which may be a super-packet, is marked with CE, or else dropped.
 func (q *Queue) Signals(c *Controller, waited time.Duration, size, behind int, now mono.Time) bool {
 	rtt, _ := c.RTT()
+	allowed := queueTarget + rtt
+	if behind < superPacket {
+		allowed = turnTarget + rtt
+	}
 	switch {
-	case waited < queueTarget+rtt || float64(behind) < max(c.fair.size/2, Datagram):
+	case waited < allowed || behind == 0 || waited.Seconds()*c.rate < c.fair.size/2:
 		q.above = 0
 	case q.above == 0:
 		q.above = now

@@ -15,30 +15,34 @@ func (c *Controller) overflowed() bool {
 // backOff answers an overflow in a round that used so much of the window.
 func (c *Controller) backOff(used float64) {
 	r := &c.round
-	arrived := c.size * max(1-r.total.share(), 0.5)
+	arrived := c.size * max(1-r.total.share(), 0.25)
 	c.growth, c.overflowing = minGrowth, overflowEpochs
 	if c.state == policed || c.state == competing && c.size <= c.fair.size {
 		c.background.discount()
-		c.fair.cut(arrived)
+		c.fair = cutCubic(arrived, beta)
 		if c.state == policed {
+			c.fair = cutCubic(arrived, gentleBeta)
 			c.fair.step = renoStep(c.fair.size / c.size)
 		}
 		c.size = c.fair.size
 		return
 	}
 	c.background.learn(r.calm)
-	c.size = min(c.size, max(min(c.size, used)/2, c.last*c.span(0)))
+	c.size = min(c.size, max(min(c.size, used)/4, c.last*c.span(0)))
 	unwarned := r.marked || r.longest-c.queue.floor.value() < 2*target
 	switch {
 	case unwarned && c.wary > 0:
 		c.becomePoliced()
 	case c.state == competing:
-		c.fair.cut(arrived)
+		c.fair = cutCubic(min(c.fair.size, arrived), beta)
 		c.size = max(c.size, c.fair.size)
 	case c.state == starting:
-		c.state, c.fair = steady, newCubic(c.size, c.size)
-	case r.total.share() > 1-beta:
-		c.size *= beta
+		c.state, c.fair = steady, newCubic(c.size)
+		if c.queue.standing < noise { // a burst may have overflowed a path that is far from full
+			c.growth = maxGrowth / 2
+		}
+	case r.total.share() > 1-gentleBeta:
+		c.size *= gentleBeta
 	}
 	if unwarned {
 		c.wary = policedRounds
@@ -58,10 +62,13 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 			c.size = max(c.size, 2*carried*c.span(0))
 			break
 		}
-		c.state, c.growth, c.fair = steady, maxGrowth/2, newCubic(used, used)
+		c.state, c.growth, c.fair = steady, maxGrowth/2, newCubic(used)
 		c.size = max(c.size/2, min(c.size, carried*c.span(target)))
 	case steady:
+		c.matchTCP(took, rtt)
 		c.followDelay(carried)
+		// To yield further would tell no more, and the wait at the sender would cost TCP its own window.
+		c.size = max(c.size, min(used, c.fair.size, c.best/2*c.span(queue)))
 		if c.squeezed++; queue < noise || carried > squeezedShare*c.best && c.size > 4*minWindow {
 			c.squeezed = 0
 		}
@@ -70,10 +77,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		}
 	case competing:
 		c.followDelay(carried)
-		// A short queue that never overflows is held by legs like this one, and no TCP needs matching.
-		if c.size <= 2*c.fair.size && (c.overflowing > 0 || queue > 2*target) {
-			c.fair.grow(took, rtt, 1.1) // to make up for the drains
-		}
+		c.matchTCP(took, rtt)
 		c.size = max(c.size, c.fair.size)
 	case policed:
 		share := 0.6 // to make up for the slack that each epoch's test takes from any TCP
@@ -82,6 +86,19 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		}
 		c.fair.grow(took, rtt, share)
 		c.size = c.fair.size
+	}
+}
+
+// matchTCP grows the window that the leg may compete with.
+func (c *Controller) matchTCP(took, rtt time.Duration) {
+	switch {
+	case c.size > 2*c.fair.size:
+	case c.queue.standing < 2*target && (c.overflowing == 0 || c.state == steady): // only legs like this one hold so short a queue
+	case !c.policer.everOverflowed():
+		size := c.fair.size * (1 + firstGrowth*float64(took)/float64(rtt))
+		c.fair = newCubic(size)
+	default:
+		c.fair.grow(took, rtt, 0.8) // as the leg also takes what TCP leaves after its cuts
 	}
 }
 

@@ -32,7 +32,7 @@ type ack struct {
 	covers   int
 }
 
-// sender always has more to send.
+// sender has as much to send as a TCP that stays in slow start.
 type sender struct {
 	Controller
 	net *network
@@ -44,7 +44,8 @@ type sender struct {
 	// uncovered counts the datagrams that no ack covers, of which the last missing are lost. burst counts those that left together.
 	uncovered, missing, burst int
 	// due is when the receiver acknowledges unasked, or 0.
-	due mono.Time
+	due   mono.Time
+	acked int
 	// These are the times of the last of each.
 	sent, arrived mono.Time
 	wake, resumes mono.Time
@@ -75,7 +76,7 @@ func (s *sender) step(now mono.Time) {
 	}
 	for now >= s.wake {
 		room, next := s.Room(len(s.flight)*window.Datagram, now)
-		if room > 0 {
+		if room = min(room, s.acked+(10-len(s.flight))*window.Datagram); room > 0 {
 			s.send(min((room-1)/window.Datagram+1, 46), now)
 		} else if s.wake = next; next != mono.Never {
 			s.wake = next.Add(s.net.upTo(s.late))
@@ -142,6 +143,7 @@ func (s *sender) acknowledge(a ack, now mono.Time) {
 	}
 	d := s.flight[datagrams-1]
 	s.flight, s.wake = s.flight[datagrams:], now
+	s.acked += f.Acked
 	f.InFlight = len(s.flight) * window.Datagram
 	f.Sample = window.Sample{Sent: d.sent, Arrived: s.net.stamp(d.arrived), RTT: now.Sub(d.sent), Held: a.sent.Sub(d.arrived), Behind: d.behind, Backlogged: true}
 	s.Update(f, now)

@@ -39,9 +39,11 @@ type cubic struct {
 	tcp
 	plateau, from, reno float64
 	cut                 mono.Time
+	lost                bool
 }
 
-// CUBIC returns the controller of RFC 9438, which leaves slow start at a rise in delay.
+// CUBIC returns the controller of RFC 9438, as Linux has it: it leaves slow start at a rise in delay, and then grows
+// by at least 5% a round trip until its first loss.
 func CUBIC() Controller { return &cubic{tcp: newTCP()} }
 
 func (c *cubic) Update(f window.Feedback, now mono.Time) {
@@ -54,10 +56,15 @@ func (c *cubic) Update(f window.Feedback, now mono.Time) {
 	case f.Sent <= c.cut:
 	case f.Lost+f.Marked > 0:
 		keep(0.7)
+		c.lost = true
 	case c.cut != 0:
 		t := now.Sub(c.cut).Seconds() - math.Cbrt((c.plateau-c.from)/segment/0.4)
 		c.reno += 0.53 * segment * acked / c.window
-		c.window = min(c.window+acked/2, max(c.reno, c.plateau+0.4*segment*t*t*t))
+		least := c.reno
+		if !c.lost {
+			least = max(least, c.window+acked/20)
+		}
+		c.window = min(c.window+acked/2, max(least, c.plateau+0.4*segment*t*t*t))
 	case f.RTT > c.minRTT+max(4*ms, c.minRTT/8):
 		keep(1)
 	default:
