@@ -13,9 +13,6 @@ const (
 	// Lifetime is how long a stream goes on with nothing acknowledged.
 	// It outlasts the slowest failover. Older data would teach TCP a long round trip.
 	Lifetime = 3 * time.Second
-	// maxWait, beside two round trips, bounds a packet's wait for the window. When a path's rate falls by far, TCP's
-	// retransmission would otherwise wait behind seconds of queue. It is Linux's least timeout.
-	maxWait = 200 * time.Millisecond
 	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then.
 	memory = 2 * Lifetime
 )

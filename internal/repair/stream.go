@@ -194,8 +194,18 @@ func (s *Stream) stride(mtu int) int {
 	return min(s.width, mtu) - wire.ChunkHeaderLen
 }
 
+// outdated reports whether its repairs are old, and many for its leg, as after a failover to a much slower path.
+// TCP has timed out by then, and will send the same data again behind them.
+func (s *Stream) outdated(now mono.Time) bool {
+	w := &s.leg.Window
+	return len(s.lost) > 0 && s.next-s.oldest() > uint64(4*w.Window()) && now.Sub(s.kept.first().queued) > w.MaxWait()
+}
+
 // take adds to b a Burst of up to so many datagrams, repairs first. It returns nil if there is nothing to send.
 func (s *Stream) take(b *Batch, datagrams, stride int, now mono.Time) *Burst {
+	if s.outdated(now) {
+		s.End()
+	}
 	limit := uint64(datagrams * stride)
 	for len(s.lost) > 0 {
 		from := s.lost[0].From
@@ -225,9 +235,8 @@ func (s *Stream) dequeue(now mono.Time) {
 	s.waitingBytes -= len(r.bytes)
 	waited := now.Sub(r.queued)
 	signal := s.queue.Signals(&s.leg.Window, waited, len(r.bytes), s.waitingBytes, now)
-	rtt, _ := s.leg.Window.RTT()
 	// The last packet is spared, since its arrival tells TCP of the others' loss.
-	if stale := waited > maxWait+2*rtt && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
+	if stale := waited > s.leg.Window.MaxWait() && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
 		s.leg.counts.Dropped += r.segments
 		s.release(r)
 		return
