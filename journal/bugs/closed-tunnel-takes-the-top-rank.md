@@ -38,3 +38,6 @@ Where the network itself reorders, a sender that went A, A, B and one that went 
 | Nebula is back on A for under 100 ms, or sends there for less than that and then nothing for 1 s | That data is dropped as late, if its flow had used B |
 | Nebula goes back while our close is on its way | That data is dropped: a round trip's at most |
 | It goes back and comes forward again, all before we have its reply | What it sent on A is dropped |
+
+**Seen once, and not traced.** `TestRelayedNebulaOutlivesTheRenewalsOfAHostWithTwoAddresses` failed at 42f5df2, on a busy machine, with `LANELAB_SEED=220699287`. The renewing host dropped 50 datagrams of one relayed 1.10.3 as `late`,
+in a hole of 509 ms, which is far longer than a brief return. Nothing else was dropped, so the relay was not lost. The test then passed 20 runs of 20, both at d7a412f and at 6848202.
