@@ -10,6 +10,7 @@ import (
 
 	"laneway/internal/fleet/admin"
 	"laneway/internal/fleet/store"
+	"laneway/internal/lab/postgres"
 	"laneway/internal/pki"
 )
 
@@ -146,4 +147,18 @@ func TestNoJoinIsConfirmedThatARestoreWouldForget(t *testing.T) {
 	r.stop()
 	r.dir = backup
 	wantError(t, r.serve().newHost().tryJoin(token), "is spent")
+}
+
+func TestACommandGivesUpOnADatabaseThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.database = newDatabase(t)
+	r.serve().token()
+	r.stop()
+	check(t, postgres.Exec(r.database, `CREATE FUNCTION hang() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); END';
+		CREATE TRIGGER hang BEFORE INSERT ON tokens EXECUTE FUNCTION hang()`))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	_, err := laneway(ctx, "fleet", "--dir", r.dir, "token")
+	wantError(t, err, "database: no answer in")
 }

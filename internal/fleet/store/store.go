@@ -23,6 +23,8 @@ const (
 	maxReaders = 8
 	// connectTime is for a URL with no connect_timeout, with which pgx would wait for ever.
 	connectTime = 10 * time.Second
+	// statementTime bounds the wait for each answer, and so not a transaction that imports a large directory.
+	statementTime = 20 * time.Second
 )
 
 //go:embed schema.sql
@@ -149,13 +151,21 @@ func withHead(query string, f func(*Tx) error) func(*Tx) error {
 	}
 }
 
-func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx) error) error {
+func (s *Store) transact(ctx context.Context, options *sql.TxOptions, f func(*Tx) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(statementTime, cancel)
+	defer func() {
+		if !silence.Stop() && err != nil {
+			err = failed(fmt.Errorf("no answer in %v", statementTime))
+		}
+	}()
 	tx, err := s.db.BeginTx(ctx, options)
 	if err != nil {
 		return failed(err)
 	}
 	defer tx.Rollback() //nolint:errcheck // it does nothing after a commit
-	if err := f(&Tx{ctx: ctx, sql: tx}); err != nil {
+	if err := f(&Tx{ctx: ctx, sql: tx, silence: silence}); err != nil {
 		return err
 	}
 	return failed(tx.Commit())

@@ -12,6 +12,8 @@ type Tx struct {
 	ctx  context.Context
 	sql  *sql.Tx
 	head int64
+	// silence ends the transaction, unless another statement begins in time.
+	silence *time.Timer
 }
 
 // Head is the number of the latest change to a host, a token or a setting.
@@ -35,12 +37,14 @@ func (tx *Tx) Includes(seq int64) (bool, error) {
 }
 
 func (tx *Tx) exec(query string, args ...any) error {
+	tx.silence.Reset(statementTime)
 	_, err := tx.sql.ExecContext(tx.ctx, query, args...)
 	return failed(err)
 }
 
 // each calls scan for each row of a query.
 func (tx *Tx) each(scan func(*sql.Rows) error, query string, args ...any) error {
+	tx.silence.Reset(statementTime)
 	rows, err := tx.sql.QueryContext(tx.ctx, query, args...)
 	if err != nil {
 		return failed(err)
