@@ -12,7 +12,7 @@ Each test in the first two tables failed before its fix.
 | A backup from before any lighthouse had joined signed at once | It looked like a new fleet | A backup is marked | `TestABackupFromBeforeAnyLighthouseJoinedCatchesUp` |
 | With the lighthouses down a join was confirmed, which a restore would forget | The wait for a ledger was a courtesy of 2 s | The join waits | `TestNoJoinIsConfirmedThatARestoreWouldForget` |
 | A host admitted peers after 10 s while its lighthouse offered a newer policy, and showed no problem | See below | | `TestAHostAdmitsNobodyWhileALighthouseOffersANewerPolicy`, `TestAHostThatGivesUpOnANewerPolicySaysSo` |
-| Commands waited for ever for a silent PostgreSQL | pgx has no default timeout | 10 s to connect | `TestACommandGivesUpOnADatabaseThatIsSilent` |
+| Commands waited for ever for a silent PostgreSQL | pgx has no default timeout | 10 s to connect, and 20 s for a statement | `TestACommandGivesUpOnADatabaseThatIsSilent`, `TestACommandGivesUpOnADatabaseThatFallsSilent` |
 | `fleet status` did not show the expiring certificate of a host that cannot reach the authority, which is how a joined host comes to have one | Only the host reported it | The authority does too | `TestStatusWarnsOfEachCertificateThatIsNotBeingRenewed` |
 
 A change of CA that was finished at a second authority left the retired CA in the first one's directory, for `init` to sign with. `serve` now updates its own: `TestANewCAThatIsBegunAtOneAuthorityAndFinishedAtAnother`.
@@ -53,19 +53,25 @@ A revocation does not wait for a ledger, since it is urgent and the hosts hand i
 
 ## Faults under load
 
-A throwaway variant of `TestAFleetKeepsItsWordThroughFaults` ran once, before joins came to wait for a ledger. Of 366 joins and 184 revocations, no address was given twice, none was lost, and the token's count was exact. A tunnel lost 0 of 46,269 datagrams.
+A throwaway variant of `TestAFleetKeepsItsWordThroughFaults` ran three times. The first passed. In the second, a `revoke` that was cut off in a statement never returned.
+I had seen that gap, and guessed wrongly that it was too narrow to matter. The third had the fix: of 397 joins and 199 revocations, no address was given twice, none was lost, and the token's count was exact. A tunnel lost 0 of 49,806 datagrams.
 
-| Fault | Work went on after |
+| Fault | Work went on after, in the three runs |
 |---|---|
-| PostgreSQL cut off for 11 s, with its old connections silent for good: one authority, and two | 9.5 s, 11.3 s |
-| PostgreSQL's disk full for 23 s. Commands named the cause | 0.3 s |
-| `rotate-ca` ended early three times, in two authorities' directories, with an authority killed or paused between | 1.6 s at most |
+| PostgreSQL cut off for 11 s, with its old connections silent for good, under one authority and two | 9.5 to 21.7 s |
+| PostgreSQL's disk full for 23 s. A command that failed named the cause | 0.3 to 0.6 s |
+| `rotate-ca` ended early three times, in two authorities' directories, with an authority killed or paused between | 2.0 s at most |
 
-With the wait, 1,000 joins at once took 2.9 s on SQLite and 8.6 s on PostgreSQL, in one run on 3 cores of a very busy machine.
+The ledger's own step queues behind a crowd of joins, so with a wait of 2 s they were refused and came again. A join now waits 5 s more.
+
+| 1,000 joins at once on PostgreSQL, alternately with the old code, on 3 cores of a very busy machine | Seconds |
+|---|---|
+| Confirmed after 2 s, stored or not | 4.8 to 6.3, in 6 runs |
+| Refused after 2 s | 7.5, 7.9, 10.4. Among 9,000 hosts, 17.5 |
+| Refused after 7 s | 5.8, 5.8, 5.9 |
 
 ## Left open
 
 - The snapshot in the table above. The manual says to start every lighthouse first.
 - A certificate that the directory has no record of cannot be blocked by name, and works until it expires. With any token that allows its name, its holder can have it renewed, unless its address is a revoked host's.
-- A command whose PostgreSQL falls silent after it has connected waits for TCP to give up.
 - A revocation that no lighthouse or host has stored is lost with the database.

@@ -140,7 +140,7 @@ func TestNoJoinIsConfirmedThatARestoreWouldForget(t *testing.T) {
 	r.add("lost")
 	backup := r.backUp()
 	north.stop()
-	wantError(t, late.tryJoin(token, "--timeout", "8s"), "until a lighthouse has stored it")
+	wantError(t, late.tryJoin(token, "--timeout", "15s"), "until a lighthouse has stored it")
 	wantText(t, r.run("revoke", "lost"), "warning: no lighthouse has stored this")
 	north.start()
 	late.join(token)

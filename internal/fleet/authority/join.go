@@ -17,6 +17,9 @@ import (
 	"laneway/internal/units"
 )
 
+// crowdWait leaves a host the time to hear why its join waits.
+const crowdWait = 5 * time.Second
+
 var errUnwitnessed = protocol.Refuse(http.StatusServiceUnavailable,
 	"a join waits until a lighthouse has stored it: let one reach the authority, or revoke those that are gone for good")
 
@@ -27,21 +30,22 @@ func (a *authority) join(ctx context.Context, from caller, j *protocol.Join) (*p
 		return nil, err
 	}
 	var h *store.Host
-	var toStore int64 // how far a lighthouse must have the ledger
+	var head int64
 	if err := a.issue(ctx, func(tx *store.Tx, trust *store.Trust) (err error) {
-		if h, err = a.admit(tx, trust, e, from, j); err != nil {
-			return err
-		}
-		kept, err := tx.HasWitness()
-		if kept && !a.TrustDatabase {
-			toStore = tx.Head()
-		}
+		h, err = a.admit(tx, trust, e, from, j)
+		head = tx.Head()
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	if w, _ := a.witnessed.load(); w.Head < toStore {
-		return nil, errUnwitnessed
+	// In a crowd the ledger queues behind the other joins, and a request that was repeated would lengthen that queue.
+	w := a.witnessed.await(ctx, crowdWait, func(w store.Witnessed) bool { return w.Covers(head) })
+	if w.Head < head && !a.TrustDatabase {
+		if kept, err := store.Read(ctx, a.Store, (*store.Tx).HasWitness); err != nil {
+			return nil, err
+		} else if kept {
+			return nil, errUnwitnessed
+		}
 	}
 	a.Log.Info("A host has joined", "name", h.Current.Name, "address", h.Current.Addrs[0], "from", from.addr)
 	return &protocol.Update{Policy: e.Bytes, Certificate: h.Certificate}, nil
