@@ -22,7 +22,6 @@ const maxStall = time.Second
 type peerStreams struct {
 	// agreed is the epoch of the peer's run that takes streams, or 0.
 	agreed atomic.Uint64
-	wanted atomic.Bool
 	// mu guards the streams to the peer, and the windows of all its legs.
 	mu sync.Mutex
 	// awaiting has the legs with chunks in flight, which an Ack may name.
@@ -31,21 +30,9 @@ type peerStreams struct {
 	from     repair.Receiver
 }
 
-// StreamUse is how far transfers to a peer cross as streams.
-type StreamUse uint8
-
-const (
-	// StreamsRefused ends any that there are.
-	StreamsRefused StreamUse = iota
-	// StreamsAgreed lets them go on, and begins none.
-	StreamsAgreed
-	// StreamsWanted begins one for each transfer.
-	StreamsWanted
-)
-
-// SetStreams applies to the run of the peer that t belongs to.
-func (t *Tunnel) SetStreams(use StreamUse) {
-	if t.peer.streams.wanted.Store(use == StreamsWanted); use != StreamsRefused {
+// SetStreams says whether transfers to the run of the peer that t belongs to cross as streams. If not, each that is one ends with its next packet.
+func (t *Tunnel) SetStreams(use bool) {
+	if use {
 		t.peer.streams.agreed.Store(t.PeerEpoch())
 	} else {
 		t.peer.streams.agreed.CompareAndSwap(t.PeerEpoch(), 0)
@@ -65,8 +52,7 @@ func (s *sender) continues(from *sender) bool {
 
 // startsStream reports whether f, which has none, should begin one with the item.
 func (f *flow) startsStream(it *item, leg *sender) bool {
-	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice &&
-		leg.lane.tunnel.peer.streams.wanted.Load() && leg.takesStreams()
+	return f.place.Heavy() && it.Info.Proto == packet.TCP && len(it.Data) >= place.FullSegment && it.SegmentLen() >= minSlice && leg.takesStreams()
 }
 
 // beginStream follows moveTo, whose generation the stream takes.

@@ -46,7 +46,7 @@ func newTransfer(t testing.TB, edits ...func(*config.Firewall, *plane.Config)) (
 }
 
 func (tr *transfer) openLanes() {
-	tr.ab.SetStreams(plane.StreamsWanted)
+	tr.ab.SetStreams(true)
 	tr.openLane()
 	tr.openLane()
 	tr.use(1)
@@ -109,7 +109,7 @@ func (tr *transfer) expectMissing(want int) {
 
 func (tr *transfer) upgradeSender() {
 	tr.upgrade(new(stream), func(*config.Firewall, *plane.Config) {})
-	tr.ab.SetStreams(plane.StreamsWanted)
+	tr.ab.SetStreams(true)
 }
 
 func (tr *transfer) upgradeReceiver() {
@@ -234,7 +234,7 @@ func TestReceiverHandsOverAStreamThatWaitsForARepair(t *testing.T) {
 func TestStreamThatMustEndSendsItsQueueFirst(t *testing.T) {
 	for name, end := range map[string]func(*transfer){
 		"upgrade":         (*transfer).upgradeSender,
-		"offer withdrawn": func(tr *transfer) { tr.ab.SetStreams(plane.StreamsRefused); tr.w.now = tr.w.now.Add(10 * ms) },
+		"offer withdrawn": func(tr *transfer) { tr.ab.SetStreams(false); tr.w.now = tr.w.now.Add(10 * ms) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, tr := newTransfer(t)

@@ -110,7 +110,7 @@ func TestTransfersAreStreamsOnlyWhereTCPCannotFillThePath(t *testing.T) {
 				s.startAll()
 				s.AddTransfer(a, b, sim.TransferOptions{})
 				s.run(2 * second)
-				streams := b.PlaneStats().StreamBytesIn > 0
+				_, streams := s.Until(100*ms, ms, func() bool { return a.PlaneStats().StreamBytesOut > 0 })
 				s.want(streams == c.streams, "the transfer is a stream: %t", streams)
 			})
 		})
