@@ -10,7 +10,7 @@ package repair
 import "time"
 
 const (
-	// Lifetime is how long a stream goes on with nothing acknowledged.
+	// Lifetime is how long a stream goes on repairing one packet.
 	// It outlasts the slowest failover. Older data would teach TCP a long round trip.
 	Lifetime = 3 * time.Second
 	// memory is how long a receiver remembers a silent stream. Its sender has ended it by then.

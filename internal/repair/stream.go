@@ -75,8 +75,6 @@ type Stream struct {
 	next, end uint64
 	// lost is to be sent again, but for what has since been acked.
 	acked, lost ranges
-	// advanced is when something was last acknowledged, or it ceased to be empty.
-	advanced mono.Time
 }
 
 // NewStream returns an empty stream on a leg.
@@ -90,9 +88,6 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 		r.buffer.Release()
 		return false
 	}
-	if s.Empty() {
-		s.advanced = now
-	}
 	r.queued, s.width = now, max(s.width, r.width)
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
@@ -103,12 +98,14 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 // Empty reports whether all that it took has been acknowledged or dropped.
 func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
 
-// Stalled returns for how long it has held something, with nothing acknowledged.
+// Stalled returns by how much its oldest packet has outstayed the longest wait for the window.
 func (s *Stream) Stalled(now mono.Time) time.Duration {
-	if s.Empty() {
-		return 0
+	for _, records := range [...]*fifo[Record]{&s.kept, &s.waiting} {
+		if records.len() > 0 {
+			return now.Sub(records.first().queued) - s.leg.Window.MaxWait()
+		}
 	}
-	return now.Sub(s.advanced)
+	return 0
 }
 
 // Ended may be called from any goroutine.
@@ -165,9 +162,11 @@ func (s *Stream) acknowledge(from, to uint64, now mono.Time) {
 		return
 	}
 	s.acked.add(from, to)
-	s.advanced = now
 	for s.kept.len() > 0 && s.kept.first().end() <= s.oldest() {
 		s.release(s.kept.pop())
+	}
+	if s.Stalled(now) > Lifetime {
+		s.End()
 	}
 }
 
