@@ -68,9 +68,9 @@ So on a full path no tuning of the code gets within 5% of plain.
 | An acknowledgement every 2 ms, not about every 0.5 | None: 2.94 (2.89 to 3.31) against 3.08 (2.95 to 3.51) on `main` |
 | The short queue above | 3.15 (3.05, 3.26) against 2.85 (2.76, 2.93), for a point of capacity. Plain had 3.70 |
 
-## So streams begin only where they gain
+## So streams are used only where they gain
 
-`lanes/streams.go` begins them if every path's round trip is 3 ms or more, or once losses with no standing queue have gone on for 0.2 s, and never beside 128 other transfers.
+The first rule, *plain first*, began them if every path's round trip was 3 ms or more, or once losses with no standing queue had gone on for 0.2 s, and never beside 128 other transfers.
 
 | Two seeds, in turn | Off | On |
 |---|---|---|
@@ -80,7 +80,17 @@ So on a full path no tuning of the code gets within 5% of plain.
 | `busy/300/open` | 3.17, 3.37 | 2.69, 3.02 |
 | `busy/100/shaped` | 1.03, 1.08 | 0.92, 0.96 |
 
-The price is a slow start on a short lossy path, since TCP has met losses before its stream begins. The first 4 or 5 s of `main-loss` had 54 and 69%, where always streaming had 76 to 84% on the same cores.
+Its price was a slow start on a short lossy path, since TCP had met losses before its stream began: `main-loss` [fell to 38 to 58%](windows-timed.md). It is in `experiments/repair`.
+The rule that is kept in `lanes/streams.go`, *streams first*, begins with streams, and ends them after 0.4 s unless it has found such losses.
+
+| Four seeds of 4 s, in turn | Plain first | Streams first |
+|---|---|---|
+| `main-loss`, % of capacity | 75, 71, 67, 73 | 88, 85, 88, 94 |
+| `main`, Gbit for each CPU-second | 4.05, 3.92, 4.30, 3.72 | **3.20**, 3.97, **3.26**, 3.86 |
+| `main`, TCP's retransmissions | 1,650 to 3,291 | 0, 20,316, 2,104, 19,346 |
+
+By the CPU, two of those runs took `main` for lossy. In the others, the likely cause of the retransmissions is that a stream sends its whole queue as it ends.
+Counting every loss in those 0.4 s, with a queue or without, took `main` for lossy in all of three runs. The windows overflowed its queues, and lost 0.6%.
 
 In `flows1000` the hosts' cores are the limit, and no path is. Windows grew to 150 to 310 MB, since a wait in a socket is not the path's delay, and over 300,000 packets were dropped at the sender.
 The likely cause is that a peer's 256 MiB was full, as the legs were not backlogged. The limit of 128 avoids that case, and does not cure it.
@@ -96,7 +106,8 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 
 ## Checks with it on
 
-- `lanelab chaos` held every promise for 60 s with all transfers as streams.
+- `lanelab chaos` held every promise for 60 s with all transfers as streams, and for 10 minutes on paths of 10 ms, where TCP waited at most 2.17 s after a fault of a path or link. Both runs came before it could see reordered TCP.
+- Race-detector builds carried transfers both ways at 0.5% loss, through a renewal and a close, with no report.
 - Of 70 end-to-end tests of lanes, order, failover, upgrades, caps and ECN, with all transfers as streams, 66 passed. Two failures were not of streams: timers that `mesh` left behind, and an interrupted upgrade that stalled a Nebula's transfers as long.
   The other two are below.
 
@@ -105,7 +116,7 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 Before it is on by default:
 
 1. **Failover to a much slower path, and stalls of relayed pairs.** The independent check has both.
-2. **A busy server's CPU**, 12% above plain, and `main`'s 3 to 7%. Whether `main` began streams in those runs was not looked at.
+2. **CPU.** The rule takes `main` for lossy in half its runs. A busy server paid 12% under plain first, with streams to 26 or 27 of 100 shaped clients, and was not measured under streams first.
 3. **Policers and `main-wan`** gain little.
 4. **`TestOrderOfWholeAndFragmentedDatagrams`**, without `CAP_BPF`, once had 4 UDP datagrams out of order, at a load of over 300. Neither daemon dropped any, and UDP is never a stream. In 20 more runs, half of them with streams, none was out of order, and one with streams lost 1,411. The cause is not known.
 5. **`TestSlowFlowsLeaveALossyPathAndStayOffIt`** fails 1 seed in 16, and none with streams off: a slow flow is back on the lossy path after 3.7 s. It also knows flows by their datagrams' length, so it must leave out chunks and acknowledgements.

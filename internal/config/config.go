@@ -249,8 +249,9 @@ type Lanes struct {
 	CountSet bool // the file sets lanes.count; otherwise lanes on demand may reach MaxLanes
 	Open     LaneOpen
 	Ports    PortRange // local ports; the zero value lets the kernel choose
-	// Windows gives each lane a window and repairs its losses, which fills long, lossy and shallow paths. It is off by default
-	// until its costs and fairness are proved. Turn it on at both ends of such a path. See journal/repair.md.
+	// Windows gives each lane a window and repairs its losses. At 0.1% loss, transfers then fill 90% of their paths in place of 20%.
+	// It is off because it costs up to 40% more CPU for each byte, and some failovers stall TCP for longer with it.
+	// Turn it on at both ends of a path that loses at random. See journal/repair.md.
 	Windows bool
 	GiveWay bool // slow a transfer that delays light flows on its path
 	Links   Links
