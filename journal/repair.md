@@ -91,6 +91,7 @@ The rule that is kept in `lanes/streams.go`, *streams first*, begins with stream
 
 By the CPU, two of those runs took `main` for lossy. In the others, the likely cause of the retransmissions is that a stream sends its whole queue as it ends.
 Counting every loss in those 0.4 s, with a queue or without, took `main` for lossy in all of three runs. The windows overflowed its queues, and lost 0.6%.
+Under streams first, `unshaped8` has 37.8 Gbit/s twice, against 39.6 and 39.1 with streams off. `flows1000` has 19.6 and 16.8, against 23.8 and 18.3.
 
 In `flows1000` the hosts' cores are the limit, and no path is. Windows grew to 150 to 310 MB, since a wait in a socket is not the path's delay, and over 300,000 packets were dropped at the sender.
 The likely cause is that a peer's 256 MiB was full, as the legs were not backlogged. The limit of 128 avoids that case, and does not cure it.
@@ -115,7 +116,8 @@ The likely cause is that a peer's 256 MiB was full, as the legs were not backlog
 
 Before it is on by default:
 
-1. **Failover to a much slower path, and stalls of relayed pairs.** The independent check has both.
+1. **Failover to a much slower path.** Since a stream is bounded by the age of its oldest packet, four runs stalled TCP for 2.6, 1.6, 1.3 and 2.1 s. With streams off it is 1.0 s at most.
+   The independent check saw 12.3 s in one run of 11 before that, so four prove little. Its seed that stalled a relayed pair for 4 s has passed once since.
 2. **CPU.** The rule takes `main` for lossy in half its runs. A busy server paid 12% under plain first, with streams to 26 or 27 of 100 shaped clients, and was not measured under streams first.
 3. **Policers and `main-wan`** gain little.
 4. **`TestOrderOfWholeAndFragmentedDatagrams`**, without `CAP_BPF`, once had 4 UDP datagrams out of order, at a load of over 300. Neither daemon dropped any, and UDP is never a stream. In 20 more runs, half of them with streams, none was out of order, and one with streams lost 1,411. The cause is not known.

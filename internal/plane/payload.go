@@ -136,6 +136,8 @@ func (in *Inbound) chain(d *datagram, w *offload.Whole, payload []byte, now mono
 	limit := offload.MaxPacket
 	if io, ok := in.io.(BigIO); ok && io.BigTCP(now) {
 		limit = offload.MaxBigPacket
+	} else if !d.IsChunk() { // only a stream has heads of short packets
+		return false
 	}
 	if !r.Chain(w, payload, limit) {
 		return false
