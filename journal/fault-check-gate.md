@@ -28,7 +28,7 @@ The first five seeds ran 557f4c2, and the others builds from 6fdf69f on. Streams
 | 81109 mixed | Renewals and pauses, under a rate cap | A host dropped 673 packets at its cap | Thousands lost |
 | 81103, 81104, 81108, 81110 | All; 81108 with IPv6 and full paths | None | |
 
-The stalls between Laneways in 81106 were not traced. In two runs, one with each binary, a daemon took 20 s to exit. One had logged its end and had been killed, so it was probably waiting in the kernel.
+The stalls between Laneways in 81106 were not traced. In eight more runs of each build, neither had such a TCP stall. UDP into a NAT stalled for 3.9 s in one of ours, and for 3.0 and 5.4 s in two of da8302b. In two runs, one with each binary, a daemon took 20 s to exit. One had logged its end and had been killed, so it was probably waiting in the kernel.
 
 ## In simulation
 

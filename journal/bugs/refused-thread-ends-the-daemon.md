@@ -18,3 +18,7 @@ A daemon on four cores started with 11 or 12 and grew to 15 under load. In a cgr
 **What is left.** The runtime can still ask for more, if over six threads wait in the kernel while every P is busy. An upgrade needs a new process, so it fails with the kernel's error, and the old daemon carries on.
 
 **Test.** `TestDaemonCarriesOnWhenTheHostHasNoThreadsLeft`.
+
+**The daemon that vanished, seen again.** In 1 of 8 runs of da8302b on seed 81106, an upgraded daemon was gone 23 s after its upgrade. That run kept no log, and five that would have did not repeat it. This build had none in 8.
+No sign of a lack of threads or memory was seen. Its last packets left just as the rig finished restarting another host, which had taken 8 s.
+One guess is a signal meant for an ended process: the machine had 32,768 ids, reused them within minutes, and a signal to any thread's id reaches its process. **The cause is still unknown.**
