@@ -31,7 +31,7 @@ func (c *Controller) Room(inFlight int, now mono.Time) (room int, next mono.Time
 	if c.paced > now {
 		return 0, c.paced
 	}
-	return min(room, 1+int(c.pace()*(min(now.Sub(c.paced), c.burst())+lateness/4).Seconds())), mono.Never
+	return min(room, 1+int(c.pace()*(min(now.Sub(c.paced), c.burst())+c.lead()).Seconds())), mono.Never
 }
 
 // Sent charges what has left, which inFlight includes.
@@ -58,6 +58,14 @@ func (c *Controller) allowed() float64 {
 	default:
 		return c.size
 	}
+}
+
+// lead returns how far sending may be ahead of its pace. More means fewer wake-ups, but a short queue has no room for it.
+func (c *Controller) lead() time.Duration {
+	if c.overflowing > 0 && (c.state != policed || c.policer.depth > target/2) {
+		return lateness / 4
+	}
+	return lateness
 }
 
 // burst returns how far sending may fall behind its pace, and catch up at once. Super-packets stay whole on a path with room to spare.
