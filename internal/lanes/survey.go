@@ -113,6 +113,9 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 	return lanes
 }
 
+// policedBits is how much a slow lane may send after a loss, and still count as policed.
+const policedBits = 4e6
+
 func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	full := l.isFull(now)
 	s := schedule.Lane{
@@ -122,7 +125,8 @@ func (l *lane) scheduled(flows float64, now mono.Time) schedule.Lane {
 	// A window meets its policer only now and then. In between it may be growing into room that another lane has left.
 	window := l.Window()
 	if limit := 8 * window.Policed(now); limit > 0 {
-		s.Goodput, s.Policed = min(limit, 2*s.Goodput), now.Sub(l.droppedAt) < l.memory()
+		since := now.Sub(l.droppedAt)
+		s.Goodput, s.Policed = min(limit, 2*s.Goodput), since < l.memory() || since.Seconds()*limit < policedBits
 		s.Full = s.Policed
 	}
 	return s
