@@ -194,6 +194,7 @@ func (c *Controller) Inherit(from *Controller, samePath bool, _ mono.Time) {
 	if samePath {
 		*c = *from
 	} else {
-		c.size, c.delays.bare = from.rate*from.span(0)/2, from.delays.bare
+		first := min(max(from.allowed(), initialWindow/8), initialWindow) // a flow from a slow path may well find another
+		c.size, c.delays.bare = max(from.rate*from.span(0)/2, first), from.delays.bare
 	}
 }

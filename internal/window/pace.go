@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"time"
 
 	"laneway/internal/mono"
@@ -50,7 +51,7 @@ func (c *Controller) Window() int { return int(c.allowed()*9/8 + c.pace()*(minSp
 func (c *Controller) allowed() float64 {
 	switch c.state {
 	case unmeasured:
-		return max(c.size, initialWindow)
+		return cmp.Or(c.size, initialWindow)
 	case starting:
 		return c.size * 5 / 4
 	case draining:
