@@ -67,6 +67,8 @@ Every 4 s it drains the queue and tries delay again. Single seeds in a deep queu
   Pacing a new leg spread the inner acknowledgements, and CUBIC left slow start at 500 of 9,000 datagrams, as HyStart would. And Linux's CUBIC grows 5% a round trip until its first loss, which RFC 9438 does not.
   Matching all 5% left the rival 56%, so it is 3%.
 - **Starting with half a dead path's rate** floods a slow one. The rate now halves at each timeout.
+- **Shedding only by age** kept up to 770 kB for a path of 2 Mbit/s, in 26 seeds of 100 of `TestQueueOfAFastPathDoesNotHoldUpASlowOne`. Dropping the oldest beyond a bound in bytes failed 12,
+  with stalls of up to 12 s, probably because the oldest is the retransmission that TCP needs. Refusing the newest fails one: seed 43 keeps 264 kB, against a limit of 250.
 
 ## The scheduler
 

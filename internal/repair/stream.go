@@ -84,7 +84,7 @@ func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
 
 // Push takes r, and returns false if it has dropped it.
 func (s *Stream) Push(r Record, now mono.Time) bool {
-	if s.Ended() || !s.share.take(len(r.buffer.Bytes)) {
+	if s.Ended() || s.waitingBytes > s.leg.Window.MaxBacklog() || !s.share.take(len(r.buffer.Bytes)) {
 		r.buffer.Release()
 		return false
 	}
@@ -197,7 +197,7 @@ func (s *Stream) stride(mtu int) int {
 // TCP has timed out by then, and will send the same data again behind them.
 func (s *Stream) outdated(now mono.Time) bool {
 	w := &s.leg.Window
-	return len(s.lost) > 0 && s.next-s.oldest() > uint64(4*w.Window()) && now.Sub(s.kept.first().queued) > w.MaxWait()
+	return len(s.lost) > 0 && s.next-s.oldest() > uint64(4*w.Window()+2*wire.MaxGSOBytes) && now.Sub(s.kept.first().queued) > w.MaxWait()
 }
 
 // take adds to b a Burst of up to so many datagrams, repairs first. It returns nil if there is nothing to send.

@@ -23,6 +23,9 @@ func (c *Controller) MaxWait() time.Duration {
 	return minRTO + 2*rtt
 }
 
+// MaxBacklog returns how much may wait: what can leave within MaxWait. The newest is refused, since TCP puts the retransmission that it needs most first.
+func (c *Controller) MaxBacklog() int { return int(c.pace() * c.MaxWait().Seconds()) }
+
 // Queue decides when one flow's queue at the sender tells TCP to slow down. Its zero value is ready for use.
 type Queue struct {
 	above mono.Time // since when every packet has waited too long, or 0
