@@ -33,3 +33,18 @@ Capacity allows for Nebula's framing, and ours is lighter, so a share can pass 1
 
 **Why they were not turned on by default at that commit.** Behind a queue of 100 ms our transfer keeps a quarter of its share. Behind a policer others keep under 80% of theirs.
 `main-loss` had been 92, 90 and 87 at 7510852, where `flows1000` collapsed to 6 Gbit/s, so no commit had yet shown both. `main`'s cost in CPU varied from nothing to a third.
+
+## Again, at ea4a67c
+
+Six runs of 4 s in turn. The machine's host was busy: its vCPUs waited for 15 to 95 s in all but one run of each build, the fifth. So only large differences count.
+
+| Case | da8302b | Windows off, the default | Windows on |
+|---|---|---|---|
+| `main-loss`, % of capacity | 16, 17, 9, 12, 19, 17 | | 93, 60, 72, 96, 94, 93 |
+| `main`, % of capacity | 82, 97, 46, 62, 99, 93 | 92, 86, 86, 81, 99, 85 | 97, 99, 100, 98, 99, 99 |
+| `main`, Gbit for each CPU-second | 2.26, 2.21, 2.02, 2.12, 2.44, 2.35 | 2.26, 2.18, 2.40, 2.16, 2.46, 2.23 | 1.93, 1.94, 2.04, 2.16, 2.27, 2.07 |
+| `unshaped8`, Gbit/s | 19.6, 32.2, 11.7, 21.1, 37.2, 24.3 | 25.1, 35.0, 32.5, 34.2, 36.9, 27.2 | |
+| `single`, Gbit/s | 5.2, 7.0, 5.1, 6.2, 8.4, 7.6 | 6.3, 7.9, 8.2, 8.2, 8.1, 7.5 | |
+
+With default settings nothing differs beyond the noise, but one doubt remains. In the quiet runs here and at d97e128, `single` had 8.1, 9.0 and 8.8 Gbit/s against da8302b's 8.4, 9.9 and 10.0.
+[The default qdisc](bugs/shaper-cannot-be-added.md) was not the cause.
