@@ -29,6 +29,6 @@ Repeating one message 1 throughout, ever more rarely, was not tried: a paused se
 **A third fix.** Those ideas looked at the wrong end. The sender has data and is already dialling, and lacks only an address. The receiver's tests bring one, under the index of the tunnel that has ended.
 So a host remembers whose each ended tunnel was (`mesh/dial/departed.go`), and sends a waiting message 1 to the source of such a datagram.
 It tells a stranger nothing, as `send_recv_error: never` intends: only someone who saw the tunnel knows the index. The test passes on 20 seeds.
-A first version kept the last 4,096 for ever, against promise 5, and `TestTenThousandCyclesLeaveNothing` found 344 kB. An entry now goes within 10 s of the last failed handshake being forgotten.
+A first version kept the last 4,096 for ever, against promise 5, and `TestTenThousandCyclesLeaveNothing` found 344 kB. A second kept it for a minute after a failed handshake, which `TestNoOrphansHoweverATunnelEnds` caught. An entry now goes within 10 s of the last handshake, so a stream that pauses for seconds in the outage may lose it.
 
 **Tests.** `TestReceiverBehindARestartedNATGetsItsStreamBack` failed before with outages of 3, 8 and 12 s; that of 60 s was added with the fix, and those of 150 and 300 s failed before the second. The script passes as it is, with `--down 20`, and with `--down 3 --new-address`.

@@ -33,9 +33,7 @@ func (d *Dialer) Departed(t *hostmap.Tunnel, now mono.Time) {
 }
 
 func (d *Dialer) forgetUnwanted(now mono.Time) {
-	maps.DeleteFunc(d.departed.byIndex, func(_ wire.Index, peer netip.Addr) bool {
-		return d.byAddr[peer] == nil && !d.failures.has(peer)
-	})
+	maps.DeleteFunc(d.departed.byIndex, func(_ wire.Index, peer netip.Addr) bool { return d.byAddr[peer] == nil })
 	if len(d.departed.byIndex) == 0 {
 		d.departed.byIndex = nil
 	} else {
