@@ -40,5 +40,8 @@ It would also slow each return on a long path, so it was not taken.
 
 The last mostly works, but puts a tunnel on a metered link for no gain, and takes five special cases.
 
+**A regression of the fix between Laneways.** Where a filter dropped the probes from pool ports, their loss was laid on the whole link, and the base left a path that lost nothing for the backup.
+`TestPeerStaysOffALinkThatOnlySends` failed 6 runs of 60, and none at da8302b. A link now counts as lossy only if the base's own path loses too, and the test failed none of 50.
+
 **Tests.** `TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy`, whose tunnel stayed in six runs of six before. `TestLanewaysTakeTheirBackupWhileALinkIsLossy` failed 18 of 18 before, and none of 12 after.
 `TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy` is an expected failure.
