@@ -34,8 +34,11 @@ func (k *driver) leftForLoss(route plane.Path) bool {
 }
 
 // onLossyLink reports whether the base's link loses too much, with no queue to explain it. Each of its paths is then only as bad as the others.
+// Data must be lost too, as a filter that admits few ports drops only the probes from the rest.
 func (k *driver) onLossyLink(now mono.Time) bool {
-	return k.record.LinkIsLossy(k.base().Route, now) && !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && l.path.RTT.Queued() })
+	loses := func(l *lane) bool { return l.path != nil && l.loss() > path.FairLoss/2 }
+	queued := func(l *lane) bool { return l.path != nil && l.path.RTT.Queued() }
+	return k.record.LinkIsLossy(k.base().Route, now) && slices.ContainsFunc(k.lanes, loses) && !slices.ContainsFunc(k.lanes, queued)
 }
 
 // usablePairs returns those that lanes may take now.

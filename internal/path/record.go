@@ -185,10 +185,8 @@ func (r *Record) CompareLinks(route, inUse underlay.Path, now mono.Time) Compari
 }
 
 // LinkIsLossy reports whether a route's link loses clearly more than FairLoss, over all its paths.
-// The route's own path must lose too, as a filter that admits few ports drops the probes from the rest.
 func (r *Record) LinkIsLossy(route underlay.Path, now mono.Time) bool {
-	own := r.Path(route)
-	return r.linkLoss(route, now).Against(FairLoss/2) == Worse && own != nil && own.Loss.Rate() > FairLoss/2
+	return r.linkLoss(route, now).Against(FairLoss/2) == Worse
 }
 
 // CompareWithLossy is CompareLinks where the link in use is lossy. The other is AsGood only if it loses clearly less, and Worse if it loses as much.

@@ -41,7 +41,15 @@ It would also slow each return on a long path, so it was not taken.
 The last mostly works, but puts a tunnel on a metered link for no gain, and takes five special cases.
 
 **A regression of the fix between Laneways.** Where a filter dropped the probes from pool ports, their loss was laid on the whole link, and the base left a path that lost nothing for the backup.
-`TestPeerStaysOffALinkThatOnlySends` failed 6 runs of 60, and none at da8302b. A link now counts as lossy only if the base's own path loses too, and the test failed none of 50.
+`TestPeerStaysOffALinkThatOnlySends` failed 6 runs of 60, and none at da8302b. Three conditions were tried beside the link's record.
+
+| A link is lossy only if | That test failed | The lossy link was not left |
+|---|---|---|
+| The record of the base's path shows loss | 0 of 50 | 10 of 14 |
+| That record is not clearly clean | 0 of 40 | 9 of 14 |
+| Some lane is losing data, which was chosen | 0 of 50 | 0 of 20 |
+
+The first two probably fail because the record counts clean data, and only probes as lost.
 
 **Tests.** `TestATunnelWithNebulaTakesItsBackupWhileALinkIsLossy`, whose tunnel stayed in six runs of six before. `TestLanewaysTakeTheirBackupWhileALinkIsLossy` failed 18 of 18 before, and none of 12 after.
 `TestATunnelWithAQuietNebulaTakesItsBackupWhileALinkIsLossy` is an expected failure.
