@@ -1,6 +1,7 @@
 package fleetcmd
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -36,7 +37,13 @@ func TestAHostsTextStaysTextInTheDatabaseAndTheTerminal(t *testing.T) {
 			Problems: []protocol.Problem{{Check: text, Severity: text, Message: text, Fix: text}},
 		})
 		check(t, err)
-		r.policy() // by when the report is stored
+		eventually(t, func() error { // the authority stores reports in batches
+			if !strings.Contains(r.run("status"), "DROP TABLE") {
+				return errors.New("the report is not stored")
+			}
+			return nil
+		})
+		r.policy()
 		r.refuses("no host has the name", "revoke", text)
 		if out := r.run("status"); !strings.Contains(out, "DROP TABLE") || strings.ContainsAny(out, "\x00\x1b\u009b\u202e") || strings.Contains(out, "\nforged") {
 			t.Errorf("the status is %q", out)
