@@ -105,7 +105,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         state-machines:
           list-mode: lax
-          files: ["!$test", "**/internal/{uplink,path,schedule,compat,lanes,lighthouse,mesh}/**"]
+          files: ["!$test", "**/internal/{uplink,path,candidates,schedule,compat,lanes,lighthouse,mesh}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -136,6 +136,7 @@ linters:
             - laneway/internal/compat
             - laneway/internal/lanes
             - laneway/internal/uplink
+            - laneway/internal/candidates
             - laneway/internal/lighthouse
             - laneway/internal/mesh
           deny:
@@ -181,6 +182,7 @@ linters:
             - laneway/internal/compat
             - laneway/internal/lanes
             - laneway/internal/uplink
+            - laneway/internal/candidates
             - laneway/internal/lighthouse
             - laneway/internal/mesh
             - laneway/internal/tun

@@ -17,27 +17,16 @@ const (
 
 // Bounds on what a driver remembers.
 const (
-	maxKnownPaths = 512
-	// maxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
-	maxLearnt     = 96
-	maxPairs      = 32
 	maxUnanswered = 1024
 	maxMoves      = 16
 )
 
 // Until trouble has lasted, searches keep a pair of addresses to two sessions in a NAT for each lane, and spareSessions.
-const (
-	spareSessions = 6
-	anySessions   = 1 << 16
-)
+const spareSessions = 6
 
-// maxSearchPorts bounds those that a Hello names. A search has probed from them all by the time that it is overdue.
-const maxSearchPorts = 16
-
-// A pair of addresses that is wanted but does not answer is tried on pairTrials ports, and at last every pairRetry.
+// A pair of addresses that is wanted but does not answer is tried on candidates.PairTrials ports, and at last every pairRetry.
 // One that has never answered may be a stranger's, so its trials begin that far apart, and slow to unprovedRetry.
 const (
-	pairTrials    = 4
 	pairRetry     = 2 * time.Second
 	unprovedRetry = 30 * time.Second
 )

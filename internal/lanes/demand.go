@@ -96,8 +96,8 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	}
 	want, next := k.want(now)
 	hello := wire.Hello{
-		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.searchPorts,
-		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.ownOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
+		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts,
+		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
 		Streams: k.host.Streams,
 	}
 	k.directStreams(now)
@@ -121,9 +121,9 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	searchPorts := k.greeting.peer.SearchPorts
 	if k.greeting.heard(msg) {
-		k.paths.declare(msg.Port, msg.Addresses)
+		k.paths.Declare(msg.Port, msg.Addresses)
 		if !slices.Equal(searchPorts, msg.SearchPorts) { // the peer draws them anew when it forgets our paths
-			k.paths.pairs[0].standby = nil
+			k.paths.ForgetStandby()
 		}
 	}
 	if msg.Ask && !slices.Contains(k.greeting.askers, from) {

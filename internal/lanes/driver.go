@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -38,8 +39,8 @@ type driver struct {
 	skipping skipping
 	summary  summary
 
-	paths   pathSet
-	drawn   []*pair // that the scheduler's candidates come from
+	paths   *candidates.Set
+	drawn   []*candidates.Pair // that the scheduler's candidates come from
 	manager path.Manager
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
 	inbound path.Delay
@@ -59,15 +60,14 @@ type driver struct {
 func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	base := &lane{Lane: t.Base(), sampled: now}
 	k := &driver{host: h, tunnel: t, name: name, record: h.Record(t), lanes: []*lane{base}, nextTick: mono.Never}
-	k.paths = pathSet{host: h, known: map[plane.Path]*path.Path{}, allow: func(a netip.Addr) bool { return h.AllowRemote(t, a) }}
-	k.paths.setPrimary(base.Path())
-	base.path = k.paths.get(base.Path(), &path.RTT{})
+	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.AllowRemote(t, a) })
+	base.path = k.paths.Get(base.Path(), &path.RTT{})
 	base.path.InUse = true
 	k.manager.Record, k.mtu.MTU = k.record, k.record.Link(base.Path()).MTU
 	k.fitDevice()
 	k.fitHop()
 	if t.Initiator() {
-		k.greeting.peer.Lanes, k.paths.listenPort = t.Offer().Lanes, t.Offer().Port
+		k.greeting.peer.Lanes, k.paths.ListenPort = t.Offer().Lanes, t.Offer().Port
 	}
 	return k
 }
@@ -87,7 +87,7 @@ func (k *driver) openingTimeout() time.Duration {
 	return max(k.timeout(), path.MaxPTO)
 }
 
-func (k *driver) relayed() bool { return k.paths.primary.Relay != nil }
+func (k *driver) relayed() bool { return k.paths.Primary.Relay != nil }
 
 func (k *driver) run(now mono.Time) {
 	if k.removed {
@@ -222,7 +222,7 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 		k.host.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
 		return
 	}
-	e.From = k.paths.wayBack(e.From)
+	e.From = k.paths.WayBack(e.From)
 	switch msg := msg.(type) {
 	case *wire.Hello:
 		k.heardHello(msg, e.From)
@@ -240,14 +240,14 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 }
 
 func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
-	if k.paths.learn(e.From, int(msg.Cost), now) {
+	if k.paths.Learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
 	}
-	if pr := k.paths.pairOf(e.From); pr != nil && pr.filtered() && k.manager.Unanswered() {
-		k.manager.Opened(k.paths.get(e.From, &k.base().RTT))
+	if pr := k.paths.PairOf(e.From); pr != nil && pr.Filtered() && k.manager.Unanswered() {
+		k.manager.Opened(k.paths.Get(e.From, &k.base().RTT))
 	}
 	// An echo by any path would tell the peer that this one works.
-	if e.From.Relay != nil || k.paths.allow(e.From.Addr.Addr()) && !k.host.Links.Barred(e.From.Local) {
+	if e.From.Relay != nil || k.paths.Allow(e.From.Addr.Addr()) && !k.host.Links.Barred(e.From.Local) {
 		k.echoes.add(msg, e.From, e.Stamp, now)
 	}
 	if msg.Report != nil {
@@ -300,7 +300,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			k.manager.Held = now
 		}
 		k.inbound.Bound(probe.Path.RTT.Latest, now)
-		k.paths.answered(probe.Path.Route)
+		k.paths.Answered(probe.Path.Route)
 		k.mtu.answered(&probe)
 		k.frameWidth.answered(&probe)
 		for _, l := range k.lanes {
@@ -324,8 +324,8 @@ func (k *driver) probe(p *path.Path, msg wire.Probe, size int, now mono.Time) {
 }
 
 func (k *driver) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time) path.Probe {
-	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.ownCost(p.Route)
-	k.paths.asked(p, now)
+	msg.ID, msg.Cost = k.manager.NewNonce(k.host.nonces), k.paths.OwnCost(p.Route)
+	k.paths.Asked(p, now)
 	left := k.send(p.Route, &msg, size, now)
 	k.host.stats.ProbeBytes += uint64(size + path.ProbeOverhead)
 	return path.Probe{Path: p, Sent: now, Left: left, Size: size, Long: size == k.mtu.size(), Nonce: msg.ID}
@@ -333,7 +333,7 @@ func (k *driver) sendProbe(p *path.Path, msg wire.Probe, size int, now mono.Time
 
 // send returns when the message left.
 func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono.Time) mono.Time {
-	if !k.paths.permitted(route) {
+	if !k.paths.Permitted(route) {
 		return now
 	}
 	b := msg.Append(k.host.buf[:0])
@@ -372,24 +372,24 @@ func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time, also ...
 		k.base().MarkPotentiallyFailed()
 	}
 	if tries > 1 && !k.relayed() {
-		also = append(also, k.paths.nextPoolRoute(k.sessions()))
+		also = append(also, k.paths.NextPoolRoute(k.sessions()))
 	}
 	k.tell(msg, now, also...)
 }
 
 // followPrimary moves the lanes after a peer that has roamed, or has been reached without its relay.
 func (k *driver) followPrimary(now mono.Time) {
-	old, primary := k.paths.primary, k.tunnel.Path()
+	old, primary := k.paths.Primary, k.tunnel.Path()
 	if primary == old {
 		return
 	}
-	k.paths.setPrimary(primary)
+	k.paths.SetPrimary(primary)
 	for _, l := range slices.Backward(k.lanes) { // the base last, as another lane may be on the new primary path
 		switch {
 		case l.path == nil || l.path.Route == primary && l.number == 0:
-		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (samePair(l.path.Route, primary) || !samePair(l.path.Route, old)):
+		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (candidates.SamePair(l.path.Route, primary) || !candidates.SamePair(l.path.Route, old)):
 		case l.number == 0:
-			k.migrate(l, k.paths.get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
+			k.migrate(l, k.paths.Get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)
 		default:
 			k.migrate(l, nil, reasonRoamed, l.path.RTT.PTO(), now)
 		}
@@ -399,7 +399,7 @@ func (k *driver) followPrimary(now mono.Time) {
 
 // forgetPaths drops all that is known of the paths that are not in use.
 func (k *driver) forgetPaths() {
-	k.paths.prune()
+	k.paths.Prune()
 	k.manager.Forget()
 	if k.scheduler != nil {
 		k.scheduler.Prune(func(*path.Path) bool { return true })

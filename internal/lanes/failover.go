@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -101,9 +102,9 @@ func (k *driver) manage(now mono.Time) mono.Time {
 	}
 	// A hub would otherwise keep all that a search has tried, for every peer. Only hold-downs are worth that.
 	if searching && k.manager.Tried() == nil && k.scheduler == nil {
-		k.paths.forget(func(p *path.Path) bool {
+		k.paths.Forget(func(p *path.Path) bool {
 			_, failed := p.Fault()
-			return p.Route != k.paths.primary && (failed == 0 || p.Answered == 0)
+			return p.Route != k.paths.Primary && (failed == 0 || p.Answered == 0)
 		})
 	}
 	return min(next, k.mtu.deadline(), k.widenForFrames(now))
@@ -130,7 +131,7 @@ func (k *driver) view(now mono.Time) path.View {
 // Draw implements path.Source.
 func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path) {
 	if k.manager.Failover().Rounds > 1 {
-		k.paths.readmitPrimary()
+		k.paths.ReadmitPrimary()
 	}
 	guess, pairs, tried := &k.base().RTT, k.openPairs(now), k.manager.Tried()
 	var seekers []*path.Path
@@ -138,23 +139,23 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	case path.Replace, path.Explore:
 		seekers, n = k.seekersPaths(n, now)
 		n += len(pairs) - 1
-		k.paths.byBackups = k.paths.byBackups || k.costLimit(now) == anyCost
+		k.paths.ByBackups = k.paths.ByBackups || k.costLimit(now) == candidates.AnyCost
 	case path.Open:
 		paths = k.formerPaths(n - 1)
 		n -= len(paths)
 	case path.Fill:
 		if 2*len(tried) >= len(k.host.Ports) { // the pool is running out
-			paths = k.paths.cross(pairs, n, guess)
+			paths = k.paths.Cross(pairs, n, guess)
 		}
 	}
-	fresh := k.paths.draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool {
+	fresh := k.paths.Draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool {
 		return p.State(now) != path.Failed && (need != path.Explore || !slices.Contains(tried, p))
 	})
 	if len(fresh) == 0 { // so those that are held down must do
-		fresh = k.paths.next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
+		fresh = k.paths.Next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
 	}
-	for _, route := range k.paths.primaries() {
-		if primary := k.paths.get(route, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
+	for _, route := range k.paths.Primaries() {
+		if primary := k.paths.Get(route, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
 			fresh = append(fresh, primary) // which also shows the peer our address
 		}
 	}
@@ -163,7 +164,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 
 // Allows implements path.Source. Only the base takes the primary path, or its one way to a better backup.
 func (k *driver) Allows(lane int, p *path.Path, now mono.Time) bool {
-	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.primary && (p.Route.Port != 0 || !k.betterBackup(p.Route)))
+	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.Primary && (p.Route.Port != 0 || !k.betterBackup(p.Route)))
 }
 
 func (k *driver) act(a path.Action, now mono.Time) {
@@ -190,7 +191,7 @@ func (k *driver) act(a path.Action, now mono.Time) {
 	case path.Measure:
 		k.searchMTU(a.Path, now)
 	case path.Answering: // the peer soon probes for its own new lanes, which opens enough paths for ours
-		if a.Urgent && k.paths.filtered() {
+		if a.Urgent && k.paths.Filtered() {
 			k.openForSearch(now)
 		}
 	case path.Unreachable:

@@ -147,7 +147,7 @@ func (k *driver) seekMended(now mono.Time) {
 
 // otherPaths draws n that are not held down. Those that have been tried come last.
 func (k *driver) otherPaths(n int, tried []*path.Path, now mono.Time) []*path.Path {
-	return k.paths.draw(k.openPairs(now), n, k.sessions(), &k.base().RTT, tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
+	return k.paths.Draw(k.openPairs(now), n, k.sessions(), &k.base().RTT, tried, func(p *path.Path) bool { return p.State(now) != path.Failed })
 }
 
 // widenForFrames runs those tests, and returns when it is next due.
@@ -186,7 +186,7 @@ func (k *driver) runCheck(w *widthCheck, size int, now mono.Time) mono.Time {
 		if due := w.sent.Add(k.timeout()); now < due {
 			return due
 		}
-		p := k.paths.get(w.wider.Route, &w.wider.RTT)
+		p := k.paths.Get(w.wider.Route, &w.wider.RTT)
 		// The answer to a small probe shows that the base lost the others for their length.
 		if w.wider = nil; w.base.Answered >= w.sent && !p.InUse && p.State(now) == path.Active && k.Allows(0, p, now) {
 			k.migrate(base, p, string(path.Narrow), base.drain(), now)
@@ -202,7 +202,7 @@ func (k *driver) runCheck(w *widthCheck, size int, now mono.Time) mono.Time {
 
 // probeFrameWidth sends a round.
 func (k *driver) probeFrameWidth(w *widthCheck, size int, now mono.Time) {
-	ps := &k.paths
+	ps := k.paths
 	if w.rounds < promptRounds {
 		w.retry.Tries = 0
 	}
@@ -230,9 +230,9 @@ func (k *driver) probeFrameWidth(w *widthCheck, size int, now mono.Time) {
 	if w.rounds > urgentRounds {
 		why, w.tried = path.Optimise, nil
 	}
-	k.askToOpen(w.tried, min(batchLanes, ps.lacking(2*batchLanes)/2), now) // it opens two for each
+	k.askToOpen(w.tried, min(batchLanes, ps.Lacking(2*batchLanes)/2), now) // it opens two for each
 	others := k.otherPaths(batchLanes, w.tried, now)
-	if primary := ps.get(ps.primary, &w.base.RTT); !primary.InUse && k.affordable(primary, now) {
+	if primary := ps.Get(ps.Primary, &w.base.RTT); !primary.InUse && k.affordable(primary, now) {
 		others = append(others, primary)
 	}
 	if send(why, others...) {

@@ -8,7 +8,6 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
-	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -26,7 +25,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.Limit, ClosedLost: k.summary.closedLost,
-		Learnt: k.paths.save(), PeerLost: k.summary.peer.Lost,
+		Learnt: k.paths.Save(), PeerLost: k.summary.peer.Lost,
 		UnfitFrame: k.mtu.Unfit, WidestFrame: k.mtu.Widest,
 	}
 	k.saveShelter(s.Agreement)
@@ -62,14 +61,14 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k := newDriver(&m.host, t, name, now)
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
-	k.paths.primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
+	k.paths.Primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
 	k.mtu.Unfit, k.mtu.Widest = a.UnfitFrame, a.WidestFrame
 	k.fitDevice()
 	k.summary.closedLost = a.ClosedLost
 	if peer.Serial > 0 {
-		k.paths.declare(peer.Port, peer.Addresses)
+		k.paths.Declare(peer.Port, peer.Addresses)
 	}
-	k.paths.inherit(a.Learnt, now)
+	k.paths.Inherit(a.Learnt, now)
 	k.inheritShelter(a)
 	if own.Want > 0 {
 		k.demand.lastHeavy, k.demand.extra = now, max(0, int(own.Want)-m.host.Count)
@@ -80,7 +79,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 		l := &lane{Lane: t.Lane(i), number: i, attempt: saved.Attempt, reached: saved.Reached, count: saved.Count, sampled: now}
 		l.lost = max(saved.Lost, uint64(max(0, int32(l.reached-l.count))))
 		if k.lanes = append(k.lanes, l); i == 0 || saved.Steered {
-			l.path, l.settled, l.timed = k.paths.get(l.Path(), &path.RTT{}), saved.Datagrams, now.Add(-saved.Unanswered)
+			l.path, l.settled, l.timed = k.paths.Get(l.Path(), &path.RTT{}), saved.Datagrams, now.Add(-saved.Unanswered)
 			l.presumed = uint32(l.Sent().Before+saved.Datagrams) - l.reached // until the next report says otherwise
 			if l.path.InUse = true; saved.RTT > 0 {
 				l.path.RTT.Sample(saved.RTT)
@@ -117,29 +116,6 @@ func (k *driver) inheritShelter(a *handover.Agreement) {
 	if a.ListenedAfter > 0 {
 		k.failover.listened = act.Heard.Add(a.ListenedAfter)
 		k.failover.missed = k.failover.listened
-	}
-}
-
-// save returns the latest paths that the peer has opened, where our own ports do not get through.
-func (ps *pathSet) save() (saved []handover.Learnt) {
-	for _, pr := range ps.pairs {
-		for i := max(0, len(pr.learnt)-2*batchLanes); i < len(pr.learnt) && pr.filtered(); i++ {
-			saved = append(saved, handover.Learnt{Path: pr.learnt[i].Save(), Cost: pr.theirCost})
-		}
-	}
-	return saved
-}
-
-func (ps *pathSet) inherit(saved []handover.Learnt, now mono.Time) {
-	for _, l := range saved {
-		route, ok := underlay.InheritDirect(l.Path, len(ps.host.Ports))
-		if !ok {
-			continue
-		}
-		ps.learn(route, l.Cost, now)
-		if pr := ps.pairOf(route); pr != nil {
-			pr.poolLost = batchLanes + 1
-		}
 	}
 }
 

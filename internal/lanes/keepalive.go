@@ -20,7 +20,7 @@ const (
 
 // lapses returns when the peer's NAT or firewall may have forgotten the path of a lane that no flow uses.
 func (k *driver) lapses(l *lane) mono.Time {
-	if l.number == 0 || l.path == nil || l.load.Bulk+l.load.Chatty > 0 || !k.paths.filtered() {
+	if l.number == 0 || l.path == nil || l.load.Bulk+l.load.Chatty > 0 || !k.paths.Filtered() {
 		return mono.Never
 	}
 	return max(l.path.Answered, l.timed, l.movedAt).Add(sessionLife)
@@ -30,7 +30,7 @@ func (k *driver) lapses(l *lane) mono.Time {
 func (k *driver) keepLanesAlive(now mono.Time) mono.Time {
 	next := mono.Never
 	// A peer that is paused looks filtered too, as it answers no port.
-	needed := k.paths.filtered() && k.tunnel.Primary() && k.lanes[0].working(now)
+	needed := k.paths.Filtered() && k.tunnel.Primary() && k.lanes[0].working(now)
 	for _, l := range k.lanes[1:] {
 		if lapses := k.lapses(l); now < lapses {
 			next = min(next, lapses)

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/config"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -93,7 +94,7 @@ type Options struct {
 type host struct {
 	sites schedule.Sites
 	Options
-	Links *uplink.Set
+	candidates.Host
 	stats Stats
 	buf   []byte
 	// nonces draws the IDs that probes carry, which peers must not be able to predict.
@@ -123,7 +124,8 @@ func New(p *plane.Plane, opts Options) *Manager {
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
 	links := map[*plane.Tunnel]*driver{}
-	return &Manager{plane: p, host: host{Options: opts, Links: new(uplink.Set), nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
+	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set)}
+	return &Manager{plane: p, host: host{Options: opts, Host: local, nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
 }
 
 // Offer returns what to add to the reply to a marked handshake.
@@ -227,7 +229,7 @@ func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
 	m.host.Links = links
 	for _, k := range m.inOrder() {
 		if k.obeyRoutes(old, now) || changed {
-			k.paths.refreshes = path.Backoff{}
+			k.paths.Expedite()
 			k.refreshPairs(now)
 			k.wake(now)
 		}

@@ -137,7 +137,7 @@ func (k *driver) hop() *driver {
 	if !k.relayed() {
 		return nil
 	}
-	return k.host.drivers[plane.HopOf(k.paths.primary)]
+	return k.host.drivers[plane.HopOf(k.paths.Primary)]
 }
 
 // frameSize returns the size of a probe on the hop that is as long as the frame of the device's longest packet.
@@ -196,7 +196,7 @@ func (k *driver) sizeMTU(now mono.Time) {
 	}
 	if before := m.Limit; m.on != nil && now >= m.due {
 		dead := k.baseIsDead(now)
-		if k.probeSizes(m.next(k.paths.costOf(m.on.Route) < k.paths.costOf(k.base().Route), dead), now); m.Limit != before {
+		if k.probeSizes(m.next(k.paths.CostOf(m.on.Route) < k.paths.CostOf(k.base().Route), dead), now); m.Limit != before {
 			k.tunnel.SetMTU(m.size())
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -25,26 +26,26 @@ const (
 // are false alarms, raised by a host's stall or a full queue, and must make do with the paths that are open.
 func (k *driver) sessions() int {
 	if k.manager.Lasting() {
-		return anySessions
+		return candidates.AnySessions
 	}
 	return 2*max(k.greeting.wanted(), batchLanes) + spareSessions
 }
 
 // openForSearch has a peer behind a NAT open the paths that the lanes lack, or as many as it will if the search has lasted.
 func (k *driver) openForSearch(now mono.Time) {
-	ports := maxLearnt / 2
+	ports := candidates.MaxLearnt / 2
 	if !k.manager.Lasting() {
-		ports = min(ports, (k.paths.lacking(1+k.greeting.wanted())+1)/2)
+		ports = min(ports, (k.paths.Lacking(1+k.greeting.wanted())+1)/2)
 	}
 	k.askToOpen(k.manager.Tried(), ports, now)
 }
 
 // widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
 func (k *driver) widen(now mono.Time) {
-	ps, width := &k.paths, k.scheduler.Width()
-	if ports := min(width-len(ps.pairs[0].learnt), maxLearnt) / 2; ports > 0 && width > schedule.MinPaths && ps.filtered() {
+	ps, width := k.paths, k.scheduler.Width()
+	if ports := min(width-len(ps.Pairs[0].Learnt), candidates.MaxLearnt) / 2; ports > 0 && width > schedule.MinPaths && ps.Filtered() {
 		closed := func(p *path.Path) bool { return p.Answered == 0 && p.Losing() }
-		k.askToOpen(ps.draw(ps.pairs[:1], ports, 0, &k.base().RTT, nil, closed), ports, now)
+		k.askToOpen(ps.Draw(ps.Pairs[:1], ports, 0, &k.base().RTT, nil, closed), ports, now)
 	}
 }
 
@@ -71,21 +72,21 @@ func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
 // heardPunch opens the paths from the ports that a Punch names. If it names none, it keeps open the one that it came by.
 func (k *driver) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
 	if len(msg.Ports) == 0 {
-		k.send(from, &wire.Probe{Cost: k.paths.ownCost(from)}, 0, now)
+		k.send(from, &wire.Probe{Cost: k.paths.OwnCost(from)}, 0, now)
 		return
 	}
 	if k.relayed() || now.Sub(k.failover.punchHeard) < slowInterval/4 {
 		return
 	}
 	k.failover.punchHeard = now
-	for _, port := range msg.Ports[:min(len(msg.Ports), maxLearnt/2)] {
+	for _, port := range msg.Ports[:min(len(msg.Ports), candidates.MaxLearnt/2)] {
 		if !k.host.Budget.Spend(path.Handshake, 2, 0, now) {
 			return
 		}
-		route := k.paths.toPort(port)
-		probe := &wire.Probe{Cost: k.paths.ownCost(route)} // ID 0 is not echoed
+		route := k.paths.ToPort(port)
+		probe := &wire.Probe{Cost: k.paths.OwnCost(route)} // ID 0 is not echoed
 		k.send(route, probe, 0, now)
-		k.send(k.paths.nextPoolRoute(anySessions), probe, 0, now)
+		k.send(k.paths.NextPoolRoute(candidates.AnySessions), probe, 0, now)
 	}
 }
 
@@ -96,7 +97,7 @@ func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others 
 	switch seeking, round := max(k.failover.sought, k.manager.Urged), k.manager.Failover().Rounds; {
 	case !k.manager.Unanswered() || k.relayed():
 	case now.Sub(seeking) < giveUp && k.manager.SilentSince(seeking): // a peer that has heard us since has stopped
-		return k.toSearchPorts(0, maxSearchPorts), n
+		return k.toSearchPorts(0, candidates.MaxSearchPorts), n
 	case round >= unsoughtRound && k.peerIsTranslated():
 		first := (round - unsoughtRound) * unsoughtPorts
 		if now.Sub(k.manager.Failover().Began) >= briefPause { // the rounds are now rare, and too narrow to share
@@ -111,7 +112,7 @@ func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others 
 func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
 	ports := k.greeting.peer.SearchPorts
 	for i := 0; i < len(ports) && len(paths) < n; i++ {
-		if p := k.paths.get(k.paths.toPort(ports[(first+i)%len(ports)]), &k.base().RTT); !p.InUse && !slices.Contains(paths, p) {
+		if p := k.paths.Get(k.paths.ToPort(ports[(first+i)%len(ports)]), &k.base().RTT); !p.InUse && !slices.Contains(paths, p) {
 			paths = append(paths, p)
 		}
 	}
@@ -120,14 +121,7 @@ func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
 
 // peerIsTranslated reports whether the peer has a private address, and is reached at another that it does not offer.
 func (k *driver) peerIsTranslated() bool {
-	return !k.paths.pairs[0].offered && slices.ContainsFunc(k.host.Remotes(k.tunnel), func(remote netip.AddrPort) bool {
-		return remote.Addr().IsPrivate() && remote.Addr() != k.paths.primary.Addr.Addr()
+	return !k.paths.Pairs[0].Offered && slices.ContainsFunc(k.host.Remotes(k.tunnel), func(remote netip.AddrPort) bool {
+		return remote.Addr().IsPrivate() && remote.Addr() != k.paths.Primary.Addr.Addr()
 	})
-}
-
-// toPort returns the route from our listen port to one of the peer's pool, at its primary address.
-func (ps *pathSet) toPort(port uint16) plane.Path {
-	route := ps.primary
-	route.Port, route.Addr = 0, netip.AddrPortFrom(route.Addr.Addr(), port)
-	return route
 }

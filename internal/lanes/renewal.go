@@ -13,7 +13,7 @@ import (
 // succeed readies a tunnel for the flows of the one that it is to replace.
 func (k *driver) succeed(old *driver, now mono.Time) {
 	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
-	to, was := k.paths.primary.Addr, old.paths.primary.Addr
+	to, was := k.paths.Primary.Addr, old.paths.Primary.Addr
 	heard := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO
 	if k.relayed() || to.Addr() != was.Addr() || to != was && !heard {
 		k.record.Lanes = nil
@@ -26,8 +26,8 @@ func (k *driver) succeed(old *driver, now mono.Time) {
 		return
 	}
 	k.demand.spread, k.demand.light, k.demand.arriving = old.demand.spread, old.demand.light, now.Add(old.overlap())
-	k.paths.declare(old.paths.listenPort, old.paths.offer)
-	k.paths.inherit(old.paths.save(), now) // or lanes that are open in a NAT would hide that there is one
+	k.paths.Declare(old.paths.ListenPort, old.paths.Offer)
+	k.paths.Inherit(old.paths.Save(), now) // or lanes that are open in a NAT would hide that there is one
 	k.resume(k.lanes[0], 0, now)
 }
 
@@ -41,7 +41,7 @@ func (k *driver) resume(l *lane, since, now mono.Time) {
 	if !ok || !history.Works(now) || history.Answered < since {
 		return
 	}
-	if p := k.paths.get(route, &history.RTT); !p.InUse && !p.Losing() && (l.number == 0 || k.affordable(p, now)) {
+	if p := k.paths.Get(route, &history.RTT); !p.InUse && !p.Losing() && (l.number == 0 || k.affordable(p, now)) {
 		k.migrate(l, p, "", k.pto(), now)
 	}
 }
@@ -65,7 +65,7 @@ func (k *driver) keepRecord(now mono.Time) {
 func (k *driver) formerPaths(n int) (paths []*path.Path) {
 	for number := 1; number < len(k.record.Lanes) && len(paths) < n; number++ {
 		if route, ok := k.record.Route(number); ok && (number >= len(k.lanes) || !k.lanes[number].steered()) {
-			paths = append(paths, k.paths.get(route, &k.base().RTT))
+			paths = append(paths, k.paths.Get(route, &k.base().RTT))
 		}
 	}
 	return paths

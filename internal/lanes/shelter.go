@@ -23,8 +23,6 @@ const (
 	showRatio = 120
 	// Each of the announcements costs the sender a search. After them, early updates show the lighthouses our address.
 	announcements = 3
-	// standbyPaths share a dead path of eight with the one in use once in 512 times.
-	standbyPaths = 3
 )
 
 // stream is the peer's latest run of data, from its first datagram to its last.
@@ -70,18 +68,9 @@ func (m *Manager) Standby(t *plane.Tunnel, now mono.Time) []plane.Path {
 	if k == nil || k.relayed() {
 		return nil
 	}
-	pr := k.paths.pairs[0]
-	if pr.standby == nil && k.host.Budget.Spend(path.Handshake, standbyPaths, 0, now) {
-		for range standbyPaths {
-			route := k.paths.nextPoolRoute(anySessions)
-			if route == k.paths.primary {
-				route = k.paths.nextPoolRoute(anySessions)
-			}
-			pr.standby = append(pr.standby, route)
-			k.send(route, &wire.Probe{Cost: k.paths.ownCost(route)}, 0, now)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(pr.standby), func(route plane.Path) bool { return !k.paths.permitted(route) })
+	return k.paths.Standby(
+		func(n int) bool { return k.host.Budget.Spend(path.Handshake, n, 0, now) },
+		func(route plane.Path) { k.send(route, &wire.Probe{Cost: k.paths.OwnCost(route)}, 0, now) })
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.
@@ -145,7 +134,7 @@ func (f *failover) showDue() mono.Time {
 // ListenPort returns the port that t's peer says it listens on. A NAT may show another.
 func (m *Manager) ListenPort(t *plane.Tunnel) (port uint16, known bool) {
 	if k := m.links[t]; k != nil {
-		port = k.paths.listenPort
+		port = k.paths.ListenPort
 	}
 	return port, port != 0
 }

@@ -211,7 +211,7 @@ func (k *driver) whyNoLanes() string {
 	switch {
 	case k.host.Count == 0:
 		return "lanes.count is 0 on this host"
-	case k.greeting.peer.Lanes == 0 && k.paths.listenPort != 0:
+	case k.greeting.peer.Lanes == 0 && k.paths.ListenPort != 0:
 		return "lanes.count is 0 on the peer"
 	case k.relayed():
 		return "the tunnel is relayed, and lanes need a direct path"

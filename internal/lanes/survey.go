@@ -3,6 +3,7 @@ package lanes
 import (
 	"slices"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/schedule"
@@ -84,9 +85,9 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 	// The lanes' own paths can fill the set of candidates, and their proofs spend the budget. A link that has come back must be probed all the same.
 	pairs, wanted := k.openPairs(now), s.Wanted(flows, now)
 	if k.survey.redrawn {
-		wanted, why = max(wanted, min(pairTrials*len(pairs), schedule.MinPaths)), path.Handshake
+		wanted, why = max(wanted, min(candidates.PairTrials*len(pairs), schedule.MinPaths)), path.Handshake
 	}
-	for _, p := range k.paths.next(pairs, wanted, &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
+	for _, p := range k.paths.Next(pairs, wanted, &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {

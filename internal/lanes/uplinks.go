@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -11,21 +12,18 @@ import (
 	"laneway/internal/wire"
 )
 
-// anyCost is the limit that admits every pair that can be used.
-const anyCost = uplink.Unusable - 1
-
 // costLimit returns what a lane's path may cost, which is as much as the base's. A search
 // that has not moved the base within a timeout may take any.
 func (k *driver) costLimit(now mono.Time) int {
 	if since := k.manager.ProbedSince(k.base()); since != 0 && k.base().MayHaveFailed(now) && now.Sub(since) >= k.timeout() {
-		return anyCost
+		return candidates.AnyCost
 	}
-	return min(k.paths.costOf(k.base().Route), anyCost)
+	return min(k.paths.CostOf(k.base().Route), candidates.AnyCost)
 }
 
 func (k *driver) affordable(p *path.Path, now mono.Time) bool {
 	limit := k.costLimit(now)
-	return k.paths.costOf(p.Route) <= limit && (limit == anyCost || !k.leftForLoss(p.Route))
+	return k.paths.CostOf(p.Route) <= limit && (limit == candidates.AnyCost || !k.leftForLoss(p.Route))
 }
 
 // leftForLoss reports whether the base is on a backup because a route's link was lossy. No lane takes that link before the base is back.
@@ -42,23 +40,25 @@ func (k *driver) onLossyLink(now mono.Time) bool {
 }
 
 // usablePairs returns those that lanes may take now.
-func (k *driver) usablePairs(now mono.Time) []*pair {
-	limit, used := k.costLimit(now), k.paths.pairOf(k.base().Route)
-	return slices.DeleteFunc(k.paths.open(limit, now), func(pr *pair) bool { return pr != used && limit != anyCost && k.leftForLoss(pr.route) })
+func (k *driver) usablePairs(now mono.Time) []*candidates.Pair {
+	limit, used := k.costLimit(now), k.paths.PairOf(k.base().Route)
+	return slices.DeleteFunc(k.paths.Open(limit, now), func(pr *candidates.Pair) bool {
+		return pr != used && limit != candidates.AnyCost && k.leftForLoss(pr.Route)
+	})
 }
 
 func (k *driver) refreshPairs(now mono.Time) {
-	k.paths.refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
+	k.paths.Refresh(func() []netip.AddrPort { return k.host.Remotes(k.tunnel) }, now)
 }
 
 // obeyRoutes takes the lanes off the paths that are no longer allowed, or that have
 // begun to follow the kernel onto another link since old. It reports whether there is work for a step.
 func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
-	ps, moved := &k.paths, k.paths.primary != k.tunnel.Path()
+	ps, moved := k.paths, k.paths.Primary != k.tunnel.Path()
 	k.followPrimary(now)
 	wrong := func(route plane.Path) bool {
-		listening := ps.listening(route)
-		return ps.forbidden(route) || route != ps.primary && k.host.Links.Strays(listening) && !old.Strays(listening) && k.host.Links.Held(listening) != listening
+		listening := ps.Listening(route)
+		return ps.Forbidden(route) || route != ps.Primary && k.host.Links.Strays(listening) && !old.Strays(listening) && k.host.Links.Held(listening) != listening
 	}
 	for number, route := range k.record.Lanes {
 		if route.Addr.IsValid() && k.tunnel.Primary() && wrong(route) {
@@ -71,7 +71,7 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 		}
 		var to *path.Path
 		if l.number == 0 {
-			to = ps.get(k.replacement(l.path.Route), &l.path.RTT)
+			to = ps.Get(k.replacement(l.path.Route), &l.path.RTT)
 		}
 		k.migrate(l, to, reasonRerouted, l.path.RTT.PTO(), now)
 		moved = true
@@ -79,7 +79,7 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 	if moved {
 		k.forgetPaths()
 	}
-	if !ps.permitted(k.base().Route) {
+	if !ps.Permitted(k.base().Route) {
 		k.base().MarkPotentiallyFailed() // so that a search looks for another pair
 		return true
 	}
@@ -89,9 +89,9 @@ func (k *driver) obeyRoutes(old *uplink.Set, now mono.Time) bool {
 // replacement returns where the base goes from a route that it must leave. That is the primary path, unless a failover
 // has left the next hop which that is held to, and the kernel's choice costs no more.
 func (k *driver) replacement(left plane.Path) plane.Path {
-	links, primary, unheld := k.host.Links, k.paths.primary, k.paths.primary
+	links, primary, unheld := k.host.Links, k.paths.Primary, k.paths.Primary
 	unheld.Link = 0
-	if samePair(left, primary) && left.Link != 0 && left.Link != primary.Link && !links.Strays(unheld) && links.Cost(unheld) <= links.Cost(primary) {
+	if candidates.SamePair(left, primary) && left.Link != 0 && left.Link != primary.Link && !links.Strays(unheld) && links.Cost(unheld) <= links.Cost(primary) {
 		return unheld
 	}
 	return primary
@@ -102,12 +102,12 @@ const reasonRerouted = "the links or routes changed"
 // reviewHops leaves next hops to the kernel, which follows a change of routes at once, unless a search has had to look beyond its choice.
 func (k *driver) reviewHops() {
 	base := k.base().Route
-	k.paths.byBackups = k.paths.surcharge(base) > 0
-	k.paths.byHops = k.paths.byBackups || k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.hops(base) != nil
+	k.paths.ByBackups = k.paths.Surcharge(base) > 0
+	k.paths.ByHops = k.paths.ByBackups || k.manager.Failover().Rounds > 1 || base.Link != 0 && k.paths.Hops(base) != nil
 }
 
 // openPairs returns the pairs of addresses that new paths are drawn from.
-func (k *driver) openPairs(now mono.Time) []*pair {
+func (k *driver) openPairs(now mono.Time) []*candidates.Pair {
 	k.refreshPairs(now)
 	k.reviewHops()
 	return k.usablePairs(now)
@@ -116,13 +116,13 @@ func (k *driver) openPairs(now mono.Time) []*pair {
 // reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
 // dead link like any other path. This finds the way back, and needs no timer: it matters only while data moves.
 func (k *driver) reviewPairs(now mono.Time) {
-	ps, moving := &k.paths, k.nextTick != mono.Never
-	if moving || ps.ownOffer == nil {
+	ps, moving := k.paths, k.nextTick != mono.Never
+	if moving || ps.OwnOffer == nil {
 		k.refreshPairs(now)
 	}
-	onBackupHop := slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && ps.surcharge(l.path.Route) > 0 })
+	onBackupHop := slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.path != nil && ps.Surcharge(l.path.Route) > 0 })
 	lossy := moving && k.onLossyLink(now)
-	if len(ps.pairs) == 1 && len(k.drawn) <= 1 && ps.pairOf(k.base().Route) != nil && !onBackupHop && !lossy || !k.tunnel.Primary() {
+	if len(ps.Pairs) == 1 && len(k.drawn) <= 1 && ps.PairOf(k.base().Route) != nil && !onBackupHop && !lossy || !k.tunnel.Primary() {
 		return
 	}
 	if moving && (lossy || !k.base().MayHaveFailed(now)) {
@@ -142,58 +142,58 @@ func (k *driver) reviewPairs(now mono.Time) {
 	}
 	// Candidates are drawn afresh for a pair that has come back, as its old ones are held down or gone.
 	if open := k.usablePairs(now); !slices.Equal(open, k.drawn) {
-		grew := slices.ContainsFunc(open, func(pr *pair) bool { return !slices.Contains(k.drawn, pr) })
+		grew := slices.ContainsFunc(open, func(pr *candidates.Pair) bool { return !slices.Contains(k.drawn, pr) })
 		if k.drawn = open; k.scheduler != nil {
-			k.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.pairOf(p.Route)) })
+			k.scheduler.Prune(func(p *path.Path) bool { return grew || !slices.Contains(open, ps.PairOf(p.Route)) })
 			k.scheduler.Changed(now)
 			k.survey.redrawn = k.survey.redrawn || grew
 		}
 	}
 	// The primary path is what a lighthouse hands out, and what keeps a NAT open.
-	primary, used := ps.pairs[0], ps.pairOf(k.base().Route)
-	if used != nil && used != primary && used.asked == 0 && used.poolLost == 0 && (primary.silent(now) || ps.cost(primary) > ps.cost(used)) {
-		k.host.Rehome(k.tunnel, used.route, now)
-	} else if used == primary && ps.surcharge(ps.primary) > 0 && ps.surcharge(k.base().Route) == 0 {
-		k.host.Rehome(k.tunnel, k.host.Links.ByBestHop(ps.primary), now)
+	primary, used := ps.Pairs[0], ps.PairOf(k.base().Route)
+	if used != nil && used != primary && used.Answering() && (primary.Silent(now) || ps.Cost(primary) > ps.Cost(used)) {
+		k.host.Rehome(k.tunnel, used.Route, now)
+	} else if used == primary && ps.Surcharge(ps.Primary) > 0 && ps.Surcharge(k.base().Route) == 0 {
+		k.host.Rehome(k.tunnel, k.host.Links.ByBestHop(ps.Primary), now)
 	}
 }
 
 // retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper, or to any that is better than a lossy link.
 func (k *driver) retryPairs(lossy bool, now mono.Time) {
-	ps, base := &k.paths, k.lanes[0]
-	for _, pr := range ps.pairs {
-		gain := ps.costOf(base.path.Route) - ps.cost(pr)
-		mayMove := gain > 0 || lossy && ps.cost(pr) <= anyCost
-		if !mayMove && (gain < 0 || !pr.silent(now) || !k.demand.heavy) {
-			pr.trials = nil
+	ps, base := k.paths, k.lanes[0]
+	for _, pr := range ps.Pairs {
+		gain := ps.CostOf(base.path.Route) - ps.Cost(pr)
+		mayMove := gain > 0 || lossy && ps.Cost(pr) <= candidates.AnyCost
+		if !mayMove && (gain < 0 || !pr.Silent(now) || !k.demand.heavy) {
+			pr.Trials = nil
 			continue
 		}
 		if mayMove && k.moveTo(pr, lossy, now) {
 			return
 		}
-		if now < pr.retry.At {
+		if now < pr.Retry.At {
 			continue
 		}
 		switch {
-		case pr.proved:
-			pr.retry.Forgive(maxRetry, now)
-			pr.retry.Fail(nil, 2*k.pto(), pairRetry, now)
-		case k.record.HasAnswered(pr.route): // so it is no stranger's
-			pr.retry.At = now.Add(pairRetry)
+		case pr.Proved:
+			pr.Retry.Forgive(maxRetry, now)
+			pr.Retry.Fail(nil, 2*k.pto(), pairRetry, now)
+		case k.record.HasAnswered(pr.Route): // so it is no stranger's
+			pr.Retry.At = now.Add(pairRetry)
 		default:
-			pr.retry.Fail(nil, pairRetry, unprovedRetry, now)
+			pr.Retry.Fail(nil, pairRetry, unprovedRetry, now)
 		}
-		pr.tried = now
-		if pr.trials = nil; gain > 0 || pr != ps.pairOf(base.path.Route) || pr.silent(now) {
-			pr.trials = ps.next([]*pair{pr}, pairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.surcharge(p.Route) == 0 })
+		pr.Tried = now
+		if pr.Trials = nil; gain > 0 || pr != ps.PairOf(base.path.Route) || pr.Silent(now) {
+			pr.Trials = ps.Next([]*candidates.Pair{pr}, candidates.PairTrials, &base.path.RTT, func(p *path.Path) bool { p.Reset(); return ps.Surcharge(p.Route) == 0 })
 		}
-		if primary := ps.get(k.host.Links.ByBestHop(ps.primary), &base.path.RTT); pr == ps.pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
+		if primary := ps.Get(k.host.Links.ByBestHop(ps.Primary), &base.path.RTT); pr == ps.Pairs[0] && gain > 0 { // it is never drawn, and an ACL may admit no other
 			primary.Reset()
-			pr.trials = append(pr.trials, primary)
+			pr.Trials = append(pr.Trials, primary)
 		}
-		pr.trials = append(pr.trials, k.betterBackups(pr, lossy)...)
-		if k.host.Budget.Spend(path.Handshake, len(pr.trials), 0, now) {
-			for _, p := range pr.trials {
+		pr.Trials = append(pr.Trials, k.betterBackups(pr, lossy)...)
+		if k.host.Budget.Spend(path.Handshake, len(pr.Trials), 0, now) {
+			for _, p := range pr.Trials {
 				k.probe(p, wire.Probe{}, 0, now)
 			}
 		}
@@ -201,13 +201,13 @@ func (k *driver) retryPairs(lossy bool, now mono.Time) {
 }
 
 // betterBackups returns a fresh path by each of a pair's backup next hops that costs less than the base's, or by any if the base's link is lossy.
-func (k *driver) betterBackups(pr *pair, lossy bool) (paths []*path.Path) {
-	ps := &k.paths
-	for _, route := range pr.route.ByOtherHops(k.host.Links.Hops(pr.route, true)) {
-		if ps.surcharge(route) == 0 || !k.mayImprove(route, lossy) {
+func (k *driver) betterBackups(pr *candidates.Pair, lossy bool) (paths []*path.Path) {
+	ps := k.paths
+	for _, route := range pr.Route.ByOtherHops(k.host.Links.Hops(pr.Route, true)) {
+		if ps.Surcharge(route) == 0 || !k.mayImprove(route, lossy) {
 			continue
 		}
-		if p := ps.get(route, &k.base().RTT); !p.InUse {
+		if p := ps.Get(route, &k.base().RTT); !p.InUse {
 			p.Reset()
 			paths = append(paths, p)
 		}
@@ -216,11 +216,11 @@ func (k *driver) betterBackups(pr *pair, lossy bool) (paths []*path.Path) {
 }
 
 func (k *driver) betterBackup(route plane.Path) bool {
-	return k.paths.surcharge(route) > 0 && k.cheaper(route)
+	return k.paths.Surcharge(route) > 0 && k.cheaper(route)
 }
 
 func (k *driver) cheaper(route plane.Path) bool {
-	return k.paths.costOf(route) < k.paths.costOf(k.base().Route)
+	return k.paths.CostOf(route) < k.paths.CostOf(k.base().Route)
 }
 
 // mayImprove reports whether a route's link may be better than the base's, which may be lossy.
@@ -238,11 +238,11 @@ func (k *driver) compareLink(p *path.Path, now mono.Time) path.Comparison {
 
 // moveTo moves the base to one of a pair's trials once that is proved, and reports whether it has.
 // Trials never end, so a lossy link would pass a proof by luck. The record of the link must decide too.
-func (k *driver) moveTo(pr *pair, lossy bool, now mono.Time) bool {
-	stable := slices.DeleteFunc(slices.Clone(pr.trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.mayImprove(p.Route, lossy) })
+func (k *driver) moveTo(pr *candidates.Pair, lossy bool, now mono.Time) bool {
+	stable := slices.DeleteFunc(slices.Clone(pr.Trials), func(p *path.Path) bool { return !p.Stable(now) || p.InUse || !k.mayImprove(p.Route, lossy) })
 	wide := slices.DeleteFunc(slices.Clone(stable), (*path.Path).LosingLong)
 	proved := func(p *path.Path) bool {
-		return p.Validated >= pr.tried && p.Proved(now) && k.compareLink(p, now) == path.AsGood
+		return p.Validated >= pr.Tried && p.Proved(now) && k.compareLink(p, now) == path.AsGood
 	}
 	if i := slices.IndexFunc(wide, proved); i >= 0 {
 		why := reasonCheaper
@@ -250,7 +250,7 @@ func (k *driver) moveTo(pr *pair, lossy bool, now mono.Time) bool {
 			why = reasonLossy
 			k.record.LeaveLink(k.base().Route, path.Lossy, now)
 		}
-		pr.narrow = 0
+		pr.Narrow = 0
 		k.migrate(k.lanes[0], wide[i], why, k.lanes[0].drain(), now)
 		k.host.stats.Searches++
 		return true
@@ -265,8 +265,8 @@ func (k *driver) moveTo(pr *pair, lossy bool, now mono.Time) bool {
 		return false
 	}
 	// One narrow path says nothing of the link, and measuring it would narrow the whole tunnel. A NAT may let only one trial of a round through.
-	if pr.trials, pr.narrow = nil, pr.narrow+len(stable); pr.narrow >= pairTrials {
-		pr.narrow = 0
+	if pr.Trials, pr.Narrow = nil, pr.Narrow+len(stable); pr.Narrow >= candidates.PairTrials {
+		pr.Narrow = 0
 		k.searchMTU(stable[0], now)
 	}
 	return false
@@ -287,19 +287,19 @@ type PairStatus struct {
 }
 
 func (k *driver) pairStatus(now mono.Time) (pairs []PairStatus) {
-	for _, pr := range k.paths.pairs {
+	for _, pr := range k.paths.Pairs {
 		state := PairSpare
 		switch {
 		case k.relayed():
 			return nil
-		case slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.working(now) && samePair(l.path.Route, pr.route) }):
+		case slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.working(now) && candidates.SamePair(l.path.Route, pr.Route) }):
 			state = PairUsed
-		case pr.silent(now):
+		case pr.Silent(now):
 			state = PairSilent
-		case k.paths.cost(pr) > k.costLimit(now):
+		case k.paths.Cost(pr) > k.costLimit(now):
 			state = PairBackup
 		}
-		pairs = append(pairs, PairStatus{pr.route, state})
+		pairs = append(pairs, PairStatus{pr.Route, state})
 	}
 	return pairs
 }

@@ -1,4 +1,4 @@
-package lanes
+package candidates
 
 import (
 	"math/rand/v2"
@@ -7,23 +7,23 @@ import (
 
 	"laneway/internal/mono"
 	"laneway/internal/path"
-	"laneway/internal/plane"
+	"laneway/internal/underlay"
 )
 
-// pair is one of our addresses and one of the peer's, and the routes between them. Those are our pool ports to the peer's
+// Pair is one of our addresses and one of the peer's, and the routes between them. Those are our pool ports to the peer's
 // listen.port, and the reverse of paths that the peer has probed, which are the only ones open when it is behind a NAT or firewall.
-type pair struct {
-	// route is the one between the listen ports.
-	route plane.Path
+type Pair struct {
+	// Route is the one between the listen ports.
+	Route underlay.Path
 	// theirCost is what the peer says that its end costs. offered says that its Hello has the address.
 	theirCost int
-	offered   bool
-	// proved says that it is the primary path, or that a probe on it has been echoed.
-	proved bool
+	Offered   bool
+	// Proved says that it is the primary path, or that a probe on it has been echoed.
+	Proved bool
 
-	learnt []plane.Path
+	Learnt []underlay.Path
 	// standby has the routes that we keep open for the peer to learn.
-	standby []plane.Path
+	standby []underlay.Path
 	// The pool's routes are in an order that begins at the slot first. Each that is sent on holds a session in any NAT
 	// or firewall on the way, so draws go round the first reach of them, and reach further only when those will not do.
 	first, reach int
@@ -34,37 +34,41 @@ type pair struct {
 
 	// asked is when the first probe left that none has been answered since, or 0. Its answer is overdue at overdue.
 	asked, overdue mono.Time
-	// retry spaces out the trials of a pair that is not in use. The last of them left at tried.
-	retry  path.Backoff
-	trials []*path.Path
-	tried  mono.Time
-	// narrow counts the trials in a row that have answered, but not at full size.
-	narrow int
+	// Retry spaces out the trials of a pair that is not in use. The last of them left at Tried.
+	Retry  path.Backoff
+	Trials []*path.Path
+	Tried  mono.Time
+	// Narrow counts the trials in a row that have answered, but not at full size.
+	Narrow int
 }
 
-func samePair(a, b plane.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }
+// SamePair reports whether two routes join the same two addresses.
+func SamePair(a, b underlay.Path) bool { return a.Local == b.Local && a.Addr.Addr() == b.Addr.Addr() }
 
-// silent reports whether no port has answered for longer than any timeout.
-func (pr *pair) silent(now mono.Time) bool { return pr.asked != 0 && now > pr.overdue }
+// Silent reports whether no port has answered for longer than any timeout.
+func (pr *Pair) Silent(now mono.Time) bool { return pr.asked != 0 && now > pr.overdue }
 
-// filtered reports whether our pool does not seem to get through.
-func (pr *pair) filtered() bool { return pr.poolLost > batchLanes }
+// Answering reports whether the latest probes, and the latest from our pool, have been answered.
+func (pr *Pair) Answering() bool { return pr.asked == 0 && pr.poolLost == 0 }
+
+// Filtered reports whether our pool does not seem to get through.
+func (pr *Pair) Filtered() bool { return pr.poolLost > maxPoolLost }
 
 // learn notes the reverse of a path that an authentic probe came on, and reports whether it was new.
-func (pr *pair) learn(from plane.Path, limit int) bool {
-	if slices.Contains(pr.learnt, from) {
+func (pr *Pair) learn(from underlay.Path, limit int) bool {
+	if slices.Contains(pr.Learnt, from) {
 		return false
 	}
-	pr.learnt = append(pr.learnt[max(0, len(pr.learnt)-limit+1):], from)
+	pr.Learnt = append(pr.Learnt[max(0, len(pr.Learnt)-limit+1):], from)
 	return true
 }
 
 // draw passes routes to take, different ones each time, until it has taken n. It adds no more than room to those
 // that hold sessions, and only when the rest are spent or refused.
-func (pr *pair) draw(n, room, ports int, listenPort uint16, spent, take func(plane.Path) bool) {
+func (pr *Pair) draw(n, room, ports int, listenPort uint16, spent, take func(underlay.Path) bool) {
 	learnt := func(leave int) {
-		for i := 0; i < len(pr.learnt) && n > leave; i++ {
-			if pr.learntCursor++; take(pr.learnt[pr.learntCursor%len(pr.learnt)]) {
+		for i := 0; i < len(pr.Learnt) && n > leave; i++ {
+			if pr.learntCursor++; take(pr.Learnt[pr.learntCursor%len(pr.Learnt)]) {
 				n--
 			}
 		}
@@ -76,7 +80,7 @@ func (pr *pair) draw(n, room, ports int, listenPort uint16, spent, take func(pla
 			}
 		}
 	}
-	if pr.filtered() {
+	if pr.Filtered() {
 		learnt(n / 4)
 	}
 	pool(min(pr.reach, ports), false, false)
@@ -86,7 +90,7 @@ func (pr *pair) draw(n, room, ports int, listenPort uint16, spent, take func(pla
 }
 
 // nextPoolRoute returns the next of the routes within reach, or else extends that by one.
-func (pr *pair) nextPoolRoute(extend bool, ports int, listenPort uint16) plane.Path {
+func (pr *Pair) nextPoolRoute(extend bool, ports int, listenPort uint16) underlay.Path {
 	switch {
 	case pr.reach >= ports:
 		pr.poolCursor++
@@ -100,8 +104,8 @@ func (pr *pair) nextPoolRoute(extend bool, ports int, listenPort uint16) plane.P
 
 // poolRoute returns a route by its place in the order. The peer's primary path is its listen.port as we
 // see it, unless it answered from another port; so if that differs from what it declares, both are tried.
-func (pr *pair) poolRoute(place, ports int, listenPort uint16) plane.Path {
-	route := pr.route
+func (pr *Pair) poolRoute(place, ports int, listenPort uint16) underlay.Path {
+	route := pr.Route
 	route.Port = (pr.first + place) % ports
 	if listenPort != 0 && (place+place/ports)%4 == 3 {
 		route.Addr = netip.AddrPortFrom(route.Addr.Addr(), listenPort)
@@ -110,8 +114,8 @@ func (pr *pair) poolRoute(place, ports int, listenPort uint16) plane.Path {
 }
 
 // firstPorts returns the numbers of the pool's ports that come first in the order.
-func (pr *pair) firstPorts(numbers []uint16) (ports []uint16) {
-	for place := range min(maxSearchPorts, len(numbers)) {
+func (pr *Pair) firstPorts(numbers []uint16) (ports []uint16) {
+	for place := range min(MaxSearchPorts, len(numbers)) {
 		if slot := pr.poolRoute(place, len(numbers), 0).Port; slot != 0 {
 			ports = append(ports, numbers[slot])
 		}
@@ -120,8 +124,8 @@ func (pr *pair) firstPorts(numbers []uint16) (ports []uint16) {
 }
 
 // crossRoutes returns up to n routes from our pool to the ports that the peer has probed from, other than its listen port.
-func (pr *pair) crossRoutes(n, ports int, random *rand.Rand) (routes []plane.Path) {
-	theirs := slices.DeleteFunc(slices.Clone(pr.learnt), func(route plane.Path) bool { return route.Addr == pr.route.Addr })
+func (pr *Pair) crossRoutes(n, ports int, random *rand.Rand) (routes []underlay.Path) {
+	theirs := slices.DeleteFunc(slices.Clone(pr.Learnt), func(route underlay.Path) bool { return route.Addr == pr.Route.Addr })
 	for len(routes) < n && len(theirs) > 0 {
 		route := theirs[random.IntN(len(theirs))]
 		route.Port = random.IntN(ports)
