@@ -49,6 +49,8 @@ const (
 	PayloadChunk
 	// PayloadAck acknowledges chunks. See Ack.
 	PayloadAck
+	// PayloadFrame is a datagram of a relayed tunnel, or a piece of one. See FrameHeader.
+	PayloadFrame
 )
 
 // HeadLen is the length of the field that starts a PayloadHead.

@@ -43,7 +43,7 @@ func (h Header) IsChunk() bool {
 
 // ClearLen returns how many of a sealed datagram's bytes precede its body.
 func (h Header) ClearLen() int {
-	if h.IsChunk() {
+	if h.IsChunk() || h.IsLaneFrame() {
 		return HeaderLen + ChunkHeaderLen
 	}
 	return HeaderLen
