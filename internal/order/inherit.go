@@ -8,11 +8,11 @@ import (
 // Save returns the sequence number above all that w has accepted, and the gaps below it as in handover.Window.
 func (w *Window) Save() (next uint64, missing []uint64) {
 	if w.highest == 0 {
-		return w.ring[0] & 1, nil
+		return *w.slot(0) & 1, nil
 	}
 	top, unused := w.highest/64, 63-w.highest%64
-	for i := range min(top+1, windowWords) {
-		gaps := ^w.ring[(top-i)%windowWords]
+	for i := range min(top+1, w.words()) {
+		gaps := ^*w.slot(top - i)
 		if i == 0 {
 			gaps = gaps << unused >> unused
 		}
@@ -30,13 +30,16 @@ func (w *Window) Inherit(next uint64, missing []uint64) {
 	}
 	w.highest = next - 1
 	top := w.highest / 64
-	for i := range uint64(windowWords) {
-		word := &w.ring[(top-i)%windowWords]
-		if *word = ^uint64(0); i < uint64(len(missing)) {
+	if len(missing) > shortWords {
+		w.lengthen()
+	}
+	for i := range w.words() {
+		word := w.slot(top - i)
+		if *word = allSeen; i < uint64(len(missing)) {
 			*word = ^missing[i]
 		}
 	}
-	w.ring[top%windowWords] &= ^uint64(0) >> (63 - w.highest%64)
+	*w.slot(top) &= allSeen >> (63 - w.highest%64)
 }
 
 // Save returns what ws has accepted.
