@@ -2,7 +2,7 @@ package plane
 
 import (
 	"errors"
-	"slices"
+	"math/bits"
 	"sync/atomic"
 
 	"laneway/internal/wire"
@@ -11,32 +11,43 @@ import (
 // ErrIndexInUse reports a local index that is zero or names another session.
 var ErrIndexInUse = errors.New("local index is in use")
 
-// indexBuckets keeps a bucket short with the 10,000 sessions of a full fleet. It
-// is prime, as lane indexes are chosen by their remainder.
-const indexBuckets = 1021
+// minBucketBits gives an indexTable its smallest size.
+const minBucketBits = 4
 
-// indexTable finds a session by its local index. Readers take no lock: each
-// bucket is copied when its one writer changes it.
+// indexTable finds a session by its local index. It has one writer, and readers take no lock:
+// an entry that is unlinked still leads to the rest of its chain, and a resize copies every entry.
 type indexTable[T any] struct {
-	buckets [indexBuckets]atomic.Pointer[[]indexed[T]]
+	// buckets is nil, or a power of two long. It has from one to eight for each entry.
+	buckets atomic.Pointer[chains[T]]
+	entries int
 }
+
+type chains[T any] []atomic.Pointer[indexed[T]]
 
 type indexed[T any] struct {
 	index wire.Index
 	value *T
+	next  atomic.Pointer[indexed[T]]
 }
 
-func (t *indexTable[T]) bucket(i wire.Index) []indexed[T] {
-	if b := t.buckets[i%indexBuckets].Load(); b != nil {
-		return *b
-	}
-	return nil
+// of hashes by multiplication, as lane indexes are chosen by their remainder.
+func (c chains[T]) of(i wire.Index) *atomic.Pointer[indexed[T]] {
+	const goldenRatio = 0x9e3779b9
+	return &c[uint64(uint32(i)*goldenRatio)*uint64(len(c))>>32]
+}
+
+func (c chains[T]) add(i wire.Index, v *T) {
+	e, head := &indexed[T]{index: i, value: v}, c.of(i)
+	e.next.Store(head.Load())
+	head.Store(e)
 }
 
 func (t *indexTable[T]) get(i wire.Index) *T {
-	for _, e := range t.bucket(i) {
-		if e.index == i {
-			return e.value
+	if buckets := t.buckets.Load(); buckets != nil {
+		for e := buckets.of(i).Load(); e != nil; e = e.next.Load() {
+			if e.index == i {
+				return e.value
+			}
 		}
 	}
 	return nil
@@ -48,27 +59,44 @@ func (t *indexTable[T]) put(i wire.Index, v *T) error {
 	if !t.free(i) {
 		return ErrIndexInUse
 	}
-	b := append(slices.Clip(t.bucket(i)), indexed[T]{i, v})
-	t.buckets[i%indexBuckets].Store(&b)
+	t.entries++
+	t.fit().add(i, v)
 	return nil
 }
 
 func (t *indexTable[T]) remove(i wire.Index, v *T) {
-	b := slices.DeleteFunc(slices.Clone(t.bucket(i)), func(e indexed[T]) bool { return e.value == v })
-	if len(b) == 0 {
-		t.buckets[i%indexBuckets].Store(nil)
-		return
-	}
-	t.buckets[i%indexBuckets].Store(&b)
-}
-
-func (t *indexTable[T]) each(visit func(*T)) {
-	for i := range wire.Index(indexBuckets) {
-		for _, e := range t.bucket(i) {
-			visit(e.value)
+	for link := t.fit().of(i); link.Load() != nil; link = &link.Load().next {
+		if e := link.Load(); e.value == v {
+			link.Store(e.next.Load())
+			t.entries--
+			return
 		}
 	}
 }
+
+// fit returns the buckets, after a resize if they no longer suit the number of entries.
+func (t *indexTable[T]) fit() chains[T] {
+	size := 1 << max(bits.Len(uint(t.entries)), minBucketBits)
+	if old := t.buckets.Load(); old != nil && size <= len(*old) && len(*old) <= 4*size {
+		return *old
+	}
+	buckets := make(chains[T], size)
+	t.eachEntry(buckets.add)
+	t.buckets.Store(&buckets)
+	return buckets
+}
+
+func (t *indexTable[T]) eachEntry(visit func(wire.Index, *T)) {
+	if buckets := t.buckets.Load(); buckets != nil {
+		for i := range *buckets {
+			for e := (*buckets)[i].Load(); e != nil; e = e.next.Load() {
+				visit(e.index, e.value)
+			}
+		}
+	}
+}
+
+func (t *indexTable[T]) each(visit func(*T)) { t.eachEntry(func(_ wire.Index, v *T) { visit(v) }) }
 
 // IndexFree reports whether a tunnel or lane may take i.
 func (p *Plane) IndexFree(i wire.Index) bool { return p.sessions.free(i) }
