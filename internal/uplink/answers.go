@@ -3,14 +3,15 @@ package uplink
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"sync"
 )
 
 const (
 	// maxRemembered bounds each table of the kernel's answers.
-	maxRemembered = 1 << 15
-	// maxChecked bounds the look-ups of one check. That covers 1,000 peers on a host with one link, and any more take turns.
-	maxChecked = 1 << 11
+	maxRemembered = 1 << 16
+	// A check repeats one look-up of each group, and then maxChecked that take turns. So does each group beyond maxGroups.
+	maxGroups, maxChecked = 1 << 11, 1 << 7
 	// A Set whose answers have doubled, and grown by manyAnswers, is renewed after renewAfter checks, which sheds those about peers that have gone.
 	manyAnswers, renewAfter = 1 << 10, 60
 	// A trial counts as trialWeight answers, as each check sends it again.
@@ -19,32 +20,67 @@ const (
 
 // answers lists what the kernel has told a Set, for another goroutine to check.
 type answers struct {
-	mu   sync.Mutex
-	list []answer
+	mu sync.Mutex
+	// These only grow, so a copy of one can be read with no lock.
+	list   []answer
+	groups []*group
+	narrow []netip.Addr
+	// latest has the group that an answer is most likely to belong in.
+	latest map[groupKey]*group
 	// first is the weight of the list at the first of the checks.
 	checks, first, weight int
 }
 
-type answer struct {
-	query Query
+// group is the look-ups that differ only in their destination, and matched the same entry with the same result. An expiry or a dead router
+// changes them all, so the first stands for the rest. Only a path MTU is learnt for a single destination.
+type group struct {
+	first Query
 	route Route
 }
 
+type groupKey struct {
+	Query   // with no destination
+	prefix  netip.Prefix
+	source  netip.Addr
+	pathMTU uint32
+}
+
+type answer struct {
+	to netip.AddrPort
+	*group
+}
+
 func (s *Set) ask(q Query) Route {
-	return remember(s.routes, q, func() Route {
-		route := s.router.LookUp(q)
-		s.answers.mu.Lock()
-		defer s.answers.mu.Unlock()
-		if len(s.answers.list) < maxRemembered {
-			s.answers.list = append(s.answers.list, answer{q, route})
-		}
-		if q.Trial {
-			s.answers.weight += trialWeight
-		} else {
-			s.answers.weight++
-		}
-		return route
-	})
+	return remember(s.routes, q, func() *group { return s.answers.add(q, s.router.LookUp(q)) }).route
+}
+
+func (a *answers) add(q Query, route Route) *group {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.weight++; q.Trial {
+		a.weight += trialWeight - 1
+	}
+	if len(a.list) == maxRemembered {
+		return &group{q, route}
+	}
+	g := a.groupOf(q, route)
+	a.list = append(a.list, answer{q.To, g})
+	if route.PathMTU != 0 {
+		a.narrow = append(a.narrow, q.To.Addr())
+	}
+	return g
+}
+
+func (a *answers) groupOf(q Query, route Route) *group {
+	key := groupKey{Query: q, source: route.Source, pathMTU: route.PathMTU}
+	key.prefix, _ = q.To.Addr().Prefix(route.Bits) // a length that does not suit the address gives the zero Prefix
+	key.To = netip.AddrPort{}
+	g := a.latest[key]
+	if g == nil || !reflect.DeepEqual(g.route, route) {
+		g = &group{q, route}
+		a.latest[key], a.groups = g, append(a.groups, g)
+	}
+	return g
 }
 
 // Narrow returns the destinations asked about for which the kernel has learnt a path MTU. It may be called from any goroutine.
@@ -52,10 +88,8 @@ func (s *Set) Narrow() map[netip.Addr]bool {
 	s.answers.mu.Lock()
 	defer s.answers.mu.Unlock()
 	narrow := map[netip.Addr]bool{}
-	for _, a := range s.answers.list {
-		if a.route.PathMTU != 0 {
-			narrow[a.query.To.Addr()] = true
-		}
+	for _, to := range s.answers.narrow {
+		narrow[to] = true
 	}
 	return narrow
 }
@@ -63,24 +97,37 @@ func (s *Set) Narrow() map[netip.Addr]bool {
 // Stale asks the kernel again what the Set has asked, and reports whether a new Set is needed. The kernel announces
 // nothing when a route expires or a router stops answering. It may be called from any goroutine.
 func (s *Set) Stale() bool {
-	list, turn, bloated := s.answers.next()
-	for i := range min(len(list), maxChecked) {
-		old := list[(turn*maxChecked+i)%len(list)]
-		if route := s.router.LookUp(old.query); !route.Unknown && !reflect.DeepEqual(route, old.route) {
-			return true
-		}
-	}
-	return bloated
+	due, bloated := s.answers.next()
+	return slices.ContainsFunc(due, func(old answer) bool {
+		q := old.first
+		q.To = old.to
+		route := s.router.LookUp(q)
+		return !route.Unknown && !reflect.DeepEqual(route, old.route)
+	}) || bloated
 }
 
-// next begins a check.
-func (a *answers) next() (list []answer, turn int, bloated bool) {
+// next begins a check, and returns the answers whose turn it is.
+func (a *answers) next() (due []answer, bloated bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.checks++; a.checks == 1 {
 		a.first = a.weight
 	}
-	return a.list, a.checks, a.checks > renewAfter && (a.weight >= 2*a.first+manyAnswers || len(a.list) >= maxRemembered)
+	if due = inTurn(a.list, maxChecked, a.checks); len(due) < len(a.list) {
+		for _, g := range inTurn(a.groups, maxGroups, a.checks) {
+			due = append(due, answer{g.first.To, g})
+		}
+	}
+	return due, a.checks > renewAfter && (a.weight >= 2*a.first+manyAnswers || len(a.list) >= maxRemembered)
+}
+
+// inTurn returns up to limit of a list, and the next ones at the next turn.
+func inTurn[T any](list []T, limit, turn int) []T {
+	some := make([]T, min(len(list), limit))
+	for i := range some {
+		some[i] = list[(turn*limit+i)%len(list)]
+	}
+	return some
 }
 
 func remember[V any](known map[Query]V, key Query, ask func() V) V {

@@ -30,7 +30,7 @@ func TestAHostWithManyPeersChecksThemInTurn(t *testing.T) {
 		s.Routes(netip.AddrPortFrom(peer, 4242))
 	}
 	for i := range 2 * renewAfter {
-		if router.lookUps = 0; s.Stale() || router.lookUps > maxChecked {
+		if router.lookUps = 0; s.Stale() || router.lookUps > maxChecked+8 {
 			t.Fatalf("with no change, check %d took %d look-ups or asked for a new Set", i, router.lookUps)
 		}
 	}
@@ -41,6 +41,19 @@ func TestAHostWithManyPeersChecksThemInTurn(t *testing.T) {
 		}
 	}
 	t.Errorf("%d checks missed the last peer's change", turns)
+}
+
+func TestOneCheckFindsTheLossOfARouteThatFewOfManyPeersTake(t *testing.T) {
+	router := &counting{table: table{{"172.17.0.0/16", "eth0", 0}, {"172.16.0.0/16", "eth0", 0}}}
+	s, peer := New(server()[:2], router, &config.Config{}, addr("0.0.0.0")), addr("172.16.0.0")
+	for range 10_000 {
+		peer = peer.Next()
+		s.Routes(netip.AddrPortFrom(peer, 4242))
+	}
+	s.Routes(netip.MustParseAddrPort("172.17.0.1:4242"))
+	if router.table = router.table[1:]; !s.Stale() {
+		t.Error("the first check after the route expired found no change")
+	}
 }
 
 func TestAFewStraysTrialsAreShedThoughTheirLookUpsAreNot(t *testing.T) {

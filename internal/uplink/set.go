@@ -28,7 +28,7 @@ type Set struct {
 	host netip.Addr
 	// several says that more than one interface has an address, and unnumbered that some card or veth has none.
 	several, unnumbered bool
-	routes              map[Query]Route
+	routes              map[Query]*group
 	egresses            map[Query]egress
 	otherPorts          map[Query]netip.AddrPort
 	answers             answers
@@ -38,7 +38,8 @@ type Set struct {
 func New(interfaces []Interface, router Router, cfg *config.Config, host netip.Addr) *Set {
 	s := &Set{
 		links: judge(interfaces, cfg, host), preferred: cfg.PreferredRanges, router: router, rules: router.Rules(), host: host.WithZone(""),
-		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]Route{}, egresses: map[Query]egress{}, otherPorts: map[Query]netip.AddrPort{},
+		byIndex: map[int]*Link{}, owners: map[netip.Addr]*Link{}, routes: map[Query]*group{}, egresses: map[Query]egress{}, otherPorts: map[Query]netip.AddrPort{},
+		answers: answers{latest: map[groupKey]*group{}},
 	}
 	addressed := 0
 	for i := range s.links {
