@@ -16,6 +16,7 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 )
 
 // backend answers the local API. It copies what it needs on the control
@@ -42,17 +43,16 @@ func (b *backend) Status(ctx context.Context, q api.Query) (*api.Status, error) 
 			return nil, err
 		}
 	}
-	list := b.parts.mesh.Peers
 	if q.NoPeers {
-		list = b.lighthouses
+		status, err := b.snapshotOf(ctx, b.isLighthouse)
+		if err == nil {
+			status.Peers = []api.Peer{}
+		}
+		return status, err
 	}
-	status, err := b.snapshotOf(ctx, list)
+	status, err := b.snapshot(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if q.NoPeers {
-		status.Peers = []api.Peer{}
-		return status, nil
 	}
 	if !b.meter.rate(status.Peers, mono.Now()) {
 		time.Sleep(shortestRate)
@@ -97,7 +97,8 @@ func match(s *api.Status, peer string) ([]api.Peer, error) {
 
 // resolve finds the one peer that an address or a name stands for.
 func (b *backend) resolve(ctx context.Context, peer string) (api.Peer, error) {
-	status, err := b.snapshot(ctx)
+	addr, _ := netip.ParseAddr(peer) // or else it is a name
+	status, err := b.snapshotOf(ctx, func(c *pki.Peer) bool { return slices.Contains(c.Addrs, addr) || strings.EqualFold(c.Name, peer) })
 	if err != nil {
 		return api.Peer{}, err
 	}

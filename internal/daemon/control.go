@@ -78,7 +78,11 @@ func (c *control) run(ctx context.Context, m machine) {
 		c.serve(m, classWanted, otherBurst)
 		c.serve(m, classHandshake, handshakeBurst)
 		c.serve(m, classHint, otherBurst)
-		c.alarm.ringBy(m.Deadline())
+		if due := m.Deadline(); due <= mono.Now() {
+			c.ring()
+		} else {
+			c.alarm.ringBy(due)
+		}
 
 		// Select chooses evenly among the ready cases, so none of them can starve another.
 		select {

@@ -11,17 +11,14 @@ import (
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
-	"laneway/internal/units"
 )
 
-func describePeers(peers []mesh.PeerStatus, now mono.Time, wall time.Time) []api.Peer {
-	all := make([]api.Peer, len(peers))
-	for i, p := range peers {
-		all[i] = describePeer(p, now, wall)
+// describePeers appends to all the peers that were read at a recent time.
+func describePeers(all []api.Peer, peers []mesh.PeerStatus, read mono.Time) []api.Peer {
+	wall := time.Now()
+	for _, p := range peers {
+		all = append(all, describePeer(p, read, wall))
 	}
-	slices.SortFunc(all, func(a, b api.Peer) int {
-		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0]))
-	})
 	return all
 }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"os"
@@ -17,47 +18,62 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/units"
 	"laneway/internal/uplink"
 	"laneway/internal/wire"
 )
 
+// peersPerTurn is how many peers the control goroutine describes before it serves anything else.
+const peersPerTurn = 256
+
 // snapshot is the whole status, but for the rates of Nebula peers.
 func (b *backend) snapshot(ctx context.Context) (*api.Status, error) {
-	return b.snapshotOf(ctx, b.parts.mesh.Peers)
+	return b.snapshotOf(ctx, func(*pki.Peer) bool { return true })
 }
 
-// lighthouses lists only the peers that the host's own description needs.
-func (b *backend) lighthouses(now mono.Time) (peers []mesh.PeerStatus) {
-	for _, addr := range b.settings.current.Load().cfg.Lighthouse.Hosts {
-		if peer, ok := b.parts.mesh.Peer(addr, now); ok {
-			peers = append(peers, peer)
-		}
-	}
-	return peers
+// isLighthouse picks the peers that the host's own description needs.
+func (b *backend) isLighthouse(peer *pki.Peer) bool {
+	hosts := b.settings.current.Load().cfg.Lighthouse.Hosts
+	return slices.ContainsFunc(peer.Addrs, func(addr netip.Addr) bool { return slices.Contains(hosts, addr) })
 }
 
-// snapshotOf is a status with the peers that list returns, on the control goroutine.
-func (b *backend) snapshotOf(ctx context.Context, list func(mono.Time) []mesh.PeerStatus) (*api.Status, error) {
+// snapshotOf is a status with the wanted peers. Up to peersPerTurn are read at one instant with the counters, and any more a little later.
+func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (*api.Status, error) {
 	b.snapshotting.Lock()
 	defer b.snapshotting.Unlock()
 	var (
-		peers   []mesh.PeerStatus
+		unread  []*pki.Peer
+		read    []mesh.PeerStatus
 		pending []mesh.PendingStatus
 		stats   mesh.Stats
 		links   []uplink.Link
 		now     mono.Time
 	)
 	p := b.parts
+	readSome := func(at mono.Time) {
+		n := min(len(unread), peersPerTurn)
+		now, read, unread = at, p.mesh.AppendPeers(read[:0], unread[:n], at), unread[n:]
+	}
 	if err := p.control.call(ctx, func(at mono.Time) {
-		now, peers, pending, stats = at, list(at), p.mesh.Pending(), p.mesh.Stats()
-		links = p.mesh.Links()
+		unread = slices.DeleteFunc(p.mesh.Certificates(), func(c *pki.Peer) bool { return !wanted(c) })
+		readSome(at)
+		pending, stats, links = p.mesh.Pending(), p.mesh.Stats(), p.mesh.Links()
 	}); err != nil {
 		return nil, err
 	}
+	peers := describePeers(make([]api.Peer, 0, len(read)+len(unread)), read, now)
+	for len(unread) > 0 {
+		if err := p.control.call(ctx, readSome); err != nil {
+			return nil, err
+		}
+		peers = describePeers(peers, read, now)
+	}
+	slices.SortFunc(peers, func(a, b api.Peer) int {
+		return cmp.Or(units.CompareNames(a.Name, b.Name), a.Addrs[0].Compare(b.Addrs[0]))
+	})
 
-	s := &api.Status{Pending: []api.Pending{}, Drops: map[string]uint64{}, Counters: map[string]uint64{}, Tables: map[string]int{}}
+	s := &api.Status{Peers: peers, Pending: []api.Pending{}, Drops: map[string]uint64{}, Counters: map[string]uint64{}, Tables: map[string]int{}}
 	wall := time.Now()
-	s.Peers = describePeers(peers, now, wall)
 	for _, h := range pending {
 		s.Pending = append(s.Pending, describePending(h, now))
 	}

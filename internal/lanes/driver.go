@@ -20,7 +20,6 @@ type driver struct {
 	host    *host
 	tunnel  *plane.Tunnel
 	name    string
-	serial  uint64
 	removed bool
 	// record is the peer's, and so is shared with the drivers of its other tunnels.
 	record *path.Record

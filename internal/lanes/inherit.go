@@ -92,8 +92,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.summary.peer.Lost, k.summary.rxBefore = a.PeerLost, a.PeerLost
 	k.publish(now)
 	k.stir(now)
-	m.added++
-	k.serial, k.timer, m.links[t] = m.added, m.timers.New(k.run), k
+	k.timer, m.links[t] = m.timers.New(k.run), k
 	k.wake(now)
 	return nil
 }

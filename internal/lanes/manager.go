@@ -10,10 +10,8 @@
 package lanes
 
 import (
-	"cmp"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -109,7 +107,6 @@ type Manager struct {
 	host   host
 	links  map[*plane.Tunnel]*driver
 	timers timer.Queue
-	added  uint64 // counts links, to give them an order
 }
 
 // New returns a Manager with no tunnels.
@@ -139,9 +136,8 @@ func (m *Manager) Add(t, last *plane.Tunnel, name string, waited time.Duration, 
 	if m.links[t] != nil {
 		return
 	}
-	m.added++
 	k := newDriver(&m.host, t, name, now)
-	k.serial, k.timer = m.added, m.timers.New(k.run)
+	k.timer = m.timers.New(k.run)
 	m.links[t] = k
 	if old := m.links[last]; old != nil {
 		k.succeed(old, now)
@@ -209,35 +205,31 @@ func (m *Manager) Resend(t *plane.Tunnel, route plane.Path, now mono.Time) {
 	}
 }
 
-// Configure changes the settings of all tunnels.
-func (m *Manager) Configure(s Settings, now mono.Time) {
-	m.host.Settings = s
-	for _, k := range m.inOrder() {
+// Configure changes the settings. Reconfigure must follow for each tunnel.
+func (m *Manager) Configure(s Settings) { m.host.Settings = s }
+
+// Reconfigure applies new settings, and any new MTU, to a tunnel.
+func (m *Manager) Reconfigure(t *plane.Tunnel, now mono.Time) {
+	if k := m.links[t]; k != nil {
 		k.fitDevice()
 		k.wake(now)
 	}
 }
 
-func (m *Manager) inOrder() []*driver {
-	return slices.SortedFunc(maps.Values(m.links), func(a, b *driver) int { return cmp.Compare(a.serial, b.serial) })
-}
+// SetLinks takes the host's links, which have changed or whose routes have. Reroute must follow for each tunnel.
+func (m *Manager) SetLinks(links *uplink.Set) { m.host.Links = links }
 
-// SetLinks takes the host's links, which have changed or whose routes have.
-func (m *Manager) SetLinks(links *uplink.Set, now mono.Time) {
-	old := m.host.Links
-	changed := !slices.Equal(old.Offer(nil), links.Offer(nil))
-	m.host.Links = links
-	for _, k := range m.inOrder() {
-		if k.obeyRoutes(old, now) || changed {
-			k.paths.Expedite()
-			k.refreshPairs(now)
-			k.wake(now)
-		}
+// Reroute applies the links to a tunnel whose paths were chosen by old.
+func (m *Manager) Reroute(t *plane.Tunnel, old *uplink.Set, now mono.Time) {
+	if k := m.links[t]; k != nil && (k.obeyRoutes(old, now) || !slices.Equal(old.Offer(nil), m.host.Links.Offer(nil))) {
+		k.paths.Expedite()
+		k.refreshPairs(now)
+		k.wake(now)
 	}
 }
 
-// Tick does whatever is due.
-func (m *Manager) Tick(now mono.Time) { m.timers.Run(now) }
+// Tick does a turn's worth of what is due.
+func (m *Manager) Tick(now mono.Time) { m.timers.RunTurn(now) }
 
 // Deadline returns when Tick is next due.
 func (m *Manager) Deadline() mono.Time { return m.timers.Deadline() }

@@ -23,24 +23,23 @@ func (m *Mesh) SetLinks(links *uplink.Set, now mono.Time) {
 	old := m.self.Links
 	m.self.Links = links
 	m.advertise(nil, now)
-	m.rerouteAll(old, now)
+	m.lanes.SetLinks(links)
+	m.sweeper.start(now, func(t *hostmap.Tunnel, now mono.Time) { m.applyLinks(t, old, now) })
 }
 
-// rerouteAll holds the tunnels to the links and the allow list. old is the links that their paths were chosen by.
-func (m *Mesh) rerouteAll(old *uplink.Set, now mono.Time) {
-	for _, t := range m.table.All() {
-		if m.reroute(t, old, now); t.Primary() {
-			m.roaming.arm(t, now)
-		}
-		was := t.Forbidden()
-		if t.Reconsider(); t.Forbidden() && !was && t.Primary() {
-			m.nebulaPaths.Check(t, now)
-			if hostmap.Allow(m.out.LogLimit, now) {
-				m.out.Log.Warn("Stopped sending to a peer's address", "peer", t.Cert.Name, "remote", t.Path().Addr, "why", m.whyNot(t))
-			}
+// applyLinks holds a tunnel to the links and the allow list. old is the links that its paths were chosen by.
+func (m *Mesh) applyLinks(t *hostmap.Tunnel, old *uplink.Set, now mono.Time) {
+	if m.reroute(t, old, now); t.Primary() {
+		m.roaming.arm(t, now)
+	}
+	was := t.Forbidden()
+	if t.Reconsider(); t.Forbidden() && !was && t.Primary() {
+		m.nebulaPaths.Check(t, now)
+		if hostmap.Allow(m.out.LogLimit, now) {
+			m.out.Log.Warn("Stopped sending to a peer's address", "peer", t.Cert.Name, "remote", t.Path().Addr, "why", m.whyNot(t))
 		}
 	}
-	m.lanes.SetLinks(m.self.Links, now)
+	m.lanes.Reroute(t.Tunnel, old, now)
 }
 
 const whyRerouted = "the links or routes changed"

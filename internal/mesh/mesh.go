@@ -3,8 +3,8 @@
 //
 // A Mesh belongs to one goroutine, and owns no socket, goroutine or clock. Its
 // driver passes it the plane's events, calls Tick at Deadline, and runs its Jobs.
-// Given the same calls and randomness, it does the same things. Apart from
-// Reload, Close, a revalidation and the listings, no call's cost grows with the number of peers.
+// Given the same calls and randomness, it does the same things. Whatever
+// concerns every tunnel is done a batch at a time (sweep.go), but for Close, Save and a Reload's check of trust.
 //
 // The work is shared by small machines, over the tables of package hostmap. Each alone reads and writes its own state.
 //
@@ -50,6 +50,7 @@ type Mesh struct {
 	out       *hostmap.Messenger
 	plane     *plane.Plane
 	timers    timer.Queue
+	sweeper   sweeper
 	table     *hostmap.Table
 	gate      *admit.Gate
 	lanes     *lanes.Manager
@@ -153,7 +154,7 @@ func (m *Mesh) Deadline() mono.Time {
 	return min(m.timers.Deadline(), m.lanes.Deadline(), m.discovery.Deadline(), m.gate.Deadline())
 }
 
-// Tick does whatever is due.
+// Tick does what is due. If that is much, it leaves some, and Deadline stays in the past.
 func (m *Mesh) Tick(now mono.Time) {
 	if m.lanes.Deadline() <= now {
 		m.lanes.Tick(now)
@@ -161,7 +162,7 @@ func (m *Mesh) Tick(now mono.Time) {
 	if m.gate.Deadline() <= now {
 		m.gate.Tick(now)
 	}
-	m.timers.Run(now)
+	m.timers.RunTurn(now)
 	m.recvErrors.sweep(now)
 	if m.discovery.Deadline() <= now {
 		m.discoverer.apply(m.discovery.Tick(now), now)
@@ -175,11 +176,11 @@ func (m *Mesh) Observe(s lighthouse.Surroundings, now mono.Time) {
 	m.localAddrs = s.Local
 	m.advertise(s.Names, now)
 	if lost {
-		for _, t := range m.table.All() {
+		m.sweeper.start(now, func(t *hostmap.Tunnel, now mono.Time) {
 			if t.Primary() {
 				m.out.TestOn(t, t.Path(), now)
 			}
-		}
+		})
 	}
 }
 
@@ -192,13 +193,16 @@ func (m *Mesh) Reload(cfg *config.Config, id *pki.Identity, now mono.Time) error
 	}
 	m.self.Config, m.self.Identity, m.self.Handshakes = cfg, id, host
 	m.discovery.Reload(now, cfg, id)
-	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes), now)
-	m.rerouteAll(m.self.Links, now)
+	m.lanes.Configure(lanes.SettingsOf(cfg.Lanes))
+	m.sweeper.start(now, func(t *hostmap.Tunnel, now mono.Time) {
+		m.lanes.Reconfigure(t.Tunnel, now)
+		m.applyLinks(t, m.self.Links, now)
+	})
 	m.relays.ForwardAll()
 	m.dialer.KeepRelays(now)
 	for _, t := range m.table.All() {
-		if t.Stage() != hostmap.Gone && m.liveness.trusted(t, now) && t.Primary() {
-			m.roaming.arm(t, now)
+		if t.Stage() != hostmap.Gone {
+			m.liveness.trusted(t, now)
 		}
 	}
 	return nil

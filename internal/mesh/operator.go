@@ -10,6 +10,7 @@ import (
 	"laneway/internal/mesh/dial"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
+	"laneway/internal/pki"
 	"laneway/internal/timer"
 )
 
@@ -20,6 +21,27 @@ func (m *Mesh) Peers(now mono.Time) []PeerStatus {
 	var peers []PeerStatus
 	for _, t := range m.table.All() {
 		if t.Primary() {
+			peers = append(peers, m.status(t, now))
+		}
+	}
+	return peers
+}
+
+// Certificates lists those of the peers that Peers would describe, in the same order, at a small part of its cost.
+func (m *Mesh) Certificates() []*pki.Peer {
+	var certs []*pki.Peer
+	for _, p := range m.table.Peers() {
+		if t := p.Primary(); t != nil {
+			certs = append(certs, t.Cert)
+		}
+	}
+	return certs
+}
+
+// AppendPeers describes those of the holders of some certificates that have a tunnel.
+func (m *Mesh) AppendPeers(peers []PeerStatus, certs []*pki.Peer, now mono.Time) []PeerStatus {
+	for _, c := range certs {
+		if t := m.table.PrimaryOf(c); t != nil {
 			peers = append(peers, m.status(t, now))
 		}
 	}

@@ -21,6 +21,7 @@ import (
 func (m *Mesh) join(o Options, now mono.Time) {
 	env := hostmap.Env{Self: m.self, Table: m.table, Out: m.out, Plane: m.plane, Timers: &m.timers, Rand: o.Rand, Budget: new(path.Budget)}
 	others := (*switchboard)(m)
+	m.sweeper = sweeper{table: m.table, next: m.timers.New(m.sweeper.turn)}
 	m.dialer = dial.New(env, others, m.gate, m.discovery)
 	m.relays = relay.New(env, others)
 	m.nebulaPaths = nebula.NewPaths(env, others)

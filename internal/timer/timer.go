@@ -43,6 +43,16 @@ func (q *Queue) Deadline() mono.Time {
 // Run fires the timers that are due, earliest first. They may set and stop any timer.
 func (q *Queue) Run(now mono.Time) {
 	for q.Deadline() <= now {
+		q.RunTurn(now)
+	}
+}
+
+// turn is so many timers that they take about a millisecond, if each sends a datagram.
+const turn = 128
+
+// RunTurn is Run for a caller that has other work too. After it, Deadline may still be in the past.
+func (q *Queue) RunTurn(now mono.Time) {
+	for fired := 0; fired < turn && q.Deadline() <= now; fired++ {
 		t := q.armed[0]
 		t.Stop()
 		t.fire(now)

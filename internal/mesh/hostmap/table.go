@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/wire"
 )
@@ -51,6 +52,14 @@ func (tb *Table) Find(pt *plane.Tunnel) *Tunnel {
 
 // Primary returns the tunnel that data for an overlay address takes, or nil.
 func (tb *Table) Primary(addr netip.Addr) *Tunnel { return tb.primaries[addr] }
+
+// PrimaryOf returns that of a certificate's holder, or nil. Unlike Primary, it is not misled by another certificate that has the same address second.
+func (tb *Table) PrimaryOf(c *pki.Peer) *Tunnel {
+	if p := tb.peers[c.Addrs[0]]; p != nil {
+		return p.primary
+	}
+	return nil
+}
 
 // PrimariesAt lists the primaries that go straight to an underlay address. The slice changes with the Table.
 func (tb *Table) PrimariesAt(remote netip.AddrPort) []*Tunnel { return tb.byUnderlay[remote] }
