@@ -49,13 +49,14 @@ type Hello struct {
 	Streams bool
 	// Frames offers to take PayloadFrame, and to have lanes while the tunnel is relayed.
 	Frames bool
+	Reflection
 }
 
 // Equal reports whether two say the same.
 func (m *Hello) Equal(o *Hello) bool {
 	return m.Serial == o.Serial && m.Heard == o.Heard && m.Ask == o.Ask && m.Want == o.Want && m.Lanes == o.Lanes && m.Port == o.Port &&
 		m.Skip == o.Skip && m.MaySkip == o.MaySkip && m.Opened == o.Opened && m.Closed == o.Closed && m.Version == o.Version &&
-		m.Streams == o.Streams && m.Frames == o.Frames && slices.Equal(m.Addresses, o.Addresses) && slices.Equal(m.SearchPorts, o.SearchPorts)
+		m.Streams == o.Streams && m.Frames == o.Frames && m.Reflection == o.Reflection && slices.Equal(m.Addresses, o.Addresses) && slices.Equal(m.SearchPorts, o.SearchPorts)
 }
 
 // MaxVersionLen bounds Hello.Version.
@@ -164,13 +165,13 @@ func (m *Summary) Append(b []byte) []byte {
 func (m *Hello) Append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(append(b, kindHello), m.Serial)
 	b = binary.BigEndian.AppendUint32(b, m.Heard)
-	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2|flag(len(m.SearchPorts) > 0)<<3|flag(m.Streams)<<4|flag(m.Frames)<<5, m.Want, m.Lanes), m.Port)
+	b = binary.BigEndian.AppendUint16(append(b, flag(m.Ask)|flag(m.Skip)<<1|flag(m.MaySkip)<<2|flag(len(m.SearchPorts) > 0)<<3|flag(m.Streams)<<4|flag(m.Frames)<<5|flag(m.Seen.IsValid())<<7, m.Want, m.Lanes), m.Port)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, m.Opened), m.Closed)
 	b = appendAddresses(append(append(b, uint8(len(m.Version))), m.Version...), m.Addresses)
 	if len(m.SearchPorts) > 0 {
 		b = appendPorts(b, m.SearchPorts)
 	}
-	return b
+	return m.appendReflection(b)
 }
 
 // Append adds the message to b.
@@ -227,11 +228,14 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 	switch c.u8() {
 	case kindHello:
 		serial, heard, flags := c.u32(), c.u32(), c.u8()
-		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil, nil, flags&16 != 0, flags&32 != 0}
+		h := &Hello{serial, heard, flags&1 != 0, flags&2 != 0, flags&4 != 0, min(c.u8(), MaxLanes), min(c.u8(), MaxLanes), c.u16(), c.u32(), c.u32(), "", nil, nil, flags&16 != 0, flags&32 != 0, Reflection{}}
 		h.Version = string(c.take(int(min(c.u8(), MaxVersionLen))))
 		h.Addresses = c.addresses()
 		if flags&8 != 0 {
 			h.SearchPorts = list(&c, c.u16)
+		}
+		if flags&128 != 0 {
+			h.Reflection = c.reflection()
 		}
 		m = h
 	case kindProbe:
@@ -250,6 +254,8 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 		})}
 	case kindLaneHandshake:
 		m = &LaneHandshake{LaneStep(c.u8()), c.u32(), list(&c, func() []byte { return c.take(int(c.u8())) })}
+	case kindOpenPaths:
+		m = &OpenPaths{c.u8()&1 != 0, c.u8(), list(&c, c.u16)}
 	case kindPunch:
 		m = &Punch{list(&c, c.u16)}
 	default:
