@@ -35,6 +35,7 @@ var laneMessages = map[string]LaneMessage{
 	"0300000000000007d001020003000000640000006305a00005010000000700000000000003e8": &Report{
 		Sent: 2000, Progress: []Progress{{Lane: 2, Leg: 3, Reached: 100, Count: 99, Longest: 1440, Marked: 5}}, Echoes: []Echo{{ID: 7, Arrived: 1000}},
 	},
+	"091200000000000007d00000": &Report{Sent: 2000, Delay: 180 * time.Millisecond},
 	"06000000010200000000000000670183006400000067": &Summary{
 		Condition: 1, Bottlenecks: 2, Lost: 103, Lanes: []LaneSummary{{Full: true, Flows: 3, Loss: 100, Lost: 103}},
 	},

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 )
 
 // LaneMessage is the body of a TypeLaneControl datagram: one byte for its kind,
@@ -19,6 +20,7 @@ const (
 	kindLaneHandshake
 	kindPunch
 	kindSummary
+	kindDelayedReport = 9
 )
 
 // ErrLaneKind reports a lane control message of a kind that this version lacks.
@@ -32,7 +34,7 @@ type Hello struct {
 	Heard uint32
 	// Ask requests a Hello in return.
 	Ask bool
-	// Skip asks to leave most Reports out, and MaySkip agrees that the peer does.
+	// MaySkip lets the peer delay its Reports. Skip stands for a Report.Delay of MaxReportDelay in all of them.
 	Skip, MaySkip bool
 	// Want is how many lanes the sender has use for, and Lanes the most that it allows.
 	Want, Lanes uint8
@@ -96,10 +98,18 @@ type Echo struct {
 // MaxEchoes, counting Progress too, keeps a Report inside the narrowest path.
 const MaxEchoes = 32
 
+// A Report.Delay is a multiple of ReportDelayUnit, up to MaxReportDelay.
+const (
+	ReportDelayUnit = 10 * time.Millisecond
+	MaxReportDelay  = 300 * time.Millisecond
+)
+
 // Report is what a receiver has seen.
 type Report struct {
 	// Sent is on the clock of Echo.Arrived.
-	Sent     int64
+	Sent int64
+	// Delay is how much longer than usual its sender leaves between Reports, and asks the peer to. A Probe's Report has none.
+	Delay    time.Duration
 	Progress []Progress
 	Echoes   []Echo
 }
@@ -184,7 +194,12 @@ func (m *Probe) Append(b []byte) []byte {
 }
 
 // Append adds the message to b. Each list may have 255 entries.
-func (m *Report) Append(b []byte) []byte { return m.appendFields(append(b, kindReport)) }
+func (m *Report) Append(b []byte) []byte {
+	if m.Delay == 0 {
+		return m.appendFields(append(b, kindReport))
+	}
+	return m.appendFields(append(b, kindDelayedReport, uint8(m.Delay/ReportDelayUnit)))
+}
 
 func (m *Report) appendFields(b []byte) []byte {
 	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Sent)), uint8(len(m.Progress)))
@@ -247,6 +262,9 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 		m = p
 	case kindReport:
 		m = c.report()
+	case kindDelayedReport:
+		delay, report := time.Duration(c.u8())*ReportDelayUnit, c.report()
+		report.Delay, m = min(delay, MaxReportDelay), report
 	case kindSummary:
 		m = &Summary{c.u32(), c.u8(), c.u64(), list(&c, func() LaneSummary {
 			b := c.u8()
