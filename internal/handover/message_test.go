@@ -20,10 +20,10 @@ const released = "testdata/version1.gob"
 var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
-	cmpopts.IgnoreFields(Order{}, "Streams"),
+	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
-	cmpopts.IgnoreFields(Path{}, "Whole"),
+	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),
 }
 
 var write = flag.Bool("handover.write", false, "write "+released+", which is wrong once that format has been released")

@@ -196,6 +196,9 @@ type Order struct {
 	// Held has each flow's runs in order.
 	Held    []Run
 	Streams Streams
+	// Channels and HeldFrames are as Flows and Held, for relay frames.
+	Channels   []Flow
+	HeldFrames []Run
 }
 
 // Streams is those that come from a peer. Floor is the highest that has been forgotten.
@@ -426,10 +429,11 @@ type Leg struct {
 
 // Path is a way to a peer: from a port slot to Addr, or through the relay entry with a local index.
 type Path struct {
-	Port  int
-	Local netip.Addr
-	Link  int
-	Addr  netip.AddrPort
-	Whole bool
-	Relay uint32
+	Port    int
+	Local   netip.Addr
+	Link    int
+	Addr    netip.AddrPort
+	Whole   bool
+	Relay   uint32
+	Channel uint8
 }

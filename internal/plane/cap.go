@@ -32,6 +32,7 @@ type capped struct {
 	backlog   *backlog
 	queue     *Ingress
 	relay     *cappedFrames
+	channel   uint8
 }
 
 // cappedFrames is one direction of a relayed pair. An entry shares it with the one that it replaces, so that its frames do not pass that one's.
@@ -178,7 +179,7 @@ func (o *Outbound) holds(all caps, q *Ingress, f *flow, key *packet.Flow, it *it
 }
 
 // holdsFrames is holds for the frames that a relay passes on through r.
-func (p *Plane) holdsFrames(all caps, r *Relay, frames [][]byte, now mono.Time) bool {
+func (p *Plane) holdsFrames(all caps, r *Relay, channel uint8, frames [][]byte, now mono.Time) bool {
 	q := r.capped
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -189,7 +190,7 @@ func (p *Plane) holdsFrames(all caps, r *Relay, frames [][]byte, now mono.Time) 
 	}
 	c = q.backlog.Cap()
 	for i := 0; c != nil && i < len(frames); i++ {
-		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlog, relay: q}, now)
+		p.push(r.hop.addrs[0], capped{packets: [][]byte{slices.Clone(frames[i])}, backlog: q.backlog, relay: q, channel: channel}, now)
 	}
 	return c != nil
 }
@@ -246,7 +247,7 @@ func (p *Plane) signal(batch capped) (rest capped, dropped int) {
 func (o *Outbound) sendCapped(batch capped, now mono.Time) {
 	if batch.relay != nil && len(batch.packets) > 0 {
 		if via := batch.relay.via.Load(); batch.backlog.Leave(capOn(*o.plane.caps.Load(), via.hop.route()), len(batch.packets[0]), now) {
-			o.frame(via, batch.packets, now)
+			o.frame(via, batch.channel, batch.packets, now)
 		} else {
 			o.plane.dropCapped(len(batch.packets))
 		}

@@ -10,6 +10,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/order"
 	"laneway/internal/packet"
+	"laneway/internal/turn"
 	"laneway/internal/wire"
 )
 
@@ -41,6 +42,8 @@ type receiver struct {
 	// returned has the counter at which a Nebula last went back to this tunnel, and the rank of the data below it.
 	returned order.Stamp
 	dataFrom Path // where a Nebula's data last came from, while this was its top tunnel
+	// frameTurns orders the threads that have gathered its frames.
+	frameTurns turn.Tickets
 
 	// These are copies for other threads.
 	progress atomic.Uint64 // the sequence number reached, above the count accepted
@@ -158,7 +161,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 				nebulaData = d
 			}
 			sum := &data
-			if d.relay != nil && !d.relay.forwards.Load() {
+			if (d.relay != nil || d.IsLaneFrame()) && d.endsHere() {
 				sum = &ownFrames
 			}
 			sum.RxPackets++
@@ -212,7 +215,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		r.longest.Store(longest)
 	}
 	t.countReceived(&r.lane.traffic, data, now)
-	t.countReceived(&t.ownFrames, ownFrames, now)
+	t.countReceived(&r.lane.ownFrames, ownFrames, now)
 }
 
 func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
@@ -321,12 +324,12 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 		in.unframe(d, now)
 		return
 	}
-	onward := d.relay.onward.Load()
-	if onward == nil || onward.remote.Load() == 0 {
-		in.plane.deadEnd(d, now)
+	onward := d.relay.nextHop()
+	if onward == nil {
+		in.plane.deadEnd(d, d.Index, now)
 		return
 	}
-	if d.relay.overtaken(d) && !onward.hop.Laneway() { // which would deliver it out of order
+	if (d.relay.overtaken(d) || d.relay.form.overtaken(nebulaForm, now)) && !onward.hop.Laneway() { // which would deliver it out of order
 		in.dropLate(d.rx.lane.tunnel, 1, now)
 		return
 	}
@@ -339,9 +342,16 @@ func (in *Inbound) relayFrame(d *datagram, now mono.Time) {
 
 // forward passes on the frames gathered for one relay entry.
 func (in *Inbound) forward(now mono.Time) {
-	if caps := in.plane.caps.Load(); len(in.frames) > 0 && (caps == nil || !in.plane.holdsFrames(*caps, in.onward, in.frames, now)) {
-		in.frame(in.onward, in.frames, now)
-		in.awaitRoom(in.onward.hop.nebulaTx, now)
+	if len(in.frames) > 0 {
+		in.forwardOn(in.onward, 0, in.frames, now)
 	}
 	in.onward, in.frames = nil, in.frames[:0]
+}
+
+// forwardOn sends another host's frames through onward, or leaves them with a rate cap.
+func (in *Inbound) forwardOn(onward *Relay, channel uint8, frames [][]byte, now mono.Time) {
+	if caps := in.plane.caps.Load(); caps == nil || !in.plane.holdsFrames(*caps, onward, channel, frames, now) {
+		in.frame(onward, channel, frames, now)
+		in.awaitHop(now)
+	}
 }

@@ -6,7 +6,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// decryptBuffer chooses where a GSO batch's datagrams are unsealed to. It lays slices and chunks end to
+// decryptBuffer chooses where a GSO batch's datagrams are unsealed to. It lays slices, chunks and frames end to
 // end, so that a super-packet goes to the device in a few parts. The cipher allows
 // no partial overlap, so the first is set aside, and the others move up into its room.
 type decryptBuffer struct {
@@ -27,7 +27,7 @@ func (p *decryptBuffer) keep(b []byte) { p.used = p.offset(b) + len(b) }
 func (p *decryptBuffer) place(h wire.Header, b []byte) []byte {
 	size, kind := len(b)-h.ClearLen()-wire.TagLen, h.Subtype.PayloadType()
 	switch {
-	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice && kind != wire.PayloadChunk || len(b) == len(p.data):
+	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice && kind != wire.PayloadChunk && kind != wire.PayloadFrame || len(b) == len(p.data):
 		p.keep(b)
 		return b[h.ClearLen():h.ClearLen()]
 	case p.used+size <= p.offset(b):

@@ -144,9 +144,8 @@ func (in *Inbound) runOf(flow *packet.Flow) *run {
 	return nil
 }
 
-// startRun begins a run with d, after writing r, the flow's last. The caller
-// gives it its first packet. It is nil if d has no place in the sender's order.
-func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Time) *run {
+// rank returns that of d's stamp. If d has no place in the sender's order it counts it as dropped, and returns 0.
+func (d *datagram) rank(now mono.Time) uint64 {
 	t := d.rx.lane.tunnel
 	rank := t.rank.Load()
 	if d.Type == wire.TypeData {
@@ -157,6 +156,15 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	if rank == 0 {
 		t.dropData(DropNoEpoch, 1, now)
+	}
+	return rank
+}
+
+// startRun begins a run with d, after writing r, the flow's last. The caller
+// gives it its first packet. It is nil if d has no place in the sender's order.
+func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Time) *run {
+	rank := d.rank(now)
+	if rank == 0 {
 		return nil
 	}
 	if r != nil {

@@ -17,6 +17,7 @@ type peer struct {
 	pacer    pacer
 	tails    tails
 	streams  peerStreams
+	frames   peerFrames
 	dropping dropSpell
 	notices  replies.Notices[*Tunnel]
 	// These belong to the control goroutine.

@@ -73,11 +73,13 @@ func (in *Inbound) settle(r *receiver, now mono.Time) {
 // unlock ends a turn with r.
 func (in *Inbound) unlock(r *receiver, now mono.Time) {
 	in.endUnframing()
+	ticket := in.frameTicket(r)
 	r.mu.Unlock()
 	in.planStreams()
 	in.sendStreams(now)
 	in.queries.batch.Flush(func(t *Tunnel, bodies [][]byte) { in.sendReplies(t, bodies, now) })
 	in.commitUnframed(now)
+	in.passFrames(r, ticket, now)
 	for _, h := range in.borrowed {
 		h.datagram = datagram{}
 		helds.Put(h)
@@ -112,7 +114,7 @@ func (p *Plane) Expire(now mono.Time) mono.Time {
 	t.expiring.Lock()
 	defer t.expiring.Unlock()
 	p.peers.noticePause(now)
-	return min(t.out.releaseGates(now), p.expireQueues(now), t.in.expireStreams(now), p.guard.Expire((*device)(t.in), t.unread, now))
+	return min(t.out.releaseGates(now), p.expireQueues(now), t.in.expireFrames(t.unread, now), t.in.expireStreams(now), p.guard.Expire((*device)(t.in), t.unread, now))
 }
 
 func (p *Plane) expireQueues(now mono.Time) mono.Time {

@@ -32,10 +32,10 @@ type Saver struct {
 	// Fragmented is as in handover.State.
 	Fragmented []handover.Fragmented
 
-	order map[*order.Sender]*handover.Order
-	sent  map[*sender][]handover.SentFlow
-	peers *directory
-	now   mono.Time
+	order, frameOrder map[*order.Sender]*handover.Order
+	sent              map[*sender][]handover.SentFlow
+	peers             *directory
+	now               mono.Time
 }
 
 // Flush sends or delivers whatever is waiting for a timer, but not for a marker. No other thread may use the Plane again.
@@ -51,24 +51,31 @@ func (p *Plane) Flush(now mono.Time) {
 // Save begins with a Flush.
 func (p *Plane) Save(now mono.Time) *Saver {
 	p.Flush(now)
-	sv := &Saver{order: p.guard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
+	sv := &Saver{order: p.guard.Save(), frameOrder: p.frameGuard.Save(), sent: map[*sender][]handover.SentFlow{}, peers: &p.peers, now: now}
 	for queue, q := range p.allIngresses() {
 		sv.Fragmented = q.fragments.save(sv.Fragmented, uint8(queue))
-		for id, f := range q.flows {
-			if f.leg != nil && now.Sub(f.seen) < arrived {
-				p.timers.out.catchUp(f, &id, now)
-				if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
-					sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
-				}
-				sv.sent[f.leg] = append(sv.sent[f.leg], handover.SentFlow{
-					ID: id, Queue: uint8(queue), Heavy: f.place.Heavy(), Share: f.place.Share(),
-					Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
-				})
-			}
-		}
+		sv.saveFlows(p.timers.out, q, uint8(queue), now)
+	}
+	for _, q := range p.allChannels() { // last, as the others' markers may take them
+		sv.saveFlows(p.timers.out, q, 0, now)
 	}
 	sv.Epoch = p.epochs.current.save()
 	return sv
+}
+
+func (sv *Saver) saveFlows(o *Outbound, q *Ingress, queue uint8, now mono.Time) {
+	for id, f := range q.flows {
+		if f.leg != nil && now.Sub(f.seen) < arrived {
+			o.catchUp(f, &id, now)
+			if sent := sv.sent[f.leg]; len(sent) == cap(sent) { // append's own steps would copy a long list five times
+				sv.sent[f.leg] = slices.Grow(sent, 3*len(sent))
+			}
+			sv.sent[f.leg] = append(sv.sent[f.leg], handover.SentFlow{
+				ID: id, Queue: queue, Heavy: f.place.Heavy(), Share: f.place.Share(),
+				Generation: f.generation, Wait: uint8(f.wait), Moved: now.Sub(f.moved),
+			})
+		}
+	}
 }
 
 func (t *fragments) save(saved []handover.Fragmented, queue uint8) []handover.Fragmented {
@@ -165,6 +172,9 @@ func (sv *Saver) Order(t *Tunnel) handover.Order {
 	o := *cmp.Or(sv.order[&r.Sender], &handover.Order{})
 	o.Rank, o.Epoch, o.Serial, o.Since, o.Floor = r.top.Load(), r.epoch, r.serial, sv.now.Sub(r.raised), r.Floor()
 	o.Streams = t.peer.streams.from.Save()
+	if frames := sv.frameOrder[&r.Sender]; frames != nil {
+		o.Channels, o.HeldFrames = frames.Flows, frames.Held
+	}
 	return o
 }
 
@@ -343,6 +353,9 @@ func (l *Lane) inheritLeg(saved *handover.Lane, ports int, now mono.Time) {
 	handover.InParts(saved.Flows, func(part []handover.SentFlow) { // which is sorted by queue
 		for _, sent := range part {
 			q := queues[sent.Queue]
+			if wire.IsFrameFlow(&sent.ID) {
+				q = t.channels()
+			}
 			q.mu.Lock()
 			f := q.flowOf(&sent.ID)
 			*f = flow{tunnel: t, leg: leg, generation: sent.Generation, wait: wire.Wait(sent.Wait), moved: now.Add(-sent.Moved), seen: now}
@@ -370,7 +383,7 @@ func (t *Tunnel) Lane(number int) *Lane { return t.lanes[number].Load() }
 func (p *Plane) inheritPath(saved handover.Path, ports int) (Path, bool) {
 	if saved.Relay != 0 {
 		if relay := p.relays.get(wire.Index(saved.Relay)); relay != nil {
-			return relay.Path(), true
+			return Path{Relay: &relay.name, Channel: saved.Channel}, true
 		}
 		return Path{}, false
 	}
@@ -399,6 +412,9 @@ func (t *Tunnel) InheritOrder(saved *handover.Order, now mono.Time) {
 	t.plane.added = max(t.plane.added, saved.Serial) // that tunnel may have ended
 	t.peer.streams.from.Inherit(&saved.Streams, now)
 	t.plane.guard.Inherit(&r.Sender, saved, (*device)(t.plane.timers.in), now)
+	if len(saved.Channels) > 0 {
+		t.plane.frameGuard.Inherit(&r.Sender, &handover.Order{Floor: saved.Floor, Flows: saved.Channels, Held: saved.HeldFrames}, (*frameSink)(t.plane.timers.in), now)
+	}
 }
 
 // Early returns the data that has come for an index that is expected.

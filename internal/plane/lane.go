@@ -37,6 +37,8 @@ type Lane struct {
 	shed    atomic.Int64 // see Shed
 	class   mainClass
 	txECN   ecnSender
+	// ownFrames counts those of this host's relayed tunnels, which have the same data in the plane's totals.
+	ownFrames traffic
 	// txLast is the leg before tx, which may still send markers, and txEnded counts the datagrams of those before that.
 	txLast  *sender
 	txEnded uint64
@@ -78,7 +80,7 @@ func (t *Tunnel) CloseLanes() {
 	t.eachLane(func(l *Lane) {
 		t.lanes[l.number].Store(nil)
 		l.Retire(usualDrain)
-		t.retired.add(l.traffic.take())
+		l.closeAccount()
 		t.closedLanes = append(t.closedLanes, l)
 	})
 }
@@ -105,7 +107,12 @@ func (t *Tunnel) removeClosedLanes() {
 func (l *Lane) remove() {
 	l.tunnel.plane.sessions.remove(l.local, l)
 	l.Retire(0)
+	l.closeAccount()
+}
+
+func (l *Lane) closeAccount() {
 	l.tunnel.retired.add(l.traffic.take())
+	l.tunnel.retiredFrames.add(l.ownFrames.take())
 }
 
 // take returns the counts, and clears them.
@@ -258,9 +265,7 @@ func replaced(legs []*receiver) int {
 func (l *Lane) Traffic() Traffic {
 	var t Traffic
 	l.traffic.addTo(&t)
-	if l.number == 0 {
-		l.tunnel.ownFrames.addTo(&t)
-	}
+	l.ownFrames.addTo(&t)
 	return t
 }
 

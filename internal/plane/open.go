@@ -31,6 +31,7 @@ type Inbound struct {
 	// answers sends the firewall's rejects, and the answers to pings that there is no device for.
 	answers *Outbound
 	unframing
+	frameReader
 	// handshakes came in frames, and wait for Commit. A new tunnel's data would make what came before them late.
 	handshakes []Event
 	// unlisted, if set, is the session of every datagram, and not yet in the index table.
@@ -43,7 +44,7 @@ type Inbound struct {
 // datagram is an authentic datagram.
 type datagram struct {
 	wire.Header
-	chunk wire.ChunkHeader
+	chunk wire.ChunkHeader // or a frame's header
 	body  []byte
 	rx    *receiver
 	relay *Relay // the entry that a frame named
@@ -115,7 +116,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		d.ecn = ecn
 	}
 	clearLen := h.ClearLen()
-	if h.IsChunk() {
+	if clearLen > wire.HeaderLen {
 		d.chunk = wire.ChunkHeader(binary.BigEndian.Uint64(b[wire.HeaderLen:]))
 	}
 	fresh := in.find(&d)

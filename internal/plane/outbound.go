@@ -137,10 +137,8 @@ func (o *Outbound) Flush(now mono.Time) {
 	o.pages.release()
 	for i := range groups {
 		o.awaitRoom(groups[i].sender, now)
-		if path := groups[i].sender.dataPath(); path.Relay != nil {
-			o.awaitRoom(relayOf(path).hop.nebulaTx, now)
-		}
 	}
+	o.awaitHop(now)
 	clear(groups)
 }
 
@@ -311,8 +309,8 @@ func (f *flow) due(t *Tunnel, now mono.Time) bool {
 	return t != f.tunnel || f.leg.retired.Load() || f.streamOver(now) || t.placer.Due(&f.place, now)
 }
 
-// review lets f change leg before its packet it, which it returns at its new address.
-func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
+// chooseLane returns the number of the lane of t that f is to take.
+func (f *flow) chooseLane(t *Tunnel, now mono.Time) int {
 	if t != f.tunnel && f.leg != nil && f.leg.lane.number != 0 {
 		f.place.Carry(f.leg.lane.number, now)
 	} else if t != f.tunnel {
@@ -322,7 +320,12 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	if turned && t.Laneway() {
 		t.Sleep()
 	}
-	leg := t.legOf(lane).classOf(it, f.place.Heavy(), now)
+	return lane
+}
+
+// review lets f change leg before its packet it, which it returns at its new address.
+func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
+	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
 	if f.stream != nil {
 		if !f.moveStream(leg, now) {
 			o.endStream(f, now)

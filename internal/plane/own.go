@@ -98,7 +98,7 @@ func (p *Plane) SendRaw(path Path, datagram []byte, now mono.Time) {
 	defer p.own.mu.Unlock()
 	w := &p.own.out.writer
 	if path.Relay != nil {
-		w.frame(relayOf(&path), [][]byte{datagram}, now)
+		w.frame(relayOf(&path), path.Channel, [][]byte{datagram}, now)
 		return
 	}
 	w.transmit(&path, []GSOBatch{{Data: datagram, Segment: len(datagram)}}, now)

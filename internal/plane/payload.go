@@ -33,6 +33,7 @@ const (
 	spanSlices // of a TCP super-packet, each deliverable alone
 	spanPieces // of a packet that needs them all
 	spanRepeat // of a packet that is sent again
+	spanFrame  // of a relayed datagram
 )
 
 // laneData acts on a leg's datagram whose turn has come.
@@ -55,6 +56,8 @@ func (in *Inbound) laneData(d *datagram, now mono.Time) {
 	case wire.PayloadChunk, wire.PayloadAck: // streamData has taken them
 	case wire.PayloadRepeat:
 		in.repeatPart(d, now)
+	case wire.PayloadFrame:
+		in.laneFrame(d, now)
 	case wire.PayloadMarker:
 		in.marker(d, now)
 	case wire.PayloadEpoch:
@@ -74,7 +77,9 @@ func (in *Inbound) marker(d *datagram, now mono.Time) {
 	if m.Next == d.rx.opened {
 		return
 	}
-	if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
+	if wire.IsFrameFlow(&m.Flow) {
+		in.frameMarker(&m, d, now)
+	} else if r := in.startRun(in.runOf(&m.Flow), d, &m.Flow, now); r != nil {
 		r.Opens, d.rx.opened = m.Next, m.Next
 		in.write(r, now)
 	}

@@ -10,6 +10,9 @@
 // A TCP transfer may instead cross as a stream, which waits for a window and is repaired: see stream_flow.go.
 // Its locks are taken in this order: receiver, repair.Receiver, repair.Reassembly, Ingress, peerStreams, directory.
 //
+// A relayed tunnel's datagrams cross each hop in frames: see frame_send.go, and relay.go for Nebula's form.
+// A channel's lock in their guard comes before all those, and the Ingress of a peer's channels just before directory.
+//
 // Methods that add, remove or steer sessions belong to one control goroutine.
 // The data path tells it what it needs to know through Events.
 package plane
@@ -90,6 +93,7 @@ type Plane struct {
 	cfg        Config
 	routes     atomic.Pointer[route.Table]
 	guard      *order.Guard
+	frameGuard *order.Guard
 	flowCounts flowcount.Samples
 	caps       atomic.Pointer[caps]
 
@@ -120,7 +124,7 @@ type Plane struct {
 func New(cfg Config) *Plane {
 	cfg.Receivers = max(1, cfg.Receivers)
 	p := &Plane{cfg: cfg}
-	p.guard = order.NewGuard(cfg.Alarm, &p.Overflows)
+	p.guard, p.frameGuard = order.NewGuard(cfg.Alarm, &p.Overflows), order.NewGuard(cfg.Alarm, &p.Overflows)
 	p.routes.Store(cfg.Routes)
 	p.epochs.current = &epoch{id: max(1, cfg.Epoch)}
 	p.peers.init()
@@ -145,8 +149,9 @@ func (p *Plane) SetRoutes(t *route.Table) {
 func (p *Plane) Sweep(now mono.Time) {
 	p.peers.noticePause(now)
 	p.guard.Sweep(now)
+	p.frameGuard.Sweep(now)
 	p.early.sweep()
-	for _, q := range p.allIngresses() {
+	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		q.sweep(now)
 	}
 	p.sessions.each(func(l *Lane) {

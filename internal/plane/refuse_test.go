@@ -193,9 +193,9 @@ func TestRejectGoesBackThroughTheTunnel(t *testing.T) {
 // A frame is handled with its hop's session locked, and this one holds a datagram of that session.
 func TestFrameThatHoldsItsOwnHopsDatagram(t *testing.T) {
 	w, p := newPair(t, false)
-	entry := must(p.a.AddRelay(p.ab, p.ab.LocalIndex()))
+	entry := must(p.a.AddRelay(p.ab, netip.Addr{}, p.ab.LocalIndex()))
 	entry.SetRemote(p.ba.LocalIndex())
-	must(p.b.AddRelay(p.ba, p.ba.LocalIndex()))
+	must(p.b.AddRelay(p.ba, netip.Addr{}, p.ba.LocalIndex()))
 	s := newStream(p.a, p.b)
 	s.send(1)
 	p.a.SendRaw(entry.Path(), w.take()[0].data, w.now)

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 
@@ -16,6 +17,7 @@ type Relay struct {
 	hop    *Tunnel
 	name   underlay.Relay // what a Path holds of it
 	remote atomic.Uint32
+	target netip.Addr // the host beyond the relay, as the hop's peer also names it
 
 	// forwards says that we are the relay, and onward is then the other hop.
 	forwards atomic.Bool
@@ -26,6 +28,7 @@ type Relay struct {
 	// The lock of the hop's receiver guards them.
 	newest uint64
 	from   Path
+	form   lastForm
 	// commits orders the threads that have opened its frames. ticketed says that the one with that lock has its place.
 	commits  turn.Tickets
 	ticketed bool
@@ -35,8 +38,8 @@ type Relay struct {
 }
 
 // AddRelay makes an entry for frames that arrive on hop under the local index.
-func (p *Plane) AddRelay(hop *Tunnel, local wire.Index) (*Relay, error) {
-	r := &Relay{hop: hop}
+func (p *Plane) AddRelay(hop *Tunnel, target netip.Addr, local wire.Index) (*Relay, error) {
+	r := &Relay{hop: hop, target: target}
 	r.name = underlay.Relay{Index: local, Entry: r}
 	if err := p.relays.put(local, r); err != nil {
 		return nil, err
@@ -79,7 +82,40 @@ func (r *Relay) ForwardTo(onward *Relay) {
 	r.forwards.Store(true)
 }
 
-// overtaken takes a frame that is to be passed on, and reports whether a later one of r's has been. A Nebula's threads
+// nextHop returns the entry that r's frames are passed on through, or nil if they lead nowhere.
+func (r *Relay) nextHop() *Relay {
+	if onward := r.onward.Load(); onward != nil && onward.remote.Load() != 0 {
+		return onward
+	}
+	return nil
+}
+
+// The forms of a frame.
+const (
+	nebulaForm = iota
+	laneForm
+)
+
+// lastForm is that of an entry's frames. It changes when a Hello is heard, and no counter orders one form against the other.
+type lastForm struct {
+	form    atomic.Uint32
+	changed instant
+}
+
+// overtaken takes a frame, and reports whether it may have been sent before the last change.
+func (l *lastForm) overtaken(form uint32, now mono.Time) bool {
+	if l.form.Load() == form {
+		return false
+	}
+	if changed := l.changed.get(); changed != 0 && now.Sub(changed) < arrived {
+		return true
+	}
+	l.changed.touch(now)
+	l.form.Store(form)
+	return false
+}
+
+// overtaken takes a frame in Nebula's form that is to be passed on, and reports whether a later one of r's has been. A Nebula's threads
 // send the frames of different flows out of turn, so from a Nebula only one that came by another path counts.
 func (r *Relay) overtaken(d *datagram) bool {
 	if d.Counter < r.newest {
@@ -92,11 +128,8 @@ func (r *Relay) overtaken(d *datagram) bool {
 // LastUsed returns when a frame was last sent or received.
 func (r *Relay) LastUsed() mono.Time { return r.used.get() }
 
-// Framed returns when a relay frame last left on t, or 0.
+// Framed returns when a relay frame in Nebula's form last left on t, or 0.
 func (t *Tunnel) Framed() mono.Time { return t.framed.get() }
-
-// LongestFrame returns the longest body of a relay frame that has left on t, up to what Nebula can send.
-func (t *Tunnel) LongestFrame() int { return min(int(t.longestFrame.Load()), maxNebulaDatagram) }
 
 // readFrame adds to an EventUnknownIndex what its frame holds, and reports whether that is a handshake or data of Nebula's kind.
 func (e *Event) readFrame(framed []byte) bool {
@@ -111,30 +144,38 @@ func (e *Event) readFrame(framed []byte) bool {
 }
 
 // deadEnd drops a frame that has nowhere to go. It is reported, as its sender takes the way for made.
-func (p *Plane) deadEnd(d *datagram, now mono.Time) {
+func (p *Plane) deadEnd(d *datagram, entry wire.Index, now mono.Time) {
 	d.rx.lane.tunnel.dropData(DropNoRelay, 1, now)
 	e := Event{Kind: EventUnknownIndex, Header: d.Header, From: d.from}
+	e.Header.Index = entry
 	// Data is spaced by its own index, or a stream would hide the handshake that mends the way.
-	if e.readFrame(d.body) && p.mayReport(cmp.Or(e.Framed, d.Index), now) {
+	if e.readFrame(d.body) && p.mayReport(cmp.Or(e.Framed, entry), now) {
 		p.notify(e)
 	}
 }
 
-// frame sends datagrams through r. A frame is authenticated, but not encrypted again.
-func (w *writer) frame(r *Relay, datagrams [][]byte, now mono.Time) {
+// frame sends datagrams on one channel of r.
+func (w *writer) frame(r *Relay, channel uint8, datagrams [][]byte, now mono.Time) {
 	if r = w.divert(r, datagrams, now); r != nil {
-		w.frameNow(r, datagrams, now)
+		w.frameNow(r, channel, datagrams, now)
 	}
 }
 
 // frameNow is frame, but passes any hold.
-func (w *writer) frameNow(r *Relay, datagrams [][]byte, now mono.Time) {
-	hop, remote := r.hop, wire.Index(r.remote.Load())
-	path := hop.route()
-	if remote == 0 || path.Relay != nil {
+func (w *writer) frameNow(r *Relay, channel uint8, datagrams [][]byte, now mono.Time) {
+	switch remote, path := wire.Index(r.remote.Load()), r.hop.route(); {
+	case remote == 0 || path.Relay != nil:
 		w.plane.drop(DropNoRelay, len(datagrams))
-		return
+	case r.hop.LaneFrames():
+		w.frameOnLane(r, remote, channel, datagrams, now)
+	default:
+		w.frameAsNebula(r, remote, path, datagrams, now)
 	}
+}
+
+// frameAsNebula sends frames that are authenticated, but not encrypted again. They have no channels.
+func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagrams [][]byte, now mono.Time) {
+	hop := r.hop
 	s := hop.nebulaTx
 	c := w.begin(s, len(datagrams), path)
 	if c == nil {
@@ -145,16 +186,26 @@ func (w *writer) frameNow(r *Relay, datagrams [][]byte, now mono.Time) {
 		h.Counter = c.first + uint64(i)
 		b := append(h.Append(c.extend(len(d)+wire.Overhead)), d...)
 		s.key.Seal(b[len(b):], w.nonce.of(&s.key, h.Counter), nil, b)
-		if n, longest := int32(len(d)), hop.longestFrame.Load(); n > longest {
-			hop.longestFrame.CompareAndSwap(longest, n)
-		}
 	}
-	r.used.touch(now)
 	hop.framed.touch(now)
-	if r.forwards.Load() {
-		hop.base.noteSent(c, now)
+	w.submitFrames(r, c, now)
+}
+
+func (w *writer) submitFrames(r *Relay, c *sendBatch, now mono.Time) {
+	s := c.leg
+	if r.used.touch(now); r.forwards.Load() {
+		s.lane.noteSent(c, now)
 	} else {
-		hop.countSent(&hop.ownFrames, c, now)
+		s.lane.tunnel.countSent(&s.lane.ownFrames, c, now)
 	}
+	w.framedOn = s
 	w.submit(s, c, now)
+}
+
+// awaitHop is awaitRoom for the sender that took this thread's last frames.
+func (w *writer) awaitHop(now mono.Time) {
+	if s := w.framedOn; s != nil {
+		w.framedOn = nil
+		w.awaitRoom(s, now)
+	}
 }

@@ -68,7 +68,7 @@ func (r *Relay) HandOff(next *Relay, now mono.Time) {
 		send, h.next, h.until = p.own.out.frameNow, nil, 0
 	}
 	if len(h.held) > 0 {
-		send(next, h.held, now)
+		send(next, 0, h.held, now)
 	}
 	h.held = nil
 	p.cfg.Alarm(now) // for the gate
@@ -165,7 +165,7 @@ func (w *writer) divert(r *Relay, datagrams [][]byte, now mono.Time) *Relay {
 		}
 		w.plane.drop(DropNoRelay, len(datagrams)-kept)
 	case len(h.held) > 0: // the hold has run out, but the relay may be forwarding, and only its response lost
-		w.frameNow(r, append(h.held, datagrams...), now)
+		w.frameNow(r, 0, append(h.held, datagrams...), now)
 		h.held = nil
 	default:
 		return r

@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 func TestEntryTakesItsFramesBackWhenItsSuccessorIsRemoved(t *testing.T) {
 	w := newWorld(t)
 	s := newStar(w, false, 1)
-	flow, old, next := s.streams[0], s.ways[0], must(s.hop.a.AddRelay(s.hop.ab, 77))
+	flow, old, next := s.streams[0], s.ways[0], must(s.hop.a.AddRelay(s.hop.ab, netip.Addr{}, 77))
 	next.SetRemote(old.Path().Relay.Index)
 	old.Hold(w.now)
 	if held := flow.fiveDelayed(); len(held) > 0 {

@@ -18,17 +18,21 @@ type entryTurn struct {
 	ticket uint64
 }
 
-// unframe opens what a frame holds for this host. The caller has locked the hop's receiver.
-func (in *Inbound) unframe(d *datagram, now mono.Time) {
+func (in *Inbound) nestedInbound() *Inbound {
 	if in.relayed == nil {
 		in.relayed = in.plane.NewInbound(in.io)
 		in.relayed.nested = true
 	}
+	return in.relayed
+}
+
+// unframe opens what a frame in Nebula's form holds for this host. The caller has locked the hop's receiver.
+func (in *Inbound) unframe(d *datagram, now mono.Time) {
 	if r := d.relay; !r.ticketed && !in.nested {
 		r.ticketed = true
 		in.turns = append(in.turns, entryTurn{r, r.commits.Take()})
 	}
-	in.relayed.Open(GSOBatch{Data: d.body}, d.relay.Path(), d.stamp, now)
+	in.nestedInbound().Open(GSOBatch{Data: d.body}, d.relay.Path(), d.stamp, now)
 }
 
 // endUnframing precedes the release of that lock.

@@ -91,6 +91,8 @@ type writer struct {
 	now   mono.Time // of the call that is sending
 	spare []*sendBatch
 	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
+	// framedOn took this thread's last relay frames.
+	framedOn *sender
 	streamWriter
 }
 
@@ -157,7 +159,7 @@ func (w *writer) emit(c *sendBatch, now mono.Time) {
 	if c.path.Relay != nil {
 		w.inner = c.datagrams(w.inner[:0])
 		inner := w.inner
-		w.frame(relayOf(&c.path), inner, now)
+		w.frame(relayOf(&c.path), c.path.Channel, inner, now)
 		clear(inner)
 		return
 	}

@@ -2,6 +2,7 @@ package plane_test
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ type star struct {
 
 // entries adds one at each end of a hop, under the same index.
 func (p *pair) entries(index wire.Index) (atA, atB *plane.Relay) {
-	atA, atB = must(p.a.AddRelay(p.ab, index)), must(p.b.AddRelay(p.ba, index))
+	atA, atB = must(p.a.AddRelay(p.ab, netip.Addr{}, index)), must(p.b.AddRelay(p.ba, netip.Addr{}, index))
 	atA.SetRemote(index)
 	atB.SetRemote(index)
 	return atA, atB

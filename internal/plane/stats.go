@@ -136,10 +136,12 @@ func (p *Plane) Stats() Stats {
 	})
 	p.relays.each(func(*Relay) { s.RelayIndexes++ })
 	s.Peers, s.WaitingPackets = p.peers.size()
-	for _, q := range p.allIngresses() {
+	for _, q := range append(p.allChannels(), p.allIngresses()...) {
 		s.OutboundFlows += q.size()
 	}
 	s.InboundFlows, s.HeldBytes = p.guard.Size()
+	channels, heldFrames := p.frameGuard.Size()
+	s.InboundFlows, s.HeldBytes = s.InboundFlows+channels, s.HeldBytes+heldFrames
 	s.StreamBytesOut, s.StreamBytesIn, s.Repaired = p.streams.kept.Used(), p.streams.held.Used(), p.streams.repaired.Load()
 	s.HeldPackets = p.timers.held()
 	return s

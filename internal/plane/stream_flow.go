@@ -31,17 +31,10 @@ type peerStreams struct {
 }
 
 // SetStreams says whether transfers to the run of the peer that t belongs to cross as streams. If not, each that is one ends with its next packet.
-func (t *Tunnel) SetStreams(use bool) {
-	if use {
-		t.peer.streams.agreed.Store(t.PeerEpoch())
-	} else {
-		t.peer.streams.agreed.CompareAndSwap(t.PeerEpoch(), 0)
-	}
-}
+func (t *Tunnel) SetStreams(use bool) { t.agree(&t.peer.streams.agreed, use) }
 
 func (s *sender) takesStreams() bool {
-	t := s.lane.tunnel
-	return t.PeerEpoch() != 0 && t.PeerEpoch() == t.peer.streams.agreed.Load()
+	return s.lane.tunnel.hasAgreed(&s.lane.tunnel.peer.streams.agreed)
 }
 
 // continues reports whether a stream on another leg may go on on s.

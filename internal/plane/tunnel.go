@@ -81,13 +81,12 @@ type Tunnel struct {
 
 	closed atomic.Int64 // the mono.Time that Closed was first given, or 0
 
-	longestFrame atomic.Int32 // see LongestFrame
-	transit      atomic.Int64 // what SetDrain was last given
+	transit atomic.Int64 // what SetDrain was last given
 
 	heard, spoke, dataHeard, dataSpoke, framed, roamed instant
 	reportedOvertaken                                  instant
 	retired                                            traffic  // of lanes since closed
-	ownFrames                                          traffic  // of this host's relayed tunnels, which count the same data in the plane's totals
+	retiredFrames                                      traffic  // their ownFrames
 	relays                                             []*Relay // belongs to the control goroutine
 	closedLanes                                        []*Lane  // likewise
 }
@@ -258,7 +257,9 @@ type Activity struct {
 func (t *Tunnel) Activity() Activity {
 	a := Activity{Heard: t.heard.get(), Spoke: t.spoke.get(), DataHeard: t.dataHeard.get(), DataSpoke: t.dataSpoke.get()}
 	a.Traffic = t.inTotals()
-	t.ownFrames.addTo(&a.Traffic)
+	t.retiredFrames.addTo(&a.Traffic)
+	t.base.ownFrames.addTo(&a.Traffic)
+	t.eachLane(func(l *Lane) { l.ownFrames.addTo(&a.Traffic) })
 	return a
 }
 

@@ -307,7 +307,7 @@ func (p *pair) use(lane int) {
 func (w *world) relay(a, r, b *host) (toB, toA plane.Path) {
 	entries := func(end *host) (atEnd, atRelay *plane.Relay) {
 		hop := w.connect(end, r, false, 9)
-		atEnd, atRelay = must(end.AddRelay(hop.ab, hop.ab.LocalIndex())), must(r.AddRelay(hop.ba, hop.ba.LocalIndex()))
+		atEnd, atRelay = must(end.AddRelay(hop.ab, netip.Addr{}, hop.ab.LocalIndex())), must(r.AddRelay(hop.ba, netip.Addr{}, hop.ba.LocalIndex()))
 		atEnd.SetRemote(hop.ba.LocalIndex())
 		atRelay.SetRemote(hop.ab.LocalIndex())
 		return atEnd, atRelay

@@ -5,7 +5,7 @@ import "laneway/internal/handover"
 // Save returns the path as it is handed over.
 func (p Path) Save() handover.Path {
 	if p.Relay != nil {
-		return handover.Path{Relay: uint32(p.Relay.Index)}
+		return handover.Path{Relay: uint32(p.Relay.Index), Channel: p.Channel}
 	}
 	return handover.Path{Port: p.Port, Local: p.Local, Link: p.Link, Addr: p.Addr, Whole: p.Whole}
 }

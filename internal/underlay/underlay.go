@@ -17,7 +17,9 @@ type Path struct {
 	Addr  netip.AddrPort
 	// Whole sends Nebula's datagrams unfragmented, whatever MTU the kernel has learnt for Addr. A lane's always go so.
 	Whole bool
-	// Relay, if set, carries the datagrams, and the other fields mean nothing.
+	// Channel is which of Relay's the datagrams take. A Laneway relay's hops may give each a path of its own.
+	Channel uint8
+	// Relay, if set, carries the datagrams, and the fields before Channel mean nothing.
 	Relay *Relay
 }
 

@@ -66,7 +66,7 @@ func (s *story) do(t *testing.T, d *datadriven.TestData) string {
 		path := direct
 		if d.HasArg("relayed") {
 			relay := s.AddPrimary("relay", true, plane.Path{Addr: hostmaptest.Underlay("relay")})
-			entry := hostmaptest.Must(s.Plane.AddRelay(relay.Tunnel, 98))
+			entry := hostmaptest.Must(s.Plane.AddRelay(relay.Tunnel, netip.Addr{}, 98))
 			entry.SetRemote(99)
 			path = entry.Path()
 		}

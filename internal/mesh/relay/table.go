@@ -123,7 +123,7 @@ func (r *Manager) add(relayTunnel *hostmap.Tunnel, target netip.Addr, role Role,
 			relayTunnel.LeaveFirstWindow(now)
 		}
 	}
-	relay, err := r.Plane.AddRelay(relayTunnel.Tunnel, index)
+	relay, err := r.Plane.AddRelay(relayTunnel.Tunnel, target, index)
 	if err != nil {
 		return nil
 	}
