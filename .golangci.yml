@@ -44,7 +44,7 @@ linters:
         # The layers of docs/architecture.md. Each may import itself and those before it.
         codecs:
           list-mode: lax
-          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer,window,repair}/**"]
+          files: ["!$test", "**/internal/{mono,gcm,bound,units,wire,packet,offload,order,place,stripe,shape,turn,firewall,route,handshake,config,pki,handover,replies,flowcount,underlay,timer,window,repair}/**"]
           allow:
             - laneway/internal/mono
             - laneway/internal/gcm
@@ -55,6 +55,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/stripe
             - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
@@ -85,6 +86,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/stripe
             - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
@@ -116,6 +118,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/stripe
             - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall
@@ -162,6 +165,7 @@ linters:
             - laneway/internal/offload
             - laneway/internal/order
             - laneway/internal/place
+            - laneway/internal/stripe
             - laneway/internal/shape
             - laneway/internal/turn
             - laneway/internal/firewall

@@ -253,6 +253,9 @@ type Lanes struct {
 	// It is off because it costs up to 40% more CPU for each byte, and some failovers stall TCP for longer with it.
 	// Turn it on at both ends of a path that loses at random. See journal/repair.md.
 	Windows bool
+	// Stripe spreads each TCP transfer over all lanes while there are fewer transfers than paths, so one connection fills eight paths in place of one.
+	// It is off because a flow then no longer keeps to one lane, and it costs CPU. Turn it on at the sender where single connections are the limit. See journal/striping.md.
+	Stripe  bool
 	GiveWay bool // slow a transfer that delays light flows on its path
 	Links   Links
 }

@@ -67,9 +67,11 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 	}
 	p.firewall.OnRefusal(logRefusals(log.Logger))
 	var queueOf func(*packet.Flow) int
+	sockets := new(nic.Sockets)
 	if edge.device != nil {
 		queueOf = edge.device.QueueOf
-		p.firewall.UseSockets((&nic.Sockets{Link: edge.device.Index()}).Accepted)
+		sockets.Link = edge.device.Index()
+		p.firewall.UseSockets(sockets.Accepted)
 	}
 	p.plane = plane.New(plane.Config{
 		Cipher:    cfg.Cipher,
@@ -79,6 +81,7 @@ func assemble(cfg *config.Config, id *pki.Identity, edge *edge, version string, 
 		Receivers: edge.ports.Receivers(),
 		Device:    edge.device != nil,
 		QueueOf:   queueOf,
+		BBRMinRTT: sockets.BBRMinRTT,
 		USO:       edge.device != nil && edge.device.Features().USO,
 		Epoch:     random.Uint64(),
 		NewIO:     pump.NewIO(edge.device, edge.ports, log.Logger),

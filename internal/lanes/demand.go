@@ -13,14 +13,15 @@ import (
 // demand is what a driver's flows ask of its lanes.
 type demand struct {
 	loads []place.Load
-	// transfers counts the heavy flows of large packets. heavy says that there are heavy flows of any kind, or a spread.
-	transfers int
-	heavy     bool
-	lastHeavy mono.Time
+	// transfers counts the heavy flows of large packets, and streamed the streams among them. heavy says that there are heavy flows of any kind, or a spread.
+	transfers, streamed int
+	heavy               bool
+	lastHeavy           mono.Time
 	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
 	extra    int
 	replaced mono.Time
 	streams  streamNeed
+	striping striping
 
 	// spread says that light flows add up to more than one path may carry.
 	spread     bool
@@ -43,9 +44,10 @@ func (d *demand) sampleLight(bytes uint64, now mono.Time) {
 func (k *driver) readLoads(now mono.Time) {
 	d, placer := &k.demand, k.tunnel.Placer()
 	d.loads = placer.Loads(d.loads[:0], now)
-	d.transfers, d.heavy = 0, d.spread && k.busy
+	d.transfers, d.streamed, d.heavy = 0, 0, d.spread && k.busy
 	for i, load := range d.loads {
-		d.transfers, d.heavy = d.transfers+load.Bulk, d.heavy || load.Bulk+load.Chatty > 0
+		d.transfers, d.streamed = d.transfers+load.Bulk-load.Striped, d.streamed+load.Streams
+		d.heavy = d.heavy || load.Bulk+load.Chatty > 0
 		if i >= len(k.lanes) {
 			continue
 		}
@@ -167,5 +169,7 @@ func (k *driver) publish(now mono.Time) {
 			view[i].Penalty = 2
 		}
 	}
+	k.tunnel.Placer().SetSkew(measureLags(k.lanes, view[:]))
+	k.planStripes(view[:], now)
 	k.tunnel.Placer().SetLanes(view[:len(k.lanes)])
 }

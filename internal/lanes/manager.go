@@ -34,13 +34,13 @@ type Settings struct {
 	Count, Limit int
 	// Always opens them without waiting for a heavy flow, and GiveWay is lanes.give_way.
 	Always, GiveWay bool
-	// Streams is lanes.windows.
-	Streams bool
+	// Streams is lanes.windows, and Stripe lanes.stripe.
+	Streams, Stripe bool
 }
 
 // SettingsOf reads the lanes section of a config.
 func SettingsOf(c config.Lanes) Settings {
-	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows}
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows, Stripe: c.Stripe}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}

@@ -57,6 +57,6 @@ func (n *streamNeed) noteLoss(at mono.Time) {
 // directStreams tells the plane whether to use streams. They outlive tunnels, so only a primary that has heard its peer's Hello has a say.
 func (k *driver) directStreams(now mono.Time) {
 	if peer := &k.greeting.peer; k.tunnel.Primary() && peer.Serial != 0 {
-		k.tunnel.SetStreams(k.host.Streams && peer.Streams && k.demand.streams.judge(k.lanes, k.demand.transfers, now))
+		k.tunnel.SetStreams(k.host.Streams && peer.Streams && (k.demand.streams.judge(k.lanes, k.demand.transfers, now) || k.mayStripe()))
 	}
 }

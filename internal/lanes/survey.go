@@ -38,7 +38,7 @@ func (k *driver) optimise(now mono.Time) mono.Time {
 	}
 	s, lanes, numbers := k.scheduler, k.scheduled(now), k.numbers()
 	flows := k.demand.transfers
-	if k.demand.spread || rushed {
+	if k.demand.spread || k.demand.striping.wanted || rushed {
 		flows = max(flows, k.greeting.wanted())
 	}
 	if k.survey.news && now >= k.survey.planned.Add(path.Granularity) || now >= s.Deadline() {
@@ -106,7 +106,7 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 			continue
 		}
 		flows := l.load.Weight
-		if l.number != 0 && k.demand.light[l.number] {
+		if l.number != 0 && (k.demand.light[l.number] || k.demand.striping.wanted) {
 			flows = max(flows, 1)
 		}
 		lanes = append(lanes, l.scheduled(flows, now))

@@ -45,9 +45,9 @@ type socketID struct {
 
 // socketQuery is inet_diag_req_v2.
 type socketQuery struct {
-	Family, Protocol, _, _ uint8
-	States                 [4]byte
-	ID                     socketID
+	Family, Protocol, Extensions, _ uint8
+	States                          [4]byte
+	ID                              socketID
 }
 
 // socketAnswer is the start of inet_diag_msg.
@@ -62,11 +62,7 @@ func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) 
 	if byRemote, known := s.conntrack.openedByRemote(local, remote); known {
 		return byRemote, true
 	}
-	s.probe.Do(func() {
-		_, err := socketQuery{Family: unix.AF_INET}.ask(unix.NLM_F_DUMP, nil) // of no state, so nothing is walked
-		s.absent = errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPROTONOSUPPORT)
-	})
-	if s.absent {
+	if s.unsupported() {
 		return false, false
 	}
 	// A masqueraded connection may have a listener's port, but has no socket.
@@ -84,8 +80,16 @@ func (s *Sockets) Accepted(local, remote netip.AddrPort) (accepted, found bool) 
 	return s.calls != nil && !s.calls[connection{local, remote}], true
 }
 
-// state returns that of the socket which would get a segment from remote, or 0. It is one lookup, however many sockets there are.
-func (s *Sockets) state(local, remote netip.AddrPort) uint8 {
+func (s *Sockets) unsupported() bool {
+	s.probe.Do(func() {
+		_, err := socketQuery{Family: unix.AF_INET}.ask(unix.NLM_F_DUMP, nil) // of no state, so nothing is walked
+		s.absent = errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EPROTONOSUPPORT)
+	})
+	return s.absent
+}
+
+// lookup asks for the socket which would get a segment from remote. That is one step, however many sockets there are.
+func (s *Sockets) lookup(local, remote netip.AddrPort) socketQuery {
 	query := socketQuery{Family: unix.AF_INET6, ID: socketID{LocalPort: local.Port(), RemotePort: remote.Port(), Cookie: math.MaxUint64}}
 	if local.Addr().Is4() {
 		query.Family = unix.AF_INET
@@ -93,7 +97,12 @@ func (s *Sockets) state(local, remote netip.AddrPort) uint8 {
 	copy(query.ID.Local[:], local.Addr().AsSlice())
 	copy(query.ID.Remote[:], remote.Addr().AsSlice())
 	binary.NativeEndian.PutUint32(query.ID.Link[:], uint32(s.Link))
-	found, err := query.ask(0, nil)
+	return query
+}
+
+// state returns that of the socket which lookup finds, or 0.
+func (s *Sockets) state(local, remote netip.AddrPort) uint8 {
+	found, err := s.lookup(local, remote).ask(0, nil)
 	if err != nil || len(found) == 0 {
 		return 0
 	}
@@ -130,7 +139,7 @@ func callsFromChosenPorts() map[connection]bool {
 	return calls
 }
 
-func (q socketQuery) ask(flags int, filter []byte) ([]socketAnswer, error) {
+func (q socketQuery) send(flags int, filter []byte) ([][]byte, error) {
 	const bytecode = 1 // INET_DIAG_REQ_BYTECODE
 	q.Protocol = unix.IPPROTO_TCP
 	body, _ := binary.Append(nil, binary.BigEndian, q) // its size is fixed
@@ -139,7 +148,11 @@ func (q socketQuery) ask(flags int, filter []byte) ([]socketAnswer, error) {
 	if filter != nil {
 		request.AddRawData(nl.NewRtAttr(bytecode, filter).Serialize())
 	}
-	messages, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	return request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+}
+
+func (q socketQuery) ask(flags int, filter []byte) ([]socketAnswer, error) {
+	messages, err := q.send(flags, filter)
 	answers := make([]socketAnswer, len(messages))
 	for i := 0; i < len(messages) && err == nil; i++ {
 		_, err = binary.Decode(messages[i], binary.BigEndian, &answers[i])

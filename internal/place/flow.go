@@ -44,7 +44,8 @@ type Flow struct {
 	ahead             int
 	began, since, due mono.Time
 	version           uint32
-	share             uint32  // its number among the light flows that have been dealt out
+	share             uint32 // its number among the light flows that have been dealt out
+	stream, opens     bool
 	heavy             *member // nil while light
 }
 
@@ -62,6 +63,14 @@ func (f *Flow) Heavy() bool { return f.heavy != nil }
 
 // HeavyFor returns for how long a heavy flow has been so.
 func (f *Flow) HeavyFor(now mono.Time) time.Duration { return now.Sub(f.heavy.born) }
+
+// Rate returns a heavy flow's bytes a second, or 0 for a light one.
+func (f *Flow) Rate() float64 {
+	if f.heavy == nil {
+		return 0
+	}
+	return f.heavy.byteRate
+}
 
 // Forget prepares the flow for another tunnel's Placer, where it is still heavy if it was.
 func (f *Flow) Forget() {
@@ -90,7 +99,7 @@ type member struct {
 	byteRate, packetRate, callRate float64
 	born, seen                     mono.Time
 	weight                         float64 // its share of Load.Weight
-	chatty                         bool
+	chatty, stream                 bool
 	listed                         bool // in Placer.members
 	// ended is when it sent its last packet, or 0. It then loads no lane.
 	ended mono.Time
@@ -109,7 +118,7 @@ func (m *member) measure(f *Flow, now mono.Time) {
 	m.byteRate += gain * (float64(f.bytes)/span.Seconds() - m.byteRate)
 	m.packetRate += gain * (float64(f.packets)/span.Seconds() - m.packetRate)
 	m.callRate += gain * (float64(f.calls)/span.Seconds() - m.callRate)
-	m.seen = now
+	m.seen, m.stream = now, f.stream
 }
 
 func (m *member) faded(heavyRate float64, now mono.Time) bool {

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,12 +38,18 @@ type Lane struct {
 	Penalty float64
 	// Light says that the lane should take a share of the light flows, which are too many for the base.
 	Light bool
+	// Striped says that streams are spread over the lanes that have it.
+	Striped bool
+	// Distance is how much longer its empty path takes than the quickest lane's. Lag is that with its queue.
+	Distance, Lag time.Duration
 }
 
 // Load is what has been placed on a lane.
 type Load struct {
 	// Bulk counts transfers, and Chatty streams of small packets.
 	Bulk, Chatty int
+	// Of Bulk, Streams are the repaired ones that were placed here, and Striped those that were placed on another lane.
+	Streams, Striped int
 	// Weight counts transfers too, but the slow ones as fractions.
 	Weight float64
 	// Awaited says that a flow is waiting for the lane's path to be proved.
@@ -55,15 +62,17 @@ type Placer struct {
 	light    atomic.Pointer[[]int] // if light flows are shared out: for each lane, the lane that takes its share
 	births   atomic.Uint32
 	heldBack atomic.Bool
+	skew     skew
 	// lightBytes is added to as each light flow is reviewed.
 	lightBytes atomic.Uint64
 	// rushed counts the flows begun since rushStart. Races only blur the count.
 	rushStart, rushAt atomic.Int64
 	rushed            atomic.Int32
 
-	mu    sync.Mutex
-	lanes []Lane // by number
-	loads []Load // by number; never shorter than before
+	mu       sync.Mutex
+	lanes    []Lane // by number
+	striping bool   // some are Striped
+	loads    []Load // by number; never shorter than before
 	// awaited is when a flow last stayed off each lane, as it was unproved.
 	awaited []mono.Time
 	members []*member
@@ -74,10 +83,10 @@ type Placer struct {
 func (p *Placer) SetLanes(lanes []Lane) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !slices.EqualFunc(p.lanes, lanes, func(a, b Lane) bool { return a.Usable == b.Usable }) {
+	if !slices.EqualFunc(p.lanes, lanes, func(a, b Lane) bool { return a.Usable == b.Usable && a.Striped == b.Striped }) {
 		p.version.Add(1)
 	}
-	p.lanes = append(p.lanes[:0], lanes...)
+	p.lanes, p.striping = append(p.lanes[:0], lanes...), anyStriped(lanes)
 	// Flows leave at once, as the lane may have another path by their next review.
 	for _, m := range p.members {
 		if m.lane != Base && !p.usable(m.lane) {
@@ -137,6 +146,7 @@ func (p *Placer) Loads(dst []Load, now mono.Time) []Load {
 		load.Awaited = p.awaited[lane] > max(0, now.Add(-absent))
 		dst = append(dst, load)
 	}
+	p.addStripes(dst[len(dst)-len(p.loads):])
 	return dst
 }
 
@@ -191,6 +201,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 		} else {
 			lane = p.placeLight(f)
 		}
+		lane = cmp.Or(p.openingLane(f, now), lane)
 	}
 	f.bytes, f.packets, f.calls, f.since, f.due = 0, 0, 0, now, now.Add(period)
 	return lane, turned
@@ -269,7 +280,7 @@ func (p *Placer) roomiest(m *member) int {
 	}
 	best := Base
 	for lane := range p.lanes {
-		if p.usable(lane) && (best == Base || cost(lane) < cost(best)) {
+		if p.takes(lane, m) && (best == Base || cost(lane) < cost(best)) {
 			best = lane
 		}
 	}
@@ -278,7 +289,7 @@ func (p *Placer) roomiest(m *member) int {
 	misplaced := func() bool {
 		return m.seen.Sub(m.born) < heavyGrace && p.loads[m.lane].Bulk == 0 && p.loads[best].Bulk == 0 && cost(m.lane) > cost(best)+0.4
 	}
-	if p.usable(m.lane) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 && !misplaced() {
+	if p.takes(m.lane, m) && p.loads[m.lane].Weight < p.loads[best].Weight+0.6 && !misplaced() {
 		return m.lane
 	}
 	return best
@@ -309,6 +320,9 @@ func (p *Placer) charge(m *member, sign int) {
 	if m.chatty {
 		load.Chatty += sign
 		return
+	}
+	if m.stream {
+		load.Streams += sign
 	}
 	load.Bulk += sign
 	load.Weight += float64(sign) * m.weight

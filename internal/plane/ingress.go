@@ -10,6 +10,7 @@ import (
 	"laneway/internal/packet"
 	"laneway/internal/place"
 	"laneway/internal/repair"
+	"laneway/internal/stripe"
 	"laneway/internal/wire"
 )
 
@@ -50,7 +51,9 @@ type flow struct {
 	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
-	pacer    *flowPacer     // nil until it is heavy on a long path
+	stripe   []*legWindow   // its stream's legs, of which leg is the first
+	floor    stripe.Floor
+	pacer    *flowPacer // nil until it is heavy on a long path
 
 	generation uint64
 	wait       wire.Wait // not zero while the last move may be draining

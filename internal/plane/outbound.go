@@ -306,7 +306,7 @@ func (o *Outbound) reject(it *item) {
 
 // due reports whether f needs a review before it sends on t.
 func (f *flow) due(t *Tunnel, now mono.Time) bool {
-	return t != f.tunnel || f.leg.retired.Load() || f.streamOver(now) || t.placer.Due(&f.place, now)
+	return t != f.tunnel || f.leg.retired.Load() || f.streamOver(now) || f.stripeBroken() || t.placer.Due(&f.place, now)
 }
 
 // chooseLane returns the number of the lane of t that f is to take.
@@ -316,6 +316,7 @@ func (f *flow) chooseLane(t *Tunnel, now mono.Time) int {
 	} else if t != f.tunnel {
 		f.place.Forget()
 	}
+	f.place.SetStream(f.stream != nil)
 	lane, turned := t.placer.Place(&f.place, now)
 	if turned && t.Laneway() {
 		t.Sleep()
@@ -325,9 +326,15 @@ func (f *flow) chooseLane(t *Tunnel, now mono.Time) int {
 
 // review lets f change leg before its packet it, which it returns at its new address.
 func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mono.Time) *item {
+	if it.Info.TCPFlags&packet.SYN != 0 {
+		f.place.Opens()
+	}
 	leg := t.legOf(f.chooseLane(t, now)).classOf(it, f.place.Heavy(), now)
 	if f.stream != nil {
-		if !f.moveStream(leg, now) {
+		if f.moveStream(leg, now) {
+			f.reviewFloor(key, now)
+			f.spreadStream(now)
+		} else {
 			o.endStream(f, now)
 			f.moveTo(t, leg, 0, now)
 		}
@@ -341,6 +348,8 @@ func (o *Outbound) review(it *item, f *flow, key *packet.Flow, t *Tunnel, now mo
 	old, wait := *f, f.moveWait(t, now)
 	if f.moveTo(t, leg, wait, now); streams {
 		f.beginStream()
+		f.reviewFloor(key, now)
+		f.spreadStream(now)
 	}
 	if wait == 0 || now.Sub(old.seen) > arrived {
 		return it

@@ -21,6 +21,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"laneway/internal/bound"
 	"laneway/internal/config"
@@ -68,6 +69,8 @@ type Config struct {
 	Device bool
 	// QueueOf returns the device's queue for a flow. It is nil if there is at most one.
 	QueueOf func(*packet.Flow) int
+	// BBRMinRTT is nic.Sockets.BBRMinRTT, or nil. It is called from any thread, with locks held.
+	BBRMinRTT func(local, remote netip.AddrPort) time.Duration
 	// USO says that the device takes joined UDP datagrams.
 	USO bool
 	// NoECN neither sets nor reads the outer ECN field.

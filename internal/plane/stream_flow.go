@@ -62,7 +62,7 @@ func (f *flow) streamOver(now mono.Time) bool {
 	return f.stream != nil && (f.stream.Ended() || now.Sub(f.seen) > repair.Lifetime)
 }
 
-// moveStream takes f and its stream to a leg, unless the stream has to end, or can because the transfer is over.
+// moveStream takes f to a leg, unless its stream has to end, or can because the transfer is over. spreadStream must follow.
 func (f *flow) moveStream(leg *sender, now mono.Time) bool {
 	if f.streamOver(now) || !leg.continues(f.leg) {
 		return false
@@ -74,7 +74,6 @@ func (f *flow) moveStream(leg *sender, now mono.Time) bool {
 		f.stream.End()
 		return false
 	}
-	f.stream.MoveTo(&leg.openWindow().Leg, now)
 	f.tunnel, f.leg = leg.lane.tunnel, leg
 	return true
 }
@@ -82,7 +81,7 @@ func (f *flow) moveStream(leg *sender, now mono.Time) bool {
 // endStream sends what f's stream has queued, and gives f a generation above it. Nothing more is repaired.
 func (w *writer) endStream(f *flow, now mono.Time) {
 	w.spill(f.stream, f.leg.window.Load(), now)
-	f.stream = nil
+	f.stream, f.stripe = nil, nil
 	f.moveTo(f.tunnel, f.leg, 0, now)
 }
 
@@ -92,7 +91,9 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		o.assign(it, f)
 		return
 	}
-	o.touch(f.leg.window.Load())
+	for _, lw := range f.stripe {
+		o.touch(lw)
+	}
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
 		return

@@ -135,7 +135,7 @@ func (lw *legWindow) evacuate(now mono.Time) {
 		if t == nil {
 			s.End()
 		} else if to := t.legOf(from.lane.number); to.continues(from) {
-			s.MoveTo(&to.beside(from.class).openWindow().Leg, now)
+			s.Move(&lw.Leg, &to.beside(from.class).openWindow().Leg, now)
 		} else {
 			s.End()
 		}

@@ -16,6 +16,8 @@ type Burst struct {
 	Asks bool
 }
 
+func (b *Burst) end() uint64 { return b.Offset + uint64(b.Size) }
+
 // Datagrams returns how many it takes.
 func (b *Burst) Datagrams() int { return (b.Size + b.Stride - 1) / b.Stride }
 

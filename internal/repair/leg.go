@@ -2,7 +2,6 @@ package repair
 
 import (
 	"slices"
-	"time"
 
 	"laneway/internal/mono"
 	"laneway/internal/underlay"
@@ -24,8 +23,10 @@ type Leg struct {
 
 	counts Counts
 	// turns has the streams that may have something to send. The first has had served bytes of its turn.
-	turns  fifo[*Stream]
+	turns  fifo[*subflow]
 	served int
+	// held has those that wait for their Hold, or for its silence to end.
+	held []*subflow
 	// unasked is how many bytes have left since one asked for an acknowledgement.
 	unasked int
 
@@ -40,13 +41,9 @@ type Leg struct {
 	together int
 	marked   uint16
 
-	// timeouts counts the probe timeouts since the last acknowledgement, and probing says that the latest has yet to send its probe.
+	// timeouts counts the probe timeouts since the last acknowledgement.
 	timeouts int
-	probing  bool
 }
-
-// maxProbeGap bounds the back-off between probes, so that a path which works again is soon used.
-const maxProbeGap = 250 * time.Millisecond
 
 // TakeCounts returns what has happened since the last call.
 func (l *Leg) TakeCounts() (c Counts) {
@@ -57,25 +54,29 @@ func (l *Leg) TakeCounts() (c Counts) {
 // InFlight returns the bytes that are neither acknowledged nor lost.
 func (l *Leg) InFlight() int { return l.inFlight }
 
-func (l *Leg) enlist(s *Stream) {
-	if !s.inTurn {
-		s.inTurn = true
-		l.turns.push(s)
+func (l *Leg) enlist(sub *subflow) {
+	if !sub.listed {
+		sub.listed = true
+		l.turns.push(sub)
 	}
 }
 
-func (l *Leg) delist(s *Stream) {
-	if s.inTurn {
-		s.inTurn = false
-		l.turns.keep(slices.DeleteFunc(l.turns.all(), func(other *Stream) bool { return other == s }))
+func (l *Leg) delist(sub *subflow) {
+	if sub.listed {
+		sub.listed = false
+		is := func(other *subflow) bool { return other == sub }
+		l.turns.keep(slices.DeleteFunc(l.turns.all(), is))
+		l.held = slices.DeleteFunc(l.held, is)
 	}
 }
 
 // Streams returns those on l that have something to send, or in flight here. One may be listed more than once.
-func (l *Leg) Streams() []*Stream {
-	streams := slices.Clone(l.turns.all())
+func (l *Leg) Streams() (streams []*Stream) {
+	for _, sub := range slices.Concat(l.turns.all(), l.held) {
+		streams = append(streams, sub.stream)
+	}
 	note := func(s *Stream) {
-		if s.leg == l && !s.inTurn && !s.Ended() {
+		if sub := s.on(l); sub != nil && !sub.listed && !s.Ended() {
 			streams = append(streams, s)
 		}
 	}
@@ -94,7 +95,7 @@ func (l *Leg) Plan(b *Batch, mtu int, now mono.Time) mono.Time {
 	if lost := l.expireGaps(now); lost > 0 {
 		l.Window.Update(window.Feedback{Lost: lost, InFlight: l.inFlight}, now)
 	}
-	l.checkSilence(mtu, now)
+	l.checkSilence(b, mtu, now)
 	next := l.fill(b, mtu, now)
 	flights := l.flights.all()
 	for i := len(flights) - l.unnumbered; i < len(flights); i++ {
@@ -105,36 +106,51 @@ func (l *Leg) Plan(b *Batch, mtu int, now mono.Time) mono.Time {
 
 // fill serves the streams in turn, each up to a quantum of bytes.
 func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
+	for _, sub := range l.held {
+		l.turns.push(sub)
+	}
+	clear(l.held)
+	l.held, next = l.held[:0], mono.Never
 	for l.turns.len() > 0 {
-		s := *l.turns.first()
+		sub := *l.turns.first()
+		s := sub.stream
 		if !s.hasWork() {
-			l.endTurn()
+			l.endTurn().listed = false
 			continue
 		}
-		room, next := l.Window.Room(l.inFlight, now)
-		if room <= 0 && !l.probing {
-			return next
+		if l.silent() && len(s.subflows) > 1 {
+			l.keepProbing(b, sub, mtu, now)
+			l.held = append(l.held, l.endTurn())
+			continue
+		}
+		room, paced := l.Window.Room(l.inFlight, now)
+		if room <= 0 {
+			return min(next, paced)
 		}
 		if b.full() {
 			return now
 		}
 		stride := s.stride(mtu)
 		quantum := min(perSend(stride), max(1, l.Window.Window()/4/stride)) * stride
-		if burst := s.take(b, max(1, (min(room, quantum-l.served)+stride-1)/stride), stride, now); burst != nil {
+		burst, ripe := s.take(b, sub, max(1, (min(room, quantum-l.served)+stride-1)/stride), stride, now)
+		switch {
+		case burst != nil:
 			l.launch(burst, now)
-		}
-		if l.served >= quantum || l.turns.len() == 1 {
-			l.endTurn()
+			if l.served >= quantum || l.turns.len() == 1 {
+				l.turns.push(l.endTurn())
+			}
+		case ripe != mono.Never:
+			l.held, next = append(l.held, l.endTurn()), min(next, ripe)
+		default:
+			l.endTurn().listed = false
 		}
 	}
-	return mono.Never
+	return next
 }
 
-func (l *Leg) endTurn() {
-	s := l.turns.pop()
-	if l.served, s.inTurn = 0, false; s.hasWork() {
-		l.enlist(s)
-	}
+func (l *Leg) endTurn() *subflow {
+	l.served = 0
+	return l.turns.pop()
 }
 
 func (l *Leg) launch(burst *Burst, now mono.Time) {
@@ -142,8 +158,8 @@ func (l *Leg) launch(burst *Burst, now mono.Time) {
 		l.together = 0
 	}
 	l.served, l.unasked, l.inFlight = l.served+burst.Size, l.unasked+burst.Size, l.inFlight+burst.Size
-	if l.probing || l.unasked >= l.Window.AckEvery() {
-		burst.Asks, l.unasked, l.probing = true, 0, false
+	if burst.Asks || l.unasked >= l.Window.AckEvery() {
+		burst.Asks, l.unasked = true, 0
 	}
 	l.flights.push(flight{Burst: *burst, sent: now, behind: l.together})
 	l.together += burst.Size
@@ -159,45 +175,5 @@ func (l *Leg) Number(seq uint64) {
 		f := &flights[len(flights)-l.unnumbered]
 		f.seq = seq
 		seq = f.endSeq()
-	}
-}
-
-// probeTime returns when silence calls for a probe (RFC 9002, 6.2).
-func (l *Leg) probeTime() mono.Time {
-	if l.flights.len() == 0 {
-		return mono.Never
-	}
-	pto := l.probeTimeout()
-	return l.lastSent.Add(max(pto, min(pto<<min(l.timeouts, 8), maxProbeGap)))
-}
-
-// checkSilence sends a stream's oldest bytes again after a probe timeout, as their acknowledgement will show what else is lost.
-// Silence alone is no loss, since the peer may only be slow. But a stream that has left a silent leg does not wait to find out.
-func (l *Leg) checkSilence(mtu int, now mono.Time) {
-	due := now >= l.probeTime()
-	if due {
-		l.timeouts++
-		l.Window.Timeout(l.timeouts, now)
-		for _, s := range l.Streams() {
-			if s.Stalled(now) > Lifetime {
-				s.End()
-			}
-		}
-	}
-	if l.timeouts == 0 {
-		return
-	}
-	l.flights.keep(slices.DeleteFunc(l.flights.all(), func(f flight) bool {
-		s := f.Stream
-		gone := s.leg != l || s.Ended() || s.oldest() == s.next
-		if gone {
-			l.lose(&f, now)
-		}
-		return gone
-	}))
-	if due && l.flights.len() > 0 {
-		s := l.flights.first().Stream
-		s.lose(s.oldest(), min(s.next, s.oldest()+uint64(s.stride(mtu))), now)
-		l.probing = true
 	}
 }

@@ -25,6 +25,8 @@ type flight struct {
 	// behind counts the bytes that left at the same moment, ahead of it.
 	behind     int
 	backlogged bool
+	// reinjected says that its stream no longer counts on it, though it may yet arrive.
+	reinjected bool
 }
 
 func (f *flight) endSeq() uint64 { return f.seq + uint64(f.Datagrams()) }
@@ -94,7 +96,7 @@ func (l *Leg) Acknowledge(a *wire.Ack, now mono.Time) {
 	acked, g := ranges(a.Ranges), &l.gaps
 	var newest flight
 	came := func(f flight) {
-		f.Stream.acknowledge(f.Offset, f.Offset+uint64(f.Size), now)
+		f.Stream.acknowledge(f.Offset, f.end(), now)
 		if news.Acked += f.Size; f.seq <= uint64(a.Newest) && uint64(a.Newest) < f.endSeq() {
 			newest = f
 		}
@@ -156,7 +158,15 @@ func (l *Leg) expireGaps(now mono.Time) (lost int) {
 
 func (l *Leg) lose(f *flight, now mono.Time) {
 	l.inFlight -= f.Size
-	f.Stream.lose(f.Offset, f.Offset+uint64(f.Size), now)
+	f.reinject(now)
+}
+
+// reinject has f's stream send its bytes again, once.
+func (f *flight) reinject(now mono.Time) {
+	if !f.reinjected {
+		f.reinjected = true
+		f.Stream.lose(f.Offset, f.end(), now)
+	}
 }
 
 func (l *Leg) probeTimeout() time.Duration {

@@ -19,7 +19,7 @@ func TestOnlyOldRepairsThatWouldSwampALegAreGivenUp(t *testing.T) {
 		}
 		fast.send(silence)
 		slow.now = fast.now
-		s.MoveTo(&slow.Leg, slow.now)
+		s.Move(&fast.Leg, &slow.Leg, slow.now)
 		slow.Window = newLink().Window // as after its first losses
 		fast.send(ms)
 		if slow.send(ms); s.Ended() != want {

@@ -41,9 +41,33 @@ func (s *ranges) add(from, to uint64) {
 	*s = slices.Replace(set, i, j, wire.Range{From: from, To: to})
 }
 
-// trim removes the numbers below n.
-func (s *ranges) trim(n uint64) {
-	if *s = slices.Delete(*s, 0, s.after(n)); len(*s) > 0 {
-		(*s)[0].From = max((*s)[0].From, n)
+func (s *ranges) remove(from, to uint64) {
+	set := *s
+	i := set.after(from)
+	j := i
+	for j < len(set) && set[j].From < to {
+		j++
 	}
+	if i == j {
+		return
+	}
+	left := make(ranges, 0, 2)
+	if set[i].From < from {
+		left = append(left, wire.Range{From: set[i].From, To: from})
+	}
+	if set[j-1].To > to {
+		left = append(left, wire.Range{From: to, To: set[j-1].To})
+	}
+	*s = slices.Replace(set, i, j, left...)
+}
+
+// skip returns the run that follows the set's n lowest numbers. If it has no more, the run is empty, and short is how many it lacks.
+func (s ranges) skip(n uint64) (run wire.Range, short uint64) {
+	for _, r := range s {
+		if n < r.To-r.From {
+			return wire.Range{From: r.From + n, To: r.To}, 0
+		}
+		n -= r.To - r.From
+	}
+	return wire.Range{}, n
 }

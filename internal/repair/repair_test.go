@@ -131,9 +131,9 @@ func TestRangesAgreeWithABitmap(t *testing.T) {
 		var model [80]bool
 		for range 30 {
 			from, n := r.Uint64N(70), 1+r.Uint64N(6)
-			if r.IntN(10) == 0 {
-				set.trim(from)
-				clear(model[:from])
+			if r.IntN(3) == 0 {
+				set.remove(from, from+n)
+				clear(model[from : from+n])
 			} else {
 				set.add(from, from+n)
 				copy(model[from:], slices.Repeat([]bool{true}, int(n)))

@@ -60,9 +60,9 @@ type Stream struct {
 
 	share *Share
 	ended atomic.Bool
-	leg   *Leg
-	// inTurn says that it is in its leg's turns.
-	inTurn bool
+	// subflows is never empty. None delays a packet by more than maxLag beyond the quickest path's delay.
+	subflows []*subflow
+	maxLag   time.Duration
 	// width is the longest that a chunk's header and body may be: as long as a packet of the flow has been.
 	width int
 
@@ -70,28 +70,32 @@ type Stream struct {
 	waitingBytes int
 	queue        window.Queue
 
-	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end, and have been sent up to next.
-	kept      fifo[Record]
-	next, end uint64
-	// lost is to be sent again, but for what has since been acked.
-	acked, lost ranges
+	// kept has the records with offsets, from the first that is not wholly acknowledged. They end at end.
+	kept fifo[Record]
+	end  uint64
+	// Each byte below end is in one of these, or in flight.
+	acked, lost, unsent ranges
 }
 
 // NewStream returns an empty stream on a leg.
 func NewStream(id uint64, wait wire.Wait, share *Share, leg *Leg) *Stream {
-	return &Stream{ID: id, Wait: wait, share: share, leg: leg}
+	s := &Stream{ID: id, Wait: wait, share: share}
+	s.subflows = []*subflow{{Subflow: Subflow{Leg: leg}, stream: s}}
+	return s
 }
 
 // Push takes r, and returns false if it has dropped it.
 func (s *Stream) Push(r Record, now mono.Time) bool {
-	if s.Ended() || s.waitingBytes > s.leg.Window.MaxBacklog() || !s.share.take(len(r.buffer.Bytes)) {
+	if s.Ended() || !s.hasRoom() || !s.share.take(len(r.buffer.Bytes)) {
 		r.buffer.Release()
 		return false
 	}
 	r.queued, s.width = now, max(s.width, r.width)
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
-	s.leg.enlist(s)
+	for _, sub := range s.subflows {
+		sub.Leg.enlist(sub)
+	}
 	return true
 }
 
@@ -102,7 +106,7 @@ func (s *Stream) Empty() bool { return s.waiting.len()+s.kept.len() == 0 }
 func (s *Stream) Stalled(now mono.Time) time.Duration {
 	for _, records := range [...]*fifo[Record]{&s.kept, &s.waiting} {
 		if records.len() > 0 {
-			return now.Sub(records.first().queued) - s.leg.Window.MaxWait()
+			return now.Sub(records.first().queued) - s.maxWait()
 		}
 	}
 	return 0
@@ -116,13 +120,13 @@ func (s *Stream) End() {
 	s.ended.Store(true)
 	for s.waiting.len() > 0 {
 		r := s.waiting.pop()
-		s.leg.counts.Dropped += r.segments
+		s.first().counts.Dropped += r.segments
 		s.release(r)
 	}
 	for s.kept.len() > 0 {
 		s.release(s.kept.pop())
 	}
-	s.next, s.waitingBytes, s.acked, s.lost = s.end, 0, nil, nil
+	s.waitingBytes, s.acked, s.lost, s.unsent = 0, nil, nil, nil
 }
 
 func (s *Stream) release(r Record) {
@@ -130,38 +134,15 @@ func (s *Stream) release(r Record) {
 	r.buffer.Release()
 }
 
-// MoveTo sends the rest of s, and its repairs, on a leg. That may have the same path as its present one.
-func (s *Stream) MoveTo(to *Leg, now mono.Time) {
-	from := s.leg
-	if from == to {
-		return
-	}
-	if to.lastSent == 0 && to.turns.len() == 0 {
-		to.Window.Inherit(&from.Window, from.Path == to.Path, now)
-	}
-	if from.timeouts > 0 {
-		from.Wake(now) // to give up what it has of s
-	}
-	from.delist(s)
-	s.leg = to
-	s.resume(now)
-}
-
-// resume has s's leg look at it again.
-func (s *Stream) resume(now mono.Time) {
-	if s.hasWork() {
-		s.leg.enlist(s)
-		s.leg.Wake(now)
-	}
-}
-
-func (s *Stream) hasWork() bool { return len(s.lost) > 0 || s.next < s.end || s.waiting.len() > 0 }
+func (s *Stream) hasWork() bool { return len(s.lost)+len(s.unsent)+s.waiting.len() > 0 }
 
 func (s *Stream) acknowledge(from, to uint64, now mono.Time) {
 	if s.Ended() {
 		return
 	}
 	s.acked.add(from, to)
+	s.lost.remove(from, to)
+	s.unsent.remove(from, to) // a probe may have had them
 	for s.kept.len() > 0 && s.kept.first().end() <= s.oldest() {
 		s.release(s.kept.pop())
 	}
@@ -179,9 +160,14 @@ func (s *Stream) oldest() uint64 {
 }
 
 func (s *Stream) lose(from, to uint64, now mono.Time) {
-	if !s.Ended() {
-		s.lost.add(from, to)
-		s.resume(now)
+	for from < to && !s.Ended() {
+		end, acked := s.acked.run(from, to)
+		if !acked {
+			s.lost.add(from, end)
+			s.unsent.remove(from, end)
+			s.resume(now)
+		}
+		from = end
 	}
 }
 
@@ -196,47 +182,54 @@ func (s *Stream) stride(mtu int) int {
 // outdated reports whether its repairs are old, and many for its leg, as after a failover to a much slower path.
 // TCP has timed out by then, and will send the same data again behind them.
 func (s *Stream) outdated(now mono.Time) bool {
-	w := &s.leg.Window
-	return len(s.lost) > 0 && s.next-s.oldest() > uint64(4*w.Window()+2*wire.MaxGSOBytes) && now.Sub(s.kept.first().queued) > w.MaxWait()
+	return len(s.lost) > 0 && now.Sub(s.kept.first().queued) > s.maxWait() && s.end-s.oldest() > uint64(4*s.window()+2*wire.MaxGSOBytes)
 }
 
-// take adds to b a Burst of up to so many datagrams, repairs first. It returns nil if there is nothing to send.
-func (s *Stream) take(b *Batch, datagrams, stride int, now mono.Time) *Burst {
+// take adds to b a Burst of up to so many datagrams for a subflow, repairs first. If there is nothing for it, it
+// returns nil, and when its Hold will have let a packet go, or else mono.Never.
+func (s *Stream) take(b *Batch, sub *subflow, datagrams, stride int, now mono.Time) (*Burst, mono.Time) {
 	if s.outdated(now) {
 		s.End()
 	}
 	limit := uint64(datagrams * stride)
-	for len(s.lost) > 0 {
-		from := s.lost[0].From
-		to, acked := s.acked.run(from, s.lost[0].To)
-		if !acked {
-			burst := s.cut(b, from, min(to, from+limit), stride)
-			s.lost.trim(from + uint64(burst.Size))
-			s.leg.counts.Repaired += burst.Datagrams()
-			return burst
+	run, ahead := s.lost.skip(sub.ahead())
+	if run.From < run.To {
+		burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, mono.Never)
+		s.lost.remove(burst.Offset, burst.end())
+		sub.Leg.counts.Repaired += burst.Datagrams()
+		return burst, now
+	}
+	queuedBy := mono.Never // each thread's time may be a little behind another's
+	if sub.Hold > 0 {
+		queuedBy = now.Add(-sub.Hold)
+	}
+	for run, _ = s.unsent.skip(ahead); (run.To == 0 || run.To == s.end) && run.To-run.From < limit; run, _ = s.unsent.skip(ahead) {
+		if s.waiting.len() == 0 {
+			break
 		}
-		s.lost.trim(to)
+		s.dequeue(sub, now)
 	}
-	for s.end < s.next+limit && s.waiting.len() > 0 {
-		s.dequeue(now)
+	if run.From == run.To {
+		return nil, mono.Never
 	}
-	if s.next == s.end {
-		return nil
+	if queued := s.from(run.From)[0].queued; queued > queuedBy {
+		return nil, queued.Add(sub.Hold)
 	}
-	burst := s.cut(b, s.next, min(s.end, s.next+limit), stride)
-	s.next += uint64(burst.Size)
-	return burst
+	burst := s.cut(b, run.From, min(run.To, run.From+limit), stride, queuedBy)
+	s.unsent.remove(burst.Offset, burst.end())
+	return burst, now
 }
 
 // dequeue gives the first waiting record its offset, or drops it. This is where TCP learns of congestion.
-func (s *Stream) dequeue(now mono.Time) {
-	r := s.waiting.pop()
+func (s *Stream) dequeue(sub *subflow, now mono.Time) {
+	r, w := s.waiting.pop(), &sub.Leg.Window
 	s.waitingBytes -= len(r.bytes)
-	waited := now.Sub(r.queued)
-	signal := s.queue.Signals(&s.leg.Window, waited, len(r.bytes), s.waitingBytes, now)
+	// A packet that will arrive no later than it would have by an idle leg has met no congestion.
+	waited := now.Sub(r.queued) + sub.Lag - s.maxLag
+	signal := s.queue.Signals(w, waited, len(r.bytes), s.waitingBytes, now)
 	// The last packet is spared, since its arrival tells TCP of the others' loss.
-	if stale := waited > s.leg.Window.MaxWait() && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
-		s.leg.counts.Dropped += r.segments
+	if stale := waited > w.MaxWait() && s.waitingBytes > 0; stale || signal && r.ecn == packet.NotECT {
+		sub.Leg.counts.Dropped += r.segments
 		s.release(r)
 		return
 	}
@@ -246,14 +239,21 @@ func (s *Stream) dequeue(now mono.Time) {
 	r.offset = s.end
 	s.end = r.end()
 	s.kept.push(r)
+	s.unsent.add(r.offset, s.end)
 }
 
-// cut adds the bytes from one offset to another to b. It stops where the ECN field changes, as a datagram has only one.
-func (s *Stream) cut(b *Batch, from, to uint64, stride int) *Burst {
+// from returns the kept records, from the one that has an offset.
+func (s *Stream) from(offset uint64) []Record {
 	kept := s.kept.all()
-	kept = kept[sort.Search(len(kept), func(i int) bool { return kept[i].end() > from }):]
+	return kept[sort.Search(len(kept), func(i int) bool { return kept[i].end() > offset }):]
+}
+
+// cut adds the bytes from one offset to another to b. It stops where the ECN field changes, as a datagram has only one,
+// and at a record that was not queued by a time.
+func (s *Stream) cut(b *Batch, from, to uint64, stride int, queuedBy mono.Time) *Burst {
+	kept := s.from(from)
 	burst := Burst{Stream: s, Offset: from, Stride: stride, ECN: kept[0].ecn}
-	for i := 0; from < to && kept[i].ecn == burst.ECN; i++ {
+	for i := 0; from < to && kept[i].ecn == burst.ECN && kept[i].queued <= queuedBy; i++ {
 		r := &kept[i]
 		part := r.bytes[from-r.offset : min(to, r.end())-r.offset]
 		b.borrow(r.buffer, part)
@@ -264,8 +264,9 @@ func (s *Stream) cut(b *Batch, from, to uint64, stride int) *Burst {
 
 // Spill fills b with what s has yet to send, whatever the window. It ends s once b has it all.
 func (s *Stream) Spill(b *Batch, mtu int, now mono.Time) {
+	sub := subflow{Subflow: Subflow{Leg: s.first()}, stream: s}
 	for stride := s.stride(mtu); !b.full(); {
-		if !s.hasWork() || s.take(b, perSend(stride), stride, now) == nil {
+		if burst, _ := s.take(b, &sub, perSend(stride), stride, now); burst == nil {
 			s.End()
 			return
 		}

@@ -30,6 +30,11 @@ func (s *Scheduler) Bottlenecks(paths []*path.Path) (n int) {
 	return n
 }
 
+// UsuallyShare reports whether most trains show two paths to wait in one queue.
+func (s *Scheduler) UsuallyShare(a, b *path.Path) bool {
+	return s.Has(a) && s.Has(b) && s.byPath[a].votes[s.byPath[b].slot] >= sharedScore
+}
+
 // vote says whether two probes of one train speak for one queue or against it. Hosts and routers spread port pairs over
 // their cores, and a core that wakes late lets a probe be overtaken on the way to a single queue. The scores of compare take
 // that for proof, as a vain move costs little. A count of queues must go by what most trains show.

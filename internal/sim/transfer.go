@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"time"
 
 	"laneway/internal/mono"
@@ -80,6 +81,14 @@ func (w *World) AddTransfer(from, to *Host, o TransferOptions) *Transfer {
 	}
 	t.client.wakeBy(w.now)
 	return t
+}
+
+// bbrMinRTT answers as a kernel would, for the first transferPorts transfers.
+func (w *World) bbrMinRTT(local, _ netip.AddrPort) time.Duration {
+	if id := int(local.Port()) - firstLocal; id >= 0 && id < len(w.transfers) {
+		return w.transfers[id].Sender.BBRMinRTT()
+	}
+	return 0
 }
 
 // Links returns the links that the latest data and the latest acknowledgement took.

@@ -49,6 +49,10 @@ type Scenario struct {
 	Nebula bool
 	// Windows sets lanes.windows on every host.
 	Windows bool
+	// Stripe sets lanes.stripe on every host.
+	Stripe bool
+	// OneLink gives the ideal one path in place of all.
+	OneLink bool
 	// Goodput and most figures are measured from From until the End.
 	From, End time.Duration
 }

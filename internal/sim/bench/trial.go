@@ -50,6 +50,9 @@ type trial struct {
 // Run runs the scenario. If timeline is not nil, it is given the state of every
 // flow and path four times a second, and the daemons' logs.
 func (s *Scenario) Run(subject Subject, seed uint64, timeline io.Writer) *Outcome {
+	if s.OneLink && subject == Ideal {
+		s = s.onOneLink()
+	}
 	t := &trial{Scenario: s, World: sim.New(seed, len(s.Paths)), subject: subject, seed: seed, near: &sim.Site{}, far: &sim.Site{}}
 	if timeline != nil {
 		t.LogTo(timeline, func() time.Duration { return t.Elapsed() - t.began })
@@ -103,6 +106,7 @@ func (t *trial) addHost(name string, site *sim.Site, clocks *rand.Rand) *sim.Hos
 	h := t.AddHost(name)
 	h.Site, h.Coalesce, h.ControlTime, h.Config.Tun.MTU = site, coalesce, controlTime, tunnelMTU
 	h.Config.Lanes.Windows = t.Windows
+	h.Config.Lanes.Stripe = t.Stripe
 	h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
 	return h
 }

@@ -68,6 +68,14 @@ type bbr struct {
 
 func newBBR(s *Sender, r *rand.Rand) *bbr { return &bbr{s: s, rand: r} }
 
+// BBRMinRTT returns the least round trip that BBR remembers, or 0 for another algorithm.
+func (s *Sender) BBRMinRTT() time.Duration {
+	if b, ok := s.control.(*bbr); ok {
+		return b.minRTT
+	}
+	return 0
+}
+
 func (b *bbr) rate() float64 { return slices.Max(b.rates[:]) }
 
 func (b *bbr) full() bool { return b.flatRounds >= fullRounds }

@@ -1,0 +1,76 @@
+package lanes
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/place"
+	"laneway/internal/stripe"
+	"laneway/internal/wire"
+)
+
+// striping is a tunnel's part in lanes.stripe.
+type striping struct {
+	policy stripe.Policy
+	// wanted says that streams could use lanes that have no transfer, so the scheduler is to find each lane a path of its own.
+	wanted bool
+	lanes  []stripe.Lane // scratch
+}
+
+// mayStripe reports whether the transfers are few enough to gain by it.
+func (k *driver) mayStripe() bool {
+	return k.host.Stripe && k.demand.transfers < max(k.host.Count, len(k.lanes)-1)
+}
+
+// planStripes marks the lanes of view, which are by number, that streams are spread over.
+func (k *driver) planStripes(view []place.Lane, now mono.Time) {
+	s := &k.demand.striping
+	if s.wanted = k.mayStripe() && k.demand.streamed > 0 && k.scheduler != nil; !s.wanted {
+		s.policy.Pause()
+	}
+	if !k.mayStripe() || k.scheduler == nil {
+		return
+	}
+	s.lanes = s.lanes[:0]
+	for _, l := range k.lanes[1:] {
+		if v := view[l.number]; v.Usable && l.path.Delay.Known {
+			s.lanes = append(s.lanes, stripe.Lane{Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Goodput: l.txRate * (1 - l.loss())})
+		}
+	}
+	shares := func(a, b int) bool { return k.scheduler.UsuallyShare(k.lanes[a].path, k.lanes[b].path) }
+	chosen := s.policy.Choose(s.lanes, shares, k.base().RTT.Min, now)
+	for _, l := range s.lanes {
+		view[l.Number].Striped = chosen[l.Number]
+	}
+}
+
+// measureLags sets each Lag in view, which is by number, and returns the lanes' skew. A queue counts in a lag, but not in the skew, as it may soon drain.
+func measureLags(lanes []*lane, view []place.Lane) (skew place.Skew) {
+	timed := slices.DeleteFunc(append(make([]*lane, 0, 1+wire.MaxLanes), lanes...), func(l *lane) bool { return l.path == nil || !l.path.Delay.Known })
+	if len(timed) == 0 {
+		return skew
+	}
+	slices.SortFunc(timed, func(a, b *lane) int { return cmp.Compare(a.path.Delay.Base(), b.path.Delay.Base()) })
+	distance := func(l *lane) time.Duration { return l.path.Delay.Base() - timed[0].path.Delay.Base() }
+	rtt := timed[0].path.RTT.Min
+	for _, l := range timed {
+		view[l.number].Distance, view[l.number].Lag = distance(l), distance(l)+l.path.Delay.Queue()
+		rtt = min(rtt, max(0, l.path.RTT.Min-distance(l)))
+	}
+	// The peer may have yet to find its quickest way back, which is probably shorter by as much as ours.
+	longest := distance(timed[len(timed)-1])
+	rtt = max(0, rtt-longest)
+	floor := stripe.NeededFloor(rtt, longest)
+	if floor == 0 {
+		return skew
+	}
+	skew = place.Skew{RTT: rtt, Floor: floor}
+	for _, l := range slices.Backward(timed) {
+		if distance(l) >= floor && view[l.number].Usable {
+			skew.Opening = l.number
+		}
+	}
+	return skew
+}

@@ -1,0 +1,56 @@
+package plane
+
+import (
+	"net/netip"
+	"slices"
+
+	"laneway/internal/mono"
+	"laneway/internal/packet"
+	"laneway/internal/place"
+	"laneway/internal/repair"
+	"laneway/internal/stripe"
+	"laneway/internal/wire"
+)
+
+// spreadStream puts f's stream on f's leg, and on those of any other lanes that it is striped over.
+func (f *flow) spreadStream(now mono.Time) {
+	t := f.tunnel
+	parts := t.placer.Parts(make([]place.Part, 0, wire.MaxLanes), f.leg.lane.number)
+	subflows := make([]repair.Subflow, 0, wire.MaxLanes)
+	t.peer.streams.mu.Lock()
+	defer t.peer.streams.mu.Unlock()
+	f.stripe = f.stripe[:0]
+	for i, part := range parts {
+		leg := f.leg
+		if i > 0 {
+			leg = t.legOf(part.Lane).beside(f.leg.class)
+		}
+		if leg.lane.number == part.Lane {
+			f.stripe = append(f.stripe, leg.openWindow())
+			subflows = append(subflows, repair.Subflow{Leg: &leg.openWindow().Leg, Lag: part.Lag, Hold: max(0, f.floor.Lag-part.Distance)})
+			leg.lane.class.note(leg.class, true, now)
+		}
+	}
+	f.stream.Use(subflows, now)
+}
+
+// reviewFloor keeps a BBR transfer, whose flow has a stream, from seeing a round trip that is too short for its longest lane.
+func (f *flow) reviewFloor(key *packet.Flow, now mono.Time) {
+	t := f.tunnel
+	skew, ask := t.placer.Skew(), t.plane.cfg.BBRMinRTT
+	if now < f.floor.Due || skew.Floor+f.floor.Lag == 0 || ask == nil {
+		return
+	}
+	minRTT := ask(netip.AddrPortFrom(key.SrcAddr(), key.SrcPort), netip.AddrPortFrom(key.DstAddr(), key.DstPort))
+	if f.floor.Due == 0 {
+		t.placer.NoteBBR(minRTT != 0)
+	}
+	t.peer.streams.mu.Lock()
+	defer t.peer.streams.mu.Unlock()
+	f.floor.Update(stripe.Transfer{MinRTT: minRTT, RTT: skew.RTT, Needed: skew.Floor, Striped: len(f.stripe) > 1, Gains: f.stream.Outruns(f.place.Rate())}, now)
+}
+
+// stripeBroken reports whether a leg of f's stream is over.
+func (f *flow) stripeBroken() bool {
+	return slices.ContainsFunc(f.stripe, func(lw *legWindow) bool { return lw.sender.over() })
+}

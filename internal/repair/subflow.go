@@ -1,0 +1,143 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"laneway/internal/mono"
+)
+
+// A stream may be on several legs at once. Each takes bytes when its window allows, so their shares follow their rates.
+// One with more delay leaves the front of the stream to those that will deliver it sooner, and takes only what lies beyond.
+// So bytes arrive about in order, and a long path is used only by a backlog that the others could not clear as soon. See journal/striping.md.
+
+// lagTolerance is the difference in delay that is not worth sending out of order for. A window's own queue is as long.
+const lagTolerance = 2 * time.Millisecond
+
+// Subflow is a leg as one stream may use it.
+type Subflow struct {
+	Leg *Leg
+	// Lag is its path's delay, less some that all of the stream's have.
+	Lag time.Duration
+	// Hold is how long a packet must have waited before it takes this leg.
+	Hold time.Duration
+}
+
+// subflow is a Subflow of a stream.
+type subflow struct {
+	Subflow
+	stream *Stream
+	// listed says that it is in its leg's turns, or among those that are held.
+	listed bool
+}
+
+func (s *Stream) on(l *Leg) *subflow {
+	for _, sub := range s.subflows {
+		if sub.Leg == l {
+			return sub
+		}
+	}
+	return nil
+}
+
+// first returns the leg that stands for all of s's, where one must.
+func (s *Stream) first() *Leg { return s.subflows[0].Leg }
+
+// Use sends the rest of s, and its repairs, on some legs, of which there is one at least.
+func (s *Stream) Use(subflows []Subflow, now mono.Time) {
+	if to := subflows[0].Leg; s.on(to) == nil {
+		s.Move(s.first(), to, now)
+	}
+	s.maxLag = 0
+	for i, want := range subflows {
+		at := slices.IndexFunc(s.subflows, func(sub *subflow) bool { return sub.Leg == want.Leg })
+		if at < 0 {
+			at, s.subflows = len(s.subflows), append(s.subflows, &subflow{Subflow: want, stream: s})
+		}
+		s.subflows[i], s.subflows[at] = s.subflows[at], s.subflows[i]
+		s.subflows[i].Subflow, s.maxLag = want, max(s.maxLag, want.Lag+want.Hold)
+	}
+	for len(s.subflows) > len(subflows) {
+		s.Move(s.subflows[len(subflows)].Leg, s.first(), now)
+	}
+	if len(subflows) > 1 { // each may now have other bytes to take
+		s.resume(now)
+	}
+}
+
+// Move takes s off one of its legs, and puts it on another if it is not there yet. The two may have the same path.
+func (s *Stream) Move(from, to *Leg, now mono.Time) {
+	sub := s.on(from)
+	if sub == nil || from == to {
+		return
+	}
+	if from.silent() {
+		from.Wake(now) // to give up what it has of s
+	}
+	from.delist(sub)
+	if s.on(to) != nil {
+		s.subflows = slices.DeleteFunc(s.subflows, func(other *subflow) bool { return other == sub })
+	} else {
+		if to.lastSent == 0 && to.turns.len() == 0 {
+			to.Window.Inherit(&from.Window, from.Path == to.Path, now)
+		}
+		sub.Leg = to
+	}
+	s.resume(now)
+}
+
+// resume has s's legs look at it again.
+func (s *Stream) resume(now mono.Time) {
+	if !s.hasWork() {
+		return
+	}
+	for _, sub := range s.subflows {
+		sub.Leg.enlist(sub)
+		sub.Leg.Wake(now)
+	}
+}
+
+// ahead returns how many bytes the stream's other legs can deliver before one that leaves on this one now.
+func (sub *subflow) ahead() uint64 {
+	var bytes float64
+	for _, other := range sub.stream.subflows {
+		if lead := sub.Lag - other.Lag - lagTolerance; lead > 0 && !other.Leg.silent() {
+			bytes += (lead + sub.Hold).Seconds() * other.Leg.Window.Capacity() / float64(max(1, other.Leg.turns.len()))
+		}
+	}
+	return uint64(bytes)
+}
+
+// Outruns reports whether s is on several legs, and a rate is more than the quickest of them could carry.
+func (s *Stream) Outruns(rate float64) bool {
+	quickest := slices.MinFunc(s.subflows, func(a, b *subflow) int { return cmp.Compare(a.Lag, b.Lag) })
+	return len(s.subflows) > 1 && rate > quickest.Leg.Window.Capacity()
+}
+
+// answered reports whether some leg of s has had the acknowledgements that are due. If so, another's silence is its path's and not the peer's.
+func (s *Stream) answered(now mono.Time) bool {
+	return slices.ContainsFunc(s.subflows, func(sub *subflow) bool { return !sub.Leg.overdue(now) })
+}
+
+// hasRoom reports whether its legs can send what is waiting before that is too old.
+func (s *Stream) hasRoom() bool {
+	room := 0
+	for _, sub := range s.subflows {
+		if room += sub.Leg.Window.MaxBacklog(); room >= s.waitingBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// maxWait returns the longest that a packet is worth keeping.
+func (s *Stream) maxWait() time.Duration { return s.first().Window.MaxWait() + 2*s.maxLag }
+
+// window returns the sum of its legs'.
+func (s *Stream) window() (bytes int) {
+	for _, sub := range s.subflows {
+		bytes += sub.Leg.Window.Window()
+	}
+	return bytes
+}
