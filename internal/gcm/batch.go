@@ -17,26 +17,28 @@ type Batcher interface {
 // Op is one datagram of a batch, laid out as the C side's struct op. It does not keep
 // its buffers alive: they must be on the heap, and used again after the batch has run.
 type Op struct {
-	out, in, header   uintptr
-	length, headerLen uintptr
-	authentic         uintptr
+	// With over four fields the compiler would build an Op on the stack, and copying that stalls on its stores.
+	datagram, body uintptr
+	lengths        uint64 // the header's, above the body's
+	authentic      uint64
 }
 
 // SealOp fills the rest of a datagram that has its header, with body and a tag.
 func SealOp(datagram, body []byte) Op {
-	return newOp(datagram, datagram[len(datagram):len(datagram)+len(body)+tagLen], body, len(body))
+	_ = datagram[:len(datagram)+len(body)+tagLen] // which C would not check
+	return newOp(datagram, body)
 }
 
 // OpenOp fills body, which is as long as the datagram's. If the datagram is forged, body is left with junk.
 func OpenOp(datagram, body []byte) Op {
-	header := len(datagram) - len(body) - tagLen
-	return newOp(datagram[:header], body, datagram[header:], len(body))
+	return newOp(datagram[:len(datagram)-len(body)-tagLen], body)
 }
 
-func newOp(header, out, in []byte, length int) Op {
-	at := func(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
-	return Op{out: at(out), in: at(in), header: at(header), length: uintptr(length), headerLen: uintptr(len(header))}
+func newOp(header, body []byte) Op {
+	return Op{datagram: address(header), body: address(body), lengths: uint64(len(header))<<32 | uint64(len(body))}
 }
+
+func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
 
 // Authentic reports whether OpenAll accepted the datagram.
 func (op *Op) Authentic() bool { return op.authentic != 0 }

@@ -58,19 +58,20 @@ static int gcm_open(const struct code *code, const uint8_t *schedule, uint8_t *o
 	return ((got[0] ^ want[0]) | (got[1] ^ want[1])) == 0;
 }
 
-struct op { uintptr_t out, in, ad, n, ad_n, ok; };
+struct op { uintptr_t datagram, body; uint32_t n, header; uint64_t ok; };
 
 static void gcm_batch(const struct code *code, const uint8_t *schedule, struct op *ops, size_t count, int open) {
 	uint8_t nonce[12] = {0};
 	for (struct op *op = ops; op < ops + count; op++) {
-		memcpy(nonce + 4, (uint8_t *)op->ad + 8, 8);
+		uint8_t *datagram = (uint8_t *)op->datagram, *body = (uint8_t *)op->body;
+		memcpy(nonce + 4, datagram + 8, 8);
 		// What has waited for a window is out of the cache, and the processor's own prefetching stops at each page.
 		for (size_t at = 0; !open && op + 2 < ops + count && at < op[2].n; at += 64)
-			__builtin_prefetch((uint8_t *)op[2].in + at, 0, 2);
+			__builtin_prefetch((uint8_t *)op[2].body + at, 0, 2);
 		if (open)
-			op->ok = gcm_open(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, op->ad_n);
+			op->ok = gcm_open(code, schedule, body, datagram + op->header, op->n, nonce, datagram, op->header);
 		else
-			gcm_seal(code, schedule, (void *)op->out, (void *)op->in, op->n, nonce, (void *)op->ad, op->ad_n);
+			gcm_seal(code, schedule, datagram + op->header, body, op->n, nonce, datagram, op->header);
 	}
 }
 */

@@ -98,6 +98,9 @@ func (s *Sequencer[T]) Arrive(seq uint64, mayWait bool, now mono.Time) Arrival {
 	return InTurn
 }
 
+// Advance is Arrive for the next n sequence numbers, while none is held.
+func (s *Sequencer[T]) Advance(n uint64) { s.next += n }
+
 // Keep holds an Early datagram.
 func (s *Sequencer[T]) Keep(seq uint64, item T, now mono.Time) {
 	i := len(s.waiting)

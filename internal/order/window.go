@@ -53,6 +53,15 @@ func (w *Window) Accept(seq uint64) Freshness {
 	return Fresh
 }
 
+// extend records the n sequence numbers after the highest.
+func (w *Window) extend(n uint64) {
+	for last := w.highest + n; w.highest < last; {
+		first := w.highest + 1
+		w.Accept(min(first|63, last))
+		*w.slot(first / 64) |= (1<<(w.highest-first) - 1) << (first % 64)
+	}
+}
+
 func (w *Window) slot(word uint64) *uint64 {
 	if w.long == nil {
 		return &w.short[word%shortWords]

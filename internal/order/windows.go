@@ -20,6 +20,13 @@ func (ws *Windows) Accept(class int, seq uint64) Freshness {
 	return ws.of(class).Accept(seq)
 }
 
+// Extend records the n sequence numbers after a class's highest, as Accept would.
+func (ws *Windows) Extend(class int, n uint64) {
+	w := ws.of(class)
+	w.extend(n)
+	ws.highest = max(ws.highest, w.highest)
+}
+
 func (ws *Windows) of(class int) *Window {
 	if class == 0 {
 		return &ws.first

@@ -64,8 +64,8 @@ func (d *datagram) seq() uint64 {
 	return d.Counter
 }
 
-// size returns a datagram's length, less wire.Overhead.
-func (d *datagram) size() int { return d.ClearLen() - wire.HeaderLen + len(d.body) }
+// size returns the first datagram's length, less wire.Overhead.
+func (d *datagram) size() int { return d.ClearLen() - wire.HeaderLen + d.firstLen() }
 
 // The replay classes of Nebula's session. Its data and frames take one more for each receiving socket.
 const (
@@ -124,7 +124,8 @@ func (in *Inbound) commit(r *receiver, batch []datagram, astray bool, now mono.T
 	r.mu.Lock()
 	defer in.unlock(r, now)
 	if astray || r.aside.count > 0 || r.aside.port != batch[0].from.Port || batch[0].mayWaitForOthers() {
-		batch = in.putInTurn(r, batch, now)
+		batch = in.putInTurn(r, in.singly(batch), now)
+		clear(in.singles)
 		defer clear(batch)
 	}
 	in.admit(r, batch, now)
@@ -137,10 +138,18 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 	var nebulaData *datagram // the last
 	var data, ownFrames Traffic
 	var longest uint32
+	var single datagram
 	from := &r.from
-	for i := range batch {
-		d := &batch[i]
-		seq := d.seq()
+	for len(batch) > 0 {
+		d := &batch[0]
+		if d.more == 0 || r.takesWhole(d) {
+			batch = batch[1:]
+		} else {
+			r.from, from = *from, &r.from // as it may be single's
+			single = d.cut(1)
+			d = &single
+		}
+		seq, more := d.seq(), uint64(d.more)
 		ahead := seq > r.window.Highest()+1
 		switch r.window.Accept(p.replayClass(d), seq) {
 		case order.Duplicate:
@@ -152,7 +161,7 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 		case order.Fresh:
 		}
 		heard = true
-		r.accepted++
+		r.accepted += uint32(d.count())
 		if d.Type == wire.TypeData || d.Type == wire.TypeLaneData {
 			r.aside.port = d.from.Port
 			longest = max(longest, uint32(d.size()))
@@ -164,8 +173,8 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			if (d.relay != nil || d.IsLaneFrame()) && d.endsHere() {
 				sum = &ownFrames
 			}
-			sum.RxPackets++
-			sum.RxBytes += uint64(d.size() + wire.Overhead)
+			sum.RxPackets += uint64(d.count())
+			sum.RxBytes += uint64(len(d.body) + d.count()*(d.ClearLen()+wire.TagLen))
 		}
 		if d.Type != wire.TypeLaneData && seq == r.window.Highest() {
 			t.noteSource(d, now)
@@ -193,6 +202,10 @@ func (in *Inbound) admit(r *receiver, batch []datagram, now mono.Time) {
 			}
 		}
 		in.sequence(r, d, now)
+		if more > 0 {
+			r.window.Extend(p.replayClass(d), more)
+			r.sequence.Advance(more)
+		}
 	}
 	if from != &r.from {
 		r.from = *from

@@ -23,6 +23,14 @@ func (p *decryptBuffer) offset(b []byte) int { return cap(p.data) - cap(b) }
 // keep leaves the datagram b where it is.
 func (p *decryptBuffer) keep(b []byte) { p.used = p.offset(b) + len(b) }
 
+// hasRoom reports whether a body fits before the datagram b. Then so do those of all that follow it.
+func (p *decryptBuffer) hasRoom(size int, b []byte) bool { return p.used+size <= p.offset(b) }
+
+func (p *decryptBuffer) take(size int) []byte {
+	p.used += size
+	return p.data[p.used-size : p.used]
+}
+
 // place returns the room, with length 0, for the body of the datagram b.
 func (p *decryptBuffer) place(h wire.Header, b []byte) []byte {
 	size, kind := len(b)-h.ClearLen()-wire.TagLen, h.Subtype.PayloadType()
@@ -30,9 +38,8 @@ func (p *decryptBuffer) place(h wire.Header, b []byte) []byte {
 	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice && kind != wire.PayloadChunk && kind != wire.PayloadFrame || len(b) == len(p.data):
 		p.keep(b)
 		return b[h.ClearLen():h.ClearLen()]
-	case p.used+size <= p.offset(b):
-		p.used += size
-		return p.data[p.used-size : p.used-size]
+	case p.hasRoom(size, b):
+		return p.take(size)[:0]
 	default:
 		start := len(p.aside)
 		p.aside = slices.Grow(p.aside, size)[:start+size]

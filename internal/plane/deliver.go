@@ -49,8 +49,8 @@ func (r *run) continues(d *datagram) bool {
 }
 
 func (r *run) added(d *datagram) {
-	r.Last.Counter = d.Counter
-	r.packets++
+	r.Last.Counter = d.lastCounter()
+	r.packets += d.count()
 }
 
 // packet takes one inner packet, which came in d.
@@ -155,7 +155,7 @@ func (d *datagram) rank(now mono.Time) uint64 {
 		t.reportOvertaken(now)
 	}
 	if rank == 0 {
-		t.dropData(DropNoEpoch, 1, now)
+		t.dropData(DropNoEpoch, d.count(), now)
 	}
 	return rank
 }
@@ -181,7 +181,8 @@ func (in *Inbound) startRun(r *run, d *datagram, flow *packet.Flow, now mono.Tim
 	}
 	stamp := order.Stamp{Rank: rank, Counter: d.Counter}
 	r.Run = order.Run{First: stamp, Last: stamp, Late: in.late, Wait: d.Subtype.Wait().Duration()}
-	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 1
+	r.lane, r.flow, r.subtype, r.packets = d.rx.lane, *flow, d.Subtype, 0
+	r.added(d)
 	in.latest = r
 	return r
 }

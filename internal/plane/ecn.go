@@ -104,7 +104,7 @@ func (d *datagram) decapsulateECN(inner uint8, now mono.Time) {
 	case inner == packet.CE: // one that was marked before it entered says nothing of this path
 		return
 	case outer == inner:
-		e.intact.Add(1)
+		e.intact.Add(uint32(d.count()))
 	case outer == packet.NotECT:
 		change = wire.ECNBleached
 	case outer != packet.CE:
@@ -114,7 +114,7 @@ func (d *datagram) decapsulateECN(inner uint8, now mono.Time) {
 		e.markedSince.CompareAndSwap(0, int64(now))
 		if now.Sub(mono.Time(e.markedSince.Load())) < d.rx.lane.tunnel.maxMarking() {
 			d.ecn = packet.CE
-			e.marked.Add(1)
+			e.marked.Add(uint32(d.count()))
 		}
 	}
 	if e.latest.Load() != uint32(change) {

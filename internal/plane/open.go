@@ -39,9 +39,12 @@ type Inbound struct {
 	// first is the header by which the kernel sorted the GSO batch in hand, and sorted is scratch for putInTurn.
 	first  wire.Header
 	sorted []datagram
+	// These are scratch, for series.
+	singles []datagram
+	forged  []int
 }
 
-// datagram is an authentic datagram.
+// datagram is an authentic datagram, or a series of them.
 type datagram struct {
 	wire.Header
 	chunk wire.ChunkHeader // or a frame's header
@@ -53,6 +56,8 @@ type datagram struct {
 	ecn   uint8 // of the outer header, for lane data and control; see decapsulate
 	// astray says that it did not wait in one queue with the data that was sent before it.
 	astray bool
+	// more is how many others' bodies follow its own in body. All but the last have stride bytes.
+	more, stride uint16
 }
 
 // NewInbound returns the state for one thread.
@@ -79,20 +84,23 @@ func (in *Inbound) Open(gso GSOBatch, from Path, stamp, now mono.Time) {
 		if n <= 0 {
 			n = len(b)
 		}
-		in.unseal(b[:n], ecn, &from, stamp, now)
+		if in.unseal(b[:n], ecn, &from, stamp, now) && n < len(b) {
+			n += in.openSeries(b[n:])
+		}
 		b = b[n:]
 	}
 }
 
-func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time) {
+// unseal reports whether it has added b to opened.
+func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time) bool {
 	p := in.plane
 	h, err := wire.ParseHeader(b)
 	switch {
 	case len(b) == 1: // a punch
-		return
+		return false
 	case err != nil || !known(h) || len(b) > maxNebulaDatagram && !mayBeLong(h):
 		p.drop(DropBadHeader, 1)
-		return
+		return false
 	case h.Type == wire.TypeHandshake:
 		e := Event{Kind: EventHandshake, Header: h, Body: bytes.Clone(b[wire.HeaderLen:]), From: *from}
 		if from.Relay != nil {
@@ -100,15 +108,15 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		} else {
 			p.notify(e)
 		}
-		return
+		return false
 	case h.Type == wire.TypeRecvError:
 		if from.Relay == nil {
 			p.notify(Event{Kind: EventRecvError, Tunnel: p.early.probes.get(h.Index &^ ProbeIDs), Header: h, From: *from})
 		}
-		return
+		return false
 	case len(b) < h.ClearLen()+wire.TagLen:
 		p.drop(DropBadHeader, 1)
-		return
+		return false
 	}
 
 	d := datagram{Header: h, from: *from, stamp: stamp, astray: p.astray(h, in.first, from)}
@@ -123,14 +131,14 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	if d.rx == nil && h.Type == wire.TypeData && h.Subtype == 0 && len(b) <= maxNebulaDatagram {
 		if p.keepEarly(h.Index, b, from, stamp) {
 			p.reportStray(h, b, from, now)
-			return
+			return false
 		}
 		in.find(&d)
 	}
 	if d.rx == nil {
 		p.drop(DropUnknownIndex, 1)
 		p.reportStray(h, b, from, now)
-		return
+		return false
 	}
 	if _, ok := d.rx.key.AEAD.(gcm.Batcher); ok && !fresh && d.relay == nil {
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
@@ -139,7 +147,7 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		d.body = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
 		in.ops = append(in.ops, gcm.OpenOp(b, d.body))
 		in.opened = append(in.opened, d)
-		return
+		return true
 	}
 	in.openBatch()
 	k, nonce := &d.rx.key, in.nonce.of(&d.rx.key, h.Counter)
@@ -153,15 +161,16 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 	}
 	if err != nil {
 		p.drop(DropBadTag, 1)
-		return
+		return false
 	}
 	if fresh {
 		if d.rx = d.rx.lane.adopt(d.rx, now); d.rx == nil {
 			p.drop(DropTooOld, 1)
-			return
+			return false
 		}
 	}
 	in.opened = append(in.opened, d)
+	return true
 }
 
 // openBatch unseals the datagrams at the end of opened that have ops, and takes out the forged.

@@ -155,14 +155,15 @@ func (in *Inbound) chain(d *datagram, w *offload.Whole, payload []byte, now mono
 func (in *Inbound) slice(d *datagram, now mono.Time) {
 	s := &d.rx.spanning
 	follows := d.Counter == s.last+1
-	s.last = d.Counter
+	s.last = d.lastCounter()
 	// Another generation's counter is far away, and another head's slice beyond the end.
 	offset := s.opening + int(min(d.Counter-s.head-1, offload.MaxPacket))*s.stride
 	switch {
 	case s.state == spanRefused:
 	case s.state == spanPieces && follows:
+		d.Counter, d.more = s.last, 0 // the packet counts as its last piece
 		in.piece(d, d.body, now)
-	case s.state == spanSlices && len(d.body) <= s.stride && s.whole.Holds(offset, len(d.body)):
+	case s.state == spanSlices && d.firstLen() == min(len(d.body), s.stride) && s.whole.Holds(offset, len(d.body)):
 		d.decapsulate(s.whole.Header(), now)
 		if r := in.latest; follows && r != nil && r.continues(d) && r.ecn == d.ecn && r.Last.Counter+1 == d.Counter &&
 			r.ExtendSlice(&s.whole, offset, d.body) {
@@ -172,7 +173,7 @@ func (in *Inbound) slice(d *datagram, now mono.Time) {
 		in.startSlice(d, &s.whole, offset, d.body, now)
 	default:
 		s.state = spanNone
-		d.rx.lane.tunnel.dropData(DropLostHead, 1, now)
+		d.rx.lane.tunnel.dropData(DropLostHead, d.count(), now)
 	}
 }
 

@@ -55,8 +55,9 @@ func (in *Inbound) chunk(d *datagram, now mono.Time) {
 	} else {
 		in.takeChunks(now)
 		*c = *d
+		c.more = 0 // count has them
 	}
-	in.count, in.asks = in.count+1, in.asks || d.chunk.Asks()
+	in.count, in.asks = in.count+uint64(d.count()), in.asks || d.chunk.Asks()
 }
 
 // takeChunks gives the chunks in hand to their stream.
