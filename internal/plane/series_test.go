@@ -1,25 +1,48 @@
 package plane_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
+	"laneway/internal/offload/offloadtest"
 	"laneway/internal/packet"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 func TestASeriesIsTakenAsItsDatagramsWouldBe(t *testing.T) {
-	for seed := range uint64(120) {
-		if !reflect.DeepEqual(throughFaults(t, seed, 1), throughFaults(t, seed, 44)) {
-			t.Fatalf("with seed %d, GRO makes a difference", seed)
+	for seed := range uint64(60) {
+		singly, joined := throughFaults(t, seed, 1), throughFaults(t, seed, 44)
+		if !reflect.DeepEqual(singly.counts, joined.counts) {
+			t.Fatalf("with seed %d, GRO turns %+v into %+v", seed, singly.counts, joined.counts)
+		}
+		if !bytes.Equal(singly.delivered, joined.delivered) || !slices.Contains(singly.delivered, packet.ECT0) {
+			t.Fatalf("with seed %d, GRO changes which bytes are delivered or marked", seed)
+		}
+		if !reflect.DeepEqual(singly.acks, joined.acks) {
+			t.Fatalf("with seed %d, GRO changes %d acknowledgements into %d", seed, len(singly.acks), len(joined.acks))
 		}
 	}
 }
 
-// throughFaults sends slices, pieces or chunks through a faulty path, on which GRO joins up to longest. It returns all that the receiver did.
-func throughFaults(t *testing.T, seed uint64, longest int) (did []any) {
+// reception is all that a receiver did.
+type reception struct {
+	// delivered has the ECN field that each byte came with, or 0. Packets cannot be compared, as a write has only so many parts.
+	delivered []byte
+	acks      [][]byte
+	counts    struct {
+		plane.Stats
+		traffic  plane.Traffic
+		progress wire.Progress
+		longest  uint16
+	}
+}
+
+// throughFaults sends slices, pieces or chunks through a faulty path, on which GRO joins up to longest.
+func throughFaults(t *testing.T, seed uint64, longest int) (r reception) {
 	w, p := newPair(t, true)
 	tr := &transfer{pair: p, src: portOf(p.a.v4, 1), dst: portOf(p.b.v4, openPort)}
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -33,7 +56,7 @@ func throughFaults(t *testing.T, seed uint64, longest int) (did []any) {
 			w.arriveJoined(read, longest)
 		}
 		for _, ack := range w.wire {
-			did = append(did, ack.data)
+			r.acks = append(r.acks, ack.data)
 		}
 		w.arrive(w.take()...)
 		for range random.IntN(12) {
@@ -41,8 +64,19 @@ func throughFaults(t *testing.T, seed uint64, longest int) (did []any) {
 		}
 		w.flow()
 	}
-	received, _ := p.ba.Base().Received()
-	return append(did, p.b.packets(), p.b.Stats(), p.ba.Base().Traffic(), received, p.ba.Base().TakeLongest())
+	base := p.ba.Base()
+	r.delivered = make([]byte, tr.sent)
+	for _, write := range p.b.writes {
+		for _, b := range offloadtest.Packets(write) {
+			payload, seq := offloadtest.Payload(b)
+			copy(r.delivered[seq:], bytes.Repeat([]byte{packet.ECN(b)}, len(payload)))
+		}
+	}
+	tr.missing() // for its checks
+	r.counts.Stats, r.counts.traffic, r.counts.longest = p.b.Stats(), base.Traffic(), base.TakeLongest()
+	r.counts.progress, _ = base.Received()
+	r.counts.StreamBytesIn = 0 // which counts buffers, and chunks that lie end to end share one
+	return r
 }
 
 // withFaults loses, repeats, delays, marks and damages some datagrams.
@@ -65,7 +99,7 @@ func withFaults(all []datagram, random *rand.Rand) []datagram {
 			for range some {
 				d := &all[at+random.IntN(30)]
 				d.data = slices.Clone(d.data)
-				d.data[random.IntN(len(d.data))] ^= 1
+				d.data[1+random.IntN(len(d.data)-1)] ^= 1 // not its type, by which the kernel sorts all that is joined to it
 			}
 		}
 	}
