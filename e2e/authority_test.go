@@ -191,13 +191,12 @@ func TestTheLastReleaseKeepsItsLanesWithAJoinedHost(t *testing.T) {
 	})
 }
 
-func TestPolicyNamesARelay(t *testing.T) {
+func TestJoinedHostsAreRelayedByTheLighthouse(t *testing.T) {
 	t.Parallel()
 	f := newManagedFleet(t, lab.Options{})
 	f.lighthouse.daemon.Kill()
 	f.lighthouse.write("no-device.yml", "tun: {disabled: true}")
 	f.awaitOnline(f.lighthouse.start())
-	f.editRules("relays: []", "relays: [north]")
 	token := f.token("--uses", "2")
 	a := f.addMachine(lab.HostOptions{Name: "a", NAT: lab.RandomPorts}).join(token).start()
 	b := f.addMachine(lab.HostOptions{Name: "b", NAT: lab.RandomPorts}).join(token)

@@ -2,8 +2,10 @@ package config
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
@@ -23,7 +25,7 @@ func NamesNoHost(err error) bool {
 // SharedRules is the file that "laneway fleet policy" publishes. It gives hosts by name or by overlay address.
 type SharedRules struct {
 	Lighthouses map[string][]HostPort
-	Relays      []string
+	Relays      []string // the lighthouses, if the file does not say
 	Cipher      Cipher
 	Firewall    RuleSet            // for every host
 	Groups      map[string]RuleSet // for the hosts of one group
@@ -51,12 +53,17 @@ func ParseSharedRules(name string, data []byte) (*SharedRules, error) {
 	} {
 		readers[key.key], keys = key.read, append(keys, key.key)
 	}
+	namesRelays := false
 	for key, v := range (value{node: root, report: r}).entries() {
 		if read := readers[key.text]; read == nil {
 			r.fail(v.problem(v.key, "unknown key: the shared rules have "+strings.Join(keys, ", ")+didYouMean(nearest(key.text, keys))))
 		} else if !v.isNull() {
 			read(v)
+			namesRelays = namesRelays || key.text == "relays"
 		}
+	}
+	if !namesRelays {
+		s.Relays = slices.Sorted(maps.Keys(s.Lighthouses))
 	}
 	for _, w := range r.warnings {
 		w.Cause = strings.Replace(w.Cause, "; ignored", "", 1)

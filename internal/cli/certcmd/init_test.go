@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,9 @@ func TestInitWritesAWorkingNetwork(t *testing.T) {
 		}
 		if id.Networks()[0].String() != tc.network || c.Lighthouse.AmLighthouse != (i == 0) || len(c.Firewall.Inbound) != tc.inbound {
 			t.Errorf("%v: %+v", id, c)
+		}
+		if c.Relay.AmRelay != c.Lighthouse.AmLighthouse || !slices.Equal(c.Relay.Relays, c.Lighthouse.Hosts) {
+			t.Errorf("the lighthouse is not the relay of %s: %+v", tc.name, c.Relay)
 		}
 		if i == 0 {
 			lighthouse = id

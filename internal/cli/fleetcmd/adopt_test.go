@@ -94,7 +94,7 @@ func TestNoNewHostInheritsTheRoleOfAnEphemeralOne(t *testing.T) {
 	r.add("beacon", "--ephemeral")
 	r.add("hop", "--ephemeral")
 	r.run("policy", r.rules("lighthouses:\n", "lighthouses:\n  beacon: [\"192.0.2.2:4242\"]\n"))
-	r.run("policy", r.rules("relays: []", "relays: [hop]"))
+	r.run("policy", r.rules("relays:", "relays: [hop]"))
 	r.ahead.Store(int64(13 * time.Hour))
 	if r.policy(); r.row("beacon").Joined {
 		t.Fatal("the ephemeral hosts are still there")

@@ -25,7 +25,7 @@ func changeAfterBackup(t *testing.T, r *rig, backUp func()) (noneLost func()) {
 	r.run("token", "withdraw", withdrawn)
 	r.run("revoke", "revoked")
 	r.run("groups", "demoted", "render")
-	r.run("policy", r.rules("relays: []", "relays: [north]"))
+	r.run("policy", r.rules("relays:", "relays: [north]"))
 	unused, before := r.token(), r.policy()
 	return func() {
 		t.Helper()
@@ -111,7 +111,7 @@ func TestWithNoLighthouseHostsBringBackRevocationsAndAddresses(t *testing.T) {
 	// The override signs a second policy with the same serial, and then a higher one.
 	r.dir = backup
 	r.serveTrusting(true).run("revoke", "other")
-	r.run("policy", r.rules("relays: []", "relays: [north]"))
+	r.run("policy", r.rules("relays:", "relays: [north]"))
 	late.start().await("refusing other", func() bool { return !late.admits(other.cert()) })
 	if late.admits(lost.cert()) || !r.row("lost").Revoked {
 		t.Error("the revocation that the backup lacks is lost")

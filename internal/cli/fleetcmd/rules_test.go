@@ -18,11 +18,11 @@ func TestRulesWithAMistakeOrThatCutHostsOffChangeNothing(t *testing.T) {
 	rules, serial := r.run("policy"), r.status().Serial
 	for _, c := range []struct{ old, next, want string }{
 		{"relays:", "relay:", `rules.yml:8: relay: unknown key.*Did you mean relays`},
-		{"relays: []", "pki: {blocklist: []}", "pki: unknown key"},
-		{"relays: []", "relays: [nroth]", `relays: no host has the name or address "nroth"`},
-		{"relays: []", "relays: [gone]", "has been revoked"},
-		{"relays: []", "relays: []\nrelays: [north]", "repeated"},
-		{"relays: []", "cipher: chachapoly", "could not talk to those with aes"},
+		{"relays:", "pki: {blocklist: []}", "pki: unknown key"},
+		{"relays:", "relays: [nroth]", `relays: no host has the name or address "nroth"`},
+		{"relays:", "relays: [gone]", "has been revoked"},
+		{"relays:", "relays: []\nrelays: [north]", "repeated"},
+		{"relays:", "cipher: chachapoly", "could not talk to those with aes"},
 		{"inbound: []", "inbuond: []", "Did you mean inbound"},
 		{"inbound: []", "inbound: [{proto: tcp, port: 22, gruop: a, host: any}]", "Did you mean group"},
 		{"inbound: []", "inbound: [{proto: tcp, port: 22, host: }]", "has no value"},

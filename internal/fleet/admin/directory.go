@@ -74,8 +74,8 @@ const firstRules = `# The rules that every host of the fleet shares. Publish a c
 # Each lighthouse, with the real addresses at which the other hosts reach it.
 lighthouses:
 %s
-# Hosts that carry the traffic of those that cannot reach each other.
-relays: []
+# Hosts that carry the traffic of those that cannot reach each other. Left blank, they are the lighthouses. [] is none.
+relays:
 %s
 # These add to the firewall rules in each host's own files, and are written as those are.
 firewall:
@@ -91,6 +91,7 @@ groups:
 func writeFirstRules(tx *store.Tx, rules *policy.Rules) error {
 	var lighthouses strings.Builder
 	for _, l := range rules.Lighthouses {
+		rules.Relays = append(rules.Relays, l.Addr)
 		name := l.Addr.String()
 		at, err := tx.HostsAt(l.Addr)
 		if err != nil {
