@@ -16,7 +16,17 @@ type striping struct {
 	policy stripe.Policy
 	// wanted says that streams could use lanes that have no transfer, so the scheduler is to find each lane a path of its own.
 	wanted bool
+	// active says that they do.
+	active bool
 	lanes  []stripe.Lane // scratch
+}
+
+// lanesWanted returns how many lanes to have, if there is a free path.
+func (s *striping) lanesWanted(now mono.Time) int {
+	if !s.wanted || !s.policy.Parted(now) {
+		return 0
+	}
+	return len(s.lanes) * 3 / 2
 }
 
 // mayStripe reports whether the transfers are few enough to gain by it.
@@ -30,6 +40,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	if s.wanted = k.mayStripe() && k.demand.streamed > 0 && k.scheduler != nil; !s.wanted {
 		s.policy.Pause()
 	}
+	s.active = false
 	if !k.mayStripe() || k.scheduler == nil {
 		return
 	}
@@ -41,6 +52,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	}
 	shares := func(a, b int) bool { return k.scheduler.UsuallyShare(k.lanes[a].path, k.lanes[b].path) }
 	chosen := s.policy.Choose(s.lanes, shares, k.base().RTT.Min, now)
+	s.active = chosen != stripe.Set{}
 	for _, l := range s.lanes {
 		view[l.Number].Striped = chosen[l.Number]
 	}
@@ -56,7 +68,7 @@ func measureLags(lanes []*lane, view []place.Lane) (skew place.Skew) {
 	distance := func(l *lane) time.Duration { return l.path.Delay.Base() - timed[0].path.Delay.Base() }
 	rtt := timed[0].path.RTT.Min
 	for _, l := range timed {
-		view[l.number].Distance, view[l.number].Lag = distance(l), distance(l)+l.path.Delay.Queue()
+		view[l.number].Distance, view[l.number].Lag = distance(l), distance(l)
 		rtt = min(rtt, max(0, l.path.RTT.Min-distance(l)))
 	}
 	// The peer may have yet to find its quickest way back, which is probably shorter by as much as ours.

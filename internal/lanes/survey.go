@@ -110,6 +110,7 @@ func (k *driver) scheduled(now mono.Time) (lanes []schedule.Lane) {
 			flows = max(flows, 1)
 		}
 		lanes = append(lanes, l.scheduled(flows, now))
+		lanes[len(lanes)-1].Striped = k.demand.striping.wanted && (l.load.Bulk == 0 || k.demand.striping.active)
 	}
 	return lanes
 }
@@ -164,7 +165,7 @@ func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
 		k.scheduler.Sent(b, now)
 	}
 	if open := len(k.lanes) - 1; plan.Grow && open == k.greeting.wanted() {
-		k.demand.extra = max(k.demand.extra, k.demand.transfers-k.host.Count)
+		k.demand.extra = max(k.demand.extra, max(k.demand.transfers, k.demand.striping.lanesWanted(now))-k.host.Count)
 	}
 }
 

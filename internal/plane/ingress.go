@@ -52,6 +52,7 @@ type flow struct {
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
 	stripe   []*legWindow   // its stream's legs, of which leg is the first
+	turn     int            // counts its batches, for touchStripe
 	floor    stripe.Floor
 	pacer    *flowPacer // nil until it is heavy on a long path
 

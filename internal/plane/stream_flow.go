@@ -91,9 +91,7 @@ func (o *Outbound) forward(it *item, f *flow, now mono.Time) {
 		o.assign(it, f)
 		return
 	}
-	for _, lw := range f.stripe {
-		o.touch(lw)
-	}
+	o.touchStripe(f)
 	if it.SliceSegment() != 0 {
 		o.push(f, o.pages.record(&it.Super), it.Segments(), now)
 		return

@@ -50,6 +50,16 @@ func (f *flow) reviewFloor(key *packet.Flow, now mono.Time) {
 	f.floor.Update(stripe.Transfer{MinRTT: minRTT, RTT: skew.RTT, Needed: skew.Floor, Striped: len(f.stripe) > 1, Gains: f.stream.Outruns(f.place.Rate())}, now)
 }
 
+// touchStripe has the legs of f's stream planned. The first takes all that it may, so a flow that keeps no backlog would overrun one leg unless they took turns.
+func (w *writer) touchStripe(f *flow) {
+	if len(w.touched) == 0 {
+		f.turn++
+	}
+	for i := range f.stripe {
+		w.touch(f.stripe[(f.turn+i)%len(f.stripe)])
+	}
+}
+
 // stripeBroken reports whether a leg of f's stream is over.
 func (f *flow) stripeBroken() bool {
 	return slices.ContainsFunc(f.stripe, func(lw *legWindow) bool { return lw.sender.over() })

@@ -29,6 +29,8 @@ type Lane struct {
 	// Eased is how long ago a Full lane last showed it, and Dropped when it was last found to have lost data.
 	Eased   time.Duration
 	Dropped mono.Time
+	// Striped says that its transfers take other lanes too. A low Goodput is then no fault of the path, and another lane would add to theirs.
+	Striped bool
 }
 
 // Plan is what to do. Lanes are named by their place in the list that was given.
@@ -248,7 +250,7 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 		why, staying := Slow, m.loads[from.slot].goodput
 		if others := m.loads[from.slot].flows - l.Flows; others > l.Flows/sharedScore && s.sharing(m, i) && affords(s.moved, true, m.now) {
 			why, staying = Shared, m.worth(from, l.Flows, others)
-		} else if !turn {
+		} else if !turn || l.Striped && !l.Policed {
 			continue
 		}
 		for _, c := range ready {
@@ -312,7 +314,7 @@ func (s *Scheduler) crowded(m *model, spare []*candidate, stale mono.Time) bool 
 	var drops []mono.Time
 	waiting, calm := 0, m.calm(spare)
 	for _, i := range m.loaded {
-		if l := m.lanes[i]; l.Flows > 1.5 {
+		if l := m.lanes[i]; l.Flows > 1.5 || l.Striped {
 			if drops = append(drops, l.Dropped); m.on[i].waitNow() > 2*(calm+path.Resolution) {
 				waiting++
 			}

@@ -106,7 +106,7 @@ func (m *model) promising(spare []*candidate) (best *candidate, rate float64) {
 		}
 	}
 	for _, i := range m.loaded {
-		if l := m.lanes[i]; best != nil && m.holdsBack(i, best) && (rate == 0 || l.Goodput < rate) {
+		if l := m.lanes[i]; best != nil && !l.Striped && m.holdsBack(i, best) && (rate == 0 || l.Goodput < rate) {
 			rate = l.Goodput
 		}
 	}

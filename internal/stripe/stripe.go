@@ -22,7 +22,7 @@ const (
 	// Rates show a change of lanes within settleRTTs, and at least minSettle.
 	settleRTTs, minSettle = 16, 400 * time.Millisecond
 	// After a trial that cost goodput, the next waits for a back-off between these.
-	minBackoff, maxBackoff = 8 * time.Second, 2 * time.Minute
+	minBackoff, maxBackoff = 4 * time.Second, 2 * time.Minute
 )
 
 // Lane is one that transfers may take.
@@ -47,6 +47,9 @@ type Policy struct {
 	// needed is the goodput that the trial must keep, or 0 if there is none.
 	needed  float64
 	backoff time.Duration
+	// doubled is when two lanes last seemed to share, or their count last changed.
+	doubled mono.Time
+	count   int
 }
 
 // Choose returns the lanes to stripe over, which are none if transfers should each keep to one. The paths have
@@ -74,7 +77,14 @@ func (p *Policy) Choose(lanes []Lane, shares func(a, b int) bool, rtt time.Durat
 			doubles = append(doubles, l)
 		}
 	}
-	p.redundant = redundant
+	if len(distinct) != len(lanes) || len(lanes) != p.count {
+		p.doubled, p.count = now, len(lanes)
+	}
+	if p.needed > 0 && redundant != p.redundant { // with its own queue gone, one has proved to be apart
+		p.fail(now)
+	} else {
+		p.redundant = redundant
+	}
 	p.try(doubles, goodput, max(minSettle, settleRTTs*rtt), now)
 	if len(distinct)+len(doubles) > max(transfers, 1) {
 		for _, l := range slices.Concat(distinct, doubles) {
@@ -98,8 +108,7 @@ func (p *Policy) try(doubles []Lane, goodput float64, settle time.Duration, now 
 		p.due = max(p.due, now.Add(settle))
 	case now < p.due:
 	case goodput < p.needed:
-		p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
-		p.redundant, p.needed, p.due = Set{}, 0, now.Add(p.backoff)
+		p.fail(now)
 	case len(doubles) == 0:
 		p.needed = 0
 	default:
@@ -110,6 +119,14 @@ func (p *Policy) try(doubles []Lane, goodput float64, settle time.Duration, now 
 		}
 	}
 }
+
+func (p *Policy) fail(now mono.Time) {
+	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	p.redundant, p.needed, p.due = Set{}, 0, now.Add(p.backoff)
+}
+
+// Parted reports whether each lane has had a queue of its own for a while, so that only more lanes could use more paths.
+func (p *Policy) Parted(now mono.Time) bool { return now.Sub(p.doubled) > minSettle/2 }
 
 // Pause says that there is nothing to stripe, so that goodput tells nothing.
 func (p *Policy) Pause() { p.due, p.needed = 0, 0 }

@@ -13,7 +13,7 @@ func connectionCases() (cases []Case) {
 	sites := func(edit func(int, *Path)) []Path { return edited(equal(8, 100, 10*ms, 20*ms), edit) }
 	for n := 1; n <= 3; n++ {
 		add := func(name, about string, draw func(*rand.Rand) Scenario) {
-			cases = append(cases, Case{Name: fmt.Sprintf("%d/%s", n, name), About: fmt.Sprintf("%d striped, on %s", n, about), draw: func(r *rand.Rand) Scenario {
+			cases = append(cases, Case{Name: fmt.Sprintf("%d/%s", n, name), About: fmt.Sprintf("%d striped, on %s", n, about), Figure: fillFigure, draw: func(r *rand.Rand) Scenario {
 				s := draw(r)
 				s.Transfers, s.Reverse, s.Stripe, s.OneLink = n, min(s.Reverse, n), true, true
 				return s
