@@ -7,6 +7,7 @@
 package window
 
 import (
+	"cmp"
 	"time"
 
 	"laneway/internal/mono"
@@ -58,6 +59,8 @@ type Controller struct {
 	size, growth float64
 	fair         cubic
 	paced        mono.Time
+	// connections is as in SetConnections, and 0 stands for 1.
+	connections float64
 
 	delays     delays
 	background background
@@ -76,6 +79,12 @@ type Controller struct {
 
 // Rate returns the bytes a second that have lately arrived.
 func (c *Controller) Rate() float64 { return c.rate }
+
+// SetConnections says how many TCP connections the leg stands for, which sets its share of a contested path.
+// A connection that is striped over k legs is 1/k on each. A path that nobody contests is filled all the same.
+func (c *Controller) SetConnections(n float64) { c.connections = n }
+
+func (c *Controller) weight() float64 { return cmp.Or(c.connections, 1) }
 
 // RTT returns the smoothed round trip and its mean deviation (RFC 9002, 5.3).
 func (c *Controller) RTT() (smoothed, variation time.Duration) {

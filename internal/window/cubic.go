@@ -40,9 +40,10 @@ func renoStep(kept float64) float64 {
 	return 3 * (1 - kept) / (1 + kept) * Datagram
 }
 
-// grow adds a share of some time's growth.
-func (c *cubic) grow(took, rtt time.Duration, share float64) {
-	c.elapsed += share * took.Seconds()
-	c.reno += share * min(c.step, c.size/32) * float64(took) / float64(rtt) // or a crowd of tiny windows would lose a tenth
+// grow adds a share of some time's growth. At a given loss rate the mean window goes with the square root of Reno's step, and
+// with the power 3/4 of the curve's speed, so both are scaled for the window to be that of so many connections.
+func (c *cubic) grow(took, rtt time.Duration, share, connections float64) {
+	c.elapsed += share * connections * math.Cbrt(connections) * took.Seconds()
+	c.reno += share * min(connections*connections*c.step, c.size/32) * float64(took) / float64(rtt) // or a crowd of tiny windows would lose a tenth
 	c.size = min(1.5*c.size, max(c.reno, c.plateau+c.scale*c.elapsed*c.elapsed*c.elapsed))
 }

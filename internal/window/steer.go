@@ -84,7 +84,7 @@ func (c *Controller) steer(carried, used float64, took time.Duration) {
 		if c.background.hides(c.size) {
 			share = 1
 		}
-		c.fair.grow(took, rtt, share)
+		c.fair.grow(took, rtt, share, c.weight())
 		c.size = c.fair.size
 	}
 }
@@ -98,14 +98,14 @@ func (c *Controller) matchTCP(took, rtt time.Duration) {
 		size := c.fair.size * (1 + firstGrowth*float64(took)/float64(rtt))
 		c.fair = newCubic(size)
 	default:
-		c.fair.grow(took, rtt, 0.8) // as the leg also takes what TCP leaves after its cuts
+		c.fair.grow(took, rtt, 0.8, c.weight()) // as the leg also takes what TCP leaves after its cuts
 	}
 }
 
 // followDelay moves the window toward the one that holds the queue at the target.
 func (c *Controller) followDelay(carried float64) {
 	// Each leg queues a little beyond its share of the target, and a small one relatively more, so that shares even out.
-	extra := math.Sqrt(c.size*Datagram) / 4
+	extra := math.Sqrt(c.weight()*c.size*Datagram) / 4
 	switch fits := carried*c.span(target) + extra; {
 	case c.queue.standing < target && c.queue.latest > target+c.queue.ripple: // it may have begun to stand
 		c.size = max(c.size+extra, min(fits, c.size*(1+minGrowth)))
