@@ -48,7 +48,11 @@ These families are not part of "all". A * matches any part of a name:
                              against plain CUBIC, or late for a second tunnel that joins
   busy/CLIENTS/NETWORK       16, 100, 300 or 1000 clients of a server on two cores: open, shaped or starved
   flood/VERSION/N/TCP/RTT    1 or 8 transfers to an untuned Nebula, with cubic or bbr, at 0ms or 20ms
-  nics/ENDS/ROUTING/FAMILY   two links at the sender, the receiver or both, over IP version 4 or 6`,
+  nics/ENDS/ROUTING/FAMILY   two links at the sender, the receiver or both, over IP version 4 or 6
+
+A case of your own is named by its terms, as in net/paths=4,rtt=80ms,loss=0.01. Its paths are plain links:
+
+` + bench.CustomTerms(),
 		Example: `  lanelab bench
   lanelab bench main single --binary laneway --binary other=/path/to/nebula --seeds 10
   lanelab bench random -b laneway -b bare -b ideal --seed 1000 --seeds 20 --json > a.json

@@ -175,6 +175,12 @@ func Select(names []string) ([]Case, error) {
 			chosen = append(chosen, all[i])
 		} else if name == "all" {
 			chosen = append(chosen, slices.DeleteFunc(Cases(), func(c Case) bool { return c.byNameOnly })...)
+		} else if terms, ok := strings.CutPrefix(name, customPrefix); ok {
+			c, err := customCase(terms)
+			if err != nil {
+				return nil, fmt.Errorf("case %q: %w", name, err)
+			}
+			chosen = append(chosen, c)
 		} else if cells := matching(slices.Concat(all, grids()), name); len(cells) > 0 {
 			chosen = append(chosen, cells...)
 		} else {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -42,6 +43,8 @@ type contest struct {
 	// With latecomer the others run through the subject too, and ours join them halfway through the warm-up. Otherwise they are
 	// plain CUBIC and all start together, because in a deep queue CUBIC keeps a head start for longer than a trial.
 	latecomer bool
+	// congestion is the others', if not CUBIC.
+	congestion string
 }
 
 func (w contest) run(ctx context.Context, t *trial) error {
@@ -54,7 +57,7 @@ func (w contest) run(ctx context.Context, t *trial) error {
 	g.Go(func() (err error) {
 		from, to, o := t.end(1), t.end(0), t.bulkOptions(w.others)
 		if !w.latecomer {
-			from, to, o.Congestion = t.net.Hosts[1].Bare(), t.net.Hosts[0].Bare(), "cubic"
+			from, to, o.Congestion = t.net.Hosts[1].Bare(), t.net.Hosts[0].Bare(), cmp.Or(w.congestion, "cubic")
 		}
 		others, err = traffic.Bulk(ctx, from, to, o)
 		return err

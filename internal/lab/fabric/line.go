@@ -38,6 +38,7 @@ type line struct {
 	held       int           // bytes
 	spare      [18][]*copied // by the logarithm of their size
 	scratch    []byte
+	losing     bool // the last segment was lost by chance
 }
 
 // copied is a frame that the line holds.
@@ -94,7 +95,7 @@ func (l *line) admit(frame []byte, arrived mono.Time) {
 	}
 	for i := range f.count() {
 		size := f.packetSize(i)
-		if p.MaxSize > 0 && size > p.MaxSize || l.chance(p.Loss) {
+		if p.MaxSize > 0 && size > p.MaxSize || l.loses(p) {
 			continue
 		}
 		r := run{frame: f, from: i, to: i + 1, due: arrived.Add(delay)}
@@ -117,6 +118,12 @@ func (l *line) admit(frame []byte, arrived mono.Time) {
 		r.waiting = l.chance(p.Reorder)
 		l.push(queue, r)
 	}
+}
+
+func (l *line) loses(p *Path) bool {
+	run := max(p.LossRun, 1)
+	l.losing = l.losing && l.chance(1-1/run) || l.chance(p.Loss/run)
+	return l.losing
 }
 
 func (l *line) chance(p float64) bool { return p > 0 && l.random.Float64() < p }

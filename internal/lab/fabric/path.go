@@ -60,6 +60,8 @@ type Path struct {
 	// These are chances from 0 to 1, drawn for each segment of a super-packet.
 	// A reordered packet changes places with the next, if one comes within 1 ms.
 	Loss, Reorder, Duplicate float64
+	// LossRun, if above 1, is the mean number of segments that are lost in a row (Gilbert, 1960). Loss is still their share.
+	LossRun float64
 	// Late is the chance that a segment is held back for LateBy, while others pass it.
 	Late   float64
 	LateBy time.Duration
