@@ -19,9 +19,9 @@ func newDemoCommand() *cobra.Command {
 	var seconds, gbit float64
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Watch eight transfers with lanes off, with lanes on, and as a path dies",
-		Long: `Run eight checked TCP transfers between two hosts over eight paths: with lanes off,
-with lanes on, and as a path dies. Each row of the view is one lane of the sender, with
+		Short: "Watch transfers with lanes off, with lanes on, striped, and as a path dies",
+		Long: `Run checked TCP transfers between two hosts over eight paths: eight with lanes off and on,
+one that is striped, and eight as a path dies. Each row of the view is one lane of the sender, with
 the path that the router hashed it onto. A full bar is a full path.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -45,6 +45,6 @@ the path that the router hashed it onto. A full bar is a full path.`,
 	cmd.Flags().StringVar(&o.Binary, "binary", "", "`path` of laneway (default built from this tree)")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "seed of the router's hash (default fresh)")
 	cmd.Flags().Float64Var(&gbit, "gbit", 0, "rate of each path in Gbit/s (default 0.1 a core, up to 2.5)")
-	cmd.Flags().Float64Var(&seconds, "seconds", 6, "length of each of the three acts")
+	cmd.Flags().Float64Var(&seconds, "seconds", 6, "length of each of the four acts")
 	return cmd
 }

@@ -42,7 +42,7 @@ func TestMounts(t *testing.T) {
 	for name, r := range trials {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r.Compare(t, lab.DaemonOptions{Binary: nebula}, r.Daemon, inGuest)
+			r.Compare(t, lab.DaemonOptions{Binary: nebula}, inGuest)
 		})
 	}
 }

@@ -34,7 +34,8 @@ type Connection struct {
 // Flow is a connection's traffic during a sample, as inner packets.
 type Flow struct {
 	Connection
-	Lane       int     `json:"lane"` // the last that it used
+	Lane       int     `json:"lane"`            // the last that it used
+	Lanes      []int   `json:"lanes,omitempty"` // all that it takes in turn, if it is striped
 	Rate       float64 `json:"bits_per_second"`
 	PacketRate float64 `json:"packets_per_second"`
 }

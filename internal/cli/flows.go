@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,7 +67,7 @@ func drawSample(p *page, s *api.Sample) {
 	}
 	var flows, refusals, unanswered [][]span
 	for _, f := range s.Flows {
-		flows = append(flows, append(connectionRow(f.Connection), text(bold, laneName(f.Lane)), rate(f.Rate), textf(plain, "%.0f", f.PacketRate)))
+		flows = append(flows, append(connectionRow(f.Connection), text(bold, flowLanes(f)), rate(f.Rate), textf(plain, "%.0f", f.PacketRate)))
 	}
 	for _, r := range s.Refusals {
 		refusals = append(refusals, append(connectionRow(r.Connection),
@@ -79,6 +81,23 @@ func drawSample(p *page, s *api.Sample) {
 	if len(unanswered) > 0 {
 		section("", unanswered, "UNANSWERED")
 	}
+}
+
+// flowLanes names a flow's lane, or all those of a striped one, as in 1-3,5.
+func flowLanes(f api.Flow) string {
+	var runs []string
+	for lanes := f.Lanes; len(lanes) > 0; {
+		n := 1
+		for n < len(lanes) && lanes[0] != 0 && lanes[n] == lanes[0]+n {
+			n++
+		}
+		run := laneName(lanes[0])
+		if n > 1 {
+			run += "-" + laneName(lanes[n-1])
+		}
+		runs, lanes = append(runs, run), lanes[n:]
+	}
+	return cmp.Or(strings.Join(runs, ","), laneName(f.Lane))
 }
 
 func connectionRow(c api.Connection) []span {

@@ -60,7 +60,7 @@ func (b *backend) addSample(s *api.Status, w *rawSample, chosen bool) {
 	for key, count := range w.flows {
 		if p := peers[key.Peer]; p != nil {
 			sample.Flows = append(sample.Flows, api.Flow{
-				Connection: describeFlow(key.Flow, key.Outbound, p.Name, key.Peer), Lane: count.Lane,
+				Connection: describeFlow(key.Flow, key.Outbound, p.Name, key.Peer), Lane: count.Lane, Lanes: count.Stripe(),
 				Rate: 8 * float64(count.Bytes) / w.seconds, PacketRate: float64(count.Packets) / w.seconds,
 			})
 		}

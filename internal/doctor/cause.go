@@ -20,6 +20,8 @@ const (
 	starvedRTT = 20
 	// defaultTCPBuffer is Linux's limit for sending, assumed of a peer that does not say.
 	defaultTCPBuffer = 4 << 20
+	// sshWindow is the most that OpenSSH keeps in flight on a channel (CHAN_SES_WINDOW_DEFAULT).
+	sshPort, sshWindow = 22, 2 << 20
 	// Loss accounts for a rate within a factor of lossMargin of what TCP's equations give.
 	lossMargin = 2.5
 	// leastRTO is Linux's shortest retransmission timeout, in seconds.
@@ -69,6 +71,9 @@ func (d *direction) cause() (api.Finding, bool) {
 		}
 		return warn("path_loss", "in that direction, look for a faulty cable or port, a policer, or a switch whose buffer is too small for TCP's bursts",
 			"a path loses %s of the packets%s, and that slows TCP down.", percent(loss), why)
+	case windowed && limit == sshWindow && isSSH(d.flows[0]):
+		return warn("ssh_window", "OpenSSH has no setting for it: copy without ssh, as with rsync://, NFS or SMB, since the tunnel is encrypted already, or run several copies",
+			"ssh's window of 2 MiB is too small for the round trip of %s. It holds each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
 	case windowed:
 		return warn("tcp_buffers", fmt.Sprintf(`on both hosts: sysctl -w net.ipv4.tcp_wmem="4096 16384 %d" net.ipv4.tcp_rmem="4096 131072 %[1]d"`, max(16*limit, 64<<20)),
 			"TCP's buffers are too small for the round trip of %s. They hold each connection to about %s.", units.Millis(rtt), units.Rate(d.flows[0].Rate))
@@ -80,6 +85,9 @@ func (d *direction) cause() (api.Finding, bool) {
 	}
 	if d.peer.LanesUp() == 0 {
 		return warn("no_lanes", "remove that cause", "all connections share one full path, because there are no lanes: %s.", d.peer.WhyNoLanes)
+	}
+	if d.flows[0].Lanes != nil {
+		return d.say("paths_full", api.OK, "", "striped over %s, with %d full.", units.Count(d.busyLanes(), "lane"), full), true
 	}
 	return d.say("paths_full", api.OK, "", "%s in use, with %d full. More connections would take any paths that are free.", units.Count(d.busyLanes(), "lane"), full), true
 }
@@ -95,8 +103,9 @@ func (d *direction) onePath() (c check, fix, why string) {
 		return "relayed", fix, fmt.Sprintf("it all goes through the relay %s, on one path", d.peer.Relay)
 	case d.peer.Software == api.Nebula:
 		return "nebula", "run Laneway on the peer", "the peer runs Nebula, so all connections share one receive queue and one path"
-	case d.flows[0].Rate >= loneShare*d.rate:
-		return "one_connection", "use several connections, or MPTCP: see docs/tuning.md", "one connection is all there is, and it keeps to one path"
+	case d.flows[0].Rate >= loneShare*d.rate && d.flows[0].Lanes == nil:
+		return "one_connection", fmt.Sprintf("if there are other paths, set lanes.stripe: true on %s, then run there: laneway reload", d.from.name),
+			"one connection is all there is, and it keeps to one path"
 	}
 	return "", "", ""
 }
@@ -127,12 +136,17 @@ func (d *direction) typicalFlow() api.Flow {
 	return d.flows[slices.IndexFunc(d.flows, func(f api.Flow) bool { sum += f.Rate; return sum >= d.rate/2 })]
 }
 
-func (d *direction) rttMillis(f api.Flow) float64 {
-	if i := slices.IndexFunc(d.lanes, func(l laneView) bool { return l.number == f.Lane }); i >= 0 && d.lanes[i].rttMillis > 0 {
-		return d.lanes[i].rttMillis
+// rttMillis returns that of a flow's longest lane.
+func (d *direction) rttMillis(f api.Flow) (longest float64) {
+	for _, l := range d.lanes {
+		if l.takes(f) {
+			longest = max(longest, l.rttMillis)
+		}
 	}
-	return d.peer.RTTMillis
+	return cmp.Or(longest, d.peer.RTTMillis)
 }
+
+func isSSH(f api.Flow) bool { return f.From.Port() == sshPort || f.To.Port() == sshPort }
 
 // lossBound returns the loss that no queue or socket explains, and reports whether it accounts for the rate.
 func (d *direction) lossBound(full bool) (loss float64, ok bool) {
@@ -151,11 +165,10 @@ func (d *direction) lossBound(full bool) (loss float64, ok bool) {
 	return loss, flow.PacketRate >= least/lossMargin && (flow.PacketRate <= most*lossMargin || loss >= notableLoss)
 }
 
-// windowBound reports whether the busiest connection has about as much in flight as the hosts' TCP buffers allow.
+// windowBound reports whether the busiest connection has about as much in flight as the hosts' TCP buffers, or ssh, allow.
 func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 	flow := d.flows[0]
-	i := slices.IndexFunc(d.lanes, func(l laneView) bool { return l.number == flow.Lane })
-	if flow.Proto != "tcp" || i < 0 || d.lanes[i].full {
+	if flow.Proto != "tcp" || 2*d.count(func(l laneView) bool { return l.takes(flow) && l.full }) >= d.count(func(l laneView) bool { return l.takes(flow) }) {
 		return 0, 0, false
 	}
 	rttMillis = d.rttMillis(flow)
@@ -163,6 +176,9 @@ func (d *direction) windowBound() (rttMillis float64, limit int, ok bool) {
 		return 0, 0, false // larger buffers would only lengthen the daemon's queue
 	}
 	limit = min(cmp.Or(d.from.TCPSendBuffer, defaultTCPBuffer), cmp.Or(d.to.TCPReceiveBuffer, defaultTCPBuffer))
+	if isSSH(flow) {
+		limit = min(limit, sshWindow)
+	}
 	share := flow.Rate / 8 * rttMillis / 1000 / float64(limit)
 	return rttMillis, limit, windowLow <= share && share <= windowHigh
 }

@@ -88,7 +88,11 @@ func (d *direction) transferring() bool { return d.rate >= leastRate }
 
 // carries reports whether a transfer uses the lane. Without a sample, any may.
 func (d *direction) carries(l laneView) bool {
-	return len(d.flows) == 0 || slices.ContainsFunc(d.flows, func(f api.Flow) bool { return f.Lane == l.number })
+	return len(d.flows) == 0 || slices.ContainsFunc(d.flows, func(f api.Flow) bool { return l.takes(f) })
+}
+
+func (l laneView) takes(f api.Flow) bool {
+	return f.Lane == l.number || slices.Contains(f.Lanes, l.number)
 }
 
 func (d *direction) count(is func(laneView) bool) (n int) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"laneway/internal/packet"
+	"laneway/internal/wire"
 )
 
 const (
@@ -28,6 +29,20 @@ type Key struct {
 type Count struct {
 	Bytes, Packets uint64
 	Lane           int
+	used           [1 + wire.MaxLanes]bool
+	// returns counts the times that it has come back to a lane.
+	returns int
+}
+
+// Stripe returns the lanes of a flow that has taken them in turn. It is nil for one that has only moved.
+func (c *Count) Stripe() (lanes []int) {
+	const byMoves = 2
+	for lane, used := range c.used {
+		if used && c.returns > byMoves {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
 }
 
 // Table may be used by many threads at once.
@@ -54,6 +69,10 @@ func (t *Table) Add(key Key, lane, packets, bytes int) {
 	if !known && len(shard.flows) >= maxFlows {
 		return
 	}
+	if c.used[lane] && lane != c.Lane {
+		c.returns++
+	}
+	c.used[lane] = true
 	c.Bytes, c.Packets, c.Lane = c.Bytes+uint64(bytes), c.Packets+uint64(packets), lane
 	shard.flows[key] = c
 }

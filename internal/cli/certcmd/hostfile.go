@@ -29,6 +29,7 @@ type hostFile struct {
 	CA, Cert, Key string
 	Lighthouses   []lighthouse
 	Inbound       []opening
+	Stripe        bool
 	// Version1 is set if the certificate has the format that old releases of Nebula can run with.
 	Version1 bool
 	// Shared is what the fleet of a host that joins says, or empty.

@@ -25,6 +25,7 @@ type initOptions struct {
 	check                NewHostsCheck
 	network, dir, groups string
 	lighthouse, allow    []string
+	stripe               bool
 	version              uint
 	duration             time.Duration
 }
@@ -63,6 +64,7 @@ Hosts answer ping and nothing else, unless you pass --allow.`,
 	f.StringSliceVar(&o.lighthouse, "lighthouse", nil, "each lighthouse's real address or DNS name; the port is 4242 unless given (required)")
 	f.StringVar(&o.groups, "groups", "", "comma-separated groups for these hosts, for firewall rules and metrics")
 	f.StringSliceVar(&o.allow, "allow", nil, "what other hosts may reach on these: tcp/PORT, udp/PORT, tcp/FIRST-LAST, or any")
+	f.BoolVar(&o.stripe, "stripe", false, "set lanes.stripe, so that one connection from these hosts fills every path")
 	f.StringVar(&o.dir, "dir", ".", "the network's directory")
 	f.StringVar(&o.network, "network", "10.42.0.0/16", "the overlay's addresses (first run only)")
 	f.UintVar(&o.version, "cert-version", 2, "certificate format; Nebula 1.9 and earlier need 1 (first run only)")
@@ -127,7 +129,7 @@ func (o *initOptions) run(cmd *cobra.Command, names []string) error {
 	for _, h := range hosts {
 		file := hostFile{
 			Name: h.name, Network: h.network, CA: string(out.pem(ca.Cert)), Lighthouses: lighthouses, Inbound: inbound,
-			Version1: ca.Cert.Version() == cert.Version1,
+			Version1: ca.Cert.Version() == cert.Version1, Stripe: o.stripe,
 		}
 		path, outcome := o.path(h.name+".yml"), ""
 		if h.cert != nil {

@@ -1,5 +1,5 @@
-// Package demo shows what lanes do: eight transfers with lanes off, then on, and
-// then with a path dying under them.
+// Package demo shows what lanes do: eight transfers with lanes off and on, one that is
+// striped, and then eight with a path dying under them.
 package demo
 
 import (
@@ -41,7 +41,7 @@ type demo struct {
 	daemons []*lab.Daemon
 }
 
-// Run plays the three acts and prints how they compare.
+// Run plays the four acts and prints how they compare.
 func Run(ctx context.Context, o Options) (err error) {
 	o.Rate = cmp.Or(o.Rate, RateFor(runtime.NumCPU()))
 	d := &demo{Options: o}
@@ -50,29 +50,38 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.net.Close()) }()
 	fmt.Fprintf(d.Out, "Two hosts, joined by %d paths of %v. The router hashes each UDP flow onto one (seed %d).\n", paths, d.Rate, d.net.Options.Seed)
-	fmt.Fprintf(d.Out, "%d TCP transfers run through Laneway, and every byte is checked.\n", transfers)
+	fmt.Fprintf(d.Out, "%d TCP transfers run through Laneway, or in act 3 only one. Every byte is checked.\n", transfers)
 
 	if err := d.start(lab.Settings{"lanes.count": 0}); err != nil {
 		return err
 	}
-	off, err := d.act(ctx, "1/3  Lanes off: one tunnel, as in Nebula, takes one path", false)
+	off, err := d.act(ctx, "1/4  Lanes off: one tunnel, as in Nebula, takes one path", transfers, false)
 	if err != nil {
 		return err
 	}
 	if err := d.start(nil); err != nil {
 		return err
 	}
-	on, err := d.act(ctx, "2/3  Lanes on: each transfer gets a lane, and each lane looks for a free path", false)
+	on, err := d.act(ctx, "2/4  Lanes on: each transfer gets a lane, and each lane looks for a free path", transfers, false)
 	if err != nil {
 		return err
 	}
-	broken, err := d.act(ctx, "3/3  The busiest path dies, without a word", true)
+	sender := d.daemons[0]
+	if err := errors.Join(sender.Configure(lab.Settings{"lanes.stripe": true}), sender.Reload()); err != nil {
+		return err
+	}
+	striped, err := d.act(ctx, "3/4  lanes.stripe, set by a reload: a single transfer takes every lane", 1, false)
+	if err != nil {
+		return err
+	}
+	broken, err := d.act(ctx, "4/4  The busiest path dies, without a word", transfers, true)
 	if err != nil {
 		return err
 	}
 	after := broken.GbitBetween(d.Duration*2/3, d.Duration)
-	fmt.Fprintf(d.Out, "\nLanes off      %s\nLanes on       %s   %.1f× faster\nOne path dead  %s   after a stall of %v at most\n",
-		formatRate(off.Gbit*1e9), formatRate(on.Gbit*1e9), on.Gbit/off.Gbit, formatRate(after*1e9), broken.LongestStall.Round(time.Millisecond))
+	fmt.Fprintf(d.Out, "\nLanes off      %s\nLanes on       %s   %.1f× faster\nOne, striped   %s   where one path has %v\nOne path dead  %s   after a stall of %v at most\n",
+		formatRate(off.Gbit*1e9), formatRate(on.Gbit*1e9), on.Gbit/off.Gbit, formatRate(striped.Gbit*1e9), d.Rate,
+		formatRate(after*1e9), broken.LongestStall.Round(time.Millisecond))
 	_, err = fmt.Fprintln(d.Out, "Every transfer finished byte-exact.")
 	return err
 }
@@ -93,9 +102,9 @@ func (d *demo) start(settings lab.Settings) error {
 	return nil
 }
 
-// act runs the transfers under the view. With kill, a path dies a third of the
+// act runs some transfers under the view. With kill, a path dies a third of the
 // way through, and stays dead.
-func (d *demo) act(ctx context.Context, title string, kill bool) (*traffic.BulkResult, error) {
+func (d *demo) act(ctx context.Context, title string, transfers int, kill bool) (*traffic.BulkResult, error) {
 	fmt.Fprintf(d.Out, "\n%s\n", title)
 	v := newView(d)
 	g, running := errgroup.WithContext(ctx)

@@ -19,7 +19,7 @@ func TestDemoPlaysEveryAct(t *testing.T) {
 	if err := demo.Run(t.Context(), demo.Options{Binary: binary, Rate: 50 * lab.Mbit, Duration: 2 * time.Second, Out: &out}); err != nil {
 		t.Fatalf("%v\n%s", err, &out)
 	}
-	for _, want := range []string{"\n  base  up", "\n  8     up", " is dead", "× faster", "byte-exact"} {
+	for _, want := range []string{"\n  base  up", "\n  8     up", " is dead", "× faster", "One, striped", "byte-exact"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("no %q in:\n%s", want, &out)
 		}

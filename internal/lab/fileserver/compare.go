@@ -13,19 +13,25 @@ func (r Trial) Lossy() Trial {
 	return r
 }
 
+// Striped returns r with lanes.stripe set.
+func (r Trial) Striped() Trial {
+	r.Daemon.Settings = lab.Settings{"lanes.stripe": true, "lanes.windows": true}
+	return r
+}
+
 // Check runs r, and requires correct copies that came over several paths at once.
 func (r Trial) Check(t *testing.T) {
 	if r.measure(t).Paths < 2 {
-		t.Error("several connections should use several paths")
+		t.Error("the copies kept to one path")
 	}
 }
 
-// Compare logs r's figures with no tunnel, Nebula and Laneway, with CUBIC and BBR, as it is and Lossy.
+// Compare logs r's figures with no tunnel, Nebula, Laneway and Striped, with CUBIC and BBR, as it is and Lossy.
 // Each run is a subtest, whose body is handed to wrap.
-func (r Trial) Compare(t *testing.T, nebula, laneway lab.DaemonOptions, wrap func(*testing.T, func(*testing.T))) {
+func (r Trial) Compare(t *testing.T, nebula lab.DaemonOptions, wrap func(*testing.T, func(*testing.T))) {
 	for network, r := range map[string]Trial{"clean": r, "lossy": r.Lossy()} {
 		for _, congestion := range []string{"cubic", "bbr"} {
-			for tunnel, daemon := range map[string]lab.DaemonOptions{"bare": {}, "nebula": nebula, "laneway": laneway} {
+			for tunnel, daemon := range map[string]lab.DaemonOptions{"bare": {}, "nebula": nebula, "laneway": r.Daemon, "striped": r.Striped().Daemon} {
 				r := r
 				r.Daemon, r.Congestion = daemon, congestion
 				t.Run(network+"-"+congestion+"/"+tunnel, func(t *testing.T) {

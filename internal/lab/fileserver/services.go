@@ -57,10 +57,38 @@ func SMBClient() Service {
 	}
 }
 
+const httpd = `exec rclone --config= --cache-dir=cache serve http --addr "$server:8000" frames`
+
+// Curl is rclone's HTTP server, read by curl.
+func Curl() Service {
+	return Service{server: httpd, port: 8000, fetch: `curl --noproxy '*' -fsSO "http://$server:8000/$file"`}
+}
+
+// sshd needs a user and a directory of its own, which exist only in its mount namespace. One key serves both ends.
+const sshd = `ssh-keygen -q -t ed25519 -N '' -f key
+echo "$server $(cat key.pub)" >known_hosts
+printf 'root:*:0:0::/:/bin/sh\nsshd:*:65534:65534::/:/bin/false\n' >passwd
+mount --bind passwd /etc/passwd
+mount -t tmpfs run /run
+mkdir /run/sshd
+exec "$unpacked/usr/sbin/sshd" -D -e -f /dev/null -h "$PWD/key" -o "AuthorizedKeysFile=$PWD/key.pub" -o StrictModes=no -o "Subsystem=sftp internal-sftp"`
+
+const sshOptions = `-F /dev/null -i ../key -o UserKnownHostsFile=../known_hosts -o BatchMode=yes`
+
+// SCP is OpenSSH's server, read by scp.
+func SCP() Service {
+	return Service{server: sshd, port: 22, fetch: `scp ` + sshOptions + ` "$server:$PWD/../frames/$file" .`}
+}
+
+// Rsync is OpenSSH's server, read by rsync.
+func Rsync() Service {
+	return Service{server: sshd, port: 22, fetch: `rsync --rsh 'ssh ` + sshOptions + `' "$server:$PWD/../frames/$file" .`}
+}
+
 // Rclone is rclone's HTTP server, read by rclone in so many streams.
 func Rclone(streams int) Service {
 	return Service{
-		server: `exec rclone --config= --cache-dir=cache serve http --addr "$server:8000" frames`, port: 8000,
+		server: httpd, port: 8000,
 		fetch: fmt.Sprintf(`no_proxy='*' NO_PROXY='*' rclone --config= --retries 1 --low-level-retries 1 --http-url "http://$server:8000" \
 			copyto --multi-thread-streams %d --multi-thread-cutoff 128K ":http:$file" "$file"`, streams),
 	}

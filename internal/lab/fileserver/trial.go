@@ -32,6 +32,7 @@ type Trial struct {
 	Daemon     lab.DaemonOptions // of every host; no tunnel if it has no Binary
 	Congestion string            // TCP's algorithm on every host
 	Path       lab.Path          // each of 8 plain paths, which all hosts share
+	Deaths     int               // how many of those die during the copy, one after another
 }
 
 // Result is what a trial measured.
@@ -82,7 +83,7 @@ func (r Trial) Run(ctx context.Context, t lab.TB) (Result, error) {
 		})
 	}
 	go func() { done <- copies.Wait() }()
-	paths, err := watchPaths(l, done)
+	paths, err := r.watchPaths(l, done)
 	if err != nil {
 		return Result{}, err
 	}
@@ -152,7 +153,8 @@ func (r Trial) serve(ctx context.Context, h *lab.Host, addr netip.Addr, dir stri
 }
 
 // watchPaths counts, until done, the paths that each carry a sixteenth or more of the data to the clients.
-func watchPaths(l *lab.Lab, done <-chan error) (mean float64, err error) {
+// After each count it kills one, up to Deaths.
+func (r Trial) watchPaths(l *lab.Lab, done <-chan error) (mean float64, err error) {
 	before, err := l.Counters(lab.Reverse)
 	var weighted, all uint64
 	for tick, running := time.Tick(500*time.Millisecond), true; running && err == nil; {
@@ -173,6 +175,10 @@ func watchPaths(l *lab.Lab, done <-chan error) (mean float64, err error) {
 			}
 		}
 		before, all = after, all+sum
+		if r.Deaths > 0 && all > uint64(r.Size/16) {
+			r.Deaths--
+			err = errors.Join(err, l.Blackhole(r.Deaths, lab.Both, true))
+		}
 	}
 	return float64(weighted) / float64(all), err
 }
