@@ -8,15 +8,37 @@ package gcm
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"sync"
 )
 
-// New returns the cipher for a key. The library is only for a key that carries
-// bulk: it takes more memory, and a call to C wakes the runtime's monitor thread.
+// New returns the cipher for a key. The library takes more memory, and a call to C wakes the runtime's
+// monitor thread. So a key that is not meant for bulk gets it only through BatcherOf.
 func New(key *[32]byte, bulk bool) cipher.AEAD {
 	if bulk && len(libraries) > 0 {
 		return libraries[0](key)
 	}
 	block, _ := aes.NewCipher(key[:]) // fails only for a wrong key length
 	aead, _ := cipher.NewGCM(block)   // fails only for a wrong block size
+	if len(libraries) > 0 {
+		return &light{AEAD: aead, key: *key}
+	}
 	return aead
+}
+
+// light is Go's cipher, with the library's beside it once that has been asked for.
+type light struct {
+	cipher.AEAD
+	key  [32]byte
+	once sync.Once
+	bulk cipher.AEAD
+}
+
+// BatcherOf returns the library's form of any cipher, or nil if it has none.
+func BatcherOf(aead cipher.AEAD) Batcher {
+	if l, ok := aead.(*light); ok {
+		l.once.Do(func() { l.bulk = New(&l.key, true) })
+		aead = l.bulk
+	}
+	batcher, _ := aead.(Batcher)
+	return batcher
 }

@@ -27,6 +27,7 @@ func checkLengths(t *testing.T, newCipher func(*[32]byte) cipher.AEAD) {
 		key, nonce, plain, ad := (*[32]byte)(draw(32)), draw(12), draw(n), draw([]int{16, 0, n}[n%3])
 		ours := newCipher(key)
 		checkBatch(t, ours, key, draw(HeaderLen+n%2*8), plain)
+		checkBatch(t, ours, key, draw(HeaderLen+n), nil) // as a relay frame is
 		sealed := ours.Seal(nil, nonce, plain, ad)
 		if !bytes.Equal(sealed, New(key, false).Seal(nil, nonce, plain, ad)) {
 			t.Fatalf("%d bytes are sealed differently", n)
@@ -45,8 +46,8 @@ func checkLengths(t *testing.T, newCipher func(*[32]byte) cipher.AEAD) {
 }
 
 func checkBatch(t *testing.T, ours cipher.AEAD, key *[32]byte, header, plain []byte) {
-	batcher, ok := ours.(Batcher)
-	if !ok {
+	batcher := BatcherOf(ours)
+	if len(libraries) == 0 {
 		return
 	}
 	want := New(key, false).Seal(bytes.Clone(header), append(make([]byte, 4), header[8:HeaderLen]...), plain, header)

@@ -53,7 +53,7 @@ func (j *Joiner) Start(b []byte, info *packet.Info, bare, uso bool) {
 	j.begin(info, b[:n], b[n:], len(b)-n)
 	j.bare = bare
 	if info.Proto == packet.TCP {
-		j.closed = b[info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK
+		j.closed = !plainAck(b[info.L4:])
 	} else {
 		j.closed = !uso
 	}
@@ -90,23 +90,31 @@ func (j *Joiner) Extend(b []byte, bare bool) bool {
 
 // follows reports whether b's headers are those that the next packet must have.
 func (j *Joiner) follows(b []byte) bool {
-	h, l4 := j.head[HeaderLen:HeaderLen+j.headers], j.Info.L4
-	if j.Info.V6 {
+	return follows(b, j.head[HeaderLen:HeaderLen+j.headers], &j.Info, j.n-1, j.payload)
+}
+
+// plainAck reports whether a TCP header's flags allow more segments to be joined behind it.
+func plainAck(tcp []byte) bool { return tcp[tcpFlags]&^(tcpECE|packet.PSH) == packet.ACK }
+
+// follows reports whether b, which is no shorter than the headers h, comes so many packets and bytes of payload after them.
+func follows(b, h []byte, info *packet.Info, packets, payload int) bool {
+	l4 := info.L4
+	if info.V6 {
 		if be.Uint32(b) != be.Uint32(h) || !bytes.Equal(b[6:l4+4], h[6:l4+4]) {
 			return false
 		}
 	} else {
 		if be.Uint16(b) != be.Uint16(h) || be.Uint32(b[6:]) != be.Uint32(h[6:]) || !bytes.Equal(b[12:l4+4], h[12:l4+4]) ||
-			h[6]&dontFragment == 0 && be.Uint16(b[4:]) != be.Uint16(h[4:])+uint16(j.n-1) {
+			h[6]&dontFragment == 0 && be.Uint16(b[4:]) != be.Uint16(h[4:])+uint16(packets) {
 			return false
 		}
 	}
-	if j.Info.Proto == packet.UDP {
+	if info.Proto == packet.UDP {
 		return true
 	}
-	b, h = b[l4:j.headers], h[l4:]
+	b, h = b[l4:len(h)], h[l4:]
 	const ackToWindow = ^uint64(packet.PSH << 16)
-	return be.Uint32(b[4:]) == be.Uint32(h[4:])+uint32(j.payload) &&
+	return be.Uint32(b[4:]) == be.Uint32(h[4:])+uint32(payload) &&
 		be.Uint64(b[8:])&ackToWindow == be.Uint64(h[8:])&ackToWindow && bytes.Equal(b[18:], h[18:])
 }
 

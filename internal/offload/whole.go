@@ -41,7 +41,7 @@ func (j *Joiner) StartSlice(w *Whole, offset int, payload []byte) {
 func (j *Joiner) Chain(w *Whole, payload []byte, limit int) bool {
 	h := w.headers
 	if !j.sliced || w.Info.V6 || h[6]&dontFragment == 0 || len(h) != j.headers || w.segment != j.segment ||
-		h[w.Info.L4+tcpFlags]&^(tcpECE|packet.PSH) != packet.ACK || j.headers+j.payload+w.payload > limit ||
+		!plainAck(h[w.Info.L4:]) || j.headers+j.payload+w.payload > limit ||
 		j.n == len(j.parts) || !j.follows(h) {
 		return false
 	}

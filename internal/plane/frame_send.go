@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"laneway/internal/gcm"
 	"laneway/internal/mono"
 	"laneway/internal/packet"
 	"laneway/internal/wire"
@@ -95,7 +94,7 @@ func (w *writer) frameOnLane(r *Relay, remote wire.Index, channel uint8, datagra
 	}
 	if c != nil {
 		h.Counter |= c.first
-		c.data = slices.Grow(c.data, size+pieces*wire.FrameOverhead) // so that it stays where the ops point
+		c.data = slices.Grow(c.data, size+pieces*wire.FrameOverhead)
 		w.sealFrames(c, h, remote, channel, datagrams, room)
 		w.submitFrames(r, c, now)
 	}
@@ -171,8 +170,6 @@ func piecesOf(datagram []byte, room int) int {
 
 // sealFrames cuts a datagram that is longer than room into equal pieces, which can share a GSO batch.
 func (w *writer) sealFrames(c *sendBatch, h wire.Header, entry wire.Index, channel uint8, datagrams [][]byte, room int) {
-	s := c.leg
-	batcher, batches := s.key.AEAD.(gcm.Batcher)
 	for _, rest := range datagrams {
 		pieces, size := piecesOf(rest, room), len(rest)
 		if pieces > 1 {
@@ -181,16 +178,8 @@ func (w *writer) sealFrames(c *sendBatch, h wire.Header, entry wire.Index, chann
 		for i := range pieces {
 			body := rest[:min(size, len(rest))]
 			d := binary.BigEndian.AppendUint64(h.Append(c.extend(len(body)+wire.FrameOverhead)), uint64(wire.NewFrameHeader(entry, channel, uint8(i), uint8(pieces-1))))
-			if batches {
-				w.ops = append(w.ops, gcm.SealOp(d, body))
-			} else {
-				s.key.Seal(d[len(d):], w.nonce.of(&s.key, h.Counter), body, d)
-			}
+			w.sealBehind(c, d, body)
 			h.Counter, rest = h.Counter+1, rest[len(body):]
 		}
-	}
-	if batches {
-		batcher.SealAll(w.ops)
-		w.ops = w.ops[:0]
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"laneway/internal/gcm"
 	"laneway/internal/wire"
 )
 
@@ -26,6 +25,8 @@ const (
 	asSlicesAndTail
 	// asPieces is packets too long for the path, each to be put together again.
 	asPieces
+	// asMerged is slices of a super-packet that is cut from several items.
+	asMerged
 	asMarker
 )
 
@@ -85,7 +86,13 @@ func (o *Outbound) sealItem(it *item, s *sender, c *sendBatch, seq uint64) uint6
 	h := wire.Header{Type: wire.TypeLaneData, Reserved: s.leg, Index: s.lane.remote, Counter: it.generation<<wire.SequenceBits | seq}
 	start := h.Counter
 	c.tos = s.class | it.outerECN(s)
+	merged := o.slicedMerge(it)
+	if merged != nil {
+		it.framing = asMerged
+	}
 	switch it.framing {
+	case asMerged:
+		h.Counter += o.sealMerge(merged, it, c, h)
 	case asNebula:
 		h = wire.Header{Type: wire.TypeData, Index: s.lane.remote, Counter: seq}
 		return seq + o.sealPackets(it, s, c, h)
@@ -138,30 +145,16 @@ func (o *Outbound) sealPackets(it *item, s *sender, c *sendBatch, h wire.Header)
 }
 
 func (o *Outbound) sealSlices(it *item, s *sender, c *sendBatch, h wire.Header, b []byte, segment int) uint64 {
-	start := h.Counter
 	n := min(len(b), it.slice-wire.HeadLen)
 	o.body = append(binary.BigEndian.AppendUint16(o.body[:0], uint16(segment)), b[:n]...)
 	h.Subtype = wire.LaneSubtype(wire.PayloadHead, it.wait)
 	o.seal(s, c, h, o.body)
 	h.Subtype = wire.LaneSubtype(wire.PayloadSlice, it.wait)
-	return h.Counter + 1 + o.sealCut(s, c, h, b[n:], it.slice) - start
-}
-
-// sealCut adds b to c, cut into bodies of the given size, with the counters after h's. It returns their number.
-func (w *writer) sealCut(s *sender, c *sendBatch, h wire.Header, b []byte, size int) uint64 {
-	start, n := h.Counter, (len(b)+size-1)/size
-	batcher, batches := s.key.AEAD.(gcm.Batcher)
-	c.data = slices.Grow(c.data, len(b)+n*wire.Overhead) // so that it stays where the batch points
-	for body := range slices.Chunk(b, size) {
-		if h.Counter++; batches {
-			w.ops = append(w.ops, gcm.SealOp(h.Append(c.extend(len(body)+wire.Overhead)), body))
-		} else {
-			w.seal(s, c, h, body)
-		}
+	prefix, count := h.Prefix(), uint64(1)
+	for body := range slices.Chunk(b[n:], it.slice) {
+		o.sealBehind(c, prefix.Append(c.extend(len(body)+wire.Overhead), h.Counter+count), body)
+		count++
 	}
-	if batches {
-		batcher.SealAll(w.ops)
-		w.ops = w.ops[:0]
-	}
-	return h.Counter - start
+	c.sealQueued() // before the cutter writes over b
+	return count
 }

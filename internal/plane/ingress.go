@@ -49,6 +49,7 @@ type flow struct {
 	postIdle int    // how many more of its packets leave a tail
 	resumed  bool   // its last silence toward a Nebula peer ended with data, as TCP's retries do
 	sentTo   uint32 // the TCP sequence number at which its last packet to a Nebula peer ended
+	merge    int    // as in its last item
 	backlog  *backlog
 	stream   *repair.Stream // nil unless its packets cross as one
 	stripe   []*legWindow   // its stream's legs, of which leg is the first

@@ -60,6 +60,17 @@ func newKey(c config.Cipher, s secret, bulk bool) key {
 	return key{gcm.New(&s, bulk), false}
 }
 
+// batchFrom is the least number of bytes for which a call to the cipher library pays.
+const batchFrom = 1 << 10
+
+// batcher returns the cipher for so many bytes of datagrams at once, or nil if they are to take AEAD singly.
+func (k *key) batcher(bytes int) gcm.Batcher {
+	if bytes < batchFrom {
+		return nil
+	}
+	return gcm.BatcherOf(k.AEAD)
+}
+
 // nonce is scratch space, kept by each thread so that it is not allocated per packet.
 type nonce [12]byte
 

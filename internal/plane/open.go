@@ -24,6 +24,7 @@ const strayBuckets = 16381
 type Inbound struct {
 	writer
 	opened        []datagram
+	ops           []gcm.Op // for those at the end of opened, which wait for one call of the cipher
 	decryptBuffer decryptBuffer
 	delivery
 	streamReader
@@ -140,26 +141,25 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		p.reportStray(h, b, from, now)
 		return false
 	}
-	if _, ok := d.rx.key.AEAD.(gcm.Batcher); ok && !fresh && d.relay == nil {
+	var plain []byte // of what is encrypted
+	if d.relay != nil {
+		clearLen = len(b) - wire.TagLen
+		d.body = b[wire.HeaderLen:clearLen]
+		in.decryptBuffer.keep(b)
+	} else {
+		plain = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
+		d.body = plain
+	}
+	if !fresh && carriesData(h) && d.rx.key.batcher(len(in.decryptBuffer.data)) != nil {
 		if len(in.ops) > 0 && in.opened[len(in.opened)-1].rx != d.rx {
 			in.openBatch()
 		}
-		d.body = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
-		in.ops = append(in.ops, gcm.OpenOp(b, d.body))
+		in.ops = append(in.ops, gcm.OpenOp(b, plain))
 		in.opened = append(in.opened, d)
 		return true
 	}
 	in.openBatch()
-	k, nonce := &d.rx.key, in.nonce.of(&d.rx.key, h.Counter)
-	if d.relay != nil {
-		end := len(b) - wire.TagLen
-		_, err = k.Open(nil, nonce, b[end:], b[:end])
-		d.body = b[wire.HeaderLen:end]
-		in.decryptBuffer.keep(b)
-	} else {
-		d.body, err = k.Open(in.decryptBuffer.place(h, b), nonce, b[clearLen:], b[:clearLen])
-	}
-	if err != nil {
+	if _, err := d.rx.key.Open(plain[:0], in.nonce.of(&d.rx.key, h.Counter), b[clearLen:], b[:clearLen]); err != nil {
 		p.drop(DropBadTag, 1)
 		return false
 	}
@@ -179,8 +179,7 @@ func (in *Inbound) openBatch() {
 		return
 	}
 	first := len(in.opened) - len(in.ops)
-	batcher, _ := in.opened[first].rx.key.AEAD.(gcm.Batcher)
-	batcher.OpenAll(in.ops)
+	gcm.BatcherOf(in.opened[first].rx.key.AEAD).OpenAll(in.ops)
 	for i, op := range slices.Backward(in.ops) {
 		if !op.Authentic() {
 			in.plane.drop(DropBadTag, 1)

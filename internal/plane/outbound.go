@@ -40,6 +40,7 @@ type Outbound struct {
 	locked        []*Ingress
 	items         []item
 	groups        []group
+	merges        []merge
 	cutter        offload.Cutter
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
@@ -58,6 +59,8 @@ type item struct {
 	tail       tailPlan
 	slice      int // the longest body, for the framings that slice
 	group      int // in Outbound.groups; -1 if the item is dropped
+	index      int // in Outbound.items
+	merge      int // in Outbound.merges, from 1; 0 for none
 }
 
 // group is the batch's share for one sender.
@@ -143,7 +146,7 @@ func (o *Outbound) Flush(now mono.Time) {
 }
 
 func (o *Outbound) newItem() *item {
-	o.items = append(o.items, item{group: -1})
+	o.items = append(o.items, item{group: -1, index: len(o.items)})
 	return &o.items[len(o.items)-1]
 }
 
@@ -375,7 +378,7 @@ func (o *Outbound) assign(it *item, f *flow) {
 	if it.group < 0 {
 		it.group, o.groups = len(o.groups), append(o.groups, group{sender: f.leg})
 	}
-	o.groups[it.group].datagrams += it.plan(f.leg)
+	o.groups[it.group].datagrams += o.merge(it, f, it.plan(f.leg))
 }
 
 func (o *Outbound) reserve() {
@@ -401,6 +404,6 @@ func (o *Outbound) send(now mono.Time) {
 		g.sender.lane.noteSent(g.batch, now)
 		o.submit(g.sender, g.batch, now)
 	}
-	o.items, o.groups = o.items[:0], o.groups[:0]
+	o.items, o.groups, o.merges = o.items[:0], o.groups[:0], o.merges[:0]
 	o.sendStreams(now)
 }

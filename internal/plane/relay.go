@@ -184,8 +184,7 @@ func (w *writer) frameAsNebula(r *Relay, remote wire.Index, path *Path, datagram
 	h := wire.Header{Type: wire.TypeData, Subtype: wire.SubtypeRelayFrame, Reserved: hop.flags(path), Index: remote}
 	for i, d := range datagrams {
 		h.Counter = c.first + uint64(i)
-		b := append(h.Append(c.extend(len(d)+wire.Overhead)), d...)
-		s.key.Seal(b[len(b):], w.nonce.of(&s.key, h.Counter), nil, b)
+		w.sealBehind(c, append(h.Append(c.extend(len(d)+wire.Overhead)), d...), nil)
 	}
 	hop.framed.touch(now)
 	w.submitFrames(r, c, now)

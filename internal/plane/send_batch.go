@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"laneway/internal/gcm"
 	"laneway/internal/wire"
 )
 
@@ -21,6 +22,9 @@ type sendBatch struct {
 	data []byte
 	cuts []cut
 	gsos []GSOBatch // scratch, for finish
+	// ops are datagrams of data that wait for one call of batcher.
+	ops     []gcm.Op
+	batcher gcm.Batcher
 }
 
 // cut is a GSO batch, as offsets that survive data growing.
@@ -38,6 +42,7 @@ var sendBatches = sync.Pool{New: func() any { return new(sendBatch) }}
 func (c *sendBatch) extend(n int) []byte {
 	start := len(c.data)
 	if start+n > cap(c.data) {
+		c.sealQueued() // while data is where the ops point
 		c.data = slices.Grow(c.data, n+min(start, maxGrowth))
 	}
 	c.data = c.data[:start+n]
@@ -47,6 +52,13 @@ func (c *sendBatch) extend(n int) []byte {
 		c.cuts = append(c.cuts, cut{start, start + n, n, c.tos})
 	}
 	return c.data[start : start : start+n]
+}
+
+func (c *sendBatch) sealQueued() {
+	if len(c.ops) > 0 {
+		c.batcher.SealAll(c.ops)
+		c.ops = c.ops[:0]
+	}
 }
 
 // add copies in a datagram that is sealed already.
@@ -77,5 +89,5 @@ func (c *sendBatch) datagrams(dst [][]byte) [][]byte {
 func (c *sendBatch) reset() {
 	clear(c.gsos) // or they would keep an array that data has outgrown
 	c.data, c.cuts, c.tails, c.gsos = c.data[:0], c.cuts[:0], c.tails[:0], c.gsos[:0]
-	c.path, c.pacer, c.leg, c.tos, c.drains = Path{}, nil, nil, 0, false
+	c.path, c.pacer, c.leg, c.batcher, c.tos, c.drains = Path{}, nil, nil, nil, 0, false
 }

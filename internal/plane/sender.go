@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 	"time"
 
@@ -87,7 +88,6 @@ type writer struct {
 	plane *Plane
 	io    IO
 	nonce nonce
-	ops   []gcm.Op  // datagrams that wait for one call of the cipher
 	now   mono.Time // of the call that is sending
 	spare []*sendBatch
 	inner [][]byte // scratch, for the datagrams of a relayed or paced batch
@@ -119,6 +119,7 @@ func (w *writer) begin(s *sender, n int, path *Path) *sendBatch {
 
 // submit sends c if its turn has come, and otherwise leaves it for the thread before.
 func (w *writer) submit(s *sender, c *sendBatch, now mono.Time) {
+	c.sealQueued()
 	s.bytes.Add(uint64(len(c.data)))
 	s.lane.tunnel.spoke.touch(now)
 	w.now = now
@@ -191,10 +192,32 @@ func (w *writer) recycle(c *sendBatch) {
 	sendBatches.Put(c)
 }
 
-// seal adds one datagram to c.
+// seal adds one datagram to c. The caller may then use body for another.
 func (w *writer) seal(s *sender, c *sendBatch, h wire.Header, body []byte) {
 	b := h.Append(c.extend(len(body) + wire.Overhead))
+	if carriesData(h) && c.batches(len(body)) {
+		w.sealBehind(c, b, append(b[wire.HeaderLen:], body...))
+		return
+	}
 	s.key.Seal(b[wire.HeaderLen:], w.nonce.of(&s.key, h.Counter), body, b)
+}
+
+// sealBehind finishes the datagram of c that so far has only its clear part. Its body must stay untouched until c is submitted.
+func (w *writer) sealBehind(c *sendBatch, datagram, body []byte) {
+	if !c.batches(len(datagram) + len(body)) {
+		k := &c.leg.key
+		k.Seal(datagram[len(datagram):], w.nonce.of(k, binary.BigEndian.Uint64(datagram[8:])), body, datagram)
+	} else if c.ops = append(c.ops, gcm.SealOp(datagram, body)); len(c.ops) == wire.MaxGSOSegments {
+		c.sealQueued()
+	}
+}
+
+// batches reports whether c's datagrams are queued for the cipher, now that it has one of this size.
+func (c *sendBatch) batches(size int) bool {
+	if c.batcher == nil {
+		c.batcher = c.leg.key.batcher(size * c.count)
+	}
+	return c.batcher != nil
 }
 
 // noteSent counts a batch of data.

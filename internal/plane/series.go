@@ -89,19 +89,19 @@ func (d *datagram) seriesLen(b []byte) (n int) {
 // unsealSeries fills d's body from its datagrams, and returns the places of the forged ones.
 func (in *Inbound) unsealSeries(d *datagram, sealed []byte) []int {
 	k, clearLen, stride := &d.rx.key, d.ClearLen(), int(d.stride)
-	batcher, batches := k.AEAD.(gcm.Batcher)
+	batcher := k.batcher(len(sealed))
 	in.forged = in.forged[:0]
 	ops := slices.Grow(in.ops, d.count())[:d.count()]
 	for i := range ops {
 		body := d.body[i*stride : min((i+1)*stride, len(d.body))]
 		b := sealed[i*(clearLen+stride+wire.TagLen):][:clearLen+len(body)+wire.TagLen]
-		if batches {
+		if batcher != nil {
 			ops[i] = gcm.OpenOp(b, body)
 		} else if _, err := k.Open(body[:0], in.nonce.of(k, d.Counter+uint64(i)), b[clearLen:], b[:clearLen]); err != nil {
 			in.forged = append(in.forged, i)
 		}
 	}
-	if in.ops = ops[:0]; batches {
+	if in.ops = ops[:0]; batcher != nil {
 		batcher.OpenAll(ops)
 		for i := range ops {
 			if !ops[i].Authentic() {

@@ -53,7 +53,7 @@ func throughFaults(t *testing.T, seed uint64, longest int) (r reception) {
 			tr.send(30000, seed%3 != 1)
 		}
 		for read := range slices.Chunk(withFaults(w.take(), random), 60) {
-			w.arriveJoined(read, longest)
+			w.arriveJoined(read, longest, random.IntN(20)/19)
 		}
 		for _, ack := range w.wire {
 			r.acks = append(r.acks, ack.data)
@@ -64,6 +64,7 @@ func throughFaults(t *testing.T, seed uint64, longest int) (r reception) {
 		}
 		w.flow()
 	}
+	w.pass(1000 * ms) // for what is held
 	base := p.ba.Base()
 	r.delivered = make([]byte, tr.sent)
 	for _, write := range p.b.writes {
@@ -106,15 +107,15 @@ func withFaults(all []datagram, random *rand.Rand) []datagram {
 	return all
 }
 
-// arriveJoined is arrive for one host, whose GRO joins up to longest datagrams.
-func (w *world) arriveJoined(all []datagram, longest int) {
+// arriveJoined is arrive for one host, whose GRO joins up to longest datagrams on the port in that slot.
+func (w *world) arriveJoined(all []datagram, longest, slot int) {
 	from, to := all[0].from, all[0].to
 	for len(all) > 0 {
 		gso := plane.GSOBatch{Segment: len(all[0].data), TOS: all[0].tos}
 		for n := 0; n < longest && len(all) > 0 && len(gso.Data) == n*gso.Segment && len(all[0].data) <= gso.Segment && all[0].tos == gso.TOS; n++ {
 			gso.Data, all = append(gso.Data, all[0].data...), all[1:]
 		}
-		to.in.Open(gso, from.via(0), w.now, w.now)
+		to.in.Open(gso, from.via(slot), w.now, w.now)
 	}
 	to.in.Commit(w.now)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"laneway/internal/gcm"
 	"laneway/internal/mono"
 	"laneway/internal/repair"
 	"laneway/internal/window"
@@ -175,31 +174,21 @@ func (w *writer) sendStreams(now mono.Time) {
 func (w *writer) sealChunks(b *repair.Batch, c *sendBatch) {
 	const clearLen = wire.HeaderLen + wire.ChunkHeaderLen
 	s, seq := c.leg, c.first
-	batcher, batches := s.key.AEAD.(gcm.Batcher)
-	c.data = slices.Grow(c.data, b.SealedLen()) // so that it stays where the ops point
+	c.data = slices.Grow(c.data, b.SealedLen())
 	for _, burst := range b.Bursts {
-		h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, burst.Stream.Wait), Reserved: s.leg, Index: s.lane.remote}
+		h := wire.Header{Type: wire.TypeLaneData, Subtype: wire.LaneSubtype(wire.PayloadChunk, burst.Stream.Wait), Reserved: s.leg, Index: s.lane.remote}.Prefix()
 		c.tos = s.class | s.outerECN(burst.ECN)
 		s.lane.txECN.note(c.tos, uint64(burst.Datagrams()))
 		for done := 0; done < burst.Size; seq++ {
 			n := min(burst.Stride, burst.Size-done)
-			h.Counter = burst.Stream.ID<<wire.SequenceBits | seq
 			chunk := wire.NewChunkHeader(burst.Offset+uint64(done), burst.ECN, burst.Asks && done+n == burst.Size)
 			if burst.Stream.Tunnel != s.lane.tunnel.serial {
 				chunk |= wire.ChunkCarried
 			}
-			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen)), uint64(chunk))
-			if body := b.Next(d[clearLen : clearLen+n]); batches {
-				w.ops = append(w.ops, gcm.SealOp(d, body))
-			} else {
-				s.key.Seal(d[clearLen:], w.nonce.of(&s.key, h.Counter), body, d)
-			}
+			d := binary.BigEndian.AppendUint64(h.Append(c.extend(clearLen+n+wire.TagLen), burst.Stream.ID<<wire.SequenceBits|seq), uint64(chunk))
+			w.sealBehind(c, d, b.Next(d[clearLen:clearLen+n]))
 			done += n
 		}
-	}
-	if batches {
-		batcher.SealAll(w.ops)
-		w.ops = w.ops[:0]
 	}
 }
 

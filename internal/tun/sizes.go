@@ -23,7 +23,7 @@ func (d *Device) sizeSuperPackets() {
 	size, bigTCPFrom := defaultGSOSize, mono.Time(0)
 	if mtu := int(d.mtu.Load()); endpoint && mtu+wire.Overhead <= wire.MaxGSOBytes {
 		// What is read then leaves in one segmented send.
-		size = min(wire.MaxGSOSegments, wire.MaxGSOBytes/(mtu+wire.Overhead))*mtu - wire.HeadLen
+		size = wire.MaxSliced(mtu)
 	}
 	// This attribute came with BIG TCP for IPv4, in Linux 6.3. An older kernel would take such a write and drop it silently.
 	if endpoint && d.link.Attrs().GROIPv4MaxSize != 0 {

@@ -7,3 +7,8 @@ const (
 	// MaxGSOBytes is also worth keeping a super-packet under, with its overhead.
 	MaxGSOBytes = 65000
 )
+
+// MaxSliced returns the longest super-packet whose slices of that size fit one GSO batch.
+func MaxSliced(slice int) int {
+	return min(MaxGSOSegments, MaxGSOBytes/(slice+Overhead))*slice - HeadLen
+}

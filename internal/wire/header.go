@@ -95,8 +95,17 @@ func ParseHeader(b []byte) (Header, error) {
 }
 
 // Append adds the header to b.
-func (h Header) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(b,
-		uint64(version<<4|h.Type)<<56|uint64(h.Subtype)<<48|uint64(h.Reserved)<<32|uint64(h.Index))
-	return binary.BigEndian.AppendUint64(b, h.Counter)
+func (h Header) Append(b []byte) []byte { return h.Prefix().Append(b, h.Counter) }
+
+// Prefix is all of a Header but its counter, encoded once for the many datagrams that share it.
+type Prefix uint64
+
+// Prefix returns that of h.
+func (h Header) Prefix() Prefix {
+	return Prefix(version<<4|h.Type)<<56 | Prefix(h.Subtype)<<48 | Prefix(h.Reserved)<<32 | Prefix(h.Index)
+}
+
+// Append adds the header with that counter to b.
+func (p Prefix) Append(b []byte, counter uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(p)), counter)
 }
