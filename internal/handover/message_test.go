@@ -23,6 +23,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
 	cmpopts.IgnoreFields(Setup{}, "Blocklists"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
+	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),
 	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),
 }
 

@@ -344,8 +344,8 @@ type Agreement struct {
 	Attempt, Opened, Closed uint32
 	// MTU is the longest packet that the paths carry, or 0 for any.
 	MTU int
-	// UnfitFrame, unless 0, is a length of relay frame that no path carries whole. WidestFrame is the most that any has.
-	UnfitFrame, WidestFrame int
+	// FrameMTU is the path MTU that relay frames call for, or 0.
+	FrameMTU int
 	// ClosedLost is how many datagrams were lost on lanes that have closed.
 	ClosedLost uint64
 	// PeerLost is the total in the peer's last Summary.

@@ -76,7 +76,7 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 		}
 		until = min(until, d.replaced.Add(k.overlap()))
 	}
-	if now >= until || k.relayed() {
+	if now >= until || k.singleChannel() {
 		d.extra = 0
 		return 0, mono.Never
 	}
@@ -96,11 +96,12 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	} else if g.refusalUnheard() {
 		limit = 0
 	}
+	k.agreeFrames()
 	want, next := k.want(now)
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts,
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
-		Streams: k.host.Streams,
+		Streams: k.host.Streams, Frames: true,
 	}
 	k.directStreams(now)
 	if g.declare(hello); k.tunnel.Initiator() {

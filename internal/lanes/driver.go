@@ -44,11 +44,10 @@ type driver struct {
 	// inbound is the delay of the peer's reports, which shows a queue in half the time that an answer takes.
 	inbound path.Delay
 	// late is the round trip that the last report showed, at lateAt. It is forgotten once any queue would have drained.
-	late       time.Duration
-	lateAt     mono.Time
-	failover   failover
-	mtu        pathMTU
-	frameWidth frameWidth
+	late     time.Duration
+	lateAt   mono.Time
+	failover failover
+	mtu      pathMTU
 	// scheduler is nil while no lanes are wanted.
 	scheduler *schedule.Scheduler
 	survey    survey
@@ -114,6 +113,7 @@ func (k *driver) step(now mono.Time) mono.Time {
 		}
 	}
 	k.followPrimary(now)
+	k.takeChannels(now)
 	k.readLoads(now)
 	if now >= k.echoes.deadline() {
 		k.report(now)
@@ -146,9 +146,7 @@ func (k *driver) tick(now mono.Time) {
 	}
 	k.settleExchange(now)
 	k.fitHop()
-	if hop := k.hop(); hop != nil {
-		hop.tryWidth(k.frameSize(), now)
-	}
+	k.fitFrames(now)
 	var moved uint64
 	var clean float64 // the datagrams of the last slowInterval, on lanes that have had no loss or queue in it
 	k.busy = false
@@ -242,7 +240,7 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.Learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
 	}
-	if pr := k.paths.PairOf(e.From); pr != nil && pr.Filtered() && k.manager.Unanswered() {
+	if pr := k.paths.PairOf(e.From); pr != nil && pr.Filtered() && k.manager.Failover().Overdue() {
 		k.manager.Opened(k.paths.Get(e.From, &k.base().RTT))
 	}
 	// An echo by any path would tell the peer that this one works.
@@ -301,7 +299,6 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 		k.inbound.Bound(probe.Path.RTT.Latest, now)
 		k.paths.Answered(probe.Path.Route)
 		k.mtu.answered(&probe)
-		k.frameWidth.answered(&probe)
 		for _, l := range k.lanes {
 			l.judgeClasses(&probe, now)
 		}
@@ -385,7 +382,7 @@ func (k *driver) followPrimary(now mono.Time) {
 	k.paths.SetPrimary(primary)
 	for _, l := range slices.Backward(k.lanes) { // the base last, as another lane may be on the new primary path
 		switch {
-		case l.path == nil || l.path.Route == primary && l.number == 0:
+		case l.path == nil || l.path.Route == primary && l.number == 0 || primary.Relay != nil && l.number != 0: // the last is for takeChannels
 		case l.path.Route != old && l.path.Route != primary && primary.Relay == nil && (candidates.SamePair(l.path.Route, primary) || !candidates.SamePair(l.path.Route, old)):
 		case l.number == 0:
 			k.migrate(l, k.paths.Get(primary, &l.path.RTT), reasonRoamed, l.path.RTT.PTO(), now)

@@ -13,8 +13,6 @@ import (
 
 // failover is what a driver keeps beside its path.Manager.
 type failover struct {
-	// framesProbed is when a probe last followed relay frames.
-	framesProbed mono.Time
 	// These are when we last sent a Punch, and acted on one.
 	punchSent, punchHeard mono.Time
 	// sought is when a lighthouse last said that the peer is looking for us.
@@ -37,9 +35,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		k.host.stats.Rekeys++
 	}
 	l.unacked.note(l.Sent().Datagrams, l.settled, now)
-	if l.await(k.reportDelay(), now); l.number == 0 {
-		k.probeForFrames(now)
-	}
+	l.await(k.reportDelay(), now)
 	if l.validateECN(now) {
 		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
 	}
@@ -78,6 +74,11 @@ func (k *driver) validate(p *path.Path, why path.Priority, now mono.Time) bool {
 	return true
 }
 
+// inService reports whether the tunnel is still sent on. Frames in Nebula's form keep to theirs after it has been replaced.
+func (k *driver) inService(now mono.Time) bool {
+	return k.tunnel.Primary() || k.tunnel.Framed() > max(0, now.Add(-giveUp))
+}
+
 // manage has the path.Manager keep every lane on a path that works, and returns when it is next due.
 func (k *driver) manage(now mono.Time) mono.Time {
 	// A tunnel that is out of service fails over only while the peer is still heard on it. The peer has often restarted, and
@@ -107,7 +108,7 @@ func (k *driver) manage(now mono.Time) mono.Time {
 			return p.Route != k.paths.Primary && (failed == 0 || p.Answered == 0)
 		})
 	}
-	return min(next, k.mtu.deadline(), k.widenForFrames(now))
+	return min(next, k.mtu.deadline())
 }
 
 func (k *driver) view(now mono.Time) path.View {
@@ -164,6 +165,9 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 
 // Allows implements path.Source. Only the base takes the primary path, or its one way to a better backup.
 func (k *driver) Allows(lane int, p *path.Path, now mono.Time) bool {
+	if p.Route.Relay != nil && int(p.Route.Channel) != lane {
+		return false
+	}
 	return k.affordable(p, now) && (lane == 0 || p.Route != k.paths.Primary && (p.Route.Port != 0 || !k.betterBackup(p.Route)))
 }
 

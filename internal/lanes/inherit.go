@@ -18,15 +18,15 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 		return
 	}
 	g := k.greeting
-	// A successor that cannot read streams cannot see the offer either, so it is withdrawn here. One that can makes it again before it sends a Hello.
+	// A successor that cannot read streams or frames cannot see their offers either, so they are withdrawn here. One that can makes them again before it sends a Hello.
 	plain := g.own
-	plain.Streams = false
+	plain.Streams, plain.Frames = false, false
 	g.declare(plain)
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
 		Attempt: k.opener.attempt, Opened: k.opener.opened, Closed: k.opener.closed, MTU: k.mtu.Limit, ClosedLost: k.summary.closedLost,
 		Learnt: k.paths.Save(), PeerLost: k.summary.peer.Lost,
-		UnfitFrame: k.mtu.Unfit, WidestFrame: k.mtu.Widest,
+		FrameMTU: k.mtu.Frames,
 	}
 	k.saveShelter(s.Agreement)
 	if k.demand.spread {
@@ -62,9 +62,12 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	k.greeting = greeting{own: *own, peer: *peer, acked: a.Acked, wantedSince: a.WantedSince}
 	k.opener = opener{attempt: a.Attempt, opened: a.Opened, closed: a.Closed, sent: parse[*wire.LaneHandshake](a.Reply)}
 	k.paths.Primary, k.mtu.Limit, k.mtu.Searched = t.Path(), max(0, a.MTU), now
-	k.mtu.Unfit, k.mtu.Widest = a.UnfitFrame, a.WidestFrame
+	k.mtu.Frames = a.FrameMTU
 	k.fitDevice()
 	k.summary.closedLost = a.ClosedLost
+	if peer.Frames { // before a thread can send in the other form
+		t.SetLaneFrames(true)
+	}
 	if peer.Serial > 0 {
 		k.paths.Declare(peer.Port, peer.Addresses)
 	}

@@ -14,7 +14,7 @@ type pathMTU struct {
 	// MTU is that of the base's link, in the peer's record. It holds for all the lanes.
 	*path.MTU
 	// device is the longest packet that the device may yield for the peer. room, unless 0, is the longest
-	// whose frame the hop to our relay carries whole. full is the lesser.
+	// whose frame the hop to our relay carries whole. full is the lesser, or else Frames if that is longer.
 	device, room, full int
 	// passed is when something of the size in force last got through, on any path.
 	passed mono.Time
@@ -40,7 +40,7 @@ func (m *pathMTU) size() int {
 func (m *pathMTU) begin(on *path.Path, now mono.Time) []int {
 	m.on, m.began, m.Searched, m.sent, m.answers, m.longest = on, now, now, nil, 0, 0
 	if on.Route.Relay != nil { // whose frames take some of the room
-		return m.round(minMTU-wire.Overhead, m.full)
+		return m.round(minMTU-wire.FrameOverhead, m.full)
 	}
 	return m.round(minMTU, m.full)
 }
@@ -56,9 +56,6 @@ func (m *pathMTU) round(low, high int) (sizes []int) {
 func (m *pathMTU) answered(probe *path.Probe) {
 	if probe.Long {
 		m.passed = max(m.passed, probe.Sent)
-	}
-	if m.Widest = max(m.Widest, probe.Size); probe.Size >= m.Unfit {
-		m.Unfit = 0
 	}
 	if probe.Path == m.on && probe.Sent >= m.began && probe.Size > 0 {
 		m.answers, m.longest = m.answers+1, max(m.longest, probe.Size)
@@ -119,49 +116,22 @@ func (k *driver) moveMTU(to plane.Path, newTunnel bool) {
 		*there = *k.mtu.MTU
 	}
 	k.mtu.MTU = there
-	k.tunnel.SetMTU(k.mtu.size())
+	k.fitDevice()
 }
 
 // fitDevice takes up the MTU of the peer's routes. Longer packets can still come, by a route that was added by hand, and
 // are sliced too: nothing longer is sent than is probed.
 func (k *driver) fitDevice() {
 	k.mtu.device = k.host.MTU(k.tunnel)
-	if k.mtu.full = k.mtu.device; k.mtu.room != 0 {
+	if k.mtu.full = max(k.mtu.device, k.mtu.Frames); k.mtu.room != 0 {
 		k.mtu.full = min(k.mtu.full, k.mtu.room)
 	}
 	k.tunnel.SetMTU(k.mtu.size())
 }
 
-// hop returns the driver of the tunnel that carries a relayed one's frames, or nil.
-func (k *driver) hop() *driver {
-	if !k.relayed() {
-		return nil
-	}
-	return k.host.drivers[plane.HopOf(k.paths.Primary)]
-}
-
-// frameSize returns the size of a probe on the hop that is as long as the frame of the device's longest packet.
-func (k *driver) frameSize() int { return k.mtu.device + wire.Overhead }
-
-// fitHop keeps a relayed tunnel within what a Nebula relay reads, or else within what its hop is known to carry in whole
-// frames. The kernel would fragment longer ones, so the tunnel's own probes cannot tell.
-func (k *driver) fitHop() {
-	room := 0
-	switch hop := k.hop(); {
-	case hop != nil && !hop.carries(k.frameSize()):
-		room = hop.mtu.size() - wire.Overhead
-	case hop == nil && k.relayed():
-		room = plane.NebulaRelayedMTU
-	}
-	if room != k.mtu.room {
-		k.mtu.room = room
-		k.fitDevice()
-	}
-}
-
 // narrow returns the width of a path that is narrower than the peer's routes, or else 0.
 func (m *pathMTU) narrow() int {
-	if m.Limit < m.full {
+	if m.Limit < min(m.full, m.device) {
 		return m.Limit
 	}
 	return 0
@@ -194,10 +164,12 @@ func (k *driver) sizeMTU(now mono.Time) {
 	if m.Limit != 0 && (k.busy || m.Unconfirmed) && now.Sub(m.Searched) >= raiseInterval {
 		k.searchMTU(k.base(), now)
 	}
-	if before := m.Limit; m.on != nil && now >= m.due {
+	if before := m.size(); m.on != nil && now >= m.due {
 		dead := k.baseIsDead(now)
-		if k.probeSizes(m.next(k.paths.CostOf(m.on.Route) < k.paths.CostOf(k.base().Route), dead), now); m.Limit != before {
-			k.tunnel.SetMTU(m.size())
+		if k.probeSizes(m.next(k.paths.CostOf(m.on.Route) < k.paths.CostOf(k.base().Route), dead), now); m.size() != before {
+			if k.tunnel.SetMTU(m.size()); before >= m.device && m.size() > before { // only frames gain, and no path has been misjudged
+				return
+			}
 			k.host.Log.Info("path width changed", "peer", k.name, "mtu", m.size())
 			for _, l := range k.lanes {
 				if l.path != nil && l.path.Answered >= k.manager.ProbedSince(l.path) { // a silent path is no better for shorter packets

@@ -15,7 +15,7 @@ func (k *driver) succeed(old *driver, now mono.Time) {
 	// Another port may be a NAT's new mapping, or just the first that a handshake got through from. Then the old paths still work.
 	to, was := k.paths.Primary.Addr, old.paths.Primary.Addr
 	heard := old.base().Stable(now) && now.Sub(old.tunnel.Activity().Heard) <= path.MaxPTO
-	if k.relayed() || to.Addr() != was.Addr() || to != was && !heard {
+	if to.Addr() != was.Addr() || to != was && !heard {
 		k.record.Lanes = nil
 		return
 	}

@@ -213,8 +213,8 @@ func (k *driver) whyNoLanes() string {
 		return "lanes.count is 0 on this host"
 	case k.greeting.peer.Lanes == 0 && k.paths.ListenPort != 0:
 		return "lanes.count is 0 on the peer"
-	case k.relayed():
-		return "the tunnel is relayed, and lanes need a direct path"
+	case k.singleChannel():
+		return "the tunnel is relayed, and the relay or the peer runs Nebula or an older Laneway"
 	case len(k.lanes) > 1 && k.manager.Stuck():
 		return "no other port pair gets through: a firewall or NAT admits only the base tunnel's"
 	case slices.ContainsFunc(k.lanes, func(l *lane) bool { return k.state(l) == StateIdle }):

@@ -1,8 +1,6 @@
 package lanes
 
 import (
-	"slices"
-
 	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -144,8 +142,8 @@ func (k *driver) numbers() (numbers []int) {
 }
 
 func (k *driver) follow(plan schedule.Plan, numbers []int, now mono.Time) {
-	if k.carriesLongFrames(now) { // which a quicker path may drop
-		plan.Moves = slices.DeleteFunc(plan.Moves, func(move schedule.Move) bool { return move.Lane == 0 || move.To == k.base() })
+	if k.relayed() { // so its hops choose the paths
+		plan = schedule.Plan{Grow: plan.Grow}
 	}
 	for _, move := range plan.Moves {
 		l := k.lanes[numbers[move.Lane]]

@@ -56,8 +56,8 @@ type MTU struct {
 	Searched mono.Time
 	// Unconfirmed says that only one search has found it.
 	Unconfirmed bool
-	// Widest is the longest probe that has passed, and Unfit the length of a relay frame that no path has been found for, or 0.
-	Widest, Unfit int
+	// Frames, unless 0, is the length that relay frames call for. Limit may then be above the device's MTU.
+	Frames int
 }
 
 // Works reports whether it has answered since it last failed, and owes no answer. h may be nil.

@@ -92,8 +92,12 @@ func (m *Manager) makeSpares(n, lane int, since mono.Time, run int, search *Sear
 	}
 }
 
-// thorough reports whether a search for a path with no loss may try all that answer. Where there are lanes, their own load is the likelier cause.
-func (m *Manager) thorough() bool { return m.view.Breadth == Shared && len(m.view.Lanes) == 1 }
+// thorough reports whether a search for a path with no loss may try all that answer. Where there are lanes, their own load
+// is the likelier cause, unless the base loses too and none has a queue.
+func (m *Manager) thorough() bool {
+	queued := func(p *Path) bool { return p != nil && p.RTT.Queued() }
+	return m.view.Breadth == Shared && (len(m.view.Lanes) == 1 || m.base().MayHaveFailed(m.now) && !slices.ContainsFunc(m.view.Lanes, queued))
+}
 
 // validate sends a run of small probes and then a full-size one, unless that is on its way.
 func (m *Manager) validate(p *Path, run int, why Priority) {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"testing"
 
-	"laneway/internal/knownbug"
 	"laneway/internal/pki/pkitest"
 	"laneway/internal/sim"
 	"laneway/internal/wire"
@@ -27,6 +26,9 @@ func (s scene) addRelayedPair() (a, b, hub *sim.Host) {
 	}
 	return a, b, hub
 }
+
+// isFrame reports whether a datagram is a relay frame of either form. Only Nebula's form may be fragmented.
+func isFrame(h wire.Header) bool { return h.Type == wire.TypeData || h.IsLaneFrame() }
 
 // fillFrames starts every host, and returns a flow of full-size packets each way.
 func (s scene) fillFrames(a, b *sim.Host) []*sim.Flow {
@@ -53,7 +55,7 @@ func TestRelayedPairFitsTheNarrowestNetwork(t *testing.T) {
 	}
 }
 
-// The NAT has no other path open, so the hop fits its own packets to this one. That does nothing for a Nebula's frames.
+// The NAT has no other path open, and a Nebula cannot shorten its datagrams.
 func TestHopIntoANATLeavesANarrowPath(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, _ := s.addRelayedPair()
@@ -90,7 +92,7 @@ func TestBusyHopKeepsItsFramesOffQuickerNarrowPaths(t *testing.T) {
 		dropped := 0
 		s.Net.Tap = func(d sim.Datagram) bool {
 			fits := framed[s.Net.LinkOf(d.From, d.To)] || len(d.Data) <= 1300+wire.Overhead
-			if h, _ := wire.ParseHeader(d.Data); !fits && h.Type == wire.TypeData && d.From.Addr() == a.Public {
+			if h, _ := wire.ParseHeader(d.Data); !fits && isFrame(h) && d.From.Addr() == a.Public {
 				dropped++
 			}
 			return fits
@@ -108,12 +110,10 @@ func TestBusyHopKeepsItsFramesOffQuickerNarrowPaths(t *testing.T) {
 }
 
 // A router hashes fragments by their addresses alone, so every port of ours sends them on one path.
-func TestFragmentedFramesLeaveADeadPath(t *testing.T) {
+func TestFramesThatFitNoPathLeaveADeadOne(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.addRelayedPair()
 		b.Nebula = true
-		long := s.fillFrames(a, b)[0]
-		short := s.AddFlow(a, b, 20*ms, 100)
 		fragments, dead := s.Net.LinkOf(a.Port(0), hub.Port(0)), -1
 		s.Net.Tap = func(d sim.Datagram) bool {
 			if d.From.Addr() != a.Public {
@@ -124,12 +124,14 @@ func TestFragmentedFramesLeaveADeadPath(t *testing.T) {
 			}
 			return s.Net.LinkOf(d.From, d.To) != dead
 		}
+		long := s.fillFrames(a, b)[0]
+		short := s.AddFlow(a, b, 20*ms, 100)
 		s.run(promise)
-		s.want(long.Lost() <= 1, "%d fragmented packets were lost on a sound network", long.Lost())
+		s.want(long.Lost() <= 1, "%d long packets were lost on a sound network", long.Lost())
 		dead = fragments
 		s.run(2 * promise)
 		s.check(overdue(short))
-		knownbug.Always(s, "frames-that-fit-no-path", overdue(long))
+		s.check(overdue(long))
 	})
 }
 
@@ -167,7 +169,7 @@ func TestHopLeavesALossyPathThoughItsFramesFitNone(t *testing.T) {
 		var framing, lossy netip.AddrPort
 		s.Net.Tap = func(d sim.Datagram) bool {
 			h, _ := wire.ParseHeader(d.Data)
-			if h.Type == wire.TypeData && d.From.Addr() == a.Public {
+			if isFrame(h) && d.From.Addr() == a.Public {
 				framing = d.From
 			}
 			return (h.Type == wire.TypeData || len(d.Data) <= 1300+wire.Overhead) && (d.From != lossy || s.Rand.Float64() > 0.3)
@@ -202,7 +204,7 @@ func (s scene) narrowTheHop(others int, beside func(s scene, b, hub, larger *sim
 	s.Net.Tap = func(d sim.Datagram) bool {
 		if h, _ := wire.ParseHeader(d.Data); len(d.Data) > width-28 {
 			return h.Type == wire.TypeData
-		} else if h.Type == wire.TypeData && d.To.Addr() == b.Public {
+		} else if isFrame(h) && d.To.Addr() == b.Public {
 			framing = d.To
 		}
 		return d.To != narrow || len(d.Data) <= 1380-28
@@ -241,7 +243,6 @@ func TestRelayedPairLosesNothingAsItStopsFragmenting(t *testing.T) {
 	})
 }
 
-// The probes that follow frames leave a relay no budget to spare.
 func TestHopLeavesANarrowPathOnceOthersHaveMended(t *testing.T) {
 	eachSeed(t, func(s scene) {
 		a, b, hub := s.addRelayedPair()
@@ -249,13 +250,13 @@ func TestHopLeavesANarrowPathOnceOthersHaveMended(t *testing.T) {
 		flow := s.fillFrames(a, b)[0]
 		var framing, narrow sim.Datagram
 		s.Net.Tap = func(d sim.Datagram) bool {
-			if d.From.Addr() != hub.Public || d.To.Addr() != b.Public || len(d.Data) <= 1380-28 {
+			if d.From.Addr() != hub.Public || d.To.Addr() != b.Public {
 				return true
 			}
-			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeData {
+			if h, _ := wire.ParseHeader(d.Data); isFrame(h) {
 				framing = d
 			}
-			return narrow.To.IsValid() && (d.From != narrow.From || d.To != narrow.To)
+			return len(d.Data) <= 1380-28 || narrow.To.IsValid() && (d.From != narrow.From || d.To != narrow.To)
 		}
 		s.run(20 * second)
 		narrow = framing
@@ -335,7 +336,7 @@ func TestRelayedPairStopsSlicingOnAWideHop(t *testing.T) {
 		s.run(200 * ms)
 		whole, before := 0, flow.Sent
 		s.Net.Tap = func(d sim.Datagram) bool {
-			if h, _ := wire.ParseHeader(d.Data); h.Type == wire.TypeData && d.From.Addr() == a.Public && len(d.Data) == 1300+2*wire.Overhead {
+			if h, _ := wire.ParseHeader(d.Data); isFrame(h) && d.From.Addr() == a.Public && len(d.Data) == 1300+wire.Overhead+wire.FrameOverhead {
 				whole++
 			}
 			return true

@@ -1,18 +1,20 @@
-# Open: relay frames that fit no path
+# Relay frames that fit no path
 
 **Found by** the `vlast` tester, a model. Script: `vlast-long-frames-slow-failover`. Promises B4, D5.
 
 The ends have `tun.mtu: 1440`, so the kernel fragments their frames. One end is a Nebula, and cannot take slices.
 
-## Open: fragments stay on a dead path
+## Fixed between Laneways: fragments stayed on a dead path
 
-Full-size packets are lost for as long as one path is dead, with b7a7fb0 too. The router hashes fragments by address alone, so no change of port moves them.
+Full-size packets were lost for as long as one path was dead. The router hashes fragments by address alone, so no change of port moves them.
 
-No fix is possible at our end. A frame holds one whole datagram of Nebula's, sealed end to end, and Nebula can put no pieces together but the kernel's.
+This entry used to say that no fix was possible, since Nebula can put no pieces together. That holds only for a hop with a Nebula at one end.
+Between two Laneways a frame is now [lane data](../relay-lanes.md), and crosses in pieces that the hop's receiver joins.
 
-Two Laneway ends [fit their frames](relayed-pair-fragments.md) to a Laneway relay. Behind a Nebula relay they do so only if the fragments' path dies, and so, by reading, stay on one that is lossy.
+**Left over.** On a hop to or from a Nebula, the kernel still fragments them. Two Laneway ends behind a Nebula relay fit their frames only if the fragments' path dies.
 
-**Test.** `TestFragmentedFramesLeaveADeadPath`, in `internal/sim`, an expected failure. Its network models that hash. The script's `--fragments` shows it on a real kernel.
+**Test.** `TestFramesThatFitNoPathLeaveADeadOne`, in `internal/sim`. Its network models that hash, and is now narrow from the start: it used to narrow
+under running traffic, which costs a lane 0.3 s. The script's `--fragments` shows it on a real kernel.
 
 ## Fixed: the first such frame slowed a failover
 
@@ -20,6 +22,6 @@ The hop's path died 0.1 s after the frame, at a round trip of 380 ms. The failov
 
 **Cause.** [Probes had become as long as frames](relay-stays-on-a-narrow-path.md), and are not fragmented. No spare passed one until a search had measured the width.
 
-**Fix.** Spares are proved at the tunnel's own size again, and [frames have a check of their own](relayed-tcp-stops-on-narrow-paths.md), which no failover waits for.
+**Fix.** Spares are proved at the tunnel's own size again, and the path MTU rises for frames only once a search has proved it.
 
 **Test.** `TestHopFailsOverThoughItsFramesFitNoPath`. The script now takes 1.6 s.
