@@ -37,25 +37,33 @@ func (k *driver) mayStripe() bool {
 // planStripes marks the lanes of view, which are by number, that streams are spread over.
 func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	s := &k.demand.striping
-	if s.wanted = k.mayStripe() && k.demand.streamed > 0 && k.scheduler != nil; !s.wanted {
-		s.policy.Pause()
-	}
-	s.active = false
+	s.wanted, s.active = k.mayStripe() && k.demand.streamed > 0, false
 	if !k.mayStripe() || k.scheduler == nil {
+		s.policy = stripe.Policy{}
 		return
 	}
 	s.lanes = s.lanes[:0]
 	for _, l := range k.lanes[1:] {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {
-			s.lanes = append(s.lanes, stripe.Lane{Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Goodput: l.txRate * (1 - l.loss())})
+			s.lanes = append(s.lanes, stripe.Lane{
+				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Goodput: l.txRate * (1 - l.loss()), Policed: l.overflows(),
+			})
 		}
 	}
-	shares := func(a, b int) bool { return k.scheduler.UsuallyShare(k.lanes[a].path, k.lanes[b].path) }
-	chosen := s.policy.Choose(s.lanes, shares, k.base().RTT.Min, now)
-	s.active = chosen != stripe.Set{}
-	for _, l := range s.lanes {
-		view[l.Number].Striped = chosen[l.Number]
+	queue := func(a, b int) bool { return k.scheduler.UsuallyShare(k.lanes[a].path, k.lanes[b].path) }
+	plan := s.policy.Choose(s.lanes, queue, k.base().RTT.Min, now)
+	for _, m := range plan.Merges {
+		k.lanes[m.To].MergeWindow(k.lanes[m.From].Lane)
 	}
+	s.active = plan.Striped != stripe.Set{}
+	for _, l := range s.lanes {
+		view[l.Number].Striped = plan.Striped[l.Number]
+	}
+}
+
+func (l *lane) overflows() bool {
+	window := l.Window()
+	return window.Unwarned()
 }
 
 // measureLags sets each Lag in view, which is by number, and returns the lanes' skew. A queue counts in a lag, but not in the skew, as it may soon drain.

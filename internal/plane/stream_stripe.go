@@ -64,3 +64,15 @@ func (w *writer) touchStripe(f *flow) {
 func (f *flow) stripeBroken() bool {
 	return slices.ContainsFunc(f.stripe, func(lw *legWindow) bool { return lw.sender.over() })
 }
+
+// MergeWindow adds another lane's window to l's, as its streams are to take l instead.
+func (l *Lane) MergeWindow(from *Lane) {
+	other, main := from.Window(), l.tx.Load()
+	l.tunnel.peer.streams.mu.Lock()
+	defer l.tunnel.peer.streams.mu.Unlock()
+	for _, s := range append([]*sender{main}, main.others()...) {
+		if lw := s.window.Load(); lw != nil {
+			lw.Window.Merge(&other.Controller)
+		}
+	}
+}

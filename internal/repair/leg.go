@@ -97,6 +97,9 @@ func (l *Leg) Plan(b *Batch, mtu int, now mono.Time) mono.Time {
 	}
 	l.checkSilence(b, mtu, now)
 	next := l.fill(b, mtu, now)
+	if l.turns.len() > 0 {
+		l.Window.SetConnections(float64(l.turns.len()))
+	}
 	flights := l.flights.all()
 	for i := len(flights) - l.unnumbered; i < len(flights); i++ {
 		flights[i].backlogged = l.turns.len() > 0

@@ -103,7 +103,7 @@ func (sub *subflow) ahead() uint64 {
 	var bytes float64
 	for _, other := range sub.stream.subflows {
 		if lead := sub.Lag - other.Lag - lagTolerance; lead > 0 && !other.Leg.silent() {
-			bytes += (lead + sub.Hold).Seconds() * other.Leg.Window.Capacity() / float64(max(1, other.Leg.turns.len()))
+			bytes += lead.Seconds() * other.Leg.Window.Capacity() / float64(max(1, other.Leg.turns.len()))
 		}
 	}
 	return uint64(bytes)

@@ -250,7 +250,7 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 		why, staying := Slow, m.loads[from.slot].goodput
 		if others := m.loads[from.slot].flows - l.Flows; others > l.Flows/sharedScore && s.sharing(m, i) && affords(s.moved, true, m.now) {
 			why, staying = Shared, m.worth(from, l.Flows, others)
-		} else if !turn || l.Striped && !l.Policed {
+		} else if !turn || l.Striped && !(l.Policed && calmRatio*l.Goodput < m.prior) {
 			continue
 		}
 		for _, c := range ready {

@@ -2,3 +2,16 @@ package window
 
 // Capacity returns the bytes a second that the leg would send if it had enough. Rate is only what it has had.
 func (c *Controller) Capacity() float64 { return c.pace() }
+
+// Merge adds the window of a leg that has the same bottleneck, and is to send no more.
+func (c *Controller) Merge(from *Controller) {
+	if c.state == unmeasured || c.rate == 0 {
+		return
+	}
+	c.size = min(c.size+from.rate*c.span(0), maxWindow)
+	c.rate, c.last, c.best = c.rate+from.rate, c.last+from.rate, c.best+from.rate
+	c.fair = newCubic(c.size)
+}
+
+// Unwarned reports whether the path has lately overflowed with hardly a queue, as at a policer.
+func (c *Controller) Unwarned() bool { return c.overflowing > 0 && c.delays.usual-c.queue.floor.value() < target/2 }
