@@ -50,7 +50,7 @@ type livenessState struct {
 	checked mono.Time
 	// overdue is armed while a relay request awaits any sign of life.
 	overdue *timer.Timer
-	// polls counts those that a lighthouse has sent since Activity.Heard was polledAfter.
+	// polls counts those sent since Activity.Heard was polledAfter.
 	polls       int
 	polledAfter mono.Time
 
@@ -121,7 +121,7 @@ func (l *liveness) schedule(t *hostmap.Tunnel, now mono.Time) {
 	livenessOf(t).check.Set(hostmap.OnGrid(now.Add(l.Self.Config.Timers.ConnectionAlive)))
 }
 
-// check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet.
+// check is Nebula's periodic look at a tunnel. An idle one costs no sealed packet, but for a rare poll.
 func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
 	if !l.trusted(t, now) {
@@ -139,7 +139,7 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 		l.lifecycle.closePeer(t.Peer, "inactive", now)
 		return
 	}
-	if absent(t) && now.Sub(act.Heard) >= l.Self.Config.Tunnels.InactivityTimeout {
+	if l.poll(t, now) {
 		l.lifecycle.closePeer(t.Peer, "no answer", now)
 		return
 	}
@@ -148,7 +148,6 @@ func (l *liveness) check(t *hostmap.Tunnel, now mono.Time) {
 		l.verify(t, hostmap.Unheard, now)
 	}
 	l.punch(t, spoke, now)
-	l.poll(t, now)
 	// An idle peer needs our new certificate too, before the old one ends or its CA is removed.
 	if heard || l.superseded(t) {
 		l.renew(t, now)
