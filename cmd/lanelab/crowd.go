@@ -35,6 +35,7 @@ through --events, by default all that the hub's binary can do:
   top      run laneway top on the hub
   scrape   fetch its metrics
   route    give it a route that concerns no peer
+  reload   have it read its config again
   path     kill one path of the eight
   upgrade  have it hand over to a new process
   crash    kill and restart it
@@ -64,7 +65,7 @@ anything of a closed tunnel. A large "crowd lag" means that this process was the
 	flags.DurationVar(&o.ChurnFor, "churn-for", time.Minute, "how long the churn lasts")
 	flags.DurationVar(&o.Patience, "patience", time.Minute, "the longest wait for all peers to be answered")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the paths and the peers (default fresh)")
-	flags.StringVar(&o.Profiles, "profiles", "", "save the hub's CPU profiles in this `directory`")
+	flags.StringVar(&o.Profiles, "profiles", "", "save the hub's CPU and heap profiles in this `directory`")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
 	return cmd
 }

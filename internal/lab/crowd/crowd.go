@@ -52,7 +52,7 @@ type Options struct {
 	ChurnFor time.Duration
 	Patience time.Duration // bounds each wait for the whole crowd
 
-	// Profiles, if set, is a directory for the hub's CPU profile of each event.
+	// Profiles, if set, is a directory for the hub's CPU and heap profiles of each event.
 	Profiles string
 	// Progress is given each event's result.
 	Progress func(Result)

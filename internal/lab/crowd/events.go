@@ -30,6 +30,7 @@ const (
 	Top       Event = "top"
 	Scrape    Event = "scrape"
 	Route     Event = "route"
+	Reload    Event = "reload"
 	PathDeath Event = "path"
 	Upgrade   Event = "upgrade"
 	Crash     Event = "crash"
@@ -40,11 +41,11 @@ const (
 
 // Events lists what may follow Arrive.
 func Events() []Event {
-	return []Event{Pinged, Idle, Top, Scrape, Route, PathDeath, Upgrade, Crash, Join, Churn, Leave}
+	return []Event{Pinged, Idle, Top, Scrape, Route, Reload, PathDeath, Upgrade, Crash, Join, Churn, Leave}
 }
 
 // NeedsLaneway reports whether the event uses the hub's API.
-func (e Event) NeedsLaneway() bool { return slices.Contains([]Event{Top, Upgrade, Leave}, e) }
+func (e Event) NeedsLaneway() bool { return slices.Contains([]Event{Top, Reload, Upgrade, Leave}, e) }
 
 const (
 	// quietAfter outlasts the liveness test that follows a tunnel's last packet.
@@ -56,7 +57,7 @@ const (
 func (r *run) happen(ctx context.Context, e Event) error {
 	return map[Event]func(context.Context) error{
 		Arrive: r.arrive, Pinged: r.steady, Idle: r.idle, PathDeath: r.pathDeath, Crash: r.crash, Join: r.join, Churn: r.churn, Leave: r.leave,
-		Top: r.command(r.top), Scrape: r.command(r.scrape), Route: r.command(r.addRoute), Upgrade: r.command(r.upgrade),
+		Top: r.command(r.top), Scrape: r.command(r.scrape), Route: r.command(r.addRoute), Reload: r.command(r.reload), Upgrade: r.command(r.upgrade),
 	}[e](ctx)
 }
 
@@ -128,6 +129,11 @@ func (r *run) scrape(ctx context.Context) error {
 // addRoute adds one that concerns no peer.
 func (r *run) addRoute(context.Context) error {
 	return r.hub.Host.AddRoute(netip.PrefixFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(r.random.Uint32())}), 32))
+}
+
+func (r *run) reload(ctx context.Context) error {
+	_, err := r.api().Reload(ctx)
+	return err
 }
 
 func (r *run) upgrade(ctx context.Context) error {

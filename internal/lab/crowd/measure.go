@@ -54,7 +54,7 @@ func (r *run) takeLoad() (worst load) {
 // measure runs an event, and records what it cost the hub and the crowd.
 func (r *run) measure(ctx context.Context, event func() error) error {
 	var profiling errgroup.Group
-	profiling.Go(func() error { return r.profile(ctx) })
+	profiling.Go(func() error { return r.profile(ctx, "cpu") })
 	watch(r.peers)
 	r.takeLoad()
 	start, process := time.Now(), r.hub.Process()
@@ -77,18 +77,19 @@ func (r *run) measure(ctx context.Context, event func() error) error {
 	r.result.add("s crowd lag", load.lag.Seconds())
 	r.result.Late = load.lag > pingGap/2
 	r.judgeDeliveries(r.peers)
-	return cmp.Or(cpuErr, err, profiling.Wait(), r.countTunnels(ctx))
+	return cmp.Or(cpuErr, err, profiling.Wait(), r.profile(ctx, "heap"), r.countTunnels(ctx))
 }
 
-func (r *run) profile(ctx context.Context) error {
+// profile saves one of a kind that the API knows. A CPU profile begins with the event, and a heap profile follows it.
+func (r *run) profile(ctx context.Context, kind string) error {
 	if r.Profiles == "" || !r.Laneway || r.result.Event == Upgrade {
 		return nil
 	}
-	data, err := r.api().Profile(ctx, "cpu", r.Watch/2)
+	data, err := r.api().Profile(ctx, kind, r.Watch/2)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(os.MkdirAll(r.Profiles, 0o755), os.WriteFile(filepath.Join(r.Profiles, string(r.result.Event)+".pprof"), data, 0o644))
+	return cmp.Or(os.MkdirAll(r.Profiles, 0o755), os.WriteFile(filepath.Join(r.Profiles, string(r.result.Event)+"."+kind+".pprof"), data, 0o644))
 }
 
 func (r *run) countTunnels(ctx context.Context) error {
