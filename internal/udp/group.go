@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -84,9 +85,11 @@ func sortingProgram(receivers uint32, lighthouse bool) []unix.SockFilter {
 // DiscardPunches empties the Punch socket. Nobody need wait on it, so the
 // keepalives of idle peers wake no thread.
 func (p *Ports) DiscardPunches() {
-	const most = 1 << 16 // more than fit its buffer, so a flood cannot keep the caller here
-	for range most {
-		if _, err := unix.Read(p.sockets[p.receivers+2].fd, make([]byte, 1)); err != nil {
+	const most = 1 << 16  // more than fit its buffer, so a flood cannot keep the caller here
+	var batch [64]mmsghdr // with no buffers, so that nothing is copied
+	for range most / len(batch) {
+		n, _, _ := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(p.sockets[p.receivers+2].fd), uintptr(unsafe.Pointer(&batch)), uintptr(len(batch)), unix.MSG_DONTWAIT, 0, 0)
+		if int(n) < len(batch) {
 			return
 		}
 	}
