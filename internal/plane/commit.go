@@ -52,7 +52,7 @@ type receiver struct {
 	used     instant
 }
 
-func newReceiver(l *Lane, s secret) *receiver {
+func newReceiver(l *Lane, s func() secret) *receiver {
 	return &receiver{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0)}
 }
 

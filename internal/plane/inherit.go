@@ -271,9 +271,9 @@ func (p *Plane) InheritTunnel(s *handover.Session, addrs []netip.Addr, filter *f
 	t.nebulaRx.inherit(s.Nebula.Recv, now)
 	t.cameBefore, t.lostBefore = t.Gaps()
 	if s.Offer != nil {
-		t.offer, spec.Offer = offer, offer
+		t.offer, t.base.send, t.base.recv = offer, s.Lanes[0].Send, s.Lanes[0].Recv
 		t.peerEpoch.Store(s.PeerEpoch)
-		t.prepareLanes(&spec, now)
+		t.prepareLanes(now)
 		if err := t.inheritLanes(s, ports, now); err != nil {
 			p.RemoveTunnel(t)
 			return nil, err

@@ -31,12 +31,12 @@ func derive(from []byte, label string) secret {
 // laneRoot returns the secret from which a direction's lane keys are derived: Noise's REKEY of Nebula's key, so
 // that this serves only the cipher. No message ever takes that nonce.
 func laneRoot(c config.Cipher, s secret) []byte {
-	k := newKey(c, s, false)
+	k := newKey(c, func() secret { return s }, false)
 	return k.Seal(nil, new(nonce).of(&k, math.MaxUint64), make([]byte, len(s)), nil)[:len(s)]
 }
 
-func legSecret(lane *secret, leg uint16) secret {
-	return derive(lane[:], string(binary.BigEndian.AppendUint16([]byte(labelLeg), leg)))
+func legSecret(lane *secret, leg uint16) func() secret {
+	return func() secret { return derive(lane[:], string(binary.BigEndian.AppendUint16([]byte(labelLeg), leg))) }
 }
 
 // must is for calls that fail only on a wrong key length, which secret rules out.
@@ -49,15 +49,20 @@ func must[T any](v T, err error) T {
 
 // key is one direction's AEAD.
 type key struct {
-	cipher.AEAD
+	*lazyCipher
 	littleEndian bool
 }
 
-func newKey(c config.Cipher, s secret, bulk bool) key {
-	if c == config.CipherChaChaPoly {
-		return key{must(chacha20poly1305.New(s[:])), true}
-	}
-	return key{gcm.New(&s, bulk), false}
+// newKey calls source when the key is used, on any thread, and perhaps again later.
+func newKey(c config.Cipher, source func() secret, bulk bool) key {
+	chacha := c == config.CipherChaChaPoly
+	return key{littleEndian: chacha, lazyCipher: &lazyCipher{expand: func() cipher.AEAD {
+		s := source()
+		if chacha {
+			return must(chacha20poly1305.New(s[:]))
+		}
+		return gcm.New(&s, bulk)
+	}}}
 }
 
 // batchFrom is the least number of bytes for which a call to the cipher library pays.
@@ -68,7 +73,7 @@ func (k *key) batcher(bytes int) gcm.Batcher {
 	if bytes < batchFrom {
 		return nil
 	}
-	return gcm.BatcherOf(k.AEAD)
+	return gcm.BatcherOf(k.keep())
 }
 
 // nonce is scratch space, kept by each thread so that it is not allocated per packet.

@@ -136,7 +136,13 @@ func (t *Tunnel) Base() *Lane { return t.base }
 func (t *Tunnel) Placer() *place.Placer { return &t.placer }
 
 // LanePSK returns the secret that binds a lane handshake to this tunnel.
-func (t *Tunnel) LanePSK() [32]byte { return t.lanePSK }
+func (t *Tunnel) LanePSK() [32]byte {
+	initiator, responder := t.send, t.recv
+	if !t.initiator {
+		initiator, responder = responder, initiator
+	}
+	return derive(slices.Concat(laneRoot(t.plane.cfg.Cipher, initiator), laneRoot(t.plane.cfg.Cipher, responder)), labelLanePSK)
+}
 
 // SetMTU makes packets longer than mtu cross in slices. Zero lifts the limit.
 func (t *Tunnel) SetMTU(mtu int) { t.mtu.Store(int32(mtu)) }

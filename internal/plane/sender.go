@@ -36,7 +36,7 @@ type sender struct {
 	line turn.Line[*sendBatch]
 }
 
-func newSender(l *Lane, s secret, first, limit uint64) *sender {
+func newSender(l *Lane, s func() secret, first, limit uint64) *sender {
 	snd := &sender{lane: l, key: newKey(l.tunnel.plane.cfg.Cipher, s, l.number != 0), limit: limit}
 	snd.line.Start(first)
 	snd.next.Store(first)

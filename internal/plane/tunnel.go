@@ -64,7 +64,6 @@ type Tunnel struct {
 	// These are set only if there was an offer.
 	controlTx *sender
 	controlRx *receiver
-	lanePSK   secret
 	epoch     *epoch
 	lanes     [1 + wire.MaxLanes]atomic.Pointer[Lane]
 	placer    place.Placer
@@ -126,15 +125,17 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	t.replaces = t.peer.primary != nil
 	p.peers.noticePause(now)
 	t.validation.paused.Store(p.peers.paused.Load())
-	t.path.Store(&spec.Path)
+	t.path.Store(new(spec.Path))
 	t.asleep.Store(true)
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
-	t.nebulaTx = newSender(t.base, spec.Send, wire.FirstCounter, nebulaLimit)
-	t.nebulaRx = newReceiver(t.base, spec.Recv)
+	t.nebulaTx = newSender(t.base, func() secret { return t.send }, wire.FirstCounter, nebulaLimit)
+	t.nebulaRx = newReceiver(t.base, func() secret { return t.recv })
 	t.nebulaRx.sequence.Start(wire.FirstCounter, 0, now)
 	t.nebulaRx.window.Start(wire.FirstCounter)
 	if spec.Offer != nil {
-		t.prepareLanes(&spec, now)
+		t.base.send, t.base.recv = t.derive(t.send, labelBaseLane), t.derive(t.recv, labelBaseLane)
+		t.base.Steer(spec.Path, 0)
+		t.prepareLanes(now)
 	}
 	if err := p.install(t, now); err != nil {
 		return nil, err
@@ -145,22 +146,22 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	return t, nil
 }
 
-func (t *Tunnel) prepareLanes(spec *TunnelSpec, now mono.Time) {
-	send, recv := laneRoot(t.plane.cfg.Cipher, spec.Send), laneRoot(t.plane.cfg.Cipher, spec.Recv)
-	t.controlTx = newSender(t.base, derive(send, labelControl), 0, nebulaLimit)
-	t.controlRx = newReceiver(t.base, derive(recv, labelControl))
-	t.base.send, t.base.recv = derive(send, labelBaseLane), derive(recv, labelBaseLane)
-	t.base.Steer(spec.Path, 0)
+// derive returns a secret for one direction, given Nebula's key for it.
+func (t *Tunnel) derive(from secret, label string) secret {
+	return derive(laneRoot(t.plane.cfg.Cipher, from), label)
+}
+
+func (t *Tunnel) prepareLanes(now mono.Time) {
+	t.controlTx = newSender(t.base, func() secret { return t.derive(t.send, labelControl) }, 0, nebulaLimit)
+	t.controlRx = newReceiver(t.base, func() secret { return t.derive(t.recv, labelControl) })
 	t.lanes[0].Store(t.base)
-	if !spec.Initiator {
-		t.lanePSK = derive(slices.Concat(recv, send), labelLanePSK)
-		t.epoch = t.plane.epochs.get(spec.Offer.Epoch)
+	if !t.initiator {
+		t.epoch = t.plane.epochs.get(t.offer.Epoch)
 		return
 	}
-	t.lanePSK = derive(slices.Concat(send, recv), labelLanePSK)
 	t.epoch = t.plane.epochs.get(0)
 	t.laneway.Store(true)
-	t.learnEpoch(spec.Offer.Epoch, now)
+	t.learnEpoch(t.offer.Epoch, now)
 }
 
 // RemoveTunnel removes t with its lanes and relay entries.
