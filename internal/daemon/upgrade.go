@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"os/exec"
@@ -183,7 +184,7 @@ func (d *process) rebuild(current *inForce, state *handover.State) (*parts, erro
 		return nil, err
 	}
 	p.heir, d.edge.stale = p.mesh.Expect(nil), true
-	if err := p.inherit(state); err != nil {
+	if err := p.inherit(state, state.EachPeer); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -198,9 +199,9 @@ func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce)
 	defer holdCollector()()
 	warmHeap(room)
 	paused := mono.Now()
-	install := func(state *handover.State) error {
+	install := func(state *handover.State, peers iter.Seq[*handover.Peer]) error {
 		d.edge.ports.InheritSendSockets(state.SendSockets)
-		return p.inherit(state)
+		return p.inherit(state, peers)
 	}
 	if err := old.TakeOver(d.Version, install); err != nil {
 		return nil, err
@@ -235,14 +236,14 @@ func warmHeap(bytes int) {
 	runtime.GC()
 }
 
-func (p *parts) inherit(state *handover.State) error {
+func (p *parts) inherit(state *handover.State, peers iter.Seq[*handover.Peer]) error {
 	var conntrack sync.WaitGroup
 	defer conntrack.Wait()
 	conntrack.Go(func() {
 		handover.InParts(state.Conntrack, func(part []handover.Conn) { p.firewall.Inherit(part, mono.Now()) })
 	})
 	p.dns.Inherit(state.Served, mono.Now())
-	if err := p.heir.Inherit(state, mono.Now()); err != nil {
+	if err := p.heir.Inherit(state, peers, mono.Now()); err != nil {
 		return err
 	}
 	p.dns.InheritSocket(state.DNS)

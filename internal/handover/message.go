@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 )
 
@@ -36,7 +37,12 @@ type Message struct {
 	Release string
 	// ReadsPacked says that the sender can read a State that is Packed, whose lists of flows follow the message.
 	ReadsPacked, Packed bool
+	// ReadsMore says that the sender can read a State in several messages. Each but the last has More, and each but the first only Peers.
+	ReadsMore, More bool
 }
+
+// peersPerMessage lets a successor install some peers while the next are encoded and decoded.
+const peersPerMessage = 128
 
 // bufferSize lets one process pack flows while the other unpacks them.
 const bufferSize = 64 << 10
@@ -47,6 +53,8 @@ type Stream struct {
 	writer *bufio.Writer
 	in     *gob.Decoder
 	out    *gob.Encoder
+	// readsMore is what the other end last said.
+	readsMore bool
 }
 
 // NewStream returns a Stream over a connection.
@@ -58,7 +66,18 @@ func NewStream(conn io.ReadWriter) *Stream {
 
 // Send writes a message.
 func (s *Stream) Send(m Message) error {
-	m.Version, m.ReadsPacked, m.Packed = Version, true, m.State != nil
+	for m.State != nil && s.readsMore && len(m.State.Peers) > peersPerMessage {
+		first := *m.State
+		first.Peers, m.State = first.Peers[:peersPerMessage], &State{Peers: first.Peers[peersPerMessage:]}
+		if err := s.send(Message{Step: m.Step, State: &first, More: true}); err != nil {
+			return err
+		}
+	}
+	return s.send(m)
+}
+
+func (s *Stream) send(m Message) error {
+	m.Version, m.ReadsPacked, m.ReadsMore, m.Packed = Version, true, true, m.State != nil
 	var lists []list
 	if m.Packed {
 		lists = slices.Collect(m.State.eachList)
@@ -96,7 +115,7 @@ func (s *Stream) Expect(step Step) (Message, error) {
 	case m.Step != step || step == StepSetup && m.Setup == nil || step == StepState && m.State == nil:
 		return m, fmt.Errorf("step %d of the handover is missing or incomplete", step)
 	}
-	if m.Packed && m.State != nil {
+	if s.readsMore = m.ReadsMore; m.Packed && m.State != nil {
 		for l := range m.State.eachList {
 			if err := l.read(s.reader); err != nil {
 				return m, fmt.Errorf("the flows of the handover are incomplete: %w", err)
@@ -104,4 +123,42 @@ func (s *Stream) Expect(step Step) (Message, error) {
 		}
 	}
 	return m, nil
+}
+
+// ReadPeers passes use the peers of a State that Expect has returned, followed by those that are yet to come.
+// If those break off, use sees only the first of them, and ReadPeers fails.
+func (s *Stream) ReadPeers(m Message, use func(iter.Seq[*Peer]) error) error {
+	const readAhead = 16
+	var broken error
+	states := make(chan *State, readAhead)
+	go func() {
+		defer close(states)
+		for states <- m.State; m.More; states <- m.State {
+			if m, broken = s.Expect(StepState); broken != nil {
+				return
+			}
+		}
+	}()
+	err := use(func(yield func(*Peer) bool) {
+		for state := range states {
+			for p := range state.EachPeer {
+				if !yield(p) {
+					return
+				}
+			}
+		}
+	})
+	for range states { // the sender reads no refusal until it has written them all
+		continue
+	}
+	return cmp.Or(broken, err)
+}
+
+// EachPeer yields the Peers in order.
+func (s *State) EachPeer(yield func(*Peer) bool) {
+	for i := range s.Peers {
+		if !yield(&s.Peers[i]) {
+			return
+		}
+	}
 }

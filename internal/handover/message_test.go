@@ -87,7 +87,7 @@ func TestTheReleasedFormatIsRead(t *testing.T) {
 // packed returns a message with every field of its State set, and its bytes.
 func packed(t testing.TB) (Message, []byte) {
 	var b bytes.Buffer
-	m, s := Message{Version: Version, Step: StepState, ReadsPacked: true, Packed: true}, NewStream(&b)
+	m, s := Message{Version: Version, Step: StepState, ReadsPacked: true, ReadsMore: true, Packed: true}, NewStream(&b)
 	fill(reflect.ValueOf(&m.State).Elem(), "State")
 	if err := s.Send(m); err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package mesh
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/slackhq/nebula/cert"
@@ -19,14 +20,19 @@ import (
 func (m *Mesh) Certs() []handover.Cert {
 	var certs []handover.Cert
 	for _, t := range m.table.All() {
-		certs = append(certs, saveCert(t.Cert.Cert))
+		certs = append(certs, saveCert(t))
 	}
 	return certs
 }
 
-func saveCert(c cert.Certificate) handover.Cert {
-	raw, _ := c.MarshalForHandshakes() // it was read from that form
-	return handover.Cert{Version: uint8(c.Version()), Raw: string(raw), PublicKey: string(c.PublicKey())}
+// saveCert keeps its result, so that Certs spares Save the work.
+func saveCert(t *hostmap.Tunnel) handover.Cert {
+	saved := hostmap.StateOf[handover.Cert](t)
+	if c := t.Cert.Cert; saved.Raw == "" {
+		raw, _ := c.MarshalForHandshakes() // it was read from that form
+		*saved = handover.Cert{Version: uint8(c.Version()), Raw: string(raw), PublicKey: string(c.PublicKey())}
+	}
+	return *saved
 }
 
 // Save is in place of Close, and tells no peer. Neither the Mesh nor its Plane may be used again.
@@ -39,6 +45,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 	state := &handover.State{Epoch: saver.Epoch, Waiting: saver.Waiting(), Fragmented: saver.Fragmented, Resolved: m.discovery.SaveNames()}
 	m.nebulaPaths.Save(state, now)
 	state.FirstCalls = m.dialer.SaveFirstDials(now)
+	state.Peers = slices.Grow(state.Peers, len(peers))
 	var relayed []handover.Peer
 	for _, p := range peers {
 		saved := handover.Peer{Order: saver.Order(p.Tunnels()[0].Tunnel)}
@@ -64,7 +71,7 @@ func (m *Mesh) Save(now mono.Time) *handover.State {
 
 func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) handover.Tunnel {
 	saved := handover.Tunnel{
-		Cert: saveCert(t.Cert.Cert), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
+		Cert: saveCert(t), OwnVersion: uint8(t.Own.Cert.Version()), OwnFingerprint: t.Own.Fingerprint,
 		Unconfirmed: t.Stage() == hostmap.Unconfirmed, Closing: t.Stage() == hostmap.Closing, Age: now.Sub(t.Created), RTT: t.RoundTrip(),
 		Session: saver.Session(t.Tunnel),
 	}
@@ -80,8 +87,14 @@ func (m *Mesh) saveTunnel(t *hostmap.Tunnel, saver *plane.Saver, now mono.Time) 
 // Successor puts another process's tunnels into a new Mesh, in three steps. Only the last sends anything.
 type Successor struct {
 	*Mesh
-	verified map[handover.Cert]*pki.Peer // nil for one that cannot be read
+	verified map[handover.Cert]verifiedCert
 	tunnels  []inherited
+}
+
+// verifiedCert is zero for one that cannot be read.
+type verifiedCert struct {
+	peer   *pki.Peer
+	filter *firewall.Peer
 }
 
 type inherited struct {
@@ -92,7 +105,7 @@ type inherited struct {
 
 // Expect checks the signatures of certificates that Inherit is likely to meet.
 func (m *Mesh) Expect(certs []handover.Cert) *Successor {
-	h := &Successor{Mesh: m, verified: map[handover.Cert]*pki.Peer{}}
+	h := &Successor{Mesh: m, verified: map[handover.Cert]verifiedCert{}, tunnels: make([]inherited, 0, len(certs))}
 	for _, c := range certs {
 		h.verify(c)
 	}
@@ -100,24 +113,26 @@ func (m *Mesh) Expect(certs []handover.Cert) *Successor {
 }
 
 // verify leaves trust and expiry to the liveness check, which knows whether they end a tunnel, and tells the peer.
-func (h *Successor) verify(saved handover.Cert) *pki.Peer {
-	peer, known := h.verified[saved]
+func (h *Successor) verify(saved handover.Cert) (*pki.Peer, *firewall.Peer) {
+	v, known := h.verified[saved]
 	if !known {
 		if c, err := h.self.Identity.Claimed(cert.Version(saved.Version), []byte(saved.Raw), []byte(saved.PublicKey)); err == nil {
-			peer, _ = h.self.Identity.Readmit(c)
+			if v.peer, _ = h.self.Identity.Readmit(c); v.peer != nil {
+				v.filter = firewall.PeerOf(v.peer)
+			}
 		}
-		h.verified[saved] = peer
+		h.verified[saved] = v
 	}
-	return peer
+	return v.peer, v.filter
 }
 
-// Inherit installs the tunnels. It leaves out those whose port or relay is gone.
-func (h *Successor) Inherit(state *handover.State, now mono.Time) error {
+// Inherit installs the tunnels of peers, which may come later than the rest of the state. It leaves out those whose port or relay is gone.
+func (h *Successor) Inherit(state *handover.State, peers iter.Seq[*handover.Peer], now mono.Time) error {
 	h.plane.Inherit(state)
 	h.discovery.InheritNames(state.Resolved)
 	h.nebulaPaths.Inherit(state, now)
-	for i := range state.Peers {
-		p, before := &state.Peers[i], len(h.tunnels)
+	for p := range peers {
+		before := len(h.tunnels)
 		for j := range p.Tunnels {
 			if err := h.install(&p.Tunnels[j], p, now); err != nil {
 				return fmt.Errorf("inherit the tunnel with index %d: %w", p.Tunnels[j].Session.LocalIndex, err)
@@ -146,11 +161,12 @@ func (h *Successor) HoldsUntrusted() bool {
 }
 
 func (h *Successor) install(saved *handover.Tunnel, of *handover.Peer, now mono.Time) error {
-	peer, l := h.verify(saved.Cert), h.self
+	l := h.self
+	peer, filter := h.verify(saved.Cert)
 	if peer == nil {
 		return nil
 	}
-	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, firewall.PeerOf(peer), len(l.Ports), now)
+	pt, err := h.plane.InheritTunnel(&saved.Session, peer.Addrs, filter, len(l.Ports), now)
 	if errors.Is(err, plane.ErrNoWay) {
 		return nil
 	} else if err != nil {

@@ -23,7 +23,7 @@ func (h *Host) Inherit(state *handover.State, pause time.Duration) (err error) {
 	h.Start()
 	h.Do(func(m *mesh.Mesh, now mono.Time) {
 		heir := m.Expect(nil)
-		if err = heir.Inherit(state, now); err == nil {
+		if err = heir.Inherit(state, state.EachPeer, now); err == nil {
 			heir.Resume(now)
 		}
 	})

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -43,15 +44,15 @@ func Join() (*Predecessor, error) {
 	return p, nil
 }
 
-// TakeOver has the old process stop, and gives its state to install, which must send
+// TakeOver has the old process stop, and gives its state and peers to install, which must send
 // nothing. If it returns nil, the sessions belong to this process.
-func (p *Predecessor) TakeOver(release string, install func(*handover.State) error) error {
+func (p *Predecessor) TakeOver(release string, install func(*handover.State, iter.Seq[*handover.Peer]) error) error {
 	m, err := p.answer(handover.Message{Step: handover.StepReady, Release: release})
 	if err != nil {
 		return err
 	}
 	attach(m.State, p.line.incoming)
-	if err := install(m.State); err != nil {
+	if err := p.stream.ReadPeers(m, func(peers iter.Seq[*handover.Peer]) error { return install(m.State, peers) }); err != nil {
 		return err
 	}
 	_, err = p.answer(handover.Message{Step: handover.StepRestored})
