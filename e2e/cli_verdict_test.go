@@ -106,11 +106,30 @@ func TestTransfersThatOverfillTheirQueuesAsTheyBeginAreNoLaneLoss(t *testing.T) 
 
 func TestVerdictOnLightLossOverALongPath(t *testing.T) {
 	t.Parallel()
-	_, server, client := newPair(t, lab.Options{Plain: true, Path: lab.Path{Delay: 20 * time.Millisecond, Loss: 0.002}}, ours, ours)
+	unrepaired := software(t, ours)
+	unrepaired.Settings = lab.Settings{"lanes.windows": false}
+	_, nodes := newFleet(t, lab.Options{Plain: true, Path: lab.Path{Delay: 20 * time.Millisecond, Loss: 0.002}}, software(t, ours), unrepaired)
+	server, client := nodes[0], nodes[1]
 	server.reach(client, patience)
 	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 8, Congestion: "cubic"}, traffic.UDPOptions{}).finish()
 	server.awaitVerdict(client, "path_loss", `^Sending .* loses 0\.[0-4]\d*%`)
 	client.awaitVerdict(server, "path_loss", `^Receiving .* loses 0\.[0-4]\d*%`)
+}
+
+func TestRepairedLossIsShownButNotBlamed(t *testing.T) {
+	t.Parallel()
+	path := lab.Path{Rate: 60 * lab.Mbit, Delay: 20 * time.Millisecond, Queue: 40 * time.Millisecond, Loss: 0.005}
+	_, server, client := newPair(t, lab.Options{Plain: true, Path: path}, ours, ours)
+	server.reach(client, patience)
+	defer startLoad(t, server.v4(), client.v4(), traffic.BulkOptions{Streams: 1, Congestion: "cubic"}, traffic.UDPOptions{}).finish()
+	server.awaitVerdict(client, "one_connection", "^Sending .* which is full")
+	eventually(t, patience, func() error {
+		peer := commandJSON[api.Status](server, "status", client.Host.Name).Peers[0]
+		if peer.TxLoss < 0.002 || !slices.ContainsFunc(peer.Lanes, func(l api.Lane) bool { return l.TxRepaired > 0 && l.WindowBytes > 0 && l.WindowRate > 0 }) {
+			return fmt.Errorf("the status is %+v", peer)
+		}
+		return nil
+	})
 }
 
 // The writer keeps to a rate, as one that reads a slow disk does.

@@ -52,7 +52,7 @@ func command() *cobra.Command {
 	f.Uint64Var(&o.firstSeed, "first-seed", 1, "the first of them")
 	f.IntVarP(&o.jobs, "jobs", "j", 8, "how many run at once")
 	f.StringVar(&o.algorithm, "tcp", "", "cubic or bbr (default cubic, but random draws one)")
-	f.BoolVar(&o.windows, "windows", false, "set lanes.windows on every host")
+	f.BoolVar(&o.windows, "windows", true, "lanes.windows, on every host")
 	f.BoolVar(&o.each, "each", false, "print a row for each seed too")
 	f.BoolVarP(&o.verbose, "verbose", "v", false, "run only the first seed, with a timeline and the daemons' logs")
 	f.StringVar(&o.subject, "subject", string(bench.Laneway), "whose timeline -v prints: laneway, bare or ideal")
@@ -62,7 +62,7 @@ func command() *cobra.Command {
 
 func (o *options) scenario(c *bench.Case, seed uint64) *bench.Scenario {
 	s := c.Scenario(seed, tcp.Algorithm(o.algorithm))
-	s.Windows = o.windows
+	s.NoWindows = !o.windows
 	return s
 }
 

@@ -250,8 +250,7 @@ type Lanes struct {
 	Open     LaneOpen
 	Ports    PortRange // local ports; the zero value lets the kernel choose
 	// Windows gives each lane a window and repairs its losses. At 0.1% loss, transfers then fill 90% of their paths in place of 20%.
-	// It is off because it costs up to 40% more CPU for each byte, and some failovers stall TCP for longer with it.
-	// Turn it on at both ends of a path that loses at random. See journal/repair.md.
+	// Turned off at either end, it leaves each transfer to its own TCP's congestion control. See journal/repair.md.
 	Windows bool
 	// Stripe spreads each TCP transfer over all lanes while there are fewer transfers than paths, so one connection fills eight paths in place of one.
 	// It is off because a flow then no longer keeps to one lane, and it costs CPU. Turn it on at the sender where single connections are the limit. See journal/striping.md.
@@ -303,6 +302,6 @@ func Default() *Config {
 		Logging: Logging{Level: slog.LevelInfo},
 		Stats:   Stats{Type: StatsNone, Protocol: "tcp", Prefix: "nebula"},
 		Fleet:   Fleet{SharedRules: true},
-		Lanes:   Lanes{Count: 8, Open: OpenOnDemand},
+		Lanes:   Lanes{Count: 8, Open: OpenOnDemand, Windows: true},
 	}
 }

@@ -20,7 +20,6 @@ type demand struct {
 	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
 	extra    int
 	replaced mono.Time
-	streams  streamNeed
 	striping striping
 
 	// spread says that light flows add up to more than one path may carry.
@@ -103,7 +102,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
 		Streams: k.host.Streams, Frames: true,
 	}
-	k.directStreams(now)
+	k.directStreams()
 	if g.declare(hello); k.tunnel.Initiator() {
 		next = min(next, k.lead(now))
 		hello.Opened, hello.Closed = k.opener.opened, k.opener.closed

@@ -91,7 +91,7 @@ func TestClosedLanesResumeOnTheirPaths(t *testing.T) {
 func TestTransfersGiveWayOnlyIfAsked(t *testing.T) {
 	for _, on := range []bool{false, true} {
 		eachSeed(t, 2, sim.Link{Delay: ms / 2, Rate: 50e6, Queue: 50 * ms}, func(s scene) {
-			s.a.Config.Lanes.GiveWay = on
+			s.a.Config.Lanes.GiveWay, s.a.Config.Lanes.Windows = on, false
 			s.start()
 			s.transfers(2)
 			s.w.Run(2 * second)

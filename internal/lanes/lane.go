@@ -247,7 +247,8 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 		// The mark was set, and the report sent, up to an interval late. After a timeout, reports may have been lost (Karn).
 		if !l.path.MayHaveFailed(now) {
 			l.took, l.timed = now.Sub(l.markedAt), now
-			l.path.RTT.Bound(l.took-path.MaxAckDelay-delay, l.took+path.MaxAckDelay)
+			// A mark that was set at the last report may be of a burst that had left long before.
+			l.path.RTT.Bound(l.took-path.MaxAckDelay-delay, max(l.took, now.Sub(l.unacked.oldest(l.mark-1, now)))+path.MaxAckDelay)
 		}
 		l.markedAt = 0
 	}

@@ -75,12 +75,20 @@ func (f *busyFleet) pull(client *sim.Host, rng *rand.Rand) {
 	})
 }
 
+// mayBeUDP leaves out lane control, and the chunks and acknowledgements of streams, which have any length.
+func mayBeUDP(datagram []byte) bool {
+	h, _ := wire.ParseHeader(datagram)
+	if h.IsLaneFrame() || h.Type == wire.TypeData && h.Subtype == wire.SubtypeRelayFrame {
+		return mayBeUDP(datagram[h.ClearLen():])
+	}
+	return h.Type != wire.TypeLaneControl && !h.IsChunk() && (h.Type != wire.TypeLaneData || h.Subtype.PayloadType() != wire.PayloadAck)
+}
+
 // lastOn runs for a time, and returns how far into it each flow last sent on a link.
 func (f *busyFleet) lastOn(link int, span time.Duration) []time.Duration {
 	last, began := make([]time.Duration, len(f.flows)), f.Elapsed()
 	f.Net.Tap = func(d sim.Datagram) bool {
-		h, _ := wire.ParseHeader(d.Data)
-		if i, ok := f.byLength[len(d.Data)]; ok && h.Type != wire.TypeLaneControl && f.Net.LinkOf(d.From, d.To) == link {
+		if i, ok := f.byLength[len(d.Data)]; ok && mayBeUDP(d.Data) && f.Net.LinkOf(d.From, d.To) == link {
 			last[i] = f.Elapsed() - began
 		}
 		return true

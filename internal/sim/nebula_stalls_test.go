@@ -57,7 +57,11 @@ func TestTransferToNebulaResumesInTimeAfterAnOutage(t *testing.T) {
 // The fifth retry is by then too old to be sent again.
 func TestTransferResumesInTimeAfterALongerOutage(t *testing.T) {
 	eachPair(t, func(s scene, ours, peer *sim.Host) {
-		knownbug.Always(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms))
+		expect := knownbug.Always
+		if !peer.Nebula { // the wait for a window lengthens TCP's timeout, so that the retry may be young enough
+			expect = knownbug.Sometimes
+		}
+		expect(s, "slow-after-an-outage", s.overdueAfterAnOutage(ours, peer, 9500*ms))
 	})
 }
 

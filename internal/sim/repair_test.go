@@ -12,7 +12,6 @@ import (
 // withWindows runs a scenario on hosts that have two transfers of some seconds each way.
 func withWindows(t *testing.T, link sim.Link, scenario func(s scene, a, b *sim.Host, transfers []*sim.Transfer)) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
 		s.Net.SetAll(link)
 		s.startAll()
 		var transfers []*sim.Transfer
@@ -75,7 +74,6 @@ func TestStreamsOutliveFaults(t *testing.T) {
 func TestRepairsCountAgainstARateCap(t *testing.T) {
 	const rate = 20e6
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
 		a.Config.Listen.RateCaps = []config.RateCap{{Ranges: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}, Rate: rate}}
 		s.Net.SetAll(sim.Link{Rate: 100e6, Delay: 20 * ms, Queue: 20 * ms, Loss: 0.005})
 		s.startAll()
@@ -93,33 +91,8 @@ func TestRepairsCountAgainstARateCap(t *testing.T) {
 	})
 }
 
-func TestTransfersAreStreamsOnlyWhereTCPCannotFillThePath(t *testing.T) {
-	for name, c := range map[string]struct {
-		link    sim.Link
-		streams bool
-	}{
-		"short":   {sim.Link{Rate: 50e6, Delay: ms / 2, Queue: 10 * ms}, false},
-		"long":    {sim.Link{Rate: 50e6, Delay: 5 * ms, Queue: 10 * ms}, true},
-		"lossy":   {sim.Link{Rate: 200e6, Delay: ms, Queue: 10 * ms, Loss: 0.02}, true},
-		"policed": {sim.Link{Rate: 50e6, Delay: ms / 2, Queue: 10 * ms, Policer: true}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withPair(t, false, func(s scene, a, b *sim.Host) {
-				a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
-				s.Net.SetAll(c.link)
-				s.startAll()
-				s.AddTransfer(a, b, sim.TransferOptions{})
-				s.run(2 * second)
-				_, streams := s.Until(100*ms, ms, func() bool { return a.PlaneStats().StreamBytesOut > 0 })
-				s.want(streams == c.streams, "the transfer is a stream: %t", streams)
-			})
-		})
-	}
-}
-
 func TestQueueOfAFastPathDoesNotHoldUpASlowOne(t *testing.T) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
-		a.Config.Lanes.Windows, b.Config.Lanes.Windows = true, true
 		s.Net.SetAll(sim.Link{Rate: 60e6, Delay: 20 * ms, Queue: 20 * ms})
 		s.startAll()
 		tr := s.AddTransfer(a, b, sim.TransferOptions{})

@@ -47,8 +47,8 @@ type Scenario struct {
 	Quota int
 	// Nebula makes the receivers act as Nebula hosts.
 	Nebula bool
-	// Windows sets lanes.windows on every host.
-	Windows bool
+	// NoWindows turns lanes.windows off on every host.
+	NoWindows bool
 	// Stripe sets lanes.stripe on every host.
 	Stripe bool
 	// OneLink gives the ideal one path in place of all.

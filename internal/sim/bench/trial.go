@@ -105,7 +105,7 @@ func (t *trial) build() {
 func (t *trial) addHost(name string, site *sim.Site, clocks *rand.Rand) *sim.Host {
 	h := t.AddHost(name)
 	h.Site, h.Coalesce, h.ControlTime, h.Config.Tun.MTU = site, coalesce, controlTime, tunnelMTU
-	h.Config.Lanes.Windows = t.Windows
+	h.Config.Lanes.Windows = !t.NoWindows
 	h.Config.Lanes.Stripe = t.Stripe
 	h.Clock = sim.Clock{Ahead: time.Duration(clocks.Int64N(int64(time.Hour))), Drift: maxDrift * (2*clocks.Float64() - 1)}
 	return h

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// windowed returns the scenario of a case, with lanes.windows on, cut short at some time.
+// windowed returns the scenario of a case, cut short at some time.
 func windowed(name string, end time.Duration) *Scenario {
 	s := Cases[slices.IndexFunc(Cases, func(c Case) bool { return c.Name == name })].Scenario(1, "")
-	s.Windows, s.End = true, end
+	s.End = end
 	return s
 }
 
