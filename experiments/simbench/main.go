@@ -24,6 +24,7 @@ type options struct {
 	firstSeed     uint64
 	algorithm     string
 	verbose, each bool
+	pinned        bool
 	windows       bool
 	subject       string
 	profile       string
@@ -53,6 +54,7 @@ func command() *cobra.Command {
 	f.IntVarP(&o.jobs, "jobs", "j", 8, "how many run at once")
 	f.StringVar(&o.algorithm, "tcp", "", "cubic or bbr (default cubic, but random draws one)")
 	f.BoolVar(&o.windows, "windows", true, "lanes.windows, on every host")
+	f.BoolVar(&o.pinned, "pinned", false, "leave lanes.stripe off in the cases that set it")
 	f.BoolVar(&o.each, "each", false, "print a row for each seed too")
 	f.BoolVarP(&o.verbose, "verbose", "v", false, "run only the first seed, with a timeline and the daemons' logs")
 	f.StringVar(&o.subject, "subject", string(bench.Laneway), "whose timeline -v prints: laneway, bare or ideal")
@@ -63,6 +65,7 @@ func command() *cobra.Command {
 func (o *options) scenario(c *bench.Case, seed uint64) *bench.Scenario {
 	s := c.Scenario(seed, tcp.Algorithm(o.algorithm))
 	s.NoWindows = !o.windows
+	s.Stripe = s.Stripe && !o.pinned
 	return s
 }
 

@@ -37,7 +37,7 @@ func (k *driver) mayStripe() bool {
 // planStripes marks the lanes of view, which are by number, that streams are spread over.
 func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	s := &k.demand.striping
-	s.wanted, s.active = k.mayStripe() && k.demand.streamed > 0, false
+	s.wanted, s.active = k.mayStripe() && k.demand.streamed > 0 && !s.policy.Blind(), false
 	if !k.mayStripe() || k.scheduler == nil {
 		s.policy = stripe.Policy{}
 		return
@@ -45,8 +45,9 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	s.lanes = s.lanes[:0]
 	for _, l := range k.lanes[1:] {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {
+			window := l.Window()
 			s.lanes = append(s.lanes, stripe.Lane{
-				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Goodput: l.txRate * (1 - l.loss()), Policed: l.overflows(),
+				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Unwarned(),
 			})
 		}
 	}
@@ -59,11 +60,6 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	for _, l := range s.lanes {
 		view[l.Number].Striped = plan.Striped[l.Number]
 	}
-}
-
-func (l *lane) overflows() bool {
-	window := l.Window()
-	return window.Unwarned()
 }
 
 // measureLags sets each Lag in view, which is by number, and returns the lanes' skew. A queue counts in a lag, but not in the skew, as it may soon drain.

@@ -2,7 +2,7 @@
 // How much each of those lanes then takes is up to its window: see repair.Subflow. It has no clock or lock.
 //
 // Transfers are striped while they are fewer than the lanes that have a bottleneck of their own. Probes only suggest which those are:
-// separate queues may stay equally long, and a policer has none. So a trial leaves out half of the lanes that may share, and gives their
+// separate queues may stay equally long, and a policer has none. So a trial leaves out the lanes that may share another's, and gives their
 // windows to the rest. At one bottleneck that changes nothing, whoever else is there. At two it costs goodput, and is undone.
 // journal/striping.md has the options that lost.
 package stripe
@@ -21,10 +21,10 @@ const (
 	maxLag = 120 * time.Millisecond
 	// Rates show a change of lanes within settleRTTs, and at least minSettle.
 	settleRTTs, minSettle = 8, 200 * time.Millisecond
-	// After a trial that failed, the next waits for a back-off between these.
-	minBackoff, maxBackoff = 4 * time.Second, 2 * time.Minute
-	// policerMemory is how long a lane stays out with no probe to confirm that it still shares.
-	policerMemory = 30 * time.Second
+	// A trial's verdict stands for a time between these, which grows each time that it is the same.
+	minTerm, maxTerm = 5 * time.Second, 2 * time.Minute
+	// keptShare of the goodput of the lanes that are left out must move to the rest. Of two equal policers, one lane gets half.
+	keptShare = 0.55
 )
 
 // Lane is one that transfers may take.
@@ -34,7 +34,8 @@ type Lane struct {
 	Lag time.Duration
 	// Transfers counts those that would take it if none were striped.
 	Transfers int
-	Goodput   float64
+	// Sent counts its datagrams, but for repairs.
+	Sent uint64
 	// Policed says that it has lately been limited by loss, with too little queue for probes to show.
 	Policed bool
 }
@@ -52,17 +53,34 @@ type Plan struct {
 	Merges  []Merge
 }
 
+// verdict is what a trial has found of the lanes that it left out.
+type verdict uint8
+
+const (
+	untried verdict = iota
+	shared
+	apart
+)
+
 // Policy serves one direction of one tunnel. Its zero value is ready for use.
 type Policy struct {
-	// redundant lanes are left out, as another has their bottleneck.
-	redundant Set
-	// policedUntil is until when all are taken to share, once a trial has begun that no probe suggested.
-	policedUntil mono.Time
+	// out has the lanes that are left out. blind says that no probe suggested it, so that all without a transfer stay out until the verdict lapses.
+	out   Set
+	blind bool
+	// needed is the goodput that the trial must keep, or 0 if there is none.
+	needed float64
 	// due is when the trial ends, or else when the next may begin.
 	due mono.Time
-	// needed is the goodput that the trial must keep, or 0 if there is none.
-	needed  float64
-	backoff time.Duration
+
+	verdict verdict
+	term    time.Duration
+	lapses  mono.Time
+
+	// meter has run since the lanes began to seem shared, or since the trial's first quarter.
+	meter meter
+	// policed is when each lane last was.
+	policed [1 + wire.MaxLanes]mono.Time
+
 	// crowded is when two lanes last seemed to share, or there were not count of them.
 	crowded mono.Time
 	count   int
@@ -73,78 +91,111 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 	if len(lanes) < 2 {
 		return plan
 	}
-	mayShare := func(a, b Lane) bool {
-		return queue(a.Number, b.Number) || now < p.policedUntil || (a.Policed || b.Policed) && !p.redundant[a.Number]
-	}
-	quickest := slices.MinFunc(lanes, func(a, b Lane) int { return cmp.Compare(a.Lag, b.Lag) }).Lag
-	distinct, doubles := make([]Lane, 0, wire.MaxLanes), make([]Lane, 0, wire.MaxLanes)
 	var transfers int
-	var goodput float64
-	var redundant Set
-	slices.SortStableFunc(lanes, func(a, b Lane) int { return cmp.Compare(p.rank(b), p.rank(a)) })
-	for _, l := range lanes {
-		transfers, goodput = transfers+l.Transfers, goodput+l.Goodput
-		switch {
-		case l.Lag-quickest > maxLag:
-		case !slices.ContainsFunc(distinct, func(other Lane) bool { return mayShare(l, other) }):
-			distinct = append(distinct, l)
-		case p.redundant[l.Number]:
-			redundant[l.Number] = true
-		default:
-			doubles = append(doubles, l)
+	for i, l := range lanes {
+		if transfers += l.Transfers; l.Policed {
+			p.policed[l.Number] = now
 		}
+		lanes[i].Policed = now < p.policed[l.Number].Add(minTerm) && p.policed[l.Number] != 0
 	}
-	refuted := p.needed == 0 && p.backoff > 0 && redundant == Set{} && lanes[0].Policed
-	if len(distinct) != len(lanes) && !refuted || len(lanes) != p.count {
-		p.crowded, p.count = now, len(lanes)
+	if p.needed == 0 && now >= p.lapses {
+		p.blind = false
 	}
-	used, settle := append(distinct, doubles...), max(minSettle, settleRTTs*rtt)
-	returned := redundant != p.redundant // with its own queue gone, a lane has proved to be apart
-	switch p.redundant = redundant; {
+	count := len(lanes)
+	lanes, returned := p.inUse(lanes, queue)
+	merges, goodput := suspects(lanes, queue), p.meter.rate(lanes, now)
+	if refuted := p.verdict == apart && now < p.lapses; len(lanes) != count || count != p.count || merges != nil && !refuted {
+		p.crowded, p.count = now, count
+	}
+	switch settle := max(minSettle, settleRTTs*rtt); {
 	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed):
-		p.backoff = min(max(4*p.backoff, minBackoff), maxBackoff)
-		p.redundant, p.policedUntil, p.needed, p.due = Set{}, 0, 0, now.Add(p.backoff)
-	case len(doubles) == 0 && p.needed > 0 && now >= p.due:
-		p.needed, p.backoff = 0, p.backoff/4
-	case len(doubles) == 0 && p.needed == 0 || transfers == 0:
-		p.needed, p.due = 0, max(p.due, now.Add(2*settle)) // the scheduler may yet part the next two
+		p.conclude(apart, now)
+		p.out, p.blind, p.due = Set{}, false, p.lapses
+	case p.needed > 0 && now >= p.due:
+		p.conclude(shared, now)
+	case p.needed > 0 && p.due.Sub(now) > settle*3/4: // a policer's bucket lets the first burst through
+		p.meter.start(lanes, now)
+	case p.needed > 0:
+	case merges == nil || transfers == 0 || returned || p.due == 0 || p.due.Sub(now) > 2*settle:
+		p.meter.start(lanes, now)
+		p.due = max(p.due, now.Add(2*settle)) // the scheduler may part the next two by then
 	case now >= p.due:
-		plan.Merges, p.due = p.try(used, len(distinct), mayShare, goodput), now.Add(settle)
-		if slices.ContainsFunc(plan.Merges, func(m Merge) bool { return !queue(m.From, m.To) }) {
-			p.policedUntil = now.Add(policerMemory)
+		for _, m := range merges {
+			p.out[m.From], p.blind = true, p.blind || !queue(m.From, m.To)
 		}
+		moved := p.meter.rate(slices.DeleteFunc(slices.Clone(lanes), func(l Lane) bool { return !p.out[l.Number] }), now)
+		plan.Merges, p.needed, p.due = merges, max(1, goodput-(1-keptShare)*moved), now.Add(settle)
+		p.meter.start(lanes, now)
 	}
-	if used = slices.DeleteFunc(used, func(l Lane) bool { return p.redundant[l.Number] }); len(used) > max(transfers, 1) {
-		for _, l := range used {
-			plan.Striped[l.Number] = true
+	if len(lanes)-len(plan.Merges) > max(transfers, 1) {
+		for _, l := range lanes {
+			plan.Striped[l.Number] = !p.out[l.Number]
 		}
 	}
 	return plan
 }
 
-// rank is highest for the lane that should stay, of those that share: one that a transfer need not move to.
-func (p *Policy) rank(l Lane) int {
-	if l.Transfers == 0 && p.redundant[l.Number] {
-		return -1
+// inUse returns the lanes that are neither too long nor left out, those with transfers first. It lets back
+// in any that shares a queue with none of them, now that it has no queue of its own, and reports whether there was one.
+func (p *Policy) inUse(lanes []Lane, queue func(a, b int) bool) (used []Lane, returned bool) {
+	rank := func(l Lane) int {
+		if l.Transfers == 0 && p.out[l.Number] {
+			return -1
+		}
+		return min(l.Transfers, 1)
 	}
-	return min(l.Transfers, 1)
+	slices.SortStableFunc(lanes, func(a, b Lane) int { return cmp.Compare(rank(b), rank(a)) })
+	quickest := slices.MinFunc(lanes, func(a, b Lane) int { return cmp.Compare(a.Lag, b.Lag) }).Lag
+	used = lanes[:0]
+	for _, l := range lanes {
+		n := l.Number
+		switch {
+		case l.Lag-quickest > maxLag:
+		case p.blind && l.Transfers == 0:
+			p.out[n] = true
+		case p.out[n] && slices.ContainsFunc(used, func(other Lane) bool { return queue(n, other.Number) }):
+		default:
+			returned = returned || p.out[n] && l.Transfers == 0
+			p.out[n], used = false, append(used, l)
+		}
+	}
+	return used, returned
 }
 
-// try begins a trial on lanes of which the first so many stay. None is given more than one other's window.
-func (p *Policy) try(lanes []Lane, staying int, mayShare func(a, b Lane) bool, goodput float64) (merges []Merge) {
-	var given Set
-	p.needed = goodput
-	for i := len(lanes) - 1; i >= staying; i-- {
-		from := lanes[i]
-		to := slices.IndexFunc(lanes[:i], func(l Lane) bool { return !given[l.Number] && mayShare(from, l) })
-		if to >= 0 && !given[from.Number] {
-			p.redundant[from.Number], given[lanes[to].Number] = true, true
-			p.needed -= from.Goodput * 2 / 3
-			merges = append(merges, Merge{from.Number, lanes[to].Number})
+// suspects pairs each lane that may share with an earlier one that stays.
+// Which lanes share a policer is not known, so those without a transfer are dealt out to those with one.
+func suspects(lanes []Lane, queue func(a, b int) bool) (merges []Merge) {
+	var policed, owned int
+	for _, l := range lanes {
+		if owned += min(l.Transfers, 1); l.Policed {
+			policed++
+		}
+	}
+	var leaves Set
+	for i, l := range lanes {
+		to := slices.IndexFunc(lanes[:i], func(other Lane) bool { return !leaves[other.Number] && queue(l.Number, other.Number) })
+		if 2*policed > len(lanes) && owned > 0 {
+			if to = i % owned; i < owned {
+				continue
+			}
+		}
+		if to >= 0 {
+			leaves[l.Number] = true
+			merges = append(merges, Merge{l.Number, lanes[to].Number})
 		}
 	}
 	return merges
 }
+
+func (p *Policy) conclude(v verdict, now mono.Time) {
+	if p.term = min(4*p.term, maxTerm); v != p.verdict {
+		p.term = minTerm
+	}
+	p.verdict, p.lapses, p.needed = v, now.Add(p.term), 0
+}
+
+// Blind reports whether the lanes are taken to share a policer, which no choice of paths would part.
+func (p *Policy) Blind() bool { return p.blind }
 
 // Parted reports whether each lane has had a bottleneck of its own for a while, so that only more lanes could use more paths.
 func (p *Policy) Parted(now mono.Time) bool { return now.Sub(p.crowded) > minSettle }

@@ -14,4 +14,6 @@ func (c *Controller) Merge(from *Controller) {
 }
 
 // Unwarned reports whether the path has lately overflowed with hardly a queue, as at a policer.
-func (c *Controller) Unwarned() bool { return c.overflowing > 0 && c.delays.usual-c.queue.floor.value() < target/2 }
+func (c *Controller) Unwarned() bool {
+	return c.overflowing > 0 && c.delays.usual-c.queue.floor.value() < target/2
+}

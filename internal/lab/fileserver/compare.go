@@ -15,7 +15,7 @@ func (r Trial) Lossy() Trial {
 
 // Striped returns r with lanes.stripe set.
 func (r Trial) Striped() Trial {
-	r.Daemon.Settings = lab.Settings{"lanes.stripe": true, "lanes.windows": true}
+	r.Daemon.Settings = lab.Settings{"lanes.stripe": true}
 	return r
 }
 

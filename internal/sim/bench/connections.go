@@ -27,6 +27,7 @@ func connectionCases() (cases []Case) {
 		add("jitter", "8 x 100 Mbit/s at 10ms, with up to 3 ms of jitter", on(sites(func(_ int, p *Path) { p.Jitter = 3 * ms })))
 		add("loss", "8 x 100 Mbit/s at 10ms that lose 0.1%", on(sites(func(_ int, p *Path) { p.Loss = 0.001 })))
 		add("policers", "8 policers of 100 Mbit/s at 10ms", on(sites(func(_ int, p *Path) { p.Policer = true })))
+		add("two", "2 policers of 100 Mbit/s at 10ms", on(edited(equal(2, 100, 10*ms, 20*ms), func(_ int, p *Path) { p.Policer = true })))
 		add("wide", "24 x 30 Mbit/s at 10ms", on(equal(24, 30, 10*ms, 20*ms)))
 		add("three", "3 x 100 Mbit/s at 10ms", on(equal(3, 100, 10*ms, 20*ms)))
 		add("spread", "8 x 100 Mbit/s that are 0 to 40 ms apart, with BBR", fixed(Scenario{Paths: skewed(equal(8, 100, 0, 20*ms), ms/2, 40*ms), Algorithm: tcp.BBR}))
