@@ -31,7 +31,7 @@ const (
 	// probation is how long a successor moves packets before it lets the old process go.
 	probation = 200 * time.Millisecond
 	// These are about what a successor allocates during the pause, in bytes.
-	flowMemory, peerMemory = 400, 40 << 10
+	flowMemory, peerMemory = 400, 20 << 10
 )
 
 var errHandingOver = errors.New("handing over")
@@ -113,7 +113,7 @@ func (d *process) prepare(ctx context.Context, p *parts, current *inForce, answe
 		err = &handover.Refusal{Reason: "the daemon is process 1, and its container would end with it", NeedsRestart: true}
 	}
 	if err == nil {
-		err = p.control.call(ctx, func(mono.Time) { setup.Certs = p.mesh.Certs() })
+		err = p.control.call(ctx, func(mono.Time) { p.mesh.Preview(&setup) })
 	}
 	next := &succession{current: current, answer: answer}
 	if err == nil {
@@ -192,7 +192,7 @@ func (d *process) rebuild(current *inForce, state *handover.State) (*parts, erro
 
 // takeOver fills new parts with the old process's state. It returns what to call once they have started.
 func (d *process) takeOver(old *upgrade.Predecessor, p *parts, current *inForce) (began func(context.Context), err error) {
-	p.heir = p.mesh.Expect(old.Certs)
+	p.heir = p.mesh.Expect(old.Certs, old.Paths...)
 	p.firewall.Inherit(old.Conntrack, mono.Now())
 	room := len(old.Conntrack)*flowMemory + len(old.Certs)*peerMemory
 	old.Setup = handover.Setup{} // which frees it

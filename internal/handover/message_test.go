@@ -21,7 +21,7 @@ var addedLater = cmp.Options{
 	cmpopts.IgnoreFields(Name{}, "Fingerprint", "NotAfter"),
 	cmpopts.IgnoreFields(State{}, "FirstCalls"),
 	cmpopts.IgnoreFields(Order{}, "Streams", "Channels", "HeldFrames"),
-	cmpopts.IgnoreFields(Setup{}, "Blocklists"),
+	cmpopts.IgnoreFields(Setup{}, "Blocklists", "Paths"),
 	cmpopts.IgnoreFields(Call{}, "CallBack", "Control", "Data"),
 	cmpopts.IgnoreFields(Agreement{}, "FrameMTU"),
 	cmpopts.IgnoreFields(Path{}, "Whole", "Channel"),

@@ -21,6 +21,8 @@ type Setup struct {
 	Descriptors Descriptors
 	// Certs are the peers', so that their signatures can be checked in advance.
 	Certs []Cert
+	// Paths are those of the tunnels, so that the kernel can be asked for their routes in advance.
+	Paths []Path
 	// Conntrack is the firewall's flows. State then adds those that have changed.
 	Conntrack []Conn
 	// Routes are those that the config has asked for on the device.

@@ -14,18 +14,17 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
+	"laneway/internal/underlay"
 )
 
-// Certs lists the certificates that Save would hand over now.
-func (m *Mesh) Certs() []handover.Cert {
-	var certs []handover.Cert
+// Preview adds to setup what a successor can work out in advance, for the tunnels that Save would hand over now.
+func (m *Mesh) Preview(setup *handover.Setup) {
 	for _, t := range m.table.All() {
-		certs = append(certs, saveCert(t))
+		setup.Certs, setup.Paths = append(setup.Certs, saveCert(t)), append(setup.Paths, t.Path().Save())
 	}
-	return certs
 }
 
-// saveCert keeps its result, so that Certs spares Save the work.
+// saveCert keeps its result, so that Preview spares Save the work.
 func saveCert(t *hostmap.Tunnel) handover.Cert {
 	saved := hostmap.StateOf[handover.Cert](t)
 	if c := t.Cert.Cert; saved.Raw == "" {
@@ -103,8 +102,13 @@ type inherited struct {
 	of    *handover.Peer
 }
 
-// Expect checks the signatures of certificates that Inherit is likely to meet.
-func (m *Mesh) Expect(certs []handover.Cert) *Successor {
+// Expect checks the signatures of the certificates that Inherit is likely to meet, and looks up the routes of the paths.
+func (m *Mesh) Expect(certs []handover.Cert, paths ...handover.Path) *Successor {
+	for _, saved := range paths {
+		if path, ok := underlay.InheritDirect(saved, len(m.self.Ports)); ok {
+			m.self.Links.Permits(path)
+		}
+	}
 	h := &Successor{Mesh: m, verified: map[handover.Cert]verifiedCert{}, tunnels: make([]inherited, 0, len(certs))}
 	for _, c := range certs {
 		h.verify(c)
