@@ -25,7 +25,7 @@ func (m *Mesh) Handle(e plane.Event, now mono.Time) {
 			m.dialer.HandleReply(e, now)
 		}
 	case plane.EventRecvError:
-		m.recvErrors.handle(e.Header.Index, e.From, now)
+		m.recvErrors.handle(e.Header, e.From, now)
 	case plane.EventUnknownIndex:
 		m.handleUnknownIndex(e, now)
 	case plane.EventWanted:

@@ -92,12 +92,13 @@ func (r *recvErrors) rehandshake(index wire.Index, from plane.Path, now mono.Tim
 	}
 }
 
-func (r *recvErrors) handle(index wire.Index, from plane.Path, now mono.Time) {
+func (r *recvErrors) handle(h wire.Header, from plane.Path, now mono.Time) {
+	index := h.Index
 	r.Out.Count.Rx.RecvError++
 	if !r.Self.Config.Listen.AcceptRecvError.Allow(from.Addr.Addr()) {
 		return
 	}
-	r.dialer.Later(index, from)
+	r.dialer.Later(h, from, now)
 	r.nebulaPaths.ProbeAnswered(index, now)
 	r.prober.Answered(index, now)
 	r.closer.OnRecvError(index, now)

@@ -122,7 +122,7 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 		return
 	}
 	if !r.gate.HasRoom(source) {
-		r.Out.Count.Shed++
+		r.shed(from, body, now)
 		return
 	}
 	hello, err := r.Self.Handshakes.Peek(body)
@@ -243,10 +243,24 @@ func (r *responder) repeat(a *answer, from plane.Path, now mono.Time) {
 
 // later tells a Laneway initiator that its message 1 is in the queue, or it would try many more paths.
 func (r *responder) later(a *answer, to plane.Path, now mono.Time) {
-	if a.hello.Marked && !r.Self.AsNebula && to.Relay == nil && a.laters < maxLaters && r.Self.Config.Listen.SendRecvError.Allow(to.Addr.Addr()) {
+	if a.hello.Marked && a.laters < maxLaters && r.maySayLater(to) {
 		a.laters++
 		r.Out.RecvError(to, a.hello.Index, now)
 	}
+}
+
+// shed turns away a message 1 for which the queue has no room. A Laneway initiator is told when to send it again.
+func (r *responder) shed(from plane.Path, body []byte, now mono.Time) {
+	if r.Out.Count.Shed++; !r.gate.CanBook(now) || !r.maySayLater(from) {
+		return
+	}
+	if hello, err := r.Self.Handshakes.Peek(body); err == nil && hello.Marked {
+		r.Out.RetryAfter(from, hello.Index, r.gate.Book(hello.Index, now), now)
+	}
+}
+
+func (r *responder) maySayLater(to plane.Path) bool {
+	return !r.Self.AsNebula && to.Relay == nil && r.Self.Config.Listen.SendRecvError.Allow(to.Addr.Addr())
 }
 
 // reply sends message 2 to where a copy of message 1 came from, and by other paths too if the first seem to be dead.

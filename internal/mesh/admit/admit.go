@@ -46,6 +46,7 @@ type Gate struct {
 	bySource      map[netip.Addr]*source
 	turns         fifo[*source]
 	strangerCount int
+	bookings      bookings
 }
 
 type laneJob struct {
@@ -154,6 +155,7 @@ func (g *Gate) pump() {
 			done := job()
 			return func(now mono.Time) {
 				g.running--
+				g.bookings.jobDone(g.strangerCount, now)
 				done(now)
 				g.pump()
 			}

@@ -63,8 +63,8 @@ type Dial struct {
 	// lingerBegan is when it was found to be needed no longer.
 	lingerBegan mono.Time
 	waiters     []Waiter
-	// timer makes the next try, and afterBacklog ends AwaitingBacklog.
-	timer, afterBacklog *timer.Timer
+	// timer makes the next try, and afterBacklog ends AwaitingBacklog. booked runs until the time that a busy peer has named.
+	timer, afterBacklog, booked *timer.Timer
 	// byRelay says that the peer was on a relay when the dial began, or that the last dial tried one.
 	byRelay bool
 	retry   retryPolicy

@@ -226,7 +226,7 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 		dl.timer.Set(now.Add(wait - time.Duration(now)%max(interval, 1)))
 	} else {
 		dl.timer.Set(now.Add(path.Jitter(d.Rand, wait)))
-		if (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
+		if dl.booked.Armed() || (dl.retry.queued || dl.retry.resumed) && now.Sub(dl.sent) < queuedGap {
 			return
 		}
 		dl.tried = nil
@@ -352,10 +352,21 @@ func (d *Dialer) Learned(addr netip.Addr, now mono.Time) {
 	}
 }
 
-// Later takes a recv_error, by which a Laneway responder says that a message 1 waits in its queue.
-func (d *Dialer) Later(index wire.Index, from plane.Path) {
-	if dl := d.byIndex[index]; dl != nil {
-		dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0
+// Later takes a recv_error, by which a Laneway responder says that a message 1 waits in its queue, or when there will be room for it.
+func (d *Dialer) Later(h wire.Header, from plane.Path, now mono.Time) {
+	dl := d.byIndex[h.Index]
+	if dl == nil {
+		return
+	}
+	dl.retry.crowded, dl.retry.queued = true, dl.retry.queued || from.Port == 0
+	if h.Counter != 0 && dl.wanted() && !dl.booked.Armed() {
+		dl.booked = d.Timers.New(func(now mono.Time) {
+			if dl.wanted() {
+				dl.tried = nil
+				d.spread(dl, now)
+			}
+		})
+		dl.booked.Set(now.Add(time.Duration(min(h.Counter, uint64(admit.MaxLater.Microseconds()))) * time.Microsecond))
 	}
 }
 
@@ -438,5 +449,6 @@ func (d *Dialer) dropAttempt(dl *Dial) {
 	}
 	dl.timer.Stop()
 	dl.afterBacklog.Stop()
+	dl.booked.Stop()
 	dl.attempt, dl.replies = nil, nil
 }

@@ -53,8 +53,13 @@ func (m *Messenger) Handshake(to plane.Path, h wire.Header, body []byte, now mon
 
 // RecvError says that this host lacks an index.
 func (m *Messenger) RecvError(to plane.Path, index wire.Index, now mono.Time) {
+	m.RetryAfter(to, index, 0, now)
+}
+
+// RetryAfter is a RecvError for a Laneway's message 1, which names a wait before the next copy.
+func (m *Messenger) RetryAfter(to plane.Path, index wire.Index, wait time.Duration, now mono.Time) {
 	m.Count.Tx.RecvError++
-	m.plane.SendRaw(to, wire.Header{Type: wire.TypeRecvError, Index: index}.Append(nil), now)
+	m.plane.SendRaw(to, wire.Header{Type: wire.TypeRecvError, Index: index, Counter: uint64(wait.Microseconds())}.Append(nil), now)
 }
 
 // Test sends a test request by whichever way works. It is empty, because older

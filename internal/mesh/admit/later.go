@@ -1,0 +1,60 @@
+package admit
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+const (
+	// MaxLater is the longest that a caller is told to wait. Most of its handshake's time-out has then passed.
+	MaxLater = 4 * time.Second
+	// usualJobTime stands in until jobs have been timed.
+	usualJobTime = 200 * time.Microsecond
+	// maxBooked bounds the callers whose times are remembered.
+	maxBooked = 1 << 16
+)
+
+// bookings spreads the return of the callers that find no room over the time in which there will be some.
+type bookings struct {
+	// done jobs have ended since busySince, and strangers have waited all that time.
+	busySince mono.Time
+	done      int
+	// last is the latest time that has been given. Until then, times has each caller's.
+	last  mono.Time
+	times map[wire.Index]mono.Time
+}
+
+func (b *bookings) jobDone(waiting int, now mono.Time) {
+	switch {
+	case waiting == 0:
+		*b = bookings{}
+	case b.busySince == 0:
+		b.busySince = now
+	default:
+		b.done++
+	}
+}
+
+// CanBook reports whether Book may have a time to give. A flood soon takes them all, which bounds what it draws from this host.
+func (g *Gate) CanBook(now mono.Time) bool { return g.bookings.last.Sub(now) < MaxLater }
+
+// Book returns how long the caller with some index, for whom there is no room, should wait before it calls again.
+// It errs on the early side, since that costs one datagram, and a late caller leaves the workers idle.
+func (g *Gate) Book(caller wire.Index, now mono.Time) time.Duration {
+	b := &g.bookings
+	if at := b.times[caller]; at > now {
+		return at.Sub(now)
+	}
+	jobTime := usualJobTime
+	if b.done > 0 {
+		jobTime = now.Sub(b.busySince) / time.Duration(b.done)
+	}
+	if b.last <= now || len(b.times) == maxBooked {
+		b.times = map[wire.Index]mono.Time{}
+	}
+	b.last = max(b.last.Add(jobTime*3/4), now.Add(jobTime*time.Duration(g.strangerCount)/4))
+	b.times[caller] = min(b.last, now.Add(MaxLater))
+	return b.times[caller].Sub(now)
+}
