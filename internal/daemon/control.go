@@ -21,7 +21,7 @@ const (
 	// maxWorkers bounds the goroutines that do public-key work.
 	maxWorkers = 4
 	// jobsPerWorker keeps a worker fed while its results wait their turn.
-	jobsPerWorker = 16
+	jobsPerWorker = 64
 )
 
 var errStopping = errors.New("the daemon is shutting down")
@@ -74,6 +74,11 @@ func (c *control) run(ctx context.Context, m machine) {
 		}
 		for range len(c.results) {
 			(<-c.results)(mono.Now())
+		}
+		select {
+		case call := <-c.calls:
+			call(mono.Now())
+		default:
 		}
 		c.serve(m, classWanted, otherBurst)
 		c.serve(m, classHandshake, handshakeBurst)

@@ -159,6 +159,7 @@ func (id *Identity) verify(c cert.Certificate, now time.Time) (*Peer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate %q: %w", c.Name(), err)
 	}
+	cached.InvertedGroups = nil // a map for each peer, which only Nebula's own firewall reads
 	return id.peerOf(cached), nil
 }
 
