@@ -21,6 +21,8 @@ const (
 	heldBack = 16
 
 	lightReview = 100 * time.Millisecond
+	// A light flow of fewer packets may be one exchange, whose move would cost more datagrams than it has left to send.
+	exchangePackets = 12
 
 	firstReview = 2 * time.Millisecond
 	heavyReview = 10 * time.Millisecond
@@ -45,6 +47,7 @@ type Flow struct {
 	began, since, due mono.Time
 	version           uint32
 	share             uint32 // its number among the light flows that have been dealt out
+	sent              uint8  // packets, up to exchangePackets
 	stream, opens     bool
 	heavy             *member // nil while light
 }

@@ -128,7 +128,7 @@ func (p *Placer) heavyRate() float64 {
 // placeLight deals light flows out in turn, if they are too many for the base.
 func (p *Placer) placeLight(f *Flow) int {
 	light := p.light.Load()
-	if light == nil {
+	if light == nil || f.sent < exchangePackets {
 		return Base
 	}
 	if f.share == 0 {
@@ -184,6 +184,7 @@ func (p *Placer) Place(f *Flow, now mono.Time) (lane int, turned bool) {
 	if turned = f.heavy == nil && f.passedMark(); turned {
 		f.heavy = &member{born: now}
 	}
+	f.sent = uint8(min(int(f.sent)+f.packets, exchangePackets))
 	period := lightReview
 	if f.heavy != nil {
 		lane, period = p.placeHeavy(f, now), heavyReview

@@ -41,6 +41,7 @@ type Outbound struct {
 	items         []item
 	groups        []group
 	merges        []merge
+	turns         []turnToSend // scratch
 	cutter        offload.Cutter
 	body          []byte   // scratch, for a marker or a head
 	releasing     *backlog // set if the packets come out of a rate cap
@@ -389,13 +390,14 @@ func (o *Outbound) reserve() {
 }
 
 func (o *Outbound) send(now mono.Time) {
+	o.turns = byLength(o.turns[:0], o.items)
 	for i, g := range o.groups {
 		if g.batch == nil {
 			continue
 		}
 		seq := g.batch.first
-		for j := range o.items {
-			if it := &o.items[j]; it.group == i {
+		for _, turn := range o.turns {
+			if it := &o.items[turn.item]; it.group == i {
 				if seq = o.sealItem(it, g.sender, g.batch, seq); it.tail != tailUntouched {
 					g.batch.noteTail(it, seq)
 				}
