@@ -3,6 +3,7 @@ package pump
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -10,8 +11,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// linger is how long a worker may wait in the kernel before it turns to an idleWait.
-const linger = 2 * time.Millisecond
+// A pool's last worker may wait in the kernel for so long before it turns to an idleWait. The runtime interrupts it every 10 ms
+// meanwhile, which is only worth it for a quicker call. See journal/idle-calls.md.
+const bulkLinger, lightLinger = 2 * time.Millisecond, 250 * time.Millisecond
+
+// lingers returns those times, or 0 where the P that such a worker keeps could be the control plane's only one.
+func (a allowance) lingers() (light, bulk time.Duration) {
+	switch procs := runtime.GOMAXPROCS(0); {
+	case procs > a.mostWorkers()+1:
+		return lightLinger, bulkLinger
+	case procs > 1:
+		return 0, bulkLinger
+	default:
+		return 0, 0
+	}
+}
 
 // idleWait waits for an epoll set in the runtime's own poller. Blocking in a system call would
 // wake the runtime's monitor thread at each return, which doubles the cost of light traffic.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,8 +16,9 @@ import (
 // them is active, and the rest are parked or not yet started.
 type pool struct {
 	*pump
-	epoll int
-	idle  *idleWait
+	epoll  int
+	idle   *idleWait
+	linger time.Duration
 
 	active  atomic.Int32
 	workers sync.WaitGroup

@@ -65,11 +65,17 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 		}
 		defer unix.Close((*pl).epoll)
 	}
+	pm.light.linger, pm.bulk.linger = cores().lingers()
 	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	if err != nil {
 		return fmt.Errorf("create a timer: %w", err)
 	}
 	defer unix.Close(timer)
+	always, err := unix.Eventfd(1, unix.EFD_CLOEXEC) // ready to be read
+	if err != nil {
+		return fmt.Errorf("create an event: %w", err)
+	}
+	defer unix.Close(always)
 	pm.coalescing.timer.id, pm.coalescing.timer.fd = timerID, timer
 	pm.bulk.control(unix.EPOLL_CTL_ADD, &pm.coalescing.timer)
 	for i, s := range pm.sources {
@@ -84,6 +90,7 @@ func Run(ctx context.Context, p *plane.Plane, dev *tun.Device, ports *udp.Ports)
 
 	<-inner.Done()
 	pm.stopped.Store(true)
+	pm.light.control(unix.EPOLL_CTL_ADD, &source{id: timerID, fd: always}) // ends a long wait in the kernel
 	pm.light.end()
 	pm.bulk.end()
 	if ctx.Err() != nil {

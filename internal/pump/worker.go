@@ -89,20 +89,19 @@ func (w *worker) next(events []unix.EpollEvent) []unix.EpollEvent {
 	return ready
 }
 
-// sleep is for a pool's last worker, and may return sources that are due. Between batches of bulk traffic it
-// waits in the kernel, which wakes it for less than the runtime does. That keeps a P, so there must be another.
+// sleep is for a pool's last worker, and may return sources that are due. While packets keep coming it waits in the kernel,
+// which wakes it for less than the runtime does, and knows which core has woken it.
 func (w *worker) sleep(events []unix.EpollEvent) []unix.EpollEvent {
-	if w.brief {
-		if ready := await(w.epoll, events, linger); len(ready) > 0 {
+	start := mono.Now()
+	for left := w.linger; w.brief && left >= time.Millisecond && !w.stopped.Load(); left = w.linger - mono.Now().Sub(start) {
+		if ready := await(w.epoll, events, left); len(ready) > 0 {
 			return ready
 		}
 	}
-	start := mono.Now()
 	if err := w.idle.wait(); err != nil && !w.stopped.Load() {
 		w.fail(fmt.Errorf("wait for packets: %w", err))
 	}
-	w.brief = w.pool == w.bulk && mono.Now().Sub(start) < linger && runtime.GOMAXPROCS(0) > 1
-	if w.brief {
+	if w.brief = mono.Now().Sub(start) < w.linger; w.brief {
 		runtime.Gosched() // this thread was the runtime's poller, and yielding has another take that over
 	}
 	return nil
