@@ -13,7 +13,7 @@ import (
 const (
 	maxKnownPaths = 512
 	maxPairs      = 32
-	// MaxLearnt bounds the paths remembered from the peer's probes. A Punch opens half as many.
+	// MaxLearnt bounds the paths remembered from the peer's probes.
 	MaxLearnt = 96
 	// minLearnt of them are kept for each pair, however many pairs there are.
 	minLearnt = 16
@@ -23,13 +23,9 @@ const (
 	PairTrials = 4
 	// A peer is taken to be behind a NAT or firewall once more than maxPoolLost of our pool's ports in a row have had no answer.
 	maxPoolLost = 8
-	// standbyPaths share a dead path of eight with the one in use once in 512 times.
-	standbyPaths = 3
 	// A pair that only the peer's probes have shown makes room for another after stalePair of silence.
 	stalePair = 30 * time.Second
 
 	// AnyCost is the limit that admits every pair that can be used.
 	AnyCost = uplink.Unusable - 1
-	// AnySessions is the limit that admits every port.
-	AnySessions = 1 << 16
 )

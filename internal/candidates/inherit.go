@@ -9,13 +9,14 @@ import (
 // Save returns the latest paths that the peer has opened, where our own ports do not get through.
 func (ps *Set) Save() (saved []handover.Learnt) {
 	for _, pr := range ps.Pairs {
-		for i := max(0, len(pr.Learnt)-minLearnt); i < len(pr.Learnt) && pr.Filtered(); i++ {
-			saved = append(saved, handover.Learnt{Path: pr.Learnt[i].Save(), Cost: pr.theirCost})
+		for i := max(0, len(pr.learnt)-minLearnt); i < len(pr.learnt) && pr.Filtered(); i++ {
+			saved = append(saved, handover.Learnt{Path: pr.learnt[i].route.Save(), Cost: pr.theirCost})
 		}
 	}
 	return saved
 }
 
+// Inherit takes what Save returned.
 func (ps *Set) Inherit(saved []handover.Learnt, now mono.Time) {
 	for _, l := range saved {
 		route, ok := underlay.InheritDirect(l.Path, len(ps.host.Pool))

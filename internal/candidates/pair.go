@@ -21,7 +21,9 @@ type Pair struct {
 	// Proved says that it is the primary path, or that a probe on it has been echoed.
 	Proved bool
 
-	Learnt []underlay.Path
+	learnt []learnt
+	// shown is the latest of theirs.
+	shown mono.Time
 	// standby has the routes that we keep open for the peer to learn.
 	standby []underlay.Path
 	// The pool's routes are in an order that begins at the slot first. Each that is sent on holds a session in any NAT
@@ -31,6 +33,8 @@ type Pair struct {
 	poolCursor, learntCursor int
 	// poolLost counts the pool routes handed out since one of them last answered.
 	poolLost int
+	// presumed says that the peer has named a NAT, and none has answered since.
+	presumed bool
 
 	// asked is when the first probe left that none has been answered since, or 0. Its answer is overdue at overdue.
 	asked, overdue mono.Time
@@ -40,6 +44,14 @@ type Pair struct {
 	Tried  mono.Time
 	// Narrow counts the trials in a row that have answered, but not at full size.
 	Narrow int
+}
+
+// learnt is the reverse of a path that the peer has probed: in ICE's terms, a pair with a peer-reflexive candidate.
+type learnt struct {
+	route underlay.Path
+	// shown is when a probe last came by it. drawn says that it has been handed out since it was new, or had long been idle.
+	shown mono.Time
+	drawn bool
 }
 
 // SamePair reports whether two routes join the same two addresses.
@@ -55,11 +67,14 @@ func (pr *Pair) Answering() bool { return pr.asked == 0 && pr.poolLost == 0 }
 func (pr *Pair) Filtered() bool { return pr.poolLost > maxPoolLost }
 
 // learn notes the reverse of a path that an authentic probe came on, and reports whether it was new.
-func (pr *Pair) learn(from underlay.Path, limit int) bool {
-	if slices.Contains(pr.Learnt, from) {
+func (pr *Pair) learn(from underlay.Path, limit int, now mono.Time) bool {
+	pr.shown = now
+	if i := slices.IndexFunc(pr.learnt, func(l learnt) bool { return l.route == from }); i >= 0 {
+		l := &pr.learnt[i]
+		l.shown, l.drawn = now, l.drawn && now.Sub(l.shown) <= TrustedLife
 		return false
 	}
-	pr.Learnt = append(pr.Learnt[max(0, len(pr.Learnt)-limit+1):], from)
+	pr.learnt = append(pr.learnt[max(0, len(pr.learnt)-limit+1):], learnt{route: from, shown: now})
 	return true
 }
 
@@ -67,8 +82,8 @@ func (pr *Pair) learn(from underlay.Path, limit int) bool {
 // that hold sessions, and only when the rest are spent or refused.
 func (pr *Pair) draw(n, room, ports int, listenPort uint16, spent, take func(underlay.Path) bool) {
 	learnt := func(leave int) {
-		for i := 0; i < len(pr.Learnt) && n > leave; i++ {
-			if pr.learntCursor++; take(pr.Learnt[pr.learntCursor%len(pr.Learnt)]) {
+		for i := 0; i < len(pr.learnt) && n > leave; i++ {
+			if pr.learntCursor++; take(pr.learnt[pr.learntCursor%len(pr.learnt)].route) {
 				n--
 			}
 		}
@@ -81,7 +96,13 @@ func (pr *Pair) draw(n, room, ports int, listenPort uint16, spent, take func(und
 		}
 	}
 	if pr.Filtered() {
-		learnt(n / 4)
+		leave := n / 4
+		for i := 0; i < len(pr.learnt) && n > min(leave, 1); i++ { // those that the peer has just opened come first
+			if l := &pr.learnt[i]; !l.drawn && pr.shown.Sub(l.shown) <= TrustedLife && take(l.route) {
+				l.drawn, n = true, n-1
+			}
+		}
+		learnt(leave)
 	}
 	pool(min(pr.reach, ports), false, false)
 	pool(min(room, ports-pr.reach), true, true)
@@ -125,9 +146,9 @@ func (pr *Pair) firstPorts(numbers []uint16) (ports []uint16) {
 
 // crossRoutes returns up to n routes from our pool to the ports that the peer has probed from, other than its listen port.
 func (pr *Pair) crossRoutes(n, ports int, random *rand.Rand) (routes []underlay.Path) {
-	theirs := slices.DeleteFunc(slices.Clone(pr.Learnt), func(route underlay.Path) bool { return route.Addr == pr.Route.Addr })
+	theirs := slices.DeleteFunc(slices.Clone(pr.learnt), func(l learnt) bool { return l.route.Addr == pr.Route.Addr })
 	for len(routes) < n && len(theirs) > 0 {
-		route := theirs[random.IntN(len(theirs))]
+		route := theirs[random.IntN(len(theirs))].route
 		route.Port = random.IntN(ports)
 		routes = append(routes, route)
 	}

@@ -23,6 +23,9 @@ type Host struct {
 	Pool   []uint16
 	Random *rand.Rand
 	Links  *uplink.Set
+	// Owns reports whether an address is one of the host's.
+	Owns     func(netip.Addr) bool
+	Sessions Sessions
 }
 
 // Set is the paths to one peer, and the source of new ones. It draws them from each pair of addresses in turn.
@@ -39,6 +42,12 @@ type Set struct {
 	// OwnOffer and SearchPorts are what we declare.
 	OwnOffer    []wire.Address
 	SearchPorts []uint16
+	// Peer is what the peer has said of NATs, and OwnNAT what that shows of ours.
+	Peer     wire.Reflection
+	OwnNAT   wire.NAT
+	requests requests
+	// Inbound is the reverse of the path that the peer's last Report came by, which is its base's.
+	Inbound underlay.Path
 
 	// Pairs begins with the primary path's. The rest follow from the offer and from links, which is nil if they are out of date.
 	Pairs []*Pair
@@ -106,6 +115,9 @@ func (ps *Set) SetPrimary(primary underlay.Path) {
 	pr := ps.PairOf(primary)
 	if pr == nil || pr == ps.Pairs[0] {
 		pr = &Pair{first: 1 + ps.host.Random.IntN(len(ps.host.Pool))}
+		if ps.Peer.NAT != wire.NoNAT {
+			pr.presumeClosed()
+		}
 	}
 	others := slices.DeleteFunc(ps.Pairs, func(other *Pair) bool { return other == pr || other == ps.Pairs[0] || primary.Relay != nil })
 	pr.Route, pr.Proved = primary, true
@@ -295,7 +307,7 @@ func (ps *Set) Learn(from underlay.Path, theirCost int, now mono.Time) bool {
 	pr := ps.PairOf(from)
 	if pr == nil { // a NAT may have taken back the addresses that earlier probes came from
 		ps.Pairs = slices.DeleteFunc(ps.Pairs, func(old *Pair) bool {
-			return old != ps.Pairs[0] && len(old.Learnt) > 0 && !old.Offered && old.Silent(now.Add(-stalePair))
+			return old != ps.Pairs[0] && len(old.learnt) > 0 && !old.Offered && old.Silent(now.Add(-stalePair))
 		})
 	}
 	if pr == nil && len(ps.Pairs) < maxPairs && !ps.Forbidden(from) {
@@ -308,11 +320,13 @@ func (ps *Set) Learn(from underlay.Path, theirCost int, now mono.Time) bool {
 		ps.links = nil // the primary path may not be the address that it was taken for
 	}
 	pr.theirCost = theirCost
-	if !pr.Proved && len(pr.Learnt) == 0 {
+	if !pr.Proved && len(pr.learnt) == 0 {
 		pr.Retry = path.Backoff{} // the peer has just opened its firewall to us
 	}
-	return pr.learn(from, max(MaxLearnt/len(ps.Pairs), minLearnt)) && pr.Filtered()
+	return pr.learn(from, ps.learntLimit(), now) && pr.Filtered()
 }
+
+func (ps *Set) learntLimit() int { return max(MaxLearnt/len(ps.Pairs), minLearnt) }
 
 // Asked notes a probe on a path.
 func (ps *Set) Asked(p *path.Path, now mono.Time) {
@@ -327,8 +341,8 @@ func (ps *Set) Answered(route underlay.Path) {
 		if !pr.Proved {
 			pr.Proved, pr.Retry = true, path.Backoff{At: pr.Retry.At}
 		}
-		if pr.asked = 0; route.Port != 0 && !slices.ContainsFunc(pr.Learnt, route.SameEnds) { // one that the peer has opened says nothing of the rest
-			pr.poolLost = 0
+		if pr.asked = 0; route.Port != 0 && !slices.ContainsFunc(pr.learnt, func(l learnt) bool { return route.SameEnds(l.route) }) { // one that the peer has opened says nothing of the rest
+			pr.poolLost, pr.presumed = 0, false
 		}
 	}
 }
@@ -350,11 +364,16 @@ func (ps *Set) Open(limit int, now mono.Time) []*Pair {
 
 // Next returns up to n paths that are free and that want accepts, different ones each time, and shared evenly among some pairs.
 func (ps *Set) Next(pairs []*Pair, n int, guess *path.RTT, want func(*path.Path) bool) []*path.Path {
-	return ps.Draw(pairs, n, AnySessions, guess, nil, want)
+	return ps.Draw(pairs, n, Unlimited, guess, nil, want)
 }
 
-// Draw is next, but keeps each pair to so many sessions beside those that lose probes. Paths that do, or have been tried, come last.
-func (ps *Set) Draw(pairs []*Pair, n, sessions int, guess *path.RTT, tried []*path.Path, want func(*path.Path) bool) (found []*path.Path) {
+// Spares is Next for paths that so many transfers may choose among.
+func (ps *Set) Spares(pairs []*Pair, n, flows int, guess *path.RTT, now mono.Time, want func(*path.Path) bool) []*path.Path {
+	return ps.Draw(pairs, n, ps.spare(flows, now), guess, nil, want)
+}
+
+// Draw is next, but keeps each pair within a limit. Paths that lose probes, or have been tried, come last.
+func (ps *Set) Draw(pairs []*Pair, n int, limit Limit, guess *path.RTT, tried []*path.Path, want func(*path.Path) bool) (found []*path.Path) {
 	if ps.Primary.Relay != nil {
 		return nil
 	}
@@ -375,10 +394,16 @@ func (ps *Set) Draw(pairs []*Pair, n, sessions int, guess *path.RTT, tried []*pa
 		if !pr.Proved || pr != ps.Pairs[0] && pr.asked != 0 && pr.asked <= pr.Tried { // from many ports, unanswered probes look like a scan
 			ports = min(ports, PairTrials)
 		}
-		room := sessions
+		room := limit.sound
 		for place := range pr.reach {
 			if !ps.losing(pr.poolRoute(place, ports, ps.ListenPort)) {
 				room--
+			}
+		}
+		if pr == ps.Pairs[0] {
+			room = min(room, limit.most-pr.reach)
+			if limit.spare && ps.Closed() {
+				ports = 0
 			}
 		}
 		pr.draw((n-len(found)+left-1)/left, room, ports, ps.ListenPort, spent, take)
@@ -390,13 +415,6 @@ func (ps *Set) Draw(pairs []*Pair, n, sessions int, guess *path.RTT, tried []*pa
 func (ps *Set) losing(route underlay.Path) bool {
 	p := ps.known[ps.drawn(route)]
 	return p != nil && p.Losing()
-}
-
-// Lacking returns how many more paths the peer should open for n to work, if as large a share of them lose probes as of those that it has opened.
-func (ps *Set) Lacking(n int) int {
-	learnt := ps.Pairs[0].Learnt
-	sound := len(slices.DeleteFunc(slices.Clone(learnt), ps.losing))
-	return (n - sound) * (len(learnt) + 1) / (sound + 1)
 }
 
 // Cross returns up to n free paths between the two hosts' pools. Where most of the network's paths are dead, one pool reaches too few for every lane.
@@ -411,10 +429,10 @@ func (ps *Set) Cross(pairs []*Pair, n int, guess *path.RTT) (found []*path.Path)
 	return found
 }
 
-// NextPoolRoute returns the next route from our pool to the peer's primary path. That is a new one while it has had fewer than so many sessions.
-func (ps *Set) NextPoolRoute(sessions int) underlay.Path {
+// NextPoolRoute returns the next route from our pool to the peer's primary path. That is a new one while the limit allows.
+func (ps *Set) NextPoolRoute(limit Limit) underlay.Path {
 	pr := ps.Pairs[0]
-	return ps.drawn(pr.nextPoolRoute(pr.reach < sessions, len(ps.host.Pool), ps.ListenPort))
+	return ps.drawn(pr.nextPoolRoute(pr.reach < min(limit.sound, limit.most), len(ps.host.Pool), ps.ListenPort))
 }
 
 // ToPort returns the route from our listen port to one of the peer's pool, at its primary address.
@@ -424,21 +442,25 @@ func (ps *Set) ToPort(port uint16) underlay.Path {
 	return route
 }
 
-// Standby returns the routes that are kept open in our NAT for the peer to fall back on. If there are none yet, and
-// mayOpen allows so many, it draws them and has open tell the peer of each.
-func (ps *Set) Standby(mayOpen func(n int) bool, open func(underlay.Path)) []underlay.Path {
+// Standby returns the routes that are kept open in our NAT for the peer to send on, or to fall back on. If there are no spares yet, and
+// mayOpen allows, it draws n and has open tell the peer of each.
+func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path)) []underlay.Path {
 	pr := ps.Pairs[0]
-	if pr.standby == nil && mayOpen(standbyPaths) {
-		for range standbyPaths {
-			route := ps.NextPoolRoute(AnySessions)
+	if pr.standby == nil && mayOpen() {
+		for range n {
+			route := ps.NextPoolRoute(Unlimited)
 			if route == ps.Primary {
-				route = ps.NextPoolRoute(AnySessions)
+				route = ps.NextPoolRoute(Unlimited)
 			}
 			pr.standby = append(pr.standby, route)
 			open(route)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(pr.standby), func(route underlay.Path) bool { return !ps.Permitted(route) })
+	kept := slices.Clone(pr.standby)
+	if in := ps.Inbound; ps.OwnNAT != wire.NoNAT && SamePair(in, ps.Primary) && !in.SameEnds(ps.Primary) && !slices.Contains(kept, in) {
+		kept = append(kept, in)
+	}
+	return slices.DeleteFunc(kept, func(route underlay.Path) bool { return !ps.Permitted(route) })
 }
 
 // ForgetStandby has the next call of Standby draw anew.
@@ -446,3 +468,18 @@ func (ps *Set) ForgetStandby() { ps.Pairs[0].standby = nil }
 
 // Expedite lets the next Refresh run at once.
 func (ps *Set) Expedite() { ps.refreshes = path.Backoff{} }
+
+// poolRoute returns a route from our pool to the peer's primary address, by its place in the order.
+func (ps *Set) poolRoute(place int) underlay.Path {
+	return ps.Pairs[0].poolRoute(place, len(ps.host.Pool), ps.ListenPort)
+}
+
+// Succeed takes over from the Set of a tunnel that is being replaced, so that the same NAT sessions serve both.
+func (ps *Set) Succeed(old *Set, now mono.Time) {
+	ps.Declare(old.ListenPort, old.Offer)
+	ps.Reflect(old.Peer)
+	ps.Inherit(old.Save(), now)
+	if pr, was := ps.Pairs[0], old.Pairs[0]; ps.OwnNAT != wire.NoNAT || old.Closed() {
+		pr.first, pr.reach, ps.SearchPorts = was.first, was.reach, old.SearchPorts
+	}
+}

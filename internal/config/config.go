@@ -257,6 +257,12 @@ type Lanes struct {
 	Stripe  bool
 	GiveWay bool // slow a transfer that delays light flows on its path
 	Links   Links
+	NAT     NAT
+}
+
+// NAT bounds what this host asks of a NAT that it is behind.
+type NAT struct {
+	Sessions int // the most that it holds for speed, in a NAT that changes ports
 }
 
 // Links marks network interfaces, by patterns for their names. Never comes before Backup, and that before Use.
@@ -302,6 +308,6 @@ func Default() *Config {
 		Logging: Logging{Level: slog.LevelInfo},
 		Stats:   Stats{Type: StatsNone, Protocol: "tcp", Prefix: "nebula"},
 		Fleet:   Fleet{SharedRules: true},
-		Lanes:   Lanes{Count: 8, Open: OpenOnDemand, Windows: true},
+		Lanes:   Lanes{Count: 8, Open: OpenOnDemand, Windows: true, NAT: NAT{Sessions: 48}},
 	}
 }

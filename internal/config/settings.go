@@ -151,6 +151,7 @@ func settings(c *Config) []setting {
 		live("lanes.links.use", &c.Lanes.Links.Use, oneOrMore(linkPattern)),
 		live("lanes.links.backup", &c.Lanes.Links.Backup, oneOrMore(linkPattern)),
 		live("lanes.links.never", &c.Lanes.Links.Never, oneOrMore(linkPattern)),
+		live("lanes.nat.sessions", &c.Lanes.NAT.Sessions, integer(0, 65535)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 		fixed("state.dir", &c.State.Dir, text),

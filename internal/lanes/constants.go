@@ -21,9 +21,6 @@ const (
 	maxMoves      = 16
 )
 
-// Until trouble has lasted, searches keep a pair of addresses to two sessions in a NAT for each lane, and spareSessions.
-const spareSessions = 6
-
 // A pair of addresses that is wanted but does not answer is tried on candidates.PairTrials ports, and at last every pairRetry.
 // One that has never answered may be a stranger's, so its trials begin that far apart, and slow to unprovedRetry.
 const (

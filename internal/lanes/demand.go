@@ -100,7 +100,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts,
 		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
-		Streams: k.host.Streams, Frames: true,
+		Streams: k.host.Streams, Frames: true, Reflection: k.paths.Reflection(),
 	}
 	k.directStreams()
 	if g.declare(hello); k.tunnel.Initiator() {
@@ -124,6 +124,7 @@ func (k *driver) heardHello(msg *wire.Hello, from plane.Path) {
 	searchPorts := k.greeting.peer.SearchPorts
 	if k.greeting.heard(msg) {
 		k.paths.Declare(msg.Port, msg.Addresses)
+		k.paths.Reflect(msg.Reflection)
 		if !slices.Equal(searchPorts, msg.SearchPorts) { // the peer draws them anew when it forgets our paths
 			k.paths.ForgetStandby()
 		}

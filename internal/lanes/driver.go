@@ -226,11 +226,14 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 	case *wire.Probe:
 		k.heardProbe(msg, e, now)
 	case *wire.Report:
+		k.paths.Inbound = e.From
 		k.heardReport(msg, e.Stamp, now)
 	case *wire.LaneHandshake:
 		k.heardHandshake(msg, e.From, now)
 	case *wire.Punch:
 		k.heardPunch(msg, e.From, now)
+	case *wire.OpenPaths:
+		k.openPaths(msg, now)
 	case *wire.Summary:
 		k.heardSummary(msg, now)
 	}
@@ -240,7 +243,7 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 	if k.paths.Learn(e.From, int(msg.Cost), now) {
 		k.manager.Hasten()
 	}
-	if pr := k.paths.PairOf(e.From); pr != nil && pr.Filtered() && k.manager.Failover().Overdue() {
+	if pr := k.paths.PairOf(e.From); pr != nil && pr.Filtered() && k.awaitsOpening() {
 		k.manager.Opened(k.paths.Get(e.From, &k.base().RTT))
 	}
 	// An echo by any path would tell the peer that this one works.
@@ -332,6 +335,7 @@ func (k *driver) send(route plane.Path, msg wire.LaneMessage, size int, now mono
 	if !k.paths.Permitted(route) {
 		return now
 	}
+	k.paths.Sent(route, now)
 	b := msg.Append(k.host.buf[:0])
 	b = append(b, make([]byte, max(0, size-plane.ControlOverhead-len(b)))...)
 	k.host.buf = b
@@ -368,7 +372,7 @@ func (k *driver) retell(msg wire.LaneMessage, tries int, now mono.Time, also ...
 		k.base().MarkPotentiallyFailed()
 	}
 	if tries > 1 && !k.relayed() {
-		also = append(also, k.paths.NextPoolRoute(k.sessions()))
+		also = append(also, k.paths.NextPoolRoute(k.sessions(now)))
 	}
 	k.tell(msg, now, also...)
 }

@@ -149,11 +149,11 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 			paths = k.paths.Cross(pairs, n, guess)
 		}
 	}
-	fresh := k.paths.Draw(pairs, n, k.sessions(), guess, tried, func(p *path.Path) bool {
+	fresh := k.paths.Draw(pairs, n, k.sessions(now), guess, tried, func(p *path.Path) bool {
 		return p.State(now) != path.Failed && (need != path.Explore || !slices.Contains(tried, p))
 	})
 	if len(fresh) == 0 { // so those that are held down must do
-		fresh = k.paths.Next(pairs, n, guess, func(p *path.Path) bool { p.Reset(); return true })
+		fresh = k.paths.Draw(pairs, n, k.sessions(now).Relaxed(), guess, nil, func(p *path.Path) bool { p.Reset(); return true })
 	}
 	for _, route := range k.paths.Primaries() {
 		if primary := k.paths.Get(route, guess); need <= path.Explore && !primary.InUse && k.affordable(primary, now) {
@@ -200,7 +200,7 @@ func (k *driver) act(a path.Action, now mono.Time) {
 		}
 	case path.Unreachable:
 		if now.Sub(k.failover.sought) < giveUp { // so it is alive, and one direction may still work
-			k.askToOpen(k.manager.Tried(), batchLanes, now)
+			k.askToOpen(min(k.paths.Requested()+2*batchLanes, maxOutagePaths), true, now)
 		}
 		if k.listening() {
 			k.announce(now)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"laneway/internal/candidates"
 	"laneway/internal/handover"
 	"laneway/internal/mono"
 	"laneway/internal/path"
@@ -20,7 +21,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 	g := k.greeting
 	// A successor that cannot read streams or frames cannot see their offers either, so they are withdrawn here. One that can makes them again before it sends a Hello.
 	plain := g.own
-	plain.Streams, plain.Frames = false, false
+	plain.Streams, plain.Frames, plain.Reflection = false, false, wire.Reflection{}
 	g.declare(plain)
 	s.Agreement = &handover.Agreement{
 		Own: g.own.Append(nil), Peer: g.peer.Append(nil), Acked: g.acked, WantedSince: g.wantedSince,
@@ -40,7 +41,7 @@ func (m *Manager) Save(t *plane.Tunnel, s *handover.Session, now mono.Time) {
 		saved := &s.Lanes[i]
 		saved.Lost = l.lost
 		if at := k.lapses(l); at != mono.Never {
-			saved.Unanswered = sessionLife - at.Sub(now)
+			saved.Unanswered = candidates.TrustedLife - at.Sub(now)
 		}
 		if saved.Attempt, saved.Reached, saved.Count = l.attempt, l.reached, l.count; l.path != nil {
 			saved.RTT, saved.MinRTT = l.path.RTT.Smoothed, l.path.RTT.Min
@@ -70,6 +71,7 @@ func (m *Manager) Inherit(t *plane.Tunnel, s *handover.Session, name string, now
 	}
 	if peer.Serial > 0 {
 		k.paths.Declare(peer.Port, peer.Addresses)
+		k.paths.Reflect(peer.Reflection)
 	}
 	k.paths.Inherit(a.Learnt, now)
 	k.inheritShelter(a)

@@ -3,6 +3,7 @@ package lanes
 import (
 	"time"
 
+	"laneway/internal/candidates"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/wire"
@@ -14,8 +15,6 @@ import (
 const (
 	// keepaliveGap is the time between a lane's keepalives.
 	keepaliveGap = 10 * time.Second
-	// sessionLife is how long a NAT is trusted to keep an idle session. Linux keeps one for 30 s, and RFC 8445 expects 15 of any.
-	sessionLife = 14 * time.Second
 )
 
 // lapses returns when the peer's NAT or firewall may have forgotten the path of a lane that no flow uses.
@@ -23,7 +22,7 @@ func (k *driver) lapses(l *lane) mono.Time {
 	if l.number == 0 || l.path == nil || l.load.Bulk+l.load.Chatty > 0 || !k.paths.Filtered() {
 		return mono.Never
 	}
-	return max(l.path.Answered, l.timed, l.movedAt).Add(sessionLife)
+	return max(l.path.Answered, l.timed, l.movedAt).Add(candidates.TrustedLife)
 }
 
 // keepLanesAlive also has lapsed lanes probed or replaced once a flow has use for them. It returns when it is next due.

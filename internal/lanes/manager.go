@@ -36,11 +36,13 @@ type Settings struct {
 	Always, GiveWay bool
 	// Streams is lanes.windows, and Stripe lanes.stripe.
 	Streams, Stripe bool
+	// NATSessions is lanes.nat.sessions.
+	NATSessions int
 }
 
 // SettingsOf reads the lanes section of a config.
 func SettingsOf(c config.Lanes) Settings {
-	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows, Stripe: c.Stripe}
+	s := Settings{Count: c.Count, Limit: c.Count, Always: c.Open == config.OpenAlways, GiveWay: c.GiveWay, Streams: c.Windows, Stripe: c.Stripe, NATSessions: c.NAT.Sessions}
 	if !c.CountSet && c.Count > 0 {
 		s.Limit = wire.MaxLanes
 	}
@@ -84,6 +86,8 @@ type Options struct {
 	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
+	// OwnAddress says whether an underlay address is one of this host's.
+	OwnAddress func(netip.Addr) bool
 	// AllowRemote says whether a peer may be sent to at an underlay address.
 	AllowRemote func(*plane.Tunnel, netip.Addr) bool
 }
@@ -121,7 +125,7 @@ func New(p *plane.Plane, opts Options) *Manager {
 	var seed [32]byte
 	_, _ = io.ReadFull(opts.Entropy, seed[:]) // crypto/rand never fails
 	links := map[*plane.Tunnel]*driver{}
-	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set)}
+	local := candidates.Host{Pool: opts.Ports, Random: opts.Rand, Links: new(uplink.Set), Owns: opts.OwnAddress, Sessions: candidates.Sessions{Max: opts.NATSessions}}
 	return &Manager{plane: p, host: host{Options: opts, Host: local, nonces: rand.New(rand.NewChaCha8(seed)), drivers: links}, links: links}
 }
 
@@ -206,7 +210,7 @@ func (m *Manager) Resend(t *plane.Tunnel, route plane.Path, now mono.Time) {
 }
 
 // Configure changes the settings. Reconfigure must follow for each tunnel.
-func (m *Manager) Configure(s Settings) { m.host.Settings = s }
+func (m *Manager) Configure(s Settings) { m.host.Settings, m.host.Sessions.Max = s, s.NATSessions }
 
 // Reconfigure applies new settings, and any new MTU, to a tunnel.
 func (m *Manager) Reconfigure(t *plane.Tunnel, now mono.Time) {

@@ -221,7 +221,7 @@ func FuzzManager(f *testing.F) {
 
 // isHello goes by the length. One names a port less if its order takes in the listen port.
 func isHello(d sim.Datagram) bool {
-	length := wire.Overhead + 8 + len((&wire.Hello{SearchPorts: make([]uint16, 16)}).Append(nil))
+	length := wire.Overhead + 8 + len((&wire.Hello{SearchPorts: make([]uint16, 16), Reflection: wire.Reflection{Seen: d.To}}).Append(nil))
 	h, err := wire.ParseHeader(d.Data)
 	return err == nil && h.Type == wire.TypeLaneControl && (len(d.Data) == length || len(d.Data) == length-2)
 }

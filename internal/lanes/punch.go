@@ -9,12 +9,14 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
-	"laneway/internal/schedule"
 	"laneway/internal/wire"
 )
 
 const (
-	// A Punch is sent punchCopies times if it must take a path that is in trouble, as few can follow it in time.
+	// A link that loses more than outageLoss is as bad as none. Its peer is asked for up to maxOutagePaths, which takes in all its pool.
+	outageLoss     = 0.15
+	maxOutagePaths = 224
+	// A request for paths is sent punchCopies times if it must take a path that is in trouble, as few can follow it in time.
 	punchCopies = 3
 	// unsoughtPorts of the peer's search are tried in each of our rounds from unsoughtRound on, though nothing says that it has begun one.
 	unsoughtPorts, unsoughtRound = 4, 5
@@ -22,71 +24,85 @@ const (
 	briefPause = 3 * time.Second
 )
 
-// sessions returns how many a search may have a pair hold in a NAT, beside those that lose probes. Most searches
-// are false alarms, raised by a host's stall or a full queue, and must make do with the paths that are open.
-func (k *driver) sessions() int {
-	if k.manager.Lasting() {
-		return candidates.AnySessions
+// sessions returns the limit on the NAT sessions of a search.
+func (k *driver) sessions(now mono.Time) candidates.Limit {
+	switch {
+	case !k.manager.Lasting():
+		return k.paths.Brief(k.greeting.wanted(), now)
+	case k.outage(now):
+		return candidates.Unlimited
 	}
-	return 2*max(k.greeting.wanted(), batchLanes) + spareSessions
+	return k.paths.Lasting(k.greeting.wanted(), now)
 }
 
-// openForSearch has a peer behind a NAT open the paths that the lanes lack, or as many as it will if the search has lasted.
+// outage reports whether the base's path is in trouble, and of next to no use.
+func (k *driver) outage(now mono.Time) bool {
+	base := k.base()
+	if !base.MayHaveFailed(now) {
+		return false
+	}
+	fault, _ := base.Fault()
+	return base.Answered < k.manager.ProbedSince(base) || base.State(now) == path.Failed && fault != path.Lossy || k.record.Link(base.Route).Loss.Rate() > outageLoss
+}
+
+// openForSearch has a peer behind a NAT open the paths that the lanes lack, and more the longer the search lasts.
 func (k *driver) openForSearch(now mono.Time) {
-	ports := candidates.MaxLearnt / 2
-	if !k.manager.Lasting() {
-		ports = min(ports, (k.paths.Lacking(1+k.greeting.wanted())+1)/2)
-	}
-	k.askToOpen(k.manager.Tried(), ports, now)
-}
-
-// widen has a peer behind a NAT open as many paths as the scheduler has use for. It opens two for each port.
-func (k *driver) widen(now mono.Time) {
-	ps, width := k.paths, k.scheduler.Width()
-	if ports := min(width-len(ps.Pairs[0].Learnt), candidates.MaxLearnt) / 2; ports > 0 && width > schedule.MinPaths && ps.Filtered() {
-		closed := func(p *path.Path) bool { return p.Answered == 0 && p.Losing() }
-		k.askToOpen(ps.Draw(ps.Pairs[:1], ports, 0, &k.base().RTT, nil, closed), ports, now)
+	most := max(2*k.greeting.wanted(), candidates.SearchPaths)
+	switch {
+	case !k.manager.Lasting():
+		k.askToOpen(min(k.paths.Enough(2+k.greeting.wanted()), most), false, now)
+	case k.outage(now):
+		k.askToOpen(min(k.paths.Requested()+candidates.MaxLearnt, maxOutagePaths), true, now)
+	default:
+		k.askToOpen(most, false, now)
 	}
 }
 
-// askToOpen asks the peer to open its NAT or firewall for up to so many paths that have not answered. Our probes have just opened our side for them.
-func (k *driver) askToOpen(paths []*path.Path, most int, now mono.Time) {
-	f, msg := &k.failover, &wire.Punch{}
-	for _, p := range slices.Backward(paths) {
-		if p.Answered == 0 && p.Route.Port != 0 && len(msg.Ports) < most {
-			msg.Ports = append(msg.Ports, k.host.Ports[p.Route.Port])
-		}
+// awaitsOpening reports whether a path that the peer opens should be tried before a search's next round.
+func (k *driver) awaitsOpening() bool {
+	return k.manager.Failover().Overdue() || k.demand.heavy && k.manager.Assigning() && k.paths.Closed()
+}
+
+// askToOpen asks the peer to hold so many paths open in its NAT or firewall.
+func (k *driver) askToOpen(total int, urgent bool, now mono.Time) {
+	request, own := k.paths.Request(total, k.timeout(), now)
+	if request == nil || !k.host.Budget.Spend(path.Handshake, 1+len(own), 0, now) {
+		return
 	}
-	if len(msg.Ports) > 0 && now.Sub(f.punchSent) >= slowInterval/2 {
-		f.punchSent = now
-		copies := 1
-		if k.firstWorking(now) == nil {
-			copies = punchCopies
-		}
-		for range copies {
-			k.tell(msg, now)
-		}
+	k.punch(own, now)
+	request.Urgent = urgent
+	var msg wire.LaneMessage = request
+	if !k.paths.Peer.Seen.IsValid() { // so it knows no OpenPaths
+		msg = &wire.Punch{Ports: request.Ports}
+	}
+	copies := 1
+	if k.firstWorking(now) == nil {
+		copies = punchCopies
+	}
+	for range copies {
+		k.tell(msg, now)
+	}
+}
+
+// punch opens some routes in our NAT or firewall, and shows them to the peer.
+func (k *driver) punch(routes []plane.Path, now mono.Time) {
+	for _, route := range routes {
+		k.send(route, &wire.Probe{Cost: k.paths.OwnCost(route)}, 0, now) // ID 0 is not echoed
 	}
 }
 
 // heardPunch opens the paths from the ports that a Punch names. If it names none, it keeps open the one that it came by.
 func (k *driver) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
 	if len(msg.Ports) == 0 {
-		k.send(from, &wire.Probe{Cost: k.paths.OwnCost(from)}, 0, now)
-		return
+		k.punch([]plane.Path{from}, now)
+	} else {
+		k.openPaths(&wire.OpenPaths{Pool: uint8(min(batchLanes+len(msg.Ports), candidates.MaxLearnt)), Ports: msg.Ports}, now)
 	}
-	if k.relayed() || now.Sub(k.failover.punchHeard) < slowInterval/4 {
-		return
-	}
-	k.failover.punchHeard = now
-	for _, port := range msg.Ports[:min(len(msg.Ports), candidates.MaxLearnt/2)] {
-		if !k.host.Budget.Spend(path.Handshake, 2, 0, now) {
-			return
-		}
-		route := k.paths.ToPort(port)
-		probe := &wire.Probe{Cost: k.paths.OwnCost(route)} // ID 0 is not echoed
-		k.send(route, probe, 0, now)
-		k.send(k.paths.NextPoolRoute(candidates.AnySessions), probe, 0, now)
+}
+
+func (k *driver) openPaths(msg *wire.OpenPaths, now mono.Time) {
+	if routes := k.paths.Grant(msg, now); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
+		k.punch(routes, now)
 	}
 }
 

@@ -26,8 +26,7 @@ func (k *driver) succeed(old *driver, now mono.Time) {
 		return
 	}
 	k.demand.spread, k.demand.light, k.demand.arriving = old.demand.spread, old.demand.light, now.Add(old.overlap())
-	k.paths.Declare(old.paths.ListenPort, old.paths.Offer)
-	k.paths.Inherit(old.paths.Save(), now) // or lanes that are open in a NAT would hide that there is one
+	k.paths.Succeed(old.paths, now)
 	k.resume(k.lanes[0], 0, now)
 }
 

@@ -61,16 +61,16 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 	k.wake(now)
 }
 
-// Standby returns the routes to keep open in our NAT with punches, as an idle host gets neither sign unless some path is open.
+// Standby returns the routes, with n spares, to keep open in our NAT with punches, as an idle host gets neither sign unless some path is open.
 // The peer learns of each from one probe.
-func (m *Manager) Standby(t *plane.Tunnel, now mono.Time) []plane.Path {
+func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
 	k := m.links[t]
 	if k == nil || k.relayed() {
 		return nil
 	}
-	return k.paths.Standby(
-		func(n int) bool { return k.host.Budget.Spend(path.Handshake, n, 0, now) },
-		func(route plane.Path) { k.send(route, &wire.Probe{Cost: k.paths.OwnCost(route)}, 0, now) })
+	return k.paths.Standby(n,
+		func() bool { return k.host.Budget.Spend(path.Handshake, n, 0, now) },
+		func(route plane.Path) { k.punch([]plane.Path{route}, now) })
 }
 
 // listen sends a probe that is awaited as data is. Its answer comes by the peer's path, so a search follows if that is dead.

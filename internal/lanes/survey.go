@@ -85,7 +85,13 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 	if k.survey.redrawn {
 		wanted, why = max(wanted, min(candidates.PairTrials*len(pairs), schedule.MinPaths)), path.Handshake
 	}
-	for _, p := range k.paths.Next(pairs, wanted, &k.base().RTT, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
+	if !k.demand.spread { // flows that have only begun together are worth no NAT sessions yet
+		flows = k.demand.transfers
+	}
+	if k.paths.Closed() {
+		k.askToOpen(candidates.ForSpeed(flows, s.Width()), false, now)
+	}
+	for _, p := range k.paths.Spares(pairs, wanted, flows, &k.base().RTT, now, func(p *path.Path) bool { return !s.Has(p) && !p.MayHaveFailed(now) }) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
@@ -93,7 +99,6 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 		for _, p := range s.Train() {
 			k.probe(p, wire.Probe{}, 0, now)
 		}
-		k.widen(now)
 	}
 }
 

@@ -194,13 +194,29 @@ func (l *liveness) punch(t *hostmap.Tunnel, spoke bool, now mono.Time) {
 			}
 		}
 	}
-	if l.Self.Config.Punchy.Punch && discovery.IsStatic(t.Peer.Addr) { // any other peer can have a lighthouse notify us
-		paths = append(paths, l.lanes.Standby(t.Tunnel, now)...)
+	if l.Self.Config.Punchy.Punch {
+		paths = append(paths, l.lanes.Standby(t.Tunnel, l.standbyPaths(t), now)...)
 	}
 	for _, to := range paths {
 		l.Out.Count.Punches++
 		l.Plane.SendRaw(to, []byte{1}, now)
 	}
+}
+
+// standbyPaths returns how many spare paths a peer is shown. Any lighthouse can have this host open more, so they share
+// the work of keeping four ways in, which all take one dead route of eight with a pair's own once in 4,096 times.
+func (l *liveness) standbyPaths(t *hostmap.Tunnel) int {
+	if !l.discovery.IsStatic(t.Peer.Addr) { // so it can have a lighthouse notify us
+		return 0
+	}
+	const waysIn = 4
+	lighthouses := 0
+	for _, addr := range l.Self.Config.Lighthouse.Hosts {
+		if t := l.Table.Primary(addr); t != nil && !t.Quirks().SinglePath {
+			lighthouses++
+		}
+	}
+	return max(1, waysIn/max(lighthouses, 1)-1)
 }
 
 // renew starts a handshake beside a tunnel whose keys or certificate are old.

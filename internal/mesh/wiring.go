@@ -3,6 +3,7 @@ package mesh
 import (
 	"crypto/sha256"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -15,6 +16,7 @@ import (
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/route"
+	"laneway/internal/uplink"
 )
 
 // join makes the machines, and gives each the others that it calls.
@@ -65,6 +67,10 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 			if t := m.table.Find(pt); t != nil {
 				m.discoverer.query(t.Peer.Addr, now)
 			}
+		},
+		OwnAddress: func(a netip.Addr) bool {
+			links := m.self.Links.Links()
+			return len(links) == 0 && m.discovery.MayBeLocal(a) || slices.ContainsFunc(links, func(l uplink.Link) bool { return slices.Contains(l.Addrs, a) })
 		},
 		UpdateLighthouses: func(now mono.Time) { m.discovery.UpdateSoon(now) },
 		MTU: func(pt *plane.Tunnel) int {

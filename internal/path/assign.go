@@ -16,6 +16,9 @@ func (m *Manager) Stuck() bool { return m.assign.Exhausted() }
 // Lasting reports whether a search has gone on for longer than a busy host stalls: 600 ms or more.
 func (m *Manager) Lasting() bool { return m.failover.Rounds > narrowRounds+1 || m.Stuck() }
 
+// Assigning reports whether the only search under way is for lanes that have no path.
+func (m *Manager) Assigning() bool { return m.assign.Rounds > 0 && m.failover.Rounds == 0 }
+
 // Reassign begins the search for lanes' paths afresh, as there may now be some that it could not find.
 func (m *Manager) Reassign() { m.assign = Search{} }
 
@@ -57,6 +60,7 @@ func (m *Manager) openPaths() mono.Time {
 		if need -= len(m.spares(1, search.Began, 0)); need <= 0 {
 			return mono.Never
 		}
+		m.tryOpened(need)
 	}
 	// A search must not end for want of budget, nor spend on more paths what those that answer are waiting for.
 	if !m.view.Hurry && (search.Exhausted() || search.Rounds > 0 && len(m.answering(1, search.Began)) >= need) &&
@@ -82,6 +86,17 @@ func (m *Manager) openPaths() mono.Time {
 		m.escalate(search, round, round.Overdue && len(unproved) < need)
 	}
 	return search.Due(m.assignGap())
+}
+
+// tryOpened keeps up to need of the paths that the peer has just opened, and one more, on trial at full size.
+func (m *Manager) tryOpened(need int) {
+	for _, p := range m.tried {
+		if p.LongSent > m.assign.Last && p.Validating(m.now) {
+			need--
+		}
+	}
+	untried := slices.DeleteFunc(slices.Clone(m.opened), func(p *Path) bool { return p.LongSent >= m.assign.Began || !m.Assigning() })
+	m.try(untried[:min(len(untried), max(0, need+1))], Action{Kind: Send, Size: m.view.Size}, Handshake)
 }
 
 // revalidate gives n of some paths another full-size probe, once all have lost one. A full queue drops those first, and behind a NAT there are few others.

@@ -140,7 +140,7 @@ func (m *Manager) lanesInTurn(n int, alive bool) (paths []*Path) {
 // Unanswered reports whether a search is overdue, and has brought nothing.
 func (m *Manager) Unanswered() bool { return m.failover.Overdue() && m.SilentSince(m.failover.Began) }
 
-// Opened has such a search try a path before its next round, as the peer has just opened that in its NAT or firewall.
+// Opened has such a search, or one for lanes that have no path, try a path before its next round, as the peer has just opened that in its NAT or firewall.
 func (m *Manager) Opened(p *Path) {
 	if !p.InUse && !slices.Contains(m.opened, p) {
 		m.opened = append(m.opened, p)

@@ -1,0 +1,51 @@
+package candidates
+
+import (
+	"slices"
+
+	"laneway/internal/wire"
+)
+
+// minClosed of our pool's ports must have been kept out, for a peer that names no NAT to be taken to have a firewall.
+const minClosed = 4
+
+// Reflection returns what our Hello says of the primary path.
+func (ps *Set) Reflection() wire.Reflection {
+	if ps.Primary.Relay != nil {
+		return wire.Reflection{}
+	}
+	return wire.Reflection{Seen: ps.Primary.Addr, NAT: ps.OwnNAT}
+}
+
+// Reflect takes what the peer's Hello says of it.
+func (ps *Set) Reflect(r wire.Reflection) {
+	if r.NAT != wire.NoNAT && ps.Peer.NAT == wire.NoNAT {
+		ps.Pairs[0].presumeClosed()
+	}
+	switch ps.Peer = r; {
+	case !r.Seen.IsValid() || ps.host.Owns(r.Seen.Addr()):
+		ps.OwnNAT = wire.NoNAT
+	case slices.Contains(ps.host.Pool, r.Seen.Port()):
+		ps.OwnNAT = wire.KeepsPorts
+	default:
+		ps.OwnNAT = wire.ChangesPorts
+	}
+}
+
+// presumeClosed takes a pair to admit only the paths that the peer opens, until one from our pool is answered.
+func (pr *Pair) presumeClosed() { pr.poolLost, pr.presumed = maxPoolLost+1, true }
+
+// Closed reports whether there is evidence that only the paths which the peer opens reach it.
+// Filtered is also true while the first answers are still on their way.
+func (ps *Set) Closed() bool {
+	pr, closed := ps.Pairs[0], 0
+	if !pr.Filtered() {
+		return false
+	}
+	for place := range pr.reach {
+		if p := ps.known[ps.drawn(ps.poolRoute(place))]; p != nil && p.Answered == 0 && p.Losing() {
+			closed++
+		}
+	}
+	return pr.presumed || closed >= minClosed
+}
