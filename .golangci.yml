@@ -147,7 +147,7 @@ linters:
             - {pkg: golang.org/x/sys, desc: system calls belong in the Linux layer}
         mesh-machines:
           list-mode: lax
-          files: ["!$test", "**/internal/mesh/{hostmap,dial,relay,nebula}/**"]
+          files: ["!$test", "**/internal/mesh/{hostmap,dial,rendezvous,relay,nebula}/**"]
           allow: [laneway/internal/mesh/hostmap, laneway/internal/mesh/admit]
           deny:
             - {pkg: laneway/internal/mesh, desc: a machine reaches the others only through its own Mesh interface}

@@ -63,6 +63,7 @@ type Host struct {
 	AmRelay      bool           `json:"am_relay"`
 	Punches      bool           `json:"punches"` // punchy.punch and punchy.respond are both set
 	Lighthouses  []Lighthouse   `json:"lighthouses"`
+	NAT          NAT            `json:"nat"`
 	// Certificate is the one that starts handshakes. Of two, NotAfter is the earlier.
 	Certificate   Certificate `json:"certificate"`
 	NewestVersion int         `json:"newest_certificate_version"`
@@ -113,6 +114,9 @@ type Pending struct {
 	LastError  string           `json:"last_error,omitempty"` // why the latest reply was refused
 	// Forbidden says why this host sends nothing to the first of Remotes, if it sends to none.
 	Forbidden string `json:"forbidden,omitempty"`
+	// PeerNAT is the kind that the host has named through a lighthouse, if it has answered there. Refused says that it does not accept our certificate.
+	PeerNAT string `json:"peer_nat,omitempty"`
+	Refused bool   `json:"refused,omitempty"`
 }
 
 // Lighthouse is one entry of lighthouse.hosts.

@@ -3,6 +3,8 @@ package candidates
 import (
 	"slices"
 
+	"laneway/internal/mono"
+	"laneway/internal/underlay"
 	"laneway/internal/wire"
 )
 
@@ -48,4 +50,33 @@ func (ps *Set) Closed() bool {
 		}
 	}
 	return pr.presumed || closed >= minClosed
+}
+
+// NeedsScan reports whether our own NAT keeps out the peer's pool, whose ports its NAT changes, so that no request can name them.
+func (ps *Set) NeedsScan(now mono.Time) bool {
+	_, fromListen := ps.opened(now)
+	return ps.OwnNAT == wire.KeepsPorts && ps.Peer.NAT == wire.ChangesPorts && fromListen < minClosed
+}
+
+// AdjacentPorts reports whether the peer has been seen at several ports, all close to that of its primary path.
+func (ps *Set) AdjacentPorts() bool {
+	furthest := 0
+	for _, l := range ps.Pairs[0].learnt {
+		gap := int(l.route.Addr.Port()) - int(ps.Primary.Addr.Port())
+		furthest = max(furthest, gap, -gap)
+	}
+	return furthest > 0 && furthest <= wire.AdjacentPorts
+}
+
+// Alternates returns the first paths that a peer behind a NAT has shown. They are the spares that it keeps open, if it does.
+func (ps *Set) Alternates() (routes []underlay.Path) {
+	const mostSpares = 3
+	if pr := ps.Pairs[0]; pr.presumed {
+		for _, l := range pr.learnt {
+			if len(routes) < mostSpares && !l.route.SameEnds(ps.Primary) {
+				routes = append(routes, l.route)
+			}
+		}
+	}
+	return routes
 }

@@ -36,6 +36,9 @@ type requests struct {
 // Requested returns the total of the last Request.
 func (ps *Set) Requested() int { return ps.requests.total }
 
+// Repeating reports whether the last Request followed another.
+func (ps *Set) Repeating() bool { return ps.requests.retry.Tries > 1 }
+
 // Request returns what has the peer hold so many paths open, and the routes that must first be sent on to open our own side.
 // It is nil if they are open, or if as many have been asked for too lately. The first repeat waits for gap.
 func (ps *Set) Request(total int, gap time.Duration, now mono.Time) (msg *wire.OpenPaths, own []underlay.Path) {

@@ -447,13 +447,12 @@ func (ps *Set) ToPort(port uint16) underlay.Path {
 func (ps *Set) Standby(n int, mayOpen func() bool, open func(underlay.Path)) []underlay.Path {
 	pr := ps.Pairs[0]
 	if pr.standby == nil && mayOpen() {
-		for range n {
-			route := ps.NextPoolRoute(Unlimited)
-			if route == ps.Primary {
-				route = ps.NextPoolRoute(Unlimited)
+		for place := 0; place < len(ps.host.Pool) && len(pr.standby) < n; place++ {
+			pr.reach = max(pr.reach, place+1)
+			if route := ps.drawn(ps.poolRoute(place)); route != ps.Primary {
+				pr.standby = append(pr.standby, route)
+				open(route)
 			}
-			pr.standby = append(pr.standby, route)
-			open(route)
 		}
 	}
 	kept := slices.Clone(pr.standby)

@@ -263,6 +263,7 @@ type Lanes struct {
 // NAT bounds what this host asks of a NAT that it is behind.
 type NAT struct {
 	Sessions int // the most that it holds for speed, in a NAT that changes ports
+	Scan     int // the most ports of others that it tries in 30 s, through one that keeps ports
 }
 
 // Links marks network interfaces, by patterns for their names. Never comes before Backup, and that before Use.
@@ -308,6 +309,6 @@ func Default() *Config {
 		Logging: Logging{Level: slog.LevelInfo},
 		Stats:   Stats{Type: StatsNone, Protocol: "tcp", Prefix: "nebula"},
 		Fleet:   Fleet{SharedRules: true},
-		Lanes:   Lanes{Count: 8, Open: OpenOnDemand, Windows: true, NAT: NAT{Sessions: 48}},
+		Lanes:   Lanes{Count: 8, Open: OpenOnDemand, Windows: true, NAT: NAT{Sessions: 48, Scan: 2048}},
 	}
 }

@@ -152,6 +152,7 @@ func settings(c *Config) []setting {
 		live("lanes.links.backup", &c.Lanes.Links.Backup, oneOrMore(linkPattern)),
 		live("lanes.links.never", &c.Lanes.Links.Never, oneOrMore(linkPattern)),
 		live("lanes.nat.sessions", &c.Lanes.NAT.Sessions, integer(0, 65535)),
+		live("lanes.nat.scan", &c.Lanes.NAT.Scan, integer(0, 64512)),
 		fixed("lanes.ports", &c.Lanes.Ports, lanePorts),
 		fixed("control.socket", &c.Control.Socket, text),
 		fixed("state.dir", &c.State.Dir, text),

@@ -90,7 +90,7 @@ func match(s *api.Status, peer string) ([]api.Peer, error) {
 		return nil, fmt.Errorf("%w named %q: make one with 'laneway ping'", errNoPeerNamed, peer)
 	}
 	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == addr }); i >= 0 {
-		return nil, fmt.Errorf("no tunnel yet: %s", doctor.Unanswered(s.Pending[i]))
+		return nil, fmt.Errorf("no tunnel yet: %s", doctor.Unanswered(s.Host.NAT, s.Pending[i]))
 	}
 	return nil, fmt.Errorf("no tunnel to %s", addr)
 }
@@ -155,16 +155,17 @@ func (b *backend) Ping(ctx context.Context, peer string) (*api.Ping, error) {
 
 	var state mesh.PeerStatus
 	var pending []mesh.PendingStatus
+	var nat mesh.NATStatus
 	if err := b.parts.control.call(ctx, func(now mono.Time) {
 		state, _ = m.Peer(addr.Unmap(), now)
 		if result.err != nil {
-			pending = m.Pending()
+			pending, nat = m.Pending(), m.NAT(now)
 		}
 	}); err != nil {
 		return nil, err
 	}
 	if i := slices.IndexFunc(pending, func(p mesh.PendingStatus) bool { return p.Addr == addr }); i >= 0 {
-		why := doctor.Unanswered(describePending(pending[i], mono.Now()))
+		why := doctor.Unanswered(describeNAT(nat, b.settings.current.Load().cfg), describePending(pending[i], mono.Now()))
 		if id := b.settings.current.Load().id; !id.InOverlay(addr.Unmap()) {
 			why += fmt.Sprintf(". It is outside the overlay %v: use the peer's overlay address", id.Networks())
 		}

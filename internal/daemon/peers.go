@@ -8,9 +8,11 @@ import (
 	"github.com/slackhq/nebula/cert"
 
 	"laneway/internal/api"
+	"laneway/internal/config"
 	"laneway/internal/lanes"
 	"laneway/internal/mesh"
 	"laneway/internal/mono"
+	"laneway/internal/wire"
 )
 
 // describePeers appends to all the peers that were read at a recent time.
@@ -127,10 +129,24 @@ func describeLane(l lanes.LaneStatus) api.Lane {
 }
 
 func describePending(p mesh.PendingStatus, now mono.Time) api.Pending {
-	return api.Pending{
+	pending := api.Pending{
 		Addr: p.Addr, AgeSeconds: now.Sub(p.Since).Seconds(), Attempts: p.Attempts,
 		Remotes: p.Remotes, Relays: p.Relays, LastError: p.LastError, Failed: p.Failed, Forbidden: p.Forbidden,
 	}
+	if p.Answer != nil {
+		pending.PeerNAT, pending.Refused = natKinds[p.Answer.NAT], p.Answer.Step == wire.StepRefusal
+	}
+	return pending
+}
+
+var natKinds = [...]string{wire.NoNAT: api.NATNone, wire.KeepsPorts: api.NATKeepsPorts, wire.ChangesPorts: api.NATChangesPorts}
+
+func describeNAT(n mesh.NATStatus, cfg *config.Config) api.NAT {
+	nat := api.NAT{Kind: api.NATUnknown, Seen: n.Seen, Sessions: n.Sessions, MaxSessions: cfg.Lanes.NAT.Sessions, HasRelay: len(cfg.Relay.Relays) > 0}
+	if len(n.Seen) > 0 {
+		nat.Kind = natKinds[n.Kind]
+	}
+	return nat
 }
 
 func describeCertificate(c cert.Certificate, fingerprint string) api.Certificate {

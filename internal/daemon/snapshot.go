@@ -47,6 +47,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 		pending []mesh.PendingStatus
 		stats   mesh.Stats
 		links   []uplink.Link
+		nat     mesh.NATStatus
 		now     mono.Time
 	)
 	p := b.parts
@@ -57,7 +58,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	if err := p.control.call(ctx, func(at mono.Time) {
 		unread = slices.DeleteFunc(p.mesh.Certificates(), func(c *pki.Peer) bool { return !wanted(c) })
 		readSome(at)
-		pending, stats, links = p.mesh.Pending(), p.mesh.Stats(), p.mesh.Links()
+		pending, stats, links, nat = p.mesh.Pending(), p.mesh.Stats(), p.mesh.Links(), p.mesh.NAT(at)
 	}); err != nil {
 		return nil, err
 	}
@@ -79,6 +80,7 @@ func (b *backend) snapshotOf(ctx context.Context, wanted func(*pki.Peer) bool) (
 	}
 	s.Host = b.describeHost(s.Peers, now, wall)
 	s.Host.Links = describeLinks(links, s.Peers)
+	s.Host.NAT = describeNAT(nat, b.settings.current.Load().cfg)
 	addMesh(s, stats)
 	addPlane(s, p.plane.Stats())
 

@@ -141,7 +141,7 @@ func lighthouses(s *api.Status) api.Finding {
 	var attempt api.Pending
 	cause := ""
 	if i := slices.IndexFunc(s.Pending, func(p api.Pending) bool { return p.Addr == missing[0] }); i >= 0 {
-		attempt, cause = s.Pending[i], " "+sentence(Unanswered(s.Pending[i]))
+		attempt, cause = s.Pending[i], " "+sentence(Unanswered(s.Host.NAT, s.Pending[i]))
 	}
 	if s.Host.UptimeSeconds < patience && !attempt.Failed {
 		return c.ok("Still connecting to the lighthouses.")
@@ -158,15 +158,15 @@ func lighthouses(s *api.Status) api.Finding {
 }
 
 // Unanswered says what has come of a handshake so far.
-func Unanswered(p api.Pending) string {
+func Unanswered(own api.NAT, p api.Pending) string {
 	switch {
 	case p.Forbidden != "":
 		return fmt.Sprintf("this host sends nothing to %s at %s, because %s", p.Addr, p.Remotes[0], p.Forbidden)
 	case p.LastError != "":
 		return fmt.Sprintf("the reply from %s was refused: %s", p.Addr, p.LastError)
 	case len(p.Remotes) > 0:
-		return fmt.Sprintf("%s does not answer at %s: it is down, UDP is blocked, or it refuses this host's certificate",
-			p.Addr, some(p.Remotes, netip.AddrPort.String))
+		why, _ := whyUnanswered(own, p)
+		return why
 	case len(p.Relays) > 0:
 		return fmt.Sprintf("%s does not answer through the relay %s", p.Addr, some(p.Relays, netip.Addr.String))
 	}
@@ -211,8 +211,10 @@ func peers(s *api.Status) []api.Finding {
 		fix := "run 'laneway doctor' on that host and read its log, then try: laneway ping " + stuck[0].Addr.String()
 		if stuck[0].Forbidden != "" {
 			fix = fixForbidden(stuck[0].Remotes[0])
+		} else if _, known := whyUnanswered(s.Host.NAT, stuck[0]); known != "" && stuck[0].LastError == "" {
+			fix = known
 		}
-		found = append(found, check("handshake").is(api.Warning, fix, "Cannot %s. %s", aims(stuck, s.Peers), sentence(Unanswered(stuck[0]))))
+		found = append(found, check("handshake").is(api.Warning, fix, "Cannot %s. %s", aims(stuck, s.Peers), sentence(Unanswered(s.Host.NAT, stuck[0]))))
 	}
 
 	for _, trouble := range troubles {

@@ -30,7 +30,7 @@ type NIC struct {
 
 // Examine makes every check but Clock, Kernel and Routes, and returns the passed ones too.
 func Examine(s *api.Status, nics []NIC) []api.Finding {
-	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host)})
+	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host), nat(s.Host)})
 	return append(found, examineNICs(s.Host, nics)...)
 }
 

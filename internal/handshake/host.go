@@ -3,6 +3,7 @@ package handshake
 import (
 	"crypto/ecdh"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -69,10 +70,20 @@ func (h *Host) parsePayload(plain, peerStatic []byte) (wire.HandshakePayload, ce
 func (h *Host) verify(claimed cert.Certificate, wall time.Time) (*pki.Peer, error) {
 	peer, err := h.id.VerifyCert(claimed, wall)
 	if err != nil {
-		return nil, err
+		return nil, &CertificateError{Claimed: claimed.Networks(), Err: err}
 	}
 	if i := slices.IndexFunc(peer.Addrs, h.id.IsOwn); i >= 0 {
 		return nil, fmt.Errorf("certificate %q names %s, which is this host's address", peer.Name, peer.Addrs[i])
 	}
 	return peer, nil
 }
+
+// CertificateError is the refusal of a peer's certificate. Nothing vouches for what that Claimed.
+type CertificateError struct {
+	Claimed []netip.Prefix
+	Err     error
+}
+
+func (e *CertificateError) Error() string { return e.Err.Error() }
+
+func (e *CertificateError) Unwrap() error { return e.Err }

@@ -234,6 +234,8 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 		k.heardPunch(msg, e.From, now)
 	case *wire.OpenPaths:
 		k.openPaths(msg, now)
+	case *wire.Rendezvous:
+		k.host.Signalled(k.tunnel, msg, now)
 	case *wire.Summary:
 		k.heardSummary(msg, now)
 	}

@@ -86,6 +86,9 @@ type Options struct {
 	Rehome func(*plane.Tunnel, plane.Path, mono.Time)
 	// Remotes returns the addresses that others give for a tunnel's peer.
 	Remotes func(*plane.Tunnel) []netip.AddrPort
+	// Signalled takes a message for package rendezvous, and ScanNear has that open our NAT to the ports around a peer's.
+	Signalled func(*plane.Tunnel, *wire.Rendezvous, mono.Time)
+	ScanNear  func(netip.AddrPort, mono.Time)
 	// OwnAddress says whether an underlay address is one of this host's.
 	OwnAddress func(netip.Addr) bool
 	// AllowRemote says whether a peer may be sent to at an underlay address.

@@ -53,6 +53,8 @@ func (k *driver) openForSearch(now mono.Time) {
 		k.askToOpen(min(k.paths.Enough(2+k.greeting.wanted()), most), false, now)
 	case k.outage(now):
 		k.askToOpen(min(k.paths.Requested()+candidates.MaxLearnt, maxOutagePaths), true, now)
+	case k.manager.LastFailure != 0 && now.Sub(k.manager.LastFailure) < idleClose && k.manager.Stuck(): // so most paths are dead, and the next fault may take the rest
+		k.askToOpen(min(k.paths.Requested()+most, maxOutagePaths), true, now)
 	default:
 		k.askToOpen(most, false, now)
 	}
@@ -70,6 +72,9 @@ func (k *driver) askToOpen(total int, urgent bool, now mono.Time) {
 		return
 	}
 	k.punch(own, now)
+	if k.paths.Repeating() && k.paths.NeedsScan(now) {
+		k.host.ScanNear(k.paths.Primary.Addr, now)
+	}
 	request.Urgent = urgent
 	var msg wire.LaneMessage = request
 	if !k.paths.Peer.Seen.IsValid() { // so it knows no OpenPaths
@@ -101,6 +106,9 @@ func (k *driver) heardPunch(msg *wire.Punch, from plane.Path, now mono.Time) {
 }
 
 func (k *driver) openPaths(msg *wire.OpenPaths, now mono.Time) {
+	if k.paths.NeedsScan(now) {
+		k.host.ScanNear(k.paths.Primary.Addr, now)
+	}
 	if routes := k.paths.Grant(msg, now); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
 		k.punch(routes, now)
 	}

@@ -48,20 +48,10 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 		d.dialer.Learned(host, now)
 	}
 	for _, host := range out.Seekers {
-		if t := d.carrier(host); t != nil {
-			d.lanes.Sought(t.Tunnel, now)
-		}
+		d.sought(host, now)
 	}
 	for _, remote := range out.Punches {
-		if d.hasCome(remote, d.Table.PrimariesAt(remote), d.Self.Config.Punchy.Delay, now) {
-			continue
-		}
-		d.Out.Count.HolePunches++
-		for _, route := range d.Self.Links.Routes(remote) { // the initiator may know any of our addresses
-			for _, route.Port = range append(d.dialer.SeenPorts(), 0) {
-				d.Plane.SendRaw(route, []byte{0}, now)
-			}
-		}
+		d.punch(remote, now)
 	}
 	for _, host := range out.Reach {
 		d.reverseHandshake(host, d.Self.Config.Punchy.RespondDelay, now)
@@ -80,6 +70,33 @@ func (d *discoverer) apply(out lighthouse.Output, now mono.Time) {
 			if !onItsWay && !answered {
 				d.reverseHandshake(relay, ago, now)
 			}
+		}
+	}
+}
+
+// called takes a host's own word that it cannot reach this one. Its packets have left already, so the punch need not wait
+// for them. A punchy.delay above the default is taken to be for a NAT that needs the wait.
+func (d *discoverer) called(host netip.Addr, from netip.AddrPort, now mono.Time) {
+	d.sought(host, now)
+	if d.Self.Config.Punchy.Delay <= time.Second {
+		d.punch(from, now)
+	}
+}
+
+func (d *discoverer) sought(host netip.Addr, now mono.Time) {
+	if t := d.carrier(host); t != nil {
+		d.lanes.Sought(t.Tunnel, now)
+	}
+}
+
+func (d *discoverer) punch(remote netip.AddrPort, now mono.Time) {
+	if d.hasCome(remote, d.Table.PrimariesAt(remote), d.Self.Config.Punchy.Delay, now) {
+		return
+	}
+	d.Out.Count.HolePunches++
+	for _, route := range d.Self.Links.Routes(remote) { // the initiator may know any of our addresses
+		for _, route.Port = range append(d.dialer.SeenPorts(), 0) {
+			d.Plane.SendRaw(route, []byte{0}, now)
 		}
 	}
 }

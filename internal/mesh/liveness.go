@@ -12,11 +12,13 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/nebula"
 	"laneway/internal/mesh/relay"
+	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 
 	// A lighthouse's path is checked if a query for a silent peer has had no answer for queryWait. After repeatWait it has been replaced.
 	queryWait, repeatWait = 250 * time.Millisecond, 750 * time.Millisecond
+	// A search is overdue within wasIdle of the last packet, unless the tunnel was idle.
+	wasIdle = 2 * time.Second
 	// recvErrorGap spaces the rounds of tests that recv_errors can start.
 	recvErrorGap = 250 * time.Millisecond
 )
@@ -88,6 +92,7 @@ type liveness struct {
 	hostmap.Env
 	lifecycle   *lifecycle
 	dialer      *dial.Dialer
+	rendezvous  *rendezvous.Agent
 	relays      *relay.Manager
 	lanes       *lanes.Manager
 	nebulaPaths *nebula.Paths
@@ -391,9 +396,16 @@ func (l *liveness) awaitAnswer(t *hostmap.Tunnel, asked mono.Time) {
 // requery repeats a query that may have met a dead path itself. Only a lighthouse can have a peer behind a NAT open another way in.
 func (l *liveness) requery(t *hostmap.Tunnel, now mono.Time) {
 	p := livenessOf(t)
-	if due := p.sought.Add(repeatWait); now >= due {
+	due := p.sought.Add(repeatWait)
+	if now >= due {
 		l.discoverer.query(t.Peer.Addr, now)
-	} else if l.checkLighthouses(p.sought, now) {
+		return
+	}
+	// A peer that was being sent to misses the stream. An idle one must be told, and the lighthouse's own path to it may be dead too.
+	if c := l.lanes.Candidates(t.Tunnel); c != nil && c.Peer.NAT != wire.NoNAT && p.sought.Sub(t.Activity().Heard) > wasIdle {
+		l.rendezvous.Call(t.Peer.Addr, wire.NeedPunch, now)
+	}
+	if l.checkLighthouses(p.sought, now) {
 		p.requery.Set(due)
 	}
 }

@@ -37,6 +37,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/nebula"
 	"laneway/internal/mesh/relay"
+	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
 	"laneway/internal/pki"
 	"laneway/internal/plane"
@@ -57,6 +58,7 @@ type Mesh struct {
 	discovery *lighthouse.Discovery
 
 	dialer      *dial.Dialer
+	rendezvous  *rendezvous.Agent
 	relays      *relay.Manager
 	nebulaPaths *nebula.Paths
 	closer      *nebula.Closer

@@ -3,6 +3,7 @@ package mesh
 import (
 	"container/list"
 	"crypto/sha256"
+	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/nebula"
 	"laneway/internal/mesh/relay"
+	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
@@ -64,6 +66,7 @@ type responder struct {
 	lanes             *lanes.Manager
 	relays            *relay.Manager
 	dialer            *dial.Dialer
+	rendezvous        *rendezvous.Agent
 	nebulaPaths       *nebula.Paths
 
 	// answers holds the messages 1 that are queued, or whose tunnel still exists.
@@ -154,6 +157,9 @@ func (r *responder) handle(from plane.Path, body []byte, now mono.Time) {
 			if err != nil {
 				delete(r.answers, digest)
 				r.Out.Refuse(from, err, now)
+			}
+			if refused, ok := errors.AsType[*handshake.CertificateError](err); ok && len(refused.Claimed) > 0 {
+				r.rendezvous.Refused(refused.Claimed[0].Addr(), source, now)
 			}
 		}
 	})

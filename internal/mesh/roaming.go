@@ -11,7 +11,9 @@ import (
 	"laneway/internal/lighthouse"
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/nebula"
+	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
+	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/timer"
 	"laneway/internal/uplink"
@@ -20,9 +22,10 @@ import (
 
 const (
 	// The search for a direct or preferred address slows from firstProbeGap to lastProbeGap.
-	firstProbeGap = 100 * time.Millisecond
-	lastProbeGap  = 3200 * time.Millisecond
-	maxMoves      = 8
+	firstProbeGap             = 100 * time.Millisecond
+	lastProbeGap              = 3200 * time.Millisecond
+	firstCallGap, lastCallGap = 40 * time.Second, 10 * time.Minute
+	maxMoves                  = 8
 	// returnGap spaces the tests of an address that the lanes have left.
 	returnGap = 500 * time.Millisecond
 )
@@ -40,6 +43,8 @@ type roamingState struct {
 	probe    *timer.Timer
 	probeGap time.Duration
 	queried  mono.Time
+	// calls spaces those that ask a relayed peer to scan for a direct path.
+	calls path.Backoff
 }
 
 func roamingOf(t *hostmap.Tunnel) *roamingState { return hostmap.StateOf[roamingState](t) }
@@ -50,6 +55,7 @@ type roaming struct {
 	lanes       *lanes.Manager
 	discovery   *lighthouse.Discovery
 	discoverer  *discoverer
+	rendezvous  *rendezvous.Agent
 	nebulaPaths *nebula.Paths
 	prober      *nebula.Prober
 }
@@ -204,6 +210,10 @@ func (r *roaming) probeBetter(t *hostmap.Tunnel, now mono.Time) {
 			}
 		}
 		r.prober.Try(t, routes, now)
+		if t.Relayed() && t.Laneway() && c.probeGap == lastProbeGap && now >= c.calls.At { // so plain hole punches have failed
+			c.calls.Fail(r.Rand, firstCallGap, lastCallGap, now)
+			r.rendezvous.Call(t.Peer.Addr, wire.NeedDirect, now)
+		}
 		if now.Sub(c.queried) >= r.Self.Config.Timers.RequeryWait {
 			c.queried = now
 			r.discoverer.query(t.Peer.Addr, now)

@@ -10,7 +10,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// switchboard is the Mesh as packages dial, relay and nebula see it. They do not import each other, so every call
+// switchboard is the Mesh as packages dial, rendezvous, relay and nebula see it. They do not import each other, so every call
 // from one of them to another machine is listed here. It decides nothing, and its calls are synchronous.
 type switchboard Mesh
 
@@ -30,6 +30,20 @@ func (s *switchboard) HandleReply(e plane.Event, now mono.Time) {
 
 func (s *switchboard) Ready(target netip.Addr, relayTunnel *hostmap.Tunnel, via plane.Path, now mono.Time) {
 	s.dialer.RelayReady(target, relayTunnel, via, now)
+}
+
+func (s *switchboard) CallAnswered(msg *wire.Rendezvous, now mono.Time) {
+	s.dialer.CallAnswered(msg, now)
+}
+
+func (s *switchboard) DialFromPool(addr netip.Addr, to netip.AddrPort, ports int, now mono.Time) {
+	s.dialer.DialFromPool(addr, to, ports, now)
+}
+
+// To package rendezvous.
+
+func (s *switchboard) Call(addr netip.Addr, need wire.Need, now mono.Time) {
+	s.rendezvous.Call(addr, need, now)
 }
 
 // To the relay manager.
@@ -106,6 +120,10 @@ func (s *switchboard) Query(addr netip.Addr, now mono.Time) {
 	s.discoverer.query(addr, now)
 }
 
+func (s *switchboard) Called(addr netip.Addr, from netip.AddrPort, now mono.Time) {
+	s.discoverer.called(addr, from, now)
+}
+
 func (s *switchboard) Pairs(t *hostmap.Tunnel, costly bool) []plane.Path {
 	return s.roaming.pairs(t, costly)
 }
@@ -130,4 +148,20 @@ func (s *switchboard) Requested(t *hostmap.Tunnel, now mono.Time) {
 
 func (s *switchboard) WakeLanes(t *hostmap.Tunnel, now mono.Time) {
 	s.lanes.Wake(t.Tunnel, now)
+}
+
+func (s *switchboard) NAT(t *hostmap.Tunnel) wire.NAT {
+	if c := s.lanes.Candidates(t.Tunnel); c != nil {
+		return c.OwnNAT
+	}
+	return wire.NoNAT
+}
+
+func (s *switchboard) AdjacentPorts(t *hostmap.Tunnel) bool {
+	c := s.lanes.Candidates(t.Tunnel)
+	return c != nil && c.AdjacentPorts()
+}
+
+func (s *switchboard) Signal(t *hostmap.Tunnel, msg wire.LaneMessage, now mono.Time) {
+	s.lanes.Signal(t.Tunnel, msg, now)
 }

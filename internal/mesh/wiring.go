@@ -12,11 +12,13 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mesh/nebula"
 	"laneway/internal/mesh/relay"
+	"laneway/internal/mesh/rendezvous"
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/plane"
 	"laneway/internal/route"
 	"laneway/internal/uplink"
+	"laneway/internal/wire"
 )
 
 // join makes the machines, and gives each the others that it calls.
@@ -25,6 +27,7 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	others := (*switchboard)(m)
 	m.sweeper = sweeper{table: m.table, next: m.timers.New(m.sweeper.turn)}
 	m.dialer = dial.New(env, others, m.gate, m.discovery)
+	m.rendezvous = rendezvous.New(env, others)
 	m.relays = relay.New(env, others)
 	m.nebulaPaths = nebula.NewPaths(env, others)
 	m.closer = nebula.NewCloser(env, others)
@@ -38,14 +41,14 @@ func (m *Mesh) join(o Options, now mono.Time) {
 	m.responder = responder{
 		Env: env, lifecycle: &m.lifecycle, gate: m.gate, lanes: m.lanes, relays: m.relays, dialer: m.dialer, nebulaPaths: m.nebulaPaths,
 		extras: rate.NewLimiter(extraRate, extraBurst), newcomers: rate.NewLimiter(newcomerRate, hostmap.Few),
-		answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{},
+		answers: map[[sha256.Size]byte]*answer{}, queued: map[netip.AddrPort]*answer{}, rendezvous: m.rendezvous,
 	}
 	m.liveness = liveness{
 		Env: env, lifecycle: &m.lifecycle, dialer: m.dialer, relays: m.relays, lanes: m.lanes, nebulaPaths: m.nebulaPaths,
-		discovery: m.discovery, discoverer: &m.discoverer,
+		discovery: m.discovery, discoverer: &m.discoverer, rendezvous: m.rendezvous,
 	}
 	m.validator = validator{Env: env, lanes: m.lanes, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths}
-	m.roaming = roaming{Env: env, lanes: m.lanes, discovery: m.discovery, discoverer: &m.discoverer, nebulaPaths: m.nebulaPaths, prober: prober}
+	m.roaming = roaming{Env: env, lanes: m.lanes, discovery: m.discovery, discoverer: &m.discoverer, rendezvous: m.rendezvous, nebulaPaths: m.nebulaPaths, prober: prober}
 	m.discoverer = discoverer{Env: env, discovery: m.discovery, dialer: m.dialer, relays: m.relays, lanes: m.lanes, responder: &m.responder, resolve: o.Resolve}
 	m.recvErrors = recvErrors{
 		Env: env, dialer: m.dialer, liveness: &m.liveness, relays: m.relays, nebulaPaths: m.nebulaPaths, prober: prober, closer: m.closer,
@@ -66,6 +69,12 @@ func (m *Mesh) newLanes(o Options, budget *path.Budget) *lanes.Manager {
 		Query: func(pt *plane.Tunnel, now mono.Time) {
 			if t := m.table.Find(pt); t != nil {
 				m.discoverer.query(t.Peer.Addr, now)
+			}
+		},
+		ScanNear: m.rendezvous.ScanNear,
+		Signalled: func(pt *plane.Tunnel, msg *wire.Rendezvous, now mono.Time) {
+			if t := m.table.Find(pt); t != nil {
+				m.rendezvous.Handle(t, msg, now)
 			}
 		},
 		OwnAddress: func(a netip.Addr) bool {

@@ -167,6 +167,6 @@ func TestLighthousesNoticeLeavesADeadPath(t *testing.T) {
 		s.Net.Tap = func(d sim.Datagram) bool { return d.From != beacon.Listen() || d.To != dead }
 		flow := s.AddFlow(a, b, 100*ms, 100)
 		s.run(5 * promise)
-		knownbug.Always(s, "notice-on-a-dead-path", overdue(flow))
+		s.check(overdue(flow))
 	})
 }

@@ -109,7 +109,7 @@ func (h *Host) UseRelay(r *Host) {
 
 // SetNAT puts the host behind a NAT that has no mappings.
 func (h *Host) SetNAT(kind NATKind) {
-	h.nat.kind = kind
+	h.nat.kind, h.nat.random = kind, h.world.Rand
 	h.nat.forget()
 }
 
@@ -209,7 +209,9 @@ func (h *Host) PlaneStats() plane.Stats { return h.proc.plane.Stats() }
 
 func (h *Host) send(port uint16, to netip.AddrPort, dscp uint8, data []byte) {
 	d := Datagram{From: netip.AddrPortFrom(h.Public, h.nat.out(port, to, h.world.now)), To: to, Data: data, DSCP: dscp}
-	h.pass(d, (*Host).transmit)
+	if d.From.Port() != 0 {
+		h.pass(d, (*Host).transmit)
+	}
 }
 
 func (h *Host) transmit(d Datagram) { h.world.Net.Send(d) }

@@ -25,6 +25,6 @@ func appendAddresses(b []byte, addresses []Address) []byte {
 }
 
 func (c *cursor) addresses() []Address {
-	all := list(c, func() Address { return Address{netip.AddrFrom16([16]byte(c.take(16))).Unmap(), min(c.u8(), MaxCost)} })
+	all := list(c, func() Address { return Address{c.addr(), min(c.u8(), MaxCost)} })
 	return all[:min(len(all), MaxAddresses)]
 }

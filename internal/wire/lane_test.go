@@ -29,7 +29,11 @@ var laneMessages = map[string]LaneMessage{
 	"010000000300000002800040109200000000000000000000" + "00000000000000000000ffff0a000001109202": &Hello{
 		Serial: 3, Heard: 2, Lanes: 64, Port: 4242, Reflection: Reflection{netip.MustParseAddrPort("10.0.0.1:4242"), ChangesPorts},
 	},
-	"0c010f02ee48ee49":                 &OpenPaths{Urgent: true, Pool: 15, Ports: []uint16{61000, 61001}},
+	"0c010f02ee48ee49": &OpenPaths{Urgent: true, Pool: 15, Ports: []uint16{61000, 61001}},
+	"0d030280" + "00000000000000000000ffff0a2a0002" + "0103" + "00000000000000000000ffff0a0000011092": &Rendezvous{
+		Step: StepScanned, Need: NeedTunnel, Ports: 128, Peer: netip.MustParseAddr("10.42.0.2"),
+		NAT: KeepsPorts, Seen: netip.MustParseAddrPort("10.0.0.1:4242"), Adjacent: true,
+	},
 	"020000000751":                     &Probe{ID: 7, Urgent: true, Cost: 20},
 	"02000000080200000000000007d00000": &Probe{ID: 8, Report: &Report{Sent: 2000}},
 	"0300000000000007d001020003000000640000006305a00005010000000700000000000003e8": &Report{

@@ -274,6 +274,8 @@ func ParseLaneMessage(b []byte) (LaneMessage, error) {
 		m = &LaneHandshake{LaneStep(c.u8()), c.u32(), list(&c, func() []byte { return c.take(int(c.u8())) })}
 	case kindOpenPaths:
 		m = &OpenPaths{c.u8()&1 != 0, c.u8(), list(&c, c.u16)}
+	case kindRendezvous:
+		m = c.rendezvous()
 	case kindPunch:
 		m = &Punch{list(&c, c.u16)}
 	default:

@@ -31,13 +31,19 @@ func (r Reflection) appendReflection(b []byte) []byte {
 	if !r.Seen.IsValid() {
 		return b
 	}
-	addr := r.Seen.Addr().As16()
-	return append(binary.BigEndian.AppendUint16(append(b, addr[:]...), r.Seen.Port()), uint8(r.NAT))
+	return append(appendEndpoint(b, r.Seen), uint8(r.NAT))
 }
 
-func (c *cursor) reflection() Reflection {
-	return Reflection{netip.AddrPortFrom(netip.AddrFrom16([16]byte(c.take(16))).Unmap(), c.u16()), min(NAT(c.u8()), ChangesPorts)}
+func (c *cursor) reflection() Reflection { return Reflection{c.endpoint(), c.nat()} }
+
+func appendEndpoint(b []byte, e netip.AddrPort) []byte {
+	addr := e.Addr().As16()
+	return binary.BigEndian.AppendUint16(append(b, addr[:]...), e.Port())
 }
+
+func (c *cursor) endpoint() netip.AddrPort { return netip.AddrPortFrom(c.addr(), c.u16()) }
+func (c *cursor) addr() netip.Addr         { return netip.AddrFrom16([16]byte(c.take(16))).Unmap() }
+func (c *cursor) nat() NAT                 { return min(NAT(c.u8()), ChangesPorts) }
 
 // OpenPaths asks the peer to open paths in its NAT or firewall, by a Probe on each. A repeat opens the same ones, and so takes no more sessions.
 type OpenPaths struct {

@@ -103,7 +103,7 @@ stats:
   subsystem: s
   message_metrics: true
   lighthouse_metrics: true
-lanes: {give_way: true, windows: true, stripe: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, nat: {sessions: 200}, count: 16, open: always, ports: 50000-50127}
+lanes: {give_way: true, windows: true, stripe: true, links: {use: wg0, backup: [eth1, "wwan*"], never: eth0.7}, nat: {sessions: 200, scan: 0}, count: 16, open: always, ports: 50000-50127}
 control: {socket: /run/x.sock}
 local_api:
   control: {enabled: false, socket: /run/c.sock, group: ops}

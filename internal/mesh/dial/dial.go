@@ -10,6 +10,7 @@ import (
 	"laneway/internal/mono"
 	"laneway/internal/path"
 	"laneway/internal/timer"
+	"laneway/internal/wire"
 )
 
 // Purpose is why a handshake is wanted, in rising order of need.
@@ -84,6 +85,9 @@ type Dial struct {
 	// replies holds messages 2. A job is reading the first.
 	replies []reply
 	lastErr error
+	// answer is what the peer has said through a lighthouse, or nil. invited waits for message 1 to be made.
+	answer  *wire.Rendezvous
+	invited invitation
 }
 
 // retryPolicy is what has been learnt that sets the pace and the width of a dial's retries.

@@ -4,6 +4,7 @@
 //	dialer.go      its life, and where message 1 goes
 //	ports.go       the copies that leave from other source ports
 //	relays.go      the copies that go through relays
+//	rendezvous.go  what it says to the peer through a lighthouse
 //	reply.go       message 2
 //	linger.go      a dial that is needed no longer
 //	relocate.go    the search for a peer that has stopped answering
@@ -189,6 +190,7 @@ func (d *Dialer) write(dl *Dial) {
 				d.write(dl)
 			default:
 				d.expect(dl, attempt, host)
+				d.acceptInvitation(dl, now)
 				d.try(dl, now)
 			}
 		}
@@ -243,6 +245,7 @@ func (d *Dialer) try(dl *Dial, now mono.Time) {
 	if len(dl.tried) > 0 {
 		d.sendFromAltPorts(dl, priority, now)
 	}
+	d.call(dl, now)
 	// Nebula too asks again at the fifth.
 	overdue := dl.attempts == 5 || len(dl.tried) == 0 && dl.purpose != ForSilence && dl.attempts%2 == 1
 	if overdue && (dl.attempts == 5 || d.Budget.Spend(priority, 1, 0, now)) {

@@ -7,6 +7,7 @@ import (
 	"laneway/internal/mesh/hostmap"
 	"laneway/internal/mono"
 	"laneway/internal/plane"
+	"laneway/internal/wire"
 )
 
 // Mesh is what this package needs of the other machines.
@@ -25,6 +26,8 @@ type Mesh interface {
 
 	// Query asks the lighthouses where a host is.
 	Query(addr netip.Addr, now mono.Time)
+	// Call tells a host, through the lighthouses, that it cannot be reached. Any answer comes to CallAnswered.
+	Call(addr netip.Addr, need wire.Need, now mono.Time)
 	// CheckLighthouses tests the paths to those that have been silent since a query.
 	CheckLighthouses(asked, now mono.Time)
 	// DeadPaths reports whether this host has lately found one, to any peer.

@@ -23,6 +23,8 @@ type Status struct {
 	Forbidden string
 	// Failed says that a handshake with Addr has timed out in the last minute.
 	Failed bool
+	// Answer is what the host has said through a lighthouse, or nil.
+	Answer *wire.Rendezvous
 }
 
 // Pending lists the handshakes under way, then those that timed out in the last minute.
@@ -35,6 +37,7 @@ func (d *Dialer) Pending() []Status {
 			// A fresh attempt must not hide why the last one failed.
 			if i := slices.IndexFunc(failed, func(f failure) bool { return f.Addr == addr }); i >= 0 {
 				status.Failed, status.LastError = true, cmp.Or(status.LastError, failed[i].LastError)
+				status.Answer = cmp.Or(status.Answer, failed[i].Answer)
 			}
 			pending = append(pending, status)
 		}
@@ -49,7 +52,7 @@ func (d *Dialer) Pending() []Status {
 
 func (d *Dialer) status(dl *Dial) Status {
 	s := Status{
-		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts,
+		Addr: dl.addr, Since: dl.began, Attempts: dl.attempts, Answer: dl.answer,
 		Remotes: slices.Clone(dl.tried), Relays: d.relaysTo(dl.addr),
 	}
 	if len(s.Relays) == 0 || !d.Self.Config.Relay.UseRelays {

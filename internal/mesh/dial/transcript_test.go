@@ -38,6 +38,8 @@ func (s *story) Install(_ handshake.Result, path plane.Path, _ mono.Time) (*host
 	return s.AddPrimary("a", false, path), nil
 }
 
+func (*story) Call(netip.Addr, wire.Need, mono.Time) {}
+
 func (s *story) Query(addr netip.Addr, _ mono.Time) {
 	if addr == target {
 		s.Say("ask the lighthouses")

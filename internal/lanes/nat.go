@@ -1,0 +1,27 @@
+package lanes
+
+import (
+	"laneway/internal/candidates"
+	"laneway/internal/mono"
+	"laneway/internal/plane"
+	"laneway/internal/wire"
+)
+
+// Candidates returns what is known of the paths and NATs between this host and a tunnel's peer, or nil if that is not a Laneway.
+func (m *Manager) Candidates(t *plane.Tunnel) *candidates.Set {
+	if k := m.links[t]; k != nil {
+		return k.paths
+	}
+	return nil
+}
+
+// Signal sends a message that draws no answer from the peer, and so would not show that its path is dead.
+// It therefore also takes the spare paths that either host keeps open in its NAT.
+func (m *Manager) Signal(t *plane.Tunnel, msg wire.LaneMessage, now mono.Time) {
+	if k := m.links[t]; k != nil && k.paths.Peer.Seen.IsValid() {
+		k.tell(msg, now, k.paths.Alternates()...)
+	}
+}
+
+// NATSessions counts those that lanes.nat.sessions bounds.
+func (m *Manager) NATSessions(now mono.Time) int { return m.host.Sessions.Len(now) }
