@@ -50,12 +50,12 @@ func ForSpeed(flows, width int) int {
 }
 
 // Brief returns the Limit of a young search by so many lanes. Most are false alarms, raised by a host's stall
-// or a full queue, and must make do with the paths that are open.
-func (ps *Set) Brief(lanes int, now mono.Time) Limit {
-	const spareSessions = 7 // for a host with at most a firewall
+// or a full queue, and must make do with the paths that are open. overdue says that the first rounds have brought nothing.
+func (ps *Set) Brief(lanes int, overdue bool, now mono.Time) Limit {
+	const spareSessions = 7
 	sound := max(2*lanes-1, leastPool)
-	if ps.OwnNAT == wire.NoNAT {
-		return Limit{sound: sound + spareSessions, most: noLimit}
+	if ps.OwnNAT == wire.NoNAT || overdue {
+		sound += spareSessions
 	}
 	return Limit{sound: sound, most: ps.Lasting(lanes, now).most}
 }

@@ -139,7 +139,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 	switch need {
 	case path.Replace, path.Explore:
 		seekers, n = k.seekersPaths(n, now)
-		n += len(pairs) - 1
+		n += len(pairs) - 1 + k.waysIn()
 		k.paths.ByBackups = k.paths.ByBackups || k.costLimit(now) == candidates.AnyCost
 	case path.Open:
 		paths = k.formerPaths(n - 1)

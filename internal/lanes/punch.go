@@ -28,7 +28,7 @@ const (
 func (k *driver) sessions(now mono.Time) candidates.Limit {
 	switch {
 	case !k.manager.Lasting():
-		return k.paths.Brief(k.greeting.wanted(), now)
+		return k.paths.Brief(k.greeting.wanted(), k.manager.Unanswered(), now)
 	case k.outage(now):
 		return candidates.Unlimited
 	}
@@ -112,6 +112,15 @@ func (k *driver) openPaths(msg *wire.OpenPaths, now mono.Time) {
 	if routes := k.paths.Grant(msg, now); k.host.Budget.Spend(path.Handshake, len(routes), 0, now) {
 		k.punch(routes, now)
 	}
+}
+
+// waysIn returns how many more paths the last wide round of an unanswered search opens, if lanes lead through our NAT.
+// The peer can answer only on a path that it has heard, so one must work in both directions, which takes more tries.
+func (k *driver) waysIn() int {
+	if k.paths.OwnNAT == wire.NoNAT || len(k.lanes) == 1 || !k.manager.Unanswered() || !k.manager.Failover().LastWideRound() {
+		return 0
+	}
+	return 2 * batchLanes
 }
 
 // seekersPaths returns, for a round of n, the paths that the peer's own search has opened in its NAT or firewall, if that keeps ports,

@@ -57,6 +57,9 @@ func (m *Manager) Sought(t *plane.Tunnel, now mono.Time) {
 		return
 	}
 	k.failover.sought = now
+	if k.paths.OwnNAT != wire.NoNAT { // so the peer is alive, and depends on the width of our search
+		k.manager.Urged = now
+	}
 	k.listen(now)
 	k.wake(now)
 }

@@ -81,6 +81,9 @@ func (s *Search) Priority() Priority {
 	return Handshake
 }
 
+// LastWideRound reports whether the latest round is that.
+func (s *Search) LastWideRound() bool { return s.Rounds == wideRounds }
+
 // Exhausted reports whether the wide rounds are over.
 func (s *Search) Exhausted() bool { return s.Rounds >= wideRounds }
 
