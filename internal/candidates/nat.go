@@ -80,3 +80,8 @@ func (ps *Set) Alternates() (routes []underlay.Path) {
 	}
 	return routes
 }
+
+// OnlyWayIn reports whether a route is one that a peer behind a NAT has opened. A search does better to repeat it than to try our pool.
+func (ps *Set) OnlyWayIn(route underlay.Path) bool {
+	return ps.Pairs[0].presumed && ps.Pairs[0].hasLearnt(route)
+}

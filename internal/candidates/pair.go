@@ -78,6 +78,10 @@ func (pr *Pair) learn(from underlay.Path, limit int, now mono.Time) bool {
 	return true
 }
 
+func (pr *Pair) hasLearnt(route underlay.Path) bool {
+	return slices.ContainsFunc(pr.learnt, func(l learnt) bool { return route.SameEnds(l.route) })
+}
+
 // draw passes routes to take, different ones each time, until it has taken n. It adds no more than room to those
 // that hold sessions, and only when the rest are spent or refused.
 func (pr *Pair) draw(n, room, ports int, listenPort uint16, spent, take func(underlay.Path) bool) {

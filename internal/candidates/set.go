@@ -341,7 +341,7 @@ func (ps *Set) Answered(route underlay.Path) {
 		if !pr.Proved {
 			pr.Proved, pr.Retry = true, path.Backoff{At: pr.Retry.At}
 		}
-		if pr.asked = 0; route.Port != 0 && !slices.ContainsFunc(pr.learnt, func(l learnt) bool { return route.SameEnds(l.route) }) { // one that the peer has opened says nothing of the rest
+		if pr.asked = 0; route.Port != 0 && !pr.hasLearnt(route) { // one that the peer has opened says nothing of the rest
 			pr.poolLost, pr.presumed = 0, false
 		}
 	}

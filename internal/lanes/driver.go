@@ -262,7 +262,7 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 		}
 	}
 	if msg.Urgent {
-		k.manager.Urged = now
+		k.urged(now)
 	}
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
 	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {

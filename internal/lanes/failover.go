@@ -150,7 +150,7 @@ func (k *driver) Draw(n int, need path.Need, now mono.Time) (paths []*path.Path)
 		}
 	}
 	fresh := k.paths.Draw(pairs, n, k.sessions(now), guess, tried, func(p *path.Path) bool {
-		return p.State(now) != path.Failed && (need != path.Explore || !slices.Contains(tried, p))
+		return p.State(now) != path.Failed && (need != path.Explore || !slices.Contains(tried, p) || k.paths.OnlyWayIn(p.Route))
 	})
 	if len(fresh) == 0 { // so those that are held down must do
 		fresh = k.paths.Draw(pairs, n, k.sessions(now).Relaxed(), guess, nil, func(p *path.Path) bool { p.Reset(); return true })

@@ -141,6 +141,17 @@ func (k *driver) seekersPaths(n int, now mono.Time) (paths []*path.Path, others 
 	return paths, n - len(paths)
 }
 
+// urged takes a probe by which the peer says that it hears nothing. Its search has opened more of the ports that its Hello
+// names than we have heard from, if its NAT keeps them, and our next round may be over a second away.
+func (k *driver) urged(now mono.Time) {
+	if k.paths.Peer.NAT == wire.KeepsPorts && k.manager.Unanswered() && now.Sub(k.manager.Urged) >= k.pto() {
+		for _, p := range k.toSearchPorts(0, candidates.MaxSearchPorts) {
+			k.manager.Opened(p)
+		}
+	}
+	k.manager.Urged = now
+}
+
 // toSearchPorts returns up to n free paths to the ports that the peer's Hello names, in turn from the first given.
 func (k *driver) toSearchPorts(first, n int) (paths []*path.Path) {
 	ports := k.greeting.peer.SearchPorts

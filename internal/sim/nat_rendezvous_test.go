@@ -19,8 +19,8 @@ func TestCallIntoANATDoesNotWaitForPunchyDelay(t *testing.T) {
 	})
 }
 
-// eachCaller runs a scenario with a host behind a NAT that keeps ports and one behind a kind that does not, in both orders.
-func eachCaller(t *testing.T, hard sim.NATKind, scenario func(s scene, caller, callee, hub *sim.Host)) {
+// eachMixedPair runs a scenario with a host behind a NAT that keeps ports and one behind a kind that does not, in both orders.
+func eachMixedPair(t *testing.T, hard sim.NATKind, scenario func(s scene, caller, callee, hub *sim.Host)) {
 	for _, kinds := range [][2]sim.NATKind{{sim.PreservingNAT, hard}, {hard, sim.PreservingNAT}} {
 		t.Run(fmt.Sprint(kinds), func(t *testing.T) {
 			eachSeed(t, func(s scene) {
@@ -34,7 +34,7 @@ func eachCaller(t *testing.T, hard sim.NATKind, scenario func(s scene, caller, c
 func TestNATWithAdjacentPortsGetsADirectPathAndLanes(t *testing.T) {
 	for _, relay := range []bool{false, true} {
 		t.Run(fmt.Sprint("relay=", relay), func(t *testing.T) {
-			eachCaller(t, sim.SymmetricNAT, func(s scene, a, b, hub *sim.Host) {
+			eachMixedPair(t, sim.SymmetricNAT, func(s scene, a, b, hub *sim.Host) {
 				if relay {
 					a.UseRelay(hub)
 					b.UseRelay(hub)
@@ -78,7 +78,7 @@ func TestRandomPortsAreFoundWhenThereIsNoRelay(t *testing.T) {
 }
 
 func TestRandomPortsAreNotScannedBesideARelay(t *testing.T) {
-	eachCaller(t, sim.RandomNAT, func(s scene, a, b, hub *sim.Host) {
+	eachMixedPair(t, sim.RandomNAT, func(s scene, a, b, hub *sim.Host) {
 		a.UseRelay(hub)
 		b.UseRelay(hub)
 		s.meet(a, b, second)
