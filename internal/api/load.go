@@ -8,6 +8,15 @@ type Load struct {
 	CPUs    float64 `json:"cpus"`            // that the daemon used
 	CPUWait float64 `json:"cpu_wait"`        // seconds a second that its threads waited for one
 	Links   []Link  `json:"links,omitempty"` // the busy ones
+
+	SuperPackets SuperPackets `json:"super_packets,omitzero"`
+}
+
+// SuperPackets is those that the daemon has read, and whose length TCP chose.
+type SuperPackets struct {
+	Rate        float64 `json:"per_second"`
+	MeanBytes   int     `json:"mean_bytes"`
+	MinSegments int     `json:"tcp_min_tso_segs"` // 0 if unknown
 }
 
 // Link is a network interface, with all its traffic. Rates are in bits a second.

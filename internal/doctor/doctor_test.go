@@ -58,6 +58,9 @@ func TestEachFaultGivesOneFindingWithItsFix(t *testing.T) {
 		{func(s *api.Status, n *NIC) { s.Host.MTU, n.IPv6 = 1440, true }, "mtu", api.Failure, "tun.mtu: 1420"},
 		{func(s *api.Status, _ *NIC) { s.Host.Offloads[0] = api.Offload{Key: "tun.tso"} }, "offloads", api.Warning, "tun.tso: true"},
 		{func(s *api.Status, _ *NIC) { s.Host.Offloads[0] = api.Offload{Key: "tun.steering", Allowed: true} }, "offloads", api.Warning, "CAP_BPF"},
+		{func(s *api.Status, _ *NIC) {
+			s.Host.Load.SuperPackets = api.SuperPackets{Rate: 2e5, MeanBytes: 4200, MinSegments: 2}
+		}, "short_super_packets", api.Warning, "tcp_min_tso_segs=32"},
 		{func(s *api.Status, _ *NIC) { s.Host.ReadBuffer = 212992 }, "socket_buffers", api.Warning, "net.core.wmem_max=33554432"},
 		{func(_ *api.Status, n *NIC) { n.Portless = []string{"udp4"} }, "nic_hash", api.Warning, "ethtool -N eth0 rx-flow-hash udp4 sdfn"},
 	} {

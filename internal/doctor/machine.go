@@ -30,7 +30,7 @@ type NIC struct {
 
 // Examine makes every check but Clock, Kernel and Routes, and returns the passed ones too.
 func Examine(s *api.Status, nics []NIC) []api.Finding {
-	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host), nat(s.Host)})
+	found := slices.Concat(health(s), offloads(s.Host), []api.Finding{buffers(s.Host), nat(s.Host)}, superPackets(s.Host.Load.SuperPackets))
 	return append(found, examineNICs(s.Host, nics)...)
 }
 
@@ -103,6 +103,17 @@ func buffers(h api.Host) api.Finding {
 			"The kernel limits socket buffers to %d KiB, so bursts will be dropped.", least>>10)
 	}
 	return c.ok("Socket buffers are %d MiB to receive and %d MiB to send.", h.ReadBuffer>>20, h.WriteBuffer>>20)
+}
+
+// superPackets notices many slow connections. TCP shortens their super-packets, and each costs a read, whatever its length.
+func superPackets(s api.SuperPackets) []api.Finding {
+	const costlyRate, shortBytes, advisedSegments = 30e3, 24 << 10, 32
+	if s.Rate < costlyRate || s.MeanBytes >= shortBytes || s.MinSegments >= advisedSegments {
+		return nil
+	}
+	return []api.Finding{check("short_super_packets").is(api.Warning,
+		fmt.Sprintf("on the hosts whose TCP sends: sysctl -w net.ipv4.tcp_min_tso_segs=%d", advisedSegments),
+		"TCP hands this host %.0f super-packets a second, of only %d KiB each. Longer ones would take less CPU.", s.Rate, s.MeanBytes>>10)}
 }
 
 // room returns the largest tunnel MTU that fits.

@@ -43,8 +43,8 @@ func (g *Gauge) Load() api.Load {
 	return api.Load{}
 }
 
-// Run measures until ctx ends. socketDrops counts what the daemon has not read in time.
-func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64) {
+// Run measures until ctx ends. socketDrops counts what the daemon has not read in time, and supers is as in api.SuperPackets.
+func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64, supers func() (count, bytes uint64)) {
 	var before *reading
 	used := cpuTime()
 	for tick := time.Tick(period); ; {
@@ -60,6 +60,7 @@ func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64) {
 			continue
 		}
 		now := &reading{at: time.Now(), used: used, waited: waitTime(), socketDrops: socketDrops(), links: readLinks(*g.links.Load()), cores: readCores()}
+		now.supers, now.superBytes = supers()
 		if before != nil {
 			g.latest.Store(now.since(before))
 		}
@@ -69,11 +70,12 @@ func (g *Gauge) Run(ctx context.Context, socketDrops func() uint64) {
 
 // reading is the running totals at one moment. What the kernel does not tell stays zero.
 type reading struct {
-	at           time.Time
-	used, waited time.Duration
-	socketDrops  uint64
-	links        []link
-	cores        cores
+	at                 time.Time
+	used, waited       time.Duration
+	socketDrops        uint64
+	supers, superBytes uint64
+	links              []link
+	cores              cores
 }
 
 func (r *reading) since(before *reading) *api.Load {
@@ -82,6 +84,9 @@ func (r *reading) since(before *reading) *api.Load {
 	l.ShortOfCPU = l.CPUWait >= max(starvedWait, starvedShare*l.CPUs) && r.cores.scarceSince(before.cores, seconds)
 	l.SocketDrops = r.socketDrops > before.socketDrops
 	l.TCPSendBuffer, l.TCPReceiveBuffer = tcpLimit("net.ipv4.tcp_wmem"), tcpLimit("net.ipv4.tcp_rmem")
+	if n := r.supers - before.supers; n > 0 {
+		l.SuperPackets = api.SuperPackets{Rate: float64(n) / seconds, MeanBytes: int((r.superBytes - before.superBytes) / n), MinSegments: tcpLimit("net.ipv4.tcp_min_tso_segs")}
+	}
 	l.Links = busyLinks(before.links, r.links, seconds, hardwareSpeed)
 	for _, link := range l.Links {
 		l.SendLinkFull, l.ReceiveLinkFull = l.SendLinkFull || link.TxFull, l.ReceiveLinkFull || link.RxFull
@@ -106,11 +111,11 @@ func waitTime() (sum time.Duration) {
 	return sum
 }
 
-// tcpLimit returns the last of the three values of tcp_wmem or tcp_rmem.
+// tcpLimit returns a sysctl's last value, or 0 if it cannot be read.
 func tcpLimit(name string) int {
 	fs, _ := procfs.NewDefaultFS()
-	if values, _ := fs.SysctlInts(name); len(values) == 3 {
-		return values[2]
+	if values, _ := fs.SysctlInts(name); len(values) > 0 {
+		return values[len(values)-1]
 	}
 	return 0
 }

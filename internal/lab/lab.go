@@ -53,6 +53,8 @@ type Options struct {
 	// LargeBuffers lets TCP's buffers grow to 64 MiB for sending and 128 for
 	// receiving, in place of the kernel's 4 and 32.
 	LargeBuffers bool
+	// LongSuperPackets sets tcp_min_tso_segs to 32.
+	LongSuperPackets bool
 	// Congestion is TCP's algorithm for Host.Dial and Host.Listen; cubic if empty.
 	Congestion string
 	Curve      cert.Curve // of the CA, and so of every certificate

@@ -42,7 +42,10 @@ func (l *Lab) newMachine() (Machine, error) {
 	if l.Options.LargeBuffers {
 		buffers = largeBuffers
 	}
-	return Machine{l, ns}, errors.Join(ns.Sysctl(buffers...), ns.AgeRoutes())
+	if l.Options.LongSuperPackets {
+		err = ns.Sysctl("net.ipv4.tcp_min_tso_segs=32")
+	}
+	return Machine{l, ns}, errors.Join(err, ns.Sysctl(buffers...), ns.AgeRoutes())
 }
 
 // Do runs f on a thread inside the machine. Sockets that f opens stay there and

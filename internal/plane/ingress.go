@@ -36,6 +36,7 @@ type Ingress struct {
 	fragments  fragments
 	unfinished unfinished
 	adopting   int // see adoptReads
+	supers     superPackets
 	overflows  *bound.Counts
 }
 

@@ -214,6 +214,7 @@ func (o *Outbound) admit(q *Ingress, b []byte, now mono.Time) {
 		f.planTail(it, now)
 	}
 	f.seen = now
+	q.supers.note(&it.Super)
 	f.place.Count(len(it.Data), it.Segments())
 	if it.Info.TCPFlags&packet.PSH != 0 && len(it.Data) < place.FullSegment {
 		f.place.CountCall(len(it.Data))

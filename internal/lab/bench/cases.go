@@ -50,6 +50,9 @@ type Case struct {
 
 // Departures lists how the case's hosts differ from the defaults of the kernel and of Laneway, and CUBIC.
 func (c Case) Departures() (list []string) {
+	if c.lab.LongSuperPackets {
+		list = append(list, "tcp_min_tso_segs of 32")
+	}
 	if c.lab.LargeBuffers {
 		list = append(list, "tcp_wmem up to 64 MiB and tcp_rmem up to 128 MiB")
 	}
@@ -123,6 +126,7 @@ func Cases() []Case {
 		{Name: "rpc-full", About: "the same beside 8 transfers", duration: short, warmUp: time.Second, lab: shaped, workload: withCalls(8)},
 
 		{Name: "flows1000", About: "1,000 transfers, unshaped", duration: short, workload: bulk(1000)},
+		{Name: "flows1000-tuned", About: "flows1000, on hosts tuned as doctor advises", duration: short, lab: lab.Options{LongSuperPackets: true}, workload: bulk(1000)},
 		{Name: "mtu1300", About: "unshaped8, TUN MTU 1300", duration: short, settings: lab.Settings{"tun.mtu": 1300}, workload: eight},
 		{Name: "mtu8800", About: "unshaped8, TUN MTU 8800 on a 9000-byte network", duration: short, lab: lab.Options{MTU: 9000}, settings: lab.Settings{"tun.mtu": 8800}, workload: eight},
 		{Name: "chacha", About: "unshaped8, ChaChaPoly", duration: short, settings: lab.Settings{"cipher": "chachapoly"}, workload: eight},
