@@ -6,7 +6,7 @@ import (
 	"laneway/internal/wire"
 )
 
-// decryptBuffer chooses where a GSO batch's datagrams are unsealed to. It lays slices, chunks and frames end to
+// decryptBuffer chooses where a GSO batch's datagrams are unsealed to. It lays slices and chunks end to
 // end, so that a super-packet goes to the device in a few parts. The cipher allows
 // no partial overlap, so the first is set aside, and the others move up into its room.
 type decryptBuffer struct {
@@ -35,7 +35,7 @@ func (p *decryptBuffer) take(size int) []byte {
 func (p *decryptBuffer) place(h wire.Header, b []byte) []byte {
 	size, kind := len(b)-h.ClearLen()-wire.TagLen, h.Subtype.PayloadType()
 	switch {
-	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice && kind != wire.PayloadChunk && kind != wire.PayloadFrame || len(b) == len(p.data):
+	case h.Type != wire.TypeLaneData || kind != wire.PayloadHead && kind != wire.PayloadSlice && kind != wire.PayloadChunk || len(b) == len(p.data):
 		p.keep(b)
 		return b[h.ClearLen():h.ClearLen()]
 	case p.hasRoom(size, b):

@@ -226,18 +226,28 @@ func (s *frameSink) Deliver(parts [][]byte) {
 	}
 }
 
-// commitFramed takes datagrams for this host. Those that lie end to end are opened as the GSO batch that their sender made.
+// commitFramed takes datagrams for this host.
 func (in *Inbound) commitFramed(r *Relay, datagrams [][]byte, stamp, now mono.Time) {
 	inner := in.nestedInbound()
 	for len(datagrams) > 0 {
-		gso, n := GSOBatch{Data: datagrams[0], Segment: len(datagrams[0])}, 1
-		for ; n < len(datagrams) && len(datagrams[n-1]) == gso.Segment && len(datagrams[n]) <= gso.Segment && offload.Adjoins(gso.Data, datagrams[n]); n++ {
-			gso.Data = gso.Data[:len(gso.Data)+len(datagrams[n])]
-		}
+		gso, n := closeUp(datagrams)
 		inner.Open(gso, r.Path(), stamp, now)
 		datagrams = datagrams[n:]
 	}
 	inner.Commit(now)
+}
+
+// closeUp makes a GSO batch of the first n datagrams, whose frames lay in one. It moves them over the frames' tags and headers.
+func closeUp(datagrams [][]byte) (gso GSOBatch, n int) {
+	gso = GSOBatch{Data: datagrams[0], Segment: len(datagrams[0])}
+	for n = 1; n < len(datagrams); n++ {
+		last, next, frame := datagrams[n-1], datagrams[n], gso.Segment+wire.FrameOverhead
+		if len(last) != gso.Segment || len(next) > gso.Segment || cap(last) < frame || !offload.Adjoins(last[:frame], next) {
+			break
+		}
+		gso.Data = append(gso.Data, next...)
+	}
+	return gso, n
 }
 
 // passOn forwards datagrams that came through r as lane data.

@@ -178,7 +178,7 @@ func (w *writer) sealFrames(c *sendBatch, h wire.Header, entry wire.Index, chann
 		for i := range pieces {
 			body := rest[:min(size, len(rest))]
 			d := binary.BigEndian.AppendUint64(h.Append(c.extend(len(body)+wire.FrameOverhead)), uint64(wire.NewFrameHeader(entry, channel, uint8(i), uint8(pieces-1))))
-			w.sealBehind(c, d, body)
+			w.sealBehind(c, append(d, body...), nil)
 			h.Counter, rest = h.Counter+1, rest[len(body):]
 		}
 	}

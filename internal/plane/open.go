@@ -142,9 +142,8 @@ func (in *Inbound) unseal(b []byte, ecn uint8, from *Path, stamp, now mono.Time)
 		return false
 	}
 	var plain []byte // of what is encrypted
-	if d.relay != nil {
-		clearLen = len(b) - wire.TagLen
-		d.body = b[wire.HeaderLen:clearLen]
+	if d.relay != nil || h.IsLaneFrame() {
+		d.body, clearLen = b[clearLen:len(b)-wire.TagLen], len(b)-wire.TagLen
 		in.decryptBuffer.keep(b)
 	} else {
 		plain = in.decryptBuffer.place(h, b)[:len(b)-clearLen-wire.TagLen]
