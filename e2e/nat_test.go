@@ -101,24 +101,28 @@ func TestNATIsPunchedWithANebulaPeer(t *testing.T) {
 	})
 }
 
-func TestNATThatCannotBePunchedLeavesTheBaseAndAReason(t *testing.T) {
+func TestNATThatCannotBePunchedHasLanesThroughALanewayRelay(t *testing.T) {
 	t.Parallel()
-	for _, other := range []shelter{behindRandom, behindPreserving, behindFirewall} {
+	for other, software := range map[shelter]string{behindRandom: ours, behindPreserving: ours, behindFirewall: binaries.Latest} {
 		t.Run("random NAT to "+string(other), func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, lab.Options{})
 			s.addLighthouse(ours, lab.DaemonOptions{})
-			relay := s.addRelay(ours)
+			relay := s.addRelay(software)
 			a, b := s.addBehind(behindRandom, "a", ours), s.addBehind(other, "b", ours)
 			a.reach(b, patience)
 			busy := loadBothWays(a, b)
 			time.Sleep(2 * time.Second) // long enough to want lanes, and to look for a direct path
 			for _, ends := range [][2]node{{a, b}, {b, a}} {
-				if peer := ends[0].peer(ends[1]); peer.Relay != relay.Host.Overlay || peer.LanesUp() > 0 || !strings.Contains(peer.WhyNoLanes, "relayed") {
-					t.Errorf("want a relayed base, and that as the reason: %+v", peer)
-				}
+				eventually(t, patience, func() error {
+					peer, lanes := ends[0].peer(ends[1]), software == ours
+					if peer.Relay != relay.Host.Overlay || (peer.LanesUp() > 0) != lanes || strings.Contains(peer.WhyNoLanes, "relayed") == lanes {
+						return fmt.Errorf("want a relayed tunnel, with lanes or else the reason: %+v", peer)
+					}
+					return nil
+				})
 			}
-			wantOutput(t, a.command(0, "status", "b"), "relayed")
+			wantOutput(t, a.command(0, "status", "b"), "through the relay")
 			for _, l := range busy.finish() {
 				l.onceInOrder().stallsAtMost(time.Second).losesAtMost(0.001)
 			}
