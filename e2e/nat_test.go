@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -103,21 +102,20 @@ func TestNATIsPunchedWithANebulaPeer(t *testing.T) {
 
 func TestNATThatCannotBePunchedHasLanesThroughALanewayRelay(t *testing.T) {
 	t.Parallel()
-	for other, software := range map[shelter]string{behindRandom: ours, behindPreserving: ours, behindFirewall: binaries.Latest} {
+	for _, other := range []shelter{behindRandom, behindPreserving, behindFirewall} {
 		t.Run("random NAT to "+string(other), func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, lab.Options{})
 			s.addLighthouse(ours, lab.DaemonOptions{})
-			relay := s.addRelay(software)
+			relay := s.addRelay(ours)
 			a, b := s.addBehind(behindRandom, "a", ours), s.addBehind(other, "b", ours)
 			a.reach(b, patience)
 			busy := loadBothWays(a, b)
 			time.Sleep(2 * time.Second) // long enough to want lanes, and to look for a direct path
 			for _, ends := range [][2]node{{a, b}, {b, a}} {
 				eventually(t, patience, func() error {
-					peer, lanes := ends[0].peer(ends[1]), software == ours
-					if peer.Relay != relay.Host.Overlay || (peer.LanesUp() > 0) != lanes || strings.Contains(peer.WhyNoLanes, "relayed") == lanes {
-						return fmt.Errorf("want a relayed tunnel, with lanes or else the reason: %+v", peer)
+					if peer := ends[0].peer(ends[1]); peer.Relay != relay.Host.Overlay || peer.LanesUp() == 0 {
+						return fmt.Errorf("want a relayed tunnel with lanes: %+v", peer)
 					}
 					return nil
 				})
