@@ -147,7 +147,7 @@ func TestLanesDoNotLeaveASoundNextHopForALossyOne(t *testing.T) {
 	a.killHop(kernelsHop + " numgen inc mod 200 == 199")
 	time.Sleep(8 * time.Second)
 	if sent, _ := a.secondShare(); math.Abs(sent-kernels) < 0.9 {
-		t.Errorf("eth%g is lossy, and eth1 has %.2f of what is sent", kernels, sent)
+		t.Errorf("eth%g is lossy, and eth1 has %.2f of what is sent:\n%s", kernels, sent, a.command(0, "status", "host1"))
 	}
 }
 

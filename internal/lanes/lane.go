@@ -281,7 +281,8 @@ func (l *lane) sample(heavy bool, now mono.Time) (moved uint64) {
 	if heavy && l.path != nil && l.path.Delay.Standing() || l.recentMarked > fullLoss*max(1, l.recentSent) {
 		l.queued, l.queuedShare = now, l.queuedShare+gain
 	}
-	if l.queued == now || l.loss() > fullLoss {
+	// Loss that is only presumed, after a late report, or that was another path's, shows no limit of this one.
+	if l.queued == now || l.loss() > fullLoss && l.droppedAt > max(l.movedAt, now.Add(-slowInterval)) {
 		l.full = now
 	}
 	return moved

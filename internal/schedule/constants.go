@@ -54,6 +54,8 @@ const (
 const (
 	// price is the factor by which a move must raise a flow's worth.
 	price = 1.3
+	// packetBits is the length of a full datagram.
+	packetBits = 8 * 1500
 	// A new transfer has left the base within leaveRTTs.
 	leaveRTTs = 4
 	// Slow start is over within settleRTTs.

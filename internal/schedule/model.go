@@ -125,6 +125,15 @@ func (m *model) holdsBack(lane int, other *candidate) bool {
 	return m.lanes[lane].Policed || other.samples > 0 && (longer(delay-c.base(), other.wait()) || longer(delay-m.nearest, other.delay-m.nearest))
 }
 
+// suffers reports whether a lane's path costs it anything: it loses data, or delays a packet's worth more than the nearest path would.
+// By Little's law, a lane with less than that in a queue sends all that it has to, and what its probes met was a host's stall.
+// What was lost before stale is put down to the failure then.
+func (m *model) suffers(lane int, stale mono.Time) bool {
+	l, c := m.lanes[lane], m.on[lane]
+	delayed := l.Goodput * (min(c.delay, c.Delay.Latest) - m.nearest).Seconds()
+	return delayed >= packetBits || l.Policed || l.Dropped > stale && m.now.Sub(l.Dropped) < dropMemory
+}
+
 // limited reports whether a lane's path is what limits it. BBR keeps too short a queue to count as Full.
 func (m *model) limited(lane int) bool { return m.lanes[lane].Full || m.long(m.on[lane].wait()) }
 

@@ -247,6 +247,10 @@ func (s *Scheduler) bestMove(m *model, lanes []int, ready []*candidate, turn boo
 		if from.MayHaveFailed(m.now) {
 			continue
 		}
+		// In slow start, lanes part before sharing has cost them anything.
+		if m.now.Sub(s.began) >= settleRTTs*m.rtt && !m.suffers(i, s.failed) {
+			continue
+		}
 		why, staying := Slow, m.loads[from.slot].goodput
 		if others := m.loads[from.slot].flows - l.Flows; others > l.Flows/sharedScore && s.sharing(m, i) && affords(s.moved, true, m.now) {
 			why, staying = Shared, m.worth(from, l.Flows, others)

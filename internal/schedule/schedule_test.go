@@ -261,3 +261,31 @@ func TestRateBehindAQueueThatHasGoneIsNotACapacity(t *testing.T) {
 		}
 	}
 }
+
+// Two flows of a fixed rate wait together for 10 to 15 ms, as they do on a host that is short of CPU.
+func TestLanesPartOnlyIfTheirQueueHoldsThemBack(t *testing.T) {
+	for goodput, parts := range map[float64]bool{0.5e6: false, 50e6: true} {
+		n := newNetwork([]time.Duration{ms, ms, ms})
+		for _, link := range []int{0, 1, 1} {
+			n.lanes = append(n.lanes, schedule.Lane{Path: n.add(link)})
+			n.lanes[len(n.lanes)-1].Path.InUse = true
+		}
+		n.train()
+		for i := range n.lanes[1:] {
+			n.lanes[1+i].Flows, n.lanes[1+i].Goodput = 1, goodput
+		}
+		parted := false
+		for range 50 {
+			n.now = n.now.Add(50 * ms)
+			n.train()
+			plan := n.Rebalance(n.lanes, 1440, 0, n.now)
+			for _, p := range plan.Validate {
+				n.prove(p, n.now)
+			}
+			parted = parted || len(plan.Moves) > 0
+		}
+		if parted != parts {
+			t.Errorf("flows of %g bit/s parted: %t", goodput, parted)
+		}
+	}
+}
