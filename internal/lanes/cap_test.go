@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"laneway/internal/config"
-	"laneway/internal/knownbug"
 	"laneway/internal/sim"
 )
 
@@ -89,10 +88,8 @@ func TestFlowsToAHostThatSkipsReportsLoseNothingAndLeaveADeadPath(t *testing.T) 
 func TestManySendersKeepAHostToItsLowCap(t *testing.T) {
 	eachSeed(t, 8, sim.Link{Delay: ms}, func(s scene) {
 		s.receiveUnderALowCap(6)
-		var over error
 		if sent := s.sendRateWithALightFlow(); sent > 1.05*lowCap {
-			over = fmt.Errorf("%.0f bit/s were sent under a cap of %.0f", sent, lowCap)
+			s.Errorf("%.0f bit/s were sent under a cap of %.0f", sent, lowCap)
 		}
-		knownbug.Always(s, "reports-fill-a-low-cap", over)
 	})
 }

@@ -8,6 +8,8 @@ const (
 	idleClose = 30 * time.Second
 	// spareClose is the least time that a replaced tunnel keeps its lanes, for the packets and markers still on them.
 	spareClose = time.Second
+	// partAfter is how long transfers share the base of an overloaded tunnel. One that ends with no FIN counts for half as long.
+	partAfter = 500 * time.Millisecond
 	// batchLanes is how many lanes one attempt opens in a datagram of minMTU.
 	batchLanes = 8
 	// maxRetry bounds the wait before a message is sent again, and deafTries unanswered ones make the base's path potentially failed.

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"cmp"
 	"slices"
 
 	"laneway/internal/mono"
@@ -17,6 +18,8 @@ type demand struct {
 	transfers, streamed int
 	heavy               bool
 	lastHeavy           mono.Time
+	// severalSince is since when there has been more than one transfer, or 0.
+	severalSince mono.Time
 	// extra is how many lanes have been added to the first, and replaced when the tunnel was found to be no longer primary.
 	extra    int
 	replaced mono.Time
@@ -56,6 +59,9 @@ func (k *driver) readLoads(now mono.Time) {
 		}
 		l.load = load
 	}
+	if d.severalSince = cmp.Or(d.severalSince, now); d.transfers < 2 {
+		d.severalSince = 0
+	}
 	if d.heavy || placer.Rushed(now) {
 		d.lastHeavy = now
 	}
@@ -79,7 +85,20 @@ func (k *driver) want(now mono.Time) (lanes int, until mono.Time) {
 		d.extra = 0
 		return 0, mono.Never
 	}
-	return min(k.host.Count+d.extra, k.host.Limit), until
+	lanes = min(k.host.Count+d.extra, k.host.Limit)
+	if k.delay.overloaded() && !k.host.Always && !d.spread && (!k.host.Stripe || d.transfers == 0) {
+		lanes = min(lanes, max(d.lanesByFlow(k.share.maySchedule() && k.delay.peer < overloadDelay, now), int(k.greeting.own.Want)))
+	}
+	return lanes, until
+}
+
+// lanesByFlow returns a lane for each transfer. Unless their paths are to be chosen,
+// a single one stays on the base, and so do those that only overlap as one follows another.
+func (d *demand) lanesByFlow(choose bool, now mono.Time) int {
+	if choose || d.severalSince != 0 && now.Sub(d.severalSince) >= partAfter {
+		return d.transfers
+	}
+	return 0
 }
 
 // negotiate opens or closes lanes as the hosts wish, and returns when it is next due.
@@ -99,7 +118,7 @@ func (k *driver) negotiate(now mono.Time) mono.Time {
 	want, next := k.want(now)
 	hello := wire.Hello{
 		Want: uint8(want), Lanes: uint8(limit), Port: k.host.Ports[0], Version: k.host.Version, SearchPorts: k.paths.SearchPorts,
-		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, Skip: k.wantsToSkip(now), MaySkip: g.peer.Skip,
+		Opened: k.opener.opened, Closed: k.opener.closed, Addresses: k.paths.OwnOffer, MaySkip: true,
 		Streams: k.host.Streams, Frames: true, Reflection: k.paths.Reflection(),
 	}
 	k.directStreams()

@@ -26,16 +26,22 @@ type driver struct {
 
 	timer *timer.Timer
 	due   mono.Time
+	// idleDue is due, leaving out the end of the peer's stream. It is 0 unless the last step found that an exchange needs no step.
+	idleDue mono.Time
 	// nextTick is mono.Never while no data moves. busy says that the last tick found some.
-	nextTick mono.Time
-	busy     bool
+	nextTick   mono.Time
+	busy       bool
+	lagSampled mono.Time
+	// moved is how many datagrams the last tick found to have gone either way.
+	moved uint64
 
 	lanes    []*lane // by number, from the base
 	greeting greeting
 	opener   opener
 	demand   demand
 	echoes   echoes
-	skipping skipping
+	share    loadShare
+	delay    reportDelay
 	summary  summary
 
 	paths   *candidates.Set
@@ -61,6 +67,7 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 	k.paths = candidates.New(&h.Host, base.Path(), func(a netip.Addr) bool { return h.AllowRemote(t, a) })
 	base.path = k.paths.Get(base.Path(), &path.RTT{})
 	base.path.InUse = true
+	k.share = loadShare{host: &h.load, bytes: k.carried(), sampled: now}
 	k.manager.Record, k.mtu.MTU = k.record, k.record.Link(base.Path()).MTU
 	k.fitDevice()
 	k.fitHop()
@@ -72,10 +79,16 @@ func newDriver(h *host, t *plane.Tunnel, name string, now mono.Time) *driver {
 
 func (k *driver) base() *path.Path { return k.lanes[0].path }
 
+// carried returns the bytes of data that have gone either way.
+func (k *driver) carried() uint64 {
+	act := k.tunnel.Activity()
+	return act.TxBytes + act.RxBytes
+}
+
 func (k *driver) pto() time.Duration { return k.base().RTT.PTO() }
 
 // timeout returns how long to leave the peer before asking again. Unlike a timeout, it outlasts any queue that the last report met.
-func (k *driver) timeout() time.Duration { return max(k.pto(), k.late) }
+func (k *driver) timeout() time.Duration { return max(k.pto(), k.late) + k.delay.lag }
 
 // openingTimeout returns how long to wait for what opens lanes. Those that no flow waits for can leave a busy peer in peace.
 func (k *driver) openingTimeout() time.Duration {
@@ -115,25 +128,39 @@ func (k *driver) step(now mono.Time) mono.Time {
 	k.followPrimary(now)
 	k.takeChannels(now)
 	k.readLoads(now)
+	k.share.count(k.nextTick != mono.Never && (k.demand.heavy || k.moved > 2), k.greeting.own.Want > 0 && k.demand.transfers > 0)
+	k.reviewDelay(now)
 	if now >= k.echoes.deadline() {
 		k.report(now)
 	}
+	moving := k.nextTick != mono.Never
 	if now >= k.nextTick {
 		k.tick(now)
 	}
-	k.reviewPairs(now)
+	k.reviewPairs(moving, now)
 	k.keepRecord(now)
-	next := min(k.manager.Expire(now), k.watchStream(now), k.showAddress(now), k.endPings(now), k.negotiate(now), k.keepLanesAlive(now), k.manage(now), k.optimise(now), k.summarise(now))
+	expiry, streamEnd := k.manager.Expire(now), k.watchStream(now)
+	next := min(expiry, k.showAddress(now), k.endPings(now), k.negotiate(now), k.keepLanesAlive(now), k.manage(now), k.optimise(now), k.summarise(now))
 	k.publish(now)
-	return min(next, k.nextTick, k.echoes.deadline())
+	next, k.idleDue = min(next, k.nextTick, k.echoes.deadline()), 0
+	if moving && k.nextTick == mono.Never && len(k.lanes) == 1 && !k.relayed() && k.manager.Phase() == path.Idle && k.onCheapestPair() {
+		k.idleDue = next
+	}
+	return min(next, streamEnd)
+}
+
+func (k *driver) reviewDelay(now mono.Time) {
+	capRate, debt := k.tunnel.CapDebt(now)
+	k.delay.review(strain{k.share.delay(), k.host.lag.delay(now), capRate, debt, k.manager.Held}, now)
 }
 
 // stir starts the ticks when data begins to move.
 func (k *driver) stir(now mono.Time) {
 	if k.nextTick == mono.Never {
 		k.nextTick = now.Add(path.ReportInterval)
+		k.reviewDelay(now)
 		for _, l := range k.lanes {
-			l.await(k.reportDelay(), now)
+			l.await(k.delay.allowed(), now)
 		}
 	}
 }
@@ -142,16 +169,16 @@ func (k *driver) stir(now mono.Time) {
 func (k *driver) tick(now mono.Time) {
 	wasBusy := k.busy
 	if !wasBusy {
-		k.tunnel.Sleep() // before looking, so that no packet falls between
+		k.tunnel.SleepDeferred(path.ReportInterval) // before looking, so that no packet falls between
 	}
-	k.settleExchange(now)
+	k.lanes[0].settleExchange(k.nextTick, now)
 	k.fitHop()
 	k.fitFrames(now)
-	var moved uint64
+	var awaiting bool
 	var clean float64 // the datagrams of the last slowInterval, on lanes that have had no loss or queue in it
-	k.busy = false
+	k.busy, k.moved = false, 0
 	for _, l := range k.lanes {
-		moved += l.sample(k.demand.heavy, now)
+		k.moved += l.sample(k.demand.heavy, now)
 		if !l.isFull(now) {
 			clean += l.recentSent * float64(slowInterval) / float64(2*l.memory())
 		}
@@ -162,33 +189,30 @@ func (k *driver) tick(now mono.Time) {
 		if l.path != nil {
 			k.check(l, now)
 		}
-		if l.steered() && l.countTail(now) {
-			k.busy = true
-		}
+		awaiting = l.steered() && l.countTail(now) || awaiting
 	}
 	k.manager.Carried(clean, 0)
-	k.manager.CarriedClean(clean * float64(path.ReportInterval) / float64(slowInterval))
-	k.busy = k.busy || moved > 2
-	k.reportOrSkip(now)
+	k.manager.CarriedClean(clean * float64(path.ReportInterval+k.delay.agreed()) / float64(slowInterval))
+	testing := k.busy
+	k.busy = testing || awaiting || k.moved > 2
+	k.share.sample(k.carried(), now)
+	if !testing || now.Sub(k.delay.toldAt) >= k.delay.agreed() {
+		k.report(now)
+	}
 	k.demand.sampleLight(k.tunnel.Placer().LightBytes(), now)
-	if k.nextTick = mono.Never; k.busy || wasBusy {
+	switch delay := k.delay.agreed(); {
+	case !k.busy && !wasBusy:
+		k.nextTick = mono.Never
+		k.share.count(false, false)
+	case testing || delay == 0:
 		k.nextTick = now.Add(path.ReportInterval)
-	}
-}
-
-// settleExchange lets one datagram each way stand as each other's acknowledgement, so that a ping costs no report.
-// Had either been lost, the host that missed it would be waiting, and its probes would tell the other.
-// The peer may see no exchange, and report all the same, so loss is reckoned from reports alone.
-func (k *driver) settleExchange(now mono.Time) {
-	l := k.lanes[0]
-	// Datagrams that are closer than a timeout would cross, and one host would wait for a report that the other thinks needless.
-	if l.outstanding() != 1 || l.mayHaveFailed(now) || now.Sub(l.reportedAt) < path.MaxPTO {
-		return
-	}
-	if p, ok := l.Received(); ok && p.Leg == l.reported.Leg && p.Reached == l.reported.Reached+1 && p.Count == l.reported.Count+1 {
-		l.reported.Reached, l.reported.Count, l.reportedAt = p.Reached, p.Count, now
-		l.presumed++
-		l.settle(l.settled + 1)
+	default:
+		k.nextTick = now.Add(path.ReportInterval + delay)
+		k.nextTick -= k.nextTick % mono.Time(wire.ReportDelayUnit) // so that many tunnels share one wake-up
+		// It takes a tick to find that a lone datagram has been answered.
+		if last := k.base().Deadline().Add(-path.Granularity); k.lanes[0].outstanding() == 1 && last > now {
+			k.nextTick = min(k.nextTick, last)
+		}
 	}
 }
 
@@ -204,20 +228,25 @@ func (k *driver) report(now mono.Time) {
 			report.Progress, l.reported, l.reportedAt = append(report.Progress, p), p, now
 		}
 	}
-	for len(report.Progress)+len(answers) > 0 {
+	for len(report.Progress)+len(answers) > 0 || k.busy && k.delay.isNews(&k.greeting.peer, now) {
 		room := report.Room()
-		part := wire.Report{Sent: report.Sent, Progress: report.Progress[:min(len(report.Progress), room)]}
+		part := wire.Report{Sent: report.Sent, Delay: k.delay.tell(&k.greeting.peer, now), Progress: report.Progress[:min(len(report.Progress), room)]}
 		part.Echoes = answers[:min(len(answers), room-len(part.Progress))]
 		report.Progress, answers = report.Progress[len(part.Progress):], answers[len(part.Echoes):]
 		k.tell(&part, now, back...)
 	}
 }
 
-func (k *driver) receive(e plane.Event, now mono.Time) {
+// receive takes a lane control message, and returns by when a step must follow.
+func (k *driver) receive(e plane.Event, now mono.Time) mono.Time {
 	msg, err := wire.ParseLaneMessage(e.Body)
 	if err != nil {
 		k.host.Log.Debug("ignored a lane control message", "peer", k.name, "error", err)
-		return
+		return mono.Never
+	}
+	if now.Sub(k.lagSampled) >= lagSampleGap {
+		k.host.lag.sample(now.Sub(e.Stamp)+echoWait(msg), now)
+		k.lagSampled = now
 	}
 	e.From = k.paths.WayBack(e.From)
 	switch msg := msg.(type) {
@@ -227,7 +256,13 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 		k.heardProbe(msg, e, now)
 	case *wire.Report:
 		k.paths.Inbound = e.From
+		if k.delay.heard(msg.Delay, &k.greeting.peer, now); k.nextTick != mono.Never {
+			k.nextTick = min(k.nextTick, now.Add(path.ReportInterval+k.delay.agreed()))
+		}
 		k.heardReport(msg, e.Stamp, now)
+		if k.delay.agreed() > 0 && k.nextTick != mono.Never && len(msg.Echoes) == 0 && k.manager.Phase() == path.Idle {
+			return min(k.nextTick, k.echoes.deadline())
+		}
 	case *wire.LaneHandshake:
 		k.heardHandshake(msg, e.From, now)
 	case *wire.Punch:
@@ -238,7 +273,9 @@ func (k *driver) receive(e plane.Event, now mono.Time) {
 		k.host.Signalled(k.tunnel, msg, now)
 	case *wire.Summary:
 		k.heardSummary(msg, now)
+		return mono.Never
 	}
+	return now
 }
 
 func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
@@ -261,11 +298,12 @@ func (k *driver) heardProbe(msg *wire.Probe, e plane.Event, now mono.Time) {
 			k.stir(now)
 		}
 	}
-	if msg.Urgent {
-		k.urged(now)
+	if explained := k.echoes.explainsSilence(e.Stamp, now); !msg.Urgent || explained {
+		return
 	}
+	k.urged(now)
 	// The peer hears nothing from us, so the fault may be in our direction, and an exchange is no proof of what arrived.
-	if base := k.lanes[0]; msg.Urgent && now.Sub(base.path.Answered) > k.pto() {
+	if base := k.lanes[0]; now.Sub(base.path.Answered) > k.pto()+k.delay.allowed() {
 		base.settled = uint64(base.acked)
 		base.path.MarkPotentiallyFailed()
 	}
@@ -278,7 +316,12 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			continue
 		}
 		l := k.lanes[p.Lane]
-		if n := l.progress(p, k.mtu.size(), k.reportDelay(), now); n > 0 {
+		presumed := l.presumed
+		n := l.progress(p, k.mtu.size(), k.delay.allowed(), now)
+		if l.presumed < presumed && len(msg.Echoes) == 0 { // so the peer has seen no exchange, and awaits a report
+			k.echoes.requestReport(now)
+		}
+		if n > 0 {
 			clean := int(n)
 			if l.dropped || l.isFull(now) { // the data may have caused that loss itself, so only probes sample it
 				clean = 0
@@ -287,7 +330,7 @@ func (k *driver) heardReport(msg *wire.Report, arrived, now mono.Time) {
 			k.manager.Delivered, k.mtu.passed = now, max(k.mtu.passed, l.path.Validated)
 			k.host.Budget.Delivered(uint64(n) * uint64(p.Longest))
 			if l.timed == now {
-				k.inbound.Bound(l.took+path.ReportInterval, now)
+				k.inbound.Bound(l.took+path.ReportInterval+k.delay.allowed(), now)
 			}
 		}
 	}

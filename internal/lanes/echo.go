@@ -19,8 +19,22 @@ type echoes struct {
 	// back is the path of the newest of those owed, and urgent says that any is.
 	back   plane.Path
 	urgent bool
-	// asked says that some are a search's, whose sender is missing reports.
+	// asked says that the peer is missing reports.
 	asked bool
+	// A probe that came at lateArrival was read only at readLate, when the peer may have given up on it.
+	lateArrival, readLate mono.Time
+}
+
+// requestReport has every lane's progress sent now.
+func (e *echoes) requestReport(now mono.Time) { e.asked, e.due = true, now }
+
+// explainsSilence takes the times of a probe, and reports whether this host had then yet to read an earlier one that was overdue.
+func (e *echoes) explainsSilence(arrived, now mono.Time) bool {
+	explained := e.readLate > arrived && e.lateArrival < arrived.Add(-path.MaxAckDelay)
+	if now.Sub(arrived) > path.MaxAckDelay && e.readLate <= arrived {
+		e.lateArrival, e.readLate = arrived, now
+	}
+	return explained
 }
 
 func (e *echoes) add(probe *wire.Probe, from plane.Path, arrived, now mono.Time) {
@@ -35,7 +49,7 @@ func (e *echoes) add(probe *wire.Probe, from plane.Path, arrived, now mono.Time)
 }
 
 func (e *echoes) deadline() mono.Time {
-	if e.owed == 0 {
+	if e.owed == 0 && !e.asked {
 		return mono.Never
 	}
 	return e.due
@@ -59,7 +73,7 @@ func (e *echoes) take(doubt bool) (answers []wire.Echo, back []plane.Path) {
 	if e.asked {
 		repeat += e.owed
 	}
-	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes)), repeat: repeat}
+	*e = echoes{heard: slices.Clone(e.latest(wire.MaxEchoes)), repeat: repeat, lateArrival: e.lateArrival, readLate: e.readLate}
 	return answers, back
 }
 

@@ -35,7 +35,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		k.host.stats.Rekeys++
 	}
 	l.unacked.note(l.Sent().Datagrams, l.settled, now)
-	l.await(k.reportDelay(), now)
+	l.await(k.delay.allowed(), now)
 	if l.validateECN(now) {
 		k.host.Log.Debug("ECN is off on a path", "peer", k.name, "lane", l.number, "path", k.describe(p), "reason", l.ecn.fault)
 	}
@@ -47,7 +47,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 		l.suspicions.Fail(k.host.Rand, path.ReportInterval, path.RetestInterval*2/3, now) // before jitter
 		p.SuspectLoss(l.loss())
 	}
-	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay && now.Sub(p.LongSent) > path.RetestInterval
+	long := p.LosingLong() || l.dropped && now.Sub(p.Validated) > path.MaxAckDelay+k.delay.allowed() && now.Sub(p.LongSent) > path.RetestInterval
 	if awaited := l.load.Awaited && !k.proved(l, now); awaited && p.Stable(now) {
 		k.proveSlowly(l, now)
 	} else {
@@ -61,7 +61,7 @@ func (k *driver) check(l *lane, now mono.Time) {
 	// A small probe follows each long one, to show whether it was lost for its size. It is awaited as data is.
 	if long && k.validate(p, path.Handshake, now) || p.LossSuspected() && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		k.probe(p, wire.Probe{}, 0, now)
-		p.Sent(now)
+		p.Sent(now.Add(k.delay.allowed()))
 	}
 }
 
@@ -176,7 +176,11 @@ func (k *driver) act(a path.Action, now mono.Time) {
 	case path.Send:
 		k.probe(a.Path, wire.Probe{}, a.Size, now)
 	case path.Seek: // which also repeats what we have heard, in case the peer too is looking for a path
-		k.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: &wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}}, 0, now)
+		report := wire.Report{Sent: int64(now), Echoes: k.echoes.latest(probeEchoes)}
+		if p, ok := k.lanes[0].Received(); ok && now.Sub(k.lanes[0].exchanged) < giveUp { // or the peer would search too, for want of a report
+			report.Progress = []wire.Progress{p}
+		}
+		k.probe(a.Path, wire.Probe{Urgent: a.Urgent, Report: &report}, 0, now)
 	case path.SearchBegan:
 		k.lanes[a.Lane].sentAtSearch = k.lanes[a.Lane].Sent().Datagrams
 	case path.Recovered:

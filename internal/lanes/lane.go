@@ -45,6 +45,8 @@ type lane struct {
 	marked         uint16 // as last reported
 	// presumed is how many more are taken to have arrived, though no report has covered them.
 	presumed uint32
+	// exchanged is when that last rose.
+	exchanged mono.Time
 	// lost never falls, though a datagram that was missing may yet come. missing is the last report's figure.
 	lost, missing uint64
 	// unreported is how many datagrams have been neither reported nor counted as lost, which has not changed since unchanged.
@@ -248,7 +250,7 @@ func (l *lane) progress(p wire.Progress, fullSize int, delay time.Duration, now 
 		if !l.path.MayHaveFailed(now) {
 			l.took, l.timed = now.Sub(l.markedAt), now
 			// A mark that was set at the last report may be of a burst that had left long before.
-			l.path.RTT.Bound(l.took-path.MaxAckDelay-delay, max(l.took, now.Sub(l.unacked.oldest(l.mark-1, now)))+path.MaxAckDelay)
+			l.path.RTT.Bound(l.took-path.MaxAckDelay-delay, max(l.took, now.Sub(l.unacked.oldest(l.mark-1, now)))+path.MaxAckDelay+delay)
 		}
 		l.markedAt = 0
 	}

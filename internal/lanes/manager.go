@@ -98,6 +98,8 @@ type Options struct {
 // host is what all of a Manager's links share.
 type host struct {
 	sites schedule.Sites
+	load  hostLoad
+	lag   hostLag
 	Options
 	candidates.Host
 	stats Stats
@@ -165,6 +167,7 @@ func (m *Manager) Remove(t *plane.Tunnel) {
 	delete(m.links, t)
 	k.timer.Stop()
 	k.removed = true
+	k.share.count(false, false)
 	for _, l := range k.lanes {
 		k.closeAccount(l)
 	}
@@ -177,14 +180,15 @@ func (m *Manager) Handle(e plane.Event, now mono.Time) {
 	if k == nil {
 		return
 	}
+	var due mono.Time
 	if e.Kind == plane.EventLaneControl {
-		k.receive(e, now)
+		due = k.receive(e, now)
 	} else {
-		k.stir(now)
+		due = k.heardActive(e.Stamp, now)
 	}
 	// Waiting for Tick lets one step take a whole batch of events.
-	if now < k.due {
-		k.wake(now)
+	if due < k.due {
+		k.wake(due)
 	}
 }
 

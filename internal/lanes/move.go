@@ -35,7 +35,7 @@ func (k *driver) migrate(l *lane, to *path.Path, why string, drain time.Duration
 	if l.path != nil && (!l.working(now) || l.loss() > fullLoss || why == reasonRoamed || why == reasonRerouted) {
 		l.doubt()
 	} else if l.outstanding() > 0 && l.Doubt(uint64(l.acked)) && next.lastLeg == nil {
-		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + k.reportDelay()), missing: l.reached - l.count}
+		next.lastLeg = &lastLeg{due: now.Add(l.path.RTT.PTO() + path.ReportInterval + k.delay.allowed()), missing: l.reached - l.count}
 	}
 	if l.doubts || next.lastLeg != nil {
 		k.stir(now)

@@ -40,7 +40,7 @@ func (k *driver) watchStream(now mono.Time) mono.Time {
 	if s.first == 0 || s.last.Sub(s.first) < streamGap || k.relayed() || !k.tunnel.Primary() {
 		return mono.Never
 	}
-	if due := s.last.Add(streamGap); now < due {
+	if due := s.last.Add(streamGap + k.host.lag.delay(now)); now < due {
 		return due
 	}
 	if s.first = 0; now.Sub(act.Heard) >= soughtSilence {
@@ -80,7 +80,7 @@ func (m *Manager) Standby(t *plane.Tunnel, n int, now mono.Time) []plane.Path {
 func (k *driver) listen(now mono.Time) {
 	if p := k.base(); !p.MayHaveFailed(now) && k.host.Budget.Spend(path.Handshake, 1, 0, now) {
 		k.probe(p, wire.Probe{}, 0, now)
-		p.Sent(now)
+		p.Sent(now.Add(k.delay.allowed()))
 		if !slices.ContainsFunc(k.lanes, func(l *lane) bool { return l.outstanding() > 0 }) {
 			k.failover.listened = now
 		}

@@ -16,6 +16,8 @@ type survey struct {
 	gaveWay mono.Time
 	// redrawn says that a pair of addresses has come back, and no train has left since.
 	redrawn bool
+	// trained is when the last train left.
+	trained mono.Time
 	// sent is the bytes of data at the last look.
 	sent uint64
 }
@@ -46,6 +48,9 @@ func (k *driver) optimise(now mono.Time) mono.Time {
 			k.lanes[numbers[i]].penalty = penalty
 		}
 		k.giveWay(now)
+	}
+	if now.Sub(k.survey.trained) < trainDelays*k.delay.needed() {
+		return mono.Never // the ticks go on
 	}
 	for _, p := range s.Probation(now) {
 		if k.host.Budget.Spend(path.Handshake, 1, 0, now) {
@@ -95,7 +100,7 @@ func (k *driver) train(flows int, why path.Priority, now mono.Time) {
 		s.Add(p)
 	}
 	if k.host.Budget.Spend(why, s.TrainLength(), 0, now) {
-		k.survey.redrawn = false
+		k.survey.redrawn, k.survey.trained = false, now
 		for _, p := range s.Train() {
 			k.probe(p, wire.Probe{}, 0, now)
 		}

@@ -115,8 +115,8 @@ func (k *driver) openPairs(now mono.Time) []*candidates.Pair {
 
 // reviewPairs keeps a tunnel on the cheapest pairs of addresses that work. Failover finds a way off a
 // dead link like any other path. This finds the way back, and needs no timer: it matters only while data moves.
-func (k *driver) reviewPairs(now mono.Time) {
-	ps, moving := k.paths, k.nextTick != mono.Never
+func (k *driver) reviewPairs(moving bool, now mono.Time) {
+	ps := k.paths
 	if moving || ps.OwnOffer == nil {
 		k.refreshPairs(now)
 	}
@@ -156,6 +156,12 @@ func (k *driver) reviewPairs(now mono.Time) {
 	} else if used == primary && ps.Surcharge(ps.Primary) > 0 && ps.Surcharge(k.base().Route) == 0 {
 		k.host.Rehome(k.tunnel, k.host.Links.ByBestHop(ps.Primary), now)
 	}
+}
+
+// onCheapestPair reports whether the base has no better pair of addresses to return to.
+func (k *driver) onCheapestPair() bool {
+	cost := k.paths.CostOf(k.base().Route)
+	return !slices.ContainsFunc(k.paths.Pairs, func(pr *candidates.Pair) bool { return k.paths.Cost(pr) < cost })
 }
 
 // retryPairs probes the pairs that would be used if they answered, and moves the base to one that is cheaper, or to any that is better than a lossy link.

@@ -178,7 +178,7 @@ func (m *Manager) replaceFailed() (moved bool) {
 		return false
 	}
 	// The only link that still answers may be a narrow one.
-	narrow := func(p *Path) bool { return min(p.Answered, p.LongSent) >= m.failover.Began && !p.Validating(m.now) }
+	narrow := func(p *Path) bool { return min(p.Answered, p.LongSent) >= m.failover.Began && p.LosingLong() }
 	if i := slices.IndexFunc(m.tried, narrow); i >= 0 && v.Passed < m.failover.Began {
 		m.do(Action{Kind: Measure, Path: m.tried[i]})
 	}

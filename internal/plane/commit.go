@@ -236,7 +236,7 @@ func (t *Tunnel) countReceived(in *traffic, came Traffic, now mono.Time) {
 		in.rxPackets.Add(came.RxPackets)
 		in.rxBytes.Add(came.RxBytes)
 		t.dataHeard.touch(now)
-		t.noteActive()
+		t.noteActive(now)
 	}
 }
 

@@ -32,7 +32,7 @@ const (
 	EventRoamed
 	// EventWanted says that packets are waiting for a tunnel to Addr.
 	EventWanted
-	// EventActive says that Tunnel has carried data since Sleep, or has gained a heavy flow.
+	// EventActive says that Tunnel has carried data since Sleep, or has gained a heavy flow. See SleepDeferred for Stamp.
 	EventActive
 	// EventOvertaken says that the peer has sent on Tunnel, which is Overtaken.
 	EventOvertaken

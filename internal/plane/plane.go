@@ -112,6 +112,7 @@ type Plane struct {
 
 	own     ownSender
 	timers  holdTimers
+	wakeups wakeups
 	pacers  pacers
 	streams hostStreams
 	early   early

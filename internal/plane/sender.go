@@ -227,5 +227,5 @@ func (t *Tunnel) countSent(in *traffic, c *sendBatch, now mono.Time) {
 	in.txPackets.Add(uint64(c.count))
 	in.txBytes.Add(uint64(len(c.data)))
 	t.dataSpoke.follow(&t.dataHeard, now)
-	t.noteActive()
+	t.noteActive(now)
 }

@@ -73,7 +73,8 @@ type Tunnel struct {
 
 	confirming                  sync.Mutex
 	confirmed, laneway, removed atomic.Bool
-	primary, asleep             atomic.Bool
+	primary                     atomic.Bool
+	wakeDelay                   atomic.Int32 // how long after data an EventActive is due, or 0 if none is
 	peerEpoch, rank             atomic.Uint64
 	long                        longCame
 	validation                  validation
@@ -126,7 +127,7 @@ func (p *Plane) AddTunnel(spec TunnelSpec, now mono.Time) (*Tunnel, error) {
 	p.peers.noticePause(now)
 	t.validation.paused.Store(p.peers.paused.Load())
 	t.path.Store(new(spec.Path))
-	t.asleep.Store(true)
+	t.Sleep()
 	t.base = &Lane{tunnel: t, local: spec.LocalIndex, remote: spec.RemoteIndex}
 	t.nebulaTx = newSender(t.base, func() secret { return t.send }, wire.FirstCounter, nebulaLimit)
 	t.nebulaRx = newReceiver(t.base, func() secret { return t.recv })
@@ -203,15 +204,6 @@ func (t *Tunnel) confirm(d *datagram) bool {
 	}
 	t.confirmed.Store(t.plane.notify(Event{Kind: EventConfirmed, Tunnel: t, Header: d.Header, From: d.from}))
 	return t.confirmed.Load()
-}
-
-// Sleep asks for an EventActive when t next carries data.
-func (t *Tunnel) Sleep() { t.asleep.Store(true) }
-
-func (t *Tunnel) noteActive() {
-	if t.asleep.Load() && t.asleep.Swap(false) && !t.plane.notify(Event{Kind: EventActive, Tunnel: t}) {
-		t.Sleep()
-	}
 }
 
 // Path returns the tunnel's primary path: the one address that Nebula knows a peer by, or a relay.

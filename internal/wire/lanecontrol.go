@@ -34,7 +34,7 @@ type Hello struct {
 	Heard uint32
 	// Ask requests a Hello in return.
 	Ask bool
-	// MaySkip lets the peer delay its Reports. Skip stands for a Report.Delay of MaxReportDelay in all of them.
+	// MaySkip lets the peer delay its Reports. Skip stands for a Report.Delay of MaxSkip in all of them.
 	Skip, MaySkip bool
 	// Want is how many lanes the sender has use for, and Lanes the most that it allows.
 	Want, Lanes uint8
@@ -101,14 +101,16 @@ const MaxEchoes = 32
 // A Report.Delay is a multiple of ReportDelayUnit, up to MaxReportDelay.
 const (
 	ReportDelayUnit = 10 * time.Millisecond
-	MaxReportDelay  = 300 * time.Millisecond
+	MaxReportDelay  = 700 * time.Millisecond
+	// MaxSkip is the most of it for which Reports are left out. The rest allows for hosts that run late.
+	MaxSkip = 300 * time.Millisecond
 )
 
 // Report is what a receiver has seen.
 type Report struct {
 	// Sent is on the clock of Echo.Arrived.
 	Sent int64
-	// Delay is how much longer than usual its sender leaves between Reports, and asks the peer to. A Probe's Report has none.
+	// Delay is how much longer than usual both hosts may take to report or answer. A Probe's Report has none.
 	Delay    time.Duration
 	Progress []Progress
 	Echoes   []Echo

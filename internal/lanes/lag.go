@@ -1,0 +1,46 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+	"laneway/internal/wire"
+)
+
+const (
+	// The lag rises by one part in lagSamples toward each longer wait, and fades with lagMemory. A tunnel gives one sample in each lagSampleGap.
+	// So it takes many peers to raise it: a few can afford needless searches, and their failovers should not wait.
+	lagSamples   = 64
+	lagMemory    = 5 * time.Second
+	lagSampleGap = 500 * time.Millisecond
+)
+
+// hostLag is about the longest that control messages have lately waited to be read, by this host and by its peers.
+// One tunnel cannot tell a late answer from a dead path, but lateness that other tunnels have just met is likely to be its own.
+type hostLag struct {
+	peak time.Duration
+	at   mono.Time
+}
+
+func (h *hostLag) sample(wait time.Duration, now mono.Time) {
+	peak := h.faded(now)
+	h.peak, h.at = peak+max(min(wait, path.MaxPTO)-peak, 0)/lagSamples, now
+}
+
+func (h *hostLag) faded(now mono.Time) time.Duration {
+	return time.Duration(float64(h.peak) * (1 - path.Gain(max(now.Sub(h.at), 0), lagMemory)))
+}
+
+// delay returns how much longer than usual to wait for an answer.
+func (h *hostLag) delay(now mono.Time) time.Duration {
+	return min((h.faded(now) * 3 / 2).Truncate(path.ReportInterval), wire.MaxReportDelay)
+}
+
+// echoWait returns how long the peer took to answer the newest probe that a message echoes, if it is an answer.
+func echoWait(msg wire.LaneMessage) time.Duration {
+	if report, ok := msg.(*wire.Report); ok && len(report.Echoes) > 0 {
+		return max(time.Duration(report.Sent-report.Echoes[len(report.Echoes)-1].Arrived), 0)
+	}
+	return 0
+}

@@ -1,0 +1,77 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/path"
+)
+
+// Each busy tunnel costs its host a tick and two reports in every interval, and probes, however little it carries.
+// So a host with many lengthens their intervals, and the cost of them all stays about that of prompt tunnels.
+
+const (
+	// promptTunnels is how many busy tunnels add one path.ReportInterval to the interval of each.
+	promptTunnels = 10
+	// maxLoadDelay keeps a failover, which may wait for two intervals, ahead of TCP's second retry at 0.6 s.
+	maxLoadDelay = 180 * time.Millisecond
+	// The transfers of so many scheduledTunnels can fill the paths that hashing has left empty.
+	scheduledTunnels = 32
+	// shareMemory is the time constant of a tunnel's rate, as its share of the host's is judged.
+	shareMemory = time.Second
+	// priorRate, in bytes a second, is added to each, so that tunnels whose transfers have only begun count as equals.
+	priorRate = 1e6
+)
+
+// hostLoad is the sum over a host's busy tunnels.
+type hostLoad struct {
+	// scheduled counts those of the tunnels whose transfers a scheduler places.
+	tunnels, scheduled int
+	rate               float64 // bytes a second, both ways
+}
+
+// replace changes one tunnel's part, and returns the new sum.
+func (h *hostLoad) replace(old, part hostLoad) hostLoad {
+	*h = hostLoad{h.tunnels + part.tunnels - old.tunnels, h.scheduled + part.scheduled - old.scheduled, h.rate + part.rate - old.rate}
+	return *h
+}
+
+// loadShare is one tunnel's part of a hostLoad.
+type loadShare struct {
+	host *hostLoad
+	// part is zero unless the tunnel is busy. total is the host's sum, as of the last count.
+	part, total hostLoad
+	rate        float64
+	bytes       uint64 // as of sampled
+	sampled     mono.Time
+}
+
+// count brings the tunnel's part up to date.
+func (s *loadShare) count(busy, scheduled bool) {
+	var part hostLoad
+	if busy {
+		part = hostLoad{tunnels: 1, rate: s.rate}
+	}
+	if busy && scheduled {
+		part.scheduled = 1
+	}
+	s.part, s.total = part, s.host.replace(s.part, part)
+}
+
+// sample takes the bytes that the tunnel has carried so far.
+func (s *loadShare) sample(bytes uint64, now mono.Time) {
+	span := max(now.Sub(s.sampled), 1)
+	s.rate += path.Gain(span, shareMemory) * (float64(bytes-s.bytes)/span.Seconds() - s.rate)
+	s.bytes, s.sampled = bytes, now
+}
+
+// maySchedule reports whether the host has use for one more scheduler.
+func (s *loadShare) maySchedule() bool { return s.total.scheduled < scheduledTunnels }
+
+// delay returns what the host's load adds to the tunnel's interval. One that carries a fifth
+// of the host's bytes is treated as one of five, however many slower ones there are.
+func (s *loadShare) delay() time.Duration {
+	tunnels := float64(s.total.tunnels)
+	equals := min(tunnels, (s.total.rate+tunnels*priorRate)/(s.rate+priorRate))
+	return min(time.Duration(max(int(equals)/promptTunnels-1, 0))*path.ReportInterval, maxLoadDelay)
+}

@@ -1,0 +1,106 @@
+package lanes
+
+import (
+	"time"
+
+	"laneway/internal/mono"
+	"laneway/internal/wire"
+)
+
+// A host asks for time when it has many busy peers, when it or they run late, or when reports overrun its rate cap, for which they
+// cannot wait. Each of its reports says so, and both hosts keep to the longer of their two delays. Compare QUIC's ACK_FREQUENCY.
+
+const (
+	// overrunDebt is further ahead of its rate than packets that wait for a cap can put it.
+	overrunDebt = 800 * time.Millisecond
+	// From a delay of overloadDelay, one of the hosts has so many busy peers that their flows fill its paths by chance.
+	overloadDelay = 40 * time.Millisecond
+	// delayLife is how long a peer is taken at its word. One that has reports to make repeats it each slowInterval.
+	delayLife = 3 * slowInterval
+	// Probe trains are trainDelays times the delay apart, which holds those of all a host's peers to about 30 a second.
+	trainDelays = 25
+)
+
+// reportDelay is how much longer than path.ReportInterval a tunnel's hosts leave between reports.
+type reportDelay struct {
+	// own is what this host needs. told is what its last report said, at toldAt.
+	own, told time.Duration
+	toldAt    mono.Time
+	// peer is what the peer's last report said, at heardAt.
+	peer    time.Duration
+	heardAt mono.Time
+	// longest is a longer delay that the peer may keep to until it hears of a shorter one, which is taken to be by longestEnd.
+	longest    time.Duration
+	longestEnd mono.Time
+	// lag is the part that is due to lateness, which the answers to probes suffer too.
+	lag time.Duration
+	// overrun is the rate of the cap that was overrun, or 0. Fewer reports end the debt, so this lasts until the rate changes.
+	overrun float64
+}
+
+// strain is the reasons for a delay.
+type strain struct {
+	// load and lag are what the host's hostLoad and hostLag call for.
+	load, lag time.Duration
+	// These are of the tunnel's rate cap.
+	capRate float64
+	capDebt time.Duration
+	// peerHeld is when the peer was last found to have been slow to read a probe.
+	peerHeld mono.Time
+}
+
+func (d *reportDelay) review(s strain, now mono.Time) {
+	if s.capDebt > overrunDebt {
+		d.overrun = s.capRate
+	} else if s.capRate != d.overrun {
+		d.overrun = 0
+	}
+	if d.own = max(s.load, s.lag); d.overrun != 0 {
+		d.own = wire.MaxSkip
+	}
+	if age := now.Sub(d.heardAt); age > idleClose {
+		d.peer = 0
+	} else if age > delayLife { // it may well be as loaded, but a failover must again be over before a ping's repeat
+		d.peer = min(d.peer, wire.MaxSkip)
+	}
+	if d.lag = s.lag; now.Sub(s.peerHeld) < idleClose {
+		d.lag = max(s.lag, d.peer)
+	}
+	if agreed := d.agreed(); agreed >= d.longest || now >= d.longestEnd {
+		d.longest, d.longestEnd = agreed, now.Add(slowInterval)
+	}
+}
+
+// agreed returns the delay that this host may keep to.
+func (d *reportDelay) agreed() time.Duration {
+	return min(max(min(d.told, d.own), d.peer), wire.MaxSkip)
+}
+
+// allowed returns how much later than usual the peer may report.
+func (d *reportDelay) allowed() time.Duration { return max(d.needed(), d.longest) }
+
+// needed returns the delay that either host has asked for, or would if the other understood.
+func (d *reportDelay) needed() time.Duration { return max(d.own, d.peer) }
+
+// overloaded reports whether lanes should be opened only for transfers that would otherwise share one.
+func (d *reportDelay) overloaded() bool { return d.needed() >= overloadDelay }
+
+// isNews reports whether a report should go for the delay's sake alone. It is repeated, since it may be lost.
+func (d *reportDelay) isNews(peer *wire.Hello, now mono.Time) bool {
+	return peer.MaySkip && (d.own != d.told || d.own > 0 && now.Sub(d.toldAt) >= slowInterval)
+}
+
+// tell returns the Delay of a report that is about to leave.
+func (d *reportDelay) tell(peer *wire.Hello, now mono.Time) time.Duration {
+	if d.told, d.toldAt = 0, now; peer.MaySkip {
+		d.told = d.own
+	}
+	return d.told
+}
+
+// heard takes the Delay of the peer's report.
+func (d *reportDelay) heard(delay time.Duration, peer *wire.Hello, now mono.Time) {
+	if d.peer, d.heardAt = delay, now; peer.Skip {
+		d.peer = wire.MaxSkip
+	}
+}

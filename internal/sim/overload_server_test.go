@@ -1,0 +1,123 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"laneway/internal/sim"
+	"laneway/internal/wire"
+)
+
+const serverPathRate = 50e6
+
+// busyServer has clients pull from a hub over eight slow paths, until their transfers have settled.
+func (s scene) busyServer(clients int) (c crowd, transfers []*sim.Transfer) {
+	s.Net.SetAll(sim.Link{Delay: ms / 2, Rate: serverPathRate, Queue: 40 * ms})
+	c = s.crowd(clients, func(*sim.Host, bool) {})
+	c.meet()
+	for _, h := range c.peers {
+		transfers = append(transfers, s.AddTransfer(c.hub, h, sim.TransferOptions{}))
+	}
+	s.run(2 * second)
+	return c, transfers
+}
+
+// controlRate runs for a span, and returns how many lane control datagrams a second went either way.
+func (s scene) controlRate(span time.Duration) int {
+	sent := 0
+	s.Net.Tap = func(d sim.Datagram) bool {
+		if h, err := wire.ParseHeader(d.Data); err == nil && h.Type == wire.TypeLaneControl {
+			sent++
+		}
+		return true
+	}
+	s.run(span)
+	s.Net.Tap = nil
+	return int(float64(sent) / span.Seconds())
+}
+
+// With reports every 20 ms, these clients would cause 10,000 control datagrams a second, and with lanes for each 800 handshakes.
+func TestBusyServerFillsItsPathsWithLittleControl(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c, _ := s.busyServer(100)
+		var before []int
+		for link := range s.Net.Links {
+			before = append(before, c.hub.Site.Usage(link).Carried)
+		}
+		rate, lanes := s.controlRate(2*second), c.hub.Stats().Lanes.Handshakes
+		s.want(rate < 3000 && lanes <= 400, "%d control datagrams a second, and %d lanes", rate, lanes)
+		s.Logf("%d control datagrams a second, %+v", rate, c.hub.Stats().Lanes)
+		for link := range s.Net.Links {
+			share := float64(c.hub.Site.Usage(link).Carried-before[link]) * 8 / 2 / serverPathRate
+			s.want(share > 0.95, "path %d is %.0f%% full", link, 100*share)
+		}
+	})
+}
+
+func TestBusyServersClientsLeaveFaultyPaths(t *testing.T) {
+	for name, fault := range map[string]func(*sim.Link){
+		"dead":   func(l *sim.Link) { l.Dead = true },
+		"narrow": func(l *sim.Link) { l.MaxSize = 1000 },
+		"lossy":  func(l *sim.Link) { l.Loss = 0.3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(s scene) {
+				_, transfers := s.busyServer(100)
+				fault(&s.Net.Links[0])
+				fault(&s.Net.Links[1])
+				s.run(promise)
+				var stayed int
+				var stall time.Duration
+				for _, transfer := range transfers {
+					if out, _ := transfer.Links(); out < 2 && s.Net.Links[out].MaxSize == 0 { // packets may be sliced to fit
+						stayed++
+					}
+					stall = max(stall, transfer.Stall())
+				}
+				s.want(stayed == 0 && stall < promise, "%d transfers are still on those paths, and the longest stall was %v", stayed, stall)
+				s.Logf("longest stall %v", stall)
+			})
+		})
+	}
+}
+
+// pingedServer has peers ping a hub once a second, out of step.
+func (s scene) pingedServer(peers int) (c crowd, answers []*sim.Flow) {
+	c = s.crowd(peers, func(*sim.Host, bool) {})
+	for _, h := range c.peers {
+		answers = append(answers, s.AddCalls(h, c.hub, second, sim.Route{}).Answers)
+		s.run(second / time.Duration(peers))
+	}
+	s.run(12 * second)
+	s.stallsAtMost(promise, answers)
+	return c, answers
+}
+
+func TestPingedServersFailoversCostFewDatagrams(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		c, answers := s.pingedServer(200)
+		before := c.rebuilt()
+		s.Net.Links[0].Dead = true
+		sent := 4 * s.controlRate(4*second)
+		each := sent / int(c.rebuilt()-before)
+		s.want(each <= 30, "each failover took %d control datagrams", each)
+		s.Logf("%d each", each)
+		s.stallsAtMost(2100*ms, answers)
+	})
+}
+
+// The hub runs for a third of the time.
+func TestLateServerIsSentFewProbes(t *testing.T) {
+	eachSeed(t, func(s scene) {
+		const peers = 200
+		c, _ := s.pingedServer(peers)
+		before := c.rebuilt()
+		for i := range 30 {
+			s.After(time.Duration(i)*450*ms, func() { c.hub.Pause(300 * ms) })
+		}
+		s.run(3 * second)
+		rate := s.controlRate(10 * second)
+		s.want(rate < 3*peers && c.rebuilt() == before, "%d control datagrams a second, and %d handshakes and failovers", rate, c.rebuilt()-before)
+		s.Logf("%d a second", rate)
+	})
+}
