@@ -20,6 +20,8 @@ type streamReader struct {
 	generation uint64
 	// spans are the buffers that those runs refer to.
 	spans []*repair.Buffer
+	// gathered has their pieces that came in parts. It grows by copying, which leaves earlier ones where they are.
+	gathered []byte
 
 	ack     wire.Ack
 	ackBody []byte
@@ -128,7 +130,7 @@ func (in *Inbound) leaveStream(now mono.Time) {
 		b.Release()
 	}
 	clear(in.spans)
-	in.stream, in.spans = nil, in.spans[:0]
+	in.stream, in.spans, in.gathered = nil, in.spans[:0], in.gathered[:0]
 }
 
 // finishChunks must come between a chunk and any other packet.
@@ -154,9 +156,11 @@ func (in *Inbound) readStream(b []byte, marked bool, now mono.Time) {
 			return
 		}
 		d.Counter = in.generation<<wire.SequenceBits | s.Stamp()
-		if in.deliverPiece(d, &piece, now); piece.Gathered {
-			in.flush(now)
+		if piece.Gathered { // a copy of it costs less than a write of its own
+			in.gathered = append(in.gathered, piece.Bytes...)
+			piece.Bytes, piece.Payload = in.gathered[len(in.gathered)-len(piece.Bytes):], in.gathered[len(in.gathered)-len(piece.Payload):]
 		}
+		in.deliverPiece(d, &piece, now)
 	}
 }
 
