@@ -47,7 +47,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 		if v := view[l.number]; v.Usable && l.path.Delay.Known {
 			window := l.Window()
 			s.lanes = append(s.lanes, stripe.Lane{
-				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Unwarned(),
+				Number: l.number, Lag: v.Lag, Transfers: l.load.Bulk - l.load.Striped, Sent: l.Traffic().TxPackets - window.Repaired, Policed: window.Policed(now) > 0,
 			})
 		}
 	}

@@ -20,11 +20,13 @@ const (
 	// maxLag is the most by which a lane may be longer than the quickest. TCP's round trip grows by as much, and must stay clear of its least timeout.
 	maxLag = 120 * time.Millisecond
 	// Rates show a change of lanes within settleRTTs, and at least minSettle.
-	settleRTTs, minSettle = 8, 200 * time.Millisecond
+	settleRTTs, minSettle = 5, 200 * time.Millisecond
 	// A trial's verdict stands for a time between these, which grows each time that it is the same.
 	minTerm, maxTerm = 5 * time.Second, 2 * time.Minute
 	// keptShare of the goodput of the lanes that are left out must move to the rest. Of two equal policers, one lane gets half.
 	keptShare = 0.55
+	// If goodput rises by more than maxRise, the paths were not its limit before, and the trial shows nothing.
+	maxRise = 1.3
 )
 
 // Lane is one that transfers may take.
@@ -67,8 +69,8 @@ type Policy struct {
 	// out has the lanes that are left out. blind says that no probe suggested it, so that all without a transfer stay out until the verdict lapses.
 	out   Set
 	blind bool
-	// needed is the goodput that the trial must keep, or 0 if there is none.
-	needed float64
+	// needed is the goodput that the trial must keep, or 0 if there is none. before is what it began with.
+	needed, before float64
 	// due is when the trial ends, or else when the next may begin.
 	due mono.Time
 
@@ -108,9 +110,11 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 		p.crowded, p.count = now, count
 	}
 	switch settle := max(minSettle, settleRTTs*rtt); {
-	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed):
+	case p.needed > 0 && (returned || now >= p.due && goodput < p.needed || p.due.Sub(now) < settle/2 && goodput < p.needed/2):
 		p.conclude(apart, now)
 		p.out, p.blind, p.due = Set{}, false, p.lapses
+	case p.needed > 0 && now >= p.due && p.blind && goodput > maxRise*p.before:
+		p.out, p.blind, p.needed, p.due = Set{}, false, 0, 0
 	case p.needed > 0 && now >= p.due:
 		p.conclude(shared, now)
 	case p.needed > 0 && p.due.Sub(now) > settle*3/4: // a policer's bucket lets the first burst through
@@ -124,7 +128,7 @@ func (p *Policy) Choose(lanes []Lane, queue func(a, b int) bool, rtt time.Durati
 			p.out[m.From], p.blind = true, p.blind || !queue(m.From, m.To)
 		}
 		moved := p.meter.rate(slices.DeleteFunc(slices.Clone(lanes), func(l Lane) bool { return !p.out[l.Number] }), now)
-		plan.Merges, p.needed, p.due = merges, max(1, goodput-(1-keptShare)*moved), now.Add(settle)
+		plan.Merges, p.before, p.needed, p.due = merges, goodput, max(1, goodput-(1-keptShare)*moved), now.Add(settle)
 		p.meter.start(lanes, now)
 	}
 	if len(lanes)-len(plan.Merges) > max(transfers, 1) {

@@ -37,6 +37,12 @@ func connectionCases() (cases []Case) {
 		}
 		add("share", "one policer beside a TCP", on(edited(equal(1, 200, 10*ms, 20*ms), func(_ int, p *Path) { p.Rivals, p.Policer = 1, true })))
 	}
+	for _, size := range []float64{1e5, 1e6, 8e6} {
+		cases = append(cases, Case{Name: fmt.Sprintf("1/%gMB", size/1e6), About: "one striped file of that size after another, on a network drawn from the seed", draw: func(r *rand.Rand) Scenario {
+			s := drawNetwork(r)
+			return Scenario{Paths: s.Paths, Algorithm: s.Algorithm, Pulls: 1, FileSize: size, Stripe: true, End: 8 * second}
+		}})
+	}
 	return cases
 }
 
