@@ -62,7 +62,7 @@ func (k *driver) planStripes(view []place.Lane, now mono.Time) {
 	}
 }
 
-// measureLags sets each Lag in view, which is by number, and returns the lanes' skew. A queue counts in a lag, but not in the skew, as it may soon drain.
+// measureLags sets each Lag in view, which is by number, and returns the lanes' skew.
 func measureLags(lanes []*lane, view []place.Lane) (skew place.Skew) {
 	timed := slices.DeleteFunc(append(make([]*lane, 0, 1+wire.MaxLanes), lanes...), func(l *lane) bool { return l.path == nil || !l.path.Delay.Known })
 	if len(timed) == 0 {
@@ -72,7 +72,7 @@ func measureLags(lanes []*lane, view []place.Lane) (skew place.Skew) {
 	distance := func(l *lane) time.Duration { return l.path.Delay.Base() - timed[0].path.Delay.Base() }
 	rtt := timed[0].path.RTT.Min
 	for _, l := range timed {
-		view[l.number].Distance, view[l.number].Lag = distance(l), distance(l)
+		view[l.number].Lag = distance(l)
 		rtt = min(rtt, max(0, l.path.RTT.Min-distance(l)))
 	}
 	// The peer may have yet to find its quickest way back, which is probably shorter by as much as ours.

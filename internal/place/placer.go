@@ -40,8 +40,8 @@ type Lane struct {
 	Light bool
 	// Striped says that streams are spread over the lanes that have it.
 	Striped bool
-	// Distance is how much longer its empty path takes than the quickest lane's. Lag is that with its queue.
-	Distance, Lag time.Duration
+	// Lag is how much longer its empty path takes than the quickest lane's.
+	Lag time.Duration
 }
 
 // Load is what has been placed on a lane.

@@ -8,8 +8,7 @@ import (
 // Part is a lane as one of those that a stream takes.
 type Part struct {
 	Lane int
-	// These are as in Lane.
-	Distance, Lag time.Duration
+	Lag  time.Duration
 }
 
 // SetStream says whether a flow crosses as a stream, and so can take several lanes.
@@ -24,7 +23,7 @@ func (p *Placer) Parts(dst []Part, placed int) []Part {
 	}
 	for i := range p.lanes {
 		if lane := (placed + i) % len(p.lanes); i == 0 || p.striped(placed) && p.striped(lane) {
-			dst = append(dst, Part{lane, p.lanes[lane].Distance, p.lanes[lane].Lag})
+			dst = append(dst, Part{lane, p.lanes[lane].Lag})
 		}
 	}
 	return dst

@@ -27,7 +27,7 @@ func (f *flow) spreadStream(now mono.Time) {
 		}
 		if leg.lane.number == part.Lane {
 			f.stripe = append(f.stripe, leg.openWindow())
-			subflows = append(subflows, repair.Subflow{Leg: &leg.openWindow().Leg, Lag: part.Lag, Hold: max(0, f.floor.Lag-part.Distance)})
+			subflows = append(subflows, repair.Subflow{Leg: &leg.openWindow().Leg, Lag: part.Lag, Hold: max(0, f.floor.Lag-part.Lag)})
 			leg.lane.class.note(leg.class, true, now)
 		}
 	}

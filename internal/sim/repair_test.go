@@ -10,8 +10,9 @@ import (
 )
 
 // withWindows runs a scenario on hosts that have two transfers of some seconds each way.
-func withWindows(t *testing.T, link sim.Link, scenario func(s scene, a, b *sim.Host, transfers []*sim.Transfer)) {
+func withWindows(t *testing.T, stripe bool, link sim.Link, scenario func(s scene, a, b *sim.Host, transfers []*sim.Transfer)) {
 	withPair(t, false, func(s scene, a, b *sim.Host) {
+		a.Config.Lanes.Stripe, b.Config.Lanes.Stripe = stripe, stripe
 		s.Net.SetAll(link)
 		s.startAll()
 		var transfers []*sim.Transfer
@@ -65,9 +66,9 @@ func TestStreamsOutliveFaults(t *testing.T) {
 			s.want(b.PlaneStats().StreamBytesOut == 0, "b still sends streams")
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			withWindows(t, sim.Link{Rate: 10e6, Delay: 5 * ms, Queue: 20 * ms, Loss: 0.002, Duplicate: 0.002, Reorder: 0.002}, fault)
-		})
+		link := sim.Link{Rate: 10e6, Delay: 5 * ms, Queue: 20 * ms, Loss: 0.002, Duplicate: 0.002, Reorder: 0.002}
+		t.Run(name, func(t *testing.T) { withWindows(t, false, link, fault) })
+		t.Run(name+", striped", func(t *testing.T) { withWindows(t, true, link, fault) })
 	}
 }
 

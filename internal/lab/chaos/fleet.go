@@ -82,6 +82,7 @@ func (r *run) startFleet() error {
 			o.Relays = hub
 		}
 		if host.Laneway {
+			o.Settings["lanes.stripe"] = h.Index/2%2 == 1
 			o.Settings = o.Settings.With(r.Settings)
 		}
 		if host.Laneway && r.Logs != "" {
