@@ -25,7 +25,7 @@ type Leg struct {
 	// turns has the streams that may have something to send. The first has had served bytes of its turn.
 	turns  fifo[*subflow]
 	served int
-	// held has those that wait for their Hold, or for its silence to end.
+	// held has those that wait for their Hold or their quota, or for its silence to end.
 	held []*subflow
 	// unasked is how many bytes have left since one asked for an acknowledgement.
 	unasked int
@@ -133,12 +133,17 @@ func (l *Leg) fill(b *Batch, mtu int, now mono.Time) (next mono.Time) {
 		if b.full() {
 			return now
 		}
+		if room = min(room, sub.quota(now)); room <= 0 {
+			l.held, next = append(l.held, l.endTurn()), min(next, now.Add(granularity/2))
+			continue
+		}
 		stride := s.stride(mtu)
 		quantum := min(perSend(stride), max(1, l.Window.Window()/4/stride)) * stride
 		burst, ripe := s.take(b, sub, max(1, (min(room, quantum-l.served)+stride-1)/stride), stride, now)
 		switch {
 		case burst != nil:
 			l.launch(burst, now)
+			sub.taken += burst.Size
 			if l.served >= quantum || l.turns.len() == 1 {
 				l.turns.push(l.endTurn())
 			}

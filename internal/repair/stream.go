@@ -63,6 +63,8 @@ type Stream struct {
 	// subflows is never empty. None delays a packet by more than maxLag beyond the quickest path's delay.
 	subflows []*subflow
 	maxLag   time.Duration
+	// part is each subflow's of what was waiting after the last Push.
+	part int
 	// width is the longest that a chunk's header and body may be: as long as a packet of the flow has been.
 	width int
 
@@ -93,6 +95,7 @@ func (s *Stream) Push(r Record, now mono.Time) bool {
 	r.queued, s.width = now, max(s.width, r.width)
 	s.waiting.push(r)
 	s.waitingBytes += len(r.bytes)
+	s.part = s.waitingBytes / len(s.subflows)
 	for _, sub := range s.subflows {
 		sub.Leg.enlist(sub)
 	}

@@ -2,10 +2,12 @@ package repair
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"laneway/internal/mono"
+	"laneway/internal/window"
 )
 
 // A stream may be on several legs at once. Each takes bytes when its window allows, so their shares follow their rates.
@@ -30,6 +32,9 @@ type subflow struct {
 	stream *Stream
 	// listed says that it is in its leg's turns, or among those that are held.
 	listed bool
+	// It has taken so many bytes at the moment took.
+	taken int
+	took  mono.Time
 }
 
 func (s *Stream) on(l *Leg) *subflow {
@@ -107,6 +112,19 @@ func (sub *subflow) ahead() uint64 {
 		}
 	}
 	return uint64(bytes)
+}
+
+// quota returns how much more it may take at once. A leg that has never been filled may have a window far above its path's,
+// and would take whole bursts while the others idle. That is cheapest, so it is allowed until the bursts queue.
+func (sub *subflow) quota(now mono.Time) int {
+	w := &sub.Leg.Window
+	if len(sub.stream.subflows) == 1 || !w.Queueing() {
+		return math.MaxInt
+	}
+	if sub.took != now {
+		sub.taken, sub.took = 0, now
+	}
+	return max(sub.stream.part, int(w.Rate()*lagTolerance.Seconds()), 2*window.Datagram) - sub.taken
 }
 
 // Outruns reports whether s is on several legs, and a rate is more than the quickest of them could carry.

@@ -178,7 +178,7 @@ func suspects(lanes []Lane, queue func(a, b int) bool) (merges []Merge) {
 	var leaves Set
 	for i, l := range lanes {
 		to := slices.IndexFunc(lanes[:i], func(other Lane) bool { return !leaves[other.Number] && queue(l.Number, other.Number) })
-		if 2*policed > len(lanes) && owned > 0 {
+		if 3*policed > len(lanes) && owned > 0 {
 			if to = i % owned; i < owned {
 				continue
 			}

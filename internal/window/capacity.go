@@ -13,7 +13,5 @@ func (c *Controller) Merge(from *Controller) {
 	c.fair = newCubic(c.size)
 }
 
-// Unwarned reports whether the path has lately overflowed with hardly a queue, as at a policer.
-func (c *Controller) Unwarned() bool {
-	return c.overflowing > 0 && c.delays.usual-c.queue.floor.value() < target/2
-}
+// Queueing reports whether the latest datagram to be timed had to wait on the path, if only behind its own burst.
+func (c *Controller) Queueing() bool { return c.delays.queue > target/2 }
