@@ -350,7 +350,7 @@ func (l *liveness) probe(t *hostmap.Tunnel, now mono.Time) {
 		gap = min(hostmap.SlowGap, (hostmap.QuickGap*4+t.RoundTrip())<<min(p.tests, hostmap.QuickTests))
 	// A search has failed already, so there are no quick tests.
 	case p.symptom == hostmap.Unreachable:
-		redial = redial || p.tests > 0 && l.dialer.Len() < hostmap.Few
+		redial = redial || p.tests > 0 && (l.dialer.Len() < hostmap.Few || l.relays.Stranded(t))
 		if p.tests == 0 {
 			gap = hostmap.QuickGap * hostmap.QuickTests
 		}

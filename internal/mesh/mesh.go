@@ -114,6 +114,7 @@ func (m *Mesh) promoted(t, old *hostmap.Tunnel, now mono.Time) {
 	}
 	m.closer.Adopt(t, now)
 	m.relays.Adopt(t, now)
+	m.relays.Compare(t, now)
 	m.roaming.adopt(t, now)
 	t.Controller().Start(t, now)
 	m.liveness.adopt(t, now)

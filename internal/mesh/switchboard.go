@@ -124,6 +124,10 @@ func (s *switchboard) Called(addr netip.Addr, from netip.AddrPort, now mono.Time
 	s.discoverer.called(addr, from, now)
 }
 
+func (s *switchboard) RelaysOf(addr netip.Addr) []netip.Addr {
+	return s.discovery.Relays(addr)
+}
+
 func (s *switchboard) Pairs(t *hostmap.Tunnel, costly bool) []plane.Path {
 	return s.roaming.pairs(t, costly)
 }

@@ -33,6 +33,8 @@ const (
 	EntryLabel wire.Label = 1
 	// ReturnLabel marks a test of a Laneway's address that the lanes have left.
 	ReturnLabel wire.Label = 2
+	// FirstRaceLabel is the first of those that mark tests to a Laneway through each of its relays.
+	FirstRaceLabel wire.Label = 3
 	// FirstDrainLabel is the first of two that drains take in turn, since the answer to one's last test may come during the next.
 	FirstDrainLabel = compat.Labels + 1
 )

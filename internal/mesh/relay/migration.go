@@ -107,6 +107,7 @@ func (r *Manager) testEntry(e *Entry, now mono.Time) {
 // Replied takes a test reply, which stands for the response if it answers testEntry.
 func (r *Manager) Replied(t *hostmap.Tunnel, label wire.Label, now mono.Time) {
 	entriesOf(t).answered = now
+	raceReplied(t, label, now)
 	if current := r.EntryOf(t.Path()); current != nil && !t.Quirks().SendsNoReports && label == hostmap.EntryLabel {
 		if e := current.successor(); e != nil && e.pausesRelay() && e.remote != 0 {
 			r.open(e, now)

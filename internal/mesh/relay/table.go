@@ -229,8 +229,9 @@ func (r *Manager) remove(e *Entry, now mono.Time) {
 	}
 }
 
-// Forget removes the entries of a relay tunnel that has ended.
+// Forget removes the entries of a tunnel that has ended, and stops its races.
 func (r *Manager) Forget(relayTunnel *hostmap.Tunnel, now mono.Time) {
+	choiceOf(relayTunnel).timer.Stop()
 	for order := &entriesOf(relayTunnel).order; order.Len() > 0; {
 		r.remove(order.Front().Value.(*Entry), now)
 	}

@@ -46,6 +46,8 @@ func (*story) AwaitAnswer(*hostmap.Tunnel, mono.Time) {}
 func (*story) Requested(*hostmap.Tunnel, mono.Time)   {}
 func (*story) WakeLanes(*hostmap.Tunnel, mono.Time)   {}
 
+func (*story) RelaysOf(netip.Addr) []netip.Addr { return nil }
+
 // do runs one of:
 //
 //	am-relay
